@@ -1,0 +1,140 @@
+// Package codec writes and reads the bytes that Mayfly stores and mails:
+// varints and length-prefixed strings, sealed with a version and a checksum.
+//
+// Reading never copies, never panics, and never allocates by a length that the
+// input merely claims.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+)
+
+// ErrDamaged means that bytes are not what was written. They must not be used.
+var ErrDamaged = errors.New("damaged data")
+
+// ErrVersion means that bytes are intact but were written by a newer program.
+var ErrVersion = errors.New("unknown format version")
+
+// A Writer appends values to a byte slice.
+type Writer []byte
+
+func (w *Writer) Byte(v byte)     { *w = append(*w, v) }
+func (w *Writer) Uint(v uint64)   { *w = binary.AppendUvarint(*w, v) }
+func (w *Writer) Int(v int64)     { *w = binary.AppendVarint(*w, v) }
+func (w *Writer) Fixed(v uint64)  { *w = binary.BigEndian.AppendUint64(*w, v) }
+func (w *Writer) Bytes(v []byte)  { w.Uint(uint64(len(v))); *w = append(*w, v...) }
+func (w *Writer) String(v string) { w.Uint(uint64(len(v))); *w = append(*w, v...) }
+
+func (w *Writer) Bool(v bool) {
+	if v {
+		w.Byte(1)
+	} else {
+		w.Byte(0)
+	}
+}
+
+// A Reader takes values off a byte slice. After the first failure every value
+// is zero, so a decoder checks Err once, at the end.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader returns a reader of b.
+func NewReader(b []byte) Reader { return Reader{rest: b} }
+
+// Fail marks the input as damaged.
+func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+
+// Len returns how many bytes are left.
+func (r *Reader) Len() int { return len(r.rest) }
+
+// Err returns ErrDamaged if a read has failed.
+func (r *Reader) Err() error {
+	if r.failed {
+		return ErrDamaged
+	}
+	return nil
+}
+
+func (r *Reader) take(n uint64) []byte {
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return nil
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+func (r *Reader) Byte() byte {
+	if b := r.take(1); b != nil {
+		return b[0]
+	}
+	return 0
+}
+
+func (r *Reader) Uint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+func (r *Reader) Int() int64 {
+	u := r.Uint()
+	return int64(u>>1) ^ -int64(u&1)
+}
+
+func (r *Reader) Fixed() uint64 {
+	if b := r.take(8); b != nil {
+		return binary.BigEndian.Uint64(b)
+	}
+	return 0
+}
+
+func (r *Reader) Bool() bool     { return r.Byte() != 0 }
+func (r *Reader) Bytes() []byte  { return r.take(r.Uint()) }
+func (r *Reader) String() string { return string(r.Bytes()) }
+
+// Count reads the length of a list whose elements take at least one byte each,
+// and fails if the input is too short to hold them.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(name, b []byte) uint32 {
+	return crc32.Update(crc32.Checksum(name, castagnoli), castagnoli, b)
+}
+
+// Seal appends a format version and a checksum to body. The checksum covers
+// name too, so bytes that turn up under another name do not open.
+func Seal(body []byte, version byte, name []byte) []byte {
+	body = append(body, version)
+	return binary.BigEndian.AppendUint32(body, checksum(name, body))
+}
+
+// Open undoes Seal.
+func Open(sealed []byte, version byte, name []byte) ([]byte, error) {
+	n := len(sealed) - 4
+	if n < 1 || binary.BigEndian.Uint32(sealed[n:]) != checksum(name, sealed[:n]) {
+		return nil, ErrDamaged
+	}
+	if got := sealed[n-1]; got != version {
+		return nil, fmt.Errorf("%w %d: this program reads version %d", ErrVersion, got, version)
+	}
+	return sealed[: n-1 : n-1], nil
+}

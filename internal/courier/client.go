@@ -1,0 +1,52 @@
+package courier
+
+import (
+	"context"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// A Client is a Courier for goroutines. It is safe for concurrent use.
+type Client struct {
+	runner  *loop.Runner
+	courier *Courier
+	life    context.Context
+}
+
+// NewClient starts a courier that runs until ctx is done.
+func NewClient(ctx context.Context, post mailbox.Post) *Client {
+	runner := loop.NewRunner()
+	c := &Client{runner, New(runner.Loop, post), ctx}
+	stop := post.Listen(c.courier.Address(), func(letter []byte) {
+		runner.Post(func() { c.courier.Deliver(letter) })
+	})
+	go func() {
+		defer stop()
+		runner.Run(ctx)
+	}()
+	return c
+}
+
+// Do is Courier.Do, and waits. Giving up through ctx does not take r back.
+func (c *Client) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	type result struct {
+		state.Outcome
+		err error
+	}
+	done := make(chan result, 1)
+	c.runner.Post(func() {
+		c.courier.Do(g, r, func(o state.Outcome, err error) { done <- result{o, err} })
+	})
+	select {
+	case res := <-done:
+		return res.Outcome, res.err
+	case <-ctx.Done():
+		return state.Outcome{}, ctx.Err()
+	case <-c.life.Done():
+		return state.Outcome{}, c.life.Err()
+	}
+}

@@ -1,0 +1,230 @@
+// Package courier carries a request to a group's leader and brings back its
+// outcome: it finds the leader, repeats what goes unanswered, and nudges the
+// followers of a leader that has gone quiet.
+package courier
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// After either error a write may or may not take effect. Repeat it with the
+// same ID.
+var (
+	ErrBusy    = errors.New("the group is overloaded")
+	ErrTimeout = errors.New("no answer from the group")
+)
+
+const (
+	// Deadline is how long a request is tried.
+	Deadline = 9500 * time.Millisecond
+
+	// firstRetry is far above a healthy answer's time, so that retries mean
+	// trouble, and short enough that a dead leader is noticed at once.
+	firstRetry = 100 * time.Millisecond
+	lastRetry  = 400 * time.Millisecond
+	nudgeEvery = 90 * time.Millisecond
+	// freeHops is how many redirections are followed without a pause. More
+	// than that means that nodes disagree, which only time mends.
+	freeHops = 3
+	hopPause = 20 * time.Millisecond
+)
+
+// A Courier is a pure core: it runs on a loop. Client wraps one for goroutines.
+type Courier struct {
+	name   string
+	loop   *loop.Loop
+	out    *mail.Outbox
+	serial uint64
+	calls  map[uint64]*call
+	groups map[group.Number]*destination
+}
+
+// A destination is what the courier believes about one group.
+type destination struct {
+	group.Group
+	slots  []mailbox.Address
+	leader group.Node
+	term   uint64
+	nudged time.Duration
+	// The calls that wait on the group, oldest first.
+	first, last *call
+}
+
+type call struct {
+	mail.Request
+	to         *destination
+	prev, next *call
+	asked      group.Node
+	hops       int
+	wait       time.Duration
+	deadline   time.Duration
+	timer      *loop.Timer
+	done       func(state.Outcome, error)
+}
+
+// New returns a courier. Its driver listens at Address and calls Deliver.
+func New(l *loop.Loop, s mailbox.Sender) *Courier {
+	return &Courier{
+		// A name of its own keeps a reply to an earlier courier, however late,
+		// from being taken for the reply to one of this courier's calls.
+		name:   "c" + strconv.FormatUint(l.Rand().Uint64(), 36),
+		loop:   l,
+		out:    mail.NewOutbox(l, s),
+		calls:  map[uint64]*call{},
+		groups: map[group.Number]*destination{},
+	}
+}
+
+// Address returns where replies arrive.
+func (c *Courier) Address() mailbox.Address {
+	return mailbox.Address{Lane: mailbox.AnyLane, Name: c.name}
+}
+
+// Do carries r to g, and calls done exactly once. It fills in r's Group, Courier
+// and Serial.
+func (c *Courier) Do(g group.Group, r mail.Request, done func(state.Outcome, error)) {
+	c.serial++
+	r.Group, r.Courier, r.Serial = g.Number, c.name, c.serial
+	d := c.destination(g)
+	k := &call{Request: r, to: d, wait: firstRetry, deadline: c.loop.Now() + Deadline, done: done}
+	k.timer = c.loop.After(k.wait, func() { c.retry(k) })
+	c.calls[k.Serial] = k
+	d.push(k)
+	c.ask(k)
+}
+
+func (c *Courier) destination(g group.Group) *destination {
+	d := c.groups[g.Number]
+	if d == nil {
+		d = &destination{Group: g, leader: 1, nudged: -nudgeEvery}
+		for _, n := range g.Nodes() {
+			d.slots = append(d.slots, g.Slot(n).Address())
+		}
+		c.groups[g.Number] = d
+	}
+	return d
+}
+
+func (c *Courier) ask(k *call) {
+	k.asked = k.to.leader
+	c.out.Send(k.to.slots[k.asked-1], &k.Request)
+}
+
+func (c *Courier) retry(k *call) {
+	left := k.deadline - c.loop.Now()
+	if left <= 0 {
+		c.finish(k, state.Outcome{}, ErrTimeout)
+		return
+	}
+	c.nudge(k.to)
+	c.ask(k)
+	k.timer.Reset(min(k.wait, left))
+	k.wait = min(k.wait*3/2, lastRetry)
+}
+
+// nudge asks every node who leads. Followers test their leader on hearing it,
+// and all of them tell this courier when a new one is elected.
+func (c *Courier) nudge(d *destination) {
+	if c.loop.Now()-d.nudged < nudgeEvery {
+		return
+	}
+	d.nudged = c.loop.Now()
+	for _, slot := range d.slots {
+		c.out.Send(slot, &mail.Request{Group: d.Number, Courier: c.name, Verb: mail.Nudge})
+	}
+}
+
+// Deliver hands the courier a letter from its mailbox.
+func (c *Courier) Deliver(letter []byte) {
+	messages, _ := mail.Decode(letter) // a damaged letter is a lost letter
+	for _, m := range messages {
+		if r, ok := m.(*mail.Reply); ok {
+			c.receive(r)
+		}
+	}
+}
+
+func (c *Courier) receive(r *mail.Reply) {
+	d := c.groups[r.Group]
+	if d == nil {
+		return
+	}
+	k := c.calls[r.Serial]
+	switch {
+	case k == nil || k.to != d:
+	case r.Verdict == mail.Answered:
+		c.finish(k, r.Outcome, nil)
+	case r.Verdict == mail.Busy:
+		c.finish(k, state.Outcome{}, ErrBusy)
+	default:
+		k.asked = 0 // the node has let go of it
+		defer c.hop(k)
+	}
+	c.learn(d, r)
+}
+
+// learn follows news of a leader, and sends the waiting calls after it.
+func (c *Courier) learn(d *destination, r *mail.Reply) {
+	// A term can fall, when a group has lost more shards than it can survive
+	// or a lone node has lost its one, so a nudge that went unheeded by the
+	// believed leader makes any news welcome.
+	stuck := d.first != nil && d.first.wait == lastRetry
+	if !d.Has(r.Leader) || r.Term < d.term && !stuck {
+		return
+	}
+	d.term = r.Term
+	if d.leader == r.Leader {
+		return
+	}
+	d.leader = r.Leader
+	for k := d.first; k != nil; k = k.next {
+		if k.asked != 0 {
+			c.hop(k)
+		}
+	}
+}
+
+func (c *Courier) hop(k *call) {
+	if k.hops++; k.hops <= freeHops {
+		c.ask(k)
+	} else {
+		k.timer.Within(hopPause)
+	}
+}
+
+func (c *Courier) finish(k *call, o state.Outcome, err error) {
+	k.timer.Stop()
+	delete(c.calls, k.Serial)
+	k.to.remove(k)
+	k.done(o, err)
+}
+
+func (d *destination) push(k *call) {
+	if k.prev = d.last; d.last == nil {
+		d.first = k
+	} else {
+		d.last.next = k
+	}
+	d.last = k
+}
+
+func (d *destination) remove(k *call) {
+	if k.prev == nil {
+		d.first = k.next
+	} else {
+		k.prev.next = k.next
+	}
+	if k.next == nil {
+		d.last = k.prev
+	} else {
+		k.next.prev = k.prev
+	}
+}

@@ -1,0 +1,92 @@
+// Package group says where things are: which shard holds a node's record, which
+// worker runs it, and which mailbox reaches it.
+package group
+
+import (
+	"strconv"
+
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// A Number names a group in mail. The catalog hands them out from 1.
+type Number uint32
+
+// A Node is one of a group's durable identities, numbered from 1.
+type Node uint8
+
+// MaxNodes is the size of the largest group.
+const MaxNodes = 5
+
+// A Group is one Raft group. Name, Number and Shards never change.
+type Group struct {
+	Name   string `json:"name"`
+	Number Number `json:"number"`
+	Shards []int  `json:"shards"` // Shards[i] holds the record of node i+1
+	Crew   Crew   `json:"crew"`   // see CrewOf
+}
+
+// Catalog is the group that lists all the others. It is found without a lookup,
+// and its name is one that no client can ask for.
+var Catalog = Group{Name: "$catalog", Shards: []int{0, 1, 2, 3, 4}}
+
+// Size returns the number of nodes.
+func (g Group) Size() int { return len(g.Shards) }
+
+// Quorum returns the size of a majority.
+func (g Group) Quorum() int { return len(g.Shards)/2 + 1 }
+
+// Has reports whether n is one of the group's nodes.
+func (g Group) Has(n Node) bool { return n >= 1 && int(n) <= len(g.Shards) }
+
+var nodes = [MaxNodes]Node{1, 2, 3, 4, 5}
+
+// Nodes lists the group's nodes. The caller must not change the list.
+func (g Group) Nodes() []Node { return nodes[:len(g.Shards)] }
+
+// Shard returns the shard that holds n's record.
+func (g Group) Shard(n Node) int { return g.Shards[n-1] }
+
+// Partition returns the name of n's partition in its shard.
+func (g Group) Partition(n Node) string { return g.Name + "/" + strconv.Itoa(int(n)) }
+
+// Slot returns where n runs.
+func (g Group) Slot(n Node) Slot { return Slot{g.Crew, n} }
+
+// A Crew is the set of workers that run a run of groups together: one worker
+// for each node number. With one node a worker, each group has its own crew.
+type Crew uint32
+
+// CrewOf returns the crew of a group. The catalog has crew 0 to itself.
+func CrewOf(n Number, nodesPerWorker int) Crew {
+	return Crew((int(n) + nodesPerWorker - 1) / nodesPerWorker)
+}
+
+// Lane returns the lane of all mail to, from and within the crew.
+func (c Crew) Lane() mailbox.Lane { return mailbox.Lane(c) }
+
+// Beats is how many shares the crews are divided into among the keepers.
+const Beats = 256
+
+// Beat returns the share that the crew belongs to.
+func (c Crew) Beat() int { return int(c % Beats) }
+
+// Keeper returns the address of whichever keeper staffs the crew.
+func (c Crew) Keeper() mailbox.Address {
+	return mailbox.Address{Lane: c.Lane(), Name: "keeper-" + strconv.Itoa(c.Beat())}
+}
+
+// A Slot is one worker's job: node Node of every group in Crew. Workers come
+// and go, and the slot keeps its mailbox.
+type Slot struct {
+	Crew Crew `json:"crew"`
+	Node Node `json:"node"`
+}
+
+func (s Slot) String() string {
+	return "slot-" + strconv.Itoa(int(s.Crew)) + "-" + strconv.Itoa(int(s.Node))
+}
+
+// Address returns the slot's mailbox.
+func (s Slot) Address() mailbox.Address {
+	return mailbox.Address{Lane: s.Crew.Lane(), Name: s.String()}
+}

@@ -1,0 +1,47 @@
+// Package invocation is all that a worker is told when it is started.
+package invocation
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// Version is the version of Payload's format.
+const Version = 1
+
+// A Payload is the JSON that a keeper gives the platform for a worker. It holds
+// secrets, so it travels on standard input and never in a log.
+type Payload struct {
+	Version int             `json:"version"`
+	Orders  Orders          `json:"orders"`
+	Store   json.RawMessage `json:"store"` // how to reach the shards
+	Mail    json.RawMessage `json:"mail"`  // how to reach the mailbox servers
+}
+
+// Orders say which nodes to run.
+type Orders struct {
+	Invocation  string       `json:"invocation"` // unique; duplicate launches share it
+	Slot        group.Slot   `json:"slot"`
+	Assignments []Assignment `json:"assignments"`
+	// Relieve says that the slot's worker is believed alive, and should be
+	// asked to hand each node over before that node is claimed.
+	Relieve   bool          `json:"relieve,omitempty"`
+	Retention time.Duration `json:"retention"` // of each group's history
+}
+
+// An Assignment is one node to run. The keeper fixes the bid, so that a launch
+// that is repeated or late loses instead of evicting a healthy worker.
+type Assignment struct {
+	Group       group.Group       `json:"group"`
+	Incarnation store.Incarnation `json:"incarnation"`
+}
+
+// The stand-in platform tells a worker about itself through its environment.
+const (
+	EnvWorker   = "MAYFLY_WORKER"   // the process's name
+	EnvHost     = "MAYFLY_HOST"     // its machine's name
+	EnvDeadline = "MAYFLY_DEADLINE" // when it will be killed, in Unix milliseconds
+)

@@ -1,0 +1,170 @@
+// Package loop is all that Mayfly's pure cores know of time and chance.
+//
+// A core is a set of callbacks that run one at a time. It owns no clock,
+// goroutine or socket: a driver tells its [Loop] what time it is and what has
+// happened. [Runner] drives it from the real world; the simulator drives the
+// same code from a seed.
+package loop
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"time"
+)
+
+// A Loop schedules callbacks. It is not safe for concurrent use.
+type Loop struct {
+	*schedule
+	parent *Loop
+	closed bool
+}
+
+type schedule struct {
+	now      time.Duration
+	wall     int64
+	rand     *rand.Rand
+	timers   timers
+	armed    uint64 // breaks ties between timers, so that runs replay
+	deferred []deferred
+}
+
+type deferred struct {
+	owner *Loop
+	f     func()
+}
+
+// New returns a loop whose random numbers follow from seed.
+func New(seed uint64) *Loop {
+	return &Loop{schedule: &schedule{rand: rand.New(rand.NewPCG(seed, 0x6d6179666c79))}}
+}
+
+// Child returns a view of the loop that can be closed on its own. It is how a
+// core cancels a job: nothing scheduled through the child runs after that.
+func (l *Loop) Child() *Loop { return &Loop{schedule: l.schedule, parent: l} }
+
+// Close cancels all that was scheduled through l and its children.
+func (l *Loop) Close() { l.closed = true }
+
+// Closed reports whether l or an ancestor has been closed.
+func (l *Loop) Closed() bool { return l.closed || l.parent != nil && l.parent.Closed() }
+
+// Now returns the monotonic time at which this turn began.
+func (l *Loop) Now() time.Duration { return l.now }
+
+// Wall returns this machine's opinion of the time, in Unix milliseconds.
+func (l *Loop) Wall() int64 { return l.wall }
+
+// Rand returns the loop's source of chance.
+func (l *Loop) Rand() *rand.Rand { return l.rand }
+
+// Jitter returns a random duration from d to 1.5 d.
+func (l *Loop) Jitter(d time.Duration) time.Duration {
+	return d + time.Duration(l.rand.Int64N(int64(d)/2+1))
+}
+
+// Defer runs f at the end of this turn, after its events and timers. Work that
+// gains from batching waits there.
+func (l *Loop) Defer(f func()) { l.deferred = append(l.deferred, deferred{l, f}) }
+
+// After runs f once d has passed.
+func (l *Loop) After(d time.Duration, f func()) *Timer {
+	t := l.NewTimer(f)
+	t.Reset(d)
+	return t
+}
+
+// Turn is for drivers. It sets the clocks, then runs the events, the timers
+// that are due, and what those deferred.
+func (l *Loop) Turn(now time.Duration, wall int64, events ...func()) {
+	l.now, l.wall = now, wall
+	for _, f := range events {
+		f()
+	}
+	for len(l.timers) > 0 && l.timers[0].at <= now {
+		if t := heap.Pop(&l.timers).(*Timer); !t.owner.Closed() {
+			t.f()
+		}
+	}
+	for i := 0; i < len(l.deferred); i++ {
+		if d := l.deferred[i]; !d.owner.Closed() {
+			d.f()
+		}
+	}
+	clear(l.deferred)
+	l.deferred = l.deferred[:0]
+}
+
+// Next is for drivers. It returns when the next timer is due.
+func (l *Loop) Next() (at time.Duration, ok bool) {
+	if len(l.timers) == 0 {
+		return 0, false
+	}
+	return l.timers[0].at, true
+}
+
+// A Timer runs one callback each time it is set.
+type Timer struct {
+	owner *Loop
+	f     func()
+	at    time.Duration
+	order uint64
+	index int // in the heap, or -1
+}
+
+// NewTimer returns a timer that is not yet set.
+func (l *Loop) NewTimer(f func()) *Timer { return &Timer{owner: l, f: f, index: -1} }
+
+// Active reports whether the timer is set.
+func (t *Timer) Active() bool { return t.index >= 0 }
+
+// Reset sets the timer to run after d, in place of any earlier setting.
+func (t *Timer) Reset(d time.Duration) {
+	s := t.owner.schedule
+	s.armed++
+	t.at, t.order = s.now+d, s.armed
+	if t.Active() {
+		heap.Fix(&s.timers, t.index)
+	} else {
+		heap.Push(&s.timers, t)
+	}
+}
+
+// Within sets the timer to run after d, unless it is set to run sooner.
+func (t *Timer) Within(d time.Duration) {
+	if !t.Active() || t.at > t.owner.now+d {
+		t.Reset(d)
+	}
+}
+
+// Stop unsets the timer.
+func (t *Timer) Stop() {
+	if t.Active() {
+		heap.Remove(&t.owner.timers, t.index)
+	}
+}
+
+type timers []*Timer
+
+func (h timers) Len() int { return len(h) }
+
+func (h timers) Less(i, j int) bool {
+	return h[i].at < h[j].at || h[i].at == h[j].at && h[i].order < h[j].order
+}
+
+func (h timers) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *timers) Push(x any) {
+	t := x.(*Timer)
+	t.index = len(*h)
+	*h = append(*h, t)
+}
+
+func (h *timers) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h, t.index = nil, (*h)[:last], -1
+	return t
+}

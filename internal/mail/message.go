@@ -1,0 +1,165 @@
+// Package mail defines every message that travels through a mailbox, and packs
+// messages into letters.
+package mail
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/record"
+	"github.com/ferrybook/mayfly/internal/snapshot"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Message is a pointer to one of this package's message types.
+type Message interface{ kind() kind }
+
+// A Peer message goes from one node of a group to another.
+type Peer struct {
+	Group       group.Number
+	From        group.Node
+	Incarnation store.Incarnation
+	Signal      Signal
+	Raft        *raftpb.Message // with SignalRaft
+	Term        uint64          // with SignalRaise
+	Epoch       uint64          // with a vote: the voter's epoch
+	Root        snapshot.Root   // from a leader: its snapshot
+	// Wall is the sender's clock, Sent its monotonic time, and Echo the latest
+	// Sent that it has had from the receiver. Echo bounds how stale Wall is.
+	Wall       int64
+	Sent, Echo time.Duration
+}
+
+// A Signal says what a Peer message is for. Only SignalRaft and SignalRaise
+// bear on safety: the rest are hints, which can cost an election at worst.
+type Signal uint8
+
+const (
+	SignalRaft   Signal = iota
+	SignalRaise         // store Term: the sender is rejoining
+	SignalHello         // the sender has just started
+	SignalPing          // to a leader: are you there?
+	SignalPong          // yes, and leading
+	SignalWarm          // from a leader: load the state, you are next
+	SignalWarmed        // loaded
+)
+
+// A Verb says what a Request asks for.
+type Verb uint8
+
+const (
+	Write   Verb = iota + 1 // apply Command
+	Read                    // query Command.Scope with Command.Body
+	History                 // list Limit decisions from index From
+	Nudge                   // the leader is not answering: test it, and say who leads
+)
+
+// A Request goes from a courier to a node.
+type Request struct {
+	Group   group.Number
+	Courier string // the mailbox for the reply; never reused
+	Serial  uint64 // unique to Courier
+	Verb    Verb
+	state.Command
+	From  uint64
+	Limit int
+}
+
+// A Verdict says whether a Reply carries an outcome.
+type Verdict uint8
+
+const (
+	Answered  Verdict = iota + 1
+	Elsewhere         // ask Leader; a write may or may not have taken effect
+	Busy              // refused for overload
+)
+
+// A Reply goes from a node to a courier.
+type Reply struct {
+	Group   group.Number
+	Serial  uint64
+	Verdict Verdict
+	Leader  group.Node // who leads Term, as far as the sender knows
+	Term    uint64
+	state.Outcome
+}
+
+// A Role is what a node is doing, as the admin API names it.
+type Role string
+
+const (
+	Recovering Role = "recovering" // claiming, reading its record or rejoining
+	Follower   Role = "follower"
+	Candidate  Role = "candidate"
+	Leader     Role = "leader"
+)
+
+// ReportEvery is how often a worker reports when nothing has changed.
+const ReportEvery = time.Second
+
+// A Report goes from a worker to its keeper: when it starts, soon after a node
+// changes role, on a RollCall, and every ReportEvery.
+type Report struct {
+	Slot       group.Slot
+	Worker     string // the platform's name for the process
+	Invocation string // the keeper's name for the launch; duplicates share it
+	Host       string
+	Age, Life  time.Duration // since the process began, and until it is killed
+	Letters    uint64        // sent so far
+	Messages   uint64        // in those letters
+	// Nodes lists what the worker runs or is about to claim. A node that has
+	// been fenced or handed over is left out, and a worker with none exits.
+	Nodes []NodeReport
+}
+
+// A NodeReport describes one node. Counters start at zero with each worker.
+type NodeReport struct {
+	Group       group.Number
+	Incarnation store.Incarnation // 0 until it has claimed
+	Role        Role
+	Term        uint64
+	Commit      uint64 // log position
+	Serving     bool   // it leads, has committed in its term, and its writes are not stuck
+	record.Meter
+	BytesLogged   uint64
+	BytesToVote   uint64 // read from the store before it could vote
+	BytesToAnswer uint64 // read between its latest loading of the state and its first answer
+}
+
+// An Exit goes from a launcher to a keeper when a worker's process has ended.
+type Exit struct {
+	Slot               group.Slot
+	Worker, Invocation string
+	Clean              bool // it left by itself, with no node to run
+}
+
+// A Gone goes from a keeper to a crew's slots: the worker that ran Node is
+// dead. It is a hint.
+type Gone struct {
+	Node group.Node
+}
+
+// A RollCall goes from a keeper to a slot, and asks for a Report at once.
+type RollCall struct{}
+
+// A Relieve goes from a successor to its own slot, and asks whoever else is
+// there to hand over. It is repeated until the successor has every node.
+type Relieve struct {
+	Invocation string
+	// Upto is the incarnation that the successor will bid for, by group. Only
+	// holders of a lower one hand over, so a late letter evicts nobody.
+	Upto map[group.Number]store.Incarnation
+}
+
+// A Relieved answers a Relieve: the node has stopped, and may be claimed.
+type Relieved struct {
+	Group group.Number
+}
+
+// An Alive goes from a keeper to the other keepers.
+type Alive struct {
+	Keeper string
+}

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Trace watches nodes from outside, and changes nothing. The simulator checks
+// its invariants through one.
+type Trace interface {
+	// Led is told when an incarnation becomes the leader of a term.
+	Led(who Who, term uint64)
+	// Committed is told of each entry that a node applies.
+	Committed(who Who, position, term uint64, data []byte)
+	// Decided is told of each command that a node applies, with its outcome.
+	Decided(who Who, position uint64, i int, c state.Command, o state.Outcome)
+	// Reached is told when a node takes a rare path.
+	Reached(who Who, path string)
+}
+
+// Who identifies one incarnation of a node.
+type Who struct {
+	Group group.Number
+	Node  group.Node
+	Claim store.Claim
+}

@@ -1,0 +1,40 @@
+package snapshot
+
+import "github.com/ferrybook/mayfly/internal/codec"
+
+// A TableID names an immutable table. Maker is drawn at random for each claim,
+// so a name is never reused, even after a shard is rolled back, and means the
+// same bytes in every node's partition.
+type TableID struct {
+	Maker  uint64
+	Serial uint32
+	Pieces uint16 // how many store items the table takes
+}
+
+// A Root points at a snapshot: the state after the log entry at Position, whose
+// term is Term. The zero Root is the empty state.
+type Root struct {
+	Position, Term uint64
+	Manifest       TableID
+}
+
+// Encode appends the root to w.
+func (r Root) Encode(w *codec.Writer) {
+	w.Uint(r.Position)
+	if r.Position == 0 {
+		return
+	}
+	w.Uint(r.Term)
+	w.Fixed(r.Manifest.Maker)
+	w.Uint(uint64(r.Manifest.Serial))
+	w.Uint(uint64(r.Manifest.Pieces))
+}
+
+// DecodeRoot undoes Root.Encode.
+func DecodeRoot(r *codec.Reader) Root {
+	position := r.Uint()
+	if position == 0 {
+		return Root{}
+	}
+	return Root{position, r.Uint(), TableID{r.Fixed(), uint32(r.Uint()), uint16(r.Uint())}}
+}

@@ -1,0 +1,176 @@
+// Package store is the contract between a node and the place where its record
+// lives. A store knows fences, not Raft: it keeps partitions of ordered keys,
+// and lets only the newest claim on a partition write to it.
+//
+// Every call touches one partition and has one of three outcomes, named by the
+// caller's next move:
+//
+//   - nil: the call took effect and is on disk.
+//   - [ErrFenced], [ErrRestarted] or [ErrInvalid]: it did not, and repeating it
+//     will not help.
+//   - any other error: unknown. The call may have taken effect, or may yet do
+//     so at any later time. Repeat it with the same bytes.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// A Boot names one run of a shard. It is random, never zero, and changes
+// whenever the shard's data could have been lost or rolled back, which for an
+// ordinary disk means at every start.
+type Boot uint64
+
+// An Incarnation numbers the claims on one partition, from 1.
+type Incarnation uint64
+
+// A Bid asks for a claim. It wins if Incarnation is above the partition's
+// counter, which it then replaces. Token is random, so that a bidder who
+// repeats a bid that already won is told so, and a rival is not.
+type Bid struct {
+	Partition   string
+	Incarnation Incarnation
+	Token       uint64
+}
+
+// A Claim authorizes writes to Partition until a higher bid wins or the shard
+// restarts.
+type Claim struct {
+	Partition   string
+	Boot        Boot
+	Incarnation Incarnation
+}
+
+// An Item is one key and its value.
+type Item struct{ Key, Value []byte }
+
+// A Batch is applied whole or not at all. No key may appear in it twice. An
+// empty batch only tests the claim.
+type Batch struct {
+	Puts    []Item
+	Deletes [][]byte
+}
+
+// A Query asks for the items with From <= key < To, in key order. An empty To
+// means no upper bound.
+type Query struct {
+	Partition string
+	From, To  []byte
+	Last      bool // only the last item of the range
+	KeysOnly  bool // leave the values out
+	// MaxBytes ends the page after the item that reaches it, so a page always
+	// makes progress. Zero, or anything above MaxPage, means MaxPage.
+	MaxBytes int
+}
+
+// Key returns the query for exactly one key.
+func Key(partition string, key []byte) Query {
+	return Query{Partition: partition, From: key, To: After(key)}
+}
+
+// After returns the first key that sorts after key.
+func After(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
+
+// A Page answers a Query. It holds every write that finished before the read
+// began, and nothing that is not yet on disk.
+type Page struct {
+	Boot        Boot
+	Incarnation Incarnation // the partition's counter; 0 if it was never claimed
+	Items       []Item
+	More        bool // the range may go on after the last item
+}
+
+// Limits that every store accepts and enforces. They fit what a cloud store can
+// do in one call.
+const (
+	MaxPartition = 128     // bytes in a partition's name
+	MaxKey       = 128     // bytes in a key
+	MaxOps       = 96      // puts and deletes in a batch
+	MaxBatch     = 4 << 20 // bytes of keys and values in a batch
+	MaxPage      = 2 << 20 // see Query.MaxBytes
+)
+
+var (
+	// ErrFenced means that a higher incarnation has claimed the partition. Stop.
+	ErrFenced = errors.New("store: fenced by a newer incarnation")
+	// ErrRestarted means that the claim is from an earlier boot of the shard.
+	// The holder may bid again, and must forget all that it knew of the record.
+	ErrRestarted = errors.New("store: shard restarted since the claim")
+	// ErrInvalid means that the call breaks a limit.
+	ErrInvalid = errors.New("store: invalid call")
+)
+
+// A Store is one shard. It is safe for concurrent use. Neither side may change
+// a slice after passing it to the other.
+type Store interface {
+	// Claim returns ErrFenced if the bid loses. The counter is never deleted.
+	Claim(ctx context.Context, b Bid) (Claim, error)
+	// Write checks the claim and applies the batch in one atomic step.
+	Write(ctx context.Context, c Claim, b Batch) error
+	// Read is linearizable, and needs no claim.
+	Read(ctx context.Context, q Query) (Page, error)
+	Close() error
+}
+
+// Timeout is how long a call through [Shards] waits for its shard.
+const Timeout = 1500 * time.Millisecond
+
+// Shards reaches every shard of a cluster, by number, without blocking. Each
+// call ends in exactly one call of done, never before the method has returned
+// to a caller on the same goroutine, and with an unknown outcome if the shard
+// stays silent for [Timeout].
+type Shards interface {
+	Claim(shard int, b Bid, done func(Claim, error))
+	Write(shard int, c Claim, b Batch, done func(error))
+	Read(shard int, q Query, done func(Page, error))
+}
+
+// Size returns the bytes of keys and values in the batch.
+func (b Batch) Size() int {
+	n := size(b.Puts)
+	for _, key := range b.Deletes {
+		n += len(key)
+	}
+	return n
+}
+
+// Size returns the bytes of keys and values in the page.
+func (p Page) Size() int { return size(p.Items) }
+
+func size(items []Item) (n int) {
+	for _, it := range items {
+		n += len(it.Key) + len(it.Value)
+	}
+	return n
+}
+
+// Check returns an error that wraps ErrInvalid if the batch breaks a limit.
+func (b Batch) Check() error {
+	if ops := len(b.Puts) + len(b.Deletes); ops > MaxOps {
+		return fmt.Errorf("%w: %d operations in a batch", ErrInvalid, ops)
+	}
+	if n := b.Size(); n > MaxBatch {
+		return fmt.Errorf("%w: %d bytes in a batch", ErrInvalid, n)
+	}
+	for _, it := range b.Puts {
+		if err := checkKey(it.Key); err != nil {
+			return err
+		}
+	}
+	for _, key := range b.Deletes {
+		if err := checkKey(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkKey(key []byte) error {
+	if len(key) == 0 || len(key) > MaxKey {
+		return fmt.Errorf("%w: key of %d bytes", ErrInvalid, len(key))
+	}
+	return nil
+}
