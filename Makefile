@@ -1,0 +1,13 @@
+# Only Go and make are needed.
+
+.PHONY: build test lint
+
+build:
+	CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+test:
+	go test ./...
+
+lint:
+	go vet ./...
+	go tool staticcheck ./...

@@ -1,0 +1,46 @@
+// Command mayfly starts, inspects, loads and tests a Mayfly cluster, and books
+// seats on one.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := rootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "mayfly:", err)
+		os.Exit(1)
+	}
+}
+
+// rootCommand returns the whole command tree. A command does its work in RunE,
+// returns its error instead of exiting, and stops when cmd.Context() is done.
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "mayfly",
+		Short:         "A replicated log whose nodes outlive the workers that run them",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w\nSee '%s --help'", err, cmd.CommandPath())
+	})
+	cobra.EnableCommandSorting = false
+
+	// Running a cluster.
+
+	// Booking seats.
+
+	// Loading and testing.
+
+	return root
+}

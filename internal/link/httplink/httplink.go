@@ -1,0 +1,186 @@
+// Package httplink is JSON over HTTP on a [link.Security]: how the servers of a
+// cluster are asked for their views and told what to do.
+package httplink
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/link"
+)
+
+// Bounds on the JSON that either side reads.
+const (
+	maxRequest = 16 << 20
+	maxAnswer  = 256 << 20
+)
+
+// A Problem is an RFC 9457 problem document, and the error that a [Client]
+// returns for one.
+type Problem struct {
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Code   string `json:"code"`
+	Detail string `json:"detail,omitempty"`
+}
+
+func (p *Problem) Error() string {
+	if p.Detail == "" {
+		return fmt.Sprintf("%d %s", p.Status, p.Title)
+	}
+	return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Code)
+}
+
+// Refuse answers with a problem document.
+func Refuse(w http.ResponseWriter, status int, code, detail string) {
+	w.Header().Set("Content-Type", "application/problem+json")
+	switch status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		w.Header().Set("Retry-After", "1")
+	}
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(Problem{http.StatusText(status), status, code, detail})
+}
+
+// Answer answers with v as JSON.
+func Answer(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(v)
+}
+
+// Decode reads the request's JSON into v. If it cannot, it refuses the request
+// and returns false.
+func Decode(w http.ResponseWriter, r *http.Request, v any) bool {
+	dec := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest))
+	dec.DisallowUnknownFields()
+	if err := dec.Decode(v); err != nil {
+		Refuse(w, http.StatusBadRequest, "bad_request", "the body is not what this call takes: "+err.Error())
+		return false
+	}
+	return true
+}
+
+// Guard lets through only the requests that bear the link's token.
+func Guard(s link.Security, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+		if !s.Admits(token) {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			Refuse(w, http.StatusUnauthorized, "unauthorized", "the bearer token is missing or wrong")
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Profile adds Go's profiler to mux, under /debug/pprof/.
+func Profile(mux *http.ServeMux) {
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+}
+
+// Serve serves mux, and the profiler, behind the link's token until ctx is done.
+func Serve(ctx context.Context, addr string, s link.Security, mux *http.ServeMux) error {
+	Profile(mux)
+	return ServeUnguarded(ctx, addr, s, Guard(s, mux))
+}
+
+// ServeUnguarded is Serve for a handler that calls [Guard] itself, because some
+// of its paths are open to all.
+func ServeUnguarded(ctx context.Context, addr string, s link.Security, h http.Handler) error {
+	l, err := s.Listen(addr)
+	if err != nil {
+		return err
+	}
+	srv := &http.Server{
+		Handler:           h,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+	}
+	defer context.AfterFunc(ctx, func() { srv.Close() })()
+	if err := srv.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// A Client calls any server on one link. It is safe for concurrent use.
+type Client struct {
+	http   *http.Client
+	scheme string
+	token  string
+}
+
+// NewClient returns a client that presents the link's token.
+func NewClient(s link.Security) (*Client, error) {
+	cfg, err := s.ClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	scheme := "http://"
+	if cfg != nil {
+		scheme = "https://"
+	}
+	transport := &http.Transport{TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute}
+	return &Client{&http.Client{Transport: transport}, scheme, s.Token}, nil
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Get is Do without a request body.
+func (c *Client) Get(ctx context.Context, addr, path string, out any) error {
+	return c.Do(ctx, http.MethodGet, addr, path, nil, out)
+}
+
+// Do sends in to the server at addr (host:port) and decodes its answer into out.
+// Either may be nil. A refusal is a [*Problem].
+func (c *Client) Do(ctx context.Context, method, addr, path string, in, out any) error {
+	var body io.Reader
+	if in != nil {
+		data, err := json.Marshal(in)
+		if err != nil {
+			return err
+		}
+		body = bytes.NewReader(data)
+	}
+	resp, err := c.Open(ctx, method, addr, path, body)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	answer := io.LimitReader(resp.Body, maxAnswer)
+	defer io.Copy(io.Discard, answer) // so that the connection is used again
+	if resp.StatusCode/100 != 2 {
+		p := &Problem{Title: http.StatusText(resp.StatusCode), Status: resp.StatusCode}
+		json.NewDecoder(answer).Decode(p) // the status says enough if this fails
+		return p
+	}
+	if out == nil {
+		return nil
+	}
+	return json.NewDecoder(answer).Decode(out)
+}
+
+// Open makes a call whose answer need not be JSON. The caller closes its body.
+func (c *Client) Open(ctx context.Context, method, addr, path string, body io.Reader) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.scheme+addr+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if c.token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	return c.http.Do(req)
+}
