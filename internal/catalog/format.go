@@ -1,0 +1,131 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/internal/group"
+)
+
+// ErrInvalid means that a group cannot be created as asked. Nothing changed.
+var ErrInvalid = errors.New("invalid group")
+
+// ValidName reports whether name matches [A-Za-z0-9_-]{1,64}.
+func ValidName(name string) bool {
+	return len(name) >= 1 && len(name) <= 64 && !strings.ContainsFunc(name, func(c rune) bool {
+		return !('a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || c == '_' || c == '-')
+	})
+}
+
+// A creation is the catalog's only command. It carries the cluster's shape,
+// because applying it must not depend on any worker's configuration.
+type creation struct {
+	replicas, nodesPerWorker int
+	hosts                    []int // a number for each shard's machine
+	names                    []string
+}
+
+const opCreate = 1
+
+func (c creation) check() error {
+	switch {
+	case c.replicas != 1 && c.replicas != 3 && c.replicas != 5:
+		return fmt.Errorf("%w: %d replicas, where there must be 1, 3 or 5", ErrInvalid, c.replicas)
+	case c.replicas > len(c.hosts):
+		return fmt.Errorf("%w: %d replicas on %d store shards", ErrInvalid, c.replicas, len(c.hosts))
+	case c.nodesPerWorker < 1:
+		return fmt.Errorf("%w: %d nodes a worker", ErrInvalid, c.nodesPerWorker)
+	}
+	for _, name := range c.names {
+		if !ValidName(name) {
+			return fmt.Errorf("%w: the name %.80q is not 1 to 64 letters, digits, _ or -", ErrInvalid, name)
+		}
+	}
+	return nil
+}
+
+func (c creation) encode() []byte {
+	w := codec.Writer{opCreate}
+	w.Uint(uint64(c.replicas))
+	w.Uint(uint64(c.nodesPerWorker))
+	writeInts(&w, c.hosts)
+	for _, name := range c.names {
+		w.String(name)
+	}
+	return w
+}
+
+func decodeCreation(command []byte) (creation, error) {
+	r := codec.NewReader(command)
+	if r.Byte() != opCreate {
+		r.Fail()
+	}
+	c := creation{replicas: readInt(&r), nodesPerWorker: readInt(&r), hosts: readInts(&r)}
+	for r.Len() > 0 {
+		c.names = append(c.names, r.String())
+	}
+	if err := r.Err(); err != nil {
+		return creation{}, err
+	}
+	return c, c.check()
+}
+
+func (h head) encode() []byte {
+	var w codec.Writer
+	w.Uint(uint64(h.last))
+	w.Uint(uint64(h.crew))
+	writeInts(&w, h.shards)
+	writeInts(&w, h.load)
+	return w
+}
+
+func decodeHead(stored []byte) (head, error) {
+	if len(stored) == 0 {
+		return head{}, nil
+	}
+	r := codec.NewReader(stored)
+	h := head{last: group.Number(r.Uint()), crew: group.Crew(r.Uint()), shards: readInts(&r), load: readInts(&r)}
+	return h, r.Err()
+}
+
+func encodeEntry(g group.Group) []byte {
+	var w codec.Writer
+	w.String(g.Name)
+	w.Uint(uint64(g.Number))
+	writeInts(&w, g.Shards)
+	return w
+}
+
+// decodePage reads entries that must be numbered from first on.
+func decodePage(page []byte, first group.Number) ([]group.Group, error) {
+	var groups []group.Group
+	r := codec.NewReader(page)
+	for next := first; r.Len() > 0; next++ {
+		g := group.Group{Name: r.String(), Number: group.Number(r.Uint()), Shards: readInts(&r)}
+		if g.Number != next || g.Size() < 1 || g.Size() > group.MaxNodes {
+			r.Fail()
+		}
+		groups = append(groups, g)
+	}
+	return groups, r.Err()
+}
+
+func writeInts(w *codec.Writer, list []int) {
+	w.Uint(uint64(len(list)))
+	for _, v := range list {
+		w.Uint(uint64(v))
+	}
+}
+
+func readInts(r *codec.Reader) []int {
+	list := make([]int, r.Count())
+	for i := range list {
+		list[i] = readInt(r)
+	}
+	return list
+}
+
+func readInt(r *codec.Reader) int { return int(min(r.Uint(), math.MaxInt32)) }
