@@ -15,7 +15,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 )
 
@@ -126,51 +125,4 @@ type Shards interface {
 	Claim(shard int, b Bid, done func(Claim, error))
 	Write(shard int, c Claim, b Batch, done func(error))
 	Read(shard int, q Query, done func(Page, error))
-}
-
-// Size returns the bytes of keys and values in the batch.
-func (b Batch) Size() int {
-	n := size(b.Puts)
-	for _, key := range b.Deletes {
-		n += len(key)
-	}
-	return n
-}
-
-// Size returns the bytes of keys and values in the page.
-func (p Page) Size() int { return size(p.Items) }
-
-func size(items []Item) (n int) {
-	for _, it := range items {
-		n += len(it.Key) + len(it.Value)
-	}
-	return n
-}
-
-// Check returns an error that wraps ErrInvalid if the batch breaks a limit.
-func (b Batch) Check() error {
-	if ops := len(b.Puts) + len(b.Deletes); ops > MaxOps {
-		return fmt.Errorf("%w: %d operations in a batch", ErrInvalid, ops)
-	}
-	if n := b.Size(); n > MaxBatch {
-		return fmt.Errorf("%w: %d bytes in a batch", ErrInvalid, n)
-	}
-	for _, it := range b.Puts {
-		if err := checkKey(it.Key); err != nil {
-			return err
-		}
-	}
-	for _, key := range b.Deletes {
-		if err := checkKey(key); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func checkKey(key []byte) error {
-	if len(key) == 0 || len(key) > MaxKey {
-		return fmt.Errorf("%w: key of %d bytes", ErrInvalid, len(key))
-	}
-	return nil
 }
