@@ -1,0 +1,2 @@
+// Package admin serves the admin API.
+package admin

@@ -1,0 +1,141 @@
+package admin
+
+// The words of the admin API. Times are Unix milliseconds.
+
+// Routes answers GET /v1/routes.
+type Routes struct {
+	Routes []Route `json:"routes"`
+}
+
+// A Route is one group, as its keeper last heard of it. It answers GET and PUT
+// /v1/routes/{route}.
+type Route struct {
+	Route   string `json:"route"`
+	Term    uint64 `json:"term"`
+	Leader  int    `json:"leader"`  // 0 when there is none
+	Serving bool   `json:"serving"` // the leader has committed in its term, and its writes land
+	Nodes   []Node `json:"nodes"`
+}
+
+// Absent is the role of a node that no worker runs. The others are mail.Role's.
+const Absent = "absent"
+
+// A Node is one of a route's nodes.
+type Node struct {
+	Node        int    `json:"node"`
+	Incarnation uint64 `json:"incarnation"`
+	Term        uint64 `json:"term"`
+	Role        string `json:"role"`
+	Worker      string `json:"worker"`      // a Process.ID; empty while absent
+	StoreShard  string `json:"store_shard"` // a Process.ID
+
+	Host   string `json:"host,omitempty"`    // the worker's machine
+	AgeMS  int64  `json:"age_ms,omitempty"`  // how long the worker has lived
+	LifeMS int64  `json:"life_ms,omitempty"` // how long it has left
+	Commit uint64 `json:"commit,omitempty"`  // a log position
+
+	// What this incarnation has done.
+	StoreReads    uint64 `json:"store_reads,omitempty"`
+	StoreWrites   uint64 `json:"store_writes,omitempty"`
+	BytesRead     uint64 `json:"bytes_read,omitempty"`
+	BytesWritten  uint64 `json:"bytes_written,omitempty"`
+	BytesLogged   uint64 `json:"bytes_logged,omitempty"`
+	BytesToVote   uint64 `json:"bytes_to_vote,omitempty"`   // read before it could vote
+	BytesToAnswer uint64 `json:"bytes_to_answer,omitempty"` // read before its first answer as leader
+}
+
+// Processes answers GET /v1/processes.
+type Processes struct {
+	Processes []Process `json:"processes"`
+	// Unreachable names the machines that did not answer. Their processes are
+	// not listed.
+	Unreachable []string `json:"unreachable,omitempty"`
+}
+
+// The kinds of process.
+const (
+	KindWorker   = "worker"
+	KindStore    = "store"
+	KindMailbox  = "mailbox"
+	KindGateway  = "gateway"
+	KindLauncher = "launcher"
+	KindKeeper   = "keeper"
+	// KindUp is `mayfly up` itself. It appears in Totals only.
+	KindUp = "up"
+)
+
+// A Process is one running process. A server keeps its ID when it is restarted;
+// no two workers ever share one.
+type Process struct {
+	ID        string `json:"id"`
+	Kind      string `json:"kind"`
+	Host      string `json:"host"`
+	PID       int    `json:"pid"`
+	StartedAt int64  `json:"started_at"`
+	DataDir   string `json:"data_dir,omitempty"`
+	Address   string `json:"address,omitempty"`  // a gateway's host:port
+	Deadline  int64  `json:"deadline,omitempty"` // when a worker will be killed
+	Restarts  int    `json:"restarts,omitempty"` // of a server, since `up` started
+}
+
+// A Signal is the body of POST /v1/processes/{id}/signal.
+type Signal struct {
+	Signal string `json:"signal"` // KILL, STOP or CONT
+	// DownMS, with KILL, is how long a server stays dead. Its data_dir may be
+	// changed meanwhile; CONT ends the wait early.
+	DownMS int64 `json:"down_ms,omitempty"`
+}
+
+// Signals is the body of POST /v1/signals, which signals many processes together.
+type Signals struct {
+	IDs []string `json:"ids"`
+	Signal
+}
+
+// Signalled answers POST /v1/signals.
+type Signalled struct {
+	Signalled []string `json:"signalled"` // the rest were gone, or out of reach
+}
+
+// Totals answers GET /v1/totals. Counters run from the start of each machine's
+// `up` and include processes that have ended, so the difference between two
+// answers is what happened between them.
+type Totals struct {
+	At       int64 `json:"at"`
+	Machines int   `json:"machines"`
+	// Unreachable names the machines that did not answer. Their last known
+	// figures are counted.
+	Unreachable []string         `json:"unreachable,omitempty"`
+	Kinds       map[string]Usage `json:"kinds"` // by kind of process
+	Counters    Counters         `json:"counters"`
+}
+
+// Usage is what the processes of one kind use.
+type Usage struct {
+	Processes   int     `json:"processes"`
+	CPUSeconds  float64 `json:"cpu_seconds"`
+	MemoryBytes int64   `json:"memory_bytes"` // shared pages are counted once
+	// PeakBytes is the most that any one of them has had resident.
+	PeakBytes int64 `json:"peak_bytes"`
+}
+
+// Counters are counts that only grow, by name.
+type Counters map[string]uint64
+
+// The names of Counters. /metrics has each as mayfly_NAME_total.
+const (
+	StoreClaims         = "store_claims"
+	StoreReads          = "store_reads"
+	StoreWrites         = "store_writes"
+	StoreRejectedWrites = "store_rejected_writes" // from a fenced incarnation
+	StoreReadBytes      = "store_read_bytes"
+	StoreWrittenBytes   = "store_written_bytes"
+	MailLetters         = "mail_letters"  // carried by the mailbox servers
+	MailMessages        = "mail_messages" // sent by workers; a letter holds one or more
+	LoggedBytes         = "logged_bytes"  // added to logs, summed over nodes
+	WorkersStarted      = "workers_started"
+	WorkersKilled       = "workers_killed" // by the hard timeout, at random, or by a signal
+	WorkersCrashed      = "workers_crashed"
+	LaunchesThrottled   = "launches_throttled"
+	ServerRestarts      = "server_restarts"
+)

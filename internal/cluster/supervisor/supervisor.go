@@ -1,0 +1,202 @@
+// Package supervisor keeps a set of child processes running.
+package supervisor
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// The wait before a restart doubles while a child keeps dying young.
+	firstWait = 100 * time.Millisecond
+	lastWait  = 800 * time.Millisecond
+	young     = 2 * time.Second
+	// grace is how long a child has to stop before it is killed.
+	grace = 5 * time.Second
+)
+
+// A Spec says what to run.
+type Spec struct {
+	ID   string
+	Args []string // the program first
+	// Input is written to the child's standard input, where secrets are safe
+	// from ps. The input ends only when the supervisor's process does.
+	Input []byte
+}
+
+// A Status describes a child.
+type Status struct {
+	ID       string
+	PID      int // 0 between runs
+	Started  time.Time
+	Restarts int
+}
+
+// A Supervisor is safe for concurrent use. Its zero value has no children.
+type Supervisor struct {
+	change   sync.Mutex // held throughout Set
+	mu       sync.Mutex
+	children []*child
+}
+
+// Set makes specs the children. It stops those that are gone or have changed,
+// the last first, and then starts those that are missing. Set(nil) stops all.
+func (s *Supervisor) Set(specs []Spec) {
+	s.change.Lock()
+	defer s.change.Unlock()
+	running := map[string]*child{}
+	for _, c := range slices.Backward(s.list()) {
+		if slices.ContainsFunc(specs, c.spec.equal) {
+			running[c.spec.ID] = c
+		} else {
+			c.stop()
+		}
+	}
+	children := make([]*child, len(specs))
+	for i, spec := range specs {
+		if children[i] = running[spec.ID]; children[i] == nil {
+			children[i] = start(spec)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.children = children
+}
+
+func (a Spec) equal(b Spec) bool {
+	return a.ID == b.ID && slices.Equal(a.Args, b.Args) && bytes.Equal(a.Input, b.Input)
+}
+
+func (s *Supervisor) list() []*child {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.children
+}
+
+// Status describes the children, in the order of their specs.
+func (s *Supervisor) Status() []Status {
+	var list []Status
+	for _, c := range s.list() {
+		c.mu.Lock()
+		list = append(list, c.status)
+		c.mu.Unlock()
+	}
+	return list
+}
+
+// Signal signals a child, and reports whether there is one with that id. After
+// SIGKILL, which Signal waits for, the child stays dead for down or until SIGCONT.
+func (s *Supervisor) Signal(id string, sig syscall.Signal, down time.Duration) bool {
+	for _, c := range s.list() {
+		if c.spec.ID == id {
+			c.signal(sig, down)
+			return true
+		}
+	}
+	return false
+}
+
+type child struct {
+	spec           Spec
+	quit, finished chan struct{}
+
+	mu        sync.Mutex
+	status    Status
+	process   *os.Process   // nil between runs
+	ended     chan struct{} // closed when process has
+	downUntil time.Time
+}
+
+func start(spec Spec) *child {
+	c := &child{spec: spec, quit: make(chan struct{}), finished: make(chan struct{}), status: Status{ID: spec.ID}}
+	go c.supervise()
+	return c
+}
+
+func (c *child) supervise() {
+	runtime.LockOSThread() // see DieWithThread
+	defer close(c.finished)
+	for wait := firstWait; ; wait = min(2*wait, lastWait) {
+		began := time.Now()
+		ran, err := c.run()
+		if time.Since(began) > young || !ran && err == nil {
+			wait = firstWait
+		}
+		select {
+		case <-c.quit:
+			return
+		case <-time.After(wait):
+		}
+		if ran || err != nil {
+			slog.Warn("a process ended and will be restarted", "process", c.spec.ID, "cause", err)
+		}
+	}
+}
+
+// run runs the child once, unless it is to stay down.
+func (c *child) run() (ran bool, err error) {
+	cmd, err := c.launch()
+	if cmd == nil {
+		return false, err
+	}
+	err = cmd.Wait()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.process, c.status.PID = nil, 0
+	close(c.ended)
+	return true, err
+}
+
+func (c *child) launch() (*exec.Cmd, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Now().Before(c.downUntil) {
+		return nil, nil
+	}
+	cmd := exec.Command(c.spec.Args[0], c.spec.Args[1:]...)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stderr, os.Stderr, DieWithThread()
+	stdin, err := cmd.StdinPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return nil, err
+	}
+	go stdin.Write(c.spec.Input) // a child that does not get it all exits
+	if !c.status.Started.IsZero() {
+		c.status.Restarts++
+	}
+	c.process, c.ended = cmd.Process, make(chan struct{})
+	c.status.PID, c.status.Started = cmd.Process.Pid, time.Now()
+	return cmd, nil
+}
+
+func (c *child) signal(sig syscall.Signal, down time.Duration) {
+	c.mu.Lock()
+	c.downUntil = time.Now().Add(down)
+	process, ended := c.process, c.ended
+	c.mu.Unlock()
+	if process != nil && process.Signal(sig) == nil && sig == syscall.SIGKILL {
+		<-ended
+	}
+}
+
+func (c *child) stop() {
+	const never = 1000 * time.Hour
+	close(c.quit)
+	c.signal(syscall.SIGTERM, never)
+	c.signal(syscall.SIGCONT, never)
+	select {
+	case <-c.finished:
+	case <-time.After(grace):
+		c.signal(syscall.SIGKILL, never)
+		<-c.finished
+	}
+}
