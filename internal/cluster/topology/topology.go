@@ -1,0 +1,205 @@
+// Package topology turns a list of machines into the list of a cluster's
+// servers: what each is called, where it runs and which ports it has. It is
+// pure, so every machine that reads the same cluster file draws the same map.
+package topology
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/ferrybook/mayfly/internal/group"
+)
+
+// A Kind is a kind of process, as the admin API names it.
+type Kind string
+
+const (
+	Store    Kind = "store"
+	Mailbox  Kind = "mailbox"
+	Launcher Kind = "launcher"
+	Keeper   Kind = "keeper"
+	Gateway  Kind = "gateway"
+	Worker   Kind = "worker" // started by a launcher
+	Up       Kind = "up"     // `mayfly up` itself, one on each machine
+)
+
+// Kinds lists the kinds of server, each after those that it needs.
+var Kinds = []Kind{Store, Mailbox, Launcher, Keeper, Gateway}
+
+// Roles say how many servers of each kind a machine runs.
+type Roles struct {
+	Shards, Mailboxes, Launchers, Keepers, Gateways int
+}
+
+// MaxPerKind is the most servers of one kind on one machine.
+const MaxPerKind = 100
+
+// Count returns how many servers of a kind there are.
+func (r Roles) Count(k Kind) int {
+	return map[Kind]int{Store: r.Shards, Mailbox: r.Mailboxes, Launcher: r.Launchers, Keeper: r.Keepers, Gateway: r.Gateways}[k]
+}
+
+func (r *Roles) add(o Roles) {
+	*r = Roles{r.Shards + o.Shards, r.Mailboxes + o.Mailboxes, r.Launchers + o.Launchers, r.Keepers + o.Keepers, r.Gateways + o.Gateways}
+}
+
+func (r Roles) check() error {
+	for _, k := range Kinds {
+		if n := r.Count(k); n < 0 || n > MaxPerKind {
+			return fmt.Errorf("%d %s processes on a machine, where there may be 0 to %d", n, k, MaxPerKind)
+		}
+	}
+	if r == (Roles{}) {
+		return errors.New("there is nothing to run: give it shards, mailboxes, launchers, keepers or gateways")
+	}
+	return nil
+}
+
+// A Machine runs one `up`.
+type Machine struct {
+	Host string
+	Roles
+}
+
+// A Server is one long-lived process.
+type Server struct {
+	Kind   Kind
+	Number int // among the cluster's servers of its kind, from 0
+	Host   string
+	Place  int // among its machine's servers of its kind, from 0
+}
+
+// ID returns the name of the server with a kind and number.
+func ID(k Kind, number int) string { return string(k) + "-" + strconv.Itoa(number) }
+
+// ID returns the server's name.
+func (s Server) ID() string { return ID(s.Kind, s.Number) }
+
+// PortSpan is how many ports, from the base port on, a machine may use.
+const PortSpan = 200 + 2*MaxPerKind*5
+
+// Ports returns the server's ports as offsets from the base port, which is `up`'s
+// own. The first is for the server's work, and the second for asking about it.
+func (s Server) Ports() (service, control int) {
+	service = 200 + 2*MaxPerKind*slices.Index(Kinds, s.Kind) + s.Place
+	return service, service + MaxPerKind
+}
+
+// A Topology is the map of a cluster.
+type Topology struct {
+	Machines []Machine
+	Servers  map[Kind][]Server // by number
+}
+
+// New numbers the servers of a list of machines.
+//
+// The catalog's records are on shards 0 to 4, so those are the first shards of
+// the first five machines that have any. All other servers are numbered machine
+// by machine. Hence a machine added at the end changes no number.
+func New(machines []Machine) Topology {
+	t := Topology{machines, map[Kind][]Server{}}
+	for _, k := range Kinds {
+		var first, rest []Server
+		for _, m := range machines {
+			for place := range m.Count(k) {
+				s := Server{Kind: k, Host: m.Host, Place: place}
+				if k == Store && place == 0 && len(first) < group.Catalog.Size() {
+					first = append(first, s)
+				} else {
+					rest = append(rest, s)
+				}
+			}
+		}
+		for number, s := range append(first, rest...) {
+			s.Number = number
+			t.Servers[k] = append(t.Servers[k], s)
+		}
+	}
+	return t
+}
+
+// On returns the servers of one machine, in the order of Kinds.
+func (t Topology) On(host string) (servers []Server) {
+	for _, k := range Kinds {
+		for _, s := range t.Servers[k] {
+			if s.Host == host {
+				servers = append(servers, s)
+			}
+		}
+	}
+	return servers
+}
+
+// Hosts returns the machine of each server of a kind, by number.
+func (t Topology) Hosts(k Kind) (hosts []string) {
+	for _, s := range t.Servers[k] {
+		hosts = append(hosts, s.Host)
+	}
+	return hosts
+}
+
+// Check returns an error unless the cluster can keep its promises. On several
+// machines that includes surviving the loss of any one. ownMail says that no
+// outside NATS cluster carries the mail.
+func (t Topology) Check(ownMail bool) error {
+	for _, m := range t.Machines {
+		if err := m.check(); err != nil {
+			return fmt.Errorf("%s: %w", m.Host, err)
+		}
+	}
+	nodes := group.Catalog.Size()
+	needs := []struct {
+		kind          Kind
+		alone, spread int // processes on a lone machine; machines among several
+		what, why     string
+	}{
+		{Store, nodes, nodes, "shards", "a route's five records are kept apart"},
+		{Launcher, 1, nodes, "launchers", "a route's five workers are kept apart"},
+		{Keeper, 1, 2, "keepers", "they keep the nodes staffed"},
+		{Mailbox, 1, 2, "mailboxes", "they carry all messages, unless the setting nats names other servers"},
+	}
+	var errs []error
+	for _, need := range needs {
+		hosts := t.Hosts(need.kind)
+		machines := len(slices.Compact(slices.Sorted(slices.Values(hosts))))
+		switch {
+		case need.kind == Mailbox && !ownMail:
+			if len(hosts) > 0 {
+				errs = append(errs, errors.New("there are mailboxes, but the setting nats replaces them"))
+			}
+		case len(t.Machines) == 1 && len(hosts) < need.alone:
+			errs = append(errs, fmt.Errorf("%s: there are %d and there must be at least %d (%s)", need.what, len(hosts), need.alone, need.why))
+		case len(t.Machines) > 1 && machines < need.spread:
+			errs = append(errs, fmt.Errorf("%s: they are on %d machines and must be on at least %d (%s)", need.what, machines, need.spread, need.why))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// CheckShards returns an error unless the shards can move from the machines in
+// before to those in after, both by number, and lose nothing. The catalog
+// remembers shard numbers, and a shard on another machine starts empty.
+//
+// Shards may be added, and a lost machine's may all pass to a new machine. No
+// more than two machines may be replaced at once, as no route survives more.
+func CheckShards(before, after []string) error {
+	if len(after) < len(before) {
+		return fmt.Errorf("there were %d store shards and there would be %d: routes keep their records on all of them", len(before), len(after))
+	}
+	replaced := map[string]bool{}
+	for n, was := range before {
+		switch now := after[n]; {
+		case now == was:
+		case slices.Contains(after, was) || slices.Contains(before, now):
+			return fmt.Errorf("%s would move from %s to %s, without its records: keep the machines with shards in their order and at their counts, and add new ones at the end", ID(Store, n), was, now)
+		default:
+			replaced[was] = true
+		}
+	}
+	if len(replaced) > group.MaxNodes/2 {
+		return fmt.Errorf("%d machines with shards would be replaced at once: replace two at most, and let them refill", len(replaced))
+	}
+	return nil
+}

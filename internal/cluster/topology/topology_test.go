@@ -1,0 +1,122 @@
+package topology
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+const thousand = `
+[settings]
+routes = 2000
+nats = ["a:4222", "b:4222"]
+
+[[machines]]
+hosts = ["store[01-10]"]
+shards = 2
+
+[[machines]]
+hosts = ["store[01-02]", "10.0.0.[1-2]"]
+keepers = 1
+mailboxes = 1
+
+[[machines]]
+hosts = ["rack[1-4]-w[1-247]"]
+launchers = 1
+`
+
+func TestAThousandMachinesInAFewLines(t *testing.T) {
+	f, err := Parse([]byte(thousand))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(f.Machines) != 1000 || f.Machines[0] != (Machine{"store01", Roles{Shards: 2, Mailboxes: 1, Keepers: 1}}) {
+		t.Errorf("%d machines, the first %+v", len(f.Machines), f.Machines[0])
+	}
+	if f.Settings["routes"] != "2000" || f.Settings["nats"] != "a:4222,b:4222" {
+		t.Errorf("settings: %v", f.Settings)
+	}
+	top := New(f.Machines)
+	if err := top.Check(true); err != nil {
+		t.Error(err)
+	}
+	if got := top.Hosts(Store)[:5]; !slices.Equal(got, []string{"store01", "store02", "store03", "store04", "store05"}) {
+		t.Errorf("the catalog's records are on %v", got)
+	}
+}
+
+func TestNoTwoServersOfAMachineShareAPort(t *testing.T) {
+	n := MaxPerKind
+	taken := map[int]bool{0: true}
+	for _, s := range New([]Machine{{"a", Roles{n, n, n, n, n}}}).On("a") {
+		service, control := s.Ports()
+		for _, p := range []int{service, control} {
+			if taken[p] || p >= PortSpan {
+				t.Fatalf("%s has port %d", s.ID(), p)
+			}
+			taken[p] = true
+		}
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	for _, tc := range []struct{ old, new, want string }{
+		{"shards = 2", "shard = 2", `unknown key "machines.shard"`},
+		{"shards = 2", `shards = "2"`, "line 8"},
+		{"shards = 2", "shards = -2", "table 1: -2 store processes"},
+		{"launchers = 1", "", "table 3: there is nothing to run"},
+		{"[01-10]", "[10-01]", "runs backwards"},
+		{"[01-10]", "[01-10", "not a host name"},
+		{"[01-10]", "[1-999999999]", "more than 10000 machines"},
+		{`"store[01-10]"`, `"a", "a"`, "names a twice"},
+		{"[01-10]", "[01-04]", "shards: they are on 4 machines and must be on at least 5"},
+		{"[1-247]", "1", "launchers: they are on 4 machines and must be on at least 5"},
+		{"keepers = 1", "", "keepers: they are on 0 machines"},
+	} {
+		f, err := Parse([]byte(strings.Replace(thousand, tc.old, tc.new, 1)))
+		if err == nil {
+			err = New(f.Machines).Check(true)
+		}
+		if err == nil || !strings.Contains(err.Error(), tc.want) {
+			t.Errorf("with %q for %q: got %v, want %q", tc.new, tc.old, err, tc.want)
+		}
+	}
+}
+
+func TestShardsKeepTheirNumbers(t *testing.T) {
+	shards := func(hosts string, each int) []string {
+		var machines []Machine
+		for _, host := range hosts {
+			machines = append(machines, Machine{string(host), Roles{Shards: each}})
+		}
+		return New(machines).Hosts(Store)
+	}
+	for _, tc := range []struct {
+		name          string
+		before, after []string
+		want          bool
+	}{
+		{"no change", shards("abcdef", 2), shards("abcdef", 2), true},
+		{"machines added", shards("abcdef", 2), shards("abcdefgh", 2), true},
+		{"two replaced", shards("abcdef", 2), shards("axcdey", 2), true},
+		{"a lone machine grows", shards("a", 5), shards("a", 8), true},
+		{"three replaced", shards("abcdef", 2), shards("axzdey", 2), false},
+		{"one dropped", shards("abcdef", 2), shards("abcde", 2), false},
+		{"one put first", shards("abcdef", 2), shards("xabcdef", 2), false},
+		{"two swapped", shards("abcdef", 2), shards("bacdef", 2), false},
+		{"more on each", shards("abcdef", 2), shards("abcdef", 3), false},
+	} {
+		if err := CheckShards(tc.before, tc.after); (err == nil) != tc.want {
+			t.Errorf("%s: %v", tc.name, err)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add([]byte(thousand))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if file, err := Parse(text); err == nil && len(file.Machines) > maxMachines {
+			t.Errorf("%d machines", len(file.Machines))
+		}
+	})
+}
