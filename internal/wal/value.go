@@ -1,0 +1,156 @@
+package wal
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/snapshot"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const version = 1
+
+// An Entry is one place in a Raft log.
+type Entry struct {
+	Term uint64
+	Data []byte
+}
+
+// An Epoch names a stretch of a record's life in which it can have lost nothing.
+// It changes when the shard restarts, and when the record is found damaged.
+type Epoch uint64
+
+// A Standing is what a node has promised, and whether it may be believed.
+type Standing struct {
+	Term   uint64
+	Vote   group.Node
+	Joined Epoch  // in which the node last rejoined; 0 if it never has
+	Repair uint64 // drawn anew each time the record is abandoned as damaged
+}
+
+// Epoch returns the record's epoch under a boot of its shard.
+func (s Standing) Epoch(boot store.Boot) Epoch { return Epoch(uint64(boot) ^ s.Repair) }
+
+// Abandoned reports whether the record was found damaged and is not yet rebuilt.
+func (s Standing) Abandoned() bool { return s.Repair != 0 && s.Joined == 0 }
+
+// A Head is all of a record but its entries. Every value carries the whole head:
+// a part kept under a key of its own could be set back by a write that lands late.
+type Head struct {
+	Standing
+	Root           snapshot.Root
+	Last, LastTerm uint64 // of the last entry, or of Root if there is none
+}
+
+// Reaches reports whether h's log is at least as up to date as other's.
+func (h Head) Reaches(other Head) bool {
+	return h.LastTerm > other.LastTerm || h.LastTerm == other.LastTerm && h.Last >= other.Last
+}
+
+// An id names a value. Ids sort in the order in which values were issued.
+type id struct {
+	incarnation store.Incarnation
+	sequence    uint64
+}
+
+const (
+	prefix = "w" // after every key of the snapshot, so the newest value is the partition's last
+	keyLen = len(prefix) + 16
+)
+
+func (i id) key() []byte {
+	w := append(make(codec.Writer, 0, keyLen), prefix...)
+	w.Fixed(uint64(i.incarnation))
+	w.Fixed(i.sequence)
+	return w
+}
+
+func parseKey(key []byte) (id, error) {
+	if len(key) != keyLen || string(key[:len(prefix)]) != prefix {
+		return id{}, fmt.Errorf("key %q: %w", key, codec.ErrDamaged)
+	}
+	key = key[len(prefix):]
+	return id{store.Incarnation(binary.BigEndian.Uint64(key)), binary.BigEndian.Uint64(key[8:])}, nil
+}
+
+// A value is one store item: the head, and the log from position from to its
+// end. Below from, the log is as it was in the value base.
+type value struct {
+	Head
+	base    id
+	from    uint64
+	entries []Entry
+}
+
+func sealName(partition string, key []byte) []byte {
+	return append(append(make([]byte, 0, len(partition)+len(key)), partition...), key...)
+}
+
+func (v *value) item(partition string, at id) store.Item {
+	size := 96
+	for _, e := range v.entries {
+		size += len(e.Data) + 8
+	}
+	w := make(codec.Writer, 0, size)
+	w.Uint(v.Term)
+	w.Byte(byte(v.Vote))
+	w.Fixed(uint64(v.Joined))
+	w.Uint(v.Repair)
+	v.Root.Encode(&w)
+	w.Uint(v.Last)
+	w.Uint(v.LastTerm)
+	w.Uint(uint64(v.base.incarnation))
+	w.Uint(v.base.sequence)
+	w.Uint(uint64(len(v.entries)))
+	for _, e := range v.entries {
+		w.Uint(e.Term)
+		w.Bytes(e.Data)
+	}
+	key := at.key()
+	return store.Item{Key: key, Value: codec.Seal(w, version, sealName(partition, key))}
+}
+
+// open checks an item, and decodes it up to its entries.
+func open(partition string, it store.Item) (value, codec.Reader, error) {
+	body, err := codec.Open(it.Value, version, sealName(partition, it.Key))
+	if err != nil {
+		return value{}, codec.Reader{}, fmt.Errorf("value %x: %w", it.Key, err)
+	}
+	r := codec.NewReader(body)
+	v := value{
+		Head: Head{
+			Standing{r.Uint(), group.Node(r.Byte()), Epoch(r.Fixed()), r.Uint()},
+			snapshot.DecodeRoot(&r), r.Uint(), r.Uint(),
+		},
+		base: id{store.Incarnation(r.Uint()), r.Uint()},
+	}
+	return v, r, r.Err()
+}
+
+// DecodeHead returns the head in an item of a partition. Items that are not
+// values of the log yield an error.
+func DecodeHead(partition string, it store.Item) (Head, error) {
+	if _, err := parseKey(it.Key); err != nil {
+		return Head{}, err
+	}
+	v, _, err := open(partition, it)
+	return v.Head, err
+}
+
+func decode(partition string, it store.Item) (value, error) {
+	v, r, err := open(partition, it)
+	if err != nil {
+		return v, err
+	}
+	n := uint64(r.Count())
+	if v.Last < v.Root.Position || n > v.Last-v.Root.Position {
+		return v, fmt.Errorf("value %x overlaps its snapshot: %w", it.Key, codec.ErrDamaged)
+	}
+	v.from = v.Last + 1 - n
+	for range n {
+		v.entries = append(v.entries, Entry{r.Uint(), r.Bytes()})
+	}
+	return v, r.Err()
+}
