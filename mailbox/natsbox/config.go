@@ -1,0 +1,117 @@
+// Package natsbox carries mail over NATS, with a subject for each mailbox.
+//
+// The servers need not know of each other. Every lane has a primary and a
+// secondary server. A listener subscribes on both, and a sender uses the primary
+// unless it is down or silent, so losing any one server closes no lane. A
+// subject names the server that it was posted to, so the servers may just as
+// well be members of one NATS cluster: a letter is still heard once.
+package natsbox
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/nats-io/nats.go"
+
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// Config says how to reach the mailbox servers. Everyone who shares mail must
+// have the same Servers, in the same order, and the same Prefix.
+type Config struct {
+	Servers []Server `json:"servers"`
+	// Prefix begins every subject, so that several installations can share a
+	// NATS cluster. The default is "mayfly".
+	Prefix string `json:"prefix,omitempty"`
+
+	// Security holds the token and the CA. An existing cluster may want a user
+	// and password instead, or the contents of a NATS credentials file.
+	Security    link.Security `json:"security,omitzero"`
+	User        string        `json:"user,omitempty"`
+	Password    string        `json:"password,omitempty"`
+	Credentials string        `json:"credentials,omitempty"`
+
+	Faults Faults `json:"faults,omitzero"`
+}
+
+// A Server is one way in.
+type Server struct {
+	URL string `json:"url"` // host:port, or a nats:// or tls:// URL
+	// Host names the server's machine. If it is given, a lane's two servers are
+	// on different machines.
+	Host string `json:"host,omitempty"`
+}
+
+// Check returns an error if the configuration cannot work.
+func (c Config) Check() error {
+	if len(c.Servers) == 0 {
+		return errors.New("natsbox: no servers")
+	}
+	for i, s := range c.Servers {
+		if s.URL == "" {
+			return fmt.Errorf("natsbox: server %d has no URL", i+1)
+		}
+	}
+	for part := range strings.SplitSeq(c.prefix(), ".") {
+		if !validName(part) {
+			return fmt.Errorf("natsbox: %q is not a subject prefix", c.Prefix)
+		}
+	}
+	return c.Faults.check()
+}
+
+func (c Config) prefix() string {
+	if c.Prefix == "" {
+		return "mayfly"
+	}
+	return c.Prefix
+}
+
+// credentials returns the options that let a client in.
+func (c Config) credentials() ([]nats.Option, error) {
+	options := []nats.Option{nats.Token(c.Security.Token), nats.UserInfo(c.User, c.Password)}
+	if c.Credentials != "" {
+		options = append(options, nats.UserCredentialBytes([]byte(c.Credentials)))
+	}
+	tls, err := c.Security.ClientTLS()
+	if tls != nil {
+		options = append(options, nats.Secure(tls))
+	}
+	return options, err
+}
+
+// Pair returns a lane's primary and secondary, as indexes into Servers. They are
+// the same only if there is one server. The lanes of one primary take turns
+// over the other servers, so that its loss is shared out among them.
+func (c Config) Pair(lane mailbox.Lane) (primary, secondary int) {
+	n := mailbox.Lane(len(c.Servers))
+	primary = int(lane % n)
+	var near, far []int
+	for step := 1; step < len(c.Servers); step++ {
+		i := (primary + step) % len(c.Servers)
+		if host := c.Servers[i].Host; host != "" && host == c.Servers[primary].Host {
+			near = append(near, i)
+		} else {
+			far = append(far, i)
+		}
+	}
+	for _, others := range [][]int{far, near} {
+		if len(others) > 0 {
+			return primary, others[lane/n%mailbox.Lane(len(others))]
+		}
+	}
+	return primary, primary
+}
+
+// validName reports whether name is one plain token of a subject. Names arrive
+// in mail, and one with a space or a wildcard would mean something else to NATS.
+func validName(name string) bool {
+	for _, c := range []byte(name) {
+		if !('a' <= c && c <= 'z' || '0' <= c && c <= '9' || c == '-' || 'A' <= c && c <= 'Z' || c == '_') {
+			return false
+		}
+	}
+	return name != "" && len(name) <= 256
+}

@@ -1,0 +1,105 @@
+package natsbox
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// maxBacklog bounds what waits for a server that is not reading. The memory is
+// taken only while that lasts.
+const maxBacklog = 4 << 20
+
+// A dialer makes the socket under one NATS connection, and closes it when ctx
+// is done.
+type dialer struct {
+	ctx    context.Context
+	socket *socket
+}
+
+func (d *dialer) Dial(network, addr string) (net.Conn, error) {
+	// A line that only listens never probes. If its server's machine vanishes
+	// the kernel finds out, without waking the process.
+	conn, err := (&net.Dialer{
+		Timeout:         time.Second,
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3},
+	}).DialContext(d.ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(d.ctx, func() { conn.Close() })
+	raw, err := conn.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	d.socket = &socket{Conn: conn, raw: raw}
+	return d.socket, nil
+}
+
+// A socket is a connection whose Write never waits. The NATS client writes with
+// the lock that Publish needs, so an ordinary connection to a stopped server
+// would stop the sender too.
+type socket struct {
+	net.Conn
+	raw  syscall.RawConn
+	read atomic.Bool
+
+	mu      sync.Mutex
+	backlog []byte
+	owed    atomic.Int64 // bytes in backlog, or being drained from it
+}
+
+// heard reports whether anything has arrived since it was last called.
+func (s *socket) heard() bool { return s.read.Swap(false) }
+
+// full reports whether letters should be dropped. Write cannot do that, since
+// it does not know where one ends.
+func (s *socket) full() bool { return s.owed.Load() >= maxBacklog }
+
+func (s *socket) Read(p []byte) (int, error) {
+	n, err := s.Conn.Read(p)
+	if n > 0 {
+		s.read.Store(true)
+	}
+	return n, err
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := 0
+	if s.owed.Load() == 0 {
+		// A failure here is met again, and dealt with, by drain.
+		if err := s.raw.Write(func(fd uintptr) bool {
+			n, _ = syscall.Write(int(fd), p)
+			return true
+		}); err != nil {
+			return 0, err
+		}
+		if n = max(n, 0); n == len(p) {
+			return n, nil
+		}
+		go s.drain()
+	}
+	s.backlog = append(s.backlog, p[n:]...)
+	s.owed.Add(int64(len(p) - n))
+	return len(p), nil
+}
+
+func (s *socket) drain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.backlog) > 0 {
+		chunk := s.backlog
+		s.backlog = nil
+		s.mu.Unlock()
+		if _, err := s.Conn.Write(chunk); err != nil {
+			s.Close()
+		}
+		s.mu.Lock()
+		s.owed.Add(-int64(len(chunk)))
+	}
+}
