@@ -1,0 +1,148 @@
+// Package mailserver is the stand-in for a cloud queue: one embedded NATS
+// server, on its own, that stores nothing.
+package mailserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	nats "github.com/nats-io/nats-server/v2/server"
+
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// Config describes one server.
+type Config struct {
+	Listen   string        `json:"listen"`           // host:port for mail
+	Status   string        `json:"status,omitempty"` // host:port for StatsPath and the profiler; optional
+	Security link.Security `json:"security"`         // of both
+}
+
+// StatsPath is where the status port answers with [Stats]. It serves as a
+// health check too.
+const StatsPath = "/v1/stats"
+
+// Stats are a server's counts since it started.
+type Stats struct {
+	PID           int   `json:"pid"`
+	StartedAt     int64 `json:"started_at"` // Unix milliseconds
+	Connections   int   `json:"connections"`
+	Listeners     int   `json:"listeners"`
+	LettersIn     int64 `json:"letters_in"`
+	LettersOut    int64 `json:"letters_out"`
+	BytesIn       int64 `json:"bytes_in"`
+	BytesOut      int64 `json:"bytes_out"`
+	SlowListeners int64 `json:"slow_listeners"` // times that one fell too far behind
+}
+
+// Run serves until ctx is done.
+func Run(ctx context.Context, cfg Config) error {
+	s, err := Start(cfg)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if cfg.Status == "" {
+		<-ctx.Done()
+		return nil
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+StatsPath, func(w http.ResponseWriter, _ *http.Request) { httplink.Answer(w, s.Stats()) })
+	return httplink.Serve(ctx, cfg.Status, cfg.Security, mux)
+}
+
+// A Server carries mail.
+type Server struct{ nats *nats.Server }
+
+// Start starts a server with no status port. Port 0 picks a free one.
+func Start(cfg Config) (*Server, error) {
+	options, err := cfg.options()
+	if err != nil {
+		return nil, fmt.Errorf("mailbox server: %w", err)
+	}
+	s, err := nats.NewServer(options)
+	if err != nil {
+		return nil, fmt.Errorf("mailbox server: %w", err)
+	}
+	log := logger{fatal: make(chan error, 1)}
+	s.SetLogger(log, false, false)
+	s.Start() // returns once it listens, or has logged why it cannot
+	select {
+	case err := <-log.fatal:
+		s.Shutdown()
+		return nil, fmt.Errorf("mailbox server: %w", err)
+	default:
+		return &Server{s}, nil
+	}
+}
+
+func (cfg Config) options() (*nats.Options, error) {
+	if err := cfg.Security.CheckListen(cfg.Listen); err != nil {
+		return nil, err
+	}
+	host, portName, _ := net.SplitHostPort(cfg.Listen)
+	port, err := strconv.Atoi(portName)
+	if err != nil {
+		return nil, errors.New(cfg.Listen + ": the port is not a number")
+	}
+	if port == 0 {
+		port = nats.RANDOM_PORT
+	}
+	tls, err := cfg.Security.ServerTLS()
+	if err != nil {
+		return nil, err
+	}
+	return &nats.Options{
+		Host: host, Port: port, NoSigs: true, NoSystemAccount: true,
+		Authorization: cfg.Security.Token, AuthTimeout: 5, TLSConfig: tls, TLSTimeout: 5,
+		MaxPayload: mailbox.MaxLetter,
+		// A paused worker stops reading. It must cost its senders nothing, and the
+		// server only so much, before it is cut off.
+		NoFastProducerStall: true,
+		MaxPending:          32 << 20,
+		WriteDeadline:       5 * time.Second,
+	}, nil
+}
+
+// Addr returns the host:port that the server listens at.
+func (s *Server) Addr() string { return s.nats.Addr().String() }
+
+// Stats returns the server's counts.
+func (s *Server) Stats() Stats {
+	v, _ := s.nats.Varz(nil) // it has no error to return
+	return Stats{
+		PID: os.Getpid(), StartedAt: v.Start.UnixMilli(), Connections: v.Connections, Listeners: int(v.Subscriptions),
+		LettersIn: v.InMsgs, LettersOut: v.OutMsgs, BytesIn: v.InBytes, BytesOut: v.OutBytes, SlowListeners: v.SlowConsumers,
+	}
+}
+
+// Close ends every connection.
+func (s *Server) Close() {
+	s.nats.Shutdown()
+	s.nats.WaitForShutdown()
+}
+
+// logger passes on what the NATS server has to say. Its notices are routine.
+type logger struct{ fatal chan error }
+
+func (logger) Tracef(string, ...any)       {}
+func (logger) Debugf(string, ...any)       {}
+func (logger) Noticef(f string, a ...any)  { slog.Debug("nats: " + fmt.Sprintf(f, a...)) }
+func (logger) Warnf(f string, a ...any)    { slog.Warn("nats: " + fmt.Sprintf(f, a...)) }
+func (l logger) Errorf(f string, a ...any) { l.Warnf(f, a...) }
+
+func (l logger) Fatalf(f string, a ...any) {
+	select {
+	case l.fatal <- fmt.Errorf(f, a...):
+	default:
+	}
+}
