@@ -1,0 +1,7 @@
+//go:build !amd64 && !arm64
+
+package sandbox
+
+import "errors"
+
+func seccomp() error { return errors.ErrUnsupported }
