@@ -1,0 +1,55 @@
+package pebblestore
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// options suit two kinds of item: a flood of small log values that are soon
+// deleted, and pieces of tables that are large, written once and kept for long.
+func options(fs vfs.FS, lock *pebble.Lock) *pebble.Options {
+	o := &pebble.Options{
+		FS:                 fs,
+		Lock:               lock,
+		Logger:             logger{},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		CacheSize:          96 << 20, // memtables count against it
+		MemTableSize:       16 << 20,
+		// A stalled write is a stalled booking, so run far ahead of compaction
+		// before stopping.
+		MemTableStopWritesThreshold: 8,
+		L0CompactionThreshold:       8,
+		L0StopWritesThreshold:       200,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+	}
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Pieces of tables go to blob files, so that compacting the log values that
+	// lie between them does not rewrite them.
+	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           2 << 10,
+			MaxBlobReferenceDepth: 1000,
+			RewriteMinimumAge:     time.Minute,
+			TargetGarbageRatio:    0.3,
+		}
+	}
+	return o
+}
+
+type logger struct{}
+
+func (logger) Infof(string, ...any) {}
+
+func (logger) Errorf(format string, args ...any) {
+	slog.Error("pebble: " + fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return: Pebble would carry on as if it had succeeded.
+func (logger) Fatalf(format string, args ...any) {
+	panic("pebble: " + fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,224 @@
+package remote
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/storewire"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	// linger is how long a connection with no call is kept.
+	linger = time.Minute
+	// sweep is the least time between two searches for overdue calls.
+	sweep = 10 * time.Millisecond
+	// buffer is the size of the read buffer, and of the largest write buffer
+	// that is kept for reuse.
+	buffer = 16 << 10
+)
+
+// A conn is one connection to a shard. Once it has failed it is never used
+// again, so an answer cannot be matched to a call of another connection.
+type conn struct {
+	client *Client
+	shard  int
+	dialAt time.Time
+	wake   chan struct{} // there is something to write; closed on failure
+
+	mu      sync.Mutex
+	socket  net.Conn // nil until connected
+	failed  bool
+	unsent  []byte
+	number  uint64 // of the latest call
+	pending map[uint64]pending
+	heard   time.Time   // when the shard last answered
+	timer   *time.Timer // for the oldest pending call, or else for linger
+}
+
+type pending struct {
+	sent time.Time
+	done callback
+}
+
+func newConn(client *Client, shard int, dialAt time.Time) *conn {
+	return &conn{
+		client:  client,
+		shard:   shard,
+		dialAt:  dialAt,
+		wake:    make(chan struct{}, 1),
+		unsent:  storewire.AppendHello(nil, client.cfg.Security.Token),
+		pending: map[uint64]pending{},
+	}
+}
+
+// send queues a call, unless the connection has failed.
+func (c *conn) send(call *storewire.Call, done callback) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failed {
+		return false
+	}
+	if c.timer == nil {
+		c.timer = time.AfterFunc(store.Timeout, c.expire)
+	} else if len(c.pending) == 0 {
+		c.timer.Reset(store.Timeout)
+	}
+	c.number++
+	call.Number = c.number
+	c.pending[c.number] = pending{time.Now(), done}
+	c.unsent = call.Append(c.unsent)
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+// run connects, and then writes whatever was queued during its last write.
+func (c *conn) run() {
+	socket, err := c.dial()
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	go func() { c.fail(c.receive(socket)) }()
+	var out []byte
+	for range c.wake {
+		c.mu.Lock()
+		out, c.unsent = c.unsent, out[:0]
+		c.mu.Unlock()
+		if len(out) == 0 {
+			continue
+		}
+		if _, err := socket.Write(out); err != nil {
+			c.fail(err)
+		}
+		if cap(out) > buffer {
+			out = nil
+		}
+	}
+}
+
+func (c *conn) dial() (net.Conn, error) {
+	time.Sleep(time.Until(c.dialAt))
+	ctx, cancel := context.WithTimeout(context.Background(), store.Timeout)
+	defer cancel()
+	socket, err := c.client.cfg.Security.Dial(ctx, c.client.cfg.Shards[c.shard])
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.failed {
+		socket.Close()
+		return nil, net.ErrClosed
+	}
+	c.socket = socket
+	return socket, nil
+}
+
+func (c *conn) receive(socket net.Conn) error {
+	r := bufio.NewReaderSize(socket, buffer)
+	for {
+		body, err := storewire.Frame(r, storewire.MaxAnswer)
+		if err != nil {
+			return err
+		}
+		var a storewire.Answer
+		if err := a.Parse(body); err != nil {
+			return err
+		}
+		if a.Number == 0 {
+			return fmt.Errorf("turned away: %v", a.Err)
+		}
+		done, ok := c.settle(a.Number)
+		if size, page, err := len(body), a.Page, a.Err; !ok {
+			continue // it has timed out
+		} else if c.client.throttle.pass(size) {
+			done.run(page, err)
+		} else {
+			held := page
+			c.client.throttle.hold(size, func() { done.run(held, err) })
+		}
+	}
+}
+
+// settle takes an answered call off the pending ones.
+func (c *conn) settle(number uint64) (done callback, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heard = time.Now()
+	p, ok := c.pending[number]
+	delete(c.pending, number)
+	if ok && len(c.pending) == 0 {
+		c.timer.Reset(linger)
+	}
+	return p.done, ok
+}
+
+// expire ends the calls that are overdue. If the shard has answered nothing
+// since one of them was sent, it gives up the connection too: after a partition
+// heals, a new one works at once, while TCP would still be backing off.
+func (c *conn) expire() {
+	c.mu.Lock()
+	now, next := time.Now(), linger
+	var overdue []callback
+	var fatal error
+	if len(c.pending) == 0 && now.Sub(c.heard) >= linger {
+		fatal = errIdle
+	}
+	for number, p := range c.pending {
+		if left := store.Timeout - now.Sub(p.sent); left > 0 {
+			next = min(next, max(left, sweep))
+			continue
+		}
+		delete(c.pending, number)
+		overdue = append(overdue, p.done)
+		if c.heard.Before(p.sent) {
+			fatal = errSilent
+		}
+	}
+	if fatal != nil {
+		c.failLocked(fatal)
+	} else if !c.failed {
+		c.timer.Reset(next)
+	}
+	c.mu.Unlock()
+	for _, done := range overdue {
+		done.run(store.Page{}, c.unknown(errSilent))
+	}
+}
+
+// fail closes the connection and ends its calls.
+func (c *conn) fail(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.failLocked(err)
+}
+
+func (c *conn) failLocked(err error) {
+	if c.failed {
+		return
+	}
+	socket, ended := c.socket, c.pending
+	c.failed, c.pending, c.unsent = true, nil, nil
+	c.timer.Stop()
+	close(c.wake)
+	go func() {
+		for _, p := range ended {
+			p.done.run(store.Page{}, c.unknown(err))
+		}
+		if socket != nil {
+			socket.Close() // last, because TLS may block to say goodbye
+		}
+	}()
+}
+
+func (c *conn) unknown(err error) error {
+	return fmt.Errorf("shard %d at %s: %w", c.shard, c.client.cfg.Shards[c.shard], err)
+}

@@ -1,0 +1,142 @@
+// Package remote reaches a cluster's shards over TCP.
+//
+// A client keeps at most one connection to each shard, made on first use and
+// dropped when idle. Any number of calls share it, and those made together
+// share a system call. An idle client has no timer running and never wakes.
+package remote
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/storewire"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// Config says how to reach the shards.
+type Config struct {
+	Shards   []string      `json:"shards"` // host:port, by shard number
+	Security link.Security `json:"security"`
+	// Bandwidth caps the MB/s that the client moves, to and from all shards
+	// together. Zero means no cap.
+	Bandwidth float64 `json:"bandwidth,omitempty"`
+}
+
+var (
+	errClosed = errors.New("client closed")
+	errSilent = fmt.Errorf("no answer in %v", store.Timeout)
+	errIdle   = errors.New("idle")
+)
+
+// redial is the least time between two attempts to connect to one shard, and so
+// the longest that a call to a dead shard takes to fail.
+const redial = 25 * time.Millisecond
+
+// A Client is a [store.Shards]. It is safe for concurrent use. Callbacks run on
+// its own goroutines, and must not block.
+type Client struct {
+	cfg      Config
+	throttle *throttle // nil without a cap
+
+	mu     sync.Mutex
+	conns  map[int]*conn // the latest to each shard, live or not
+	closed bool
+}
+
+// Dial returns a client. It connects to nothing yet.
+func Dial(cfg Config) (*Client, error) {
+	if len(cfg.Shards) == 0 {
+		return nil, errors.New("remote: no shards")
+	}
+	if cfg.Bandwidth < 0 {
+		return nil, fmt.Errorf("remote: bandwidth of %v MB/s", cfg.Bandwidth)
+	}
+	if _, err := cfg.Security.ClientTLS(); err != nil {
+		return nil, err
+	}
+	return &Client{cfg: cfg, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}, nil
+}
+
+// Close ends every call with an unknown outcome.
+func (c *Client) Close() error {
+	c.mu.Lock()
+	conns := c.conns
+	c.conns, c.closed = nil, true
+	c.mu.Unlock()
+	for _, conn := range conns {
+		conn.fail(errClosed)
+	}
+	c.throttle.lift()
+	return nil
+}
+
+func (c *Client) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
+	c.start(shard, storewire.Call{Op: storewire.Claim, Bid: b}, b.Check(), callback{page: func(p store.Page, err error) {
+		if err != nil {
+			done(store.Claim{}, err)
+			return
+		}
+		done(store.Claim{Partition: b.Partition, Boot: p.Boot, Incarnation: b.Incarnation}, nil)
+	}})
+}
+
+func (c *Client) Write(shard int, claim store.Claim, b store.Batch, done func(error)) {
+	c.start(shard, storewire.Call{Op: storewire.Write, Claim: claim, Batch: b}, claim.Check(b), callback{bare: done})
+}
+
+func (c *Client) Read(shard int, q store.Query, done func(store.Page, error)) {
+	c.start(shard, storewire.Call{Op: storewire.Read, Query: q}, q.Check(), callback{page: done})
+}
+
+// A callback is a caller's done, in one of its two shapes.
+type callback struct {
+	bare func(error)
+	page func(store.Page, error)
+}
+
+func (cb callback) run(p store.Page, err error) {
+	if cb.bare != nil {
+		cb.bare(err)
+	} else {
+		cb.page(p, err)
+	}
+}
+
+// framing is what the cap charges for a call beyond its keys and values.
+const framing = 64
+
+func (c *Client) start(shard int, call storewire.Call, invalid error, done callback) {
+	if invalid != nil {
+		go done.run(store.Page{}, invalid)
+		return
+	}
+	if size := framing + call.Batch.Size(); c.throttle.pass(size) {
+		c.send(shard, &call, done)
+	} else {
+		held := call // so that only a call that waits is moved to the heap
+		c.throttle.hold(size, func() { c.send(shard, &held, done) })
+	}
+}
+
+func (c *Client) send(shard int, call *storewire.Call, done callback) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch conn := c.conns[shard]; {
+	case c.closed:
+		go done.run(store.Page{}, errClosed)
+	case shard < 0 || shard >= len(c.cfg.Shards):
+		go done.run(store.Page{}, fmt.Errorf("no shard %d among %d", shard, len(c.cfg.Shards)))
+	case conn == nil || !conn.send(call, done):
+		dialAt := time.Now()
+		if conn != nil && dialAt.Sub(conn.dialAt) < redial {
+			dialAt = conn.dialAt.Add(redial)
+		}
+		conn = newConn(c, shard, dialAt)
+		c.conns[shard] = conn
+		conn.send(call, done)
+		go conn.run()
+	}
+}
