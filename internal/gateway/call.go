@@ -1,0 +1,286 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ferrybook/mayfly/ferry"
+)
+
+const (
+	maxBody         = 64 << 10
+	maxKey          = 64
+	defaultLogLimit = 1000
+	maxLogLimit     = 10_000
+	maxWait         = 10 * time.Second
+)
+
+// An endpoint is one method on one shape of path.
+type endpoint struct {
+	name   string // in metrics, and the operationId in openapi.json
+	method string
+	path   string
+	op     ferry.Op // if the ledger answers it
+	public bool     // it needs no token
+
+	segments []string
+}
+
+func ledgerEndpoint(op ferry.Op, method, path string) *endpoint {
+	return &endpoint{name: op.String(), method: method, path: "/v1/routes/{route}/sailings" + path, op: op}
+}
+
+var (
+	readLog     = &endpoint{name: "read_log", method: "GET", path: "/v1/routes/{route}/log"}
+	readReady   = &endpoint{name: "ready", method: "GET", path: "/readyz", public: true}
+	readOpenAPI = &endpoint{name: "openapi", method: "GET", path: "/openapi.json", public: true}
+
+	endpoints = []*endpoint{
+		ledgerEndpoint(ferry.ReadSeats, "GET", "/{sailing}"),
+		ledgerEndpoint(ferry.Hold, "POST", "/{sailing}/bookings"),
+		ledgerEndpoint(ferry.ReadBooking, "GET", "/{sailing}/bookings/{booking}"),
+		ledgerEndpoint(ferry.Sell, "POST", "/{sailing}/bookings/{booking}/sell"),
+		ledgerEndpoint(ferry.Release, "POST", "/{sailing}/bookings/{booking}/release"),
+		ledgerEndpoint(ferry.Refund, "POST", "/{sailing}/bookings/{booking}/refund"),
+		ledgerEndpoint(ferry.Extend, "POST", "/{sailing}/bookings/{booking}/extend"),
+		ledgerEndpoint(ferry.Open, "PUT", "/{sailing}"),
+		ledgerEndpoint(ferry.Retire, "DELETE", "/{sailing}"),
+		ledgerEndpoint(ferry.ListSailings, "GET", ""),
+		readLog, readReady, readOpenAPI,
+	}
+)
+
+func init() {
+	for _, e := range endpoints {
+		e.segments = strings.Split(e.path, "/")
+	}
+}
+
+func (e *endpoint) writes() bool { return e.method != http.MethodGet }
+
+func (e *endpoint) fits(segments []string) bool {
+	if len(segments) != len(e.segments) {
+		return false
+	}
+	for i, want := range e.segments {
+		if want != segments[i] && (!strings.HasPrefix(want, "{") || segments[i] == "") {
+			return false
+		}
+	}
+	return true
+}
+
+// A call is what one request asks for.
+type call struct {
+	endpoint *endpoint
+	start    time.Time // when all of the request was here
+
+	route, sailing, key string
+	ferry.Command
+
+	// Of a log call.
+	from  uint64
+	limit int
+	wait  time.Duration
+}
+
+// find sets the call's endpoint and names from a path that is still escaped.
+//
+// http.ServeMux is no use here: it answers in plain text, and redirects paths
+// that it thinks unclean.
+func (c *call) find(method, path string) error {
+	segments := make([]string, 0, 10)
+	for s := range strings.SplitSeq(path, "/") {
+		if len(segments) == cap(segments) {
+			break
+		}
+		segments = append(segments, s)
+	}
+	for _, e := range endpoints {
+		if e.method == method && e.fits(segments) {
+			c.endpoint, c.Op, c.sailing = e, e.op, ferry.Directory
+			return c.readNames(segments)
+		}
+	}
+	var allowed []string
+	for _, e := range endpoints {
+		if e.fits(segments) {
+			allowed = append(allowed, e.method)
+		}
+	}
+	if allowed == nil {
+		return &problem{status: http.StatusNotFound, code: "not_found", detail: "no such path; /openapi.json lists them"}
+	}
+	allow := strings.Join(allowed, ", ")
+	return &problem{status: http.StatusMethodNotAllowed, code: "method_not_allowed", detail: "this path takes " + allow, allow: allow}
+}
+
+func (c *call) readNames(segments []string) error {
+	for i, s := range c.endpoint.segments {
+		var name *string
+		switch s {
+		case "{route}":
+			name = &c.route
+		case "{sailing}":
+			name = &c.sailing
+		case "{booking}":
+			name = &c.Booking
+		default:
+			continue
+		}
+		*name, _ = url.PathUnescape(segments[i]) // empty, and so refused, if it fails
+		if err := ferry.CheckName(s[1:len(s)-1], *name); err != nil {
+			return badRequest(err)
+		}
+	}
+	return nil
+}
+
+// readKey takes the values of the Idempotency-Key header.
+func (c *call) readKey(values []string) error {
+	invisible := func(r rune) bool { return r < '!' || r > '~' }
+	if len(values) != 1 || values[0] == "" || len(values[0]) > maxKey || strings.ContainsFunc(values[0], invisible) {
+		return badRequest(errors.New("a write needs one Idempotency-Key header, of 1 to 64 visible ASCII characters"))
+	}
+	c.key = values[0]
+	return nil
+}
+
+// readArguments completes the call from its query and body, and validates it.
+// It keeps none of body.
+func (c *call) readArguments(query string, body []byte) (err error) {
+	switch {
+	case c.endpoint == readLog:
+		return badRequest(c.readLogQuery(query))
+	case c.Op == ferry.ListSailings:
+		err = c.readListQuery(query)
+	case c.Op == ferry.Open:
+		var b struct {
+			Seats int `json:"seats"`
+		}
+		err = unmarshal(body, &b)
+		c.Capacity = b.Seats
+	case c.Op == ferry.Hold:
+		err = c.readHold(body)
+	case len(bytes.TrimSpace(body)) == 0:
+		c.TTL = ferry.DefaultTTL
+	case c.Op == ferry.Extend:
+		var b struct {
+			TTL *int64 `json:"ttl_ms"`
+		}
+		err = unmarshal(body, &b)
+		c.TTL = ttlOrDefault(b.TTL)
+	case !jsontext.Value(body).IsValid():
+		err = errors.New("this call takes no body")
+	}
+	if err == nil {
+		err = c.Validate()
+	}
+	return badRequest(err)
+}
+
+func (c *call) readHold(body []byte) error {
+	var b struct {
+		Seats    []int  `json:"seats"`
+		Count    *int   `json:"count"`
+		Customer string `json:"customer"`
+		TTL      *int64 `json:"ttl_ms"`
+		Details  string `json:"details"`
+	}
+	if err := unmarshal(body, &b); err != nil {
+		return err
+	}
+	switch {
+	case (b.Seats == nil) == (b.Count == nil):
+		return errors.New("give either seats or count")
+	case b.Count != nil:
+		c.Count = *b.Count
+	case len(b.Seats) == 0:
+		return errors.New("seats is empty")
+	}
+	c.Seats, c.Customer, c.TTL, c.Details = b.Seats, b.Customer, ttlOrDefault(b.TTL), b.Details
+	return nil
+}
+
+func ttlOrDefault(ttl *int64) int64 {
+	if ttl == nil {
+		return ferry.DefaultTTL
+	}
+	return *ttl
+}
+
+// A misspelt "ttl_ms" must not quietly become ten minutes.
+var strict = json.RejectUnknownMembers(true)
+
+// unmarshal reads a JSON object, and explains a failure without Go's names.
+func unmarshal(body []byte, v any) error {
+	err := json.Unmarshal(body, v, strict)
+	if err == nil {
+		return nil
+	}
+	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Errorf("the body is not valid JSON at byte %d: %.100v", e.ByteOffset, e.Err)
+	}
+	e, ok := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !ok || e.JSONPointer == "":
+		return errors.New("the body must be a JSON object")
+	case errors.Is(err, json.ErrUnknownName):
+		return fmt.Errorf("this call takes no member %.64q", e.JSONPointer.LastToken())
+	}
+	return fmt.Errorf("the value at %.64s has the wrong type, or is out of range", e.JSONPointer)
+}
+
+func (c *call) readLogQuery(query string) error {
+	q := parseQuery(query)
+	c.from = uint64(q.number("from", 1, math.MaxInt64))
+	c.limit = int(q.number("limit", defaultLogLimit, maxLogLimit))
+	c.wait = time.Duration(q.number("wait_ms", 0, maxWait.Milliseconds())) * time.Millisecond
+	return q.err
+}
+
+func (c *call) readListQuery(query string) error {
+	q := parseQuery(query)
+	c.From = q.Get("from")
+	c.Count = int(q.number("limit", ferry.MaxListed, ferry.MaxListed))
+	return q.err
+}
+
+// parameters is a query, and the last thing found wrong with it.
+type parameters struct {
+	url.Values
+	err error
+}
+
+func parseQuery(query string) parameters {
+	values, err := url.ParseQuery(query)
+	if err != nil {
+		err = errors.New("the query is malformed")
+	}
+	return parameters{values, err}
+}
+
+// number returns a parameter, lowered to most. Absent or 0, it is usual.
+func (p *parameters) number(name string, usual, most int64) int64 {
+	if !p.Has(name) {
+		return usual
+	}
+	n, err := strconv.ParseUint(p.Get(name), 10, 64)
+	if err != nil || len(p.Values[name]) > 1 {
+		p.err = fmt.Errorf("%s must be one whole number, and not negative", name)
+	}
+	if n == 0 {
+		return usual
+	}
+	return int64(min(n, uint64(most)))
+}

@@ -1,0 +1,213 @@
+// Package gateway is the front door: it serves the booking API over HTTP, and
+// carries each call to its route's leader.
+//
+// A gateway remembers nothing that an answer depends on. Every answer is worked
+// out from the route's outcome and the request alone, so a retry gets the same
+// bytes from any gateway, and any number of them can run or die.
+//
+// A request passes through server.go (connections and slow clients), call.go
+// (what it asks for), gate.go (whether there is room), gateway.go or log.go (the
+// route's outcome) and reply.go (the answer).
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+)
+
+// patience is the longest that a call waits for a route, its lookup included.
+// The contract allows 10 s.
+const patience = courier.Deadline + 200*time.Millisecond
+
+// A Catalog finds routes. *catalog.Client is one.
+type Catalog interface {
+	Lookup(ctx context.Context, name string) (group.Group, error)
+}
+
+// A Backend is the cluster, as a gateway sees it.
+type Backend struct {
+	Courier catalog.Courier
+	Catalog Catalog
+	Ready   func(context.Context) error // nil if every route can be served
+}
+
+// A Gateway answers the booking API. It is safe for concurrent use.
+type Gateway struct {
+	backend   Backend
+	security  link.Security
+	metrics   *metrics
+	readiness readiness
+
+	routes    sync.Map // of *route, by name
+	strangers share    // calls that wait to learn whether their route exists
+
+	calls    *gate // writes and reads that wait on a route
+	governor *governor
+	pages    *gate // log calls that are reading
+	waits    *gate // log calls that wait at the end
+
+	connections *lobby
+	transfers   *lobby // bodies on their way in or out
+}
+
+// A route is a group, and what this gateway has outstanding with it.
+type route struct {
+	group.Group
+	calls, pages, waits share
+	tail                tail
+}
+
+// New returns a gateway that admits the bearers of security's token.
+func New(b Backend, security link.Security, limits Limits) *Gateway {
+	limits = limits.withDefaults()
+	g := &Gateway{
+		backend:     b,
+		security:    security,
+		calls:       newGate(limits.Calls),
+		pages:       newGate(maxPages),
+		waits:       newGate(maxWaits),
+		connections: newLobby(limits.Connections),
+		transfers:   newLobby(limits.TransferBytes),
+	}
+	g.governor = newGovernor(g.calls)
+	g.metrics = newMetrics(g)
+	return g
+}
+
+// admits reports whether an Authorization header bears the token.
+func (g *Gateway) admits(authorization string) bool {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	return g.security.Token == "" || strings.EqualFold(scheme, "Bearer") && g.security.Admits(token)
+}
+
+// answer carries out a valid call. ctx is done when the client has gone.
+func (g *Gateway) answer(ctx context.Context, c *call, out *reply) error {
+	// Waiting on a route must not end when the client leaves: the courier goes
+	// on trying, and a client that hung up on every call would otherwise have
+	// any number of them outstanding. The courier has its own deadline, so only
+	// a call that waits for more than one thing needs a timer here.
+	limit := context.Background()
+	known, ok := g.routes.Load(c.route)
+	if !ok || c.endpoint == readLog {
+		var cancel func()
+		limit, cancel = context.WithDeadline(limit, c.start.Add(patience))
+		defer cancel()
+	}
+	r, _ := known.(*route)
+	if !ok {
+		var err error
+		if r, err = g.lookUp(limit, c.route); err != nil {
+			return err
+		}
+	}
+	if c.endpoint == readLog {
+		return g.readLog(limit, ctx.Done(), r, c, out)
+	}
+	return g.askLedger(limit, r, c, out)
+}
+
+func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
+	if !g.calls.enter(&g.strangers) {
+		return nil, errOverloaded
+	}
+	defer g.calls.leave(&g.strangers)
+	found, err := g.backend.Catalog.Lookup(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return nil, &problem{status: http.StatusNotFound, code: "no_such_route", detail: "no route has this name"}
+	}
+	if err != nil {
+		return nil, err
+	}
+	r, _ := g.routes.LoadOrStore(found.Name, &route{Group: found})
+	return r.(*route), nil
+}
+
+func (g *Gateway) askLedger(ctx context.Context, r *route, c *call, out *reply) error {
+	if !g.calls.enter(&r.calls) {
+		return errOverloaded
+	}
+	request := mail.Request{Verb: mail.Read, Command: state.Command{Scope: c.sailing, Body: c.Encode()}}
+	if c.Op.Writes() {
+		request.Verb, request.ID = mail.Write, c.key
+	}
+	o, err := g.backend.Courier.Do(ctx, r.Group, request)
+	g.calls.leave(&r.calls)
+	if err != nil {
+		return err
+	}
+	g.governor.observe(c.start, time.Now())
+
+	switch o.Status {
+	case state.Decided:
+		a, err := ferry.DecodeAnswer(c.Command, o.Index, o.At, o.Answer)
+		if err != nil {
+			return broken(r, err)
+		}
+		out.decided(c.Op, o.Index, o.At, &a)
+		return nil
+	case state.Reused:
+		return errKeyReused
+	case state.Retired:
+		return errRetired
+	}
+	return broken(r, errUnexpectedStatus)
+}
+
+// readiness remembers the backend's last word for a moment, since anyone at all
+// may ask for it.
+type readiness struct {
+	mu      sync.Mutex
+	asking  chan struct{} // closed when the backend has answered
+	checked time.Time
+	err     error
+}
+
+const (
+	readinessLasts = 200 * time.Millisecond
+	readinessWait  = 2 * time.Second
+)
+
+func (g *Gateway) ready(out *reply) error {
+	r := &g.readiness
+	r.mu.Lock()
+	if r.asking == nil && time.Since(r.checked) > readinessLasts {
+		r.asking = make(chan struct{})
+		go r.ask(g.backend.Ready)
+	}
+	asking := r.asking
+	r.mu.Unlock()
+	if asking != nil {
+		<-asking
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.err != nil {
+		return &problem{status: http.StatusServiceUnavailable, code: "not_ready", detail: "not every route can be served yet"}
+	}
+	out.begin(http.StatusOK)
+	out.raw("ready", "true")
+	out.end()
+	return nil
+}
+
+func (r *readiness) ask(ready func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), readinessWait)
+	defer cancel()
+	err := ready(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	close(r.asking)
+	r.asking, r.checked, r.err = nil, time.Now(), err
+}

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+)
+
+// A lobby bounds something that clients can hold by doing nothing: connections,
+// or the memory of bodies that are part sent.
+//
+// Refusing newcomers when it is full would let slow clients shut everyone out.
+// So it hangs up on whoever has been there longest. A prompt client is never
+// that one, and a broken connection is an undecided answer, which is safe.
+type lobby struct {
+	mu       sync.Mutex
+	room     int
+	ring     guest // ring.next has been there longest
+	expelled uint64
+}
+
+// A guest is one client's claim on a lobby.
+type guest struct {
+	conn       net.Conn
+	size       int
+	prev, next *guest // nil when outside
+}
+
+func newLobby(room int) *lobby {
+	l := &lobby{room: room}
+	l.ring.prev, l.ring.next = &l.ring, &l.ring
+	return l
+}
+
+// enter admits g, and expels others to make room.
+func (l *lobby) enter(g *guest, size int) {
+	var expelled []net.Conn
+	l.mu.Lock()
+	for l.room < size && l.ring.next != &l.ring {
+		expelled = append(expelled, l.ring.next.conn)
+		l.remove(l.ring.next)
+		l.expelled++
+	}
+	g.size = size
+	l.add(g)
+	l.mu.Unlock()
+
+	for _, conn := range expelled {
+		if secure, ok := conn.(*tls.Conn); ok {
+			conn = secure.NetConn() // a polite goodbye could block
+		}
+		conn.Close()
+	}
+}
+
+func (l *lobby) leave(g *guest) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.remove(g)
+}
+
+// renew makes g the newest guest, unless it has left.
+func (l *lobby) renew(g *guest) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if g.next != nil {
+		l.remove(g)
+		l.add(g)
+	}
+}
+
+func (l *lobby) add(g *guest) {
+	g.prev, g.next = l.ring.prev, &l.ring
+	g.prev.next, g.next.prev = g, g
+	l.room -= g.size
+}
+
+func (l *lobby) remove(g *guest) {
+	if g.next != nil {
+		g.prev.next, g.next.prev = g.next, g.prev
+		g.prev, g.next = nil, nil
+		l.room += g.size
+	}
+}
+
+func (l *lobby) expulsions() float64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return float64(l.expelled)
+}

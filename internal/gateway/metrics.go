@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// Finest around the 50 ms that the slowest 1% of writes should stay under.
+var buckets = []float64{.002, .005, .01, .0125, .015, .02, .025, .03, .035, .04, .05, .075, .1, .15, .25, .5, 1, 2, 5, 10}
+
+type metrics struct {
+	registry    *prometheus.Registry
+	requests    *prometheus.CounterVec
+	durations   *prometheus.HistogramVec
+	connections prometheus.Gauge
+}
+
+func newMetrics(g *Gateway) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	add := promauto.With(prometheus.WrapRegistererWithPrefix("mayfly_gateway_", m.registry))
+	m.requests = add.NewCounterVec(prometheus.CounterOpts{
+		Name: "requests_total", Help: "Requests answered, by op and HTTP status.",
+	}, []string{"op", "status"})
+	m.durations = add.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "request_duration_seconds", Help: "Time to answer the writes and reads that were put to a route.", Buckets: buckets,
+	}, []string{"kind"})
+	m.connections = add.NewGauge(prometheus.GaugeOpts{Name: "connections", Help: "Open client connections."})
+	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_in_flight", Help: "Writes and reads that wait on a route."},
+		func() float64 { return float64(g.calls.inside.Load()) })
+	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_limit", Help: "The bound on calls in flight. It falls under overload."},
+		func() float64 { return float64(g.calls.limit.Load()) })
+	add.NewCounterFunc(prometheus.CounterOpts{Name: "expelled_connections_total", Help: "Idle or slow connections closed to make room."},
+		func() float64 { return g.connections.expulsions() + g.transfers.expulsions() })
+	return m
+}
+
+// count records an answer. e is nil if the request matched no endpoint.
+func (m *metrics) count(e *endpoint, status int, took time.Duration) {
+	if e == nil {
+		e = &endpoint{name: "unknown"}
+	}
+	m.requests.WithLabelValues(e.name, strconv.Itoa(status)).Inc()
+	switch {
+	case e.op == 0, status == 400, status == 401, status == 413, status == 429:
+		// Instant refusals would flatter the histogram, and waits for the log spoil it.
+	case e.writes():
+		m.durations.WithLabelValues("write").Observe(took.Seconds())
+	default:
+		m.durations.WithLabelValues("read").Observe(took.Seconds())
+	}
+}
+
+// Metrics returns a handler that serves the gateway's metrics to Prometheus.
+func (g *Gateway) Metrics() http.Handler {
+	return promhttp.HandlerFor(g.metrics.registry, promhttp.HandlerOpts{})
+}

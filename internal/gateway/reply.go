@@ -1,0 +1,187 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/internal/state"
+)
+
+// A reply is an answer being written. Its JSON is appended member by member to
+// a buffer that is used again, so that answering allocates nothing.
+type reply struct {
+	status int
+	allow  string
+	body   []byte
+}
+
+// begin starts the answer afresh.
+func (r *reply) begin(status int) {
+	r.status, r.allow, r.body = status, "", append(r.body[:0], '{')
+}
+
+func (r *reply) end() { r.body = append(r.body, '}', '\n') }
+
+// next starts a member, or with no name an element.
+func (r *reply) next(name string) {
+	if last := r.body[len(r.body)-1]; last != '{' && last != '[' {
+		r.body = append(r.body, ',')
+	}
+	if name != "" {
+		r.body = append(append(append(r.body, '"'), name...), '"', ':')
+	}
+}
+
+func (r *reply) raw(name, json string) {
+	r.next(name)
+	r.body = append(r.body, json...)
+}
+
+func (r *reply) close(bracket byte) { r.body = append(r.body, bracket) }
+
+func (r *reply) number(name string, n int64) {
+	r.next(name)
+	r.body = strconv.AppendInt(r.body, n, 10)
+}
+
+func (r *reply) text(name, s string) {
+	r.next(name)
+	r.body, _ = jsontext.AppendQuote(r.body, s) // bad UTF-8 is replaced
+}
+
+func (r *reply) seats(seats []int) {
+	r.raw("seats", "[")
+	for _, seat := range seats {
+		r.number("", int64(seat))
+	}
+	r.close(']')
+}
+
+func (r *reply) place(index uint64, at int64) {
+	r.number("index", int64(index))
+	r.number("at", at)
+}
+
+// refuse answers with a problem that no route decided.
+func (r *reply) refuse(p *problem) {
+	r.begin(p.status)
+	r.allow = p.allow
+	r.problem(p.code, p.detail)
+	if p.first > 0 {
+		r.number("first", int64(p.first))
+	}
+	r.end()
+}
+
+func (r *reply) problem(code, detail string) {
+	r.raw("type", `"about:blank"`)
+	r.text("title", http.StatusText(r.status))
+	r.number("status", int64(r.status))
+	r.text("code", code)
+	r.text("detail", detail)
+}
+
+// decided answers with what the ledger said.
+func (r *reply) decided(op ferry.Op, index uint64, at int64, a *ferry.Answer) {
+	r.begin(statusOf(op, a.Code))
+	r.place(index, at)
+	switch b := &a.Booking; {
+	case a.Code != ferry.OK:
+		r.problem(a.Code.String(), refusals[a.Code].detail)
+		if a.Code == ferry.WrongState {
+			r.text("state", b.State.String())
+		}
+	case op == ferry.ReadSeats:
+		r.number("seats", int64(a.Map.Capacity()))
+		r.number("free", int64(a.Map.Free()))
+		r.raw("map", `"`)
+		r.body = append(a.Map.Append(r.body), '"')
+	case op == ferry.ListSailings:
+		r.sailings(a)
+	case b.Name != "":
+		r.text("booking", b.Name)
+		r.text("state", b.State.String())
+		r.seats(b.Seats)
+		r.text("customer", b.Customer)
+		r.text("details", b.Details)
+		r.number("expires_at", b.ExpiresAt)
+	}
+	r.end()
+}
+
+func (r *reply) sailings(a *ferry.Answer) {
+	r.raw("sailings", "[")
+	for _, l := range a.Sailings {
+		r.raw("", "{")
+		r.text("sailing", l.Sailing)
+		r.number("seats", int64(l.Capacity))
+		r.number("opened_at", l.OpenedAt)
+		r.close('}')
+	}
+	r.close(']')
+	if a.Next != "" {
+		r.text("next", a.Next)
+	}
+}
+
+// entry appends one write to the log's list.
+func (r *reply) entry(d *state.Decision) error {
+	c, err := ferry.DecodeCommand(d.Body)
+	if err != nil {
+		return err
+	}
+	a, err := ferry.DecodeAnswer(c, d.Index, d.At, d.Answer)
+	if err != nil {
+		return err
+	}
+	r.raw("", "{")
+	r.place(d.Index, d.At)
+	r.text("op", c.Op.String())
+	r.text("sailing", d.Scope)
+	r.text("key", d.ID)
+	r.arguments(&c)
+	r.number("status", int64(statusOf(c.Op, a.Code)))
+	if a.Code != ferry.OK {
+		r.text("code", a.Code.String())
+	}
+	if c.Booking != "" {
+		r.text("booking", c.Booking)
+	} else if a.Booking.Name != "" {
+		r.text("booking", a.Booking.Name)
+	}
+	if len(a.Booking.Seats) > 0 {
+		r.seats(a.Booking.Seats)
+	}
+	r.close('}')
+	return nil
+}
+
+// arguments appends a body that, sent again, is the same request as c.
+func (r *reply) arguments(c *ferry.Command) {
+	switch c.Op {
+	case ferry.Open:
+		r.raw("body", "{")
+		r.number("seats", int64(c.Capacity))
+	case ferry.Hold:
+		r.raw("body", "{")
+		if c.Count > 0 {
+			r.number("count", int64(c.Count))
+		} else {
+			r.seats(c.Seats)
+		}
+		r.text("customer", c.Customer)
+		r.number("ttl_ms", c.TTL)
+		if c.Details != "" {
+			r.text("details", c.Details)
+		}
+	case ferry.Extend:
+		r.raw("body", "{")
+		r.number("ttl_ms", c.TTL)
+	default:
+		return
+	}
+	r.close('}')
+}

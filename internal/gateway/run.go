@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+)
+
+// Config is what a gateway process needs.
+type Config struct {
+	// Listen is the address of the booking API. Security.Token is what clients
+	// must bear.
+	Listen   string        `json:"listen"`
+	Security link.Security `json:"security"`
+
+	// Internal, if set, is where /metrics and /debug/pprof/ are served.
+	Internal         string        `json:"internal,omitempty"`
+	InternalSecurity link.Security `json:"internal_security"`
+
+	// Admin, if set, is the admin port whose /readyz this gateway's repeats.
+	// Without it, a gateway is ready when the catalog answers.
+	Admin         string        `json:"admin,omitempty"`
+	AdminSecurity link.Security `json:"admin_security"`
+
+	Mail    natsbox.Config `json:"mail"`
+	Catalog catalog.Config `json:"catalog"`
+	Limits  Limits         `json:"limits,omitzero"`
+}
+
+// Limits bound a gateway's memory. Zero means the default.
+type Limits struct {
+	Calls         int `json:"calls,omitempty"`          // writes and reads that wait on routes
+	Connections   int `json:"connections,omitempty"`    // lowered to fit the limit on open files
+	TransferBytes int `json:"transfer_bytes,omitempty"` // bodies on their way in or out
+}
+
+// spareFiles is how many descriptors are kept from clients.
+const spareFiles = 512
+
+func (l Limits) withDefaults() Limits {
+	l = Limits{cmp.Or(l.Calls, 12288), cmp.Or(l.Connections, 60_000), cmp.Or(l.TransferBytes, 256<<20)}
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur < uint64(l.Connections+spareFiles) {
+		l.Connections = max(int(files.Cur)-spareFiles, int(files.Cur)/2)
+	}
+	return l
+}
+
+// ballastBytes spaces out garbage collections. A gateway keeps a few megabytes
+// and allocates that many every 50 ms. The ballast counts as live heap but is
+// never touched, so unlike a higher GOGC it adds a fixed amount of memory.
+const ballastBytes = 64 << 20
+
+// Run serves until ctx is done.
+func Run(ctx context.Context, cfg Config) error {
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	admin, err := httplink.NewClient(cfg.AdminSecurity)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	listener, err := cfg.Security.Listen(cfg.Listen, "h2", "http/1.1")
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	post, err := natsbox.Dial(cfg.Mail)
+	if err != nil {
+		return err
+	}
+	defer post.Close()
+
+	// The courier outlives ctx, to answer the calls that are draining.
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	carrier := courier.NewClient(life, post)
+	routes := catalog.NewClient(carrier, cfg.Catalog)
+	go routes.List(life) // so that first calls need not wait for it
+	ready := func(ctx context.Context) error {
+		if _, err := routes.List(ctx); err != nil || cfg.Admin == "" {
+			return err
+		}
+		return admin.Get(ctx, cfg.Admin, "/readyz", nil)
+	}
+	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready}, cfg.Security, cfg.Limits)
+
+	servers, ctx := errgroup.WithContext(ctx)
+	servers.Go(func() error { return g.Serve(ctx, listener) })
+	if cfg.Internal != "" {
+		mux := http.NewServeMux()
+		mux.Handle("GET /metrics", g.Metrics())
+		servers.Go(func() error { return httplink.Serve(ctx, cfg.Internal, cfg.InternalSecurity, mux) })
+	}
+	return servers.Wait()
+}
