@@ -1,0 +1,252 @@
+package keeper
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+)
+
+// A want is why a slot needs a new worker. The more pressing come first.
+type want uint8
+
+const (
+	nothing    want = iota
+	quorum          // it has no worker, and its groups cannot do without
+	vacancy         // it has no worker
+	mending         // its worker lacks a node
+	retirement      // its worker is near its deadline
+	wants
+)
+
+func (w want) String() string {
+	return [wants]string{"nothing", "quorum", "vacancy", "mending", "retirement"}[w]
+}
+
+// relieves reports whether the new worker will find an old one to take over from.
+func (w want) relieves() bool { return w >= mending }
+
+const (
+	handover     = 2 * time.Second      // to allow for one, however few its nodes
+	handoverNode = 5 * time.Millisecond // and for each node
+	// coalesce is how long a lack must last, so that one launch mends many.
+	coalesce = 250 * time.Millisecond
+)
+
+// A crew is what the keeper knows of five slots and the groups that they run.
+type crew struct {
+	id       group.Crew
+	beat     *beat
+	timer    *loop.Timer // the next review that no event will cause
+	members  []*member
+	byNumber map[group.Number]*member
+	sizes    [group.MaxNodes + 1]bool // of the members
+	slots    [group.MaxNodes]slot
+}
+
+func newCrew(id group.Crew, b *beat) *crew {
+	c := &crew{id: id, beat: b, byNumber: map[group.Number]*member{}}
+	for i := range c.slots {
+		c.slots[i] = slot{Slot: group.Slot{Crew: id, Node: group.Node(i + 1)}, crew: c, launched: -time.Hour}
+	}
+	return c
+}
+
+func (c *crew) add(g group.Group) {
+	m := &member{Group: g}
+	c.members = append(c.members, m)
+	c.byNumber[g.Number], c.sizes[g.Size()] = m, true
+	for i := range g.Size() {
+		c.slots[i].size++
+	}
+}
+
+// review brings a crew's wants up to date with what is known and what time it is.
+func (k *Keeper) review(c *crew) {
+	if !k.alert() {
+		return // every crew is reviewed when it is alert again
+	}
+	a := k.agenda()
+	for i := range c.slots {
+		s := &c.slots[i]
+		k.sweep(s, &a)
+		if l := s.launch; l != nil && a.reached(max(l.at, k.watch.since)+k.launchPatience()) {
+			k.opt.Log.Warn("a launch was never heard from", "slot", s.Slot, "invocation", l.invocation)
+			k.totals.Unheard++
+			s.endLaunch()
+			s.fail(a.now)
+		}
+		lacking := s.staff > 0 && s.holder == nil
+		if lacking && !s.lacking {
+			s.lacksSince = a.now
+		}
+		if s.lacking = lacking; s.settled() {
+			s.busyUntil = 0
+		}
+	}
+	var next [group.MaxNodes]want
+	k.fill(c, &next, &a)
+	k.renew(c, &next, &a)
+	for i := range c.slots {
+		k.setWant(&c.slots[i], next[i])
+	}
+	a.set(c.timer)
+}
+
+// launchPatience is how long a launch may take to report. A second launch made
+// too soon does little harm: it carries the same bids.
+func (k *Keeper) launchPatience() time.Duration { return 2*time.Second + 3*k.opt.ColdStart }
+
+// fill finds the slots that have no worker, and marks as many of them as it
+// takes to bring every group back to a quorum.
+func (k *Keeper) fill(c *crew, next *[group.MaxNodes]want, a *agenda) {
+	var needed [group.MaxNodes]bool
+	for size, present := range c.sizes {
+		if !present {
+			continue
+		}
+		short := size/2 + 1
+		for i := range size {
+			// A worker whose shard is down is alive, but is no help.
+			s := &c.slots[i]
+			stuck := s.holder != nil && s.voting == 0 && s.holder.Age > silence
+			if s.staff > 0 && !stuck || s.launch != nil || needed[i] {
+				short--
+			}
+		}
+		for i := 0; i < size && short > 0; i++ {
+			if s := &c.slots[i]; s.staff == 0 && s.launch == nil && !needed[i] && a.now >= s.notBefore {
+				needed[i] = true
+				short--
+			}
+		}
+	}
+	deserted := !slices.ContainsFunc(c.slots[:], func(s slot) bool { return s.staff > 0 })
+	for i := range c.slots {
+		s := &c.slots[i]
+		if s.size == 0 || s.staff > 0 || s.launch != nil || !k.vacant(s, needed[i] || deserted, a) || !a.reached(s.notBefore) {
+			continue
+		}
+		if next[i] = vacancy; needed[i] {
+			next[i] = quorum
+		}
+	}
+}
+
+// vacant reports whether a slot with no known worker really has none. Unless
+// the keeper is in a hurry it waits for a regular report too, in case the roll
+// call was lost.
+func (k *Keeper) vacant(s *slot, hurry bool, a *agenda) bool {
+	if s.vouched {
+		return true
+	}
+	listening := a.now - max(s.crew.beat.taken, k.watch.since)
+	if !s.rollCall.open && len(s.workers) == 0 && listening > silence {
+		s.vouched = true // a new group
+		return true
+	}
+	asked := k.call(s, &s.rollCall, a)
+	wait := muster
+	if !hurry {
+		wait = mail.ReportEvery + muster
+	}
+	// While a crowd's answers are still coming in, this slot's may be among them.
+	s.vouched = a.reached(min(max(asked+wait, k.watch.lastMustered+recall), asked+silence))
+	return s.vouched
+}
+
+// renew finds the slots whose workers should hand over. Each handover takes its
+// nodes out for a moment, so they take turns: retirements one at a time, and
+// mendings, which a new group is waiting for, two.
+func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
+	k.plan(c)
+	due := make([]*slot, 0, group.MaxNodes)
+	busy := 0
+	for i := range c.slots {
+		s := &c.slots[i]
+		switch {
+		case !a.reached(s.busyUntil):
+			busy++
+		case s.staff == 0 || s.launch != nil || !a.reached(s.notBefore):
+		case s.lacking:
+			if a.reached(max(s.lacksSince+coalesce, s.launched+time.Second)) {
+				due = append(due, s)
+			}
+		case a.reached(s.holder.retires):
+			due = append(due, s)
+		}
+	}
+	slices.SortStableFunc(due, func(x, y *slot) int { return cmp.Compare(x.turn(), y.turn()) })
+	for _, s := range due {
+		switch {
+		case s.lacking && busy < 2:
+			next[s.Node-1] = mending
+		case !s.lacking && busy < 1:
+			next[s.Node-1] = retirement
+		}
+		busy++
+	}
+}
+
+// turn orders the slots that are due to hand over.
+func (s *slot) turn() time.Duration {
+	if s.lacking {
+		return math.MinInt64
+	}
+	return s.holder.deadline
+}
+
+// lead is how long a successor needs to start and take over.
+func (k *Keeper) lead(s *slot) time.Duration {
+	return 3*k.opt.ColdStart + handover + time.Duration(s.size)*handoverNode
+}
+
+// plan gives each new holder its time to retire, and brings older ones' forward
+// until the crew's are evenly spaced. A successor is born when its predecessor
+// retires, so once spaced they stay so at no cost, and there is always a young
+// follower for a retiring leader to hand over to.
+func (k *Keeper) plan(c *crew) {
+	holders := make([]*worker, 0, group.MaxNodes)
+	slots, fresh := 0, false
+	for i := range c.slots {
+		if c.slots[i].size > 0 {
+			slots++
+		}
+		if w := c.slots[i].holder; w != nil {
+			holders = append(holders, w)
+			fresh = fresh || w.retires == 0
+		}
+	}
+	if !fresh {
+		return
+	}
+	var step time.Duration
+	for _, w := range holders {
+		lifetime := w.Age + w.Life
+		lead := min(k.lead(w.slot), lifetime*2/5)
+		share := (lifetime - lead) / time.Duration(slots)
+		if step == 0 || share < step {
+			step = share
+		}
+		if w.retires != 0 {
+			continue
+		}
+		w.retires = w.deadline - lead
+		if w.stopgap {
+			// Crews that start together, at first or after a storm, must not stay
+			// in step. Multiples of the golden ratio spread them evenly.
+			_, phase := math.Modf(float64(c.id) * math.Phi)
+			w.retires -= time.Duration(0.75 * phase * float64(share))
+		}
+	}
+	// A little slack keeps the scatter of cold starts from costing life each time.
+	step -= step / 16
+	slices.SortStableFunc(holders, func(x, y *worker) int { return cmp.Compare(y.retires, x.retires) })
+	for i := 1; i < len(holders); i++ {
+		holders[i].retires = min(holders[i].retires, holders[i-1].retires-step)
+	}
+}

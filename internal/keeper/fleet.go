@@ -1,0 +1,209 @@
+package keeper
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cloud/launch"
+	"github.com/ferrybook/mayfly/internal/invocation"
+)
+
+const (
+	// launcherMark comes before the launcher's name in an invocation's, so that
+	// any keeper can tell where a worker runs.
+	launcherMark = "@"
+	// shortlist is how many launchers are compared for each launch.
+	shortlist = 16
+	// rest is how long a launcher that has throttled a launch is left alone. It
+	// is then given one at a time, so that the first in line gets the next free
+	// start, until it has accepted probation in a row.
+	rest      = 40 * time.Millisecond
+	probation = 4
+	// censusEvery is the least time between two questions to one launcher.
+	censusEvery = 250 * time.Millisecond
+)
+
+// The fleet is the launchers.
+type fleet struct {
+	byName map[string]*site
+	open   []*site // those that can be asked for a worker now
+}
+
+// A site is what the keeper knows of one launcher.
+type site struct {
+	Launcher
+	workers  []*worker
+	starting int // launches that have not reported
+	asking   int // launches that it has not answered
+	index    int // in fleet.open, or -1
+
+	failing  bool // until it answers a census
+	resting  bool
+	wary     int  // launches left of its probation
+	counting bool // a census is under way, or just over
+}
+
+func (s *site) load() int { return len(s.workers) + s.starting }
+
+// AddLaunchers lets the keeper use more launchers. Known ones are ignored.
+func (k *Keeper) AddLaunchers(launchers ...Launcher) {
+	for _, l := range launchers {
+		if k.fleet.byName[l.Name] == nil {
+			s := &site{Launcher: l, index: -1}
+			k.fleet.byName[l.Name] = s
+			k.reconsider(s)
+		}
+	}
+}
+
+func (f *fleet) launcherOf(invocation string) *site {
+	_, name, _ := strings.Cut(invocation, launcherMark)
+	return f.byName[name]
+}
+
+// reconsider opens or closes a launcher.
+func (k *Keeper) reconsider(s *site) {
+	f := &k.fleet
+	open := !s.failing && !s.resting && (s.wary == 0 || s.asking == 0)
+	switch {
+	case open && s.index < 0:
+		s.index, f.open = len(f.open), append(f.open, s)
+		k.kick()
+	case !open && s.index >= 0:
+		last := f.open[len(f.open)-1]
+		f.open[s.index], last.index = last, s.index
+		f.open, s.index = f.open[:len(f.open)-1], -1
+	}
+}
+
+// choose returns the launcher for a slot's next worker, or nil if none is open:
+// of a shortlist, the least loaded on a machine that the crew uses least.
+func (k *Keeper) choose(s *slot) (best *site) {
+	var used []string
+	for i := range s.crew.slots {
+		peer := &s.crew.slots[i]
+		if peer == s {
+			continue
+		}
+		if peer.launch != nil {
+			used = append(used, peer.launch.site.Host)
+		}
+		for _, w := range peer.workers {
+			if w.has > 0 && w.site != nil && (peer.launch == nil || w.site.Host != peer.launch.site.Host) {
+				used = append(used, w.site.Host)
+			}
+		}
+	}
+	open, bestShared := k.fleet.open, 0
+	for i := range min(len(open), shortlist) {
+		if len(open) > shortlist {
+			i = k.loop.Rand().IntN(len(open))
+		}
+		shared := 0
+		for _, host := range used {
+			if host == open[i].Host {
+				shared++
+			}
+		}
+		if best == nil || cmp.Or(cmp.Compare(shared, bestShared), cmp.Compare(open[i].load(), best.load())) < 0 {
+			best, bestShared = open[i], shared
+		}
+	}
+	return best
+}
+
+// ask passes a launch to a launcher, and learns from its answer.
+func (k *Keeper) ask(s *site, o invocation.Orders, done func(error)) {
+	s.asking++
+	k.reconsider(s)
+	k.opt.Platform.Launch(s.Name, o, func(err error) {
+		s.asking--
+		switch {
+		case err == nil:
+			s.wary = max(s.wary-1, 0)
+		case !errors.Is(err, launch.ErrThrottled):
+			k.distrust(s, err)
+		case !s.resting:
+			s.resting, s.wary = true, probation
+			k.loop.After(k.loop.Jitter(rest), func() {
+				s.resting = false
+				k.reconsider(s)
+			})
+		}
+		k.reconsider(s)
+		done(err)
+	})
+}
+
+// distrust closes a launcher until it answers again. Its workers have probably
+// gone with it, and it cannot say so: they get one roll call.
+func (k *Keeper) distrust(s *site, err error) {
+	if s.failing {
+		return
+	}
+	k.opt.Log.Warn("launcher does not answer", "launcher", s.Name, "err", err)
+	s.failing = true
+	k.reconsider(s)
+	k.census(s)
+	for _, w := range slices.Clone(s.workers) {
+		if w.state == alive {
+			w.suspect = true
+			k.review(w.slot.crew)
+		}
+	}
+}
+
+// census asks a launcher which workers it runs. It is asked only when there is
+// a doubt, so a healthy cluster has no traffic from every keeper to every
+// launcher; and one overdue report uncovers all that a restart has cost.
+func (k *Keeper) census(s *site) {
+	if s.counting {
+		return
+	}
+	s.counting = true
+	asked := k.loop.Now()
+	k.opt.Platform.Census(s.Name, func(names []string, err error) {
+		k.loop.After(censusEvery, func() {
+			if s.counting = false; s.failing {
+				k.census(s)
+			}
+		})
+		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			k.distrust(s, err)
+			return
+		}
+		s.failing = false
+		k.reconsider(s)
+		if err != nil {
+			return
+		}
+		running := make(map[string]bool, len(names))
+		for _, name := range names {
+			running[name] = true
+		}
+		for _, w := range slices.Clone(s.workers) {
+			// One that was heard after the question may have started after the answer.
+			if w.site == s && w.heard < asked && !running[w.Worker] {
+				k.mourn(w, ended, "vanished", &k.totals.Died)
+				k.review(w.slot.crew)
+			}
+		}
+	})
+}
+
+func (w *worker) joinSite(s *site) {
+	if s != nil {
+		w.site, w.index, s.workers = s, len(s.workers), append(s.workers, w)
+	}
+}
+
+func (w *worker) leaveSite() {
+	if s := w.site; s != nil {
+		n := len(s.workers) - 1
+		s.workers[w.index], s.workers[n].index = s.workers[n], w.index
+		s.workers[n], s.workers, w.site = nil, s.workers[:n], nil
+	}
+}

@@ -1,0 +1,201 @@
+// Package keeper keeps every node staffed: it listens to the workers, and asks
+// the platform for a new one when one has died, fallen silent or grown old.
+//
+// Safety does not rest on a keeper, and it stores nothing. The store's fence
+// settles who runs a node, so the worst that a mistaken keeper can do is to
+// evict a healthy worker. Three habits make that rare:
+//
+//   - It concludes nothing from silence until it has asked, and while it does
+//     not hear its own letters it concludes nothing at all.
+//   - It fixes each bid before the launch, one above the partition's counter.
+//     Launches that race, even from rival keepers, carry the same bid, and all
+//     but one lose.
+//   - It believes a worker's report whoever launched the worker.
+//
+// [Keeper] is a pure core, and [Run] connects one to the world. Every event
+// ends in review, which looks at one crew and decides what its slots want; see
+// crew.go. Wants then queue for the platform in order of need; see queue.go.
+package keeper
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/invocation"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/mailbox"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Platform starts workers. Each call ends in exactly one call of done, on the
+// keeper's loop, in a later event, and within a second or two.
+type Platform interface {
+	// Launch asks a launcher for a worker. nil means that it has accepted, and
+	// launch.ErrThrottled that it has not. After any other error the worker
+	// may or may not start.
+	Launch(launcher string, o invocation.Orders, done func(error))
+	// Census asks a launcher for the names of the workers that it is running.
+	// A platform that cannot tell answers errors.ErrUnsupported.
+	Census(launcher string, done func(workers []string, err error))
+}
+
+// A Launcher is one place where workers can be started.
+type Launcher struct {
+	Name string `json:"name"` // unique; Run takes it for the launcher's address
+	Host string `json:"host"` // its machine
+}
+
+// Options are what a Keeper needs.
+type Options struct {
+	Name      string        // unique among the keepers, and best kept across restarts
+	ColdStart time.Duration // the platform's median
+	Retention time.Duration // for the workers' orders
+
+	Loop     *loop.Loop
+	Shards   store.Shards // answers on Loop
+	Platform Platform
+	Mail     mailbox.Sender
+	// Listen has the letters for an address, on any lane, handed to Deliver.
+	Listen func(mailbox.Address) (stop func())
+	Log    *slog.Logger
+}
+
+// A Keeper staffs the crews on its beats. All its methods must be called within
+// a turn of its loop.
+type Keeper struct {
+	opt  Options
+	loop *loop.Loop
+	out  *mail.Outbox
+
+	groups []group.Group // in order of number, the catalog first
+	listed bool          // the catalog has been read
+	crews  map[group.Crew]*crew
+
+	watch  watch
+	queue  queue
+	fleet  fleet
+	totals Totals
+}
+
+// Start starts a keeper. It staffs the catalog as soon as it has a launcher.
+func Start(opt Options) *Keeper {
+	k := &Keeper{
+		opt: opt, loop: opt.Loop, out: mail.NewOutbox(opt.Loop, opt.Mail),
+		groups: []group.Group{group.Catalog},
+		crews:  map[group.Crew]*crew{},
+		fleet:  fleet{byName: map[string]*site{}},
+	}
+	k.queue.timer = k.loop.NewTimer(k.dispatch)
+	k.startWatch()
+	return k
+}
+
+// SetGroups tells the keeper the catalog's list, which is in order of number
+// and only grows.
+func (k *Keeper) SetGroups(groups []group.Group) {
+	k.listed = true
+	fresh := groups[min(len(k.groups)-1, len(groups)):]
+	k.groups = append(k.groups, fresh...)
+	k.enrol(fresh)
+}
+
+// enrol adds those of the groups that are on the keeper's beats to their crews.
+func (k *Keeper) enrol(groups []group.Group) {
+	var grown []*crew
+	for _, g := range groups {
+		c := k.crew(g.Crew)
+		if c == nil || c.byNumber[g.Number] != nil {
+			continue
+		}
+		c.add(g)
+		if len(grown) == 0 || grown[len(grown)-1] != c {
+			grown = append(grown, c)
+		}
+	}
+	for _, c := range grown {
+		for i := range c.slots {
+			c.slots[i].settle()
+		}
+		k.review(c)
+	}
+}
+
+// Deliver hands the keeper a letter from one of its mailboxes.
+func (k *Keeper) Deliver(letter []byte) {
+	messages, _ := mail.Decode(letter) // a damaged letter is a lost letter
+	k.receive(messages)
+}
+
+func (k *Keeper) receive(messages []mail.Message) {
+	for _, m := range messages {
+		switch m := m.(type) {
+		case *mail.Alive:
+			k.heardAlive(m.Keeper)
+		case *mail.Report:
+			if s := k.slot(m.Slot); s != nil {
+				k.heardReport(s, m)
+				k.review(s.crew)
+			}
+		case *mail.Exit:
+			if s := k.slot(m.Slot); s != nil {
+				k.heardExit(s, m)
+				k.review(s.crew)
+			}
+		}
+	}
+}
+
+// crew returns nil for a crew that is on another keeper's beat. Workers may be
+// heard before their groups are listed, so a crew can be empty.
+func (k *Keeper) crew(id group.Crew) *crew {
+	b := &k.watch.beats[id.Beat()]
+	if b.loop == nil {
+		return nil
+	}
+	c := k.crews[id]
+	if c == nil {
+		c = newCrew(id, b)
+		c.timer = b.loop.NewTimer(func() { k.review(c) })
+		k.crews[id] = c
+		b.crews = append(b.crews, c)
+	}
+	return c
+}
+
+func (k *Keeper) slot(id group.Slot) *slot {
+	if id.Node < 1 || id.Node > group.MaxNodes {
+		return nil
+	}
+	c := k.crew(id.Crew)
+	if c == nil {
+		return nil
+	}
+	return &c.slots[id.Node-1]
+}
+
+// never is a time that does not come.
+const never = time.Duration(1<<63 - 1)
+
+// An agenda answers questions about the time, and remembers the first moment at
+// which one of its answers would change.
+type agenda struct{ now, next time.Duration }
+
+func (k *Keeper) agenda() agenda { return agenda{k.loop.Now(), never} }
+
+func (a *agenda) reached(t time.Duration) bool {
+	if t > a.now {
+		a.next = min(a.next, t)
+	}
+	return t <= a.now
+}
+
+// set sets t for that moment.
+func (a *agenda) set(t *loop.Timer) {
+	if a.next == never {
+		t.Stop()
+	} else {
+		t.Reset(a.next - a.now)
+	}
+}

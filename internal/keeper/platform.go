@@ -1,0 +1,109 @@
+package keeper
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cloud/launch"
+	"github.com/ferrybook/mayfly/internal/invocation"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/loop"
+)
+
+// An Invoker is a [Platform] for goroutines: its methods wait for the answer.
+// It is safe for concurrent use.
+type Invoker interface {
+	Launch(ctx context.Context, launcher string, p invocation.Payload) error
+	Census(ctx context.Context, launcher string) (workers []string, err error)
+}
+
+const (
+	launchTimeout = 1500 * time.Millisecond
+	censusTimeout = 500 * time.Millisecond
+)
+
+// A platform puts an Invoker on a loop.
+type platform struct {
+	ctx     context.Context
+	runner  *loop.Runner
+	invoker Invoker
+	payload invocation.Payload // all but the orders
+}
+
+func (p platform) Launch(launcher string, o invocation.Orders, done func(error)) {
+	p.payload.Orders = o
+	go func() {
+		ctx, cancel := context.WithTimeout(p.ctx, launchTimeout)
+		defer cancel()
+		err := p.invoker.Launch(ctx, launcher, p.payload)
+		p.runner.Post(func() { done(err) })
+	}()
+}
+
+func (p platform) Census(launcher string, done func([]string, error)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(p.ctx, censusTimeout)
+		defer cancel()
+		workers, err := p.invoker.Census(ctx, launcher)
+		p.runner.Post(func() { done(workers, err) })
+	}()
+}
+
+// standIn is the Invoker for package launcher's servers.
+type standIn struct {
+	security link.Security
+	mu       sync.Mutex
+	lines    map[string]line // by address
+}
+
+// A line keeps a storm's launches to a few connections.
+type line struct {
+	*launch.Client
+	turns chan struct{}
+}
+
+const connections = 16
+
+func newStandIn(s link.Security) *standIn { return &standIn{security: s, lines: map[string]line{}} }
+
+func (s *standIn) line(addr string) (line, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l, ok := s.lines[addr]; ok {
+		return l, nil
+	}
+	c, err := launch.NewClient(addr, s.security)
+	if err != nil {
+		return line{}, err
+	}
+	s.lines[addr] = line{c, make(chan struct{}, connections)}
+	return s.lines[addr], nil
+}
+
+func (s *standIn) Launch(ctx context.Context, addr string, p invocation.Payload) error {
+	l, err := s.line(addr)
+	if err != nil {
+		return err
+	}
+	select {
+	case l.turns <- struct{}{}:
+		defer func() { <-l.turns }()
+		return l.Invoke(ctx, p)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s *standIn) Census(ctx context.Context, addr string) ([]string, error) {
+	l, err := s.line(addr)
+	if err != nil {
+		return nil, err
+	}
+	processes, err := l.Processes(ctx)
+	names := make([]string, len(processes))
+	for i, p := range processes {
+		names[i] = p.ID
+	}
+	return names, err
+}

@@ -1,0 +1,241 @@
+package keeper
+
+import (
+	"container/list"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cloud/launch"
+	"github.com/ferrybook/mayfly/internal/invocation"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A platform rations starts, and the news of a storm takes a moment to arrive.
+// So a launch that no quorum needs waits until no worker has died for calm, and
+// until those that are needed have been accepted; but not beyond longestHold.
+const (
+	calm        = 100 * time.Millisecond
+	longestHold = 500 * time.Millisecond
+)
+
+const (
+	// A survey repeats its unanswered reads after firstRepeat, and then at twice
+	// the wait each time. After the last wait, 300 ms in all, it bids blind.
+	firstRepeat, lastRepeat = 20 * time.Millisecond, 160 * time.Millisecond
+	// surveyWindow is how many partitions are being read at once.
+	surveyWindow = 2048
+)
+
+// The queue holds the slots that want a worker. Each first has its partitions'
+// counters read, and then waits for a launcher. Both steps go in order of want.
+type queue struct {
+	unread, ready [wants]list.List // of *slot
+	reading       int              // partitions in running surveys
+	pressing      int              // launches for a quorum that are not yet accepted
+	lastDeath     time.Duration
+	timer         *loop.Timer
+	kicked        bool
+}
+
+// A survey reads the counters of a slot's partitions.
+type survey struct {
+	loop     *loop.Loop // closed when it ends
+	answered []bool     // by member
+	left     int
+	size     int
+}
+
+// A launching is a worker that has been asked for.
+type launching struct {
+	invocation string
+	relieve    bool
+	at         time.Duration
+	site       *site
+}
+
+func (s *slot) endLaunch() {
+	if s.launch != nil {
+		s.launch.site.starting--
+		s.launch = nil
+	}
+}
+
+func (s *slot) leaveLine() {
+	if s.line != nil {
+		s.line.Remove(s.place)
+		s.line, s.place = nil, nil
+	}
+}
+
+func (s *slot) joinLine(line *list.List) {
+	s.leaveLine()
+	s.line, s.place = line, line.PushBack(s)
+}
+
+// setWant moves a slot to its place in the queue. A survey stays good for as
+// long as the slot wants a worker: a bid that has gone stale can only lose.
+func (k *Keeper) setWant(s *slot, w want) {
+	q := &k.queue
+	outgrown := s.survey != nil && s.survey.size != s.size
+	if w == s.want && !outgrown {
+		return
+	}
+	if s.want == quorum {
+		q.pressing--
+	}
+	if w == quorum {
+		q.pressing++
+	}
+	if s.want == nothing {
+		s.wantedSince = k.loop.Now()
+	}
+	if s.want = w; w == nothing || outgrown {
+		k.endSurvey(s.survey)
+		s.survey = nil
+	}
+	switch {
+	case w == nothing:
+		s.leaveLine()
+	case s.survey == nil:
+		s.joinLine(&q.unread[w])
+	case s.survey.loop.Closed():
+		s.joinLine(&q.ready[w])
+	}
+	k.kick()
+}
+
+// kick has the queue served at the end of this turn, when all its news is in.
+func (k *Keeper) kick() {
+	if q := &k.queue; !q.kicked {
+		q.kicked = true
+		k.loop.Defer(func() {
+			q.kicked = false
+			k.dispatch()
+		})
+	}
+}
+
+func (k *Keeper) dispatch() {
+	if !k.alert() {
+		return
+	}
+	q, a := &k.queue, k.agenda()
+	defer a.set(q.timer)
+	for w := quorum; w < wants; w++ {
+		for q.unread[w].Len() > 0 && q.reading < surveyWindow {
+			k.beginSurvey(q.unread[w].Front().Value.(*slot))
+		}
+	}
+	for w := quorum; w < wants; w++ {
+		for q.ready[w].Len() > 0 {
+			s := q.ready[w].Front().Value.(*slot)
+			if w != quorum && !a.reached(s.wantedSince+longestHold) && (q.pressing > 0 || !a.reached(q.lastDeath+calm)) {
+				return
+			}
+			site := k.choose(s)
+			if site == nil {
+				return // whatever opens a launcher kicks the queue
+			}
+			k.launch(s, site)
+		}
+	}
+}
+
+func (k *Keeper) beginSurvey(s *slot) {
+	s.leaveLine()
+	v := &survey{loop: k.loop.Child(), answered: make([]bool, len(s.crew.members)), left: s.size, size: s.size}
+	s.survey = v
+	k.queue.reading += v.size
+	k.read(s, v, firstRepeat)
+}
+
+func (k *Keeper) read(s *slot, v *survey, wait time.Duration) {
+	finish := func() {
+		k.endSurvey(v)
+		s.joinLine(&k.queue.ready[s.want])
+		k.kick()
+	}
+	if wait > lastRepeat {
+		finish()
+		return
+	}
+	for i, m := range s.crew.members[:len(v.answered)] {
+		if v.answered[i] || !m.Has(s.Node) {
+			continue
+		}
+		q := store.Query{Partition: m.Partition(s.Node), From: []byte{0}, To: []byte{0, 0}, KeysOnly: true}
+		k.opt.Shards.Read(m.Shard(s.Node), q, func(p store.Page, err error) {
+			if err != nil || v.loop.Closed() || v.answered[i] {
+				return
+			}
+			n := &m.nodes[s.Node-1]
+			n.counter, v.answered[i] = max(n.counter, p.Incarnation), true
+			if v.left--; v.left == 0 {
+				finish()
+			}
+		})
+	}
+	v.loop.After(wait, func() { k.read(s, v, 2*wait) })
+}
+
+func (k *Keeper) endSurvey(v *survey) {
+	if v != nil && !v.loop.Closed() {
+		v.loop.Close()
+		k.queue.reading -= v.size
+	}
+}
+
+func (k *Keeper) orders(s *slot, at *site) invocation.Orders {
+	o := invocation.Orders{
+		Invocation: strconv.FormatUint(k.loop.Rand().Uint64(), 36) + launcherMark + at.Name,
+		Slot:       s.Slot, Relieve: s.want.relieves(), Retention: k.opt.Retention,
+	}
+	for _, m := range s.crew.members {
+		if n := &m.nodes[s.Node-1]; m.Has(s.Node) {
+			o.Assignments = append(o.Assignments, invocation.Assignment{Group: m.Group, Incarnation: max(n.counter, n.reported) + 1})
+		}
+	}
+	return o
+}
+
+func (k *Keeper) launch(s *slot, at *site) {
+	q, now := &k.queue, k.loop.Now()
+	o, why, since, survey, launched := k.orders(s, at), s.want, s.wantedSince, s.survey, s.launched
+	l := &launching{invocation: o.Invocation, relieve: o.Relieve, at: now, site: at}
+	s.launch, s.launched, s.busyUntil = l, now, now+k.lead(s)
+	at.starting++
+	if why == quorum {
+		q.pressing++
+	}
+	k.review(s.crew)
+	k.ask(at, o, func(err error) {
+		if why == quorum {
+			q.pressing--
+		}
+		k.kick()
+		switch {
+		case err == nil:
+			k.totals.launched(why)
+			k.opt.Log.Debug("launched", "slot", s.Slot, "for", why, "invocation", o.Invocation)
+			return
+		case errors.Is(err, launch.ErrThrottled):
+			k.totals.Throttled++
+		default:
+			k.totals.LaunchErrors++
+		}
+		if s.launch != l {
+			return
+		}
+		// Back to the head of the line, with the same bids in case it did start.
+		s.endLaunch()
+		s.launched, s.busyUntil, s.survey = launched, 0, survey
+		k.review(s.crew)
+		if s.want == nothing {
+			s.survey = nil
+		} else if s.wantedSince = since; s.line != nil {
+			s.line.MoveToFront(s.place)
+		}
+	})
+}

@@ -1,0 +1,159 @@
+package keeper
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/invocation"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/mailbox"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+// Config describes a keeper's process.
+type Config struct {
+	Name     string        `json:"name"`     // unique among the keepers
+	Listen   string        `json:"listen"`   // host:port, for [Client]
+	Security link.Security `json:"security"` // of that port
+
+	// Store and Mail serve the keeper, and are passed on to every worker.
+	Store remote.Config  `json:"store"`
+	Mail  natsbox.Config `json:"mail"`
+
+	Launchers        []Launcher    `json:"launchers"`
+	LauncherSecurity link.Security `json:"launcher_security"`
+
+	NodesPerWorker int           `json:"nodes_per_worker"`
+	ColdStart      time.Duration `json:"cold_start"` // the launchers' median
+	Retention      time.Duration `json:"retention"`  // of each group's history
+}
+
+// followEvery is how often the catalog is read for new groups.
+const followEvery = time.Second
+
+// Run runs a keeper over the stand-in platform until ctx is done.
+func Run(ctx context.Context, cfg Config) error {
+	return RunOn(ctx, cfg, newStandIn(cfg.LauncherSecurity))
+}
+
+// RunOn is Run over any platform.
+func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
+	if cfg.Name == "" {
+		return errors.New("a keeper needs a name")
+	}
+	payload := invocation.Payload{Version: invocation.Version}
+	var err error
+	if payload.Store, err = json.Marshal(cfg.Store); err != nil {
+		return err
+	}
+	if payload.Mail, err = json.Marshal(cfg.Mail); err != nil {
+		return err
+	}
+	shards, err := remote.Dial(cfg.Store)
+	if err != nil {
+		return fmt.Errorf("store: %w", err)
+	}
+	defer shards.Close()
+	post, err := natsbox.Dial(cfg.Mail)
+	if err != nil {
+		return fmt.Errorf("mail: %w", err)
+	}
+	defer post.Close()
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	p := &process{runner: loop.NewRunner(), post: post, poked: make(chan struct{}, 1)}
+	p.runner.Post(func() {
+		p.keeper = Start(Options{
+			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention,
+			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
+			Platform: platform{ctx, p.runner, invoker, payload},
+			Log:      slog.With("keeper", cfg.Name),
+		})
+		p.keeper.AddLaunchers(cfg.Launchers...)
+	})
+	groups := catalog.NewClient(courier.NewClient(ctx, post), catalog.Config{NodesPerWorker: cfg.NodesPerWorker})
+	tasks.Go(func() error { p.runner.Run(ctx); return nil })
+	tasks.Go(func() error { p.follow(ctx, groups); return nil })
+	tasks.Go(func() error { return httplink.Serve(ctx, cfg.Listen, cfg.Security, p.routes()) })
+	return tasks.Wait()
+}
+
+// A process is the edge around one Keeper.
+type process struct {
+	runner *loop.Runner
+	keeper *Keeper // only on the runner's loop
+	post   mailbox.Post
+	poked  chan struct{}
+}
+
+func (p *process) listen(at mailbox.Address) (stop func()) {
+	return p.post.Listen(at, func(letter []byte) {
+		messages, _ := mail.Decode(letter) // most of a report's cost, kept off the loop
+		p.runner.Post(func() { p.keeper.receive(messages) })
+	})
+}
+
+func (p *process) follow(ctx context.Context, c *catalog.Client) {
+	for ctx.Err() == nil {
+		groups, err := c.List(ctx)
+		if err == nil {
+			p.runner.Post(func() { p.keeper.SetGroups(groups) })
+		} else if ctx.Err() == nil {
+			slog.Warn("keeper cannot look for new groups", "err", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-p.poked:
+		case <-time.After(followEvery):
+		}
+	}
+}
+
+func (p *process) routes() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /v1/summary", func(w http.ResponseWriter, r *http.Request) {
+		p.answer(w, r, func() any { return p.keeper.Summary() })
+	})
+	mux.HandleFunc("GET /v1/view", func(w http.ResponseWriter, r *http.Request) {
+		name := r.URL.Query().Get("group")
+		p.answer(w, r, func() any { return p.keeper.View(name) })
+	})
+	mux.HandleFunc("POST /v1/poke", func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case p.poked <- struct{}{}:
+		default:
+		}
+		w.WriteHeader(http.StatusNoContent)
+	})
+	mux.HandleFunc("POST /v1/launchers", func(w http.ResponseWriter, r *http.Request) {
+		var launchers []Launcher
+		if httplink.Decode(w, r, &launchers) {
+			p.answer(w, r, func() any { p.keeper.AddLaunchers(launchers...); return struct{}{} })
+		}
+	})
+	return mux
+}
+
+// answer runs f on the loop, and encodes its result off it.
+func (p *process) answer(w http.ResponseWriter, r *http.Request, f func() any) {
+	result := make(chan any, 1)
+	p.runner.Post(func() { result <- f() })
+	select {
+	case v := <-result:
+		httplink.Answer(w, v)
+	case <-r.Context().Done():
+	}
+}

@@ -1,0 +1,157 @@
+package keeper
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A member is one of a crew's groups, with what is known of its nodes.
+type member struct {
+	group.Group
+	nodes [group.MaxNodes]node
+}
+
+type node struct {
+	reported store.Incarnation // the highest that any worker has reported
+	counter  store.Incarnation // the highest that was read from the store
+	worker   *worker           // who runs it, or else is about to claim it
+	report   *mail.NodeReport  // that worker's
+}
+
+// A slot is what the keeper knows of, and means to do about, one worker's job.
+type slot struct {
+	group.Slot
+	crew    *crew
+	size    int       // how many nodes it has
+	workers []*worker // in the order first heard; the dead are kept a while
+
+	// What settle makes of the workers.
+	holder  *worker // has every node, or is about to; the youngest, if two have
+	staff   int     // workers that have any node
+	voting  int     // nodes that are past recovering
+	lacking bool    // there is staff, but no holder
+
+	vouched    bool     // if it has no staff, the keeper saw them die
+	rollCall   rollCall // asks whether it has staff after all
+	lacksSince time.Duration
+
+	want        want
+	wantedSince time.Duration
+	survey      *survey       // reads the counters for that want
+	place       *list.Element // in the queue
+	line        *list.List
+	launch      *launching    // asked for, and not yet heard from
+	launched    time.Duration // when the last one was
+	busyUntil   time.Duration // the latest that its handover can still be going on
+	failures    int           // launches in a row that came to nothing
+	notBefore   time.Duration // the back-off for those
+}
+
+// settle works out who has which node. It is called whenever a worker's report
+// or state changes, and costs as much as reading the slot's reports.
+//
+// A worker has a node if it lists it and no higher incarnation has been seen,
+// or lists it with none because it is about to claim it. A zombie, a duplicate
+// that lost and a predecessor that has handed over all have nothing.
+func (s *slot) settle() {
+	for _, m := range s.crew.members {
+		n := &m.nodes[s.Node-1]
+		n.worker, n.report = nil, nil
+	}
+	for _, w := range s.workers {
+		for i := range w.Nodes {
+			if n := s.node(w.Nodes[i].Group); n != nil {
+				n.reported = max(n.reported, w.Nodes[i].Incarnation)
+			}
+		}
+	}
+	s.holder, s.staff, s.voting = nil, 0, 0
+	for _, w := range s.workers {
+		if w.has, w.runs = 0, 0; w.state != alive {
+			continue
+		}
+		for i := range w.Nodes {
+			s.credit(w, &w.Nodes[i])
+		}
+		if w.has > 0 {
+			s.staff++
+		}
+		if s.size > 0 && w.has >= s.size && (s.holder == nil || w.deadline > s.holder.deadline) {
+			s.holder = w
+		}
+	}
+}
+
+func (s *slot) credit(w *worker, r *mail.NodeReport) {
+	n := s.node(r.Group)
+	if n == nil || r.Incarnation != 0 && r.Incarnation < n.reported {
+		return
+	}
+	w.has++
+	if r.Incarnation != 0 {
+		w.runs++
+		if r.Role != mail.Recovering {
+			s.voting++
+		}
+	}
+	if n.worker == nil || r.Incarnation != 0 {
+		n.worker, n.report = w, r
+	}
+}
+
+// node returns nil unless the slot has a node of the group.
+func (s *slot) node(number group.Number) *node {
+	if m := s.crew.byNumber[number]; m != nil && m.Has(s.Node) {
+		return &m.nodes[s.Node-1]
+	}
+	return nil
+}
+
+// settled reports whether one worker runs all the slot's nodes, and they vote.
+func (s *slot) settled() bool {
+	return s.launch == nil && s.holder != nil && s.staff == 1 && s.voting >= s.size
+}
+
+const (
+	// muster is how long the workers have to answer a roll call.
+	muster = 400 * time.Millisecond
+	// recall is when an unanswered roll call is repeated.
+	recall = muster / 2
+)
+
+// A rollCall is a question that has been put to a slot. The zero value has not.
+type rollCall struct {
+	open        bool
+	first, last time.Duration
+}
+
+// call asks the slot's workers to report, again if they have not, and returns
+// when it first asked.
+func (k *Keeper) call(s *slot, r *rollCall, a *agenda) time.Duration {
+	// What was asked before a spell of deafness may have been answered in it.
+	fresh := !r.open || r.first < k.watch.since
+	if fresh {
+		r.open, r.first = true, a.now
+	}
+	if fresh || a.now-r.first < silence && a.now >= r.last+recall {
+		r.last = a.now
+		k.out.Send(s.Address(), &mail.RollCall{})
+	}
+	if a.now-r.first < silence {
+		a.reached(r.last + recall)
+	}
+	return r.first
+}
+
+// fail notes a launch that came to nothing. The first two may be bad luck;
+// after that each doubles the wait for the next.
+func (s *slot) fail(now time.Duration) {
+	const first, longest = 100 * time.Millisecond, 1500 * time.Millisecond
+	if s.failures++; s.failures > 2 {
+		s.notBefore = now + min(first<<min(s.failures-3, 8), longest)
+	}
+}

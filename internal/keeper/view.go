@@ -1,0 +1,232 @@
+package keeper
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// Absent is the role of a node that has no worker.
+const Absent mail.Role = "absent"
+
+// A Summary is one keeper's share of the cluster, in a few numbers. Its counts
+// of groups and nodes leave the catalog out.
+type Summary struct {
+	Keeper string `json:"keeper"`
+	Beats  int    `json:"beats"` // of group.Beats
+	// Ready says that the keeper has read the catalog, and that every group on
+	// its beats is serving. The cluster is ready when all its keepers are, and
+	// their Groups add up to Listed.
+	Ready   bool `json:"ready"`
+	Listed  int  `json:"listed"`  // groups in the catalog
+	Groups  int  `json:"groups"`  // those on this keeper's beats
+	Serving int  `json:"serving"` // those whose leader commits writes
+
+	Nodes            map[mail.Role]int `json:"nodes"`
+	Workers          int               `json:"workers"`
+	Starting         int               `json:"starting"` // launched, and not yet heard from
+	Queued           int               `json:"queued"`   // wanted, and not yet launched
+	Launchers        int               `json:"launchers"`
+	FailingLaunchers int               `json:"failing_launchers"`
+	Totals           Totals            `json:"totals"`
+}
+
+// Totals count from the keeper's start, and go on across the deaths of workers.
+// They miss what a worker does between its last report and its death.
+type Totals struct {
+	// Launches that the platform accepted, by reason.
+	ForQuorum     uint64 `json:"for_quorum"`
+	ForVacancy    uint64 `json:"for_vacancy"`
+	ForMending    uint64 `json:"for_mending"`
+	ForRetirement uint64 `json:"for_retirement"`
+
+	Throttled    uint64 `json:"throttled"`
+	LaunchErrors uint64 `json:"launch_errors"`
+	Unheard      uint64 `json:"unheard"` // launches that never reported
+
+	Died    uint64 `json:"died"`    // workers that ended while they had nodes
+	Silent  uint64 `json:"silent"`  // workers given up for their silence
+	Zombies uint64 `json:"zombies"` // those of them that woke, were fenced and left
+
+	// From the workers' reports.
+	Elections         uint64 `json:"elections"`
+	Letters           uint64 `json:"letters"`
+	Messages          uint64 `json:"messages"`
+	StoreReads        uint64 `json:"store_reads"`
+	StoreWrites       uint64 `json:"store_writes"`
+	BytesRead         uint64 `json:"bytes_read"`
+	BytesWritten      uint64 `json:"bytes_written"`
+	BytesLogged       uint64 `json:"bytes_logged"`
+	MostBytesToVote   uint64 `json:"most_bytes_to_vote"` // by any one node
+	MostBytesToAnswer uint64 `json:"most_bytes_to_answer"`
+}
+
+func (t *Totals) launched(why want) {
+	*[wants]*uint64{quorum: &t.ForQuorum, vacancy: &t.ForVacancy, mending: &t.ForMending, retirement: &t.ForRetirement}[why]++
+}
+
+// A View is all that a keeper knows of its share of the cluster.
+type View struct {
+	Summary Summary      `json:"summary"`
+	Groups  []GroupView  `json:"groups"` // in order of number; the catalog is number 0
+	Workers []WorkerView `json:"workers"`
+}
+
+// A GroupView describes one group.
+type GroupView struct {
+	group.Group
+	Term    uint64     `json:"term"`
+	Leader  group.Node `json:"leader"` // 0 if there is none
+	Serving bool       `json:"serving"`
+	Nodes   []NodeView `json:"nodes"`
+}
+
+// A NodeView describes one node. Its counters start again with each worker.
+type NodeView struct {
+	Node        group.Node        `json:"node"`
+	Shard       int               `json:"shard"`
+	Incarnation store.Incarnation `json:"incarnation"` // the highest seen
+	Role        mail.Role         `json:"role"`
+	Term        uint64            `json:"term"`
+	Commit      uint64            `json:"commit"`
+
+	Worker  string        `json:"worker,omitempty"`
+	Age     time.Duration `json:"age,omitempty"`
+	Life    time.Duration `json:"life,omitempty"`
+	Overdue bool          `json:"overdue,omitempty"` // the worker's report is
+
+	BytesWritten  uint64 `json:"bytes_written,omitempty"`
+	BytesLogged   uint64 `json:"bytes_logged,omitempty"`
+	BytesToVote   uint64 `json:"bytes_to_vote,omitempty"`
+	BytesToAnswer uint64 `json:"bytes_to_answer,omitempty"`
+}
+
+// A WorkerView describes one worker that is not known to have ended.
+type WorkerView struct {
+	Name     string        `json:"name"`
+	Slot     group.Slot    `json:"slot"`
+	Host     string        `json:"host"`
+	Launcher string        `json:"launcher,omitempty"`
+	Age      time.Duration `json:"age"`
+	Life     time.Duration `json:"life"`
+	Nodes    int           `json:"nodes"`
+	Silent   bool          `json:"silent,omitempty"`
+}
+
+// Summary describes the keeper's share in numbers.
+func (k *Keeper) Summary() Summary {
+	s := Summary{
+		Keeper: k.opt.Name, Listed: len(k.groups) - 1, Launchers: len(k.fleet.byName), Totals: k.totals,
+		Ready: k.listed && k.alert() && k.watch.shared != nil,
+		Nodes: map[mail.Role]int{Absent: 0, mail.Recovering: 0, mail.Follower: 0, mail.Candidate: 0, mail.Leader: 0},
+	}
+	for i := range k.watch.beats {
+		if k.watch.beats[i].loop != nil {
+			s.Beats++
+		}
+	}
+	for _, site := range k.fleet.byName {
+		s.Starting += site.starting
+		if site.failing {
+			s.FailingLaunchers++
+		}
+	}
+	for _, c := range k.crews {
+		for i := range c.slots {
+			s.Workers += c.slots[i].staff
+			if c.slots[i].want != nothing {
+				s.Queued++
+			}
+		}
+		for _, m := range c.members {
+			_, _, serving := m.lead()
+			if s.Ready = s.Ready && serving; m.Number == group.Catalog.Number {
+				continue
+			}
+			if s.Groups++; serving {
+				s.Serving++
+			}
+			for i := range m.Size() {
+				s.Nodes[m.nodes[i].role()]++
+			}
+		}
+	}
+	return s
+}
+
+func (n *node) role() mail.Role {
+	if n.report == nil {
+		return Absent
+	}
+	return n.report.Role
+}
+
+// lead returns the group's highest term, and who leads it.
+func (m *member) lead() (term uint64, leader group.Node, serving bool) {
+	present := 0
+	for i := range m.Size() {
+		n := &m.nodes[i]
+		if n.report == nil {
+			continue
+		}
+		if present++; n.report.Term > term {
+			term, leader, serving = n.report.Term, 0, false
+		}
+		if n.report.Term == term && n.report.Role == mail.Leader {
+			leader, serving = group.Node(i+1), n.report.Serving
+		}
+	}
+	return term, leader, serving && present >= m.Quorum()
+}
+
+// View describes the groups on the keeper's beats and their workers: all of
+// them if name is empty, or else the one with that name.
+func (k *Keeper) View(name string) View {
+	v := View{Summary: k.Summary(), Groups: []GroupView{}, Workers: []WorkerView{}}
+	now := k.loop.Now()
+	for _, c := range k.crews {
+		before := len(v.Groups)
+		for _, m := range c.members {
+			if name == "" || name == m.Name {
+				v.Groups = append(v.Groups, m.view(now))
+			}
+		}
+		for i := 0; i < len(c.slots) && len(v.Groups) > before; i++ {
+			for _, w := range c.slots[i].workers {
+				if w.state != ended && w.deadline > now {
+					v.Workers = append(v.Workers, w.view(now))
+				}
+			}
+		}
+	}
+	slices.SortFunc(v.Groups, func(a, b GroupView) int { return cmp.Compare(a.Number, b.Number) })
+	slices.SortFunc(v.Workers, func(a, b WorkerView) int { return cmp.Compare(a.Name, b.Name) })
+	return v
+}
+
+func (m *member) view(now time.Duration) GroupView {
+	g := GroupView{Group: m.Group, Nodes: make([]NodeView, m.Size())}
+	g.Term, g.Leader, g.Serving = m.lead()
+	for i := range g.Nodes {
+		n, v := &m.nodes[i], &g.Nodes[i]
+		*v = NodeView{Node: group.Node(i + 1), Shard: m.Shards[i], Incarnation: n.reported, Role: n.role()}
+		if w, r := n.worker, n.report; w != nil {
+			v.Term, v.Commit = r.Term, r.Commit
+			v.Worker, v.Age, v.Life, v.Overdue = w.Worker, w.age(now), w.deadline-now, now-w.heard > overdue
+			v.BytesWritten, v.BytesLogged, v.BytesToVote, v.BytesToAnswer = r.BytesWritten, r.BytesLogged, r.BytesToVote, r.BytesToAnswer
+		}
+	}
+	return g
+}
+
+func (w *worker) view(now time.Duration) WorkerView {
+	v := WorkerView{Name: w.Worker, Slot: w.Slot, Host: w.Host, Age: w.age(now), Life: w.deadline - now, Nodes: w.has, Silent: w.state == silent}
+	if w.site != nil {
+		v.Launcher = w.site.Name
+	}
+	return v
+}

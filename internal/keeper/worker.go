@@ -1,0 +1,245 @@
+package keeper
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/mail"
+)
+
+const (
+	// overdue is when a missing report starts to be asked about, and silence is
+	// when its worker is given up.
+	overdue = mail.ReportEvery * 13 / 10
+	silence = mail.ReportEvery * 25 / 10
+	// infancy is the age below which a death counts against the launch.
+	infancy = 1500 * time.Millisecond
+	// mourning is how long a dead worker is remembered, so that its last reports,
+	// overtaken by the news of its exit, do not bring it back.
+	mourning = 10 * time.Second
+)
+
+// A worker is one process, as it last described itself.
+type worker struct {
+	mail.Report
+	slot  *slot
+	site  *site // nil once it has ended, or if no known launcher started it
+	index int   // in site.workers
+	state workerState
+
+	met, heard time.Duration // its first report, and its latest
+	deadline   time.Duration // when the platform will kill it
+	forgotten  time.Duration // when the keeper will forget it, unless it is alive
+	rollCall   rollCall
+	suspect    bool // its launcher does not answer
+
+	has, runs int           // nodes; see slot.settle
+	retires   time.Duration // when its successor is due; 0 until that is planned
+	stopgap   bool          // this keeper launched it into a vacancy
+}
+
+type workerState uint8
+
+const (
+	alive  workerState = iota
+	silent             // given up, though it may be paused and speak again
+	ended
+)
+
+func (w *worker) age(now time.Duration) time.Duration { return w.Age + now - w.heard }
+
+func (s *slot) worker(name string) *worker {
+	for _, w := range s.workers {
+		if w.Worker == name {
+			return w
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) heardReport(s *slot, r *mail.Report) {
+	now := k.loop.Now()
+	w := s.worker(r.Worker)
+	switch {
+	case w == nil:
+		w = k.meet(s, r)
+	case w.state == ended || r.Age < w.Age:
+		return // overtaken
+	default:
+		k.totals.count(&w.Report, r)
+	}
+	had := w.has
+	// A report can only be late, so the earliest deadline is the truest.
+	w.Report, w.heard, w.deadline = *r, now, min(w.deadline, now+r.Life)
+	w.state, w.rollCall, w.suspect = alive, rollCall{}, false
+	s.settle()
+	if w.has > 0 {
+		s.vouched, s.rollCall = false, rollCall{}
+	}
+	if w == s.holder && w.Age > infancy {
+		s.failures, s.notBefore = 0, 0
+	}
+	if had > 0 && s.staff == 0 && w.Age < infancy {
+		s.fail(now)
+	}
+}
+
+func (k *Keeper) meet(s *slot, r *mail.Report) *worker {
+	now := k.loop.Now()
+	w := &worker{slot: s, met: now, deadline: never}
+	s.workers = append(s.workers, w)
+	w.joinSite(k.fleet.launcherOf(r.Invocation))
+	if l := s.launch; l != nil && l.invocation == r.Invocation {
+		w.stopgap = !l.relieve
+		s.endLaunch()
+	} else if s.rollCall.open {
+		k.watch.lastMustered = now
+	}
+	// What a worker did before this keeper had the beat was another's to count.
+	if r.Age <= now-s.crew.beat.taken {
+		k.totals.count(&mail.Report{}, r)
+	}
+	return w
+}
+
+func (k *Keeper) heardExit(s *slot, e *mail.Exit) {
+	w := s.worker(e.Worker)
+	if w == nil {
+		w = &worker{Report: mail.Report{Worker: e.Worker}, slot: s, heard: k.loop.Now()}
+		s.workers = append(s.workers, w)
+	}
+	if w.state == ended {
+		return
+	}
+	if w.state == silent && e.Clean {
+		k.totals.Zombies++
+		k.opt.Log.Info("a silent worker woke, found itself fenced and left", "slot", s.Slot, "worker", w.Worker)
+	}
+	if l := s.launch; l != nil && l.invocation == e.Invocation {
+		s.endLaunch()
+		s.fail(k.loop.Now())
+		s.vouched = s.vouched && !e.Clean
+	}
+	if e.Clean {
+		// It was relieved or outbid, by a worker that may not have been heard yet.
+		k.bury(w, ended)
+	} else {
+		k.mourn(w, ended, "exited", &k.totals.Died)
+	}
+}
+
+// examine gives up a worker that has outlived its deadline or stopped reporting.
+func (k *Keeper) examine(w *worker, a *agenda) {
+	if a.reached(w.deadline) {
+		k.mourn(w, ended, "ran out of time", &k.totals.Died)
+		return
+	}
+	if !w.suspect && !a.reached(w.heard+overdue) {
+		return
+	}
+	asked := k.call(w.slot, &w.rollCall, a)
+	if w.site != nil && w.has > 0 {
+		k.census(w.site)
+	}
+	wait := silence - overdue
+	if w.suspect {
+		wait = muster
+	}
+	if a.reached(asked + wait) {
+		k.mourn(w, silent, "fell silent", &k.totals.Silent)
+	}
+}
+
+// mourn buries a worker that did not leave of its own accord. If it was running
+// nodes, their peers are told, so that they need not wait to miss a leader.
+func (k *Keeper) mourn(w *worker, state workerState, how string, count *uint64) {
+	s, now := w.slot, k.loop.Now()
+	had, ran := w.has, w.runs
+	k.bury(w, state)
+	if had == 0 {
+		return
+	}
+	if w.age(now) < infancy {
+		s.fail(now)
+	}
+	if ran == 0 && s.staff > 0 {
+		return // a successor or a duplicate that never got to claim
+	}
+	*count++
+	k.opt.Log.Info("worker "+how, "slot", s.Slot, "worker", w.Worker, "age", w.age(now).Round(time.Millisecond))
+	s.vouched, k.queue.lastDeath = true, now
+	for i := range s.crew.slots {
+		if peer := &s.crew.slots[i]; peer != s && peer.size > 0 {
+			k.out.Send(peer.Address(), &mail.Gone{Node: s.Node})
+		}
+	}
+}
+
+func (k *Keeper) bury(w *worker, state workerState) {
+	now := k.loop.Now()
+	w.state, w.forgotten = state, now+mourning
+	if state == silent {
+		w.forgotten = max(now, min(w.deadline, now+time.Hour)) + mourning
+	} else {
+		w.leaveSite()
+	}
+	w.slot.settle()
+}
+
+// sweep examines a slot's living workers, and forgets those long dead.
+func (k *Keeper) sweep(s *slot, a *agenda) {
+	for _, w := range s.workers {
+		if w.state == alive {
+			k.examine(w, a)
+		}
+	}
+	s.workers = slices.DeleteFunc(s.workers, func(w *worker) bool {
+		forget := w.state != alive && a.reached(w.forgotten)
+		if forget {
+			w.leaveSite()
+		}
+		return forget
+	})
+}
+
+// count adds what a worker has done between two reports.
+func (t *Totals) count(before, after *mail.Report) {
+	t.Letters += growth(before.Letters, after.Letters)
+	t.Messages += growth(before.Messages, after.Messages)
+	var byGroup map[group.Number]*mail.NodeReport // only if the list has changed
+	for i := range after.Nodes {
+		old, n := &mail.NodeReport{}, &after.Nodes[i]
+		if i < len(before.Nodes) && before.Nodes[i].Group == n.Group {
+			old = &before.Nodes[i]
+		} else if len(before.Nodes) > 0 {
+			if byGroup == nil {
+				byGroup = map[group.Number]*mail.NodeReport{}
+				for j := range before.Nodes {
+					byGroup[before.Nodes[j].Group] = &before.Nodes[j]
+				}
+			}
+			if byGroup[n.Group] != nil {
+				old = byGroup[n.Group]
+			}
+		}
+		t.StoreReads += growth(old.Reads, n.Reads)
+		t.StoreWrites += growth(old.Writes, n.Writes)
+		t.BytesRead += growth(old.BytesRead, n.BytesRead)
+		t.BytesWritten += growth(old.BytesWritten, n.BytesWritten)
+		t.BytesLogged += growth(old.BytesLogged, n.BytesLogged)
+		t.MostBytesToVote = max(t.MostBytesToVote, n.BytesToVote)
+		t.MostBytesToAnswer = max(t.MostBytesToAnswer, n.BytesToAnswer)
+		if n.Role == mail.Leader && (old.Role != mail.Leader || old.Term != n.Term) {
+			t.Elections++
+		}
+	}
+}
+
+// growth allows for a counter that has started again.
+func growth(before, after uint64) uint64 {
+	if after < before {
+		return after
+	}
+	return after - before
+}
