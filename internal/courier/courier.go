@@ -31,10 +31,6 @@ const (
 	firstRetry = 100 * time.Millisecond
 	lastRetry  = 400 * time.Millisecond
 	nudgeEvery = 90 * time.Millisecond
-	// freeHops is how many redirections are followed without a pause. More
-	// than that means that nodes disagree, which only time mends.
-	freeHops = 3
-	hopPause = 20 * time.Millisecond
 )
 
 // A Courier is a pure core: it runs on a loop. Client wraps one for goroutines.
@@ -53,7 +49,8 @@ type destination struct {
 	slots  []mailbox.Address
 	leader group.Node
 	term   uint64
-	nudged time.Duration
+	// When the nodes were last nudged, and when one last answered a call.
+	nudged, answered time.Duration
 	// The calls that wait on the group, oldest first.
 	first, last *call
 }
@@ -62,8 +59,7 @@ type call struct {
 	mail.Request
 	to         *destination
 	prev, next *call
-	asked      group.Node
-	hops       int
+	asked      uint64 // the term whose leader was last asked
 	wait       time.Duration
 	deadline   time.Duration
 	timer      *loop.Timer
@@ -104,18 +100,19 @@ func (c *Courier) Do(g group.Group, r mail.Request, done func(state.Outcome, err
 func (c *Courier) destination(g group.Group) *destination {
 	d := c.groups[g.Number]
 	if d == nil {
-		d = &destination{Group: g, leader: 1, nudged: -nudgeEvery}
+		d = &destination{Group: g, leader: 1, nudged: -nudgeEvery, answered: -nudgeEvery}
 		for _, n := range g.Nodes() {
 			d.slots = append(d.slots, g.Slot(n).Address())
 		}
 		c.groups[g.Number] = d
+		c.nudge(d)
 	}
 	return d
 }
 
 func (c *Courier) ask(k *call) {
-	k.asked = k.to.leader
-	c.out.Send(k.to.slots[k.asked-1], &k.Request)
+	k.asked = k.to.term
+	c.out.Send(k.to.slots[k.to.leader-1], &k.Request)
 }
 
 func (c *Courier) retry(k *call) {
@@ -133,7 +130,7 @@ func (c *Courier) retry(k *call) {
 // nudge asks every node who leads. Followers test their leader on hearing it,
 // and all of them tell this courier when a new one is elected.
 func (c *Courier) nudge(d *destination) {
-	if c.loop.Now()-d.nudged < nudgeEvery {
+	if c.loop.Now()-max(d.nudged, d.answered) < nudgeEvery {
 		return
 	}
 	d.nudged = c.loop.Now()
@@ -158,46 +155,39 @@ func (c *Courier) receive(r *mail.Reply) {
 		return
 	}
 	k := c.calls[r.Serial]
-	switch {
-	case k == nil || k.to != d:
-	case r.Verdict == mail.Answered:
-		c.finish(k, r.Outcome, nil)
-	case r.Verdict == mail.Busy:
-		c.finish(k, state.Outcome{}, ErrBusy)
-	default:
-		k.asked = 0 // the node has let go of it
-		defer c.hop(k)
-	}
-	c.learn(d, r)
-}
-
-// learn follows news of a leader, and sends the waiting calls after it.
-func (c *Courier) learn(d *destination, r *mail.Reply) {
-	// A term can fall, when a group has lost more shards than it can survive
-	// or a lone node has lost its one, so a nudge that went unheeded by the
-	// believed leader makes any news welcome.
-	stuck := d.first != nil && d.first.wait == lastRetry
-	if !d.Has(r.Leader) || r.Term < d.term && !stuck {
+	if k != nil && k.to != d {
 		return
 	}
-	d.term = r.Term
-	if d.leader == r.Leader {
-		return
-	}
-	d.leader = r.Leader
-	for k := d.first; k != nil; k = k.next {
-		if k.asked != 0 {
-			c.hop(k)
+	switch r.Verdict {
+	case mail.Answered, mail.Busy:
+		d.answered = c.loop.Now()
+		d.learn(r)
+		if k != nil && r.Verdict == mail.Busy {
+			c.finish(k, state.Outcome{}, ErrBusy)
+		} else if k != nil {
+			c.finish(k, r.Outcome, nil)
+		}
+	case mail.Elsewhere:
+		if d.learn(r) {
+			for k := d.first; k != nil; k = k.next {
+				c.ask(k)
+			}
+		} else if k != nil && k.asked != d.term {
+			c.ask(k)
 		}
 	}
 }
 
-func (c *Courier) hop(k *call) {
-	if k.hops++; k.hops <= freeHops {
-		c.ask(k)
-	} else {
-		k.timer.Within(hopPause)
+// learn takes in what a reply says of the leader, and reports whether it is news.
+func (d *destination) learn(r *mail.Reply) bool {
+	// A term can fall, when a lone node has lost its disk. So when the believed
+	// leader has long been silent, any word is welcome.
+	stuck := d.first != nil && d.first.wait == lastRetry
+	if !d.Has(r.Leader) || r.Term == d.term || r.Term < d.term && !stuck {
+		return false
 	}
+	d.leader, d.term = r.Leader, r.Term
+	return true
 }
 
 func (c *Courier) finish(k *call, o state.Outcome, err error) {

@@ -130,8 +130,9 @@ func (m *Peer) encode(w *codec.Writer) {
 	w.Uint(m.Epoch)
 	m.Root.Encode(w)
 	w.Int(m.Wall)
-	w.Int(int64(m.Sent))
-	w.Int(int64(m.Echo))
+	w.Int(m.Sent.Milliseconds())
+	w.Int(m.Echo.Milliseconds())
+	w.Int(m.Life.Milliseconds())
 	if m.Signal == SignalRaft {
 		encodeRaft(w, m.Raft)
 	}
@@ -141,13 +142,15 @@ func decodePeer(r *codec.Reader) *Peer {
 	m := &Peer{
 		Group: group.Number(r.Uint()), From: group.Node(r.Byte()), Incarnation: store.Incarnation(r.Uint()),
 		Signal: Signal(r.Byte()), Term: r.Uint(), Epoch: r.Uint(), Root: snapshot.DecodeRoot(r),
-		Wall: r.Int(), Sent: time.Duration(r.Int()), Echo: time.Duration(r.Int()),
+		Wall: r.Int(), Sent: milliseconds(r), Echo: milliseconds(r), Life: milliseconds(r),
 	}
 	if m.Signal == SignalRaft {
 		m.Raft = decodeRaft(r, uint64(m.From))
 	}
 	return m
 }
+
+func milliseconds(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Millisecond }
 
 // encodeRaft writes the fields that Mayfly's use of Raft needs. There are no
 // snapshots, forwarded proposals or configuration changes in the mail.

@@ -31,6 +31,7 @@ type Peer struct {
 	// Sent that it has had from the receiver. Echo bounds how stale Wall is.
 	Wall       int64
 	Sent, Echo time.Duration
+	Life       time.Duration // left to the sender's worker
 }
 
 // A Signal says what a Peer message is for. Only SignalRaft and SignalRaise
@@ -38,13 +39,14 @@ type Peer struct {
 type Signal uint8
 
 const (
-	SignalRaft   Signal = iota
-	SignalRaise         // store Term: the sender is rejoining
-	SignalHello         // the sender has just started
-	SignalPing          // to a leader: are you there?
-	SignalPong          // yes, and leading
-	SignalWarm          // from a leader: load the state, you are next
-	SignalWarmed        // loaded
+	SignalRaft    Signal = iota
+	SignalRaise          // store Term: the sender is rejoining
+	SignalHello          // the sender has just started
+	SignalPing           // to a leader: are you there?
+	SignalPong           // yes, and leading
+	SignalWarm           // from a leader: load the state, you are next
+	SignalWarmed         // loaded
+	SignalDamaged        // your record does not read back
 )
 
 // A Verb says what a Request asks for.

@@ -204,15 +204,14 @@ func (r *Replica) HandTo(n group.Node) {
 	r.cfg.Send(r.message(raftpb.MsgTimeoutNow, r.cfg.Record.Self, n, r.Term))
 }
 
-// Keeping reports whether a leader is sending n its entries as they come, and
-// how far n has stored them.
-func (r *Replica) Keeping(n group.Node) (match uint64, ok bool) {
+// Keeping reports whether a leader is sending n its entries as they come.
+func (r *Replica) Keeping(n group.Node) (ok bool) {
 	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == uint64(n) {
-			match, ok = p.Match, p.State == tracker.StateReplicate && p.Next > r.cfg.Log.Head().Last
+			ok = p.State == tracker.StateReplicate && p.Next > r.cfg.Log.Head().Last
 		}
 	})
-	return match, ok
+	return ok
 }
 
 // Install points a follower's record at a snapshot that is on its shelf, and

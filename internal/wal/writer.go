@@ -191,8 +191,7 @@ func (w *writer) confirm(sequence uint64) {
 //
 // Recovery starts from the confirmed value or a later one, and steps to a base
 // only for an entry after its root, so never to a value that ends at or before
-// the confirmed root. Values that are still in flight may rest on older bases,
-// so a whole value frees its elders only once nothing after it is in flight.
+// the confirmed root, and never past a value that holds the whole log.
 // A key is never put again with other bytes, so a late delete does no harm, and
 // a put that lands after its delete is garbage for the next incarnation.
 func (w *writer) trim(whole bool) {
@@ -200,7 +199,6 @@ func (w *writer) trim(whole bool) {
 	if head.Abandoned() {
 		return
 	}
-	whole = whole && len(w.issued) == 0
 	var keys [][]byte
 	for v := w.values[0]; v.id != w.confirmed.id && (whole || v.last <= head.Root.Position); v = w.values[0] {
 		keys, w.values = append(keys, v.key()), w.values[1:]

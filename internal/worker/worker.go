@@ -4,15 +4,35 @@ package worker
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/node"
+	"github.com/ferrybook/mayfly/internal/snapshot"
 	"github.com/ferrybook/mayfly/internal/state"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	// A worker's nodes share one cache of snapshot pieces.
+	cacheBytes   = 32 << 20
+	cachePerNode = 256 << 10
+
+	// reportDelay lets changes that come together share a report.
+	reportDelay = 5 * time.Millisecond
+
+	// A successor asks its predecessor to hand over, and claims the nodes anyway
+	// when that has made no progress for relievePatience.
+	relieveEvery    = 250 * time.Millisecond
+	relievePatience = 2250 * time.Millisecond
+	// A shared worker hands over one node at a time, so that its successor's
+	// reads never queue for bandwidth.
+	handOverEvery = 5 * time.Millisecond
 )
 
 // Config is what a Worker needs.
@@ -32,11 +52,134 @@ type Config struct {
 }
 
 // A Worker runs the nodes of one slot.
-type Worker struct{}
+type Worker struct {
+	cfg    Config
+	loop   *loop.Loop
+	out    *mail.Outbox
+	born   time.Duration
+	posts  []*post // in the order assigned, until they stop
+	byName map[group.Number]*post
+
+	ticker, reporter *loop.Timer
+
+	// As a successor.
+	waiting  int // posts not yet started
+	progress time.Duration
+	// As a predecessor.
+	leaving  []*post
+	handOver *loop.Timer
+}
+
+// A post is one assignment, and the node that fills it.
+type post struct {
+	*node.Node
+	number           group.Number
+	started, leaving bool
+}
 
 // Start starts a worker. It must be called within a turn of cfg.Loop, by a
 // driver that already listens at cfg.Slot.Address().
-func Start(cfg Config) *Worker { return &Worker{} }
+func Start(cfg Config) *Worker {
+	w := &Worker{
+		cfg: cfg, loop: cfg.Loop.Child(), out: mail.NewOutbox(cfg.Loop, cfg.Mail),
+		born: cfg.Loop.Now(), progress: cfg.Loop.Now(), byName: map[group.Number]*post{},
+	}
+	w.ticker = w.loop.After(w.loop.Jitter(node.TickEvery/2), w.tick)
+	w.reporter = w.loop.After(0, w.report)
+	w.handOver = w.loop.NewTimer(w.handOverNext)
+	cache := snapshot.NewCache((cacheBytes + cachePerNode*len(cfg.Assignments)) / max(cfg.Scale, 1))
+	for _, a := range cfg.Assignments {
+		p := &post{number: a.Group.Number}
+		p.Node = node.New(node.Config{
+			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
+			Machine: cfg.Machine(a.Group), Retention: cfg.Retention, Scale: cfg.Scale,
+			Loop: w.loop, Shards: cfg.Shards, Outbox: w.out, Cache: cache, Log: cfg.Log, Trace: cfg.Trace,
+			Changed: w.changed, Stopped: func() { w.stopped(p) },
+		})
+		w.posts, w.byName[p.number] = append(w.posts, p), p
+	}
+	w.waiting = len(w.posts)
+	if cfg.Relieve {
+		w.askForRelief()
+	} else {
+		w.startAll()
+	}
+	return w
+}
 
 // Deliver hands the worker a letter from its slot's mailbox.
-func (w *Worker) Deliver(letter []byte) {}
+func (w *Worker) Deliver(letter []byte) {
+	messages, err := mail.Decode(letter)
+	if err != nil {
+		w.cfg.Log.Warn("dropped a letter", "error", err)
+	}
+	for _, m := range messages {
+		if !w.loop.Closed() {
+			w.receive(m)
+		}
+	}
+}
+
+func (w *Worker) receive(m mail.Message) {
+	switch m := m.(type) {
+	case *mail.Peer:
+		if p := w.byName[m.Group]; p != nil {
+			p.Receive(m)
+		}
+	case *mail.Request:
+		if p := w.byName[m.Group]; p != nil {
+			p.Serve(m)
+		}
+	case *mail.Gone:
+		for _, p := range w.posts {
+			p.Gone(m.Node)
+		}
+	case *mail.RollCall:
+		w.changed()
+	case *mail.Relieve:
+		w.relieve(m)
+	case *mail.Relieved:
+		if p := w.byName[m.Group]; p != nil && !p.started {
+			w.progress = w.loop.Now()
+			w.start(p)
+		}
+	}
+}
+
+func (w *Worker) tick() {
+	w.ticker.Reset(node.TickEvery)
+	for _, p := range w.posts {
+		p.Tick()
+	}
+	w.report()
+}
+
+// changed has a report sent soon: the more nodes it lists, the less soon.
+func (w *Worker) changed() { w.reporter.Within(reportDelay * time.Duration(1+len(w.posts)/8)) }
+
+func (w *Worker) report() {
+	w.reporter.Stop()
+	age := w.loop.Now() - w.born
+	r := &mail.Report{
+		Slot: w.cfg.Slot, Worker: w.cfg.Name, Invocation: w.cfg.Invocation, Host: w.cfg.Host,
+		Age: age, Life: w.cfg.Life - age, Letters: w.out.Letters, Messages: w.out.Messages,
+	}
+	for _, p := range w.posts {
+		r.Nodes = append(r.Nodes, p.Report())
+	}
+	w.out.Send(w.cfg.Slot.Crew.Keeper(), r)
+}
+
+func (w *Worker) stopped(p *post) {
+	delete(w.byName, p.number)
+	w.posts = slices.DeleteFunc(slices.Clone(w.posts), func(other *post) bool { return other == p })
+	if p.leaving {
+		w.out.Send(w.cfg.Slot.Address(), &mail.Relieved{Group: p.number})
+	}
+	w.changed()
+	if len(w.posts) == 0 {
+		w.report()
+		w.loop.Close()
+		w.cfg.Loop.Defer(w.cfg.Done) // after the outbox has been emptied
+	}
+}

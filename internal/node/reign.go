@@ -1,0 +1,269 @@
+package node
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/record"
+	"github.com/ferrybook/mayfly/internal/replica"
+	"github.com/ferrybook/mayfly/internal/state"
+)
+
+const (
+	// pace is the least time between two entries. Each costs a store call on
+	// every node, so a busy group's commands share them; a quiet group's go at once.
+	pace = 5 * time.Millisecond
+
+	// resendAfter is how long the commit index may stand still, with entries
+	// waiting, before the leader suspects that mail was lost.
+	resendAfter = 80 * time.Millisecond
+	// lonely is how long a leader goes on without hearing from a majority.
+	lonely = 3 * TickEvery
+
+	// Beyond these a leader refuses work at once instead of queueing it.
+	maxRequests = 8192
+	maxBacklog  = 1 << 20 // bytes of commands that are not yet applied
+	maxTail     = 2 << 20 // bytes of log that no snapshot covers
+)
+
+// A reign is one term of leadership.
+type reign struct {
+	*member
+	job    *record.Access // closed when the reign ends
+	term   uint64
+	opened uint64 // the position of the term's first entry
+	began  time.Duration
+
+	requests map[requestID]bool // all that wait, so that a repeat adds nothing
+	cold     []*mail.Request    // writes that wait for a fetch
+	next     []*mail.Request    // writes for the next entry
+	tickDue  bool               // an entry is wanted even if there is no write
+	proposed []*proposal        // not yet applied, oldest first
+	backlog  int
+	last     time.Duration // when the last entry was proposed
+	pacer    *loop.Timer
+
+	commit uint64
+	moved  time.Duration // when commit last rose, or entries began to wait
+	resend *loop.Timer
+
+	reader reader
+}
+
+type requestID struct {
+	courier string
+	serial  uint64
+}
+
+// A proposal is an entry of this reign, and who waits for it.
+type proposal struct {
+	state.Batch
+	position uint64
+	requests []*mail.Request // one for each command
+	reads    uint64          // how many had arrived before it
+}
+
+func (m *member) beginReign() {
+	r := &reign{
+		member: m, job: m.job.Job(), term: m.replica.Term, opened: m.log.Head().Last,
+		began: m.now(), moved: m.now(), last: -pace, requests: map[requestID]bool{},
+	}
+	r.pacer = r.job.Loop.NewTimer(r.propose)
+	r.resend = r.job.Loop.After(resendAfter, r.nag)
+	r.reader.start(r)
+	m.reign = r
+	m.openApplier()
+	m.job.Log.Debug("leading", "term", r.term)
+	if m.cfg.Trace != nil {
+		m.cfg.Trace.Led(m.who(), r.term)
+	}
+}
+
+// endReign leaves what waits unanswered: a write's fate is now up to the next
+// leader, and its courier asks that one.
+func (m *member) endReign() {
+	r := m.reign
+	if r == nil {
+		return
+	}
+	r.job.Loop.Close()
+	m.reign, m.handover = nil, nil
+	m.applier.until = m.now() + keepWarm
+	for _, request := range r.next {
+		m.remember(request.Courier)
+	}
+	for _, request := range r.cold {
+		m.remember(request.Courier)
+	}
+	for _, p := range r.proposed {
+		for _, request := range p.requests {
+			m.remember(request.Courier)
+		}
+	}
+	for _, read := range r.reader.reads {
+		m.remember(read.Courier)
+	}
+}
+
+func (r *reign) serve(request *mail.Request) {
+	id := requestID{request.Courier, request.Serial}
+	write := request.Verb == mail.Write
+	switch {
+	case r.requests[id]:
+	case len(r.requests) >= maxRequests, write && (r.backlog > maxBacklog || r.log.Tail() > maxTail):
+		r.reached("busy")
+		r.reply(request.Courier, mail.Reply{Serial: request.Serial, Verdict: mail.Busy})
+	case write:
+		r.requests[id] = true
+		r.backlog += request.Size()
+		r.admit(request)
+	case request.Verb == mail.Read, request.Verb == mail.History:
+		r.requests[id] = true
+		r.reader.add(request)
+	}
+}
+
+// admit starts a write's fetches. In a quiet group they overlap its replication.
+// In a busy one it waits for them outside the log, where it holds up nobody.
+func (r *reign) admit(request *mail.Request) {
+	if !r.applier.state.Prefetch(request.Command) && len(r.proposed) > 0 && r.applier.state.Position() >= r.opened {
+		r.reached("write waits for a fetch")
+		r.cold = append(r.cold, request)
+		return
+	}
+	r.next = append(r.next, request)
+	r.schedule()
+}
+
+// thaw tries the cold writes again, after a fetch.
+func (r *reign) thaw() {
+	cold := r.cold
+	r.cold = nil
+	for _, request := range cold {
+		r.admit(request)
+	}
+}
+
+// logTick asks for an entry that only moves the time on and proves the leader.
+func (r *reign) logTick() {
+	r.tickDue = true
+	r.schedule()
+}
+
+func (r *reign) schedule() { r.pacer.Within(max(r.last+pace-r.now(), 0)) }
+
+func (r *reign) propose() {
+	if len(r.next) == 0 && !r.tickDue || r.handover != nil && r.handover.handed {
+		return
+	}
+	stamp, ok := r.clock.now(r.began)
+	if !ok {
+		r.reached("waiting for clocks")
+		r.replica.Beat()
+		r.pacer.Reset(resendAfter)
+		return
+	}
+	n := 0
+	for size := 0; n < len(r.next) && size < replica.MaxAppend; n++ {
+		size += r.next[n].Size()
+	}
+	p := &proposal{
+		Batch:    state.Batch{Stamp: stamp, Commands: make([]state.Command, n)},
+		position: r.log.Head().Last + 1, requests: r.next[:n:n], reads: r.reader.cover(),
+	}
+	for i, request := range p.requests {
+		p.Commands[i] = request.Command
+	}
+	if r.next, r.tickDue, r.last = r.next[n:], false, r.now(); len(r.next) > 0 {
+		r.pacer.Reset(0)
+	} else {
+		r.next = nil
+	}
+	if !r.resend.Active() {
+		r.moved = r.now()
+		r.resend.Reset(resendAfter)
+	}
+	r.proposed = append(r.proposed, p)
+	data := p.Encode()
+	r.report.BytesLogged += uint64(len(data))
+	r.replica.Propose(data)
+}
+
+func (r *reign) answer(request *mail.Request, o state.Outcome) {
+	if a := r.applier; !a.answered {
+		a.answered, r.report.BytesToAnswer = true, r.report.BytesRead-a.bytesRead
+	}
+	if request.Verb == mail.Write {
+		r.backlog -= request.Size()
+	}
+	delete(r.requests, requestID{request.Courier, request.Serial})
+	r.reply(request.Courier, mail.Reply{Serial: request.Serial, Verdict: mail.Answered, Outcome: o})
+}
+
+func (r *reign) applied(p *proposal) {
+	r.proposed[0], r.proposed = nil, r.proposed[1:]
+	r.reader.prove(p.reads)
+}
+
+// progress follows each round of applying.
+func (r *reign) progress() {
+	if commit := r.replica.Commit; commit != r.commit {
+		if r.commit < r.opened && commit >= r.opened {
+			r.cfg.Changed()
+		}
+		r.commit, r.moved = commit, r.now()
+		if commit == r.log.Head().Last {
+			r.resend.Stop()
+		}
+	}
+	r.reader.answer()
+	r.maintain()
+}
+
+func (r *reign) maintain() {
+	if now, ok := r.clock.now(r.began); ok && r.applier.state.Position() >= r.opened {
+		r.applier.state.Maintain(now)
+	}
+}
+
+func (r *reign) nag() {
+	stuck := r.now() - r.moved
+	if stuck >= resendAfter {
+		r.reached("resend")
+		r.replica.Beat()
+	}
+	r.resend.Reset(min(max(stuck, resendAfter), TickEvery/2))
+}
+
+func (r *reign) serving() bool {
+	return r.replica.Commit >= r.opened && (!r.resend.Active() || r.now()-r.moved < stallLimit) &&
+		r.inTouch(silence)
+}
+
+// inTouch reports whether a majority has been heard from lately.
+func (r *reign) inTouch(within time.Duration) bool {
+	heard := 1
+	for _, p := range r.peers {
+		if p.heard != 0 && r.now()-p.heard < within {
+			heard++
+		}
+	}
+	return heard >= r.cfg.Group.Quorum()
+}
+
+func (r *reign) tick() {
+	if r.now()-r.began > lonely && !r.inTouch(lonely) {
+		r.reached("resigned for want of a majority")
+		r.replica.Resign()
+		return
+	}
+	r.replica.Beat()
+	r.maintain()
+	// Followers can commit without their leader's store, but it could take no
+	// snapshot, and would in the end refuse every write.
+	if r.stalled() && r.handover == nil {
+		r.reached("leader stalled")
+		r.handOver()
+	}
+}

@@ -1,0 +1,204 @@
+package node
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/replica"
+	"github.com/ferrybook/mayfly/internal/wal"
+)
+
+const (
+	silence  = 3 * TickEvery / 2      // from a leader, before it is tested
+	testWait = 350 * time.Millisecond // for its answer, which needs no store call
+
+	stagger        = 40 * time.Millisecond  // between one follower's campaign and the next's
+	helloWait      = 150 * time.Millisecond // for a leader to greet a new worker
+	preVoteRetry   = 120 * time.Millisecond
+	preVoteBacking = 100 * time.Millisecond
+	// An election is three store calls, one after another.
+	electionWait = 400 * time.Millisecond
+	longestWait  = time.Second
+)
+
+// A watch decides when to campaign. It acts on evidence that the leader is gone:
+// a keeper's word, a successor's greeting, or a test that the leader fails.
+// Silence is only a reason to test. Nothing here bears on safety.
+type watch struct {
+	m        *member
+	heard    time.Duration // from the leader
+	doubting bool
+	former   group.Node // the last leader known
+	tries    int        // campaigns since then
+
+	// One candidate at a time gets this node's pre-vote, or two that start
+	// together would split the real vote and waste a term.
+	backed group.Node
+	until  time.Duration
+
+	testing  *loop.Timer
+	campaign *loop.Timer
+}
+
+func (w *watch) start(m *member) {
+	w.m = m
+	w.testing = m.job.Loop.NewTimer(func() { m.reached("leader failed its test"); w.doubt() })
+	w.campaign = m.job.Loop.NewTimer(w.stand)
+	if m.cfg.Group.Size() == 1 {
+		w.campaign.Reset(0)
+	} else {
+		w.campaign.Reset(helloWait + w.turn())
+	}
+}
+
+func (w *watch) leaderless() bool { return w.m.replica.Leader == 0 || w.doubting }
+
+// turn returns how long to leave to the nodes that go before this one: the former
+// leader if it still lives, whose state is warm, and then the rest in a ring.
+func (w *watch) turn() (wait time.Duration) {
+	m := w.m
+	next := func(n group.Node) group.Node { return n%group.Node(m.cfg.Group.Size()) + 1 }
+	n := max(w.former, 1)
+	if w.doubting {
+		n = next(n)
+	}
+	for ; n != m.cfg.Self; n = next(n) {
+		if m.peers[n].heard != 0 || w.former != n {
+			wait += stagger
+		}
+	}
+	return wait
+}
+
+func (w *watch) tick() {
+	if w.m.now()-w.heard > silence {
+		w.test()
+	}
+}
+
+func (w *watch) test() {
+	if !w.leaderless() && !w.testing.Active() {
+		w.m.signal(w.m.replica.Leader, mail.SignalPing)
+		w.testing.Reset(testWait)
+	}
+}
+
+// pong ends a test. Other mail from the leader does not: it may be able to send
+// and not to receive.
+func (w *watch) pong(from group.Node) {
+	if from == w.m.replica.Leader {
+		w.testing.Stop()
+		w.heardLeader()
+	}
+}
+
+func (w *watch) heardLeader() {
+	w.heard, w.doubting, w.tries = w.m.now(), false, 0
+	w.campaign.Stop()
+}
+
+func (w *watch) gone(n group.Node) {
+	if n == w.m.replica.Leader {
+		w.doubt()
+	} else if n == w.backed && w.leaderless() {
+		w.until = 0
+		w.campaign.Within(w.turn())
+	}
+}
+
+func (w *watch) hello(from group.Node, reborn bool) {
+	switch {
+	case from == w.m.replica.Leader && reborn:
+		w.doubt()
+	case w.leaderless() && !w.backing():
+		w.campaign.Within(w.turn()) // the newcomer may complete a quorum
+	}
+}
+
+func (w *watch) doubt() {
+	w.doubting = true
+	w.testing.Stop()
+	w.campaign.Within(w.turn())
+}
+
+func (w *watch) backing() bool { return w.m.now() < w.until }
+
+func (w *watch) back(candidate group.Node, d time.Duration) {
+	w.backed, w.until = candidate, w.m.now()+d
+	w.campaign.Reset(w.m.job.Loop.Jitter(w.patience(electionWait)))
+}
+
+// patience lengthens a wait as campaigns fail, in case the store is slow.
+func (w *watch) patience(d time.Duration) time.Duration {
+	return min(d+d*time.Duration(w.tries)/4, longestWait)
+}
+
+func (w *watch) stand() {
+	m := w.m
+	if m.reign != nil || !w.leaderless() {
+		return
+	}
+	w.campaign.Reset(m.job.Loop.Jitter(w.patience(preVoteRetry)))
+	if !m.stalled() && !m.retiring {
+		w.tries++
+		w.backed, w.until = m.cfg.Self, m.now()+preVoteBacking
+		m.replica.Campaign()
+	}
+}
+
+func (w *watch) changed(was replica.Status) {
+	m := w.m
+	is := m.replica.Status
+	w.doubting = w.doubting && is.Leader == 0
+	w.testing.Stop()
+	switch vote := m.log.Head().Vote; {
+	case is.Leader != 0:
+		w.former, w.until = is.Leader, 0
+		w.heardLeader()
+	case is.Term > was.Term && vote != 0:
+		w.back(vote, electionWait)
+	case is.Term > was.Term:
+		w.until = 0
+		w.campaign.Reset(w.turn())
+	default:
+		w.campaign.Within(m.job.Loop.Jitter(longestWait))
+	}
+}
+
+// admit reports whether Raft should see a message.
+func (w *watch) admit(from group.Node, msg *raftpb.Message) bool {
+	m := w.m
+	switch msg.GetType() {
+	case raftpb.MsgPreVoteResp:
+		return msg.GetReject() || !w.backing() || w.backed == m.cfg.Self
+	case raftpb.MsgTimeoutNow:
+		return !m.stalled() && !m.retiring
+	case raftpb.MsgPreVote:
+	default:
+		return true
+	}
+	switch {
+	case m.stalled():
+		return false // its vote would never arrive
+	case msg.GetTerm() <= m.replica.Term:
+		return true // to be told of the newer term
+	case m.reign != nil:
+		m.replica.Restarted(from) // it has lost sight of its leader
+		return false
+	case !w.leaderless() && from != m.replica.Leader:
+		w.test()
+		return false
+	case !w.backing() || w.backed == from:
+		return true
+	case m.replica.Role == raft.StatePreCandidate && w.backed == m.cfg.Self:
+		// Two rivals: the better log goes on, or else the lower number.
+		theirs := wal.Head{Last: msg.GetIndex(), LastTerm: msg.GetLogTerm()}
+		return from < m.cfg.Self || !m.log.Head().Reaches(theirs)
+	}
+	return false
+}

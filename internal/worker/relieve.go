@@ -1,0 +1,70 @@
+package worker
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A claim disables the worker before, so a successor claims late: each node only
+// once its predecessor has let go of it. Safety rests on the claim alone. This
+// exchange only spares the group a leader that vanishes mid-sentence.
+
+func (w *Worker) start(p *post) {
+	p.started = true
+	w.waiting--
+	p.Start()
+}
+
+func (w *Worker) startAll() {
+	for _, p := range w.posts {
+		if !p.started {
+			w.start(p)
+		}
+	}
+}
+
+func (w *Worker) askForRelief() {
+	if w.waiting == 0 {
+		return
+	}
+	if w.loop.Now()-w.progress >= relievePatience {
+		w.startAll()
+		return
+	}
+	ask := &mail.Relieve{Invocation: w.cfg.Invocation, Upto: map[group.Number]store.Incarnation{}}
+	for _, a := range w.cfg.Assignments {
+		if p := w.byName[a.Group.Number]; p != nil && !p.started {
+			ask.Upto[p.number] = a.Incarnation
+		}
+	}
+	w.out.Send(w.cfg.Slot.Address(), ask)
+	w.loop.After(relieveEvery, w.askForRelief)
+}
+
+func (w *Worker) relieve(ask *mail.Relieve) {
+	if ask.Invocation == w.cfg.Invocation {
+		return
+	}
+	for _, number := range slices.Sorted(maps.Keys(ask.Upto)) {
+		switch p := w.byName[number]; {
+		case p == nil:
+			w.out.Send(w.cfg.Slot.Address(), &mail.Relieved{Group: number})
+		case p.started && !p.leaving && p.Report().Incarnation < ask.Upto[number]:
+			p.leaving = true
+			w.leaving = append(w.leaving, p)
+			w.handOver.Within(handOverEvery)
+		}
+	}
+}
+
+func (w *Worker) handOverNext() {
+	p := w.leaving[0]
+	if w.leaving = w.leaving[1:]; len(w.leaving) > 0 {
+		w.handOver.Reset(handOverEvery)
+	}
+	p.Relieve()
+}
