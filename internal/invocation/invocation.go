@@ -3,6 +3,8 @@ package invocation
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
@@ -45,3 +47,26 @@ const (
 	EnvHost     = "MAYFLY_HOST"     // its machine's name
 	EnvDeadline = "MAYFLY_DEADLINE" // when it will be killed, in Unix milliseconds
 )
+
+// EnvLogLevel sets how much a worker logs: debug, info, warn (the default) or error.
+const EnvLogLevel = "MAYFLY_LOG"
+
+// Decode returns the payload in data, if it is one that a worker can carry out.
+func Decode(data []byte) (Payload, error) {
+	var p Payload
+	if err := json.Unmarshal(data, &p); err != nil {
+		return p, fmt.Errorf("payload: %w", err)
+	}
+	if p.Version != Version {
+		return p, fmt.Errorf("payload has version %d, and this worker reads %d", p.Version, Version)
+	}
+	if len(p.Orders.Assignments) == 0 {
+		return p, errors.New("payload assigns no node")
+	}
+	for _, a := range p.Orders.Assignments {
+		if g := a.Group; g.Size() > group.MaxNodes || !g.Has(p.Orders.Slot.Node) || g.Crew != p.Orders.Slot.Crew {
+			return p, fmt.Errorf("payload assigns %q, which has no node in %v", g.Name, p.Orders.Slot)
+		}
+	}
+	return p, nil
+}
