@@ -86,8 +86,7 @@ func (l *line) run() {
 	complained := false
 	for wait := minRedial; p.life.Err() == nil; wait = min(2*wait, maxRedial) {
 		err := l.serve(func() { overdue.Stop(); wait, complained = minRedial, false })
-		// A server that is away is routine. One that turns us away is not.
-		if _, away := errors.AsType[net.Error](err); err != nil && !away && !errors.Is(err, io.EOF) && !complained {
+		if err != nil && !away(err) && !complained {
 			slog.Warn("mailbox server refuses the connection", "subjects", l.prefix+">", "err", err)
 			complained = true
 		}
@@ -100,6 +99,13 @@ func (l *line) run() {
 		case <-p.life.Done():
 		}
 	}
+}
+
+// away reports whether err means a server that is not there, which is routine,
+// rather than one that will not have us.
+func away(err error) bool {
+	_, network := errors.AsType[net.Error](err)
+	return network || errors.Is(err, nats.ErrNoServers) || errors.Is(err, io.EOF)
 }
 
 // serve connects, and returns when the connection has ended.

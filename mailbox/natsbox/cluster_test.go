@@ -1,0 +1,51 @@
+package natsbox
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/nats-io/nats-server/v2/server"
+
+	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
+)
+
+func TestOnAnExistingCluster(t *testing.T) {
+	t.Parallel()
+	cfg := Config{Prefix: "acme.ferries", User: "mayfly", Password: "secret"}
+	var members []*server.Server
+	for i := range 2 {
+		only := &server.SubjectPermission{Allow: []string{cfg.Prefix + ".>"}}
+		options := &server.Options{
+			Host: "127.0.0.1", Port: server.RANDOM_PORT, NoSigs: true,
+			Cluster: server.ClusterOpts{Name: "acme", Host: "127.0.0.1", Port: server.RANDOM_PORT},
+			Users:   []*server.User{{Username: cfg.User, Password: cfg.Password, Permissions: &server.Permissions{Publish: only, Subscribe: only}}},
+		}
+		if i > 0 {
+			options.Routes = server.RoutesFromStr("nats://" + members[0].ClusterAddr().String())
+		}
+		s, err := server.NewServer(options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Start()
+		t.Cleanup(s.Shutdown)
+		if !s.ReadyForConnections(mailboxtest.Patience) {
+			t.Fatal("the server did not start")
+		}
+		members, cfg.Servers = append(members, s), append(cfg.Servers, Server{URL: s.ClientURL()})
+	}
+	mailboxtest.Until(t, "the cluster forms", func() bool { return members[0].NumRemotes() > 0 })
+
+	from, in := dial(t, cfg), listen(t, dial(t, cfg), bob)
+	// A probe that is late repeats letters, so only some need arrive just once.
+	serial := 0
+	mailboxtest.Until(t, "a letter is heard exactly once", func() bool {
+		serial++
+		from.Send(bob, fmt.Append(nil, serial))
+		in.Reach(t, from, bob, fmt.Sprint("after ", serial))
+		in.Reach(t, from, bob, fmt.Sprint("long after ", serial))
+		return in.Count(fmt.Sprint(serial)) == 1
+	})
+	members[0].Shutdown()
+	in.Reach(t, from, bob, "without the primary")
+}

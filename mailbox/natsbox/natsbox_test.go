@@ -1,0 +1,257 @@
+package natsbox
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/mailbox"
+	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
+)
+
+// On lane 0 of two servers, server 0 is the primary.
+var alice, bob, carol = mailbox.Address{Name: "alice"}, mailbox.Address{Name: "bob"}, mailbox.Address{Name: "carol"}
+
+func TestConformance(t *testing.T) {
+	for name, arrange := range map[string]func(*testing.T) Config{
+		"OneServer": func(t *testing.T) Config {
+			cfg, _ := servers(t, 1, link.Security{})
+			return cfg
+		},
+		"ThreeWithTLS": func(t *testing.T) Config {
+			cfg, _ := servers(t, 3, keyring.New(keyring.NewSecret(), true).Link("mail"))
+			return cfg
+		},
+		"OneOfThreeDead": func(t *testing.T) Config {
+			cfg, started := servers(t, 3, link.Security{Token: "secret"})
+			started[1].Close()
+			return cfg
+		},
+		"Faulty": func(t *testing.T) Config {
+			cfg, _ := servers(t, 2, link.Security{})
+			cfg.Faults = Faults{
+				Latency: delay.Latency{P50: time.Millisecond, P99: 20 * time.Millisecond},
+				Loss:    0.3, Duplication: 0.3, HoldBack: 0.3, HoldFor: 100 * time.Millisecond,
+			}
+			return cfg
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mailboxtest.Run(t, func(t *testing.T) mailboxtest.Dial {
+				cfg := arrange(t)
+				return func() mailbox.Post { return dial(t, cfg) }
+			})
+		})
+	}
+}
+
+func TestLanesAreSpreadEvenlyAndOverMachines(t *testing.T) {
+	var cfg Config
+	for i := range 6 {
+		cfg.Servers = append(cfg.Servers, Server{URL: "x", Host: fmt.Sprint("machine-", i/2)})
+	}
+	pairs := map[[2]int]int{}
+	for lane := range mailbox.Lane(2400) {
+		primary, secondary := cfg.Pair(lane)
+		if cfg.Servers[primary].Host == cfg.Servers[secondary].Host {
+			t.Fatalf("lane %d has servers %d and %d, on one machine", lane, primary, secondary)
+		}
+		pairs[[2]int{primary, secondary}]++
+	}
+	for pair, lanes := range pairs {
+		if lanes != 100 {
+			t.Errorf("servers %v have %d lanes, want 100", pair, lanes)
+		}
+	}
+	if primary, secondary := (Config{Servers: cfg.Servers[:2]}).Pair(0); primary == secondary {
+		t.Error("two servers on one machine do not back each other up")
+	}
+}
+
+func TestLosingThePrimaryClosesNoLane(t *testing.T) {
+	for name, lose := range map[string]func(*valve){
+		"Killed":  (*valve).kill,
+		"Stopped": func(v *valve) { v.frozen.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cfg, started := servers(t, 2, link.Security{})
+			cfg, primary := behindValve(t, cfg, 0)
+			from, to := dial(t, cfg), dial(t, cfg)
+			in := listen(t, to, bob)
+			in.Reach(t, from, bob, "before")
+
+			lose(primary)
+			start := time.Now()
+			in.Reach(t, from, bob, "during")
+			t.Log("mail flowed again after", time.Since(start))
+			in.Reach(t, dial(t, cfg), bob, "from a newcomer")
+
+			primary.frozen.Store(false)
+			primary.cut.Store(false)
+			await(t, from, 0, up)
+			await(t, to, 0, up)
+			started[1].Close()
+			in.Reach(t, from, bob, "after")
+		})
+	}
+}
+
+// Alice leads, and only she has lost the primary. Bob follows her, and Carol is
+// a gateway, to whom Alice says nothing unasked.
+func TestDetourReachesWhoeverIsCutOff(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 2, link.Security{})
+	alices, primary := behindValve(t, cfg, 0)
+	a, b, c := dial(t, alices), dial(t, cfg), dial(t, cfg)
+	in := listen(t, a, alice)
+	listen(t, b, bob)
+	listen(t, c, carol)
+	chatter := func() {
+		a.Send(bob, nil)
+		b.Send(alice, []byte("from bob"))
+		b.Send(carol, nil)
+		c.Send(bob, nil)
+		c.Send(alice, []byte("from carol"))
+	}
+
+	primary.frozen.Store(true)
+	mailboxtest.Until(t, "Alice hears both", func() bool {
+		chatter()
+		return in.Count("from bob") > 0 && in.Count("from carol") > 0
+	})
+
+	primary.frozen.Store(false)
+	mailboxtest.Until(t, "the detour ends", func() bool {
+		chatter()
+		return !slices.ContainsFunc([]*Post{a, b, c}, func(p *Post) bool {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			l, _ := p.lane(0).choose(time.Now())
+			return l != p.lines[0]
+		})
+	})
+}
+
+func TestSendNeitherWaitsNorHoardsForAStoppedServer(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 1, link.Security{})
+	cfg, server := behindValve(t, cfg, 0)
+	p := dial(t, cfg)
+	in := listen(t, p, bob)
+
+	server.frozen.Store(true) // until every Send has returned
+	letter := make([]byte, 64<<10)
+	for range 2000 {
+		p.Send(alice, letter)
+		p.mu.Lock()
+		held := p.waiting.bytes + p.lines[0].unsure.bytes
+		if s := p.lines[0].socket; s != nil {
+			held += int(s.owed.Load())
+		}
+		p.mu.Unlock()
+		if held > maxBacklog+2*keepBytes+4*len(letter) {
+			t.Fatalf("holding %d bytes", held)
+		}
+	}
+	server.frozen.Store(false)
+	in.Reach(t, p, bob, "the stream is still whole")
+}
+
+// A worker's first and last letters are each sent once.
+func TestLetterSentBetweenDialAndCloseArrives(t *testing.T) {
+	cfg, _ := servers(t, 2, link.Security{})
+	in := listen(t, dial(t, cfg), bob)
+	// The effort is brief, and a busy machine can outlast it, but not every time.
+	mailboxtest.Until(t, "one arrives", func() bool {
+		p := dial(t, cfg)
+		p.Send(bob, []byte("only"))
+		p.Close()
+		return in.Count("only") > 0
+	})
+}
+
+func TestHeldBackLetterReachesALaterListener(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 1, link.Security{})
+	cfg.Faults.HoldBack = 1
+	from := dial(t, cfg)
+	for range 100 {
+		from.Send(bob, []byte("old"))
+	}
+	time.Sleep(100 * time.Millisecond)
+	in := listen(t, dial(t, cfg), bob)
+	mailboxtest.Until(t, "one arrives", func() bool { return in.Count("old") > 0 })
+}
+
+func TestStrangersNeitherSendNorHear(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 1, keyring.New(keyring.NewSecret(), true).Link("mail"))
+	member := dial(t, cfg)
+	in := listen(t, member, bob)
+	for name, spoil := range map[string]func(*Config){
+		"no token":     func(c *Config) { c.Security.Token = "" },
+		"wrong token":  func(c *Config) { c.Security.Token = "guess" },
+		"wrong CA":     func(c *Config) { c.Security.CA = keyring.New(keyring.NewSecret(), true).CA() },
+		"other prefix": func(c *Config) { c.Prefix = "acme.test" },
+	} {
+		cfg := cfg
+		spoil(&cfg)
+		stranger := dial(t, cfg)
+		overheard := mailboxtest.Listen(stranger, alice)
+		for range 10 {
+			stranger.Send(bob, []byte(name))
+			member.Send(alice, []byte("private"))
+			time.Sleep(20 * time.Millisecond)
+		}
+		if in.Count(name) > 0 || overheard.Distinct() > 0 {
+			t.Errorf("%s: got in", name)
+		}
+		stranger.Close()
+	}
+}
+
+func TestNamesCannotSpeakNATS(t *testing.T) {
+	cfg, _ := servers(t, 1, link.Security{})
+	p := dial(t, cfg)
+	in := listen(t, p, bob)
+	for _, name := range []string{"", "*", ">", "bob.0 x", "bob.0 3\r\nbad\r\nPUB x"} {
+		p.Send(mailbox.Address{Name: name}, []byte("bad"))
+	}
+	if in.Reach(t, p, bob, "good"); in.Distinct() != 1 {
+		t.Error("a letter with a bad name arrived")
+	}
+}
+
+func TestDialRefusesWhatCannotWork(t *testing.T) {
+	one := []Server{{URL: "127.0.0.1:1"}}
+	for i, cfg := range []Config{
+		{}, {Servers: []Server{{}}}, {Servers: one, Prefix: "a.*"}, {Servers: one, Prefix: "a."},
+		{Servers: one, Faults: Faults{Loss: 1.5}}, {Servers: one, Security: link.Security{CA: "junk"}},
+	} {
+		if _, err := Dial(cfg); err == nil {
+			t.Errorf("configuration %d was accepted", i)
+		}
+	}
+}
+
+// BenchmarkRoundTrip is one letter each way, as between a leader and a follower.
+func BenchmarkRoundTrip(b *testing.B) {
+	cfg, _ := servers(b, 2, link.Security{})
+	leader, follower := dial(b, cfg), dial(b, cfg)
+	answered := make(chan struct{}, 1)
+	leader.Listen(alice, func([]byte) { answered <- struct{}{} })
+	follower.Listen(bob, func(letter []byte) { follower.Send(alice, letter) })
+	await(b, leader, 0, up)
+	await(b, follower, 0, up)
+	letter := make([]byte, 200)
+	b.ReportAllocs()
+	for b.Loop() {
+		leader.Send(bob, letter)
+		<-answered
+	}
+}
