@@ -8,7 +8,7 @@ import "github.com/ferrybook/mayfly/internal/codec"
 type TableID struct {
 	Maker  uint64
 	Serial uint32
-	Pieces uint16 // how many store items the table takes
+	Pieces uint16 // its index and its blocks
 }
 
 // A Root points at a snapshot: the state after the log entry at Position, whose

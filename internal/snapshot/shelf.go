@@ -1,17 +1,19 @@
 // Package snapshot keeps a group's state as a manifest over immutable tables
 // that are read on demand, so that nobody ever loads it whole.
+//
+// A [Shelf] is the tables in one node's partition: it copies, repairs and
+// collects them. A [Tree] is the leader's view of them as a size-tiered
+// log-structured merge tree: it reads them, and makes the next snapshot.
 package snapshot
 
 import (
-	"github.com/ferrybook/mayfly/internal/group"
+	"cmp"
+	"slices"
+	"time"
+
 	"github.com/ferrybook/mayfly/internal/record"
+	"github.com/ferrybook/mayfly/store"
 )
-
-// A Cache holds pieces of tables for all the nodes of one worker.
-type Cache struct{}
-
-// NewCache returns a cache of at most about limit bytes.
-func NewCache(limit int) *Cache { return &Cache{} }
 
 // Config is what a Shelf needs.
 type Config struct {
@@ -30,27 +32,256 @@ type Config struct {
 }
 
 // A Shelf is the tables in one node's partition. It uses keys below "w".
-type Shelf struct{}
+//
+// What may be deleted follows from editions. Each root that the shelf starts
+// to copy or make is the next edition, and stamps its tables with that number
+// before it counts on any of them. The record never goes back to an edition
+// below the stored one, so a table whose stamp is lower is garbage.
+type Shelf struct {
+	cfg    Config
+	access *record.Access
+	limits limits
+	maker  uint64
+	serial uint32
+
+	stock    map[TableID]stock
+	editions []edition // from the stored one on
+	latest   uint64    // the last edition's number
+	unread   TableID   // the first edition's manifest, until its tables are stamped
+
+	// deleted is every table whose delete was sent under this claim. The
+	// delete may land again at any time, so the table is never counted on again.
+	deleted   map[TableID]bool
+	repairing map[TableID]bool
+
+	listed   bool
+	listers  []func()      // waiting for the listing under way
+	nextList time.Duration // when Tidy lists the partition
+	nextScan time.Duration // when Tidy looks for garbage, or never
+	reading  bool          // the unread manifest
+}
+
+// stock is what the shelf knows of a table that is needed or may be present.
+type stock struct {
+	stamp   uint64 // the last edition that needs it
+	present bool
+	doom    time.Duration // when it will be deleted, once it is garbage
+}
+
+type edition struct {
+	number uint64
+	root   Root
+}
+
+const (
+	never    = time.Duration(1<<63 - 1)
+	relist   = 60 // grace periods between listings, which find writes that landed late
+	tidyRuns = 16 // store calls that one Tidy may start
+)
 
 // NewShelf returns the shelf of a node whose record points at root. It makes no
 // store call until it is used, and deletes nothing until Tidy.
-func NewShelf(cfg Config, root Root) *Shelf { return &Shelf{} }
+func NewShelf(cfg Config, root Root) *Shelf {
+	loop := cfg.Record.Loop
+	s := &Shelf{
+		cfg:       cfg,
+		access:    cfg.Record,
+		limits:    scaled(cfg.Scale),
+		maker:     loop.Rand().Uint64(),
+		stock:     map[TableID]stock{},
+		deleted:   map[TableID]bool{},
+		repairing: map[TableID]bool{},
+		unread:    root.Manifest,
+		nextScan:  never,
+	}
+	s.nextList = loop.Now() + loop.Jitter(s.limits.grace/2)
+	s.begin(root)
+	return s
+}
 
-// Copy brings what the shelf lacks of a snapshot from the partitions of peers,
-// trying from first. Tables copied by earlier workers count. It fails only if
-// some table is not to be had, in which case the caller tries a newer root.
-// One copy runs at a time; after cancel, done is not called.
-//
-// After success the snapshot is safe from Tidy until a root that was copied or
-// made later has been Stored.
-func (s *Shelf) Copy(root Root, from group.Node, done func(error)) (cancel func()) { return nil }
+// name returns a name that no table has had.
+func (s *Shelf) name(pieces int) TableID {
+	s.serial++
+	return TableID{s.maker, s.serial, uint16(pieces)}
+}
+
+// begin starts the next edition.
+func (s *Shelf) begin(root Root) uint64 {
+	s.latest++
+	s.editions = append(s.editions, edition{s.latest, root})
+	return s.latest
+}
+
+// stamp records that an edition needs manifest m, which is named id, and its tables.
+func (s *Shelf) stamp(edition uint64, id TableID, m *manifest) {
+	mark := func(id TableID) bool {
+		st := s.stock[id]
+		s.stock[id] = stock{stamp: max(st.stamp, edition), present: st.present}
+		return true
+	}
+	mark(id)
+	m.tables()(mark)
+}
+
+// needs reports whether a table may belong to the stored root or a later one.
+func (s *Shelf) needs(id TableID) bool {
+	return !s.deleted[id] && (s.unread.valid() || s.stock[id].stamp >= s.editions[0].number)
+}
+
+func (s *Shelf) arrived(id TableID) {
+	st := s.stock[id]
+	st.present = !s.deleted[id]
+	s.stock[id] = st
+}
+
+// put writes stamped tables, each in one atomic step, in as few calls as fit.
+func (s *Shelf) put(job *record.Access, parcels []parcel, done func()) {
+	pending := 0
+	for len(parcels) > 0 {
+		var batch store.Batch
+		n := 0
+		for ; n < len(parcels); n++ {
+			p := parcels[n]
+			if n > 0 && (len(batch.Puts)+p.id.ops() > store.MaxOps || batch.Size()+p.size() > store.MaxBatch/2) {
+				break
+			}
+			batch.Puts = append(append(batch.Puts, store.Item{Key: p.id.nameKey()}), p.pieces...)
+		}
+		sent := parcels[:n]
+		parcels = parcels[n:]
+		pending++
+		job.Write(batch, func() {
+			for _, p := range sent {
+				s.arrived(p.id)
+			}
+			if pending--; pending == 0 {
+				done()
+			}
+		})
+	}
+}
+
+// list takes stock of the partition.
+func (s *Shelf) list(done func()) {
+	if s.listers = append(s.listers, done); len(s.listers) == 1 {
+		s.nextList = s.access.Loop.Now() + relist*s.limits.grace
+		s.listFrom([]byte{namePrefix})
+	}
+}
+
+func (s *Shelf) listFrom(from []byte) {
+	q := store.Query{From: from, To: []byte{namePrefix + 1}, KeysOnly: true}
+	s.access.Read(s.access.Self, q, func(p store.Page) {
+		for _, it := range p.Items {
+			if id, ok := parseName(it.Key); ok {
+				s.arrived(id)
+			}
+		}
+		if p.More && len(p.Items) > 0 {
+			s.listFrom(store.After(p.Items[len(p.Items)-1].Key))
+			return
+		}
+		listers := s.listers
+		s.listed, s.listers, s.nextScan = true, nil, 0
+		for _, done := range listers {
+			done()
+		}
+	})
+}
 
 // Stored says that the node's record now points at root for certain, and will
 // never again point at a root that was copied or made before it.
-func (s *Shelf) Stored(root Root) {}
+func (s *Shelf) Stored(root Root) {
+	if i := slices.IndexFunc(s.editions, func(e edition) bool { return e.root == root }); i > 0 {
+		s.editions = slices.Delete(s.editions, 0, i)
+		s.unread, s.nextScan = TableID{}, 0
+	}
+}
 
 // Tidy deletes, after a grace period, tables that nothing needs, those left by
 // killed workers included. The node calls it about once a second, but only
 // while it is trusted and not far behind, so a long copy survives its worker.
 // It is cheap, and makes no store call, when there is nothing to do.
-func (s *Shelf) Tidy() {}
+func (s *Shelf) Tidy() {
+	now := s.access.Loop.Now()
+	if now >= s.nextList {
+		s.list(func() {})
+	}
+	switch {
+	case now < s.nextScan:
+	case s.unread.valid():
+		s.readFirst()
+	default:
+		s.delete(s.garbage(now))
+	}
+}
+
+// readFirst stamps the tables of the root that the shelf was made with.
+func (s *Shelf) readFirst() {
+	if s.reading {
+		return
+	}
+	s.reading = true
+	id := s.unread
+	s.loadManifest(s.access, id, func(m *manifest, _ int) {
+		if s.unread == id {
+			s.stamp(1, id, m)
+			s.unread = TableID{}
+		}
+	})
+}
+
+// garbage starts the grace period of tables that nothing needs, and returns
+// those for which it has ended. It lets them gather, to fill its store calls.
+func (s *Shelf) garbage(now time.Duration) (due []TableID) {
+	s.nextScan = never
+	stored, ripe := s.editions[0].number, false
+	for id, st := range s.stock {
+		if st.stamp >= stored {
+			continue
+		}
+		if st.doom == 0 {
+			st.doom = now + s.limits.grace
+			s.stock[id] = st
+		}
+		if st.doom <= now {
+			due = append(due, id)
+		}
+		ripe = ripe || st.doom+s.limits.grace/4 <= now
+		s.nextScan = min(s.nextScan, st.doom+s.limits.grace/4)
+	}
+	if !ripe {
+		return nil
+	}
+	slices.SortFunc(due, func(a, b TableID) int {
+		return cmp.Or(cmp.Compare(a.Maker, b.Maker), cmp.Compare(a.Serial, b.Serial))
+	})
+	return due
+}
+
+func (s *Shelf) delete(ids []TableID) {
+	for calls := 0; len(ids) > 0 && calls < tidyRuns; calls++ {
+		var batch store.Batch
+		var sent []TableID
+		for ; len(ids) > 0 && len(batch.Deletes)+ids[0].ops() <= store.MaxOps; ids = ids[1:] {
+			id := ids[0]
+			sent = append(sent, id)
+			s.deleted[id] = true
+			delete(s.stock, id)
+			s.cfg.Cache.evict(id)
+			batch.Deletes = append(batch.Deletes, id.nameKey())
+			for n := range int(id.Pieces) {
+				batch.Deletes = append(batch.Deletes, id.pieceKey(n))
+			}
+		}
+		s.access.TryWrite(batch, func(err error) {
+			if err == nil {
+				return
+			}
+			for _, id := range sent {
+				s.arrived(id) // as garbage again
+			}
+			s.nextScan = 0
+		})
+	}
+}

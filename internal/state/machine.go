@@ -16,7 +16,8 @@ type Machine interface {
 }
 
 // A Tx is one call's view of one scope. It is valid only during the call.
-// Values that it returns must not be changed, nor those given to it.
+// Values that it returns must not be changed, nor those given to it. A key is at
+// most 1 KB and a value 512 KB.
 type Tx interface {
 	// Scope returns the name of the scope.
 	Scope() string

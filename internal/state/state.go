@@ -3,8 +3,11 @@
 package state
 
 import (
+	"bytes"
+	"strconv"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/codec"
 	"github.com/ferrybook/mayfly/internal/snapshot"
 )
 
@@ -12,7 +15,7 @@ import (
 type Config struct {
 	Shelf     *snapshot.Shelf
 	Machine   Machine
-	Retention time.Duration // how long the history stays readable
+	Retention time.Duration // how long the history stays readable; 0 means for ever
 	// Wake is told that a fetch has ended, so a call that reported a miss may
 	// now succeed. It is never called from within a method of State.
 	Wake func()
@@ -22,38 +25,246 @@ type Config struct {
 
 // A State is a snapshot and the entries applied since. Methods that return
 // ok == false have missed: they changed nothing, and have started the fetches.
-type State struct{}
+type State struct {
+	machine Machine
+	tree    *snapshot.Tree
+	applied snapshot.Progress // Index and At may be partway into the next entry
+	next    int               // the first command of that entry that is not applied
+	tx      tx
+
+	hold    *snapshot.Hold     // of the command that missed
+	waiting map[string]*waiter // reads that missed, by what they ask
+	now     int64              // as of the last Maintain
+}
+
+// A waiter keeps what has been fetched for a read until it is tried again.
+type waiter struct {
+	hold  snapshot.Hold
+	tried int64
+}
+
+const (
+	// entryOverhead is about what a log entry takes beyond its commands.
+	entryOverhead = 64
+	// abandoned is how many milliseconds after its last try a read is forgotten.
+	abandoned = 5000
+)
 
 // Open starts to load root's manifest, and then, in the background and within a
 // few megabytes, the filters and newest pieces that first calls are likely to need.
-func Open(cfg Config, root snapshot.Root) *State { return &State{} }
+func Open(cfg Config, root snapshot.Root) *State {
+	s := &State{
+		machine: cfg.Machine,
+		applied: snapshot.Progress{Position: root.Position, Term: root.Term},
+		waiting: map[string]*waiter{},
+	}
+	s.tree = snapshot.Open(snapshot.TreeConfig{
+		Shelf:        cfg.Shelf,
+		Retention:    cfg.Retention,
+		Opened:       func(p snapshot.Progress) { s.applied = p },
+		Wake:         cfg.Wake,
+		Checkpointed: cfg.Checkpointed,
+	}, root)
+	return s
+}
 
 // Close cancels every fetch and job. No callback runs afterwards.
-func (s *State) Close() {}
+func (s *State) Close() { s.tree.Close() }
 
 // Warm reports whether what Open started has been loaded.
-func (s *State) Warm() bool { return false }
+func (s *State) Warm() bool { return s.tree.Warm() }
 
 // Position returns the position of the last log entry that is wholly applied.
-func (s *State) Position() uint64 { return 0 }
+func (s *State) Position() uint64 { return s.applied.Position }
 
 // Prefetch starts to fetch what c will need, and reports whether it is all here.
-func (s *State) Prefetch(c Command) (ok bool) { return false }
+// It finds that out by a dry run, which may need several rounds of fetches.
+func (s *State) Prefetch(c Command) (ok bool) {
+	if !s.tree.Ready() {
+		return false
+	}
+	s.decide(c, s.applied.At, nil)
+	return !s.tx.txn.Missed()
+}
 
 // Apply applies the entry at Position()+1, calling decided with the outcome of
 // each command in turn. After a miss it is called again with the same entry,
 // and resumes at the command that missed. Every command takes one index, and so
 // does a batch with a Stamp and no commands. The zero Batch takes none.
-func (s *State) Apply(term uint64, b Batch, decided func(i int, o Outcome)) (ok bool) { return false }
+func (s *State) Apply(term uint64, b Batch, decided func(i int, o Outcome)) (ok bool) {
+	if !s.tree.Ready() {
+		return false
+	}
+	at := max(s.applied.At, b.Stamp)
+	for s.next < len(b.Commands) {
+		i := s.next
+		o, ok := s.apply(b.Commands[i], at)
+		if !ok {
+			for _, c := range b.Commands[i+1 : min(i+1+lookAhead, len(b.Commands))] {
+				s.Prefetch(c)
+			}
+			return false
+		}
+		s.next++
+		decided(i, o)
+	}
+	if len(b.Commands) == 0 && b.Stamp != 0 {
+		s.applied.Index, s.applied.At = s.applied.Index+1, at
+	}
+	size := entryOverhead
+	for _, c := range b.Commands {
+		size += c.Size()
+	}
+	s.applied.Position, s.applied.Term, s.next = s.applied.Position+1, term, 0
+	s.tree.Advance(s.applied, size)
+	return true
+}
+
+// lookAhead is how many commands behind a miss have their fetches started too.
+const lookAhead = 32
+
+func (s *State) apply(c Command, at int64) (o Outcome, ok bool) {
+	o, first := s.decide(c, at, s.hold)
+	if s.tx.txn.Missed() {
+		if s.hold == nil {
+			s.hold = new(snapshot.Hold)
+			s.decide(c, at, s.hold)
+		}
+		return Outcome{}, false
+	}
+	if first {
+		s.tx.commit(c, o)
+		s.tree.Note(o.Index, at, encodeNote(c, o))
+	}
+	s.applied.Index, s.applied.At, s.hold = s.applied.Index+1, at, nil
+	return o, true
+}
+
+// decide runs c as the next command, without committing. first is true if the
+// machine was asked, so that there is something to commit. Both results are
+// void if the transaction has missed.
+func (s *State) decide(c Command, at int64, h *snapshot.Hold) (o Outcome, first bool) {
+	o = Outcome{Status: Decided, Index: s.applied.Index + 1, At: at}
+	tx := &s.tx
+	tx.begin(s.tree.Begin(h), c.Scope, o.Index, at, true)
+	if tx.retired() {
+		o.Status = Retired
+		return o, false
+	}
+	if stored := tx.txn.Get(tx.receiptKey(c.ID)); stored != nil {
+		var buf [digestSize + 1]byte
+		body, earlier := decodeReceipt(stored)
+		if !bytes.Equal(body, appendDigest(buf[:0], c.Body)) {
+			o.Status = Reused
+			return o, false
+		}
+		return earlier, false
+	}
+	o.Answer = tx.run(s.machine.Apply, c.Body)
+	return o, true
+}
 
 // Query answers a read from the state as it is. If the answer would differ at a
 // later logged time, until is the earliest such time; otherwise it is 0.
-func (s *State) Query(scope string, query []byte) (o Outcome, until int64, ok bool) { return }
+func (s *State) Query(scope string, query []byte) (o Outcome, until int64, ok bool) {
+	name := func() string { return strconv.Itoa(len(scope)) + " " + scope + string(query) }
+	ok = s.read(name, func(txn *snapshot.Txn) bool {
+		o = Outcome{Status: Decided, Index: s.applied.Index, At: s.applied.At}
+		s.tx.begin(txn, scope, o.Index, o.At, false)
+		if s.tx.retired() {
+			o.Status = Retired
+		} else {
+			o.Answer = s.tx.run(s.machine.Query, query)
+		}
+		return !txn.Missed()
+	})
+	if !ok {
+		return Outcome{}, 0, false
+	}
+	return o, s.tx.until, true
+}
 
 // History answers with an encoded Page of the decided commands from an index on.
-func (s *State) History(from uint64, limit int) (o Outcome, ok bool) { return }
+func (s *State) History(from uint64, limit int) (o Outcome, ok bool) {
+	from, limit = max(from, 1), max(limit, 1)
+	name := func() string { return "history " + strconv.FormatUint(from, 10) }
+	ok = s.read(name, func(txn *snapshot.Txn) bool {
+		o = Outcome{Status: Decided, Index: s.applied.Index, At: s.applied.At}
+		if trimmed := s.tree.Trimmed(); from <= trimmed {
+			o.Status, o.Index = Trimmed, trimmed+1
+			return true
+		}
+		var body codec.Writer
+		next, reached, count := max(from, o.Index+1), from, 0
+		for index, note := range txn.History(from) {
+			body.Uint(index)
+			body = append(body, note...)
+			if count++; count == limit || len(body) >= MaxHistory {
+				next = index + 1
+				break
+			}
+			reached = index + 1
+		}
+		if txn.Missed() {
+			txn.Anticipate(reached, min(MaxHistory-len(body), (limit-count)*typicalNote))
+			return false
+		}
+		page := make(codec.Writer, 0, len(body)+10)
+		page.Uint(next)
+		o.Answer = append(page, body...)
+		return true
+	})
+	if !ok {
+		return Outcome{}, false
+	}
+	return o, true
+}
+
+// typicalNote is a guess at the bytes of one decision, for reading ahead.
+const typicalNote = 128
+
+// read makes one try of a read, under the hold of its earlier tries.
+func (s *State) read(name func() string, try func(*snapshot.Txn) bool) (ok bool) {
+	if !s.tree.Ready() {
+		return false
+	}
+	if try(s.tree.Begin(nil)) {
+		if len(s.waiting) > 0 {
+			delete(s.waiting, name())
+		}
+		return true
+	}
+	key := name()
+	w := s.waiting[key]
+	if w == nil {
+		w = &waiter{}
+		s.waiting[key] = w
+	}
+	w.tried = s.now
+	if ok = try(s.tree.Begin(&w.hold)); ok {
+		delete(s.waiting, key)
+	}
+	return ok
+}
 
 // Maintain starts a checkpoint, a merge step or a trim of the history if one is
 // due and none is running, and carries on while more are due. Only a leader
 // calls it: after applying, and about once a second. now is the group's time.
-func (s *State) Maintain(now int64) {}
+func (s *State) Maintain(now int64) {
+	if now/1000 != s.now/1000 {
+		for key, w := range s.waiting {
+			if now-w.tried > abandoned {
+				delete(s.waiting, key)
+			}
+		}
+	}
+	s.now = now
+	s.tree.Maintain(now)
+}
+
+// Flush starts a checkpoint of all that has been applied, due or not, unless one
+// is being written or an entry is half applied.
+func (s *State) Flush() { s.tree.Flush() }
+
+// Busy reports whether a checkpoint or a merge is under way.
+func (s *State) Busy() bool { return s.tree.Busy() }

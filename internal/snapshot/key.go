@@ -1,0 +1,32 @@
+package snapshot
+
+import "bytes"
+
+// Limits on a record. They keep a table within one store call.
+const (
+	MaxKey   = 2 << 10
+	MaxValue = 512 << 10
+)
+
+// AppendFamily appends to key the prefix that all keys of a family start with.
+// A family is the unit that can be scanned or retired. Its name is at most 255
+// bytes with its kind. Every key is a family followed by at least one byte.
+func AppendFamily(key []byte, kind byte, name string) []byte {
+	return append(append(key, byte(1+len(name)), kind), name...)
+}
+
+// familyOf returns the family of a key. The bare family is itself stored as a
+// key once the family has been retired: its tombstone.
+func familyOf(key []byte) []byte {
+	if len(key) == 0 {
+		return nil
+	}
+	return key[:min(1+int(key[0]), len(key))]
+}
+
+func isTombstone(key []byte) bool { return len(familyOf(key)) == len(key) }
+
+// A row is one key and its value. A nil value hides older rows of the key.
+type row struct{ key, value []byte }
+
+func compareRow(r row, key []byte) int { return bytes.Compare(r.key, key) }

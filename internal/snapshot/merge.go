@@ -1,0 +1,266 @@
+package snapshot
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A step makes at most one table, which a checkpoint then installs. It is either
+// the next stretch of a merge, or a sweep, which rewrites one table without its
+// retired families.
+//
+// Runs are named by their place in the manifest. That holds from planning to
+// installing, since all that can come between is a flush, which appends.
+type step struct {
+	merge    *merge
+	from, to int // the input runs
+	swept    int // the table's place in run from, or -1 in a merge
+	dead     families
+	oldest   bool // no older run has rows for a deletion to hide
+
+	builder builder
+	waiting bool // for a piece
+
+	ready bool
+	draft *draft // nil if no row was left
+	floor []byte // where the next step starts; nil after the last
+}
+
+// A merge is the cursors over a step's inputs, and what they have read ahead.
+// It bypasses the cache, which would otherwise lose what calls need.
+type merge struct {
+	cursors cursors
+	ahead   map[pieceID]store.Item // with no key while on its way
+}
+
+// plan starts the most pressing step, if any is due.
+func (t *Tree) plan() {
+	if s := t.planMerge(); s != nil {
+		t.start(s)
+	} else if s := t.planSweep(); s != nil {
+		t.start(s)
+	}
+}
+
+// planMerge picks the lowest level that is full or half merged.
+func (t *Tree) planMerge() *step {
+	runs := t.manifest.runs
+	for from, to := len(runs), len(runs); from > 0; to = from {
+		level := runs[to-1].level
+		for from > 0 && runs[from-1].level == level {
+			from--
+		}
+		s := &step{from: from, to: min(to, from+2*t.limits.fanIn), swept: -1, oldest: from == 0}
+		if runs[from].role == output {
+			for s.from, s.to = from+1, from+1; s.to < to && runs[s.to].role == input; {
+				s.to++
+			}
+		} else if to-from < t.limits.fanIn {
+			continue
+		}
+		if t.merges[level] == nil {
+			t.merges[level] = newMerge(runs[s.from:s.to])
+		}
+		s.merge, s.dead = t.merges[level], setOf(deadIn(runs[s.from:s.to]))
+		return s
+	}
+	return nil
+}
+
+// planSweep picks a table that is at least half dead. The tables of a merge's
+// inputs are about to go anyway.
+func (t *Tree) planSweep() *step {
+	for i, r := range t.manifest.runs {
+		for j := range r.tables {
+			tb := &r.tables[j]
+			if r.role != settled || len(tb.dead) == 0 || tb.deadSize < tb.size/2 {
+				continue
+			}
+			s := &step{from: i, to: i + 1, swept: j, dead: setOf(tb.dead), oldest: i == 0}
+			if s.dead.covers(tb.first) && bytes.HasPrefix(tb.last, familyOf(tb.first)) {
+				s.merge = newMerge(nil) // there is no need to read it
+			} else {
+				s.merge = newMerge([]run{{tables: r.tables[j : j+1]}})
+			}
+			return s
+		}
+	}
+	return nil
+}
+
+func deadIn(runs []run) (dead []string) {
+	for _, r := range runs {
+		for _, t := range r.tables {
+			dead = append(dead, t.dead...)
+		}
+	}
+	slices.Sort(dead)
+	return slices.Compact(dead)
+}
+
+func newMerge(inputs []run) *merge {
+	m := &merge{ahead: map[pieceID]store.Item{}}
+	for _, r := range slices.Backward(inputs) {
+		m.cursors = append(m.cursors, newCursor(&r, nil, nil))
+	}
+	return m
+}
+
+func (t *Tree) start(s *step) {
+	s.builder = builder{limits: t.limits, filtered: true}
+	t.step = s
+	t.breathe()
+}
+
+// A step works through so many rows at a time, about half a millisecond's
+// worth, and lets the loop serve calls in between.
+const stride = 1024
+
+func (t *Tree) breathe() { t.job.Loop.After(time.Microsecond, t.work) }
+
+func (t *Tree) work() {
+	s := t.step
+	cs := s.merge.cursors
+	src := func(id pieceID) piece { return t.feed(s.merge, id) }
+	var (
+		last *block
+		warm bool // last is in the cache, so its rows should stay there
+	)
+	for rows, loaded := 0, cs.load(src); loaded; rows++ {
+		c := cs.least()
+		if c == nil || s.swept < 0 && s.builder.full() {
+			t.finish(c)
+			return
+		}
+		if rows == stride {
+			t.breathe()
+			return
+		}
+		r := c.row
+		if c.block != last {
+			last, warm = c.block, t.cache.peek(c.piece()) != nil
+		}
+		if !s.dead.covers(r.key) && (r.value != nil || !s.oldest) {
+			s.builder.add(r, warm)
+		}
+		loaded = cs.pass(r.key, src)
+	}
+	s.waiting = true
+	for _, c := range cs { // all that will soon run dry wait the same round trip
+		if c.block != nil {
+			t.readAhead(s.merge, pieceID{c.tables[0].id, c.n + 1})
+		}
+	}
+}
+
+func (t *Tree) finish(next *cursor) {
+	s := t.step
+	if !s.builder.empty() {
+		s.draft = s.builder.finish(t.shelf)
+	}
+	if next != nil {
+		s.floor = bytes.Clone(next.row.key)
+	} else if s.swept < 0 {
+		t.merges[t.manifest.runs[s.from].level] = nil
+	}
+	s.ready, s.builder = true, builder{}
+	t.Maintain(t.now)
+}
+
+// feed is the source of a merge's cursors.
+func (t *Tree) feed(m *merge, id pieceID) piece {
+	p := t.cache.peek(id)
+	if it := m.ahead[id]; p == nil && it.Key != nil {
+		var err error
+		if p, err = decodePiece(id.n, it, id.table); err != nil {
+			t.shelf.lose(id.table, err)
+			return nil
+		}
+	}
+	if p == nil {
+		t.readAhead(m, id)
+		return nil
+	}
+	delete(m.ahead, id)
+	return p
+}
+
+func (t *Tree) readAhead(m *merge, first pieceID) {
+	sp := span{first.table, first.n, first.n}
+	for ; sp.to < min(first.n+readAhead, int(sp.table.Pieces)); sp.to++ {
+		id := pieceID{sp.table, sp.to}
+		if _, asked := m.ahead[id]; asked || sp.to == first.n && t.cache.peek(id) != nil {
+			break
+		}
+		m.ahead[id] = store.Item{}
+	}
+	if sp.to == sp.from {
+		return
+	}
+	t.shelf.load(t.job, sp, leisurely, func(items []store.Item) {
+		for i, it := range items {
+			id := pieceID{sp.table, sp.from + i}
+			if _, wanted := m.ahead[id]; wanted {
+				m.ahead[id] = it
+			}
+		}
+		if s := t.step; s != nil && s.merge == m && s.waiting {
+			s.waiting = false
+			t.work()
+		}
+	})
+}
+
+// install applies the step to m, and returns the tables that it replaces.
+func (s *step) install(m *manifest, l limits) (replaced []TableID) {
+	inputs := m.runs[s.from:s.to]
+	var made []table
+	if d := s.draft; d != nil {
+		// A flush may have retired more since the step began.
+		for _, family := range deadIn(inputs) {
+			d.bury(family, d.index.share([]byte(family)))
+		}
+		made = []table{d.table}
+	}
+	if s.swept >= 0 {
+		r := &inputs[0]
+		replaced = []TableID{r.tables[s.swept].id}
+		if r.tables = slices.Replace(r.tables, s.swept, s.swept+1, made...); len(r.tables) == 0 {
+			m.runs = slices.Delete(m.runs, s.from, s.to)
+		}
+		return replaced
+	}
+
+	fresh, level := inputs[0].role == settled, inputs[0].level
+	for i := range inputs {
+		r := &inputs[i]
+		var rest []table
+		if s.floor != nil {
+			rest = r.from(s.floor)
+		}
+		for _, t := range r.tables[:len(r.tables)-len(rest)] {
+			replaced = append(replaced, t.id)
+		}
+		r.role, r.floor, r.tables = input, s.floor, rest
+	}
+	at, end := s.from-1, s.to
+	if fresh {
+		at, end = s.from, s.to+1
+		m.runs = slices.Insert(m.runs, at, run{level: level, role: output})
+	}
+	out := &m.runs[at]
+	if out.tables = append(out.tables, made...); s.floor != nil {
+		return replaced
+	}
+	if out.role = settled; out.size() >= l.promotion(level) && level+1 < maxLevels {
+		out.level++
+	}
+	if len(out.tables) > 0 {
+		at++
+	}
+	m.runs = slices.Delete(m.runs, at, end)
+	return replaced
+}

@@ -1,0 +1,224 @@
+package snapshot
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/record"
+	"github.com/ferrybook/mayfly/store"
+)
+
+var errMissing = errors.New("missing")
+
+// lacks reports whether err shows that a partition has no good copy, as opposed
+// to showing nothing.
+func lacks(err error) bool { return errors.Is(err, errMissing) || errors.Is(err, codec.ErrDamaged) }
+
+// A span is the pieces of a table from one number up to, but not including, another.
+type span struct {
+	table    TableID
+	from, to int
+}
+
+func whole(id TableID) span { return span{id, 0, int(id.Pieces)} }
+
+// Patience for a read that a call waits on, and for one that only upkeep does.
+const (
+	urgent    = record.Patience
+	leisurely = 8 * record.Patience
+)
+
+// A search looks for a span in several partitions. A table's name means the
+// same bytes in all of them, so whichever answers first will do.
+type search struct {
+	access   *record.Access
+	span     span
+	sources  []group.Node  // in the order to try them
+	patience time.Duration // before the next source is tried as well
+	// refused, if set, is told of each source that fails, even after found.
+	refused func(group.Node, error)
+	// Exactly one of these is called. The pieces have passed their checksums.
+	found     func(pieces []store.Item)
+	exhausted func()
+
+	timer   *loop.Timer
+	pending int
+	over    bool
+}
+
+func (s *search) start() {
+	s.patience += time.Duration(s.span.to-s.span.from-1) * time.Millisecond
+	s.timer = s.access.Loop.NewTimer(s.next)
+	if len(s.sources) == 0 {
+		s.access.Loop.Defer(s.exhausted)
+		return
+	}
+	s.next()
+}
+
+func (s *search) next() {
+	n := s.sources[0]
+	s.timer.Stop()
+	if s.sources = s.sources[1:]; len(s.sources) > 0 {
+		s.timer.Reset(s.patience)
+	}
+	s.pending++
+	s.read(n, nil)
+}
+
+// read reads from n the pieces that follow those it has.
+func (s *search) read(n group.Node, pieces []store.Item) {
+	id, from, want := s.span.table, s.span.from, s.span.to-s.span.from
+	q := store.Query{From: id.pieceKey(from + len(pieces)), To: id.pieceKey(s.span.to)}
+	s.access.TryRead(n, q, func(p store.Page, err error) {
+		for _, it := range p.Items {
+			if err == nil && !bytes.Equal(it.Key, id.pieceKey(from+len(pieces))) {
+				err = errMissing
+			} else if err == nil {
+				pieces, err = append(pieces, it), verify(it)
+			}
+		}
+		if err == nil && len(pieces) < want {
+			if p.More && len(p.Items) > 0 {
+				s.read(n, pieces)
+				return
+			}
+			err = errMissing
+		}
+		s.ended(n, pieces, err)
+	})
+}
+
+func (s *search) ended(n group.Node, pieces []store.Item, err error) {
+	s.pending--
+	if err != nil && s.refused != nil {
+		s.refused(n, err)
+	}
+	switch {
+	case s.over:
+	case err == nil:
+		s.over = true
+		s.timer.Stop()
+		s.found(pieces)
+	case len(s.sources) > 0:
+		s.next()
+	case s.pending == 0:
+		s.exhausted()
+	}
+}
+
+// peers returns the other nodes, starting with a random one.
+func (s *Shelf) peers() []group.Node {
+	nodes := s.access.Group.Nodes()
+	turn := s.access.Loop.Rand().IntN(len(nodes))
+	return slices.DeleteFunc(slices.Concat(nodes[turn:], nodes[:turn]),
+		func(n group.Node) bool { return n == s.access.Self })
+}
+
+// load reads a span of the node's own snapshot, however long that takes. It
+// gives done nil only if the shelf has meanwhile deleted the table.
+func (s *Shelf) load(job *record.Access, sp span, patience time.Duration, done func([]store.Item)) {
+	self := s.access.Self
+	(&search{
+		access:   job,
+		span:     sp,
+		sources:  slices.Concat([]group.Node{self}, s.peers(), []group.Node{self}),
+		patience: patience,
+		refused: func(n group.Node, err error) {
+			switch {
+			case n == self && lacks(err):
+				s.repair(sp.table, err)
+			case errors.Is(err, codec.ErrVersion):
+				s.access.Log.Error("cannot read a table", "table", sp.table, "error", err)
+			}
+		},
+		found: done,
+		exhausted: func() {
+			if s.deleted[sp.table] {
+				done(nil)
+				return
+			}
+			job.Loop.After(job.Loop.Jitter(record.Backoff), func() { s.load(job, sp, patience, done) })
+		},
+	}).start()
+}
+
+// repairRounds is how often a silent peer is asked before a table counts as lost.
+const repairRounds = 3
+
+// repair replaces the node's own damaged copy of a table with a peer's.
+func (s *Shelf) repair(id TableID, cause error) {
+	if s.repairing[id] || s.deleted[id] {
+		return
+	}
+	s.repairing[id] = true
+	// Tables also go missing under a zombie, whose successor collects them, and
+	// under a node whose shard came back empty. Either is fenced here.
+	s.access.Write(store.Batch{}, func() {
+		s.access.Log.Error("a table of this node's snapshot is unusable", "table", id, "error", cause)
+		s.refetch(id, cause, 1)
+	})
+}
+
+func (s *Shelf) refetch(id TableID, cause error, round int) {
+	peers, lacking := s.peers(), 0
+	moot := func() bool {
+		gone := !s.needs(id)
+		if gone {
+			delete(s.repairing, id)
+		}
+		return gone
+	}
+	(&search{
+		access: s.access, span: whole(id), sources: peers, patience: leisurely,
+		refused: func(_ group.Node, err error) {
+			if lacks(err) {
+				lacking++
+			}
+		},
+		found: func(pieces []store.Item) {
+			if moot() {
+				return
+			}
+			s.put(s.access, []parcel{{id, pieces}}, func() {
+				delete(s.repairing, id)
+				s.access.Log.Warn("repaired a table from a peer", "table", id)
+			})
+		},
+		exhausted: func() {
+			switch {
+			case moot():
+			case lacking == len(peers), lacking > 0 && round >= repairRounds:
+				s.lose(id, cause)
+			default:
+				loop := s.access.Loop
+				loop.After(loop.Jitter(record.Backoff), func() { s.refetch(id, cause, round+1) })
+			}
+		},
+	}).start()
+}
+
+func (s *Shelf) lose(id TableID, cause error) {
+	s.cfg.Lost(fmt.Errorf("snapshot: table %v: %w, and no peer has it", id, cause))
+}
+
+// loadManifest reads a manifest of the node's own, as load does.
+func (s *Shelf) loadManifest(job *record.Access, id TableID, done func(m *manifest, stored int)) {
+	s.load(job, whole(id), urgent, func(pieces []store.Item) {
+		if len(pieces) == 0 {
+			return
+		}
+		m, err := openManifest(pieces[0])
+		if err != nil {
+			s.lose(id, err)
+			return
+		}
+		done(m, len(pieces[0].Value))
+	})
+}

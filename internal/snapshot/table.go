@@ -1,0 +1,244 @@
+package snapshot
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/FastFilter/xorfilter"
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrybook/mayfly/internal/codec"
+)
+
+// A block is a stretch of a table's rows, in key order.
+type block struct {
+	plain  []byte
+	starts []uint32
+}
+
+func appendRow(w *codec.Writer, r row) {
+	w.Bytes(r.key)
+	w.Bool(r.value != nil)
+	if r.value != nil {
+		w.Bytes(r.value)
+	}
+}
+
+func readRow(r *codec.Reader) row {
+	key := r.Bytes()
+	if !r.Bool() {
+		return row{key, nil}
+	}
+	return row{key, r.Bytes()}
+}
+
+func decodeBlock(plain []byte) (*block, error) {
+	b := &block{plain: plain, starts: make([]uint32, 0, len(plain)/64)}
+	r := codec.NewReader(plain)
+	for r.Len() > 0 {
+		b.starts = append(b.starts, uint32(len(plain)-r.Len()))
+		readRow(&r)
+	}
+	return b, r.Err()
+}
+
+func (b *block) weight() int { return cap(b.plain) + 4*cap(b.starts) }
+
+func (b *block) rowAt(start uint32) row {
+	r := codec.NewReader(b.plain[start:])
+	return readRow(&r)
+}
+
+// find returns the place of the first row at or after key.
+func (b *block) find(key []byte) (i int, found bool) {
+	return slices.BinarySearchFunc(b.starts, key, func(start uint32, key []byte) int {
+		return compareRow(b.rowAt(start), key)
+	})
+}
+
+// An index says where in a table a key would be, and whether it may be there.
+type index struct {
+	lasts  [][]byte // each block's last key
+	shares []share  // in order
+	// filter errs once in 65,536. A new request ID is tested against a table
+	// of every run, and must still hardly ever cost a read.
+	filter xorfilter.BinaryFuse[uint16]
+}
+
+// A share is how many plain bytes of a table a family takes, its tombstone aside.
+type share struct {
+	family []byte
+	size   int
+}
+
+func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
+
+func (x *index) mayHold(hash uint64) bool {
+	return len(x.filter.Fingerprints) == 0 || x.filter.Contains(hash)
+}
+
+func (x *index) share(family []byte) int {
+	i, ok := slices.BinarySearchFunc(x.shares, family, func(s share, family []byte) int {
+		return bytes.Compare(s.family, family)
+	})
+	if !ok {
+		return 0
+	}
+	return x.shares[i].size
+}
+
+// find returns the first block that ends at or after key.
+func (x *index) find(key []byte) int {
+	i, _ := slices.BinarySearchFunc(x.lasts, key, bytes.Compare)
+	return i
+}
+
+func (x *index) weight() int {
+	return 128 + 80*len(x.lasts) + 64*len(x.shares) + 2*len(x.filter.Fingerprints)
+}
+
+func (x *index) encode() []byte {
+	w := make(codec.Writer, 0, x.weight())
+	for _, last := range x.lasts {
+		w.Bytes(last)
+	}
+	w.Uint(uint64(len(x.shares)))
+	for _, s := range x.shares {
+		w.Bytes(s.family)
+		w.Uint(uint64(s.size))
+	}
+	if len(x.filter.Fingerprints) > 0 {
+		w.Fixed(x.filter.Seed)
+		w.Uint(uint64(x.filter.SegmentLength))
+		for _, f := range x.filter.Fingerprints {
+			w = binary.LittleEndian.AppendUint16(w, f)
+		}
+	}
+	return w
+}
+
+func decodeIndex(plain []byte, blocks int) (*index, error) {
+	r := codec.NewReader(plain)
+	x := &index{lasts: make([][]byte, blocks)}
+	for i := range x.lasts {
+		x.lasts[i] = bytes.Clone(r.Bytes())
+	}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		x.shares = append(x.shares, share{bytes.Clone(r.Bytes()), int(uint32(r.Uint()))})
+	}
+	if r.Len() == 0 {
+		return x, r.Err()
+	}
+	seed, length := r.Fixed(), uint32(r.Uint())
+	prints := plain[len(plain)-r.Len():]
+	n := uint32(len(prints) / 2)
+	if r.Err() != nil || bits.OnesCount32(length) != 1 || n%length != 0 || n/length < 3 {
+		return nil, codec.ErrDamaged
+	}
+	x.filter = xorfilter.BinaryFuse[uint16]{
+		Seed:               seed,
+		SegmentLength:      length,
+		SegmentLengthMask:  length - 1,
+		SegmentCount:       n/length - 2,
+		SegmentCountLength: n - 2*length,
+		Fingerprints:       make([]uint16, n),
+	}
+	for i := range x.filter.Fingerprints {
+		x.filter.Fingerprints[i] = binary.LittleEndian.Uint16(prints[2*i:])
+	}
+	return x, nil
+}
+
+// A builder makes one table from rows that are added in key order.
+type builder struct {
+	limits   limits
+	filtered bool // the table is of state; the history needs no filter or shares
+
+	first, last []byte
+	size        int
+	index       index
+	hashes      []uint64
+	compressed  [][]byte
+	blocks      []*block // nil where no row was warm
+
+	plain  codec.Writer // the open block
+	starts []uint32
+	warm   bool
+}
+
+// add appends a row. A block with a warm row is kept for the cache.
+func (b *builder) add(r row, warm bool) {
+	start := len(b.plain)
+	appendRow(&b.plain, r)
+	size := len(b.plain) - start
+	if b.size == 0 {
+		b.first = bytes.Clone(r.key)
+	}
+	b.last, b.size, b.warm = r.key, b.size+size, b.warm || warm
+	b.starts = append(b.starts, uint32(start))
+	if b.filtered {
+		b.hashes = append(b.hashes, hashKey(r.key))
+		b.count(r.key, size)
+	}
+	if len(b.plain) >= b.limits.block {
+		b.endBlock()
+	}
+}
+
+func (b *builder) count(key []byte, size int) {
+	if isTombstone(key) {
+		return
+	}
+	family, shares := familyOf(key), &b.index.shares
+	if n := len(*shares); n == 0 || !bytes.Equal((*shares)[n-1].family, family) {
+		*shares = append(*shares, share{family: bytes.Clone(family)})
+	}
+	(*shares)[len(*shares)-1].size += size
+}
+
+func (b *builder) endBlock() {
+	if len(b.plain) == 0 {
+		return
+	}
+	var kept *block
+	if b.warm {
+		kept = &block{bytes.Clone(b.plain), slices.Clone(b.starts)}
+	}
+	b.blocks = append(b.blocks, kept)
+	b.compressed = append(b.compressed, compress(b.plain))
+	b.index.lasts = append(b.index.lasts, bytes.Clone(b.last))
+	b.plain, b.starts, b.warm = b.plain[:0], b.starts[:0], false
+}
+
+func (b *builder) empty() bool { return b.size == 0 }
+
+func (b *builder) full() bool { return len(b.plain) == 0 && b.size >= b.limits.table }
+
+// A draft is a table that has been built and not yet stored.
+type draft struct {
+	table
+	parcel parcel
+	index  *index
+	blocks []*block
+}
+
+// finish ends the table and has the shelf name it.
+func (b *builder) finish(s *Shelf) *draft {
+	b.endBlock()
+	x := b.index
+	if b.filtered {
+		// Should the filter not come out, the table goes without one.
+		if f, err := xorfilter.NewBinaryFuse[uint16](b.hashes); err == nil {
+			x.filter = *f
+		}
+	}
+	id := s.name(1 + len(b.blocks))
+	return &draft{
+		table:  table{id: id, first: b.first, last: x.lasts[len(x.lasts)-1], size: b.size},
+		parcel: pack(id, slices.Insert(b.compressed, 0, compress(x.encode()))),
+		index:  &x,
+		blocks: b.blocks,
+	}
+}
