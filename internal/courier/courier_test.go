@@ -1,0 +1,82 @@
+package courier
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+var three = group.Group{Name: "g", Number: 1, Shards: []int{0, 1, 2}, Crew: 1}
+
+// A rig is a courier with one call under way.
+type rig struct {
+	*Courier
+	asked    []string // the mailboxes that the call went to
+	nudges   int
+	outcomes []error
+}
+
+func (r *rig) Send(to mailbox.Address, letter []byte) {
+	messages, _ := mail.Decode(letter)
+	for _, m := range messages {
+		if m.(*mail.Request).Verb == mail.Nudge {
+			r.nudges++
+		} else {
+			r.asked = append(r.asked, to.Name)
+		}
+	}
+}
+
+func newRig() *rig {
+	r := new(rig)
+	r.Courier = New(loop.New(1), r)
+	r.loop.Turn(0, 0, func() {
+		r.Do(three, mail.Request{Verb: mail.Write}, func(_ state.Outcome, err error) { r.outcomes = append(r.outcomes, err) })
+	})
+	return r
+}
+
+func (r *rig) hear(reply mail.Reply) {
+	reply.Group = three.Number
+	r.loop.Turn(r.loop.Now(), 0, func() { r.Deliver(mail.Encode(&reply)) })
+}
+
+func TestFollowsOnlyNewerLeaders(t *testing.T) {
+	r := newRig()
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Elsewhere, Leader: 2, Term: 5})
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Elsewhere, Leader: 3, Term: 4}) // stale
+	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 5})            // no news
+	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 6})            // elected again, and has forgotten the call
+	if want := []string{"slot-1-1", "slot-1-2", "slot-1-2"}; !slices.Equal(r.asked, want) {
+		t.Fatalf("asked %v, want %v", r.asked, want)
+	}
+}
+
+func TestEndsOnce(t *testing.T) {
+	r := newRig()
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Busy, Leader: 1, Term: 1})
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Answered, Leader: 1, Term: 1})
+	if _, pending := r.loop.Next(); pending || len(r.outcomes) != 1 || !errors.Is(r.outcomes[0], ErrBusy) {
+		t.Fatal(r.outcomes, pending)
+	}
+}
+
+func TestSilenceIsRetriedUntilTheDeadline(t *testing.T) {
+	r := newRig()
+	for at, ok := r.loop.Next(); ok; at, ok = r.loop.Next() {
+		r.loop.Turn(at, 0)
+	}
+	if r.loop.Now() != Deadline || len(r.outcomes) != 1 || !errors.Is(r.outcomes[0], ErrTimeout) {
+		t.Fatal(r.loop.Now(), r.outcomes)
+	}
+	if tries := len(r.asked); tries < int(Deadline/time.Second) || r.nudges != 3*tries {
+		t.Fatalf("%d tries and %d nudges", tries, r.nudges)
+	}
+}

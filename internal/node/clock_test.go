@@ -1,0 +1,41 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+)
+
+func TestGroupTime(t *testing.T) {
+	const right, day = 1_800_000_000_000, 86_400_000
+	for _, tc := range []struct {
+		name  string
+		own   int64
+		peers []int64
+		trip  time.Duration
+		reign time.Duration
+		want  int64 // 0 for no answer
+	}{
+		{name: "own clock a day ahead", own: right + day, peers: []int64{right, right, right, right}, want: right},
+		{name: "two clocks a day ahead", own: right + day, peers: []int64{right + day, right, right, right}, want: right},
+		{name: "own clock a day behind", own: right - day, peers: []int64{right, right}, reign: time.Second, want: right},
+		{name: "a bare majority that disagrees", own: right + day, peers: []int64{right + day, right}},
+		{name: "too few clocks", own: right, peers: []int64{right}},
+		{name: "readings that waited in a queue", own: right, peers: []int64{1, 1, 1, 1}, trip: 30 * time.Second},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			l := loop.New(1)
+			l.Turn(time.Hour, tc.own)
+			c := clock{loop: l, group: group.Catalog, self: 1}
+			for i, wall := range tc.peers {
+				c.hear(&mail.Peer{From: group.Node(i + 2), Wall: wall, Echo: l.Now() - tc.trip})
+			}
+			if got, _ := c.now(l.Now() - tc.reign); got != tc.want {
+				t.Errorf("got %d, want %d", got, tc.want)
+			}
+		})
+	}
+}
