@@ -221,6 +221,9 @@ func (a *Answer) Parse(body []byte) error {
 	case r.Len() > 0:
 		a.Page = store.Page{Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint()), More: r.Bool()}
 		a.Page.Items = readItems(&r, r.Len()/2)
+		if a.Page.Boot == 0 {
+			r.Fail()
+		}
 	}
 	return r.Err()
 }

@@ -20,6 +20,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -70,7 +71,7 @@ const maxKept = 64 << 10
 func Open(dir string) (*Store, error) { return open(dir, vfs.Default) }
 
 func open(dir string, fs vfs.FS) (*Store, error) {
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
+	if err := makeFolder(fs, dir); err != nil {
 		return nil, fmt.Errorf("pebblestore: %w", err)
 	}
 	lock, err := pebble.LockDirectory(dir, fs)
@@ -92,6 +93,24 @@ func open(dir string, fs vfs.FS) (*Store, error) {
 	}
 	s.working.Go(s.commitLoop)
 	return s, nil
+}
+
+// makeFolder creates dir, and syncs the folders above it: an fsync saves nothing
+// in a folder whose own name is lost with the power.
+func makeFolder(fs vfs.FS, dir string) error {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for above := fs.PathDir(dir); above != dir; dir, above = above, fs.PathDir(above) {
+		f, err := fs.OpenDir(above)
+		if err != nil {
+			continue // not ours to read, so not of our making
+		}
+		if err := errors.Join(f.Sync(), f.Close()); err != nil && !errors.Is(err, syscall.EINVAL) {
+			return err // EINVAL is from a read-only file system
+		}
+	}
+	return nil
 }
 
 // A key in Pebble is fenceTag and a partition's name, or itemTag, the name with

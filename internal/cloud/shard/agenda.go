@@ -8,17 +8,13 @@ import (
 	"time"
 )
 
-var epoch = time.Now()
-
-// clock returns the time as the shard keeps it.
-func clock() time.Duration { return time.Since(epoch) }
-
 const never = time.Duration(math.MaxInt64)
 
 // An agenda holds every call that is waiting out its delay. One goroutine wakes
 // at most once a tick and does all that is due, so that writes share an fsync
 // and a connection's answers share a system call. Nothing is ever done early.
 type agenda struct {
+	epoch time.Time
 	tick  time.Duration
 	timer *time.Timer
 
@@ -29,8 +25,11 @@ type agenda struct {
 }
 
 func newAgenda(tick time.Duration) *agenda {
-	return &agenda{tick: tick, timer: time.NewTimer(never), alarm: never}
+	return &agenda{epoch: time.Now(), tick: tick, timer: time.NewTimer(never), alarm: never}
 }
+
+// now returns the time as the agenda keeps it.
+func (a *agenda) now() time.Duration { return time.Since(a.epoch) }
 
 // add has c started, or answered if it has finished, at the given time.
 func (a *agenda) add(at time.Duration, c *call) {
@@ -44,7 +43,7 @@ func (a *agenda) add(at time.Duration, c *call) {
 func (a *agenda) wakeBy(at time.Duration) {
 	if at = max(at, a.woke+a.tick); at < a.alarm {
 		a.alarm = at
-		a.timer.Reset(at - clock())
+		a.timer.Reset(at - a.now())
 	}
 }
 
@@ -79,7 +78,7 @@ func (a *agenda) run(ctx context.Context) {
 func (a *agenda) takeDue(due []*call) []*call {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.woke, a.alarm = clock(), 0
+	a.woke, a.alarm = a.now(), 0
 	for len(a.waiting) > 0 && a.waiting[0].at <= a.woke {
 		due = append(due, heap.Pop(&a.waiting).(*call))
 	}

@@ -44,13 +44,13 @@ func newCall(s *Server) *call {
 // arrive draws the call's delay.
 func (c *call) arrive() {
 	var effect time.Duration
-	effect, c.earliest = c.server.delays.draw(c.request.Partition(), clock())
+	effect, c.earliest = c.server.delays.draw(c.request.Partition(), c.server.agenda.now())
 	c.server.agenda.add(effect, c)
 }
 
 // start hands the call to the store.
 func (c *call) start() {
-	c.started = clock()
+	c.started = c.server.agenda.now()
 	switch st, r := c.server.store, &c.request; r.Op {
 	case storewire.Claim:
 		st.StartClaim(r.Bid, c.claimed)
@@ -64,7 +64,7 @@ func (c *call) start() {
 // finish takes the store's answer. The time that the store really took, fsync
 // included, is added to the delay and not hidden in it.
 func (c *call) finish(page store.Page, err error) {
-	s, took := c.server, clock()-c.started
+	s, took := c.server, c.server.agenda.now()-c.started
 	if size := page.Size(); size > 0 {
 		if s.budget.take(size) {
 			c.held += size

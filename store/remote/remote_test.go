@@ -1,0 +1,221 @@
+package remote
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/cloud/shard"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+	"github.com/ferrybook/mayfly/store/pebblestore"
+	"github.com/ferrybook/mayfly/store/storetest"
+)
+
+// serve runs a shard at cfg.Listen, or anywhere, until stop or the test's end.
+func serve(t *testing.T, st store.Store, cfg shard.Config) (addr string, stop func()) {
+	if cfg.Listen == "" {
+		cfg.Listen = "127.0.0.1:0"
+	}
+	l, err := cfg.Security.Listen(cfg.Listen)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { shard.NewServer(st, cfg).Serve(ctx, l); st.Close() })
+	stop = func() { cancel(); running.Wait() }
+	t.Cleanup(stop)
+	return l.Addr().String(), stop
+}
+
+// first is a client's first shard, as a store.Store.
+type first struct{ *Client }
+
+func dial(t *testing.T, cfg Config) first {
+	c, err := Dial(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	return first{c}
+}
+
+func (s first) Claim(_ context.Context, b store.Bid) (claim store.Claim, _ error) {
+	ended := make(chan error)
+	s.Client.Claim(0, b, func(c store.Claim, err error) { claim = c; ended <- err })
+	err := <-ended
+	return claim, err
+}
+
+func (s first) Write(_ context.Context, c store.Claim, b store.Batch) error {
+	ended := make(chan error) // unbuffered, so done must not run within the call
+	s.Client.Write(0, c, b, func(err error) { ended <- err })
+	return <-ended
+}
+
+func (s first) Read(_ context.Context, q store.Query) (page store.Page, _ error) {
+	ended := make(chan error)
+	s.Client.Read(0, q, func(p store.Page, err error) { page = p; ended <- err })
+	err := <-ended
+	return page, err
+}
+
+func (s first) ping() error {
+	_, err := s.Read(context.Background(), store.Query{Partition: "p"})
+	return err
+}
+
+func withTLS(t *testing.T) link.Security {
+	public, private, _ := ed25519.GenerateKey(nil)
+	self := &x509.Certificate{DNSNames: []string{"shard"}, NotAfter: time.Now().Add(time.Hour)}
+	cert, err := x509.CreateCertificate(rand.Reader, self, self, public, private)
+	if err != nil {
+		t.Fatal(err)
+	}
+	key, _ := x509.MarshalPKCS8PrivateKey(private)
+	encode := func(kind string, der []byte) string {
+		return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
+	}
+	return link.Security{Token: "secret", Name: "shard", CA: encode("CERTIFICATE", cert), Cert: encode("CERTIFICATE", cert), Key: encode("PRIVATE KEY", key)}
+}
+
+func TestConformance(t *testing.T) {
+	run := func(t *testing.T, cfg shard.Config, bandwidth float64, disk func(*testing.T) func() store.Store) {
+		storetest.Run(t, func(t *testing.T) storetest.Subject {
+			open, stop := disk(t), func() {}
+			restart := func() store.Store {
+				stop()
+				var addr string
+				addr, stop = serve(t, open(), cfg)
+				return dial(t, Config{Shards: []string{addr}, Security: cfg.Security.Client(), Bandwidth: bandwidth})
+			}
+			return storetest.Subject{Store: restart(), Restart: restart}
+		})
+	}
+	t.Run("PebbleDelayedAndCapped", func(t *testing.T) {
+		cfg := shard.Config{Latency: delay.Latency{P50: 200 * time.Microsecond, P99: 3 * time.Millisecond}}
+		run(t, cfg, 75, func(t *testing.T) func() store.Store {
+			dir := t.TempDir()
+			return func() store.Store {
+				st, err := pebblestore.Open(dir)
+				if err != nil {
+					t.Fatal(err)
+				}
+				return st
+			}
+		})
+	})
+	t.Run("MemoryOverTLS", func(t *testing.T) {
+		run(t, shard.Config{Security: withTLS(t)}, 0, func(*testing.T) func() store.Store {
+			st := memstore.New()
+			return func() store.Store { st = st.Restart(); return st }
+		})
+	})
+}
+
+func TestWrongTokenIsTurnedAway(t *testing.T) {
+	st := memstore.New()
+	addr, _ := serve(t, st, shard.Config{Security: link.Security{Token: "secret"}})
+	_, err := dial(t, Config{Shards: []string{addr}, Security: link.Security{Token: "guess"}}).Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1})
+	if err == nil || !strings.Contains(err.Error(), "wrong token") {
+		t.Errorf("got %v", err)
+	}
+	if page, _ := st.Read(t.Context(), store.Query{Partition: "p"}); page.Incarnation != 0 {
+		t.Error("the bid was made all the same")
+	}
+}
+
+func TestDeadShardFailsFastAndIsFoundAgain(t *testing.T) {
+	addr, stop := serve(t, memstore.New(), shard.Config{})
+	c := dial(t, Config{Shards: []string{addr}})
+	if err := c.ping(); err != nil {
+		t.Fatal(err)
+	}
+	stop()
+	c.ping() // may meet the old connection
+	if err := c.ping(); !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Fatalf("a call to a dead shard got %v", err)
+	}
+	serve(t, memstore.New(), shard.Config{Listen: addr})
+	if err := c.ping(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSilenceEndsTheCallAndTheConnection(t *testing.T) {
+	t.Parallel()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	start := time.Now()
+	if err := dial(t, Config{Shards: []string{l.Addr().String()}}).ping(); !errors.Is(err, errSilent) || time.Since(start) < store.Timeout {
+		t.Fatalf("got %v after %v", err, time.Since(start))
+	}
+	socket, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	socket.SetDeadline(time.Now().Add(30 * time.Second))
+	if _, err := io.ReadAll(socket); err != nil {
+		t.Fatalf("the connection was kept: %v", err)
+	}
+}
+
+func TestWaitingOnTheCapIsNotSilence(t *testing.T) {
+	t.Parallel()
+	addr, _ := serve(t, memstore.New(), shard.Config{})
+	c := dial(t, Config{Shards: []string{addr}, Bandwidth: 0.5})
+	claim, _ := c.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1})
+	start := time.Now()
+	if err := c.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: []byte("t"), Value: make([]byte, 1e6)}}}); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.ping(); err != nil || time.Since(start) < 4*time.Second {
+		t.Fatalf("1 MB there and back at 0.5 MB/s: %v after %v", err, time.Since(start))
+	}
+}
+
+func TestIdleConnectionIsDropped(t *testing.T) {
+	addr, _ := serve(t, memstore.New(), shard.Config{})
+	c := dial(t, Config{Shards: []string{addr}})
+	c.ping()
+	conn := c.conns[0]
+	conn.mu.Lock()
+	conn.heard = conn.heard.Add(-linger)
+	conn.mu.Unlock()
+	conn.expire()
+	if err := c.ping(); err != nil || c.conns[0] == conn {
+		t.Fatalf("the next call got %v, on the old connection: %t", err, c.conns[0] == conn)
+	}
+}
+
+func TestCloseEndsEveryCall(t *testing.T) {
+	addr, _ := serve(t, memstore.New(), shard.Config{Latency: delay.Latency{P50: time.Hour, P99: time.Hour}})
+	c := dial(t, Config{Shards: []string{addr}, Bandwidth: 0.01})
+	ended := make(chan error)
+	for _, size := range []int{0, 1, 1 << 20} {
+		c.Client.Write(0, store.Claim{Partition: "p"}, store.Batch{Puts: []store.Item{{Key: []byte("k"), Value: make([]byte, size)}}}, func(err error) { ended <- err })
+	}
+	c.Close()
+	for _, err := range []error{<-ended, <-ended, <-ended, c.ping()} {
+		if !errors.Is(err, errClosed) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
