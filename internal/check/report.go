@@ -108,3 +108,11 @@ func (r *Report) Print(w io.Writer) {
 		}
 	}
 }
+
+// Err returns an error if any promise was broken.
+func (r *Report) Err() error {
+	if n := r.Violations(); n > 0 {
+		return fmt.Errorf("a promise was broken (%d violations)", n)
+	}
+	return nil
+}

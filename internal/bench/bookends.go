@@ -1,0 +1,208 @@
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"runtime"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/bench/shop"
+	"github.com/ferrybook/mayfly/internal/history"
+)
+
+// patience is how long a call is retried once nothing is being measured.
+const patience = 30 * time.Second
+
+// eachRoute runs f for the routes, a few at a time, and returns the first error.
+func (l *Load) eachRoute(ctx context.Context, limit int, f func(context.Context, *route) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for _, r := range l.routes {
+		group.Go(func() error {
+			if err := f(ctx, r); err != nil {
+				return fmt.Errorf("%s: %w", r.name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// insist makes an untimed call, whose answer must have a place in the route's order.
+func (l *Load) insist(ctx context.Context, r *route, o *shop.Order) (history.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	a, _ := l.call(ctx, r, o, false)
+	switch {
+	case a.Status == 0:
+		return a, fmt.Errorf("no gateway answered %v", o.Request)
+	case a.Status == 401:
+		return a, errors.New("the gateway wants another token: set MAYFLY_TOKEN")
+	case !a.Placed() && a.Code != history.SailingRetired:
+		return a, fmt.Errorf("%v got %d %v", o.Request, a.Status, a.Code)
+	}
+	return a, nil
+}
+
+// prepare learns what a route holds already, and opens its first sailings.
+func (l *Load) prepare(ctx context.Context, r *route) error {
+	a, err := l.insist(ctx, r, r.shop.Sound())
+	if err != nil {
+		return err
+	}
+	if r.logFrom = a.Index + 1; a.Index > 0 && l.OldShare > 0 {
+		if err := l.inherit(ctx, r); err != nil {
+			return err
+		}
+	}
+	for _, o := range r.shop.Stock() {
+		if _, err := l.insist(ctx, r, o); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inherit lists the route's old sailings, and samples the log for their bookings.
+func (l *Load) inherit(ctx context.Context, r *route) error {
+	var sailings []string
+	for from, more := "", true; more; more = from != "" {
+		var page struct {
+			Sailings []struct{ Sailing string }
+			Next     string
+		}
+		if err := l.getJSON(ctx, r, "/sailings?limit=1000"+from, &page); err != nil {
+			return err
+		}
+		for _, s := range page.Sailings {
+			if l.Revisit || !strings.HasPrefix(s.Sailing, shop.Prefix) {
+				sailings = append(sailings, s.Sailing)
+			}
+		}
+		if from = ""; page.Next != "" {
+			from = "&from=" + url.QueryEscape(page.Next)
+		}
+	}
+	bookings := map[string][]string{}
+	for range min(len(sailings), 16) {
+		var page struct {
+			Entries []struct{ Sailing, Booking string }
+		}
+		if err := l.getJSON(ctx, r, fmt.Sprintf("/log?limit=50&from=%d", 1+rand.Uint64N(r.logFrom)), &page); err != nil {
+			return err
+		}
+		for _, e := range page.Entries {
+			if e.Booking != "" {
+				bookings[e.Sailing] = append(bookings[e.Sailing], e.Booking)
+			}
+		}
+	}
+	r.old = len(sailings)
+	r.shop.Inherit(sailings, bookings)
+	return nil
+}
+
+// get reads a path under the route. Its status is 200 or 410.
+func (l *Load) get(ctx context.Context, r *route, path string, buf []byte) (status int, body []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	request := fmt.Appendf(nil, "GET /v1/routes/%s%s HTTP/1.1\r\n%s\r\n", r.name, path, l.headers)
+	for {
+		status, body, err = l.pool.Do(ctx, request, buf)
+		if status == 200 || status == 410 {
+			return status, body, nil
+		}
+		if err == nil {
+			err = fmt.Errorf("status %d: %.200s", status, body)
+		}
+		if !(history.Answer{Status: uint16(status)}).Undecided() || Sleep(ctx, lastBackoff) != nil {
+			return 0, nil, fmt.Errorf("GET %s: %w", path, err)
+		}
+	}
+}
+
+func (l *Load) getJSON(ctx context.Context, r *route, path string, v any) error {
+	_, body, err := l.get(ctx, r, path, nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, v)
+}
+
+// stop ends the arrivals, and waits a while for the calls that are under way.
+func (l *Load) stop() {
+	l.stopArriving()
+	l.flows.Wait()
+	defer time.AfterFunc(patience, l.stopCalling).Stop()
+	l.calls.Wait()
+	l.stopCalling()
+}
+
+// audit reads back what the run left behind, so that a write which was lost
+// after its last use is missed too.
+func (l *Load) audit(ctx context.Context) error {
+	err := l.eachRoute(ctx, 256, func(ctx context.Context, r *route) error {
+		for _, o := range r.shop.Audit(100) {
+			if _, err := l.insist(ctx, r, o); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return l.eachRoute(ctx, max(8, runtime.GOMAXPROCS(0)), l.readLog)
+}
+
+// readLog records the run's part of the log, or what is left of it.
+func (l *Load) readLog(ctx context.Context, r *route) error {
+	var (
+		parser history.Parser
+		buf    []byte
+	)
+	for from := r.logFrom; ; {
+		page := history.Page{Start: l.clock.Now(), From: from}
+		status, body, err := l.get(ctx, r, fmt.Sprintf("/log?limit=10000&from=%d", from), buf)
+		if err != nil {
+			return err
+		}
+		if buf = body; status == 410 {
+			var trimmed struct{ First uint64 }
+			if json.Unmarshal(body, &trimmed); trimmed.First <= from {
+				return fmt.Errorf("the log from %d: %.200s", from, body)
+			}
+			from = trimmed.First
+			continue
+		}
+		entries, next, err := parser.Log(body)
+		if err != nil {
+			return fmt.Errorf("the log from %d: %w", from, err)
+		}
+		if err := inOrder(entries, from, next); err != nil {
+			return err
+		}
+		page.Next, page.Last = next, len(entries) == 0
+		if r.recorder.Page(page, entries); page.Last {
+			return nil
+		}
+		from = next
+	}
+}
+
+func inOrder(entries []history.Entry, from, next uint64) error {
+	for _, e := range entries {
+		if e.Answer.Index < from || e.Answer.Index >= next {
+			return fmt.Errorf("the log has index %d where only %d to %d may be", e.Answer.Index, from, next-1)
+		}
+		from = e.Answer.Index + 1
+	}
+	return nil
+}

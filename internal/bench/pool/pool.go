@@ -1,0 +1,172 @@
+// Package pool is an HTTP/1.1 client for a load generator, which shares a
+// machine with what it measures. An exchange is one write and one read on the
+// caller's own goroutine and allocates nothing, where net/http would wake two
+// more goroutines. It never repeats a request unasked, so every try is on record.
+package pool
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/link"
+)
+
+const (
+	// timeout is just beyond the longest that a gateway waits.
+	timeout     = 12 * time.Second
+	dialTimeout = 2 * time.Second
+	maxIdle     = 20 * time.Second // less than a server lets a connection idle
+	shunFor     = 200 * time.Millisecond
+)
+
+// A Pool spreads requests over servers that can each answer any of them.
+type Pool struct {
+	security link.Security
+	servers  atomic.Pointer[[]*server]
+	turns    chan struct{} // one for each exchange under way
+	open     atomic.Int64  // connections
+}
+
+type server struct {
+	address  string
+	busy     atomic.Int64
+	failedAt atomic.Int64 // Unix nanoseconds
+
+	mu   sync.Mutex
+	idle []*conn // the most recently used last
+}
+
+// New returns a pool that has at most limit connections. Callers beyond that wait.
+func New(addresses []string, security link.Security, limit int) *Pool {
+	p := &Pool{security: security, turns: make(chan struct{}, limit)}
+	p.Point(addresses)
+	return p
+}
+
+// Point sends later requests to other servers.
+func (p *Pool) Point(addresses []string) {
+	var servers []*server
+	for _, a := range addresses {
+		servers = append(servers, &server{address: a})
+	}
+	if old := p.servers.Swap(&servers); old != nil {
+		for _, s := range *old {
+			p.drain(s)
+		}
+	}
+}
+
+// Do sends a whole request, and reads the answer's body into buf.
+func (p *Pool) Do(ctx context.Context, request, buf []byte) (status int, body []byte, err error) {
+	p.turns <- struct{}{}
+	defer func() { <-p.turns }()
+	if err := ctx.Err(); err != nil {
+		return 0, buf[:0], err
+	}
+	now := time.Now()
+	s := p.choose(now)
+	s.busy.Add(1)
+	defer s.busy.Add(-1)
+
+	c, err := p.connect(ctx, s, now)
+	if err != nil {
+		s.failedAt.Store(time.Now().UnixNano())
+		return 0, buf[:0], err
+	}
+	c.SetDeadline(now.Add(timeout))
+	status, body, err = c.exchange(request, buf[:0])
+	switch {
+	case err != nil:
+		p.close(c)
+		p.drain(s) // if the server died, its other connections are dead too
+		return 0, body[:0], err
+	case c.last:
+		p.close(c)
+	default:
+		c.used = now
+		s.mu.Lock()
+		s.idle = append(s.idle, c)
+		s.mu.Unlock()
+	}
+	return status, body, nil
+}
+
+// choose takes the better of two servers, and so steers round one that hangs.
+func (p *Pool) choose(now time.Time) *server {
+	servers := *p.servers.Load()
+	n := len(servers)
+	if n == 1 {
+		return servers[0]
+	}
+	i := rand.IntN(n)
+	a, b := servers[i], servers[(i+1+rand.IntN(n-1))%n]
+	shunned := func(s *server) bool { return now.UnixNano()-s.failedAt.Load() < int64(shunFor) }
+	if shunned(a) || !shunned(b) && b.busy.Load() < a.busy.Load() {
+		return b
+	}
+	return a
+}
+
+func (p *Pool) connect(ctx context.Context, s *server, now time.Time) (*conn, error) {
+	for c := s.take(); c != nil; c = s.take() {
+		if now.Sub(c.used) < maxIdle {
+			return c, nil
+		}
+		p.close(c)
+	}
+	if p.open.Add(1) > int64(cap(p.turns)) {
+		p.evict()
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	c, err := p.security.Dial(ctx, s.address)
+	if err != nil {
+		p.open.Add(-1)
+		return nil, err
+	}
+	return newConn(c), nil
+}
+
+func (s *server) take() (c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if n := len(s.idle); n > 0 {
+		c, s.idle[n-1], s.idle = s.idle[n-1], nil, s.idle[:n-1]
+	}
+	return c
+}
+
+// evict closes some idle connection, to make room for another.
+func (p *Pool) evict() {
+	for _, s := range *p.servers.Load() {
+		if c := s.take(); c != nil {
+			p.close(c)
+			return
+		}
+	}
+}
+
+func (p *Pool) close(c *conn) {
+	c.Close()
+	p.open.Add(-1)
+}
+
+func (p *Pool) drain(s *server) {
+	s.mu.Lock()
+	idle := s.idle
+	s.idle = nil
+	s.mu.Unlock()
+	for _, c := range idle {
+		p.close(c)
+	}
+}
+
+// Close closes the idle connections.
+func (p *Pool) Close() {
+	for _, s := range *p.servers.Load() {
+		p.drain(s)
+	}
+}

@@ -1,0 +1,138 @@
+package shop
+
+import (
+	"encoding/hex"
+	"math/rand/v2"
+	"strconv"
+
+	"github.com/ferrybook/mayfly/internal/history"
+)
+
+// An Order is one request, both as the history records it and as it is sent.
+// It never changes, so it can be sent again.
+type Order struct {
+	history.Request
+	Old bool // its sailing is older than the run
+
+	sailing *sailing
+	booking string
+	key     [36]byte
+	body    []byte
+	then    history.Op // what the customer means to do with a hold; unknown for nothing
+}
+
+// newOrder gives a write its key, a random UUID.
+func newOrder(rng *rand.Rand, op history.Op, s *sailing, booking string) *Order {
+	o := &Order{Old: s.old, sailing: s, booking: booking}
+	o.Request = history.Request{Op: op, Sailing: s.name, Booking: history.DigestOf([]byte(booking))}
+	if op.Write() {
+		var bits uint64
+		for i := range o.key {
+			if i%16 == 0 {
+				bits = rng.Uint64()
+			}
+			o.key[i], bits = "0123456789abcdef"[bits&15], bits>>4
+		}
+		o.key[8], o.key[13], o.key[14], o.key[18], o.key[23] = '-', '-', '4', '-', '-'
+		o.Key = history.DigestOf(o.key[:])
+	}
+	return o
+}
+
+func openOrder(rng *rand.Rand, s *sailing) *Order {
+	o := newOrder(rng, history.Open, s, "")
+	o.Count = uint16(s.size)
+	o.body = append(appendInt([]byte(`{"seats":`), s.size), '}')
+	return o
+}
+
+// holdOrder asks for the seats, or for count seats if none are named.
+func holdOrder(rng *rand.Rand, s *sailing, seats []int, count, ttl int) *Order {
+	o := newOrder(rng, history.Hold, s, "")
+	b := make([]byte, 0, 288)
+	if len(seats) == 0 {
+		o.Count = uint16(count)
+		b = appendInt(append(b, `{"count":`...), count)
+	} else {
+		b = append(b, `{"seats":[`...)
+		for _, n := range seats {
+			b = append(appendInt(b, n), ',')
+		}
+		b[len(b)-1] = ']'
+		o.Seats = history.SeatsOf(seats...)
+	}
+	o.TTL = uint32(ttl)
+	b = appendInt(append(b, `,"ttl_ms":`...), ttl)
+
+	who := rng.IntN(Customers)
+	b = append(b, `,"customer":"`...)
+	from := len(b)
+	b = appendInt(append(b, 'c'), who)
+	customer := b[from:]
+	b = append(b, `","details":"`...)
+	from = len(b)
+	b = appendDetails(b, rng, who, count)
+	o.Party = history.PartyOf(customer, b[from:])
+	o.body = append(b, `"}`...)
+	return o
+}
+
+// Customers is how many different people book.
+const Customers = 3_000_000
+
+var (
+	givenNames  = []string{"Aino", "Bjorn", "Catriona", "Dimitris", "Eleni", "Fergus", "Giulia", "Hamish", "Ingrid", "Joao", "Kaisa", "Luca", "Maren", "Niamh", "Oskar", "Priya", "Ruaridh"}
+	familyNames = []string{"Andersen", "Bianchi", "Campbell", "Dahl", "Esposito", "Ferreira", "Gallagher", "Halvorsen", "Ioannou", "Jokinen", "Kowalski", "Lindqvist", "MacLeod", "Novak", "Papadakis", "Rossi", "Virtanen", "Walsh", "Yilmaz"}
+	fares       = []string{"saver", "standard", "standard", "flexible", "islander"}
+)
+
+// appendDetails writes about 130 bytes of what a booking site would keep.
+func appendDetails(b []byte, rng *rand.Rand, who, party int) []byte {
+	given, family := givenNames[who%len(givenNames)], familyNames[who%len(familyNames)]
+	b = append(append(append(b, given...), ' '), family...)
+	b = append(append(append(append(b, "; "...), given...), '.'), family...)
+	b = append(appendInt(b, who%9973), "@example.com; +44 7"...)
+	b = appendInt(b, 100_000_000+who*293)
+	b = appendInt(append(b, "; passengers "...), party)
+	b = append(append(b, "; fare "...), fares[rng.IntN(len(fares))]...)
+	var payment [8]byte
+	for i, bits := 0, rng.Uint64(); i < len(payment); i, bits = i+1, bits>>8 {
+		payment[i] = byte(bits)
+	}
+	return hex.AppendEncode(append(b, "; payment "...), payment[:])
+}
+
+func appendInt(b []byte, n int) []byte { return strconv.AppendInt(b, int64(n), 10) }
+
+// AppendHTTP appends the order as an HTTP/1.1 request. Each of the further
+// headers ends in CRLF.
+func (o *Order) AppendHTTP(b []byte, route, headers string) []byte {
+	method := "POST"
+	switch o.Op {
+	case history.Open:
+		method = "PUT"
+	case history.Retire:
+		method = "DELETE"
+	case history.ReadSailing, history.ReadBooking:
+		method = "GET"
+	}
+	b = append(append(append(b, method...), " /v1/routes/"...), route...)
+	b = append(append(b, "/sailings/"...), o.Sailing...)
+	switch o.Op {
+	case history.Hold:
+		b = append(b, "/bookings"...)
+	case history.ReadBooking:
+		b = append(append(b, "/bookings/"...), o.booking...)
+	case history.Sell, history.Release, history.Refund:
+		b = append(append(append(append(b, "/bookings/"...), o.booking...), '/'), o.Op.String()...)
+	}
+	b = append(append(b, " HTTP/1.1\r\n"...), headers...)
+	if o.Op.Write() {
+		b = append(append(b, "Idempotency-Key: "...), o.key[:]...)
+		b = append(appendInt(append(b, "\r\nContent-Length: "...), len(o.body)), "\r\n"...)
+	}
+	if len(o.body) > 0 {
+		b = append(b, "Content-Type: application/json\r\n"...)
+	}
+	return append(append(b, "\r\n"...), o.body...)
+}
