@@ -37,6 +37,7 @@ func rootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false
 
 	// Running a cluster.
+	root.AddCommand(upCommand(), statusCommand(), secretCommand(), serveCommand())
 
 	// Booking seats.
 

@@ -1,2 +1,154 @@
-// Package admin serves the admin API.
+// Package admin serves the admin API: views of the whole cluster, and the means
+// to disturb it.
+//
+// Every machine serves it, and none is special. A view is gathered from the
+// keepers or the machines when someone asks, so an unwatched cluster does no
+// work for it, and whoever does not answer in time is left out and named.
 package admin
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
+)
+
+// Config is what a Server needs.
+type Config struct {
+	Control *httplink.Client // reaches every machine's agent and every server's control port
+	Courier catalog.Courier
+
+	// Routes must exist before the cluster counts as ready.
+	Routes         []string
+	Replicas       int // of a new route
+	NodesPerWorker int
+}
+
+// A Server is safe for concurrent use.
+type Server struct {
+	Config
+	keepers keeper.Client
+	cluster atomic.Pointer[cluster]
+
+	routes    view[Routes]
+	processes view[Processes]
+	totals    view[Totals]
+	summaries view[[]reply[keeper.Summary]]
+	ready     view[error]
+	healthy   view[error]
+
+	mu         sync.Mutex
+	lastTotals map[string]Totals // by machine
+}
+
+// cluster is what changes when machines are added.
+type cluster struct {
+	topology.Topology
+	catalog *catalog.Client
+}
+
+// New returns the admin server of a cluster.
+func New(cfg Config, t topology.Topology) *Server {
+	s := &Server{Config: cfg, keepers: keeper.NewClient(cfg.Control), lastTotals: map[string]Totals{}}
+	s.routes.gather, s.processes.gather, s.totals.gather = s.gatherRoutes, s.gatherProcesses, s.gatherTotals
+	s.summaries.gather, s.ready.gather, s.healthy.gather = s.gatherSummaries, s.checkReady, s.checkHealth
+	s.SetTopology(t)
+	return s
+}
+
+// SetTopology tells the server that the cluster has changed.
+func (s *Server) SetTopology(t topology.Topology) {
+	cfg := catalog.Config{NodesPerWorker: s.NodesPerWorker, ShardHosts: t.Hosts(topology.Store)}
+	s.cluster.Store(&cluster{t, catalog.NewClient(s.Courier, cfg)})
+}
+
+// Handler returns the API. Only /readyz and /healthz do without security's token.
+func (s *Server) Handler(security link.Security) http.Handler {
+	api := http.NewServeMux()
+	api.Handle("GET /v1/routes", &s.routes)
+	api.HandleFunc("GET /v1/routes/{route}", s.getRoute)
+	api.HandleFunc("PUT /v1/routes/{route}", s.putRoute)
+	api.Handle("GET /v1/processes", &s.processes)
+	api.Handle("GET /v1/totals", &s.totals)
+	api.Handle("GET /metrics", s.metrics())
+
+	api.HandleFunc("POST /v1/signals", s.postSignals)
+	api.HandleFunc("POST /v1/processes/{id}/signal", s.postSignal)
+	api.HandleFunc("PUT /v1/processes/{id}/slowdown", s.putSlowdown)
+	api.HandleFunc("GET /v1/processes/{id}/debug/pprof/{profile...}", s.getProfile)
+	api.HandleFunc("GET /v1/weather", s.getWeather)
+	api.HandleFunc("PUT /v1/weather", s.putWeather)
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /readyz", verdict(&s.ready, "ready"))
+	mux.Handle("GET /healthz", verdict(&s.healthy, "healthy"))
+	mux.Handle("/", httplink.Guard(security, withProblems(api)))
+	if security.Token == "" {
+		return localOnly(mux)
+	}
+	return mux
+}
+
+// Ready returns nil if every route can be served.
+func (s *Server) Ready(ctx context.Context) error {
+	verdict, err := s.ready.get(ctx)
+	if err != nil {
+		return err
+	}
+	return verdict
+}
+
+func verdict(v *view[error], word string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch why, err := v.get(r.Context()); {
+		case err != nil: // the caller has gone
+		case why != nil:
+			httplink.Refuse(w, http.StatusServiceUnavailable, "not_"+word, why.Error())
+		default:
+			httplink.Answer(w, map[string]bool{word: true})
+		}
+	}
+}
+
+// withProblems refuses unknown paths and methods with problem documents.
+func withProblems(mux *http.ServeMux) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var allowed []string
+		for _, method := range []string{r.Method, "GET", "PUT", "POST"} {
+			probe := *r
+			probe.Method = method
+			if _, pattern := mux.Handler(&probe); pattern != "" && method == r.Method {
+				mux.ServeHTTP(w, r)
+				return
+			} else if pattern != "" {
+				allowed = append(allowed, method)
+			}
+		}
+		if allowed == nil {
+			httplink.Refuse(w, http.StatusNotFound, "not_found", "the admin API has no such path")
+			return
+		}
+		w.Header().Set("Allow", strings.Join(allowed, ", "))
+		httplink.Refuse(w, http.StatusMethodNotAllowed, "method_not_allowed", "this path takes "+strings.Join(allowed, " or "))
+	}
+}
+
+// localOnly guards a port that has no token, and is thus on loopback, against
+// the one stranger that can still reach it: a web page in the operator's browser.
+func localOnly(next http.Handler) http.Handler {
+	sameOrigin := http.NewCrossOriginProtection()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := sameOrigin.Check(r); err != nil {
+			httplink.Refuse(w, http.StatusForbidden, "forbidden", err.Error())
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

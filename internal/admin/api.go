@@ -1,10 +1,15 @@
 package admin
 
+import "syscall"
+
 // The words of the admin API. Times are Unix milliseconds.
 
 // Routes answers GET /v1/routes.
 type Routes struct {
 	Routes []Route `json:"routes"`
+	// Unreachable names the keepers that did not answer. Until others stand in
+	// for them, the nodes of their routes are shown as absent.
+	Unreachable []string `json:"unreachable,omitempty"`
 }
 
 // A Route is one group, as its keeper last heard of it. It answers GET and PUT
@@ -29,15 +34,13 @@ type Node struct {
 	Worker      string `json:"worker"`      // a Process.ID; empty while absent
 	StoreShard  string `json:"store_shard"` // a Process.ID
 
-	Host   string `json:"host,omitempty"`    // the worker's machine
-	AgeMS  int64  `json:"age_ms,omitempty"`  // how long the worker has lived
-	LifeMS int64  `json:"life_ms,omitempty"` // how long it has left
-	Commit uint64 `json:"commit,omitempty"`  // a log position
+	Host    string `json:"host,omitempty"`    // the worker's machine
+	AgeMS   int64  `json:"age_ms,omitempty"`  // how long the worker has lived
+	LifeMS  int64  `json:"life_ms,omitempty"` // how long it has left
+	Commit  uint64 `json:"commit,omitempty"`  // a log position
+	Overdue bool   `json:"overdue,omitempty"` // the worker has missed a report
 
 	// What this incarnation has done.
-	StoreReads    uint64 `json:"store_reads,omitempty"`
-	StoreWrites   uint64 `json:"store_writes,omitempty"`
-	BytesRead     uint64 `json:"bytes_read,omitempty"`
 	BytesWritten  uint64 `json:"bytes_written,omitempty"`
 	BytesLogged   uint64 `json:"bytes_logged,omitempty"`
 	BytesToVote   uint64 `json:"bytes_to_vote,omitempty"`   // read before it could vote
@@ -86,6 +89,12 @@ type Signal struct {
 	DownMS int64 `json:"down_ms,omitempty"`
 }
 
+// Number returns the signal's number, if it is one of the three.
+func (s Signal) Number() (syscall.Signal, bool) {
+	n, ok := map[string]syscall.Signal{"KILL": syscall.SIGKILL, "STOP": syscall.SIGSTOP, "CONT": syscall.SIGCONT}[s.Signal]
+	return n, ok
+}
+
 // Signals is the body of POST /v1/signals, which signals many processes together.
 type Signals struct {
 	IDs []string `json:"ids"`
@@ -122,20 +131,25 @@ type Usage struct {
 // Counters are counts that only grow, by name.
 type Counters map[string]uint64
 
-// The names of Counters. /metrics has each as mayfly_NAME_total.
+// The names of Counters.
 const (
 	StoreClaims         = "store_claims"
 	StoreReads          = "store_reads"
 	StoreWrites         = "store_writes"
+	StorePolls          = "store_polls"           // empty writes, which only test a claim
 	StoreRejectedWrites = "store_rejected_writes" // from a fenced incarnation
 	StoreReadBytes      = "store_read_bytes"
 	StoreWrittenBytes   = "store_written_bytes"
 	MailLetters         = "mail_letters"  // carried by the mailbox servers
 	MailMessages        = "mail_messages" // sent by workers; a letter holds one or more
-	LoggedBytes         = "logged_bytes"  // added to logs, summed over nodes
+	MailBytes           = "mail_bytes"
+	Elections           = "elections"
+	LoggedBytes         = "logged_bytes" // added to logs, summed over nodes
 	WorkersStarted      = "workers_started"
 	WorkersKilled       = "workers_killed" // by the hard timeout, at random, or by a signal
 	WorkersCrashed      = "workers_crashed"
+	WorkersSilent       = "workers_silent" // given up for their silence
+	Zombies             = "zombies"        // silent workers that woke, were fenced and left
 	LaunchesThrottled   = "launches_throttled"
 	ServerRestarts      = "server_restarts"
 )

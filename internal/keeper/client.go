@@ -5,44 +5,34 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 )
 
 // A Client calls keepers, by their addresses. It is safe for concurrent use.
 type Client struct{ http *httplink.Client }
 
-// NewClient returns a client of the keepers on a link.
-func NewClient(s link.Security) (*Client, error) {
-	c, err := httplink.NewClient(s)
-	if err != nil {
-		return nil, err
-	}
-	return &Client{c}, nil
-}
-
-// Close drops the client's idle connections.
-func (c *Client) Close() { c.http.Close() }
+// NewClient returns a client of the keepers that c reaches.
+func NewClient(c *httplink.Client) Client { return Client{c} }
 
 // Summary returns [Keeper.Summary].
-func (c *Client) Summary(ctx context.Context, addr string) (s Summary, err error) {
+func (c Client) Summary(ctx context.Context, addr string) (s Summary, err error) {
 	err = c.http.Get(ctx, addr, "/v1/summary", &s)
 	return s, err
 }
 
 // View returns [Keeper.View]: of one group, or of all if name is empty.
-func (c *Client) View(ctx context.Context, addr, name string) (v View, err error) {
+func (c Client) View(ctx context.Context, addr, name string) (v View, err error) {
 	err = c.http.Get(ctx, addr, "/v1/view?group="+url.QueryEscape(name), &v)
 	return v, err
 }
 
 // Poke has the keeper read the catalog now, and not within the second.
-func (c *Client) Poke(ctx context.Context, addr string) error {
+func (c Client) Poke(ctx context.Context, addr string) error {
 	return c.http.Do(ctx, http.MethodPost, addr, "/v1/poke", nil, nil)
 }
 
 // AddLaunchers lets the keeper use more launchers, until it restarts. It is
 // repeatable.
-func (c *Client) AddLaunchers(ctx context.Context, addr string, launchers ...Launcher) error {
+func (c Client) AddLaunchers(ctx context.Context, addr string, launchers ...Launcher) error {
 	return c.http.Do(ctx, http.MethodPost, addr, "/v1/launchers", launchers, nil)
 }

@@ -32,6 +32,9 @@ func NewClient(addr string, s link.Security) (*Client, error) {
 	return &Client{addr, c}, nil
 }
 
+// At returns a client of the launcher at addr that shares c's connections.
+func At(c *httplink.Client, addr string) *Client { return &Client{addr, c} }
+
 // Close drops the client's idle connections.
 func (c *Client) Close() { c.http.Close() }
 

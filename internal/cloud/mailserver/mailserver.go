@@ -22,9 +22,12 @@ import (
 
 // Config describes one server.
 type Config struct {
-	Listen   string        `json:"listen"`           // host:port for mail
-	Status   string        `json:"status,omitempty"` // host:port for StatsPath and the profiler; optional
-	Security link.Security `json:"security"`         // of both
+	Listen   string        `json:"listen"` // host:port for mail
+	Security link.Security `json:"security"`
+
+	// Status, if set, is the host:port for StatsPath and the profiler.
+	Status         string        `json:"status,omitempty"`
+	StatusSecurity link.Security `json:"status_security"`
 }
 
 // StatsPath is where the status port answers with [Stats]. It serves as a
@@ -57,7 +60,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+StatsPath, func(w http.ResponseWriter, _ *http.Request) { httplink.Answer(w, s.Stats()) })
-	return httplink.Serve(ctx, cfg.Status, cfg.Security, mux)
+	return httplink.Serve(ctx, cfg.Status, cfg.StatusSecurity, mux)
 }
 
 // A Server carries mail.

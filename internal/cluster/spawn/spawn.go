@@ -11,12 +11,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"slices"
-	"strings"
 	"syscall"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
+	"github.com/ferrybook/mayfly/internal/cluster/folder"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/internal/port"
@@ -94,12 +92,11 @@ func (c *Cluster) run() error {
 	c.output = &tail{also: c.Log}
 	cmd.Stdout, cmd.Stderr = c.output, c.output
 	cmd.WaitDelay = 5 * time.Second
-	cmd.SysProcAttr = supervisor.DieWithThread()
-	cmd.SysProcAttr.Setpgid = true // for Signal
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started := make(chan error)
 	c.exited = make(chan struct{})
 	go func() {
-		runtime.LockOSThread()
+		runtime.LockOSThread() // Pdeathsig follows the thread
 		defer close(c.exited)
 		err := cmd.Start()
 		if err == nil {
@@ -140,15 +137,16 @@ func (c *Cluster) ready(ctx context.Context) error {
 	if err := client.Get(ctx, c.Admin, "/readyz", nil); err != nil {
 		return err
 	}
-	if strings.Contains(strings.ReplaceAll(strings.Join(c.Flags, " ")+" ", "=", " "), "--gateways 0 ") {
-		return nil
+	card, err := folder.ReadCard(c.Dir)
+	if err != nil || card.Listen == "" {
+		return err
 	}
 	return client.Get(ctx, c.Listen, "/readyz", nil)
 }
 
 // CA returns the PEM that vouches for the cluster's ports, or "" without --tls.
 func (c *Cluster) CA() string {
-	pem, _ := os.ReadFile(filepath.Join(c.Dir, "ca.pem"))
+	pem, _ := os.ReadFile(filepath.Join(c.Dir, folder.CAFile))
 	return string(pem)
 }
 
@@ -159,7 +157,7 @@ func (c *Cluster) URL() string { return c.scheme() + c.Listen }
 func (c *Cluster) AdminURL() string { return c.scheme() + c.Admin }
 
 func (c *Cluster) scheme() string {
-	if slices.Contains(c.Flags, "--tls") {
+	if c.CA() != "" {
 		return "https://"
 	}
 	return "http://"

@@ -26,8 +26,7 @@ const (
 type Spec struct {
 	ID   string
 	Args []string // the program first
-	// Input is written to the child's standard input, where secrets are safe
-	// from ps. The input ends only when the supervisor's process does.
+	// Input is the child's standard input, where secrets are safe from ps.
 	Input []byte
 }
 
@@ -121,7 +120,9 @@ func start(spec Spec) *child {
 }
 
 func (c *child) supervise() {
-	runtime.LockOSThread() // see DieWithThread
+	// The kernel kills a child, even a paused one, when the thread that started
+	// it ends. So that must be a thread that lasts.
+	runtime.LockOSThread()
 	defer close(c.finished)
 	for wait := firstWait; ; wait = min(2*wait, lastWait) {
 		began := time.Now()
@@ -161,15 +162,11 @@ func (c *child) launch() (*exec.Cmd, error) {
 		return nil, nil
 	}
 	cmd := exec.Command(c.spec.Args[0], c.spec.Args[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = os.Stderr, os.Stderr, DieWithThread()
-	stdin, err := cmd.StdinPipe()
-	if err == nil {
-		err = cmd.Start()
-	}
-	if err != nil {
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(c.spec.Input), os.Stderr, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	go stdin.Write(c.spec.Input) // a child that does not get it all exits
 	if !c.status.Started.IsZero() {
 		c.status.Restarts++
 	}

@@ -6,7 +6,6 @@ import (
 	"net/netip"
 	"regexp"
 	"strconv"
-	"strings"
 
 	"github.com/BurntSushi/toml"
 )
@@ -16,8 +15,8 @@ const maxMachines = 10_000
 
 // A File is a cluster file.
 type File struct {
-	Settings map[string]string // the flags of `up`, by name
-	Machines []Machine         // in the order that they first appear
+	Settings map[string][]string // the flags of `up`, by name; a list repeats the flag
+	Machines []Machine           // in the order that they first appear
 }
 
 // Parse reads a cluster file. A host that is named in several [[machines]]
@@ -38,15 +37,15 @@ func Parse(text []byte) (File, error) {
 		return File{}, fmt.Errorf("unknown key %q: the file has [settings], and [[machines]] with hosts, shards, mailboxes, launchers, keepers and gateways", unknown[0])
 	}
 
-	f := File{Settings: map[string]string{}}
+	f := File{Settings: map[string][]string{}}
 	for name, value := range doc.Settings {
-		f.Settings[name] = flagValue(value)
+		f.Settings[name] = flagValues(value)
 	}
 	index := map[string]int{}
 	for i, table := range doc.Machines {
 		hosts, err := expandAll(table.Hosts)
 		if err == nil {
-			err = table.Roles.check()
+			err = table.Roles.Check()
 		}
 		if err != nil {
 			return File{}, fmt.Errorf("[[machines]] table %d: %w", i+1, err)
@@ -68,17 +67,17 @@ func Parse(text []byte) (File, error) {
 	return f, nil
 }
 
-// flagValue spells a TOML value as it would be on a command line.
-func flagValue(v any) string {
+// flagValues spells a TOML value as it would be on a command line.
+func flagValues(v any) []string {
 	list, ok := v.([]any)
 	if !ok {
-		return fmt.Sprint(v)
+		list = []any{v}
 	}
 	parts := make([]string, len(list))
 	for i, item := range list {
 		parts[i] = fmt.Sprint(item)
 	}
-	return strings.Join(parts, ",")
+	return parts
 }
 
 var (

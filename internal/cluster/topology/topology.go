@@ -8,11 +8,12 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/group"
 )
 
-// A Kind is a kind of process, as the admin API names it.
+// A Kind is a kind of server, as the admin API names it.
 type Kind string
 
 const (
@@ -21,8 +22,6 @@ const (
 	Launcher Kind = "launcher"
 	Keeper   Kind = "keeper"
 	Gateway  Kind = "gateway"
-	Worker   Kind = "worker" // started by a launcher
-	Up       Kind = "up"     // `mayfly up` itself, one on each machine
 )
 
 // Kinds lists the kinds of server, each after those that it needs.
@@ -45,7 +44,8 @@ func (r *Roles) add(o Roles) {
 	*r = Roles{r.Shards + o.Shards, r.Mailboxes + o.Mailboxes, r.Launchers + o.Launchers, r.Keepers + o.Keepers, r.Gateways + o.Gateways}
 }
 
-func (r Roles) check() error {
+// Check returns an error unless one machine can run that many.
+func (r Roles) Check() error {
 	for _, k := range Kinds {
 		if n := r.Count(k); n < 0 || n > MaxPerKind {
 			return fmt.Errorf("%d %s processes on a machine, where there may be 0 to %d", n, k, MaxPerKind)
@@ -61,6 +61,7 @@ func (r Roles) check() error {
 type Machine struct {
 	Host string
 	Roles
+	Control string // host:port of its `up`; see Topology.Locate
 }
 
 // A Server is one long-lived process.
@@ -69,6 +70,10 @@ type Server struct {
 	Number int // among the cluster's servers of its kind, from 0
 	Host   string
 	Place  int // among its machine's servers of its kind, from 0
+
+	// Address is the host:port for the server's work, and Control the one for
+	// asking about it. See Topology.Locate.
+	Address, Control string
 }
 
 // ID returns the name of the server with a kind and number.
@@ -76,16 +81,6 @@ func ID(k Kind, number int) string { return string(k) + "-" + strconv.Itoa(numbe
 
 // ID returns the server's name.
 func (s Server) ID() string { return ID(s.Kind, s.Number) }
-
-// PortSpan is how many ports, from the base port on, a machine may use.
-const PortSpan = 200 + 2*MaxPerKind*5
-
-// Ports returns the server's ports as offsets from the base port, which is `up`'s
-// own. The first is for the server's work, and the second for asking about it.
-func (s Server) Ports() (service, control int) {
-	service = 200 + 2*MaxPerKind*slices.Index(Kinds, s.Kind) + s.Place
-	return service, service + MaxPerKind
-}
 
 // A Topology is the map of a cluster.
 type Topology struct {
@@ -99,7 +94,7 @@ type Topology struct {
 // the first five machines that have any. All other servers are numbered machine
 // by machine. Hence a machine added at the end changes no number.
 func New(machines []Machine) Topology {
-	t := Topology{machines, map[Kind][]Server{}}
+	t := Topology{slices.Clone(machines), map[Kind][]Server{}}
 	for _, k := range Kinds {
 		var first, rest []Server
 		for _, m := range machines {
@@ -118,6 +113,38 @@ func New(machines []Machine) Topology {
 		}
 	}
 	return t
+}
+
+// PortSpan is how many ports, from the base port on, a machine may use.
+const PortSpan = 200 + 2*MaxPerKind*5
+
+// Locate gives every machine and server its addresses. at returns the host:port
+// of one of a machine's ports, each of which has a fixed offset below PortSpan.
+func (t Topology) Locate(at func(host string, offset int) string) {
+	for i, m := range t.Machines {
+		t.Machines[i].Control = at(m.Host, 0)
+	}
+	for i, k := range Kinds {
+		for n := range t.Servers[k] {
+			s := &t.Servers[k][n]
+			offset := 200 + 2*MaxPerKind*i + s.Place
+			s.Address = at(s.Host, offset)
+			s.Control = s.Address // a launcher or keeper has the one port
+			if k != Launcher && k != Keeper {
+				s.Control = at(s.Host, offset+MaxPerKind)
+			}
+		}
+	}
+}
+
+// Find returns the server with an ID.
+func (t Topology) Find(id string) (Server, bool) {
+	kind, number, _ := strings.Cut(id, "-")
+	servers := t.Servers[Kind(kind)]
+	if n, err := strconv.Atoi(number); err == nil && n >= 0 && n < len(servers) {
+		return servers[n], true
+	}
+	return Server{}, false
 }
 
 // On returns the servers of one machine, in the order of Kinds.
@@ -145,7 +172,7 @@ func (t Topology) Hosts(k Kind) (hosts []string) {
 // outside NATS cluster carries the mail.
 func (t Topology) Check(ownMail bool) error {
 	for _, m := range t.Machines {
-		if err := m.check(); err != nil {
+		if err := m.Check(); err != nil {
 			return fmt.Errorf("%s: %w", m.Host, err)
 		}
 	}

@@ -30,10 +30,10 @@ func TestAThousandMachinesInAFewLines(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(f.Machines) != 1000 || f.Machines[0] != (Machine{"store01", Roles{Shards: 2, Mailboxes: 1, Keepers: 1}}) {
+	if len(f.Machines) != 1000 || f.Machines[0] != (Machine{Host: "store01", Roles: Roles{Shards: 2, Mailboxes: 1, Keepers: 1}}) {
 		t.Errorf("%d machines, the first %+v", len(f.Machines), f.Machines[0])
 	}
-	if f.Settings["routes"] != "2000" || f.Settings["nats"] != "a:4222,b:4222" {
+	if f.Settings["routes"][0] != "2000" || f.Settings["nats"][1] != "b:4222" {
 		t.Errorf("settings: %v", f.Settings)
 	}
 	top := New(f.Machines)
@@ -47,16 +47,14 @@ func TestAThousandMachinesInAFewLines(t *testing.T) {
 
 func TestNoTwoServersOfAMachineShareAPort(t *testing.T) {
 	n := MaxPerKind
-	taken := map[int]bool{0: true}
-	for _, s := range New([]Machine{{"a", Roles{n, n, n, n, n}}}).On("a") {
-		service, control := s.Ports()
-		for _, p := range []int{service, control} {
-			if taken[p] || p >= PortSpan {
-				t.Fatalf("%s has port %d", s.ID(), p)
-			}
-			taken[p] = true
+	taken := map[int]bool{}
+	New([]Machine{{Host: "a", Roles: Roles{n, n, n, n, n}}}).Locate(func(_ string, offset int) string {
+		if taken[offset] || offset >= PortSpan {
+			t.Fatalf("port %d is given twice, or out of the span", offset)
 		}
-	}
+		taken[offset] = true
+		return ""
+	})
 }
 
 func TestMistakesAreNamed(t *testing.T) {
@@ -87,7 +85,7 @@ func TestShardsKeepTheirNumbers(t *testing.T) {
 	shards := func(hosts string, each int) []string {
 		var machines []Machine
 		for _, host := range hosts {
-			machines = append(machines, Machine{string(host), Roles{Shards: each}})
+			machines = append(machines, Machine{Host: string(host), Roles: Roles{Shards: each}})
 		}
 		return New(machines).Hosts(Store)
 	}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
+)
+
+func statusCommand() *cobra.Command {
+	var addr, caFile string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "status [ROUTE]",
+		Short: "Show routes, leaders, terms, incarnations and worker ages",
+		Long: `Show every route of a running cluster, or one route's nodes in detail.
+The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
+		Example: "  mayfly status\n  mayfly status route-1\n  mayfly status --admin keeper1:8081 --json",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			security := link.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN")}
+			if caFile != "" {
+				pem, err := os.ReadFile(caFile)
+				if err != nil {
+					return err
+				}
+				security.CA = string(pem)
+			}
+			client, err := httplink.NewClient(security)
+			if err != nil {
+				return err
+			}
+			var view admin.Table = new(admin.Routes)
+			path := "/v1/routes"
+			if len(args) == 1 {
+				view, path = new(admin.Route), path+"/"+args[0]
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), 15*time.Second)
+			defer cancel()
+			if err := client.Get(ctx, addr, path, view); err != nil {
+				return fmt.Errorf("ask the cluster at --admin %s: %w", addr, err)
+			}
+			if asJSON {
+				enc := json.NewEncoder(cmd.OutOrStdout())
+				enc.SetIndent("", "  ")
+				return enc.Encode(view)
+			}
+			return view.WriteTable(cmd.OutOrStdout())
+		},
+	}
+	cmd.Flags().StringVar(&addr, "admin", "127.0.0.1:8081", "`address` of the cluster's admin port")
+	cmd.Flags().StringVar(&caFile, "ca", "", "use TLS, and trust this `file` (ca.pem in the cluster's folder)")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}

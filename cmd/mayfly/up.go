@@ -1,0 +1,120 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/internal/cluster"
+	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+)
+
+// envLog carries --log-level to every process that `up` starts.
+const envLog = "MAYFLY_LOG"
+
+func upCommand() *cobra.Command {
+	var s cluster.Settings
+	var demo bool
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a cluster, or this machine's part of one",
+		Long: `Run store shards, mailbox servers, launchers, keepers and gateways until
+interrupted, and restart any that die. Started again on the same folder, it
+carries on.
+
+With MAYFLY_TOKEN set, the booking API needs that bearer token, and with
+MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
+		Example: "  mayfly up --data data --routes 20\n  mayfly up --cluster cluster.toml",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := s.Complete(cmd.Flags()); err != nil {
+				return err
+			}
+			os.Setenv(envLog, s.LogLevel.String())
+			logAs("up")
+			out, began := cmd.OutOrStdout(), time.Now()
+			return cluster.Up(cmd.Context(), s, cluster.Events{
+				Started: func(info cluster.Info) { announce(out, info) },
+				Ready: func(info cluster.Info) {
+					fmt.Fprintf(out, "Ready after %.1f s: every route can be served.\n", time.Since(began).Seconds())
+					if demo {
+						bookFirstSeat(cmd.Context(), out, info)
+					}
+				},
+			})
+		},
+	}
+	s.Bind(cmd.Flags())
+	cmd.Flags().BoolVar(&demo, "demo", false, "once ready, open a sailing and book a first seat on it")
+	cmd.MarkFlagDirname("data")
+	cmd.MarkFlagFilename("cluster", "toml")
+	return cmd
+}
+
+func announce(w io.Writer, info cluster.Info) {
+	counts := map[topology.Kind]int{}
+	for _, s := range info.Servers {
+		counts[s.Kind]++
+	}
+	var parts []string
+	for _, k := range topology.Kinds {
+		if counts[k] > 0 {
+			parts = append(parts, fmt.Sprintf("%s ×%d", k, counts[k]))
+		}
+	}
+	where := info.Host
+	if info.Machines > 1 {
+		where += fmt.Sprintf(", one of %d machines", info.Machines)
+	}
+	fmt.Fprintf(w, "Mayfly is starting on %s: %s\n", where, strings.Join(parts, ", "))
+	if info.Listen != "" {
+		fmt.Fprintf(w, "  bookings  %s\n", info.Listen)
+	}
+	fmt.Fprintf(w, "  admin     %s\n  data      %s\n", info.Admin, info.Data)
+}
+
+// serveCommand is how `up` starts each of its servers.
+func serveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    "serve ID",
+		Hidden: true,
+		Args:   cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			logAs(args[0])
+			kind, _, _ := strings.Cut(args[0], "-")
+			if err := cluster.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin()); err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			return nil
+		},
+	}
+}
+
+func logAs(process string) {
+	level := slog.LevelWarn
+	level.UnmarshalText([]byte(os.Getenv(envLog))) // unset leaves the default
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("process", process))
+}
+
+func secretCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "secret FILE",
+		Short: "Make the secret that a cluster's machines share",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			f, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+			if err != nil {
+				return err
+			}
+			_, err = f.Write(keyring.NewSecret())
+			return errors.Join(err, f.Close())
+		},
+	}
+}

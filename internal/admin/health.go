@@ -1,0 +1,59 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+)
+
+func (s *Server) gatherSummaries(ctx context.Context) []reply[keeper.Summary] {
+	// A paused keeper must not use up the patience of a view built on this one.
+	ctx, cancel := context.WithTimeout(ctx, patience/2)
+	defer cancel()
+	summaries, _ := askAll(ctx, s.servers(topology.Keeper), s.keepers.Summary)
+	return summaries
+}
+
+// checkReady returns nil if every route has a leader that serves. A keeper that
+// does not answer matters only until the others have taken over its routes.
+func (s *Server) checkReady(ctx context.Context) error {
+	c := s.cluster.Load().catalog
+	groups, err := c.List(ctx)
+	if err != nil {
+		return errors.New("the list of routes cannot be read")
+	}
+	for _, name := range s.Routes {
+		if _, err := c.Lookup(ctx, name); err != nil {
+			return errors.New("the routes are being created")
+		}
+	}
+	summaries, err := s.summaries.get(ctx)
+	beats, serving, ready := 0, 0, err == nil
+	for _, r := range summaries {
+		beats, serving, ready = beats+r.value.Beats, serving+r.value.Serving, ready && r.value.Ready
+	}
+	if !ready || beats < group.Beats || serving < len(groups) {
+		return fmt.Errorf("%d of %d routes are known to be serving", min(serving, len(groups)), len(groups))
+	}
+	return nil
+}
+
+// probe is a command that the catalog refuses. Like any other, it is answered
+// only once a majority has stored it, the first time and every time; and having
+// one ID, it leaves one answer behind however often it is sent.
+var probe = mail.Request{Verb: mail.Write, Command: state.Command{Scope: "health", ID: "probe"}}
+
+// checkHealth returns nil if a write commits now, and every route's leader says
+// that its own do.
+func (s *Server) checkHealth(ctx context.Context) error {
+	if _, err := s.Courier.Do(ctx, group.Catalog, probe); err != nil {
+		return errors.New("a test write did not commit")
+	}
+	return s.Ready(ctx)
+}

@@ -1,0 +1,133 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
+)
+
+// catalogPatience is how long the list of routes waits for the catalog. The
+// list matters most when nothing works, so it does without if it must.
+const catalogPatience = 150 * time.Millisecond
+
+func (s *Server) gatherRoutes(ctx context.Context) Routes {
+	listed := make(chan []group.Group)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+		defer cancel()
+		groups, _ := s.cluster.Load().catalog.List(ctx)
+		listed <- groups
+	}()
+	routes, silent := s.askKeepers(ctx, "")
+	for _, g := range <-listed {
+		if _, ok := routes[g.Number]; !ok {
+			routes[g.Number] = unstaffed(g)
+		}
+	}
+	delete(routes, group.Catalog.Number)
+	view := Routes{Routes: []Route{}, Unreachable: silent}
+	for _, n := range slices.Sorted(maps.Keys(routes)) {
+		view.Routes = append(view.Routes, routes[n])
+	}
+	return view
+}
+
+// askKeepers describes the group with a name, or all if it is empty.
+func (s *Server) askKeepers(ctx context.Context, name string) (routes map[group.Number]Route, silent []string) {
+	views, silent := askAll(ctx, s.servers(topology.Keeper), func(ctx context.Context, addr string) (keeper.View, error) {
+		return s.keepers.View(ctx, addr, name)
+	})
+	routes = map[group.Number]Route{}
+	for _, v := range views {
+		hosts := map[string]string{}
+		for _, w := range v.value.Workers {
+			hosts[w.Name] = w.Host
+		}
+		for _, g := range v.value.Groups {
+			// Two keepers may both watch a group while one hands it to the other.
+			if other, ok := routes[g.Number]; !ok || g.Term > other.Term || g.Term == other.Term && g.Serving {
+				routes[g.Number] = describe(g, hosts)
+			}
+		}
+	}
+	return routes, silent
+}
+
+func describe(g keeper.GroupView, hosts map[string]string) Route {
+	r := Route{Route: g.Name, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving}
+	for _, n := range g.Nodes {
+		r.Nodes = append(r.Nodes, Node{
+			Node: int(n.Node), Incarnation: uint64(n.Incarnation), Term: n.Term, Role: string(n.Role),
+			Worker: n.Worker, StoreShard: topology.ID(topology.Store, n.Shard),
+			Host: hosts[n.Worker], AgeMS: n.Age.Milliseconds(), LifeMS: n.Life.Milliseconds(), Commit: n.Commit, Overdue: n.Overdue,
+			BytesWritten: n.BytesWritten, BytesLogged: n.BytesLogged, BytesToVote: n.BytesToVote, BytesToAnswer: n.BytesToAnswer,
+		})
+	}
+	return r
+}
+
+// unstaffed describes a group that no keeper has spoken for.
+func unstaffed(g group.Group) Route {
+	r := Route{Route: g.Name}
+	for _, n := range g.Nodes() {
+		r.Nodes = append(r.Nodes, Node{Node: int(n), Role: Absent, StoreShard: topology.ID(topology.Store, g.Shard(n))})
+	}
+	return r
+}
+
+// getRoute describes the catalog too, under its name.
+func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
+	name := r.PathValue("route")
+	routes, _ := s.askKeepers(r.Context(), name)
+	for _, route := range routes {
+		httplink.Answer(w, route)
+		return
+	}
+	switch g, err := s.cluster.Load().catalog.Lookup(r.Context(), name); {
+	case errors.Is(err, catalog.ErrNotFound):
+		httplink.Refuse(w, http.StatusNotFound, "no_such_route", fmt.Sprintf("there is no route %.80q", name))
+	case err != nil:
+		httplink.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+	default:
+		httplink.Answer(w, unstaffed(g))
+	}
+}
+
+func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
+	switch err := s.Create(r.Context(), r.PathValue("route")); {
+	case errors.Is(err, catalog.ErrInvalid):
+		httplink.Refuse(w, http.StatusBadRequest, "bad_request", err.Error())
+	case err != nil:
+		httplink.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+	default:
+		s.getRoute(w, r)
+	}
+}
+
+// Create creates those of the routes that are missing. It does not wait for
+// their workers. After an error, call it again.
+func (s *Server) Create(ctx context.Context, routes ...string) error {
+	if err := s.cluster.Load().catalog.Create(ctx, routes, s.Replicas); err != nil {
+		return err
+	}
+	s.routes.forget()
+	s.ready.forget()
+	for _, k := range s.servers(topology.Keeper) {
+		go func() { // a keeper that misses this looks for itself within a second
+			ctx, cancel := context.WithTimeout(context.Background(), patience)
+			defer cancel()
+			s.keepers.Poke(ctx, k.addr)
+		}()
+	}
+	return nil
+}

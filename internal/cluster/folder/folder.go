@@ -1,0 +1,108 @@
+// Package folder is a machine's data folder: who may use it, and what `up`
+// leaves there.
+//
+//	secret        the root of all credentials, unless --secret-file names another
+//	cluster.json  the Card: how to reach the cluster
+//	ca.pem        with --tls, the authority that vouches for its ports
+//	store-N/      shard N's records
+package folder
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+)
+
+// The files in a folder.
+const (
+	SecretFile = "secret"
+	CardFile   = "cluster.json"
+	CAFile     = "ca.pem"
+)
+
+// A Card says how to reach the cluster that last ran in a folder, and how it was
+// laid out. It holds the mailboxes' token.
+type Card struct {
+	Listen string `json:"listen,omitempty"` // this machine's first gateway
+	Admin  string `json:"admin"`
+
+	Mail           natsbox.Config `json:"mail"`
+	NodesPerWorker int            `json:"nodes_per_worker"`
+	Replicas       int            `json:"replicas"`
+	ShardHosts     []string       `json:"shard_hosts"` // each shard's machine, by number
+	Stores         []string       `json:"stores"`      // each shard's kind of store
+	Alone          bool           `json:"alone"`       // the cluster has one machine
+}
+
+// ReadCard reads the card in dir. If no cluster has run there, the error wraps
+// fs.ErrNotExist.
+func ReadCard(dir string) (Card, error) {
+	var card Card
+	path := filepath.Join(dir, CardFile)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return card, err
+	}
+	if err := json.Unmarshal(data, &card); err != nil {
+		return card, fmt.Errorf("%s: %w", path, err)
+	}
+	return card, nil
+}
+
+// ErrInUse means that another process holds the folder.
+var ErrInUse = errors.New("the data folder is in use by another `mayfly up`")
+
+// A Folder is a data folder that this process holds.
+type Folder struct{ dir *os.File }
+
+// Lock takes an existing folder, and changes nothing in it. The kernel lets go
+// when the process ends, so no lock is ever stale.
+func Lock(path string) (*Folder, error) {
+	dir, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		dir.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			err = ErrInUse
+		}
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &Folder{dir}, nil
+}
+
+// Unlock lets go of the folder.
+func (f *Folder) Unlock() { f.dir.Close() }
+
+// WriteCard replaces the card.
+func (f *Folder) WriteCard(card Card) error {
+	data, err := json.MarshalIndent(card, "", "  ")
+	if err != nil {
+		return err
+	}
+	return f.Write(CardFile, append(data, '\n'))
+}
+
+// Write replaces a file, for its owner's eyes only. A crash leaves the old one
+// or the new.
+func (f *Folder) Write(name string, data []byte) error {
+	path := filepath.Join(f.dir.Name(), name)
+	tmp, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = tmp.Write(data)
+	if err := errors.Join(err, tmp.Sync(), tmp.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(tmp.Name(), path); err != nil {
+		return err
+	}
+	return f.dir.Sync()
+}

@@ -1,0 +1,202 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cloud/shard"
+	"github.com/ferrybook/mayfly/internal/cluster/folder"
+	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/port"
+)
+
+// prepare finds every mistake that can be found beforehand, and only then
+// touches the data folder.
+func (m *machine) prepare(ctx context.Context) (err error) {
+	if m.topology, m.self, err = m.survey(); err != nil {
+		return err
+	}
+	if m.Data, err = filepath.Abs(m.Data); err != nil {
+		return err
+	}
+	if err := m.findWorker(); err != nil {
+		return err
+	}
+	m.ports = ports{self: m.self, reserved: map[string]port.Reservation{}}
+	if m.File != "" {
+		m.ports.basePort = m.BasePort
+	}
+	if err := patiently(m.takeFolderAndPorts); err != nil {
+		return err
+	}
+
+	secret, isNew, err := m.findSecret()
+	if err != nil {
+		return err
+	}
+	keys := keyring.New(secret, m.TLS)
+	if m.links, err = m.makeLinks(keys); err != nil {
+		return err
+	}
+	if err := m.mail().Check(); err != nil {
+		return err
+	}
+	if err := m.checkCard(); err != nil {
+		return err
+	}
+	if err := m.checkStores(ctx); err != nil {
+		return err
+	}
+
+	if m.folder == nil {
+		if err := os.MkdirAll(m.Data, 0o700); err != nil {
+			return fmt.Errorf("--data: %w", err)
+		}
+		if m.folder, err = folder.Lock(m.Data); err != nil {
+			return err
+		}
+	}
+	if isNew {
+		if err := m.folder.Write(folder.SecretFile, secret); err != nil {
+			return err
+		}
+	}
+	if m.TLS {
+		return m.folder.Write(folder.CAFile, []byte(keys.CA()))
+	}
+	os.Remove(filepath.Join(m.Data, folder.CAFile)) // from an earlier run, if at all
+	return nil
+}
+
+func (m *machine) findWorker() (err error) {
+	if m.program, err = os.Executable(); err != nil || !m.runs(topology.Launcher) {
+		return err
+	}
+	hint := "--worker"
+	if m.Worker == "" {
+		m.Worker = filepath.Join(filepath.Dir(m.program), "mayfly-worker")
+		hint = "there is no worker program (run `make build`, or name one with --worker)"
+	}
+	if m.Worker, err = filepath.Abs(m.Worker); err == nil {
+		_, err = exec.LookPath(m.Worker)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", hint, err)
+	}
+	return nil
+}
+
+// patiently allows the processes of a cluster that has just been killed a
+// moment to let go of their folder and ports.
+func patiently(take func() error) error {
+	for deadline := time.Now().Add(time.Second); ; time.Sleep(50 * time.Millisecond) {
+		err := take()
+		if !errors.Is(err, folder.ErrInUse) && !errors.Is(err, port.ErrInUse) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (m *machine) takeFolderAndPorts() (err error) {
+	if m.folder == nil {
+		if m.folder, err = folder.Lock(m.Data); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("--data %w", err)
+		}
+	}
+	if m.admin, err = m.ports.open("--admin", m.Admin, EnvAdminToken); err != nil {
+		return err
+	}
+	return m.takePorts()
+}
+
+// takePorts reserves the ports of the servers that the topology gives this machine.
+func (m *machine) takePorts() (err error) {
+	if m.runs(topology.Gateway) {
+		if m.booking, err = m.ports.open("--listen", m.Listen, EnvToken); err != nil {
+			return err
+		}
+	}
+	return m.ports.locate(m.topology)
+}
+
+func (m *machine) findSecret() (secret []byte, isNew bool, err error) {
+	if m.SecretFile != "" {
+		secret, err = keyring.ReadSecret(m.SecretFile)
+		return secret, false, err
+	}
+	secret, err = keyring.ReadSecret(filepath.Join(m.Data, folder.SecretFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return keyring.NewSecret(), true, nil
+	}
+	return secret, false, err
+}
+
+func (m *machine) card() folder.Card {
+	card := folder.Card{
+		Listen: m.booking.address, Admin: m.admin.address,
+		Mail: m.mail(), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
+		ShardHosts: m.topology.Hosts(topology.Store), Alone: len(m.topology.Machines) == 1,
+	}
+	for n := range card.ShardHosts {
+		card.Stores = append(card.Stores, storeKind(m.storeURL(n)))
+	}
+	return card
+}
+
+// storeKind returns the part of a store's URL that is safe to show.
+func storeKind(url string) string {
+	scheme, _, _ := strings.Cut(url, ":")
+	return strings.Replace(scheme, "postgresql", "postgres", 1)
+}
+
+// checkCard refuses to look for records where they are not: a shard that finds
+// nothing takes itself for wiped, and five of them for a new route.
+func (m *machine) checkCard() error {
+	last, err := folder.ReadCard(m.Data)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	next := m.card()
+	if last.Alone && next.Alone { // the records are here, whatever the machine is now called
+		last.ShardHosts = slices.Repeat([]string{m.self}, len(last.ShardHosts))
+	}
+	if err := topology.CheckShards(last.ShardHosts, next.ShardHosts); err != nil {
+		return fmt.Errorf("%s has been used with other shards: %w", m.Data, err)
+	}
+	for n, kind := range last.Stores {
+		if next.Stores[n] != kind {
+			return fmt.Errorf("%s has been used with --store %s:, and the records would not follow it to %.16s:", m.Data, kind, next.Stores[n])
+		}
+	}
+	return nil
+}
+
+// checkStores tries each outside store that this machine's shards use.
+func (m *machine) checkStores(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	tried := map[string]bool{}
+	for _, s := range m.topology.On(m.self) {
+		_, cfg := m.configure(s)
+		if cfg, ok := cfg.(shard.Config); ok && cfg.Dir == "" && !tried[cfg.URL] {
+			tried[cfg.URL] = true
+			st, err := shard.Open(ctx, cfg)
+			if err != nil {
+				return fmt.Errorf("--store: %w", err)
+			}
+			st.Close()
+		}
+	}
+	return nil
+}

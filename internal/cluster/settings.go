@@ -1,0 +1,216 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+)
+
+// The environment holds what must not be seen on a command line.
+const (
+	EnvToken        = "MAYFLY_TOKEN"
+	EnvAdminToken   = "MAYFLY_ADMIN_TOKEN"
+	envStore        = "MAYFLY_STORE"
+	envNATSToken    = "MAYFLY_NATS_TOKEN"
+	envNATSUser     = "MAYFLY_NATS_USER"
+	envNATSPassword = "MAYFLY_NATS_PASSWORD"
+)
+
+// maxRoutes bounds what a slip of the finger can start.
+const maxRoutes = 1_000_000
+
+// Settings are the flags of `up`, which Bind describes.
+type Settings struct {
+	Data, Listen, Admin string
+
+	Routes, Replicas, NodesPerWorker int
+	Worker                           string
+	Stores                           []string
+	Retention                        time.Duration
+	LogLevel                         slog.Level
+
+	Roles                     topology.Roles // of a lone machine
+	File, Machine, SecretFile string
+	BasePort                  int
+
+	TLS                     bool
+	CertFile, KeyFile       string
+	NATS                    []string
+	NATSCredentials, NATSCA string
+
+	Lifetime, ColdStart     time.Duration
+	RandomKills, Duplicates float64
+	WorkerProcs             int
+	StoreLatency            delay.Latency
+	StoreSpells             bool
+	Bandwidth               float64
+	MailFaults              natsbox.Faults
+}
+
+// Bind defines the flags that set s.
+func (s *Settings) Bind(f *pflag.FlagSet) {
+	f.SortFlags = false
+	f.StringVar(&s.Data, "data", "data", "the `folder` for this machine's data")
+	f.StringVar(&s.Listen, "listen", "127.0.0.1:8080", "`address` of the booking API")
+	f.StringVar(&s.Admin, "admin", "127.0.0.1:8081", "`address` of the admin API")
+	f.IntVar(&s.Routes, "routes", 20, "create route-1 to route-`N` if they are missing")
+	f.IntVar(&s.Replicas, "replicas", 5, "nodes in a new route's group: 1, 3 or 5")
+	f.IntVar(&s.NodesPerWorker, "nodes-per-worker", 1, "nodes that a worker hosts, each of another route")
+	f.StringVar(&s.Worker, "worker", "", "the worker `program` (default: mayfly-worker, beside this one)")
+	f.StringArrayVar(&s.Stores, "store", nil, "`URL` of the shards' store, also read from $"+envStore+"; repeat it to deal the shards over several (default: Pebble, in the data folder)")
+	f.DurationVar(&s.Retention, "log-retention", 168*time.Hour, "how long entries stay readable through the log call")
+	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
+
+	f.IntVar(&s.Roles.Shards, "shards", 8, "store shards; they can be added but never removed")
+	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 2, "mailbox servers")
+	f.IntVar(&s.Roles.Launchers, "launchers", 1, "launchers")
+	f.IntVar(&s.Roles.Keepers, "keepers", 1, "keepers")
+	f.IntVar(&s.Roles.Gateways, "gateways", 1, "gateways; /v1/processes lists the addresses of those after the first")
+
+	f.StringVar(&s.File, "cluster", "", "run this machine's part of the cluster in a TOML `file`")
+	f.StringVar(&s.Machine, "machine", "", "this machine's `host` in the cluster file (default: found by its name or address)")
+	f.StringVar(&s.SecretFile, "secret-file", "", "the `file` that all credentials derive from (default: one is made in the data folder)")
+	f.IntVar(&s.BasePort, "base-port", 7000, fmt.Sprintf("with a cluster file, the first of the %d ports that a machine may use", topology.PortSpan))
+
+	f.BoolVar(&s.TLS, "tls", false, "use TLS on every link; clients trust ca.pem in the data folder")
+	f.StringVar(&s.CertFile, "tls-cert", "", "with --tls, your own certificate `file` for the booking and admin APIs")
+	f.StringVar(&s.KeyFile, "tls-key", "", "the key `file` of --tls-cert")
+	f.StringSliceVar(&s.NATS, "nats", nil, "`URLs` of NATS servers to use as the mailboxes; $"+envNATSToken+", or $"+envNATSUser+" and $"+envNATSPassword+", log in")
+	f.StringVar(&s.NATSCredentials, "nats-credentials", "", "a NATS credentials `file` to log in with")
+	f.StringVar(&s.NATSCA, "nats-ca", "", "the `file` of the authority that vouches for those servers")
+
+	s.StoreLatency = delay.Latency{P50: 10 * time.Millisecond, P99: 80 * time.Millisecond}
+	f.DurationVar(&s.Lifetime, "lifetime", 10*time.Minute, "a worker is killed at this age, whatever it is doing")
+	f.DurationVar(&s.ColdStart, "cold-start", 200*time.Millisecond, "median wait before a requested worker starts")
+	f.Float64Var(&s.RandomKills, "random-kills", 0.1, "`share` of workers killed without warning at a random age")
+	f.Float64Var(&s.Duplicates, "duplicate-launches", 0, "`share` of requested workers that are started twice")
+	f.IntVar(&s.WorkerProcs, "worker-procs", 2, "cores that a worker with several nodes may use")
+	f.Var(&s.StoreLatency, "store-latency", "lognormal delay of every store call; 0,0 turns it off")
+	f.BoolVar(&s.StoreSpells, "store-spells", false, "make a node's store calls within 100 ms slow together")
+	f.Float64Var(&s.Bandwidth, "worker-bandwidth", 75, "`MB/s` that one worker can move to or from the store; 0 for no cap")
+	f.Var(&s.MailFaults.Latency, "mailbox-latency", "lognormal delay of every message")
+	f.Func("mail-faults", "`shares` of letters that go wrong, as loss=0.01,duplication=0.01,hold-back=0.01", s.setMailFaults)
+}
+
+func (s *Settings) setMailFaults(text string) (err error) {
+	f := &s.MailFaults
+	shares := map[string]*float64{"loss": &f.Loss, "duplication": &f.Duplication, "hold-back": &f.HoldBack}
+	for part := range strings.SplitSeq(text, ",") {
+		name, value, _ := strings.Cut(part, "=")
+		share := shares[name]
+		if share == nil {
+			return fmt.Errorf("%q is not loss, duplication or hold-back", name)
+		}
+		if *share, err = strconv.ParseFloat(value, 64); err != nil || !isShare(*share) {
+			return fmt.Errorf("%s is not between 0 and 1", name)
+		}
+	}
+	return nil
+}
+
+func isShare(f float64) bool { return 0 <= f && f <= 1 }
+
+// Complete fills in, after f has been parsed, the settings that the command line
+// left to the cluster file, and checks them all.
+func (s *Settings) Complete(f *pflag.FlagSet) error {
+	if s.File != "" {
+		if err := s.readFile(f); err != nil {
+			return err
+		}
+	} else if f.Changed("machine") || f.Changed("base-port") {
+		return errors.New("--machine and --base-port go with --cluster")
+	}
+	if len(s.NATS) > 0 && !f.Changed("mailboxes") {
+		s.Roles.Mailboxes = 0
+	}
+	return s.check()
+}
+
+func (s *Settings) readFile(f *pflag.FlagSet) error {
+	file, err := readFile(s.File)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(file.Settings)) {
+		if f.Lookup(name) == nil || name == "cluster" || name == "machine" {
+			return fmt.Errorf("%s: unknown setting %q: [settings] takes the flags of `mayfly up`", s.File, name)
+		}
+		if f.Changed(name) {
+			continue
+		}
+		for _, value := range file.Settings[name] {
+			if err := f.Set(name, value); err != nil {
+				return fmt.Errorf("%s: %w", s.File, err)
+			}
+		}
+	}
+	for _, name := range []string{"shards", "mailboxes", "launchers", "keepers", "gateways"} {
+		if f.Changed(name) {
+			return fmt.Errorf("with a cluster file, %s are counted in its [[machines]] tables", name)
+		}
+	}
+	// What is public faces the network if it has a token, and otherwise cannot.
+	if !f.Changed("listen") {
+		s.Listen = ":8080"
+	}
+	if !f.Changed("admin") {
+		s.Admin = ":8081"
+	}
+	return nil
+}
+
+func (s *Settings) check() error {
+	var errs []error
+	need := func(ok bool, problem string) {
+		if !ok {
+			errs = append(errs, errors.New(problem))
+		}
+	}
+	need(s.Data != "", "--data must name a folder")
+	need(isAddress(s.Listen), "--listen must be host:port")
+	need(isAddress(s.Admin), "--admin must be host:port")
+	need(s.Listen != s.Admin || strings.HasSuffix(s.Admin, ":0"), "--listen and --admin must differ")
+	need(0 <= s.Routes && s.Routes <= maxRoutes, fmt.Sprintf("--routes must be from 0 to %d", maxRoutes))
+	need(s.Replicas == 1 || s.Replicas == 3 || s.Replicas == 5, "--replicas must be 1, 3 or 5")
+	need(s.NodesPerWorker >= 1, "--nodes-per-worker must be at least 1")
+	need(s.Retention > 0, "--log-retention must be above zero")
+	need(1024 <= s.BasePort && s.BasePort <= 65536-topology.PortSpan, fmt.Sprintf("--base-port must be from 1024 to %d", 65536-topology.PortSpan))
+	need((s.CertFile == "") == (s.KeyFile == "") && (s.CertFile == "" || s.TLS), "--tls-cert and --tls-key go together, and with --tls")
+	need(len(s.NATS) > 0 || s.NATSCredentials+s.NATSCA == "", "--nats-credentials and --nats-ca go with --nats")
+	need(s.Lifetime >= time.Second, "--lifetime must be at least 1s")
+	need(s.ColdStart >= 0, "--cold-start must not be negative")
+	need(isShare(s.RandomKills), "--random-kills must be between 0 and 1")
+	need(isShare(s.Duplicates), "--duplicate-launches must be between 0 and 1")
+	need(s.WorkerProcs >= 1, "--worker-procs must be at least 1")
+	need(0 <= s.Bandwidth && s.Bandwidth <= 1e9, "--worker-bandwidth must be a number of MB/s, or 0 for no cap")
+	return errors.Join(errs...)
+}
+
+func isAddress(addr string) bool {
+	_, port, err := net.SplitHostPort(addr)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	return err == nil
+}
+
+// routeNames returns the routes that --routes asks for.
+func (s *Settings) routeNames() []string {
+	names := make([]string, s.Routes)
+	for i := range names {
+		names[i] = "route-" + strconv.Itoa(i+1)
+	}
+	return names
+}

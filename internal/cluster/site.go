@@ -1,0 +1,176 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/port"
+)
+
+func readFile(path string) (topology.File, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return topology.File{}, err
+	}
+	file, err := topology.Parse(text)
+	if err != nil {
+		return file, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
+}
+
+// survey maps the cluster, and finds this machine in it. Without a cluster file
+// it is a cluster of one.
+func (s *Settings) survey() (t topology.Topology, self string, err error) {
+	hostname, _ := os.Hostname()
+	hostname = cmp.Or(hostname, "localhost")
+	if s.File == "" {
+		if err := s.Roles.Check(); err != nil {
+			return t, "", err
+		}
+		t = topology.New([]topology.Machine{{Host: hostname, Roles: s.Roles}})
+		return t, hostname, t.Check(len(s.NATS) == 0)
+	}
+
+	file, err := readFile(s.File)
+	if err != nil {
+		return t, "", err
+	}
+	t = topology.New(file.Machines)
+	if err := t.Check(len(s.NATS) == 0); err != nil {
+		return t, "", fmt.Errorf("%s: %w", s.File, err)
+	}
+	if len(t.Machines) > 1 && s.SecretFile == "" {
+		return t, "", errors.New("machines must share a secret: make one with `mayfly secret FILE`, copy it to each, and name it with --secret-file")
+	}
+	names := []string{s.Machine}
+	if s.Machine == "" {
+		names = ownNames(hostname)
+	}
+	for _, name := range names {
+		if slices.ContainsFunc(t.Machines, func(m topology.Machine) bool { return m.Host == name }) {
+			return t, name, nil
+		}
+	}
+	return t, "", fmt.Errorf("%s has no host called %s: say which machine this is with --machine", s.File, strings.Join(names, " or "))
+}
+
+// ownNames returns what a cluster file might call this machine.
+func ownNames(hostname string) []string {
+	short, _, _ := strings.Cut(hostname, ".")
+	names := slices.Compact([]string{hostname, short})
+	addrs, _ := net.InterfaceAddrs()
+	for _, a := range addrs {
+		if p, err := netip.ParsePrefix(a.String()); err == nil && p.Addr().IsGlobalUnicast() {
+			names = append(names, p.Addr().String())
+		}
+	}
+	return names
+}
+
+// ports are the ports that this machine's servers listen at.
+type ports struct {
+	self     string
+	basePort int // 0 for a lone machine, which takes any that are free on loopback
+	reserved map[string]port.Reservation
+}
+
+// locate gives t its addresses, and reserves this machine's.
+func (p *ports) locate(t topology.Topology) (err error) {
+	t.Locate(func(host string, offset int) string {
+		addr := net.JoinHostPort(host, strconv.Itoa(p.basePort+offset))
+		switch {
+		case host != p.self || err != nil:
+		case p.basePort == 0:
+			addr, err = p.reserve(addr, "127.0.0.1:0")
+		default:
+			_, err = p.reserve(addr, p.bind(addr))
+		}
+		return addr
+	})
+	if errors.Is(err, port.ErrInUse) {
+		err = fmt.Errorf("%w: move the cluster with --base-port", err)
+	}
+	return err
+}
+
+// reserve reserves addr once for a purpose, and returns it with its port filled in.
+func (p *ports) reserve(purpose, addr string) (string, error) {
+	r, ok := p.reserved[purpose]
+	if !ok {
+		var err error
+		if r, err = port.Reserve(addr); err != nil {
+			return "", err
+		}
+		p.reserved[purpose] = r
+	}
+	return r.Address, nil
+}
+
+func (p *ports) release() {
+	for _, r := range p.reserved {
+		r.Release()
+	}
+}
+
+// bind returns where to listen so as to be reached at addr. A name is no guide
+// to an interface: on its own machine it often stands for a loopback address.
+func (p *ports) bind(addr string) string {
+	host, number, _ := net.SplitHostPort(addr)
+	if _, err := netip.ParseAddr(host); err == nil || link.Loopback(host) {
+		return addr
+	}
+	return ":" + number
+}
+
+// A door is a port for outsiders.
+type door struct {
+	bind, address string // where to listen, and where clients find it
+}
+
+// open reserves the door that a flag names. In a cluster file, an address with
+// no host is this machine's own if the door has a token, and loopback if not.
+func (p *ports) open(flag, addr, tokenVariable string) (door, error) {
+	security := link.Security{Token: os.Getenv(tokenVariable)}
+	if strings.HasPrefix(addr, ":") && p.basePort != 0 {
+		if security.Token != "" || link.Loopback(p.self) {
+			addr = p.bind(net.JoinHostPort(p.self, addr[1:]))
+		} else {
+			addr = "127.0.0.1" + addr
+		}
+	}
+	if err := security.CheckListen(addr); err != nil {
+		return door{}, fmt.Errorf("%s %w: set %s", flag, err, tokenVariable)
+	}
+	bind, err := p.reserve(flag, addr)
+	if errors.Is(err, port.ErrInUse) {
+		err = fmt.Errorf("%w: stop what listens there, or choose another", err)
+	}
+	if err != nil {
+		return door{}, fmt.Errorf("%s %w", flag, err)
+	}
+	host, number, _ := net.SplitHostPort(bind)
+	if ip, err := netip.ParseAddr(host); host == "" || err == nil && ip.IsUnspecified() {
+		host = p.self
+	}
+	return door{bind, net.JoinHostPort(host, number)}, nil
+}
+
+// at returns the same door, on the port of addr.
+func (d door) at(addr string) door {
+	_, number, _ := net.SplitHostPort(addr)
+	move := func(addr string) string {
+		host, _, _ := net.SplitHostPort(addr)
+		return net.JoinHostPort(host, number)
+	}
+	return door{move(d.bind), move(d.address)}
+}

@@ -1,0 +1,250 @@
+// Package cluster is `mayfly up`: it runs one machine's part of a cluster. A
+// machine on its own is a cluster of one.
+//
+// Machines do not coordinate. Each draws the same map from the cluster file
+// (package topology) and the same credentials from the secret (keyring), keeps
+// its own servers running (supervisor), and answers for them (agent).
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/agent"
+	"github.com/ferrybook/mayfly/internal/cluster/folder"
+	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+)
+
+// Events tell the caller of Up how it is going.
+type Events struct {
+	Started func(Info)
+	// Ready is called once every route can be served, on a machine that has a
+	// keeper or a gateway. The rest have no reason to ask.
+	Ready func(Info)
+}
+
+// Info describes a machine that is up.
+type Info struct {
+	Host          string
+	Machines      int
+	Servers       []topology.Server // on this machine
+	Data          string
+	Listen, Admin string // base URLs; Listen is empty without a gateway
+}
+
+// A machine is the state of one Up.
+type machine struct {
+	Settings
+	program        string // this one
+	self           string
+	topology       topology.Topology
+	folder         *folder.Folder
+	ports          ports
+	booking, admin door
+	links          links
+}
+
+// Up runs this machine's servers until ctx is done. If it fails to start them,
+// it has changed nothing.
+func Up(ctx context.Context, s Settings, on Events) error {
+	m := &machine{Settings: s}
+	defer func() {
+		if m.ports.release(); m.folder != nil {
+			m.folder.Unlock()
+		}
+	}()
+	if err := m.prepare(ctx); err != nil {
+		return err
+	}
+	control, err := httplink.NewClient(m.links.control)
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	post, err := natsbox.Dial(m.mail())
+	if err != nil {
+		return err
+	}
+	defer post.Close()
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	r := &running{machine: m}
+	r.agent = agent.New(&r.supervisor, control)
+	r.api = admin.New(admin.Config{
+		Control: control, Courier: &lazyCourier{ctx: ctx, post: post},
+		Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker,
+	}, m.topology)
+	defer r.supervisor.Set(nil)
+	if err := r.apply(); err != nil {
+		return err
+	}
+	info := m.info()
+	on.Started(info)
+
+	inside := r.agent.API()
+	inside.Handle("GET /readyz", r.api.Handler(link.Security{})) // for this machine's gateways
+	own, links, door := m.ports.bind(m.control()), m.links, m.admin
+	tasks.Go(func() error { return httplink.Serve(ctx, own, links.control, inside) })
+	tasks.Go(func() error { return httplink.ServeUnguarded(ctx, door.bind, links.admin, r.api.Handler(links.admin)) })
+	tasks.Go(func() error { r.agent.Sample(ctx); return nil })
+	if creates := m.runs(topology.Keeper); creates || m.runs(topology.Gateway) {
+		tasks.Go(func() error {
+			if open(ctx, r.api, creates) {
+				on.Ready(info)
+			}
+			return nil
+		})
+	}
+	if m.File != "" {
+		tasks.Go(func() error { r.followFile(ctx); return nil })
+	}
+	return tasks.Wait()
+}
+
+// running is a machine whose servers have been started.
+type running struct {
+	*machine
+	supervisor supervisor.Supervisor
+	agent      *agent.Agent
+	api        *admin.Server
+}
+
+// apply makes the servers that run on this machine those of its topology.
+func (r *running) apply() error {
+	var children []agent.Child
+	var specs []supervisor.Spec
+	for _, s := range r.topology.On(r.self) {
+		child, cfg := r.configure(s)
+		input, err := json.Marshal(cfg)
+		if err != nil {
+			return err
+		}
+		children = append(children, child)
+		specs = append(specs, supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID()}, Input: input})
+	}
+	if err := r.folder.WriteCard(r.card()); err != nil {
+		return err
+	}
+	r.agent.SetChildren(children)
+	r.api.SetTopology(r.topology)
+	r.supervisor.Set(specs)
+	return nil
+}
+
+// open creates the first routes, if that is this machine's job, and reports
+// whether they came to be served before ctx was done.
+func open(ctx context.Context, api *admin.Server, create bool) bool {
+	const complainEvery = 30 * time.Second
+	for complain := time.Now().Add(complainEvery); ; {
+		var err error
+		if create {
+			err = api.Create(ctx, api.Routes...)
+			create = err != nil
+		}
+		if err == nil {
+			if err = api.Ready(ctx); err == nil {
+				return true
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(100 * time.Millisecond):
+		}
+		if time.Now().After(complain) {
+			slog.Warn("the cluster is not ready yet", "cause", err)
+			complain = time.Now().Add(complainEvery)
+		}
+	}
+}
+
+// followFile takes up changes to the cluster file's machines. A file with a
+// mistake is reported, and leaves all as it was.
+func (r *running) followFile(ctx context.Context) {
+	var last []byte
+	for tick := time.Tick(time.Second); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		text, err := os.ReadFile(r.File)
+		if err != nil || slices.Equal(text, last) {
+			continue
+		}
+		last = text
+		if err := r.reload(); err != nil {
+			slog.Error("ignoring a change to the cluster file", "err", err)
+		}
+	}
+}
+
+func (r *running) reload() (err error) {
+	next := *r.machine
+	next.Machine = r.self
+	if next.topology, _, err = next.survey(); err != nil {
+		return err
+	}
+	if !slices.Equal(next.topology.Hosts(topology.Mailbox), r.topology.Hosts(topology.Mailbox)) {
+		return errors.New("everyone must agree on the mailboxes, so they change only while the cluster is stopped")
+	}
+	if err := next.takePorts(); err != nil {
+		return err
+	}
+	if err := next.checkCard(); err != nil {
+		return err
+	}
+	r.machine = &next
+	return r.apply()
+}
+
+func (m *machine) runs(k topology.Kind) bool { return slices.Contains(m.topology.Hosts(k), m.self) }
+
+// control returns the address of this machine's agent.
+func (m *machine) control() string {
+	i := slices.IndexFunc(m.topology.Machines, func(other topology.Machine) bool { return other.Host == m.self })
+	return m.topology.Machines[i].Control
+}
+
+func (m *machine) info() Info {
+	scheme := "http://"
+	if m.TLS {
+		scheme = "https://"
+	}
+	info := Info{Host: m.self, Machines: len(m.topology.Machines), Servers: m.topology.On(m.self), Data: m.Data, Admin: scheme + m.admin.address}
+	if m.runs(topology.Gateway) {
+		info.Listen = scheme + m.booking.address
+	}
+	return info
+}
+
+// A lazyCourier connects to the mailbox servers only if it is used, which on
+// most machines of a large cluster it never is.
+type lazyCourier struct {
+	ctx    context.Context
+	post   *natsbox.Post
+	once   sync.Once
+	client *courier.Client
+}
+
+func (c *lazyCourier) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	c.once.Do(func() { c.client = courier.NewClient(c.ctx, c.post) })
+	return c.client.Do(ctx, g, r)
+}

@@ -1,0 +1,171 @@
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cloud/launch"
+	"github.com/ferrybook/mayfly/internal/cloud/launcher"
+	"github.com/ferrybook/mayfly/internal/cloud/mailserver"
+	"github.com/ferrybook/mayfly/internal/cloud/shard"
+	"github.com/ferrybook/mayfly/internal/cluster/agent"
+	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/gateway"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+// links are the credentials of every kind of connection. A worker is given the
+// clients' side of store and mail, and nothing else.
+type links struct {
+	store, mail    link.Security
+	control        link.Security // launchers, keepers, agents and every server's figures
+	booking, admin link.Security
+	nats           natsbox.Config // how to log in to outside mailboxes
+}
+
+func (m *machine) makeLinks(k *keyring.Keyring) (l links, err error) {
+	read := func(path string) string {
+		if path == "" || err != nil {
+			return ""
+		}
+		var data []byte
+		data, err = os.ReadFile(path)
+		return string(data)
+	}
+	public := func(tokenVariable string, d door) link.Security {
+		host, _, _ := net.SplitHostPort(d.address)
+		s := k.Public(os.Getenv(tokenVariable), slices.Compact([]string{host, m.self, "localhost", "127.0.0.1"})...)
+		if m.CertFile != "" {
+			s.Cert, s.Key = read(m.CertFile), read(m.KeyFile)
+		}
+		return s
+	}
+	l = links{
+		store: k.Link("store"), mail: k.Link("mail"), control: k.Link("control"),
+		booking: public(EnvToken, m.booking), admin: public(EnvAdminToken, m.admin),
+		nats: natsbox.Config{
+			Security: link.Security{Token: os.Getenv(envNATSToken), CA: read(m.NATSCA)},
+			User:     os.Getenv(envNATSUser), Password: os.Getenv(envNATSPassword), Credentials: read(m.NATSCredentials),
+		},
+	}
+	if err == nil {
+		_, err = l.admin.ServerTLS()
+	}
+	return l, err
+}
+
+// mail returns how everyone reaches the mailboxes.
+func (m *machine) mail() natsbox.Config {
+	cfg := natsbox.Config{Security: m.links.mail.Client()}
+	for _, s := range m.topology.Servers[topology.Mailbox] {
+		cfg.Servers = append(cfg.Servers, natsbox.Server{URL: s.Address, Host: s.Host})
+	}
+	if len(m.NATS) > 0 {
+		cfg = m.links.nats
+		for _, url := range m.NATS {
+			cfg.Servers = append(cfg.Servers, natsbox.Server{URL: url})
+		}
+	}
+	cfg.Faults = m.MailFaults
+	return cfg
+}
+
+// storeURL returns the store of a shard.
+func (s *Settings) storeURL(shard int) string {
+	if len(s.Stores) == 0 {
+		return cmp.Or(os.Getenv(envStore), "pebble:")
+	}
+	return s.Stores[shard%len(s.Stores)]
+}
+
+// configure returns the description and the Config of one of this machine's servers.
+func (m *machine) configure(s topology.Server) (agent.Child, any) {
+	child, l := agent.Child{Server: s}, m.links
+	listen, control := m.ports.bind(s.Address), m.ports.bind(s.Control)
+	switch s.Kind {
+	case topology.Store:
+		if storeKind(m.storeURL(s.Number)) == "pebble" {
+			child.DataDir = filepath.Join(m.Data, s.ID())
+		}
+		return child, shard.Config{
+			Number: s.Number, URL: m.storeURL(s.Number), Dir: child.DataDir,
+			Listen: listen, Security: l.store, Control: control, ControlSecurity: l.control,
+			Latency: m.StoreLatency, SlowSpells: m.StoreSpells,
+		}
+
+	case topology.Mailbox:
+		return child, mailserver.Config{Listen: listen, Security: l.mail, Status: control, StatusSecurity: l.control}
+
+	case topology.Launcher:
+		return child, launcher.Config{
+			Listen: listen, Security: l.control, Host: s.Host, Mail: m.mail(),
+			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart, SharedProcs: m.WorkerProcs,
+			Weather: launch.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
+		}
+
+	case topology.Keeper:
+		cfg := keeper.Config{
+			Name: s.ID(), Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
+			Store: remote.Config{Security: l.store.Client(), Bandwidth: m.Bandwidth}, Mail: m.mail(),
+			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention,
+		}
+		for _, s := range m.topology.Servers[topology.Store] {
+			cfg.Store.Shards = append(cfg.Store.Shards, s.Address)
+		}
+		for _, s := range m.topology.Servers[topology.Launcher] {
+			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: s.Address, Host: s.Host})
+		}
+		return child, cfg
+
+	case topology.Gateway:
+		d := m.booking
+		if s.Place > 0 { // beside the first, on a port of the cluster's own
+			d = d.at(s.Address)
+		}
+		child.Public = d.address
+		return child, gateway.Config{
+			Listen: d.bind, Security: l.booking, Internal: control, InternalSecurity: l.control,
+			Admin: m.control(), AdminSecurity: l.control.Client(),
+			Mail: m.mail(), Catalog: catalog.Config{NodesPerWorker: m.NodesPerWorker},
+		}
+	}
+	panic("unknown kind of server: " + s.Kind)
+}
+
+// Serve runs one server, whose Config it reads from input, until ctx is done.
+// It is what `up` starts each of its children to do.
+func Serve(ctx context.Context, kind topology.Kind, input io.Reader) error {
+	switch kind {
+	case topology.Store:
+		return serve(ctx, input, shard.Run)
+	case topology.Mailbox:
+		return serve(ctx, input, mailserver.Run)
+	case topology.Launcher:
+		return serve(ctx, input, launcher.Run)
+	case topology.Keeper:
+		return serve(ctx, input, keeper.Run)
+	case topology.Gateway:
+		return serve(ctx, input, gateway.Run)
+	}
+	return fmt.Errorf("unknown kind of server %q", kind)
+}
+
+func serve[Config any](ctx context.Context, input io.Reader, run func(context.Context, Config) error) error {
+	var cfg Config
+	if err := json.NewDecoder(input).Decode(&cfg); err != nil {
+		return fmt.Errorf("read the configuration: %w", err)
+	}
+	return run(ctx, cfg)
+}
