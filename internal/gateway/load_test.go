@@ -1,0 +1,278 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/ferrytest"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+)
+
+// A troubled courier lets a test delay or fail each request.
+type troubled struct {
+	*ferrytest.Cluster
+	before func(context.Context, group.Group) error
+}
+
+func (c troubled) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	if err := c.before(ctx, g); err != nil {
+		return state.Outcome{}, err
+	}
+	return c.Cluster.Do(ctx, g, r)
+}
+
+func troubledGateway(limits Limits, before func(context.Context, group.Group) error) *Gateway {
+	b := backendOf(ferrytest.New("r", "dead1", "dead2", "dead3"))
+	b.Courier = troubled{b.Courier.(*ferrytest.Cluster), before}
+	return New(b, link.Security{}, limits)
+}
+
+// direct makes a request without a network, so that it can run on fake time.
+func direct(g *Gateway, method, path, key, body string) *httptest.ResponseRecorder {
+	ctx := context.WithValue(context.Background(), connKey{}, new(guest))
+	req := httptest.NewRequestWithContext(ctx, method, "/v1/routes/"+path, strings.NewReader(body))
+	req.Header.Set("Idempotency-Key", key)
+	w := httptest.NewRecorder()
+	g.serveHTTP(w, req)
+	return w
+}
+
+func TestUndecidedAnswers(t *testing.T) {
+	for _, want := range []struct {
+		err    error
+		status int
+		code   string
+	}{{courier.ErrBusy, 429, "overloaded"}, {courier.ErrTimeout, 504, "timeout"}, {context.Canceled, 503, "unavailable"}} {
+		g := troubledGateway(Limits{}, func(context.Context, group.Group) error { return want.err })
+		g.backend.Ready = func(context.Context) error { return want.err }
+		c := newCaller(t, g, false) // the document requires Retry-After
+		c.expect(`PUT sailings/s k {"seats":5}`, want.status, want.code)
+		c.expect(`GET log`, want.status, want.code)
+		c.expect(`GET /readyz`, 503, "not_ready")
+	}
+}
+
+func TestDeadRoutesLeaveRoomForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := troubledGateway(Limits{Calls: 300}, func(_ context.Context, to group.Group) error {
+			if to.Name == "r" {
+				return nil
+			}
+			time.Sleep(courier.Deadline)
+			return courier.ErrTimeout
+		})
+		var refused atomic.Int64
+		var callers sync.WaitGroup
+		for i := range 3000 {
+			callers.Go(func() {
+				if direct(g, "GET", fmt.Sprintf("dead%d/sailings/s", 1+i%3), "", "").Code == 429 {
+					refused.Add(1)
+				}
+			})
+		}
+		synctest.Wait()
+		if inside := g.calls.inside.Load(); inside >= 300 || inside+refused.Load() != 3000 {
+			t.Errorf("%d calls wait, and %d were refused at once", inside, refused.Load())
+		}
+		if w := direct(g, "PUT", "r/sailings/s", "k", `{"seats":5}`); w.Code != 201 {
+			t.Errorf("a healthy route got %d", w.Code)
+		}
+		callers.Wait()
+		if inside := g.calls.inside.Load(); inside != 0 {
+			t.Errorf("%d calls never left", inside)
+		}
+	})
+}
+
+// The cluster here serves one queue at 5,000 calls a second.
+func TestOverloadIsShedAndForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			mu   sync.Mutex
+			free time.Time
+		)
+		g := troubledGateway(Limits{}, func(context.Context, group.Group) error {
+			mu.Lock()
+			free = time.Now().Add(max(time.Until(free), 0) + time.Second/5000)
+			wait := time.Until(free) + 10*time.Millisecond
+			mu.Unlock()
+			time.Sleep(wait)
+			return nil
+		})
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		// offer returns how many of a second's calls were answered within 150 ms.
+		offer := func(rate int) *atomic.Int64 {
+			prompt := new(atomic.Int64)
+			for range rate {
+				time.Sleep(time.Second / time.Duration(rate))
+				callers.Go(func() {
+					start := time.Now()
+					if direct(g, "GET", "r/sailings", "", "").Code == 200 && time.Since(start) < 150*time.Millisecond {
+						prompt.Add(1)
+					}
+				})
+			}
+			return prompt
+		}
+		offer(1000)
+		for range 3 {
+			offer(10_000)
+		}
+		overloaded := offer(10_000)
+		offer(1000)
+		after := offer(4000)
+		callers.Wait()
+		if overloaded.Load() < 4500 || after.Load() != 4000 {
+			t.Errorf("prompt answers: %d a second under overload, then %d of 4000", overloaded.Load(), after.Load())
+		}
+	})
+}
+
+func TestWaitersShareOnePoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reads atomic.Int64
+		g := troubledGateway(Limits{}, func(context.Context, group.Group) error { reads.Add(1); return nil })
+		start := time.Now()
+		var callers sync.WaitGroup
+		for i := range 100 {
+			from, want, after := 1, `"key":"k"`, 5*time.Second
+			if i%2 == 1 {
+				from, want, after = 50, `{"entries":[],"next":50}`, maxWait
+			}
+			callers.Go(func() {
+				w := direct(g, "GET", fmt.Sprintf("r/log?wait_ms=60000&from=%d", from), "", "")
+				if late := time.Since(start) - after; !strings.Contains(w.Body.String(), want) || late < 0 || late > lastPoll {
+					t.Errorf("from %d: %v late with %s", from, late, w.Body)
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		direct(g, "PUT", "r/sailings/s", "k", `{"seats":5}`)
+		callers.Wait()
+		time.Sleep(lastPoll) // the poller must end, or the bubble will not
+		if reads.Load() > 100+70 {
+			t.Errorf("%d reads", reads.Load())
+		}
+	})
+}
+
+// Stalled clients are expelled long before any timeout, and cannot shut out a
+// prompt one.
+func TestSlowClientsAreExpelled(t *testing.T) {
+	for name, tc := range map[string]struct {
+		limits Limits
+		sent   string
+	}{
+		"silent":       {Limits{Connections: 10}, ""},
+		"part headers": {Limits{Connections: 10}, "GET /readyz HTTP/1.1\r\nHo"},
+		"part body":    {Limits{TransferBytes: 10 * (stalledCost + 100)}, "PUT /x HTTP/1.1\r\nHost: h\r\nContent-Length: 100\r\n\r\n{"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := New(backendOf(ferrytest.New("r")), link.Security{}, tc.limits)
+			c := newCaller(t, g, false)
+			hungUp := make(chan bool, 50)
+			for range 50 {
+				conn, err := net.Dial("tcp", strings.TrimPrefix(c.base, "http://"))
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer conn.Close()
+				io.WriteString(conn, tc.sent)
+				go func() {
+					io.Copy(io.Discard, conn)
+					hungUp <- true
+				}()
+			}
+			for range 40 {
+				<-hungUp
+			}
+			if n := g.connections.expulsions() + g.transfers.expulsions(); n != 40 {
+				t.Errorf("%v were expelled", n)
+			}
+			c.expect(`PUT sailings/s k {"seats":5}`, 201, "")
+		})
+	}
+}
+
+func TestBusyConnectionOutlastsIdleOnes(t *testing.T) {
+	addr := serve(t, New(backendOf(ferrytest.New("r")), link.Security{}, Limits{Connections: 5}))
+	ask := func(conn net.Conn) error {
+		io.WriteString(conn, "GET /readyz HTTP/1.1\r\nHost: h\r\n\r\n")
+		resp, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err == nil {
+			_, err = io.Copy(io.Discard, resp.Body)
+		}
+		return err
+	}
+	var conns []net.Conn
+	for range 20 {
+		conn, err := net.Dial("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		conns = append(conns, conn)
+		if err := errors.Join(ask(conn), ask(conns[0])); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if ask(conns[1]) == nil {
+		t.Error("the idlest connection is still open")
+	}
+}
+
+func TestTLSOffersHTTP2(t *testing.T) {
+	lender := httptest.NewUnstartedServer(nil) // of a certificate, and a client that trusts it
+	lender.EnableHTTP2 = true
+	lender.StartTLS()
+	defer lender.Close()
+	key, _ := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)
+	addr := serve(t, New(backendOf(ferrytest.New("r")), link.Security{
+		Cert: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw})),
+		Key:  string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})),
+	}, Limits{}))
+	resp, err := lender.Client().Get("https://" + addr + "/readyz")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != 200 || resp.ProtoMajor != 2 {
+		t.Errorf("%s %s", resp.Proto, resp.Status)
+	}
+}
+
+func TestMetrics(t *testing.T) {
+	g := New(backendOf(ferrytest.New("r")), link.Security{}, Limits{})
+	direct(g, "PUT", "r/sailings/s", "k", `{"seats":5}`)
+	direct(g, "PUT", "r/sailings/s", "k", `{`)
+	w := httptest.NewRecorder()
+	g.Metrics().ServeHTTP(w, httptest.NewRequest("GET", "/metrics", nil))
+	for _, want := range []string{
+		`mayfly_gateway_requests_total{op="open",status="201"} 1`,
+		`mayfly_gateway_requests_total{op="open",status="400"} 1`,
+		`mayfly_gateway_request_duration_seconds_count{kind="write"} 1`,
+	} {
+		if !strings.Contains(w.Body.String(), want) {
+			t.Errorf("no %s", want)
+		}
+	}
+}
