@@ -1,0 +1,217 @@
+// Package client books seats through Ferrybook's gateways.
+//
+// It gives every write an idempotency key, and repeats a call with that key, on
+// one gateway after another, until the answer is decided. So a call ends in one
+// of three ways:
+//
+//   - no error: it took effect, once;
+//   - an [*UndecidedError]: time ran out, and a write may or may not take effect.
+//     Repeat it with [WithKey] to find out;
+//   - any other error: it did not take effect. A refusal is a [*Problem], and
+//     matches one of this package's Err values under [errors.Is].
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// tryTimeout is a little over the 10 s that a gateway waits at most.
+	tryTimeout = 12 * time.Second
+	firstPause = 20 * time.Millisecond
+	lastPause  = time.Second
+	maxAnswer  = 64 << 20
+)
+
+// Config says how to reach a cluster.
+type Config struct {
+	// Gateways lists URLs, such as "https://book.example.com". A bare host:port
+	// means plain HTTP.
+	Gateways []string
+	// Token is the cluster's MAYFLY_TOKEN, if it has one.
+	Token string
+	// Patience is how long one call is tried. The default is 30 seconds.
+	Patience time.Duration
+	// HTTP, if set, makes the requests.
+	HTTP *http.Client
+	// Retrying, if set, is told why a call is about to be tried again.
+	Retrying func(error)
+}
+
+// A Client is safe for concurrent use.
+type Client struct {
+	cfg Config
+	// current counts failures: calls stay with one gateway until it has one.
+	current atomic.Uint32
+}
+
+// New returns a client. It connects when it is first used.
+func New(cfg Config) (*Client, error) {
+	if len(cfg.Gateways) == 0 {
+		return nil, errors.New("no gateway is given")
+	}
+	var gateways []string
+	for _, g := range cfg.Gateways {
+		if !strings.Contains(g, "://") {
+			g = "http://" + g
+		}
+		if u, err := url.Parse(g); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("gateway %q is not an http or https URL", g)
+		}
+		gateways = append(gateways, strings.TrimSuffix(g, "/"))
+	}
+	cfg.Gateways, cfg.Patience = gateways, cmp.Or(cfg.Patience, 30*time.Second)
+	if cfg.HTTP == nil {
+		cfg.HTTP = &http.Client{Transport: &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+			ForceAttemptHTTP2:   true,
+			MaxIdleConnsPerHost: 1024,
+			IdleConnTimeout:     90 * time.Second,
+		}}
+	}
+	c := &Client{cfg: cfg}
+	c.current.Store(rand.Uint32()) // so that clients spread over the gateways
+	return c, nil
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.cfg.HTTP.CloseIdleConnections() }
+
+// A request is the same bytes on every try.
+type request struct {
+	method, path string
+	key          string // of a write
+	body         []byte
+	// doubtful is set once a try may have reached a route without an answer.
+	doubtful bool
+}
+
+// do tries r until it is decided, and decodes a success into a T.
+func do[T any](ctx context.Context, c *Client, r request) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.cfg.Patience)
+	defer cancel()
+	var (
+		none T
+		last error // the latest failure that was not ctx's doing
+	)
+	for pause := firstPause; ; pause = min(2*pause, lastPause) {
+		var answer T
+		gateway := c.current.Load()
+		err := c.try(ctx, c.cfg.Gateways[gateway%uint32(len(c.cfg.Gateways))], &r, &answer)
+		p, _ := errors.AsType[*Problem](err)
+		switch {
+		case err == nil:
+			return answer, nil
+		case p != nil && p.settles():
+			return none, p
+		case p != nil && !p.passing(), untrusted(err):
+			return none, r.failure(err)
+		case ctx.Err() == nil:
+			last = err
+			c.current.CompareAndSwap(gateway, gateway+1)
+			if c.cfg.Retrying != nil {
+				c.cfg.Retrying(err)
+			}
+		}
+		wait := pause
+		if p != nil {
+			wait = max(wait, p.retryAfter)
+		}
+		select {
+		case <-time.After(wait + rand.N(wait/2)):
+		case <-ctx.Done():
+			if last == nil {
+				return none, r.failure(ctx.Err())
+			}
+			return none, r.failure(fmt.Errorf("%w, after: %w", ctx.Err(), last))
+		}
+	}
+}
+
+// failure returns the error for a call that ends without its route's decision.
+// Even a plain refusal, such as a 401, says nothing about an earlier try.
+func (r *request) failure(err error) error {
+	if r.key != "" && r.doubtful {
+		return &UndecidedError{Key: r.key, Err: err}
+	}
+	return err
+}
+
+func (c *Client) try(ctx context.Context, gateway string, r *request, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+	defer cancel()
+	// net/http itself repeats a request whose connection broke, so one try can
+	// be several sendings, and one that ends in a failed dial can have been sent.
+	var sendings atomic.Int32
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { sendings.Add(1) }})
+	req, err := http.NewRequestWithContext(ctx, r.method, gateway+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return err
+	}
+	if r.key != "" {
+		req.Header.Set("Idempotency-Key", r.key)
+	}
+	if r.body != nil {
+		req.Header.Set("Content-Type", "application/json")
+	}
+	if c.cfg.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	}
+	resp, err := c.cfg.HTTP.Do(req)
+	if err != nil {
+		r.doubtful = r.doubtful || sendings.Load() > 0 || !failedToConnect(err)
+		return err
+	}
+	defer resp.Body.Close()
+	err = decode(resp, answer)
+	if p, ok := errors.AsType[*Problem](err); !ok || p.passing() || sendings.Load() > 1 {
+		r.doubtful = true
+	}
+	return err
+}
+
+func failedToConnect(err error) bool {
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op == "dial" || untrusted(err)
+}
+
+func untrusted(err error) bool {
+	_, ok := errors.AsType[*tls.CertificateVerificationError](err)
+	return ok
+}
+
+func decode(resp *http.Response, answer any) error {
+	data, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+	if err != nil {
+		return err
+	}
+	if resp.StatusCode/100 == 2 {
+		return json.Unmarshal(data, answer)
+	}
+	p := &Problem{}
+	if json.Unmarshal(data, p) != nil || p.Code == "" { // a proxy's answer, perhaps
+		*p = Problem{Detail: http.StatusText(resp.StatusCode)}
+	}
+	p.Status = resp.StatusCode
+	if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16); err == nil {
+		p.retryAfter = time.Duration(seconds) * time.Second
+	}
+	return p
+}

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// A Code names a kind of refusal. It is what to give [errors.Is].
+type Code string
+
+func (c Code) Error() string { return string(c) }
+
+// The refusals that a caller may want to tell apart.
+const (
+	ErrSailingExists  Code = "sailing_exists"
+	ErrNoSuchSailing  Code = "no_such_sailing"
+	ErrNoSuchBooking  Code = "no_such_booking"
+	ErrSeatTaken      Code = "seat_taken"
+	ErrNoSuchSeat     Code = "no_such_seat"
+	ErrSoldOut        Code = "sold_out"
+	ErrWrongState     Code = "wrong_state" // see Problem.State
+	ErrHoldsLive      Code = "holds_live"
+	ErrSailingRetired Code = "sailing_retired"
+	ErrKeyReused      Code = "key_reused"
+	ErrLogTrimmed     Code = "log_trimmed" // see Problem.First
+	ErrNoSuchRoute    Code = "no_such_route"
+	ErrBadRequest     Code = "bad_request"
+	ErrUnauthorized   Code = "unauthorized"
+)
+
+// A Problem is a refusal.
+type Problem struct {
+	Status int    `json:"status"`
+	Code   Code   `json:"code"`
+	Detail string `json:"detail"`
+	// Index and At are set if the route decided the refusal.
+	Index uint64 `json:"index,omitempty"`
+	At    Time   `json:"at,omitempty"`
+	State State  `json:"state,omitempty"` // with ErrWrongState: the booking's
+	First uint64 `json:"first,omitempty"` // with ErrLogTrimmed: where the log now starts
+
+	retryAfter time.Duration
+}
+
+func (p *Problem) Error() string {
+	if p.Code == "" {
+		return fmt.Sprintf("%d %s", p.Status, p.Detail)
+	}
+	return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Code)
+}
+
+// Is reports whether target is the problem's Code.
+func (p *Problem) Is(target error) bool { return target == p.Code }
+
+// passing reports whether another try may get another answer.
+func (p *Problem) passing() bool { return p.Status == http.StatusTooManyRequests || p.Status >= 500 }
+
+// settles reports whether the problem is the answer to every try with its key.
+func (p *Problem) settles() bool { return !p.passing() && p.Index > 0 || p.Code == ErrKeyReused }
+
+// An UndecidedError means that a write may or may not take effect. Repeating it
+// [WithKey] is safe, however much later, and gets its one answer.
+//
+// If Err is [ErrSailingRetired], only the route's log can tell: look for Key.
+type UndecidedError struct {
+	Key string
+	Err error
+}
+
+func (e *UndecidedError) Error() string {
+	return fmt.Sprintf("the write with key %s may or may not take effect: %v", e.Key, e.Err)
+}
+
+func (e *UndecidedError) Unwrap() error { return e.Err }

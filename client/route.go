@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"net/url"
+	"time"
+)
+
+// A Route is a handle on one route: its sailings and its log.
+type Route struct {
+	client *Client
+	path   string
+}
+
+// Route returns a handle on a route.
+func (c *Client) Route(name string) Route { return Route{c, "/v1/routes/" + url.PathEscape(name)} }
+
+// Sailing returns a handle on one of the route's sailings.
+func (r Route) Sailing(name string) Sailing {
+	return Sailing{r.client, r.path + "/sailings/" + url.PathEscape(name)}
+}
+
+// A Listing describes a sailing.
+type Listing struct {
+	Name     string `json:"sailing"`
+	Seats    int    `json:"seats"`
+	OpenedAt Time   `json:"opened_at"`
+}
+
+// Sailings yields the sailings that are not retired, in order of name, from a
+// name on ("" for all). An error is the last thing yielded.
+func (r Route) Sailings(ctx context.Context, from string) iter.Seq2[Listing, error] {
+	type page struct {
+		Sailings []Listing `json:"sailings"`
+		Next     string    `json:"next"`
+	}
+	return func(yield func(Listing, error) bool) {
+		for next := from; ; {
+			p, err := read[page](ctx, r.client, r.path+"/sailings?from="+url.QueryEscape(next))
+			if !yieldAll(yield, p.Sailings, err) || p.Next == "" {
+				return
+			}
+			next = p.Next
+		}
+	}
+}
+
+// An Entry is one decided write.
+type Entry struct {
+	Place
+	Op      string          `json:"op"`
+	Sailing string          `json:"sailing"`
+	Key     string          `json:"key"`
+	Body    json.RawMessage `json:"body,omitempty"` // the request's arguments
+	Status  int             `json:"status"`
+	Code    Code            `json:"code,omitempty"`    // of a refusal
+	Booking string          `json:"booking,omitempty"` // the one named or created
+	Seats   []int           `json:"seats,omitempty"`   // that booking's
+}
+
+// Log yields the route's decided writes, refusals too, in order from an index to
+// the log's end. An error is the last thing yielded.
+func (r Route) Log(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
+	return r.entries(ctx, from, 0)
+}
+
+// Follow is Log, but waits at the log's end for more, until ctx is done or the
+// route has been out of reach for the client's Patience.
+func (r Route) Follow(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
+	return r.entries(ctx, from, max(min(5*time.Second, r.client.cfg.Patience/2), time.Millisecond))
+}
+
+func (r Route) entries(ctx context.Context, from uint64, wait time.Duration) iter.Seq2[Entry, error] {
+	type page struct {
+		Entries []Entry `json:"entries"`
+		Next    uint64  `json:"next"`
+	}
+	return func(yield func(Entry, error) bool) {
+		for next := from; ; {
+			p, err := read[page](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=5000&wait_ms=%d", r.path, next, wait.Milliseconds()))
+			if !yieldAll(yield, p.Entries, err) || len(p.Entries) == 0 && wait == 0 {
+				return
+			}
+			next = p.Next
+		}
+	}
+}
+
+// yieldAll yields a page's items or its error, and reports whether to go on.
+func yieldAll[T any](yield func(T, error) bool, items []T, err error) bool {
+	if err != nil {
+		yield(*new(T), err)
+		return false
+	}
+	for _, item := range items {
+		if !yield(item, nil) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,176 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// A Time is in Unix milliseconds, by a route's log.
+type Time int64
+
+// Time converts t.
+func (t Time) Time() time.Time { return time.UnixMilli(int64(t)) }
+
+// A Place is a write's own place in its route's log, or the last entry that a
+// read reflects.
+type Place struct {
+	Index uint64 `json:"index"`
+	At    Time   `json:"at"`
+}
+
+// A State is where a booking is in its life.
+type State string
+
+// Held and sold bookings occupy their seats.
+const (
+	Held     State = "held"
+	Sold     State = "sold"
+	Released State = "released"
+	Refunded State = "refunded"
+	Expired  State = "expired"
+)
+
+// A Booking is one hold and what has become of it.
+type Booking struct {
+	Place
+	Name      string `json:"booking"`
+	State     State  `json:"state"`
+	Seats     []int  `json:"seats"`
+	Customer  string `json:"customer"`
+	Details   string `json:"details"`
+	ExpiresAt Time   `json:"expires_at"`
+}
+
+// A SeatMap says which seats are taken.
+type SeatMap struct {
+	Place
+	Seats int    `json:"seats"`
+	Free  int    `json:"free"`
+	Map   string `json:"map"` // byte i is seat i+1: '.' free, 'H' held, 'S' sold
+}
+
+// A Hold asks for Seats, or for the Count lowest-numbered free ones.
+type Hold struct {
+	Seats    []int         `json:"seats,omitempty"`
+	Count    int           `json:"count,omitempty"`
+	Customer string        `json:"customer"`
+	Details  string        `json:"details,omitempty"`
+	TTL      time.Duration `json:"-"` // zero means ten minutes
+}
+
+type lasting struct {
+	Milliseconds *int64 `json:"ttl_ms,omitempty"`
+}
+
+func lastingFor(ttl time.Duration) lasting {
+	if ttl == 0 {
+		return lasting{}
+	}
+	return lasting{new(ttl.Milliseconds())}
+}
+
+// An Option changes one write.
+type Option func(*request)
+
+// WithKey gives a write its idempotency key, in place of a random one: 1 to 64
+// visible ASCII characters, unique within the sailing. A key that follows from
+// the order number makes a write safe to repeat even after the caller crashes.
+func WithKey(key string) Option { return func(r *request) { r.key = key } }
+
+// A Sailing is a handle on one sailing, which need not exist yet.
+type Sailing struct {
+	client *Client
+	path   string
+}
+
+// Open creates the sailing, with free seats numbered from 1.
+func (s Sailing) Open(ctx context.Context, seats int, options ...Option) (Place, error) {
+	return write[Place](ctx, s, http.MethodPut, "", map[string]int{"seats": seats}, options)
+}
+
+// Hold takes all of the seats or none, until the hold is sold, is released or
+// expires.
+func (s Sailing) Hold(ctx context.Context, h Hold, options ...Option) (Booking, error) {
+	if !utf8.ValidString(h.Customer) || !utf8.ValidString(h.Details) {
+		return Booking{}, invalid("customer and details must be UTF-8")
+	}
+	body := struct {
+		Hold
+		lasting
+	}{h, lastingFor(h.TTL)}
+	return write[Booking](ctx, s, http.MethodPost, "/bookings", body, options)
+}
+
+// Extend makes a hold last at least ttl from now. Zero means ten minutes.
+func (s Sailing) Extend(ctx context.Context, booking string, ttl time.Duration, options ...Option) (Booking, error) {
+	return write[Booking](ctx, s, http.MethodPost, bookingPath(booking)+"/extend", lastingFor(ttl), options)
+}
+
+// Sell turns a held booking into a sold one.
+func (s Sailing) Sell(ctx context.Context, booking string, options ...Option) (Booking, error) {
+	return write[Booking](ctx, s, http.MethodPost, bookingPath(booking)+"/sell", nil, options)
+}
+
+// Release frees a held booking's seats.
+func (s Sailing) Release(ctx context.Context, booking string, options ...Option) (Booking, error) {
+	return write[Booking](ctx, s, http.MethodPost, bookingPath(booking)+"/release", nil, options)
+}
+
+// Refund frees a sold booking's seats.
+func (s Sailing) Refund(ctx context.Context, booking string, options ...Option) (Booking, error) {
+	return write[Booking](ctx, s, http.MethodPost, bookingPath(booking)+"/refund", nil, options)
+}
+
+// Retire drops the sailing for good. A retired sailing forgets its keys, this
+// one's too, so if the first answer is lost Retire returns the zero Place.
+func (s Sailing) Retire(ctx context.Context, options ...Option) (Place, error) {
+	place, err := write[Place](ctx, s, http.MethodDelete, "", nil, options)
+	if _, retried := errors.AsType[*UndecidedError](err); retried && errors.Is(err, ErrSailingRetired) {
+		return Place{}, nil
+	}
+	return place, err
+}
+
+// Seats reads the seat map.
+func (s Sailing) Seats(ctx context.Context) (SeatMap, error) {
+	return read[SeatMap](ctx, s.client, s.path)
+}
+
+// Booking reads a booking.
+func (s Sailing) Booking(ctx context.Context, name string) (Booking, error) {
+	return read[Booking](ctx, s.client, s.path+bookingPath(name))
+}
+
+func bookingPath(name string) string { return "/bookings/" + url.PathEscape(name) }
+
+func read[T any](ctx context.Context, c *Client, path string) (T, error) {
+	return do[T](ctx, c, request{method: http.MethodGet, path: path})
+}
+
+func write[T any](ctx context.Context, s Sailing, method, path string, body any, options []Option) (answer T, err error) {
+	r := request{method: method, path: s.path + path, key: rand.Text()}
+	for _, option := range options {
+		option(&r)
+	}
+	if r.key == "" || strings.ContainsFunc(r.key, func(c rune) bool { return c < '!' || c > '~' }) {
+		return answer, invalid("a key is 1 to 64 visible ASCII characters")
+	}
+	if body != nil {
+		if r.body, err = json.Marshal(body); err != nil {
+			return answer, err
+		}
+	}
+	return do[T](ctx, s.client, r)
+}
+
+// invalid refuses what HTTP or JSON could not carry to a gateway unchanged.
+func invalid(detail string) error {
+	return &Problem{Status: http.StatusBadRequest, Code: ErrBadRequest, Detail: detail}
+}
