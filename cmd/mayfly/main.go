@@ -40,6 +40,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(upCommand(), statusCommand(), secretCommand(), serveCommand())
 
 	// Booking seats.
+	root.AddCommand(bookingCommands()...)
 
 	// Loading and testing.
 
