@@ -46,10 +46,15 @@ type crew struct {
 	byNumber map[group.Number]*member
 	sizes    [group.MaxNodes + 1]bool // of the members
 	slots    [group.MaxNodes]slot
+	// Crews that start together, at first or after a storm, must not retire in
+	// step. So a stopgap's life is cut by this share of the time between two
+	// retirements. Multiples of the golden ratio spread the crews evenly.
+	phase float64
 }
 
 func newCrew(id group.Crew, b *beat) *crew {
-	c := &crew{id: id, beat: b, byNumber: map[group.Number]*member{}}
+	_, turn := math.Modf(float64(id) * math.Phi)
+	c := &crew{id: id, beat: b, phase: 0.75 * turn, byNumber: map[group.Number]*member{}}
 	for i := range c.slots {
 		c.slots[i] = slot{Slot: group.Slot{Crew: id, Node: group.Node(i + 1)}, crew: c, launched: -time.Hour}
 	}
@@ -125,7 +130,10 @@ func (k *Keeper) fill(c *crew, next *[group.MaxNodes]want, a *agenda) {
 			}
 		}
 	}
-	deserted := !slices.ContainsFunc(c.slots[:], func(s slot) bool { return s.staff > 0 })
+	deserted := true
+	for i := range c.slots {
+		deserted = deserted && c.slots[i].staff == 0
+	}
 	for i := range c.slots {
 		s := &c.slots[i]
 		if s.size == 0 || s.staff > 0 || s.launch != nil || !k.vacant(s, needed[i] || deserted, a) || !a.reached(s.notBefore) {
@@ -163,7 +171,7 @@ func (k *Keeper) vacant(s *slot, hurry bool, a *agenda) bool {
 // nodes out for a moment, so they take turns: retirements one at a time, and
 // mendings, which a new group is waiting for, two.
 func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
-	k.plan(c)
+	retires := k.plan(c)
 	due := make([]*slot, 0, group.MaxNodes)
 	busy := 0
 	for i := range c.slots {
@@ -176,7 +184,7 @@ func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
 			if a.reached(max(s.lacksSince+coalesce, s.launched+time.Second)) {
 				due = append(due, s)
 			}
-		case a.reached(s.holder.retires):
+		case a.reached(retires[i]):
 			due = append(due, s)
 		}
 	}
@@ -205,48 +213,34 @@ func (k *Keeper) lead(s *slot) time.Duration {
 	return 3*k.opt.ColdStart + handover + time.Duration(s.size)*handoverNode
 }
 
-// plan gives each new holder its time to retire, and brings older ones' forward
-// until the crew's are evenly spaced. A successor is born when its predecessor
-// retires, so once spaced they stay so at no cost, and there is always a young
-// follower for a retiring leader to hand over to.
-func (k *Keeper) plan(c *crew) {
-	holders := make([]*worker, 0, group.MaxNodes)
-	slots, fresh := 0, false
-	for i := range c.slots {
-		if c.slots[i].size > 0 {
-			slots++
-		}
-		if w := c.slots[i].holder; w != nil {
-			holders = append(holders, w)
-			fresh = fresh || w.retires == 0
-		}
+// plan returns when each slot's holder should retire: as late as is safe, except
+// that older ones go early until the crew's retirements are evenly spaced. A
+// successor is born when its predecessor retires, so once spaced they stay so at
+// no cost, and there is always a young follower for a leader to hand over to.
+func (k *Keeper) plan(c *crew) (retires [group.MaxNodes]time.Duration) {
+	slots := 0
+	for slots < len(c.slots) && c.slots[slots].size > 0 {
+		slots++
 	}
-	if !fresh {
-		return
-	}
-	var step time.Duration
-	for _, w := range holders {
+	held, step := make([]int, 0, group.MaxNodes), never
+	for i := range slots {
+		w := c.slots[i].holder
+		if w == nil {
+			continue
+		}
 		lifetime := w.Age + w.Life
 		lead := min(k.lead(w.slot), lifetime*2/5)
 		share := (lifetime - lead) / time.Duration(slots)
-		if step == 0 || share < step {
-			step = share
-		}
-		if w.retires != 0 {
-			continue
-		}
-		w.retires = w.deadline - lead
+		held, step, retires[i] = append(held, i), min(step, share), w.deadline-lead
 		if w.stopgap {
-			// Crews that start together, at first or after a storm, must not stay
-			// in step. Multiples of the golden ratio spread them evenly.
-			_, phase := math.Modf(float64(c.id) * math.Phi)
-			w.retires -= time.Duration(0.75 * phase * float64(share))
+			retires[i] -= time.Duration(c.phase * float64(share))
 		}
 	}
 	// A little slack keeps the scatter of cold starts from costing life each time.
 	step -= step / 16
-	slices.SortStableFunc(holders, func(x, y *worker) int { return cmp.Compare(y.retires, x.retires) })
-	for i := 1; i < len(holders); i++ {
-		holders[i].retires = min(holders[i].retires, holders[i-1].retires-step)
+	slices.SortStableFunc(held, func(x, y int) int { return cmp.Compare(retires[y], retires[x]) })
+	for i := 1; i < len(held); i++ {
+		retires[held[i]] = min(retires[held[i]], retires[held[i-1]]-step)
 	}
+	return retires
 }

@@ -1,8 +1,6 @@
 package keeper
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
@@ -135,6 +133,7 @@ func (k *Keeper) Summary() Summary {
 			s.FailingLaunchers++
 		}
 	}
+	followers := 0 // most nodes are, and this spares them a lookup each
 	for _, c := range k.crews {
 		for i := range c.slots {
 			s.Workers += c.slots[i].staff
@@ -151,10 +150,15 @@ func (k *Keeper) Summary() Summary {
 				s.Serving++
 			}
 			for i := range m.Size() {
-				s.Nodes[m.nodes[i].role()]++
+				if role := m.nodes[i].role(); role == mail.Follower {
+					followers++
+				} else {
+					s.Nodes[role]++
+				}
 			}
 		}
 	}
+	s.Nodes[mail.Follower] = followers
 	return s
 }
 
@@ -187,24 +191,26 @@ func (m *member) lead() (term uint64, leader group.Node, serving bool) {
 // them if name is empty, or else the one with that name.
 func (k *Keeper) View(name string) View {
 	v := View{Summary: k.Summary(), Groups: []GroupView{}, Workers: []WorkerView{}}
+	if name == "" {
+		v.Groups, v.Workers = make([]GroupView, 0, v.Summary.Groups+1), make([]WorkerView, 0, v.Summary.Workers)
+	}
 	now := k.loop.Now()
-	for _, c := range k.crews {
-		before := len(v.Groups)
-		for _, m := range c.members {
-			if name == "" || name == m.Name {
-				v.Groups = append(v.Groups, m.view(now))
-			}
+	var last *crew // a crew's groups come together
+	for _, g := range k.groups {
+		c := k.crews[g.Crew]
+		if c == nil || name != "" && name != g.Name {
+			continue
 		}
-		for i := 0; i < len(c.slots) && len(v.Groups) > before; i++ {
+		v.Groups = append(v.Groups, c.byNumber[g.Number].view(now))
+		for i := 0; i < len(c.slots) && c != last; i++ {
 			for _, w := range c.slots[i].workers {
 				if w.state != ended && w.deadline > now {
 					v.Workers = append(v.Workers, w.view(now))
 				}
 			}
 		}
+		last = c
 	}
-	slices.SortFunc(v.Groups, func(a, b GroupView) int { return cmp.Compare(a.Number, b.Number) })
-	slices.SortFunc(v.Workers, func(a, b WorkerView) int { return cmp.Compare(a.Name, b.Name) })
 	return v
 }
 

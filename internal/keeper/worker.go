@@ -33,10 +33,10 @@ type worker struct {
 	forgotten  time.Duration // when the keeper will forget it, unless it is alive
 	rollCall   rollCall
 	suspect    bool // its launcher does not answer
+	missed     bool // it has been silent, and may be a zombie
 
-	has, runs int           // nodes; see slot.settle
-	retires   time.Duration // when its successor is due; 0 until that is planned
-	stopgap   bool          // this keeper launched it into a vacancy
+	has, runs int  // nodes; see slot.settle
+	stopgap   bool // this keeper launched it into a vacancy
 }
 
 type workerState uint8
@@ -78,7 +78,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 		s.vouched, s.rollCall = false, rollCall{}
 	}
 	if w == s.holder && w.Age > infancy {
-		s.failures, s.notBefore = 0, 0
+		s.failures, s.notBefore, w.missed = 0, 0, false
 	}
 	if had > 0 && s.staff == 0 && w.Age < infancy {
 		s.fail(now)
@@ -112,7 +112,7 @@ func (k *Keeper) heardExit(s *slot, e *mail.Exit) {
 	if w.state == ended {
 		return
 	}
-	if w.state == silent && e.Clean {
+	if w.missed && e.Clean {
 		k.totals.Zombies++
 		k.opt.Log.Info("a silent worker woke, found itself fenced and left", "slot", s.Slot, "worker", w.Worker)
 	}
@@ -180,6 +180,7 @@ func (k *Keeper) bury(w *worker, state workerState) {
 	now := k.loop.Now()
 	w.state, w.forgotten = state, now+mourning
 	if state == silent {
+		w.missed = true
 		w.forgotten = max(now, min(w.deadline, now+time.Hour)) + mourning
 	} else {
 		w.leaveSite()

@@ -1,0 +1,203 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/google/btree"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+)
+
+// A direct is a courier that runs the Machine itself, and the Tx that it uses.
+type direct struct {
+	state.Tx
+	mu     sync.Mutex
+	keys   *btree.BTreeG[string]
+	values map[string][]byte
+	reads  int
+	held   chan struct{} // if set, answers to reads wait for it
+	err    error
+}
+
+func newDirect() *direct {
+	return &direct{keys: btree.NewOrderedG[string](16), values: map[string][]byte{}}
+}
+
+func (d *direct) Get(key string) ([]byte, bool) { v, ok := d.values[key]; return v, ok }
+func (d *direct) Put(key string, v []byte)      { d.keys.ReplaceOrInsert(key); d.values[key] = v }
+
+func (d *direct) Scan(from string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		d.keys.AscendGreaterOrEqual(from, func(key string) bool { return yield(key, d.values[key]) })
+	}
+}
+
+func (d *direct) Do(_ context.Context, _ group.Group, r mail.Request) (state.Outcome, error) {
+	d.mu.Lock()
+	o := state.Outcome{Status: state.Decided}
+	if r.Verb == mail.Write {
+		o.Answer = Machine{}.Apply(d, r.Body)
+	} else {
+		o.Answer = Machine{}.Query(d, r.Body)
+		d.reads++
+	}
+	held, err := d.held, d.err
+	d.mu.Unlock()
+	if held != nil {
+		<-held
+	}
+	if len(r.Body) > state.MaxBody || len(o.Answer) > state.MaxAnswer {
+		err = errors.New("too large")
+	}
+	return o, err
+}
+
+func names(format string, n int) (list []string) {
+	for i := range n {
+		list = append(list, fmt.Sprintf(format, i+1))
+	}
+	return list
+}
+
+func create(t *testing.T, c *Client, names []string, replicas int) []group.Group {
+	t.Helper()
+	if err := c.Create(t.Context(), names, replicas); err != nil {
+		t.Fatal(err)
+	}
+	groups, err := c.List(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return groups
+}
+
+func TestEntriesNeverChange(t *testing.T) {
+	d := newDirect()
+	first := create(t, NewClient(d, Config{ShardHosts: names("host-%d", 5)}), []string{"a", "b", "a"}, 3)
+	again := create(t, NewClient(d, Config{ShardHosts: names("host-%d", 9)}), []string{"c", "b"}, 5)
+	if len(first) != 2 || len(again) != 3 || !reflect.DeepEqual(first, again[:2]) || again[2].Number != 3 || again[2].Size() != 5 {
+		t.Errorf("first %v, then %v", first, again)
+	}
+}
+
+func TestLongestNamesFitInCommandsAndPages(t *testing.T) {
+	c := NewClient(newDirect(), Config{ShardHosts: names("host-%d", 300)})
+	if groups := create(t, c, names("%064d", 2*pageSize), 5); len(groups) != 2*pageSize {
+		t.Errorf("%d groups", len(groups))
+	}
+}
+
+func TestPlacement(t *testing.T) {
+	for _, c := range []struct{ hosts, each, mostOnAHost, leastSets int }{
+		{1, 5, 5, 1}, {1, 8, 5, 50}, {3, 4, 2, 200}, {5, 2, 1, 30}, {20, 2, 1, 1900},
+	} {
+		hosts := slices.Repeat(names("host-%d", c.hosts), c.each)
+		load, sets := make([]int, len(hosts)), map[string]bool{}
+		for _, g := range create(t, NewClient(newDirect(), Config{ShardHosts: hosts}), names("route-%d", 2000), 5) {
+			set, onHost := slices.Sorted(slices.Values(g.Shards)), map[string]int{}
+			sets[fmt.Sprint(set)] = true
+			for _, s := range g.Shards {
+				load[s]++
+				if onHost[hosts[s]]++; onHost[hosts[s]] > c.mostOnAHost || len(slices.Compact(set)) != 5 {
+					t.Fatalf("%v: %v", c, g)
+				}
+			}
+		}
+		if spread := slices.Max(load) - slices.Min(load); spread > 2 || len(sets) < c.leastSets {
+			t.Errorf("%v: load %v, %d sets", c, load, len(sets))
+		}
+		t.Logf("%v: %d to %d nodes a shard, %d sets of five", c, slices.Min(load), slices.Max(load), len(sets))
+	}
+}
+
+func TestCrewsShareShardsAndSplitTheBusiest(t *testing.T) {
+	c := NewClient(newDirect(), Config{NodesPerWorker: 100, ShardHosts: names("host-%d", 10)})
+	create(t, c, []string{"lone"}, 1)
+	groups := create(t, c, names("route-%d", 950), 5)
+	for i, name := range names("route-%d", 20) {
+		if g, err := c.Lookup(t.Context(), name); err != nil || g.Crew != group.Crew(i%10+1) {
+			t.Errorf("%s: %v, %v", name, g, err)
+		}
+	}
+	for i, g := range groups[1:] {
+		if before := groups[i]; before.Crew == g.Crew && !slices.Equal(before.Shards, g.Shards[:before.Size()]) {
+			t.Errorf("%v and %v", before, g)
+		}
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	c := NewClient(newDirect(), Config{ShardHosts: names("host-%d", 3)})
+	for name, replicas := range map[string]int{"": 1, "a/b": 1, group.Catalog.Name: 1, strings.Repeat("x", 65): 1, "even": 2, "many": 5} {
+		if err := c.Create(t.Context(), []string{"fine", name}, replicas); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%q with %d: %v", name, replicas, err)
+		}
+	}
+	if _, err := c.Lookup(t.Context(), "fine"); !errors.Is(err, ErrNotFound) {
+		t.Errorf("after the refusals: %v", err)
+	}
+}
+
+func TestSilenceIsNotAbsence(t *testing.T) {
+	d := newDirect()
+	c := NewClient(d, Config{ShardHosts: names("host-%d", 5)})
+	create(t, c, []string{"known"}, 5)
+	d.err = errors.New("no answer")
+	if _, err := c.Lookup(t.Context(), "other"); !errors.Is(err, d.err) {
+		t.Errorf("an unknown name: %v", err)
+	}
+	if _, err := c.Lookup(t.Context(), "known"); err != nil {
+		t.Errorf("a known name: %v", err)
+	}
+}
+
+// A read was answered before a group was made, and the answer is still on its
+// way. Lookups that begin now must not settle for it, but may share the next.
+func TestMissesShareOnlyAFreshRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDirect()
+		d.held = make(chan struct{})
+		c := NewClient(d, Config{})
+		go c.List(t.Context())
+		synctest.Wait()
+		Machine{}.Apply(d, creation{replicas: 1, nodesPerWorker: 1, hosts: []int{0}, names: []string{"new"}}.encode())
+		var lookups sync.WaitGroup
+		for range 100 {
+			lookups.Go(func() {
+				if _, err := c.Lookup(t.Context(), "new"); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		synctest.Wait()
+		close(d.held)
+		if lookups.Wait(); d.reads != 2 {
+			t.Errorf("%d reads", d.reads)
+		}
+	})
+}
+
+func FuzzMachine(f *testing.F) {
+	seed := creation{replicas: 3, nodesPerWorker: 2, hosts: []int{0, 1, 1, 2}, names: []string{"a", "b", "c"}}.encode()
+	f.Add(seed, head{last: 1, crew: 1, shards: []int{9}, load: []int{1}}.encode())
+	f.Add(encodeEntry(group.Group{Name: "a", Number: 1, Shards: []int{3}}), []byte{})
+	f.Fuzz(func(t *testing.T, input, stored []byte) {
+		d := newDirect()
+		d.Put(keyHead, stored)
+		Machine{}.Apply(d, input)
+		Machine{}.Apply(d, seed)
+		Machine{}.Query(d, input)
+		decodePage(input, 1)
+	})
+}
