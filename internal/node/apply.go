@@ -75,6 +75,9 @@ func (a *applier) apply() {
 		position := a.state.Position() + 1
 		entry := a.log.Entry(position)
 		batch, waiting := a.batch(position)
+		if trace != nil {
+			trace.Committed(a.who(), position, entry.Term, entry.Data)
+		}
 		ok := a.state.Apply(entry.Term, batch, func(i int, o state.Outcome) {
 			if trace != nil {
 				trace.Decided(a.who(), position, i, batch.Commands[i], o)
@@ -87,9 +90,6 @@ func (a *applier) apply() {
 			a.reached("apply missed")
 			a.prefetch(position)
 			break
-		}
-		if trace != nil {
-			trace.Committed(a.who(), position, entry.Term, entry.Data)
 		}
 		if waiting != nil {
 			a.reign.applied(waiting)

@@ -11,7 +11,7 @@ import (
 type Trace interface {
 	// Led is told when an incarnation becomes the leader of a term.
 	Led(who Who, term uint64)
-	// Committed is told of each entry that a node applies.
+	// Committed is told of each entry, each time that a node tries to apply it.
 	Committed(who Who, position, term uint64, data []byte)
 	// Decided is told of each command that a node applies, with its outcome.
 	Decided(who Who, position uint64, i int, c state.Command, o state.Outcome)

@@ -197,3 +197,23 @@ func openManifest(it store.Item) (*manifest, error) {
 	}
 	return decodeManifest(plain)
 }
+
+// Keys returns the key of every piece that a snapshot needs, for whoever audits a
+// partition from outside. get returns the value under a key, or nil.
+func (r Root) Keys(get func(key []byte) []byte) ([][]byte, error) {
+	if r.Position == 0 {
+		return nil, nil
+	}
+	key := r.Manifest.pieceKey(0)
+	m, err := openManifest(store.Item{Key: key, Value: get(key)})
+	if err != nil {
+		return nil, err
+	}
+	keys := [][]byte{key}
+	for id := range m.tables() {
+		for n := range int(id.Pieces) {
+			keys = append(keys, id.pieceKey(n))
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+)
+
+// An operation is one thing that a client asks, through however many tries.
+type operation struct {
+	mail.Request
+	route   *route
+	booking ferry.Command
+	repeat  bool // of a write that was already answered
+
+	began, ended int64 // in the order of all calls and answers
+	beganAt      time.Duration
+	answered     bool
+	outcome      state.Outcome
+	then         func()
+}
+
+// A gateway runs the real courier. When it dies, its clients try another.
+type gateway struct {
+	*process
+	courier *courier.Courier
+	waiting []*operation
+}
+
+func (w *world) startGateway(i int, h *host) {
+	g := &gateway{process: w.spawn(fmt.Sprintf("gateway%d", i+1), h)}
+	w.gateways[i] = g
+	g.courier = courier.New(g.loop, g.process)
+	g.deliver = g.courier.Deliver
+	g.listen(g.courier.Address())
+	g.ended = func() {
+		w.after(0, func() {
+			w.startGateway(i, h)
+			for _, op := range g.waiting {
+				w.try(op, pick(w.dice, w.gateways...))
+			}
+		})
+	}
+}
+
+// begin starts an operation, and calls then once it is answered.
+func (w *world) begin(op *operation, g *gateway, then func()) {
+	w.ticket++
+	op.began, op.beganAt, op.then = w.ticket, w.now, then
+	op.route.operations = append(op.route.operations, op)
+	w.say(g.name, "asks %v", op)
+	w.try(op, g)
+}
+
+func (w *world) try(op *operation, g *gateway) {
+	if op.answered {
+		return
+	}
+	g.waiting = append(g.waiting, op)
+	g.post(func() {
+		g.courier.Do(op.route.Group, op.Request, func(o state.Outcome, err error) {
+			switch {
+			case g.dead || op.answered:
+			case err != nil:
+				w.reach("client: " + err.Error())
+				w.after(100*ms, func() { w.try(op, pick(w.dice, w.gateways...)) })
+			default:
+				w.ticket++
+				op.ended, op.answered, op.outcome = w.ticket, true, o
+				w.say(g.name, "%v is answered: %v", op, describeOutcome(op))
+				w.checkAnswer(op)
+				op.route.learn(op)
+				w.after(0, op.then)
+			}
+		})
+	})
+}
+
+// client books for as long as faults last, in bursts. It does not wait long for
+// an answer before it asks for something else, so a stuck call hides nothing.
+func (w *world) client() {
+	mean := float64(w.plan.stormy) * float64(w.plan.clients) / float64(w.plan.operations)
+	if w.chance(0.7) {
+		mean /= 50
+	} else {
+		mean *= 3
+	}
+	w.after(time.Duration(w.ExpFloat64()*mean), func() {
+		if w.now >= w.plan.calm+w.plan.stormy {
+			return
+		}
+		moved := false
+		moveOn := func() {
+			if !moved {
+				moved = true
+				w.client()
+			}
+		}
+		w.begin(w.invent(pick(w.dice, w.routes...)), pick(w.dice, w.gateways...), moveOn)
+		w.after(w.span(500*ms, 5*time.Second), moveOn)
+	})
+}
+
+// A market is what clients know of a route. They fight over few seats, so that
+// refusals are common and turn into successes when a hold ends.
+type market struct {
+	operations []*operation
+	sailings   []string // that are thought to be open
+	opened     int
+	bookings   []booking
+	writes     []*operation // that were answered
+}
+
+type booking struct{ sailing, name string }
+
+const seats = 6
+
+func (m *market) learn(op *operation) {
+	if op.Verb != mail.Write || op.repeat || op.outcome.Status != state.Decided {
+		return
+	}
+	m.writes = append(m.writes, op)
+	a, err := ferry.DecodeAnswer(op.booking, op.outcome.Index, op.outcome.At, op.outcome.Answer)
+	switch {
+	case err != nil || a.Code != ferry.OK:
+	case op.booking.Op == ferry.Hold:
+		m.bookings = append(m.bookings, booking{op.Scope, a.Booking.Name})
+	case op.booking.Op == ferry.Retire && len(m.sailings) > 0 && m.sailings[0] == op.Scope:
+		m.sailings = m.sailings[1:]
+	}
+}
+
+func (w *world) invent(r *route) *operation {
+	if len(r.sailings) == 0 || len(r.sailings) < 3 && w.chance(0.05) {
+		r.opened++
+		r.sailings = append(r.sailings, fmt.Sprintf("s%d", r.opened))
+		return r.operation(r.sailings[len(r.sailings)-1], ferry.Command{Op: ferry.Open, Capacity: seats})
+	}
+	sailing := pick(w.dice, r.sailings...)
+	known := booking{sailing, "none"}
+	if n := len(r.bookings); n > 0 {
+		known = r.bookings[n-int(w.spread(1, float64(n+1)))] // mostly a recent one
+	}
+	if w.chance(w.plan.readShare) {
+		switch w.IntN(10) {
+		case 0:
+			return r.operation(ferry.Directory, ferry.Command{Op: ferry.ListSailings, Count: 10})
+		case 1:
+			from := w.Uint64N(uint64(len(r.models)) + 1)
+			return &operation{route: r, Request: mail.Request{Verb: mail.History, From: from, Limit: 1 + w.IntN(50)}}
+		case 2, 3, 4:
+			return r.operation(known.sailing, ferry.Command{Op: ferry.ReadBooking, Booking: known.name})
+		}
+		return r.operation(sailing, ferry.Command{Op: ferry.ReadSeats})
+	}
+	ttl := w.span(100*ms, time.Minute).Milliseconds()
+	hold := ferry.Command{Op: ferry.Hold, Customer: "c", TTL: ttl, Details: strings.Repeat("x", w.IntN(w.plan.details+1))}
+	switch n := w.IntN(100); {
+	case n < 30:
+		hold.Seats = []int{1 + w.IntN(seats)}
+	case n < 40:
+		hold.Count = 1 + w.IntN(2)
+	case n < 77:
+		op := pick(w.dice, ferry.Sell, ferry.Release, ferry.Release, ferry.Refund, ferry.Refund, ferry.Extend)
+		return r.operation(known.sailing, ferry.Command{Op: op, Booking: known.name, TTL: ttl})
+	case n < 81:
+		return r.operation(r.sailings[0], ferry.Command{Op: ferry.Retire})
+	case len(r.writes) == 0:
+		hold.Count = 1
+	case n < 97:
+		return repeat(pick(w.dice, r.writes...))
+	default: // another command under a key that is taken
+		first := pick(w.dice, r.writes...)
+		hold.Count, hold.Customer = 1, "another"
+		op := r.operation(first.Scope, hold)
+		op.ID = first.ID
+		return op
+	}
+	return r.operation(sailing, hold)
+}
+
+func (r *route) operation(sailing string, c ferry.Command) *operation {
+	op := &operation{route: r, booking: c}
+	op.Verb, op.Scope, op.Body = mail.Read, sailing, c.Encode()
+	if c.Op.Writes() {
+		op.Verb, op.ID = mail.Write, fmt.Sprintf("k%d", len(r.operations))
+	}
+	return op
+}
+
+func repeat(op *operation) *operation {
+	return &operation{Request: op.Request, route: op.route, booking: op.booking, repeat: true}
+}

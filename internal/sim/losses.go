@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/wal"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// The strikes in this file destroy data. They use all that the contract allows:
+// at any time a minority of each group may have lost something and not yet
+// caught up, and as soon as one has caught up another may be hit.
+
+func (m *member) mayLose() bool {
+	lost := 0
+	for _, other := range m.route.members {
+		if other.lost || other == m {
+			lost++
+		}
+	}
+	return lost < m.route.Quorum()
+}
+
+// rollBack mostly loses the last few writes, which hold the promises that others
+// still rely on.
+func rollBack(w *world, t target) bool {
+	versions := t.member.shard.versions
+	if len(versions) < 2 {
+		return false
+	}
+	return w.restore(t.member.shard, versions[len(versions)-1-int(w.spread(1, float64(len(versions))))])
+}
+
+func wipe(w *world, t target) bool { return w.restore(t.member.shard, nil) }
+
+// restore restarts a shard from a backup, if every group can bear it.
+func (w *world) restore(s *shard, backup *version) bool {
+	var hit []*member
+	for _, r := range w.routes {
+		for _, m := range r.members {
+			if m.shard == s {
+				hit = append(hit, m)
+			}
+		}
+	}
+	if slices.ContainsFunc(hit, func(m *member) bool { return !m.mayLose() }) {
+		return false
+	}
+	s.restore(backup)
+	w.restart(s)
+	for _, m := range hit {
+		m.lost, m.head = true, wal.Head{}
+		clear(m.damaged)
+		if _, values := m.items(); len(values) > 0 {
+			m.head, _ = wal.DecodeHead(m.name, values[len(values)-1])
+		}
+	}
+	return true
+}
+
+func damageRecord(w *world, t target) bool {
+	_, values := t.member.items()
+	if len(values) > 0 && w.chance(0.4) {
+		values = values[len(values)-1:] // the head, which peers read too
+	}
+	return w.damage(t.member, values)
+}
+
+func damagePiece(w *world, t target) bool {
+	pieces, _ := t.member.items()
+	return w.damage(t.member, pieces)
+}
+
+// damage flips a bit of one item, cuts it short, or swaps in another's bytes.
+func (w *world) damage(m *member, among []store.Item) bool {
+	if len(among) == 0 || !m.mayLose() {
+		return false
+	}
+	it, other := &among[w.IntN(len(among))], pick(w.dice, among...)
+	if len(it.Value) == 0 || m.damaged[string(it.Key)] {
+		return false
+	}
+	switch value := bytes.Clone(it.Value); {
+	case w.chance(0.2):
+		it.Value = value[:w.IntN(len(value))]
+	case w.chance(0.2) && !bytes.Equal(value, other.Value):
+		it.Value = other.Value
+	default:
+		value[w.IntN(len(value))] ^= 1 << w.IntN(8)
+		it.Value = value
+	}
+	w.spoil(m, it.Key)
+	return true
+}
+
+func losePiece(w *world, t target) bool {
+	m := t.member
+	pieces, _ := m.items()
+	if len(pieces) == 0 || !m.mayLose() {
+		return false
+	}
+	i := w.IntN(len(pieces))
+	w.spoil(m, pieces[i].Key)
+	m.partition().items = slices.Delete(m.partition().items, i, i+1)
+	return true
+}
+
+func (w *world) spoil(m *member, key []byte) {
+	w.say(m.shard.host.name, "%s %s is spoiled", m, describeKey(key))
+	if m.damaged == nil {
+		m.damaged = map[string]bool{}
+	}
+	m.lost, m.damaged[string(key)] = true, true
+}
+
+// recovered notes what a write has mended.
+func (w *world) recovered(m *member, b store.Batch) {
+	if len(m.damaged) > 0 {
+		for _, it := range b.Puts {
+			delete(m.damaged, string(it.Key))
+		}
+		for _, key := range b.Deletes {
+			delete(m.damaged, string(key))
+		}
+	}
+	switch {
+	case m.damaged != nil && m.head.Abandoned():
+		m.lost = true // a node may act on damage that it saw before it was mended
+	case m.lost && len(m.damaged) == 0 && m.trusted():
+		m.lost = false
+		w.reach("a record that lost data catches up")
+	}
+}

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/state"
+)
+
+// A model is what a group should behave like: one machine, in one place, that
+// keeps everything in memory and never fails. It shares only the Machine with
+// the code under test. A model never changes; apply returns the next one.
+type model struct {
+	machine state.Machine
+	index   uint64
+	at      int64
+	decided int // how many commands the machine has answered
+	scopes  map[string]*scope
+}
+
+type scope struct {
+	keys    map[string][]byte
+	last    *decision
+	label   []byte
+	listed  bool
+	retired bool
+}
+
+type decision struct {
+	state.Decision
+	before *decision
+}
+
+// recall returns the first decision under a command's ID, or nil.
+func (m *model) recall(c state.Command) *state.Decision {
+	for d := m.scope(c.Scope).last; d != nil; d = d.before {
+		if d.ID == c.ID {
+			return &d.Decision
+		}
+	}
+	return nil
+}
+
+func (m *model) scope(name string) *scope {
+	if s := m.scopes[name]; s != nil {
+		return s
+	}
+	return &scope{}
+}
+
+// tick returns the model at a later index and time, with nothing else changed.
+func (m model) tick(index uint64, at int64) *model {
+	m.index, m.at = index, at
+	return &m
+}
+
+// apply carries out a command at the model's index and time.
+func (m *model) apply(c state.Command) (*model, state.Outcome) {
+	if m.scope(c.Scope).retired {
+		return m, state.Outcome{Status: state.Retired}
+	}
+	if d := m.recall(c); d != nil {
+		if !bytes.Equal(d.Body, c.Body) {
+			return m, state.Outcome{Status: state.Reused}
+		}
+		return m, state.Outcome{Status: state.Decided, Index: d.Index, At: d.At, Answer: d.Answer}
+	}
+	next, s := *m, *m.scope(c.Scope)
+	s.keys = maps.Collect(maps.All(s.keys))
+	next.scopes = maps.Collect(maps.All(m.scopes))
+	next.scopes[c.Scope] = &s
+	next.decided++
+	answer := m.machine.Apply(tx{&next, c.Scope, &s}, c.Body)
+	s.last = &decision{state.Decision{Index: m.index, At: m.at, Command: c, Answer: answer}, s.last}
+	return &next, state.Outcome{Status: state.Decided, Index: m.index, At: m.at, Answer: answer}
+}
+
+func (m *model) query(c state.Command) state.Outcome {
+	s := m.scope(c.Scope)
+	if s.retired {
+		return state.Outcome{Status: state.Retired}
+	}
+	return state.Outcome{Status: state.Decided, Index: m.index, At: m.at, Answer: m.machine.Query(tx{m, c.Scope, s}, c.Body)}
+}
+
+// same reports whether two outcomes tell a client the same thing.
+func same(a, b state.Outcome) bool {
+	return a.Status == b.Status &&
+		(a.Status != state.Decided || a.Index == b.Index && a.At == b.At && bytes.Equal(a.Answer, b.Answer))
+}
+
+// tx is the model's state.Tx.
+type tx struct {
+	m    *model
+	name string
+	s    *scope
+}
+
+func (t tx) Scope() string                { return t.name }
+func (t tx) Index() uint64                { return t.m.index }
+func (t tx) Now() int64                   { return t.m.at }
+func (t tx) Reached(at int64) bool        { return t.m.at >= at }
+func (t tx) Put(key string, value []byte) { t.s.keys[key] = value }
+func (t tx) Delete(key string)            { delete(t.s.keys, key) }
+func (t tx) List(label []byte)            { t.s.label, t.s.listed = label, true }
+func (t tx) Retire()                      { t.s.retired = true }
+
+func (t tx) Get(key string) ([]byte, bool) {
+	value, ok := t.s.keys[key]
+	return value, ok
+}
+
+func (t tx) Scan(from string) iter.Seq2[string, []byte] { return inOrder(t.s.keys, from) }
+
+func (t tx) Listed(from string) iter.Seq2[string, []byte] {
+	labels := map[string][]byte{}
+	for name, s := range t.m.scopes {
+		if s.listed && !s.retired {
+			labels[name] = s.label
+		}
+	}
+	return inOrder(labels, from)
+}
+
+func inOrder(m map[string][]byte, from string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for _, key := range slices.Sorted(maps.Keys(m)) {
+			if key >= from && !yield(key, m[key]) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cloud/delay"
+)
+
+// A plan is the character of one run. Each seed draws its own, and leaves most
+// kinds of fault out: a bug that needs three kinds is then not drowned by the
+// other thirty.
+type plan struct {
+	sizes          []int // of each group
+	nodesPerWorker int
+	keepers        int
+	scale          int // see snapshot.Config
+	retention      time.Duration
+
+	lifetime, coldStart time.Duration
+	storeDelay          delay.Latency
+	mailDelay           time.Duration
+	wakeUp              time.Duration // the longest that a process takes to notice an event
+
+	calm, stormy time.Duration // how long before the faults start, and how long they last
+	clients      int
+	operations   int // about how many the clients begin while faults last
+	readShare    float64
+	details      int // the most bytes that a booking carries
+
+	mishaps     [len(mishapNames)]float64 // the chance of each, whenever it could happen
+	strikes     []*strike                 // those that this run uses
+	strikeEvery time.Duration
+	temptations [moments]float64 // the chance of a strike at each such moment
+	budget      int              // of strikes at moments
+	wrongClocks uint8            // the node numbers whose workers' clocks may go wrong, as bits
+}
+
+func newPlan(d dice) plan {
+	p := plan{
+		sizes:          []int{pick(d, 5, 5, 5, 5, 3, 3, 3, 1)},
+		nodesPerWorker: 1,
+		keepers:        pick(d, 1, 1, 1, 2),
+		scale:          pick(d, 1, 64, 1024, 4096, 16384, 16384),
+		retention:      pick(d, time.Hour, time.Hour, 5*time.Second, time.Second),
+		lifetime:       pick(d, 10*time.Minute, 10*time.Minute, time.Minute, d.span(8*time.Second, 30*time.Second)),
+		coldStart:      d.span(10*ms, 300*ms),
+		storeDelay:     pick(d, delay.Latency{P50: 10 * ms, P99: 80 * ms}, delay.Latency{P50: ms, P99: 5 * ms}),
+		mailDelay:      d.span(ms/10, 20*ms),
+		wakeUp:         pick(d, 0, ms/10, 2*ms),
+		calm:           pick(d, 0, time.Second, 1500*ms),
+		stormy:         d.span(2*time.Second, 25*time.Second),
+		clients:        1 + d.IntN(6),
+		operations:     int(d.spread(20, 250)),
+		readShare:      pick(d, 0.1, 0.4, 0.4, 0.9),
+		details:        pick(d, 0, 40, 1024),
+		strikeEvery:    d.span(150*ms, 4*time.Second),
+		budget:         int(d.spread(2, 40)),
+	}
+	if d.chance(0.25) {
+		for range 1 + d.IntN(2) {
+			p.sizes = append(p.sizes, pick(d, p.sizes[0], p.sizes[0], 1, 3, 5))
+		}
+		p.nodesPerWorker = pick(d, 1, 2, 3, 3)
+	}
+	variety := pick(d, 0.1, 0.2, 0.35, 0.7)
+	for m := range p.mishaps {
+		if d.chance(variety) {
+			p.mishaps[m] = d.spread(0.003, 0.25)
+		}
+	}
+	for m := launchLost; m <= launchLate; m++ {
+		p.mishaps[m] = min(10*p.mishaps[m], 0.6) // launches are few
+	}
+	for len(p.strikes) == 0 {
+		for i := range strikes {
+			if d.chance(variety) {
+				for range 1 + d.IntN(3) {
+					p.strikes = append(p.strikes, &strikes[i])
+				}
+			}
+		}
+	}
+	for m := range p.temptations {
+		if d.chance(0.4) {
+			p.temptations[m] = d.spread(0.03, 1) * allure[m]
+		}
+	}
+	// Mostly a minority of the first group, so that logged time can be judged.
+	for _, n := range d.Perm(p.sizes[0])[:pick(d, p.sizes[0]/2, p.sizes[0]/2, p.sizes[0]/2, p.sizes[0])] {
+		p.wrongClocks |= 1 << (n + 1)
+	}
+	return p
+}
+
+func (p plan) String() string {
+	s := fmt.Sprintf("groups of %v, %d nodes a worker, %d keepers, scale %d, retention %v, lifetime %v, store %v, mail %v\nfaults from %v for %v:",
+		p.sizes, p.nodesPerWorker, p.keepers, p.scale, p.retention, p.lifetime.Round(ms), p.storeDelay, p.mailDelay.Round(ms/10),
+		p.calm, p.stormy.Round(ms))
+	for m, rate := range p.mishaps {
+		if rate > 0 {
+			s += fmt.Sprintf("\n  %s: %.1f%%", mishapNames[m], 100*rate)
+		}
+	}
+	for i, k := range p.strikes {
+		if i == 0 || k != p.strikes[i-1] {
+			s += "\n  " + k.name
+		}
+	}
+	return s
+}

@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// A letter is mail on its way.
+type letter struct {
+	from  *process
+	to    mailbox.Address
+	bytes []byte
+}
+
+// Send makes a process a mailbox.Sender.
+func (p *process) Send(to mailbox.Address, body []byte) {
+	l := letter{p, to, bytes.Clone(body)}
+	p.act(atSend, func() { p.w.carry(l) })
+}
+
+// carry is the mailbox service: it does all that its contract allows.
+func (w *world) carry(l letter) {
+	w.inspect(l)
+	if w.director != nil {
+		w.director.carry(l)
+		return
+	}
+	if w.befalls(mailLost) {
+		return
+	}
+	if w.befalls(mailGarbled) {
+		l.bytes[w.IntN(len(l.bytes))] ^= 1 << w.IntN(8)
+	}
+	if w.befalls(mailHeld) {
+		w.held[l.to.Name] = append(w.held[l.to.Name], l)
+		if w.chance(0.5) {
+			return
+		}
+	}
+	for again := true; again; again = w.befalls(mailRepeated) {
+		delay := w.plan.mailDelay/2 + w.upto(w.plan.mailDelay)
+		if w.befalls(mailLate) {
+			delay = w.span(ms, 8*time.Second)
+		}
+		w.after(delay, func() { w.arrive(l) })
+	}
+}
+
+// arrive hands a letter to everyone who listens at its address.
+func (w *world) arrive(l letter) {
+	for _, p := range w.listeners[l.to.Name] {
+		if w.reaches(l.from.host, p.host) {
+			p.receive(l)
+		}
+	}
+}
+
+func (p *process) receive(l letter) {
+	p.post(func() {
+		if p.w.trace != nil && l.from != p {
+			p.w.say(p.name, "from %s: %s", l.from, describe(l.bytes))
+		}
+		p.deliver(bytes.Clone(l.bytes))
+	})
+}
+
+// listen subscribes p to an address. Letters that were held there for a later
+// incarnation now go to it.
+func (p *process) listen(at mailbox.Address) (stop func()) {
+	w := p.w
+	p.addresses = append(p.addresses, at)
+	w.listeners[at.Name] = append(w.listeners[at.Name], p)
+	for _, l := range w.held[at.Name] {
+		w.after(w.span(ms, time.Second), func() { w.arrive(l) })
+	}
+	delete(w.held, at.Name)
+	return func() { p.unlisten(at) }
+}
+
+func (p *process) unlisten(at mailbox.Address) {
+	p.w.listeners[at.Name] = slices.DeleteFunc(p.w.listeners[at.Name], func(q *process) bool { return q == p })
+}

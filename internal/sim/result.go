@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+)
+
+// A Check is something that a run can find broken.
+type Check string
+
+// Checks of safety.
+const (
+	Linearizability Check = "linearizability" // one order explains all that clients saw
+	Answer          Check = "right answer"    // each answer is the model's, at its index
+	OneLeader       Check = "one leader a term"
+	OneVote         Check = "one vote a term"
+	StoredFirst     Check = "stored before sent" // no term, vote or acknowledgment outruns its record
+	NewestWriter    Check = "newest incarnation" // nobody else's write lands
+	EqualLogs       Check = "equal logs"         // one entry is committed at each position
+	EqualState      Check = "equal state"        // at equal index, in memory and in snapshots
+	AtMostOnce      Check = "at most once"
+	Survival        Check = "survival"     // a majority of the disks holds all that is committed
+	WholeRecord     Check = "whole record" // a record can always be recovered, snapshot included
+	LoggedTime      Check = "logged time"  // it follows real time while most clocks do
+)
+
+// Other checks.
+const (
+	Liveness     Check = "liveness"
+	Crash        Check = "no crash"
+)
+
+// Safety reports whether breaking c can lead to a wrong answer or a lost write.
+func (c Check) Safety() bool { return c != Liveness && c != Crash }
+
+// A Failure is the first broken check of a run.
+type Failure struct {
+	Check  Check         `json:"check"`
+	At     time.Duration `json:"at"`
+	Detail string        `json:"detail"`
+}
+
+func (f *Failure) Error() string {
+	return fmt.Sprintf("%s: broken at %v: %s", f.Check, f.At.Round(time.Microsecond), f.Detail)
+}
+
+// A Result says how a run went.
+type Result struct {
+	Failure    *Failure // nil if every check held
+	Simulated  time.Duration
+	Operations int
+	Faults     map[string]int // how often each struck
+	Paths      map[string]int // how often each rare path was taken
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/wal"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A route is a group, with all that the checks know about it.
+type route struct {
+	group.Group
+	market
+	machine state.Machine
+	members []*member
+
+	leader  *instance // of the highest term
+	term    uint64
+	leaders map[uint64]*leadership // by term
+
+	log       []entry          // committed, by position; log[0] is the empty state
+	models    []*model         // by index
+	decisions []state.Decision // in order
+}
+
+// An entry is one committed place in the log, and what the model made of it.
+type entry struct {
+	wal.Entry
+	outcomes []state.Outcome
+	after    *model
+}
+
+// A member is a node as its disk and its mail show it, whatever its workers believe.
+type member struct {
+	route *route
+	node  group.Node
+	shard *shard
+	name  string // of its partition
+
+	owner store.Claim // the newest
+	head  wal.Head    // of the newest value that was written
+	votes map[ballot]vote
+
+	// lost says that the record has come back old, empty or damaged, and has not
+	// caught up since. The contract allows that for a minority.
+	lost    bool
+	damaged map[string]bool // keys that are still not what was written; nil if none ever was
+}
+
+func (w *world) addRoute(size int) {
+	n := group.Number(len(w.routes) + 1)
+	r := &route{
+		Group:   group.Group{Name: fmt.Sprintf("r%d", n), Number: n, Crew: group.CrewOf(n, w.plan.nodesPerWorker)},
+		machine: ferry.Ledger{},
+		leaders: map[uint64]*leadership{},
+	}
+	r.models = []*model{{machine: r.machine}}
+	r.log = []entry{{after: r.models[0]}}
+	for i := range size {
+		r.Shards = append(r.Shards, (int(n-1)+i)%len(w.shards))
+		m := &member{route: r, node: group.Node(i + 1), shard: w.shards[r.Shards[i]], votes: map[ballot]vote{}}
+		m.name = r.Partition(m.node)
+		r.members = append(r.members, m)
+		w.members[m.name] = m
+	}
+	w.routes = append(w.routes, r)
+}
+
+func (r *route) member(n group.Node) *member { return r.members[n-1] }
+
+func (r *route) latest() *model { return r.models[len(r.models)-1] }
+
+// firstOutcome returns how the log decided a command, if it did.
+func (r *route) firstOutcome(c state.Command) (state.Outcome, bool) {
+	d := r.latest().recall(c)
+	if d == nil || string(d.Body) != string(c.Body) {
+		return state.Outcome{}, false
+	}
+	return state.Outcome{Status: state.Decided, Index: d.Index, At: d.At, Answer: d.Answer}, true
+}
+
+// timely reports whether a majority of r's nodes have only had right clocks.
+func (w *world) timely(r *route) bool {
+	nodes := uint8(1<<(r.Size()+1) - 1)
+	return bits.OnesCount8(w.wrongClocks&nodes) < r.Quorum()
+}
+
+func (m *member) String() string { return m.name }
+
+func (m *member) partition() *partition { return m.shard.partition(m.name) }
+
+func (m *member) trusted() bool { return wal.View{Head: m.head, Boot: m.shard.boot}.Trusted() }
+
+// items returns the partition's snapshot pieces, and the values of its log.
+func (m *member) items() (pieces, values []store.Item) {
+	p := m.partition()
+	i, _ := p.find([]byte("w"))
+	return p.items[:i], p.items[i:]
+}

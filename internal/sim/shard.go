@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A shard is one store server. Its fence is the real one, [store.Fence].
+type shard struct {
+	disk
+	host *host
+	boot store.Boot
+
+	// Each of these troubles lasts until the time given.
+	down, hung, slow, full time.Duration
+}
+
+// All of these mean that the outcome is unknown.
+var (
+	errTimeout = errors.New("timed out")
+	errRefused = errors.New("connection failed")
+	errFull    = errors.New("disk full")
+)
+
+// A call is one store call on its way.
+type call struct {
+	from  *process
+	shard *shard
+	bid   *store.Bid
+	claim *store.Claim // with batch
+	batch store.Batch
+	query *store.Query
+
+	// land makes the call take effect, and returns what tells the caller.
+	land     func() (reply func())
+	fail     func(error)
+	answered bool
+}
+
+// Claim, Write and Read make a process a store.Shards.
+func (p *process) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
+	c := &call{from: p, shard: p.w.shards[shard], bid: &b, fail: func(err error) { done(store.Claim{}, err) }}
+	c.land = func() func() {
+		claim, err := p.w.claim(c)
+		return func() { done(claim, err) }
+	}
+	p.act(atClaim, func() { p.w.dial(c) })
+}
+
+func (p *process) Write(shard int, claim store.Claim, b store.Batch, done func(error)) {
+	c := &call{from: p, shard: p.w.shards[shard], claim: &claim, batch: b, fail: done}
+	c.land = func() func() {
+		err := p.w.write(c)
+		return func() { done(err) }
+	}
+	at := atWrite
+	if len(b.Deletes) > 0 {
+		at = atDelete
+	}
+	p.act(at, func() { p.w.dial(c) })
+}
+
+func (p *process) Read(shard int, q store.Query, done func(store.Page, error)) {
+	c := &call{from: p, shard: p.w.shards[shard], query: &q, fail: func(err error) { done(store.Page{}, err) }}
+	c.land = func() func() {
+		page := c.shard.partition(q.Partition).read(q)
+		page.Boot = c.shard.boot
+		if p.w.trace != nil && p.stored != nil {
+			p.w.say(p.name, "reads %s", describeRead(q, page))
+		}
+		return func() { done(page, q.Check()) }
+	}
+	p.act(atRead, func() { p.w.dial(c) })
+}
+
+func (w *world) claim(c *call) (store.Claim, error) {
+	s, b := c.shard, *c.bid
+	fence, err := s.partition(b.Partition).fence.Raise(b)
+	w.say(c.from.name, "bids %d for %s: %v", b.Incarnation, b.Partition, outcome(err))
+	if err != nil {
+		w.reach("store: a bid loses")
+		return store.Claim{}, err
+	}
+	s.change(b.Partition, fence, store.Batch{})
+	m := w.members[b.Partition]
+	m.owner = store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}
+	c.from.stored[m] = max(c.from.stored[m], m.head.Term)
+	return m.owner, nil
+}
+
+func (w *world) write(c *call) error {
+	s, fence := c.shard, c.shard.partition(c.claim.Partition).fence
+	err := c.claim.Check(c.batch)
+	if err == nil {
+		err = fence.Admit(s.boot, *c.claim)
+	}
+	if err == nil && s.full > w.now {
+		err = errFull
+	}
+	if w.trace != nil {
+		w.say(c.from.name, "writes %s: %v", describeWrite(*c.claim, c.batch), outcome(err))
+	}
+	switch err {
+	case nil:
+		s.change(c.claim.Partition, fence, c.batch)
+		w.written(c)
+	case store.ErrFenced:
+		w.reach("store: a zombie's write is fenced")
+	case store.ErrRestarted:
+		w.reach("store: a write from before a restart is fenced")
+	}
+	return err
+}
+
+// dial is the way to a shard and back: it does all that the store's contract
+// allows.
+func (w *world) dial(c *call) {
+	if w.director != nil {
+		w.director.dial(c)
+		return
+	}
+	delay := w.plan.storeDelay.Draw(w.Rand)
+	if c.shard.slow > w.now {
+		delay *= 10
+	}
+	if w.befalls(storeSlow) {
+		delay = w.span(20*ms, 2*time.Second)
+	}
+	there := w.upto(delay)
+	back := delay - there
+	timeout := w.now + store.Timeout
+	switch {
+	case w.befalls(storeFails):
+		c.answer(c.failure(errRefused), delay)
+		return
+	case w.befalls(storeLandsLate):
+		c.answer(c.failure(errRefused), delay)
+		there = delay + w.span(ms, 10*time.Second)
+	case w.befalls(storeCallLost), !w.reaches(c.from.host, c.shard.host):
+		c.answer(c.failure(errTimeout), store.Timeout)
+		return
+	case there > store.Timeout:
+		c.answer(c.failure(errTimeout), store.Timeout)
+	}
+	w.after(there, func() { w.serve(c, back, timeout) })
+}
+
+func (w *world) serve(c *call, back, timeout time.Duration) {
+	s := c.shard
+	giveUp := func() { c.answer(c.failure(errTimeout), timeout-w.now) }
+	switch {
+	case s.down > w.now:
+		c.answer(c.failure(errRefused), back)
+	case s.hung > w.now:
+		if s.hung > timeout {
+			giveUp()
+		}
+		w.after(s.hung-w.now+w.upto(5*ms), func() { w.serve(c, back, timeout) })
+	default:
+		reply := c.land()
+		switch {
+		case w.now+back > timeout, !w.reaches(s.host, c.from.host):
+			giveUp()
+		case w.befalls(storeReplyLost):
+			c.answer(c.failure(errRefused), back+w.span(ms, time.Second))
+		default:
+			c.answer(reply, back)
+		}
+	}
+}
+
+// answer tells the caller after a delay, unless it has been told already.
+func (c *call) answer(reply func(), delay time.Duration) {
+	if !c.answered {
+		c.answered = true
+		c.from.w.after(delay, func() { c.from.post(reply) })
+	}
+}
+
+func (c *call) failure(err error) func() { return func() { c.fail(err) } }
+
+// reboot gives a shard a new boot. Whatever its disk now holds, nobody is told.
+func (w *world) reboot(s *shard) { s.boot = store.Boot(w.Uint64() | 1) }

@@ -1,0 +1,203 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/mail"
+)
+
+// A strike is a fault that hits a process, a machine or a shard. hit reports
+// whether it could.
+type strike struct {
+	name string
+	hit  func(*world, target) bool
+}
+
+// A target is a worker, and one of the nodes that it was started for.
+type target struct {
+	worker *instance
+	member *member
+}
+
+var strikes []strike
+
+func init() { // the strikes lead back to this table, so it cannot be initialized in place
+	strikes = []strike{
+		{"worker killed", kill(one)},
+		{"worker killed, nobody told", func(_ *world, t target) bool { t.worker.unseen = true; t.worker.kill(); return true }},
+		{"majority killed", kill(majority)},
+		{"whole crew killed", kill(crew)},
+		{"worker paused", pause(one)},
+		{"majority paused", pause(majority)},
+		{"whole crew paused", pause(crew)},
+		{"live worker replaced", replace},
+		{"live worker said to be gone", slander},
+		{"keeper killed", kill(keepers)},
+		{"keeper paused", pause(keepers)},
+		{"gateway killed", kill(gateways)},
+		{"gateway paused", pause(gateways)},
+
+		{"worker cut off from the others", isolate},
+		{"worker cut off from its shard", unplug},
+		{"partition", split(true)},
+		{"one-way partition", split(false)},
+
+		{"shard slow", func(w *world, t target) bool { t.member.shard.slow = w.now + w.trouble(); return true }},
+		{"shard hung", hang},
+		{"shard's disk full", func(w *world, t target) bool { t.member.shard.full = w.now + w.trouble(); return true }},
+		{"shard restarted", func(w *world, t target) bool { w.restart(t.member.shard); return true }},
+		{"every shard restarted", outage},
+		{"shard back with an old disk", rollBack},
+		{"shard back empty", wipe},
+		{"record damaged", damageRecord},
+		{"snapshot piece damaged", damagePiece},
+		{"snapshot piece lost", losePiece},
+
+		{"clock jumps", func(w *world, t target) bool {
+			return w.setClock(t, 1, pick[time.Duration](w.dice, -1, 1)*w.span(100*ms, 1000*time.Hour))
+		}},
+		{"clock drifts", func(w *world, t target) bool { return w.setClock(t, w.spread(0.7, 1.4), 0) }},
+	}
+}
+
+// A choice picks the processes that a strike hits.
+type choice func(*world, target) []*process
+
+func one(_ *world, t target) []*process { return []*process{t.worker.process} }
+
+func crew(w *world, t target) (all []*process) {
+	for _, k := range w.workers {
+		if k.Slot.Crew == t.worker.Slot.Crew {
+			all = append(all, k.process)
+		}
+	}
+	return all
+}
+
+func majority(w *world, t target) (most []*process) {
+	g := t.member.route.Group
+	nodes := w.Perm(g.Size())[:g.Quorum()]
+	for _, k := range w.workers {
+		if k.Slot.Crew == g.Crew && slices.Contains(nodes, int(k.Slot.Node)-1) {
+			most = append(most, k.process)
+		}
+	}
+	return most
+}
+
+func keepers(w *world, _ target) []*process  { return []*process{pick(w.dice, w.keepers...)} }
+func gateways(w *world, _ target) []*process { return []*process{pick(w.dice, w.gateways...).process} }
+
+func kill(choose choice) func(*world, target) bool {
+	return func(w *world, t target) bool {
+		for _, p := range choose(w, t) {
+			p.kill()
+		}
+		return true
+	}
+}
+
+func pause(choose choice) func(*world, target) bool {
+	return func(w *world, t target) bool {
+		d, frozen := w.trouble(), w.chance(0.3)
+		for _, p := range choose(w, t) {
+			p.pause(frozen)
+			w.after(d+w.upto(d/4), p.resume)
+		}
+		return true
+	}
+}
+
+// replace makes a zombie: the keeper hears that a worker has ended, and it has not.
+func replace(w *world, t target) bool {
+	w.reportExit(t.worker, false)
+	return true
+}
+
+func slander(w *world, t target) bool {
+	g := t.member.route.Group
+	for _, n := range g.Nodes() {
+		w.carry(letter{t.worker.launcher, g.Slot(n).Address(), mail.Encode(&mail.Gone{Node: t.member.node})})
+	}
+	return true
+}
+
+// sever makes cuts, and mends them later.
+func (w *world) sever(cuts ...*cut) {
+	w.cuts = append(w.cuts, cuts...)
+	w.after(w.trouble(), func() {
+		w.cuts = slices.DeleteFunc(w.cuts, func(c *cut) bool { return slices.Contains(cuts, c) })
+	})
+}
+
+// oneWayOrBoth cuts a from b, b from a, or both.
+func (w *world) oneWayOrBoth(a, b places) {
+	both := []*cut{{a, b}, {b, a}}
+	w.sever(pick(w.dice, both, both, both[:1], both[1:])...)
+}
+
+// isolate may leave the worker its shards and its clients, which makes for a
+// leader that has every reason to think that it still leads.
+func isolate(w *world, t target) bool {
+	others := ^t.worker.host.place
+	if w.chance(0.7) {
+		for _, s := range w.shards {
+			others &^= s.host.place
+		}
+		others &^= pick(w.dice, w.gateways...).host.place
+	}
+	w.oneWayOrBoth(t.worker.host.place, others)
+	return true
+}
+
+func unplug(w *world, t target) bool {
+	w.oneWayOrBoth(t.worker.host.place, t.member.shard.host.place)
+	return true
+}
+
+// split divides the machines at random. Some are on neither side, and reach both.
+func split(bothWays bool) func(*world, target) bool {
+	return func(w *world, _ target) bool {
+		side, involved := places(w.Uint64()), places(w.Uint64()|w.Uint64()|w.Uint64())
+		if w.chance(0.5) {
+			for _, s := range w.shards {
+				involved &^= s.host.place
+			}
+		}
+		a, b := involved&side, involved&^side
+		if bothWays {
+			w.sever(&cut{a, b}, &cut{b, a})
+		} else {
+			w.sever(&cut{a, b})
+		}
+		return true
+	}
+}
+
+func hang(w *world, t target) bool {
+	t.member.shard.hung = min(w.now+w.trouble(), w.plan.calm+w.plan.stormy)
+	return true
+}
+
+func (w *world) restart(s *shard) {
+	w.reboot(s)
+	s.down = w.now + w.span(ms/10, 3*time.Second)
+}
+
+func outage(w *world, _ target) bool {
+	for _, s := range w.shards {
+		w.restart(s)
+	}
+	return true
+}
+
+func (w *world) setClock(t target, rate float64, jump time.Duration) bool {
+	if w.plan.wrongClocks&(1<<t.member.node) == 0 {
+		return false
+	}
+	c := t.worker.clock
+	*c = clock{rate, c.ahead(w.now) + jump, w.now}
+	w.wrongClocks |= 1 << t.member.node
+	return true
+}
