@@ -7,7 +7,6 @@
 package storewire
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -70,34 +69,29 @@ func (c *Call) Partition() string {
 	return c.Query.Partition
 }
 
-// Next reads a frame's header and returns the length of its body.
-func Next(r *bufio.Reader, limit int) (int, error) {
-	header, err := r.Peek(Header)
-	if err != nil {
-		return 0, err
-	}
+// Size returns the length of the body that follows a header.
+func Size(header []byte, limit int) (int, error) {
 	n := binary.BigEndian.Uint32(header)
 	if n > uint32(limit) {
 		return 0, fmt.Errorf("%w: frame of %d bytes", codec.ErrDamaged, n)
 	}
-	_, err = r.Discard(Header)
-	return int(n), err
+	return int(n), nil
 }
 
-// Body reads n bytes into a slice of their own, which decoded values point into.
-func Body(r *bufio.Reader, n int) ([]byte, error) {
-	body := make([]byte, n)
-	_, err := io.ReadFull(r, body)
-	return body, err
-}
-
-// Frame is Next and then Body.
-func Frame(r *bufio.Reader, limit int) ([]byte, error) {
-	n, err := Next(r, limit)
+// Frame reads a frame's body into a slice of its own, which decoded values may
+// point into.
+func Frame(r io.Reader, limit int) ([]byte, error) {
+	header := make([]byte, Header)
+	if _, err := io.ReadFull(r, header); err != nil {
+		return nil, err
+	}
+	n, err := Size(header, limit)
 	if err != nil {
 		return nil, err
 	}
-	return Body(r, n)
+	body := make([]byte, n)
+	_, err = io.ReadFull(r, body)
+	return body, err
 }
 
 func begin(dst []byte) codec.Writer { return append(dst, make([]byte, Header)...) }

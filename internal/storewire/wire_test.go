@@ -1,7 +1,6 @@
 package storewire
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
@@ -56,7 +55,7 @@ func FuzzHello(f *testing.F) {
 	f.Add(AppendHello(nil, "token"))
 	f.Add([]byte("GET / HTTP/1.1\r\n"))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		if body, err := Frame(bufio.NewReader(bytes.NewReader(stream)), MaxHello); err == nil {
+		if body, err := Frame(bytes.NewReader(stream), MaxHello); err == nil {
 			ParseHello(body)
 		}
 	})

@@ -1,186 +1,176 @@
 package shard
 
 import (
-	"bufio"
-	"context"
 	"encoding/binary"
-	"errors"
-	"io"
-	"net"
-	"sync"
-	"syscall"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/storewire"
 )
 
 const (
-	// patience is how long a peer may take over its hello, over sending one large
-	// call, or over reading its answers.
+	// patience is how long a peer may take over its hello, or stay silent in the
+	// middle of a call, or leave answers unread. A paused worker does the last
+	// two, and must not sit on the budget.
 	patience = 5 * time.Second
-	// buffer is the size of a connection's read buffer, and of the largest write
-	// buffer that it keeps. A shard has thousands of connections.
-	buffer = 8 << 10
+	// quantum is the most that is read from or written to one socket in a tick.
+	quantum = 256 << 10
 	// maxUnsent is how far a peer may fall behind in reading its answers.
 	maxUnsent = 32 << 20
+	// maxKept is the largest write buffer that a connection keeps for reuse.
+	maxKept = 4 << 10
 )
 
-// A conn is one caller's connection.
-type conn struct {
-	server *Server
-	socket net.Conn
-	raw    syscall.RawConn // nil under TLS
-
-	mu       sync.Mutex
-	unsent   []byte // held against the budget
-	draining bool   // a goroutine is writing
-	dropped  bool
+// A socket never blocks: when it can move nothing, it returns 0 and no error.
+type socket interface {
+	id() int
+	read([]byte) (int, error)
+	write([]byte) (int, error)
+	close()
 }
 
-func newConn(s *Server, socket net.Conn) *conn {
-	c := &conn{server: s, socket: socket}
-	if tcp, ok := socket.(*net.TCPConn); ok {
-		c.raw, _ = tcp.SyscallConn()
-	}
+// A conn is one caller's connection, after its hello.
+type conn struct {
+	socket
+	closed bool
+
+	// The frame being read: its header, then the part of its body that is wanted,
+	// then the part that is not.
+	header  []byte
+	body    []byte
+	skip    int
+	call    *call // nil if the call is being shed
+	heardAt time.Duration
+
+	unsent  []byte // held against the budget
+	movedAt time.Duration
+}
+
+func (l *loop) adopt(s socket) *conn {
+	c := &conn{socket: s, header: make([]byte, 0, storewire.Header)}
+	l.conns[s.id()] = c
+	l.meter.connections.Add(1)
 	return c
 }
 
-func (c *conn) serve(ctx context.Context) {
-	defer c.socket.Close()
-	defer context.AfterFunc(ctx, func() { c.socket.Close() })()
-	c.server.meter.connections.Add(1)
-	defer c.server.meter.connections.Add(-1)
-
-	r := bufio.NewReaderSize(c.socket, buffer)
-	c.socket.SetDeadline(time.Now().Add(patience))
-	if err := c.greet(r); err != nil {
-		c.socket.Write((&storewire.Answer{Err: err}).Append(nil))
-		// Closing with calls unread would reset the connection, and could lose
-		// the reason.
-		io.CopyN(io.Discard, r, storewire.MaxCall)
+// close stops reading and answering. Calls that were read in full still land.
+func (l *loop) close(c *conn) {
+	if c.closed {
 		return
 	}
-	c.socket.SetDeadline(time.Time{})
-	for c.receive(r) == nil {
+	delete(l.conns, c.id())
+	l.meter.connections.Add(-1)
+	l.budget.give(len(c.unsent))
+	if c.call != nil {
+		l.release(c.call)
 	}
+	c.close()
+	*c = conn{closed: true}
 }
 
-func (c *conn) greet(r *bufio.Reader) error {
-	hello, err := storewire.Frame(r, storewire.MaxHello)
-	if err != nil {
-		return err
-	}
-	token, err := storewire.ParseHello(hello)
-	if err == nil && !c.server.security.Admits(token) {
-		err = errors.New("wrong token")
-	}
-	return err
-}
-
-// receive reads one call and sets it going.
-func (c *conn) receive(r *bufio.Reader) error {
-	s := c.server
-	n, err := storewire.Next(r, storewire.MaxCall)
-	if err != nil {
-		return err
-	}
-	s.meter.bytesIn.Add(uint64(storewire.Header + n))
-	if n > buffer { // or a caller paused in mid-call would sit on the budget
-		c.socket.SetReadDeadline(time.Now().Add(patience))
-		defer c.socket.SetReadDeadline(time.Time{})
-	}
-	if !s.budget.take(overhead + n) {
-		return c.shed(r, n)
-	}
-	call := s.calls.Get().(*call)
-	call.conn, call.held = c, overhead+n
-	body, err := storewire.Body(r, n)
-	if err == nil {
-		err = call.request.Parse(body)
-	}
-	if err != nil {
-		call.release()
-		return err
-	}
-	call.arrive()
-	return nil
-}
-
-// shed refuses a call of n bytes without keeping it.
-func (c *conn) shed(r *bufio.Reader, n int) error {
-	c.server.meter.shed.Add(1)
-	start, err := r.Peek(min(n, binary.MaxVarintLen64))
-	if err != nil {
-		return err
-	}
-	if c.queue(&storewire.Answer{Number: storewire.NumberOf(start), Err: errBusy}) {
-		c.flush()
-	}
-	_, err = r.Discard(n)
-	return err
-}
-
-// queue adds an answer to those unsent, and reports whether the caller must flush.
-func (c *conn) queue(a *storewire.Answer) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	before := len(c.unsent)
-	if c.draining && before > maxUnsent {
-		c.drop()
-	}
-	if c.dropped {
-		return false
-	}
-	c.unsent = a.Append(c.unsent)
-	c.server.budget.force(len(c.unsent) - before)
-	c.server.meter.bytesOut.Add(uint64(len(c.unsent) - before))
-	return before == 0 && !c.draining
-}
-
-// flush sends the answers without blocking. Most fit in the socket at once, which
-// saves waking a goroutine for each connection on every tick.
-func (c *conn) flush() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.raw != nil && len(c.unsent) <= 8*buffer {
-		c.raw.Write(func(fd uintptr) bool {
-			if n, _ := syscall.Write(int(fd), c.unsent); n > 0 {
-				c.unsent = c.unsent[:copy(c.unsent, c.unsent[n:])]
-				c.server.budget.give(n)
-			}
-			return true // an error will recur in drain
-		})
-	}
-	if len(c.unsent) > 0 {
-		c.draining = true
-		go c.drain()
-	} else if cap(c.unsent) > buffer {
-		c.unsent = nil
-	}
-}
-
-func (c *conn) drain() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for len(c.unsent) > 0 {
-		out := c.unsent
-		c.unsent = nil
-		c.mu.Unlock()
-		c.socket.SetWriteDeadline(time.Now().Add(patience))
-		_, err := c.socket.Write(out)
-		c.socket.SetWriteDeadline(time.Time{})
-		c.server.budget.give(len(out))
-		c.mu.Lock()
-		if err != nil {
-			c.drop()
+func (l *loop) closeStalled(now time.Duration) {
+	for _, c := range l.conns {
+		if c.call != nil && now-c.heardAt > patience || len(c.unsent) > 0 && now-c.movedAt > patience {
+			l.close(c)
 		}
 	}
-	c.draining = false
 }
 
-// drop stops answering. Calls that were received still land.
-func (c *conn) drop() {
-	c.server.budget.give(len(c.unsent))
-	c.dropped, c.unsent = true, nil
-	go c.socket.Close()
+func (l *loop) receive(c *conn, scratch []byte) {
+	n, err := c.read(scratch)
+	l.meter.bytesIn.Add(uint64(n))
+	for data := scratch[:n]; len(data) > 0 && err == nil && !c.closed; {
+		data, err = l.consume(c, data)
+	}
+	if err != nil {
+		l.close(c)
+	} else if n > 0 && c.call != nil {
+		c.heardAt = l.now()
+	}
+}
+
+// consume takes bytes up to the end of a frame at most, and returns the rest.
+func (l *loop) consume(c *conn, data []byte) (rest []byte, err error) {
+	if c.skip > 0 && c.body == nil {
+		n := min(c.skip, len(data))
+		c.skip -= n
+		return data[n:], nil
+	}
+	if c.body == nil {
+		if c.header, data = fill(c.header, data); len(c.header) < cap(c.header) {
+			return nil, nil
+		}
+		size, err := storewire.Size(c.header, storewire.MaxCall)
+		if err != nil {
+			return nil, err
+		}
+		wanted := size
+		if c.call = l.admit(c, size); c.call == nil {
+			wanted = min(size, binary.MaxVarintLen64) // enough for its number
+		}
+		c.header, c.body, c.skip = c.header[:0], make([]byte, 0, wanted), size-wanted
+	}
+	if c.body, data = fill(c.body, data); len(c.body) < cap(c.body) {
+		return nil, nil
+	}
+	body, call := c.body, c.call
+	c.body = nil
+	if call == nil {
+		l.meter.shed.Add(1)
+		l.answer(c, &storewire.Answer{Number: storewire.NumberOf(body), Err: errBusy})
+	} else if err = call.request.Parse(body); err == nil {
+		c.call = nil
+		l.arrive(call)
+	}
+	return data, err
+}
+
+// fill moves bytes from src to dst until dst is full.
+func fill(dst, src []byte) (filled, rest []byte) {
+	n := min(cap(dst)-len(dst), len(src))
+	return append(dst, src[:n]...), src[n:]
+}
+
+// answer queues an answer for the next flush.
+func (l *loop) answer(c *conn, a *storewire.Answer) {
+	before := len(c.unsent)
+	if before > maxUnsent {
+		l.close(c)
+	}
+	if c.closed {
+		return
+	}
+	if before == 0 {
+		l.unsent, c.movedAt = append(l.unsent, c), l.now()
+	}
+	c.unsent = a.Append(c.unsent)
+	l.budget.force(len(c.unsent) - before)
+}
+
+// flush writes to each connection what its socket will take.
+func (l *loop) flush() {
+	l.unsent = slices.DeleteFunc(l.unsent, func(c *conn) (done bool) {
+		if c.closed {
+			return true
+		}
+		n, err := c.write(c.unsent[:min(len(c.unsent), quantum)])
+		if err != nil {
+			l.close(c)
+			return true
+		}
+		l.budget.give(n)
+		l.meter.bytesOut.Add(uint64(n))
+		switch {
+		case n == len(c.unsent) && cap(c.unsent) <= maxKept:
+			c.unsent = c.unsent[:0]
+		case n == len(c.unsent):
+			c.unsent = nil
+		case n > 0:
+			c.unsent, c.movedAt = c.unsent[n:], l.now()
+			if cap(c.unsent) <= maxKept { // or its reuse would pin the whole buffer
+				c.unsent = slices.Clone(c.unsent)
+			}
+		}
+		return len(c.unsent) == 0
+	})
 }

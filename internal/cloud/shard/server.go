@@ -3,13 +3,17 @@ package shard
 import (
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/storewire"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -18,48 +22,105 @@ type Server struct {
 	store    starter
 	security link.Security
 	delays   *delays
-	agenda   *agenda
 	budget   budget
 	meter    meter
-	calls    sync.Pool
 }
 
 // NewServer returns a server of st. It uses cfg's Security, Latency and
 // SlowSpells.
 func NewServer(st store.Store, cfg Config) *Server {
-	s := &Server{security: cfg.Security, delays: newDelays(cfg.Latency, cfg.SlowSpells)}
-	s.agenda = newAgenda(min(cfg.Latency.P50/20, 500*time.Microsecond))
-	s.calls.New = func() any { return newCall(s) }
+	s := &Server{store: blocking{st}, security: cfg.Security, delays: newDelays(cfg.Latency, cfg.SlowSpells)}
 	s.budget.limit = 256 << 20
-	var ok bool
-	if s.store, ok = st.(starter); !ok {
-		s.store = blocking{st}
+	if st, ok := st.(starter); ok {
+		s.store = st
 	}
 	return s
 }
 
 // Serve accepts connections until ctx is done, and then closes them and l.
 func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+	defer l.Close()
+	pair, err := socketPair()
+	if err != nil {
+		return err
+	}
+	door := &door{bell: pair, arrivals: make(chan int, 256)}
+	defer door.close()
+
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	context.AfterFunc(ctx, func() { l.Close() })
-	running.Go(func() { s.agenda.run(ctx) })
-	for {
-		socket, err := l.Accept()
-		switch {
-		case err == nil:
-			running.Go(func() { newConn(s, socket).serve(ctx) })
-		case ctx.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return err
-		default: // most likely out of file descriptors, which passes
-			slog.Warn("shard cannot accept a connection", "err", err)
-			time.Sleep(100 * time.Millisecond)
+	running.Go(func() { <-ctx.Done(); l.Close(); door.ring() })
+	running.Go(func() {
+		for {
+			c, err := l.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				cancel()
+				return
+			} else if err != nil { // most likely out of file descriptors, which passes
+				slog.Warn("shard cannot accept a connection", "err", err)
+				time.Sleep(100 * time.Millisecond)
+				continue
+			}
+			running.Go(func() {
+				if s.greet(ctx, c) != nil || door.enter(ctx, c) != nil {
+					c.Close()
+				}
+			})
 		}
+	})
+	start := time.Now()
+	return newLoop(s, func() time.Duration { return time.Since(start) }).run(ctx, door)
+}
+
+// greet reads a connection's hello, and not a byte more.
+func (s *Server) greet(ctx context.Context, c net.Conn) error {
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	c.SetDeadline(time.Now().Add(patience))
+	var token string
+	hello, err := storewire.Frame(c, storewire.MaxHello)
+	if err == nil {
+		token, err = storewire.ParseHello(hello)
 	}
+	if err == nil && !s.security.Admits(token) {
+		err = errors.New("wrong token")
+	}
+	if err != nil {
+		c.Write((&storewire.Answer{Err: err}).Append(nil))
+		// Closing with calls unread would reset the connection, and could lose the
+		// reason.
+		io.CopyN(io.Discard, c, storewire.MaxCall)
+		return err
+	}
+	return c.SetDeadline(time.Time{})
+}
+
+// A door passes greeted connections to the loop.
+type door struct {
+	bell
+	arrivals chan int
+}
+
+func (d *door) enter(ctx context.Context, c net.Conn) error {
+	fd, err := detach(ctx, c)
+	if err != nil {
+		return err
+	}
+	select {
+	case d.arrivals <- fd:
+		d.ring()
+		return nil
+	case <-ctx.Done():
+		return errors.Join(ctx.Err(), unix.Close(fd))
+	}
+}
+
+func (d *door) close() {
+	for len(d.arrivals) > 0 {
+		unix.Close(<-d.arrivals)
+	}
+	d.bell.close()
 }
 
 // A starter is a store that needs no goroutine to wait in.

@@ -4,7 +4,7 @@
 // A call is read off its connection, waits part of its delay, takes effect,
 // waits the rest, and is answered. Once read it owes nothing to its connection:
 // it lands even if its caller has died, as a request in flight to a real store
-// does. No call has a goroutine or a timer of its own; see [agenda].
+// does. No call has a goroutine or a timer of its own; see [loop].
 package shard
 
 import (
