@@ -43,6 +43,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(bookingCommands()...)
 
 	// Loading and testing.
+	root.AddCommand(benchCommand(), chaosCommand(), checkCommand())
 
 	return root
 }

@@ -56,8 +56,8 @@ func (p *Phase) print(out io.Writer) {
 	use("generator", p.Cost.Generator)
 	w.Flush()
 	o := p.Overall
-	fmt.Fprintf(out, "  for each write: %.2f store writes (%.0f B), %.2f store reads (%.0f B), %.2f messages in %.2f letters\n",
-		o.StoreWrites, o.BytesWritten, o.StoreReads, o.BytesRead, o.Messages, o.Letters)
+	fmt.Fprintf(out, "  for each write: %.2f store writes (%.0f B), %.2f empty ones, %.2f store reads (%.0f B), %.2f messages in %.2f letters\n",
+		o.StoreWrites, o.BytesWritten, o.StorePolls, o.StoreReads, o.BytesRead, o.Messages, o.Letters)
 	fmt.Fprintf(out, "  bytes written for each byte logged: %.1f\n", o.Amplification)
 }
 

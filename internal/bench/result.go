@@ -73,6 +73,7 @@ func FiguresOf(t *series.Tally, seconds int) Figures {
 // PerWrite is all that the cluster did, divided by the writes that it decided.
 type PerWrite struct {
 	StoreWrites   float64 `json:"store_writes"`
+	StorePolls    float64 `json:"store_polls"` // empty writes
 	StoreReads    float64 `json:"store_reads"`
 	BytesWritten  float64 `json:"bytes_written"`
 	BytesRead     float64 `json:"bytes_read"`
@@ -125,7 +126,7 @@ func (p *Phase) summarize(seconds []series.Period) {
 
 	c := p.Cost.Counters
 	per := func(counter string) float64 { return ratio(c[counter], uint64(writes.Done+sale.Done)) }
-	p.Overall = PerWrite{per(admin.StoreWrites), per(admin.StoreReads), per(admin.StoreWrittenBytes), per(admin.StoreReadBytes),
+	p.Overall = PerWrite{per(admin.StoreWrites), per(admin.StorePolls), per(admin.StoreReads), per(admin.StoreWrittenBytes), per(admin.StoreReadBytes),
 		per(admin.MailLetters), per(admin.MailMessages), ratio(c[admin.StoreWrittenBytes], c[admin.LoggedBytes])}
 }
 

@@ -1,0 +1,96 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/internal/bench"
+	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+)
+
+func benchCommand() *cobra.Command {
+	var (
+		f       loadFlags
+		cfg     bench.Config
+		startAt int64
+	)
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure a cluster under open-loop load, and check every answer",
+		Long: `Book seats through the public API at a fixed rate, and report the waits and the cost.
+A wait runs from when a call was due to its decided answer, retries included.
+
+It starts a cluster of its own, and takes any flag of 'mayfly up' for that; or,
+with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN.`,
+		Example: `  mayfly bench
+  mayfly bench --routes 200 --rate 4000 --lifetime 2m --duration 4m
+  mayfly bench --scenario overload --rate 10000 --multiple 4
+  mayfly bench --admin keeper1:8081 --part 2/4 --start-at 1800000000 --out 2.json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !slices.Contains(bench.Scenarios, cfg.Scenario) {
+				return fmt.Errorf("--scenario must be one of %s", strings.Join(bench.Scenarios, ", "))
+			}
+			if f.workload.Part.Of > 1 && (startAt == 0 || f.target.Admin == "") {
+				return errors.New("--part needs --admin and --start-at")
+			}
+			if startAt != 0 {
+				cfg.StartAt = time.Unix(startAt, 0)
+			}
+			return f.with(cmd, func(t *bench.Target, _ *spawn.Cluster) (bool, error) {
+				cfg.Workload, cfg.History, cfg.Progress = f.workload, f.history, cmd.ErrOrStderr()
+				result, err := bench.Run(cmd.Context(), t, cfg)
+				if result == nil {
+					return false, err
+				}
+				result.Flags = f.upFlags
+				return result.Broken(), errors.Join(err, f.give(cmd.OutOrStdout(), result), result.Err())
+			})
+		},
+	}
+	flags := cmd.Flags()
+	flags.DurationVar(&cfg.Duration, "duration", 30*time.Second, "length of each measured phase")
+	flags.DurationVar(&cfg.Warmup, "warmup", 5*time.Second, "load before the first phase, checked but not measured")
+	flags.StringVar(&cfg.Scenario, "scenario", bench.Steady, "one of "+strings.Join(bench.Scenarios, ", "))
+	flags.Float64Var(&cfg.SaleRate, "sale-rate", 20000, "writes a second at the sailing that is on sale")
+	flags.Float64Var(&cfg.Multiple, "multiple", 2, "the overload, as a multiple of --rate")
+	flags.Var(&f.workload.Part, "part", "be one of several generators, which share --rate and the routes")
+	flags.Int64Var(&startAt, "start-at", 0, "start the load at this Unix time, in `seconds`")
+	flags.DurationVar(&cfg.Check.Skew, "skew", 0, skewUsage)
+	f.register(cmd, 500, 0.002)
+	cmd.AddCommand(benchReportCommand())
+	return cmd
+}
+
+func benchReportCommand() *cobra.Command {
+	var (
+		out     output
+		windows []string
+	)
+	cmd := &cobra.Command{
+		Use:     "report FILE...",
+		Short:   "Show a saved result, or merge the parts of one run",
+		Example: "  mayfly bench report 1.json 2.json --window partition:300-330 --out all.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			result, err := bench.Merge(paths...)
+			if err != nil {
+				return err
+			}
+			for _, w := range windows {
+				if err := result.AddWindow(w); err != nil {
+					return err
+				}
+			}
+			return errors.Join(out.give(cmd.OutOrStdout(), result), result.Err())
+		},
+	}
+	cmd.Flags().StringArrayVar(&windows, "window", nil, "also report and mark `NAME:FROM-TO`, in seconds from the start or in Unix seconds")
+	out.register(cmd.Flags())
+	return cmd
+}

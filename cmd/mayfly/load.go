@@ -1,0 +1,183 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ferrybook/mayfly/internal/bench"
+	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/link"
+)
+
+// loadFlags are what bench and chaos share: which cluster to load, with what,
+// and where the results go.
+type loadFlags struct {
+	workload bench.Workload
+	target   bench.Target
+	ca       string
+	data     string
+	log      string
+	upFlags  []string
+	history  string
+	output
+}
+
+func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64) {
+	flags, w := cmd.Flags(), &f.workload
+	flags.SortFlags = false
+	flags.Float64Var(&w.Rate, "rate", rate, "writes a second")
+	flags.Float64Var(&w.ReadsPerWrite, "reads-per-write", 1, "reads for each write")
+	flags.IntVar(&f.target.Routes, "routes", 0, "load route-1 to route-`N` (default: 20, or all that a running cluster has)")
+	flags.Uint64Var(&w.Seed, "seed", 0, "seed of the workload (default: a fresh one)")
+	flags.Float64Var(&w.Zipf, "zipf", 1, "skew of the traffic over the routes; 0 is none")
+	flags.Float64Var(&w.OldShare, "old", 0.05, "`share` of a route's calls that go to sailings from before the run, where it has any")
+	flags.BoolVar(&w.Revisit, "revisit", false, "count the sailings of earlier runs as old ones; no other run may be using them")
+	flags.DurationVar(&w.RetireAfter, "retire-after", 0, "retire each sailing this long after it fills (default: never)")
+	flags.Float64Var(&w.Echoes, "echoes", echoes, "`share` of writes that are sent twice, to test at-most-once")
+	flags.IntVar(&w.Connections, "connections", 16000, "most connections to the gateways")
+	flags.StringVar(&f.history, "history", "", "save the history in this `file` (default: only if a promise is broken)")
+	f.output.register(flags)
+
+	flags.StringVar(&f.target.Admin, "admin", "", "drive the running cluster with this admin `address`, instead of starting one")
+	flags.StringSliceVar(&f.target.Gateways, "gateway", nil, "with --admin: gateway `addresses` (default: all)")
+	flags.StringVar(&f.ca, "ca", "", "with --admin: use TLS, and trust this `file`")
+	flags.StringVar(&f.data, "data", "", "the started cluster's `folder`, which is kept (default: a temporary one)")
+	flags.StringVar(&f.log, "log", "", "save the started cluster's output in this `file`")
+
+	upCommand().Flags().VisitAll(func(up *pflag.Flag) {
+		if flags.Lookup(up.Name) == nil && up.Name != "listen" {
+			flags.AddFlag(&pflag.Flag{Name: up.Name, NoOptDefVal: up.NoOptDefVal, Hidden: true, Value: passedOn{up, &f.upFlags}})
+		}
+	})
+}
+
+// passedOn is a flag of `up`, given to another command.
+type passedOn struct {
+	up   *pflag.Flag
+	args *[]string
+}
+
+func (p passedOn) String() string { return "" }
+func (p passedOn) Type() string   { return p.up.Value.Type() }
+
+func (p passedOn) Set(value string) error {
+	*p.args = append(*p.args, "--"+p.up.Name+"="+value)
+	return p.up.Value.Set(value)
+}
+
+// A loadRun uses a cluster, which own is if it was started for the purpose. It
+// reports whether the history shows a broken promise.
+type loadRun func(t *bench.Target, own *spawn.Cluster) (broken bool, err error)
+
+// with provides a cluster and a place for the history, and clears up after run.
+func (f *loadFlags) with(cmd *cobra.Command, run loadRun) error {
+	if f.workload.Seed == 0 {
+		f.workload.Seed = 1 + rand.Uint64N(1<<48)
+	}
+	if err := f.workload.Check(); err != nil {
+		return err
+	}
+	debug.SetGCPercent(300) // a collection in the generator is a wait charged to the cluster
+	dir, err := os.MkdirTemp("", "mayfly-"+cmd.Name()+"-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+
+	target, own, err := f.cluster(cmd.Context(), dir, cmd.ErrOrStderr())
+	if own != nil {
+		defer own.Stop()
+	}
+	if err != nil {
+		return err
+	}
+	keep := f.history != ""
+	if !keep {
+		f.history = dir + ".history"
+	}
+	broken, err := run(target, own)
+	if keep || broken {
+		fmt.Fprintln(cmd.ErrOrStderr(), "the history is in", f.history)
+	} else {
+		os.Remove(f.history)
+	}
+	return err
+}
+
+func (f *loadFlags) cluster(ctx context.Context, dir string, progress io.Writer) (*bench.Target, *spawn.Cluster, error) {
+	if f.target.Admin != "" {
+		return &f.target, nil, f.connect(ctx)
+	}
+	if f.target.Routes > 0 {
+		f.upFlags = append(f.upFlags, "--routes="+strconv.Itoa(f.target.Routes))
+	}
+	opts := spawn.Options{Dir: f.data, Flags: f.upFlags}
+	if opts.Dir == "" {
+		opts.Dir = filepath.Join(dir, "data")
+	}
+	if f.log != "" {
+		log, err := os.Create(f.log)
+		if err != nil {
+			return nil, nil, err
+		}
+		opts.Log = log // open until this process ends
+	}
+	fmt.Fprintln(progress, "starting a cluster in", opts.Dir)
+	own, err := spawn.Start(ctx, opts)
+	if err != nil {
+		return nil, nil, err
+	}
+	target, err := bench.Own(ctx, own)
+	return target, own, err
+}
+
+func (f *loadFlags) connect(ctx context.Context) (err error) {
+	if len(f.upFlags) > 0 || f.data != "" {
+		return errors.New("--data and the flags of `up` do not apply to the running cluster at --admin")
+	}
+	var ca []byte
+	if f.ca != "" {
+		if ca, err = os.ReadFile(f.ca); err != nil {
+			return err
+		}
+	}
+	f.target.AdminSecurity = link.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN"), CA: string(ca)}
+	f.target.BookingSecurity = link.Security{Token: os.Getenv("MAYFLY_TOKEN"), CA: string(ca)}
+	return f.target.Connect(ctx)
+}
+
+// output says how a result is given.
+type output struct {
+	json bool
+	file string
+}
+
+func (o *output) register(flags *pflag.FlagSet) {
+	flags.BoolVar(&o.json, "json", false, "print the result as JSON")
+	flags.StringVar(&o.file, "out", "", "also save the result as JSON in this `file`")
+}
+
+func (o *output) give(w io.Writer, result interface{ Print(io.Writer) }) error {
+	if !o.json {
+		result.Print(w)
+	}
+	data, err := json.Marshal(result)
+	if err == nil && o.json {
+		_, err = fmt.Fprintf(w, "%s\n", data)
+	}
+	if err == nil && o.file != "" {
+		err = os.WriteFile(o.file, data, 0o644)
+	}
+	return err
+}
