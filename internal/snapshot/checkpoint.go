@@ -18,6 +18,7 @@ type upkeep struct {
 	owed      bool          // a flush is due, and waits for the entry's end
 	nextFlush time.Duration // see limits.pause
 	step      *step
+	planned   *manifest         // the last that was searched for a step
 	merges    [maxLevels]*merge // kept between steps, for what they have read ahead
 }
 
@@ -37,7 +38,8 @@ func (t *Tree) Maintain(now int64) {
 	if t.now, t.owed = now, false; !t.Ready() {
 		return
 	}
-	if t.step == nil {
+	if t.step == nil && t.planned != t.manifest {
+		t.planned = t.manifest
 		t.plan()
 	}
 	if t.writing {

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -81,9 +82,13 @@ func (p parcel) size() int { return store.Page{Items: p.pieces}.Size() }
 
 // compress returns plain compressed, with just the room to seal it.
 func compress(plain []byte) []byte {
-	body := s2.Encode(nil, plain)
-	return append(make([]byte, 0, len(body)+5), body...)
+	room := scratch.Get().(*[]byte)
+	defer scratch.Put(room)
+	*room = s2.Encode((*room)[:cap(*room)], plain)
+	return append(make([]byte, 0, len(*room)+5), *room...)
 }
+
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 func verify(it store.Item) error {
 	_, err := codec.Open(it.Value, version, it.Key)

@@ -170,6 +170,9 @@ type builder struct {
 
 // add appends a row. A block with a warm row is kept for the cache.
 func (b *builder) add(r row, warm bool) {
+	if b.plain == nil {
+		b.plain = make(codec.Writer, 0, b.limits.block+b.limits.block/8)
+	}
 	start := len(b.plain)
 	appendRow(&b.plain, r)
 	size := len(b.plain) - start

@@ -35,6 +35,7 @@ type Tree struct {
 	active   *changes // since the last flush began
 	frozen   *changes // being flushed, else empty
 	txn      Txn
+	living   map[string]bool // some families known not to be retired, since every call asks
 
 	fetches map[pieceID]*fetch
 	cold    []span // what warming has yet to ask for
@@ -67,7 +68,7 @@ func Open(cfg TreeConfig, root Root) *Tree {
 	s := cfg.Shelf
 	t := &Tree{
 		cfg: cfg, shelf: s, cache: s.cfg.Cache, job: s.access.Job(), limits: s.limits,
-		active: &changes{}, frozen: &changes{}, fetches: map[pieceID]*fetch{},
+		active: &changes{}, frozen: &changes{}, living: map[string]bool{}, fetches: map[pieceID]*fetch{},
 	}
 	t.txn.tree = t
 	if root.Position == 0 {

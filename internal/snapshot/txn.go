@@ -94,12 +94,30 @@ func (x *Txn) Put(key, value []byte) {
 // Retire gives up a family for good. Its rows linger until merges drop them, so
 // the caller must ask Retired before it reads or writes any family.
 func (x *Txn) Retire(family []byte) {
+	delete(x.tree.living, string(family))
 	x.retired = append(x.retired, string(family))
 	x.Put(family, []byte{})
 }
 
 // Retired reports whether a family has been given up.
-func (x *Txn) Retired(family []byte) bool { return x.Get(family) != nil }
+func (x *Txn) Retired(family []byte) bool {
+	living := x.tree.living
+	if living[string(family)] {
+		return false
+	}
+	if x.Get(family) != nil {
+		return true
+	}
+	if !x.missed {
+		if len(living) == maxLiving {
+			clear(living)
+		}
+		living[string(family)] = true
+	}
+	return false
+}
+
+const maxLiving = 1024
 
 // Scan yields the keys of from's family, and their values, starting at from.
 func (x *Txn) Scan(from []byte) iter.Seq2[[]byte, []byte] {

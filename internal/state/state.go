@@ -100,9 +100,6 @@ func (s *State) Apply(term uint64, b Batch, decided func(i int, o Outcome)) (ok 
 		i := s.next
 		o, ok := s.apply(b.Commands[i], at)
 		if !ok {
-			for _, c := range b.Commands[i+1 : min(i+1+lookAhead, len(b.Commands))] {
-				s.Prefetch(c)
-			}
 			return false
 		}
 		s.next++
@@ -119,9 +116,6 @@ func (s *State) Apply(term uint64, b Batch, decided func(i int, o Outcome)) (ok 
 	s.tree.Advance(s.applied, size)
 	return true
 }
-
-// lookAhead is how many commands behind a miss have their fetches started too.
-const lookAhead = 32
 
 func (s *State) apply(c Command, at int64) (o Outcome, ok bool) {
 	o, first := s.decide(c, at, s.hold)

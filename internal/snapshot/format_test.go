@@ -1,0 +1,144 @@
+package snapshot
+
+// The behaviour of shelves and trees is tested through package state, which has
+// a model to compare it with. These tests are of the formats.
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/store"
+)
+
+func sampleKey(i int) []byte {
+	return fmt.Appendf(AppendFamily(nil, 's', fmt.Sprint(i/5000)), "%06d", i)
+}
+
+func sampleTable(rows int) *draft {
+	b := builder{limits: scaled(1), filtered: true}
+	for i := range rows {
+		b.add(row{sampleKey(i), []byte("value")[:i%5]}, false)
+	}
+	return b.finish(&Shelf{maker: 7})
+}
+
+func samplePlain(n int) []byte {
+	plain, _ := unpack(sampleTable(20).parcel.pieces[n])
+	return plain
+}
+
+var sampleManifest = &manifest{
+	Progress: Progress{9, 2, 30, 1_800_000_000_000},
+	trimmed:  4,
+	runs: []run{{level: 1, role: input, floor: []byte("b"), tables: []table{
+		{TableID{7, 5, 2}, []byte("a"), []byte("c"), 100, []string{"b"}, 10},
+		{TableID{8, 1, 33}, []byte("d"), []byte("e"), 200, nil, 0},
+	}}},
+	volumes: []volume{{TableID{7, 2, 2}, 10, 500}, {TableID{7, 4, 3}, 30, 900}},
+}
+
+func TestAFilterKnowsItsKeysAndFewOthers(t *testing.T) {
+	for _, rows := range []int{1, 2, 3, 100, 20_000} {
+		d := sampleTable(rows)
+		p, err := decodePiece(0, d.parcel.pieces[0], d.id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		x, wrong := p.(*index), 0
+		for i := range 200_000 {
+			switch held := x.mayHold(hashKey(sampleKey(i))); {
+			case i < rows && !held:
+				t.Fatalf("key %d of %d is denied", i, rows)
+			case i >= rows && held:
+				wrong++
+			}
+		}
+		if wrong > 20 {
+			t.Errorf("a filter of %d keys admits %d others in 200,000", rows, wrong)
+		}
+	}
+}
+
+func TestAPieceOpensOnlyIntactAndUnderItsOwnKey(t *testing.T) {
+	d := sampleTable(20)
+	it := d.parcel.pieces[1]
+	if _, err := unpack(store.Item{Key: d.id.pieceKey(2), Value: it.Value}); err == nil {
+		t.Error("it opened under another key")
+	}
+	for bit := range 8 * len(it.Value) {
+		it.Value[bit/8] ^= 1 << (bit % 8)
+		if _, err := unpack(it); err == nil {
+			t.Fatalf("it opened with bit %d flipped", bit)
+		}
+		it.Value[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func TestAManifestReadsBack(t *testing.T) {
+	if m, err := decodeManifest(sampleManifest.encode()); err != nil || !reflect.DeepEqual(m, sampleManifest) {
+		t.Errorf("got %+v, %v", m, err)
+	}
+}
+
+func TestTheCacheDropsTheLeastRecentlyUsed(t *testing.T) {
+	c := NewCache(3 * (entryOverhead + 100))
+	for n := range 4 {
+		c.get(pieceID{n: 0})
+		c.peek(pieceID{n: 1})
+		c.put(pieceID{n: n}, &block{plain: make([]byte, 100)})
+	}
+	for n, want := range []bool{true, false, true, true} {
+		if got := c.peek(pieceID{n: n}) != nil; got != want {
+			t.Errorf("piece %d cached: %v", n, got)
+		}
+	}
+}
+
+func FuzzManifest(f *testing.F) {
+	f.Add(sampleManifest.encode())
+	f.Fuzz(func(t *testing.T, plain []byte) {
+		m, err := decodeManifest(plain)
+		if err != nil {
+			return
+		}
+		if again, err := decodeManifest(m.encode()); err != nil || !reflect.DeepEqual(again, m) {
+			t.Errorf("%+v came back as %+v, %v", m, again, err)
+		}
+	})
+}
+
+func FuzzIndex(f *testing.F) {
+	f.Add(samplePlain(0), uint8(1), uint64(1))
+	f.Fuzz(func(t *testing.T, plain []byte, blocks uint8, hash uint64) {
+		if x, err := decodeIndex(plain, int(blocks)); err == nil {
+			x.mayHold(hash)
+			x.find(plain)
+			x.share(plain)
+		}
+	})
+}
+
+func FuzzBlock(f *testing.F) {
+	f.Add(samplePlain(1))
+	f.Fuzz(func(t *testing.T, plain []byte) {
+		if b, err := decodeBlock(plain); err == nil {
+			b.find(sampleKey(3))
+			for _, start := range b.starts {
+				familyOf(b.rowAt(start).key)
+			}
+		}
+	})
+}
+
+// FuzzPiece seals its input, to get past the checksum.
+func FuzzPiece(f *testing.F) {
+	f.Add(compress(samplePlain(1)))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		r := codec.NewReader(body)
+		DecodeRoot(&r)
+		parseName(codec.Seal(body[:len(body):len(body)], version, nil))
+		_, _ = unpack(pack(TableID{}, [][]byte{body[:len(body):len(body)]}).pieces[0])
+	})
+}

@@ -1,0 +1,343 @@
+package state_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/snapshot"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+func small(w *world) { w.scale = 64 }
+
+// grow has the node put some keys in a scope, and checkpoint them.
+func (n *node) grow(scope string, keys int) {
+	for i := range keys {
+		n.do(scope, fmt.Sprint("id", i), fmt.Sprintf("put k%d %x", i, n.rand.Uint64()))
+		n.sleep(20 * time.Millisecond)
+	}
+	n.settle()
+}
+
+// grown returns a group of three that all hold one snapshot, and its cold leader.
+func grown(t *testing.T, keys int) (*world, *node) {
+	w := newWorld(t, 1, 3, small)
+	n := w.nodes[0]
+	n.lead()
+	n.grow("s", keys)
+	for _, follower := range w.nodes[1:] {
+		if err := follower.copy(n); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.sleep(5 * time.Second)
+	n.restart()
+	return w, n
+}
+
+func (n *node) readAll(keys int) {
+	n.Helper()
+	for i := range keys {
+		if o := n.query("s", fmt.Append(nil, "need k", i)); o.Status != state.Decided {
+			n.Fatalf("key %d: %+v", i, o)
+		}
+	}
+}
+
+// pieces returns the items of the partition that have values.
+func (n *node) pieces() (pieces []store.Item) {
+	for _, it := range n.items() {
+		if len(it.Value) > 0 {
+			pieces = append(pieces, it)
+		}
+	}
+	return pieces
+}
+
+func (n *node) damageAll() {
+	for i, it := range n.pieces() {
+		if i%2 == 0 {
+			n.tamper(store.Batch{Deletes: [][]byte{it.Key}})
+			continue
+		}
+		it.Value = bytes.Clone(it.Value)
+		it.Value[i%len(it.Value)] ^= 4
+		n.tamper(store.Batch{Puts: []store.Item{it}})
+	}
+}
+
+func TestARequestTakesEffectOnceAcrossSnapshots(t *testing.T) {
+	_, n := grown(t, 200)
+	n.lead()
+	body := "put k0 again;get " + strings.Repeat("x", 40)
+	first := n.do("s", "mine", body)
+	n.grow("t", 200)
+	n.restart()
+	n.lead()
+	if again := n.do("s", "mine", body); !reflect.DeepEqual(again, first) {
+		t.Errorf("a retry got %+v after %+v", again, first)
+	}
+	if o := n.do("s", "mine", body+"x"); o.Status != state.Reused {
+		t.Errorf("another body got %+v", o)
+	}
+	if o := n.do("t", "mine", body); o.Status != state.Decided || o.Index <= first.Index {
+		t.Errorf("another scope got %+v", o)
+	}
+}
+
+func TestANewIDCostsNoRead(t *testing.T) {
+	w, n := grown(t, 1000)
+	n.lead()
+	for i := range 200 { // brings the indexes
+		n.retry("indexes", func() bool { return n.state.Prefetch(state.Command{Scope: "s", ID: fmt.Sprint("id", 5*i, "+")}) })
+	}
+	w.sleep(time.Second)
+	missed := 0
+	for i := range 10_000 {
+		if !n.state.Prefetch(state.Command{Scope: "s", ID: fmt.Sprint("id", i%1000, "-", i)}) {
+			missed++
+			w.sleep(time.Second)
+		}
+	}
+	if missed > 10 {
+		t.Errorf("%d of 10,000 new IDs missed", missed)
+	}
+}
+
+func TestAMachineMayPanicOnlyAfterAMiss(t *testing.T) {
+	_, n := grown(t, 200)
+	n.lead()
+	n.readAll(200)
+	defer func() {
+		if recover() == nil {
+			t.Error("the panic was swallowed")
+		}
+	}()
+	n.do("s", "x", "need nothing")
+}
+
+func TestAHungShardCostsLittle(t *testing.T) {
+	w, n := grown(t, 200)
+	w.hung[0] = true
+	began := w.loop.Now()
+	n.lead()
+	n.readAll(1)
+	if took := w.loop.Now() - began; took >= store.Timeout/4 {
+		t.Errorf("the first answer took %v", took)
+	}
+}
+
+func TestDamageIsRepairedFromAPeer(t *testing.T) {
+	w, n := grown(t, 200)
+	n.damageAll()
+	w.nodes[1].damageAll()
+	n.lead()
+	n.readAll(200)
+	w.sleep(5 * time.Second)
+
+	w.hung[1], w.hung[2] = true, true
+	n.restart()
+	n.lead()
+	n.readAll(200)
+}
+
+func TestATableThatNobodyHasIsLost(t *testing.T) {
+	w, n := grown(t, 200)
+	for _, each := range w.nodes {
+		each.damageAll()
+	}
+	w.hung[1], w.hung[2] = true, true
+	n.lead()
+	if w.sleep(time.Minute); n.lost != nil {
+		t.Fatalf("lost before any peer was heard: %v", n.lost)
+	}
+	w.hung[1] = false
+	w.await("the loss", func() bool { return n.lost != nil })
+	if _, _, ok := n.state.Query("s", nil); ok {
+		t.Error("a query was answered")
+	}
+}
+
+func TestACopyPassesOverADamagedPeer(t *testing.T) {
+	w, n := grown(t, 200)
+	n.lead()
+	n.grow("t", 200)
+	second, third := w.nodes[1], w.nodes[2]
+	if err := second.copy(n); err != nil {
+		t.Fatal(err)
+	}
+	n.damageAll()
+	if err := third.copy(n); err != nil {
+		t.Fatal(err)
+	}
+	if w.sleep(5 * time.Second); !reflect.DeepEqual(third.items(), second.items()) {
+		t.Error("the copy differs")
+	}
+}
+
+func TestACopySurvivesItsWorkers(t *testing.T) {
+	w := newWorld(t, 1, 3, small)
+	n, follower := w.nodes[0], w.nodes[1]
+	n.lead()
+	n.grow("s", 3000)
+	lives, done := 0, false
+	for ; !done; lives++ {
+		follower.restart()
+		follower.shelf.Copy(n.stored, n.self, func(err error) { done = err == nil })
+		w.sleep(300 * time.Millisecond)
+	}
+	w.sleep(5 * time.Second)
+	if written := int(follower.meter.BytesWritten); lives < 3 || written > n.size()*3/2 {
+		t.Errorf("%d workers wrote %d bytes to copy %d", lives, written, n.size())
+	}
+}
+
+func TestADeletedTableIsNotCopiedUnderTheSameClaim(t *testing.T) {
+	w, n := grown(t, 200)
+	old, follower := w.nodes[2], w.nodes[1]
+	n.lead()
+	n.grow("t", 200)
+	if err := follower.copy(n); err != nil {
+		t.Fatal(err)
+	}
+	w.sleep(5 * time.Second)
+	if err := follower.copy(old); !errors.Is(err, errReclaimed) {
+		t.Fatalf("going back to a collected root: %v", err)
+	}
+	if err := follower.copy(old); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARootThatIsNotYetStoredIsNotCollected(t *testing.T) {
+	w, n := grown(t, 200)
+	follower, before := w.nodes[1], w.nodes[1].items()
+	n.lead()
+	n.grow("t", 400)
+	follower.shelf.Copy(n.stored, n.self, func(error) {})
+	w.sleep(time.Minute)
+	have := map[string]bool{}
+	for _, it := range follower.items() {
+		have[string(it.Key)] = true
+	}
+	for _, it := range append(before, n.items()...) {
+		if !have[string(it.Key)] {
+			t.Fatalf("%x is gone", it.Key)
+		}
+	}
+}
+
+func TestDiskLevelsOff(t *testing.T) {
+	w := newWorld(t, 1, 1, func(w *world) { w.scale, w.retention = 16, 20*time.Second })
+	n := w.nodes[0]
+	n.lead()
+	const scopes, live = 120, 8
+	var sizes []int
+	for i := range scopes {
+		if n.grow(fmt.Sprint("s", i), 150); i >= live {
+			n.do(fmt.Sprint("s", i-live), "last", "retire")
+		}
+		if n.settle(); i%10 == 9 {
+			n.restart()
+			n.lead()
+		}
+		sizes = append(sizes, n.size())
+	}
+	sum := func(sizes []int) (n int) {
+		for _, size := range sizes {
+			n += size
+		}
+		return n
+	}
+	if early, late := sum(sizes[20:60]), sum(sizes[80:]); late > early*5/4 {
+		t.Errorf("the partition grew from %d to %d bytes", early/40, late/40)
+	}
+}
+
+func TestAnIdleGroupTrimsItsHistoryAndThenRests(t *testing.T) {
+	w := newWorld(t, 1, 1, func(w *world) { w.retention = time.Minute })
+	n := w.nodes[0]
+	n.lead()
+	last := n.do("s", "1", "put k v")
+	idle := func(seconds int) {
+		for range seconds {
+			w.sleep(time.Second)
+			n.state.Maintain(w.loop.Wall())
+		}
+	}
+	if idle(55); n.history(1, 10).Status != state.Decided {
+		t.Error("trimmed too soon")
+	}
+	idle(50)
+	if o := n.history(1, 10); o.Status != state.Trimmed || o.Index != last.Index+1 {
+		t.Errorf("history: %+v", o)
+	}
+	before := n.meter
+	if idle(300); n.meter != before {
+		t.Errorf("store calls went from %+v to %+v", before, n.meter)
+	}
+}
+
+// deadline is a Machine whose queries ask whether two times have come.
+type deadline struct{ script }
+
+func (deadline) Query(tx state.Tx, _ []byte) []byte {
+	return fmt.Append(nil, tx.Reached(epoch+900), tx.Reached(epoch+500))
+}
+
+func TestAQuerySaysUntilWhenItHolds(t *testing.T) {
+	n := newWorld(t, 1, 1, func(w *world) { w.machine = deadline{} }).nodes[0]
+	n.lead()
+	for _, step := range []struct{ stamp, until int64 }{{epoch, epoch + 500}, {epoch + 500, epoch + 900}, {epoch, epoch + 900}, {epoch + 901, 0}} {
+		n.apply(state.Batch{Stamp: step.stamp})
+		if o, until, _ := n.state.Query("s", nil); until != step.until {
+			t.Errorf("after stamp %d: %s until %d", step.stamp, o.Answer, until)
+		}
+	}
+}
+
+func TestTheLargestValuesFitTheStore(t *testing.T) {
+	w := newWorld(t, 1, 3, func(*world) {})
+	n := w.nodes[0]
+	n.lead()
+	value := make([]byte, snapshot.MaxValue)
+	for i := range 24 {
+		for j := range value {
+			value[j] = byte(w.rand.Uint32()) | 0x80
+		}
+		n.do("s", fmt.Sprint(i), fmt.Sprintf("put k%d %s", i, value))
+		w.sleep(time.Duration(i%3) * 50 * time.Millisecond)
+	}
+	n.settle()
+	if err := w.nodes[1].copy(n); err != nil {
+		t.Fatal(err)
+	}
+	w.nodes[1].lead()
+	w.nodes[1].readAll(24)
+}
+
+func FuzzDecodeBatch(f *testing.F) {
+	f.Add(state.Batch{Stamp: epoch, Commands: []state.Command{{Scope: "s", ID: "1", Body: []byte("x")}}}.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		b, err := state.DecodeBatch(data)
+		if again, _ := state.DecodeBatch(b.Encode()); err == nil && !reflect.DeepEqual(again, b) {
+			t.Errorf("%+v came back as %+v", b, again)
+		}
+	})
+}
+
+func FuzzDecodePage(f *testing.F) {
+	f.Add(state.Page{Next: 2, Decisions: []state.Decision{{Index: 1, At: epoch, Answer: []byte("x")}}}.Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		p, err := state.DecodePage(data)
+		if again, _ := state.DecodePage(p.Encode()); err == nil && !reflect.DeepEqual(again, p) {
+			t.Errorf("%+v came back as %+v", p, again)
+		}
+	})
+}
