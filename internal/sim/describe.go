@@ -40,7 +40,9 @@ type voice struct {
 }
 
 func (v voice) Write(line []byte) (int, error) {
-	v.w.say(v.name, "%s", strings.TrimSpace(string(line)))
+	if s := strings.TrimSpace(string(line)); !strings.Contains(s, "slot=slot-0-") { // the catalog is not run
+		v.w.say(v.name, "%s", s)
+	}
 	return len(line), nil
 }
 
@@ -105,7 +107,10 @@ func describeKey(key []byte) string {
 	if len(key) == 17 && key[0] == 'w' {
 		return fmt.Sprintf("w%d.%d", binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:]))
 	}
-	return fmt.Sprintf("%x", key)
+	if len(key) >= 14 { // a table's name, or one of its pieces
+		return fmt.Sprintf("%c%x-%d.%d", key[0], key[1:3], binary.BigEndian.Uint32(key[9:]), key[13])
+	}
+	return fmt.Sprintf("%q", key)
 }
 
 func describeItem(partition string, it store.Item) string {

@@ -60,7 +60,7 @@ func (w *world) arrive(l letter) {
 
 func (p *process) receive(l letter) {
 	p.post(func() {
-		if p.w.trace != nil && l.from != p {
+		if p.w.trace != nil && l.to.Name != "keepers" {
 			p.w.say(p.name, "from %s: %s", l.from, describe(l.bytes))
 		}
 		p.deliver(bytes.Clone(l.bytes))

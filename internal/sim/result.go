@@ -26,8 +26,8 @@ const (
 
 // Other checks.
 const (
-	Liveness     Check = "liveness"
-	Crash        Check = "no crash"
+	Liveness Check = "liveness"
+	Crash    Check = "no crash"
 )
 
 // Safety reports whether breaking c can lead to a wrong answer or a lost write.

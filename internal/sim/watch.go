@@ -165,7 +165,7 @@ func (w *world) checkTables(m *member, root snapshot.Root) {
 	}
 	for _, key := range keys {
 		if p.get(key) == nil {
-			w.fail(WholeRecord, "%s lacks piece %x of its snapshot", m, key)
+			w.fail(WholeRecord, "%s lacks piece %s of its snapshot", m, describeKey(key))
 		}
 	}
 }
@@ -175,6 +175,6 @@ func (w *world) checkPiece(m *member, it store.Item) {
 	if first, ok := w.pieces[string(it.Key)]; !ok {
 		w.pieces[string(it.Key)] = it.Value
 	} else if !bytes.Equal(first, it.Value) {
-		w.fail(EqualState, "%s stores other bytes as piece %x", m, it.Key)
+		w.fail(EqualState, "%s stores other bytes as piece %s", m, describeKey(it.Key))
 	}
 }
