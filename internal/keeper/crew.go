@@ -177,6 +177,9 @@ func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
 	for i := range c.slots {
 		s := &c.slots[i]
 		switch {
+		case s.stranded() && s.launch == nil && a.reached(max(s.lacksSince+coalesce, s.notBefore)):
+			next[i] = mending // it has nothing to wait its turn for
+			busy++
 		case !a.reached(s.busyUntil):
 			busy++
 		case s.staff == 0 || s.launch != nil || !a.reached(s.notBefore):

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"container/list"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
@@ -109,6 +110,15 @@ func (s *slot) node(number group.Number) *node {
 		return &m.nodes[s.Node-1]
 	}
 	return nil
+}
+
+// stranded reports whether the slot has staff, but nobody to run the node of some
+// group that is down. That happens when a bid loses to a dead worker's late one.
+func (s *slot) stranded() bool {
+	return s.lacking && slices.ContainsFunc(s.crew.members, func(m *member) bool {
+		return m.Has(s.Node) && m.nodes[s.Node-1].worker == nil &&
+			!slices.ContainsFunc(m.nodes[:], func(n node) bool { return n.report != nil && n.report.Serving })
+	})
 }
 
 // settled reports whether one worker runs all the slot's nodes, and they vote.

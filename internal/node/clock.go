@@ -13,19 +13,23 @@ const (
 	maxRoundTrip = 1500 * time.Millisecond // for a reading to count
 	readingLife  = 4 * TickEvery
 	agreement    = 1000                   // milliseconds between clocks that agree
+	maxLeap      = 100                    // milliseconds that the wall clock may gain on the monotonic one at a time
 	pollWait     = 300 * time.Millisecond // for more readings, when the first few disagree
 )
 
-// A clock tells a leader the group's time: the median of its nodes' clocks.
+// A clock tells a leader the group's time.
 //
 // Logged time never runs backwards, so one stamp from a clock that is a day ahead
-// would expire every hold, and freeze time for a day. A median is right as long
-// as most of the clocks are.
+// would expire every hold, and freeze time for a day. So the group's time is the
+// latest that a majority of its clocks have reached, which is never ahead as long
+// as most of them are right. A clock that has not been heard counts as behind:
+// lagging does no lasting harm.
 type clock struct {
 	loop     *loop.Loop
 	group    group.Group
 	self     group.Node
 	readings [group.MaxNodes + 1]reading
+	since    time.Duration // when this machine's two clocks last parted
 }
 
 type reading struct {
@@ -33,10 +37,23 @@ type reading struct {
 	at   time.Duration
 }
 
+// look reads this machine's clocks, and returns the monotonic one. That stands
+// still while a machine is frozen, which would make old readings and old letters
+// seem fresh; the wall clock's leap gives it away.
+func (c *clock) look() time.Duration {
+	was, is := c.readings[c.self], reading{c.loop.Wall(), c.loop.Now()}
+	if was.wall != 0 && is.wall-was.wall-(is.at-was.at).Milliseconds() > maxLeap {
+		clear(c.readings[:])
+		c.since = is.at
+	}
+	c.readings[c.self] = is
+	return is.at
+}
+
 // hear notes a peer's clock, if the message shows itself to be fresh.
 func (c *clock) hear(m *mail.Peer) {
-	now := c.loop.Now()
-	if trip := now - m.Echo; m.Echo != 0 && trip > -2*time.Millisecond && trip < maxRoundTrip {
+	now := c.look()
+	if trip := now - m.Echo; m.Echo > c.since && trip > -2*time.Millisecond && trip < maxRoundTrip {
 		c.readings[m.From] = reading{m.Wall, now}
 	}
 }
@@ -44,8 +61,7 @@ func (c *clock) hear(m *mail.Peer) {
 // now returns the time in Unix milliseconds, unless too few clocks have been
 // heard from by a leader whose reign began at a given moment.
 func (c *clock) now(began time.Duration) (int64, bool) {
-	now := c.loop.Now()
-	c.readings[c.self] = reading{c.loop.Wall(), now}
+	now := c.look()
 	times := make([]int64, 0, group.MaxNodes+1)
 	for _, r := range c.readings {
 		if r.wall != 0 && now-r.at < readingLife {
@@ -60,5 +76,5 @@ func (c *clock) now(began time.Duration) (int64, bool) {
 	if n < c.group.Size() && times[n-1]-times[0] > agreement && now-began < pollWait {
 		return 0, false
 	}
-	return times[(n-1)/2], true // of two, the earlier: lagging does the less harm
+	return times[n-c.group.Quorum()], true
 }

@@ -21,7 +21,8 @@ func TestGroupTime(t *testing.T) {
 	}{
 		{name: "own clock a day ahead", own: right + day, peers: []int64{right, right, right, right}, want: right},
 		{name: "two clocks a day ahead", own: right + day, peers: []int64{right + day, right, right, right}, want: right},
-		{name: "own clock a day behind", own: right - day, peers: []int64{right, right}, reign: time.Second, want: right},
+		{name: "own clock a day behind", own: right - day, peers: []int64{right, right, right}, reign: time.Second, want: right},
+		{name: "two of the three heard are ahead", own: right + day, peers: []int64{right + day, right}, reign: time.Second, want: right},
 		{name: "a bare majority that disagrees", own: right + day, peers: []int64{right + day, right}},
 		{name: "too few clocks", own: right, peers: []int64{right}},
 		{name: "readings that waited in a queue", own: right, peers: []int64{1, 1, 1, 1}, trip: 30 * time.Second},
@@ -37,5 +38,23 @@ func TestGroupTime(t *testing.T) {
 				t.Errorf("got %d, want %d", got, tc.want)
 			}
 		})
+	}
+}
+
+func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
+	const before = 1_800_000_000_000
+	l := loop.New(1)
+	l.Turn(time.Hour, before)
+	c := clock{loop: l, group: group.Catalog, self: 1}
+	hearAll := func() {
+		for n := group.Node(2); n <= 5; n++ {
+			c.hear(&mail.Peer{From: n, Wall: before, Echo: time.Hour})
+		}
+	}
+	hearAll()
+	l.Turn(time.Hour+time.Millisecond, before+30_000)
+	hearAll() // letters that waited out the freeze
+	if got, ok := c.now(0); ok {
+		t.Errorf("the time is %d ms behind", before+30_000-got)
 	}
 }

@@ -127,12 +127,31 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 		r.step(m)
 		r.stepEarly(0)
 		return
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
+	case raftpb.MsgHeartbeat:
+		m = r.believable(m)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgTimeoutNow:
 	default:
 		return // nothing else is ever mailed
 	}
 	r.step(m)
+}
+
+// believable cuts a heartbeat's commit index down to what this log is known to
+// share with the leader's. Raft takes it on trust, since the leader sends no more
+// than the node has acknowledged. But that may have been another incarnation,
+// and a zombie's log can be shorter than its successor's, or differ from it.
+func (r *Replica) believable(m *raftpb.Message) *raftpb.Message {
+	shared := r.Commit
+	if head := r.cfg.Log.Head(); head.LastTerm == m.GetTerm() {
+		shared = head.Last
+	}
+	if m.GetCommit() <= shared {
+		return m
+	}
+	m = r.message(raftpb.MsgHeartbeat, group.Node(m.GetFrom()), r.cfg.Record.Self, m.GetTerm())
+	m.Commit = &shared
+	return m
 }
 
 func (r *Replica) isEarly(m *raftpb.Message) bool {

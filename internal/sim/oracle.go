@@ -133,7 +133,9 @@ func (w *world) checkAnswer(op *operation) {
 		w.fail(Answer, "%v is answered %+v; the model says %+v", op, got, want)
 		return
 	}
-	if got.Status != state.Decided || op.repeat || !w.timely(r) {
+	// Of three clocks that it hears, a leader cannot tell one that is behind from
+	// two that are ahead, and must take the safe side.
+	if got.Status != state.Decided || op.repeat || !w.timely(r) || w.slowClocks {
 		return
 	}
 	passed := genesis + (op.beganAt - clockSlack).Milliseconds()

@@ -57,6 +57,7 @@ type world struct {
 	cuts        []*cut
 	clocks      [group.MaxNodes + 1]clock // of the workers, by node number
 	wrongClocks uint8                     // those that have gone wrong, as bits
+	slowClocks  bool                      // one has fallen behind
 
 	hosts     int
 	shards    []*shard

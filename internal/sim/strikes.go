@@ -199,5 +199,6 @@ func (w *world) setClock(t target, rate float64, jump time.Duration) bool {
 	c := t.worker.clock
 	*c = clock{rate, c.ahead(w.now) + jump, w.now}
 	w.wrongClocks |= 1 << t.member.node
+	w.slowClocks = w.slowClocks || jump < 0 || rate < 1
 	return true
 }

@@ -45,6 +45,7 @@ func (w *world) written(c *call) {
 		w.fail(NewestWriter, "%s writes %s as incarnation %d, after a newer claim or a restart", c.from, m, c.claim.Incarnation)
 	}
 	_, values := m.items()
+	root, trusted := m.head.Root, m.trusted()
 	for _, it := range c.batch.Puts {
 		head, err := wal.DecodeHead(m.name, it)
 		if err != nil {
@@ -56,24 +57,16 @@ func (w *world) written(c *call) {
 			w.voted(m, ballot{head.Joined, head.Term}, vote{head.Vote, true})
 		}
 		if bytes.Equal(it.Key, values[len(values)-1].Key) {
-			w.headChanged(c.from, m, head)
+			m.head = head
 		}
 	}
 	w.recovered(m, c.batch)
 	w.checkSurvival(m.route)
-	if len(c.batch.Deletes) > 0 {
+	if len(c.batch.Deletes) > 0 || m.head.Root != root {
 		w.checkRecord(m)
 	}
-}
-
-func (w *world) headChanged(p *process, m *member, head wal.Head) {
-	was, suspect := m.head, !m.trusted()
-	m.head = head
-	if head.Root != was.Root {
-		w.checkRecord(m)
-	}
-	if suspect {
-		w.tempt(p, atRejoin)
+	if !trusted {
+		w.tempt(c.from, atRejoin)
 	}
 }
 
