@@ -17,6 +17,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/bench"
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/fill"
 	"github.com/ferrybook/mayfly/internal/link"
 )
 
@@ -30,6 +31,8 @@ type loadFlags struct {
 	log      string
 	upFlags  []string
 	history  string
+	fill     byteSize
+	filled   int
 	output
 }
 
@@ -53,6 +56,8 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64) {
 	flags.StringSliceVar(&f.target.Gateways, "gateway", nil, "with --admin: gateway `addresses` (default: all)")
 	flags.StringVar(&f.ca, "ca", "", "with --admin: use TLS, and trust this `file`")
 	flags.StringVar(&f.data, "data", "", "the started cluster's `folder`, which is kept (default: a temporary one)")
+	flags.Var(&f.fill, "fill", "first give the started cluster's busiest routes a past of this size, as 'mayfly fill' does")
+	flags.IntVar(&f.filled, "filled-routes", 20, "with --fill: how many routes")
 	flags.StringVar(&f.log, "log", "", "save the started cluster's output in this `file`")
 
 	upCommand().Flags().VisitAll(func(up *pflag.Flag) {
@@ -139,12 +144,15 @@ func (f *loadFlags) cluster(ctx context.Context, dir string, progress io.Writer)
 		return nil, nil, err
 	}
 	target, err := bench.Own(ctx, own)
+	if err == nil && f.fill > 0 {
+		err = fill.Cluster(ctx, opts.Dir, firstRoutes(min(f.filled, target.Routes)), int(f.fill), progress)
+	}
 	return target, own, err
 }
 
 func (f *loadFlags) connect(ctx context.Context) (err error) {
-	if len(f.upFlags) > 0 || f.data != "" {
-		return errors.New("--data and the flags of `up` do not apply to the running cluster at --admin")
+	if len(f.upFlags) > 0 || f.data != "" || f.fill > 0 {
+		return errors.New("--data, --fill and the flags of `up` do not apply to the running cluster at --admin")
 	}
 	var ca []byte
 	if f.ca != "" {

@@ -43,7 +43,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(bookingCommands()...)
 
 	// Loading and testing.
-	root.AddCommand(benchCommand(), chaosCommand(), checkCommand())
+	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), fillCommand())
 
 	return root
 }

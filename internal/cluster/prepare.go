@@ -143,7 +143,7 @@ func (m *machine) findSecret() (secret []byte, isNew bool, err error) {
 func (m *machine) card() folder.Card {
 	card := folder.Card{
 		Listen: m.booking.address, Admin: m.admin.address,
-		Mail: m.mail(), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
+		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
 		ShardHosts: m.topology.Hosts(topology.Store), Alone: len(m.topology.Machines) == 1,
 	}
 	for n := range card.ShardHosts {

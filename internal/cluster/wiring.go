@@ -82,6 +82,15 @@ func (m *machine) mail() natsbox.Config {
 	return cfg
 }
 
+// store returns how a client with so many MB/s, or 0 for no cap, reaches the shards.
+func (m *machine) store(bandwidth float64) remote.Config {
+	cfg := remote.Config{Security: m.links.store.Client(), Bandwidth: bandwidth}
+	for _, s := range m.topology.Servers[topology.Store] {
+		cfg.Shards = append(cfg.Shards, s.Address)
+	}
+	return cfg
+}
+
 // storeURL returns the store of a shard.
 func (s *Settings) storeURL(shard int) string {
 	if len(s.Stores) == 0 {
@@ -118,11 +127,8 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 	case topology.Keeper:
 		cfg := keeper.Config{
 			Name: s.ID(), Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
-			Store: remote.Config{Security: l.store.Client(), Bandwidth: m.Bandwidth}, Mail: m.mail(),
+			Store: m.store(m.Bandwidth), Mail: m.mail(),
 			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention,
-		}
-		for _, s := range m.topology.Servers[topology.Store] {
-			cfg.Store.Shards = append(cfg.Store.Shards, s.Address)
 		}
 		for _, s := range m.topology.Servers[topology.Launcher] {
 			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: s.Address, Host: s.Host})

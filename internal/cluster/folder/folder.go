@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // The files in a folder.
@@ -26,12 +27,13 @@ const (
 )
 
 // A Card says how to reach the cluster that last ran in a folder, and how it was
-// laid out. It holds the mailboxes' token.
+// laid out. It holds the tokens of the mailboxes and the store.
 type Card struct {
 	Listen string `json:"listen,omitempty"` // this machine's first gateway
 	Admin  string `json:"admin"`
 
 	Mail           natsbox.Config `json:"mail"`
+	Store          remote.Config  `json:"store"`
 	NodesPerWorker int            `json:"nodes_per_worker"`
 	Replicas       int            `json:"replicas"`
 	ShardHosts     []string       `json:"shard_hosts"` // each shard's machine, by number
