@@ -5,9 +5,9 @@
 // out from the route's outcome and the request alone, so a retry gets the same
 // bytes from any gateway, and any number of them can run or die.
 //
-// A request passes through server.go (connections and slow clients), call.go
-// (what it asks for), gate.go (whether there is room), gateway.go or log.go (the
-// route's outcome) and reply.go (the answer).
+// A request passes through server.go (its connection), http1.go or http2.go,
+// exchange.go (its token and body), call.go (what it asks for), gate.go (whether
+// there is room), gateway.go or log.go (the route's outcome) and reply.go.
 package gateway
 
 import (
@@ -92,30 +92,30 @@ func (g *Gateway) admits(authorization string) bool {
 	return g.security.Token == "" || strings.EqualFold(scheme, "Bearer") && g.security.Admits(token)
 }
 
-// answer carries out a valid call. ctx is done when the client has gone.
-func (g *Gateway) answer(ctx context.Context, c *call, out *reply) error {
+// answer carries out a valid call. gone is closed if the client leaves.
+func (g *Gateway) answer(c *call, gone <-chan struct{}, out *reply) error {
 	// Waiting on a route must not end when the client leaves: the courier goes
 	// on trying, and a client that hung up on every call would otherwise have
 	// any number of them outstanding. The courier has its own deadline, so only
 	// a call that waits for more than one thing needs a timer here.
-	limit := context.Background()
+	ctx := context.Background()
 	known, ok := g.routes.Load(c.route)
 	if !ok || c.endpoint == readLog {
 		var cancel func()
-		limit, cancel = context.WithDeadline(limit, c.start.Add(patience))
+		ctx, cancel = context.WithDeadline(ctx, c.start.Add(patience))
 		defer cancel()
 	}
 	r, _ := known.(*route)
 	if !ok {
 		var err error
-		if r, err = g.lookUp(limit, c.route); err != nil {
+		if r, err = g.lookUp(ctx, c.route); err != nil {
 			return err
 		}
 	}
 	if c.endpoint == readLog {
-		return g.readLog(limit, ctx.Done(), r, c, out)
+		return g.readLog(ctx, gone, r, c, out)
 	}
-	return g.askLedger(limit, r, c, out)
+	return g.askLedger(ctx, r, c, out)
 }
 
 func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {

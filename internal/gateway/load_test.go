@@ -47,11 +47,11 @@ func troubledGateway(limits Limits, before func(context.Context, group.Group) er
 
 // direct makes a request without a network, so that it can run on fake time.
 func direct(g *Gateway, method, path, key, body string) *httptest.ResponseRecorder {
-	ctx := context.WithValue(context.Background(), connKey{}, new(guest))
+	ctx := context.WithValue(context.Background(), connKey{}, new(conn))
 	req := httptest.NewRequestWithContext(ctx, method, "/v1/routes/"+path, strings.NewReader(body))
 	req.Header.Set("Idempotency-Key", key)
 	w := httptest.NewRecorder()
-	g.serveHTTP(w, req)
+	g.serveHTTP2(w, req)
 	return w
 }
 
@@ -184,7 +184,7 @@ func TestSlowClientsAreExpelled(t *testing.T) {
 	}{
 		"silent":       {Limits{Connections: 10}, ""},
 		"part headers": {Limits{Connections: 10}, "GET /readyz HTTP/1.1\r\nHo"},
-		"part body":    {Limits{TransferBytes: 10 * (stalledCost + 100)}, "PUT /x HTTP/1.1\r\nHost: h\r\nContent-Length: 100\r\n\r\n{"},
+		"part body":    {Limits{TransferBytes: 10 * (stalledCost + 50000)}, "PUT /x HTTP/1.1\r\nHost: h\r\nContent-Length: 50000\r\n\r\n" + strings.Repeat(" ", 10000)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := New(backendOf(ferrytest.New("r")), link.Security{}, tc.limits)

@@ -1,8 +1,7 @@
 package gateway
 
 import (
-	"crypto/tls"
-	"net"
+	"io"
 	"sync"
 )
 
@@ -21,7 +20,7 @@ type lobby struct {
 
 // A guest is one client's claim on a lobby.
 type guest struct {
-	conn       net.Conn
+	socket     io.Closer
 	size       int
 	prev, next *guest // nil when outside
 }
@@ -34,10 +33,10 @@ func newLobby(room int) *lobby {
 
 // enter admits g, and expels others to make room.
 func (l *lobby) enter(g *guest, size int) {
-	var expelled []net.Conn
+	var expelled []io.Closer
 	l.mu.Lock()
 	for l.room < size && l.ring.next != &l.ring {
-		expelled = append(expelled, l.ring.next.conn)
+		expelled = append(expelled, l.ring.next.socket)
 		l.remove(l.ring.next)
 		l.expelled++
 	}
@@ -45,11 +44,18 @@ func (l *lobby) enter(g *guest, size int) {
 	l.add(g)
 	l.mu.Unlock()
 
-	for _, conn := range expelled {
-		if secure, ok := conn.(*tls.Conn); ok {
-			conn = secure.NetConn() // a polite goodbye could block
-		}
-		conn.Close()
+	for _, socket := range expelled {
+		socket.Close()
+	}
+}
+
+// empty hangs up on every guest.
+func (l *lobby) empty() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for l.ring.next != &l.ring {
+		l.ring.next.socket.Close()
+		l.remove(l.ring.next)
 	}
 }
 

@@ -97,7 +97,7 @@ func (g *Gateway) fill(ctx context.Context, r *route, c *call, l *listing) error
 			return broken(r, err)
 		}
 		if len(page.Decisions) == 0 || l.next > last || l.room == 0 ||
-			len(l.out.body) > fillBytes || time.Since(c.start) > fillTime || g.pages.inside.Load() > fillCalls {
+			len(l.out.json) > fillBytes || time.Since(c.start) > fillTime || g.pages.inside.Load() > fillCalls {
 			return nil
 		}
 	}

@@ -15,41 +15,61 @@ import (
 type reply struct {
 	status int
 	allow  string
-	body   []byte
+	json   []byte
+}
+
+func (r *reply) contentType() string {
+	if r.status >= 400 {
+		return "application/problem+json"
+	}
+	return "application/json"
+}
+
+// header returns the header that the status calls for, if any.
+func (r *reply) header() (name, value string) {
+	switch r.status {
+	case http.StatusUnauthorized:
+		return "WWW-Authenticate", "Bearer"
+	case http.StatusMethodNotAllowed:
+		return "Allow", r.allow
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return "Retry-After", "1"
+	}
+	return "", ""
 }
 
 // begin starts the answer afresh.
 func (r *reply) begin(status int) {
-	r.status, r.allow, r.body = status, "", append(r.body[:0], '{')
+	r.status, r.allow, r.json = status, "", append(r.json[:0], '{')
 }
 
-func (r *reply) end() { r.body = append(r.body, '}', '\n') }
+func (r *reply) end() { r.json = append(r.json, '}', '\n') }
 
 // next starts a member, or with no name an element.
 func (r *reply) next(name string) {
-	if last := r.body[len(r.body)-1]; last != '{' && last != '[' {
-		r.body = append(r.body, ',')
+	if last := r.json[len(r.json)-1]; last != '{' && last != '[' {
+		r.json = append(r.json, ',')
 	}
 	if name != "" {
-		r.body = append(append(append(r.body, '"'), name...), '"', ':')
+		r.json = append(append(append(r.json, '"'), name...), '"', ':')
 	}
 }
 
-func (r *reply) raw(name, json string) {
+func (r *reply) raw(name, value string) {
 	r.next(name)
-	r.body = append(r.body, json...)
+	r.json = append(r.json, value...)
 }
 
-func (r *reply) close(bracket byte) { r.body = append(r.body, bracket) }
+func (r *reply) close(bracket byte) { r.json = append(r.json, bracket) }
 
 func (r *reply) number(name string, n int64) {
 	r.next(name)
-	r.body = strconv.AppendInt(r.body, n, 10)
+	r.json = strconv.AppendInt(r.json, n, 10)
 }
 
 func (r *reply) text(name, s string) {
 	r.next(name)
-	r.body, _ = jsontext.AppendQuote(r.body, s) // bad UTF-8 is replaced
+	r.json, _ = jsontext.AppendQuote(r.json, s) // bad UTF-8 is replaced
 }
 
 func (r *reply) seats(seats []int) {
@@ -98,7 +118,7 @@ func (r *reply) decided(op ferry.Op, index uint64, at int64, a *ferry.Answer) {
 		r.number("seats", int64(a.Map.Capacity()))
 		r.number("free", int64(a.Map.Free()))
 		r.raw("map", `"`)
-		r.body = append(a.Map.Append(r.body), '"')
+		r.json = append(a.Map.Append(r.json), '"')
 	case op == ferry.ListSailings:
 		r.sailings(a)
 	case b.Name != "":

@@ -83,6 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	// The courier outlives ctx, to answer the calls that are draining.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	go fitCores(life)
 	carrier := courier.NewClient(life, post)
 	routes := catalog.NewClient(carrier, cfg.Catalog)
 	go routes.List(life) // so that first calls need not wait for it

@@ -82,11 +82,11 @@ func FuzzAPI(f *testing.F) {
 		}
 		g := New(backendOf(ferrytest.New("r")), link.Security{}, Limits{})
 		send := func(method string, u *url.URL, key, body string) {
-			ctx := context.WithValue(t.Context(), connKey{}, new(guest))
+			ctx := context.WithValue(t.Context(), connKey{}, new(conn))
 			req := httptest.NewRequestWithContext(ctx, "GET", "/", strings.NewReader(body))
 			req.Method, req.URL, req.Header = method, u, http.Header{"Idempotency-Key": {key}}
 			w := httptest.NewRecorder()
-			g.serveHTTP(w, req)
+			g.serveHTTP2(w, req)
 			if w.Code >= 500 {
 				t.Errorf("%d %s", w.Code, w.Body)
 			}

@@ -1,211 +1,136 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
-	_ "embed"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
-	"runtime"
-	"strconv"
-	"strings"
+	"runtime/debug"
 	"sync"
 	"time"
 )
 
-//go:embed openapi.json
-var openAPI []byte
-
 const (
-	headerTimeout = 5 * time.Second
-	readTimeout   = 10 * time.Second
-	writeTimeout  = readTimeout + maxWait + 10*time.Second
-	idleTimeout   = 2 * time.Minute
-	drainTimeout  = time.Second
+	greetTimeout = 10 * time.Second // for a new connection's first bytes
+	readTimeout  = 10 * time.Second
+	writeTimeout = 10 * time.Second
+	idleTimeout  = 2 * time.Minute
+	drainTimeout = time.Second
+	acceptPause  = 20 * time.Millisecond
 
-	maxHeader  = 16 << 10
-	maxStreams = 1000
-	maxDiscard = 16 << 20
+	maxHeader = 8 << 10
 
-	// stalledCost is about what a request takes up, besides its bodies, while it
-	// waits on its client: a goroutine, headers and buffers.
-	stalledCost = 16 << 10
-	smallBody   = 8 << 10
-	crowd       = 1 << 15 // goroutines
+	// http2Greeting is how HTTP/2 begins, with TLS or without.
+	http2Greeting = "PRI "
 )
 
-type connKey struct{}
-
-// Serve answers HTTP/1.1 and HTTP/2 on l until ctx is done.
+// Serve answers HTTP/1.1 and HTTP/2 on l until ctx is done, and closes it.
+//
+// Each version has its own server: fasthttp takes much less CPU time than
+// net/http (journal/gateway.md), but speaks no HTTP/2.
 func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
-	var protocols http.Protocols
-	protocols.SetHTTP1(true)
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	var guests sync.Map // of *guest, by net.Conn
-	server := &http.Server{
-		Handler:                      http.HandlerFunc(g.serveHTTP),
-		DisableGeneralOptionsHandler: true,
-		Protocols:                    &protocols,
-		HTTP2:                        &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: readTimeout},
-		ReadHeaderTimeout:            headerTimeout,
-		ReadTimeout:                  readTimeout,
-		WriteTimeout:                 writeTimeout,
-		IdleTimeout:                  idleTimeout,
-		MaxHeaderBytes:               maxHeader,
-		ErrorLog:                     slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			connection := &guest{conn: conn}
-			guests.Store(conn, connection)
-			g.connections.enter(connection, 1)
-			g.metrics.connections.Inc()
-			return context.WithValue(ctx, connKey{}, connection)
-		},
-		ConnState: func(conn net.Conn, s http.ConnState) {
-			if s != http.StateClosed {
-				return
-			}
-			if connection, ok := guests.LoadAndDelete(conn); ok {
-				g.connections.leave(connection.(*guest))
-				g.metrics.connections.Dec()
-			}
-		},
-	}
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(l) }()
-	select {
-	case err := <-failed:
-		return err
-	case <-ctx.Done():
-	}
-	drain, cancel := context.WithTimeout(context.Background(), drainTimeout)
-	defer cancel()
-	server.Shutdown(drain) // who is still waiting after that will retry
-	return server.Close()
-}
-
-// An exchange is the working memory of one request.
-type exchange struct {
-	call
-	reply
-	in       bytes.Buffer
-	transfer guest
-}
-
-var exchanges = sync.Pool{New: func() any { return new(exchange) }}
-
-func (g *Gateway) serveHTTP(w http.ResponseWriter, r *http.Request) {
-	connection := r.Context().Value(connKey{}).(*guest)
-	g.connections.renew(connection)
-	x := exchanges.Get().(*exchange)
-	x.call, x.transfer = call{start: time.Now()}, guest{conn: connection.conn}
-
-	if err := g.handle(r, x); err != nil {
-		x.refuse(problemOf(err))
-	}
-	g.metrics.count(x.endpoint, x.status, time.Since(x.start))
-	g.send(w, x)
-
-	if x.in.Cap()+cap(x.body) <= 2*smallBody {
-		exchanges.Put(x)
-	}
-}
-
-func (g *Gateway) handle(r *http.Request, x *exchange) error {
-	path := r.URL.Path
-	if r.URL.RawPath != "" || strings.Contains(path, "%") {
-		path = r.URL.EscapedPath()
-	}
-	wrong := x.find(r.Method, path)
-	public := x.endpoint != nil && x.endpoint.public
-	if !public && !g.admits(r.Header.Get("Authorization")) {
-		wrong = errUnauthorized
-	}
-	// The body is read even for a refusal. net/http would otherwise wait for it
-	// after the handler, out of the lobby's sight.
-	if err := g.receive(r, x); wrong == nil {
-		wrong = err
-	}
-	switch {
-	case wrong != nil:
-		return wrong
-	case x.endpoint == readReady:
-		return g.ready(&x.reply)
-	case x.endpoint == readOpenAPI:
-		x.begin(http.StatusOK)
-		x.body = append(x.body[:0], openAPI...)
-		return nil
-	case x.endpoint.writes():
-		if err := x.readKey(r.Header["Idempotency-Key"]); err != nil {
+	http1, http2 := g.newHTTP1(), g.newHTTP2(l.Addr())
+	defer g.drain()
+	defer http2.Close()
+	defer context.AfterFunc(ctx, func() { l.Close() })()
+	for {
+		accepted, err := l.Accept()
+		switch {
+		case ctx.Err() != nil && err != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
 			return err
+		case err != nil: // out of descriptors, most likely
+			complaints.Do(func() { slog.Warn("cannot accept a connection", "err", err) })
+			time.Sleep(acceptPause)
+			continue
 		}
+		c := g.admit(accepted)
+		go func() {
+			defer c.survive()
+			switch {
+			case c.greet() != nil:
+				c.Close()
+			case string(c.greeting) == http2Greeting:
+				http2.take(c)
+			default:
+				http1.ServeConn(c)
+			}
+		}()
 	}
-	if err := x.readArguments(r.URL.RawQuery, x.in.Bytes()); err != nil {
-		return err
-	}
-	return g.answer(r.Context(), &x.call, &x.reply)
 }
 
-// receive reads the request's body into x.in.
-func (g *Gateway) receive(r *http.Request, x *exchange) error {
-	x.in.Reset()
-	size := r.ContentLength
-	switch {
-	case size == 0:
-		return nil
-	case size > maxBody && r.Header.Get("Expect") != "":
-		return errTooLarge // and it will not be sent
-	case size < 0 || size > maxBody:
-		size = maxBody
+// drain gives the calls in flight a moment to end, and hangs up on everyone.
+// Whoever was still waiting will retry.
+func (g *Gateway) drain() {
+	for until := time.Now().Add(drainTimeout); g.calls.inside.Load() > 0 && time.Now().Before(until); {
+		time.Sleep(acceptPause)
 	}
-	g.transfers.enter(&x.transfer, stalledCost+int(size))
-	defer g.transfers.leave(&x.transfer)
-	if _, err := x.in.ReadFrom(io.LimitReader(r.Body, maxBody+1)); err != nil {
-		return badRequest(errors.New("the body did not arrive whole and in time"))
-	}
-	if x.in.Len() > maxBody {
-		// Many clients read no answer until they have sent everything.
-		io.CopyN(io.Discard, r.Body, maxDiscard)
-		return errTooLarge
-	}
-	x.start = time.Now()
-	return nil
+	time.Sleep(acceptPause) // for the last answers to be written
+	g.connections.empty()
 }
 
-var (
-	jsonType    = []string{"application/json"}
-	problemType = []string{"application/problem+json"}
-	oneSecond   = []string{"1"}
-)
+// A conn is a client's connection, with its place in the lobby.
+type conn struct {
+	net.Conn
+	gateway  *Gateway
+	place    guest
+	closed   sync.Once
+	greeting []byte    // read already, and not yet by the HTTP server
+	exchange *exchange // of HTTP/1.1, which has one at a time
+}
 
-func (g *Gateway) send(w http.ResponseWriter, x *exchange) {
-	h := w.Header()
-	h["Content-Type"] = jsonType
-	if x.status >= 400 {
-		h["Content-Type"] = problemType
+func (g *Gateway) admit(accepted net.Conn) *conn {
+	c := &conn{Conn: accepted, gateway: g, place: guest{socket: accepted}}
+	if secure, ok := accepted.(*tls.Conn); ok {
+		c.place.socket = secure.NetConn() // a polite goodbye could block
 	}
-	h["Content-Length"] = []string{strconv.Itoa(len(x.body))}
-	switch x.status {
-	case http.StatusUnauthorized:
-		h.Set("WWW-Authenticate", "Bearer")
-	case http.StatusMethodNotAllowed:
-		h.Set("Allow", x.allow)
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		h["Retry-After"] = oneSecond
+	g.metrics.connections.Inc()
+	g.connections.enter(&c.place, 1)
+	return c
+}
+
+func (c *conn) greet() error {
+	c.SetDeadline(time.Now().Add(greetTimeout))
+	defer c.SetDeadline(time.Time{})
+	c.greeting = make([]byte, len(http2Greeting))
+	_, err := io.ReadFull(c.Conn, c.greeting)
+	return err
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	if len(c.greeting) == 0 {
+		return c.Conn.Read(p)
 	}
-	w.WriteHeader(x.status)
-	// net/http sends a small answer after the handler has returned, which saves
-	// a frame but hides a client that never reads. Such clients show up as a
-	// crowd of goroutines, and from then on every answer is sent from the lobby.
-	if len(x.body) <= smallBody && runtime.NumGoroutine() < crowd {
-		w.Write(x.body)
-		return
+	n := copy(p, c.greeting)
+	c.greeting = c.greeting[n:]
+	return n, nil
+}
+
+// Write counts a large answer against the lobby until its client has taken it.
+func (c *conn) Write(p []byte) (int, error) {
+	if len(p) > 4*smallBody {
+		transfer := guest{socket: c.place.socket}
+		c.gateway.transfers.enter(&transfer, len(p))
+		defer c.gateway.transfers.leave(&transfer)
 	}
-	g.transfers.enter(&x.transfer, stalledCost+cap(x.body))
-	defer g.transfers.leave(&x.transfer)
-	w.Write(x.body)
-	http.NewResponseController(w).Flush()
+	return c.Conn.Write(p)
+}
+
+func (c *conn) Close() error {
+	defer c.closed.Do(func() {
+		c.gateway.connections.leave(&c.place)
+		c.gateway.metrics.connections.Dec()
+	})
+	return c.Conn.Close()
+}
+
+// survive makes a panic cost one connection, as net/http does.
+func (c *conn) survive() {
+	if v := recover(); v != nil {
+		slog.Error("panic while serving a client", "panic", v, "stack", string(debug.Stack()))
+		c.Close()
+	}
 }
