@@ -97,7 +97,7 @@ func (p Printer) Failure(err error, route, sailing string) error {
 		return fmt.Errorf("%w\nTo find out, run the same command again with --key %s", err, undecided.Key)
 	}
 	if errors.Is(err, syscall.ECONNREFUSED) {
-		return fmt.Errorf("%w\nStart a cluster with 'mayfly up', or say where one is with --gateway or MAYFLY_GATEWAY.", err)
+		return fmt.Errorf("%w\nStart a cluster with 'mayfly up', or say where one is with --gateway or MAYFLY_GATEWAY", err)
 	}
 	if !refused {
 		return err
