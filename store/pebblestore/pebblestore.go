@@ -37,10 +37,12 @@ type Store struct {
 	db         *pebble.DB
 	lock       io.Closer
 	boot       store.Boot
-	partitions sync.Map      // name to *partition; only those ever claimed
 	scanners   chan struct{} // bounds the pages being filled at once
 	wake       chan struct{} // for the committer
 	working    sync.WaitGroup
+
+	index      sync.RWMutex
+	partitions map[string]*partition // only those ever claimed
 
 	mu      sync.Mutex
 	queue   []change
@@ -84,7 +86,7 @@ func open(dir string, fs vfs.FS) (*Store, error) {
 		return nil, fmt.Errorf("pebblestore: open %s: %w", dir, err)
 	}
 	s := &Store{
-		db: db, lock: lock, boot: store.NewBoot(),
+		db: db, lock: lock, boot: store.NewBoot(), partitions: map[string]*partition{},
 		scanners: make(chan struct{}, 32), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
 	if err := s.loadFences(); err != nil {
@@ -138,7 +140,9 @@ func (s *Store) loadFences() error {
 func (s *Store) add(name string, v *view) *partition {
 	p := &partition{prefix: append([]byte{itemTag, byte(len(name))}, name...)}
 	p.view.Store(v)
-	s.partitions.Store(name, p)
+	s.index.Lock()
+	defer s.index.Unlock()
+	s.partitions[name] = p
 	return p
 }
 
@@ -147,8 +151,9 @@ var unclaimed = &view{known: true}
 
 // find returns a partition, which may be nil, and its view.
 func (s *Store) find(name string) (*partition, *view) {
-	if found, ok := s.partitions.Load(name); ok {
-		p := found.(*partition)
+	s.index.RLock()
+	defer s.index.RUnlock()
+	if p := s.partitions[name]; p != nil {
 		return p, p.view.Load()
 	}
 	return nil, unclaimed
