@@ -17,8 +17,8 @@ func options(fs vfs.FS, lock *pebble.Lock) *pebble.Options {
 		Lock:               lock,
 		Logger:             logger{},
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		CacheSize:          96 << 20, // memtables count against it
-		MemTableSize:       16 << 20,
+		CacheSize:          112 << 20, // memtables count against it
+		MemTableSize:       32 << 20,
 		// A stalled write is a stalled booking, so run far ahead of compaction
 		// before stopping.
 		MemTableStopWritesThreshold: 8,
