@@ -19,7 +19,7 @@ run: build ## start a cluster and book a first seat
 
 test: ## run every test
 	$(if $(RACE),,@echo "Testing without the race detector.")
-	go test $(RACE) ./...
+	go test -count=1 $(RACE) ./...
 
 lint: ## gofmt, vet and staticcheck
 	@untidy=$$($$(go env GOROOT)/bin/gofmt -l .); test -z "$$untidy" || { echo "Run gofmt -w on:" $$untidy; exit 1; }

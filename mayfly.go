@@ -1,10 +1,88 @@
-// Package mayfly is a Raft-replicated log whose nodes run on short-lived workers.
+// Package mayfly runs your state machine on a Raft-replicated log whose nodes
+// live on short-lived function workers.
+//
+// Write a [Machine] and a main that calls [Main]. That is the worker program:
+//
+//	func main() { mayfly.Main(myMachine{}) }
+//
+// Start a cluster of them with
+//
+//	mayfly up --worker ./my-worker --routes 0 --gateways 0
+//
+// and call it through a [Client]. Workers are killed and replaced all the time.
+// Fencing, snapshots and failover are Mayfly's business, not the machine's.
+//
+// # Groups, scopes and IDs
+//
+// A cluster has any number of groups. Each is one Raft group, with one order of
+// commands and its own state. Commands are numbered in that order by their index.
+//
+// A group's state is divided into scopes: an account, a sailing, a lock. A
+// command or query names one scope, and sees only its keys. Scopes need no
+// creating, and are read from the store when they are used, so a group may hold
+// far more than a worker's memory.
+//
+// Every command carries an ID that its sender chose, unique within the scope.
+// The first answer is remembered under it until the scope is retired.
+//
+// # Promises
+//
+//   - A command whose [Client.Write] returned survives any number of worker crashes.
+//   - Writes and reads are linearizable within a group. Reads are never stale.
+//   - A command that is sent again with the same ID takes effect at most once.
+//   - Without a quorum or the store, calls wait or fail. They are never answered wrongly.
 package mayfly
 
-import "github.com/ferrybook/mayfly/internal/state"
+import "iter"
 
-// A Machine is the application: see the methods of [state.Machine].
-type Machine = state.Machine
+// A Machine is the application. It keeps all of its state in the [Tx], and must be
+// deterministic: no clock, no chance, no I/O, and no order taken from a map.
+//
+// A method may be run several times for one call, with all but the last run thrown
+// away. Those runs may find keys absent that are only not yet fetched.
+//
+// A method must answer any bytes, in at most 256 KiB. A command is in the log
+// before it is applied, so one that makes Apply panic stops its group until the
+// worker program is mended.
+type Machine = interface {
+	// Apply carries out a command. Its answer, a refusal too, is remembered and
+	// given again to every retry.
+	Apply(tx Tx, command []byte) (answer []byte)
+	// Query answers a read. It must not write.
+	Query(tx Tx, query []byte) (answer []byte)
+}
 
-// A Tx is one call's view of one scope: see the methods of [state.Tx].
-type Tx = state.Tx
+// A Tx is one call's view of one scope. It is valid only during the call. Values
+// that it returns must not be changed, nor those given to it. A key is at most
+// 1 KiB and a value 512 KiB.
+type Tx = interface {
+	// Scope returns the name of the scope.
+	Scope() string
+	// Index returns the command's place in the group's order. For a query it
+	// is the place of the last command.
+	Index() uint64
+	// Now returns the logged time at Index, in Unix milliseconds. It never runs
+	// backwards. A query that compares times must use Reached instead.
+	Now() int64
+	// Reached reports whether logged time is at or past t. If a query's answer
+	// rests on a time that has passed on the clock but not in the log, the log
+	// is brought up to date and the query is run again.
+	Reached(t int64) bool
+
+	// Get returns the value of one of the scope's keys.
+	Get(key string) (value []byte, ok bool)
+	// Put sets a key.
+	Put(key string, value []byte)
+	// Delete removes a key.
+	Delete(key string)
+	// Scan yields the scope's keys from a key on, in order.
+	Scan(from string) iter.Seq2[string, []byte]
+
+	// List enters the scope in the group's directory, with a short label.
+	List(label []byte)
+	// Listed yields the directory's scopes and labels from a name on, in order.
+	Listed(from string) iter.Seq2[string, []byte]
+	// Retire drops the scope's keys, its IDs and its listing when the command
+	// ends. Every later call on the scope is refused.
+	Retire()
+}

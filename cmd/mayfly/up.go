@@ -14,10 +14,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/invocation"
 )
-
-// envLog carries --log-level to every process that `up` starts.
-const envLog = "MAYFLY_LOG"
 
 func upCommand() *cobra.Command {
 	var s cluster.Settings
@@ -37,7 +35,7 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 			if err := s.Complete(cmd.Flags()); err != nil {
 				return err
 			}
-			os.Setenv(envLog, s.LogLevel.String())
+			os.Setenv(invocation.EnvLogLevel, s.LogLevel.String())
 			logAs("up")
 			out, began := cmd.OutOrStdout(), time.Now()
 			return cluster.Up(cmd.Context(), s, cluster.Events{
@@ -45,7 +43,9 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 				Ready: func(info cluster.Info) {
 					fmt.Fprintf(out, "Ready after %.1f s: every route can be served.\n", time.Since(began).Seconds())
 					if demo {
-						bookFirstSeat(cmd.Context(), out, info)
+						if err := bookFirstSeat(cmd.Context(), out, info); err != nil {
+							cmd.PrintErrln("mayfly: the first booking failed:", err)
+						}
 					}
 				},
 			})
@@ -99,7 +99,7 @@ func serveCommand() *cobra.Command {
 
 func logAs(process string) {
 	level := slog.LevelWarn
-	level.UnmarshalText([]byte(os.Getenv(envLog))) // unset leaves the default
+	level.UnmarshalText([]byte(os.Getenv(invocation.EnvLogLevel))) // unset leaves the default
 	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("process", process))
 }
 

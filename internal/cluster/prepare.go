@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cloud/shard"
-	"github.com/ferrybook/mayfly/internal/cluster/folder"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/internal/port"
 )
 

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -20,10 +21,10 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
-	"github.com/ferrybook/mayfly/internal/cluster/folder"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
@@ -46,6 +47,7 @@ type Info struct {
 	Machines      int
 	Servers       []topology.Server // on this machine
 	Data          string
+	CA            string // the path of the authority that clients must trust, if it is the cluster's own
 	Listen, Admin string // base URLs; Listen is empty without a gateway
 }
 
@@ -231,6 +233,9 @@ func (m *machine) info() Info {
 	info := Info{Host: m.self, Machines: len(m.topology.Machines), Servers: m.topology.On(m.self), Data: m.Data, Admin: scheme + m.admin.address}
 	if m.runs(topology.Gateway) {
 		info.Listen = scheme + m.booking.address
+	}
+	if m.TLS && m.CertFile == "" {
+		info.CA = filepath.Join(m.Data, folder.CAFile)
 	}
 	return info
 }

@@ -1,0 +1,187 @@
+package mayfly
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+)
+
+// Limits on a call, in bytes.
+const (
+	MaxScope   = state.MaxScope // 128
+	MaxID      = state.MaxID    // 128
+	MaxCommand = state.MaxBody  // 32 KiB, and a query too
+)
+
+// After any of these errors, nothing has changed. After any other, a write may
+// or may not take effect: repeat it with the same ID to find out.
+var (
+	ErrInvalid  = errors.New("mayfly: invalid call")
+	ErrNoGroup  = errors.New("mayfly: no such group")
+	ErrIDReused = errors.New("mayfly: the ID was first used for another command")
+	// ErrRetired does not say whether an earlier try took effect. The history does.
+	ErrRetired = errors.New("mayfly: the scope is retired")
+)
+
+// A TrimmedError means that the history no longer reaches back so far.
+type TrimmedError struct {
+	First uint64 // the index at which it now starts
+}
+
+func (e *TrimmedError) Error() string {
+	return fmt.Sprintf("mayfly: the history now starts at index %d", e.First)
+}
+
+// A Result is a machine's answer, and its place in the group's order.
+type Result struct {
+	Index  uint64    // a command's own; for a query, that of the last command it reflects
+	At     time.Time // the logged time at Index
+	Answer []byte
+}
+
+// A Decision is one command in a group's history.
+type Decision struct {
+	Scope, ID string
+	Command   []byte
+	Result
+}
+
+// A Client calls the groups of one cluster, through its mailboxes. It finds
+// leaders and repeats calls for as long as a call's context lasts, so give that
+// a deadline. It is safe for concurrent use.
+type Client struct {
+	courier  *courier.Client
+	catalog  *catalog.Client
+	replicas int
+	close    func() error
+}
+
+// Dial returns a client of the cluster that `mayfly up` runs in a data folder. It
+// needs only the cluster.json there, which may be copied to another machine, and
+// holds a secret. It waits for no server.
+//
+// Without a cluster file, `up` picks new ports each time that it starts, and
+// clients must dial again.
+func Dial(dataFolder string) (*Client, error) {
+	card, err := folder.ReadCard(dataFolder)
+	if err != nil {
+		return nil, fmt.Errorf("mayfly: find the cluster: %w", err)
+	}
+	post, err := natsbox.Dial(card.Mail)
+	if err != nil {
+		return nil, fmt.Errorf("mayfly: %w", err)
+	}
+	life, stop := context.WithCancel(context.Background())
+	c := &Client{courier: courier.NewClient(life, post), replicas: card.Replicas}
+	c.catalog = catalog.NewClient(c.courier, catalog.Config{NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts})
+	c.close = func() error { stop(); return post.Close() }
+	return c, nil
+}
+
+// Close ends the client's calls and connections.
+func (c *Client) Close() error { return c.close() }
+
+// Create creates those of the groups that are missing. A name is 1 to 64 letters,
+// digits, _ or -.
+func (c *Client) Create(ctx context.Context, groups ...string) error {
+	err := persist(ctx, func() error { return c.catalog.Create(ctx, groups, c.replicas) })
+	if errors.Is(err, catalog.ErrInvalid) {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return err
+}
+
+// Write has a group's [Machine] apply a command to a scope. The command takes
+// effect at most once for each id within the scope, and every later Write with
+// that id gets the first one's Result.
+func (c *Client) Write(ctx context.Context, group, scope, id string, command []byte) (Result, error) {
+	if id == "" {
+		return Result{}, fmt.Errorf("%w: a write needs an ID", ErrInvalid)
+	}
+	return c.call(ctx, group, mail.Request{Verb: mail.Write, Command: state.Command{Scope: scope, ID: id, Body: command}})
+}
+
+// Read has a group's [Machine] answer a query about a scope. The answer reflects
+// every Write that returned before Read was called.
+func (c *Client) Read(ctx context.Context, group, scope string, query []byte) (Result, error) {
+	return c.call(ctx, group, mail.Request{Verb: mail.Read, Command: state.Command{Scope: scope, Body: query}})
+}
+
+// History yields a group's decisions in order, from an index (the first is 1) to
+// the end. It stops after an error, which may be a [*TrimmedError].
+func (c *Client) History(ctx context.Context, group string, from uint64) iter.Seq2[Decision, error] {
+	const pageSize = 1000
+	return func(yield func(Decision, error) bool) {
+		for page := (state.Page{Next: from}); ; {
+			r, err := c.call(ctx, group, mail.Request{Verb: mail.History, From: page.Next, Limit: pageSize})
+			if err == nil {
+				page, err = state.DecodePage(r.Answer)
+			}
+			if err != nil {
+				yield(Decision{}, err)
+				return
+			}
+			for _, d := range page.Decisions {
+				if !yield(Decision{d.Scope, d.ID, d.Body, Result{d.Index, time.UnixMilli(d.At), d.Answer}}, nil) {
+					return
+				}
+			}
+			if len(page.Decisions) == 0 {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) call(ctx context.Context, name string, r mail.Request) (Result, error) {
+	if r.Scope == "" && r.Verb != mail.History || len(r.Scope) > state.MaxScope || len(r.ID) > state.MaxID || len(r.Body) > state.MaxBody {
+		return Result{}, fmt.Errorf("%w: a scope of %d bytes, an ID of %d and a body of %d", ErrInvalid, len(r.Scope), len(r.ID), len(r.Body))
+	}
+	r.Body = bytes.Clone(r.Body) // the courier may outlast ctx
+	var o state.Outcome
+	err := persist(ctx, func() error {
+		g, err := c.catalog.Lookup(ctx, name)
+		if err == nil {
+			o, err = c.courier.Do(ctx, g, r)
+		}
+		return err
+	})
+	switch {
+	case errors.Is(err, catalog.ErrNotFound):
+		return Result{}, fmt.Errorf("%w: %q", ErrNoGroup, name)
+	case err != nil:
+		return Result{}, fmt.Errorf("mayfly: %w", err)
+	case o.Status == state.Reused:
+		return Result{}, ErrIDReused
+	case o.Status == state.Retired:
+		return Result{}, ErrRetired
+	case o.Status == state.Trimmed:
+		return Result{}, &TrimmedError{o.Index}
+	}
+	return Result{o.Index, time.UnixMilli(o.At), o.Answer}, nil
+}
+
+// persist repeats a call while its group is silent or overloaded.
+func persist(ctx context.Context, try func() error) error {
+	for wait := 50 * time.Millisecond; ; wait = min(2*wait, time.Second) {
+		err := try()
+		if !errors.Is(err, courier.ErrTimeout) && !errors.Is(err, courier.ErrBusy) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", err, ctx.Err())
+		case <-time.After(wait):
+		}
+	}
+}

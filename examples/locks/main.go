@@ -1,0 +1,54 @@
+// Command locks is a whole worker program: a lock service with leases.
+//
+//	go build -o bin/locks ./examples/locks
+//	bin/mayfly up --worker bin/locks --routes 0 --gateways 0
+//	go run ./examples/locks/try data
+//
+// Each lock is a scope. The commands are "acquire OWNER MILLISECONDS" and
+// "release OWNER", and any query asks who holds it.
+package main
+
+import (
+	"fmt"
+
+	"github.com/ferrybook/mayfly"
+)
+
+func main() { mayfly.Main(locks{}) }
+
+type locks struct{}
+
+func (locks) Apply(tx mayfly.Tx, command []byte) []byte {
+	var verb, owner string
+	var lease uint32
+	fmt.Sscan(string(command), &verb, &owner, &lease)
+	switch holder := holder(tx); {
+	case holder != "" && holder != owner:
+		return []byte("held by " + holder)
+	case verb == "acquire" && lease > 0:
+		tx.Put("lease", fmt.Appendln(nil, owner, tx.Now()+int64(lease)))
+		// The index only grows, so what the lock guards can turn old owners away.
+		return fmt.Append(nil, "acquired with token ", tx.Index())
+	case verb == "release":
+		tx.Delete("lease")
+		return []byte("released")
+	}
+	return []byte("bad command")
+}
+
+func (locks) Query(tx mayfly.Tx, _ []byte) []byte {
+	if holder := holder(tx); holder != "" {
+		return []byte("held by " + holder)
+	}
+	return []byte("free")
+}
+
+// holder returns the owner of a lease that has not run out, if there is one.
+func holder(tx mayfly.Tx) (owner string) {
+	var expires int64
+	lease, _ := tx.Get("lease")
+	if _, err := fmt.Sscan(string(lease), &owner, &expires); err != nil || tx.Reached(expires) {
+		return ""
+	}
+	return owner
+}
