@@ -133,8 +133,11 @@ func (m *Peer) encode(w *codec.Writer) {
 	w.Int(m.Sent.Milliseconds())
 	w.Int(m.Echo.Milliseconds())
 	w.Int(m.Life.Milliseconds())
-	if m.Signal == SignalRaft {
+	switch m.Signal {
+	case SignalRaft:
 		encodeRaft(w, m.Raft)
+	case SignalLacking:
+		m.Table.Encode(w)
 	}
 }
 
@@ -144,8 +147,11 @@ func decodePeer(r *codec.Reader) *Peer {
 		Signal: Signal(r.Byte()), Term: r.Uint(), Epoch: r.Uint(), Root: snapshot.DecodeRoot(r),
 		Wall: r.Int(), Sent: milliseconds(r), Echo: milliseconds(r), Life: milliseconds(r),
 	}
-	if m.Signal == SignalRaft {
+	switch m.Signal {
+	case SignalRaft:
 		m.Raft = decodeRaft(r, uint64(m.From))
+	case SignalLacking:
+		m.Table = snapshot.DecodeTableID(r)
 	}
 	return m
 }

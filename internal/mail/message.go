@@ -23,10 +23,11 @@ type Peer struct {
 	From        group.Node
 	Incarnation store.Incarnation
 	Signal      Signal
-	Raft        *raftpb.Message // with SignalRaft
-	Term        uint64          // with SignalRaise
-	Epoch       uint64          // with a vote: the voter's epoch
-	Root        snapshot.Root   // from a leader: its snapshot
+	Raft        *raftpb.Message  // with SignalRaft
+	Term        uint64           // with SignalRaise
+	Epoch       uint64           // with a vote: the voter's epoch
+	Root        snapshot.Root    // from a leader: its snapshot
+	Table       snapshot.TableID // with SignalLacking
 	// Wall is the sender's clock, Sent its monotonic time, and Echo the latest
 	// Sent that it has had from the receiver. Echo bounds how stale Wall is.
 	Wall       int64
@@ -47,6 +48,7 @@ const (
 	SignalWarm           // from a leader: load the state, you are next
 	SignalWarmed         // loaded
 	SignalDamaged        // your record does not read back
+	SignalLacking        // nobody has a good copy of Table, which your snapshot names
 )
 
 // A Verb says what a Request asks for.

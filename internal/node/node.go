@@ -68,6 +68,7 @@ type Node struct {
 	life   *loop.Loop
 	access *record.Access // nil until claimed
 	log    *wal.Log       // nil until read
+	stint  *record.Access // for all that rests on the record; closed if that is abandoned
 	shelf  *snapshot.Shelf
 	member *member // nil until trusted
 	wrote  uint64  // Meter.Writes at the last tick
@@ -184,8 +185,12 @@ func (n *Node) abandon(cause error) {
 // resume goes on from a record that is all in the store.
 func (n *Node) resume() {
 	head := n.log.Head()
+	n.stint = n.access.Job()
 	n.shelf = snapshot.NewShelf(snapshot.Config{
-		Record: n.access, Cache: n.cfg.Cache, Scale: n.cfg.Scale, Lost: n.abandon, Reclaim: n.reclaim,
+		Record: n.stint, Cache: n.cfg.Cache, Scale: n.cfg.Scale, Lost: n.abandon, Reclaim: n.reclaim,
+		Lacking: func(to group.Node, id snapshot.TableID) {
+			n.send(to, mail.Peer{Signal: mail.SignalLacking, Table: id})
+		},
 	}, head.Root)
 	if head.Joined == head.Epoch(n.access.Claim.Boot) {
 		n.join()
@@ -193,7 +198,7 @@ func (n *Node) resume() {
 	}
 	n.reached("rejoin")
 	rejoin.Start(rejoin.Config{
-		Record: n.access, Log: n.log, Shelf: n.shelf, Reached: n.reached, Done: n.join,
+		Record: n.stint, Log: n.log, Shelf: n.shelf, Reached: n.reached, Done: n.join,
 		Raise: func(to group.Node, term uint64) {
 			if to == n.cfg.Self {
 				n.raise(term)
@@ -266,7 +271,10 @@ func (n *Node) leave() {
 	if n.member != nil {
 		n.member.close()
 	}
-	n.member, n.shelf = nil, nil
+	if n.stint != nil {
+		n.stint.Loop.Close()
+	}
+	n.member, n.stint, n.shelf = nil, nil, nil
 	n.cfg.Changed()
 }
 
@@ -316,6 +324,8 @@ func (n *Node) Receive(m *mail.Peer) {
 	case m.Signal == mail.SignalDamaged && n.log != nil:
 		n.reached("record rewritten")
 		n.log.Rewrite()
+	case m.Signal == mail.SignalLacking && n.shelf != nil:
+		n.shelf.Check(m.Table)
 	case n.member != nil:
 		n.member.receive(m, reborn)
 	}

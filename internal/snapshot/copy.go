@@ -101,7 +101,12 @@ func (c *copier) read(id TableID, sources []group.Node, found func([]store.Item)
 				c.job.Log.Debug("cannot copy a table", "table", id, "from", n, "error", err)
 			}
 		},
-		exhausted: func() { c.end(fmt.Errorf("snapshot: copy table %v: %w", id, cause)) },
+		exhausted: func() {
+			if tell := c.shelf.cfg.Lacking; tell != nil && len(c.sources) > 0 {
+				tell(c.sources[0], id)
+			}
+			c.end(fmt.Errorf("snapshot: copy table %v: %w", id, cause))
+		},
 	}).start()
 }
 

@@ -11,6 +11,18 @@ type TableID struct {
 	Pieces uint16 // its index and its blocks
 }
 
+// Encode appends the name to w.
+func (id TableID) Encode(w *codec.Writer) {
+	w.Fixed(id.Maker)
+	w.Uint(uint64(id.Serial))
+	w.Uint(uint64(id.Pieces))
+}
+
+// DecodeTableID undoes TableID.Encode.
+func DecodeTableID(r *codec.Reader) TableID {
+	return TableID{r.Fixed(), uint32(r.Uint()), uint16(r.Uint())}
+}
+
 // A Root points at a snapshot: the state after the log entry at Position, whose
 // term is Term. The zero Root is the empty state.
 type Root struct {
@@ -25,9 +37,7 @@ func (r Root) Encode(w *codec.Writer) {
 		return
 	}
 	w.Uint(r.Term)
-	w.Fixed(r.Manifest.Maker)
-	w.Uint(uint64(r.Manifest.Serial))
-	w.Uint(uint64(r.Manifest.Pieces))
+	r.Manifest.Encode(w)
 }
 
 // DecodeRoot undoes Root.Encode.
@@ -36,5 +46,5 @@ func DecodeRoot(r *codec.Reader) Root {
 	if position == 0 {
 		return Root{}
 	}
-	return Root{position, r.Uint(), TableID{r.Fixed(), uint32(r.Uint()), uint16(r.Uint())}}
+	return Root{position, r.Uint(), DecodeTableID(r)}
 }

@@ -149,6 +149,26 @@ func (s *Shelf) load(job *record.Access, sp span, patience time.Duration, done f
 	}).start()
 }
 
+// Check reads a table of the stored snapshot, and so has it repaired if it is
+// damaged. Any other table is none of this node's business.
+func (s *Shelf) Check(id TableID) {
+	root := s.editions[0].root
+	if s.checking || root.Position == 0 {
+		return
+	}
+	s.checking = true
+	job := s.access.Job()
+	job.Loop.After(checkEvery, func() { s.checking = false; job.Loop.Close() })
+	s.loadManifest(job, root.Manifest, func(m *manifest, _ int) {
+		if slices.Contains(slices.Collect(m.tables()), id) {
+			s.load(job, whole(id), leisurely, func([]store.Item) {})
+		}
+	})
+}
+
+// checkEvery is how long a Check may take, and how long until the next.
+const checkEvery = 500 * time.Millisecond
+
 // repairRounds is how often a silent peer is asked before a table counts as lost.
 const repairRounds = 3
 

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/record"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -29,6 +30,9 @@ type Config struct {
 	// this claim. A late copy of that delete could hit the new copy, so the
 	// node must first claim again.
 	Reclaim func()
+	// Lacking, if set, is told that a copy from a peer has failed for want of a
+	// table. The peer may never read that table itself: it must be told to Check.
+	Lacking func(peer group.Node, id TableID)
 }
 
 // A Shelf is the tables in one node's partition. It uses keys below "w".
@@ -53,6 +57,7 @@ type Shelf struct {
 	// delete may land again at any time, so the table is never counted on again.
 	deleted   map[TableID]bool
 	repairing map[TableID]bool
+	checking  bool
 
 	listed   bool
 	listers  []func()      // waiting for the listing under way
