@@ -67,6 +67,7 @@ func (c *crew) add(g group.Group) {
 	c.byNumber[g.Number], c.sizes[g.Size()] = m, true
 	for i := range g.Size() {
 		c.slots[i].size++
+		c.slots[i].unproven++
 	}
 }
 

@@ -176,6 +176,19 @@ func TestRetirementsAreStaggered(t *testing.T) {
 	}
 }
 
+func TestSuccessorNeedNotWaitForTheDead(t *testing.T) {
+	for _, after := range []time.Duration{0, 310 * ms} { // before it starts, and once it has
+		w := newWorld(t, 50, 50, 1)
+		w.lifetime = time.Minute
+		w.steady()
+		w.until("a retirement", time.Minute, func() bool { return len(w.launches) > 0 && w.launches[len(w.launches)-1].Slot.Crew == 1 })
+		w.run(after)
+		w.released = 0
+		w.worker(1, w.launches[len(w.launches)-1].Slot.Node).exit(false)
+		w.until("the successor told", 310*ms-after+20*ms, func() bool { return w.released > 0 })
+	}
+}
+
 func TestRationedStormRestoresQuorumsFirst(t *testing.T) {
 	w := newWorld(t, 200, 1, 1)
 	w.steady()

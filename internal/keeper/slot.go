@@ -19,6 +19,7 @@ type member struct {
 type node struct {
 	reported store.Incarnation // the highest that any worker has reported
 	counter  store.Incarnation // the highest that was read from the store
+	proven   bool              // it has been seen past recovering
 	worker   *worker           // who runs it, or else is about to claim it
 	report   *mail.NodeReport  // that worker's
 }
@@ -31,10 +32,11 @@ type slot struct {
 	workers []*worker // in the order first heard; the dead are kept a while
 
 	// What settle makes of the workers.
-	holder  *worker // has every node, or is about to; the youngest, if two have
-	staff   int     // workers that have any node
-	voting  int     // nodes that are past recovering
-	lacking bool    // there is staff, but no holder
+	holder   *worker // has every node, or is about to; the youngest, if two have
+	staff    int     // workers that have any node
+	voting   int     // nodes that are past recovering
+	unproven int     // nodes that have never been
+	lacking  bool    // there is staff, but no holder
 
 	vouched    bool     // if it has no staff, the keeper saw them die
 	rollCall   rollCall // asks whether it has staff after all
@@ -97,6 +99,10 @@ func (s *slot) credit(w *worker, r *mail.NodeReport) {
 		w.runs++
 		if r.Role != mail.Recovering {
 			s.voting++
+			if !n.proven {
+				n.proven = true
+				s.unproven--
+			}
 		}
 	}
 	if n.worker == nil || r.Incarnation != 0 {
@@ -122,8 +128,9 @@ func (s *slot) stranded() bool {
 }
 
 // settled reports whether one worker runs all the slot's nodes, and they vote.
+// A new group's cannot until every slot is mended, so they are not waited for.
 func (s *slot) settled() bool {
-	return s.launch == nil && s.holder != nil && s.staff == 1 && s.voting >= s.size
+	return s.launch == nil && s.holder != nil && s.staff == 1 && s.holder.runs >= s.size && s.voting >= s.size-s.unproven
 }
 
 const (

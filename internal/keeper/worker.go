@@ -37,6 +37,7 @@ type worker struct {
 
 	has, runs int  // nodes; see slot.settle
 	stopgap   bool // this keeper launched it into a vacancy
+	successor bool // this keeper launched it to relieve another
 }
 
 type workerState uint8
@@ -77,6 +78,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	if w.has > 0 {
 		s.vouched, s.rollCall = false, rollCall{}
 	}
+	k.release(s)
 	if w == s.holder && w.Age > infancy {
 		s.failures, s.notBefore, w.missed = 0, 0, false
 	}
@@ -91,7 +93,7 @@ func (k *Keeper) meet(s *slot, r *mail.Report) *worker {
 	s.workers = append(s.workers, w)
 	w.joinSite(k.fleet.launcherOf(r.Invocation))
 	if l := s.launch; l != nil && l.invocation == r.Invocation {
-		w.stopgap = !l.relieve
+		w.stopgap, w.successor = !l.relieve, l.relieve
 		s.endLaunch()
 	} else if s.rollCall.open {
 		k.watch.lastMustered = now
@@ -172,6 +174,17 @@ func (k *Keeper) mourn(w *worker, state workerState, how string, count *uint64) 
 	for i := range s.crew.slots {
 		if peer := &s.crew.slots[i]; peer != s && peer.size > 0 {
 			k.out.Send(peer.Address(), &mail.Gone{Node: s.Node})
+		}
+	}
+	k.release(s)
+}
+
+// release tells a successor that is waiting for a handover, if its predecessor
+// is no longer there to make one.
+func (k *Keeper) release(s *slot) {
+	for _, w := range s.workers {
+		if w.successor && s.staff == 1 && w.runs < w.has && k.loop.Now() < s.busyUntil {
+			k.out.Send(s.Address(), &mail.Gone{Node: s.Node})
 		}
 	}
 }

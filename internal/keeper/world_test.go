@@ -49,6 +49,7 @@ type world struct {
 	// What happened.
 	launches []launchRecord
 	gone     map[group.Slot]int // by receiver
+	released int                // Gones to the slot itself
 	timeouts int
 	censuses int
 	busy     time.Duration // real time spent in keepers
@@ -218,11 +219,15 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 		s = group.Slot{Crew: group.Crew(to.Lane), Node: group.Node(to.Name[len(to.Name)-1] - '0')}
 	}
 	for _, m := range messages {
-		switch m.(type) {
+		switch m := m.(type) {
 		case *mail.Alive:
 			w.tell(to, m)
 		case *mail.Gone:
-			w.gone[s]++
+			if m.Node == s.Node {
+				w.released++
+			} else {
+				w.gone[s]++
+			}
 		case *mail.RollCall:
 			w.post(func() {
 				for _, f := range w.workers[s] {

@@ -141,7 +141,8 @@ type Exit struct {
 }
 
 // A Gone goes from a keeper to a crew's slots: the worker that ran Node is
-// dead. It is a hint.
+// dead. To that worker's own slot it says that a successor need not wait for a
+// handover. It is a hint.
 type Gone struct {
 	Node group.Node
 }

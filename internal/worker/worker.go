@@ -131,11 +131,15 @@ func (w *Worker) receive(m mail.Message) {
 			p.Serve(m)
 		}
 	case *mail.Gone:
+		if m.Node == w.cfg.Slot.Node {
+			w.startAll() // nobody is left to hand over
+			return
+		}
 		for _, p := range w.posts {
 			p.Gone(m.Node)
 		}
 	case *mail.RollCall:
-		w.changed()
+		w.reporter.Within(0)
 	case *mail.Relieve:
 		w.relieve(m)
 	case *mail.Relieved:
