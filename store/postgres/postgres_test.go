@@ -1,0 +1,188 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/storetest"
+)
+
+func mustOpen(t *testing.T, url, schema string) *Store {
+	t.Helper()
+	s, err := Open(t.Context(), url, schema)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func put(key string) store.Batch { return store.Batch{Puts: []store.Item{{Key: []byte(key)}}} }
+
+// decided repeats a call while its outcome is unknown, as a worker would.
+func decided(t *testing.T, call func() error) error {
+	t.Helper()
+	for start := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		err := call()
+		if err == nil || errors.Is(err, store.ErrFenced) || errors.Is(err, store.ErrRestarted) {
+			return err
+		} else if time.Since(start) > 30*time.Second {
+			t.Fatal(err)
+		}
+	}
+}
+
+func mustClaim(t *testing.T, s *Store, n store.Incarnation) (c store.Claim) {
+	t.Helper()
+	if err := decided(t, func() (err error) {
+		c, err = s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: n})
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func TestConformance(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	// The fence must hold whatever the server's default.
+	pg.Exec("ALTER ROLE mayfly SET default_transaction_isolation = 'repeatable read'")
+	storetest.Run(t, func(t *testing.T) storetest.Subject {
+		return storetest.Subject{Store: mustOpen(t, pg.URL, t.Name()), Restart: func() store.Store {
+			pg.Stop()
+			pg.Start()
+			return mustOpen(t, pg.URL, t.Name())
+		}}
+	})
+}
+
+func TestBootChangesWheneverDataCouldBeLost(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	pg.Exec("CREATE DATABASE live")
+	url := pg.URLOf("live")
+	s := mustOpen(t, url, "shard")
+	psql := func(sql string) { pg.Run("psql", "-v", "ON_ERROR_STOP=1", "-c", sql, url) }
+	disconnect := "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE datname = 'live'"
+
+	// Each event is prepared before a claim, and happens after it.
+	for i, event := range []struct {
+		name            string
+		prepare, happen func()
+	}{
+		{"clean restart", nil, func() { pg.Stop(); pg.Start() }},
+		{"crash of the server", nil, func() { pg.Kill(); pg.Start() }},
+		{"crash of a backend", nil, pg.Crash},
+		{"restore of the files",
+			func() { pg.Stop(); pg.Run("cp", "-a", "data", "copy"); pg.Start() },
+			func() { pg.Stop(); pg.Run("rm", "-r", "data"); pg.Run("mv", "copy", "data"); pg.Start() }},
+		{"restore of a dump, while running",
+			func() { pg.Run("pg_dump", "--format=custom", "--file=dump", url) },
+			func() { pg.Run("pg_restore", "--clean", "--single-transaction", "--dbname", url, "dump") }},
+		{"reload of one table", nil, func() { psql("TRUNCATE shard.items") }},
+		{"copy renamed into place",
+			func() { pg.Exec(disconnect, "CREATE DATABASE copy TEMPLATE live") },
+			func() { pg.Exec(disconnect, "DROP DATABASE live", "ALTER DATABASE copy RENAME TO live") }},
+		{"loss of the schema", nil, func() { psql("DROP SCHEMA shard CASCADE") }},
+	} {
+		if event.prepare != nil {
+			mustClaim(t, s, store.Incarnation(2*i+1)) // so that what is saved has a nonce
+			event.prepare()
+		}
+		c := mustClaim(t, s, store.Incarnation(2*i+2))
+		if err := decided(t, func() error { return mustOpen(t, url, "shard").Write(t.Context(), c, put("a")) }); err != nil {
+			t.Fatalf("before the %s, a write through another pool got %v", event.name, err)
+		}
+		event.happen()
+		if err := decided(t, func() error { return s.Write(t.Context(), c, put("b")) }); !errors.Is(err, store.ErrRestarted) {
+			t.Errorf("after the %s, a write got %v", event.name, err)
+		}
+	}
+}
+
+func TestAcknowledgedWritesSurviveACrash(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	s := mustOpen(t, pg.URL, "shard")
+	c := mustClaim(t, s, 1)
+	saved := make(chan string)
+	var writers sync.WaitGroup
+	for w := range connections {
+		writers.Go(func() {
+			for i := 0; s.Write(context.Background(), c, put(fmt.Sprint(w, "-", i))) == nil; i++ {
+				saved <- fmt.Sprint(w, "-", i)
+			}
+		})
+	}
+	go func() { writers.Wait(); close(saved) }()
+	missing := map[string]bool{}
+	for key := range saved {
+		if missing[key] = true; len(missing) == 300 {
+			pg.Kill()
+		}
+	}
+	pg.Start()
+	total := len(missing)
+	decided(t, func() error {
+		page, err := s.Read(t.Context(), store.Query{Partition: "p"})
+		for _, it := range page.Items {
+			delete(missing, string(it.Key))
+		}
+		return err
+	})
+	if total < 300 || len(missing) > 0 {
+		t.Errorf("of %d acknowledged writes, these are lost: %v", total, missing)
+	}
+}
+
+func TestUnsafeSettingsAreRefused(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	s := mustOpen(t, pg.URL, "shard")
+	c := mustClaim(t, s, 1)
+	refused := func(err error, why string) bool { return err != nil && strings.Contains(err.Error(), why) }
+	for _, setting := range []string{"fsync = off", "synchronous_commit = off", "full_page_writes = off", "zero_damaged_pages = on"} {
+		pg.Exec("ALTER SYSTEM RESET ALL", "ALTER SYSTEM SET "+setting, "SELECT pg_reload_conf()")
+		decided(t, func() error { // a store that is already open notices too
+			if err := s.Write(t.Context(), c, put("a")); !refused(err, setting) {
+				return fmt.Errorf("with %s, a write got %v", setting, err)
+			}
+			return nil
+		})
+		if _, err := Open(t.Context(), pg.URL, "shard"); !refused(err, setting) {
+			t.Errorf("with %s, Open got %v", setting, err)
+		}
+	}
+	pg.Exec("ALTER SYSTEM RESET ALL")
+	pg.Stop()
+	pg.Start()
+	if _, err := Open(t.Context(), pg.URL+"&synchronous_commit=off", "shard"); !refused(err, "synchronous_commit") {
+		t.Errorf("with the setting in the URL, Open got %v", err)
+	}
+	pg.Exec("ALTER TABLE shard.items SET UNLOGGED")
+	if _, err := Open(t.Context(), pg.URL, "shard"); !refused(err, "unlogged") {
+		t.Errorf("with an unlogged table, Open got %v", err)
+	}
+	pg.Stop()
+	pg.Run("touch", "data/standby.signal")
+	pg.Start()
+	if _, err := Open(t.Context(), pg.URL, "other"); !refused(err, "read-only") {
+		t.Errorf("on a standby, Open got %v", err)
+	}
+}
+
+func TestErrorsKeepThePasswordSecret(t *testing.T) {
+	for _, url := range []string{"postgres://u:hunter2@127.0.0.1:1/db", "postgres://u:hunter2@[bad/db", "postgres://h:x/db?password=hunter2"} {
+		if _, err := Open(t.Context(), url, "shard"); err == nil || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("got %v", err)
+		}
+	}
+}
