@@ -20,12 +20,14 @@ import (
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/pebblestore"
+	"github.com/ferrybook/mayfly/store/postgres"
 )
 
 // Config is what one shard needs.
 type Config struct {
 	Number int `json:"number"`
-	// URL chooses the store. Empty, or "pebble:", means Pebble in Dir.
+	// URL chooses the store. Empty, or "pebble:", means Pebble in Dir; see
+	// docs/stores.md for the others.
 	URL string `json:"url,omitempty"`
 	Dir string `json:"dir,omitempty"`
 
@@ -84,6 +86,8 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 			return nil, errors.New("a Pebble shard needs a folder")
 		}
 		return pebblestore.Open(cfg.Dir)
+	case "postgres", "postgresql":
+		return postgres.Open(ctx, cfg.URL, fmt.Sprint("mayfly_shard_", cfg.Number))
 	default:
 		return nil, fmt.Errorf("unknown kind of store %.16q", scheme)
 	}
