@@ -40,6 +40,11 @@ func (c coverage) mustList(t *history.Try) bool {
 		slices.ContainsFunc(c.ends, func(p history.Page) bool { return p.From <= i && p.Clock == t.Clock && t.End < p.Start })
 }
 
+// lists reports whether every write after e was read from the log.
+func (c coverage) lists(e *event) bool {
+	return len(c.spans) > 0 && (e.index >= c.spans[len(c.spans)-1].from || e.read && e.index+1 == c.spans[len(c.spans)-1].from)
+}
+
 // wholeFrom returns the index from which the log was read without a gap, up to
 // an end that was found no earlier than after; or the largest index if there is none.
 func (c coverage) wholeFrom(after map[int]history.Time) uint64 {

@@ -19,7 +19,9 @@ func (c *checker) replay() {
 		if since, ok := c.doubts[name]; ok && e.answer.At >= since || e.request.Op == history.UnknownOp {
 			s.lost = true
 		}
-		if s.lost {
+		// Others may have written to a sailing that these clients did not open,
+		// and only the log can tell of that.
+		if s.lost || !c.opened[name] && !c.log.lists(e) {
 			c.report.Unmodelled++
 			continue
 		}

@@ -21,15 +21,16 @@ type Order struct {
 	then    history.Op // what the customer means to do with a hold; unknown for nothing
 }
 
-// newOrder gives a write its key, a random UUID.
-func newOrder(rng *rand.Rand, op history.Op, s *sailing, booking string) *Order {
+// newOrder gives a write its key, a random UUID. It owes nothing to the seed,
+// or a run that was repeated would meet its own keys on the old sailings.
+func newOrder(op history.Op, s *sailing, booking string) *Order {
 	o := &Order{Old: s.old, sailing: s, booking: booking}
 	o.Request = history.Request{Op: op, Sailing: s.name, Booking: history.DigestOf([]byte(booking))}
 	if op.Write() {
 		var bits uint64
 		for i := range o.key {
 			if i%16 == 0 {
-				bits = rng.Uint64()
+				bits = rand.Uint64()
 			}
 			o.key[i], bits = "0123456789abcdef"[bits&15], bits>>4
 		}
@@ -39,8 +40,8 @@ func newOrder(rng *rand.Rand, op history.Op, s *sailing, booking string) *Order 
 	return o
 }
 
-func openOrder(rng *rand.Rand, s *sailing) *Order {
-	o := newOrder(rng, history.Open, s, "")
+func openOrder(s *sailing) *Order {
+	o := newOrder(history.Open, s, "")
 	o.Count = uint16(s.size)
 	o.body = append(appendInt([]byte(`{"seats":`), s.size), '}')
 	return o
@@ -48,7 +49,7 @@ func openOrder(rng *rand.Rand, s *sailing) *Order {
 
 // holdOrder asks for the seats, or for count seats if none are named.
 func holdOrder(rng *rand.Rand, s *sailing, seats []int, count, ttl int) *Order {
-	o := newOrder(rng, history.Hold, s, "")
+	o := newOrder(history.Hold, s, "")
 	b := make([]byte, 0, 288)
 	if len(seats) == 0 {
 		o.Count = uint16(count)

@@ -19,7 +19,7 @@ func (s *Shop) Sale() (*Sale, *Order) {
 	defer s.mu.Unlock()
 	o := s.open()
 	*o.sailing = sailing{name: o.Sailing, size: saleSize} // with no top, it is never put on ordinary sale
-	return &Sale{s, o.sailing}, openOrder(s.rng, o.sailing)
+	return &Sale{s, o.sailing}, openOrder(o.sailing)
 }
 
 // Write returns the next write. Nine in ten want the same few seats. Most
@@ -30,7 +30,7 @@ func (sale *Sale) Write(now history.Time) *Order {
 	defer s.mu.Unlock()
 	if q := s.payments; len(q) > 0 && q[0].due <= now {
 		s.payments = q[1:]
-		return newOrder(s.rng, q[0].op, q[0].sailing, q[0].name)
+		return newOrder(q[0].op, q[0].sailing, q[0].name)
 	}
 	among, party := saleSize, pick(s.rng, partySizes)
 	if s.chance(0.9) {

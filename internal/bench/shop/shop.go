@@ -94,7 +94,7 @@ func (s *Shop) open() *Order {
 	sl := &sailing{name: Prefix + s.cfg.Run + "-" + strconv.Itoa(len(s.all)+1), size: sailingSize, top: sailingSize}
 	s.all = append(s.all, sl)
 	s.opening++
-	return openOrder(s.rng, sl)
+	return openOrder(sl)
 }
 
 // Inherit tells the shop of sailings from before the run, and of some of their
@@ -121,7 +121,7 @@ func (s *Shop) Write(now history.Time) *Order {
 	for _, queue := range []*[]errand{&s.payments, &s.refunds, &s.retirements} {
 		if q := *queue; len(q) > 0 && q[0].due <= now {
 			*queue = q[1:]
-			return newOrder(s.rng, q[0].op, q[0].sailing, q[0].name)
+			return newOrder(q[0].op, q[0].sailing, q[0].name)
 		}
 	}
 	if len(s.old) > 0 && s.chance(s.cfg.OldShare) {
@@ -211,9 +211,9 @@ func (s *Shop) Read() *Order {
 		target = pick(s.rng, s.recent[:min(s.booked, len(s.recent))])
 	}
 	if target.name == "" {
-		return newOrder(s.rng, history.ReadSailing, target.sailing, "")
+		return newOrder(history.ReadSailing, target.sailing, "")
 	}
-	return newOrder(s.rng, history.ReadBooking, target.sailing, target.name)
+	return newOrder(history.ReadBooking, target.sailing, target.name)
 }
 
 // Heard tells the shop how a write ended: with its decided answer and the name
@@ -256,7 +256,7 @@ func (s *Shop) Audit(limit int) (orders []*Order) {
 	defer s.mu.Unlock()
 	for _, i := range s.rng.Perm(len(s.all)) {
 		if sl := s.all[i]; !sl.retired && len(orders) < limit {
-			orders = append(orders, newOrder(s.rng, history.ReadSailing, sl, ""))
+			orders = append(orders, newOrder(history.ReadSailing, sl, ""))
 		}
 	}
 	return orders
@@ -265,7 +265,7 @@ func (s *Shop) Audit(limit int) (orders []*Order) {
 // Sound returns a read of a sailing that does not exist, whose answer tells how
 // long the log is.
 func (s *Shop) Sound() *Order {
-	return newOrder(nil, history.ReadSailing, &sailing{name: Prefix + s.cfg.Run + "-0"}, "")
+	return newOrder(history.ReadSailing, &sailing{name: Prefix + s.cfg.Run + "-0"}, "")
 }
 
 func (s *Shop) chance(p float64) bool { return s.rng.Float64() < p }
