@@ -9,7 +9,7 @@ FLAGS  ?=
 # The race detector needs cgo, and so a C compiler. `make test RACE=` turns it off.
 RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),$(if $(shell command -v $(firstword $(shell go env CC))),-race))
 
-.PHONY: build run test lint clean
+.PHONY: emulators build run test lint clean
 
 build: ## put the programs in bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -20,6 +20,10 @@ run: build ## start a cluster and book a first seat
 test: ## run every test
 	$(if $(RACE),,@echo "Testing without the race detector.")
 	go test -count=1 $(RACE) ./...
+
+emulators: ## build what the tests of DynamoDB, S3 and Lambda need; they are skipped without it
+	GOBIN=$(CURDIR)/bin/emulators go install github.com/sivchari/kumo/cmd/kumo@v0.33.1
+	GOBIN=$(CURDIR)/bin/emulators go install github.com/aws/aws-lambda-runtime-interface-emulator/cmd/aws-lambda-rie@v0.0.0-20261030222936-bef5c4ba774d
 
 lint: ## gofmt, vet and staticcheck
 	@untidy=$$($$(go env GOROOT)/bin/gofmt -l .); test -z "$$untidy" || { echo "Run gofmt -w on:" $$untidy; exit 1; }

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/dynamo"
 	"github.com/ferrybook/mayfly/store/pebblestore"
 	"github.com/ferrybook/mayfly/store/postgres"
 )
@@ -88,6 +89,8 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 		return pebblestore.Open(cfg.Dir)
 	case "postgres", "postgresql":
 		return postgres.Open(ctx, cfg.URL, fmt.Sprint("mayfly_shard_", cfg.Number))
+	case "dynamodb":
+		return dynamo.Open(ctx, cfg.URL)
 	default:
 		return nil, fmt.Errorf("unknown kind of store %.16q", scheme)
 	}

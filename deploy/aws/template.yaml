@@ -1,0 +1,207 @@
+AWSTemplateFormatVersion: "2010-09-09"
+Description: >-
+  Mayfly's store and its worker function, and what its servers need to reach
+  them. See docs/aws.md. This template has been linted, and never deployed.
+
+Parameters:
+  CodeBucket:
+    Type: String
+    Description: The bucket that holds mayfly-lambda.zip.
+  CodeKey:
+    Type: String
+    Default: mayfly-lambda.zip
+  Vpc:
+    Type: AWS::EC2::VPC::Id
+  Subnets:
+    Type: List<AWS::EC2::Subnet::Id>
+    Description: Where workers run. They need gateway endpoints for DynamoDB and S3, and no way to the internet.
+  DynamoPrefixList:
+    Type: String
+    Description: The id of the managed prefix list com.amazonaws.REGION.dynamodb.
+  S3PrefixList:
+    Type: String
+    Description: The id of the managed prefix list com.amazonaws.REGION.s3.
+  MemorySize:
+    Type: Number
+    Default: 512
+    MinValue: 128
+    Description: MB for each worker. Lambda gives CPU in proportion.
+  Concurrency:
+    Type: Number
+    Default: 150
+    Description: Five for each crew, the catalog's included, and a third more for handovers.
+
+Resources:
+  Table:
+    Type: AWS::DynamoDB::Table
+    DeletionPolicy: Retain
+    UpdateReplacePolicy: Retain
+    Properties:
+      BillingMode: PAY_PER_REQUEST
+      DeletionProtectionEnabled: true
+      PointInTimeRecoverySpecification: {PointInTimeRecoveryEnabled: true}
+      AttributeDefinitions:
+        - {AttributeName: pk, AttributeType: S}
+        - {AttributeName: sk, AttributeType: S}
+      KeySchema:
+        - {AttributeName: pk, KeyType: HASH}
+        - {AttributeName: sk, KeyType: RANGE}
+
+  Bucket:
+    Type: AWS::S3::Bucket
+    DeletionPolicy: Retain
+    UpdateReplacePolicy: Retain
+    Properties:
+      PublicAccessBlockConfiguration:
+        {BlockPublicAcls: true, BlockPublicPolicy: true, IgnorePublicAcls: true, RestrictPublicBuckets: true}
+      # A restored table refers to objects that have since been swept, so they
+      # are kept as long as the table's own history.
+      VersioningConfiguration: {Status: Enabled}
+      LifecycleConfiguration:
+        Rules:
+          - Status: Enabled
+            NoncurrentVersionExpiration: {NoncurrentDays: 35}
+            ExpiredObjectDeleteMarker: true
+
+  Logs:
+    Type: AWS::Logs::LogGroup
+    Properties:
+      RetentionInDays: 14
+
+  WorkerRole:
+    Type: AWS::IAM::Role
+    Properties:
+      AssumeRolePolicyDocument:
+        Version: "2012-10-17"
+        Statement:
+          - {Effect: Allow, Principal: {Service: lambda.amazonaws.com}, Action: sts:AssumeRole}
+      Policies:
+        - PolicyName: worker
+          PolicyDocument:
+            Version: "2012-10-17"
+            Statement:
+              # A test in store/dynamo holds these to the calls that the store makes.
+              - Effect: Allow
+                Action:
+                  - dynamodb:DeleteItem
+                  - dynamodb:DescribeTable
+                  - dynamodb:GetItem
+                  - dynamodb:PutItem
+                  - dynamodb:Query
+                  - dynamodb:UpdateItem
+                Resource: !GetAtt Table.Arn
+              - Effect: Allow
+                Action: [s3:DeleteObject, s3:GetObject, s3:PutObject]
+                Resource: !Sub ${Bucket.Arn}/*
+              - Effect: Allow
+                Action: s3:ListBucket
+                Resource: !GetAtt Bucket.Arn
+              - Effect: Allow
+                Action: [logs:CreateLogStream, logs:PutLogEvents]
+                Resource: !GetAtt Logs.Arn
+              # Lambda needs these to join the VPC. The function's own code is denied them.
+              - Effect: Allow
+                Action:
+                  - ec2:AssignPrivateIpAddresses
+                  - ec2:CreateNetworkInterface
+                  - ec2:DeleteNetworkInterface
+                  - ec2:DescribeNetworkInterfaces
+                  - ec2:DescribeSubnets
+                  - ec2:UnassignPrivateIpAddresses
+                Resource: "*"
+              - Effect: Deny
+                Action: ec2:*
+                Resource: "*"
+                Condition:
+                  "Null": {lambda:SourceFunctionArn: "false"}
+
+  Worker:
+    Type: AWS::Lambda::Function
+    Properties:
+      Runtime: provided.al2023
+      Architectures: [arm64]
+      Handler: bootstrap
+      Code: {S3Bucket: !Ref CodeBucket, S3Key: !Ref CodeKey}
+      Role: !GetAtt WorkerRole.Arn
+      Timeout: 900
+      MemorySize: !Ref MemorySize
+      ReservedConcurrentExecutions: !Ref Concurrency
+      LoggingConfig: {LogGroup: !Ref Logs, LogFormat: JSON, ApplicationLogLevel: WARN}
+      VpcConfig: {SubnetIds: !Ref Subnets, SecurityGroupIds: [!Ref Workers]}
+      Environment:
+        Variables:
+          MAYFLY_STORE: !Sub dynamodb://${Table}?bucket=${Bucket}
+
+  # The keeper replaces a worker in seconds. A launch that Lambda repeated minutes
+  # later would only lose its bid.
+  NoRetries:
+    Type: AWS::Lambda::EventInvokeConfig
+    Properties:
+      FunctionName: !Ref Worker
+      Qualifier: $LATEST
+      MaximumRetryAttempts: 0
+      MaximumEventAgeInSeconds: 60
+
+  # Servers invoke workers and read the claims' counters. They can write nothing.
+  ServerRole:
+    Type: AWS::IAM::Role
+    Properties:
+      AssumeRolePolicyDocument:
+        Version: "2012-10-17"
+        Statement:
+          - {Effect: Allow, Principal: {Service: ec2.amazonaws.com}, Action: sts:AssumeRole}
+      Policies:
+        - PolicyName: server
+          PolicyDocument:
+            Version: "2012-10-17"
+            Statement:
+              - Effect: Allow
+                Action: lambda:InvokeFunction
+                Resource: !GetAtt Worker.Arn
+              - Effect: Allow
+                Action: [dynamodb:DescribeTable, dynamodb:GetItem, dynamodb:Query]
+                Resource: !GetAtt Table.Arn
+
+  ServerProfile:
+    Type: AWS::IAM::InstanceProfile
+    Properties:
+      Roles: [!Ref ServerRole]
+
+  # The ports below go with the default --base-port, 7000.
+  Servers:
+    Type: AWS::EC2::SecurityGroup
+    Properties:
+      GroupDescription: Mayfly servers
+      VpcId: !Ref Vpc
+
+  Workers:
+    Type: AWS::EC2::SecurityGroup
+    Properties:
+      GroupDescription: Mayfly workers, which accept nothing
+      VpcId: !Ref Vpc
+      SecurityGroupEgress:
+        - {Description: mailboxes, IpProtocol: tcp, FromPort: 7400, ToPort: 7499, DestinationSecurityGroupId: !Ref Servers}
+        - {Description: DynamoDB, IpProtocol: tcp, FromPort: 443, ToPort: 443, DestinationPrefixListId: !Ref DynamoPrefixList}
+        - {Description: S3, IpProtocol: tcp, FromPort: 443, ToPort: 443, DestinationPrefixListId: !Ref S3PrefixList}
+
+  MailFromWorkers:
+    Type: AWS::EC2::SecurityGroupIngress
+    Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 7400, ToPort: 7499, SourceSecurityGroupId: !Ref Workers}
+
+  ServersAmongThemselves:
+    Type: AWS::EC2::SecurityGroupIngress
+    Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 7000, ToPort: 8199, SourceSecurityGroupId: !Ref Servers}
+
+Outputs:
+  Store:
+    Description: The setting store.
+    Value: !Sub dynamodb://${Table}?bucket=${Bucket}
+  Function:
+    Description: The setting lambda.
+    Value: !Ref Worker
+  ServerProfile:
+    Description: The instance profile for the machines that run `mayfly up`.
+    Value: !Ref ServerProfile
+  ServerSecurityGroup:
+    Description: Their security group. Let your clients in to port 8080.
+    Value: !Ref Servers

@@ -1,0 +1,171 @@
+package dynamo
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	// maxInline is the most bytes of a batch's values that stay in the table.
+	maxInline = 32 << 10
+	// sweepEvery is how many incarnations pass between sweeps of a partition. A
+	// sweep reads all its rows.
+	sweepEvery = 4
+)
+
+// A bucket makes every call to S3. A batch puts at most one object there, named
+//
+//	hex(partition)/boot-incarnation-random
+//
+// It never changes, and counts for nothing until a fenced write refers to it.
+type bucket struct {
+	name *string
+	s3   *s3.Client
+}
+
+func folder(partition string) string { return fmt.Sprintf("%x/", partition) }
+
+// stem returns what the names of a claim's objects begin with. They sort by
+// incarnation.
+func stem(boot store.Boot, n store.Incarnation) string {
+	return fmt.Sprintf("%016x-%016x-", uint64(boot), uint64(n))
+}
+
+// spill turns a batch into changes, and uploads the values that they cannot hold.
+func (b bucket) spill(ctx context.Context, c store.Claim, batch store.Batch) (changes []change, err error) {
+	object := fmt.Sprintf("%s%016x", stem(c.Boot, c.Incarnation), rand.Uint64())
+	var body []byte
+	room := maxInline
+	for _, it := range batch.Puts {
+		put := change{key: string(it.Key)}
+		if len(it.Value) <= room {
+			put.inline, room = it.Value, room-len(it.Value)
+		} else {
+			put.cell = cell{object: object, offset: len(body), size: len(it.Value)}
+			body = append(body, it.Value...)
+		}
+		changes = append(changes, put)
+	}
+	for _, key := range batch.Deletes {
+		changes = append(changes, change{key: string(key), gone: true})
+	}
+	if body != nil {
+		in := &s3.PutObjectInput{Bucket: b.name, Key: aws.String(folder(c.Partition) + object), Body: bytes.NewReader(body)}
+		if _, err := b.s3.PutObject(ctx, in); err != nil {
+			return nil, fmt.Errorf("dynamo: %w", err)
+		}
+	}
+	return changes, nil
+}
+
+// fill gives items the values of found. Neighbours in one object share a call.
+func (b bucket) fill(ctx context.Context, partition string, found []change, items []store.Item) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(16)
+	for len(found) > 0 {
+		first, n := found[0], 1
+		size := first.size
+		for first.object != "" && n < len(found) && found[n].object == first.object && found[n].offset == first.offset+size {
+			size += found[n].size
+			n++
+		}
+		run, into := found[:n], items[:n]
+		found, items = found[n:], items[n:]
+		if first.object == "" {
+			into[0].Value = first.inline
+			continue
+		}
+		calls.Go(func() error {
+			data, err := b.get(ctx, folder(partition)+first.object, first.offset, size)
+			if err != nil {
+				return fmt.Errorf("dynamo: object %s of %s: %w", first.object, partition, err)
+			}
+			for i, c := range run {
+				into[i].Value, data = data[:c.size:c.size], data[c.size:]
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+func (b bucket) get(ctx context.Context, name string, offset, size int) ([]byte, error) {
+	out, err := b.s3.GetObject(ctx, &s3.GetObjectInput{
+		Bucket: b.name, Key: &name, Range: aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+size-1)),
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer out.Body.Close()
+	data := make([]byte, size)
+	_, err = io.ReadFull(out.Body, data)
+	return data, err
+}
+
+func (s *Store) sweep(partition string) {
+	if err := s.Sweep(s.life, partition); err != nil && s.life.Err() == nil {
+		slog.Warn("cannot sweep a partition's objects", "partition", partition, "err", err)
+	}
+}
+
+// Sweep deletes the objects that a partition's earlier incarnations uploaded and
+// nothing refers to: deleted values, and uploads whose write never landed. Every
+// few claims start a sweep by themselves.
+//
+// It needs no claim, and may be paused for any time. Those incarnations are
+// fenced, so no new reference to their objects can appear. Each that exists is in
+// the head when that is read, or in a row by then. A read that a sweep overtakes
+// fails, and is repeated like any other.
+func (s *Store) Sweep(ctx context.Context, partition string) error {
+	h, err := s.table.head(ctx, partition)
+	if err != nil {
+		return err
+	}
+	// Objects under other boots belong to the table that this was restored from.
+	present := stem(s.boot, h.Incarnation)
+	boot, _, _ := strings.Cut(present, "-")
+	garbage := map[string]bool{}
+	list := s3.NewListObjectsV2Paginator(s.bucket.s3, &s3.ListObjectsV2Input{Bucket: s.bucket.name, Prefix: aws.String(folder(partition) + boot)})
+	for list.HasMorePages() {
+		page, err := list.NextPage(ctx)
+		if err != nil {
+			return err
+		}
+		for _, o := range page.Contents {
+			if object := strings.TrimPrefix(aws.ToString(o.Key), folder(partition)); object < present {
+				garbage[object] = true
+			}
+		}
+	}
+
+	for _, c := range h.changes {
+		delete(garbage, c.object)
+	}
+	for scan := (scan{Query: store.Query{Partition: partition}}); !scan.done && len(garbage) > 0; {
+		rows, err := s.table.next(ctx, &scan, 0)
+		if err != nil {
+			return err
+		}
+		for _, c := range rows {
+			delete(garbage, c.object)
+		}
+	}
+	for object := range garbage {
+		in := &s3.DeleteObjectInput{Bucket: s.bucket.name, Key: aws.String(folder(partition) + object)}
+		if _, err := s.bucket.s3.DeleteObject(ctx, in); err != nil {
+			return err
+		}
+	}
+	return nil
+}

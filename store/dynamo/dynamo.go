@@ -1,0 +1,177 @@
+// Package dynamo keeps partitions in a DynamoDB table, and their large values
+// in an S3 bucket. It has been tested against an emulator, and has never run on
+// AWS.
+//
+// The plain design is a transaction that checks the fence and puts the items.
+// But a transaction's items become visible one by one, and a Query is no
+// snapshot: a successor could claim, read, and miss a write that its predecessor
+// is then told has succeeded. And a node's overlapping writes would cancel each
+// other on the fence.
+//
+// So all that must be atomic happens to one item, the partition's head. It holds
+// the fence and the recent changes, and a write takes effect when it replaces the
+// head. Changes are copied to rows, one for each key, later on. Always:
+//
+//   - The partition is its rows, overlaid with the changes in its head.
+//   - A row is written only with a change that is in the head, by a transaction
+//     that fails if the head has since been replaced.
+//   - A change leaves the head only after such a transaction has succeeded, or
+//     to make way for a later change to its key.
+//
+// Any number of processes may use one table at once, and one table serves all
+// the shards of a cluster.
+package dynamo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"net/http"
+	"net/url"
+	"sync"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Store is a [store.Store].
+type Store struct {
+	table  table
+	bucket bucket
+	boot   store.Boot
+	http   *http.Client
+
+	life  context.Context
+	end   context.CancelFunc
+	tasks sync.WaitGroup
+
+	mu      sync.Mutex
+	writers map[string]*writer // by partition
+}
+
+var _ store.Store = (*Store)(nil)
+
+var errClosed = errors.New("dynamo: closed")
+
+// Open opens the store at a URL:
+//
+//	dynamodb://TABLE?bucket=BUCKET[&region=REGION][&endpoint=URL]
+//
+// The table's partition key is the string "pk", and its sort key the string
+// "sk". The bucket is the table's alone. Credentials, and the region if the URL
+// has none, come from wherever the AWS SDK looks for them.
+func Open(ctx context.Context, rawURL string) (*Store, error) {
+	at, err := parse(rawURL)
+	if err != nil {
+		return nil, err
+	}
+	cfg, err := config.LoadDefaultConfig(ctx, config.WithRegion(at.region), config.WithHTTPClient(awshttp.NewBuildableClient()))
+	if err != nil {
+		return nil, fmt.Errorf("dynamo: %w", err)
+	}
+	// A client of our own, whose connections Close can end.
+	transport := cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport()
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
+	s := &Store{http: &http.Client{Transport: transport}, writers: map[string]*writer{}}
+	cfg.HTTPClient = s.http
+	if at.endpoint != "" {
+		cfg.BaseEndpoint = &at.endpoint
+	}
+	s.table = table{&at.table, dynamodb.NewFromConfig(cfg, func(o *dynamodb.Options) {
+		// A hidden second try could be refused because the first had succeeded,
+		// and the caller be told that nothing happened.
+		o.Retryer = aws.NopRetryer{}
+	})}
+	s.bucket = bucket{&at.bucket, s3.NewFromConfig(cfg, func(o *s3.Options) {
+		o.UsePathStyle = cfg.BaseEndpoint != nil
+		o.DisableLogOutputChecksumValidationSkipped = true // a range has no checksum
+	})}
+	s.life, s.end = context.WithCancel(context.Background())
+	if s.boot, err = s.identify(ctx); err != nil {
+		s.Close()
+		return nil, fmt.Errorf("dynamo: table %s: %w", at.table, err)
+	}
+	return s, nil
+}
+
+type location struct{ table, bucket, region, endpoint string }
+
+func parse(rawURL string) (location, error) {
+	errForm := errors.New("dynamo: the URL is not dynamodb://TABLE?bucket=BUCKET[&region=REGION][&endpoint=URL]")
+	u, err := url.Parse(rawURL)
+	if err != nil {
+		return location{}, errForm
+	}
+	options := u.Query()
+	take := func(name string) string {
+		defer options.Del(name)
+		return options.Get(name)
+	}
+	at := location{u.Host, take("bucket"), take("region"), take("endpoint")}
+	if u.Scheme != "dynamodb" || u.User != nil || u.Path != "" || at.table == "" || at.bucket == "" || len(options) > 0 {
+		return location{}, errForm
+	}
+	return at, nil
+}
+
+// identify returns the boot. DynamoDB never rolls a table back, and restores a
+// backup only as a new one, so the table's identity will do.
+func (s *Store) identify(ctx context.Context) (store.Boot, error) {
+	out, err := s.table.db.DescribeTable(ctx, &dynamodb.DescribeTableInput{TableName: s.table.name})
+	if err != nil {
+		return 0, err
+	}
+	if len(out.Table.Replicas) > 0 {
+		return 0, errors.New("it is a global table, where a write in one region can undo a claim in another")
+	}
+	h := fnv.New64a()
+	fmt.Fprint(h, aws.ToString(out.Table.TableArn), aws.ToTime(out.Table.CreationDateTime).Unix())
+	return max(1, store.Boot(h.Sum64())), nil
+}
+
+// Claim implements [store.Store].
+func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
+	if err := b.Check(); err != nil {
+		return store.Claim{}, err
+	}
+	if b.Incarnation == 0 {
+		return store.Claim{}, store.ErrFenced
+	}
+	err := s.table.raise(ctx, b)
+	for errors.Is(err, errConflict) {
+		if err = pause(ctx); err == nil {
+			err = s.table.raise(ctx, b)
+		}
+	}
+	switch {
+	case errors.Is(err, errCondition):
+		return store.Claim{}, store.ErrFenced
+	case err != nil:
+		return store.Claim{}, err
+	}
+	if b.Incarnation%sweepEvery == 0 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.life.Err() == nil {
+			s.tasks.Go(func() { s.sweep(b.Partition) })
+		}
+	}
+	return store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}, nil
+}
+
+// Close ends the store's own work and its connections. Writes in flight have an
+// unknown outcome.
+func (s *Store) Close() error {
+	s.mu.Lock()
+	s.end() // under the lock, so that no task is added after this
+	s.mu.Unlock()
+	s.tasks.Wait()
+	s.http.CloseIdleConnections()
+	return nil
+}

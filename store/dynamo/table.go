@@ -1,0 +1,212 @@
+package dynamo
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A table makes every call to DynamoDB. Under a partition's name it holds
+//
+//	sk = "head"            inc, bid, seq, body
+//	sk = "k" + hex(key)    body
+//
+// Numbers are strings of sixteen hex digits, which compare as they should.
+type table struct {
+	name *string
+	db   *dynamodb.Client
+}
+
+type item = map[string]types.AttributeValue
+
+const headKey, rowPrefix, afterRows = "head", "k", "l"
+
+// After either of these, a call has had no effect.
+var (
+	errCondition = errors.New("dynamo: the head is not as expected")
+	errConflict  = errors.New("dynamo: another transaction has the item")
+)
+
+// raise sets a partition's fence, by the rule of [store.Fence.Raise]. It does
+// not depend on the rest of the head, so a busy zombie cannot starve it.
+func (t table) raise(ctx context.Context, b store.Bid) error {
+	_, err := t.db.UpdateItem(ctx, &dynamodb.UpdateItemInput{
+		TableName: t.name, Key: key(b.Partition, headKey),
+		UpdateExpression:          aws.String("SET inc = :inc, bid = :bid"),
+		ConditionExpression:       aws.String("attribute_not_exists(inc) OR inc < :inc OR (inc = :inc AND bid = :bid)"),
+		ExpressionAttributeValues: item{":inc": number(uint64(b.Incarnation)), ":bid": number(b.Token)},
+	})
+	return classify(err)
+}
+
+// head returns the zero head for a partition that was never claimed.
+func (t table) head(ctx context.Context, partition string) (h head, err error) {
+	out, err := t.db.GetItem(ctx, &dynamodb.GetItemInput{TableName: t.name, Key: key(partition, headKey), ConsistentRead: aws.Bool(true)})
+	if err != nil || len(out.Item) == 0 {
+		return h, classify(err)
+	}
+	parse := func(name string) uint64 {
+		n, e := strconv.ParseUint(textOf(out.Item[name]), 16, 64)
+		err = errors.Join(err, e)
+		return n
+	}
+	h.Incarnation, h.Token = store.Incarnation(parse("inc")), parse("bid")
+	if out.Item["seq"] != nil {
+		h.serial = parse("seq")
+		err = errors.Join(err, h.decode(bytesOf(out.Item["body"])))
+	}
+	if err != nil {
+		return head{}, fmt.Errorf("dynamo: the head of %s: %w", partition, err)
+	}
+	return h, nil
+}
+
+// replace puts h in place of the head before it, if the fence has not moved.
+// In the same transaction it copies some changes to their rows.
+func (t table) replace(ctx context.Context, partition string, h head, copies []change) error {
+	put := &types.Put{
+		TableName: t.name, Item: key(partition, headKey),
+		ConditionExpression:       aws.String("inc = :inc AND attribute_not_exists(seq)"),
+		ExpressionAttributeValues: item{":inc": number(uint64(h.Incarnation))},
+	}
+	if h.serial > 1 {
+		put.ConditionExpression = aws.String("inc = :inc AND seq = :seq")
+		put.ExpressionAttributeValues[":seq"] = number(h.serial - 1)
+	}
+	put.Item["inc"], put.Item["bid"] = number(uint64(h.Incarnation)), number(h.Token)
+	put.Item["seq"], put.Item["body"] = number(h.serial), binary(h.encode())
+	if len(copies) == 0 {
+		_, err := t.db.PutItem(ctx, &dynamodb.PutItemInput{
+			TableName: t.name, Item: put.Item,
+			ConditionExpression: put.ConditionExpression, ExpressionAttributeValues: put.ExpressionAttributeValues,
+		})
+		return classify(err)
+	}
+
+	actions := []types.TransactWriteItem{{Put: put}}
+	for _, c := range copies {
+		row := key(partition, rowKey(c.key))
+		if c.gone {
+			actions = append(actions, types.TransactWriteItem{Delete: &types.Delete{TableName: t.name, Key: row}})
+			continue
+		}
+		row["body"] = binary(c.cell.encode())
+		actions = append(actions, types.TransactWriteItem{Put: &types.Put{TableName: t.name, Item: row}})
+	}
+	_, err := t.db.TransactWriteItems(ctx, &dynamodb.TransactWriteItemsInput{TransactItems: actions})
+	return classify(err)
+}
+
+// A scan goes through the rows of a query's range, and the one at its end.
+type scan struct {
+	store.Query
+	edge string // the key that it has come to, once it has begun
+	done bool
+}
+
+// next returns up to limit more rows, or as many as DynamoDB gives if limit is 0.
+func (t table) next(ctx context.Context, s *scan, limit int) (map[string]cell, error) {
+	to := afterRows
+	if len(s.To) > 0 {
+		to = rowKey(string(s.To))
+	}
+	in := &dynamodb.QueryInput{
+		TableName: t.name, ConsistentRead: aws.Bool(true), ScanIndexForward: aws.Bool(!s.Last),
+		KeyConditionExpression:    aws.String("pk = :pk AND sk BETWEEN :from AND :to"),
+		ExpressionAttributeValues: item{":pk": text(s.Partition), ":from": text(rowKey(string(s.From))), ":to": text(to)},
+	}
+	if limit > 0 {
+		in.Limit = aws.Int32(int32(limit))
+	}
+	if s.edge != "" {
+		in.ExclusiveStartKey = key(s.Partition, rowKey(s.edge))
+	}
+	out, err := t.db.Query(ctx, in)
+	if err != nil {
+		return nil, classify(err)
+	}
+	rows := make(map[string]cell, len(out.Items))
+	for _, row := range out.Items {
+		key, err := keyOf(row)
+		if err == nil {
+			rows[key], err = decodeCell(bytesOf(row["body"]))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("dynamo: row %s of %s: %w", textOf(row["sk"]), s.Partition, err)
+		}
+	}
+	s.done = len(out.LastEvaluatedKey) == 0
+	s.edge, err = keyOf(out.LastEvaluatedKey)
+	return rows, err
+}
+
+func classify(err error) error {
+	if err == nil {
+		return nil
+	}
+	if _, ok := errors.AsType[*types.ConditionalCheckFailedException](err); ok {
+		return errCondition
+	}
+	if _, ok := errors.AsType[*types.TransactionConflictException](err); ok {
+		return errConflict
+	}
+	if cancelled, ok := errors.AsType[*types.TransactionCanceledException](err); ok {
+		for _, reason := range cancelled.CancellationReasons {
+			switch aws.ToString(reason.Code) {
+			case "ConditionalCheckFailed":
+				return errCondition
+			case "TransactionConflict":
+				return errConflict
+			}
+		}
+	}
+	return fmt.Errorf("dynamo: %w", err)
+}
+
+// pause waits before another try at an item that a transaction had.
+func pause(ctx context.Context) error {
+	select {
+	case <-time.After(rand.N(10 * time.Millisecond)):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func key(partition, sort string) item { return item{"pk": text(partition), "sk": text(sort)} }
+
+func rowKey(key string) string { return rowPrefix + hex.EncodeToString([]byte(key)) }
+
+func keyOf(row item) (string, error) {
+	key, err := hex.DecodeString(strings.TrimPrefix(textOf(row["sk"]), rowPrefix))
+	return string(key), err
+}
+
+func text(s string) types.AttributeValue   { return &types.AttributeValueMemberS{Value: s} }
+func binary(b []byte) types.AttributeValue { return &types.AttributeValueMemberB{Value: b} }
+func number(n uint64) types.AttributeValue { return text(fmt.Sprintf("%016x", n)) }
+
+func textOf(v types.AttributeValue) string {
+	if s, ok := v.(*types.AttributeValueMemberS); ok {
+		return s.Value
+	}
+	return ""
+}
+
+func bytesOf(v types.AttributeValue) []byte {
+	if b, ok := v.(*types.AttributeValueMemberB); ok {
+		return b.Value
+	}
+	return nil
+}

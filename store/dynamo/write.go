@@ -1,0 +1,196 @@
+package dynamo
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	// maxCopies is what a transaction of 100 items has room for beside the head.
+	maxCopies = 99
+	// Every write pays for the whole head, by the kilobyte. Its changes are copied
+	// to rows once they would weigh more than lightHead.
+	lightHead = 4 << 10
+	// A head takes no new changes while it weighs more than heavyHead, and no more
+	// than that at once. So it stays well below DynamoDB's 400 KB.
+	heavyHead = 96 << 10
+)
+
+// Write implements [store.Store]. A partition's writes go one at a time, since
+// each replaces the head; those that have waited go together.
+func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) error {
+	if err := c.Check(b); err != nil {
+		return err
+	}
+	if c.Boot != s.boot {
+		return store.ErrRestarted
+	}
+	if len(b.Puts)+len(b.Deletes) == 0 {
+		h, err := s.table.head(ctx, c.Partition)
+		if err != nil {
+			return err
+		}
+		return h.Admit(s.boot, c)
+	}
+	changes, err := s.bucket.spill(ctx, c, b)
+	if err != nil {
+		return err
+	}
+	r := &request{ctx, c, changes, make(chan error, 1)}
+	if err := s.enqueue(r); err != nil {
+		return err
+	}
+	select {
+	case err := <-r.done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+type request struct {
+	ctx     context.Context
+	claim   store.Claim
+	changes []change
+	done    chan error
+}
+
+// A writer makes one partition's writes.
+type writer struct {
+	queue   []*request // under Store.mu
+	running bool       // under Store.mu
+
+	head   *head // as last seen; nil if that is in doubt
+	copied int   // this many of its oldest changes are known to be in their rows
+}
+
+func (s *Store) enqueue(r *request) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.life.Err() != nil {
+		return errClosed
+	}
+	w := s.writers[r.claim.Partition]
+	if w == nil {
+		w = new(writer)
+		s.writers[r.claim.Partition] = w
+	}
+	w.queue = append(w.queue, r)
+	if !w.running {
+		w.running = true
+		s.tasks.Go(func() { s.drain(w) })
+	}
+	return nil
+}
+
+func (s *Store) drain(w *writer) {
+	for {
+		s.mu.Lock()
+		requests, changes := w.dequeue()
+		w.running = len(requests) > 0
+		s.mu.Unlock()
+		if len(requests) == 0 {
+			return
+		}
+		ctx, cancel := context.WithTimeout(s.life, 2*store.Timeout)
+		err := s.commit(ctx, w, requests[0].claim, changes)
+		cancel()
+		for _, r := range requests {
+			r.done <- err
+		}
+	}
+}
+
+// dequeue takes the requests that can share the next write.
+func (w *writer) dequeue() (requests []*request, changes []change) {
+	w.queue = slices.DeleteFunc(w.queue, func(r *request) bool { return r.ctx.Err() != nil })
+	for _, r := range w.queue {
+		more := overlay(changes, r.changes)
+		if len(requests) > 0 && (r.claim != requests[0].claim || !fits(more, heavyHead)) {
+			break
+		}
+		requests, changes = append(requests, r), more
+	}
+	w.queue = slices.Delete(w.queue, 0, len(requests))
+	return requests, changes
+}
+
+// commit gets changes into the head, unless the claim is superseded.
+func (s *Store) commit(ctx context.Context, w *writer, c store.Claim, changes []change) error {
+	for {
+		if w.head == nil || w.head.Incarnation < c.Incarnation {
+			h, err := s.table.head(ctx, c.Partition)
+			if err != nil {
+				return err
+			}
+			w.head, w.copied = &h, 0
+		}
+		if err := w.head.Admit(s.boot, c); err != nil {
+			return err
+		}
+		step := w.head.step(w.copied, changes)
+		err := s.table.replace(ctx, c.Partition, step.head, step.head.changes[:step.copies])
+		switch {
+		case err == nil:
+			w.head, w.copied = &step.head, step.copies
+			if step.accepted {
+				return nil
+			}
+		case errors.Is(err, errConflict):
+			if err := pause(ctx); err != nil {
+				return err
+			}
+		case errors.Is(err, errCondition):
+			w.head = nil
+		default:
+			// It may land at any time, but only while the head is the one it names.
+			w.head = nil
+			return err
+		}
+	}
+}
+
+// A step is one replacement of the head.
+type step struct {
+	head     head
+	copies   int  // this many of its oldest changes go to their rows with it
+	accepted bool // it has the new changes; if not, it only makes room for them
+}
+
+// step returns what follows h, whose oldest changes are known to be copied.
+func (h head) step(copied int, changes []change) step {
+	next := head{Fence: h.Fence, serial: h.serial + 1, shed: h.shed, changes: h.changes[copied:]}
+	for _, c := range h.changes[:copied] {
+		next.shed = max(next.shed, c.serial)
+	}
+	if !fits(next.changes, heavyHead) {
+		return step{next, min(len(next.changes), maxCopies), false}
+	}
+	next.changes = overlay(next.changes, changes)
+	old := len(next.changes) - len(changes)
+	for i := range changes {
+		next.changes[old+i].serial = next.serial
+	}
+	if fits(next.changes, lightHead) {
+		return step{next, 0, true}
+	}
+	// The new changes are not among the copies: a reader could see their rows
+	// before it sees the head.
+	return step{next, old, true}
+}
+
+func fits(changes []change, limit int) bool {
+	return len(changes) <= maxCopies && weight(changes) <= limit
+}
+
+// overlay returns a new list: the old changes to other keys, and then the new.
+func overlay(old, changes []change) []change {
+	replaced := make(map[string]bool, len(changes))
+	for _, c := range changes {
+		replaced[c.key] = true
+	}
+	return append(slices.DeleteFunc(slices.Clone(old), func(c change) bool { return replaced[c.key] }), changes...)
+}
