@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/aws/lambda"
 	"github.com/ferrybook/mayfly/internal/cloud/shard"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -55,6 +56,9 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	}
 	if err := m.checkStores(ctx); err != nil {
 		return err
+	}
+	if err := m.checkFunctions(ctx); err != nil {
+		return fmt.Errorf("--lambda: %w", err)
 	}
 
 	if m.folder == nil {
@@ -196,6 +200,25 @@ func (m *machine) checkStores(ctx context.Context) error {
 				return fmt.Errorf("--store: %w", err)
 			}
 			st.Close()
+		}
+	}
+	return nil
+}
+
+// checkFunctions tries the Lambda functions that this machine's keepers invoke.
+func (m *machine) checkFunctions(ctx context.Context) error {
+	if len(m.Functions) == 0 || !m.runs(topology.Keeper) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	platform, err := lambda.NewPlatform(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range m.Functions {
+		if err := platform.Check(ctx, name); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	return nil

@@ -37,6 +37,7 @@ type Settings struct {
 
 	Routes, Replicas, NodesPerWorker int
 	Worker                           string
+	Functions                        []string
 	Stores                           []string
 	Retention                        time.Duration
 	LogLevel                         slog.Level
@@ -69,6 +70,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.Replicas, "replicas", 5, "nodes in a new route's group: 1, 3 or 5")
 	f.IntVar(&s.NodesPerWorker, "nodes-per-worker", 1, "nodes that a worker hosts, each of another route")
 	f.StringVar(&s.Worker, "worker", "", "the worker `program` (default: mayfly-worker, beside this one)")
+	f.StringSliceVar(&s.Functions, "lambda", nil, "AWS Lambda `functions` to run the workers on, in place of launchers")
 	f.StringArrayVar(&s.Stores, "store", nil, "`URL` of the shards' store, also read from $"+envStore+"; repeat it to deal the shards over several (default: Pebble, in the data folder)")
 	f.DurationVar(&s.Retention, "log-retention", 168*time.Hour, "how long entries stay readable through the log call")
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
@@ -134,6 +136,9 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	}
 	if len(s.NATS) > 0 && !f.Changed("mailboxes") {
 		s.Roles.Mailboxes = 0
+	}
+	if len(s.Functions) > 0 && !f.Changed("launchers") {
+		s.Roles.Launchers = 0
 	}
 	return s.check()
 }

@@ -38,7 +38,7 @@ func (s *Settings) survey() (t topology.Topology, self string, err error) {
 			return t, "", err
 		}
 		t = topology.New([]topology.Machine{{Host: hostname, Roles: s.Roles}})
-		return t, hostname, t.Check(len(s.NATS) == 0)
+		return t, hostname, t.Check(s.outside())
 	}
 
 	file, err := readFile(s.File)
@@ -46,7 +46,7 @@ func (s *Settings) survey() (t topology.Topology, self string, err error) {
 		return t, "", err
 	}
 	t = topology.New(file.Machines)
-	if err := t.Check(len(s.NATS) == 0); err != nil {
+	if err := t.Check(s.outside()); err != nil {
 		return t, "", fmt.Errorf("%s: %w", s.File, err)
 	}
 	if len(t.Machines) > 1 && s.SecretFile == "" {
@@ -62,6 +62,18 @@ func (s *Settings) survey() (t topology.Topology, self string, err error) {
 		}
 	}
 	return t, "", fmt.Errorf("%s has no host called %s: say which machine this is with --machine", s.File, strings.Join(names, " or "))
+}
+
+// outside returns the settings that replace a kind of server with a service.
+func (s *Settings) outside() map[topology.Kind]string {
+	settings := map[topology.Kind]string{}
+	if len(s.NATS) > 0 {
+		settings[topology.Mailbox] = "nats"
+	}
+	if len(s.Functions) > 0 {
+		settings[topology.Launcher] = "lambda"
+	}
+	return settings
 }
 
 // ownNames returns what a cluster file might call this machine.

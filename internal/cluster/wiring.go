@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/aws/lambda"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cloud/launch"
 	"github.com/ferrybook/mayfly/internal/cloud/launcher"
@@ -133,7 +134,10 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		for _, s := range m.topology.Servers[topology.Launcher] {
 			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: s.Address, Host: s.Host})
 		}
-		return child, cfg
+		for _, name := range m.Functions {
+			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: name, Host: name})
+		}
+		return child, keeperConfig{cfg, len(m.Functions) > 0}
 
 	case topology.Gateway:
 		d := m.booking
@@ -161,11 +165,27 @@ func Serve(ctx context.Context, kind topology.Kind, input io.Reader) error {
 	case topology.Launcher:
 		return serve(ctx, input, launcher.Run)
 	case topology.Keeper:
-		return serve(ctx, input, keeper.Run)
+		return serve(ctx, input, runKeeper)
 	case topology.Gateway:
 		return serve(ctx, input, gateway.Run)
 	}
 	return fmt.Errorf("unknown kind of server %q", kind)
+}
+
+type keeperConfig struct {
+	keeper.Config
+	Lambda bool `json:"lambda,omitempty"` // the launchers are functions
+}
+
+func runKeeper(ctx context.Context, cfg keeperConfig) error {
+	if !cfg.Lambda {
+		return keeper.Run(ctx, cfg.Config)
+	}
+	platform, err := lambda.NewPlatform(ctx)
+	if err != nil {
+		return err
+	}
+	return keeper.RunOn(ctx, cfg.Config, platform)
 }
 
 func serve[Config any](ctx context.Context, input io.Reader, run func(context.Context, Config) error) error {

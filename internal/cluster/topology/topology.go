@@ -168,9 +168,9 @@ func (t Topology) Hosts(k Kind) (hosts []string) {
 }
 
 // Check returns an error unless the cluster can keep its promises. On several
-// machines that includes surviving the loss of any one. ownMail says that no
-// outside NATS cluster carries the mail.
-func (t Topology) Check(ownMail bool) error {
+// machines that includes surviving the loss of any one. outside names, for each
+// kind of server that an outside service stands in for, the setting that says so.
+func (t Topology) Check(outside map[Kind]string) error {
 	for _, m := range t.Machines {
 		if err := m.Check(); err != nil {
 			return fmt.Errorf("%s: %w", m.Host, err)
@@ -192,9 +192,9 @@ func (t Topology) Check(ownMail bool) error {
 		hosts := t.Hosts(need.kind)
 		machines := len(slices.Compact(slices.Sorted(slices.Values(hosts))))
 		switch {
-		case need.kind == Mailbox && !ownMail:
+		case outside[need.kind] != "":
 			if len(hosts) > 0 {
-				errs = append(errs, errors.New("there are mailboxes, but the setting nats replaces them"))
+				errs = append(errs, fmt.Errorf("there are %s, but the setting %s replaces them", need.what, outside[need.kind]))
 			}
 		case len(t.Machines) == 1 && len(hosts) < need.alone:
 			errs = append(errs, fmt.Errorf("%s: there are %d and there must be at least %d (%s)", need.what, len(hosts), need.alone, need.why))

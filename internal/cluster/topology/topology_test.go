@@ -37,7 +37,7 @@ func TestAThousandMachinesInAFewLines(t *testing.T) {
 		t.Errorf("settings: %v", f.Settings)
 	}
 	top := New(f.Machines)
-	if err := top.Check(true); err != nil {
+	if err := top.Check(nil); err != nil {
 		t.Error(err)
 	}
 	if got := top.Hosts(Store)[:5]; !slices.Equal(got, []string{"store01", "store02", "store03", "store04", "store05"}) {
@@ -73,7 +73,7 @@ func TestMistakesAreNamed(t *testing.T) {
 	} {
 		f, err := Parse([]byte(strings.Replace(thousand, tc.old, tc.new, 1)))
 		if err == nil {
-			err = New(f.Machines).Check(true)
+			err = New(f.Machines).Check(nil)
 		}
 		if err == nil || !strings.Contains(err.Error(), tc.want) {
 			t.Errorf("with %q for %q: got %v, want %q", tc.new, tc.old, err, tc.want)

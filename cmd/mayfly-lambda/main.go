@@ -1,0 +1,18 @@
+// Command mayfly-lambda is mayfly-worker as an AWS Lambda function; see
+// docs/aws.md.
+package main
+
+import (
+	"log/slog"
+
+	runtime "github.com/aws/aws-lambda-go/lambda"
+	"github.com/aws/aws-lambda-go/lambdacontext"
+
+	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/internal/aws/lambda"
+)
+
+func main() {
+	slog.SetDefault(lambdacontext.NewLogger()) // in the function's own format and level
+	runtime.Start(lambda.Handler(ferry.Ledger{}))
+}
