@@ -110,9 +110,13 @@ func (m *maker) pass(d time.Duration) {
 func (m *maker) command() {
 	m.pass(pace)
 	e := m.customers.next()
-	b := state.Batch{Stamp: m.loop.Wall(), Commands: []state.Command{m.customers.command(e)}}
+	m.apply(e, m.customers.command(e))
+}
+
+func (m *maker) apply(e errand, c state.Command) {
+	b := state.Batch{Stamp: m.loop.Wall(), Commands: []state.Command{c}}
 	m.Commands++
-	m.logged += b.Commands[0].Size()
+	m.logged += c.Size()
 	heard := func(_ int, o state.Outcome) {
 		if ferry.Code(o.Answer[0]) == ferry.OK {
 			m.customers.heard(e, o.Index)

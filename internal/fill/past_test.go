@@ -174,3 +174,23 @@ func BenchmarkFirstAnswer(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkCommand is what a warm leader's state spends on one write of a 200 MB
+// route: the dry run, the real one, and its share of checkpoints and merges.
+func BenchmarkCommand(b *testing.B) {
+	m, err := newMaker(b.Context(), 1, time.Now(), time.Now().AddDate(1, 0, 0))
+	if err != nil {
+		b.Fatal(err)
+	}
+	for range 830_000 {
+		m.command()
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		m.pass(pace)
+		e := m.customers.next()
+		c := m.customers.command(e)
+		m.state.Prefetch(c)
+		m.apply(e, c)
+	}
+}

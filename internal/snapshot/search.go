@@ -225,7 +225,10 @@ func (s *Shelf) refetch(id TableID, cause error, round int) {
 }
 
 func (s *Shelf) lose(id TableID, cause error) {
-	s.cfg.Lost(fmt.Errorf("snapshot: table %v: %w, and no peer has it", id, cause))
+	if !s.lost {
+		s.lost = true
+		s.cfg.Lost(fmt.Errorf("snapshot: table %v: %w, and no peer has it", id, cause))
+	}
 }
 
 // loadManifest reads a manifest of the node's own, as load does.

@@ -23,7 +23,7 @@ type Config struct {
 	// Scale divides every size threshold, so that tests reach deep merges with
 	// little data. Zero means 1.
 	Scale int
-	// Lost is told that a table of the node's own snapshot is damaged or
+	// Lost is told, once, that a table of the node's own snapshot is damaged or
 	// missing and that no peer has it. The node must rebuild its record.
 	Lost func(error)
 	// Reclaim is told that the shelf needs a table that it has deleted under
@@ -58,6 +58,7 @@ type Shelf struct {
 	deleted   map[TableID]bool
 	repairing map[TableID]bool
 	checking  bool
+	lost      bool
 
 	listed   bool
 	listers  []func()      // waiting for the listing under way
