@@ -29,9 +29,9 @@ func fitCores(ctx context.Context) {
 		start, before := time.Now(), cpuTime()
 		time.Sleep(coresEvery)
 		switch used := float64(cpuTime()-before) / float64(time.Since(start)); {
-		case used > 0.8*float64(cores):
+		case used > 0.65*float64(cores):
 			cores, calm = min(cores+max(1, cores/2), most), 0
-		case used > 0.7*float64(cores-1):
+		case used > 0.55*float64(cores-1):
 			calm = 0
 		default:
 			if calm++; calm == calmChecks {
