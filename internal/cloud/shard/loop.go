@@ -5,8 +5,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A loop is the one goroutine that reads, times and answers all of a shard's
@@ -85,13 +83,6 @@ func (l *loop) welcome(door *door, p *poller) {
 		if c := l.adopt(descriptor{fd, p}); p.watch(fd) != nil {
 			l.close(c)
 		}
-	}
-}
-
-// nap is time.Sleep for less than the runtime's millisecond.
-func nap(d time.Duration) {
-	if d > 0 {
-		unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(d))))
 	}
 }
 

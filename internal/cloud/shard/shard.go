@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -43,9 +44,13 @@ type Config struct {
 	SlowSpells bool `json:"slow_spells,omitempty"`
 }
 
-// Run serves until ctx is done or the store fails. It listens only once the
-// store is open, so that until then callers are refused at once.
+// Run is the whole of a shard's process. It serves until ctx is done or the store
+// fails. It listens only once the store is open, so that until then callers are
+// refused at once.
 func Run(ctx context.Context, cfg Config) error {
+	// One processor is the loop's, even while it sleeps. More than a few others
+	// would only be more threads to wake.
+	runtime.GOMAXPROCS(1 + min(runtime.GOMAXPROCS(0), 4))
 	st, err := Open(ctx, cfg)
 	if err != nil {
 		return err

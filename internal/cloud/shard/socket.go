@@ -62,14 +62,14 @@ type descriptor struct {
 func (d descriptor) id() int { return d.fd }
 
 func (d descriptor) read(b []byte) (int, error) {
-	n, err := unix.Read(d.fd, b)
+	n, err := readSocket(d.fd, b)
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return moved(n, err)
 }
 
-func (d descriptor) write(b []byte) (int, error) { return moved(unix.Write(d.fd, b)) }
+func (d descriptor) write(b []byte) (int, error) { return moved(writeSocket(d.fd, b)) }
 
 func moved(n int, err error) (int, error) {
 	if err == unix.EAGAIN || err == unix.EINTR {

@@ -9,6 +9,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func readSocket(fd int, b []byte) (int, error)  { return unix.Read(fd, b) }
+func writeSocket(fd int, b []byte) (int, error) { return unix.Write(fd, b) }
+
+// nap is time.Sleep for less than the runtime's millisecond.
+func nap(d time.Duration) {
+	if d > 0 {
+		unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(d))))
+	}
+}
+
 // A poller tells which of its descriptors can be read. This one looks at them
 // all each time, which is enough for a laptop.
 type poller struct{ fds []unix.PollFd }
