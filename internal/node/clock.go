@@ -29,7 +29,10 @@ type clock struct {
 	group    group.Group
 	self     group.Node
 	readings [group.MaxNodes + 1]reading
-	since    time.Duration // when this machine's two clocks last parted
+	// origin is added to the monotonic times that peers echo. It is random, or an
+	// echo that was meant for another worker of this node could pass for fresh.
+	origin time.Duration
+	since  time.Duration // when this machine's two clocks last parted
 }
 
 type reading struct {
@@ -53,7 +56,7 @@ func (c *clock) look() time.Duration {
 // hear notes a peer's clock, if the message shows itself to be fresh.
 func (c *clock) hear(m *mail.Peer) {
 	now := c.look()
-	if trip := now - m.Echo; m.Echo > c.since && trip > -2*time.Millisecond && trip < maxRoundTrip {
+	if sent := m.Echo - c.origin; sent > c.since && sent <= now && now-sent < maxRoundTrip {
 		c.readings[m.From] = reading{m.Wall, now}
 	}
 }

@@ -52,7 +52,7 @@ func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 		}
 	}
 	hearAll()
-	l.Turn(time.Hour+time.Millisecond, before+30_000)
+	l.Turn(time.Hour, before+30_000)
 	hearAll() // letters that waited out the freeze
 	if got, ok := c.now(0); ok {
 		t.Errorf("the time is %d ms behind", before+30_000-got)

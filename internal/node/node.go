@@ -90,7 +90,7 @@ func New(cfg Config) *Node {
 	n := &Node{cfg: cfg, life: cfg.Loop.Child()}
 	n.cfg.Log = cfg.Log.With("route", cfg.Group.Name, "node", cfg.Self)
 	n.report.Group = cfg.Group.Number
-	n.clock = clock{loop: cfg.Loop, group: cfg.Group, self: cfg.Self}
+	n.clock = clock{loop: cfg.Loop, group: cfg.Group, self: cfg.Self, origin: time.Duration(1+cfg.Loop.Rand().IntN(1<<26)) * time.Millisecond}
 	for _, p := range cfg.Group.Nodes() {
 		n.peers[p].address = cfg.Group.Slot(p).Address()
 	}
@@ -385,7 +385,7 @@ func (n *Node) signal(to group.Node, s mail.Signal) { n.send(to, mail.Peer{Signa
 func (n *Node) send(to group.Node, m mail.Peer) {
 	l, p := n.cfg.Loop, &n.peers[to]
 	m.Group, m.From, m.Incarnation = n.cfg.Group.Number, n.cfg.Self, n.report.Incarnation
-	m.Wall, m.Sent, m.Echo, m.Life = l.Wall(), l.Now()+time.Millisecond, p.sent, n.cfg.Deadline-l.Now()
+	m.Wall, m.Sent, m.Echo, m.Life = l.Wall(), l.Now()+n.clock.origin, p.sent, n.cfg.Deadline-l.Now()
 	n.cfg.Outbox.Send(p.address, &m)
 }
 

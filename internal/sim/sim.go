@@ -151,9 +151,7 @@ func (w *world) recover() {
 	w.await(recovery, probes)
 }
 
-// audit reads back everything, repeats some writes, and waits for every record to
-// catch up. Half the time every worker is killed first, so that only the disks
-// can answer.
+// audit kills every worker, half the time, so that only the disks can answer.
 func (w *world) audit() {
 	if w.chance(0.5) {
 		w.say("AUDIT", "every worker is killed")
@@ -161,6 +159,12 @@ func (w *world) audit() {
 			k.kill()
 		}
 	}
+	w.readBack()
+}
+
+// readBack reads everything, repeats some writes, and waits for every record to
+// catch up.
+func (w *world) readBack() {
 	for _, r := range w.routes {
 		ask := func(op *operation) { w.begin(op, pick(w.dice, w.gateways...), func() {}) }
 		ask(&operation{route: r, Request: mail.Request{Verb: mail.History, Limit: 1000}})

@@ -1,0 +1,6 @@
+//go:build race
+
+package sim
+
+// A run is one goroutine, so the race detector has little to find at ten times the cost.
+const defaultSeeds = 160

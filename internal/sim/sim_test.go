@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"reflect"
+	"runtime"
+	"testing"
+)
+
+var (
+	seeds = flag.Int("sim.seeds", defaultSeeds, "how many seeds TestSeeds runs")
+	hunt  = flag.Bool("sim.hunt", false, "stop at the first breach of safety, and overlook all else")
+)
+
+func TestSeeds(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	tally := Sweep(ctx, Range{1, *seeds}, runtime.GOMAXPROCS(0), options(), func(seed uint64, r Result) {
+		if f := r.Failure; f != nil && (!*hunt || f.Check.Safety()) {
+			t.Errorf("%s\n%s", verdict(f), Explain(seed, f))
+			stop()
+		}
+	})
+	if t.Failed() || *hunt {
+		return
+	}
+	for name, count := range tally.Faults {
+		if count.Times == 0 {
+			t.Errorf("no seed had this fault: %s", name)
+		}
+	}
+}
+
+// A seed gives the same trace each time, and the same result with no trace.
+func TestReplay(t *testing.T) {
+	for seed := range uint64(defaultSeeds / 40) {
+		var first, second bytes.Buffer
+		a, b, quiet := Run(seed, Options{Trace: &first}), Run(seed, Options{Trace: &second}), Run(seed, Options{})
+		if !bytes.Equal(first.Bytes(), second.Bytes()) {
+			others := bytes.Split(second.Bytes(), []byte("\n"))
+			for i, line := range bytes.Split(first.Bytes(), []byte("\n")) {
+				if i >= len(others) || !bytes.Equal(line, others[i]) {
+					t.Fatalf("seed %d goes another way at line %d: %s", seed, i+1, line)
+				}
+			}
+		}
+		if first.Len() == 0 || !reflect.DeepEqual(a, b) || !reflect.DeepEqual(a, quiet) {
+			t.Fatalf("seed %d ends in different ways:\n%+v\n%+v\n%+v", seed, a, b, quiet)
+		}
+	}
+}
+
+func TestTalliesAddUp(t *testing.T) {
+	sweep := func(r Range) *Tally { return Sweep(t.Context(), r, 2, Options{}, func(uint64, Result) {}) }
+	whole, parts := sweep(Range{1, 4}), sweep(Range{1, 3})
+	if err := parts.Merge(sweep(Range{4, 1})); err != nil {
+		t.Fatal(err)
+	}
+	if parts.Seeds != 4 || !reflect.DeepEqual(whole.Faults, parts.Faults) || !reflect.DeepEqual(whole.Paths, parts.Paths) {
+		t.Errorf("the parts make %+v, and the whole is %+v", parts, whole)
+	}
+	if parts.Merge(sweep(Range{3, 1})) == nil {
+		t.Error("a seed was counted twice")
+	}
+}

@@ -1,0 +1,348 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/group"
+)
+
+// Stories are schedules that chance finds seldom or never. Each leads the real
+// code up to a known trap, and leaves it to the checks to say whether it fell in.
+// The guard-removal suite shows that each trap is real. To watch one:
+//
+//	go test ./internal/sim -run Story/term_reused -v -story.trace
+func TestStory(t *testing.T) {
+	for _, story := range []struct {
+		name string
+		tell func(*stage)
+	}{
+		{"term never stored", termNeverStored},
+		{"zombies confirm a read", zombiesConfirmARead},
+		{"wiped record confirms a read", wipedRecordConfirmsARead},
+		{"acknowledged between read and claim", acknowledgedBetweenReadAndClaim},
+		{"zombie collects garbage", zombieCollectsGarbage},
+		{"zombie hears its successor's commit", zombieHearsItsSuccessorsCommit},
+		{"unread table is damaged", unreadTableIsDamaged},
+
+		{"unreachable floor", unreachableFloor},
+		{"term reused", termReused},
+		{"leapfrog", leapfrog},
+		{"vote checked too soon", voteCheckedTooSoon},
+		{"winner is a zombie", winnerIsAZombie},
+		{"three rollbacks in turn", threeRollbacksInTurn},
+		{"acknowledgment forgotten", acknowledgmentForgotten},
+		{"suspects as witnesses", suspectsAsWitnesses},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			t.Parallel()
+			play(t, story.tell)
+		})
+	}
+}
+
+// A campaigns, and the write of its term never lands. If it could win all the
+// same, its successor would load the old term and win the new one again.
+func termNeverStored(s *stage) {
+	first := s.haunt(A)
+	s.bar(from(first), raft(raftpb.MsgApp, raftpb.MsgHeartbeat), not(to(s.current[E])))
+	s.campaign(first, s.leads(first))
+	s.bar(from(first), peer)
+	s.start(A)
+	s.elect(A)
+}
+
+// A leads, cut off with B and a zombie of C. C's successor, D and E elect a
+// leader and sell a seat. A is then asked for the seats, and a majority of names
+// still answers its heartbeats.
+func zombiesConfirmARead(s *stage) {
+	old := s.elect(A)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.wait(100 * ms)
+	past := []*instance{old, s.current[B], s.haunt(C)}
+	s.bar(peer, either(every(from(past...), not(to(past...))), every(not(from(past...)), to(past...))))
+	s.bar(s.through(0), not(either(from(past...), to(past...))))
+	s.bar(s.through(1), either(from(past...), to(past...)))
+	s.start(C)
+	s.elect(D)
+	s.must("a seat is held", s.ask(1, "s1", hold))
+	s.try(s.ask(0, "s1", readSeats))
+}
+
+// The same, but A reads the stored terms, and C's record has come back empty. It
+// shows no later term, though C voted in one.
+func wipedRecordConfirmsARead(s *stage) {
+	old := s.elect(A)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.wait(100 * ms)
+	past := []*instance{old, s.current[B]}
+	s.bar(peer, either(every(from(past...), not(to(past...))), every(not(from(past...)), to(past...))))
+	s.bar(s.through(0), not(either(from(past...), to(past...))))
+	s.bar(s.through(1), either(from(past...), to(past...)))
+	s.bar(from(old), s.reads(D, E))
+	held := s.ask(1, "s1", hold) // its nudges spare the followers their wait
+	s.elect(D)
+	s.must("a seat is held", held)
+	s.bar(from(s.wipe(C)))
+	s.try(s.ask(0, "s1", readSeats))
+}
+
+// B's successor is slow to claim. Meanwhile B acknowledges an entry that only A
+// and C have besides.
+func acknowledgedBetweenReadAndClaim(s *stage) {
+	s.elect(A)
+	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgApp))
+	successor := s.start(B)
+	s.bar(to(successor), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	claims := s.bar(from(successor), func(p *packet) bool { return p.call != nil && p.call.bid != nil })
+	s.must("the successor bids", claims.holds)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	claims.lift()
+	s.wait(20 * ms)
+	s.raise(s.term(B)+1, B) // which makes it write down what it thinks it has
+}
+
+// B is paused before it has taken stock of its partition. Its successor copies
+// newer snapshots there. B wakes, finds tables that it has no use for, and
+// deletes them.
+func zombieCollectsGarbage(s *stage) {
+	s.elect(A)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.wait(100 * ms)
+	s.current[B].kill()
+	zombie := s.start(B)
+	s.wait(50 * ms)
+	s.bar(from(zombie), probes)
+	s.bar(to(zombie))
+	zombie.pause(false)
+	s.start(B)
+	for range 3 {
+		s.must("a seat is held", s.ask(0, "s1", hold))
+	}
+	s.wait(time.Second)
+	zombie.resume()
+	s.wait(5 * time.Second)
+}
+
+// A heartbeat tells B how far its node has acknowledged, and B's zombie, which
+// has none of those entries, hears it too.
+func zombieHearsItsSuccessorsCommit(s *stage) {
+	s.elect(A)
+	s.bar(to(s.haunt(B)), raft(raftpb.MsgApp))
+	s.start(B)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.wait(2 * time.Second)
+}
+
+// Only A has its newest snapshot, and it is damaged. Every shard restarts, so all
+// must copy the best log, A's, while A has no reason to read a table.
+func unreadTableIsDamaged(s *stage) {
+	s.elect(A)
+	for _, n := range []group.Node{B, C, D, E} {
+		s.bar(from(s.current[n]), s.reads(A))
+	}
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.wait(100 * ms)
+	s.bar(raft(raftpb.MsgApp), from(s.current[A]))
+	s.ask(0, "s1", hold)
+	s.wait(100 * ms)
+	a := s.r.member(A)
+	keys := s.needs[a.head.Root]
+	i, _ := a.partition().find(keys[len(keys)-1])
+	s.damage(a, a.partition().items[i:i+1])
+	for _, n := range s.r.Nodes() {
+		s.current[n].kill()
+		s.restart(n)
+	}
+}
+
+// A alone holds an entry. Every shard restarts and all rejoin. Then A is wiped.
+// Had the others only noted how far A's log went, none could ever lead.
+func unreachableFloor(s *stage) {
+	s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+	s.elect(A)
+	for _, n := range s.r.Nodes() {
+		s.current[n].kill()
+		s.restart(n)
+	}
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+	s.current[A].kill()
+	s.wipe(A)
+}
+
+// rejoin waits for a node's worker to rejoin with neither sight of nor word to
+// the node unseen.
+func (s *stage) rejoin(n, unseen group.Node) {
+	s.t.Helper()
+	k := s.current[n]
+	blind := s.bar(from(k), either(s.reads(unseen), every(raises, to(s.current[unseen]))))
+	s.must(k.name+" rejoins", s.trusted(n))
+	blind.drop()
+}
+
+// standTwice has A's successor win the term in which its zombie stood, with the
+// votes of some nodes. The zombie hears those votes too.
+func (s *stage) standTwice(zombie *instance, term uint64, deaf ...group.Node) {
+	s.t.Helper()
+	late := s.bar(to(zombie), peer, not(raft(raftpb.MsgVoteResp)))
+	for _, n := range deaf {
+		s.bar(to(s.current[n]), raft(raftpb.MsgPreVote, raftpb.MsgVote))
+	}
+	s.elect(A)
+	s.must("the term is the zombie's", func() bool { return s.r.term == term })
+	s.wait(100 * ms)
+	late.drop()
+}
+
+// strand has A's worker stand, and keeps it a candidate whose requests nobody has
+// heard, for good. It returns the worker and its term.
+func (s *stage) strand() (*instance, uint64) {
+	s.t.Helper()
+	k := s.current[A]
+	s.bar(from(k), raft(raftpb.MsgVote))
+	s.stand(A)
+	s.bar(to(k), peer, not(raft(raftpb.MsgVoteResp)))
+	return k, s.term(A)
+}
+
+// B's call for a higher term reaches only A, which stands in the term after. A is
+// wiped, rejoins below that term and stands in it again. Its zombie gets the same
+// votes.
+func termReused(s *stage) {
+	s.bar(from(s.restart(B)), raises, not(to(s.current[A])))
+	s.must("A hears B", func() bool { return s.term(A) == 11 })
+	zombie, term := s.strand()
+	s.wipe(A)
+	s.rejoin(A, B)
+	s.standTwice(zombie, term, B, C)
+}
+
+// The same, with no step of more than one term. Three workers of A in turn ask
+// for higher terms, and only B hears. A fourth misses B, and rejoins far below.
+func leapfrog(s *stage) {
+	s.reboot(s.r.member(A).shard)
+	for term := uint64(11); term <= 13; term++ {
+		s.current[A].kill()
+		k := s.start(A)
+		s.bar(from(k), either(writes, either(s.reads(E), every(raises, not(to(s.current[B]))))))
+		s.must("B hears A", func() bool { return s.term(B) == term })
+	}
+	s.current[A].kill()
+	s.start(A)
+	s.rejoin(A, B)
+	s.raise(13, A)
+
+	// B's pre-vote is slow. By the time that C's completes the majority, B has
+	// been wiped and has rejoined at a lower term.
+	k := s.current[A]
+	slow := s.bar(to(k), raft(raftpb.MsgPreVoteResp))
+	others := s.bar(from(k), raft(raftpb.MsgPreVote), not(to(s.current[B])))
+	s.campaign(k, slow.holds)
+	s.wipe(B)
+	s.rejoin(B, A)
+	s.raise(13, C)
+	others.drop()
+	s.bar(from(k), raft(raftpb.MsgPreVote), not(to(s.current[C])))
+	s.bar(from(k), raft(raftpb.MsgVote))
+	s.campaign(k, func() bool { return from(s.current[C])(slow.kept[len(slow.kept)-1]) })
+	slow.lift()
+	zombie, term := s.strand()
+
+	s.wipe(A)
+	s.rejoin(A, C)
+	s.standTwice(zombie, term, B, C)
+}
+
+// B votes for A, is wiped, and votes for E in the same term. C's vote, which
+// gives A its majority, comes only after that wipe.
+func voteCheckedTooSoon(s *stage) {
+	a := s.current[A]
+	s.raise(11, A)
+	s.bar(from(a), raft(raftpb.MsgVote), to(s.current[D], s.current[E]))
+	s.bar(from(a), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	slow := s.bar(from(a), raft(raftpb.MsgVote), to(s.current[C]))
+	s.stand(A)
+	s.bar(from(a, s.current[C]), to(s.current[D], s.current[E]))
+	s.bar(from(a), raft(raftpb.MsgPreVoteResp))
+	s.must("B votes for A", func() bool { return s.r.member(B).head.Vote == A })
+	s.wait(10 * ms)
+	s.current[B].kill()
+	s.wipe(B)
+	s.rejoin(B, A)
+	slow.lift()
+	s.wait(20 * ms)
+	s.bar(from(s.current[E]), to(a, s.current[C]))
+	s.elect(E)
+	s.must("the term is A's", func() bool { return s.r.term == 12 })
+}
+
+// A stands, is wiped, and stands again. Three others' votes reach both workers.
+func winnerIsAZombie(s *stage) {
+	s.raise(11, A)
+	zombie, term := s.strand()
+	s.wipe(A)
+	s.rejoin(A, B)
+	s.standTwice(zombie, term, E)
+}
+
+// A, B and C hold a booking. Never have more than two been wiped and not yet
+// caught up, but A reads so slowly that it finds each of the three empty.
+func threeRollbacksInTurn(s *stage) {
+	s.bar(from(s.current[A]), to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.elect(A)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	a, b := s.wipe(A), s.wipe(B)
+	waiting := s.bar(from(b), s.reads(A, C, D, E))
+
+	// A's first look sees all five, and the term rises.
+	trusted := s.bar(from(a), s.reads(C, D, E))
+	s.wait(20 * ms)
+	rising := s.bar(from(a), raises)
+	trusted.lift()
+	s.must("A asks for a higher term", rising.holds)
+	unseen := s.bar(from(a), s.reads(C))
+	rising.lift()
+	s.wait(500 * ms)
+
+	// Its second has seen all but C, and B still empty.
+	s.bar(from(a), s.reads(B))
+	waiting.lift()
+	s.rejoin(B, A)
+	s.bar(from(s.wipe(C)), s.reads(A, B, D, E))
+	s.wait(20 * ms)
+	s.raise(s.term(D), C)
+	unseen.lift()
+	s.try(s.trusted(A))
+}
+
+// B acknowledges an entry and is wiped. While it rejoins, C's acknowledgment
+// completes the majority. B must end up with the entry all the same.
+func acknowledgmentForgotten(s *stage) {
+	a := s.elect(A)
+	s.wait(100 * ms)
+	s.bar(from(a), to(s.current[D], s.current[E]), raft(raftpb.MsgApp))
+	slow := s.bar(from(a), to(s.current[C]), raft(raftpb.MsgApp))
+	opened := s.ask(0, "s1", open)
+	s.wait(50 * ms)
+	b := s.wipe(B)
+	s.bar(from(a), to(b))
+	s.bar(from(b), s.reads(A))
+	rising := s.bar(from(b), raises)
+	s.try(s.trusted(B))
+	slow.lift()
+	s.must("the sailing opens", opened)
+	rising.lift()
+	s.try(s.trusted(B))
+}
+
+// A, B and C hold a booking, and A and B are wiped. With D they are a majority
+// that has never heard of it.
+func suspectsAsWitnesses(s *stage) {
+	s.bar(from(s.current[A]), to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.elect(A)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.bar(from(s.wipe(A), s.wipe(B)), s.reads(C))
+	s.try(s.trusted(A, B))
+}
