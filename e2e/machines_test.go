@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+)
+
+// Each loopback address stands for a machine.
+func TestAClusterOfSeveralMachines(t *testing.T) {
+	t.Parallel()
+	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)) // apart from other runs
+	dir := t.TempDir()
+	secret, file := filepath.Join(dir, "secret"), filepath.Join(dir, "cluster.toml")
+	_, err := command(t, nil, "secret", secret)
+	check(t, err)
+	text := strings.ReplaceAll(`
+[settings]
+routes = 3
+random-kills = 0
+tls = true
+secret-file = "`+secret+`"
+
+[[machines]]
+hosts = ["NET[1-5]"]
+shards = 1
+launchers = 1
+
+[[machines]]
+hosts = ["NET[1-2]"]
+mailboxes = 1
+keepers = 1
+gateways = 1
+`, "NET", network)
+	check(t, os.WriteFile(file, []byte(text), 0o600))
+	machine := func(n int) cluster {
+		host := fmt.Sprint(network, n)
+		return begin(t, spawn.Options{Listen: host + ":8080", Admin: host + ":8081", Flags: []string{"--cluster", file, "--machine", host}})
+	}
+	var machines []cluster
+	for n := range 5 {
+		machines = append(machines, machine(n+1))
+	}
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+
+	t.Log("any machine shows them all, and a route's records and workers are apart")
+	for _, name := range []string{"route-1", "route-2", "route-3"} {
+		workers, records := map[string]bool{}, map[string]bool{}
+		for _, n := range machines[4].settled(name).Nodes {
+			workers[machines[4].process(n.Worker).Host] = true
+			records[machines[4].process(n.StoreShard).Host] = true
+		}
+		if len(workers) != 5 || len(records) != 5 {
+			t.Errorf("%s has its workers on %v and its records on %v", name, workers, records)
+		}
+	}
+
+	t.Log("a machine of every kind is paused")
+	machines[1].Signal(syscall.SIGSTOP)
+	crowd.progress()
+	if silent := get[admin.Processes](c, "/v1/processes").Unreachable; !slices.Equal(silent, []string{network + "2"}) {
+		t.Errorf("unreachable: %v", silent)
+	}
+	check(t, c.WaitReady(deadline(t)))
+	machines[1].Signal(syscall.SIGCONT)
+
+	t.Log("a file that would renumber the shards is ignored")
+	check(t, os.WriteFile(file, []byte(strings.Replace(text, "[1-5]", "[0-5]", 1)), 0o600))
+	eventually(t, "it is reported", func() bool { return strings.Contains(c.Output(), "without its records") })
+
+	t.Log("a machine is added")
+	check(t, os.WriteFile(file, fmt.Appendf(nil, "%s\n[[machines]]\nhosts = ['%s6']\nlaunchers = 1\n", text, network), 0o600))
+	machine(6)
+	routes := 3
+	eventually(t, "it runs workers", func() bool {
+		if slices.ContainsFunc(c.processes(admin.KindWorker), func(p admin.Process) bool { return p.Host == network+"6" }) {
+			return true
+		}
+		if c.totals().Machines == 6 && routes < 10 {
+			routes++
+			check(t, c.admin("PUT", fmt.Sprint("/v1/routes/route-", routes), nil, nil))
+			c.settled(fmt.Sprint("route-", routes))
+		}
+		return false
+	})
+
+	t.Log("a machine is lost with its disk, and comes back empty")
+	term := c.settled("route-1").Term
+	machines[3].Kill()
+	check(t, os.RemoveAll(machines[3].Dir))
+	crowd.progress()
+	check(t, machines[3].Restart(deadline(t)))
+	eventually(t, "it has refilled", func() bool { return c.settled("route-1").Term > term })
+	crowd.audit()
+}
