@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/link/quiet"
 )
 
 // maxBacklog bounds what waits for a server that is not reading. The memory is
@@ -35,7 +37,7 @@ func (d *dialer) Dial(network, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.socket = &socket{Conn: conn, raw: raw}
+	d.socket = &socket{Conn: quiet.Conn(conn), raw: raw}
 	return d.socket, nil
 }
 
@@ -74,12 +76,12 @@ func (s *socket) Write(p []byte) (int, error) {
 	if s.owed.Load() == 0 {
 		// A failure here is met again, and dealt with, by drain.
 		if err := s.raw.Write(func(fd uintptr) bool {
-			n, _ = syscall.Write(int(fd), p)
+			n, _ = quiet.Write(int(fd), p)
 			return true
 		}); err != nil {
 			return 0, err
 		}
-		if n = max(n, 0); n == len(p) {
+		if n == len(p) {
 			return n, nil
 		}
 		go s.drain()

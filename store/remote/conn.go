@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/link/quiet"
 	"github.com/ferrybook/mayfly/internal/storewire"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -119,7 +120,7 @@ func (c *conn) dial() (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	c.socket = socket
-	return socket, nil
+	return quiet.Conn(socket), nil
 }
 
 func (c *conn) receive(socket net.Conn) error {

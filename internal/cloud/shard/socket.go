@@ -7,6 +7,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrybook/mayfly/internal/link/quiet"
 )
 
 // detach takes a connection away from Go's own poller, which would wake a thread
@@ -62,14 +64,14 @@ type descriptor struct {
 func (d descriptor) id() int { return d.fd }
 
 func (d descriptor) read(b []byte) (int, error) {
-	n, err := readSocket(d.fd, b)
+	n, err := quiet.Read(d.fd, b)
 	if n == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return moved(n, err)
 }
 
-func (d descriptor) write(b []byte) (int, error) { return moved(writeSocket(d.fd, b)) }
+func (d descriptor) write(b []byte) (int, error) { return moved(quiet.Write(d.fd, b)) }
 
 func moved(n int, err error) (int, error) {
 	if err == unix.EAGAIN || err == unix.EINTR {

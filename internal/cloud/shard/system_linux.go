@@ -14,20 +14,6 @@ import (
 // signal that preempts a goroutine also ends these calls, so they do not hold up
 // the garbage collector.
 
-func readSocket(fd int, b []byte) (int, error)  { return transfer(unix.SYS_READ, fd, b) }
-func writeSocket(fd int, b []byte) (int, error) { return transfer(unix.SYS_WRITE, fd, b) }
-
-func transfer(trap uintptr, fd int, b []byte) (int, error) {
-	return result(unix.RawSyscall(trap, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))))
-}
-
-func result(n, _ uintptr, errno unix.Errno) (int, error) {
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), nil
-}
-
 // nap is time.Sleep for less than the runtime's millisecond.
 func nap(d time.Duration) {
 	if span := unix.NsecToTimespec(int64(d)); d > 0 {
@@ -55,11 +41,16 @@ func (p *poller) forget(fd int) { unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, fd,
 func (p *poller) close()        { unix.Close(p.epoll) }
 
 func (p *poller) wait(timeout time.Duration) (ready []int, err error) {
-	n, err := moved(result(unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
-		uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeout.Milliseconds()), 0, 0)))
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
+		uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeout.Milliseconds()), 0, 0)
+	if errno == unix.EINTR {
+		return nil, nil
+	} else if errno != 0 {
+		return nil, errno
+	}
 	p.ready = p.ready[:0]
 	for _, e := range p.events[:n] {
 		p.ready = append(p.ready, int(e.Fd))
 	}
-	return p.ready, err
+	return p.ready, nil
 }

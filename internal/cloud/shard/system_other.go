@@ -9,9 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func readSocket(fd int, b []byte) (int, error)  { return unix.Read(fd, b) }
-func writeSocket(fd int, b []byte) (int, error) { return unix.Write(fd, b) }
-
 // nap is time.Sleep for less than the runtime's millisecond.
 func nap(d time.Duration) {
 	if d > 0 {
