@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -44,6 +45,7 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 			}
 			return f.with(cmd, func(t *bench.Target, _ *spawn.Cluster) (bool, error) {
 				cfg.Workload, cfg.History, cfg.Progress = f.workload, f.history, cmd.ErrOrStderr()
+				cfg.Cores = cmp.Or(cfg.Cores, cfg.EnoughCores())
 				result, err := bench.Run(cmd.Context(), t, cfg)
 				if result == nil {
 					return false, err
@@ -59,6 +61,7 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 	flags.StringVar(&cfg.Scenario, "scenario", bench.Steady, "one of "+strings.Join(bench.Scenarios, ", "))
 	flags.Float64Var(&cfg.SaleRate, "sale-rate", 20000, "writes a second at the sailing that is on sale")
 	flags.Float64Var(&cfg.Multiple, "multiple", 2, "the overload, as a multiple of --rate")
+	flags.IntVar(&cfg.Cores, "generator-cores", 0, "most cores for making the load (default: enough for the rate)")
 	flags.Var(&f.workload.Part, "part", "be one of several generators, which share --rate and the routes")
 	flags.Int64Var(&startAt, "start-at", 0, "start the load at this Unix time, in `seconds`")
 	flags.DurationVar(&cfg.Check.Skew, "skew", 0, skewUsage)

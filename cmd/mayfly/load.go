@@ -48,7 +48,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64) {
 	flags.BoolVar(&w.Revisit, "revisit", false, "count the sailings of earlier runs as old ones; no other run may be using them")
 	flags.DurationVar(&w.RetireAfter, "retire-after", 0, "retire each sailing this long after it fills (default: never)")
 	flags.Float64Var(&w.Echoes, "echoes", echoes, "`share` of writes that are sent twice, to test at-most-once")
-	flags.IntVar(&w.Connections, "connections", 16000, "most connections to the gateways")
+	flags.IntVar(&w.Connections, "connections", 12000, "most connections to the gateways")
 	flags.StringVar(&f.history, "history", "", "save the history in this `file` (default: only if a promise is broken)")
 	f.output.register(flags)
 

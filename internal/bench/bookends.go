@@ -113,9 +113,12 @@ func (l *Load) inherit(ctx context.Context, r *route) error {
 func (l *Load) get(ctx context.Context, r *route, path string, buf []byte) (status int, body []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	request := fmt.Appendf(nil, "GET /v1/routes/%s%s HTTP/1.1\r\n%s\r\n", r.name, path, l.headers)
+	request := func(b []byte) []byte {
+		return fmt.Appendf(b, "GET /v1/routes/%s%s HTTP/1.1\r\n%s\r\n", r.name, path, l.headers)
+	}
 	for {
-		status, body, err = l.pool.Do(ctx, request, buf)
+		status = 0
+		err = l.pool.Do(ctx, request, func(s int, b []byte) { status, body = s, append(buf[:0], b...) })
 		if status == 200 || status == 410 {
 			return status, body, nil
 		}
@@ -141,7 +144,8 @@ func (l *Load) stop() {
 	l.stopArriving()
 	l.flows.Wait()
 	defer time.AfterFunc(patience, l.stopCalling).Stop()
-	l.calls.Wait()
+	l.queue.close()
+	l.echoing.Wait()
 	l.stopCalling()
 }
 

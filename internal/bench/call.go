@@ -12,58 +12,57 @@ import (
 )
 
 const (
-	// maxWaiting bounds the generator's memory. A call beyond it is never sent,
-	// and so never answered.
-	maxWaiting   = 500_000
 	firstBackoff = 10 * time.Millisecond
 	lastBackoff  = 400 * time.Millisecond
 	retryAfter   = time.Second // what a 429 asks for
 )
 
-// arrive makes a timed call.
-func (l *Load) arrive(r *route, stream series.Stream, due history.Time, o *shop.Order) {
-	since := due.Sub(l.start)
-	l.series.Sent(stream, since, l.Elapsed())
-	if l.waiting.Load() >= maxWaiting {
-		r.shop.Heard(o, history.Answer{}, nil, due)
-		return
+// arrive starts a timed call.
+func (l *Load) arrive(a arrival) {
+	l.series.Sent(a.stream, a.due, l.Elapsed())
+	l.queue.add(a)
+}
+
+func (r *route) next(stream series.Stream, now history.Time) *shop.Order {
+	switch stream {
+	case series.Reads:
+		return r.shop.Read()
+	case series.Sale:
+		return r.sale.Write(now)
 	}
-	quiet := &r.silences[0]
-	if !o.Op.Write() {
-		quiet = &r.silences[1]
+	return r.shop.Write(now)
+}
+
+func (l *Load) serve(arrived arrival) {
+	r, stream, due := l.routes[arrived.route], arrived.stream, arrived.due
+	o := r.next(stream, l.clock.Now())
+	quiet := &r.reads
+	if o.Op.Write() {
+		if quiet = &r.writes; rand.Float64() < l.Echoes {
+			l.echoing.Go(func() { l.echo(r, o) })
+		}
 	}
-	quiet.ask(since)
-	l.waiting.Add(1)
-	l.calls.Go(func() {
-		defer l.waiting.Add(-1)
-		if o.Op.Write() && rand.Float64() < l.Echoes {
-			l.calls.Go(func() { l.echo(r, o) })
-		}
-		a, tries := l.call(l.calling, r, o, l.shed.Load())
-		now := l.Elapsed()
-		if !a.Undecided() {
-			l.series.Decided(stream, since, now, a.OK(), tries > 1)
-		} else if a.Status == 429 && l.calling.Err() == nil {
-			l.series.Refused(stream, since)
-		}
-		if from, ended := quiet.leave(now, !a.Undecided()); ended {
-			l.series.Gap(r.name, from, now)
-		}
-	})
+	quiet.ask(due)
+	a, tries := l.call(l.calling, r, o, l.shed.Load())
+	now := l.Elapsed()
+	if !a.Undecided() {
+		l.series.Decided(stream, due, now, a.OK(), tries > 1)
+	} else if a.Status == 429 && l.calling.Err() == nil {
+		l.series.Refused(stream, due)
+	}
+	if since, ended := quiet.leave(now, !a.Undecided()); ended {
+		l.series.Gap(r.name, since, now)
+	}
 }
 
 // call tries an order until it is decided, and tells the shop.
 func (l *Load) call(ctx context.Context, r *route, o *shop.Order, shed bool) (a history.Answer, tries int) {
 	for backoff := firstBackoff; ; backoff = min(2*backoff, lastBackoff) {
-		x := scratches.Get().(*scratch)
-		a, booking := l.try(ctx, r, o, x)
-		tries++
-		final := !a.Undecided() || shed && a.Status == 429 || ctx.Err() != nil
-		if final && o.Op.Write() {
-			r.shop.Heard(o, a, booking, l.clock.Now())
-		}
-		scratches.Put(x)
-		if final {
+		a, booking := l.try(ctx, r, o)
+		if tries++; !a.Undecided() || shed && a.Status == 429 || ctx.Err() != nil {
+			if o.Op.Write() {
+				r.shop.Heard(o, a, booking, l.clock.Now())
+			}
 			return a, tries
 		}
 		if a.Status == 429 {
@@ -73,32 +72,34 @@ func (l *Load) call(ctx context.Context, r *route, o *shop.Order, shed bool) (a 
 	}
 }
 
-// scratch is the memory that one try needs.
-type scratch struct {
-	request, body []byte
-	parser        history.Parser
-}
+var parsers = sync.Pool{New: func() any { return new(history.Parser) }}
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
-
-// try makes one exchange and records it. The booking's name lives in x.
-func (l *Load) try(ctx context.Context, r *route, o *shop.Order, x *scratch) (history.Answer, []byte) {
-	r.turns <- struct{}{}
-	defer func() { <-r.turns }()
-	x.request = o.AppendHTTP(x.request[:0], r.name, l.headers)
-	t := history.Try{Request: o.Request, Start: l.clock.Now()}
-	status, body, err := l.pool.Do(ctx, x.request, x.body)
-	t.End, x.body = l.clock.Now(), body
-
-	var verbatim history.Verbatim
-	if err == nil {
-		t.Answer, verbatim = x.parser.Answer(status, body)
+// try makes one exchange and records it. It returns the name of a new booking too.
+func (l *Load) try(ctx context.Context, r *route, o *shop.Order) (_ history.Answer, booking string) {
+	t := history.Try{Request: o.Request}
+	request := func(b []byte) []byte {
+		t.Start = l.clock.Now()
+		return o.AppendHTTP(b, r.name, l.headers)
 	}
-	if o.Old {
-		t.Map = string(verbatim.Map)
+	l.pool.Do(ctx, request, func(status int, body []byte) {
+		t.End = l.clock.Now()
+		parser := parsers.Get().(*history.Parser)
+		defer parsers.Put(parser)
+		var verbatim history.Verbatim
+		if t.Answer, verbatim = parser.Answer(status, body); o.Old {
+			t.Map = string(verbatim.Map)
+		}
+		if o.Op == history.Hold {
+			booking = string(verbatim.Booking)
+		}
+	})
+	if t.End == 0 {
+		t.End = l.clock.Now()
 	}
-	r.recorder.Try(&t)
-	return t.Answer, verbatim.Booking
+	if t.Start != 0 { // else there was no connection, and nothing was sent
+		r.recorder.Try(&t)
+	}
+	return t.Answer, booking
 }
 
 // echo sends a copy of a write, as an impatient customer or a slow proxy would:
@@ -109,9 +110,7 @@ func (l *Load) echo(r *route, o *shop.Order) {
 	if rand.IntN(8) == 0 && o.Op != history.Open && Sleep(l.arriving, time.Second) == nil {
 		o = r.shop.Misuse(o)
 	}
-	x := scratches.Get().(*scratch)
-	defer scratches.Put(x)
-	l.try(l.calling, r, o, x)
+	l.try(l.calling, r, o)
 }
 
 // A silence follows how long a route has had calls waiting and answered none.

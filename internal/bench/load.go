@@ -62,7 +62,7 @@ type Load struct {
 	clock   history.Clock
 	history *history.Writer
 	path    string // of the history
-	series  series.Recorder
+	series  *series.Recorder
 
 	routes []*route
 	shares []float64 // of all the traffic that routes[:i+1] get together
@@ -74,8 +74,8 @@ type Load struct {
 	arriving, calling context.Context
 	stopArriving      context.CancelFunc
 	stopCalling       context.CancelFunc
-	flows, calls      sync.WaitGroup
-	waiting           atomic.Int64
+	flows, echoing    sync.WaitGroup
+	queue             *queue
 
 	mu    sync.Mutex
 	marks []Mark
@@ -85,11 +85,12 @@ type route struct {
 	name     string
 	number   int
 	shop     *shop.Shop
+	sale     *shop.Sale // if it has one
 	recorder *history.Recorder
-	turns    chan struct{} // so that a stalled route leaves connections for the others
-	logFrom  uint64        // the run's writes are from this index on
-	old      int           // sailings inherited
-	silences [2]silence    // of writes, and of reads
+	logFrom  uint64 // the run's writes are from this index on
+	old      int    // sailings inherited
+
+	writes, reads silence
 }
 
 // NewLoad opens sailings on every route of its part. It saves its history at
@@ -115,7 +116,6 @@ func NewLoad(ctx context.Context, t *Target, w Workload, path string) (*Load, er
 	for _, i := range w.Part.routes(shares) {
 		name := routeName(i + 1)
 		l.routes = append(l.routes, &route{name: name, number: i + 1, recorder: h.Route(name),
-			turns: make(chan struct{}, w.Connections/2),
 			shop: shop.New(shop.Config{Seed: w.Seed + uint64(i), Run: run, Rate: w.Rate * shares[i],
 				OldShare: w.OldShare, RetireAfter: w.RetireAfter})})
 		total += shares[i]
@@ -136,16 +136,17 @@ func NewLoad(ctx context.Context, t *Target, w Workload, path string) (*Load, er
 // Begin starts the arrivals, at a time that may lie ahead.
 func (l *Load) Begin(at time.Time) {
 	l.start = l.clock.Now().Add(time.Until(at))
+	l.series = series.NewRecorder()
+	l.queue = newQueue(len(l.routes), l.Connections, l.serve)
 	l.SetPace(1)
 	share := l.shares[len(l.shares)-1]
 	rate := func() float64 { return l.pace.load() * l.Rate * share * (1 + l.ReadsPerWrite) }
-	l.flow(1, 0, rate, func(rng *rand.Rand, due history.Time) {
-		r := l.routes[sort.SearchFloat64s(l.shares, rng.Float64()*share)]
+	l.flow(1, 0, rate, func(rng *rand.Rand, due time.Duration) {
+		a := arrival{due, int32(sort.SearchFloat64s(l.shares, rng.Float64()*share)), series.Reads}
 		if rng.Float64()*(1+l.ReadsPerWrite) < 1 {
-			l.arrive(r, series.Writes, due, r.shop.Write(due))
-		} else {
-			l.arrive(r, series.Reads, due, r.shop.Read())
+			a.stream = series.Writes
 		}
+		l.arrive(a)
 	})
 }
 
@@ -156,7 +157,7 @@ func (l *Load) SetPace(multiple float64) { l.pace.store(multiple) }
 func (l *Load) Elapsed() time.Duration { return l.clock.Now().Sub(l.start) }
 
 // flow calls arrive at the times of a Poisson process.
-func (l *Load) flow(stream uint64, from time.Duration, rate func() float64, arrive func(*rand.Rand, history.Time)) {
+func (l *Load) flow(stream uint64, from time.Duration, rate func() float64, arrive func(*rand.Rand, time.Duration)) {
 	const glance = 20 * time.Millisecond // the longest that a change of rate goes unnoticed
 	rng := rand.New(rand.NewPCG(l.Seed, stream<<32+uint64(l.Part.Number)))
 	l.flows.Go(func() {
@@ -168,7 +169,7 @@ func (l *Load) flow(stream uint64, from time.Duration, rate func() float64, arri
 				return
 			}
 			if gap < glance.Seconds() {
-				arrive(rng, l.start.Add(due))
+				arrive(rng, due)
 			}
 		}
 	})

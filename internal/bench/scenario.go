@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/admin"
 	"github.com/ferrybook/mayfly/internal/bench/series"
 	"github.com/ferrybook/mayfly/internal/check"
-	"github.com/ferrybook/mayfly/internal/history"
 )
 
 // The scenarios.
@@ -35,9 +35,23 @@ type Config struct {
 	SaleRate float64
 	Multiple float64   // of the overload
 	StartAt  time.Time // as soon as may be, if zero
+	Cores    int       // that the generator may use while it makes load; all, if zero
 	History  string    // where to save it
 	Check    check.Options
 	Progress io.Writer
+}
+
+// EnoughCores returns how many cores the generator needs. Given more, Go's
+// scheduler spends them on looking for work, at the cluster's expense.
+func (c Config) EnoughCores() int {
+	calls := c.Rate * (1 + c.ReadsPerWrite) / float64(max(c.Part.Of, 1))
+	switch c.Scenario {
+	case Sale:
+		calls += c.SaleRate
+	case Overload:
+		calls *= c.Multiple
+	}
+	return min(runtime.GOMAXPROCS(0), 2+int(calls/20_000))
 }
 
 // A step is one phase of a scenario.
@@ -67,10 +81,12 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	if cfg.StartAt.IsZero() {
 		cfg.StartAt = time.Now()
 	}
+	allCores := runtime.GOMAXPROCS(cfg.Cores)
 	l.Begin(cfg.StartAt)
 	l.flows.Go(func() { l.showProgress(cfg.Progress) })
 	phases, err := l.play(ctx, cfg, steps)
 	l.stopArriving()
+	runtime.GOMAXPROCS(allCores)
 	err = errors.Join(err, undo())
 
 	result, finishErr := l.Finish(ctx, cfg.Check, cfg.Progress)
@@ -116,10 +132,11 @@ func (l *Load) prepareSale(ctx context.Context, rate float64) (start func(contex
 		l.shares[len(l.shares)-2] = l.shares[len(l.shares)-1]
 	}
 	sale, open := r.shop.Sale()
+	r.sale = sale
 	_, err = l.insist(ctx, r, open)
 	return func(context.Context) error {
-		l.flow(2, l.Elapsed(), func() float64 { return rate }, func(_ *rand.Rand, due history.Time) {
-			l.arrive(r, series.Sale, due, sale.Write(due))
+		l.flow(2, l.Elapsed(), func() float64 { return rate }, func(_ *rand.Rand, due time.Duration) {
+			l.arrive(arrival{due, int32(len(l.routes) - 1), series.Sale})
 		})
 		return nil
 	}, err
@@ -180,7 +197,7 @@ func (l *Load) showProgress(w io.Writer) {
 		writes, reads := &p.Streams[series.Writes], &p.Streams[series.Reads]
 		fmt.Fprintf(w, "%5ds  %6d writes/s  p50 %8v  p99 %9v   %6d reads/s  p99 %9v   gap %9v  waiting %d  refused %d\n",
 			to, (writes.Done+p.Streams[series.Sale].Done)/every, writes.Quantile(0.5), writes.Quantile(0.99),
-			reads.Done/every, reads.Quantile(0.99), p.Gap.Length, l.waiting.Load(), writes.Refused+reads.Refused)
+			reads.Done/every, reads.Quantile(0.99), p.Gap.Length, l.queue.waiting.Load(), writes.Refused+reads.Refused)
 	}
 }
 
@@ -190,7 +207,7 @@ func (l *Load) Finish(ctx context.Context, opts check.Options, progress io.Write
 	defer l.pool.Close()
 	l.stop()
 	result := &Result{Workload: l.Workload, Routes: l.target.Routes, Parts: 1,
-		Start: int64(l.start) / 1000, Marks: l.marks, Seconds: l.series.Seconds()}
+		Start: int64(l.start) / 1000, Marks: l.marks, Seconds: l.series.Close()}
 	for _, r := range l.routes {
 		result.OldSailings += r.old
 	}

@@ -19,17 +19,18 @@ var errMalformed = errors.New("malformed HTTP answer")
 type conn struct {
 	net.Conn
 	in   *bufio.Reader
+	buf  [1024]byte // most requests and bodies fit
 	used time.Time
 	last bool // the server will take no more requests on it
 }
 
-func newConn(c net.Conn) *conn { return &conn{Conn: c, in: bufio.NewReaderSize(c, 2048)} }
+func newConn(c net.Conn) *conn { return &conn{Conn: c, in: bufio.NewReaderSize(c, 1280)} }
 
-func (c *conn) exchange(request, buf []byte) (status int, body []byte, err error) {
+func (c *conn) exchange(request []byte) (status int, body []byte, err error) {
 	if _, err := c.Write(request); err != nil {
-		return 0, buf, err
+		return 0, nil, err
 	}
-	return c.readAnswer(buf)
+	return c.readAnswer(c.buf[:0])
 }
 
 func (c *conn) readAnswer(buf []byte) (status int, body []byte, err error) {

@@ -7,7 +7,6 @@ package pool
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +17,8 @@ const (
 	// timeout is just beyond the longest that a gateway waits.
 	timeout     = 12 * time.Second
 	dialTimeout = 2 * time.Second
-	maxIdle     = 20 * time.Second // less than a server lets a connection idle
+	maxIdle     = time.Minute // less than a server lets a connection idle
+	maxDials    = 16
 	shunFor     = 200 * time.Millisecond
 )
 
@@ -33,10 +33,11 @@ type Pool struct {
 type server struct {
 	address  string
 	busy     atomic.Int64
-	failedAt atomic.Int64 // Unix nanoseconds
-
-	mu   sync.Mutex
-	idle []*conn // the most recently used last
+	failedAt atomic.Int64  // Unix nanoseconds
+	dials    chan struct{} // one for each under way
+	// Idle connections are used in turn, which keeps alive those that the last
+	// burst needed, for the next.
+	idle chan *conn
 }
 
 // New returns a pool that has at most limit connections. Callers beyond that wait.
@@ -50,7 +51,7 @@ func New(addresses []string, security link.Security, limit int) *Pool {
 func (p *Pool) Point(addresses []string) {
 	var servers []*server
 	for _, a := range addresses {
-		servers = append(servers, &server{address: a})
+		servers = append(servers, &server{address: a, dials: make(chan struct{}, maxDials), idle: make(chan *conn, 2*cap(p.turns))})
 	}
 	if old := p.servers.Swap(&servers); old != nil {
 		for _, s := range *old {
@@ -59,12 +60,13 @@ func (p *Pool) Point(addresses []string) {
 	}
 }
 
-// Do sends a whole request, and reads the answer's body into buf.
-func (p *Pool) Do(ctx context.Context, request, buf []byte) (status int, body []byte, err error) {
+// Do makes one exchange. Once there is a connection, request appends the bytes
+// to send; answer is lent the body, unless there is an error.
+func (p *Pool) Do(ctx context.Context, request func([]byte) []byte, answer func(status int, body []byte)) error {
 	p.turns <- struct{}{}
 	defer func() { <-p.turns }()
 	if err := ctx.Err(); err != nil {
-		return 0, buf[:0], err
+		return err
 	}
 	now := time.Now()
 	s := p.choose(now)
@@ -74,24 +76,22 @@ func (p *Pool) Do(ctx context.Context, request, buf []byte) (status int, body []
 	c, err := p.connect(ctx, s, now)
 	if err != nil {
 		s.failedAt.Store(time.Now().UnixNano())
-		return 0, buf[:0], err
+		return err
 	}
 	c.SetDeadline(now.Add(timeout))
-	status, body, err = c.exchange(request, buf[:0])
-	switch {
-	case err != nil:
+	status, body, err := c.exchange(request(c.buf[:0]))
+	if err != nil {
 		p.close(c)
 		p.drain(s) // if the server died, its other connections are dead too
-		return 0, body[:0], err
-	case c.last:
-		p.close(c)
-	default:
-		c.used = now
-		s.mu.Lock()
-		s.idle = append(s.idle, c)
-		s.mu.Unlock()
+		return err
 	}
-	return status, body, nil
+	if answer(status, body); c.last {
+		p.close(c)
+	} else {
+		c.used = now
+		s.idle <- c
+	}
+	return nil
 }
 
 // choose takes the better of two servers, and so steers round one that hangs.
@@ -110,13 +110,27 @@ func (p *Pool) choose(now time.Time) *server {
 	return a
 }
 
+// connect dials only a few connections at a time, and takes one that comes free
+// meanwhile. Dialling is dear, and a burst of it would feed the delay that caused it.
 func (p *Pool) connect(ctx context.Context, s *server, now time.Time) (*conn, error) {
-	for c := s.take(); c != nil; c = s.take() {
+	for {
+		c := s.take()
+		if c == nil {
+			select {
+			case c = <-s.idle:
+			case s.dials <- struct{}{}:
+				defer func() { <-s.dials }()
+				return p.dial(ctx, s)
+			}
+		}
 		if now.Sub(c.used) < maxIdle {
 			return c, nil
 		}
 		p.close(c)
 	}
+}
+
+func (p *Pool) dial(ctx context.Context, s *server) (*conn, error) {
 	if p.open.Add(1) > int64(cap(p.turns)) {
 		p.evict()
 	}
@@ -130,13 +144,13 @@ func (p *Pool) connect(ctx context.Context, s *server, now time.Time) (*conn, er
 	return newConn(c), nil
 }
 
-func (s *server) take() (c *conn) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if n := len(s.idle); n > 0 {
-		c, s.idle[n-1], s.idle = s.idle[n-1], nil, s.idle[:n-1]
+func (s *server) take() *conn {
+	select {
+	case c := <-s.idle:
+		return c
+	default:
+		return nil
 	}
-	return c
 }
 
 // evict closes some idle connection, to make room for another.
@@ -155,11 +169,7 @@ func (p *Pool) close(c *conn) {
 }
 
 func (p *Pool) drain(s *server) {
-	s.mu.Lock()
-	idle := s.idle
-	s.idle = nil
-	s.mu.Unlock()
-	for _, c := range idle {
+	for c := s.take(); c != nil; c = s.take() {
 		p.close(c)
 	}
 }

@@ -13,6 +13,13 @@ import (
 	"github.com/ferrybook/mayfly/internal/link"
 )
 
+func get(t *testing.T, p *Pool, path string) (status int, body string, err error) {
+	err = p.Do(t.Context(),
+		func(b []byte) []byte { return append(b, "GET "+path+" HTTP/1.1\r\nHost: x\r\n\r\n"...) },
+		func(s int, b []byte) { status, body = s, string(b) })
+	return status, body, err
+}
+
 func TestAnswersOfEveryShape(t *testing.T) {
 	long := strings.Repeat("x", 100_000) // sent in chunks
 	answer := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -36,8 +43,8 @@ func TestAnswersOfEveryShape(t *testing.T) {
 	for range 16 {
 		callers.Go(func() {
 			for _, path := range []string{"/short", "/long", "/last", "/long", "/short"} {
-				status, body, err := p.Do(t.Context(), []byte("GET "+path+" HTTP/1.1\r\nHost: x\r\n\r\n"), nil)
-				if ok := status == 409 && string(body) == "short" || path == "/long" && status == 200 && string(body) == long; !ok {
+				status, body, err := get(t, p, path)
+				if ok := status == 409 && body == "short" || path == "/long" && status == 200 && body == long; !ok {
 					t.Errorf("%s: %d, %d bytes, %v", path, status, len(body), err)
 				}
 			}
@@ -54,7 +61,7 @@ func TestBrokenConnectionIsNotRetried(t *testing.T) {
 	}))
 	defer s.Close()
 	p := New([]string{s.Listener.Addr().String()}, link.Security{}, 4)
-	if status, _, err := p.Do(t.Context(), []byte("GET / HTTP/1.1\r\nHost: x\r\n\r\n"), nil); status != 0 || err == nil || len(seen) != 1 {
+	if status, _, err := get(t, p, "/"); status != 0 || err == nil || len(seen) != 1 {
 		t.Errorf("status %d, %v, after %d requests", status, err, len(seen))
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // A Stream is a kind of call whose waits are reported apart.
-type Stream int
+type Stream uint8
 
 const (
 	Writes Stream = iota
@@ -44,6 +44,18 @@ func (t *Tally) Quantile(q float64) Millis {
 		return Forever
 	}
 	return t.Waits.ranked(rank)
+}
+
+func (t *Tally) decided(wait time.Duration, ok, retried bool) {
+	t.Waits.Record(wait)
+	if ok {
+		t.OK++
+	} else {
+		t.Declined++
+	}
+	if retried {
+		t.Retried++
+	}
 }
 
 func (t *Tally) add(o *Tally) {

@@ -7,7 +7,7 @@ import (
 )
 
 func TestUnansweredCallsWaitForEver(t *testing.T) {
-	var r Recorder
+	r := NewRecorder()
 	for i := range 1000 {
 		due := time.Duration(i) * 3 * time.Millisecond
 		r.Sent(Writes, due, due)
@@ -17,7 +17,7 @@ func TestUnansweredCallsWaitForEver(t *testing.T) {
 		r.Sent(Writes, due, due)
 		r.Refused(Writes, due)
 	}
-	data, err := json.Marshal(r.Seconds())
+	data, err := json.Marshal(r.Close())
 	var seconds []Period
 	if err != nil || json.Unmarshal(data, &seconds) != nil {
 		t.Fatal(err)

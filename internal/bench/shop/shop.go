@@ -218,7 +218,7 @@ func (s *Shop) Read() *Order {
 
 // Heard tells the shop how a write ended: with its decided answer and the name
 // of any booking in it, or with an undecided answer if it was given up.
-func (s *Shop) Heard(o *Order, a history.Answer, name []byte, now history.Time) {
+func (s *Shop) Heard(o *Order, a history.Answer, name string, now history.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
@@ -231,7 +231,7 @@ func (s *Shop) Heard(o *Order, a history.Answer, name []byte, now history.Time) 
 			s.planRetirement(o.sailing, now)
 		}
 	case o.Op == history.Hold && a.OK():
-		b := booking{o.sailing, string(name)}
+		b := booking{o.sailing, name}
 		s.recent[s.booked%len(s.recent)] = b
 		if s.booked++; o.then != history.UnknownOp {
 			s.payments = append(s.payments, errand{b, o.then, now.Add(payAfter)})

@@ -41,3 +41,22 @@ func TestSilenceCountsOnlyWhileACallWaits(t *testing.T) {
 	s.ask(100)
 	want(150, false, 100, true)
 }
+
+func TestStalledRouteLeavesCallersForOthers(t *testing.T) {
+	stalled, served := make(chan struct{}), make(chan arrival, 200)
+	q := newQueue(2, 8, func(a arrival) {
+		if a.route == 0 {
+			<-stalled
+		}
+		served <- a
+	})
+	for range 100 {
+		q.add(arrival{route: 0})
+	}
+	q.add(arrival{route: 1})
+	<-served
+	close(stalled)
+	if q.close(); len(served) != 100 || q.waiting.Load() != 0 {
+		t.Errorf("%d of 100 were served in the end", len(served))
+	}
+}
