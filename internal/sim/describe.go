@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/state"
 	"github.com/ferrybook/mayfly/internal/wal"
@@ -20,30 +23,41 @@ func (w *world) say(who, format string, a ...any) {
 	}
 }
 
-// logger puts a process's log into the trace.
-func (w *world) logger(name string) *slog.Logger {
-	if w.trace == nil {
-		return slog.New(slog.DiscardHandler)
-	}
-	timeless := func(_ []string, a slog.Attr) slog.Attr {
-		if a.Key == slog.TimeKey {
-			return slog.Attr{}
-		}
-		return a
-	}
-	return slog.New(slog.NewTextHandler(voice{w, name}, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: timeless}))
+// A diary is a process's log. It goes into the trace, and each message that is
+// worth an operator's attention counts as a rare path.
+type diary struct {
+	w     *world
+	name  string
+	attrs []slog.Attr
 }
 
-type voice struct {
-	w    *world
-	name string
+func (d diary) Enabled(_ context.Context, l slog.Level) bool {
+	return l >= slog.LevelInfo || d.w.trace != nil
 }
 
-func (v voice) Write(line []byte) (int, error) {
-	if s := strings.TrimSpace(string(line)); !strings.Contains(s, "slot=slot-0-") { // the catalog is not run
-		v.w.say(v.name, "%s", s)
+func (d diary) WithGroup(string) slog.Handler { return d }
+
+func (d diary) WithAttrs(attrs []slog.Attr) slog.Handler {
+	d.attrs = slices.Concat(d.attrs, attrs)
+	return d
+}
+
+func (d diary) Handle(_ context.Context, r slog.Record) error {
+	attrs := slices.AppendSeq(slices.Clip(d.attrs), r.Attrs)
+	if slices.ContainsFunc(attrs, aboutCatalog) {
+		return nil
 	}
-	return len(line), nil
+	if r.Level >= slog.LevelInfo {
+		d.w.reach("log: " + r.Message)
+	}
+	d.w.say(d.name, "%v %s %v", r.Level, r.Message, attrs)
+	return nil
+}
+
+// aboutCatalog picks out a keeper's complaints that the catalog is never staffed.
+func aboutCatalog(a slog.Attr) bool {
+	slot, ok := a.Value.Any().(group.Slot)
+	return ok && slot.Crew == group.Catalog.Crew
 }
 
 func outcome(err error) any {
@@ -104,7 +118,7 @@ func name[T ~uint8](v T, names ...string) string {
 }
 
 func describeKey(key []byte) string {
-	if len(key) == 17 && key[0] == 'w' {
+	if len(key) == 17 && key[0] == logPrefix {
 		return fmt.Sprintf("w%d.%d", binary.BigEndian.Uint64(key[1:]), binary.BigEndian.Uint64(key[9:]))
 	}
 	if len(key) >= 14 { // a table's name, or one of its pieces

@@ -117,6 +117,13 @@ func (w *world) strike(victim *instance) {
 		w.say("FAULT", "%s (aimed at %s, %s)", k.name, victim, t.member)
 		w.result.Faults[k.name]++
 	}
+	if w.chance(0.2) { // troubles come together
+		w.after(w.span(ms, 500*ms), func() {
+			if len(w.workers) > 0 {
+				w.strike(pick(w.dice, w.workers...))
+			}
+		})
+	}
 }
 
 // trouble returns how long a fault lasts. Most are about as long as a store call,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/state"
 )
 
 // A plan is the character of one run. Each seed draws its own, and leaves most
@@ -19,10 +20,12 @@ type plan struct {
 
 	lifetime, coldStart time.Duration
 	storeDelay          delay.Latency
+	pageBytes           int // at which the store ends a page, if not 0
 	mailDelay           time.Duration
 	wakeUp              time.Duration // the longest that a process takes to notice an event
 
 	calm, stormy time.Duration // how long before the faults start, and how long they last
+	quiet        bool          // no call is made after the faults until there is a leader
 	clients      int
 	operations   int // about how many the clients begin while faults last
 	readShare    float64
@@ -50,6 +53,8 @@ func newPlan(d dice) plan {
 		wakeUp:         pick(d, 0, ms/10, 2*ms),
 		calm:           pick(d, 0, time.Second, 1500*ms),
 		stormy:         d.span(2*time.Second, 25*time.Second),
+		quiet:          d.chance(0.2),
+		pageBytes:      pick(d, 0, 0, 0, 1, 300),
 		clients:        1 + d.IntN(6),
 		operations:     int(d.spread(20, 250)),
 		readShare:      pick(d, 0.1, 0.4, 0.4, 0.9),
@@ -62,6 +67,9 @@ func newPlan(d dice) plan {
 			p.sizes = append(p.sizes, pick(d, p.sizes[0], p.sizes[0], 1, 3, 5))
 		}
 		p.nodesPerWorker = pick(d, 1, 2, 3, 3)
+	}
+	if d.chance(0.02) { // enough bytes to meet the bounds on letters, values and tails
+		p.details, p.readShare, p.operations = state.MaxBody-200, 0.1, 250
 	}
 	variety := pick(d, 0.1, 0.2, 0.35, 0.7)
 	for m := range p.mishaps {

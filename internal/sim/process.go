@@ -41,7 +41,7 @@ type process struct {
 }
 
 func (w *world) spawn(name string, h *host) *process {
-	p := &process{w: w, name: name, host: h, clock: &clock{rate: 1}, loop: loop.New(w.Uint64()), since: w.now, log: w.logger(name)}
+	p := &process{w: w, name: name, host: h, clock: &clock{rate: 1}, loop: loop.New(w.Uint64()), since: w.now, log: slog.New(diary{w: w, name: name})}
 	p.alarm = event{index: -1, do: p.turn}
 	w.processes = append(w.processes, p)
 	return p

@@ -89,15 +89,33 @@ func (w *world) timely(r *route) bool {
 	return bits.OnesCount8(w.wrongClocks&nodes) < r.Quorum()
 }
 
+// led reports whether a live worker leads r, with a majority of trusted records
+// in its term, and has committed in it.
+func (r *route) led() bool {
+	if r.leader == nil || r.leader.dead || r.log[len(r.log)-1].Term != r.term {
+		return false
+	}
+	who, following := r.leaders[r.term].who, 0
+	for _, m := range r.members {
+		if m.trusted() && m.head.Term == r.term {
+			following++
+		}
+	}
+	return following >= r.Quorum() && who.Claim == r.member(who.Node).owner
+}
+
 func (m *member) String() string { return m.name }
 
 func (m *member) partition() *partition { return m.shard.partition(m.name) }
 
 func (m *member) trusted() bool { return wal.View{Head: m.head, Boot: m.shard.boot}.Trusted() }
 
+// logPrefix starts the keys of the log, which come after those of the snapshot.
+const logPrefix = 'w'
+
 // items returns the partition's snapshot pieces, and the values of its log.
 func (m *member) items() (pieces, values []store.Item) {
 	p := m.partition()
-	i, _ := p.find([]byte("w"))
+	i, _ := p.find([]byte{logPrefix})
 	return p.items[:i], p.items[i:]
 }

@@ -142,6 +142,9 @@ func (w *world) weather() {
 
 func (w *world) recover() {
 	w.heal()
+	if w.plan.quiet {
+		w.awaitLeaders()
+	}
 	var probes []*operation
 	for _, r := range w.routes {
 		op := r.operation("healed", ferry.Command{Op: ferry.Open, Capacity: 1})
@@ -149,6 +152,20 @@ func (w *world) recover() {
 		probes = append(probes, op)
 	}
 	w.await(recovery, probes)
+}
+
+// awaitLeaders demands leaders in time with no client's call to prompt an election.
+func (w *world) awaitLeaders() {
+	for _, g := range w.gateways {
+		g.pause(false)
+	}
+	waiting := slices.Clone(w.routes)
+	if !w.runFor(recovery, func() bool { waiting = slices.DeleteFunc(waiting, (*route).led); return len(waiting) == 0 }) {
+		w.fail(Liveness, "%s has no leader after %v without faults or calls", waiting[0].Name, recovery)
+	}
+	for _, g := range w.gateways {
+		g.resume()
+	}
 }
 
 // audit kills every worker, half the time, so that only the disks can answer.

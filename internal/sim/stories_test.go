@@ -50,7 +50,7 @@ func termNeverStored(s *stage) {
 	s.bar(from(first), raft(raftpb.MsgApp, raftpb.MsgHeartbeat), not(to(s.current[E])))
 	s.campaign(first, s.leads(first))
 	s.bar(from(first), peer)
-	s.start(A)
+	s.bar(from(s.current[E]), to(s.start(A)))
 	s.elect(A)
 }
 
@@ -93,7 +93,7 @@ func wipedRecordConfirmsARead(s *stage) {
 // and C have besides.
 func acknowledgedBetweenReadAndClaim(s *stage) {
 	s.elect(A)
-	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgApp))
+	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
 	successor := s.start(B)
 	s.bar(to(successor), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
 	claims := s.bar(from(successor), func(p *packet) bool { return p.call != nil && p.call.bid != nil })
@@ -104,24 +104,21 @@ func acknowledgedBetweenReadAndClaim(s *stage) {
 	s.raise(s.term(B)+1, B) // which makes it write down what it thinks it has
 }
 
-// B is paused before it has taken stock of its partition. Its successor copies
-// newer snapshots there. B wakes, finds tables that it has no use for, and
-// deletes them.
+// B is paused for 30 s, and its successor copies newer snapshots. B wakes, finds
+// tables in its partition that it has no use for, and deletes them.
 func zombieCollectsGarbage(s *stage) {
 	s.elect(A)
 	s.must("a sailing opens", s.ask(0, "s1", open))
 	s.wait(100 * ms)
-	s.current[B].kill()
-	zombie := s.start(B)
-	s.wait(50 * ms)
+	zombie := s.current[B]
 	s.bar(from(zombie), probes)
-	s.bar(to(zombie))
+	s.bar(to(zombie), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
 	zombie.pause(false)
 	s.start(B)
 	for range 3 {
 		s.must("a seat is held", s.ask(0, "s1", hold))
 	}
-	s.wait(time.Second)
+	s.wait(30 * time.Second)
 	zombie.resume()
 	s.wait(5 * time.Second)
 }
@@ -317,13 +314,13 @@ func threeRollbacksInTurn(s *stage) {
 	s.try(s.trusted(A))
 }
 
-// B acknowledges an entry and is wiped. While it rejoins, C's acknowledgment
+// B acknowledges an entry and is wiped. While it rejoins, E's acknowledgment
 // completes the majority. B must end up with the entry all the same.
 func acknowledgmentForgotten(s *stage) {
 	a := s.elect(A)
 	s.wait(100 * ms)
-	s.bar(from(a), to(s.current[D], s.current[E]), raft(raftpb.MsgApp))
-	slow := s.bar(from(a), to(s.current[C]), raft(raftpb.MsgApp))
+	s.bar(from(a), to(s.current[C], s.current[D]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	slow := s.bar(from(a), to(s.current[E]), raft(raftpb.MsgApp))
 	opened := s.ask(0, "s1", open)
 	s.wait(50 * ms)
 	b := s.wipe(B)

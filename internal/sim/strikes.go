@@ -32,6 +32,7 @@ func init() { // the strikes lead back to this table, so it cannot be initialize
 		{"majority paused", pause(majority)},
 		{"whole crew paused", pause(crew)},
 		{"live worker replaced", replace},
+		{"live worker replaced, and cannot find out", func(w *world, t target) bool { return replace(w, t) && unplug(w, t) }},
 		{"live worker said to be gone", slander},
 		{"keeper killed", kill(keepers)},
 		{"keeper paused", pause(keepers)},

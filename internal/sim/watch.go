@@ -65,6 +65,14 @@ func (w *world) written(c *call) {
 	if len(c.batch.Deletes) > 0 || m.head.Root != root {
 		w.checkRecord(m)
 	}
+	switch deletes := c.batch.Deletes; {
+	case m.head.Root != root && m.head.Root.Position == root.Position:
+		w.reach("a record takes a merged or trimmed snapshot")
+	case m.head.Root != root:
+		w.reach("a record takes a newer snapshot")
+	case len(deletes) > 0 && deletes[0][0] < logPrefix:
+		w.reach("tables are collected")
+	}
 	if !trusted {
 		w.tempt(c.from, atRejoin)
 	}

@@ -143,8 +143,9 @@ var guards = []guard{
 
 	// Rejoining.
 	{
-		name:  "a restarted record is suspect",
-		edits: []edit{{node, "if head.Joined == head.Epoch(n.access.Claim.Boot) {", "if head.Joined != 0 {"}},
+		name:    "a restarted record is suspect",
+		edits:   []edit{{"internal/wal/value.go", "Epoch(uint64(boot) ^ s.Repair)", "Epoch(2 ^ s.Repair)"}},
+		despite: []sim.Check{sim.OneVote},
 	},
 	{
 		name:  "witnesses are trusted, or all",
@@ -162,8 +163,10 @@ var guards = []guard{
 		story: "acknowledgment forgotten",
 	},
 	{
-		name:  "a rejoin reads the logs after that",
-		edits: []edit{{rejoin, "\tbest, term := r.best(vs)\n\tswitch {", "best, term := r.best(vs)\nif stale, _ := r.best(r.first); stale == 0 || r.Log.Head().Reaches(r.first[stale].Head) {\nbest = 0\n} else if from == 0 {\nbest = stale\n} else {\nbest = from\n}\nswitch {"}},
+		name: "a rejoin reads the logs after that",
+		edits: []edit{{rejoin, "\tbest, term := r.best(vs)\n\tswitch {", `_, term := r.best(vs)
+			best, _ := r.best(r.first)
+			switch {`}},
 		story: "acknowledgment forgotten",
 	},
 	{
