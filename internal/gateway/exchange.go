@@ -46,6 +46,9 @@ func (g *Gateway) respond(x *exchange) {
 	if err := g.handle(x); err != nil {
 		x.refuse(problemOf(err))
 	}
+	if x.status == http.StatusTooManyRequests {
+		g.holdBack()
+	}
 	g.metrics.count(x.endpoint, x.status, time.Since(x.start))
 	if x.request = (request{}); x.in.Cap() > smallBody {
 		x.in = bytes.Buffer{}

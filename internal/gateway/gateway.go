@@ -55,8 +55,9 @@ type Gateway struct {
 
 	calls    *gate // writes and reads that wait on a route
 	governor *governor
+	brake    brake
 	pages    *gate // log calls that are reading
-	waits    *gate // log calls that wait at the end
+	waits    *gate // log calls that wait at the end, and refusals held back
 
 	connections *lobby
 	transfers   *lobby // bodies on their way in or out

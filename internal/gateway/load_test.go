@@ -276,3 +276,37 @@ func TestMetrics(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalsAreHeldBackOnlyUnderStrain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := troubledGateway(Limits{}, func(context.Context, group.Group) error { return courier.ErrBusy })
+		refusalAfter := func(looks int, strained bool) time.Duration {
+			for range looks {
+				g.brake.adjust(strained)
+			}
+			start := time.Now()
+			direct(g, "GET", "r/sailings", "", "")
+			return time.Since(start)
+		}
+		before, during, after := refusalAfter(1, false), refusalAfter(20, true), refusalAfter(int(5*time.Second/watchEvery), false)
+		if before != 0 || during < lastBrake/2 || during > 2*lastBrake || after != 0 {
+			t.Errorf("a refusal took %v, then %v, then %v", before, during, after)
+		}
+	})
+}
+
+func TestCoresFollowTheLoad(t *testing.T) {
+	c := cores{now: 2, least: 2, most: 32}
+	for _, step := range []struct {
+		wanted, given float64
+		least, most   int
+	}{{1, 32, 2, 2}, {5, 32, 8, 9}, {100, 32, 32, 32}, {0.1, 32, 2, 2}, {100, 1.2, 2, 3}} {
+		for range 20 * calmLooks {
+			used := min(step.wanted, step.given, float64(c.now))
+			c.adjust(used, used < step.wanted)
+		}
+		if c.now < step.least || c.now > step.most {
+			t.Errorf("%+v: %d cores", step, c.now)
+		}
+	}
+}

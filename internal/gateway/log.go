@@ -13,7 +13,7 @@ import (
 
 const (
 	maxPages = 384 // log calls that read at once
-	maxWaits = 16384
+	maxWaits = 1 << 16
 
 	// A call takes further pages only while all of these hold. Any page that is
 	// not empty makes a right answer, so stopping early is always allowed.

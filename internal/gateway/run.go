@@ -83,7 +83,6 @@ func Run(ctx context.Context, cfg Config) error {
 	// The courier outlives ctx, to answer the calls that are draining.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	go fitCores(life)
 	carrier := courier.NewClient(life, post)
 	routes := catalog.NewClient(carrier, cfg.Catalog)
 	go routes.List(life) // so that first calls need not wait for it
@@ -94,6 +93,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return admin.Get(ctx, cfg.Admin, "/readyz", nil)
 	}
 	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready}, cfg.Security, cfg.Limits)
+	go g.watch(life)
 
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return g.Serve(ctx, listener) })

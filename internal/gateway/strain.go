@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	runtimemetrics "runtime/metrics"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const (
+	watchEvery = 50 * time.Millisecond
+
+	// backlogPerCore goroutines are a few milliseconds of work. Replies come in
+	// batches, so only a backlog that is still there at the next look counts.
+	backlogPerCore = 100
+
+	firstBrake = 10 * time.Millisecond
+	lastBrake  = time.Second
+
+	leastCores = 2 // so that writing out one long log holds up no booking
+	calmLooks  = 60
+)
+
+// watch follows the gateway's own use of the CPU until ctx is done.
+func (g *Gateway) watch(ctx context.Context) {
+	cores := cores{now: runtime.GOMAXPROCS(0)}
+	cores.least, cores.most = cores.now, cores.now
+	if os.Getenv("GOMAXPROCS") == "" {
+		cores.least = min(leastCores, cores.most)
+		cores.now = cores.least
+		defer runtime.SetDefaultGOMAXPROCS()
+	}
+	runnable := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	for backlog := false; ctx.Err() == nil; {
+		runtime.GOMAXPROCS(cores.now)
+		start, before := time.Now(), cpuTime()
+		time.Sleep(watchEvery)
+		runtimemetrics.Read(runnable)
+		lasting := backlog
+		backlog = runnable[0].Value.Uint64() > uint64(backlogPerCore*cores.now)
+		strained := backlog && lasting
+		grew := cores.adjust(float64(cpuTime()-before)/float64(time.Since(start)), strained)
+		g.brake.adjust(strained && !grew)
+	}
+}
+
+// cpuTime returns what this process has used.
+func cpuTime() time.Duration {
+	var u syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &u)
+	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
+}
+
+// cores keeps GOMAXPROCS a little above what the gateway uses. Requests are tiny,
+// and the scheduler wakes an idle core for each one: a request costs over twice
+// the CPU time with 32 cores on offer as with 2.
+type cores struct {
+	now, least, most int
+	calm             int // looks in a row at which one fewer would have done
+}
+
+// adjust takes the cores used since the last look. A gateway that is strained and
+// yet leaves half its cores unused is being kept waiting by the machine, and more
+// threads would only take time from the workers that it waits for.
+func (c *cores) adjust(used float64, strained bool) (grew bool) {
+	before := c.now
+	switch share := used / float64(c.now); {
+	case share > 0.7, share > 0.5 && strained:
+		c.now, c.calm = min(c.now+max(1, c.now/2), c.most), 0
+	case used > 0.6*float64(c.now-1):
+		c.calm = 0
+	default:
+		if c.calm++; c.calm == calmLooks {
+			c.now, c.calm = max(c.now-max(1, c.now/4), c.least), 0
+		}
+	}
+	return c.now > before
+}
+
+// A brake holds back refusals while the gateway itself is out of CPU time.
+//
+// A refusal costs over half of what an answer does, and they share one run queue.
+// Clients that come straight back for another can fill it, and then each step of
+// an admitted call waits behind thousands of them. A refusal that is held back
+// keeps its connection quiet. With CPU time to spare, none is.
+type brake struct {
+	pause atomic.Int64 // a time.Duration
+	held  share
+}
+
+func (b *brake) adjust(strained bool) {
+	pause := time.Duration(b.pause.Load())
+	if strained {
+		pause = min(2*pause+firstBrake, lastBrake)
+	} else if pause -= pause / 16; pause < firstBrake/2 {
+		pause = 0
+	}
+	b.pause.Store(int64(pause))
+}
+
+// holdBack delays a 429, if the brake is on.
+func (g *Gateway) holdBack() {
+	if pause := time.Duration(g.brake.pause.Load()); pause > 0 && g.waits.enter(&g.brake.held) {
+		time.Sleep(pause/2 + rand.N(pause))
+		g.waits.leave(&g.brake.held)
+	}
+}
