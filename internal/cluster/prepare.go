@@ -151,7 +151,11 @@ func (m *machine) card() folder.Card {
 		ShardHosts: m.topology.Hosts(topology.Store), Alone: len(m.topology.Machines) == 1,
 	}
 	for n := range card.ShardHosts {
-		card.Stores = append(card.Stores, storeKind(m.storeURL(n)))
+		name := storeKind(m.storeURL(n))
+		if place := n % max(len(m.Stores), 1); place > 0 {
+			name += fmt.Sprintf(" (--store number %d)", place+1)
+		}
+		card.Stores = append(card.Stores, name)
 	}
 	return card
 }
@@ -180,7 +184,7 @@ func (m *machine) checkCard() error {
 	}
 	for n, kind := range last.Stores {
 		if next.Stores[n] != kind {
-			return fmt.Errorf("%s has been used with --store %s:, and the records would not follow it to %.16s:", m.Data, kind, next.Stores[n])
+			return fmt.Errorf("%s has had %s in %s, and the records would not follow it to %.40s", m.Data, topology.ID(topology.Store, n), kind, next.Stores[n])
 		}
 	}
 	return nil

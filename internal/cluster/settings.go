@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"net"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -127,6 +128,13 @@ func isShare(f float64) bool { return 0 <= f && f <= 1 }
 // Complete fills in, after f has been parsed, the settings that the command line
 // left to the cluster file, and checks them all.
 func (s *Settings) Complete(f *pflag.FlagSet) error {
+	for _, arg := range slices.Concat(s.Stores, s.NATS) {
+		if u, err := url.Parse(arg); err == nil && u.User != nil {
+			if _, exposed := u.User.Password(); exposed {
+				slog.Warn("anyone on this machine can read a password on a command line: put it in the environment or the cluster file", "url", u.Redacted())
+			}
+		}
+	}
 	if s.File != "" {
 		if err := s.readFile(f); err != nil {
 			return err

@@ -30,9 +30,3 @@ func (c Client) View(ctx context.Context, addr, name string) (v View, err error)
 func (c Client) Poke(ctx context.Context, addr string) error {
 	return c.http.Do(ctx, http.MethodPost, addr, "/v1/poke", nil, nil)
 }
-
-// AddLaunchers lets the keeper use more launchers, until it restarts. It is
-// repeatable.
-func (c Client) AddLaunchers(ctx context.Context, addr string, launchers ...Launcher) error {
-	return c.http.Do(ctx, http.MethodPost, addr, "/v1/launchers", launchers, nil)
-}

@@ -138,12 +138,6 @@ func (p *process) routes() *http.ServeMux {
 		}
 		w.WriteHeader(http.StatusNoContent)
 	})
-	mux.HandleFunc("POST /v1/launchers", func(w http.ResponseWriter, r *http.Request) {
-		var launchers []Launcher
-		if httplink.Decode(w, r, &launchers) {
-			p.answer(w, r, func() any { p.keeper.AddLaunchers(launchers...); return struct{}{} })
-		}
-	})
 	return mux
 }
 

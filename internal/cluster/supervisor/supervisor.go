@@ -51,12 +51,17 @@ func (s *Supervisor) Set(specs []Spec) {
 	s.change.Lock()
 	defer s.change.Unlock()
 	running := map[string]*child{}
-	for _, c := range slices.Backward(s.list()) {
+	var leaving []*child
+	for _, c := range s.list() {
 		if slices.ContainsFunc(specs, c.spec.equal) {
 			running[c.spec.ID] = c
 		} else {
-			c.stop()
+			close(c.quit) // for all before any is waited for: Ctrl-C has reached them too
+			leaving = append(leaving, c)
 		}
+	}
+	for _, c := range slices.Backward(leaving) {
+		c.stop()
 	}
 	children := make([]*child, len(specs))
 	for i, spec := range specs {
@@ -185,9 +190,9 @@ func (c *child) signal(sig syscall.Signal, down time.Duration) {
 	}
 }
 
+// stop ends a child whose quit is closed.
 func (c *child) stop() {
 	const never = 1000 * time.Hour
-	close(c.quit)
 	c.signal(syscall.SIGTERM, never)
 	c.signal(syscall.SIGCONT, never)
 	select {
