@@ -3,10 +3,16 @@ package loop
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	beat   = time.Millisecond // see Run
+	memory = 32 * time.Millisecond
 )
 
 // A Runner drives a Loop from the real clock. Other goroutines reach the loop's
@@ -43,6 +49,10 @@ func (r *Runner) signal() {
 }
 
 // Run takes turns until ctx is done.
+//
+// Waking a process costs more than most events do. So while events come faster
+// than one a beat, the runner takes one turn a beat and naps in between: they
+// then share a wake-up, a letter and a system call, for half a beat of delay.
 func (r *Runner) Run(ctx context.Context) {
 	defer context.AfterFunc(ctx, r.signal)()
 	alarm := time.AfterFunc(time.Hour, r.signal)
@@ -50,18 +60,39 @@ func (r *Runner) Run(ctx context.Context) {
 	var (
 		start  = time.Now()
 		due    time.Duration // when the alarm rings
+		recent float64       // events in about the last memory
 		events []func()
 	)
 	for ctx.Err() == nil {
+		runtime.Gosched() // let the other readers post what they have
 		r.mu.Lock()
 		events, r.events = r.events, events[:0]
+		select {
+		case <-r.wake:
+		default:
+		}
 		r.mu.Unlock()
-		now := time.Now()
-		r.Loop.Turn(now.Sub(start), now.UnixMilli(), events...)
+		if ctx.Err() != nil {
+			return
+		}
+
+		wall, last := time.Now(), r.Loop.now
+		now := wall.Sub(start)
+		r.Loop.Turn(now, wall.UnixMilli(), events...)
+		recent = recent*max(0, 1-float64(now-last)/float64(memory)) + float64(len(events))
 		clear(events)
-		if at, ok := r.Loop.Next(); ok && (at != due || at <= r.Loop.now) {
+
+		var least time.Duration
+		if recent > float64(memory/beat) {
+			runtime.Gosched() // let the writers send what the turn gave them
+			nap(now + beat - time.Since(start))
+			// The runtime looks at the network only when it has nothing to run,
+			// so an alarm that was always due would starve it.
+			least = beat / 8
+		}
+		if at, ok := r.Loop.Next(); ok && (at != due || at <= now) {
 			due = at
-			alarm.Reset(at - time.Since(start))
+			alarm.Reset(max(at-time.Since(start), least))
 		}
 		<-r.wake
 	}

@@ -32,7 +32,7 @@ type Config struct {
 	// ColdStart is the median wait before a worker's process starts. It is
 	// lognormal, and one wait in a hundred is over two and a half times as long.
 	ColdStart time.Duration `json:"cold_start"`
-	// SharedProcs is GOMAXPROCS for a worker with several nodes, 2 if zero.
+	// SharedProcs is GOMAXPROCS for a worker with several nodes, 1 if zero.
 	// A worker with one node gets 1.
 	SharedProcs int `json:"shared_procs,omitempty"`
 	// Capacity, if not zero, is the most workers that may run or be starting.

@@ -133,7 +133,7 @@ func (l *launcher) launch(orders invocation.Orders, payload []byte) {
 		payload: payload, procs: 1, coldStart: l.cfg.coldStart().Draw(l.dice), told: l.cfg.Lifetime, allotted: l.cfg.Lifetime,
 	}
 	if len(orders.Assignments) > 1 {
-		w.procs = cmp.Or(l.cfg.SharedProcs, 2)
+		w.procs = cmp.Or(l.cfg.SharedProcs, 1)
 	}
 	if l.weather.Abrupt {
 		w.told += 24 * time.Hour

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -47,8 +48,13 @@ type Stats struct {
 	SlowListeners int64 `json:"slow_listeners"` // times that one fell too far behind
 }
 
-// Run serves until ctx is done.
+// Run is the whole of a mailbox server's process. It serves until ctx is done.
 func Run(ctx context.Context, cfg Config) error {
+	// Passing a letter on is less work than waking a second core to do it. More
+	// mail calls for more servers.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
 	s, err := Start(cfg)
 	if err != nil {
 		return err
