@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/trial"
 	"github.com/ferrybook/mayfly/store"
 )
 
-const (
-	beat   = time.Millisecond // see Run
-	memory = 32 * time.Millisecond
-)
+const memory = 32 * time.Millisecond
+
+var beat = trial.Beat // see Run
 
 // A Runner drives a Loop from the real clock. Other goroutines reach the loop's
 // cores only through Post.

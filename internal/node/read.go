@@ -6,6 +6,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/trial"
 	"github.com/ferrybook/mayfly/internal/wal"
 )
 
@@ -59,7 +60,9 @@ func (rd *reader) add(request *mail.Request) {
 	if request.Verb == mail.Read {
 		r.applier.state.Query(request.Scope, request.Body) // to start its fetches
 	}
-	if r.pacer.Active() || r.now()-r.last < pace {
+	if trial.LogReads {
+		r.logTick()
+	} else if r.pacer.Active() || r.now()-r.last < pace {
 		rd.timer.Within(pace + time.Millisecond) // the next entry will probably do
 	} else {
 		rd.timer.Within(max(rd.last+pace-r.now(), 0))
@@ -77,7 +80,7 @@ func (rd *reader) cover() uint64 {
 
 func (rd *reader) readTerms() {
 	r := rd.r
-	if rd.proved == rd.arrived {
+	if rd.proved == rd.arrived || trial.LogReads {
 		return
 	}
 	upto := rd.cover()

@@ -8,12 +8,12 @@ import (
 	"github.com/ferrybook/mayfly/internal/record"
 	"github.com/ferrybook/mayfly/internal/replica"
 	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/trial"
 )
 
 const (
 	// pace is the least time between two entries. Each costs a store call on
 	// every node, so a busy group's commands share them; a quiet group's go at once.
-	pace = 5 * time.Millisecond
 
 	// resendAfter is how long the commit index may stand still, with entries
 	// waiting, before the leader suspects that mail was lost.
@@ -26,6 +26,8 @@ const (
 	maxBacklog  = 1 << 20 // bytes of commands that are not yet applied
 	maxTail     = 2 << 20 // bytes of log that no snapshot covers
 )
+
+var pace = trial.Pace
 
 // A reign is one term of leadership.
 type reign struct {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/record"
+	"github.com/ferrybook/mayfly/internal/trial"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -101,7 +102,7 @@ func (w *writer) changed(position uint64) {
 }
 
 func (w *writer) mayCall() bool {
-	return w.calls < maxCalls && w.bytes < maxBytes && w.access.Loop.Now() >= w.resume
+	return w.calls < trial.Calls && w.bytes < maxBytes && w.access.Loop.Now() >= w.resume
 }
 
 // issue sends a value that carries every change since the confirmed one.
@@ -131,8 +132,8 @@ func (w *writer) issue() {
 	if w.urgent && w.mayCall() {
 		w.send() // the faster of two cuts the store's tail out of an election
 	}
-	w.dirty, w.urgent, w.touched, w.patience = false, false, untouched, firstRepeat
-	w.repeat.Reset(w.patience)
+	w.dirty, w.urgent, w.touched, w.patience = false, false, untouched, trial.Repeat
+	w.repeat.Reset(min(w.patience, store.Timeout))
 }
 
 func (w *writer) again() {
