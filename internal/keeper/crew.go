@@ -84,7 +84,7 @@ func (k *Keeper) review(c *crew) {
 			k.opt.Log.Warn("a launch was never heard from", "slot", s.Slot, "invocation", l.invocation)
 			k.totals.Unheard++
 			s.endLaunch()
-			s.fail(a.now)
+			s.fail()
 		}
 		lacking := s.staff > 0 && s.holder == nil
 		if lacking && !s.lacking {
@@ -131,13 +131,10 @@ func (k *Keeper) fill(c *crew, next *[group.MaxNodes]want, a *agenda) {
 			}
 		}
 	}
-	deserted := true
-	for i := range c.slots {
-		deserted = deserted && c.slots[i].staff == 0
-	}
+	down := slices.ContainsFunc(c.members, (*member).down)
 	for i := range c.slots {
 		s := &c.slots[i]
-		if s.size == 0 || s.staff > 0 || s.launch != nil || !k.vacant(s, needed[i] || deserted, a) || !a.reached(s.notBefore) {
+		if s.size == 0 || s.staff > 0 || s.launch != nil || !k.vacant(s, needed[i] || down, a) || !a.reached(s.notBefore) {
 			continue
 		}
 		if next[i] = vacancy; needed[i] {

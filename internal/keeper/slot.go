@@ -16,6 +16,12 @@ type member struct {
 	nodes [group.MaxNodes]node
 }
 
+// down reports whether no node is known to serve the group. It may then need
+// every one of them, as it does after its shards have restarted.
+func (m *member) down() bool {
+	return !slices.ContainsFunc(m.nodes[:], func(n node) bool { return n.report != nil && n.report.Serving })
+}
+
 type node struct {
 	reported store.Incarnation // the highest that any worker has reported
 	counter  store.Incarnation // the highest that was read from the store
@@ -122,8 +128,7 @@ func (s *slot) node(number group.Number) *node {
 // group that is down. That happens when a bid loses to a dead worker's late one.
 func (s *slot) stranded() bool {
 	return s.lacking && slices.ContainsFunc(s.crew.members, func(m *member) bool {
-		return m.Has(s.Node) && m.nodes[s.Node-1].worker == nil &&
-			!slices.ContainsFunc(m.nodes[:], func(n node) bool { return n.report != nil && n.report.Serving })
+		return m.Has(s.Node) && m.nodes[s.Node-1].worker == nil && m.down()
 	})
 }
 
@@ -165,10 +170,11 @@ func (k *Keeper) call(s *slot, r *rollCall, a *agenda) time.Duration {
 }
 
 // fail notes a launch that came to nothing. The first two may be bad luck;
-// after that each doubles the wait for the next.
-func (s *slot) fail(now time.Duration) {
+// after that each doubles the gap between launches. It runs from the last launch,
+// so that stragglers, which come late only to lose their bids, hold up nothing.
+func (s *slot) fail() {
 	const first, longest = 100 * time.Millisecond, 1500 * time.Millisecond
 	if s.failures++; s.failures > 2 {
-		s.notBefore = now + min(first<<min(s.failures-3, 8), longest)
+		s.notBefore = s.launched + min(first<<min(s.failures-3, 8), longest)
 	}
 }

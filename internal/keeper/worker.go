@@ -83,7 +83,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 		s.failures, s.notBefore, w.missed = 0, 0, false
 	}
 	if had > 0 && s.staff == 0 && w.Age < infancy {
-		s.fail(now)
+		s.fail()
 	}
 }
 
@@ -120,7 +120,7 @@ func (k *Keeper) heardExit(s *slot, e *mail.Exit) {
 	}
 	if l := s.launch; l != nil && l.invocation == e.Invocation {
 		s.endLaunch()
-		s.fail(k.loop.Now())
+		s.fail()
 		s.vouched = s.vouched && !e.Clean
 	}
 	if e.Clean {
@@ -163,7 +163,7 @@ func (k *Keeper) mourn(w *worker, state workerState, how string, count *uint64) 
 		return
 	}
 	if w.age(now) < infancy {
-		s.fail(now)
+		s.fail()
 	}
 	if ran == 0 && s.staff > 0 {
 		return // a successor or a duplicate that never got to claim

@@ -151,7 +151,9 @@ func (w *world) recover() {
 		w.begin(op, w.gateways[0], func() {})
 		probes = append(probes, op)
 	}
+	healed := w.now
 	w.await(recovery, probes)
+	w.reach(fmt.Sprintf("every route answers within %d s of healing", 1+(w.now-healed)/time.Second))
 }
 
 // awaitLeaders demands leaders in time with no client's call to prompt an election.
