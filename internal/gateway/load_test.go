@@ -310,3 +310,29 @@ func TestCoresFollowTheLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsThatDoNotReadAreExpelled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(backendOf(ferrytest.New("r")), link.Security{}, Limits{TransferBytes: 1 << 20})
+		direct(g, "PUT", "r/sailings/s", "k", `{"seats":5}`)
+		for i := range 100 {
+			direct(g, "POST", "r/sailings/s/bookings", fmt.Sprint(i), `{"count":9,"customer":"c","details":"`+strings.Repeat("d", 1000)+`"}`)
+		}
+		server := g.newHTTP1()
+		server.NoDefaultDate = true // its clock is a goroutine that never ends
+		var open atomic.Int64
+		for range 50 {
+			ours, theirs := net.Pipe()
+			defer theirs.Close()
+			open.Add(1)
+			go func() { server.ServeConn(g.admit(ours)); open.Add(-1) }()
+			io.WriteString(theirs, "GET /v1/routes/r/log HTTP/1.1\r\nHost: h\r\n\r\n")
+			synctest.Wait()
+			theirs.Read(make([]byte, 4096)) // and no more
+			synctest.Wait()
+		}
+		if n := open.Load(); n < 5 || n > 10 {
+			t.Errorf("%d answers of over 100 KB are pending", n)
+		}
+	})
+}
