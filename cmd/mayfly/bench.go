@@ -50,7 +50,7 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 				if result == nil {
 					return false, err
 				}
-				result.Flags = f.upFlags
+				result.Flags = f.publicFlags()
 				return result.Broken(), errors.Join(err, f.give(cmd.OutOrStdout(), result), result.Err())
 			})
 		},

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"os"
+	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,7 +49,7 @@ The faults, and the sets that they are in besides "all":
 				if result == nil {
 					return false, err
 				}
-				result.Flags = f.upFlags
+				result.Flags = f.publicFlags()
 				return result.Broken(), errors.Join(err, f.give(cmd.OutOrStdout(), result), result.Err())
 			})
 		},
@@ -57,7 +60,14 @@ The faults, and the sets that they are in besides "all":
 	flags.DurationVar(&cfg.Pause, "pause", 30*time.Second, "how long workers are stopped for")
 	flags.DurationVar(&cfg.Outage, "outage", 8*time.Second, "how long any other fault lasts")
 	flags.DurationVar(&cfg.Watch, "watch", 30*time.Second, "how long to measure after a storm, in calm and when idle")
-	flags.StringVar(&cfg.CrashDatabase, "crash-database", "", "with --store: a shell `command` that crashes the database, and ends when it is back")
+	flags.Func("crash-database", "with --store: a shell `command` that crashes the database, and ends when it is back", func(script string) error {
+		cfg.CrashDatabase = func(ctx context.Context) error {
+			shell := exec.CommandContext(ctx, "sh", "-c", script)
+			shell.Stdout, shell.Stderr = os.Stderr, os.Stderr
+			return shell.Run()
+		}
+		return nil
+	})
 	flags.DurationVar(&cfg.Check.Skew, "skew", 0, skewUsage)
 	f.register(cmd, 300, 0.05)
 	return cmd

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -48,7 +49,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64) {
 	flags.BoolVar(&w.Revisit, "revisit", false, "count the sailings of earlier runs as old ones; no other run may be using them")
 	flags.DurationVar(&w.RetireAfter, "retire-after", 0, "retire each sailing this long after it fills (default: never)")
 	flags.Float64Var(&w.Echoes, "echoes", echoes, "`share` of writes that are sent twice, to test at-most-once")
-	flags.IntVar(&w.Connections, "connections", 12000, "most connections to the gateways")
+	flags.IntVar(&w.Connections, "connections", 14000, "most connections to the gateways")
 	flags.StringVar(&f.history, "history", "", "save the history in this `file` (default: only if a promise is broken)")
 	f.output.register(flags)
 
@@ -79,6 +80,17 @@ func (p passedOn) Type() string   { return p.up.Value.Type() }
 func (p passedOn) Set(value string) error {
 	*p.args = append(*p.args, "--"+p.up.Name+"="+value)
 	return p.up.Value.Set(value)
+}
+
+// publicFlags returns the cluster's flags for a result, without the URLs, which may hold passwords.
+func (f *loadFlags) publicFlags() (flags []string) {
+	for _, flag := range f.upFlags {
+		if scheme, _, ok := strings.Cut(flag, "://"); ok {
+			flag = scheme + "://..."
+		}
+		flags = append(flags, flag)
+	}
+	return flags
 }
 
 // A loadRun uses a cluster, which own is if it was started for the purpose. It

@@ -35,7 +35,7 @@ type queue struct {
 	done          sync.WaitGroup
 }
 
-// A line keeps one route from taking more than half of the callers, so that
+// A line keeps one route from taking more than two thirds of the callers, so that
 // when it stalls the others do not.
 type line struct {
 	mu      sync.Mutex
@@ -63,7 +63,7 @@ func (q *queue) add(a arrival) {
 func (q *queue) call() {
 	for a := range q.arrivals {
 		line := &q.lines[a.route]
-		for ok := line.enter(a, q.limit/2); ok; a, ok = line.next() {
+		for ok := line.enter(a, q.limit*2/3); ok; a, ok = line.next() {
 			q.serve(a)
 			q.waiting.Add(-1)
 		}

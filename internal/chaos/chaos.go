@@ -32,9 +32,9 @@ type Config struct {
 	Outage time.Duration // how long any other fault lasts
 	Watch  time.Duration // how long a measurement runs
 
-	// CrashDatabase is a shell command that crashes the database under the
-	// shards, and ends once that is running again.
-	CrashDatabase string
+	// CrashDatabase crashes the database under the shards, and returns once
+	// that is running again. It may be nil.
+	CrashDatabase func(context.Context) error
 
 	History  string
 	Check    check.Options

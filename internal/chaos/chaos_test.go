@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/bench"
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/pgtest"
 )
 
 // TestPromisesHoldOnRealProcesses is `mayfly chaos` in brief. The full run takes
@@ -25,11 +27,18 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 		{"servers", "", "kill-store kill-mailboxes kill-gateways kill-keepers kill-launchers"},
 		{"disks", "", "wipe-shards roll-back-shards full-disk"},
 		{"shared workers", "--nodes-per-worker=2", "storm pause-leaders wipe-shards"},
+		{"everything at once", "", "mayhem"},
+		{"postgres", "", "kill-leaders crash-database storm"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			own, err := spawn.Start(t.Context(), spawn.Options{Program: program, Dir: t.TempDir(),
-				Flags: append(strings.Fields(c.flags), "--routes=4", "--shards=5")})
+			flags := append(strings.Fields(c.flags), "--routes=4", "--shards=5")
+			var crash func(context.Context) error
+			if c.name == "postgres" {
+				db := pgtest.New(t)
+				flags, crash = append(flags, "--store="+db.URL), func(context.Context) error { db.Crash(); return nil }
+			}
+			own, err := spawn.Start(t.Context(), spawn.Options{Program: program, Dir: t.TempDir(), Flags: flags})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -41,7 +50,7 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 			result, err := Run(t.Context(), target, own, Config{
 				Workload: bench.Workload{Seed: uint64(time.Now().UnixNano()), Rate: 40, ReadsPerWrite: 1, Zipf: 1, Echoes: 0.2, Connections: 1000},
 				Faults:   strings.Fields(c.faults), Pause: 6 * time.Second, Outage: 2 * time.Second, Watch: time.Second,
-				History: filepath.Join(t.TempDir(), "history"), Progress: t.Output(),
+				CrashDatabase: crash, History: filepath.Join(t.TempDir(), "history"), Progress: t.Output(),
 			})
 			if err != nil {
 				t.Fatal(err, own.Output())

@@ -52,6 +52,7 @@ var faults = []fault{
 	{"kill-launchers", "safety", "every launcher is dead", outage(admin.KindLauncher, every, (*trial).down)},
 	{"pause-launchers", "safety", "every launcher hangs, and workers die meanwhile", unstaffed(admin.KindLauncher, (*trial).pause)},
 	{"kill-everything", "safety", "kill -9 of every process, and up again", killEverything},
+	{"mayhem", "safety", "kills and pauses of workers and servers, overlapping at random", mayhem},
 
 	{"backstop", "goals", "leaders hang while there is no traffic and no keeper", backstop},
 	{"calm", "goals", "no fault, and no random kills", calm},

@@ -1,10 +1,10 @@
 package chaos
 
 import (
-	"fmt"
 	"math"
-	"os/exec"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/admin"
 )
 
 const every = math.MaxInt
@@ -63,14 +63,35 @@ func killEverything(t *trial) {
 
 func crashDatabase(t *trial) {
 	t.do(func() error {
-		if t.CrashDatabase == "" {
+		if t.CrashDatabase == nil {
 			return skip("there is no --crash-database")
 		}
-		if out, err := exec.CommandContext(t.ctx, "sh", "-c", t.CrashDatabase).CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, out)
-		}
-		t.struck = t.load.Elapsed()
-		return nil
+		defer func() { t.struck = t.load.Elapsed() }()
+		return t.CrashDatabase(t.ctx)
 	})
+	t.recovers(0)
+}
+
+// mayhem lets faults overlap, so that each finds the cluster in the middle of
+// recovering from others. No disk loses data.
+func mayhem(t *trial) {
+	kinds := []string{admin.KindStore, admin.KindStore, admin.KindStore, admin.KindMailbox, admin.KindKeeper, admin.KindGateway}
+	victims := []func() []string{
+		t.leaders, t.leaders, t.majorities,
+		func() []string { return t.share(0.1) },
+		func() []string { return some(t.rng, t.all(kinds[t.rng.IntN(len(kinds))]), 1) },
+		func() []string { return some(t.rng, t.all(kinds[t.rng.IntN(len(kinds))]), 1) },
+	}
+	harms := []func([]string){t.kill, t.pause}
+	for t.err == nil && t.load.Elapsed() < t.began+4*t.Outage {
+		if ids := victims[t.rng.IntN(len(victims))](); len(ids) > 0 {
+			harms[t.rng.IntN(len(harms))](ids)
+		}
+		t.sleep(time.Duration(t.rng.ExpFloat64() * float64(300*time.Millisecond)))
+		for len(t.undo) > 0 && t.rng.IntN(3) == 0 {
+			t.undo[0]()
+			t.undo = t.undo[1:]
+		}
+	}
 	t.recovers(0)
 }

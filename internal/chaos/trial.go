@@ -56,8 +56,8 @@ func (r *run) try(ctx context.Context, f fault) (Outcome, error) {
 	r.load.Mark(f.name, t.began)
 	ended := r.load.Elapsed()
 	t.settle()
-	during := r.load.Between(t.began, ended+time.Second)
-	t.Writes = bench.FiguresOf(&during.Streams[series.Writes], int((ended-t.began).Seconds())+2)
+	during := r.load.Between(t.began, ended)
+	t.Writes = bench.FiguresOf(&during.Streams[series.Writes], int(ended.Seconds())+1-int(t.began.Seconds()))
 	t.Gap = during.Gap
 	if t.usual != nil && t.err == nil {
 		t.restart(t.usual)
