@@ -80,7 +80,7 @@ func (k *Keeper) review(c *crew) {
 	for i := range c.slots {
 		s := &c.slots[i]
 		k.sweep(s, &a)
-		if l := s.launch; l != nil && a.reached(max(l.at, k.watch.since)+k.launchPatience()) {
+		if l := s.launch; l != nil && a.reached(max(l.at, k.watch.since)+k.launchPatience(c)) {
 			k.opt.Log.Warn("a launch was never heard from", "slot", s.Slot, "invocation", l.invocation)
 			k.totals.Unheard++
 			s.endLaunch()
@@ -104,8 +104,17 @@ func (k *Keeper) review(c *crew) {
 }
 
 // launchPatience is how long a launch may take to report. A second launch made
-// too soon does little harm: it carries the same bids.
-func (k *Keeper) launchPatience() time.Duration { return 2*time.Second + 3*k.opt.ColdStart }
+// too soon does little harm: it carries the same bids. So a group that is down
+// waits less, unless the platform is slow for everyone and would only get slower.
+func (k *Keeper) launchPatience(c *crew) time.Duration {
+	wait := 2 * time.Second
+	if c.down() {
+		wait = min(wait, time.Second/2+k.queue.lastStart)
+	}
+	return wait + 3*k.opt.ColdStart
+}
+
+func (c *crew) down() bool { return slices.ContainsFunc(c.members, (*member).down) }
 
 // fill finds the slots that have no worker, and marks as many of them as it
 // takes to bring every group back to a quorum.
@@ -131,7 +140,7 @@ func (k *Keeper) fill(c *crew, next *[group.MaxNodes]want, a *agenda) {
 			}
 		}
 	}
-	down := slices.ContainsFunc(c.members, (*member).down)
+	down := c.down()
 	for i := range c.slots {
 		s := &c.slots[i]
 		if s.size == 0 || s.staff > 0 || s.launch != nil || !k.vacant(s, needed[i] || down, a) || !a.reached(s.notBefore) {

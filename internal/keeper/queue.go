@@ -34,6 +34,7 @@ type queue struct {
 	unread, ready [wants]list.List // of *slot
 	reading       int              // partitions in running surveys
 	pressing      int              // launches for a quorum that are not yet accepted
+	lastStart     time.Duration    // how long the launch that was heard from last had taken
 	lastDeath     time.Duration
 	timer         *loop.Timer
 	kicked        bool

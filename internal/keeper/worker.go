@@ -94,6 +94,7 @@ func (k *Keeper) meet(s *slot, r *mail.Report) *worker {
 	w.joinSite(k.fleet.launcherOf(r.Invocation))
 	if l := s.launch; l != nil && l.invocation == r.Invocation {
 		w.stopgap, w.successor = !l.relieve, l.relieve
+		k.queue.lastStart = now - l.at
 		s.endLaunch()
 	} else if s.rollCall.open {
 		k.watch.lastMustered = now
