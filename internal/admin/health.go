@@ -24,14 +24,15 @@ func (s *Server) gatherSummaries(ctx context.Context) []reply[keeper.Summary] {
 // does not answer matters only until the others have taken over its routes.
 func (s *Server) checkReady(ctx context.Context) error {
 	c := s.cluster.Load().catalog
-	groups, err := c.List(ctx)
-	if err != nil {
-		return errors.New("the list of routes cannot be read")
-	}
 	for _, name := range s.Routes {
 		if _, err := c.Lookup(ctx, name); err != nil {
 			return errors.New("the routes are being created")
 		}
+	}
+	// Listed after the lookups, so that the list holds what they found.
+	groups, err := c.List(ctx)
+	if err != nil {
+		return errors.New("the list of routes cannot be read")
 	}
 	summaries, err := s.summaries.get(ctx)
 	beats, serving, ready := 0, 0, err == nil
