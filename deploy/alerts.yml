@@ -1,0 +1,104 @@
+# Example Prometheus alerts for Mayfly.
+#
+# Any machine's admin port answers /metrics for the whole cluster, so scrape one
+# address (a load balancer in front of a few is best), or counts are doubled:
+#
+#   scrape_configs:
+#     - job_name: mayfly
+#       authorization: {credentials_file: /etc/prometheus/mayfly-admin-token}
+#       static_configs: [{targets: ["mayfly.example.com:8081"]}]
+#
+# Workers die all the time, and leaders move with them. Neither is an alert.
+groups:
+  - name: mayfly-customers # what customers feel: wake someone
+    rules:
+      - alert: MayflyRoutesNotServing
+        # A scrape can catch a route in mid-election, so it must be every scrape.
+        expr: mayfly_routes - mayfly_routes_serving > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} routes have no leader whose writes commit"
+          description: "`mayfly status` names them. Look for store shards that are down, then for rationed launches."
+
+      - alert: MayflyCallsUndecided
+        expr: |
+          sum(rate(mayfly_gateway_requests_total{op!="ready", status=~"429|5.."}[5m]))
+            / sum(rate(mayfly_gateway_requests_total{op!="ready"}[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of calls end without an answer"
+          description: "429 means overload, and 503 or 504 a route without a quorum."
+
+      - alert: MayflyWritesSlow
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(mayfly_gateway_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.05
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: "Write p99 is {{ $value | humanizeDuration }}, over the 50 ms target"
+          description: "Compare mayfly_store_service_seconds_total and mayfly_cpu_seconds_total with a good day's."
+
+      - alert: MayflyUnobserved
+        expr: absent(mayfly_routes)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The admin port does not answer, so no other alert can fire"
+
+  - name: mayfly-margin # nobody feels it yet, but there is less to spare
+    rules:
+      - alert: MayflyNodesNotVoting
+        # Routine replacements keep well under 1% of nodes out.
+        expr: sum(mayfly_nodes{role=~"absent|recovering"}) / sum(mayfly_nodes) > 0.01
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of nodes cannot vote"
+          description: "Recovering nodes wait for their store shard, or are refilling it. Absent ones wait for a worker."
+
+      - alert: MayflyStoreShardFailing
+        expr: sum by (process) (rate(mayfly_store_errors_total[5m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.process }} fails or sheds {{ $value | humanize }} calls a second"
+          description: "Its disk may be full or slow. A route survives two such shards, and not three."
+
+      - alert: MayflyMachinesUnreachable
+        expr: mayfly_machines_unreachable > 0 or mayfly_keepers_unreachable > 0 or mayfly_launchers_failing > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A machine, keeper or launcher does not answer"
+
+      - alert: MayflyLaunchesRationed
+        expr: mayfly_workers_queued > 0 and rate(mayfly_launches_throttled_total[5m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} workers are waiting for the platform to start them"
+          description: "Add launchers, raise the platform's limit, or lengthen --lifetime."
+
+      - alert: MayflyWorkersCrashing
+        expr: increase(mayfly_workers_crashed_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Workers have exited with an error"
+          description: "Kills and timeouts do not count here. The launcher's log has the worker's last words."
+
+      - alert: MayflyServersRestarting
+        expr: increase(mayfly_server_restarts_total[15m]) > 3
+        labels: {severity: ticket}
+        annotations:
+          summary: "A shard, mailbox server, launcher, keeper or gateway keeps dying"
+
+      - alert: MayflyElectionChurn
+        # Retirements cost a route about one election a lifetime: 6 to 8 an hour at 10m.
+        expr: sum(rate(mayfly_elections_total[15m])) * 3600 / sum(mayfly_routes) > 60
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Routes hold {{ $value | humanize }} elections an hour each"
+          description: "Starved machines and lost mail make healthy leaders look dead. See mayfly_workers_silent_total."
