@@ -8,11 +8,14 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/ferrybook/mayfly/internal/admin/live"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
@@ -24,6 +27,7 @@ import (
 type Config struct {
 	Control *httplink.Client // reaches every machine's agent and every server's control port
 	Courier catalog.Courier
+	Gateway live.Gateway // for the live page's seat map
 
 	// Routes must exist before the cluster counts as ready.
 	Routes         []string
@@ -41,6 +45,7 @@ type Server struct {
 	processes view[Processes]
 	totals    view[Totals]
 	summaries view[[]reply[keeper.Summary]]
+	pulse     view[live.Pulse]
 	ready     view[error]
 	healthy   view[error]
 
@@ -59,6 +64,7 @@ func New(cfg Config, t topology.Topology) *Server {
 	s := &Server{Config: cfg, keepers: keeper.NewClient(cfg.Control), lastTotals: map[string]Totals{}}
 	s.routes.gather, s.processes.gather, s.totals.gather = s.gatherRoutes, s.gatherProcesses, s.gatherTotals
 	s.summaries.gather, s.ready.gather, s.healthy.gather = s.gatherSummaries, s.checkReady, s.checkHealth
+	s.pulse.gather = s.gatherPulse
 	s.SetTopology(t)
 	return s
 }
@@ -69,7 +75,8 @@ func (s *Server) SetTopology(t topology.Topology) {
 	s.cluster.Store(&cluster{t, catalog.NewClient(s.Courier, cfg)})
 }
 
-// Handler returns the API. Only /readyz and /healthz do without security's token.
+// Handler returns the API. Only /readyz, /healthz and the live page's files do
+// without security's token.
 func (s *Server) Handler(security link.Security) http.Handler {
 	api := http.NewServeMux()
 	api.Handle("GET /v1/routes", &s.routes)
@@ -86,12 +93,17 @@ func (s *Server) Handler(security link.Security) http.Handler {
 	api.HandleFunc("GET /v1/weather", s.getWeather)
 	api.HandleFunc("PUT /v1/weather", s.putWeather)
 
+	api.Handle("GET /v1/live/pulse", &s.pulse)
+	live.AddBooking(api, s.Gateway)
+
 	mux := http.NewServeMux()
+	live.AddPage(mux)
 	mux.Handle("GET /readyz", verdict(&s.ready, "ready"))
 	mux.Handle("GET /healthz", verdict(&s.healthy, "healthy"))
-	mux.Handle("/", httplink.Guard(security, withProblems(api)))
 	if security.Token == "" {
-		return localOnly(mux)
+		mux.Handle("/", localOnly(withProblems(api)))
+	} else {
+		mux.Handle("/", httplink.Guard(security, withProblems(api)))
 	}
 	return mux
 }
@@ -145,7 +157,12 @@ func withProblems(mux *http.ServeMux) http.HandlerFunc {
 func localOnly(next http.Handler) http.Handler {
 	sameOrigin := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := sameOrigin.Check(r); err != nil {
+		err := sameOrigin.Check(r)
+		// A site that points its own name at loopback is of the same origin.
+		if !link.Loopback((&url.URL{Host: r.Host}).Hostname()) {
+			err = errors.New("without a token, the admin API answers only to localhost and loopback addresses")
+		}
+		if err != nil {
 			httplink.Refuse(w, http.StatusForbidden, "forbidden", err.Error())
 			return
 		}

@@ -91,7 +91,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	r.agent = agent.New(&r.supervisor, control)
 	r.api = admin.New(admin.Config{
 		Control: control, Courier: &lazyCourier{ctx: ctx, post: post},
-		Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker,
+		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker,
 	}, m.topology)
 	defer r.supervisor.Set(nil)
 	if err := r.apply(); err != nil {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/admin/live"
 	"github.com/ferrybook/mayfly/internal/aws/lambda"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cloud/launch"
@@ -90,6 +91,24 @@ func (m *machine) store(bandwidth float64) remote.Config {
 		cfg.Shards = append(cfg.Shards, s.Address)
 	}
 	return cfg
+}
+
+// gateway returns how this machine reaches the booking API: through its own
+// gateway, or else the cluster's first.
+func (m *machine) gateway() live.Gateway {
+	g := live.Gateway{Address: m.booking.address, Security: m.links.booking.Client()}
+	if all := m.topology.Servers[topology.Gateway]; len(all) > 0 && !m.runs(topology.Gateway) {
+		_, port, _ := net.SplitHostPort(m.Listen)
+		g.Address = net.JoinHostPort(all[0].Host, port)
+	}
+	// The operator's own certificate names the public host, not the machine.
+	if own, err := m.links.booking.ServerTLS(); m.CertFile != "" && err == nil {
+		g.Security.CA = m.links.booking.Cert
+		if names := own.Certificates[0].Leaf.DNSNames; len(names) > 0 {
+			g.Security.Name = names[0]
+		}
+	}
+	return g
 }
 
 // storeURL returns the store of a shard.
