@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -127,6 +129,36 @@ func TestReadsAreWholeWhileChangesMoveToRows(t *testing.T) {
 		floor.Store(int64(n))
 	}
 	t.Log(cloud.Conflicts.Load(), "conflicts")
+}
+
+// afterQuery is a transport that calls f between a query and its answer.
+type afterQuery struct {
+	http.RoundTripper
+	f func()
+}
+
+func (a afterQuery) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(r.Header.Get("X-Amz-Target"), ".Query") {
+		defer a.f()
+	}
+	return a.RoundTripper.RoundTrip(r)
+}
+
+func TestReadMissesNoChangeThatComesAndGoesBetweenTwoHeads(t *testing.T) {
+	_, process := start(t)
+	writer, reader := process(), process()
+	c := claim(t, writer, "p", 1)
+	reader.http.Transport = afterQuery{reader.http.Transport, sync.OnceFunc(func() {
+		for key := range byte(5) {
+			b := store.Batch{Puts: []store.Item{{Key: []byte{key}, Value: make([]byte, lightHead)}}}
+			if err := writer.Write(t.Context(), c, b); err != nil {
+				t.Error(err)
+			}
+		}
+	})}
+	if page, err := reader.Read(t.Context(), store.Query{Partition: "p"}); err != nil || len(page.Items) != 5 {
+		t.Errorf("read %d of 5 items: %v", len(page.Items), err)
+	}
 }
 
 // takeovers has a successor claim and read while a zombie writes, and returns in
