@@ -27,7 +27,7 @@ var layers = []string{
 	"ferry",
 	"internal/cloud/launch",
 	"internal/gateway internal/keeper client",
-	"internal/cloud",
+	"internal/cloud internal/aws",
 	"internal/admin internal/cluster",
 }
 
