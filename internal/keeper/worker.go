@@ -183,9 +183,14 @@ func (k *Keeper) mourn(w *worker, state workerState, how string, count *uint64) 
 // release tells a successor that is waiting for a handover, if its predecessor
 // is no longer there to make one.
 func (k *Keeper) release(s *slot) {
+	unrun := !slices.ContainsFunc(s.workers, func(w *worker) bool { return w.runs > 0 })
 	for _, w := range s.workers {
-		if w.successor && s.staff == 1 && w.runs < w.has && k.loop.Now() < s.busyUntil {
+		alone := w.successor && s.staff == 1 && k.loop.Now() < s.busyUntil
+		// Successors that came late, or from another keeper, may be waiting for each other.
+		forlorn := unrun && w.Age > coalesce && s.crew.down()
+		if w.runs < w.has && (alone || forlorn) {
 			k.out.Send(s.Address(), &mail.Gone{Node: s.Node})
+			return
 		}
 	}
 }

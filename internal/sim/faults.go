@@ -19,6 +19,7 @@ const (
 	storeCallLost
 	storeLandsLate
 	storeReplyLost
+	storePageShort
 	launchLost
 	launchThrottled
 	launchRepeated
@@ -36,6 +37,7 @@ var mishapNames = [...]string{
 	storeCallLost:   "store call lost",
 	storeLandsLate:  "store call fails, then lands late",
 	storeReplyLost:  "store call lands, reply lost",
+	storePageShort:  "store page cut short",
 	launchLost:      "launch lost",
 	launchThrottled: "launch throttled",
 	launchRepeated:  "launch repeated",

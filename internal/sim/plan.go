@@ -20,7 +20,6 @@ type plan struct {
 
 	lifetime, coldStart time.Duration
 	storeDelay          delay.Latency
-	pageBytes           int // at which the store ends a page, if not 0
 	mailDelay           time.Duration
 	wakeUp              time.Duration // the longest that a process takes to notice an event
 
@@ -54,7 +53,6 @@ func newPlan(d dice) plan {
 		calm:           pick(d, 0, time.Second, 1500*ms),
 		stormy:         d.span(2*time.Second, 25*time.Second),
 		quiet:          d.chance(0.2),
-		pageBytes:      pick(d, 0, 0, 0, 1, 300),
 		clients:        1 + d.IntN(6),
 		operations:     int(d.spread(20, 250)),
 		readShare:      pick(d, 0.1, 0.4, 0.4, 0.9),
@@ -77,8 +75,8 @@ func newPlan(d dice) plan {
 			p.mishaps[m] = d.spread(0.003, 0.25)
 		}
 	}
-	for m := launchLost; m <= launchLate; m++ {
-		p.mishaps[m] = min(10*p.mishaps[m], 0.6) // launches are few
+	for m := storePageShort; m <= launchLate; m++ {
+		p.mishaps[m] = min(10*p.mishaps[m], 0.6) // these have few chances
 	}
 	for len(p.strikes) == 0 {
 		for i := range strikes {
