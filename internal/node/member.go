@@ -112,17 +112,7 @@ func (m *member) step(p *mail.Peer) {
 	fromLeader := p.From == m.replica.Leader && msg.GetTerm() == m.replica.Term
 	if fromLeader && (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && !m.job.Loop.Closed() {
 		m.watch.heardLeader()
-		// Every node applies and checkpoints for itself, and copies only when it
-		// is behind the leader's log.
-		if p.Root.Position > m.log.Head().Last+100 || m.copier.cancel != nil {
-			m.closeApplier()
-			m.copier.follow(p)
-			return
-		}
-		a := m.openApplier()
-		m.copier.leader = p.Root
-		a.apply()
-		a.state.Maintain(m.job.Loop.Wall())
+		m.copier.follow(p)
 	}
 }
 
