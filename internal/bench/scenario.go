@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +93,7 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	result, finishErr := l.Finish(ctx, cfg.Check, cfg.Progress)
 	result.Scenario, result.Phases = cfg.Scenario, phases
 	result.Summarize()
-	return result, errors.Join(err, finishErr)
+	return result, cmp.Or(err, finishErr)
 }
 
 // plan returns the scenario's steps, and what undoes any fault among them.
@@ -201,8 +202,8 @@ func (l *Load) showProgress(w io.Writer) {
 	}
 }
 
-// Finish stops the load, reads back what it wrote, and checks the history. It
-// always returns a result, which lacks a verdict if there is no history.
+// Finish stops the load, reads back what it wrote, and checks the history, even
+// if ctx is done. It always returns a result, which lacks a verdict if there is no history.
 func (l *Load) Finish(ctx context.Context, opts check.Options, progress io.Writer) (*Result, error) {
 	defer l.pool.Close()
 	l.stop()
@@ -213,13 +214,13 @@ func (l *Load) Finish(ctx context.Context, opts check.Options, progress io.Write
 	}
 	fmt.Fprintln(progress, "reading back the sailings and the logs")
 	auditErr := l.audit(ctx)
-	if err := l.history.Close(); err != nil || ctx.Err() != nil {
-		return result, errors.Join(err, ctx.Err())
+	if err := l.history.Close(); err != nil {
+		return result, err
 	}
 	fmt.Fprintln(progress, "checking the history")
 	var err error
-	if result.Check, err = check.Files([]string{l.path}, opts); err == nil && auditErr != nil {
+	if result.Check, err = check.Files([]string{l.path}, opts); err == nil && auditErr != nil && ctx.Err() == nil {
 		result.Check.Fail(check.Saved, "what was written could not be read back: %v", auditErr)
 	}
-	return result, err
+	return result, cmp.Or(err, ctx.Err())
 }

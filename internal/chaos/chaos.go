@@ -7,6 +7,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +80,7 @@ func Run(ctx context.Context, t *bench.Target, own *spawn.Cluster, cfg Config) (
 	if result.Summarize(); result.Check != nil {
 		result.Check.Merge(&r.verdict)
 	}
-	return result, errors.Join(err, finishErr)
+	return result, cmp.Or(err, finishErr)
 }
 
 // errBroken ends the run early: another fault could go beyond what is promised.
