@@ -19,6 +19,7 @@ run: build ## start a cluster and book a first seat
 
 test: ## run every test
 	$(if $(RACE),,@echo "Testing without the race detector.")
+	@ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || command -v initdb >/dev/null || echo "Skipping the tests that need PostgreSQL, which is not installed."
 	go test -count=1 $(RACE) ./...
 
 emulators: ## build what the tests of DynamoDB, S3 and Lambda need; they are skipped without it

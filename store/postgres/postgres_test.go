@@ -53,13 +53,16 @@ func mustClaim(t *testing.T, s *Store, n store.Incarnation) (c store.Claim) {
 func TestConformance(t *testing.T) {
 	t.Parallel()
 	pg := pgtest.New(t)
-	// The fence must hold whatever the server's default.
-	pg.Exec("ALTER ROLE mayfly SET default_transaction_isolation = 'repeatable read'")
+	// The user has the least privilege that will do, and a default that would
+	// break the fence.
+	pg.Exec("CREATE USER plain", "GRANT CREATE ON DATABASE postgres TO plain",
+		"ALTER USER plain SET default_transaction_isolation = 'repeatable read'")
+	url := pg.URL + "&user=plain"
 	storetest.Run(t, func(t *testing.T) storetest.Subject {
-		return storetest.Subject{Store: mustOpen(t, pg.URL, t.Name()), Restart: func() store.Store {
+		return storetest.Subject{Store: mustOpen(t, url, t.Name()), Restart: func() store.Store {
 			pg.Stop()
 			pg.Start()
-			return mustOpen(t, pg.URL, t.Name())
+			return mustOpen(t, url, t.Name())
 		}}
 	})
 }
