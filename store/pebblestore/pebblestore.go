@@ -34,12 +34,12 @@ var errClosed = errors.New("pebblestore: closed")
 // A Store is a [store.Store]. Its Start methods do the same work without
 // blocking: done runs at once or on another goroutine, and must not block.
 type Store struct {
-	db         *pebble.DB
-	lock       io.Closer
-	boot       store.Boot
-	scanners   chan struct{} // bounds the pages being filled at once
-	wake       chan struct{} // for the committer
-	working    sync.WaitGroup
+	db       *pebble.DB
+	lock     io.Closer
+	boot     store.Boot
+	scanners chan struct{} // bounds the pages being filled at once
+	wake     chan struct{} // for the committer
+	working  sync.WaitGroup
 
 	index      sync.RWMutex
 	partitions map[string]*partition // only those ever claimed

@@ -162,8 +162,10 @@ func TestSlowSyncHidesItsWriteAndHoldsUpNoOtherPartition(t *testing.T) {
 	time.Sleep(20 * time.Millisecond)
 	synced.Store(true)
 	close(resume)
-	if !<-ended || !<-ended {
-		t.Error("the write was shown before its fsync")
+	for range cap(ended) {
+		if !<-ended {
+			t.Error("the write was shown before its fsync")
+		}
 	}
 }
 

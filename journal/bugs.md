@@ -1,0 +1,5 @@
+# Bugs
+
+| what | how it was found | regression test |
+|---|---|---|
+| A new shard's folder was never synced into its parent, so a power cut could take the whole folder, with claims and writes that had been acknowledged. | the first run of a test that drops unsynced data | `pebblestore.TestAnswersSurviveAPowerCut` |
