@@ -15,12 +15,12 @@ build: ## put the programs in bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 run: build ## start a cluster and book a first seat
-	bin/mayfly up --demo --data $(DATA) --listen $(LISTEN) --admin $(ADMIN) $(FLAGS)
+	bin/mayfly up --demo --data $(DATA) --listen $(LISTEN) --admin $(ADMIN) $(FLAGS) || \
+		{ echo "For other ports or another folder: make run LISTEN=127.0.0.1:9080 ADMIN=127.0.0.1:9081 DATA=data"; exit 1; }
 
-test: ## run every test
+test: ## run every test, and list those that had to be skipped
 	$(if $(RACE),,@echo "Testing without the race detector.")
-	@ls /usr/lib/postgresql/*/bin/initdb >/dev/null 2>&1 || command -v initdb >/dev/null || echo "Skipping the tests that need PostgreSQL, which is not installed."
-	go test -count=1 $(RACE) ./...
+	go tool gotestsum --format pkgname --format-hide-empty-pkg -- -count=1 $(RACE) ./...
 
 emulators: ## build what the tests of DynamoDB, S3 and Lambda need; they are skipped without it
 	GOBIN=$(CURDIR)/bin/emulators go install github.com/sivchari/kumo/cmd/kumo@v0.33.1

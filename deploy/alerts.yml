@@ -58,6 +58,15 @@ groups:
           summary: "{{ $value | humanizePercentage }} of nodes cannot vote"
           description: "Recovering nodes wait for their store shard, or are refilling it. Absent ones wait for a worker."
 
+      - alert: MayflyShardOrGatewayDown
+        # Nodes keep their last role while their shard is down, so only this shows it.
+        expr: mayfly_server_up == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.process }} does not answer"
+          description: "A route survives two such shards, and not three. docs/runbook.md says how to replace one."
+
       - alert: MayflyStoreShardFailing
         expr: sum by (process) (rate(mayfly_store_errors_total[5m])) > 1
         for: 5m

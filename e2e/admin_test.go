@@ -46,7 +46,7 @@ func TestViews(t *testing.T) {
 	c := start(t, "--demo")
 
 	t.Run("the demo's curl line books a seat", func(t *testing.T) {
-		curl := regexp.MustCompile(`curl -H '(.*): (.*)' -d '(.*)' (.*)`)
+		curl := regexp.MustCompile(`curl -s -H '(.*): (.*)' -d '(.*)' (.*)`)
 		eventually(t, "the demo has printed", func() bool { return curl.MatchString(c.Output()) })
 		m := curl.FindStringSubmatch(c.Output())
 		if status, answer := c.request("POST", m[4], m[3], m[1], m[2]); status != 201 || !strings.Contains(answer, `"seats":[2]`) {

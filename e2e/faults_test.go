@@ -107,8 +107,10 @@ func TestLostShardsRefill(t *testing.T) {
 		for _, revive := range revivals {
 			revive()
 		}
-		for name, was := range before { // a rejoin always ends in a new term
-			eventually(t, name+" has refilled", func() bool { return c.settled(name).Term > was.Term })
+		for name, was := range before {
+			for _, shard := range lost {
+				c.refilled(name, was, shard.ID)
+			}
 		}
 	}
 	c.Kill()

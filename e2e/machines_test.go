@@ -95,11 +95,11 @@ gateways = 1
 	})
 
 	t.Log("a machine is lost with its disk, and comes back empty")
-	term := c.settled("route-1").Term
+	was := c.settled("route-1")
 	machines[3].Kill()
 	check(t, os.RemoveAll(machines[3].Dir))
 	crowd.progress()
 	check(t, machines[3].Restart(deadline(t)))
-	eventually(t, "it has refilled", func() bool { return c.settled("route-1").Term > term })
+	c.refilled("route-1", was, "store-3")
 	crowd.audit()
 }

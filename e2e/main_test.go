@@ -191,6 +191,17 @@ func (c cluster) settled(name string) (r admin.Route) {
 	return r
 }
 
+// refilled waits until a route's node on a shard has been claimed again since
+// was, and has rejoined, which always takes a new term.
+func (c cluster) refilled(name string, was admin.Route, shard string) {
+	c.t.Helper()
+	i := slices.IndexFunc(was.Nodes, func(n admin.Node) bool { return n.StoreShard == shard })
+	eventually(c.t, name+" has refilled "+shard, func() bool {
+		now := c.settled(name)
+		return now.Term > was.Term && (now.Nodes[i].Incarnation != was.Nodes[i].Incarnation || now.Nodes[i].Worker != was.Nodes[i].Worker)
+	})
+}
+
 func (c cluster) http() *http.Client {
 	tls, err := link.Security{CA: c.CA()}.ClientTLS()
 	check(c.t, err)

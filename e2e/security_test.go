@@ -105,7 +105,9 @@ func listening(pid int) (addrs []string) {
 	if !slices.ContainsFunc(open, func(target string) bool { return strings.HasPrefix(target, "socket:") }) {
 		return nil
 	}
+	//lint:ignore SA1019 netlink is quicker, but would be another dependency
 	v6, _ := fs.NetTCP6()
+	//lint:ignore SA1019 likewise
 	for _, s := range append(must(fs.NetTCP()), v6...) {
 		const listen = 10
 		if s.St == listen && slices.Contains(open, fmt.Sprintf("socket:[%d]", s.Inode)) {

@@ -6,25 +6,33 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/ferrybook/mayfly/client"
 	"github.com/ferrybook/mayfly/internal/cluster"
+	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/internal/link"
 )
 
 // bookFirstSeat is `up --demo`: it sells one seat, and says how to book the next.
 func bookFirstSeat(ctx context.Context, w io.Writer, info cluster.Info) error {
 	const route, name = "route-1", "morning"
-	token, curl := os.Getenv(cluster.EnvToken), "curl"
-	if token != "" {
+	cfg, curl := client.Config{Gateways: []string{info.Listen}, Token: os.Getenv(cluster.EnvToken)}, "curl -s"
+	if cfg.Token != "" {
 		curl += ` -H "Authorization: Bearer $` + cluster.EnvToken + `"`
 	}
 	if info.CA != "" {
-		curl += " --cacert " + info.CA
-		os.Setenv("SSL_CERT_FILE", info.CA)
+		curl += " --cacert " + filepath.Join(info.Data, folder.CAFile)
+		trust, err := link.Security{CA: info.CA}.ClientTLS()
+		if err != nil {
+			return err
+		}
+		cfg.HTTP = &http.Client{Transport: &http.Transport{TLSClientConfig: trust}}
 	}
-	api, err := client.New(client.Config{Gateways: []string{info.Listen}, Token: token})
+	api, err := client.New(cfg)
 	if err != nil {
 		return err
 	}

@@ -24,25 +24,28 @@ import (
 // their own. Routes, nodes and workers are only counted, so that a scrape does
 // not grow with them.
 func (s *Server) metrics() http.HandlerFunc {
-	relayed := &view[[]*dto.MetricFamily]{gather: s.relay}
+	relayed := &view[relay]{gather: s.gatherRelay}
 	return func(w http.ResponseWriter, r *http.Request) {
 		var (
 			totals    Totals
 			summaries []reply[keeper.Summary]
-			families  []*dto.MetricFamily
+			others    relay
 			wg        sync.WaitGroup
 		)
 		wg.Go(func() { totals, _ = s.totals.get(r.Context()) })
 		wg.Go(func() { summaries, _ = s.summaries.get(r.Context()) })
-		wg.Go(func() { families, _ = relayed.get(r.Context()) })
+		wg.Go(func() { others, _ = relayed.get(r.Context()) })
 		wg.Wait()
 
 		own := prometheus.NewRegistry()
 		own.MustRegister(prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) {
 			series(ch).totals(totals)
+			for id, up := range others.up {
+				series(ch).add("server_up", "Whether a shard or gateway answered.", up, "process", id)
+			}
 			series(ch).keepers(summaries, len(s.servers(topology.Keeper)))
 		}))
-		all := prometheus.Gatherers{own, prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) { return families, nil })}
+		all := prometheus.Gatherers{own, prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) { return others.families, nil })}
 		promhttp.HandlerFor(all, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}).ServeHTTP(w, r)
 	}
 }
@@ -112,11 +115,21 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int) {
 	}
 }
 
-// relay returns Mayfly's metrics from every gateway and shard, labelled with
-// the process that they came from.
-func (s *Server) relay(ctx context.Context) (families []*dto.MetricFamily) {
-	replies, _ := askAll(ctx, s.servers(topology.Gateway, topology.Store), s.scrape)
+// A relay is Mayfly's metrics from every gateway and shard, labelled with the
+// process that they came from.
+type relay struct {
+	families []*dto.MetricFamily
+	up       map[string]float64 // 1 or 0, by process
+}
+
+func (s *Server) gatherRelay(ctx context.Context) relay {
+	replies, silent := askAll(ctx, s.servers(topology.Gateway, topology.Store), s.scrape)
+	all := relay{up: map[string]float64{}}
+	for _, id := range silent {
+		all.up[id] = 0
+	}
 	for _, r := range replies {
+		all.up[r.from] = 1
 		for _, name := range slices.Sorted(maps.Keys(r.value)) {
 			if !strings.HasPrefix(name, "mayfly_") {
 				continue
@@ -125,10 +138,10 @@ func (s *Server) relay(ctx context.Context) (families []*dto.MetricFamily) {
 				m.Label = append(m.Label, &dto.LabelPair{Name: new("process"), Value: &r.from})
 				slices.SortFunc(m.Label, func(a, b *dto.LabelPair) int { return strings.Compare(a.GetName(), b.GetName()) })
 			}
-			families = append(families, r.value[name])
+			all.families = append(all.families, r.value[name])
 		}
 	}
-	return families
+	return all
 }
 
 func (s *Server) scrape(ctx context.Context, addr string) (map[string]*dto.MetricFamily, error) {

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -47,7 +46,7 @@ type Info struct {
 	Machines      int
 	Servers       []topology.Server // on this machine
 	Data          string
-	CA            string // the path of the authority that clients must trust, if it is the cluster's own
+	CA            string // PEM: the authority that clients must trust, if it is the cluster's own
 	Listen, Admin string // base URLs; Listen is empty without a gateway
 }
 
@@ -235,7 +234,7 @@ func (m *machine) info() Info {
 		info.Listen = scheme + m.booking.address
 	}
 	if m.TLS && m.CertFile == "" {
-		info.CA = filepath.Join(m.Data, folder.CAFile)
+		info.CA = m.links.booking.CA
 	}
 	return info
 }

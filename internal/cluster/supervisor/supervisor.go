@@ -141,7 +141,7 @@ func (c *child) supervise() {
 		case <-time.After(wait):
 		}
 		if ran || err != nil {
-			slog.Warn("a process ended and will be restarted", "process", c.spec.ID, "cause", err)
+			slog.Warn("a server ended and will be restarted", "server", c.spec.ID, "cause", err)
 		}
 	}
 }

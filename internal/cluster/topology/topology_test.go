@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -42,6 +44,17 @@ func TestAThousandMachinesInAFewLines(t *testing.T) {
 	}
 	if got := top.Hosts(Store)[:5]; !slices.Equal(got, []string{"store01", "store02", "store03", "store04", "store05"}) {
 		t.Errorf("the catalog's records are on %v", got)
+	}
+}
+
+func TestTheExampleFileIsSound(t *testing.T) {
+	text, err := os.ReadFile("../../../deploy/cluster.toml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, err := Parse(text)
+	if err := errors.Join(err, New(f.Machines).Check(nil)); err != nil {
+		t.Error(err)
 	}
 }
 
