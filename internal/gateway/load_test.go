@@ -300,7 +300,7 @@ func TestCoresFollowTheLoad(t *testing.T) {
 	for _, step := range []struct {
 		wanted, given float64
 		least, most   int
-	}{{1, 32, 2, 2}, {5, 32, 8, 9}, {100, 32, 32, 32}, {0.1, 32, 2, 2}, {100, 1.2, 2, 3}} {
+	}{{1, 32, 2, 2}, {5, 32, 8, 9}, {100, 32, 32, 32}, {0.1, 32, 2, 2}, {100, 1.2, 4, 6}} {
 		for range 20 * calmLooks {
 			used := min(step.wanted, step.given, float64(c.now))
 			c.adjust(used, used < step.wanted)

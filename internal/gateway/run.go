@@ -93,9 +93,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return admin.Get(ctx, cfg.Admin, "/readyz", nil)
 	}
 	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready}, cfg.Security, cfg.Limits)
-	go g.watch(life)
 
 	servers, ctx := errgroup.WithContext(ctx)
+	servers.Go(func() error { return g.watch(ctx) })
 	servers.Go(func() error { return g.Serve(ctx, listener) })
 	if cfg.Internal != "" {
 		mux := http.NewServeMux()

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime"
-	runtimemetrics "runtime/metrics"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -14,9 +13,9 @@ import (
 const (
 	watchEvery = 50 * time.Millisecond
 
-	// backlogPerCore goroutines are a few milliseconds of work. Replies come in
-	// batches, so only a backlog that is still there at the next look counts.
-	backlogPerCore = 100
+	// A gateway is strained if it is this far behind with its sockets at two
+	// looks in a row. One such look may be a burst of replies, or a collection.
+	longLag = 10 * time.Millisecond
 
 	firstBrake = 10 * time.Millisecond
 	lastBrake  = time.Second
@@ -26,7 +25,12 @@ const (
 )
 
 // watch follows the gateway's own use of the CPU until ctx is done.
-func (g *Gateway) watch(ctx context.Context) {
+func (g *Gateway) watch(ctx context.Context) error {
+	probe, err := newProbe()
+	if err != nil {
+		return err
+	}
+	defer probe.in.Close()
 	cores := cores{now: runtime.GOMAXPROCS(0)}
 	cores.least, cores.most = cores.now, cores.now
 	if os.Getenv("GOMAXPROCS") == "" {
@@ -34,18 +38,51 @@ func (g *Gateway) watch(ctx context.Context) {
 		cores.now = cores.least
 		defer runtime.SetDefaultGOMAXPROCS()
 	}
-	runnable := []runtimemetrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	for backlog := false; ctx.Err() == nil; {
+	for lagged := false; ctx.Err() == nil; {
 		runtime.GOMAXPROCS(cores.now)
 		start, before := time.Now(), cpuTime()
 		time.Sleep(watchEvery)
-		runtimemetrics.Read(runnable)
-		lasting := backlog
-		backlog = runnable[0].Value.Uint64() > uint64(backlogPerCore*cores.now)
-		strained := backlog && lasting
+		lags := probe.lag() > longLag
+		strained := lags && lagged
 		grew := cores.adjust(float64(cpuTime()-before)/float64(time.Since(start)), strained)
 		g.brake.adjust(strained && !grew)
+		lagged = lags
 	}
+	return nil
+}
+
+// A probe times how long a byte that is ready waits to be read. Counting runnable
+// goroutines does not show that: Go takes ready sockets 128 at a time, and the
+// rest of the backlog stays in the kernel.
+type probe struct {
+	in   *os.File
+	read chan struct{}
+}
+
+func newProbe() (probe, error) {
+	out, in, err := os.Pipe()
+	if err != nil {
+		return probe{}, err
+	}
+	p := probe{in, make(chan struct{})}
+	go func() {
+		defer out.Close()
+		defer close(p.read)
+		for b := make([]byte, 1); ; p.read <- struct{}{} {
+			if _, err := out.Read(b); err != nil {
+				return
+			}
+		}
+	}()
+	return p, nil
+}
+
+func (p probe) lag() time.Duration {
+	start := time.Now()
+	if _, err := p.in.Write([]byte{0}); err == nil {
+		<-p.read
+	}
+	return time.Since(start)
 }
 
 // cpuTime returns what this process has used.
@@ -64,12 +101,12 @@ type cores struct {
 }
 
 // adjust takes the cores used since the last look. A gateway that is strained and
-// yet leaves half its cores unused is being kept waiting by the machine, and more
+// yet gets little of its cores is being kept waiting by the machine, and more
 // threads would only take time from the workers that it waits for.
 func (c *cores) adjust(used float64, strained bool) (grew bool) {
 	before := c.now
 	switch share := used / float64(c.now); {
-	case share > 0.7, share > 0.5 && strained:
+	case share > 0.7, share > 0.25 && strained:
 		c.now, c.calm = min(c.now+max(1, c.now/2), c.most), 0
 	case used > 0.6*float64(c.now-1):
 		c.calm = 0
@@ -83,7 +120,7 @@ func (c *cores) adjust(used float64, strained bool) (grew bool) {
 
 // A brake holds back refusals while the gateway itself is out of CPU time.
 //
-// A refusal costs over half of what an answer does, and they share one run queue.
+// A refusal costs over half of what an answer does, and they share one queue.
 // Clients that come straight back for another can fill it, and then each step of
 // an admitted call waits behind thousands of them. A refusal that is held back
 // keeps its connection quiet. With CPU time to spare, none is.
