@@ -9,7 +9,7 @@ FLAGS  ?=
 # The race detector needs cgo, and so a C compiler. `make test RACE=` turns it off.
 RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),$(if $(shell command -v $(firstword $(shell go env CC))),-race))
 
-.PHONY: emulators build run test lint clean
+.PHONY: emulators build run test soak guards lint clean
 
 build: ## put the programs in bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -21,6 +21,13 @@ run: build ## start a cluster and book a first seat
 test: ## run every test, and list those that had to be skipped
 	$(if $(RACE),,@echo "Testing without the race detector.")
 	go tool gotestsum --format pkgname --format-hide-empty-pkg -- -count=1 $(RACE) ./...
+
+soak: ## simulate fresh seeds on every core; SOAK="-seeds 1000000", or SOAK="-for 10m -json tally.json"
+	CGO_ENABLED=0 go build -o bin/soak ./internal/sim/soak
+	bin/soak $(SOAK)
+
+guards: ## remove each guard in turn, and demand that the simulator catches it
+	go test -count=1 -v ./internal/sim/guards -remove
 
 emulators: ## build what the tests of DynamoDB, S3 and Lambda need; they are skipped without it
 	GOBIN=$(CURDIR)/bin/emulators go install github.com/sivchari/kumo/cmd/kumo@v0.33.1

@@ -41,6 +41,7 @@ type world struct {
 	duplicates bool
 	noExits    bool // and no census, as on Lambda
 	crashing   bool
+	swallow    int // launches to accept and never start
 	deadShard  int
 	down       map[string]bool
 	rationed   bool
@@ -256,6 +257,8 @@ func (k *fakeKeeper) Launch(launcher string, o invocation.Orders, done func(erro
 			err = errDown
 		case w.rationed && w.ration == 0:
 			err = launch.ErrThrottled
+		case w.swallow > 0:
+			w.swallow--
 		default:
 			w.ration--
 			w.launches = append(w.launches, launchRecord{o, w.now(), launcher})
@@ -310,7 +313,7 @@ func (w *world) spawn(launcher string, o invocation.Orders) {
 	}
 	for i, a := range o.Assignments {
 		f.nodes = append(f.nodes, mail.NodeReport{Group: a.Group.Number, Role: mail.Recovering})
-		wait := 30 * ms
+		wait := 30*ms + time.Duration(i) // so that no two reports are of one age
 		if o.Relieve {
 			wait += 100*ms + time.Duration(i)*handoverNode
 		}
@@ -357,10 +360,9 @@ func (f *fakeWorker) checkFence() {
 }
 
 func (f *fakeWorker) lose(g group.Number) {
-	if f.nodes = slices.DeleteFunc(f.nodes, func(n mail.NodeReport) bool { return n.Group == g }); len(f.nodes) == 0 {
+	f.nodes = slices.DeleteFunc(f.nodes, func(n mail.NodeReport) bool { return n.Group == g })
+	if f.report(); len(f.nodes) == 0 {
 		f.exit(true)
-	} else {
-		f.report()
 	}
 }
 

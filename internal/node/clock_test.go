@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -56,5 +57,16 @@ func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 	hearAll() // letters that waited out the freeze
 	if got, ok := c.now(0); ok {
 		t.Errorf("the time is %d ms behind", before+30_000-got)
+	}
+}
+
+func TestAnEchoForAnotherWorkerIsNotFresh(t *testing.T) {
+	l := loop.New(1)
+	l.Turn(time.Second, 1_800_000_000_000)
+	cfg := Config{Group: group.Catalog, Self: 1, Loop: l, Log: slog.New(slog.DiscardHandler)}
+	zombie, successor := New(cfg), New(cfg)
+	successor.clock.hear(&mail.Peer{From: 2, Wall: 1, Echo: l.Now() + zombie.clock.origin})
+	if got := successor.clock.readings[2]; got.wall != 0 {
+		t.Errorf("took the reading %v", got)
 	}
 }

@@ -161,6 +161,8 @@ func (w *world) invent(r *route) *operation {
 	ttl := w.span(100*ms, time.Minute).Milliseconds()
 	hold := ferry.Command{Op: ferry.Hold, Customer: "c", TTL: ttl, Details: strings.Repeat("x", w.IntN(w.plan.details+1))}
 	switch n := w.IntN(100); {
+	case w.plan.details > ferry.MaxDetails && w.chance(0.5):
+		hold.Count = 1
 	case n < 30:
 		hold.Seats = []int{1 + w.IntN(seats)}
 	case n < 40:
