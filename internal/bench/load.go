@@ -88,6 +88,7 @@ type route struct {
 	sale     *shop.Sale // if it has one
 	recorder *history.Recorder
 	logFrom  uint64 // the run's writes are from this index on
+	logEnd   uint64 // and up to this one, once it is over
 	old      int    // sailings inherited
 
 	writes, reads silence

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
-	"runtime"
 	"strings"
 	"time"
 
@@ -137,76 +136,4 @@ func (l *Load) getJSON(ctx context.Context, r *route, path string, v any) error 
 		return err
 	}
 	return json.Unmarshal(body, v)
-}
-
-// stop ends the arrivals, and waits a while for the calls that are under way.
-func (l *Load) stop() {
-	l.stopArriving()
-	l.flows.Wait()
-	defer time.AfterFunc(patience, l.stopCalling).Stop()
-	l.queue.close()
-	l.echoing.Wait()
-	l.stopCalling()
-}
-
-// audit reads back what the run left behind, so that a write which was lost
-// after its last use is missed too.
-func (l *Load) audit(ctx context.Context) error {
-	err := l.eachRoute(ctx, 256, func(ctx context.Context, r *route) error {
-		for _, o := range r.shop.Audit(100) {
-			if _, err := l.insist(ctx, r, o); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return l.eachRoute(ctx, max(8, runtime.GOMAXPROCS(0)), l.readLog)
-}
-
-// readLog records the run's part of the log, or what is left of it.
-func (l *Load) readLog(ctx context.Context, r *route) error {
-	var (
-		parser history.Parser
-		buf    []byte
-	)
-	for from := r.logFrom; ; {
-		page := history.Page{Start: l.clock.Now(), From: from}
-		status, body, err := l.get(ctx, r, fmt.Sprintf("/log?limit=10000&from=%d", from), buf)
-		if err != nil {
-			return err
-		}
-		if buf = body; status == 410 {
-			var trimmed struct{ First uint64 }
-			if json.Unmarshal(body, &trimmed); trimmed.First <= from {
-				return fmt.Errorf("the log from %d: %.200s", from, body)
-			}
-			from = trimmed.First
-			continue
-		}
-		entries, next, err := parser.Log(body)
-		if err != nil {
-			return fmt.Errorf("the log from %d: %w", from, err)
-		}
-		if err := inOrder(entries, from, next); err != nil {
-			return err
-		}
-		page.Next, page.Last = next, len(entries) == 0
-		if r.recorder.Page(page, entries); page.Last {
-			return nil
-		}
-		from = next
-	}
-}
-
-func inOrder(entries []history.Entry, from, next uint64) error {
-	for _, e := range entries {
-		if e.Answer.Index < from || e.Answer.Index >= next {
-			return fmt.Errorf("the log has index %d where only %d to %d may be", e.Answer.Index, from, next-1)
-		}
-		from = e.Answer.Index + 1
-	}
-	return nil
 }
