@@ -298,6 +298,7 @@ func (t *trial) run(steps int) {
 }
 
 func TestStateAgreesWithModelThroughFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -347,6 +348,7 @@ func runTrial(t *testing.T, seed uint64) *trial {
 }
 
 func TestASeedReplays(t *testing.T) {
+	t.Parallel()
 	a, b := runTrial(t, 1), runTrial(t, 1)
 	a.same("store calls", a.leader.meter, b.leader.meter)
 	a.same("partition", a.leader.items(), b.leader.items())

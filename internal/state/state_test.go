@@ -73,6 +73,7 @@ func (n *node) damageAll() {
 }
 
 func TestARequestTakesEffectOnceAcrossSnapshots(t *testing.T) {
+	t.Parallel()
 	_, n := grown(t, 200)
 	n.lead()
 	body := "put k0 again;get " + strings.Repeat("x", 40)
@@ -92,6 +93,7 @@ func TestARequestTakesEffectOnceAcrossSnapshots(t *testing.T) {
 }
 
 func TestANewIDCostsNoRead(t *testing.T) {
+	t.Parallel()
 	w, n := grown(t, 1000)
 	n.lead()
 	for i := range 200 { // brings the indexes
@@ -111,6 +113,7 @@ func TestANewIDCostsNoRead(t *testing.T) {
 }
 
 func TestAMachineMayPanicOnlyAfterAMiss(t *testing.T) {
+	t.Parallel()
 	_, n := grown(t, 200)
 	n.lead()
 	n.readAll(200)
@@ -123,6 +126,7 @@ func TestAMachineMayPanicOnlyAfterAMiss(t *testing.T) {
 }
 
 func TestAHungShardCostsLittle(t *testing.T) {
+	t.Parallel()
 	w, n := grown(t, 200)
 	w.hung[0] = true
 	began := w.loop.Now()
@@ -134,6 +138,7 @@ func TestAHungShardCostsLittle(t *testing.T) {
 }
 
 func TestDamageIsRepairedFromAPeer(t *testing.T) {
+	t.Parallel()
 	w, n := grown(t, 200)
 	n.damageAll()
 	w.nodes[1].damageAll()
@@ -148,6 +153,7 @@ func TestDamageIsRepairedFromAPeer(t *testing.T) {
 }
 
 func TestATableThatNobodyHasIsLost(t *testing.T) {
+	t.Parallel()
 	w, n := grown(t, 200)
 	for _, each := range w.nodes {
 		each.damageAll()
@@ -165,6 +171,7 @@ func TestATableThatNobodyHasIsLost(t *testing.T) {
 }
 
 func TestACopyPassesOverADamagedPeer(t *testing.T) {
+	t.Parallel()
 	w, n := grown(t, 200)
 	n.lead()
 	n.grow("t", 200)
@@ -182,6 +189,7 @@ func TestACopyPassesOverADamagedPeer(t *testing.T) {
 }
 
 func TestACopySurvivesItsWorkers(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 3, small)
 	n, follower := w.nodes[0], w.nodes[1]
 	n.lead()
@@ -199,6 +207,7 @@ func TestACopySurvivesItsWorkers(t *testing.T) {
 }
 
 func TestADeletedTableIsNotCopiedUnderTheSameClaim(t *testing.T) {
+	t.Parallel()
 	w, n := grown(t, 200)
 	old, follower := w.nodes[2], w.nodes[1]
 	n.lead()
@@ -216,6 +225,7 @@ func TestADeletedTableIsNotCopiedUnderTheSameClaim(t *testing.T) {
 }
 
 func TestARootThatIsNotYetStoredIsNotCollected(t *testing.T) {
+	t.Parallel()
 	w, n := grown(t, 200)
 	follower, before := w.nodes[1], w.nodes[1].items()
 	n.lead()
@@ -234,6 +244,7 @@ func TestARootThatIsNotYetStoredIsNotCollected(t *testing.T) {
 }
 
 func TestDiskLevelsOff(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 1, func(w *world) { w.scale, w.retention = 16, 20*time.Second })
 	n := w.nodes[0]
 	n.lead()
@@ -261,6 +272,7 @@ func TestDiskLevelsOff(t *testing.T) {
 }
 
 func TestAnIdleGroupTrimsItsHistoryAndThenRests(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 1, func(w *world) { w.retention = time.Minute })
 	n := w.nodes[0]
 	n.lead()
@@ -292,6 +304,7 @@ func (deadline) Query(tx state.Tx, _ []byte) []byte {
 }
 
 func TestAQuerySaysUntilWhenItHolds(t *testing.T) {
+	t.Parallel()
 	n := newWorld(t, 1, 1, func(w *world) { w.machine = deadline{} }).nodes[0]
 	n.lead()
 	for _, step := range []struct{ stamp, until int64 }{{epoch, epoch + 500}, {epoch + 500, epoch + 900}, {epoch, epoch + 900}, {epoch + 901, 0}} {
@@ -303,6 +316,7 @@ func TestAQuerySaysUntilWhenItHolds(t *testing.T) {
 }
 
 func TestTheLargestValuesFitTheStore(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 3, func(*world) {})
 	n := w.nodes[0]
 	n.lead()

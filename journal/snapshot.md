@@ -1,0 +1,98 @@
+# Snapshots that nobody loads
+
+## The problem
+
+A route stores 200 MB on each node, 17 workers are replaced every second, and 3,000 can go at once.
+A worker moves 75 MB/s. A route must answer again within 2 s, in a worker of 128 MB, and a node
+may write at most 10 bytes for each byte logged.
+
+All figures are from a 32-core AMD EPYC VM with 128 GB that was busy with other work (load average
+30 to 110). Bytes, calls and simulated times do not depend on that. Real times and cores do.
+
+## Load everything, or read on demand
+
+A new leader, up to its first write on a random old sailing. The tables are the real ledger's; time
+is simulated, with the default store delay and bandwidth, 300 draws each:
+`go test ./internal/fill -run - -bench FirstAnswer -benchtime 300x`.
+
+| route | way | read, p50 / p99 | wait, p50 / p99 |
+|---|---|---|---|
+| 2 MB | load everything | 2.1 MB | 55 / 150 ms |
+| 2 MB | on demand | 0.6 / 1.1 MB | 42 / 83 ms |
+| 200 MB | load everything | 210 MB | 4,286 / 4,744 ms |
+| 200 MB | **on demand** | 1.0 / 1.5 MB | 45 / 83 ms |
+
+"Load everything" here only reads the partition, a page after another, and decodes nothing. With
+pages read side by side the cap alone would still take 2.8 s, and the data would not fit the worker.
+
+On real processes (`mayfly chaos --routes 10 --rate 1000 --fill 200MB --filled-routes 4 --faults
+storm,kill-all-workers,kill-leaders --watch 15s`, one run) a leader read at most 1.44 MB before its first
+answer, and every route wrote again 499 ms after the storm and 634 ms after all workers were killed.
+The write p99 over the 15 s from the storm was 105 ms, against a goal of 100 over 30 s.
+With 90% of calls on old sailings (`mayfly bench --routes 1 --rate 300 --fill 200MB --filled-routes 1
+--old 0.9`) the leader reached 87 MB, and the write p99 was 27 ms.
+
+## The shape
+
+One ordered key space in a size-tiered tree, eight runs to a merge, in immutable tables of 1 MB.
+
+- **Tiered, not levelled.** A row is written once a level. Growing a route to 200 MB writes 5.2 bytes of
+  tables and manifests for each byte of commands, history included, in 7 store calls for 1,000 commands
+  (`-bench Invent`). The log takes most of what is left of the 10, so levelled merges were not tried.
+- **A 16-bit binary fuse filter, not a Bloom filter.** The price of tiers is some twenty runs, and a new
+  request ID is tested against each. At 0.1% a filter, up to 2% of writes would wait for a read, which
+  decides a p99. This one errs once in 65,536.
+- **A merge is a series of one-table steps**, each recorded in the manifest, so a killed worker loses
+  one table's work. A step is prepared beside the checkpoint being written and rides on the next. The
+  first plan ran one job at a time, flushes first; but on a hot route a flush is always due, so merges
+  would have starved.
+- **A call holds what was fetched for it**, outside the cache, so it finishes even with a cache of size 0.
+- **Garbage is found by stamps, not by comparing manifests.** Each root stamps its tables with a rising
+  number, and what is stamped below the stored root is garbage. Orphans have no stamp at all.
+
+A write costs a warm leader 23 µs in all: dry run, real run, checkpoints and merges, and making up the
+command (`-bench Command -benchtime 1000000x`, a million writes on top of 200 MB).
+
+## Every node for itself, or followers that copy
+
+Commit 1c944c6 has followers apply and checkpoint for themselves; the next commit removes it. Three runs
+each, alternately, of `mayfly bench --routes 10 --rate 1000 --fill 200MB --filled-routes 2 --duration 30s
+--random-kills 0`, and one each of `mayfly chaos` at that size with `--faults kill-leaders,storm
+--duration 40s --watch 5s`:
+
+| | followers copy | every node for itself |
+|---|---|---|
+| memory of all 55 workers | 435, 441, 443 MB | 669, 663, 671 MB |
+| their cores | 2.15, 2.27, 2.57 | 2.74, 2.80, 2.25 |
+| store writes for each write | 3.66, 3.79, 3.86 | 3.84, 3.89, 3.59 |
+| bytes read for each write | 2,636, 2,662, 2,601 | 2,846, 2,645, 2,900 |
+| write p99 | 47, 44, 33 ms | 41, 30, 71 ms |
+| leader killed, median to write again | 90, 110, 163, 131, 142 ms | 71, 127, 128, 137 ms |
+| storm, until every route writes | 366, 457, 442, 345 ms | 412, 307, 376, 476 ms |
+| storm, write p99 over 5 s | 262, 174, 291, 43 ms | 51, 66, 89, 161 ms |
+
+We expected copying to save many cores, and to lose clearly on failover. Neither showed above the
+noise: applying is a small part of a worker's cost, and a cold leader needs only a few reads. The one
+clear difference is memory, half as much again when every node keeps a cache. The last row leans the other
+way, and deserves more runs on a quiet machine.
+
+Copying stays, mostly for what the table does not show. A table has one name and one content in all five
+partitions, so a slow read is repeated at a peer after 15 ms, a damaged table is repaired from a peer, and
+a node that has fallen behind copies only what it lacks. Nodes that checkpoint for themselves share no
+table, so each of these would mean copying 200 MB.
+
+## What we got wrong, and what is left
+
+- A damaged table that its owner never read was never repaired, and could block a peer's rejoin for good.
+  Now a failed copy tells the owner to check it (commit 7fa32ee).
+- The manifest lists every table of the history, in a few bytes each, and is written whole at each
+  checkpoint. Flushes grow with it, to at most 384 KB of log. Beyond 150,000 such tables the history is
+  trimmed before its time. A route that is hot for days needs a manifest in two tiers.
+
+## Filling routes
+
+`mayfly fill` runs the real ledger and tree on simulated time, once (11 s for 200 MB: 445 sailings,
+826,363 writes), and copies the result to every partition (9 s for four routes). All filled routes
+therefore have the same past. Writing five records on a live route looked simple and is not: if the keeper's
+workers take three back first, they elect a leader whose log the other two contradict. So the filler first
+marks all five as suspect, and lets the rejoin protocol choose. Package `fill` gives the argument.
