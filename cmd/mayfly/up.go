@@ -77,7 +77,7 @@ func announce(w io.Writer, info cluster.Info) {
 	if info.Listen != "" {
 		fmt.Fprintf(w, "  bookings  %s\n", info.Listen)
 	}
-	fmt.Fprintf(w, "  admin     %s\n  data      %s\n", info.Admin, info.Data)
+	fmt.Fprintf(w, "  admin     %s (open it in a browser)\n  data      %s\n", info.Admin, info.Data)
 }
 
 // serveCommand is how `up` starts each of its servers.
