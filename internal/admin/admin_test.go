@@ -96,7 +96,7 @@ func (m *mockup) get(path string) *httptest.ResponseRecorder {
 	m.totals.forget()
 	m.summaries.forget()
 	w := httptest.NewRecorder()
-	m.handler.ServeHTTP(w, httptest.NewRequest("GET", path, nil))
+	m.handler.ServeHTTP(w, httptest.NewRequest("GET", "http://localhost"+path, nil))
 	return w
 }
 

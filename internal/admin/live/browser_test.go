@@ -35,7 +35,6 @@ func openTab(t *testing.T) tab {
 		if os.Getenv("CI") == "true" {
 			t.Fatal(err)
 		}
-		fmt.Fprintln(os.Stderr, "SKIPPED:", t.Name(), "needs chromium on the PATH")
 		t.Skip(err)
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(program), chromedp.DisableGPU,
