@@ -179,7 +179,7 @@ func open(ctx context.Context, api *admin.Server, create bool) bool {
 // followFile takes up changes to the cluster file's machines. A file with a
 // mistake is reported, and leaves all as it was.
 func (r *running) followFile(ctx context.Context) {
-	var last []byte
+	var seen, taken []byte
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
@@ -187,10 +187,11 @@ func (r *running) followFile(ctx context.Context) {
 		case <-tick:
 		}
 		text, err := os.ReadFile(r.File)
-		if err != nil || slices.Equal(text, last) {
+		steady := slices.Equal(text, seen) // half a file can be a valid one
+		if seen = text; err != nil || !steady || slices.Equal(text, taken) {
 			continue
 		}
-		last = text
+		taken = text
 		if err := r.reload(); err != nil {
 			slog.Error("ignoring a change to the cluster file", "err", err)
 		}
