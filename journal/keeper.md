@@ -51,7 +51,7 @@ to 0.2 s. `mayfly chaos` measures such faults under load.
 
 No worker was evicted when the keeper was killed or paused, the launcher was paused, or
 the mailbox servers were killed or paused. With `--lifetime 5s`, none of 778 workers met
-its hard timeout (at `0818910`).
+its hard timeout (an earlier run, just before `de76f5f`).
 
 **Scale, on a fake platform:** one keeper, 100,000 nodes, 1,000 launchers.
 `go test ./internal/keeper -run '^$' -bench Fleet -benchtime 1x -count 3`, same machine:
