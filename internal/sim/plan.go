@@ -92,11 +92,30 @@ func newPlan(d dice) plan {
 			p.temptations[m] = d.spread(0.03, 1) * allure[m]
 		}
 	}
+	if d.chance(0.25) {
+		p.forgetful(d)
+	}
 	// Mostly a minority of the first group, so that logged time can be judged.
 	for _, n := range d.Perm(p.sizes[0])[:pick(d, p.sizes[0]/2, p.sizes[0]/2, p.sizes[0]/2, p.sizes[0])] {
 		p.wrongClocks |= 1 << (n + 1)
 	}
 	return p
+}
+
+// forgetful turns a plan on the rejoin rules. They matter only if a disk goes back
+// just after a promise, while mail and store calls from before are still about.
+func (p *plan) forgetful(d dice) {
+	for i, k := range strikes {
+		if k.name == oldDisk || k.name == emptyDisk {
+			for range 1 + len(p.strikes)/2 {
+				p.strikes = append(p.strikes, &strikes[i])
+			}
+		}
+	}
+	p.mishaps[mailLate], p.mishaps[storeSlow] = d.spread(0.1, 0.6), d.spread(0.01, 0.3)
+	p.mishaps[mailLost] = pick(d, 0, d.spread(0.05, 0.4))
+	p.temptations[atVote], p.temptations[atWrite] = d.spread(0.01, 0.2), d.spread(0.002, 0.03)
+	p.calm, p.budget = time.Second, 60
 }
 
 func (p plan) String() string {

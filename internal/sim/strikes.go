@@ -20,6 +20,11 @@ type target struct {
 	member *member
 }
 
+const (
+	oldDisk   = "shard back with an old disk"
+	emptyDisk = "shard back empty"
+)
+
 var strikes []strike
 
 func init() { // the strikes lead back to this table, so it cannot be initialized in place
@@ -49,8 +54,8 @@ func init() { // the strikes lead back to this table, so it cannot be initialize
 		{"shard's disk full", func(w *world, t target) bool { t.member.shard.full = w.now + w.trouble(); return true }},
 		{"shard restarted", func(w *world, t target) bool { w.restart(t.member.shard); return true }},
 		{"every shard restarted", outage},
-		{"shard back with an old disk", rollBack},
-		{"shard back empty", wipe},
+		{oldDisk, rollBack},
+		{emptyDisk, wipe},
 		{"record damaged", damageRecord},
 		{"snapshot piece damaged", damagePiece},
 		{"snapshot piece lost", losePiece},
