@@ -9,7 +9,7 @@
 | A zombie follower believed a heartbeat's commit index, which its successor's acknowledgments had earned. Raft panicked if the zombie's log was shorter, and would have taken the wrong entries for committed if it differed. | simulator, 21 of the first 1,000 seeds | `sim.TestStory/zombie_hears_its_successor's_commit` |
 | A damaged table that its owner had no reason to read, and that no peer had yet copied, stopped every rejoin for good. A copier now tells the owner, who repairs it or rebuilds its record. | simulator, 5 seeds in 7,336 | `sim.TestStory/unread_table_is_damaged` |
 | A leader that heard three clocks of five took their median, so two fast clocks dragged logged time a week ahead. | simulator, 1 seed in 7,761 | `node.TestGroupTime` |
-| A leader whose machine had been frozen stamped entries with the time of the freeze, because its monotonic clock had stood still and old readings looked fresh. | simulator | `node.TestAFrozenMachineAsksTheTimeAgain` |
+| A leader whose machine had been frozen stamped entries with the time of the freeze, because its monotonic clock had stood still and old readings looked fresh. The first fix missed a wall clock that was set back meanwhile. | simulator; the second case in 1 seed of 72,943 | `node.TestAFrozenMachineAsksTheTimeAgain` |
 | An echo meant for another worker of the same node could make a stale clock reading pass for fresh. | simulator, 1 seed in 15,205 | `node.TestAnEchoForAnotherWorkerIsNotFresh` |
 | A shared worker whose bid for one node lost to a dead worker's late bid waited its turn to be mended, while that node's route was down for over 5 s. | simulator, 2 of the first 1,000 seeds | `keeper.TestNodeLostToADeadWorkersBidIsMendedAtOnce` |
 | Workers that started late, only to lose their bids, each restarted the keeper's back-off, and kept a route down for over 5 s. | simulator, 3 seeds in 17,280 | `keeper.TestStragglersHoldUpNoLaunch` |

@@ -13,7 +13,7 @@ const (
 	maxRoundTrip = 1500 * time.Millisecond // for a reading to count
 	readingLife  = 4 * TickEvery
 	agreement    = 1000                   // milliseconds between clocks that agree
-	maxLeap      = 100                    // milliseconds that the wall clock may gain on the monotonic one at a time
+	maxLeap      = 20                     // milliseconds that the wall clock may part from the monotonic one at a time
 	pollWait     = 300 * time.Millisecond // for more readings, when the first few disagree
 )
 
@@ -42,10 +42,11 @@ type reading struct {
 
 // look reads this machine's clocks, and returns the monotonic one. That stands
 // still while a machine is frozen, which would make old readings and old letters
-// seem fresh; the wall clock's leap gives it away.
+// seem fresh; the wall clock's leap gives it away, even one
+// backwards, since it may have been set meanwhile.
 func (c *clock) look() time.Duration {
 	was, is := c.readings[c.self], reading{c.loop.Wall(), c.loop.Now()}
-	if was.wall != 0 && is.wall-was.wall-(is.at-was.at).Milliseconds() > maxLeap {
+	if leap := is.wall - was.wall - (is.at - was.at).Milliseconds(); was.wall != 0 && max(leap, -leap) > maxLeap {
 		clear(c.readings[:])
 		c.since = is.at
 	}

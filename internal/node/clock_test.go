@@ -43,20 +43,22 @@ func TestGroupTime(t *testing.T) {
 }
 
 func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
-	const before = 1_800_000_000_000
-	l := loop.New(1)
-	l.Turn(time.Hour, before)
-	c := clock{loop: l, group: group.Catalog, self: 1}
-	hearAll := func() {
-		for n := group.Node(2); n <= 5; n++ {
-			c.hear(&mail.Peer{From: n, Wall: before, Echo: time.Hour})
+	const before, freeze = 1_800_000_000_000, 30_000
+	for _, wasAhead := range []int64{0, 10 * freeze} { // and is set right during the freeze
+		l := loop.New(1)
+		l.Turn(time.Hour, before+wasAhead)
+		c := clock{loop: l, group: group.Catalog, self: 1}
+		hearAll := func() {
+			for n := group.Node(2); n <= 5; n++ {
+				c.hear(&mail.Peer{From: n, Wall: before, Echo: time.Hour})
+			}
 		}
-	}
-	hearAll()
-	l.Turn(time.Hour, before+30_000)
-	hearAll() // letters that waited out the freeze
-	if got, ok := c.now(0); ok {
-		t.Errorf("the time is %d ms behind", before+30_000-got)
+		hearAll()
+		l.Turn(time.Hour, before+freeze)
+		hearAll() // letters that waited out the freeze
+		if got, ok := c.now(0); ok {
+			t.Errorf("the time is %d ms behind", before+freeze-got)
+		}
 	}
 }
 
