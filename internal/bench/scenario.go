@@ -166,6 +166,15 @@ func (l *Load) prepareShardFault(ctx context.Context, cfg Config) (harm func(con
 // play runs the steps, each for a whole number of seconds.
 func (l *Load) play(ctx context.Context, cfg Config, steps []step) (phases []Phase, err error) {
 	at, length := cfg.Warmup.Round(time.Second), cfg.Duration.Round(time.Second)
+	// Customers do not all arrive in one instant, at processes that have yet to
+	// touch their memory. The first half of the warm-up is a ramp.
+	for ramp := at / 2; l.Elapsed() < ramp; {
+		l.SetPace(max(0.05, float64(l.Elapsed())/float64(ramp)))
+		if err := Sleep(ctx, 20*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
+	l.SetPace(1)
 	var last reading
 	for i := 0; ; i, at = i+1, at+length {
 		if err := Sleep(ctx, at-l.Elapsed()); err != nil {

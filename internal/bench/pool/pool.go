@@ -7,6 +7,7 @@ package pool
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,9 +36,7 @@ type server struct {
 	busy     atomic.Int64
 	failedAt atomic.Int64  // Unix nanoseconds
 	dials    chan struct{} // one for each under way
-	// Idle connections are used in turn, which keeps alive those that the last
-	// burst needed, for the next.
-	idle chan *conn
+	idle     *idlers
 }
 
 // New returns a pool that has at most limit connections. Callers beyond that wait.
@@ -51,7 +50,7 @@ func New(addresses []string, security link.Security, limit int) *Pool {
 func (p *Pool) Point(addresses []string) {
 	var servers []*server
 	for _, a := range addresses {
-		servers = append(servers, &server{address: a, dials: make(chan struct{}, maxDials), idle: make(chan *conn, 2*cap(p.turns))})
+		servers = append(servers, &server{address: a, dials: make(chan struct{}, maxDials), idle: &idlers{freed: make(chan *conn)}})
 	}
 	if old := p.servers.Swap(&servers); old != nil {
 		for _, s := range *old {
@@ -89,7 +88,7 @@ func (p *Pool) Do(ctx context.Context, request func([]byte) []byte, answer func(
 		p.close(c)
 	} else {
 		c.used = now
-		s.idle <- c
+		s.idle.put(c)
 	}
 	return nil
 }
@@ -114,10 +113,10 @@ func (p *Pool) choose(now time.Time) *server {
 // meanwhile. Dialling is dear, and a burst of it would feed the delay that caused it.
 func (p *Pool) connect(ctx context.Context, s *server, now time.Time) (*conn, error) {
 	for {
-		c := s.take()
+		c := s.idle.take()
 		if c == nil {
 			select {
-			case c = <-s.idle:
+			case c = <-s.idle.freed:
 			case s.dials <- struct{}{}:
 				defer func() { <-s.dials }()
 				return p.dial(ctx, s)
@@ -144,19 +143,37 @@ func (p *Pool) dial(ctx context.Context, s *server) (*conn, error) {
 	return newConn(c), nil
 }
 
-func (s *server) take() *conn {
+// idlers is a stack of idle connections. The last one used is the next, since its
+// buffers, at both ends, are the likeliest to be in the processor's cache.
+type idlers struct {
+	freed chan *conn // to a caller that is waiting to dial
+	mu    sync.Mutex
+	stack []*conn
+}
+
+func (i *idlers) put(c *conn) {
 	select {
-	case c := <-s.idle:
-		return c
+	case i.freed <- c:
 	default:
-		return nil
+		i.mu.Lock()
+		defer i.mu.Unlock()
+		i.stack = append(i.stack, c)
 	}
+}
+
+func (i *idlers) take() (c *conn) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	if last := len(i.stack) - 1; last >= 0 {
+		c, i.stack = i.stack[last], i.stack[:last]
+	}
+	return c
 }
 
 // evict closes some idle connection, to make room for another.
 func (p *Pool) evict() {
 	for _, s := range *p.servers.Load() {
-		if c := s.take(); c != nil {
+		if c := s.idle.take(); c != nil {
 			p.close(c)
 			return
 		}
@@ -169,7 +186,7 @@ func (p *Pool) close(c *conn) {
 }
 
 func (p *Pool) drain(s *server) {
-	for c := s.take(); c != nil; c = s.take() {
+	for c := s.idle.take(); c != nil; c = s.idle.take() {
 		p.close(c)
 	}
 }
