@@ -59,7 +59,7 @@ func (t *Tree) flushDue() bool {
 	// Every checkpoint rewrites the manifest, so a large one calls for fewer.
 	due := min(max(l.flush, 3*t.weight/l.scale), 6*l.flush)
 	if t.job.Loop.Now() < t.nextFlush {
-		due = 6 * l.flush
+		due = max(due, 4*l.flush) // a busy group's larger runs are merged once less
 	}
 	retention := t.cfg.Retention.Milliseconds()
 	stale := len(a.history) > 0 && retention > 0 && t.now-a.history[0].at >= retention/4

@@ -22,7 +22,7 @@ type limits struct {
 
 func scaled(scale int) limits {
 	if scale <= 1 {
-		return limits{1, 32 << 10, 1 << 20, 8, 64 << 10, 100 * time.Millisecond, 10 * time.Second}
+		return limits{1, 32 << 10, 1 << 20, 8, 64 << 10, 15 * time.Second, 10 * time.Second}
 	}
 	block := max(32<<10/scale, 1)
 	grace := max(10*time.Second/time.Duration(scale), 500*time.Millisecond)

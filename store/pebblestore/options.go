@@ -26,7 +26,9 @@ func options(fs vfs.FS, lock *pebble.Lock) *pebble.Options {
 		L0StopWritesThreshold:       200,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 	}
-	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Neighbouring log values repeat each other, and a disk's bandwidth runs out
+	// before the cores do.
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// Pieces of tables go to blob files, so that compacting the log values that
 	// lie between them does not rewrite them.
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
