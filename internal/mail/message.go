@@ -128,7 +128,6 @@ type NodeReport struct {
 	Commit      uint64 // log position
 	Serving     bool   // it leads, has committed in its term, and its writes are not stuck
 	record.Meter
-	BytesLogged   uint64
 	BytesToVote   uint64 // read from the store before it could vote
 	BytesToAnswer uint64 // read between its latest loading of the state and its first answer
 }

@@ -187,9 +187,7 @@ func (r *reign) propose() {
 		r.resend.Reset(resendAfter)
 	}
 	r.proposed = append(r.proposed, p)
-	data := p.Encode()
-	r.report.BytesLogged += uint64(len(data))
-	r.replica.Propose(data)
+	r.replica.Propose(p.Encode())
 }
 
 func (r *reign) answer(request *mail.Request, o state.Outcome) {

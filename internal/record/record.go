@@ -38,6 +38,7 @@ type Access struct {
 type Meter struct {
 	Reads, Writes           uint64
 	BytesRead, BytesWritten uint64
+	BytesLogged             uint64 // of the entries appended, however often each is written
 }
 
 // Job returns a copy whose calls and timers can be cancelled on their own, by

@@ -86,6 +86,7 @@ func (l *Log) Append(position uint64, e Entry) {
 	l.tail += weigh(e) - weigh(l.entries[keep:]...)
 	l.entries = append(l.entries[:keep], e)
 	l.head.Last, l.head.LastTerm = position, e.Term
+	l.access.Meter.BytesLogged += uint64(len(e.Data))
 	l.changed(position)
 }
 
