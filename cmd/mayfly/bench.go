@@ -64,6 +64,7 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 	flags.IntVar(&cfg.Cores, "generator-cores", 0, "most cores for making the load (default: enough for the rate)")
 	flags.Var(&f.workload.Part, "part", "be one of several generators, which share --rate and the routes")
 	flags.Int64Var(&startAt, "start-at", 0, "start the load at this Unix time, in `seconds`")
+	flags.DurationSliceVar(&cfg.Sweeps, "sweep-at", nil, "write to every route at once at these `times` from the start, to time recovery from a fault of your own")
 	flags.DurationVar(&cfg.Check.Skew, "skew", 0, skewUsage)
 	f.register(cmd, 500, 0.002)
 	cmd.AddCommand(benchReportCommand())

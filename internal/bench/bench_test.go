@@ -65,6 +65,7 @@ func TestAgainstACluster(t *testing.T) {
 		for n := 1; n <= 2; n++ {
 			cfg := config(Steady)
 			cfg.Part, cfg.StartAt, cfg.OldShare = Part{n, 2}, start, 0
+			cfg.Sweeps = []time.Duration{0}
 			results, records = append(results, cfg.History+".json"), append(records, cfg.History)
 			parts.Go(func() error {
 				r, err := Run(t.Context(), target, cfg)
@@ -87,7 +88,8 @@ func TestAgainstACluster(t *testing.T) {
 			t.Fatal(err)
 		}
 		if p := merged.Phases[0]; merged.Err() != nil || whole.Err() != nil || merged.Check.Routes != 4 || merged.Check.Writes != whole.Writes ||
-			p.Writes.Calls < 140 || p.Writes.Calls > 260 || p.Cost.Generator.Processes != 2 || p.Cost.Cluster.Processes == 0 {
+			p.Writes.Calls < 140 || p.Writes.Calls > 260 || p.Cost.Generator.Processes != 2 || p.Cost.Cluster.Processes == 0 ||
+			merged.Sweeps[0].Routes != 4 || merged.Sweeps[0].Silent > 0 {
 			merged.Print(t.Output())
 			t.Fail()
 		}

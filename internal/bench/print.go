@@ -19,6 +19,10 @@ func (r *Result) Print(w io.Writer) {
 	for i := range r.Phases {
 		r.Phases[i].print(w)
 	}
+	for _, s := range r.Sweeps {
+		fmt.Fprintf(w, "\nsweep of %d routes at second %g: half had written after %v, 99%% after %v, the last after %v; %d never did\n",
+			s.Routes, s.At, s.Waits.Quantile(0.5), s.Waits.Quantile(0.99), s.Waits.Quantile(1), s.Silent)
+	}
 	if fmt.Fprintln(w); r.Check != nil {
 		r.Check.Print(w)
 		fmt.Fprintln(w)

@@ -29,6 +29,7 @@ type Result struct {
 	Recovery *int          `json:"recovery_s,omitempty"`
 	Check    *check.Report `json:"check"`
 	Marks    []Mark        `json:"marks,omitempty"`
+	Sweeps   []Sweep       `json:"sweeps,omitempty"`
 
 	Points  []Point         `json:"series"`  // for plots
 	Seconds []series.Period `json:"seconds"` // what all the figures are computed from
@@ -166,7 +167,7 @@ func Merge(paths ...string) (*Result, error) {
 		case sum == nil:
 			sum = r
 		case slices.Contains(seen, r.Workload.Part.Number) || r.Workload.Part.Of != sum.Workload.Part.Of ||
-			len(r.Phases) != len(sum.Phases) || max(r.Start-sum.Start, sum.Start-r.Start) > 500:
+			len(r.Phases) != len(sum.Phases) || len(r.Sweeps) != len(sum.Sweeps) || max(r.Start-sum.Start, sum.Start-r.Start) > 500:
 			return nil, fmt.Errorf("%s is not another part of the run in %s", path, paths[0])
 		default:
 			sum.add(r)
@@ -193,6 +194,9 @@ func (r *Result) add(o *Result) {
 	r.Parts += o.Parts
 	r.OldSailings += o.OldSailings
 	r.Marks = append(r.Marks, o.Marks...)
+	for i := range r.Sweeps {
+		r.Sweeps[i].add(o.Sweeps[i])
+	}
 	for i := range o.Seconds {
 		if i == len(r.Seconds) {
 			r.Seconds = append(r.Seconds, series.Period{})

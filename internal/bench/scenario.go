@@ -34,10 +34,11 @@ type Config struct {
 	Warmup   time.Duration // load that is checked but not measured
 	Duration time.Duration // of each phase
 	SaleRate float64
-	Multiple float64   // of the overload
-	StartAt  time.Time // as soon as may be, if zero
-	Cores    int       // that the generator may use while it makes load; all, if zero
-	History  string    // where to save it
+	Multiple float64         // of the overload
+	StartAt  time.Time       // as soon as may be, if zero
+	Sweeps   []time.Duration // when to write to every route at once
+	Cores    int             // that the generator may use while it makes load; all, if zero
+	History  string          // where to save it
 	Check    check.Options
 	Progress io.Writer
 }
@@ -85,13 +86,14 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	allCores := runtime.GOMAXPROCS(cfg.Cores)
 	l.Begin(cfg.StartAt)
 	l.flows.Go(func() { l.showProgress(cfg.Progress) })
+	sweeps := l.sweepAt(cfg.Sweeps)
 	phases, err := l.play(ctx, cfg, steps)
 	l.stopArriving()
 	runtime.GOMAXPROCS(allCores)
 	err = errors.Join(err, undo())
 
 	result, finishErr := l.Finish(ctx, cfg.Check, cfg.Progress)
-	result.Scenario, result.Phases = cfg.Scenario, phases
+	result.Scenario, result.Phases, result.Sweeps = cfg.Scenario, phases, sweeps
 	result.Summarize()
 	return result, cmp.Or(err, finishErr)
 }

@@ -65,7 +65,7 @@ func (t *Tally) add(o *Tally) {
 	t.Refused += o.Refused
 	t.Retried += o.Retried
 	t.Done += o.Done
-	t.Waits.add(o.Waits)
+	t.Waits.Add(o.Waits)
 }
 
 // A Period is what happened in one second, or in several.
@@ -87,7 +87,7 @@ func (p *Period) Add(o *Period) {
 	for s := range p.Streams {
 		p.Streams[s].add(&o.Streams[s])
 	}
-	if p.Lag.add(o.Lag); o.Gap.Length > p.Gap.Length {
+	if p.Lag.Add(o.Lag); o.Gap.Length > p.Gap.Length {
 		p.Gap = o.Gap
 	}
 }
@@ -133,7 +133,8 @@ func (h Histogram) ranked(rank float64) Millis {
 	return h.Quantile(rank / float64(h.make().TotalCount()))
 }
 
-func (h *Histogram) add(o Histogram) {
+// Add adds the waits of another histogram.
+func (h *Histogram) Add(o Histogram) {
 	if o.h != nil {
 		h.make().Merge(o.h)
 	}
