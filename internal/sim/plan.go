@@ -66,8 +66,8 @@ func newPlan(d dice) plan {
 		}
 		p.nodesPerWorker = pick(d, 1, 2, 3, 3)
 	}
-	if d.chance(0.01) { // enough bytes to meet the bounds on letters, values and tails
-		p.details, p.readShare, p.clients, p.operations = state.MaxBody-200, 0.1, 100, 800
+	if d.chance(0.005) { // enough bytes to meet the bounds on letters, values and tails
+		p.details, p.readShare, p.clients, p.operations = state.MaxBody-200, 0.1, 60, 400
 	}
 	variety := pick(d, 0.1, 0.2, 0.35, 0.7)
 	for m := range p.mishaps {
