@@ -12,6 +12,8 @@ It was tried against a server that answers every request after 20 ms, at 40,000 
 | the same, statistics through a channel, 16 dials at a time | not kept | 24,000 to 51,000 | 2.2 to 2.7 GB | 0.1 to 0.4 s |
 | waiting calls in a queue, and a bounded set of callers | 527fc5c | 41,000, on the 2.0 cores that it could get | 0.4 GB | 25 ms |
 
+In its best run, at a load average of 30, the third design decided all 80,000 a second on 4.2 cores, with a median wait of 134 ms where the server adds 20. In others it fell behind, while its threads waited for a core about as long as they ran. It mostly cost 40 to 60 µs a call, a quarter of that in the kernel's loopback send. These runs say nothing of a quiet machine; every report prints its lateness.
+
 The first guess, a convoy on the mutex and a burst of dialling, was not the main cause. A profile of the second design showed 27% of its time spent scanning stacks and 11% copying them: each late call was a goroutine, which made the next call later. In the third a waiting call is 16 bytes. That matters most in the overload and storm runs, where calls pile up by design.
 
 The HTTP client is our own, of about 250 lines, because the history must hold every try, and so no request may be repeated unasked. `net/http` was not measured.
