@@ -31,8 +31,8 @@ func (w want) String() string {
 func (w want) relieves() bool { return w >= mending }
 
 const (
-	handover     = 2 * time.Second      // to allow for one, however few its nodes
-	handoverNode = 5 * time.Millisecond // and for each node
+	handover     = 2 * time.Second       // to allow for one, however few its nodes
+	handoverNode = 25 * time.Millisecond // and for each node
 	// coalesce is how long a lack must last, so that one launch mends many.
 	coalesce = 250 * time.Millisecond
 )

@@ -3,6 +3,7 @@ package worker
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/mail"
@@ -56,7 +57,9 @@ func (w *Worker) relieve(ask *mail.Relieve) {
 		case p.started && !p.leaving && p.Report().Incarnation < ask.Upto[number]:
 			p.leaving = true
 			w.leaving = append(w.leaving, p)
-			w.handOver.Within(handOverEvery)
+			if !w.handOver.Active() {
+				w.handOver.Reset(handOverEvery)
+			}
 		}
 	}
 }
@@ -64,7 +67,12 @@ func (w *Worker) relieve(ask *mail.Relieve) {
 func (w *Worker) handOverNext() {
 	p := w.leaving[0]
 	if w.leaving = w.leaving[1:]; len(w.leaving) > 0 {
-		w.handOver.Reset(handOverEvery)
+		wait := handOverEvery
+		if p.Report().Role == mail.Leader {
+			spare := w.born + w.cfg.Life - w.loop.Now() - relievePatience
+			wait = min(max(spare/time.Duration(len(w.leaving)), wait), handOverLeaderEvery)
+		}
+		w.handOver.Reset(wait)
 	}
 	p.Relieve()
 }

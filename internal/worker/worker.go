@@ -31,8 +31,10 @@ const (
 	relieveEvery    = 250 * time.Millisecond
 	relievePatience = 2250 * time.Millisecond
 	// A shared worker hands over one node at a time, so that its successor's
-	// reads never queue for bandwidth.
-	handOverEvery = 5 * time.Millisecond
+	// reads never queue for bandwidth. Leaders go slower, if life allows: their
+	// heir must load and apply each one's tail while it serves those before.
+	handOverEvery       = 5 * time.Millisecond
+	handOverLeaderEvery = 25 * time.Millisecond
 )
 
 // Config is what a Worker needs.
