@@ -31,6 +31,12 @@ func NewClient(ctx context.Context, post mailbox.Post) *Client {
 	return c
 }
 
+// Dispatch is Courier.Do. done runs on the courier's loop, so it must not wait.
+// It may never run, if the client stops.
+func (c *Client) Dispatch(g group.Group, r mail.Request, done func(state.Outcome, error)) {
+	c.runner.Post(func() { c.courier.Do(g, r, done) })
+}
+
 // Do is Courier.Do, and waits. Giving up through ctx does not take r back.
 func (c *Client) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
 	type result struct {
@@ -38,9 +44,7 @@ func (c *Client) Do(ctx context.Context, g group.Group, r mail.Request) (state.O
 		err error
 	}
 	done := make(chan result, 1)
-	c.runner.Post(func() {
-		c.courier.Do(g, r, func(o state.Outcome, err error) { done <- result{o, err} })
-	})
+	c.Dispatch(g, r, func(o state.Outcome, err error) { done <- result{o, err} })
 	select {
 	case res := <-done:
 		return res.Outcome, res.err

@@ -6,7 +6,7 @@
 // bytes from any gateway, and any number of them can run or die.
 //
 // A request passes through server.go (its connection), http1.go or http2.go,
-// exchange.go (its token and body), call.go (what it asks for), gate.go (whether
+// exchange.go (its token), call.go (what it asks for), gate.go (whether
 // there is room), gateway.go or log.go (the route's outcome) and reply.go.
 package gateway
 
@@ -41,6 +41,10 @@ type Backend struct {
 	Courier catalog.Courier
 	Catalog Catalog
 	Ready   func(context.Context) error // nil if every route can be served
+
+	// Dispatch is Courier.Do by callback. It never waits, and nor does done.
+	// Without it, each such call takes a goroutine.
+	Dispatch func(g group.Group, r mail.Request, done func(state.Outcome, error))
 }
 
 // A Gateway answers the booking API. It is safe for concurrent use.
@@ -73,6 +77,11 @@ type route struct {
 // New returns a gateway that admits the bearers of security's token.
 func New(b Backend, security link.Security, limits Limits) *Gateway {
 	limits = limits.withDefaults()
+	if b.Dispatch == nil {
+		b.Dispatch = func(g group.Group, r mail.Request, done func(state.Outcome, error)) {
+			go func() { done(b.Courier.Do(context.Background(), g, r)) }()
+		}
+	}
 	g := &Gateway{
 		backend:     b,
 		security:    security,
@@ -95,19 +104,26 @@ func (g *Gateway) admits(authorization string) bool {
 
 // answer carries out a valid call. gone is closed if the client leaves.
 func (g *Gateway) answer(c *call, gone <-chan struct{}, out *reply) error {
+	switch c.endpoint {
+	case readReady:
+		return g.ready(out)
+	case readOpenAPI:
+		out.begin(http.StatusOK)
+		out.json = append(out.json[:0], openAPI...)
+		return nil
+	}
 	// Waiting on a route must not end when the client leaves: the courier goes
 	// on trying, and a client that hung up on every call would otherwise have
 	// any number of them outstanding. The courier has its own deadline, so only
 	// a call that waits for more than one thing needs a timer here.
 	ctx := context.Background()
-	known, ok := g.routes.Load(c.route)
-	if !ok || c.endpoint == readLog {
+	r := g.known(c.route)
+	if r == nil || c.endpoint == readLog {
 		var cancel func()
 		ctx, cancel = context.WithDeadline(ctx, c.start.Add(patience))
 		defer cancel()
 	}
-	r, _ := known.(*route)
-	if !ok {
+	if r == nil {
 		var err error
 		if r, err = g.lookUp(ctx, c.route); err != nil {
 			return err
@@ -117,6 +133,13 @@ func (g *Gateway) answer(c *call, gone <-chan struct{}, out *reply) error {
 		return g.readLog(ctx, gone, r, c, out)
 	}
 	return g.askLedger(ctx, r, c, out)
+}
+
+// known returns a route that has been looked up, or nil.
+func (g *Gateway) known(name string) *route {
+	known, _ := g.routes.Load(name)
+	r, _ := known.(*route)
+	return r
 }
 
 func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
@@ -139,11 +162,20 @@ func (g *Gateway) askLedger(ctx context.Context, r *route, c *call, out *reply) 
 	if !g.calls.enter(&r.calls) {
 		return errOverloaded
 	}
+	o, err := g.backend.Courier.Do(ctx, r.Group, c.ledgerRequest())
+	return g.tell(r, c, o, err, out)
+}
+
+func (c *call) ledgerRequest() mail.Request {
 	request := mail.Request{Verb: mail.Read, Command: state.Command{Scope: c.sailing, Body: c.Encode()}}
 	if c.Op.Writes() {
 		request.Verb, request.ID = mail.Write, c.key
 	}
-	o, err := g.backend.Courier.Do(ctx, r.Group, request)
+	return request
+}
+
+// tell ends a call that went through the gate, with what the courier brought.
+func (g *Gateway) tell(r *route, c *call, o state.Outcome, err error, out *reply) error {
 	g.calls.leave(&r.calls)
 	if err != nil {
 		return err

@@ -1,12 +1,22 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
+	"io"
 	"log/slog"
 	"math"
 	"net/http"
+	"time"
 
 	"github.com/valyala/fasthttp"
+)
+
+const (
+	// stalledCost is about what a request takes up, besides its bodies, while it
+	// waits on its client: a goroutine, headers and buffers.
+	stalledCost = 16 << 10
+	maxDiscard  = 16 << 20
 )
 
 func (g *Gateway) newHTTP1() *fasthttp.Server {
@@ -27,13 +37,21 @@ func (g *Gateway) newHTTP1() *fasthttp.Server {
 	}
 }
 
+// A turn is the working memory of a connection that has one exchange at a time.
+type turn struct {
+	exchange
+	in       bytes.Buffer
+	out      reply
+	transfer guest
+}
+
 func (g *Gateway) serveHTTP1(ctx *fasthttp.RequestCtx) {
 	c, h := ctx.Conn().(*conn), &ctx.Request.Header
 	g.connections.renew(&c.place)
-	if c.exchange == nil {
-		c.exchange = &exchange{transfer: guest{socket: c.place.socket}}
+	if c.turn == nil {
+		c.turn = &turn{transfer: guest{socket: c.place.socket}}
 	}
-	x := c.exchange
+	x := c.turn
 
 	// All of this is copied: a courier keeps names after fasthttp has reused its
 	// buffers, if the call runs out of patience first.
@@ -42,15 +60,57 @@ func (g *Gateway) serveHTTP1(ctx *fasthttp.RequestCtx) {
 	for _, key := range h.PeekAll("Idempotency-Key") {
 		x.keys = append(x.keys, string(key))
 	}
-	if x.body = ctx.RequestBodyStream(); x.body != nil {
-		x.size = int64(h.ContentLength())
+	// The body is read even for a refusal. fasthttp would otherwise wait for it
+	// afterwards, out of the lobby's sight.
+	var unread error
+	if x.in.Reset(); ctx.RequestBodyStream() != nil {
+		unread = g.receive(x, ctx.RequestBodyStream(), int64(h.ContentLength()))
 	}
-	g.respond(x)
+	g.respond(&x.exchange, x.in.Bytes(), unread, &x.out)
+	sendHTTP1(ctx, &x.out)
 
-	sendHTTP1(ctx, &x.reply)
-	if cap(x.json) > smallBody {
-		x.json = nil // an idle connection must not keep it
+	// An idle connection must not keep much.
+	if x.request = (request{}); x.in.Cap() > smallBody {
+		x.in = bytes.Buffer{}
 	}
+	if cap(x.out.json) > smallBody {
+		x.out.json = nil
+	}
+}
+
+// respond waits for the answer to x.request.
+func (g *Gateway) respond(x *exchange, body []byte, unread error, out *reply) {
+	x.call = call{start: time.Now()}
+	err := g.understand(x, body, unread)
+	if err == nil {
+		err = g.answer(&x.call, nil, out)
+	}
+	if g.conclude(&x.call, err, out); out.status == http.StatusTooManyRequests {
+		g.holdBack()
+	}
+}
+
+// receive reads a body into x.in. Its size is negative if unknown.
+func (g *Gateway) receive(x *turn, body io.Reader, size int64) error {
+	if size == 0 {
+		return nil
+	}
+	room := size
+	if size < 0 || size > maxBody {
+		room = maxBody
+	}
+	g.transfers.enter(&x.transfer, stalledCost+int(room))
+	defer g.transfers.leave(&x.transfer)
+	n, err := x.in.ReadFrom(io.LimitReader(body, maxBody+1))
+	switch {
+	case n > maxBody || size > maxBody:
+		// Many clients read no answer until they have sent everything.
+		io.CopyN(io.Discard, body, maxDiscard)
+		return errTooLarge
+	case err != nil || n < size:
+		return badRequest(errors.New("the body did not arrive whole and in time"))
+	}
+	return nil
 }
 
 func sendHTTP1(ctx *fasthttp.RequestCtx, r *reply) {
@@ -66,7 +126,7 @@ func sendHTTP1(ctx *fasthttp.RequestCtx, r *reply) {
 func refuseMalformed(ctx *fasthttp.RequestCtx, err error) {
 	p := &problem{status: http.StatusBadRequest, code: "bad_request", detail: "the request is not HTTP, or did not arrive whole and in time"}
 	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
-		p.detail = "the request's line and headers are over 8 KiB"
+		p = errLongHeader
 	}
 	var r reply
 	r.refuse(p)

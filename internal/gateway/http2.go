@@ -2,112 +2,112 @@ package gateway
 
 import (
 	"context"
-	"log/slog"
-	"net"
-	"net/http"
-	"runtime"
-	"strconv"
+	"strings"
 	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/gateway/h2"
+	"github.com/ferrybook/mayfly/internal/state"
 )
 
-const (
-	maxStreams = 1000    // on one connection
-	crowd      = 1 << 15 // goroutines
+const maxStreams = 1000 // on one connection
+
+func (g *Gateway) serveHTTP2(ctx context.Context, c *conn) {
+	transfer := guest{socket: c.place.socket}
+	defer c.Close()
+	h2.Server{
+		Limits:  h2.Limits{Header: maxHeader, Body: maxBody, Timeout: readTimeout},
+		Streams: maxStreams,
+		Idle:    idleTimeout,
+		Handle:  func(s *h2.Stream) { g.takeStream(c, s) },
+		Hold:    func(bytes int) { g.transfers.resize(&transfer, bytes) },
+	}.Serve(ctx, c)
+}
+
+// A streamed exchange came by HTTP/2.
+type streamed struct {
+	exchange
+	gateway *Gateway
+	stream  *h2.Stream
+	to      *route
+	decide  func(state.Outcome, error) // the method, bound once
+}
+
+var (
+	spareStreamed sync.Pool
+
+	// An answer is written and copied out in one go, so a few warm buffers serve
+	// all the exchanges that wait.
+	spareReplies = sync.Pool{New: func() any { return new(reply) }}
 )
 
-// An http2Server is the listener through which net/http is handed connections.
-// TLS is already undone, so it takes them all for cleartext.
-type http2Server struct {
-	addr   net.Addr
-	conns  chan net.Conn
-	closed chan struct{}
-	once   sync.Once
-}
-
-type connKey struct{}
-
-func (g *Gateway) newHTTP2(addr net.Addr) *http2Server {
-	var protocols http.Protocols
-	protocols.SetUnencryptedHTTP2(true)
-	server := &http.Server{
-		Handler:                      http.HandlerFunc(g.serveHTTP2),
-		DisableGeneralOptionsHandler: true,
-		Protocols:                    &protocols,
-		HTTP2:                        &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: writeTimeout},
-		ReadTimeout:                  readTimeout,
-		WriteTimeout:                 readTimeout + maxWait + writeTimeout,
-		IdleTimeout:                  idleTimeout,
-		MaxHeaderBytes:               maxHeader,
-		ErrorLog:                     slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, c)
-		},
-	}
-	s := &http2Server{addr: addr, conns: make(chan net.Conn), closed: make(chan struct{})}
-	go server.Serve(s)
-	return s
-}
-
-func (s *http2Server) take(c net.Conn) {
-	select {
-	case s.conns <- c:
-	case <-s.closed:
-		c.Close()
-	}
-}
-
-func (s *http2Server) Accept() (net.Conn, error) {
-	select {
-	case c := <-s.conns:
-		return c, nil
-	case <-s.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (s *http2Server) Addr() net.Addr { return s.addr }
-
-func (s *http2Server) Close() error {
-	s.once.Do(func() { close(s.closed) })
-	return nil
-}
-
-var exchanges = sync.Pool{New: func() any { return new(exchange) }}
-
-func (g *Gateway) serveHTTP2(w http.ResponseWriter, r *http.Request) {
-	c := r.Context().Value(connKey{}).(*conn)
+// takeStream never waits. A write or read on a known route, which is nearly every
+// request, goes on by callback; only the others get a goroutine.
+func (g *Gateway) takeStream(c *conn, s *h2.Stream) {
 	g.connections.renew(&c.place)
-	x := exchanges.Get().(*exchange)
-	x.transfer = guest{socket: c.place.socket}
-	x.request = request{
-		method: r.Method, path: r.URL.EscapedPath(), query: r.URL.RawQuery,
-		authorization: r.Header.Get("Authorization"), keys: r.Header["Idempotency-Key"],
-		body: r.Body, size: r.ContentLength, gone: r.Context().Done(),
+	x, _ := spareStreamed.Get().(*streamed)
+	if x == nil {
+		x = new(streamed)
+		x.decide = x.decided
 	}
-	g.respond(x)
-	g.sendHTTP2(w, x)
-	if cap(x.json) <= smallBody {
-		exchanges.Put(x)
-	}
-}
-
-func (g *Gateway) sendHTTP2(w http.ResponseWriter, x *exchange) {
-	h := w.Header()
-	h["Content-Type"] = []string{x.contentType()}
-	h["Content-Length"] = []string{strconv.Itoa(len(x.json))}
-	if name, value := x.header(); name != "" {
-		h.Set(name, value)
-	}
-	w.WriteHeader(x.status)
-	// net/http sends a small answer after the handler has returned, which saves
-	// a frame but hides a client that never reads. Such clients show up as a
-	// crowd of goroutines, and from then on every answer is sent from the lobby.
-	if len(x.json) <= smallBody && runtime.NumGoroutine() < crowd {
-		w.Write(x.json)
+	x.gateway, x.stream = g, s
+	if err := x.read(); err != nil {
+		x.finish(func(*reply) error { return err })
 		return
 	}
-	g.transfers.enter(&x.transfer, stalledCost+cap(x.json))
-	defer g.transfers.leave(&x.transfer)
-	w.Write(x.json)
-	http.NewResponseController(w).Flush()
+	if x.to = g.known(x.route); x.to == nil || x.Op == 0 {
+		go func() {
+			defer c.survive()
+			x.finish(func(out *reply) error { return g.answer(&x.call, s.Gone(), out) })
+		}()
+		return
+	}
+	if !g.calls.enter(&x.to.calls) {
+		x.finish(func(*reply) error { return errOverloaded })
+		return
+	}
+	g.backend.Dispatch(x.to.Group, x.ledgerRequest(), x.decide)
+}
+
+func (x *streamed) read() error {
+	s := x.stream
+	x.call, x.request = call{start: time.Now()}, request{keys: x.keys[:0]}
+	for _, f := range s.Header {
+		switch f.Name {
+		case ":method":
+			x.method = f.Value
+		case ":path":
+			x.path, x.query, _ = strings.Cut(f.Value, "?")
+		case "authorization":
+			x.authorization = f.Value
+		case "idempotency-key":
+			x.keys = append(x.keys, f.Value)
+		}
+	}
+	switch s.Err {
+	case h2.ErrHeaderTooLarge:
+		return errLongHeader
+	case h2.ErrBodyTooLarge:
+		return x.gateway.understand(&x.exchange, nil, errTooLarge)
+	}
+	return x.gateway.understand(&x.exchange, s.Body, nil)
+}
+
+func (x *streamed) decided(o state.Outcome, err error) {
+	x.finish(func(out *reply) error { return x.gateway.tell(x.to, &x.call, o, err, out) })
+}
+
+// finish sends what answer writes, or else its refusal.
+func (x *streamed) finish(answer func(*reply) error) {
+	out := spareReplies.Get().(*reply)
+	x.gateway.conclude(&x.call, answer(out), out)
+	header := append(make([]h2.Field, 0, 2), h2.Field{Name: "content-type", Value: out.contentType()})
+	if name, value := out.header(); name != "" {
+		header = append(header, h2.Field{Name: name, Value: value})
+	}
+	x.stream.Respond(out.status, header, out.json)
+	if cap(out.json) <= smallBody {
+		spareReplies.Put(out)
+	}
+	spareStreamed.Put(x)
 }

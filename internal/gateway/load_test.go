@@ -47,11 +47,22 @@ func troubledGateway(limits Limits, before func(context.Context, group.Group) er
 
 // direct makes a request without a network, so that it can run on fake time.
 func direct(g *Gateway, method, path, key, body string) *httptest.ResponseRecorder {
-	ctx := context.WithValue(context.Background(), connKey{}, new(conn))
-	req := httptest.NewRequestWithContext(ctx, method, "/v1/routes/"+path, strings.NewReader(body))
+	req := httptest.NewRequest(method, "/v1/routes/"+path, nil)
 	req.Header.Set("Idempotency-Key", key)
+	return record(g, req, body)
+}
+
+func record(g *Gateway, req *http.Request, body string) *httptest.ResponseRecorder {
+	x := exchange{request: request{method: req.Method, path: req.URL.EscapedPath(), query: req.URL.RawQuery, keys: req.Header["Idempotency-Key"]}}
+	var out reply
+	g.respond(&x, []byte(body), nil, &out)
 	w := httptest.NewRecorder()
-	g.serveHTTP2(w, req)
+	w.Header().Set("Content-Type", out.contentType())
+	if name, value := out.header(); name != "" {
+		w.Header().Set(name, value)
+	}
+	w.WriteHeader(out.status)
+	w.Write(out.json)
 	return w
 }
 

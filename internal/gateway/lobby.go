@@ -33,18 +33,43 @@ func newLobby(room int) *lobby {
 
 // enter admits g, and expels others to make room.
 func (l *lobby) enter(g *guest, size int) {
-	var expelled []io.Closer
 	l.mu.Lock()
+	expelled := l.makeRoom(size)
+	g.size = size
+	l.add(g)
+	l.mu.Unlock()
+	hangUp(expelled)
+}
+
+// resize changes g's claim, which keeps its age until it falls to nothing. To
+// make room, g itself may be expelled.
+func (l *lobby) resize(g *guest, size int) {
+	l.mu.Lock()
+	switch {
+	case size == 0:
+		l.remove(g)
+	case g.next == nil:
+		g.size = size
+		l.add(g)
+	default:
+		l.room, g.size = l.room+g.size-size, size
+	}
+	expelled := l.makeRoom(0)
+	l.mu.Unlock()
+	hangUp(expelled)
+}
+
+func (l *lobby) makeRoom(size int) (expelled []io.Closer) {
 	for l.room < size && l.ring.next != &l.ring {
 		expelled = append(expelled, l.ring.next.socket)
 		l.remove(l.ring.next)
 		l.expelled++
 	}
-	g.size = size
-	l.add(g)
-	l.mu.Unlock()
+	return expelled
+}
 
-	for _, socket := range expelled {
+func hangUp(sockets []io.Closer) {
+	for _, socket := range sockets {
 		socket.Close()
 	}
 }

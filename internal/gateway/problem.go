@@ -27,6 +27,7 @@ func (p *problem) Error() string { return p.detail }
 const retryAdvice = "; a write may or may not take effect, so retry it with the same Idempotency-Key"
 
 var (
+	errLongHeader   = &problem{status: 400, code: "bad_request", detail: "the request's line and headers are over 8 KiB"}
 	errUnauthorized = &problem{status: 401, code: "unauthorized", detail: "the bearer token is missing or wrong"}
 	errRetired      = &problem{status: 410, code: "sailing_retired", detail: "the sailing has been retired"}
 	errTooLarge     = &problem{status: 413, code: "body_too_large", detail: "the body is over 64 KiB"}

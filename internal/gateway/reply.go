@@ -29,11 +29,11 @@ func (r *reply) contentType() string {
 func (r *reply) header() (name, value string) {
 	switch r.status {
 	case http.StatusUnauthorized:
-		return "WWW-Authenticate", "Bearer"
+		return "www-authenticate", "Bearer"
 	case http.StatusMethodNotAllowed:
-		return "Allow", r.allow
+		return "allow", r.allow
 	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		return "Retry-After", "1"
+		return "retry-after", "1"
 	}
 	return "", ""
 }

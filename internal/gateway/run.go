@@ -94,7 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 		return admin.Get(ctx, cfg.Admin, "/readyz", nil)
 	}
-	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready}, cfg.Security, cfg.Limits)
+	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready, Dispatch: carrier.Dispatch}, cfg.Security, cfg.Limits)
 
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return g.watch(ctx) })

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"net/http"
@@ -82,11 +81,9 @@ func FuzzAPI(f *testing.F) {
 		}
 		g := New(backendOf(ferrytest.New("r")), link.Security{}, Limits{})
 		send := func(method string, u *url.URL, key, body string) {
-			ctx := context.WithValue(t.Context(), connKey{}, new(conn))
-			req := httptest.NewRequestWithContext(ctx, "GET", "/", strings.NewReader(body))
+			req := httptest.NewRequest("GET", "/", nil)
 			req.Method, req.URL, req.Header = method, u, http.Header{"Idempotency-Key": {key}}
-			w := httptest.NewRecorder()
-			g.serveHTTP2(w, req)
+			w := record(g, req, body)
 			if w.Code >= 500 {
 				t.Errorf("%d %s", w.Code, w.Body)
 			}

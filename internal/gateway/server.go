@@ -10,6 +10,8 @@ import (
 	"runtime/debug"
 	"sync"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/link/quiet"
 )
 
 const (
@@ -28,12 +30,11 @@ const (
 
 // Serve answers HTTP/1.1 and HTTP/2 on l until ctx is done, and closes it.
 //
-// Each version has its own server: fasthttp takes much less CPU time than
-// net/http (journal/gateway.md), but speaks no HTTP/2.
+// Each version has its own server, fasthttp or h2, since net/http takes much more
+// CPU time than either (journal/gateway.md).
 func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
-	http1, http2 := g.newHTTP1(), g.newHTTP2(l.Addr())
+	http1 := g.newHTTP1()
 	defer g.drain()
-	defer http2.Close()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
 	for {
 		accepted, err := l.Accept()
@@ -54,7 +55,7 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 			case c.greet() != nil:
 				c.Close()
 			case string(c.greeting) == http2Greeting:
-				http2.take(c)
+				g.serveHTTP2(ctx, c)
 			default:
 				http1.ServeConn(c)
 			}
@@ -78,12 +79,12 @@ type conn struct {
 	gateway  *Gateway
 	place    guest
 	closed   sync.Once
-	greeting []byte    // read already, and not yet by the HTTP server
-	exchange *exchange // of HTTP/1.1, which has one at a time
+	greeting []byte // read already, and not yet by the HTTP server
+	turn     *turn  // of HTTP/1.1
 }
 
 func (g *Gateway) admit(accepted net.Conn) *conn {
-	c := &conn{Conn: accepted, gateway: g, place: guest{socket: accepted}}
+	c := &conn{Conn: quiet.Conn(accepted), gateway: g, place: guest{socket: accepted}}
 	if secure, ok := accepted.(*tls.Conn); ok {
 		c.place.socket = secure.NetConn() // a polite goodbye could block
 	}
@@ -109,9 +110,10 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// Write counts a large answer against the lobby until its client has taken it.
+// Write counts a large HTTP/1.1 answer against the lobby until its client has
+// taken it.
 func (c *conn) Write(p []byte) (int, error) {
-	if len(p) > 4*smallBody {
+	if c.turn != nil && len(p) > 4*smallBody {
 		transfer := guest{socket: c.place.socket}
 		c.gateway.transfers.enter(&transfer, len(p))
 		defer c.gateway.transfers.leave(&transfer)

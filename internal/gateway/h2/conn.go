@@ -1,0 +1,247 @@
+// Package h2 is HTTP/2 for many small exchanges: whole requests in, whole answers
+// out, by callback.
+//
+// A connection has two goroutines however many streams it carries. One read
+// brings every request that has arrived, and one write takes every answer that
+// is ready. net/http spends a goroutine and several hand-overs on each stream,
+// to offer streaming, which nothing here needs (journal/gateway.md).
+//
+// conn.go, receive.go and send.go are what both ends share. Frames and header
+// compression are golang.org/x/net's.
+package h2
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// What the protocol starts with. This end never uses larger frames or tables.
+	firstWindow = 1<<16 - 1
+	maxFrame    = 16 << 10
+	tableSize   = 4096
+
+	// window is what the peer may send. Limits bound what is kept of it, so flow
+	// control need not, and no message that is allowed uses up a stream's.
+	window    = 1 << 30
+	maxWindow = 1<<31 - 1
+
+	// Time is counted in ticks of one timer, so a stream needs none of its own.
+	ticksPerTimeout = 8
+
+	keptBuffer = 2 << 10 // the largest that a spare stream keeps
+)
+
+// Why a message is incomplete.
+var (
+	ErrHeaderTooLarge = errors.New("h2: the headers are too large")
+	ErrBodyTooLarge   = errors.New("h2: the body is too large")
+)
+
+var errTimeout = errors.New("h2: the peer is too slow")
+
+// A Field is a header. One whose value seldom repeats should be Sensitive, which
+// keeps it from pushing the others out of the peer's table.
+type Field = hpack.HeaderField
+
+// Limits bound what a peer can make this end keep.
+type Limits struct {
+	Header  int           // bytes of one message's headers
+	Body    int           // bytes of its body
+	Timeout time.Duration // for the peer to do its part of an exchange
+}
+
+// An end is what differs between a server and a client. Its methods are called
+// with the connection locked.
+type end interface {
+	// open returns the stream for headers that belong to none, or nil to drop them.
+	open(id uint32) (*Stream, error)
+	// head takes a stream's first headers, and reports whether they are well formed.
+	head(s *Stream) bool
+	// whole takes a stream on which the peer has said everything. It may unlock.
+	whole(s *Stream)
+	// lost takes a stream that has ended early. It may unlock.
+	lost(s *Stream, err error)
+	// sent takes a stream on which this end has said everything.
+	sent(s *Stream)
+	settled(http2.Setting)
+	goneAway(last uint32)
+	// taken returns the last stream that the peer began.
+	taken() uint32
+	tick()
+}
+
+type conn struct {
+	socket net.Conn
+	limits Limits
+	end    end
+	framer *http2.Framer // its reading half is the reader's; its writing half, under mu
+	block  block         // the reader's
+	hold   func(bytes int)
+
+	mu      sync.Mutex
+	streams map[uint32]*Stream // that are open or half closed
+	spare   []*Stream
+	last    uint32 // the highest stream so far
+	err     error  // why the connection is ending
+	greeted bool   // the peer's first settings have come
+	ticks   int
+	clock   *time.Timer
+
+	received int // bytes since the peer's window was last topped up
+	held     int // bytes in streams that wait on the peer
+	reported int // to hold
+
+	sender
+}
+
+// A Stream is one exchange.
+type Stream struct {
+	Header []Field // the peer's, with the pseudo-headers first
+	Body   []byte
+	Err    error // ErrHeaderTooLarge or ErrBodyTooLarge, if either is cut short
+
+	id       uint32
+	since    int  // the tick at which it began to wait on the peer
+	headed   bool // the peer's headers have come
+	ended    bool // and all the rest
+	length   int  // of the peer's body as announced, or -1
+	received int
+	held     int
+	window   int    // how much more may be sent
+	unsent   []byte // of this end's body
+
+	server *serverConn
+	served bool // the handler has it
+	gone   chan struct{}
+	answer func(status int, body []byte, err error)
+}
+
+// Get returns the first value of a header, whose name is in lower case.
+func (s *Stream) Get(name string) string {
+	for i := range s.Header {
+		if s.Header[i].Name == name {
+			return s.Header[i].Value
+		}
+	}
+	return ""
+}
+
+func (c *conn) init(socket net.Conn, limits Limits, e end) {
+	c.socket, c.limits, c.end, c.streams = socket, limits, e, map[uint32]*Stream{}
+	c.framer = http2.NewFramer(&c.out, &reader{from: socket})
+	c.framer.SetMaxReadFrameSize(maxFrame)
+	c.framer.SetReuseFrames()
+	c.block.init(limits.Header)
+	c.sender.init(&c.mu)
+}
+
+// start greets the peer.
+func (c *conn) start(settings ...http2.Setting) {
+	c.mu.Lock()
+	defer c.unlock()
+	c.framer.WriteSettings(append(settings, http2.Setting{ID: http2.SettingInitialWindowSize, Val: window})...)
+	c.framer.WriteWindowUpdate(0, window-firstWindow)
+	c.clock = time.AfterFunc(c.limits.Timeout/ticksPerTimeout, c.tick)
+	go c.write()
+}
+
+// unlock wakes the writer if it has work, and owns up to the memory held.
+func (c *conn) unlock() {
+	if len(c.out) > 0 {
+		c.work.Signal()
+	}
+	const grain = 16 << 10
+	held := (c.held + len(c.out) + c.writing) / grain * grain
+	if c.err != nil {
+		held = 0
+	}
+	if held != c.reported && c.hold != nil {
+		c.reported = held
+		c.hold(held)
+	}
+	c.mu.Unlock()
+}
+
+func (c *conn) tick() {
+	c.mu.Lock()
+	defer c.unlock()
+	if c.ticks++; c.writing > 0 && c.late(c.writingSince) || !c.greeted && c.late(0) {
+		c.fail(errTimeout)
+	}
+	if c.err == nil {
+		c.end.tick()
+		c.clock.Reset(c.limits.Timeout / ticksPerTimeout)
+	}
+}
+
+func (c *conn) late(since int) bool { return c.ticks-since > ticksPerTimeout }
+
+// fail ends the connection: the writer sends what is queued, if the peer takes
+// it promptly, and closes the socket, which stops the reader.
+func (c *conn) fail(err error) {
+	if c.err == nil {
+		c.err = err
+		c.socket.SetWriteDeadline(time.Now().Add(c.limits.Timeout / ticksPerTimeout))
+		c.work.Signal()
+		c.room.Signal()
+	}
+}
+
+func (c *conn) add(id uint32) *Stream {
+	var s *Stream
+	if n := len(c.spare) - 1; n >= 0 {
+		s, c.spare = c.spare[n], c.spare[:n]
+	} else {
+		s = new(Stream)
+	}
+	s.id, s.since, s.window, s.length = id, c.ticks, c.streamWindow, -1
+	c.streams[id], c.last = s, id
+	return s
+}
+
+func (c *conn) has(s *Stream) bool { return c.streams[s.id] == s }
+
+// remove closes a stream. The caller may go on using what the peer sent.
+func (c *conn) remove(s *Stream) {
+	delete(c.streams, s.id)
+	c.unblock(s)
+	c.charge(s, 0)
+}
+
+// recycle keeps a closed stream for its buffers. Spares outnumber open streams
+// by only a few, so an idle connection keeps next to nothing.
+func (c *conn) recycle(s *Stream) {
+	if n := len(c.streams) + 2; len(c.spare) >= n {
+		clear(c.spare[n:])
+		c.spare = c.spare[:n]
+	} else if cap(s.Body) <= keptBuffer && cap(s.Header) <= 16 {
+		clear(s.Header)
+		*s = Stream{Header: s.Header[:0], Body: s.Body[:0]}
+		c.spare = append(c.spare, s)
+	}
+}
+
+// charge sets how much s holds until the peer acts.
+func (c *conn) charge(s *Stream, bytes int) {
+	c.held += bytes - s.held
+	s.held = bytes
+}
+
+// reset ends a stream, if it is open, and tells the peer.
+func (c *conn) reset(id uint32, code http2.ErrCode) {
+	c.framer.WriteRSTStream(id, code)
+	c.lose(id, http2.StreamError{StreamID: id, Code: code})
+}
+
+func (c *conn) lose(id uint32, err error) {
+	if s := c.streams[id]; s != nil {
+		c.remove(s)
+		c.end.lost(s, err)
+	}
+}

@@ -1,0 +1,164 @@
+package h2
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// Bodies are framed only while less than maxFramed waits to be written, so
+	// that a large one holds up the small ones behind it for one write at most.
+	maxFramed = 256 << 10
+	maxQueued = 4 * maxFramed
+)
+
+// A sender is a connection's way out. It is guarded by the connection's lock.
+type sender struct {
+	out          buffer // frames for the next write
+	writing      int    // bytes in the write that is under way
+	writingSince int
+	work, room   sync.Cond     // out has grown; it has been taken
+	closed       chan struct{} // once the socket is
+
+	encoder *hpack.Encoder
+	encoded buffer
+
+	window       int       // how much more the peer takes, on all streams together
+	streamWindow int       // and on a new one
+	blocked      []*Stream // with more of a body to send, oldest first
+}
+
+type buffer []byte
+
+func (b *buffer) Write(p []byte) (int, error) {
+	if *b == nil {
+		*b = *buffers.Get().(*buffer)
+	}
+	*b = append(*b, p...)
+	return len(p), nil
+}
+
+// buffers are shared, so that idle connections have none.
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+func (s *sender) init(mu *sync.Mutex) {
+	s.work.L, s.room.L, s.closed = mu, mu, make(chan struct{})
+	s.encoded = buffer{}
+	s.encoder = hpack.NewEncoder(&s.encoded)
+	s.window, s.streamWindow = firstWindow, firstWindow
+}
+
+// write sends what is queued until the connection ends, and closes the socket.
+func (c *conn) write() {
+	defer close(c.closed)
+	defer c.socket.Close()
+	for {
+		batch, last := c.nextBatch()
+		var err error
+		if len(batch) > 0 {
+			_, err = c.socket.Write(batch)
+			batch = batch[:0]
+			buffers.Put(&batch)
+		}
+		c.mu.Lock()
+		if c.writing = 0; err != nil {
+			c.fail(err)
+		}
+		c.resume()
+		c.unlock()
+		if last || err != nil {
+			return
+		}
+	}
+}
+
+func (c *conn) nextBatch() (batch buffer, last bool) {
+	c.mu.Lock()
+	for len(c.out) == 0 && c.err == nil {
+		c.work.Wait()
+	}
+	c.mu.Unlock()
+	runtime.Gosched() // whoever is about to queue more can share this write
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	batch, c.out = c.out, nil
+	c.writing, c.writingSince = len(batch), c.ticks
+	c.room.Signal()
+	return batch, c.err != nil
+}
+
+// field adds a header to those that sendHeaders will send.
+func (c *conn) field(name, value string) { c.encoder.WriteField(Field{Name: name, Value: value}) }
+
+func (c *conn) sendHeaders(s *Stream, endsStream bool) {
+	first := c.encoded[:min(len(c.encoded), maxFrame)]
+	rest := c.encoded[len(first):]
+	c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: s.id, BlockFragment: first, EndStream: endsStream, EndHeaders: len(rest) == 0})
+	for len(rest) > 0 {
+		n := min(len(rest), maxFrame)
+		c.framer.WriteContinuation(s.id, n == len(rest), rest[:n])
+		rest = rest[n:]
+	}
+	c.encoded = c.encoded[:0]
+}
+
+// send sends a message, and keeps none of it: what must wait is copied.
+func (c *conn) send(s *Stream, header []Field, body []byte) {
+	for _, f := range header {
+		c.encoder.WriteField(f)
+	}
+	c.sendHeaders(s, len(body) == 0)
+	if body = c.sendBody(s, body); len(body) == 0 {
+		c.end.sent(s)
+		return
+	}
+	s.unsent, s.since = bytes.Clone(body), c.ticks
+	c.blocked = append(c.blocked, s)
+	c.charge(s, streamCost+len(body))
+}
+
+// sendBody frames as much as there is room for, and returns the rest.
+func (c *conn) sendBody(s *Stream, body []byte) []byte {
+	for len(body) > 0 && len(c.out) < maxFramed {
+		n := min(len(body), maxFrame, c.window, s.window)
+		if n <= 0 {
+			break
+		}
+		c.framer.WriteData(s.id, n == len(body), body[:n])
+		body, c.window, s.window = body[n:], c.window-n, s.window-n
+	}
+	return body
+}
+
+// resume goes on with the bodies that had to wait, the short ones first.
+func (c *conn) resume() {
+	for _, most := range [...]int{maxFrame, maxWindow} {
+		if len(c.blocked) == 0 || c.err != nil {
+			return
+		}
+		c.blocked = slices.DeleteFunc(c.blocked, func(s *Stream) bool {
+			if len(s.unsent) <= most {
+				s.unsent = c.sendBody(s, s.unsent)
+			}
+			if len(s.unsent) > 0 {
+				return false
+			}
+			s.unsent = nil
+			c.end.sent(s)
+			return true
+		})
+	}
+}
+
+func (c *conn) unblock(s *Stream) {
+	if s.unsent != nil {
+		s.unsent = nil
+		c.blocked = slices.DeleteFunc(c.blocked, func(other *Stream) bool { return other == s })
+	}
+}

@@ -1,0 +1,195 @@
+package h2
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// A Server answers the requests of a connection.
+type Server struct {
+	Limits
+	Streams int           // that may be open at once
+	Idle    time.Duration // without a request, after which it hangs up
+
+	// Handle is given each request once all of it is here. It must not wait, as
+	// the connection is not read meanwhile. It must see that Respond is called.
+	Handle func(*Stream)
+
+	// Hold, if set, is told how many bytes wait on the client to send or to read,
+	// whenever that changes much. It may close the socket.
+	Hold func(bytes int)
+}
+
+type serverConn struct {
+	conn
+	server Server
+
+	// Requests count until they are answered, even if the client has taken them
+	// back. Otherwise it could start any number by resetting each at once.
+	serving   int
+	activeAt  int
+	leaving   bool
+	lastTaken uint32
+
+	second int64
+	date   string
+}
+
+var errIdle = errors.New("h2: the connection has no more use")
+
+// Serve returns when the connection has ended, and closes it. Once ctx is done
+// it takes no new requests.
+func (srv Server) Serve(ctx context.Context, socket net.Conn) {
+	preface := make([]byte, len(http2.ClientPreface))
+	socket.SetReadDeadline(time.Now().Add(srv.Timeout))
+	if _, err := io.ReadFull(socket, preface); err != nil || string(preface) != http2.ClientPreface {
+		socket.Close()
+		return
+	}
+	socket.SetReadDeadline(time.Time{})
+
+	c := &serverConn{server: srv}
+	c.init(socket, srv.Limits, c)
+	c.hold = srv.Hold
+	c.start(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(srv.Streams)})
+	defer context.AfterFunc(ctx, func() {
+		c.mu.Lock()
+		defer c.unlock()
+		c.leave()
+	})()
+	c.read()
+}
+
+// leave tells the client which of its requests will still be answered.
+func (c *serverConn) leave() {
+	if !c.leaving {
+		c.leaving = true
+		c.framer.WriteGoAway(c.lastTaken, http2.ErrCodeNo, nil)
+	}
+}
+
+func (c *serverConn) open(id uint32) (*Stream, error) {
+	if id <= c.last || id%2 == 0 {
+		return nil, errProtocol
+	}
+	if c.leaving || len(c.streams) >= c.server.Streams || c.serving >= 2*c.server.Streams {
+		c.last = id
+		c.reset(id, http2.ErrCodeRefusedStream)
+		return nil, nil
+	}
+	s := c.add(id)
+	s.server, c.lastTaken, c.activeAt = c, id, c.ticks
+	return s, nil
+}
+
+var requestPseudo = []string{":method", ":scheme", ":path", ":authority"}
+
+func (c *serverConn) head(s *Stream) bool {
+	if s.Err != nil {
+		return true // the handler refuses it
+	}
+	const required = 0b111
+	seen := 0
+	for _, f := range s.Header[:c.block.pseudo] {
+		i := slices.Index(requestPseudo, f.Name)
+		if i < 0 || seen&(1<<i) != 0 || f.Value == "" && required&(1<<i) != 0 {
+			return false
+		}
+		seen |= 1 << i
+	}
+	if seen&required != required {
+		return false
+	}
+	if !c.block.endsStream && strings.EqualFold(s.Get("expect"), "100-continue") {
+		c.field(":status", "100")
+		c.sendHeaders(s, false)
+	}
+	return true
+}
+
+func (c *serverConn) whole(s *Stream) {
+	s.served = true
+	c.serving++
+	c.unlock()
+	defer c.mu.Lock()
+	c.server.Handle(s)
+}
+
+// Respond answers a request, from any goroutine, and never waits. It keeps
+// neither header nor body, and the caller must keep no part of s but strings.
+func (s *Stream) Respond(status int, header []Field, body []byte) {
+	c := s.server
+	c.mu.Lock()
+	defer c.unlock()
+	c.serving--
+	if s.served = false; !c.has(s) || c.err != nil {
+		return
+	}
+	if now := time.Now(); now.Unix() != c.second {
+		c.second, c.date = now.Unix(), now.UTC().Format(http.TimeFormat)
+	}
+	c.field(":status", statuses[status])
+	c.field("date", c.date)
+	c.encoder.WriteField(Field{Name: "content-length", Value: strconv.Itoa(len(body)), Sensitive: true})
+	if s.Get(":method") == http.MethodHead {
+		body = nil
+	}
+	c.send(s, header, body)
+}
+
+var statuses = func() (all [600]string) {
+	for i := range all {
+		all[i] = strconv.Itoa(i)
+	}
+	return all
+}()
+
+// Gone returns a channel that is closed if the client stops waiting for s.
+func (s *Stream) Gone() <-chan struct{} {
+	c := s.server
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if s.gone == nil {
+		if s.gone = make(chan struct{}); !c.has(s) {
+			close(s.gone)
+		}
+	}
+	return s.gone
+}
+
+func (c *serverConn) lost(s *Stream, _ error) {
+	if s.gone != nil {
+		close(s.gone)
+	}
+}
+
+func (c *serverConn) sent(s *Stream) {
+	c.remove(s)
+	c.recycle(s)
+}
+
+func (c *serverConn) tick() {
+	for id, s := range c.streams {
+		if !s.served && c.late(s.since) {
+			c.reset(id, http2.ErrCodeCancel)
+		}
+	}
+	idle := time.Duration(c.ticks-c.activeAt) * c.limits.Timeout / ticksPerTimeout
+	if len(c.streams) == 0 && (c.leaving || idle > c.server.Idle) {
+		c.leave()
+		c.fail(errIdle)
+	}
+}
+
+func (c *serverConn) taken() uint32       { return c.lastTaken }
+func (*serverConn) settled(http2.Setting) {}
+func (*serverConn) goneAway(uint32)       {}
