@@ -66,7 +66,7 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 	flags.Int64Var(&startAt, "start-at", 0, "start the load at this Unix time, in `seconds`")
 	flags.DurationSliceVar(&cfg.Sweeps, "sweep-at", nil, "write to every route at once at these `times` from the start, to time recovery from a fault of your own")
 	flags.DurationVar(&cfg.Check.Skew, "skew", 0, skewUsage)
-	f.register(cmd, 500, 0.002)
+	f.register(cmd, 500, 0.002, 2)
 	cmd.AddCommand(benchReportCommand())
 	return cmd
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/internal/bench"
+	"github.com/ferrybook/mayfly/internal/bench/pool"
 	"github.com/ferrybook/mayfly/internal/chaos"
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
 )
@@ -69,6 +70,6 @@ The faults, and the sets that they are in besides "all":
 		return nil
 	})
 	flags.DurationVar(&cfg.Check.Skew, "skew", 0, skewUsage)
-	f.register(cmd, 300, 0.05)
+	f.register(cmd, 300, 0.05, pool.Either)
 	return cmd
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ferrybook/mayfly/internal/bench"
+	"github.com/ferrybook/mayfly/internal/bench/pool"
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
 	"github.com/ferrybook/mayfly/internal/fill"
 	"github.com/ferrybook/mayfly/internal/heap"
@@ -38,7 +39,7 @@ type loadFlags struct {
 	output
 }
 
-func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64) {
+func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, http pool.Version) {
 	flags, w := cmd.Flags(), &f.workload
 	flags.SortFlags = false
 	flags.Float64Var(&w.Rate, "rate", rate, "writes a second")
@@ -50,7 +51,8 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64) {
 	flags.BoolVar(&w.Revisit, "revisit", false, "count the sailings of earlier runs as old ones; no other run may be using them")
 	flags.DurationVar(&w.RetireAfter, "retire-after", 0, "retire each sailing this long after it fills (default: never)")
 	flags.Float64Var(&w.Echoes, "echoes", echoes, "`share` of writes that are sent twice, to test at-most-once")
-	flags.IntVar(&w.Connections, "connections", 14000, "most connections to the gateways")
+	flags.IntVar(&w.Connections, "connections", 14000, "most HTTP/1.1 connections to the gateways, and most calls that wait on HTTP/2")
+	flags.IntVar((*int)(&w.HTTP), "http", int(http), "HTTP `version`: 1 or 2, or 0 for both")
 	flags.StringVar(&f.history, "history", "", "save the history in this `file` (default: only if a promise is broken)")
 	f.output.register(flags)
 

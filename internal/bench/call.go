@@ -2,10 +2,12 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/bench/pool"
 	"github.com/ferrybook/mayfly/internal/bench/series"
 	"github.com/ferrybook/mayfly/internal/bench/shop"
 	"github.com/ferrybook/mayfly/internal/history"
@@ -20,7 +22,15 @@ const (
 // arrive starts a timed call.
 func (l *Load) arrive(a arrival) {
 	l.series.Sent(a.stream, a.due, l.Elapsed())
-	l.queue.add(a)
+	if l.HTTP == 1 || !l.queue.bypass(a) {
+		l.queue.add(a)
+		return
+	}
+	// Nearly every call is decided by its first try, and so needs no goroutine.
+	c := l.begin(a)
+	if !l.pool.Start(c.request(), c.answered) {
+		go c.goOn()
+	}
 }
 
 func (r *route) next(stream series.Stream, now history.Time) *shop.Order {
@@ -33,73 +43,126 @@ func (r *route) next(stream series.Stream, now history.Time) *shop.Order {
 	return r.shop.Write(now)
 }
 
-func (l *Load) serve(arrived arrival) {
-	r, stream, due := l.routes[arrived.route], arrived.stream, arrived.due
-	o := r.next(stream, l.clock.Now())
-	quiet := &r.reads
-	if o.Op.Write() {
-		if quiet = &r.writes; rand.Float64() < l.Echoes {
-			l.echoing.Go(func() { l.echo(r, o) })
-		}
+// A call is an order on its way to being decided.
+type call struct {
+	load  *Load
+	route *route
+	order *shop.Order
+	shed  bool // a 429 ends it
+
+	arrival // if it is timed
+
+	tries       int
+	history.Try        // the last
+	booking     string // the name of a new one
+}
+
+func (l *Load) newCall(r *route, o *shop.Order) *call { return &call{load: l, route: r, order: o} }
+
+func (l *Load) serve(a arrival) {
+	c := l.begin(a)
+	c.persist(l.calling)
+	c.end()
+}
+
+// begin makes up the order for an arrival.
+func (l *Load) begin(a arrival) *call {
+	r := l.routes[a.route]
+	o := r.next(a.stream, l.clock.Now())
+	c := l.newCall(r, o)
+	c.arrival, c.shed = a, l.shed.Load()
+	if o.Op.Write() && rand.Float64() < l.Echoes {
+		l.echoing.Go(func() { l.echo(r, o) })
 	}
-	quiet.ask(due)
-	a, tries := l.call(l.calling, r, o, l.shed.Load())
-	now := l.Elapsed()
-	if !a.Undecided() {
-		l.series.Decided(stream, due, now, a.OK(), tries > 1)
-	} else if a.Status == 429 && l.calling.Err() == nil {
-		l.series.Refused(stream, due)
+	c.silence().ask(a.due)
+	return c
+}
+
+func (c *call) silence() *silence {
+	if c.order.Op.Write() {
+		return &c.route.writes
 	}
-	if since, ended := quiet.leave(now, !a.Undecided()); ended {
-		l.series.Gap(r.name, since, now)
+	return &c.route.reads
+}
+
+// answered takes the first answer of a call that bypassed the queue.
+func (c *call) answered(status int, body []byte, err error) {
+	if c.record(status, body, err); c.over(c.load.calling) {
+		c.goOn() // which has nothing to wait for
+	} else {
+		go c.goOn()
 	}
 }
 
-// call tries an order until it is decided, and tells the shop.
-func (l *Load) call(ctx context.Context, r *route, o *shop.Order, shed bool) (a history.Answer, tries int) {
-	for backoff := firstBackoff; ; backoff = min(2*backoff, lastBackoff) {
-		a, booking := l.try(ctx, r, o)
-		if tries++; !a.Undecided() || shed && a.Status == 429 || ctx.Err() != nil {
-			if o.Op.Write() {
-				r.shop.Heard(o, a, booking, l.clock.Now())
-			}
-			return a, tries
-		}
-		if a.Status == 429 {
+func (c *call) goOn() {
+	c.persist(c.load.calling)
+	c.end()
+	c.load.queue.bypassed(c.arrival)
+}
+
+func (c *call) end() {
+	l, decided := c.load, !c.Answer.Undecided()
+	now := l.Elapsed()
+	if decided {
+		l.series.Decided(c.stream, c.due, now, c.Answer.OK(), c.tries > 1)
+	} else if c.Answer.Status == 429 && l.calling.Err() == nil {
+		l.series.Refused(c.stream, c.due)
+	}
+	if since, ended := c.silence().leave(now, decided); ended {
+		l.series.Gap(c.route.name, since, now)
+	}
+}
+
+func (c *call) over(ctx context.Context) bool {
+	return c.tries > 0 && (!c.Answer.Undecided() || c.shed && c.Answer.Status == 429 || ctx.Err() != nil)
+}
+
+// persist tries the order until it is decided, and tells the shop.
+func (c *call) persist(ctx context.Context) history.Answer {
+	for backoff := firstBackoff; !c.over(ctx); c.try(ctx) {
+		if c.Answer.Status == 429 {
 			Sleep(ctx, retryAfter)
 		}
-		Sleep(ctx, backoff/2+rand.N(backoff/2))
+		if c.tries > 0 {
+			Sleep(ctx, backoff/2+rand.N(backoff/2))
+			backoff = min(2*backoff, lastBackoff)
+		}
 	}
+	if c.order.Op.Write() {
+		c.route.shop.Heard(c.order, c.Answer, c.booking, c.load.clock.Now())
+	}
+	return c.Answer
+}
+
+// try makes one exchange and records it.
+func (c *call) try(ctx context.Context) {
+	c.load.pool.Do(ctx, c.request, c.record)
+}
+
+func (c *call) request() pool.Request {
+	c.Start = c.load.clock.Now()
+	return c.order.HTTP(c.route.name)
 }
 
 var parsers = sync.Pool{New: func() any { return new(history.Parser) }}
 
-// try makes one exchange and records it. It returns the name of a new booking too.
-func (l *Load) try(ctx context.Context, r *route, o *shop.Order) (_ history.Answer, booking string) {
-	t := history.Try{Request: o.Request}
-	request := func(b []byte) []byte {
-		t.Start = l.clock.Now()
-		return o.AppendHTTP(b, r.name, l.headers)
-	}
-	l.pool.Do(ctx, request, func(status int, body []byte) {
-		t.End = l.clock.Now()
+func (c *call) record(status int, body []byte, err error) {
+	c.tries++
+	c.Try = history.Try{Request: c.order.Request, Start: c.Start, End: c.load.clock.Now()}
+	if err == nil {
 		parser := parsers.Get().(*history.Parser)
 		defer parsers.Put(parser)
 		var verbatim history.Verbatim
-		if t.Answer, verbatim = parser.Answer(status, body); o.Old {
-			t.Map = string(verbatim.Map)
+		if c.Answer, verbatim = parser.Answer(status, body); c.order.Old {
+			c.Map = string(verbatim.Map)
 		}
-		if o.Op == history.Hold {
-			booking = string(verbatim.Booking)
+		if c.order.Op == history.Hold {
+			c.booking = string(verbatim.Booking)
 		}
-	})
-	if t.End == 0 {
-		t.End = l.clock.Now()
 	}
-	if t.Start != 0 { // else there was no connection, and nothing was sent
-		r.recorder.Try(&t)
+	if !errors.Is(err, pool.ErrUnsent) {
+		c.route.recorder.Try(&c.Try)
 	}
-	return t.Answer, booking
 }
 
 // echo sends a copy of a write, as an impatient customer or a slow proxy would:
@@ -110,7 +173,7 @@ func (l *Load) echo(r *route, o *shop.Order) {
 	if rand.IntN(8) == 0 && o.Op != history.Open && Sleep(l.arriving, time.Second) == nil {
 		o = r.shop.Misuse(o)
 	}
-	l.try(l.calling, r, o)
+	l.newCall(r, o).try(l.calling)
 }
 
 // A silence follows how long a route has had calls waiting and answered none.
@@ -155,7 +218,7 @@ func (l *Load) Probe(ctx context.Context, from time.Duration, only func(route st
 		}
 		probes.Go(func() {
 			wait := series.Forever
-			if a, _ := l.call(ctx, r, r.shop.Probe(), false); a.Placed() {
+			if a := l.newCall(r, r.shop.Probe()).persist(ctx); a.Placed() {
 				wait = series.In(l.Elapsed() - from)
 			}
 			mu.Lock()

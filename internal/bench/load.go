@@ -35,9 +35,10 @@ type Workload struct {
 	RetireAfter   time.Duration `json:"retire_after,omitempty"`
 	// Echoes is the share of writes that are sent again although nothing went
 	// wrong, to test at-most-once. The copies are checked but not timed.
-	Echoes      float64 `json:"echoes"`
-	Connections int     `json:"connections"`
-	Part        Part    `json:"part"`
+	Echoes      float64      `json:"echoes"`
+	Connections int          `json:"connections"`
+	HTTP        pool.Version `json:"http"`
+	Part        Part         `json:"part"`
 }
 
 // Check returns an error if a value is out of range.
@@ -47,6 +48,8 @@ func (w Workload) Check() error {
 		return errors.New("the rate must be positive, and reads per write and the Zipf exponent not negative")
 	case !(0 <= w.OldShare && w.OldShare <= 1 && 0 <= w.Echoes && w.Echoes <= 1):
 		return errors.New("a share must be between 0 and 1")
+	case w.HTTP < 0 || w.HTTP > 2:
+		return errors.New("the HTTP version must be 1 or 2, or 0 for both")
 	case w.Connections < 4:
 		return errors.New("there must be at least 4 connections")
 	}
@@ -58,7 +61,6 @@ type Load struct {
 	Workload
 	target  *Target
 	pool    *pool.Pool
-	headers string
 	clock   history.Clock
 	history *history.Writer
 	path    string // of the history
@@ -105,10 +107,7 @@ func NewLoad(ctx context.Context, t *Target, w Workload, path string) (*Load, er
 		return nil, err
 	}
 	l := &Load{Workload: w, target: t, history: h, path: path, clock: history.NewClock(),
-		pool: pool.New(t.Gateways, t.BookingSecurity, w.Connections), headers: "Host: " + t.Gateways[0] + "\r\n"}
-	if token := t.BookingSecurity.Token; token != "" {
-		l.headers += "Authorization: Bearer " + token + "\r\n"
-	}
+		pool: pool.New(t.Gateways, t.BookingSecurity, w.HTTP, w.Connections)}
 	l.calling, l.stopCalling = context.WithCancel(ctx)
 	l.arriving, l.stopArriving = context.WithCancel(l.calling)
 

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/bench/pool"
 	"github.com/ferrybook/mayfly/internal/bench/shop"
 	"github.com/ferrybook/mayfly/internal/history"
 )
@@ -38,7 +39,7 @@ func (l *Load) eachRoute(ctx context.Context, limit int, f func(context.Context,
 func (l *Load) insist(ctx context.Context, r *route, o *shop.Order) (history.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	a, _ := l.call(ctx, r, o, false)
+	a := l.newCall(r, o).persist(ctx)
 	switch {
 	case a.Status == 0:
 		return a, fmt.Errorf("no gateway answered %v", o.Request)
@@ -112,12 +113,13 @@ func (l *Load) inherit(ctx context.Context, r *route) error {
 func (l *Load) get(ctx context.Context, r *route, path string, buf []byte) (status int, body []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	request := func(b []byte) []byte {
-		return fmt.Appendf(b, "GET /v1/routes/%s%s HTTP/1.1\r\n%s\r\n", r.name, path, l.headers)
-	}
+	request := func() pool.Request { return pool.Request{Method: "GET", Path: "/v1/routes/" + r.name + path} }
 	for {
-		status = 0
-		err = l.pool.Do(ctx, request, func(s int, b []byte) { status, body = s, append(buf[:0], b...) })
+		l.pool.Do(ctx, request, func(s int, b []byte, e error) {
+			if status, body, err = s, append(buf[:0], b...), e; e != nil {
+				status = 0
+			}
+		})
 		if status == 200 || status == 410 {
 			return status, body, nil
 		}

@@ -31,6 +31,7 @@ type queue struct {
 	lines    []line
 
 	callers, busy atomic.Int64
+	bypassing     atomic.Int64
 	waiting       atomic.Int64 // arrivals that have not been served to the end
 	done          sync.WaitGroup
 }
@@ -41,6 +42,8 @@ type line struct {
 	mu      sync.Mutex
 	served  int64
 	backlog []arrival
+
+	bypassing atomic.Int64
 }
 
 func newQueue(routes, callers int, serve func(arrival)) *queue {
@@ -58,6 +61,27 @@ func (q *queue) add(a arrival) {
 		q.done.Go(q.call)
 	}
 	q.arrivals <- a
+}
+
+// bypass reports whether a may be served without a caller, within like bounds.
+// If so, bypassed must follow.
+func (q *queue) bypass(a arrival) bool {
+	line := &q.lines[a.route]
+	if q.bypassing.Load() >= q.limit || line.bypassing.Load() >= q.limit/3 {
+		return false
+	}
+	q.done.Add(1)
+	q.waiting.Add(1)
+	q.bypassing.Add(1)
+	line.bypassing.Add(1)
+	return true
+}
+
+func (q *queue) bypassed(a arrival) {
+	q.lines[a.route].bypassing.Add(-1)
+	q.bypassing.Add(-1)
+	q.waiting.Add(-1)
+	q.done.Done()
 }
 
 func (q *queue) call() {

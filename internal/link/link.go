@@ -113,9 +113,9 @@ func (s Security) Listen(addr string, protocols ...string) (net.Listener, error)
 	return tls.NewListener(l, cfg), nil
 }
 
-// Dial connects to addr, with TLS if that is on. Presenting the token is left
-// to the protocol above.
-func (s Security) Dial(ctx context.Context, addr string) (net.Conn, error) {
+// Dial connects to addr, with TLS if that is on. protocols are offered in the
+// TLS handshake. Presenting the token is left to the protocol above.
+func (s Security) Dial(ctx context.Context, addr string, protocols ...string) (net.Conn, error) {
 	cfg, err := s.ClientTLS()
 	if err != nil {
 		return nil, err
@@ -123,5 +123,6 @@ func (s Security) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if cfg == nil {
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}
+	cfg.NextProtos = protocols
 	return (&tls.Dialer{Config: cfg}).DialContext(ctx, "tcp", addr)
 }

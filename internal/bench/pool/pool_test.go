@@ -8,16 +8,28 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/link"
 )
 
 func get(t *testing.T, p *Pool, path string) (status int, body string, err error) {
-	err = p.Do(t.Context(),
-		func(b []byte) []byte { return append(b, "GET "+path+" HTTP/1.1\r\nHost: x\r\n\r\n"...) },
-		func(s int, b []byte) { status, body = s, string(b) })
+	p.Do(t.Context(),
+		func() Request { return Request{Method: "GET", Path: path} },
+		func(s int, b []byte, e error) { status, body, err = s, string(b), e })
 	return status, body, err
+}
+
+func serve(h http.Handler) *httptest.Server {
+	s := httptest.NewUnstartedServer(h)
+	s.Config.Protocols = new(http.Protocols)
+	s.Config.Protocols.SetHTTP1(true)
+	s.Config.Protocols.SetUnencryptedHTTP2(true)
+	s.Config.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: 2}
+	s.Start()
+	return s
 }
 
 func TestAnswersOfEveryShape(t *testing.T) {
@@ -27,17 +39,19 @@ func TestAnswersOfEveryShape(t *testing.T) {
 		case "/long":
 			io.WriteString(w, long)
 		case "/last":
-			w.Header().Set("Connection", "close")
+			if r.ProtoMajor == 1 { // HTTP/2 would fail the requests that cross its goodbye
+				w.Header().Set("Connection", "close")
+			}
 			fallthrough
 		default:
 			w.WriteHeader(409)
 			io.WriteString(w, "short")
 		}
 	})
-	a, b := httptest.NewServer(answer), httptest.NewServer(answer)
+	a, b := serve(answer), serve(answer)
 	defer a.Close()
 	defer b.Close()
-	p := New([]string{a.Listener.Addr().String(), b.Listener.Addr().String()}, link.Security{}, 4)
+	p := New([]string{a.Listener.Addr().String(), b.Listener.Addr().String()}, link.Security{}, Either, 4)
 	defer p.Close()
 	var callers sync.WaitGroup
 	for range 16 {
@@ -55,14 +69,39 @@ func TestAnswersOfEveryShape(t *testing.T) {
 
 func TestBrokenConnectionIsNotRetried(t *testing.T) {
 	seen := make(chan struct{}, 10)
-	s := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+	s := serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
 		seen <- struct{}{}
 		panic(http.ErrAbortHandler)
 	}))
 	defer s.Close()
-	p := New([]string{s.Listener.Addr().String()}, link.Security{}, 4)
-	if status, _, err := get(t, p, "/"); status != 0 || err == nil || len(seen) != 1 {
-		t.Errorf("status %d, %v, after %d requests", status, err, len(seen))
+	for _, version := range []Version{1, 2} {
+		p := New([]string{s.Listener.Addr().String()}, link.Security{}, version, 4)
+		defer p.Close()
+		if status, _, err := get(t, p, "/"); status != 0 || err == nil || len(seen) != int(version) {
+			t.Errorf("status %d, %v, after %d requests", status, err, len(seen))
+		}
+	}
+}
+
+func TestHungServerIsSteeredRound(t *testing.T) {
+	var stuck atomic.Int64
+	wake := make(chan struct{})
+	hung := serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { stuck.Add(1); <-wake }))
+	well := serve(http.NotFoundHandler())
+	defer hung.Close()
+	defer well.Close()
+	defer close(wake)
+	p := New([]string{hung.Listener.Addr().String(), well.Listener.Addr().String()}, link.Security{}, 2, 100)
+	defer p.Close()
+	for range 100 {
+		before, answered := stuck.Load(), new(atomic.Bool)
+		go func() { get(t, p, "/"); answered.Store(true) }()
+		for !answered.Load() && stuck.Load() == before {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	if stuck.Load() > 5 {
+		t.Errorf("%d of 100 requests went to the hung server", stuck.Load())
 	}
 }
 

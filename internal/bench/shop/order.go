@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 
+	"github.com/ferrybook/mayfly/internal/bench/pool"
 	"github.com/ferrybook/mayfly/internal/history"
 )
 
@@ -105,19 +106,18 @@ func appendDetails(b []byte, rng *rand.Rand, who, party int) []byte {
 
 func appendInt(b []byte, n int) []byte { return strconv.AppendInt(b, int64(n), 10) }
 
-// AppendHTTP appends the order as an HTTP/1.1 request. Each of the further
-// headers ends in CRLF.
-func (o *Order) AppendHTTP(b []byte, route, headers string) []byte {
-	method := "POST"
+// HTTP returns the order as it is sent to a route.
+func (o *Order) HTTP(route string) pool.Request {
+	r := pool.Request{Method: "POST", Body: o.body}
 	switch o.Op {
 	case history.Open:
-		method = "PUT"
+		r.Method = "PUT"
 	case history.Retire:
-		method = "DELETE"
+		r.Method = "DELETE"
 	case history.ReadSailing, history.ReadBooking:
-		method = "GET"
+		r.Method = "GET"
 	}
-	b = append(append(append(b, method...), " /v1/routes/"...), route...)
+	b := append(append(make([]byte, 0, 192), "/v1/routes/"...), route...)
 	b = append(append(b, "/sailings/"...), o.Sailing...)
 	switch o.Op {
 	case history.Hold:
@@ -127,13 +127,11 @@ func (o *Order) AppendHTTP(b []byte, route, headers string) []byte {
 	case history.Sell, history.Release, history.Refund:
 		b = append(append(append(append(b, "/bookings/"...), o.booking...), '/'), o.Op.String()...)
 	}
-	b = append(append(b, " HTTP/1.1\r\n"...), headers...)
+	path := len(b)
 	if o.Op.Write() {
-		b = append(append(b, "Idempotency-Key: "...), o.key[:]...)
-		b = append(appendInt(append(b, "\r\nContent-Length: "...), len(o.body)), "\r\n"...)
+		b = append(b, o.key[:]...)
 	}
-	if len(o.body) > 0 {
-		b = append(b, "Content-Type: application/json\r\n"...)
-	}
-	return append(append(b, "\r\n"...), o.body...)
+	both := string(b)
+	r.Path, r.Key = both[:path], both[path:]
+	return r
 }
