@@ -51,6 +51,7 @@ type destination struct {
 	term   uint64
 	// When the nodes were last nudged, and when one last answered a call.
 	nudged, answered time.Duration
+	echoed           uint64 // the highest serial that a node has replied to
 	// The calls that wait on the group, oldest first.
 	first, last *call
 }
@@ -60,6 +61,7 @@ type call struct {
 	to         *destination
 	prev, next *call
 	asked      uint64 // the term whose leader was last asked
+	after      uint64 // the courier's latest serial at that time
 	wait       time.Duration
 	deadline   time.Duration
 	timer      *loop.Timer
@@ -111,18 +113,24 @@ func (c *Courier) destination(g group.Group) *destination {
 }
 
 func (c *Courier) ask(k *call) {
-	k.asked = k.to.term
+	k.asked, k.after = k.to.term, c.serial
 	c.out.Send(k.to.slots[k.to.leader-1], &k.Request)
 }
 
+// retry repeats a call only if something sent after it has had a reply. Otherwise
+// it may be waiting in a queue, and if every such call were repeated, the repeats
+// alone would keep that queue full. The oldest call is repeated regardless, since
+// it costs little and most groups have no other.
 func (c *Courier) retry(k *call) {
 	left := k.deadline - c.loop.Now()
 	if left <= 0 {
 		c.finish(k, state.Outcome{}, ErrTimeout)
 		return
 	}
+	if k == k.to.first || k.to.echoed > k.after {
+		c.ask(k)
+	}
 	c.nudge(k.to)
-	c.ask(k)
 	k.timer.Reset(min(k.wait, left))
 	k.wait = min(k.wait*3/2, lastRetry)
 }
@@ -134,8 +142,9 @@ func (c *Courier) nudge(d *destination) {
 		return
 	}
 	d.nudged = c.loop.Now()
+	c.serial++
 	for _, slot := range d.slots {
-		c.out.Send(slot, &mail.Request{Group: d.Number, Courier: c.name, Verb: mail.Nudge})
+		c.out.Send(slot, &mail.Request{Group: d.Number, Courier: c.name, Serial: c.serial, Verb: mail.Nudge})
 	}
 }
 
@@ -158,6 +167,7 @@ func (c *Courier) receive(r *mail.Reply) {
 	if k != nil && k.to != d {
 		return
 	}
+	d.echoed = max(d.echoed, r.Serial)
 	switch r.Verdict {
 	case mail.Answered, mail.Busy:
 		d.answered = c.loop.Now()

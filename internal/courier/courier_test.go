@@ -80,3 +80,25 @@ func TestSilenceIsRetriedUntilTheDeadline(t *testing.T) {
 		t.Fatalf("%d tries and %d nudges", tries, r.nudges)
 	}
 }
+
+func TestCallsThatMayBeQueuedAreNotRepeated(t *testing.T) {
+	const calls = 100
+	r := newRig()
+	for range calls - 1 {
+		r.loop.Turn(0, 0, func() { r.Do(three, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {}) })
+	}
+	pass := func(d time.Duration) (repeats int) {
+		before, until := len(r.asked), r.loop.Now()+d
+		for at, _ := r.loop.Next(); at <= until; at, _ = r.loop.Next() {
+			r.loop.Turn(at, 0)
+		}
+		return len(r.asked) - before
+	}
+	if n := pass(2 * time.Second); n > 10 {
+		t.Fatalf("%d repeats, with no sign that the mail moves", n)
+	}
+	r.hear(mail.Reply{Serial: r.serial, Verdict: mail.Elsewhere, Leader: 1}) // to the last nudge
+	if n := pass(lastRetry); n != calls {
+		t.Fatalf("%d repeats of %d lost calls", n, calls)
+	}
+}

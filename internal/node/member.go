@@ -170,7 +170,7 @@ func (m *member) serve(r *mail.Request) {
 			m.remember(r.Courier)
 			m.watch.test()
 		}
-		m.reply(r.Courier, mail.Reply{Verdict: mail.Elsewhere})
+		m.reply(r.Courier, mail.Reply{Serial: r.Serial, Verdict: mail.Elsewhere})
 	case m.reign == nil:
 		m.remember(r.Courier)
 		m.reply(r.Courier, mail.Reply{Serial: r.Serial, Verdict: mail.Elsewhere})
