@@ -84,6 +84,7 @@ type peer struct {
 	heard       time.Duration // when; 0 if never, or if it is known to be gone
 	sent        time.Duration // its last Sent, to echo
 	deadline    time.Duration
+	gone        bool // a keeper has said so, and it has not been heard since
 }
 
 // New returns a node that only notes who asks for it until Start.
@@ -351,6 +352,7 @@ func (n *Node) Receive(m *mail.Peer) {
 	p, now := &n.peers[m.From], n.cfg.Loop.Now()
 	reborn := m.Incarnation > p.incarnation
 	p.incarnation, p.heard, p.sent, p.deadline = m.Incarnation, now, m.Sent, now+m.Life
+	p.gone = false
 	n.clock.hear(m)
 	switch {
 	case m.Signal == mail.SignalRaise:
@@ -370,7 +372,7 @@ func (n *Node) Gone(other group.Node) {
 	if !n.cfg.Group.Has(other) || other == n.cfg.Self {
 		return
 	}
-	n.peers[other].heard = 0
+	n.peers[other].heard, n.peers[other].gone = 0, true
 	if n.member != nil {
 		n.member.watch.gone(other)
 	}

@@ -68,7 +68,7 @@ func (w *watch) turn() (wait time.Duration) {
 		n = next(n)
 	}
 	for ; n != m.cfg.Self; n = next(n) {
-		if m.peers[n].heard != 0 || w.former != n {
+		if p := m.peers[n]; p.heard != 0 || w.former != n && !p.gone {
 			wait += stagger
 		}
 	}
@@ -105,7 +105,7 @@ func (w *watch) heardLeader() {
 func (w *watch) gone(n group.Node) {
 	if n == w.m.replica.Leader {
 		w.doubt()
-	} else if n == w.backed && w.leaderless() {
+	} else if w.leaderless() && (n == w.backed || !w.backing()) {
 		w.until = 0
 		w.campaign.Within(w.turn())
 	}
