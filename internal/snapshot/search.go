@@ -40,7 +40,7 @@ type search struct {
 	access   *record.Access
 	span     span
 	sources  []group.Node  // in the order to try them
-	patience time.Duration // before the next source is tried as well
+	patience time.Duration // before the next source is tried as well; see next
 	// refused, if set, is told of each source that fails, even after found.
 	refused func(group.Node, error)
 	// Exactly one of these is called. The pieces have passed their checksums.
@@ -62,11 +62,14 @@ func (s *search) start() {
 	s.next()
 }
 
+// next tries one more source. Patience doubles: if two are slow, the reason is
+// probably the worker's own bandwidth or cores, and more reads make that worse.
 func (s *search) next() {
 	n := s.sources[0]
 	s.timer.Stop()
 	if s.sources = s.sources[1:]; len(s.sources) > 0 {
 		s.timer.Reset(s.patience)
+		s.patience *= 2
 	}
 	s.pending++
 	s.read(n, nil)
