@@ -1,0 +1,86 @@
+# The simulator
+
+A seat sold twice ends the product, and the bugs that could do it need three or four faults within
+milliseconds of each other. Real processes meet such a schedule too seldom, and cannot repeat it.
+[internal/sim](../internal/sim) runs the real workers, nodes, snapshots, ledger, keepers and couriers on
+simulated time, store servers, mail and function platform. What it checks is in
+[docs/promises.md](../docs/promises.md), and what it found is in [bugs.md](bugs.md).
+
+## Figures
+
+At commit `bcaa3e3`, on 8 cores of a busy 32-core AMD EPYC VM, with `make soak SOAK="-cores 8 -seeds 60000"`:
+
+| | |
+|---|---|
+| fresh seeds | 60,000, of which none failed |
+| simulated | 179 hours; 3.7 million client operations; 320,000 elections; 699,000 rejoins begun |
+| cost | 31 ms of CPU a seed |
+| from healing until every route answered a write | under 1 s in 54,176 seeds, under 2 s in 5,519, under 3 s in 304, under 4 s in 1 |
+| rarest faults | a worker killed at the end of its lifetime, in 1,031 seeds; a damaged piece, in 4,754 |
+| rarest paths | overload refused, in 217 seeds; a zombie wins an election, in 237 |
+
+In a fifth of the seeds the clients stay silent until there is a leader, which has its own limit of 5 s;
+for those, the time above starts at that leader. The soak prints the count of every fault and path.
+
+`make guards` removes guards in 29 ways, and a check of safety catches each. It took 20 s, and 215 s of CPU.
+
+## Decisions
+
+**Each seed picks its own faults.** A seed leaves most of the 45 kinds out, and draws the rates of the
+rest over orders of magnitude. Strikes land in the middle of a turn, just before or after a send or a
+store call, and are likeliest at votes, claims, deletes and rejoins.
+
+**Check the cause, not only the symptom.** Three of five disks must hold a committed entry, so a node
+that forgets one does visible harm only after two more faults. The simulator therefore looks at the
+disks after every write. Likewise a node reads a missing table from a peer, so only a look at its
+partition shows that garbage collection took too much. Where a guard has a check aimed straight at it,
+the guard suite turns that check off and demands a consequence.
+
+**Chance is not enough for the rejoin rules.** Each of the 15 removals that is left to the seeds is
+caught by seed 103. But of five that are left to stories, 4,000 seeds caught one:
+
+| removed | 4,000 seeds | story |
+|---|---|---|
+| a rejoin waits for the raised term | seed 1,337 | caught |
+| a rejoin raises the term | missed | caught |
+| votes are confirmed | missed | caught |
+| suspects witness only in unchanged epochs | missed | caught |
+| a suspect record proves no read | missed | caught |
+
+That is with a quarter of the seeds concentrating on lost disks. So a million clean seeds say little
+about those rules: the evidence for them is the argument and the stories. A story moves no timer and
+calls no private method. It only holds back mail and store calls, and lets the real code walk into the trap.
+
+**Guards are removed in the compiler's overlay.** A switch in the code would be one more way to lose
+a booking. A text patch can go stale instead, so a plain `go test` fails when its text has gone.
+
+**Porcupine is given the order.** The first version let it search, and at least a dozen of the first 81 seeds
+ran out of their minute: when fifty reads and repeats wait out one fault together, they commute, and it
+tries their subsets. Answers carry indexes, so the one order worth trying is known, and Porcupine checks
+that order against real time and the ledger. That can reject a good history but never accept a bad one.
+
+**Lower the limit to find the tail.** No seed missed 5 s, but the count of seeds fell only about
+fifteenfold with each second, which promised several misses in a million. Running with 3.3 s showed two
+more delays in the keeper, both now fixed.
+
+## Where the checks were wrong
+
+- *Logged time is never more than 2 s behind* cannot hold with a slow clock: a leader that hears three
+  clocks cannot tell one slow from two fast. The code takes the safe side, and this half of the check now
+  applies only to runs in which no clock fell behind. *Never ahead* always applies while most clocks are right.
+- Store pages of one item, and a crowd that overloads a route, at first went on after healing. Both are
+  faults, and now end with the others. Both were seen in runs with a lowered limit.
+
+One case is known and cannot be detected: a frozen machine whose wall clock is meanwhile set back by the
+length of the freeze, to within 20 ms. Its next stamps are late by that much. A soak may meet it very
+rarely, as a *logged time* failure just after healing.
+
+## What it leaves out
+
+- Everything with a socket: HTTP, NATS, the store's wire protocol, Pebble, the launcher. `mayfly chaos`
+  and the conformance suites cover those. Only the store's fence is shared with the real shards.
+- The catalog. Keepers are handed the list of routes. The catalog is a group like any other, with another
+  state machine.
+- CPU time and bandwidth. Snapshots are made deep by dividing their thresholds, not by being large.
+- Losses beyond the contract, so also any damage to a route of one node.
+- A bug in the ledger itself, since the model runs the same one. `ferry` and `mayfly check` have models of their own.
