@@ -32,6 +32,13 @@ const (
 // maxRoutes bounds what a slip of the finger can start.
 const maxRoutes = 1_000_000
 
+// A mailbox server has one core, and a storm adds the connections of a third of its
+// workers to its usual work. With 500 workers each, elections waited for their mail.
+const (
+	workersPerMailbox = 160
+	mostMailboxes     = 16
+)
+
 // Settings are the flags of `up`, which Bind describes.
 type Settings struct {
 	Data, Listen, Admin string
@@ -77,7 +84,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
 
 	f.IntVar(&s.Roles.Shards, "shards", 8, "store shards; they can be added but never removed")
-	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 2, "mailbox servers")
+	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 0, fmt.Sprintf("mailbox servers (default: one for every %d workers, and from 2 to %d)", workersPerMailbox, mostMailboxes))
 	f.IntVar(&s.Roles.Launchers, "launchers", 1, "launchers")
 	f.IntVar(&s.Roles.Keepers, "keepers", 1, "keepers")
 	f.IntVar(&s.Roles.Gateways, "gateways", 1, "gateways; /v1/processes lists the addresses of those after the first")
@@ -142,8 +149,9 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	} else if f.Changed("machine") || f.Changed("base-port") {
 		return errors.New("--machine and --base-port go with --cluster")
 	}
-	if len(s.NATS) > 0 && !f.Changed("mailboxes") {
-		s.Roles.Mailboxes = 0
+	if len(s.NATS) == 0 && !f.Changed("mailboxes") {
+		workers := s.Routes * s.Replicas / max(s.NodesPerWorker, 1)
+		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, 2), mostMailboxes)
 	}
 	if len(s.Functions) > 0 && !f.Changed("launchers") {
 		s.Roles.Launchers = 0
