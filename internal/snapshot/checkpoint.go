@@ -61,6 +61,9 @@ func (t *Tree) flushDue() bool {
 	if t.job.Loop.Now() < t.nextFlush {
 		due = max(due, 4*l.flush) // a busy group's larger runs are merged once less
 	}
+	if len(a.blocks) == replayBlocks {
+		due = min(due, t.weight)
+	}
 	retention := t.cfg.Retention.Milliseconds()
 	stale := len(a.history) > 0 && retention > 0 && t.now-a.history[0].at >= retention/4
 	return a.logged >= due || a.logged > 0 && stale

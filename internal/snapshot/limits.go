@@ -7,6 +7,9 @@ const (
 	// maxVolumes keeps a manifest within one store call. A history that needs
 	// more volumes, some 100 GB, is trimmed before its time.
 	maxVolumes = 150_000
+	// A new leader applies the log after the snapshot again, and must fetch every
+	// block that it read. So many make a flush due, however short that log is.
+	replayBlocks = 64
 )
 
 // limits are the sizes and times that shape a snapshot. None bears on safety.

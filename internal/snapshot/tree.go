@@ -49,9 +49,10 @@ type changes struct {
 	memtable
 	retired  []string
 	history  []note
-	progress Progress // at the end of the last whole entry
-	logged   int      // bytes of log
-	midway   bool     // part of the next entry is here too
+	blocks   []pieceID // that it has read, up to replayBlocks
+	progress Progress  // at the end of the last whole entry
+	logged   int       // bytes of log
+	midway   bool      // part of the next entry is here too
 }
 
 // A fetch is a read under way, and the holds that want its pieces.

@@ -16,12 +16,13 @@ type Txn struct {
 	missed  bool
 	writes  memtable
 	retired []string
+	blocks  []pieceID // that it has read
 }
 
 // Begin starts a transaction, and abandons the last one. h may be nil.
 func (t *Tree) Begin(h *Hold) *Txn {
 	x := &t.txn
-	x.hold, x.missed, x.retired = h, false, nil
+	x.hold, x.missed, x.retired, x.blocks = h, false, nil, x.blocks[:0]
 	x.writes.reset()
 	return x
 }
@@ -32,6 +33,9 @@ func (x *Txn) Missed() bool { return x.missed }
 func (x *Txn) piece(id pieceID, count int) piece {
 	p := x.tree.piece(id, count, x.hold)
 	x.missed = x.missed || p == nil
+	if id.n > 0 {
+		x.blocks = append(x.blocks, id)
+	}
 	return p
 }
 
@@ -154,6 +158,11 @@ func (x *Txn) Commit() {
 	active := x.tree.active
 	for _, key := range x.writes.keys {
 		active.put(key, x.writes.values[key])
+	}
+	for _, id := range x.blocks {
+		if len(active.blocks) < replayBlocks && !slices.Contains(active.blocks, id) {
+			active.blocks = append(active.blocks, id)
+		}
 	}
 	active.retired = append(active.retired, x.retired...)
 	active.midway = true

@@ -355,3 +355,22 @@ func FuzzDecodePage(f *testing.F) {
 		}
 	})
 }
+
+func TestALogThatIsCostlyToReplayIsKeptShort(t *testing.T) {
+	t.Parallel()
+	const keys = 100
+	w := newWorld(t, 1, 1, func(*world) {})
+	n := w.nodes[0]
+	n.lead()
+	for i := range keys { // a block each
+		n.do("s", fmt.Sprint("put", i), fmt.Sprintf("put k%d %040000d", i, i))
+		n.settle()
+	}
+	before := n.stored
+	for i := range keys {
+		n.do("s", fmt.Sprint("need", i), fmt.Sprint("need k", i))
+	}
+	if w.sleep(time.Second); n.stored == before {
+		t.Error("a new leader would have to fetch every block")
+	}
+}
