@@ -20,8 +20,7 @@ const (
 	firstBrake = 10 * time.Millisecond
 	lastBrake  = time.Second
 
-	leastCores = 2 // so that writing out one long log holds up no booking
-	calmLooks  = 60
+	calmLooks = 60
 )
 
 // watch follows the gateway's own use of the CPU until ctx is done.
@@ -34,8 +33,7 @@ func (g *Gateway) watch(ctx context.Context) error {
 	cores := cores{now: runtime.GOMAXPROCS(0)}
 	cores.least, cores.most = cores.now, cores.now
 	if os.Getenv("GOMAXPROCS") == "" {
-		cores.least = min(leastCores, cores.most)
-		cores.now = cores.least
+		cores.least, cores.now = 1, 1
 		defer runtime.SetDefaultGOMAXPROCS()
 	}
 	for lagged := false; ctx.Err() == nil; {
@@ -93,11 +91,12 @@ func cpuTime() time.Duration {
 }
 
 // cores keeps GOMAXPROCS a little above what the gateway uses. Requests are tiny,
-// and the scheduler wakes an idle core for each one: a request costs over twice
-// the CPU time with 32 cores on offer as with 2.
+// and the scheduler wakes an idle core for each one: a request costs least on
+// one core, and far more with cores to spare (journal/gateway.md).
 type cores struct {
 	now, least, most int
-	calm             int // looks in a row at which one fewer would have done
+	used             float64 // smoothed
+	calm             int     // looks in a row at which one fewer would have done
 }
 
 // adjust takes the cores used since the last look. A gateway that is strained and
@@ -105,10 +104,11 @@ type cores struct {
 // threads would only take time from the workers that it waits for.
 func (c *cores) adjust(used float64, strained bool) (grew bool) {
 	before := c.now
-	switch share := used / float64(c.now); {
-	case share > 0.7, share > 0.25 && strained:
+	c.used += (used - c.used) / 4 // a burst, or a collection, is no reason to grow
+	switch share := min(used, c.used) / float64(c.now); {
+	case share > 0.7, share > 0.3 && strained:
 		c.now, c.calm = min(c.now+max(1, c.now/2), c.most), 0
-	case used > 0.6*float64(c.now-1):
+	case c.used > 0.6*float64(c.now-1):
 		c.calm = 0
 	default:
 		if c.calm++; c.calm == calmLooks {
