@@ -28,9 +28,15 @@ const (
 
 // The fleet is the launchers.
 type fleet struct {
-	byName map[string]*site
-	open   []*site // those that can be asked for a worker now
+	byName  map[string]*site
+	open    []*site // those that can be asked for a worker now
+	failing int
+	host    string // of the first
+	spread  bool   // over more than that one
 }
+
+// mostlyFailing reports whether the keeper may be cut off from the fleet.
+func (f *fleet) mostlyFailing() bool { return f.spread && 2*f.failing > len(f.byName) }
 
 // A site is what the keeper knows of one launcher.
 type site struct {
@@ -54,6 +60,8 @@ func (k *Keeper) AddLaunchers(launchers ...Launcher) {
 		if k.fleet.byName[l.Name] == nil {
 			s := &site{Launcher: l, index: -1}
 			k.fleet.byName[l.Name] = s
+			k.fleet.host = cmp.Or(k.fleet.host, l.Host)
+			k.fleet.spread = k.fleet.spread || l.Host != k.fleet.host
 			k.reconsider(s)
 		}
 	}
@@ -146,6 +154,7 @@ func (k *Keeper) distrust(s *site, err error) {
 	}
 	k.opt.Log.Warn("launcher does not answer", "launcher", s.Name, "err", err)
 	s.failing = true
+	k.fleet.failing++
 	k.reconsider(s)
 	k.census(s)
 	for _, w := range slices.Clone(s.workers) {
@@ -175,7 +184,11 @@ func (k *Keeper) census(s *site) {
 			k.distrust(s, err)
 			return
 		}
-		s.failing = false
+		if s.failing {
+			s.failing = false
+			k.fleet.failing--
+			k.kick()
+		}
 		k.reconsider(s)
 		if err != nil {
 			return

@@ -6,7 +6,8 @@
 // evict a healthy worker. Three habits make that rare:
 //
 //   - It concludes nothing from silence until it has asked, and while it does
-//     not hear its own letters it concludes nothing at all.
+//     not hear its own letters, or is on the small side of a partition, it
+//     concludes nothing at all.
 //   - It fixes each bid before the launch, one above the partition's counter.
 //     Launches that race, even from rival keepers, carry the same bid, and all
 //     but one lose.
@@ -73,10 +74,11 @@ type Keeper struct {
 	listed bool          // the catalog has been read
 	crews  map[group.Crew]*crew
 
-	watch  watch
-	queue  queue
-	fleet  fleet
-	totals Totals
+	watch    watch
+	bearings bearings
+	queue    queue
+	fleet    fleet
+	totals   Totals
 }
 
 // Start starts a keeper. It staffs the catalog as soon as it has a launcher.
@@ -87,6 +89,7 @@ func Start(opt Options) *Keeper {
 		crews:  map[group.Crew]*crew{},
 		fleet:  fleet{byName: map[string]*site{}},
 	}
+	k.bearings.chart(group.Catalog)
 	k.queue.timer = k.loop.NewTimer(k.dispatch)
 	k.startWatch()
 	return k
@@ -98,6 +101,9 @@ func (k *Keeper) SetGroups(groups []group.Group) {
 	k.listed = true
 	fresh := groups[min(len(k.groups)-1, len(groups)):]
 	k.groups = append(k.groups, fresh...)
+	for _, g := range fresh {
+		k.bearings.chart(g)
+	}
 	k.enrol(fresh)
 }
 

@@ -115,6 +115,11 @@ func TestKeeperInTroubleEvictsNobody(t *testing.T) {
 			w.run(30 * time.Second)
 			k.cutOff = false
 		},
+		"on the small side of a partition": func(w *world, k *fakeKeeper) {
+			k.islanded = true
+			w.run(30 * time.Second)
+			k.islanded = false
+		},
 		"started while cut off": func(w *world, k *fakeKeeper) {
 			k.dead, w.loss = true, 1
 			w.start("keeper")
@@ -298,6 +303,18 @@ func TestLostLauncher(t *testing.T) {
 		})
 		w.until("its workers replaced", 1400*ms, w.staffed)
 	}
+}
+
+func TestMostLaunchersLost(t *testing.T) {
+	w := newWorld(t, 100, 1, 5)
+	w.steady()
+	w.each(func(f *fakeWorker) {
+		if f.launcher != "launcher-0" {
+			w.down[f.launcher] = true
+			f.vanish()
+		}
+	})
+	w.until("their workers replaced", 2500*ms, w.staffed)
 }
 
 func TestAddedLauncherTakesLoad(t *testing.T) {

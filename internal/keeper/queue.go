@@ -119,7 +119,7 @@ func (k *Keeper) kick() {
 }
 
 func (k *Keeper) dispatch() {
-	if !k.alert() {
+	if !k.alert() || k.lost() {
 		return
 	}
 	q, a := &k.queue, k.agenda()
@@ -166,8 +166,7 @@ func (k *Keeper) read(s *slot, v *survey, wait time.Duration) {
 		if v.answered[i] || !m.Has(s.Node) {
 			continue
 		}
-		q := store.Query{Partition: m.Partition(s.Node), From: []byte{0}, To: []byte{0, 0}, KeysOnly: true}
-		k.opt.Shards.Read(m.Shard(s.Node), q, func(p store.Page, err error) {
+		k.opt.Shards.Read(m.Shard(s.Node), counterOf(m.Partition(s.Node)), func(p store.Page, err error) {
 			if err != nil || v.loop.Closed() || v.answered[i] {
 				return
 			}
@@ -179,6 +178,11 @@ func (k *Keeper) read(s *slot, v *survey, wait time.Duration) {
 		})
 	}
 	v.loop.After(wait, func() { k.read(s, v, 2*wait) })
+}
+
+// counterOf is the read of a partition's counter, and of no item.
+func counterOf(partition string) store.Query {
+	return store.Query{Partition: partition, From: []byte{0}, To: []byte{0, 0}, KeysOnly: true}
 }
 
 func (k *Keeper) endSurvey(v *survey) {

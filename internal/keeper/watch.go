@@ -52,6 +52,7 @@ func (k *Keeper) startWatch() {
 
 func (k *Keeper) tick() {
 	w := &k.watch
+	k.takeBearings()
 	if k.alert() {
 		maps.DeleteFunc(w.keepers, func(name string, heard time.Duration) bool {
 			return name != k.opt.Name && k.loop.Now()-max(heard, w.since) > aliveFor
@@ -59,7 +60,9 @@ func (k *Keeper) tick() {
 		k.share()
 	}
 	w.ticked = k.loop.Now()
-	k.announce()
+	if !k.stranded() {
+		k.announce()
+	}
 	k.loop.After(aliveEvery, k.tick)
 }
 
@@ -95,7 +98,7 @@ func (k *Keeper) heardAlive(name string) {
 			k.announce() // a newcomer must soon learn that it is not alone
 			k.share()
 		}
-	case !alert:
+	case !alert && !k.stranded():
 		w.alert, w.since, w.ticked = true, k.loop.Now(), k.loop.Now()
 		// The first share waits for the next tick, by when the others have answered.
 		for i := range w.beats {
@@ -134,6 +137,17 @@ func (k *Keeper) share() {
 	}
 	k.opt.Log.Info("beats shared", "keepers", names, "beats", held)
 	k.enrol(k.groups)
+}
+
+// resign drops every beat, and with them all that the keeper had concluded.
+func (k *Keeper) resign() {
+	w := &k.watch
+	w.alert, w.shared = false, nil
+	for i := range w.beats {
+		if b := &w.beats[i]; b.loop != nil {
+			k.drop(b)
+		}
+	}
 }
 
 func (k *Keeper) drop(b *beat) {

@@ -153,7 +153,7 @@ func (w *world) post(f func()) {
 func (w *world) tell(to mailbox.Address, m mail.Message) {
 	w.post(func() {
 		for _, k := range w.listeners[to.Name] {
-			if !k.cutOff {
+			if alive, _ := m.(*mail.Alive); !k.cutOff && (!k.islanded || alive != nil && alive.Keeper == k.opt.Name) {
 				k.do(func() { k.receive([]mail.Message{m}) })
 			}
 		}
@@ -170,6 +170,7 @@ type fakeKeeper struct {
 	inbox        []func()
 	paused, dead bool
 	cutOff       bool
+	islanded     bool // it reaches only itself, by mail, and the first launcher
 }
 
 func (w *world) start(name string) *fakeKeeper {
@@ -207,7 +208,7 @@ func (k *fakeKeeper) do(f func()) {
 }
 
 func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
-	if k.cutOff {
+	if k.cutOff || k.islanded && to.Name != aliveMailbox {
 		return
 	}
 	w := k.world
@@ -241,9 +242,13 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 
 func (k *fakeKeeper) Read(shard int, q store.Query, done func(store.Page, error)) {
 	w := k.world
-	if shard != w.deadShard {
+	if shard != w.deadShard && !k.islanded {
 		w.later(8*ms, func() { k.do(func() { done(store.Page{Incarnation: w.counters[q.Partition]}, nil) }) })
 	}
+}
+
+func (k *fakeKeeper) reaches(launcher string) bool {
+	return !k.world.down[launcher] && (!k.islanded || launcher == k.world.launchers[0].Name)
 }
 
 var errDown = errors.New("connection refused")
@@ -253,7 +258,7 @@ func (k *fakeKeeper) Launch(launcher string, o invocation.Orders, done func(erro
 	w.later(ms, func() {
 		var err error
 		switch {
-		case w.down[launcher]:
+		case !k.reaches(launcher):
 			err = errDown
 		case w.rationed && w.ration == 0:
 			err = launch.ErrThrottled
@@ -280,7 +285,7 @@ func (k *fakeKeeper) Census(launcher string, done func([]string, error)) {
 		switch {
 		case w.noExits:
 			err = errors.ErrUnsupported
-		case w.down[launcher]:
+		case !k.reaches(launcher):
 			err = errDown
 		default:
 			w.each(func(f *fakeWorker) {

@@ -1,0 +1,82 @@
+package keeper
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	// strandedAfter is how long a keeper may be lost before it gives up its beats.
+	strandedAfter = 2 * aliveEvery
+	// homecoming is how long it then stays away once it is found: connections
+	// come back one by one, and until they have, living workers seem silent.
+	homecoming = 3 * time.Second
+)
+
+// Bearings tell a keeper on the small side of a partition that it is there.
+//
+// It may have a mailbox server with it, and so hear itself while nearly every
+// worker seems dead. Left to judge, it would start the whole fleet on the few
+// launchers in its reach, and evict the real one when the partition heals. That
+// most launchers are out of reach is only a hint, as they may really have died.
+// If most shards are out of reach too, no worker of its own could be of use.
+type bearings struct {
+	answered []time.Duration // by shard: until when its last answer counts
+	lostAt   time.Duration   // the first of an unbroken run of ticks; zero if the last found it
+	back     time.Duration   // when it may judge again
+}
+
+// chart notes the shards that a group uses.
+func (b *bearings) chart(g group.Group) {
+	for _, shard := range g.Shards {
+		for len(b.answered) <= shard {
+			b.answered = append(b.answered, 0)
+		}
+	}
+}
+
+// lost reports whether most launchers and most shards are out of reach.
+func (k *Keeper) lost() bool {
+	if !k.fleet.mostlyFailing() {
+		return false
+	}
+	near := 0
+	for _, until := range k.bearings.answered {
+		if k.loop.Now() < until {
+			near++
+		}
+	}
+	return 2*near <= len(k.bearings.answered)
+}
+
+// stranded reports whether the keeper has left its beats to the others.
+func (k *Keeper) stranded() bool { return k.loop.Now() < k.bearings.back }
+
+// takeBearings is called at each tick. It asks nothing while most launchers answer.
+func (k *Keeper) takeBearings() {
+	b, now := &k.bearings, k.loop.Now()
+	if k.fleet.mostlyFailing() {
+		for shard := range b.answered {
+			k.opt.Shards.Read(shard, counterOf(group.Catalog.Partition(1)), func(_ store.Page, err error) {
+				if err == nil {
+					b.answered[shard] = k.loop.Now() + aliveFor
+					k.kick()
+				}
+			})
+		}
+	}
+	switch {
+	case !k.lost():
+		b.lostAt = 0
+	case b.lostAt == 0:
+		b.lostAt = now
+	case now-b.lostAt >= strandedAfter:
+		if !k.stranded() {
+			k.opt.Log.Warn("keeper stands back: most launchers and most shards are out of its reach")
+			k.resign()
+		}
+		b.back = now + homecoming
+	}
+}
