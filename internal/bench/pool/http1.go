@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"sync"
 	"time"
@@ -16,7 +17,7 @@ const (
 func (p *Pool) doHTTP1(ctx context.Context, s *server, request func() Request, answer Answer) {
 	c, err := p.connect(ctx, s, time.Now())
 	if err != nil {
-		s.failedAt.Store(time.Now().UnixNano())
+		s.down.Store(true)
 		answer(0, nil, unsent(err))
 		return
 	}
@@ -53,6 +54,7 @@ func (p *Pool) appendHTTP1(b []byte, s *server, r Request) []byte {
 // connect dials only a few connections at a time, and takes one that comes free
 // meanwhile. Dialling is dear, and a burst of it would feed the delay that caused it.
 func (p *Pool) connect(ctx context.Context, s *server, now time.Time) (*conn, error) {
+	wasDown := s.down.Load()
 	for {
 		c := s.idle.take()
 		if c == nil {
@@ -60,6 +62,9 @@ func (p *Pool) connect(ctx context.Context, s *server, now time.Time) (*conn, er
 			case c = <-s.idle.freed:
 			case s.dials <- struct{}{}:
 				defer func() { <-s.dials }()
+				if !wasDown && s.down.Load() {
+					return nil, errors.New("the server went down while the call waited for a connection")
+				}
 				return p.dial(ctx, s)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/gateway/h2"
 	"github.com/ferrybook/mayfly/internal/link/quiet"
@@ -112,7 +111,7 @@ func (p *Pool) dialHTTP2(s *server, d *dial) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.dialling, d.err = nil, err; err != nil {
-		s.failedAt.Store(time.Now().UnixNano())
+		s.down.Store(true)
 		return
 	}
 	clients := append(slices.DeleteFunc(slices.Clone(s.all()), (*h2.Client).Spent), c)

@@ -18,7 +18,7 @@ const (
 	// timeout is just beyond the longest that a gateway waits.
 	timeout     = 12 * time.Second
 	dialTimeout = 2 * time.Second
-	shunFor     = 200 * time.Millisecond
+	lookEvery   = 200 * time.Millisecond // for a server that is down
 )
 
 // A Version of HTTP is 1, 2 or Either.
@@ -55,7 +55,8 @@ type Pool struct {
 type server struct {
 	address  string
 	busy     atomic.Int64
-	failedAt atomic.Int64 // Unix nanoseconds
+	down     atomic.Bool  // a dial has failed, and no look has found it since
+	lookedAt atomic.Int64 // Unix nanoseconds
 
 	dials chan struct{} // of HTTP/1.1, one for each under way
 	idle  *idlers
@@ -131,18 +132,38 @@ func (p *Pool) Start(r Request, answer Answer) bool {
 	return started
 }
 
-// choose takes the better of two servers, and so steers round one that hangs.
+// choose takes the less busy of two servers, and so steers round one that hangs.
+// Like a load balancer, it leaves out those whose port does not answer.
 func (p *Pool) choose(now time.Time) *server {
 	servers := *p.servers.Load()
-	n := len(servers)
-	if n == 1 {
-		return servers[0]
+	up := make([]*server, 0, 64)
+	for _, s := range servers {
+		if !s.down.Load() {
+			up = append(up, s)
+		} else if last := s.lookedAt.Load(); now.UnixNano()-last > int64(lookEvery) && s.lookedAt.CompareAndSwap(last, now.UnixNano()) {
+			go p.lookFor(s)
+		}
+	}
+	n := len(up)
+	switch n {
+	case 0:
+		return servers[rand.IntN(len(servers))]
+	case 1:
+		return up[0]
 	}
 	i := rand.IntN(n)
-	a, b := servers[i], servers[(i+1+rand.IntN(n-1))%n]
-	shunned := func(s *server) bool { return now.UnixNano()-s.failedAt.Load() < int64(shunFor) }
-	if shunned(a) || !shunned(b) && b.busy.Load() < a.busy.Load() {
+	a, b := up[i], up[(i+1+rand.IntN(n-1))%n]
+	if b.busy.Load() < a.busy.Load() {
 		return b
 	}
 	return a
+}
+
+func (p *Pool) lookFor(s *server) {
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel()
+	if c, err := p.security.Dial(ctx, s.address); err == nil {
+		c.Close()
+		s.down.Store(false)
+	}
 }
