@@ -53,7 +53,11 @@ func (c Config) EnoughCores() int {
 	case Overload:
 		calls *= c.Multiple
 	}
-	return min(runtime.GOMAXPROCS(0), 2+int(calls/20_000))
+	perCore := 20_000.0
+	if c.HTTP == 2 {
+		perCore = 60_000
+	}
+	return min(runtime.GOMAXPROCS(0), 2+int(calls/perCore))
 }
 
 // A step is one phase of a scenario.

@@ -59,9 +59,8 @@ type Gateway struct {
 
 	calls    *gate // writes and reads that wait on a route
 	governor *governor
-	brake    brake
 	pages    *gate // log calls that are reading
-	waits    *gate // log calls that wait at the end, and refusals held back
+	waits    *gate // log calls that wait at the end
 
 	connections *lobby
 	transfers   *lobby // bodies on their way in or out

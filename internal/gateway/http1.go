@@ -85,9 +85,7 @@ func (g *Gateway) respond(x *exchange, body []byte, unread error, out *reply) {
 	if err == nil {
 		err = g.answer(&x.call, nil, out)
 	}
-	if g.conclude(&x.call, err, out); out.status == http.StatusTooManyRequests {
-		g.holdBack()
-	}
+	g.conclude(&x.call, err, out)
 }
 
 // receive reads a body into x.in. Its size is negative if unknown.

@@ -55,6 +55,9 @@ func (g *Gateway) takeStream(c *conn, s *h2.Stream) {
 		x.finish(func(*reply) error { return err })
 		return
 	}
+	if cap(s.Body) > smallBody {
+		s.Body = nil // a call that waits must not keep it
+	}
 	if x.to = g.known(x.route); x.to == nil || x.Op == 0 {
 		go func() {
 			defer c.survive()

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/x509"
 	"encoding/pem"
@@ -17,6 +18,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/ferrytest"
@@ -224,6 +228,64 @@ func TestSlowClientsAreExpelled(t *testing.T) {
 	}
 }
 
+// An HTTP/2 client stalls by leaving bodies unfinished, or its window shut.
+func TestSlowStreamsAreExpelled(t *testing.T) {
+	for name, path := range map[string]string{"part body": "/x", "shut window": "/openapi.json"} {
+		t.Run(name, func(t *testing.T) {
+			g := New(backendOf(ferrytest.New("r")), link.Security{}, Limits{TransferBytes: 1 << 20})
+			c := newCaller(t, g, true)
+			var block bytes.Buffer
+			for _, f := range [][2]string{{":method", "GET"}, {":scheme", "http"}, {":path", path}} {
+				hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
+			}
+			conn, err := net.Dial("tcp", strings.TrimPrefix(c.base, "http://"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			io.WriteString(conn, http2.ClientPreface)
+			frames := http2.NewFramer(conn, nil)
+			frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+			for id := uint32(1); id < maxStreams; id += 2 {
+				frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
+				frames.WriteData(id, path != "/x", make([]byte, 10_000))
+			}
+			io.Copy(io.Discard, conn)
+			if g.transfers.expulsions() == 0 {
+				t.Error("the connection ended, but was not expelled")
+			}
+			c.expect(`PUT sailings/s k {"seats":5}`, 201, "")
+		})
+	}
+}
+
+// Here a round takes 150 ms however many calls share it, once more than a few do.
+// Refusing some would make none of the others faster.
+func TestSheddingThatBuysNothingIsUndone(t *testing.T) {
+	gate := newGate(12288)
+	v, now := newGovernor(gate), time.Now()
+	answer := func(rate int, wait time.Duration) (answered int) {
+		inside := min(int64(float64(rate)*wait.Seconds()), gate.limit.Load())
+		gate.inside.Store(inside)
+		answered = int(float64(inside) / wait.Seconds() * window.Seconds())
+		for range answered {
+			now = now.Add(window / time.Duration(answered))
+			v.observe(now.Add(-wait), now)
+		}
+		return answered
+	}
+	for range 50 {
+		answer(20_000, 10*time.Millisecond)
+	}
+	total := 0
+	for range 100 {
+		total += answer(40_000, 150*time.Millisecond)
+	}
+	if total < 10*18_000 {
+		t.Errorf("%d answers a second, after 20000", total/10)
+	}
+}
+
 func TestBusyConnectionOutlastsIdleOnes(t *testing.T) {
 	addr := serve(t, New(backendOf(ferrytest.New("r")), link.Security{}, Limits{Connections: 5}))
 	ask := func(conn net.Conn) error {
@@ -286,24 +348,6 @@ func TestMetrics(t *testing.T) {
 			t.Errorf("no %s", want)
 		}
 	}
-}
-
-func TestRefusalsAreHeldBackOnlyUnderStrain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := troubledGateway(Limits{}, func(context.Context, group.Group) error { return courier.ErrBusy })
-		refusalAfter := func(looks int, strained bool) time.Duration {
-			for range looks {
-				g.brake.adjust(strained)
-			}
-			start := time.Now()
-			direct(g, "GET", "r/sailings", "", "")
-			return time.Since(start)
-		}
-		before, during, after := refusalAfter(1, false), refusalAfter(20, true), refusalAfter(int(5*time.Second/watchEvery), false)
-		if before != 0 || during < lastBrake/2 || during > 2*lastBrake || after != 0 {
-			t.Errorf("a refusal took %v, then %v, then %v", before, during, after)
-		}
-	})
 }
 
 func TestCoresFollowTheLoad(t *testing.T) {

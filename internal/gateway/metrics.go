@@ -36,8 +36,6 @@ func newMetrics(g *Gateway) *metrics {
 		func() float64 { return float64(g.calls.inside.Load()) })
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_limit", Help: "The bound on calls in flight. It falls under overload."},
 		func() float64 { return float64(g.calls.limit.Load()) })
-	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "brake_seconds", Help: "How long refusals are held back. Above zero, the gateway is short of CPU time."},
-		func() float64 { return time.Duration(g.brake.pause.Load()).Seconds() })
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "expelled_connections_total", Help: "Idle or slow connections closed to make room."},
 		func() float64 { return g.connections.expulsions() + g.transfers.expulsions() })
 	return m

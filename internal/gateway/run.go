@@ -97,7 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready, Dispatch: carrier.Dispatch}, cfg.Security, cfg.Limits)
 
 	servers, ctx := errgroup.WithContext(ctx)
-	servers.Go(func() error { return g.watch(ctx) })
+	servers.Go(func() error { return fitCores(ctx) })
 	servers.Go(func() error { return g.Serve(ctx, listener) })
 	if cfg.Internal != "" {
 		mux := http.NewServeMux()

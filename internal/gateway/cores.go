@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"context"
-	"math/rand/v2"
 	"os"
 	"runtime"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -17,33 +15,28 @@ const (
 	// looks in a row. One such look may be a burst of replies, or a collection.
 	longLag = 10 * time.Millisecond
 
-	firstBrake = 10 * time.Millisecond
-	lastBrake  = time.Second
-
 	calmLooks = 60
 )
 
-// watch follows the gateway's own use of the CPU until ctx is done.
-func (g *Gateway) watch(ctx context.Context) error {
+// fitCores keeps GOMAXPROCS fitted to the load until ctx is done, unless the
+// operator has set it.
+func fitCores(ctx context.Context) error {
+	if os.Getenv("GOMAXPROCS") != "" {
+		return nil
+	}
 	probe, err := newProbe()
 	if err != nil {
 		return err
 	}
 	defer probe.in.Close()
-	cores := cores{now: runtime.GOMAXPROCS(0)}
-	cores.least, cores.most = cores.now, cores.now
-	if os.Getenv("GOMAXPROCS") == "" {
-		cores.least, cores.now = 1, 1
-		defer runtime.SetDefaultGOMAXPROCS()
-	}
+	defer runtime.SetDefaultGOMAXPROCS()
+	cores := cores{now: 1, least: 1, most: runtime.GOMAXPROCS(0)}
 	for lagged := false; ctx.Err() == nil; {
 		runtime.GOMAXPROCS(cores.now)
 		start, before := time.Now(), cpuTime()
 		time.Sleep(watchEvery)
 		lags := probe.lag() > longLag
-		strained := lags && lagged
-		grew := cores.adjust(float64(cpuTime()-before)/float64(time.Since(start)), strained)
-		g.brake.adjust(strained && !grew)
+		cores.adjust(float64(cpuTime()-before)/float64(time.Since(start)), lags && lagged)
 		lagged = lags
 	}
 	return nil
@@ -102,8 +95,7 @@ type cores struct {
 // adjust takes the cores used since the last look. A gateway that is strained and
 // yet gets little of its cores is being kept waiting by the machine, and more
 // threads would only take time from the workers that it waits for.
-func (c *cores) adjust(used float64, strained bool) (grew bool) {
-	before := c.now
+func (c *cores) adjust(used float64, strained bool) {
 	c.used += (used - c.used) / 4 // a burst, or a collection, is no reason to grow
 	switch share := min(used, c.used) / float64(c.now); {
 	case share > 0.7, share > 0.3 && strained:
@@ -114,35 +106,5 @@ func (c *cores) adjust(used float64, strained bool) (grew bool) {
 		if c.calm++; c.calm == calmLooks {
 			c.now, c.calm = max(c.now-max(1, c.now/4), c.least), 0
 		}
-	}
-	return c.now > before
-}
-
-// A brake holds back refusals while the gateway itself is out of CPU time.
-//
-// A refusal costs over half of what an answer does, and they share one queue.
-// Clients that come straight back for another can fill it, and then each step of
-// an admitted call waits behind thousands of them. A refusal that is held back
-// keeps its connection quiet. With CPU time to spare, none is.
-type brake struct {
-	pause atomic.Int64 // a time.Duration
-	held  share
-}
-
-func (b *brake) adjust(strained bool) {
-	pause := time.Duration(b.pause.Load())
-	if strained {
-		pause = min(2*pause+firstBrake, lastBrake)
-	} else if pause -= pause / 16; pause < firstBrake/2 {
-		pause = 0
-	}
-	b.pause.Store(int64(pause))
-}
-
-// holdBack delays a 429, if the brake is on.
-func (g *Gateway) holdBack() {
-	if pause := time.Duration(g.brake.pause.Load()); pause > 0 && g.waits.enter(&g.brake.held) {
-		time.Sleep(pause/2 + rand.N(pause))
-		g.waits.leave(&g.brake.held)
 	}
 }
