@@ -20,7 +20,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/bench/pool"
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
 	"github.com/ferrybook/mayfly/internal/fill"
-	"github.com/ferrybook/mayfly/internal/heap"
 	"github.com/ferrybook/mayfly/internal/link"
 )
 
@@ -108,7 +107,6 @@ func (f *loadFlags) with(cmd *cobra.Command, run loadRun) error {
 	if err := f.workload.Check(); err != nil {
 		return err
 	}
-	heap.Huge(1 << 30)
 	debug.SetGCPercent(300) // a collection in the generator is a wait charged to the cluster
 	dir, err := os.MkdirTemp("", "mayfly-"+cmd.Name()+"-")
 	if err != nil {

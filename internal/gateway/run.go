@@ -11,7 +11,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/heap"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
@@ -64,7 +63,6 @@ const ballastBytes = 64 << 20
 
 // Run serves until ctx is done.
 func Run(ctx context.Context, cfg Config) error {
-	heap.Huge(512 << 20)
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	admin, err := httplink.NewClient(cfg.AdminSecurity)
 	if err != nil {

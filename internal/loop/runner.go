@@ -82,17 +82,21 @@ func (r *Runner) Run(ctx context.Context) {
 		recent = recent*max(0, 1-float64(now-last)/float64(memory)) + float64(len(events))
 		clear(events)
 
-		var least time.Duration
-		if recent > float64(memory/beat) {
+		at, set := r.Loop.Next()
+		switch {
+		case recent > float64(memory/beat):
+			// The runtime looks at the network only when it has nothing to run. An
+			// alarm that rang before then would start a turn with nothing read, and
+			// what had arrived would wait out another nap.
+			alarm.Stop()
 			runtime.Gosched() // let the writers send what the turn gave them
 			nap(now + beat - time.Since(start))
-			// The runtime looks at the network only when it has nothing to run,
-			// so an alarm that was always due would starve it.
-			least = beat / 8
-		}
-		if at, ok := r.Loop.Next(); ok && (at != due || at <= now) {
+			if due = at; set {
+				alarm.Reset(max(at-time.Since(start), beat/8))
+			}
+		case set && (at != due || at <= now):
 			due = at
-			alarm.Reset(max(at-time.Since(start), least))
+			alarm.Reset(at - time.Since(start))
 		}
 		<-r.wake
 	}

@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/cloud/delay"
-	"github.com/ferrybook/mayfly/internal/heap"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/store"
@@ -52,7 +51,6 @@ func Run(ctx context.Context, cfg Config) error {
 	// One processor is the loop's, even while it sleeps. More than a few others
 	// would only be more threads to wake.
 	runtime.GOMAXPROCS(1 + min(runtime.GOMAXPROCS(0), 4))
-	heap.Huge(1 << 30)
 	st, err := Open(ctx, cfg)
 	if err != nil {
 		return err

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package heap
-
-// Huge does nothing on this system.
-func Huge(bytes int) {}
