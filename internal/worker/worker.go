@@ -23,6 +23,10 @@ const (
 	cacheBytes   = 32 << 20
 	cachePerNode = 256 << 10
 
+	// An idle cluster's cost is its servers' wake-ups. So workers tick at only so
+	// many moments in a second, and their letters and store calls arrive together.
+	phases = 10
+
 	// reportDelay lets changes that come together share a report.
 	reportDelay = 5 * time.Millisecond
 
@@ -63,6 +67,7 @@ type Worker struct {
 	byName map[group.Number]*post
 
 	ticker, reporter *loop.Timer
+	phase            time.Duration // of its ticks, against the loop's clock
 
 	// As a successor.
 	waiting  int // posts not yet started
@@ -86,7 +91,8 @@ func Start(cfg Config) *Worker {
 		cfg: cfg, loop: cfg.Loop.Child(), out: mail.NewOutbox(cfg.Loop, cfg.Mail),
 		born: cfg.Loop.Now(), progress: cfg.Loop.Now(), byName: map[group.Number]*post{},
 	}
-	w.ticker = w.loop.After(w.loop.Jitter(node.TickEvery/2), w.tick)
+	w.phase = time.Duration(w.loop.Wall())*time.Millisecond - w.born + time.Duration(cfg.Slot.Crew%phases)*node.TickEvery/phases
+	w.ticker = w.loop.After(w.untilTick(), w.tick)
 	w.reporter = w.loop.After(0, w.report)
 	w.handOver = w.loop.NewTimer(w.handOverNext)
 	cache := snapshot.NewCache((cacheBytes + cachePerNode*len(cfg.Assignments)) / max(cfg.Scale, 1))
@@ -152,8 +158,14 @@ func (w *Worker) receive(m mail.Message) {
 	}
 }
 
+// untilTick returns the time to the crew's next phase. Only the first tick is set by
+// the wall clock, which may jump.
+func (w *Worker) untilTick() time.Duration {
+	return node.TickEvery - (w.loop.Now()+w.phase)%node.TickEvery
+}
+
 func (w *Worker) tick() {
-	w.ticker.Reset(node.TickEvery)
+	w.ticker.Reset(w.untilTick())
 	for _, p := range w.posts {
 		p.Tick()
 	}
