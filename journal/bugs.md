@@ -15,3 +15,5 @@
 | Workers that started late, only to lose their bids, each restarted the keeper's back-off, and kept a route down for over 5 s. | simulator, 3 seeds in 17,280 | `keeper.TestStragglersHoldUpNoLaunch` |
 | A lost launch cost a route that was down almost 3 s, which left too little of the 5. | simulator, with the limit lowered to 3.3 s | `keeper.TestLostLaunchIsSoonRepeated` |
 | Successors whose predecessor had died waited over 2 s for each other to hand over. | simulator, with the limit lowered to 3.3 s | `keeper.TestSuccessorsDoNotWaitForEachOther` |
+| Couriers repeated every waiting call each 400 ms. Once the mailbox servers were seconds behind, the repeats alone kept them so, and routes stayed down for over a minute after a storm ([failover.md](failover.md)). | `mayfly chaos --routes 200 --faults storm` on a starved machine | `courier.TestCallsThatMayBeQueuedAreNotRepeated` |
+| A keeper back from a partition began to listen only after its 3 s of waiting. One late report from a dead worker then kept a route down for over 5 s. | simulator, 1 of the first 1,000 seeds | `keeper.TestAKeeperListensDuringItsHomecoming` |

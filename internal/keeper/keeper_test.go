@@ -487,3 +487,15 @@ func BenchmarkFleet(b *testing.B) {
 		b.ReportMetric(time.Since(began).Seconds()*1000, "view-ms")
 	}
 }
+
+func TestAKeeperListensDuringItsHomecoming(t *testing.T) {
+	w := newWorld(t, 100, 1, 5)
+	k := w.steady()
+	k.islanded = true
+	w.run(30 * time.Second)
+	k.islanded = false
+	w.run(homecoming - aliveFor)
+	if s := k.slot(w.groups[0].Slot(1)); k.alert() || s == nil || s.staff == 0 {
+		t.Error("it should know of the workers, and not yet judge them")
+	}
+}

@@ -58,6 +58,8 @@ func (k *Keeper) tick() {
 			return name != k.opt.Name && k.loop.Now()-max(heard, w.since) > aliveFor
 		})
 		k.share()
+	} else if k.stranded() && !k.lost() {
+		k.share() // only to listen, so that its homecoming ends with the news already in
 	}
 	w.ticked = k.loop.Now()
 	if !k.stranded() {
