@@ -7,18 +7,17 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/trial"
 	"github.com/ferrybook/mayfly/store"
 )
 
+// memory is about how far back a runner looks to tell whether it is busy.
 const memory = 32 * time.Millisecond
-
-var beat = trial.Beat // see Run
 
 // A Runner drives a Loop from the real clock. Other goroutines reach the loop's
 // cores only through Post.
 type Runner struct {
 	Loop *Loop
+	Beat time.Duration // see Run; it may be set before that
 
 	wake   chan struct{}
 	mu     sync.Mutex
@@ -27,7 +26,7 @@ type Runner struct {
 
 // NewRunner returns a runner with a freshly seeded loop.
 func NewRunner() *Runner {
-	return &Runner{Loop: New(rand.Uint64()), wake: make(chan struct{}, 1)}
+	return &Runner{Loop: New(rand.Uint64()), Beat: 750 * time.Microsecond, wake: make(chan struct{}, 1)}
 }
 
 // Post runs f in a coming turn. It never blocks.
@@ -84,15 +83,17 @@ func (r *Runner) Run(ctx context.Context) {
 
 		at, set := r.Loop.Next()
 		switch {
-		case recent > float64(memory/beat):
+		case recent > float64(memory/r.Beat):
 			// The runtime looks at the network only when it has nothing to run. An
 			// alarm that rang before then would start a turn with nothing read, and
 			// what had arrived would wait out another nap.
 			alarm.Stop()
-			runtime.Gosched() // let the writers send what the turn gave them
-			nap(now + beat - time.Since(start))
+			for range 3 {
+				runtime.Gosched() // let the writers, some of which yield too, send what the turn gave them
+			}
+			nap(now + r.Beat - time.Since(start))
 			if due = at; set {
-				alarm.Reset(max(at-time.Since(start), beat/8))
+				alarm.Reset(max(at-time.Since(start), r.Beat/8))
 			}
 		case set && (at != due || at <= now):
 			due = at
