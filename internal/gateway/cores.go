@@ -100,7 +100,7 @@ func (c *cores) adjust(used float64, strained bool) {
 	switch share := min(used, c.used) / float64(c.now); {
 	case share > 0.7, share > 0.3 && strained:
 		c.now, c.calm = min(c.now+max(1, c.now/2), c.most), 0
-	case c.used > 0.6*float64(c.now-1):
+	case c.used > max(0.6*float64(c.now-1), 0.9): // the same work costs much less on one
 		c.calm = 0
 	default:
 		if c.calm++; c.calm == calmLooks {
