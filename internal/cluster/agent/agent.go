@@ -150,11 +150,17 @@ func (a *Agent) signal(ctx context.Context, s admin.Signals) (done admin.Signall
 	}
 	// Workers are signalled from here, not through their launcher, so that a
 	// storm is one instant and a paused launcher is no shelter.
+	var victims []launch.Process
 	for r, workers := range a.listWorkers(ctx, a.runs()) {
 		for _, w := range workers {
-			if wanted[w.ID] && isChild(w.PID, r.PID) && syscall.Kill(w.PID, sig) == nil {
-				done.Signalled = append(done.Signalled, w.ID)
+			if wanted[w.ID] && isChild(w.PID, r.PID) {
+				victims = append(victims, w)
 			}
+		}
+	}
+	for _, w := range victims {
+		if syscall.Kill(w.PID, sig) == nil {
+			done.Signalled = append(done.Signalled, w.ID)
 		}
 	}
 	for _, status := range a.supervisor.Status() {
