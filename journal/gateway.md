@@ -5,7 +5,7 @@ The peak is 80,000 requests a second, and the gateways' share of the cores is ab
 All figures are from a 32-core AMD EPYC VM **that was busy with other work** (load average 12 to 130). They rank the
 options. They are not results to quote.
 
-## What a request costs
+## What an HTTP/1.1 request costs
 
 `go test ./internal/gateway -run none -bench Serve -benchtime 60000x -cpu 1,2,4` offers 20,000 requests a second from
 another process, to a gateway whose routes are canned. CPU time a request over HTTP/1.1, median of three alternate runs:
@@ -19,12 +19,41 @@ another process, to a gateway whose routes are canned. CPU time a request over H
 | allocations | 29, 2.6 kB | 10, 0.4 kB |
 
 I expected JSON to matter. It is 3% of a profile. The costs are system calls (36%), net/http's extra goroutine for each
-request, and above all the scheduler waking idle cores for tiny jobs. So HTTP/1.1 goes to fasthttp and HTTP/2 to net/http
-(75 µs with two cores, one run), and a gateway sets its own `GOMAXPROCS` just above what it uses. A fixed 2 would have
+request, and above all the scheduler waking idle cores for tiny jobs. So HTTP/1.1 goes to fasthttp,
+and a gateway sets its own `GOMAXPROCS` just above what it uses. A fixed 2 would have
 capped the default single gateway.
 
 In a real cluster, mail included, one gateway took 1.43 cores for 20,000 requests a second and 2.18 for 32,000: about
 70 µs, which **misses the budget**. 19,000 idle keep-alive connections took 430 MB.
+
+## HTTP/2 is the fast path
+
+What is left of HTTP/1.1's cost is its shape: a socket write for each request, on one of thousands of cold sockets. A booking
+site's back end would multiplex. But net/http's HTTP/2 server was dearer still, so [h2](../internal/gateway/h2) is a small server
+and client on x/net's framer and hpack. It has whole messages only, two goroutines and one timer a connection, and no goroutine for
+a write or read: the connection's reader parses it, and the courier's loop writes the answer. The generator's first try of a
+call is a callback too.
+
+`mayfly bench --routes 500 --rate 10000 --nodes-per-worker 250 --shards 5 --duration 10s --http N`: 20,000 requests a second,
+one gateway, mail included.
+
+| | gateway cores | a request | generator cores |
+|---|---|---|---|
+| net/http's HTTP/2 (e5d4637), one run | 2.36 | 118 µs | |
+| HTTP/1.1 (d55c46c), three runs | 1.15 to 1.33 | 65 µs | 0.96 to 0.99 |
+| h2 (d55c46c), three runs, alternating with those | 0.35 to 0.44 | 18 µs | 0.37 to 0.44 |
+
+At 80,000 a second (`--routes 20 --nodes-per-worker 20 --shards 5 --rate 10000 --reads-per-write 7`, one run each), one gateway took
+1.55 and 1.68 cores, and three took 1.27 together. The generator took 1.24 with two cores on offer, 1.45 with three and 1.72
+with six. So **fewer threads still win**, and the self-adjusting `GOMAXPROCS` stayed, now starting at one: several gateways on one
+core each are the cheapest, but a lone gateway must be able to grow.
+
+These runs show no gain in latency. The write p99 went from 46 to 186 ms over HTTP/2 and from 56 ms to seconds over HTTP/1.1,
+with the neighbours' load, and was more often over 100 ms with HTTP/2. A gateway on one thread waits whole when the machine
+keeps that thread waiting, which explained some of the spikes and not all.
+
+h2spec passes 145 of its 146 cases, with TLS and without. In the other, a bad preface gets an HTTP/1.1 400, since the versions
+share a port. curl, nghttp (with tiny windows and no header table) and h2load were tried by hand; the tests use net/http's client.
 
 ## Who is refused
 
@@ -34,12 +63,33 @@ In a real cluster, mail included, one gateway took 1.43 cores for 20,000 request
   been slow for 400 ms.
 - A full gateway that refuses new connections belongs to its slowest clients. It expels the oldest instead.
 
-## When the gateway itself is the bottleneck
+## Overload
 
-The first governor made this case much worse. A refusal is a read, a parse and a write, so it is not much cheaper than an
+The cluster (100 routes, 50 nodes a worker, 5 shards, one gateway) ran under `taskset` on three cores, which it shared with the
+neighbours, and `mayfly bench --scenario overload` on others.
+
+The first governor narrowed for as long as answers were slow. That is right for one queue and wrong for batches: fewer calls
+inside make each round carry less, and no round shorter. At eight times 5,000 writes/s it decided 3,003. Now it narrows only while
+answers come at 95% of the best rate of the last minute, or take half a second on average, and the same run decided 4,960 (8e4808f).
+The price is that admitted calls wait 0.2 to 0.4 s at the median, where they waited 0.14.
+
+The three cores hold about 11,000 writes/s and as many reads. With `--rate 11000 --multiple 2 --duration 6s`, at 041820a:
+
+| writes/s decided before | at twice the load | after | share of the best | gateway memory |
+|---|---|---|---|---|
+| 10,267 | 9,451 | 10,651 | 89% | 168 MB |
+| 10,193 | 9,421 | 8,678 | 92% | 164 MB |
+| 9,253 | 10,035 | 11,055 | 91% | 157 MB |
+
+The goal is 90%, so this is on the line. The excess got 429s, and every call had an answer. Refusing it took 0.2 to 0.3 of the three
+cores, which is about what is missing. From 4,000 writes/s to 2, 3, 4 and 6 times that, the cluster was normal again within 1 s each time.
+
+## The brake, which is gone
+
+Over HTTP/1.1 the gateway itself can be the bottleneck, and the first governor made that much worse. A refusal is a read, a parse and a write, so it is not much cheaper than an
 answer, and admitted calls queue behind refusals at every step. The governor saw slow answers and narrowed, which made
-more refusals. Now a gateway that is behind with its sockets takes more cores, and failing that holds back its 429s, which
-keeps their connections quiet.
+more refusals. So a gateway that was behind with its sockets took more cores, and failing that held back its 429s, which
+kept their connections quiet.
 
 With the cluster under `GOMAXPROCS=1` (20 routes, 10 nodes a worker, one gateway), `mayfly bench --scenario overload`,
 one run each:
@@ -56,3 +106,14 @@ the gateway could even refuse, and in the first two rows had not drained 8 s lat
 A wrong guess: e992496 took many runnable goroutines for the sign of strain. Go takes ready sockets 128 at a time and
 leaves the rest in the kernel, so on two cores the count never looked high. The gateway now times a byte through a pipe.
 With that, the last row gave 4,187 and 4 s; the machine's noise is larger than the difference.
+
+The brake went in d55c46c. The new governor does not narrow into a collapse, and a refusal should be at once. Over HTTP/1.1 on the three
+cores, at four times 3,000 writes/s, two runs each:
+
+| | decided | median wait | median wait in the 7 s after |
+|---|---|---|---|
+| with the brake | 3,158 and 4,286 | 2.9 and 2.3 s | 2,245 and 594 ms |
+| without | 2,820 and 3,855 | 1.9 and 0.9 s | 97 and 105 ms |
+
+It bought a tenth more throughput, and cost the recovery. **HTTP/1.1 misses the overload goal** either way when the gateway shares
+its cores with the cluster: at six times 4,000 writes/s, calls queued for seconds and had not drained 7 s later.

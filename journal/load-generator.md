@@ -16,7 +16,7 @@ In its best run, at a load average of 30, the third design decided all 80,000 a 
 
 The first guess, a convoy on the mutex and a burst of dialling, was not the main cause. A profile of the second design showed 27% of its time spent scanning stacks and 11% copying them: each late call was a goroutine, which made the next call later. In the third a waiting call is 16 bytes. That matters most in the overload and storm runs, where calls pile up by design.
 
-The HTTP client is our own, of about 250 lines, because the history must hold every try, and so no request may be repeated unasked. `net/http` was not measured.
+These runs were over HTTP/1.1; [gateway.md](gateway.md) has HTTP/2, which is now the default. The HTTP client is our own, because the history must hold every try, and so no request may be repeated unasked. `net/http` was not measured.
 
 ## The checker
 
