@@ -12,7 +12,9 @@ const (
 	strandedAfter = 2 * aliveEvery
 	// homecoming is how long it then stays away once it is found: connections
 	// come back one by one, and until they have, living workers seem silent.
-	homecoming = 3 * time.Second
+	// With the roll call that follows, this outlasts a mailbox line's redial. It
+	// all comes out of the five seconds in which a group must be back.
+	homecoming = time.Second
 )
 
 // Bearings tell a keeper on the small side of a partition that it is there.
