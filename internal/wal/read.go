@@ -51,34 +51,85 @@ type Record struct {
 var errRestarted = errors.New("shard restarted during the read")
 
 // Load reads n's record, once. An error that wraps codec.ErrDamaged comes with
-// what could be read of the head; but a record that its node is trimming
+// what could be read of the head; but a record that its node is writing
 // meanwhile can look damaged too, if it takes more than one page.
 func Load(a *record.Access, n group.Node, done func(Record, error)) {
+	(&loader{job: a.Job(), node: n, done: done}).onwards(everyValue)
+}
+
+// abreast is how many pages are read at once, when one does not hold the record.
+const abreast = 32
+
+// A loader is one Load. It always ends on a read of everything after the highest
+// key that it has, so the newest value that it has was the record at that moment.
+type loader struct {
+	job   *record.Access
+	node  group.Node
+	done  func(Record, error)
+	boot  store.Boot
+	items []store.Item
+}
+
+func (l *loader) end(r Record, err error) {
+	l.job.Loop.Close()
+	l.done(r, err)
+}
+
+func (l *loader) read(q store.Query, done func(store.Page)) {
+	l.job.TryRead(l.node, q, func(p store.Page, err error) {
+		switch {
+		case err != nil:
+			l.end(Record{}, err)
+		case l.boot != 0 && l.boot != p.Boot:
+			l.end(Record{}, errRestarted)
+		default:
+			l.boot = p.Boot
+			done(p)
+		}
+	})
+}
+
+func (l *loader) onwards(from []byte) {
+	l.read(store.Query{From: from}, func(p store.Page) {
+		if l.items = append(l.items, p.Items...); p.More {
+			l.fan(uint64(len(p.Items)))
+			return
+		}
+		r, err := Assemble(l.job.Group.Partition(l.node), l.items)
+		r.Boot, r.Incarnation = p.Boot, p.Incarnation
+		l.end(r, err)
+	})
+}
+
+// fan reads the next pages side by side, guessing that each holds so many values.
+// A store may end its pages early, and a recovery cannot wait for them in turn.
+func (l *loader) fan(width uint64) {
+	highest := func() []byte { return store.After(l.items[len(l.items)-1].Key) }
+	last, err := parseKey(l.items[len(l.items)-1].Key)
+	if err != nil {
+		l.onwards(highest())
+		return
+	}
 	var (
-		items []store.Item
-		boot  store.Boot
-		next  func(from []byte)
+		parts   [abreast][]store.Item
+		pending = abreast
+		fill    func(i int, q store.Query)
 	)
-	next = func(from []byte) {
-		a.TryRead(n, store.Query{From: from}, func(p store.Page, err error) {
-			if err == nil && boot != 0 && boot != p.Boot {
-				err = errRestarted
+	fill = func(i int, q store.Query) {
+		l.read(q, func(p store.Page) {
+			if parts[i] = append(parts[i], p.Items...); p.More {
+				q.From = store.After(p.Items[len(p.Items)-1].Key)
+				fill(i, q)
+			} else if pending--; pending == 0 {
+				l.items = append(l.items, slices.Concat(parts[:]...)...)
+				l.onwards(highest())
 			}
-			if err != nil {
-				done(Record{}, err)
-				return
-			}
-			boot, items = p.Boot, append(items, p.Items...)
-			if p.More {
-				next(store.After(items[len(items)-1].Key))
-				return
-			}
-			r, err := Assemble(a.Group.Partition(n), items)
-			r.Boot, r.Incarnation = p.Boot, p.Incarnation
-			done(r, err)
 		})
 	}
-	next(everyValue)
+	for i := range abreast {
+		from := id{last.incarnation, last.sequence + 1 + uint64(i)*width}
+		fill(i, store.Query{From: from.key(), To: id{from.incarnation, from.sequence + width}.key()})
+	}
 }
 
 // Assemble rebuilds a record from its values, given in key order. It starts at
