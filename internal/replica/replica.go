@@ -34,8 +34,11 @@ const (
 	// Mail can overtake mail. Rejecting an append that comes early would send
 	// the leader back to probing, a store round trip at a time, so it waits a
 	// little for the ones before it.
-	maxEarly  = 64
-	earlyWait = 60 * time.Millisecond
+	// Those that wait are let in together, whatever the log's size by then, so
+	// their bytes are bounded too: the whole log must fit one store write.
+	maxEarly      = 64
+	maxEarlyBytes = 2 * MaxAppend
+	earlyWait     = 60 * time.Millisecond
 )
 
 // Config is what a Replica needs.
@@ -157,7 +160,16 @@ func (r *Replica) believable(m *raftpb.Message) *raftpb.Message {
 func (r *Replica) isEarly(m *raftpb.Message) bool {
 	head := r.cfg.Log.Head()
 	return m.GetTerm() == r.Term && head.LastTerm == r.Term && m.GetIndex() > head.Last &&
-		len(m.Entries) > 0 && len(r.early) < maxEarly
+		len(m.Entries) > 0 && len(r.early) < maxEarly && r.earlyBytes() < maxEarlyBytes
+}
+
+func (r *Replica) earlyBytes() (n int) {
+	for _, m := range r.early {
+		for _, e := range m.Entries {
+			n += len(e.Data)
+		}
+	}
+	return n
 }
 
 // stepEarly steps the waiting appends that now fit, or that start up to force.
