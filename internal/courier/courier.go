@@ -113,7 +113,7 @@ func (c *Courier) destination(g group.Group) *destination {
 }
 
 func (c *Courier) ask(k *call) {
-	k.asked, k.after = k.to.term, c.serial
+	k.asked, k.after, k.Wall = k.to.term, c.serial, c.loop.Wall()
 	c.out.Send(k.to.slots[k.to.leader-1], &k.Request)
 }
 

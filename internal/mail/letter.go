@@ -211,6 +211,7 @@ func (m *Request) encode(w *codec.Writer) {
 	w.String(m.Courier)
 	w.Uint(m.Serial)
 	w.Byte(byte(m.Verb))
+	w.Int(m.Wall)
 	m.Command.Encode(w)
 	w.Uint(m.From)
 	w.Uint(uint64(m.Limit))
@@ -218,7 +219,7 @@ func (m *Request) encode(w *codec.Writer) {
 
 func decodeRequest(r *codec.Reader) *Request {
 	return &Request{
-		Group: group.Number(r.Uint()), Courier: r.String(), Serial: r.Uint(), Verb: Verb(r.Byte()),
+		Group: group.Number(r.Uint()), Courier: r.String(), Serial: r.Uint(), Verb: Verb(r.Byte()), Wall: r.Int(),
 		Command: state.DecodeCommand(r), From: r.Uint(), Limit: int(min(r.Uint(), 1<<20)),
 	}
 }

@@ -67,6 +67,7 @@ type Request struct {
 	Courier string // the mailbox for the reply; never reused
 	Serial  uint64 // unique to Courier
 	Verb    Verb
+	Wall    int64 // the courier's clock, when it sent this copy
 	state.Command
 	From  uint64
 	Limit int

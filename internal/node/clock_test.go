@@ -13,17 +13,25 @@ import (
 func TestGroupTime(t *testing.T) {
 	const right, day = 1_800_000_000_000, 86_400_000
 	for _, tc := range []struct {
-		name  string
-		own   int64
-		peers []int64
-		trip  time.Duration
-		reign time.Duration
-		want  int64 // 0 for no answer
+		name    string
+		own     int64
+		peers   []int64
+		courier int64
+		trip    time.Duration
+		reign   time.Duration
+		want    int64 // 0 for no answer
 	}{
 		{name: "own clock a day ahead", own: right + day, peers: []int64{right, right, right, right}, want: right},
 		{name: "two clocks a day ahead", own: right + day, peers: []int64{right + day, right, right, right}, want: right},
-		{name: "own clock a day behind", own: right - day, peers: []int64{right, right, right}, reign: time.Second, want: right},
-		{name: "two of the three heard are ahead", own: right + day, peers: []int64{right + day, right}, reign: time.Second, want: right},
+		{name: "own clock a day behind", own: right - day, peers: []int64{right, right}, courier: right, reign: time.Second, want: right},
+		{name: "one of the four heard is behind", own: right - day, peers: []int64{right, right, right}, want: right},
+		{name: "one of the three heard is ahead", own: right + day, peers: []int64{right, right}, courier: right, reign: time.Second, want: right},
+		{name: "one ahead and one behind", own: right + day, peers: []int64{right - day, right}, courier: right, reign: time.Second, want: right},
+		{name: "two ahead, or a node and a courier behind", own: right + day, peers: []int64{right + day, right}, courier: right, reign: time.Second},
+		{name: "two behind, or a node and a courier ahead", own: right - day, peers: []int64{right - day, right}, courier: right, reign: time.Second},
+		{name: "two ahead, or one behind", own: right + day, peers: []int64{right + day, right}, reign: time.Second},
+		{name: "a courier ahead", own: right, peers: []int64{right, right}, courier: right + day, reign: time.Second, want: right},
+		{name: "a courier and two of five ahead", own: right + day, peers: []int64{right + day, right, right, right}, courier: right + day, reign: time.Second, want: right},
 		{name: "a bare majority that disagrees", own: right + day, peers: []int64{right + day, right}},
 		{name: "too few clocks", own: right, peers: []int64{right}},
 		{name: "readings that waited in a queue", own: right, peers: []int64{1, 1, 1, 1}, trip: 30 * time.Second},
@@ -32,8 +40,9 @@ func TestGroupTime(t *testing.T) {
 			l := loop.New(1)
 			l.Turn(time.Hour, tc.own)
 			c := clock{loop: l, group: group.Catalog, self: 1}
+			c.overhear(tc.courier)
 			for i, wall := range tc.peers {
-				c.hear(&mail.Peer{From: group.Node(i + 2), Wall: wall, Echo: l.Now() - tc.trip})
+				c.hear(&mail.Peer{From: group.Node(i + 2), Wall: wall, Echo: l.Now() + c.origin - tc.trip})
 			}
 			if got, _ := c.now(l.Now() - tc.reign); got != tc.want {
 				t.Errorf("got %d, want %d", got, tc.want)
@@ -44,7 +53,7 @@ func TestGroupTime(t *testing.T) {
 
 func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 	const before, freeze = 1_800_000_000_000, 30_000
-	for _, wasAhead := range []int64{0, 10 * freeze} { // and is set right during the freeze
+	for _, wasAhead := range []int64{0, 10 * freeze, freeze} { // and is set right during the freeze
 		l := loop.New(1)
 		l.Turn(time.Hour, before+wasAhead)
 		c := clock{loop: l, group: group.Catalog, self: 1}
@@ -55,6 +64,9 @@ func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 		}
 		hearAll()
 		l.Turn(time.Hour, before+freeze)
+		if wasAhead == freeze { // neither of its own clocks has moved
+			c.overhear(before + freeze)
+		}
 		hearAll() // letters that waited out the freeze
 		if got, ok := c.now(0); ok {
 			t.Errorf("the time is %d ms behind", before+freeze-got)

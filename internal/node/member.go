@@ -73,6 +73,9 @@ func (m *member) sendRaft(msg *raftpb.Message) {
 }
 
 func (m *member) receive(p *mail.Peer, reborn bool) {
+	if m.reign != nil {
+		m.reign.heardClock()
+	}
 	switch p.Signal {
 	case mail.SignalRaft:
 		m.step(p)
@@ -175,6 +178,7 @@ func (m *member) serve(r *mail.Request) {
 		m.remember(r.Courier)
 		m.reply(r.Courier, mail.Reply{Serial: r.Serial, Verdict: mail.Elsewhere})
 	default:
+		m.clock.overhear(r.Wall)
 		m.reign.serve(r)
 	}
 }

@@ -41,6 +41,7 @@ type reign struct {
 	cold     []*mail.Request    // writes that wait for a fetch
 	next     []*mail.Request    // writes for the next entry
 	tickDue  bool               // an entry is wanted even if there is no write
+	timeless bool               // the next entry waits for the time to be known
 	proposed []*proposal        // not yet applied, oldest first
 	backlog  int
 	last     time.Duration // when the last entry was proposed
@@ -113,7 +114,7 @@ func (r *reign) serve(request *mail.Request) {
 	write := request.Verb == mail.Write
 	switch {
 	case r.requests[id]:
-	case len(r.requests) >= maxRequests, write && (r.backlog > maxBacklog || r.log.Tail() > maxTail):
+	case len(r.requests) >= maxRequests, write && r.full(request):
 		r.reached("busy")
 		r.reply(request.Courier, mail.Reply{Serial: request.Serial, Verdict: mail.Busy})
 	case write:
@@ -124,6 +125,13 @@ func (r *reign) serve(request *mail.Request) {
 		r.requests[id] = true
 		r.reader.add(request)
 	}
+}
+
+// full reports whether there is no room for a write. Large ones are refused sooner,
+// so that a crowd of them cannot shut out the rest.
+func (r *reign) full(request *mail.Request) bool {
+	room := min(maxBacklog-r.backlog, maxTail-r.log.Tail())
+	return room < 16*request.Size()
 }
 
 // admit starts a write's fetches. In a quiet group they overlap its replication.
@@ -160,7 +168,7 @@ func (r *reign) propose() {
 		return
 	}
 	stamp, ok := r.clock.now(r.began)
-	if !ok {
+	if r.timeless = !ok; r.timeless {
 		r.reached("waiting for clocks")
 		r.replica.Beat()
 		r.pacer.Reset(resendAfter)
@@ -188,6 +196,16 @@ func (r *reign) propose() {
 	}
 	r.proposed = append(r.proposed, p)
 	r.replica.Propose(p.Encode())
+}
+
+// heardClock lets an entry go that waited only for the time.
+func (r *reign) heardClock() {
+	if !r.timeless {
+		return
+	}
+	if _, ok := r.clock.now(r.began); ok {
+		r.schedule()
+	}
 }
 
 func (r *reign) answer(request *mail.Request, o state.Outcome) {

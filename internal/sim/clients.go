@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -35,7 +34,9 @@ type gateway struct {
 
 func (w *world) startGateway(i int, h *host) {
 	g := &gateway{process: w.spawn(fmt.Sprintf("gateway%d", i+1), h)}
-	w.gateways[i] = g
+	if w.gateways[i] = g; i == 0 {
+		g.clock = &w.clocks[0]
+	}
 	g.courier = courier.New(g.loop, g.process)
 	g.deliver = g.courier.Deliver
 	g.listen(g.courier.Address())
@@ -69,7 +70,7 @@ func (w *world) try(op *operation, g *gateway) {
 			case g.dead || op.answered:
 			case err != nil:
 				w.reach("client: " + err.Error())
-				w.after(w.retryAfter(op, err), func() { w.try(op, pick(w.dice, w.gateways...)) })
+				w.after(100*ms, func() { w.try(op, pick(w.dice, w.gateways...)) })
 			default:
 				w.ticket++
 				op.ended, op.answered, op.outcome = w.ticket, true, o
@@ -80,19 +81,6 @@ func (w *world) try(op *operation, g *gateway) {
 			}
 		})
 	})
-}
-
-// retryAfter is how long a client waits before it tries again. Overload is a fault
-// too, so a crowd that is turned away once the faults have ended stays away for a
-// while. Those who ask for the first time then do not.
-func (w *world) retryAfter(op *operation, err error) time.Duration {
-	switch end := w.plan.calm + w.plan.stormy; {
-	case !errors.Is(err, courier.ErrBusy) || op.beganAt >= end:
-		return 100 * ms
-	case w.now >= end && w.now < end+recovery:
-		return recovery
-	}
-	return time.Second
 }
 
 // client books for as long as faults last, in bursts. It does not wait long for

@@ -133,9 +133,7 @@ func (w *world) checkAnswer(op *operation) {
 		w.fail(Answer, "%v is answered %+v; the model says %+v", op, got, want)
 		return
 	}
-	// Of three clocks that it hears, a leader cannot tell one that is behind from
-	// two that are ahead, and must take the safe side.
-	if got.Status != state.Decided || op.repeat || !w.timely(r) || w.slowClocks {
+	if got.Status != state.Decided || op.repeat || !w.timely(r) {
 		return
 	}
 	passed := genesis + (op.beganAt - clockSlack).Milliseconds()

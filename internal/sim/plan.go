@@ -21,6 +21,7 @@ type plan struct {
 	lifetime, coldStart time.Duration
 	storeDelay          delay.Latency
 	mailDelay           time.Duration
+	pageBytes           int           // at which the store ends every page, faults or none, if not 0
 	wakeUp              time.Duration // the longest that a process takes to notice an event
 
 	calm, stormy time.Duration // how long before the faults start, and how long they last
@@ -35,7 +36,7 @@ type plan struct {
 	strikeEvery time.Duration
 	temptations [moments]float64 // the chance of a strike at each such moment
 	budget      int              // of strikes at moments
-	wrongClocks uint8            // the node numbers whose workers' clocks may go wrong, as bits
+	wrongClocks uint8            // the node numbers whose workers' clocks may go wrong, as bits; 0 is a gateway
 }
 
 func newPlan(d dice) plan {
@@ -53,6 +54,7 @@ func newPlan(d dice) plan {
 		calm:           pick(d, 0, time.Second, 1500*ms),
 		stormy:         d.span(2*time.Second, 25*time.Second),
 		quiet:          d.chance(0.2),
+		pageBytes:      pick(d, 0, 0, 0, 1, 300),
 		clients:        1 + d.IntN(6),
 		operations:     int(d.spread(20, 250)),
 		readShare:      pick(d, 0.1, 0.4, 0.4, 0.9),
@@ -66,8 +68,11 @@ func newPlan(d dice) plan {
 		}
 		p.nodesPerWorker = pick(d, 1, 2, 3, 3)
 	}
-	if d.chance(0.005) { // enough bytes to meet the bounds on letters, values and tails
-		p.details, p.readShare, p.clients, p.operations = state.MaxBody-200, 0.1, 60, 400
+	if d.chance(0.02) { // enough bytes to meet the bounds on letters and values
+		p.details, p.readShare, p.operations = state.MaxBody-200, 0.1, 250
+	}
+	if d.chance(0.01) { // and a crowd, for those on backlogs and tails
+		p.details, p.readShare, p.clients, p.operations = state.MaxBody-200, 0.1, 100, 800
 	}
 	variety := pick(d, 0.1, 0.2, 0.35, 0.7)
 	for m := range p.mishaps {
@@ -99,6 +104,9 @@ func newPlan(d dice) plan {
 	for _, n := range d.Perm(p.sizes[0])[:pick(d, p.sizes[0]/2, p.sizes[0]/2, p.sizes[0]/2, p.sizes[0])] {
 		p.wrongClocks |= 1 << (n + 1)
 	}
+	if d.chance(0.2) {
+		p.wrongClocks |= 1
+	}
 	return p
 }
 
@@ -119,8 +127,8 @@ func (p *plan) forgetful(d dice) {
 }
 
 func (p plan) String() string {
-	s := fmt.Sprintf("groups of %v, %d nodes a worker, %d keepers, scale %d, retention %v, lifetime %v, store %v, mail %v\nfaults from %v for %v:",
-		p.sizes, p.nodesPerWorker, p.keepers, p.scale, p.retention, p.lifetime.Round(ms), p.storeDelay, p.mailDelay.Round(ms/10),
+	s := fmt.Sprintf("groups of %v, %d nodes a worker, %d keepers, scale %d, retention %v, lifetime %v, store %v, pages of %d, mail %v\nfaults from %v for %v:",
+		p.sizes, p.nodesPerWorker, p.keepers, p.scale, p.retention, p.lifetime.Round(ms), p.storeDelay, p.pageBytes, p.mailDelay.Round(ms/10),
 		p.calm, p.stormy.Round(ms))
 	for m, rate := range p.mishaps {
 		if rate > 0 {

@@ -83,9 +83,13 @@ func (r *route) firstOutcome(c state.Command) (state.Outcome, bool) {
 	return state.Outcome{Status: state.Decided, Index: d.Index, At: d.At, Answer: d.Answer}, true
 }
 
-// timely reports whether a majority of r's nodes have only had right clocks.
+// timely reports whether too few clocks have ever been wrong to make a quorum of
+// r. The gateways' count as one, where r may ask them.
 func (w *world) timely(r *route) bool {
 	nodes := uint8(1<<(r.Size()+1) - 1)
+	if r.Size() == 1 {
+		nodes &^= 1
+	}
 	return bits.OnesCount8(w.wrongClocks&nodes) < r.Quorum()
 }
 

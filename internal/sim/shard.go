@@ -64,6 +64,9 @@ func (p *process) Write(shard int, claim store.Claim, b store.Batch, done func(e
 
 func (p *process) Read(shard int, q store.Query, done func(store.Page, error)) {
 	c := &call{from: p, shard: p.w.shards[shard], query: &q, fail: func(err error) { done(store.Page{}, err) }}
+	if limit := p.w.plan.pageBytes; limit > 0 {
+		q.MaxBytes = min(q.Limit(), limit)
+	}
 	if !q.Last && p.w.befalls(storePageShort) {
 		q.MaxBytes = min(q.Limit(), pick(p.w.dice, 1, 300))
 	}

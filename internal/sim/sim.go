@@ -55,9 +55,8 @@ type world struct {
 
 	stormy      bool
 	cuts        []*cut
-	clocks      [group.MaxNodes + 1]clock // of the workers, by node number
+	clocks      [group.MaxNodes + 1]clock // of the workers, by node number; the first is a gateway's
 	wrongClocks uint8                     // those that have gone wrong, as bits
-	slowClocks  bool                      // one has fallen behind
 
 	hosts     int
 	shards    []*shard

@@ -199,12 +199,15 @@ func outage(w *world, _ target) bool {
 }
 
 func (w *world) setClock(t target, rate float64, jump time.Duration) bool {
-	if w.plan.wrongClocks&(1<<t.member.node) == 0 {
+	n := t.member.node
+	if w.plan.wrongClocks&1 != 0 && w.chance(0.3) {
+		n = 0
+	}
+	if w.plan.wrongClocks&(1<<n) == 0 {
 		return false
 	}
-	c := t.worker.clock
+	c := &w.clocks[n]
 	*c = clock{rate, c.ahead(w.now) + jump, w.now}
-	w.wrongClocks |= 1 << t.member.node
-	w.slowClocks = w.slowClocks || jump < 0 || rate < 1
+	w.wrongClocks |= 1 << n
 	return true
 }

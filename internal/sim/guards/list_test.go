@@ -122,7 +122,7 @@ var guards = []guard{
 	},
 	{
 		name:  "logged time is the majority's",
-		edits: []edit{{"internal/node/clock.go", "return times[n-c.group.Quorum()], true", "return c.loop.Wall(), true"}},
+		edits: []edit{{"internal/node/clock.go", "return t, true", "return c.loop.Wall(), true"}},
 	},
 
 	// Garbage.
