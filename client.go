@@ -82,7 +82,7 @@ func Dial(dataFolder string) (*Client, error) {
 		return nil, fmt.Errorf("mayfly: %w", err)
 	}
 	life, stop := context.WithCancel(context.Background())
-	c := &Client{courier: courier.NewClient(life, post), replicas: card.Replicas}
+	c := &Client{courier: courier.NewClient(life, post, card.NodesPerWorker), replicas: card.Replicas}
 	c.catalog = catalog.NewClient(c.courier, catalog.Config{NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts})
 	c.close = func() error { stop(); return post.Close() }
 	return c, nil

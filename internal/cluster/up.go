@@ -250,6 +250,6 @@ type lazyCourier struct {
 }
 
 func (c *lazyCourier) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
-	c.once.Do(func() { c.client = courier.NewClient(c.ctx, c.post) })
+	c.once.Do(func() { c.client = courier.NewClient(c.ctx, c.post, 1) })
 	return c.client.Do(ctx, g, r)
 }

@@ -18,8 +18,8 @@ type Client struct {
 }
 
 // NewClient starts a courier that runs until ctx is done.
-func NewClient(ctx context.Context, post mailbox.Post) *Client {
-	runner := loop.NewRunner()
+func NewClient(ctx context.Context, post mailbox.Post, nodesPerWorker int) *Client {
+	runner := loop.NewRunner(nodesPerWorker)
 	c := &Client{runner, New(runner.Loop, post), ctx}
 	stop := post.Listen(c.courier.Address(), func(letter []byte) {
 		runner.Post(func() { c.courier.Deliver(letter) })

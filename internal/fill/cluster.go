@@ -37,7 +37,7 @@ func Cluster(ctx context.Context, dir string, names []string, size int, progress
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	carrier := courier.NewClient(ctx, post)
+	carrier := courier.NewClient(ctx, post, 1)
 	list := catalog.NewClient(carrier, catalog.Config{NodesPerWorker: card.NodesPerWorker})
 	var routes []group.Group
 	for _, name := range names {

@@ -83,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	// The courier outlives ctx, to answer the calls that are draining.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	carrier := courier.NewClient(life, post)
+	carrier := courier.NewClient(life, post, cfg.Catalog.NodesPerWorker)
 	routes := catalog.NewClient(carrier, cfg.Catalog)
 	go routes.List(life) // so that first calls need not wait for it
 	ready := func(ctx context.Context) error {

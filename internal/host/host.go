@@ -17,16 +17,12 @@ import (
 	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/state"
-	"github.com/ferrybook/mayfly/internal/trial"
 	"github.com/ferrybook/mayfly/internal/worker"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
-
-// From so many nodes on, a worker has enough to share for a longer beat to pay.
-const crowded = 32
 
 // Config is one invocation, as its platform describes it.
 type Config struct {
@@ -43,10 +39,7 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
-	runner := loop.NewRunner()
-	if len(cfg.Orders.Assignments) >= crowded {
-		runner.Beat = trial.Beat
-	}
+	runner := loop.NewRunner(len(cfg.Orders.Assignments))
 	var w *worker.Worker
 	runner.Post(func() {
 		w = worker.Start(worker.Config{

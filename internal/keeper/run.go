@@ -74,7 +74,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	defer post.Close()
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	p := &process{runner: loop.NewRunner(), post: post, poked: make(chan struct{}, 1)}
+	p := &process{runner: loop.NewRunner(1), post: post, poked: make(chan struct{}, 1)}
 	p.runner.Post(func() {
 		p.keeper = Start(Options{
 			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention,
@@ -84,7 +84,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		})
 		p.keeper.AddLaunchers(cfg.Launchers...)
 	})
-	groups := catalog.NewClient(courier.NewClient(ctx, post), catalog.Config{NodesPerWorker: cfg.NodesPerWorker})
+	groups := catalog.NewClient(courier.NewClient(ctx, post, 1), catalog.Config{NodesPerWorker: cfg.NodesPerWorker})
 	tasks.Go(func() error { p.runner.Run(ctx); return nil })
 	tasks.Go(func() error { p.follow(ctx, groups); return nil })
 	tasks.Go(func() error { return httplink.Serve(ctx, cfg.Listen, cfg.Security, p.routes()) })

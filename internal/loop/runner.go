@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/trial"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -17,16 +18,22 @@ const memory = 32 * time.Millisecond
 // cores only through Post.
 type Runner struct {
 	Loop *Loop
-	Beat time.Duration // see Run; it may be set before that
 
+	beat   time.Duration // see Run
 	wake   chan struct{}
 	mu     sync.Mutex
 	events []func()
 }
 
-// NewRunner returns a runner with a freshly seeded loop.
-func NewRunner() *Runner {
-	return &Runner{Loop: New(rand.Uint64()), Beat: 750 * time.Microsecond, wake: make(chan struct{}, 1)}
+// NewRunner returns a runner with a freshly seeded loop, for a process whose
+// letters are to or from workers of so many nodes. The more nodes share a letter,
+// the more a longer beat saves.
+func NewRunner(nodesPerWorker int) *Runner {
+	r := &Runner{Loop: New(rand.Uint64()), beat: 750 * time.Microsecond, wake: make(chan struct{}, 1)}
+	if nodesPerWorker >= 32 {
+		r.beat = trial.Beat
+	}
+	return r
 }
 
 // Post runs f in a coming turn. It never blocks.
@@ -83,7 +90,7 @@ func (r *Runner) Run(ctx context.Context) {
 
 		at, set := r.Loop.Next()
 		switch {
-		case recent > float64(memory/r.Beat):
+		case recent > float64(memory/r.beat):
 			// The runtime looks at the network only when it has nothing to run. An
 			// alarm that rang before then would start a turn with nothing read, and
 			// what had arrived would wait out another nap.
@@ -91,9 +98,9 @@ func (r *Runner) Run(ctx context.Context) {
 			for range 3 {
 				runtime.Gosched() // let the writers, some of which yield too, send what the turn gave them
 			}
-			nap(now + r.Beat - time.Since(start))
+			nap(now + r.beat - time.Since(start))
 			if due = at; set {
-				alarm.Reset(max(at-time.Since(start), r.Beat/8))
+				alarm.Reset(max(at-time.Since(start), r.beat/8))
 			}
 		case set && (at != due || at <= now):
 			due = at

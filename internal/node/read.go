@@ -13,7 +13,8 @@ import (
 const (
 	// proofRepeat is how long reads wait for a proof before another is started.
 	proofRepeat = 35 * time.Millisecond
-	maxProofs   = 8 // under way at once
+	proofPace   = 5 * time.Millisecond // the least time between two
+	maxProofs   = 8                    // under way at once
 )
 
 // A reader answers reads, once the leader has proved that it still led at some
@@ -48,7 +49,7 @@ type read struct {
 }
 
 func (rd *reader) start(r *reign) {
-	rd.r, rd.last = r, -pace
+	rd.r, rd.last = r, -proofPace
 	rd.timer = r.job.Loop.NewTimer(rd.readTerms)
 }
 
@@ -62,10 +63,10 @@ func (rd *reader) add(request *mail.Request) {
 	}
 	if trial.LogReads {
 		r.logTick()
-	} else if r.pacer.Active() || r.now()-r.last < pace {
-		rd.timer.Within(pace + time.Millisecond) // the next entry will probably do
+	} else if r.pacer.Active() || r.now()-r.last < r.pace {
+		rd.timer.Within(r.pace + time.Millisecond) // the next entry will probably do
 	} else {
-		rd.timer.Within(max(rd.last+pace-r.now(), 0))
+		rd.timer.Within(max(rd.last+proofPace-r.now(), 0))
 	}
 }
 

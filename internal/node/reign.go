@@ -8,12 +8,16 @@ import (
 	"github.com/ferrybook/mayfly/internal/record"
 	"github.com/ferrybook/mayfly/internal/replica"
 	"github.com/ferrybook/mayfly/internal/state"
-	"github.com/ferrybook/mayfly/internal/trial"
 )
 
 const (
-	// pace is the least time between two entries. Each costs a store call on
-	// every node, so a busy group's commands share them; a quiet group's go at once.
+	// A quiet group's commands go at once. A busy group's share entries, since each
+	// costs a store call on every node: the more commands the last one held, the
+	// longer the next waits. That costs the tail nothing, because a stream of
+	// cumulative values has a shorter tail than a single one.
+	leastPace      = 4 * time.Millisecond
+	pacePerCommand = 500 * time.Microsecond
+	mostPace       = 10 * time.Millisecond
 
 	// resendAfter is how long the commit index may stand still, with entries
 	// waiting, before the leader suspects that mail was lost.
@@ -26,8 +30,6 @@ const (
 	maxBacklog  = 1 << 20 // bytes of commands that are not yet applied
 	maxTail     = 2 << 20 // bytes of log that no snapshot covers
 )
-
-var pace = trial.Pace
 
 // A reign is one term of leadership.
 type reign struct {
@@ -45,6 +47,7 @@ type reign struct {
 	proposed []*proposal        // not yet applied, oldest first
 	backlog  int
 	last     time.Duration // when the last entry was proposed
+	pace     time.Duration // from then until the next may be
 	pacer    *loop.Timer
 
 	commit uint64
@@ -70,7 +73,7 @@ type proposal struct {
 func (m *member) beginReign() {
 	r := &reign{
 		member: m, job: m.job.Job(), term: m.replica.Term, opened: m.log.Head().Last,
-		began: m.now(), moved: m.now(), last: -pace, requests: map[requestID]bool{},
+		began: m.now(), moved: m.now(), requests: map[requestID]bool{},
 	}
 	r.pacer = r.job.Loop.NewTimer(r.propose)
 	r.resend = r.job.Loop.After(resendAfter, r.nag)
@@ -161,7 +164,7 @@ func (r *reign) logTick() {
 	r.schedule()
 }
 
-func (r *reign) schedule() { r.pacer.Within(max(r.last+pace-r.now(), 0)) }
+func (r *reign) schedule() { r.pacer.Within(max(r.last+r.pace-r.now(), 0)) }
 
 func (r *reign) propose() {
 	if len(r.next) == 0 && !r.tickDue || r.handover != nil && r.handover.handed {
@@ -185,6 +188,7 @@ func (r *reign) propose() {
 	for i, request := range p.requests {
 		p.Commands[i] = request.Command
 	}
+	r.pace = min(leastPace+time.Duration(n)*pacePerCommand, mostPace)
 	if r.next, r.tickDue, r.last = r.next[n:], false, r.now(); len(r.next) > 0 {
 		r.pacer.Reset(0)
 	} else {

@@ -36,8 +36,8 @@ func options(fs vfs.FS, lock *pebble.Lock) *pebble.Options {
 			Enabled:               true,
 			MinimumSize:           2 << 10,
 			MaxBlobReferenceDepth: 1000,
-			RewriteMinimumAge:     time.Minute,
-			TargetGarbageRatio:    0.3,
+			RewriteMinimumAge:     5 * time.Minute,
+			TargetGarbageRatio:    0.5,
 		}
 	}
 	return o

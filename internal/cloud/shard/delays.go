@@ -15,7 +15,7 @@ const (
 	// stride is the spacing of the moments at which calls take effect, when
 	// their delays allow it. Where in its delay a call takes effect costs its
 	// caller nothing, and calls that do so together share an fsync.
-	stride = 2 * time.Millisecond
+	stride = 4 * time.Millisecond
 )
 
 // delays draws each call's delay.
