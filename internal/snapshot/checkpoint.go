@@ -58,11 +58,8 @@ func (t *Tree) flushDue() bool {
 	a, l := t.active, t.limits
 	// Every checkpoint rewrites the manifest, so a large one calls for fewer.
 	due := min(max(l.flush, 3*t.weight/l.scale), 6*l.flush)
-	if t.job.Loop.Now() < t.nextFlush {
+	if t.job.Loop.Now() < t.nextFlush && len(a.blocks) < replayBlocks {
 		due = max(due, 4*l.flush) // a busy group's larger runs are merged once less
-	}
-	if len(a.blocks) == replayBlocks {
-		due = min(due, t.weight)
 	}
 	retention := t.cfg.Retention.Milliseconds()
 	stale := len(a.history) > 0 && retention > 0 && t.now-a.history[0].at >= retention/4

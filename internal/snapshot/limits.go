@@ -8,7 +8,7 @@ const (
 	// more volumes, some 100 GB, is trimmed before its time.
 	maxVolumes = 150_000
 	// A new leader applies the log after the snapshot again, and must fetch every
-	// block that it read. So many make a flush due, however short that log is.
+	// block that it read. A log that has read so many is flushed without a pause.
 	replayBlocks = 64
 )
 

@@ -368,7 +368,7 @@ func TestALogThatIsCostlyToReplayIsKeptShort(t *testing.T) {
 	}
 	before := n.stored
 	for i := range keys {
-		n.do("s", fmt.Sprint("need", i), fmt.Sprint("need k", i))
+		n.do("s", fmt.Sprint("need", i), fmt.Sprintf("need k%d %01000d", i, i))
 	}
 	if w.sleep(time.Second); n.stored == before {
 		t.Error("a new leader would have to fetch every block")
