@@ -18,3 +18,8 @@
 | Successors whose predecessor had died waited over 2 s for each other to hand over. | simulator, with the limit lowered to 3.3 s | `keeper.TestSuccessorsDoNotWaitForEachOther` |
 | Couriers repeated every waiting call each 400 ms. Once the mailbox servers were seconds behind, the repeats alone kept them so, and routes stayed down for over a minute after a storm ([failover.md](failover.md)). | `mayfly chaos --routes 200 --faults storm` on a starved machine | `courier.TestCallsThatMayBeQueuedAreNotRepeated` |
 | A keeper back from a partition began to listen only after its 3 s of waiting. One late report from a dead worker then kept a route down for over 5 s. | simulator, 1 of the first 1,000 seeds | `keeper.TestAKeeperListensDuringItsHomecoming` |
+| With three nodes of five up, one slow clock made every stamp as late as itself, so holds made meanwhile expired early. | simulator; the check was eased, and restored in review | `node.TestGroupTime`; simulator: *logged time* |
+| A frozen machine whose wall clock was set back by the length of the freeze stamped new requests with the old time. | review | `node.TestAFrozenMachineAsksTheTimeAgain` |
+| A keeper stayed away for 3 s after a partition had healed, and routes with dead workers missed the 5 s. | simulator, 6 seeds in 8,000 | `keeper.TestKeeperIsSoonBackAfterAPartition` |
+| A long log in short pages took over 3 s to load, and a crowd of large writes then kept a small one out. | simulator, 1 seed in 8,000, once both outlasted the healing again | simulator: *liveness* |
+| Appends that had come early could carry a follower's log just past what one store write holds, and a rewrite or a rejoin from it would have panicked. | review; by arithmetic, never seen | none |

@@ -63,17 +63,19 @@ that order against real time and the ledger. That can reject a good history but 
 fifteenfold with each second, which promised several misses in a million. Running with 3.3 s showed two
 more delays in the keeper, both now fixed.
 
-## Where the checks were wrong
+## Where we blamed the checks
 
-- *Logged time is never more than 2 s behind* cannot hold with a slow clock: a leader that hears three
-  clocks cannot tell one slow from two fast. The code takes the safe side, and this half of the check now
-  applies only to runs in which no clock fell behind. *Never ahead* always applies while most clocks are right.
-- Store pages of one item, and a crowd that overloads a route, at first went on after healing. Both are
-  faults, and now end with the others. Both were seen in runs with a lowered limit.
+For a while three were eased. A review put them back, and each time the system was at fault.
 
-One case is known and cannot be detected: a frozen machine whose wall clock is meanwhile set back by the
-length of the freeze, to within 20 ms. Its next stamps are late by that much. A soak may meet it very
-rarely, as a *logged time* failure just after healing.
+- *Logged time is never more than 2 s behind* was skipped in runs with a slow clock, since a leader that
+  hears three clocks cannot tell one slow from two fast. True, but it can ask a fourth, and it can wait.
+  The fourth clock also gives away a freeze during which the wall clock was set back by just as much.
+- Store pages of one item, and a crowd that overloads a route, were made to end at healing. Neither is a
+  fault. With both back, 1 seed in 8,000 missed 5 s: a long log was read a page at a time, and then large
+  writes kept a small one out.
+
+One flaw was the simulator's own. When a gateway died, a client began again once for every try that it
+had ever made there, so 800 calls grew to hundreds of thousands, and the run hit its limit of events.
 
 ## What it leaves out
 

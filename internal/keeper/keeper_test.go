@@ -139,6 +139,19 @@ func TestKeeperInTroubleEvictsNobody(t *testing.T) {
 	}
 }
 
+func TestKeeperIsSoonBackAfterAPartition(t *testing.T) {
+	w := newWorld(t, 50, 1, 3)
+	k := w.steady()
+	k.islanded = true
+	w.run(30 * time.Second)
+	for n := range group.Node(3) {
+		w.worker(9, n+1).exit(false)
+	}
+	w.run(time.Second)
+	k.islanded = false
+	w.until("the crew staffed", 3500*ms, w.staffed)
+}
+
 func TestRetirementsAreStaggered(t *testing.T) {
 	for _, c := range []struct {
 		lifetime       time.Duration

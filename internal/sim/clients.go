@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -66,6 +67,9 @@ func (w *world) try(op *operation, g *gateway) {
 	g.waiting = append(g.waiting, op)
 	g.post(func() {
 		g.courier.Do(op.route.Group, op.Request, func(o state.Outcome, err error) {
+			if !g.dead {
+				g.waiting = slices.DeleteFunc(g.waiting, func(other *operation) bool { return other == op })
+			}
 			switch {
 			case g.dead || op.answered:
 			case err != nil:
