@@ -22,10 +22,14 @@ func options(fs vfs.FS, lock *pebble.Lock) *pebble.Options {
 		// A stalled write is a stalled booking, so run far ahead of compaction
 		// before stopping.
 		MemTableStopWritesThreshold: 8,
-		L0CompactionThreshold:       8,
-		L0StopWritesThreshold:       200,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		// Most log values are deleted within a minute. A compaction that waits
+		// finds them dead, and one into a large base level has nothing below it.
+		L0CompactionThreshold:      32,
+		LBaseMaxBytes:              2 << 30,
+		L0StopWritesThreshold:      200,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
+	o.Levels[0].BlockSize = 32 << 10 // for every level; each block costs its writer a wake-up
 	// Neighbouring log values repeat each other, and a disk's bandwidth runs out
 	// before the cores do.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
