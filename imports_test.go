@@ -15,7 +15,7 @@ const module = "github.com/ferrybook/mayfly"
 // longer name does. What is not named (commands, examples, load, faults and
 // checks) is on top, where nothing that is named can import it.
 var layers = []string{
-	"internal/trial internal/codec internal/link internal/port internal/cloud/delay",
+	"internal/codec internal/link internal/port internal/cloud/delay",
 	"store mailbox internal/storewire",
 	"internal/loop internal/group internal/record internal/invocation internal/folder",
 	"internal/snapshot",

@@ -276,7 +276,7 @@ func (p *parameters) number(name string, usual, most int64) int64 {
 		return usual
 	}
 	n, err := strconv.ParseUint(p.Get(name), 10, 64)
-	if err != nil || len(p.Values[name]) > 1 {
+	if err != nil && !errors.Is(err, strconv.ErrRange) || len(p.Values[name]) > 1 { // out of range, n is the most there is
 		p.err = fmt.Errorf("%s must be one whole number, and not negative", name)
 	}
 	if n == 0 {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/trial"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -31,7 +30,7 @@ type Runner struct {
 func NewRunner(nodesPerWorker int) *Runner {
 	r := &Runner{Loop: New(rand.Uint64()), beat: 750 * time.Microsecond, wake: make(chan struct{}, 1)}
 	if nodesPerWorker >= 32 {
-		r.beat = trial.Beat
+		r.beat = 1500 * time.Microsecond
 	}
 	return r
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/snapshot"
-	"github.com/ferrybook/mayfly/internal/trial"
 )
 
 // maxFollowerTail bounds the log of a follower whose copies lag, so that the
@@ -55,16 +54,6 @@ func (c *copier) follow(p *mail.Peer) {
 
 func (c *copier) start() {
 	m, root := c.member, c.leader
-	if trial.AllApply && c.cancel == nil && m.reign == nil {
-		if root.Position <= m.log.Head().Last {
-			a := m.openApplier()
-			a.apply()
-			a.state.Maintain(m.job.Loop.Wall())
-			c.leader = root
-			return
-		}
-		m.closeApplier()
-	}
 	// An open state rests on the node's own root, and may be about to extend it.
 	if c.cancel != nil || m.applier != nil || m.replica.Leader == 0 || root == c.failed || !c.behind(root) {
 		return

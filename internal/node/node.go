@@ -22,7 +22,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/rejoin"
 	"github.com/ferrybook/mayfly/internal/snapshot"
 	"github.com/ferrybook/mayfly/internal/state"
-	"github.com/ferrybook/mayfly/internal/trial"
 	"github.com/ferrybook/mayfly/internal/wal"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/store"
@@ -167,40 +166,7 @@ func (n *Node) load(again bool) {
 				n.abandon(err)
 				return
 			}
-			if trial.LoadAll {
-				n.loadAll([]byte{0})
-				return
-			}
 			n.resume()
-		}
-	})
-}
-
-// loadAll reads the whole snapshot, as a node that kept its state in memory would.
-// It neither decodes nor keeps it, which flatters that design.
-func (n *Node) loadAll(from []byte) {
-	n.shelf = new(snapshot.Shelf)
-	left := 16
-	var page func(q store.Query)
-	page = func(q store.Query) {
-		n.access.Read(n.cfg.Self, q, func(p store.Page) {
-			if p.More {
-				q.From = store.After(p.Items[len(p.Items)-1].Key)
-				page(q)
-			} else if left--; left == 0 {
-				n.resume()
-			}
-		})
-	}
-	n.access.Read(n.cfg.Self, store.Query{From: from, To: []byte("w"), KeysOnly: true}, func(p store.Page) {
-		for i := range 16 { // in parallel, so that only the bandwidth holds it back
-			q := store.Query{From: from, To: []byte("w")}
-			if len(p.Items) > 0 {
-				if q.From = p.Items[i*len(p.Items)/16].Key; i < 15 {
-					q.To = p.Items[(i+1)*len(p.Items)/16].Key
-				}
-			}
-			page(q)
 		}
 	})
 }

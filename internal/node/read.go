@@ -6,7 +6,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/state"
-	"github.com/ferrybook/mayfly/internal/trial"
 	"github.com/ferrybook/mayfly/internal/wal"
 )
 
@@ -61,9 +60,7 @@ func (rd *reader) add(request *mail.Request) {
 	if request.Verb == mail.Read {
 		r.applier.state.Query(request.Scope, request.Body) // to start its fetches
 	}
-	if trial.LogReads {
-		r.logTick()
-	} else if r.pacer.Active() || r.now()-r.last < r.pace {
+	if r.pacer.Active() || r.now()-r.last < r.pace {
 		rd.timer.Within(r.pace + time.Millisecond) // the next entry will probably do
 	} else {
 		rd.timer.Within(max(rd.last+proofPace-r.now(), 0))
@@ -81,7 +78,7 @@ func (rd *reader) cover() uint64 {
 
 func (rd *reader) readTerms() {
 	r := rd.r
-	if rd.proved == rd.arrived || trial.LogReads {
+	if rd.proved == rd.arrived {
 		return
 	}
 	upto := rd.cover()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/record"
-	"github.com/ferrybook/mayfly/internal/trial"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -18,7 +17,7 @@ const (
 
 	// The newest value has no later one to carry its changes, so it is sent
 	// again when it is slow, at growing intervals.
-	firstRepeat = 30 * time.Millisecond
+	firstRepeat = 18 * time.Millisecond
 	lastRepeat  = 400 * time.Millisecond
 
 	untouched = math.MaxUint64
@@ -102,7 +101,7 @@ func (w *writer) changed(position uint64) {
 }
 
 func (w *writer) mayCall() bool {
-	return w.calls < trial.Calls && w.bytes < maxBytes && w.access.Loop.Now() >= w.resume
+	return w.calls < maxCalls && w.bytes < maxBytes && w.access.Loop.Now() >= w.resume
 }
 
 // issue sends a value that carries every change since the confirmed one.
@@ -132,8 +131,8 @@ func (w *writer) issue() {
 	if w.urgent && w.mayCall() {
 		w.send() // the faster of two cuts the store's tail out of an election
 	}
-	w.dirty, w.urgent, w.touched, w.patience = false, false, untouched, trial.Repeat
-	w.repeat.Reset(min(w.patience, store.Timeout))
+	w.dirty, w.urgent, w.touched, w.patience = false, false, untouched, firstRepeat
+	w.repeat.Reset(w.patience)
 }
 
 func (w *writer) again() {
