@@ -23,3 +23,4 @@
 | A keeper stayed away for 3 s after a partition had healed, and routes with dead workers missed the 5 s. | simulator, 6 seeds in 8,000 | `keeper.TestKeeperIsSoonBackAfterAPartition` |
 | A long log in short pages took over 3 s to load, and a crowd of large writes then kept a small one out. | simulator, 1 seed in 8,000, once both outlasted the healing again | simulator: *liveness* |
 | Appends that had come early could carry a follower's log just past what one store write holds, and a rewrite or a rejoin from it would have panicked. | review; by arithmetic, never seen | none |
+| On a store that gives one item a page, listing a partition took longer than a worker lived. Each successor began again, so a follower never caught up. | simulator, 1 seed in 19,427 | `state.TestShortPagesDoNotMakeAListingLong` |

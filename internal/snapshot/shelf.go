@@ -7,6 +7,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -62,6 +63,7 @@ type Shelf struct {
 
 	listed   bool
 	listers  []func()      // waiting for the listing under way
+	listing  int           // its reads
 	nextList time.Duration // when Tidy lists the partition
 	nextScan time.Duration // when Tidy looks for garbage, or never
 	reading  bool          // the unread manifest
@@ -80,9 +82,10 @@ type edition struct {
 }
 
 const (
-	never    = time.Duration(1<<63 - 1)
-	relist   = 60 // grace periods between listings, which find writes that landed late
-	tidyRuns = 16 // store calls that one Tidy may start
+	never      = time.Duration(1<<63 - 1)
+	relist     = 60 // grace periods between listings, which find writes that landed late
+	tidyRuns   = 16 // store calls that one Tidy may start
+	listStride = 32 // see listRange
 )
 
 // NewShelf returns the shelf of a node whose record points at root. It makes no
@@ -171,20 +174,37 @@ func (s *Shelf) put(job *record.Access, parcels []parcel, done func()) {
 func (s *Shelf) list(done func()) {
 	if s.listers = append(s.listers, done); len(s.listers) == 1 {
 		s.nextList = s.access.Loop.Now() + relist*s.limits.grace
-		s.listFrom([]byte{namePrefix})
+		s.listRange([]byte{namePrefix}, nil)
 	}
 }
 
-func (s *Shelf) listFrom(from []byte) {
-	q := store.Query{From: from, To: []byte{namePrefix + 1}, KeysOnly: true}
+// listRange lists the names from one key up to another, or to the end if that is nil.
+//
+// A listing does not survive its worker, so it must be quick even where pages are
+// short. After a short one, the next few names are read beside the rest.
+func (s *Shelf) listRange(from, to []byte) {
+	q := store.Query{From: from, To: to, KeysOnly: true}
+	if to == nil {
+		q.To = []byte{namePrefix + 1}
+	}
+	s.listing++
 	s.access.Read(s.access.Self, q, func(p store.Page) {
+		var last TableID
 		for _, it := range p.Items {
 			if id, ok := parseName(it.Key); ok {
 				s.arrived(id)
+				last = id
 			}
 		}
 		if p.More && len(p.Items) > 0 {
-			s.listFrom(store.After(p.Items[len(p.Items)-1].Key))
+			next, end := store.After(p.Items[len(p.Items)-1].Key), to
+			if ahead := (TableID{last.Maker, last.Serial + listStride, 0}).nameKey(); to == nil && bytes.Compare(next, ahead) < 0 {
+				s.listRange(ahead, nil)
+				end = ahead
+			}
+			s.listRange(next, end)
+		}
+		if s.listing--; s.listing > 0 {
 			return
 		}
 		listers := s.listers

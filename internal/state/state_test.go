@@ -206,6 +206,21 @@ func TestACopySurvivesItsWorkers(t *testing.T) {
 	}
 }
 
+func TestShortPagesDoNotMakeAListingLong(t *testing.T) {
+	t.Parallel()
+	w, n := grown(t, 3000)
+	follower := w.nodes[1]
+	follower.restart()
+	w.page = 1
+	before, began := follower.meter, w.loop.Now()
+	if err := follower.copy(n); err != nil || follower.meter.Writes > before.Writes {
+		t.Fatalf("it had every table, and wrote %d times: %v", follower.meter.Writes-before.Writes, err)
+	}
+	if reads, took := follower.meter.Reads-before.Reads, w.loop.Now()-began; took > time.Duration(reads)*8*time.Millisecond {
+		t.Errorf("%d reads took %v, as if one after another", reads, took)
+	}
+}
+
 func TestADeletedTableIsNotCopiedUnderTheSameClaim(t *testing.T) {
 	t.Parallel()
 	w, n := grown(t, 200)

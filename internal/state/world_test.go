@@ -36,6 +36,7 @@ type world struct {
 	nodes  []*node
 
 	flaky     float64 // the share of calls that get no answer
+	page      int     // the most bytes that a read asks for, if not 0
 	hung      map[int]bool
 	scale     int
 	cache     int
@@ -101,6 +102,9 @@ func (w *world) Write(shard int, c store.Claim, b store.Batch, done func(error))
 
 func (w *world) Read(shard int, q store.Query, done func(store.Page, error)) {
 	var p store.Page
+	if w.page > 0 {
+		q.MaxBytes = w.page
+	}
 	if w.flaky > 0 && w.rand.IntN(4) == 0 {
 		q.MaxBytes = 1 + w.rand.IntN(2000) // a store may cut any page short
 	}
