@@ -25,12 +25,20 @@ is simulated, with the default store delay and bandwidth, 300 draws each:
 "Load everything" here only reads the partition, a page after another, and decodes nothing. With
 pages read side by side the cap alone would still take 2.8 s, and the data would not fit the worker.
 
-On real processes (`mayfly chaos --routes 10 --rate 1000 --fill 200MB --filled-routes 4 --faults
-storm,kill-all-workers,kill-leaders --watch 15s`, one run) a leader read at most 1.44 MB before its first
-answer, and every route wrote again 499 ms after the storm and 634 ms after all workers were killed.
-The write p99 over the 15 s from the storm was 105 ms, against a goal of 100 over 30 s.
-With 90% of calls on old sailings (`mayfly bench --routes 1 --rate 300 --fill 200MB --filled-routes 1
---old 0.9`) the leader reached 87 MB, and the write p99 was 27 ms.
+On real processes, with 1,000 workers: `mayfly chaos --routes 200 --rate 1000 --fill 200MB --faults
+storm,kill-all-workers`, once each way, at load averages of 13 to 76. Commit b0665d1 has the switch
+(`TRIAL_LOAD_ALL=1`): a node reads its whole snapshot, 16 pages at a time, and throws it away.
+
+| | load everything (643be20) | on demand (7f96ed4) |
+|---|---|---|
+| read before a node could vote | 204 MB | 0.07 MB |
+| storm, until every route writes | 6.2 s | 1.6 s |
+| write p99 over the next 30 s | 4,424 ms | 532 ms |
+| all workers killed, until every route writes | over 20 s | 2.4 s |
+
+Only 20 of the 200 routes were large. Both runs came before the fixes in [failover.md](failover.md), and the
+repeated calls described there will have had a part in the 20 s. [docs/recycling.md](../docs/recycling.md)
+has the later figures.
 
 ## The shape
 
@@ -71,10 +79,26 @@ each, alternately, of `mayfly bench --routes 10 --rate 1000 --fill 200MB --fille
 | storm, until every route writes | 366, 457, 442, 345 ms | 412, 307, 376, 476 ms |
 | storm, write p99 over 5 s | 262, 174, 291, 43 ms | 51, 66, 89, 161 ms |
 
-We expected copying to save many cores, and to lose clearly on failover. Neither showed above the
-noise: applying is a small part of a worker's cost, and a cold leader needs only a few reads. The one
-clear difference is memory, half as much again when every node keeps a cache. The last row leans the other
-way, and deserves more runs on a quiet machine.
+The last row leaned towards every node for itself, so it had a second trial with 1,000 workers and twenty
+routes of 200 MB (b0665d1's `TRIAL_ALL_APPLY=1`, on the code of 9b645a5; load average 40 to 57). Two runs each,
+alternately, of `mayfly bench --routes 200 --rate 1000 --duration 20s` and of `mayfly chaos` with `--faults
+storm,kill-leaders,storm,storm --watch 10s`, all with `--lifetime 1h --random-kills 0 --mailboxes 6`:
+
+| | followers copy | every node for itself |
+|---|---|---|
+| memory of all workers | 3,070, 3,043 MB | 4,183, 4,258 MB |
+| their cores; the cluster's | 2.79, 2.78; 6.72, 6.89 | 3.14, 2.99; 7.72, 7.24 |
+| store writes; reads, for each write | 4.88, 4.91; 3.82, 3.72 | 4.92, 4.93; 3.85, 3.81 |
+| bytes written; read, for each write | 3,336, 2,820; 3,625, 3,092 | 2,976, 3,186; 4,103, 4,029 |
+| write p99 | 47, 39 ms | 37, 38 ms |
+| leader killed, median to write again | 167, 140 ms | 125, 171 ms |
+| storm, until every route writes | 1.0, 1.0, 0.9, 1.2, 1.0, 1.1 s | 0.9, 0.9, 1.3, 1.9, 1.6, 1.3 s |
+| storm, write p99 over 10 s | 142, 190, 147, 281, 100, 214 ms | 148, 93, 283, 362, 408, 239 ms |
+
+We expected copying to save many cores, and to lose clearly on failover. It saves a tenth of the workers'
+cores, since applying is a small part of their cost, and over a quarter of their memory. The lean on
+failover did not come back: a cold leader needs only a few reads, and nodes that all apply have three
+hundred tails to replay just when the machine is busiest, though we did not prove that to be the cause.
 
 Copying stays, mostly for what the table does not show. A table has one name and one content in all five
 partitions, so a slow read is repeated at a peer after 15 ms, a damaged table is repaired from a peer, and
@@ -85,6 +109,13 @@ table, so each of these would mean copying 200 MB.
 
 - A damaged table that its owner never read was never repaired, and could block a peer's rejoin for good.
   Now a failed copy tells the owner to check it (commit 7fa32ee).
+- A new leader replays the log after the snapshot, and fetches every old block that it touched. Longer logs on
+  busy routes took that to 6 MB before a first answer, so a log that has read 64 blocks is now flushed at the
+  usual 64 KB. Flushing sooner still (9b645a5) wrote 70 bytes for each byte logged when most calls went to old
+  sailings, against 6, and did not bring that load under 5 MB.
+- On a very hot route, or with most calls on old sailings, the calls that waited for the election all start their
+  fetches at once, and the leader reads 6 to 20 MB before its first answer. Limiting such fetches to 64 at a time
+  gave 8 to 11 MB against 10 to 15, and no faster answer (three kills each), so it was not kept.
 - The manifest lists every table of the history, in a few bytes each, and is written whole at each
   checkpoint. Flushes grow with it, to at most 384 KB of log. Beyond 150,000 such tables the history is
   trimmed before its time. A route that is hot for days needs a manifest in two tiers.
