@@ -1,25 +1,23 @@
 // Package node runs one node of a group, with no clock, goroutine or socket of
 // its own.
 //
-// A node claims its partition, reads its record, rejoins if the record is
-// suspect, and then is a member of its group. A member watches its leader
-// (watch.go) and copies its snapshots (follow.go), or leads (reign.go, read.go)
-// until it hands over (handover.go). Only a leader, or one about to be, applies
-// entries: a follower holds a short log and never loads the state.
+// A node claims its partition, reads its record and rejoins if the record is
+// suspect (claim.go), and then is a member of its group (member.go). A member
+// watches its leader (watch.go) and copies its snapshots (follow.go), or leads
+// (reign.go, read.go, clock.go) until it hands over (handover.go). Only a leader,
+// or one about to be, applies entries (apply.go): a follower holds a short log
+// and never loads the state.
 package node
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/codec"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/record"
-	"github.com/ferrybook/mayfly/internal/rejoin"
 	"github.com/ferrybook/mayfly/internal/snapshot"
 	"github.com/ferrybook/mayfly/internal/state"
 	"github.com/ferrybook/mayfly/internal/wal"
@@ -101,199 +99,6 @@ func New(cfg Config) *Node {
 // Start claims the node, which fences every earlier worker of it.
 func (n *Node) Start() { n.claim(n.cfg.Incarnation) }
 
-// claim forgets everything and bids. Reading only after the claim is what makes
-// the record whole: an earlier worker's write has either landed by then, and is
-// read, or never will.
-func (n *Node) claim(incarnation store.Incarnation) {
-	n.drop()
-	life := n.cfg.Loop.Child()
-	n.life = life
-	bid := store.Bid{Partition: n.cfg.Group.Partition(n.cfg.Self), Incarnation: incarnation, Token: life.Rand().Uint64()}
-	var try func()
-	try = func() {
-		n.cfg.Shards.Claim(n.cfg.Group.Shard(n.cfg.Self), bid, func(c store.Claim, err error) {
-			switch {
-			case life.Closed():
-			case errors.Is(err, store.ErrFenced):
-				n.cfg.Log.Info("lost the claim to another worker", "incarnation", incarnation)
-				n.reached("claim lost")
-				n.stop()
-			case err != nil:
-				life.After(life.Jitter(record.Backoff), try)
-			default:
-				n.claimed(c)
-			}
-		})
-	}
-	try()
-	n.cfg.Changed()
-}
-
-func (n *Node) claimed(c store.Claim) {
-	n.access = &record.Access{
-		Loop: n.life, Shards: n.cfg.Shards, Log: n.cfg.Log.With("incarnation", c.Incarnation),
-		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter,
-	}
-	n.report.Incarnation = c.Incarnation
-	n.cfg.Changed()
-	n.load(false)
-}
-
-func (n *Node) load(again bool) {
-	a := n.access
-	wal.Load(a, a.Self, func(r wal.Record, err error) {
-		switch damaged := errors.Is(err, codec.ErrDamaged); {
-		case errors.Is(err, codec.ErrVersion):
-			a.Log.Error("cannot read the record", "error", err)
-			n.life.After(TickEvery, func() { n.load(false) })
-		case err != nil && !damaged:
-			n.life.After(n.life.Jitter(record.Backoff), func() { n.load(false) })
-		case r.Boot != a.Claim.Boot:
-			n.fenced(store.ErrRestarted)
-		case r.Incarnation != a.Claim.Incarnation:
-			n.fenced(store.ErrFenced)
-		case damaged && !again:
-			n.load(true) // the damage may have happened on the way
-		case damaged && a.Group.Size() == 1:
-			a.Log.Error("the record is damaged and has no peer: restore from a backup", "error", err)
-			n.life.After(TickEvery, func() { n.load(false) })
-		default:
-			if damaged {
-				r.Root, r.Entries = snapshot.Root{}, nil
-			}
-			n.log = wal.Open(a, r, n.stored)
-			if damaged {
-				n.abandon(err)
-				return
-			}
-			n.resume()
-		}
-	})
-}
-
-// abandon gives up a record that cannot be used, and has it rebuilt from peers.
-func (n *Node) abandon(cause error) {
-	if n.cfg.Group.Size() == 1 {
-		n.access.Log.Error("the snapshot is damaged and has no peer: restore from a backup", "error", cause)
-		return
-	}
-	n.access.Log.Error("the record is damaged: rebuilding it from peers", "error", cause)
-	n.reached("record abandoned")
-	n.leave()
-	n.log.Abandon()
-}
-
-// resume goes on from a record that is all in the store.
-func (n *Node) resume() {
-	head := n.log.Head()
-	n.stint = n.access.Job()
-	n.shelf = snapshot.NewShelf(snapshot.Config{
-		Record: n.stint, Cache: n.cfg.Cache, Scale: n.cfg.Scale, Lost: n.abandon, Reclaim: n.reclaim,
-		Lacking: func(to group.Node, id snapshot.TableID) {
-			n.send(to, mail.Peer{Signal: mail.SignalLacking, Table: id})
-		},
-	}, head.Root)
-	if head.Joined == head.Epoch(n.access.Claim.Boot) {
-		n.join()
-		return
-	}
-	n.reached("rejoin")
-	rejoin.Start(rejoin.Config{
-		Record: n.stint, Log: n.log, Shelf: n.shelf, Reached: n.reached, Done: n.join,
-		Raise: func(to group.Node, term uint64) {
-			if to == n.cfg.Self {
-				n.raise(term)
-			} else {
-				n.send(to, mail.Peer{Signal: mail.SignalRaise, Term: term})
-			}
-		},
-		Damaged: func(to group.Node) {
-			if to == n.cfg.Self {
-				n.log.Rewrite()
-			} else {
-				n.signal(to, mail.SignalDamaged)
-			}
-		},
-	})
-}
-
-func (n *Node) join() {
-	if n.report.BytesToVote == 0 {
-		n.report.BytesToVote = n.report.BytesRead
-	}
-	n.member = newMember(n)
-	n.cfg.Changed()
-}
-
-func (n *Node) stored() {
-	version, head := n.log.Stored()
-	switch {
-	case n.member != nil:
-		n.shelf.Stored(head.Root)
-		n.member.replica.Stored()
-	case n.abandoning() && version == n.log.Version():
-		n.reclaim() // to start from a clean slate, shelf and all
-	}
-}
-
-// abandoning reports whether the node is only waiting for an Abandon to be stored.
-func (n *Node) abandoning() bool { return n.log != nil && n.shelf == nil }
-
-// raise stores a higher term. Even a suspect does that much.
-func (n *Node) raise(term uint64) {
-	switch {
-	case n.member != nil:
-		n.member.replica.Raise(term)
-	case n.log != nil && term > n.log.Head().Term:
-		n.log.SetVote(term, 0)
-	}
-}
-
-func (n *Node) fenced(err error) {
-	if errors.Is(err, store.ErrRestarted) {
-		n.access.Log.Info("the shard has restarted: claiming again")
-		n.reclaim()
-		return
-	}
-	n.access.Log.Info("fenced by a newer incarnation")
-	n.reached("fenced")
-	n.stop()
-}
-
-// reclaim starts over in the same worker. If the node has a successor by now,
-// the bid loses to it.
-func (n *Node) reclaim() {
-	n.reached("claim in place")
-	n.claim(n.access.Claim.Incarnation + 1)
-}
-
-// leave ends the node's part in its group, but keeps its claim.
-func (n *Node) leave() {
-	if n.member != nil {
-		n.member.close()
-	}
-	if n.stint != nil {
-		n.stint.Loop.Close()
-	}
-	n.member, n.stint, n.shelf = nil, nil, nil
-	n.cfg.Changed()
-}
-
-// drop lets go of the claim and of all that was learned under it.
-func (n *Node) drop() {
-	n.leave()
-	n.life.Close()
-	n.access, n.log = nil, nil
-}
-
-func (n *Node) stop() {
-	if !n.stopped {
-		n.stopped = true
-		n.drop()
-		n.cfg.Stopped()
-	}
-}
-
 // Tick does the node's periodic work.
 func (n *Node) Tick() {
 	if n.access == nil {
@@ -330,6 +135,16 @@ func (n *Node) Receive(m *mail.Peer) {
 		n.shelf.Check(m.Table)
 	case n.member != nil:
 		n.member.receive(m, reborn)
+	}
+}
+
+// raise stores a higher term. Even a suspect does that much.
+func (n *Node) raise(term uint64) {
+	switch {
+	case n.member != nil:
+		n.member.replica.Raise(term)
+	case n.log != nil && term > n.log.Head().Term:
+		n.log.SetVote(term, 0)
 	}
 }
 

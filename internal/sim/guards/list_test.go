@@ -8,6 +8,7 @@ const (
 	ballot  = "internal/replica/ballot.go"
 	rejoin  = "internal/rejoin/rejoin.go"
 	node    = "internal/node/node.go"
+	claim   = "internal/node/claim.go"
 	read    = "internal/node/read.go"
 )
 
@@ -32,7 +33,7 @@ var guards = []guard{
 		name: "claim before read",
 		edits: []edit{
 			{node, "\tstopped bool\n", "\tstopped bool\nearly *wal.Record\n"},
-			{node, "\ttry()\n\tn.cfg.Changed()", `
+			{claim, "\ttry()\n\tn.cfg.Changed()", `
 				early := &record.Access{Loop: life, Shards: n.cfg.Shards, Group: n.cfg.Group, Meter: &n.report.Meter}
 				wal.Load(early, n.cfg.Self, func(r wal.Record, err error) {
 					if n.early = nil; err == nil {
@@ -40,7 +41,7 @@ var guards = []guard{
 					}
 					try()
 				})`},
-			{node, "wal.Load(a, a.Self, func(r wal.Record, err error) {", `wal.Load(a, a.Self, func(r wal.Record, err error) {
+			{claim, "wal.Load(a, a.Self, func(r wal.Record, err error) {", `wal.Load(a, a.Self, func(r wal.Record, err error) {
 				if n.early != nil && n.early.Boot == r.Boot {
 					n.early.Incarnation = r.Incarnation
 					r = *n.early
