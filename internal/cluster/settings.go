@@ -61,7 +61,6 @@ type Settings struct {
 
 	Lifetime, ColdStart     time.Duration
 	RandomKills, Duplicates float64
-	WorkerProcs             int
 	StoreLatency            delay.Latency
 	StoreSpells             bool
 	Bandwidth               float64
@@ -106,7 +105,6 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.DurationVar(&s.ColdStart, "cold-start", 200*time.Millisecond, "median wait before a requested worker starts")
 	f.Float64Var(&s.RandomKills, "random-kills", 0.1, "`share` of workers killed without warning at a random age")
 	f.Float64Var(&s.Duplicates, "duplicate-launches", 0, "`share` of requested workers that are started twice")
-	f.IntVar(&s.WorkerProcs, "worker-procs", 1, "cores that a worker with several nodes may use")
 	f.Var(&s.StoreLatency, "store-latency", "lognormal delay of every store call; 0,0 turns it off")
 	f.BoolVar(&s.StoreSpells, "store-spells", false, "make a node's store calls within 100 ms slow together")
 	f.Float64Var(&s.Bandwidth, "worker-bandwidth", 75, "`MB/s` that one worker can move to or from the store; 0 for no cap")
@@ -215,7 +213,6 @@ func (s *Settings) check() error {
 	need(s.ColdStart >= 0, "--cold-start must not be negative")
 	need(isShare(s.RandomKills), "--random-kills must be between 0 and 1")
 	need(isShare(s.Duplicates), "--duplicate-launches must be between 0 and 1")
-	need(s.WorkerProcs >= 1, "--worker-procs must be at least 1")
 	need(0 <= s.Bandwidth && s.Bandwidth <= 1e9, "--worker-bandwidth must be a number of MB/s, or 0 for no cap")
 	return errors.Join(errs...)
 }

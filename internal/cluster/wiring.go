@@ -140,7 +140,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 	case topology.Launcher:
 		return child, launcher.Config{
 			Listen: listen, Security: l.control, Host: s.Host, Mail: m.mail(),
-			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart, SharedProcs: m.WorkerProcs,
+			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart,
 			Weather: launch.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
 		}
 

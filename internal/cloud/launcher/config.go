@@ -32,9 +32,6 @@ type Config struct {
 	// ColdStart is the median wait before a worker's process starts. It is
 	// lognormal, and one wait in a hundred is over two and a half times as long.
 	ColdStart time.Duration `json:"cold_start"`
-	// SharedProcs is GOMAXPROCS for a worker with several nodes, 1 if zero.
-	// A worker with one node gets 1.
-	SharedProcs int `json:"shared_procs,omitempty"`
 	// Capacity, if not zero, is the most workers that may run or be starting.
 	// Beyond it invocations are throttled.
 	Capacity int `json:"capacity,omitempty"`
@@ -48,8 +45,8 @@ func (c Config) check() error {
 		return errors.New("the lifetime must be above zero")
 	case c.ColdStart < 0:
 		return errors.New("the cold start is negative")
-	case c.SharedProcs < 0 || c.Capacity < 0:
-		return errors.New("a limit on workers is negative")
+	case c.Capacity < 0:
+		return errors.New("the limit on workers is negative")
 	}
 	return c.Weather.Check()
 }

@@ -64,7 +64,6 @@ type worker struct {
 	process *process
 
 	payload   []byte // until it has started
-	procs     int
 	coldStart time.Duration
 	told      time.Duration // the lifetime that it is told of
 	allotted  time.Duration // the age at which it is killed
@@ -130,10 +129,7 @@ func (l *launcher) launch(orders invocation.Orders, payload []byte) {
 	l.serial++
 	w := &worker{
 		Process: launch.Process{ID: l.prefix + strconv.Itoa(l.serial), Host: l.cfg.Host, Slot: orders.Slot, Invocation: orders.Invocation},
-		payload: payload, procs: 1, coldStart: l.cfg.coldStart().Draw(l.dice), told: l.cfg.Lifetime, allotted: l.cfg.Lifetime,
-	}
-	if len(orders.Assignments) > 1 {
-		w.procs = cmp.Or(l.cfg.SharedProcs, 1)
+		payload: payload, coldStart: l.cfg.coldStart().Draw(l.dice), told: l.cfg.Lifetime, allotted: l.cfg.Lifetime,
 	}
 	if l.weather.Abrupt {
 		w.told += 24 * time.Hour
@@ -193,7 +189,7 @@ func (l *launcher) start(w *worker) (born time.Time, err error) {
 			invocation.EnvWorker+"="+w.ID,
 			invocation.EnvHost+"="+w.Host,
 			invocation.EnvDeadline+"="+strconv.FormatInt(born.Add(w.told).UnixMilli(), 10),
-			"GOMAXPROCS="+strconv.Itoa(w.procs))
+			"GOMAXPROCS=1") // however many nodes it has, a worker is one loop
 	})
 	w.payload = nil
 

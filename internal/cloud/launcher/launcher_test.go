@@ -137,9 +137,9 @@ func TestWorkerIsToldWhoItIsAndNoSecrets(t *testing.T) {
 	}
 	t.Setenv("GOMAXPROCS", "7")
 	t.Setenv("MARKER", "kept")
-	r := newRig(t, Config{Host: "here", SharedProcs: 3})
-	for i, c := range []struct{ nodes, procs int }{{1, 1}, {5000, 3}} {
-		r.must(r.Invoke(t.Context(), payload("stay", c.nodes)))
+	r := newRig(t, Config{Host: "here"})
+	for i, nodes := range []int{1, 5000} {
+		r.must(r.Invoke(t.Context(), payload("stay", nodes)))
 		w := running(t, r.Client, i+1)[i]
 		if w.Slot != slot || w.Invocation != "stay" || w.Deadline-w.StartedAt != time.Hour.Milliseconds() {
 			t.Errorf("listed as %+v", w)
@@ -152,7 +152,7 @@ func TestWorkerIsToldWhoItIsAndNoSecrets(t *testing.T) {
 		env := strings.Split(string(environ), "\x00")
 		for _, want := range []string{
 			"MARKER=kept", "MAYFLY_WORKER=" + w.ID, "MAYFLY_HOST=here",
-			fmt.Sprint("MAYFLY_DEADLINE=", w.Deadline), fmt.Sprint("GOMAXPROCS=", c.procs),
+			fmt.Sprint("MAYFLY_DEADLINE=", w.Deadline), "GOMAXPROCS=1",
 		} {
 			if !slices.Contains(env, want) {
 				t.Errorf("the environment lacks %s", want)
