@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/link/quiet"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -97,7 +98,7 @@ func (r *Runner) Run(ctx context.Context) {
 			for range 3 {
 				runtime.Gosched() // let the writers, some of which yield too, send what the turn gave them
 			}
-			nap(now + r.beat - time.Since(start))
+			quiet.Nap(now+r.beat-time.Since(start), runtime.GOMAXPROCS(0) == 1)
 			if due = at; set {
 				alarm.Reset(max(at-time.Since(start), r.beat/8))
 			}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/link/quiet"
 )
 
 // A loop is the one goroutine that reads, times and answers all of a shard's
@@ -70,7 +72,7 @@ func (l *loop) run(ctx context.Context, door *door) error {
 		}
 		if len(ready) > 0 || l.inStore > 0 || len(l.unsent) > 0 || timeout < time.Millisecond {
 			timeout = 0
-			nap(woke + l.tick - l.now())
+			quiet.Nap(woke+l.tick-l.now(), true)
 		}
 	}
 	return nil

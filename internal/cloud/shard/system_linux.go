@@ -14,13 +14,6 @@ import (
 // signal that preempts a goroutine also ends these calls, so they do not hold up
 // the garbage collector.
 
-// nap is time.Sleep for less than the runtime's millisecond.
-func nap(d time.Duration) {
-	if span := unix.NsecToTimespec(int64(d)); d > 0 {
-		unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0)
-	}
-}
-
 // A poller tells which of its descriptors can be read.
 type poller struct {
 	epoll  int

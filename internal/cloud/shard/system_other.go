@@ -9,13 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// nap is time.Sleep for less than the runtime's millisecond.
-func nap(d time.Duration) {
-	if d > 0 {
-		unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(d))))
-	}
-}
-
 // A poller tells which of its descriptors can be read. This one looks at them
 // all each time, which is enough for a laptop.
 type poller struct{ fds []unix.PollFd }

@@ -1,4 +1,5 @@
-// Package quiet reads and writes sockets without waking the runtime's monitor.
+// Package quiet reads and writes sockets, and naps, without waking the runtime's
+// monitor.
 //
 // When a Go program is idle its monitor thread sleeps, and the next system call
 // wakes it, in case that call blocks. A worker is idle between any two messages,

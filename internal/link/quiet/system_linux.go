@@ -2,6 +2,7 @@ package quiet
 
 import (
 	"syscall"
+	"time"
 	"unsafe"
 )
 
@@ -17,4 +18,17 @@ func transfer(trap uintptr, fd int, b []byte) (int, error) {
 		return 0, errno
 	}
 	return int(n), nil
+}
+
+// Nap is time.Sleep for less than the runtime's millisecond. With hold, the caller
+// keeps its processor, and so a process on one core sleeps whole, and deaf: what
+// arrives meanwhile waits in the kernel, and wakes nobody.
+func Nap(d time.Duration, hold bool) {
+	switch span := syscall.NsecToTimespec(int64(d)); {
+	case d <= 0:
+	case hold:
+		_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0)
+	default:
+		_ = syscall.Nanosleep(&span, nil)
+	}
 }

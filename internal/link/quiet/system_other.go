@@ -2,7 +2,10 @@
 
 package quiet
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // Only Linux has system calls that a program may make for itself.
 
@@ -15,3 +18,5 @@ func Write(fd int, b []byte) (int, error) {
 	n, err := syscall.Write(fd, b)
 	return max(n, 0), err
 }
+
+func Nap(d time.Duration, _ bool) { time.Sleep(d) }
