@@ -507,8 +507,15 @@ func TestAKeeperListensDuringItsHomecoming(t *testing.T) {
 	k.islanded = true
 	w.run(30 * time.Second)
 	k.islanded = false
-	w.run(homecoming - aliveFor)
-	if s := k.slot(w.groups[0].Slot(1)); k.alert() || s == nil || s.staff == 0 {
-		t.Error("it should know of the workers, and not yet judge them")
+	w.until("it knows of every worker", homecoming, func() bool {
+		for slot := range w.workers {
+			if s := k.slot(slot); s == nil || s.staff == 0 {
+				return false
+			}
+		}
+		return true
+	})
+	if k.alert() {
+		t.Error("it began to judge the workers before it knew of them")
 	}
 }
