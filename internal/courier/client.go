@@ -2,6 +2,7 @@ package courier
 
 import (
 	"context"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/loop"
@@ -19,7 +20,11 @@ type Client struct {
 
 // NewClient starts a courier that runs until ctx is done.
 func NewClient(ctx context.Context, post mailbox.Post, nodesPerWorker int) *Client {
-	runner := loop.NewRunner(nodesPerWorker)
+	beat := 400 * time.Microsecond
+	if group.Crowded(nodesPerWorker) {
+		beat = time.Millisecond
+	}
+	runner := loop.NewRunner(beat)
 	c := &Client{runner, New(runner.Loop, post), ctx}
 	stop := post.Listen(c.courier.Address(), func(letter []byte) {
 		runner.Post(func() { c.courier.Deliver(letter) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/codec"
 	"github.com/ferrybook/mayfly/internal/group"
@@ -34,7 +35,7 @@ type partition struct {
 }
 
 func newPartition(ctx context.Context, shards store.Shards, g group.Group, n group.Node, past *Past) *partition {
-	p := &partition{ctx: ctx, runner: loop.NewRunner(1), past: past}
+	p := &partition{ctx: ctx, runner: loop.NewRunner(time.Millisecond), past: past}
 	go p.runner.Run(ctx)
 	// To its shelf, the node is one of five whose peers all hold the past.
 	g.Shards = slices.Repeat([]int{g.Shard(n)}, group.MaxNodes)

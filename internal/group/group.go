@@ -61,6 +61,10 @@ func CrewOf(n Number, nodesPerWorker int) Crew {
 	return Crew((int(n) + nodesPerWorker - 1) / nodesPerWorker)
 }
 
+// Crowded reports whether workers of so many nodes have enough mail in common to
+// gain from waiting a little for more.
+func Crowded(nodesPerWorker int) bool { return nodesPerWorker >= 32 }
+
 // Lane returns the lane of all mail to, from and within the crew.
 func (c Crew) Lane() mailbox.Lane { return mailbox.Lane(c) }
 

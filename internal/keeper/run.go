@@ -74,7 +74,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	defer post.Close()
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	p := &process{runner: loop.NewRunner(1), post: post, poked: make(chan struct{}, 1)}
+	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: make(chan struct{}, 1)}
 	p.runner.Post(func() {
 		p.keeper = Start(Options{
 			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention,

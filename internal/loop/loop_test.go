@@ -41,7 +41,7 @@ func TestClosingCancelsDescendants(t *testing.T) {
 
 func TestRunnerKeepsTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := NewRunner(1)
+		r := NewRunner(time.Millisecond)
 		ctx, done := context.WithCancel(t.Context())
 		start := time.Now()
 		r.Post(func() {

@@ -19,21 +19,15 @@ const memory = 32 * time.Millisecond
 type Runner struct {
 	Loop *Loop
 
-	beat   time.Duration // see Run
+	beat   time.Duration
 	wake   chan struct{}
 	mu     sync.Mutex
 	events []func()
 }
 
-// NewRunner returns a runner with a freshly seeded loop, for a process whose
-// letters are to or from workers of so many nodes. The more nodes share a letter,
-// the more a longer beat saves.
-func NewRunner(nodesPerWorker int) *Runner {
-	r := &Runner{Loop: New(rand.Uint64()), beat: 750 * time.Microsecond, wake: make(chan struct{}, 1)}
-	if nodesPerWorker >= 32 {
-		r.beat = 1500 * time.Microsecond
-	}
-	return r
+// NewRunner returns a runner with a freshly seeded loop. See Run for the beat.
+func NewRunner(beat time.Duration) *Runner {
+	return &Runner{Loop: New(rand.Uint64()), beat: beat, wake: make(chan struct{}, 1)}
 }
 
 // Post runs f in a coming turn. It never blocks.
@@ -58,7 +52,7 @@ func (r *Runner) signal() {
 //
 // Waking a process costs more than most events do. So while events come faster
 // than one a beat, the runner takes one turn a beat and naps in between: they
-// then share a wake-up, a letter and a system call, for half a beat of delay.
+// then share a wake-up, a letter and a system call, for up to a beat of delay.
 func (r *Runner) Run(ctx context.Context) {
 	defer context.AfterFunc(ctx, r.signal)()
 	alarm := time.AfterFunc(time.Hour, r.signal)
