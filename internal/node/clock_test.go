@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ func TestGroupTime(t *testing.T) {
 	const right, day = 1_800_000_000_000, 86_400_000
 	for _, tc := range []struct {
 		name    string
+		nodes   int // 0 for five
 		own     int64
 		peers   []int64
 		courier int64
@@ -33,13 +35,23 @@ func TestGroupTime(t *testing.T) {
 		{name: "a courier ahead", own: right, peers: []int64{right, right}, courier: right + day, reign: time.Second, want: right},
 		{name: "a courier and two of five ahead", own: right + day, peers: []int64{right + day, right, right, right}, courier: right + day, reign: time.Second, want: right},
 		{name: "a bare majority that disagrees", own: right + day, peers: []int64{right + day, right}},
+		{name: "two clocks a day behind", own: right - day, peers: []int64{right - day, right, right, right}, want: right},
+		{name: "a fourth node breaks the tie", own: right + day, peers: []int64{right + day, right, right}, courier: right, reign: time.Second, want: right},
+		{name: "as much doubt as is allowed", own: right - 1800, peers: []int64{right, right}, want: right - 1800},
+		{name: "more doubt than that", own: right - 1801, peers: []int64{right, right}},
+		{name: "three nodes, one ahead", nodes: 3, own: right + day, peers: []int64{right, right}, want: right},
+		{name: "three nodes, one behind", nodes: 3, own: right - day, peers: []int64{right, right}, want: right},
+		{name: "three nodes, one down and one ahead", nodes: 3, own: right + day, peers: []int64{right}, courier: right, reign: time.Second, want: right},
+		{name: "three nodes, one down and one behind", nodes: 3, own: right - day, peers: []int64{right}, courier: right, reign: time.Second},
+		{name: "three nodes, one down and one ahead with its courier", nodes: 3, own: right + day, peers: []int64{right}, courier: right + day, reign: time.Second},
+		{name: "one node has only its own clock", nodes: 1, own: right + day, courier: right, reign: time.Second, want: right + day},
 		{name: "too few clocks", own: right, peers: []int64{right}},
 		{name: "readings that waited in a queue", own: right, peers: []int64{1, 1, 1, 1}, trip: 30 * time.Second},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			l := loop.New(1)
 			l.Turn(time.Hour, tc.own)
-			c := clock{loop: l, group: group.Catalog, self: 1}
+			c := clock{loop: l, group: group.Group{Shards: make([]int, cmp.Or(tc.nodes, 5))}, self: 1}
 			c.overhear(tc.courier)
 			for i, wall := range tc.peers {
 				c.hear(&mail.Peer{From: group.Node(i + 2), Wall: wall, Echo: l.Now() + c.origin - tc.trip})
@@ -63,6 +75,9 @@ func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 			}
 		}
 		hearAll()
+		if _, ok := c.now(0); !ok {
+			t.Fatal("the time is unknown before the freeze")
+		}
 		l.Turn(time.Hour, before+freeze)
 		if wasAhead == freeze { // neither of its own clocks has moved
 			c.overhear(before + freeze)
