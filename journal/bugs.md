@@ -6,7 +6,7 @@
 | A gateway short of CPU time spent it all on 429s, and its goodput fell to a quarter ([gateway.md](gateway.md)). | `mayfly bench --scenario overload` on few cores | `gateway.TestSheddingThatBuysNothingIsUndone` (the governor only; the collapse needs the benchmark) |
 | Under overload the governor narrowed the gate until batches were small, and lost over a third of the throughput ([gateway.md](gateway.md)). | `mayfly bench --scenario overload` on three cores | `gateway.TestSheddingThatBuysNothingIsUndone` |
 | Duplicate launches ratcheted a crew's retirement times forward, until workers were retired seconds after they started. | the keeper's fake platform | `keeper.TestDuplicatesCauseNoChurn` |
-| `/readyz` answered 200 before any route served, if the routes were created between its listing of them and its lookups. | a new cluster was "ready" in 1.1 s, against the usual 2.6 | none: the order of two calls was swapped |
+| `/readyz` answered 200 before any route served, if the routes were created between its listing of them and its lookups. | a new cluster was "ready" in 1.1 s, against the usual 2.6 | `admin.TestRoutesCreatedDuringTheCheckMustServeToo` |
 | A zombie follower believed a heartbeat's commit index, which its successor's acknowledgments had earned. Raft panicked if the zombie's log was shorter, and would have taken the wrong entries for committed if it differed. | simulator, 21 of the first 1,000 seeds | `sim.TestStory/zombie_hears_its_successor's_commit` |
 | A damaged table that its owner had no reason to read, and that no peer had yet copied, stopped every rejoin for good. A copier now tells the owner, who repairs it or rebuilds its record. | simulator, 5 seeds in 7,336 | `sim.TestStory/unread_table_is_damaged` |
 | A leader that heard three clocks of five took their median, so two fast clocks dragged logged time a week ahead. | simulator, 1 seed in 7,761 | `node.TestGroupTime` |
@@ -22,5 +22,5 @@
 | A frozen machine whose wall clock was set back by the length of the freeze stamped new requests with the old time. | review | `node.TestAFrozenMachineAsksTheTimeAgain` |
 | A keeper stayed away for 3 s after a partition had healed, and routes with dead workers missed the 5 s. | simulator, 6 seeds in 8,000 | `keeper.TestKeeperIsSoonBackAfterAPartition` |
 | A long log in short pages took over 3 s to load, and a crowd of large writes then kept a small one out. | simulator, 1 seed in 8,000, once both outlasted the healing again | simulator: *liveness* |
-| Appends that had come early could carry a follower's log just past what one store write holds, and a rewrite or a rejoin from it would have panicked. | review; by arithmetic, never seen | none |
+| Appends that had come early could carry a follower's log just past what one store write holds, and a rewrite or a rejoin from it would have panicked. | review; by arithmetic, never seen | `replica.TestEarlyAppendsAreLetInWithinBounds` |
 | On a store that gives one item a page, listing a partition took longer than a worker lived. Each successor began again, so a follower never caught up. | simulator, 1 seed in 19,427 | `state.TestShortPagesDoNotMakeAListingLong` |
