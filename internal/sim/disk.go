@@ -1,10 +1,10 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
 )
 
 // A disk is a shard's data. It remembers every state that it has been in, those
@@ -17,7 +17,7 @@ type disk struct {
 
 type partition struct {
 	fence store.Fence
-	items []store.Item // in key order
+	items memstore.Items
 }
 
 // A version is one change, made to the version before.
@@ -57,48 +57,17 @@ func (d *disk) restore(v *version) {
 
 func (p *partition) apply(v *version) {
 	p.fence = v.fence
-	for _, it := range v.batch.Puts {
-		if i, found := p.find(it.Key); found {
-			p.items[i] = it
-		} else {
-			p.items = slices.Insert(p.items, i, it)
-		}
-	}
-	for _, key := range v.batch.Deletes {
-		if i, found := p.find(key); found {
-			p.items = slices.Delete(p.items, i, i+1)
-		}
-	}
+	p.items.Apply(v.batch)
 }
 
 func (p *partition) read(q store.Query) store.Page {
-	from, _ := p.find(q.From)
-	to := len(p.items)
-	if len(q.To) > 0 {
-		to, _ = p.find(q.To)
-	}
-	if q.Last {
-		from = max(from, to-1)
-	}
-	page := store.Page{Incarnation: p.fence.Incarnation}
-	for size := 0; from < to && size < q.Limit(); from++ {
-		it := p.items[from]
-		if q.KeysOnly {
-			it.Value = nil
-		}
-		page.Items = append(page.Items, it)
-		size += len(it.Key) + len(it.Value)
-	}
-	page.More = from < to
+	page := p.items.Page(q)
+	page.Incarnation = p.fence.Incarnation
 	return page
 }
 
-func (p *partition) find(key []byte) (int, bool) {
-	return slices.BinarySearchFunc(p.items, key, func(it store.Item, key []byte) int { return bytes.Compare(it.Key, key) })
-}
-
 func (p *partition) get(key []byte) []byte {
-	if i, found := p.find(key); found {
+	if i, found := p.items.Find(key); found {
 		return p.items[i].Value
 	}
 	return nil

@@ -120,6 +120,6 @@ const logPrefix = 'w'
 // items returns the partition's snapshot pieces, and the values of its log.
 func (m *member) items() (pieces, values []store.Item) {
 	p := m.partition()
-	i, _ := p.find([]byte{logPrefix})
+	i, _ := p.items.Find([]byte{logPrefix})
 	return p.items[:i], p.items[i:]
 }

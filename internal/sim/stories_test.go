@@ -147,7 +147,7 @@ func unreadTableIsDamaged(s *stage) {
 	s.wait(100 * ms)
 	a := s.r.member(A)
 	keys := s.needs[a.head.Root]
-	i, _ := a.partition().find(keys[len(keys)-1])
+	i, _ := a.partition().items.Find(keys[len(keys)-1])
 	s.damage(a, a.partition().items[i:i+1])
 	for _, n := range s.r.Nodes() {
 		s.current[n].kill()

@@ -3,7 +3,6 @@
 package memstore
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -21,7 +20,7 @@ type Store struct {
 
 type partition struct {
 	fence store.Fence
-	items []store.Item // in key order
+	items Items
 }
 
 // New returns an empty store.
@@ -64,18 +63,7 @@ func (s *Store) Write(_ context.Context, c store.Claim, b store.Batch) error {
 	if err := p.fence.Admit(s.boot, c); err != nil {
 		return err
 	}
-	for _, it := range b.Puts {
-		if i, found := p.find(it.Key); found {
-			p.items[i] = it
-		} else {
-			p.items = slices.Insert(p.items, i, it)
-		}
-	}
-	for _, key := range b.Deletes {
-		if i, found := p.find(key); found {
-			p.items = slices.Delete(p.items, i, i+1)
-		}
-	}
+	p.items.Apply(b)
 	s.partitions[c.Partition] = p
 	return nil
 }
@@ -87,29 +75,9 @@ func (s *Store) Read(_ context.Context, q store.Query) (store.Page, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.partitions[q.Partition]
-	from, _ := p.find(q.From)
-	to := len(p.items)
-	if len(q.To) > 0 {
-		to, _ = p.find(q.To)
-	}
-	if q.Last {
-		from = max(from, to-1)
-	}
-	page := store.Page{Boot: s.boot, Incarnation: p.fence.Incarnation}
-	for size := 0; from < to && size < q.Limit(); from++ {
-		it := p.items[from]
-		if q.KeysOnly {
-			it.Value = nil
-		}
-		page.Items = append(page.Items, it)
-		size += len(it.Key) + len(it.Value)
-	}
-	page.More = from < to
+	page := p.items.Page(q)
+	page.Boot, page.Incarnation = s.boot, p.fence.Incarnation
 	return page, nil
 }
 
 func (s *Store) Close() error { return nil }
-
-func (p partition) find(key []byte) (int, bool) {
-	return slices.BinarySearchFunc(p.items, key, func(it store.Item, key []byte) int { return bytes.Compare(it.Key, key) })
-}
