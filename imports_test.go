@@ -1,8 +1,11 @@
 package mayfly_test
 
 import (
+	"maps"
+	"os"
 	"os/exec"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -10,37 +13,23 @@ import (
 
 const module = "github.com/ferrybook/mayfly"
 
-// layers is ARCHITECTURE.md's table, from the bottom up. A package may import its
-// own layer and those below it. A name covers the packages under it, unless a
-// longer name does. What is not named (commands, examples, load, faults and
-// checks) is on top, where nothing that is named can import it.
-var layers = []string{
-	"internal/codec internal/link internal/port internal/cloud/delay",
-	"store mailbox internal/storewire",
-	"internal/loop internal/group internal/record internal/invocation internal/folder",
-	"internal/snapshot",
-	"internal/wal internal/state",
-	"internal/mail internal/replica internal/rejoin",
-	"internal/node",
-	"internal/worker internal/courier internal/catalog",
-	"internal/host .",
-	"ferry",
-	"internal/cloud/launch",
-	"internal/gateway internal/keeper client",
-	"internal/cloud internal/aws",
-	"internal/admin internal/cluster",
-}
-
-func layerOf(pkg string) int {
-	layer, longest := len(layers), 0
-	for i, names := range layers {
-		for name := range strings.FieldsSeq(names) {
-			if within(pkg, name) && len(name) > longest {
-				layer, longest = i, len(name)
+// layout returns each package's row in ARCHITECTURE.md's table, from the top.
+func layout(t *testing.T) map[string]int {
+	text, err := os.ReadFile("ARCHITECTURE.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(string(text), "## Layout")
+	names := regexp.MustCompile("`([^`{]*)(?:{(.*?)})?`") // `a`, or `a/{b,c}`
+	rows := map[string]int{}
+	for row, cell := range regexp.MustCompile(`(?m)^\|.*?\|`).FindAllString(table, -1) {
+		for _, name := range names.FindAllStringSubmatch(cell, -1) {
+			for last := range strings.SplitSeq(name[2], ",") {
+				rows[name[1]+last] = row
 			}
 		}
 	}
-	return layer
+	return rows
 }
 
 func within(pkg, name string) bool { return pkg == name || strings.HasPrefix(pkg, name+"/") }
@@ -62,12 +51,22 @@ func list(t *testing.T, field string, patterns ...string) map[string][]string {
 }
 
 func TestImportsPointOneWay(t *testing.T) {
+	rows := layout(t)
+	unseen := maps.Clone(rows)
 	for pkg, imports := range list(t, "Imports", "./...") {
+		pkg = path.Clean(pkg)
+		row, named := rows[pkg]
+		if delete(unseen, pkg); !named {
+			t.Errorf("ARCHITECTURE.md does not name %s", pkg)
+		}
 		for _, imported := range imports {
-			if within(imported, ".") && layerOf(path.Clean(imported)) > layerOf(path.Clean(pkg)) {
+			if other, named := rows[path.Clean(imported)]; within(imported, ".") && named && other < row {
 				t.Errorf("%s imports %s, which is above it", pkg, imported)
 			}
 		}
+	}
+	for pkg := range unseen {
+		t.Errorf("ARCHITECTURE.md names %s, which is no package", pkg)
 	}
 }
 
