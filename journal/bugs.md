@@ -24,3 +24,4 @@
 | A long log in short pages took over 3 s to load, and a crowd of large writes then kept a small one out. | simulator, 1 seed in 8,000, once both outlasted the healing again | simulator: *liveness* |
 | Appends that had come early could carry a follower's log just past what one store write holds, and a rewrite or a rejoin from it would have panicked. | review; by arithmetic, never seen | `replica.TestEarlyAppendsAreLetInWithinBounds` |
 | On a store that gives one item a page, listing a partition took longer than a worker lived. Each successor began again, so a follower never caught up. | simulator, 1 seed in 19,427 | `state.TestShortPagesDoNotMakeAListingLong` |
+| On a busy machine a DynamoDB call could fail with its answer half read. The AWS SDK closed the request's body before net/http had looked for its end, and net/http hung up. No answer was wrong. | `dynamo.TestReadsAreWholeWhileChangesMoveToRows`, once, under load | `dynamo.TestAnAnswerMayBeginBeforeItsRequestIsKnownToBeSent` |

@@ -27,6 +27,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"io"
 	"net/http"
 	"net/url"
 	"sync"
@@ -79,7 +80,7 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 	transport := cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport()
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	s := &Store{http: &http.Client{Transport: transport}, writers: map[string]*writer{}}
-	cfg.HTTPClient = s.http
+	cfg.HTTPClient = plainBodies{s.http}
 	if at.endpoint != "" {
 		cfg.BaseEndpoint = &at.endpoint
 	}
@@ -98,6 +99,19 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 		return nil, fmt.Errorf("dynamo: table %s: %w", at.table, err)
 	}
 	return s, nil
+}
+
+// plainBodies hides the WriteTo method of the SDK's request bodies. The SDK closes
+// a body as soon as the answer begins, and WriteTo then fails with io.EOF. If
+// net/http has yet to check for the body's end, it takes that for a broken request,
+// and hangs up in the middle of the answer.
+type plainBodies struct{ client *http.Client }
+
+func (p plainBodies) Do(r *http.Request) (*http.Response, error) {
+	if _, ok := r.Body.(io.WriterTo); ok && r.Body != http.NoBody {
+		r.Body = struct{ io.ReadCloser }{r.Body}
+	}
+	return p.client.Do(r)
 }
 
 type location struct{ table, bucket, region, endpoint string }

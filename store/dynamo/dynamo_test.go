@@ -2,9 +2,11 @@ package dynamo
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -129,6 +131,37 @@ func TestReadsAreWholeWhileChangesMoveToRows(t *testing.T) {
 		floor.Store(int64(n))
 	}
 	t.Log(cloud.Conflicts.Load(), "conflicts")
+}
+
+// A lagging connection's writes return long after the server has them, and its
+// answers trickle in, as on a machine with no CPU time to spare.
+type lagging struct{ net.Conn }
+
+func (c lagging) Write(b []byte) (int, error) {
+	defer time.Sleep(30 * time.Millisecond)
+	return c.Conn.Write(b)
+}
+
+func (c lagging) Read(b []byte) (int, error) {
+	time.Sleep(5 * time.Millisecond)
+	return c.Conn.Read(b[:min(len(b), 100)])
+}
+
+func TestAnAnswerMayBeginBeforeItsRequestIsKnownToBeSent(t *testing.T) {
+	_, process := start(t)
+	writer, reader := process(), process()
+	item := store.Item{Key: []byte("k"), Value: make([]byte, 1000)}
+	if err := writer.Write(t.Context(), claim(t, writer, "p", 1), store.Batch{Puts: []store.Item{item}}); err != nil {
+		t.Fatal(err)
+	}
+	reader.http.CloseIdleConnections()
+	reader.http.Transport = &http.Transport{DialContext: func(_ context.Context, network, addr string) (net.Conn, error) {
+		c, err := net.Dial(network, addr)
+		return lagging{c}, err
+	}}
+	if page, err := reader.Read(t.Context(), store.Query{Partition: "p"}); err != nil || len(page.Items) != 1 {
+		t.Errorf("read %d items: %v", len(page.Items), err)
+	}
 }
 
 // afterQuery is a transport that calls f between a query and its answer.
