@@ -1,0 +1,24 @@
+# Journal
+
+One file for each key decision: the problem and how we knew, the options with their numbers and commits,
+why one won, and what we got wrong. Start with the first.
+
+| file | decision |
+|---|---|
+| [main-job.md](main-job.md) | the job, the target, the baseline, and the shape of the whole |
+| [write-path.md](write-path.md) | cumulative values against one batch at a time; repeats; how reads are proved |
+| [wake-ups.md](wake-ups.md) | naps and one core a process; how many nodes share a worker |
+| [snapshot.md](snapshot.md) | snapshots that nobody loads; copying the leader's tables against every node making its own |
+| [failover.md](failover.md) | elections on evidence, and handover |
+| [keeper.md](keeper.md) | staffing, staggering and rationing |
+| [catalog.md](catalog.md) | the list of routes, and placement |
+| [ledger.md](ledger.md) | how seats and answers are laid out |
+| [gateway.md](gateway.md) | HTTP/2 as the fast path; overload |
+| [mailboxes.md](mailboxes.md) | independent servers, two to a lane |
+| [store.md](store.md) | the shard server, Pebble and PostgreSQL |
+| [dynamodb.md](dynamodb.md) | why a transaction is not a fence |
+| [deployment.md](deployment.md) | one cluster file, one secret |
+| [scale.md](scale.md) | what broke at each size |
+| [simulator.md](simulator.md) | what the simulator can and cannot show |
+| [load-generator.md](load-generator.md) | open-loop load and the checker |
+| [bugs.md](bugs.md) | every bug that a test found, and the test that now guards it |
