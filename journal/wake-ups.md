@@ -28,12 +28,12 @@ Single runs of 10 to 45 s, so read them for direction. Goals were judged on the 
 | **lost:** huge pages for the heap | `e5d4637`, removed in `7a06c22` | 19.8 cores, p99 50 ms at the peak | 18.8 cores, 60 ms |
 | compacting later, in larger blocks | `9ab83de` | compaction was two fifths of a shard's time; shards 7.0 cores | 5.3 to 6.1, in shorter runs |
 
-**The nap** is the main idea. A busy loop takes one turn a *beat* and sleeps in between. On one core
+**The nap** is the main idea. A busy loop takes one turn a *period* and sleeps in between. On one core
 that sleep is deaf: letters gather in the kernel and wake nobody, and the next turn reads them with one
 call and answers each peer with one letter. A quiet loop does not nap, since there it would only be one
-more wake-up. A booking crosses six napping loops, so the beat is a straight trade. At the peak:
+more wake-up. A booking crosses six napping loops, so the period is a straight trade. At the peak:
 
-| worker's beat | nodes a worker | cores | write p50 | write p99 | commit |
+| worker's period | nodes a worker | cores | write p50 | write p99 | commit |
 |---|---|---|---|---|---|
 | 1 ms | 334 | 19.8 | 29 ms | 50 ms | `24b4996` |
 | 1.5 ms | 334 | 20.3 | 29 ms | 66 ms, over 70 s | `5cbc45d` |
@@ -64,10 +64,10 @@ in small: an heir that took 334 leaders in under two seconds had no time to serv
 
 - *More cores for a process can only help.* Every server here was cheaper and faster on one, until it
   filled it. An idle core is woken for each small piece of work.
-- *A nap costs half a beat.* It costs nearly a whole one, since the turn's own length comes on top, and
+- *A nap costs half a period.* It costs nearly a whole one, since the turn's own length comes on top, and
   at first it cost more. An alarm that rang during the nap started a turn before the runtime had looked
   at the network (`7a06c22`), and a writer that yields once to gather a batch ended up behind the nap
-  (`5d9f5e5`). Mending both, with a slightly shorter beat, took 1.4 ms off the median.
+  (`5d9f5e5`). Mending both, with a slightly shorter period, took 1.4 ms off the median.
 - *Huge pages suit a heap that is touched all over.* They save a core, and each fresh one stalls its
   process for milliseconds.
 - *The load generator is not part of the problem.* It shares the machine, and over HTTP/1.1 took 3.5 cores.

@@ -20,11 +20,11 @@ type Client struct {
 
 // NewClient starts a courier that runs until ctx is done.
 func NewClient(ctx context.Context, post mailbox.Post, nodesPerWorker int) *Client {
-	beat := 400 * time.Microsecond
+	period := 400 * time.Microsecond
 	if group.Crowded(nodesPerWorker) {
-		beat = time.Millisecond
+		period = time.Millisecond
 	}
-	runner := loop.NewRunner(beat)
+	runner := loop.NewRunner(period)
 	c := &Client{runner, New(runner.Loop, post), ctx}
 	stop := post.Listen(c.courier.Address(), func(letter []byte) {
 		runner.Post(func() { c.courier.Deliver(letter) })

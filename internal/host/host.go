@@ -39,11 +39,11 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
-	beat := 750 * time.Microsecond
+	period := 750 * time.Microsecond
 	if group.Crowded(len(cfg.Orders.Assignments)) {
-		beat = 2 * time.Millisecond // with less, the leaders' worker has no slack (journal/wake-ups.md)
+		period = 2 * time.Millisecond // with less, the leaders' worker has no slack (journal/wake-ups.md)
 	}
-	runner := loop.NewRunner(beat)
+	runner := loop.NewRunner(period)
 	var w *worker.Worker
 	runner.Post(func() {
 		w = worker.Start(worker.Config{

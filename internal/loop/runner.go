@@ -19,15 +19,15 @@ const memory = 32 * time.Millisecond
 type Runner struct {
 	Loop *Loop
 
-	beat   time.Duration
+	period time.Duration
 	wake   chan struct{}
 	mu     sync.Mutex
 	events []func()
 }
 
-// NewRunner returns a runner with a freshly seeded loop. See Run for the beat.
-func NewRunner(beat time.Duration) *Runner {
-	return &Runner{Loop: New(rand.Uint64()), beat: beat, wake: make(chan struct{}, 1)}
+// NewRunner returns a runner with a freshly seeded loop. See Run for the period.
+func NewRunner(period time.Duration) *Runner {
+	return &Runner{Loop: New(rand.Uint64()), period: period, wake: make(chan struct{}, 1)}
 }
 
 // Post runs f in a coming turn. It never blocks.
@@ -51,8 +51,8 @@ func (r *Runner) signal() {
 // Run takes turns until ctx is done.
 //
 // Waking a process costs more than most events do. So while events come faster
-// than one a beat, the runner takes one turn a beat and naps in between: they
-// then share a wake-up, a letter and a system call, for up to a beat of delay.
+// than one a period, the runner takes one turn a period and naps in between: they
+// then share a wake-up, a letter and a system call, for up to a period of delay.
 func (r *Runner) Run(ctx context.Context) {
 	defer context.AfterFunc(ctx, r.signal)()
 	alarm := time.AfterFunc(time.Hour, r.signal)
@@ -84,7 +84,7 @@ func (r *Runner) Run(ctx context.Context) {
 
 		at, set := r.Loop.Next()
 		switch {
-		case recent > float64(memory/r.beat):
+		case recent > float64(memory/r.period):
 			// The runtime looks at the network only when it has nothing to run. An
 			// alarm that rang before then would start a turn with nothing read, and
 			// what had arrived would wait out another nap.
@@ -92,9 +92,9 @@ func (r *Runner) Run(ctx context.Context) {
 			for range 3 {
 				runtime.Gosched() // let the writers, some of which yield too, send what the turn gave them
 			}
-			quiet.Nap(now+r.beat-time.Since(start), runtime.GOMAXPROCS(0) == 1)
+			quiet.Nap(now+r.period-time.Since(start), runtime.GOMAXPROCS(0) == 1)
 			if due = at; set {
-				alarm.Reset(max(at-time.Since(start), r.beat/8))
+				alarm.Reset(max(at-time.Since(start), r.period/8))
 			}
 		case set && (at != due || at <= now):
 			due = at

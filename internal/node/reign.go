@@ -173,7 +173,7 @@ func (r *reign) propose() {
 	stamp, ok := r.clock.now(r.began)
 	if r.timeless = !ok; r.timeless {
 		r.reached("waiting for clocks")
-		r.replica.Beat()
+		r.replica.Heartbeat()
 		r.pacer.Reset(resendAfter)
 		return
 	}
@@ -253,7 +253,7 @@ func (r *reign) nag() {
 	stuck := r.now() - r.moved
 	if stuck >= resendAfter {
 		r.reached("resend")
-		r.replica.Beat()
+		r.replica.Heartbeat()
 	}
 	r.resend.Reset(min(max(stuck, resendAfter), TickEvery/2))
 }
@@ -280,7 +280,7 @@ func (r *reign) tick() {
 		r.replica.Resign()
 		return
 	}
-	r.replica.Beat()
+	r.replica.Heartbeat()
 	r.maintain()
 	// Followers can commit without their leader's store, but it could take no
 	// snapshot, and would in the end refuse every write.

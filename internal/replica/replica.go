@@ -202,8 +202,8 @@ func (r *Replica) Propose(data []byte) {
 	r.drain(false)
 }
 
-// Beat sends a leader's heartbeats. Their answers make it resend what was lost.
-func (r *Replica) Beat() {
+// Heartbeat sends a leader's heartbeats. Their answers make it resend what was lost.
+func (r *Replica) Heartbeat() {
 	r.raw.Tick()
 	r.drain(false)
 }
@@ -211,7 +211,7 @@ func (r *Replica) Beat() {
 // Restarted tells a leader that what it had in flight to n is lost.
 func (r *Replica) Restarted(n group.Node) {
 	r.raw.ReportUnreachable(uint64(n))
-	r.Beat()
+	r.Heartbeat()
 }
 
 // Raise moves to a term, if it is higher.

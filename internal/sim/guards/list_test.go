@@ -84,7 +84,7 @@ var guards = []guard{
 		name: "the read proof, against a majority of heartbeats",
 		edits: []edit{{read, "\tupto := rd.cover()\n", `upto := rd.cover()
 			began := r.now()
-			r.replica.Beat()
+			r.replica.Heartbeat()
 			r.job.Loop.After(4*time.Millisecond, func() {
 				if r.inTouch(r.now() - began) {
 					rd.prove(upto)
