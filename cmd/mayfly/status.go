@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"time"
 
@@ -45,7 +47,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 			ctx, cancel := context.WithTimeout(cmd.Context(), 15*time.Second)
 			defer cancel()
 			if err := client.Get(ctx, addr, path, view); err != nil {
-				return fmt.Errorf("ask the cluster at --admin %s: %w", addr, err)
+				return fmt.Errorf("ask the cluster at --admin %s: %w%s", addr, err, statusHint(err))
 			}
 			if asJSON {
 				enc := json.NewEncoder(cmd.OutOrStdout())
@@ -59,4 +61,16 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 	cmd.Flags().StringVar(&caFile, "ca", "", "use TLS, and trust this `file` (ca.pem in the cluster's folder)")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+// statusHint says what to try after the admin port has refused a call.
+func statusHint(err error) string {
+	p, refused := errors.AsType[*httplink.Problem](err)
+	switch {
+	case refused && p.Status == http.StatusUnauthorized:
+		return "\nSet MAYFLY_ADMIN_TOKEN to the cluster's."
+	case refused && p.Status == http.StatusBadRequest && p.Code == "": // how a TLS port answers plain HTTP
+		return "\nIf it runs with --tls, give --ca the ca.pem in its data folder."
+	}
+	return ""
 }

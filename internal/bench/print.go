@@ -15,6 +15,9 @@ func (r *Result) Print(w io.Writer) {
 		r.Scenario, r.Routes, r.Workload.Rate, r.Workload.ReadsPerWrite, r.OldSailings, r.Workload.Seed, strings.Join(r.Flags, " "))
 	if of := r.Workload.Part.Of; of > 1 {
 		fmt.Fprintf(w, "%d of %d parts\n", r.Parts, of)
+		if r.Parts < of {
+			fmt.Fprintln(w, "the figures for each write are right only once 'mayfly bench report' has summed all the parts")
+		}
 	}
 	for i := range r.Phases {
 		r.Phases[i].print(w)
