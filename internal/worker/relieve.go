@@ -46,15 +46,16 @@ func (w *Worker) askForRelief() {
 	w.loop.After(relieveEvery, w.askForRelief)
 }
 
+// relieve answers a successor. A worker hands nothing over to itself or to its
+// duplicate, whose bids are its own. But it tells even a duplicate which nodes it
+// lacks: while that one waits to bid for them, the keeper starts nobody who could win.
 func (w *Worker) relieve(ask *mail.Relieve) {
-	if ask.Invocation == w.cfg.Invocation {
-		return
-	}
+	twin := ask.Invocation == w.cfg.Invocation
 	for _, number := range slices.Sorted(maps.Keys(ask.Upto)) {
 		switch p := w.byName[number]; {
 		case p == nil:
 			w.out.Send(w.cfg.Slot.Address(), &mail.Relieved{Group: number})
-		case p.started && !p.leaving && p.Report().Incarnation < ask.Upto[number]:
+		case !twin && p.started && !p.leaving && p.Report().Incarnation < ask.Upto[number]:
 			p.leaving = true
 			w.leaving = append(w.leaving, p)
 			if !w.handOver.Active() {
