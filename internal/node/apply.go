@@ -122,8 +122,13 @@ func (a *applier) prefetch(from uint64) {
 	a.lookAt = a.now() + lookAheadEvery
 	for position, seen := from, 0; position <= a.log.Head().Last && seen < lookAhead; position++ {
 		batch, _ := a.batch(position)
+		if position == from {
+			batch.Commands = batch.Commands[a.state.Next():]
+		}
 		for _, c := range batch.Commands {
-			a.state.Prefetch(c)
+			if !a.state.Anticipate(c) {
+				return
+			}
 		}
 		seen += len(batch.Commands) + 1
 	}

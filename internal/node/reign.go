@@ -25,6 +25,11 @@ const (
 	// lonely is how long a leader goes on without hearing from a majority.
 	lonely = 3 * TickEvery
 
+	// Writes wait outside the log for their fetches only while they are few, and
+	// not for long: nothing keeps what was fetched for them there.
+	maxCold  = 64
+	coldWait = 100 * time.Millisecond
+
 	// Beyond these a leader refuses work at once instead of queueing it.
 	maxRequests = 8192
 	maxBacklog  = 1 << 20 // bytes of commands that are not yet applied
@@ -41,6 +46,7 @@ type reign struct {
 
 	requests map[requestID]bool // all that wait, so that a repeat adds nothing
 	cold     []*mail.Request    // writes that wait for a fetch
+	thawing  *loop.Timer        // for coldWait
 	next     []*mail.Request    // writes for the next entry
 	tickDue  bool               // an entry is wanted even if there is no write
 	timeless bool               // the next entry waits for the time to be known
@@ -76,6 +82,7 @@ func (m *member) beginReign() {
 		began: m.now(), moved: m.now(), requests: map[requestID]bool{},
 	}
 	r.pacer = r.job.Loop.NewTimer(r.propose)
+	r.thawing = r.job.Loop.NewTimer(r.logCold)
 	r.resend = r.job.Loop.After(resendAfter, r.nag)
 	r.reader.start(r)
 	m.reign = r
@@ -140,9 +147,11 @@ func (r *reign) full(request *mail.Request) bool {
 // admit starts a write's fetches. In a quiet group they overlap its replication.
 // In a busy one it waits for them outside the log, where it holds up nobody.
 func (r *reign) admit(request *mail.Request) {
-	if !r.applier.state.Prefetch(request.Command) && len(r.proposed) > 0 && r.applier.state.Position() >= r.opened {
+	if !r.applier.state.Prefetch(request.Command) && len(r.proposed) > 0 && len(r.cold) < maxCold &&
+		r.applier.state.Position() >= r.opened {
 		r.reached("write waits for a fetch")
 		r.cold = append(r.cold, request)
+		r.thawing.Within(coldWait)
 		return
 	}
 	r.next = append(r.next, request)
@@ -156,6 +165,15 @@ func (r *reign) thaw() {
 	for _, request := range cold {
 		r.admit(request)
 	}
+	if len(r.cold) == 0 {
+		r.thawing.Stop()
+	}
+}
+
+// logCold puts the cold writes in the log as they are.
+func (r *reign) logCold() {
+	r.next, r.cold = append(r.next, r.cold...), nil
+	r.schedule()
 }
 
 // logTick asks for an entry that only moves the time on and proves the leader.

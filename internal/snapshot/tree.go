@@ -58,10 +58,17 @@ type changes struct {
 // A fetch is a read under way, and the holds that want its pieces.
 type fetch struct{ holds []*Hold }
 
-// A Hold keeps the pieces that were fetched for one call, whatever the cache
+// A Hold keeps the pieces that one call has asked for, whatever the cache
 // evicts. So each try of the call gets further than the last, however small or
 // busy the cache is. The zero Hold is empty.
 type Hold struct{ pieces map[pieceID]piece }
+
+func (h *Hold) keep(id pieceID, p piece) {
+	if h.pieces == nil {
+		h.pieces = map[pieceID]piece{}
+	}
+	h.pieces[id] = p
+}
 
 // Open starts to load root's manifest, and then, in the background and within a
 // few megabytes, the filters and newest pieces that first calls are likely to need.
@@ -100,6 +107,9 @@ func (t *Tree) Ready() bool { return t.manifest != nil }
 
 // Warm reports whether what Open started has been loaded.
 func (t *Tree) Warm() bool { return t.Ready() && len(t.cold) == 0 && t.warming == 0 }
+
+// Fetching returns how many pieces are on their way.
+func (t *Tree) Fetching() int { return len(t.fetches) }
 
 // What warming may read, in plain bytes, and how many reads it has in flight.
 const (
@@ -149,6 +159,9 @@ const readAhead = 8
 // with those that follow, up to a count.
 func (t *Tree) piece(id pieceID, count int, h *Hold) piece {
 	if p := t.cache.get(id); p != nil {
+		if h != nil {
+			h.keep(id, p)
+		}
 		return p
 	}
 	if h != nil && h.pieces[id] != nil {
@@ -190,10 +203,7 @@ func (t *Tree) fetch(sp span, patience time.Duration, done func()) *fetch {
 			}
 			t.cache.put(id, p)
 			for _, h := range f.holds {
-				if h.pieces == nil {
-					h.pieces = map[pieceID]piece{}
-				}
-				h.pieces[id] = p
+				h.keep(id, p)
 			}
 		}
 		done()

@@ -32,10 +32,12 @@ type State struct {
 	next    int               // the first command of that entry that is not applied
 	tx      tx
 
-	hold    *snapshot.Hold     // of the command that missed
-	waiting map[string]*waiter // reads that missed, by what they ask
-	now     int64              // as of the last Maintain
+	holds   map[commandName]*snapshot.Hold // of logged commands that have missed, until they are applied
+	waiting map[string]*waiter             // reads that missed, by what they ask
+	now     int64                          // as of the last Maintain
 }
+
+type commandName struct{ scope, id string }
 
 // A waiter keeps what has been fetched for a read until it is tried again.
 type waiter struct {
@@ -56,6 +58,7 @@ func Open(cfg Config, root snapshot.Root) *State {
 	s := &State{
 		machine: cfg.Machine,
 		applied: snapshot.Progress{Position: root.Position, Term: root.Term},
+		holds:   map[commandName]*snapshot.Hold{},
 		waiting: map[string]*waiter{},
 	}
 	s.tree = snapshot.Open(snapshot.TreeConfig{
@@ -74,6 +77,9 @@ func (s *State) Close() { s.tree.Close() }
 // Warm reports whether what Open started has been loaded.
 func (s *State) Warm() bool { return s.tree.Warm() }
 
+// Next returns how many commands of the entry after Position are applied.
+func (s *State) Next() int { return s.next }
+
 // Position returns the position of the last log entry that is wholly applied.
 func (s *State) Position() uint64 { return s.applied.Position }
 
@@ -85,6 +91,38 @@ func (s *State) Prefetch(c Command) (ok bool) {
 	}
 	s.decide(c, s.applied.At, nil)
 	return !s.tx.txn.Missed()
+}
+
+// Looking ahead is bounded in what it keeps and in what it has on its way.
+const (
+	maxHolds    = 64
+	maxFetching = 256
+)
+
+// Anticipate is Prefetch for the commands that Apply will soon meet, in their
+// order. It reports whether looking further is worthwhile.
+//
+// The first few that miss keep their pieces. Otherwise, in a long backlog, each
+// command's fetches would evict those of the ones before it, and the backlog
+// would be applied at one command a store round trip.
+func (s *State) Anticipate(c Command) (more bool) {
+	if !s.tree.Ready() {
+		return false
+	}
+	s.try(c, s.applied.At, len(s.holds) < maxHolds)
+	return len(s.holds) < maxHolds || s.holds[commandName{c.Scope, c.ID}] != nil || s.tree.Fetching() < maxFetching
+}
+
+// try is decide under c's hold. After a miss, c is given one if it may have it.
+func (s *State) try(c Command, at int64, mayHold bool) (o Outcome, first bool) {
+	key := commandName{c.Scope, c.ID}
+	hold := s.holds[key]
+	o, first = s.decide(c, at, hold)
+	if s.tx.txn.Missed() && hold == nil && mayHold {
+		s.holds[key] = new(snapshot.Hold)
+		return s.decide(c, at, s.holds[key])
+	}
+	return o, first
 }
 
 // Apply applies the entry at Position()+1, calling decided with the outcome of
@@ -108,6 +146,9 @@ func (s *State) Apply(term uint64, b Batch, decided func(i int, o Outcome)) (ok 
 	if len(b.Commands) == 0 && b.Stamp != 0 {
 		s.applied.Index, s.applied.At = s.applied.Index+1, at
 	}
+	if b.Stamp == 0 {
+		clear(s.holds) // a new term may have overwritten what was anticipated
+	}
 	size := entryOverhead
 	for _, c := range b.Commands {
 		size += c.Size()
@@ -118,19 +159,16 @@ func (s *State) Apply(term uint64, b Batch, decided func(i int, o Outcome)) (ok 
 }
 
 func (s *State) apply(c Command, at int64) (o Outcome, ok bool) {
-	o, first := s.decide(c, at, s.hold)
+	o, first := s.try(c, at, true)
 	if s.tx.txn.Missed() {
-		if s.hold == nil {
-			s.hold = new(snapshot.Hold)
-			s.decide(c, at, s.hold)
-		}
 		return Outcome{}, false
 	}
+	delete(s.holds, commandName{c.Scope, c.ID})
 	if first {
 		s.tx.commit(c, o)
 		s.tree.Note(o.Index, at, encodeNote(c, o))
 	}
-	s.applied.Index, s.applied.At, s.hold = s.applied.Index+1, at, nil
+	s.applied.Index, s.applied.At = s.applied.Index+1, at
 	return o, true
 }
 
