@@ -21,18 +21,24 @@ func (n *Node) claim(incarnation store.Incarnation) {
 	life := n.cfg.Loop.Child()
 	n.life = life
 	bid := store.Bid{Partition: n.cfg.Group.Partition(n.cfg.Self), Incarnation: incarnation, Token: life.Rand().Uint64()}
+	// A bid is harmless to repeat, so one that was lost need not be waited out.
+	bidding := life.Child()
 	var try func()
+	again := bidding.NewTimer(func() { try() })
 	try = func() {
+		again.Reset(bidding.Jitter(2 * record.Backoff))
 		n.cfg.Shards.Claim(n.cfg.Group.Shard(n.cfg.Self), bid, func(c store.Claim, err error) {
 			switch {
-			case life.Closed():
+			case bidding.Closed():
 			case errors.Is(err, store.ErrFenced):
 				n.cfg.Log.Info("lost the claim to another worker", "incarnation", incarnation)
 				n.reached("claim lost")
 				n.stop()
 			case err != nil:
-				life.After(life.Jitter(record.Backoff), try)
+				again.Within(bidding.Jitter(record.Backoff))
 			default:
+				again.Stop()
+				bidding.Close()
 				n.claimed(c)
 			}
 		})

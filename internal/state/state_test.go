@@ -389,3 +389,32 @@ func TestALogThatIsCostlyToReplayIsKeptShort(t *testing.T) {
 		t.Error("a new leader would have to fetch every block")
 	}
 }
+
+// A backlog's fetches must overlap even when the cache can keep none of them.
+func TestABacklogIsNotAppliedOneFetchAtATime(t *testing.T) {
+	t.Parallel()
+	const keys = 300
+	w, n := grown(t, keys)
+	w.cache = 1
+	n.restart()
+	n.lead()
+	b := state.Batch{Stamp: w.loop.Wall()}
+	for i := range keys {
+		b.Commands = append(b.Commands, state.Command{Scope: "s", ID: fmt.Sprint("again", i), Body: fmt.Append(nil, "need k", i)})
+	}
+	began := w.loop.Now()
+	n.retry("the backlog", func() bool {
+		if n.state.Apply(1, b, func(int, state.Outcome) {}) {
+			return true
+		}
+		for _, c := range b.Commands[n.state.Next():] {
+			if !n.state.Anticipate(c) {
+				break
+			}
+		}
+		return false
+	})
+	if took := w.loop.Now() - began; took > time.Second {
+		t.Errorf("%d commands took %v of simulated time", keys, took)
+	}
+}
