@@ -8,19 +8,19 @@ simulated time, store servers, mail and function platform. What it checks is in
 
 ## Figures
 
-At commit `bcaa3e3`, on 8 cores of a busy 32-core AMD EPYC VM, with `make soak SOAK="-cores 8 -seeds 60000"`:
+With `make soak` on some 150 four-core AMD EPYC VMs, at about 20 ms of CPU a seed:
 
-| | |
-|---|---|
-| fresh seeds | 60,000, of which none failed |
-| simulated | 179 hours; 3.7 million client operations; 320,000 elections; 699,000 rejoins begun |
-| cost | 31 ms of CPU a seed |
-| from healing until every route answered a write | under 1 s in 54,176 seeds, under 2 s in 5,519, under 3 s in 304, under 4 s in 1 |
-| rarest faults | a worker killed at the end of its lifetime, in 1,031 seeds; a damaged piece, in 4,754 |
-| rarest paths | overload refused, in 217 seeds; a zombie wins an election, in 237 |
+| commit | fresh seeds | failed |
+|---|--:|---|
+| `1206f33` | 2,137,924 | 22, all for taking over 5 s to recover, and none on safety. They had two causes, both in [bugs.md](bugs.md) |
+| `b49f332` | **1,416,761** | **none**, in 4,214 simulated hours and 92.7 million client operations |
+
+In the second, every route answered a write within 1 s of healing in 1,276,120 seeds, within 2 s in 133,063,
+within 3 s in 7,444, within 4 s in 133 and within 5 s in one. So the bound holds, and a longer soak may yet pass it.
+[docs/soak.txt](../docs/soak.txt) says how often each fault and each rare path was reached.
 
 In a fifth of the seeds the clients stay silent until there is a leader, which has its own limit of 5 s;
-for those, the time above starts at that leader. The soak prints the count of every fault and path.
+for those, the time above starts at that leader.
 
 `make guards` removes guards in 29 ways, and a check of safety catches each. It took 20 s, and 215 s of CPU.
 
