@@ -11,7 +11,11 @@ cores and store calls that a booking costs. Above all of them, no seat is ever s
 
 The first complete version is tagged `baseline`: commit `c29780829501`. On a 32-core AMD EPYC VM:
 
-BASELINE
+| `mayfly bench --lifetime 2m`, for 15 s | writes/s | write p50 | write p99 | cores |
+|---|---|---|---|---|
+| `--routes 200 --rate 4000`, two runs on a quiet host | 4,000 | 16.4, 16.5 ms | 31.9, 31.9 ms | 22.7, 22.8 |
+| the same, once on a busy host | 4,000 | 37 ms | 158 ms | 20.2 |
+| `--routes 2000 --rate 40000 --nodes-per-worker 400 --shards 5 --gateways 3`, three runs on a busy host | 15,000 to 19,500 | 12 to 18 s | 15 to 25 s | 18 to 22 |
 
 It already had the design below. What came after it is mostly about CPU time and disk bandwidth:
 [wake-ups.md](wake-ups.md), [gateway.md](gateway.md), [store.md](store.md). Present figures are in

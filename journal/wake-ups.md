@@ -42,7 +42,9 @@ more wake-up. A booking crosses six napping loops, so the period is a straight t
 | **2 ms** | **400** | **14.9** | 32 ms | 54 ms, over 44 s, and 51 to 56 in every 5 s | `9ab83de` |
 
 2 ms won for its slack: it is the only setting at which the machine stays under the point where queues
-form, and the only one whose p99 held still.
+form, and the only one whose p99 held still. **That did not last.** It was a 44 s run on a good host, and we
+went on to spend its slack on earlier repeats and a shorter period for gateways. Four-minute runs of the result
+took 20 cores and missed the goal by far ([docs/performance.md](../docs/performance.md)).
 
 ## How many nodes should share a worker
 
@@ -50,8 +52,9 @@ form, and the only one whose p99 held still.
 |---|---|---|---|
 | 1 | 10,000 | 9.3 | does not fit one machine: 2.9 cores for each 1,000 writes/s ([docs/scale.md](../docs/scale.md)) |
 | 250 | 40 | 2.0 to 2.7 | over the machine's CPU time, before HTTP/2 |
-| 334 | 30 | 1.6 to 2.4 | holds |
-| **400** | 25 | 1.3 to 1.9 | holds, cheapest |
+| **286** | 35 | 2.0 | the best over minutes: p99 68 ms in 120 s, and 64 in 240 |
+| 334 | 30 | 1.6 to 2.4 | p99 68 ms in 120 s, with a 1.5 ms period |
+| 400 | 25 | 1.3 to 1.9 | the cheapest and best in short runs; p99 139 ms or more in four minutes |
 | 500 | 20 | 1.4 to 1.5 | the worker that leads the hottest crew runs out of its one core: p99 146 and 185 ms |
 
 Against that, a kill takes more with it. Leadership gathers on a crew's youngest worker, so one kill in
@@ -70,6 +73,8 @@ in small: an heir that took 334 leaders in under two seconds had no time to serv
   (`5d9f5e5`). Mending both, with a slightly shorter period, took 1.4 ms off the median.
 - *Huge pages suit a heap that is touched all over.* They save a core, and each fresh one stalls its
   process for milliseconds.
+- *A short run tells.* We chose 400 nodes a worker from runs of under a minute, before compaction, handovers
+  and full caches had begun.
 - *The load generator is not part of the problem.* It shares the machine, and over HTTP/1.1 took 3.5 cores.
 
 ## What to try next
