@@ -128,6 +128,7 @@ type NodeReport struct {
 	Term        uint64
 	Commit      uint64 // log position
 	Serving     bool   // it leads, has committed in its term, and its writes are not stuck
+	Trouble     string // why the node cannot serve, in a sentence for an operator; empty if it can
 	record.Meter
 	BytesToVote   uint64 // read from the store before it could vote
 	BytesToAnswer uint64 // read between its latest loading of the state and its first answer

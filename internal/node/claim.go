@@ -62,7 +62,7 @@ func (n *Node) load(again bool) {
 	wal.Load(a, a.Self, func(r wal.Record, err error) {
 		switch damaged := errors.Is(err, codec.ErrDamaged); {
 		case errors.Is(err, codec.ErrVersion):
-			a.Log.Error("cannot read the record", "error", err)
+			n.setTrouble("cannot read the record: " + err.Error())
 			n.life.After(TickEvery, func() { n.load(false) })
 		case err != nil && !damaged:
 			n.life.After(n.life.Jitter(record.Backoff), func() { n.load(false) })
@@ -73,9 +73,10 @@ func (n *Node) load(again bool) {
 		case damaged && !again:
 			n.load(true) // the damage may have happened on the way
 		case damaged && a.Group.Size() == 1:
-			a.Log.Error("the record is damaged and has no peer: restore from a backup", "error", err)
+			n.setTrouble("the record is damaged and has no peer, so restore it from a backup: " + err.Error())
 			n.life.After(TickEvery, func() { n.load(false) })
 		default:
+			n.setTrouble("")
 			if damaged {
 				r.Root, r.Entries = snapshot.Root{}, nil
 			}

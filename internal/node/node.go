@@ -197,6 +197,19 @@ func (n *Node) Report() mail.NodeReport {
 	return r
 }
 
+// setTrouble says why the node cannot serve, or with an empty reason that it can
+// again. Each new reason is logged once, and reported until it changes.
+func (n *Node) setTrouble(reason string) {
+	if reason == n.report.Trouble {
+		return
+	}
+	n.report.Trouble = reason
+	if reason != "" {
+		n.cfg.Log.Error("the node cannot serve", "reason", reason)
+	}
+	n.cfg.Changed()
+}
+
 func (n *Node) signal(to group.Node, s mail.Signal) { n.send(to, mail.Peer{Signal: s}) }
 
 func (n *Node) send(to group.Node, m mail.Peer) {
