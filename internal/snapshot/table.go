@@ -2,11 +2,8 @@ package snapshot
 
 import (
 	"bytes"
-	"encoding/binary"
-	"math/bits"
 	"slices"
 
-	"github.com/FastFilter/xorfilter"
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrybook/mayfly/internal/codec"
@@ -64,7 +61,7 @@ type index struct {
 	shares []share  // in order
 	// filter errs once in 65,536. A new request ID is tested against a table
 	// of every run, and must still hardly ever cost a read.
-	filter xorfilter.BinaryFuse[uint16]
+	filter filter
 }
 
 // A share is how many plain bytes of a table a family takes, its tombstone aside.
@@ -73,11 +70,10 @@ type share struct {
 	size   int
 }
 
+// hashKey is XXH64 with the seed 0. Stored filters depend on it.
 func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
-func (x *index) mayHold(hash uint64) bool {
-	return len(x.filter.Fingerprints) == 0 || x.filter.Contains(hash)
-}
+func (x *index) mayHold(hash uint64) bool { return x.filter.mayHold(hash) }
 
 func (x *index) share(family []byte) int {
 	i, ok := slices.BinarySearchFunc(x.shares, family, func(s share, family []byte) int {
@@ -96,7 +92,7 @@ func (x *index) find(key []byte) int {
 }
 
 func (x *index) weight() int {
-	return 128 + 80*len(x.lasts) + 64*len(x.shares) + 2*len(x.filter.Fingerprints)
+	return 128 + 80*len(x.lasts) + 64*len(x.shares) + 2*len(x.filter.cells)
 }
 
 func (x *index) encode() []byte {
@@ -109,13 +105,7 @@ func (x *index) encode() []byte {
 		w.Bytes(s.family)
 		w.Uint(uint64(s.size))
 	}
-	if len(x.filter.Fingerprints) > 0 {
-		w.Fixed(x.filter.Seed)
-		w.Uint(uint64(x.filter.SegmentLength))
-		for _, f := range x.filter.Fingerprints {
-			w = binary.LittleEndian.AppendUint16(w, f)
-		}
-	}
+	x.filter.encode(&w)
 	return w
 }
 
@@ -128,27 +118,12 @@ func decodeIndex(plain []byte, blocks int) (*index, error) {
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		x.shares = append(x.shares, share{bytes.Clone(r.Bytes()), int(uint32(r.Uint()))})
 	}
-	if r.Len() == 0 {
-		return x, r.Err()
+	if r.Err() != nil {
+		return nil, r.Err()
 	}
-	seed, length := r.Fixed(), uint32(r.Uint())
-	prints := plain[len(plain)-r.Len():]
-	n := uint32(len(prints) / 2)
-	if r.Err() != nil || bits.OnesCount32(length) != 1 || n%length != 0 || n/length < 3 {
-		return nil, codec.ErrDamaged
-	}
-	x.filter = xorfilter.BinaryFuse[uint16]{
-		Seed:               seed,
-		SegmentLength:      length,
-		SegmentLengthMask:  length - 1,
-		SegmentCount:       n/length - 2,
-		SegmentCountLength: n - 2*length,
-		Fingerprints:       make([]uint16, n),
-	}
-	for i := range x.filter.Fingerprints {
-		x.filter.Fingerprints[i] = binary.LittleEndian.Uint16(prints[2*i:])
-	}
-	return x, nil
+	var err error
+	x.filter, err = decodeFilter(plain[len(plain)-r.Len():])
+	return x, err
 }
 
 // A builder makes one table from rows that are added in key order.
@@ -232,10 +207,7 @@ func (b *builder) finish(s *Shelf) *draft {
 	b.endBlock()
 	x := b.index
 	if b.filtered {
-		// Should the filter not come out, the table goes without one.
-		if f, err := xorfilter.NewBinaryFuse[uint16](b.hashes); err == nil {
-			x.filter = *f
-		}
+		x.filter = newFilter(b.hashes)
 	}
 	id := s.name(1 + len(b.blocks))
 	return &draft{
