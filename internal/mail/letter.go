@@ -2,6 +2,7 @@ package mail
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -158,10 +159,32 @@ func decodePeer(r *codec.Reader) *Peer {
 
 func milliseconds(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Millisecond }
 
+// raftTypes lists the types of Raft message that are mailed. A type goes by its
+// place in the list, from 1, and not by the number that the library gives it.
+var raftTypes = [...]raftpb.MessageType{
+	raftpb.MsgApp, raftpb.MsgAppResp,
+	raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
+	raftpb.MsgPreVote, raftpb.MsgPreVoteResp,
+	raftpb.MsgVote, raftpb.MsgVoteResp,
+	raftpb.MsgTimeoutNow,
+}
+
+// unknownRaftType stands for any type that is not in the list. Replicas ignore it.
+const unknownRaftType raftpb.MessageType = -1
+
+func encodeRaftType(t raftpb.MessageType) byte { return byte(slices.Index(raftTypes[:], t) + 1) }
+
+func decodeRaftType(code byte) raftpb.MessageType {
+	if code == 0 || int(code) > len(raftTypes) {
+		return unknownRaftType
+	}
+	return raftTypes[code-1]
+}
+
 // encodeRaft writes the fields that Mayfly's use of Raft needs. There are no
 // snapshots, forwarded proposals or configuration changes in the mail.
 func encodeRaft(w *codec.Writer, m *raftpb.Message) {
-	w.Byte(byte(m.GetType()))
+	w.Byte(encodeRaftType(m.GetType()))
 	w.Byte(byte(m.GetTo()))
 	w.Uint(m.GetTerm())
 	w.Uint(m.GetLogTerm())
@@ -184,7 +207,7 @@ func decodeRaft(r *codec.Reader, from uint64) *raftpb.Message {
 		from, to, term, logTerm, index, commit, hint uint64
 		reject                                       bool
 	}{
-		kind: raftpb.MessageType(r.Byte()), from: from, to: uint64(r.Byte()),
+		kind: decodeRaftType(r.Byte()), from: from, to: uint64(r.Byte()),
 		term: r.Uint(), logTerm: r.Uint(), index: r.Uint(), commit: r.Uint(), hint: r.Uint(), reject: r.Bool(),
 	}
 	m := &b.Message

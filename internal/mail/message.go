@@ -108,44 +108,46 @@ const ReportEvery = time.Second
 // A Report goes from a worker to its keeper: when it starts, soon after a node
 // changes role, on a RollCall, and every ReportEvery.
 type Report struct {
-	Slot       group.Slot
-	Worker     string // the platform's name for the process
-	Invocation string // the keeper's name for the launch; duplicates share it
-	Host       string
-	Age, Life  time.Duration // since the process began, and until it is killed
-	Letters    uint64        // sent so far
-	Messages   uint64        // in those letters
+	Slot       group.Slot    `json:"slot"`
+	Worker     string        `json:"worker"`     // the platform's name for the process
+	Invocation string        `json:"invocation"` // the keeper's name for the launch; duplicates share it
+	Host       string        `json:"host"`
+	Age        time.Duration `json:"age_ns"`   // since the process began
+	Life       time.Duration `json:"life_ns"`  // until it is killed
+	Letters    uint64        `json:"letters"`  // sent so far
+	Messages   uint64        `json:"messages"` // in those letters
 	// Nodes lists what the worker runs or is about to claim. A node that has
 	// been fenced or handed over is left out, and a worker with none exits.
-	Nodes []NodeReport
+	Nodes []NodeReport `json:"nodes"`
 }
 
 // A NodeReport describes one node. Counters start at zero with each worker.
 type NodeReport struct {
-	Group       group.Number
-	Incarnation store.Incarnation // 0 until it has claimed
-	Role        Role
-	Term        uint64
-	Commit      uint64 // log position
-	Serving     bool   // it leads, has committed in its term, and its writes are not stuck
-	Trouble     string // why the node cannot serve, in a sentence for an operator; empty if it can
+	Group       group.Number      `json:"group"`
+	Incarnation store.Incarnation `json:"incarnation"` // 0 until it has claimed
+	Role        Role              `json:"role"`
+	Term        uint64            `json:"term"`
+	Commit      uint64            `json:"commit"`  // log position
+	Serving     bool              `json:"serving"` // it leads, has committed in its term, and its writes are not stuck
+	Trouble     string            `json:"trouble"` // why the node cannot serve, in a sentence for an operator; empty if it can
 	record.Meter
-	BytesToVote   uint64 // read from the store before it could vote
-	BytesToAnswer uint64 // read between its latest loading of the state and its first answer
+	BytesToVote   uint64 `json:"bytes_to_vote"`   // read from the store before it could vote
+	BytesToAnswer uint64 `json:"bytes_to_answer"` // read between its latest loading of the state and its first answer
 }
 
 // An Exit goes from a launcher to a keeper when a worker's process has ended.
 type Exit struct {
-	Slot               group.Slot
-	Worker, Invocation string
-	Clean              bool // it left by itself, with no node to run
+	Slot       group.Slot `json:"slot"`
+	Worker     string     `json:"worker"`
+	Invocation string     `json:"invocation"`
+	Clean      bool       `json:"clean"` // it left by itself, with no node to run
 }
 
 // A Gone goes from a keeper to a crew's slots: the worker that ran Node is
 // dead. To that worker's own slot it says that a successor need not wait for a
 // handover. It is a hint.
 type Gone struct {
-	Node group.Node
+	Node group.Node `json:"node"`
 }
 
 // A RollCall goes from a keeper to a slot, and asks for a Report at once.
@@ -154,18 +156,18 @@ type RollCall struct{}
 // A Relieve goes from a successor to its own slot, and asks whoever else is
 // there to hand over. It is repeated until the successor has every node.
 type Relieve struct {
-	Invocation string
+	Invocation string `json:"invocation"`
 	// Upto is the incarnation that the successor will bid for, by group. Only
 	// holders of a lower one hand over, so a late letter evicts nobody.
-	Upto map[group.Number]store.Incarnation
+	Upto map[group.Number]store.Incarnation `json:"upto"`
 }
 
 // A Relieved answers a Relieve: the node has stopped, and may be claimed.
 type Relieved struct {
-	Group group.Number
+	Group group.Number `json:"group"`
 }
 
 // An Alive goes from a keeper to the other keepers.
 type Alive struct {
-	Keeper string
+	Keeper string `json:"keeper"`
 }

@@ -36,9 +36,11 @@ type Access struct {
 
 // A Meter counts a node's store calls.
 type Meter struct {
-	Reads, Writes           uint64
-	BytesRead, BytesWritten uint64
-	BytesLogged             uint64 // of the entries appended, however often each is written
+	Reads        uint64 `json:"reads"`
+	Writes       uint64 `json:"writes"`
+	BytesRead    uint64 `json:"bytes_read"`
+	BytesWritten uint64 `json:"bytes_written"`
+	BytesLogged  uint64 `json:"bytes_logged"` // of the entries appended, however often each is written
 }
 
 // Job returns a copy whose calls and timers can be cancelled on their own, by
