@@ -19,7 +19,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} routes have no leader whose writes commit"
-          description: "`mayfly status` names them. Look for store shards that are down, then for rationed launches."
+          description: "`mayfly status` names them and says why. mayfly_routes_down{cause} counts them by reason."
 
       - alert: MayflyCallsUndecided
         expr: |
@@ -58,8 +58,16 @@ groups:
           summary: "{{ $value | humanizePercentage }} of nodes cannot vote"
           description: "Recovering nodes wait for their store shard, or are refilling it. Absent ones wait for a worker."
 
+      - alert: MayflyNodesInTrouble
+        # Their routes may well serve, with less to spare.
+        expr: mayfly_nodes_troubled > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} nodes cannot do their part ({{ $labels.cause }})"
+          description: "`mayfly status` names them and says why."
+
       - alert: MayflyShardOrGatewayDown
-        # Nodes keep their last role while their shard is down, so only this shows it.
         expr: mayfly_server_up == 0
         for: 2m
         labels: {severity: ticket}

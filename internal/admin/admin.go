@@ -98,8 +98,8 @@ func (s *Server) Handler(security link.Security) http.Handler {
 
 	mux := http.NewServeMux()
 	live.AddPage(mux)
-	mux.Handle("GET /readyz", verdict(&s.ready, "ready"))
-	mux.Handle("GET /healthz", verdict(&s.healthy, "healthy"))
+	mux.Handle("GET /readyz", verdict(&s.ready, "ready", nil))
+	mux.Handle("GET /healthz", verdict(&s.healthy, "healthy", s.reasonsFor(security)))
 	if security.Token == "" {
 		mux.Handle("/", localOnly(withProblems(api)))
 	} else {
@@ -117,10 +117,13 @@ func (s *Server) Ready(ctx context.Context) error {
 	return verdict
 }
 
-func verdict(v *view[error], word string) http.HandlerFunc {
+// verdict answers a check. more, if not nil, adds to the detail of a failure.
+func verdict(v *view[error], word string, more func(*http.Request) string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		switch why, err := v.get(r.Context()); {
 		case err != nil: // the caller has gone
+		case why != nil && more != nil:
+			httplink.Refuse(w, http.StatusServiceUnavailable, "not_"+word, why.Error()+more(r))
 		case why != nil:
 			httplink.Refuse(w, http.StatusServiceUnavailable, "not_"+word, why.Error())
 		default:
@@ -155,17 +158,19 @@ func withProblems(mux *http.ServeMux) http.HandlerFunc {
 // localOnly guards a port that has no token, and is thus on loopback, against
 // the one stranger that can still reach it: a web page in the operator's browser.
 func localOnly(next http.Handler) http.Handler {
-	sameOrigin := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		err := sameOrigin.Check(r)
-		// A site that points its own name at loopback is of the same origin.
-		if !link.Loopback((&url.URL{Host: r.Host}).Hostname()) {
-			err = errors.New("without a token, the admin API answers only to localhost and loopback addresses")
-		}
-		if err != nil {
+		if err := checkLocal(r); err != nil {
 			httplink.Refuse(w, http.StatusForbidden, "forbidden", err.Error())
 			return
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+func checkLocal(r *http.Request) error {
+	// A site that points its own name at loopback is of the same origin.
+	if !link.Loopback((&url.URL{Host: r.Host}).Hostname()) {
+		return errors.New("without a token, the admin API answers only to localhost and loopback addresses")
+	}
+	return http.NewCrossOriginProtection().Check(r)
 }

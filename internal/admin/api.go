@@ -7,6 +7,9 @@ import "syscall"
 // Routes answers GET /v1/routes.
 type Routes struct {
 	Routes []Route `json:"routes"`
+	// Trouble says why the catalog, which lists the routes, does not serve. The
+	// list may then be short.
+	Trouble string `json:"trouble,omitempty"`
 	// Unreachable names the keepers that did not answer. Until others stand in
 	// for them, the nodes of their routes are shown as absent.
 	Unreachable []string `json:"unreachable,omitempty"`
@@ -17,8 +20,9 @@ type Routes struct {
 type Route struct {
 	Route   string `json:"route"`
 	Term    uint64 `json:"term"`
-	Leader  int    `json:"leader"`  // 0 when there is none
-	Serving bool   `json:"serving"` // the leader has committed in its term, and its writes land
+	Leader  int    `json:"leader"`            // 0 when there is none
+	Serving bool   `json:"serving"`           // the leader has committed in its term, and its writes land
+	Trouble string `json:"trouble,omitempty"` // why the route is not serving
 	Nodes   []Node `json:"nodes"`
 }
 
@@ -33,6 +37,9 @@ type Node struct {
 	Role        string `json:"role"`
 	Worker      string `json:"worker"`      // a Process.ID; empty while absent
 	StoreShard  string `json:"store_shard"` // a Process.ID
+	// Trouble says what is wrong with the node. While its route serves, the
+	// ordinary steps of a replacement are not mentioned.
+	Trouble string `json:"trouble,omitempty"`
 
 	Host    string `json:"host,omitempty"`    // the worker's machine
 	AgeMS   int64  `json:"age_ms,omitempty"`  // how long the worker has lived

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/state"
 )
@@ -57,4 +61,23 @@ func (s *Server) checkHealth(ctx context.Context) error {
 		return errors.New("a test write did not commit")
 	}
 	return s.Ready(ctx)
+}
+
+// maxReasons is for how many routes /healthz says why they do not serve.
+const maxReasons = 3
+
+// reasonsFor returns what /healthz adds to a failure. Reasons name routes and
+// may quote a request's ID, so only a caller who could read /v1/routes gets them.
+func (s *Server) reasonsFor(security link.Security) func(*http.Request) string {
+	return func(r *http.Request) string {
+		if !httplink.Authorized(security, r) || security.Token == "" && checkLocal(r) != nil {
+			return ""
+		}
+		routes, _ := s.routes.get(r.Context())
+		down, _ := routes.troubles()
+		if len(down) > maxReasons {
+			down = append(down[:maxReasons], "`mayfly status` has the rest")
+		}
+		return strings.Join(append([]string{""}, down...), ". ")
+	}
 }

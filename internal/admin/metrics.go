@@ -95,13 +95,17 @@ func (ch series) totals(t Totals) {
 
 func (ch series) keepers(summaries []reply[keeper.Summary], keepers int) {
 	var sum keeper.Summary
-	nodes := map[mail.Role]int{}
+	nodes, down, troubled := map[mail.Role]int{}, map[keeper.Cause]int{}, map[keeper.Cause]int{}
 	for _, r := range summaries {
 		k := r.value
 		sum.Listed, sum.FailingLaunchers = max(sum.Listed, k.Listed), max(sum.FailingLaunchers, k.FailingLaunchers)
 		sum.Serving, sum.Starting, sum.Queued = sum.Serving+k.Serving, sum.Starting+k.Starting, sum.Queued+k.Queued
 		for role, n := range k.Nodes {
 			nodes[role] += n
+		}
+		for _, cause := range keeper.Causes {
+			down[cause] += k.Down[cause]
+			troubled[cause] += k.Troubled[cause]
 		}
 	}
 	ch.add("keepers_unreachable", "Keepers that did not answer.", float64(keepers-len(summaries)))
@@ -112,6 +116,12 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int) {
 	ch.add("workers_queued", "Workers wanted and not yet launched.", float64(sum.Queued))
 	for role, n := range nodes {
 		ch.add("nodes", "Nodes of routes.", float64(n), "role", string(role))
+	}
+	for _, cause := range keeper.Causes {
+		ch.add("routes_down", "Routes that a keeper knows not to be serving, by the chief reason.", float64(down[cause]), "cause", string(cause))
+		if cause.Abnormal() {
+			ch.add("nodes_troubled", "Nodes with something wrong, whether or not their routes serve.", float64(troubled[cause]), "cause", string(cause))
+		}
 	}
 }
 

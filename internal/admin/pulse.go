@@ -22,6 +22,7 @@ func (s *Server) gatherPulse(ctx context.Context) live.Pulse {
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		routes, _ := s.routes.get(context.WithoutCancel(ctx))
+		p.Trouble = routes.Trouble
 		for _, r := range routes.Routes {
 			p.Routes = append(p.Routes, glance(r))
 		}
@@ -39,7 +40,7 @@ func (s *Server) gatherPulse(ctx context.Context) live.Pulse {
 }
 
 func glance(r Route) live.Route {
-	g := live.Route{Name: r.Route, Serving: r.Serving}
+	g := live.Route{Name: r.Route, Serving: r.Serving, Trouble: r.troubleLine()}
 	for _, n := range r.Nodes {
 		if g.Commit = max(g.Commit, n.Commit); n.Overdue {
 			g.Roles += "o"

@@ -34,8 +34,15 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 			routes[g.Number] = unstaffed(g)
 		}
 	}
-	delete(routes, group.Catalog.Number)
 	view := Routes{Routes: []Route{}, Unreachable: silent}
+	list, ok := routes[group.Catalog.Number]
+	if !ok {
+		list = unstaffed(group.Catalog)
+	}
+	if !list.Serving {
+		view.Trouble = "the catalog of routes is not serving: " + list.Trouble
+	}
+	delete(routes, group.Catalog.Number)
 	for _, n := range slices.Sorted(maps.Keys(routes)) {
 		view.Routes = append(view.Routes, routes[n])
 	}
@@ -64,11 +71,15 @@ func (s *Server) askKeepers(ctx context.Context, name string) (routes map[group.
 }
 
 func describe(g keeper.GroupView, hosts map[string]string) Route {
-	r := Route{Route: g.Name, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving}
+	r := Route{Route: g.Name, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g)}
 	for _, n := range g.Nodes {
+		var trouble string
+		if !g.Serving || n.Cause.Abnormal() {
+			trouble = nodeTrouble(n)
+		}
 		r.Nodes = append(r.Nodes, Node{
 			Node: int(n.Node), Incarnation: uint64(n.Incarnation), Term: n.Term, Role: string(n.Role),
-			Worker: n.Worker, StoreShard: topology.ID(topology.Store, n.Shard),
+			Worker: n.Worker, StoreShard: topology.ID(topology.Store, n.Shard), Trouble: trouble,
 			Host: hosts[n.Worker], AgeMS: n.Age.Milliseconds(), LifeMS: n.Life.Milliseconds(), Commit: n.Commit, Overdue: n.Overdue,
 			BytesWritten: n.BytesWritten, BytesLogged: n.BytesLogged, BytesToVote: n.BytesToVote, BytesToAnswer: n.BytesToAnswer,
 		})
@@ -78,7 +89,7 @@ func describe(g keeper.GroupView, hosts map[string]string) Route {
 
 // unstaffed describes a group that no keeper has spoken for.
 func unstaffed(g group.Group) Route {
-	r := Route{Route: g.Name}
+	r := Route{Route: g.Name, Trouble: unreported}
 	for _, n := range g.Nodes() {
 		r.Nodes = append(r.Nodes, Node{Node: int(n), Role: Absent, StoreShard: topology.ID(topology.Store, g.Shard(n))})
 	}

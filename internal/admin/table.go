@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
+	"unicode"
 
 	"github.com/ferrybook/mayfly/internal/mail"
 )
@@ -16,7 +18,7 @@ type Table interface {
 	WriteTable(io.Writer) error
 }
 
-// WriteTable prints a line for each route.
+// WriteTable prints a line for each route, and then all that is wrong.
 func (v Routes) WriteTable(w io.Writer) error {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(t, "ROUTE\tTERM\tLEADER\tNODES (incarnation, worker's age)")
@@ -36,7 +38,35 @@ func (v Routes) WriteTable(w io.Writer) error {
 		fmt.Fprintln(t)
 	}
 	fmt.Fprintf(t, "\n%d of %d routes are serving.\n", serving, len(v.Routes))
-	return t.Flush()
+	if err := t.Flush(); err != nil {
+		return err
+	}
+	down, warnings := v.troubles()
+	if len(v.Unreachable) > 0 {
+		warnings = append(warnings, "no answer from "+strings.Join(v.Unreachable, ", "))
+	}
+	return writeLines(w, append(down, warnings...))
+}
+
+// writeLines prints a paragraph of lines, if there are any. A node's words may
+// quote a client's, so control characters are kept from the terminal.
+func writeLines(w io.Writer, lines []string) error {
+	if len(lines) == 0 {
+		return nil
+	}
+	var text strings.Builder
+	for _, line := range lines {
+		text.WriteString("\n" + strings.Map(printable, line))
+	}
+	_, err := fmt.Fprintln(w, text.String())
+	return err
+}
+
+func printable(r rune) rune {
+	if unicode.IsControl(r) {
+		return ' '
+	}
+	return r
 }
 
 func (n Node) cell() string {
@@ -50,7 +80,7 @@ func (n Node) cell() string {
 	return cell + " " + n.Role
 }
 
-// WriteTable prints a line for each node.
+// WriteTable prints a line for each node, and then what is wrong.
 func (r Route) WriteTable(w io.Writer) error {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(t, "NODE\tROLE\tTERM\tINCARNATION\tCOMMIT\tWORKER\tAGE\tLIFE LEFT\tSHARD")
@@ -58,7 +88,13 @@ func (r Route) WriteTable(w io.Writer) error {
 		fmt.Fprintf(t, "%d\t%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", n.Node, n.Role, n.Term, n.Incarnation, n.Commit,
 			cmp.Or(n.Worker, "-"), seconds(n.AgeMS), seconds(n.LifeMS), n.StoreShard)
 	}
-	return t.Flush()
+	if err := t.Flush(); err != nil {
+		return err
+	}
+	if line := r.troubleLine(); line != "" {
+		return writeLines(w, []string{line})
+	}
+	return nil
 }
 
 func seconds(ms int64) time.Duration {

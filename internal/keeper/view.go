@@ -24,6 +24,9 @@ type Summary struct {
 	Groups  int  `json:"groups"`  // those on this keeper's beats
 	Serving int  `json:"serving"` // those whose leader commits writes
 
+	Down     map[Cause]int `json:"down"`     // the other groups, by their chief cause
+	Troubled map[Cause]int `json:"troubled"` // nodes with an abnormal cause, whether or not their groups serve
+
 	Nodes            map[mail.Role]int `json:"nodes"`
 	Workers          int               `json:"workers"`
 	Starting         int               `json:"starting"` // launched, and not yet heard from
@@ -80,6 +83,8 @@ type GroupView struct {
 	Term    uint64     `json:"term"`
 	Leader  group.Node `json:"leader"` // 0 if there is none
 	Serving bool       `json:"serving"`
+	Cause   Cause      `json:"cause,omitempty"` // the chief reason why it does not
+	Voters  int        `json:"voters"`          // nodes that can store a vote or an entry
 	Nodes   []NodeView `json:"nodes"`
 }
 
@@ -91,6 +96,8 @@ type NodeView struct {
 	Role        mail.Role         `json:"role"`
 	Term        uint64            `json:"term"`
 	Commit      uint64            `json:"commit"`
+	Cause       Cause             `json:"cause,omitempty"`
+	Trouble     string            `json:"trouble,omitempty"` // in the node's own words
 
 	Worker  string        `json:"worker,omitempty"`
 	Age     time.Duration `json:"age,omitempty"`
@@ -121,6 +128,7 @@ func (k *Keeper) Summary() Summary {
 		Keeper: k.opt.Name, Listed: len(k.groups) - 1, Launchers: len(k.fleet.byName), Totals: k.totals,
 		Ready: k.listed && k.alert() && k.watch.shared != nil,
 		Nodes: map[mail.Role]int{Absent: 0, mail.Recovering: 0, mail.Follower: 0, mail.Candidate: 0, mail.Leader: 0},
+		Down:  map[Cause]int{}, Troubled: map[Cause]int{},
 	}
 	for i := range k.watch.beats {
 		if k.watch.beats[i].loop != nil {
@@ -148,8 +156,13 @@ func (k *Keeper) Summary() Summary {
 			}
 			if s.Groups++; serving {
 				s.Serving++
+			} else {
+				s.Down[k.groupCause(m, c)]++
 			}
 			for i := range m.Size() {
+				if cause := k.nodeCause(&m.nodes[i], &c.slots[i]); cause.Abnormal() {
+					s.Troubled[cause]++
+				}
 				if role := m.nodes[i].role(); role == mail.Follower {
 					followers++
 				} else {
@@ -169,22 +182,23 @@ func (n *node) role() mail.Role {
 	return n.report.Role
 }
 
-// lead returns the group's highest term, and who leads it.
+// lead returns the group's highest term, and who leads it. A leader's word that
+// it serves is not enough, since an idle one does not notice that it has lost the
+// means to commit.
 func (m *member) lead() (term uint64, leader group.Node, serving bool) {
-	present := 0
 	for i := range m.Size() {
 		n := &m.nodes[i]
 		if n.report == nil {
 			continue
 		}
-		if present++; n.report.Term > term {
+		if n.report.Term > term {
 			term, leader, serving = n.report.Term, 0, false
 		}
 		if n.report.Term == term && n.report.Role == mail.Leader {
-			leader, serving = group.Node(i+1), n.report.Serving
+			leader, serving = group.Node(i+1), n.report.Serving && n.report.Trouble == ""
 		}
 	}
-	return term, leader, serving && present >= m.Quorum()
+	return term, leader, serving && m.voters() >= m.Quorum()
 }
 
 // View describes the groups on the keeper's beats and their workers: all of
@@ -201,7 +215,7 @@ func (k *Keeper) View(name string) View {
 		if c == nil || name != "" && name != g.Name {
 			continue
 		}
-		v.Groups = append(v.Groups, c.byNumber[g.Number].view(now))
+		v.Groups = append(v.Groups, k.groupView(c.byNumber[g.Number], c, now))
 		for i := 0; i < len(c.slots) && c != last; i++ {
 			for _, w := range c.slots[i].workers {
 				if w.state != ended && w.deadline > now {
@@ -214,14 +228,17 @@ func (k *Keeper) View(name string) View {
 	return v
 }
 
-func (m *member) view(now time.Duration) GroupView {
-	g := GroupView{Group: m.Group, Nodes: make([]NodeView, m.Size())}
+func (k *Keeper) groupView(m *member, c *crew, now time.Duration) GroupView {
+	g := GroupView{Group: m.Group, Voters: m.voters(), Nodes: make([]NodeView, m.Size())}
 	g.Term, g.Leader, g.Serving = m.lead()
+	if !g.Serving {
+		g.Cause = k.groupCause(m, c)
+	}
 	for i := range g.Nodes {
 		n, v := &m.nodes[i], &g.Nodes[i]
-		*v = NodeView{Node: group.Node(i + 1), Shard: m.Shards[i], Incarnation: n.reported, Role: n.role()}
+		*v = NodeView{Node: group.Node(i + 1), Shard: m.Shards[i], Incarnation: n.reported, Role: n.role(), Cause: k.nodeCause(n, &c.slots[i])}
 		if w, r := n.worker, n.report; w != nil {
-			v.Term, v.Commit = r.Term, r.Commit
+			v.Term, v.Commit, v.Trouble = r.Term, r.Commit, r.Trouble
 			v.Worker, v.Age, v.Life, v.Overdue = w.Worker, w.age(now), w.deadline-now, now-w.heard > overdue
 			v.BytesWritten, v.BytesLogged, v.BytesToVote, v.BytesToAnswer = r.BytesWritten, r.BytesLogged, r.BytesToVote, r.BytesToAnswer
 		}

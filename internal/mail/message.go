@@ -127,9 +127,11 @@ type NodeReport struct {
 	Incarnation store.Incarnation `json:"incarnation"` // 0 until it has claimed
 	Role        Role              `json:"role"`
 	Term        uint64            `json:"term"`
-	Commit      uint64            `json:"commit"`  // log position
-	Serving     bool              `json:"serving"` // it leads, has committed in its term, and its writes are not stuck
-	Trouble     string            `json:"trouble"` // why the node cannot serve, in a sentence for an operator; empty if it can
+	Commit      uint64            `json:"commit"`                 // log position
+	Serving     bool              `json:"serving"`                // it leads, has committed in its term, and its writes are not stuck
+	Trouble     string            `json:"trouble"`                // why the node cannot serve, in a sentence for an operator; empty if it can
+	ShardSilent bool              `json:"shard_silent,omitempty"` // its shard has stopped confirming its claims and writes
+	Suspect     bool              `json:"suspect,omitempty"`      // it has read its record, which has yet to rejoin
 	record.Meter
 	BytesToVote   uint64 `json:"bytes_to_vote"`   // read from the store before it could vote
 	BytesToAnswer uint64 `json:"bytes_to_answer"` // read between its latest loading of the state and its first answer

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -32,6 +33,7 @@ type member struct {
 	retiring bool
 
 	forget uint64 // the root's position at the last tick
+	stuck  int    // see countStuckTick
 }
 
 func newMember(n *Node) *member {
@@ -151,6 +153,7 @@ func (m *member) tick() {
 	// follower that is a little behind need not wait for a copy.
 	m.log.Forget(m.forget)
 	m.forget = m.log.Head().Root.Position
+	m.countStuckTick()
 	if m.reign != nil {
 		m.reign.tick()
 	} else {
@@ -184,12 +187,16 @@ func (m *member) serve(r *mail.Request) {
 }
 
 func (m *member) reply(courier string, r mail.Reply) {
+	if r.Verdict == mail.Answered {
+		m.stuck = 0
+	}
 	r.Group, r.Leader, r.Term = m.cfg.Group.Number, m.replica.Leader, m.replica.Term
 	m.cfg.Outbox.Send(mailbox.Address{Lane: m.cfg.Group.Crew.Lane(), Name: courier}, &r)
 }
 
 func (m *member) describe(r *mail.NodeReport) {
 	r.Commit = m.replica.Commit
+	r.Trouble = cmp.Or(r.Trouble, m.whyStuck())
 	switch m.replica.Role {
 	case raft.StateLeader:
 		r.Role, r.Serving = mail.Leader, m.reign != nil && m.reign.serving()

@@ -61,6 +61,7 @@ type Node struct {
 	clock  clock
 	askers []string // couriers to tell when a leader is known
 	report mail.NodeReport
+	shard  *shardMonitor
 
 	// All below belongs to one claim. Closing life ends it.
 	life   *loop.Loop
@@ -88,6 +89,8 @@ type peer struct {
 func New(cfg Config) *Node {
 	n := &Node{cfg: cfg, life: cfg.Loop.Child()}
 	n.cfg.Log = cfg.Log.With("route", cfg.Group.Name, "node", cfg.Self)
+	n.shard = &shardMonitor{Shards: cfg.Shards, loop: cfg.Loop}
+	n.cfg.Shards = n.shard
 	n.report.Group = cfg.Group.Number
 	n.clock = clock{loop: cfg.Loop, group: cfg.Group, self: cfg.Self, origin: time.Duration(1+cfg.Loop.Rand().IntN(1<<26)) * time.Millisecond}
 	for _, p := range cfg.Group.Nodes() {
@@ -188,6 +191,8 @@ func (n *Node) Relieve() {
 func (n *Node) Report() mail.NodeReport {
 	r := n.report
 	r.Role = mail.Recovering
+	r.ShardSilent = n.shard.silent()
+	r.Suspect = n.log != nil && n.member == nil
 	if n.log != nil {
 		r.Term = n.log.Head().Term
 	}

@@ -17,7 +17,9 @@ async function drawPulse() {
   const all = pulse.routes.length;
   const down = pulse.routes.filter((r) => !r.serving).length;
   if (down > 0) setStatus("down", `${count(down)} of ${count(all)} routes not serving`);
+  else if (pulse.trouble) setStatus("down", "The catalog of routes is not serving");
   else setStatus("well", all > 1 ? `All ${count(all)} routes serving` : all ? "The route is serving" : "No routes yet");
+  $("status").title = pulse.trouble ?? "";
 
   drawRoutes(pulse.routes);
   const { writes, p99 } = drawCharts(pulse);

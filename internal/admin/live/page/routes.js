@@ -12,9 +12,9 @@ export function chosen() {
   return /^[\w-]{1,64}$/.test(name) ? name : routes[0]?.name;
 }
 
-function health({ name, serving, roles, commit }) {
+function health({ name, serving, roles, commit, trouble }) {
   if (!serving) return "key-down";
-  if (/[^lf]/.test(roles)) return "key-short";
+  if (trouble || /[^lf]/.test(roles)) return "key-short";
   return commit > before.get(name) ? "key-busy" : "key-well";
 }
 
@@ -37,9 +37,9 @@ function paint() {
   resize(grid, routes.length, () => make("button")).forEach((tile, i) => {
     const route = routes[i];
     const className = health(route) + (route.name.includes(wanted) ? "" : " unmatched");
-    const drawn = [route.name, route.roles, className, layout, route.name === current].join();
+    const drawn = [route.name, route.roles, route.trouble, className, layout, route.name === current].join();
     if (tile.drawn === drawn) return;
-    const title = `${route.name}: ${[...route.roles].map((r) => roleNames[r]).join(", ")}`;
+    const title = route.trouble ?? `${route.name}: ${[...route.roles].map((r) => roleNames[r]).join(", ")}`;
     Object.assign(tile, { drawn, className, title, value: route.name, tabIndex: layout === "cards" ? 0 : -1 });
     tile.ariaCurrent = route.name === current ? "true" : null;
     tile.replaceChildren(...(layout === "cards" ? [make("span", "", route.name), ...[...route.roles].map((r) => make("i", r))] : []));
