@@ -9,7 +9,7 @@ FLAGS  ?=
 # The race detector needs cgo, and so a C compiler. `make test RACE=` turns it off.
 RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),$(if $(shell command -v $(firstword $(shell go env CC))),-race))
 
-.PHONY: emulators build run test soak guards lint clean
+.PHONY: emulators build run test soak guards detection lint clean
 
 build: ## put the programs in bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -28,6 +28,9 @@ soak: ## simulate fresh seeds on every core; SOAK="-seeds 1000000", or SOAK="-fo
 
 guards: ## remove each guard in turn, and demand that the simulator catches it
 	go test -count=1 -v ./internal/sim/guards -remove
+
+detection: ## count the seeds that find each removed guard, with no story; DETECTION="-first 1 -seeds 10000"
+	go test -count=1 -timeout 0 -v ./internal/sim/guards -run TestSeedsToDetection -detect $(DETECTION)
 
 emulators: ## build what the tests of DynamoDB, S3 and Lambda need; they are skipped without it
 	GOBIN=$(CURDIR)/bin/emulators go install github.com/sivchari/kumo/cmd/kumo@v0.33.1

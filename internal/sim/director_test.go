@@ -4,7 +4,6 @@ import (
 	"flag"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -22,13 +21,7 @@ var (
 	ignored = flag.String("sim.ignore", "", "checks, separated by commas, that do not end a run")
 )
 
-func options() Options {
-	var opt Options
-	for name := range strings.SplitSeq(*ignored, ",") {
-		opt.Ignore = append(opt.Ignore, Check(name))
-	}
-	return opt
-}
+func options() Options { return Options{Ignore: ParseChecks(*ignored)} }
 
 // The nodes of a story.
 const A, B, C, D, E group.Node = 1, 2, 3, 4, 5
@@ -187,6 +180,11 @@ func writes(p *packet) bool { return p.call != nil && p.call.claim != nil }
 // probes are the empty writes by which an idle node learns that it is a zombie.
 func probes(p *packet) bool { return writes(p) && p.call.batch.Size() == 0 }
 
+// loads are the reads of a whole log, and not just of its head.
+func loads(p *packet) bool {
+	return p.call != nil && p.call.query != nil && !p.call.query.Last && p.call.query.From[0] == logPrefix
+}
+
 func (s *stage) reads(of ...group.Node) match {
 	return func(p *packet) bool {
 		return p.call != nil && p.call.query != nil && slices.Contains(of, s.members[p.call.query.Partition].node)
@@ -210,12 +208,32 @@ func (s *stage) haunt(n group.Node) *instance {
 }
 
 // wipe brings a node's shard back empty, and starts a new worker.
-func (s *stage) wipe(n group.Node) *instance {
+func (s *stage) wipe(n group.Node) *instance { return s.rollBack(n, nil) }
+
+// backup returns a node's disk as it is now.
+func (s *stage) backup(n group.Node) *version { return s.r.member(n).shard.current }
+
+// rollBack brings a node's shard back from a backup, and starts a new worker.
+func (s *stage) rollBack(n group.Node, backup *version) *instance {
 	s.haunt(n)
-	if m := s.r.member(n); !s.restore(m.shard, nil) && s.result.Failure == nil {
-		s.t.Fatalf("the contract does not allow %v to be wiped now", m)
+	m := s.r.member(n)
+	restored := s.restore(m.shard, backup)
+	if !restored && s.result.Failure == nil {
+		s.t.Fatalf("the contract does not allow %v to lose data now", m)
 	}
-	s.say("STORY", "%v is wiped", s.r.member(n))
+	s.say("STORY", "%v loses data", m)
+	return s.start(n)
+}
+
+// damageHead flips a bit in the newest value of a node's log, and replaces its worker.
+func (s *stage) damageHead(n group.Node) *instance {
+	s.current[n].kill()
+	m := s.r.member(n)
+	_, values := m.items()
+	head := &values[len(values)-1]
+	head.Value = slices.Clone(head.Value)
+	head.Value[0] ^= 1
+	s.spoil(m, head.Key)
 	return s.start(n)
 }
 

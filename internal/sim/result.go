@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"time"
 )
 
@@ -29,6 +30,14 @@ const (
 	Liveness Check = "liveness"
 	Crash    Check = "no crash"
 )
+
+// ParseChecks reads the names of checks, separated by commas.
+func ParseChecks(names string) (checks []Check) {
+	for name := range strings.SplitSeq(names, ",") {
+		checks = append(checks, Check(name))
+	}
+	return checks
+}
 
 // Safety reports whether breaking c can lead to a wrong answer or a lost write.
 func (c Check) Safety() bool { return c != Liveness && c != Crash }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/ferrybook/mayfly/ferry"
 	"github.com/ferrybook/mayfly/internal/group"
@@ -17,6 +18,9 @@ type route struct {
 	market
 	machine state.Machine
 	members []*member
+	// ruined says that more records were destroyed than the route can bear. It
+	// may stay down for good, but must still give no wrong answer.
+	ruined bool
 
 	leader  *instance // of the highest term
 	term    uint64
@@ -68,6 +72,11 @@ func (w *world) addRoute(size int) {
 		w.members[m.name] = m
 	}
 	w.routes = append(w.routes, r)
+}
+
+// viable returns the routes that must serve again once faults end.
+func (w *world) viable() []*route {
+	return slices.DeleteFunc(slices.Clone(w.routes), func(r *route) bool { return r.ruined })
 }
 
 func (r *route) member(n group.Node) *member { return r.members[n-1] }

@@ -145,7 +145,7 @@ func (w *world) recover() {
 		w.awaitLeaders()
 	}
 	var probes []*operation
-	for _, r := range w.routes {
+	for _, r := range w.viable() {
 		op := r.operation("healed", ferry.Command{Op: ferry.Open, Capacity: 1})
 		w.begin(op, w.gateways[0], func() {})
 		probes = append(probes, op)
@@ -160,7 +160,7 @@ func (w *world) awaitLeaders() {
 	for _, g := range w.gateways {
 		g.pause(false)
 	}
-	waiting := slices.Clone(w.routes)
+	waiting := w.viable()
 	if !w.runFor(recovery, func() bool { waiting = slices.DeleteFunc(waiting, (*route).led); return len(waiting) == 0 }) {
 		w.fail(Liveness, "%s has no leader after %v without faults or calls", waiting[0].Name, recovery)
 	}
@@ -183,7 +183,7 @@ func (w *world) audit() {
 // readBack reads everything, repeats some writes, and waits for every record to
 // catch up.
 func (w *world) readBack() {
-	for _, r := range w.routes {
+	for _, r := range w.viable() {
 		ask := func(op *operation) { w.begin(op, pick(w.dice, w.gateways...), func() {}) }
 		ask(&operation{route: r, Request: mail.Request{Verb: mail.History, Limit: 1000}})
 		for i := range r.opened {
@@ -198,7 +198,7 @@ func (w *world) readBack() {
 			}
 		}
 	}
-	for _, r := range w.routes {
+	for _, r := range w.viable() {
 		w.await(patience, r.operations)
 		commit := uint64(len(r.log) - 1)
 		for _, m := range r.members {

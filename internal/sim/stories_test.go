@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -26,6 +27,8 @@ func TestStory(t *testing.T) {
 		{"zombie collects garbage", zombieCollectsGarbage},
 		{"zombie hears its successor's commit", zombieHearsItsSuccessorsCommit},
 		{"unread table is damaged", unreadTableIsDamaged},
+		{"old terms prove a later read", oldTermsProveALaterRead},
+		{"old entry proves a later read", oldEntryProvesALaterRead},
 
 		{"unreachable floor", unreachableFloor},
 		{"term reused", termReused},
@@ -35,6 +38,15 @@ func TestStory(t *testing.T) {
 		{"three rollbacks in turn", threeRollbacksInTurn},
 		{"acknowledgment forgotten", acknowledgmentForgotten},
 		{"suspects as witnesses", suspectsAsWitnesses},
+
+		{"rolled-back voter", rolledBackVoter},
+		{"epoch cannot be read", epochCannotBeRead},
+		{"rolled-back record confirms a read", rolledBackRecordConfirmsARead},
+		{"rolled-back witnesses", rolledBackWitnesses},
+		{"best witness wiped before its load", bestWitnessWipedBeforeItsLoad},
+		{"longer log of an older term", longerLogOfAnOlderTerm},
+		{"two wipes and then damage", twoWipesAndThenDamage},
+		{"majority damaged", majorityDamaged},
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()
@@ -58,13 +70,8 @@ func termNeverStored(s *stage) {
 // leader and sell a seat. A is then asked for the seats, and a majority of names
 // still answers its heartbeats.
 func zombiesConfirmARead(s *stage) {
-	old := s.elect(A)
-	s.must("a sailing opens", s.ask(0, "s1", open))
-	s.wait(100 * ms)
-	past := []*instance{old, s.current[B], s.haunt(C)}
-	s.bar(peer, either(every(from(past...), not(to(past...))), every(not(from(past...)), to(past...))))
-	s.bar(s.through(0), not(either(from(past...), to(past...))))
-	s.bar(s.through(1), either(from(past...), to(past...)))
+	old := s.openSailing()
+	s.splitOff(old, s.current[B], s.haunt(C))
 	s.start(C)
 	s.elect(D)
 	s.must("a seat is held", s.ask(1, "s1", hold))
@@ -74,19 +81,50 @@ func zombiesConfirmARead(s *stage) {
 // The same, but A reads the stored terms, and C's record has come back empty. It
 // shows no later term, though C voted in one.
 func wipedRecordConfirmsARead(s *stage) {
-	old := s.elect(A)
-	s.must("a sailing opens", s.ask(0, "s1", open))
-	s.wait(100 * ms)
-	past := []*instance{old, s.current[B]}
-	s.bar(peer, either(every(from(past...), not(to(past...))), every(not(from(past...)), to(past...))))
-	s.bar(s.through(0), not(either(from(past...), to(past...))))
-	s.bar(s.through(1), either(from(past...), to(past...)))
+	old := s.openSailing()
 	s.bar(from(old), s.reads(D, E))
-	held := s.ask(1, "s1", hold) // its nudges spare the followers their wait
-	s.elect(D)
-	s.must("a seat is held", held)
+	s.depose(old)
 	s.bar(from(s.wipe(C)))
 	s.try(s.ask(0, "s1", readSeats))
+}
+
+// A reads the stored terms for one read, and the answers are slow. They come after
+// A has been deposed, and after a second read.
+func oldTermsProveALaterRead(s *stage) {
+	old := s.openSailing()
+	terms := s.bar(from(old), s.reads(A, B, C, D, E))
+	s.ask(0, "s1", readSeats)
+	s.must("A reads the terms", func() bool { return len(terms.kept) >= s.r.Size() })
+	var answers []func()
+	for _, p := range terms.kept {
+		reply := p.call.land()
+		answers = append(answers, func() { p.call.answer(reply, 0) })
+	}
+	s.depose(old)
+	second := s.ask(0, "s1", readSeats)
+	s.wait(10 * ms)
+	for _, answer := range answers {
+		answer()
+	}
+	s.try(second)
+}
+
+// The same, but what is slow is the acknowledgments of an entry that every node
+// has stored.
+func oldEntryProvesALaterRead(s *stage) {
+	old := s.openSailing()
+	s.bar(from(old), s.reads(A, B, C, D, E))
+	acknowledgments := s.bar(to(old), raft(raftpb.MsgAppResp))
+	s.ask(0, "s1", hold)
+	s.wait(20 * ms)
+	late := slices.Clone(acknowledgments.kept)
+	s.depose(old)
+	read := s.ask(0, "s1", readSeats)
+	s.wait(10 * ms)
+	for _, p := range late {
+		p.deliver()
+	}
+	s.try(read)
 }
 
 // B's successor is slow to claim. Meanwhile B acknowledges an entry that only A
@@ -255,24 +293,11 @@ func leapfrog(s *stage) {
 // B votes for A, is wiped, and votes for E in the same term. C's vote, which
 // gives A its majority, comes only after that wipe.
 func voteCheckedTooSoon(s *stage) {
-	a := s.current[A]
-	s.raise(11, A)
-	s.bar(from(a), raft(raftpb.MsgVote), to(s.current[D], s.current[E]))
-	s.bar(from(a), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
-	slow := s.bar(from(a), raft(raftpb.MsgVote), to(s.current[C]))
-	s.stand(A)
-	s.bar(from(a, s.current[C]), to(s.current[D], s.current[E]))
-	s.bar(from(a), raft(raftpb.MsgPreVoteResp))
-	s.must("B votes for A", func() bool { return s.r.member(B).head.Vote == A })
-	s.wait(10 * ms)
-	s.current[B].kill()
+	a, lastVote := s.oneVoteShort()
 	s.wipe(B)
 	s.rejoin(B, A)
-	slow.lift()
-	s.wait(20 * ms)
-	s.bar(from(s.current[E]), to(a, s.current[C]))
-	s.elect(E)
-	s.must("the term is A's", func() bool { return s.r.term == 12 })
+	lastVote.lift()
+	s.electRival(a)
 }
 
 // A stands, is wiped, and stands again. Three others' votes reach both workers.
@@ -286,10 +311,11 @@ func winnerIsAZombie(s *stage) {
 
 // A, B and C hold a booking. Never have more than two been wiped and not yet
 // caught up, but A reads so slowly that it finds each of the three empty.
-func threeRollbacksInTurn(s *stage) {
-	s.bar(from(s.current[A]), to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
-	s.elect(A)
-	s.must("a sailing opens", s.ask(0, "s1", open))
+func threeRollbacksInTurn(s *stage) { s.threeLossesInTurn(s.wipe) }
+
+// threeLossesInTurn tells that story, with any kind of loss as the third.
+func (s *stage) threeLossesInTurn(lose func(group.Node) *instance) {
+	s.openOnBareMajority()
 	a, b := s.wipe(A), s.wipe(B)
 	waiting := s.bar(from(b), s.reads(A, C, D, E))
 
@@ -307,8 +333,8 @@ func threeRollbacksInTurn(s *stage) {
 	s.bar(from(a), s.reads(B))
 	waiting.lift()
 	s.rejoin(B, A)
-	s.bar(from(s.wipe(C)), s.reads(A, B, D, E))
-	s.wait(20 * ms)
+	s.bar(from(lose(C)), s.reads(A, B, D, E))
+	s.wait(40 * ms)
 	s.raise(s.term(D), C)
 	unseen.lift()
 	s.try(s.trusted(A))
@@ -337,9 +363,7 @@ func acknowledgmentForgotten(s *stage) {
 // A, B and C hold a booking, and A and B are wiped. With D they are a majority
 // that has never heard of it.
 func suspectsAsWitnesses(s *stage) {
-	s.bar(from(s.current[A]), to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
-	s.elect(A)
-	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.openOnBareMajority()
 	s.bar(from(s.wipe(A), s.wipe(B)), s.reads(C))
 	s.try(s.trusted(A, B))
 }

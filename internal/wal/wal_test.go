@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/record"
 	"github.com/ferrybook/mayfly/internal/snapshot"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
 )
 
 const partition = "g/1"
@@ -215,6 +216,34 @@ func TestDamageIsRefused(t *testing.T) {
 }
 
 // The fuzzer's bytes are sealed, so that it gets past the checksum.
+// restarting is a disk whose pages hold one item, and whose shard restarts after
+// the first page.
+type restarting struct {
+	*disk
+	pages int
+}
+
+func (d *restarting) Read(_ int, q store.Query, done func(store.Page, error)) {
+	q.MaxBytes = 1
+	page := memstore.Items(d.list()).Page(q)
+	page.Boot = store.Boot(1 + min(d.pages, 1))
+	d.pages++
+	done(page, nil)
+}
+
+// A rollback lets one key name two values, so pages from before a restart and
+// after it could add up to a log that never was.
+func TestLoadDoesNotSpanARestart(t *testing.T) {
+	r := filled(t, 5)
+	access := *r.access
+	access.Shards = &restarting{disk: r.disk}
+	var got error
+	Load(&access, 1, func(_ Record, err error) { got = err })
+	if !errors.Is(got, errRestarted) {
+		t.Fatalf("the load ended with %v", got)
+	}
+}
+
 func FuzzValue(f *testing.F) {
 	items := filled(f, 3).disk.list()
 	last := &items[len(items)-1]

@@ -6,4 +6,9 @@
 // each guard, and so runs only when asked:
 //
 //	make guards
+//
+// A second test measures the random search: for each guard, it counts the seeds that
+// it takes to notice the removal with no story to help.
+//
+//	make detection
 package guards

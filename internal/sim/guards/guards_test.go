@@ -19,7 +19,9 @@ var remove = flag.Bool("remove", false, "build and run the simulator without eac
 type guard struct {
 	name  string
 	edits []edit
-	story string // that must catch it; otherwise the seeds must
+	// The story or else the test must catch it. If there is neither, the seeds must.
+	story string
+	test  test
 	// despite lists the checks that look at the guard itself. They are turned off,
 	// to show that its loss does real harm.
 	despite []sim.Check
@@ -27,6 +29,9 @@ type guard struct {
 
 // An edit replaces text that occurs once in a file.
 type edit struct{ file, old, new string }
+
+// A test is one of the project's tests, by its package's folder and its name.
+type test struct{ folder, name string }
 
 const root = "../../.."
 
@@ -54,7 +59,45 @@ func (g guard) overlay(t *testing.T) string {
 	return name
 }
 
-var caught = regexp.MustCompile(`UNSAFE: .*(\n\s*seed \d+)?`)
+// ignored lists the checks that must not be what catches g.
+func (g guard) ignored() string {
+	names := []string{string(sim.Crash)}
+	for _, c := range g.despite {
+		names = append(names, string(c))
+	}
+	return strings.Join(names, ",")
+}
+
+var (
+	unsafe = regexp.MustCompile(`UNSAFE: .*(\n\s*seed \d+)?`)
+	failed = regexp.MustCompile(`(--- FAIL: .*\n\s*)+\w+_test\.go:.*`)
+)
+
+// trial returns the arguments of the go test that must fail without g, and what it
+// must then say.
+func (g guard) trial() (args []string, objection *regexp.Regexp) {
+	simulator := []string{"./internal/sim", "-sim.ignore", g.ignored()}
+	switch {
+	case g.story != "":
+		return append(simulator, "-run", only("TestStory/"+g.story)), unsafe
+	case g.test.name != "":
+		return []string{"./" + g.test.folder, "-run", only(g.test.name)}, failed
+	}
+	return append(simulator, "-run", only("TestSeeds"), "-cpu", "4", "-sim.hunt", "-sim.seeds", "20000"), unsafe
+}
+
+// only returns the pattern that runs one test or subtest.
+func only(name string) string {
+	return "^" + strings.NewReplacer(" ", "_", "/", "$/^").Replace(name) + "$"
+}
+
+// goTool runs the go command at the project's root, and returns all that it printed.
+func goTool(t *testing.T, args ...string) []byte {
+	cmd := exec.CommandContext(t.Context(), "go", args...)
+	cmd.Dir = root
+	out, _ := cmd.CombinedOutput() // it is meant to fail
+	return out
+}
 
 func TestEachGuardIsNeeded(t *testing.T) {
 	for _, g := range guards {
@@ -64,24 +107,13 @@ func TestEachGuardIsNeeded(t *testing.T) {
 				return
 			}
 			t.Parallel()
-			ignore := string(sim.Crash)
-			for _, c := range g.despite {
-				ignore += "," + string(c)
+			args, objection := g.trial()
+			out := goTool(t, append([]string{"test", "-overlay", overlay, "-vet=off"}, args...)...)
+			said := objection.Find(out)
+			if said == nil {
+				t.Fatalf("no check missed this guard:\n%s", out)
 			}
-			args := []string{"test", "-overlay", overlay, "-vet=off", "./internal/sim", "-sim.ignore", ignore}
-			if g.story != "" {
-				args = append(args, "-run", "^TestStory$/^"+strings.ReplaceAll(g.story, " ", "_")+"$")
-			} else {
-				args = append(args, "-run", "^TestSeeds$", "-cpu", "4", "-sim.hunt", "-sim.seeds", "20000")
-			}
-			cmd := exec.CommandContext(t.Context(), "go", args...)
-			cmd.Dir = root
-			out, _ := cmd.CombinedOutput()
-			breach := caught.Find(out)
-			if breach == nil {
-				t.Fatalf("no check of safety missed this guard:\n%s", out)
-			}
-			t.Log(strings.Join(strings.Fields(string(breach)), " "))
+			t.Log(strings.Join(strings.Fields(string(said)), " "))
 		})
 	}
 }

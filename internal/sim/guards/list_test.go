@@ -10,6 +10,7 @@ const (
 	node    = "internal/node/node.go"
 	claim   = "internal/node/claim.go"
 	read    = "internal/node/read.go"
+	reign   = "internal/node/reign.go"
 )
 
 var guards = []guard{
@@ -55,6 +56,21 @@ var guards = []guard{
 			"if n < 1 || binary.BigEndian.Uint32(sealed[n:]) != checksum(name, sealed[:n]) {",
 			"if n < 1 || name == nil && binary.BigEndian.Uint32(sealed[n:]) != checksum(name, sealed[:n]) {"}},
 	},
+	{
+		name:  "a load does not span a restart",
+		edits: []edit{{"internal/wal/read.go", "case l.boot != 0 && l.boot != p.Boot:", "case false:"}},
+		test:  test{"internal/wal", "TestLoadDoesNotSpanARestart"},
+	},
+	{
+		name:  "Pebble: a slow scan keeps the new fence",
+		edits: []edit{{"store/pebblestore/read.go", "p.view.CompareAndSwap(v, learnt)", "p.view.Store(learnt)"}},
+		test:  test{"store/pebblestore", "TestSlowScanKeepsTheNewFence"},
+	},
+	{
+		name:  "Pebble: a claim fences the rest of its commit",
+		edits: []edit{{"store/pebblestore/commit.go", "if p != nil && p.next != nil {", "if false {"}},
+		test:  test{"store/pebblestore", "TestAClaimFencesTheRestOfItsCommit"},
+	},
 
 	// Raft.
 	{
@@ -69,6 +85,11 @@ var guards = []guard{
 	{
 		name:  "an acknowledgment is held until it is stored",
 		edits: []edit{{replica, "wait = accepts(m) || head.Term < m.GetTerm()", "wait = head.Term < m.GetTerm()"}},
+	},
+	{
+		name: "a leader's own copy counts only once it is stored",
+		edits: []edit{{replica, "wait = accepts(m) || head.Term < m.GetTerm()",
+			"wait = accepts(m) && m.GetTo() != m.GetFrom() || head.Term < m.GetTerm()"}},
 	},
 	{
 		name:  "a new worker remembers its vote",
@@ -100,6 +121,26 @@ var guards = []guard{
 	{
 		name:  "a suspect record proves no read",
 		edits: []edit{{read, "case err != nil || !v.Trusted():", "case err != nil:"}},
+		story: "wiped record confirms a read",
+	},
+	{
+		name:  "a rolled-back record proves no read",
+		edits: []edit{{read, "case err != nil || !v.Trusted():", "case err != nil || v.Joined == 0:"}},
+		story: "rolled-back record confirms a read",
+	},
+	{
+		name:  "stored terms prove only earlier reads",
+		edits: []edit{{read, "rd.prove(upto)\n", "rd.prove(max(upto, rd.arrived))\n"}},
+		story: "old terms prove a later read",
+	},
+	{
+		name:  "an entry proves only earlier reads",
+		edits: []edit{{reign, "r.reader.prove(p.reads)", "r.reader.prove(r.reader.arrived)"}},
+		story: "old entry proves a later read",
+	},
+	{
+		name:  "a leader counts once towards a read",
+		edits: []edit{{read, "waiting, agreed := g.Size(), 0", "waiting, agreed := g.Size(), min(1, g.Size()-1)"}},
 		story: "wiped record confirms a read",
 	},
 	{
@@ -141,6 +182,11 @@ var guards = []guard{
 		name:  "the log is trimmed only behind a stored root",
 		edits: []edit{{"internal/wal/writer.go", "head := w.confirmed.head\n", "head := w.log.head\n"}},
 	},
+	{
+		name: "a deleted table is not copied again",
+		edits: []edit{{"internal/snapshot/copy.go",
+			"if s.deleted[id] || slices.ContainsFunc(c.lacking, func(id TableID) bool { return s.deleted[id] }) {", "if false {"}},
+	},
 
 	// Rejoining.
 	{
@@ -152,6 +198,14 @@ var guards = []guard{
 		name:  "witnesses are trusted, or all",
 		edits: []edit{{rejoin, "if v.Boot != 0 && v.Trusted() {", "if v.Boot != 0 {"}, {rejoin, "(vs[n].Trusted() || !r.trustedMajority(vs))", "true"}},
 		story: "suspects as witnesses",
+	},
+	{
+		name: "a rolled-back record is no witness",
+		edits: []edit{
+			{rejoin, "if v.Boot != 0 && v.Trusted() {", "if v.Boot != 0 && v.Joined != 0 {"},
+			{rejoin, "(vs[n].Trusted() || !r.trustedMajority(vs))", "(vs[n].Joined != 0 || !r.trustedMajority(vs))"},
+		},
+		story: "rolled-back witnesses",
 	},
 	{
 		name:  "a rejoin raises the term",
@@ -173,6 +227,32 @@ var guards = []guard{
 	{
 		name:  "a rejoin copies the best log",
 		edits: []edit{{rejoin, "r.Log.Reset(loaded.Root, loaded.Entries)", ""}},
+	},
+	{
+		name: "the best log is the latest, not the longest",
+		edits: []edit{
+			{rejoin, "!head.Reaches(vs[n].Head)", "head.Last < vs[n].Last"},
+			{rejoin, "loaded.Reaches(vs[best].Head)", "loaded.Last >= vs[best].Last"},
+		},
+		story: "longer log of an older term",
+	},
+	{
+		name: "the loaded log is judged again",
+		edits: []edit{
+			{rejoin, "from != 0 && r.counts(vs, from) && loaded.Reaches(vs[best].Head):", "from != 0:"},
+			{rejoin, "\t\t\tvs[best] = rec.View\n", ""},
+		},
+		story: "best witness wiped before its load",
+	},
+	{
+		name:  "a damaged majority stays down",
+		edits: []edit{{rejoin, "if abandoned >= g.Quorum() {", "if abandoned > g.Size() {"}},
+		story: "majority damaged",
+	},
+	{
+		name:  "damage changes the epoch of a witness",
+		edits: []edit{{rejoin, "v.Epoch() != r.first[n].Epoch()", "v.Boot != r.first[n].Boot"}},
+		story: "two wipes and then damage",
 	},
 	{
 		name:  "suspects witness only in unchanged epochs",
@@ -201,6 +281,16 @@ var guards = []guard{
 			})
 			`}},
 		story: "vote checked too soon",
+	},
+	{
+		name:  "a rolled-back record confirms no vote",
+		edits: []edit{{ballot, "v.Epoch() != b.votes[n]", "v.Joined != b.votes[n]"}},
+		story: "rolled-back voter",
+	},
+	{
+		name:  "a failed read confirms no vote",
+		edits: []edit{{ballot, "if err != nil || v.Epoch() != b.votes[n] ||", "if err == nil && v.Epoch() != b.votes[n] ||"}},
+		story: "epoch cannot be read",
 	},
 	{
 		name:  "the winner's own vote is among them",

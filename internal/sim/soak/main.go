@@ -36,6 +36,8 @@ var (
 	save     = flag.String("json", "", "save the tally in this `file` too")
 	merge    = flag.Bool("merge", false, "run nothing: add up the saved tallies that are named as arguments")
 	replay   = flag.Uint64("replay", 0, "run only this `seed`, and print its trace")
+	ignore   = flag.String("ignore", "", "`checks`, separated by commas, that do not end a run")
+	breaches = flag.Int("breaches", 0, "stop once so many seeds have broken a check of safety (default: never)")
 )
 
 func main() {
@@ -77,7 +79,7 @@ func run() (err error) {
 func trace(seed uint64) error {
 	out := bufio.NewWriter(os.Stdout)
 	defer out.Flush()
-	if f := sim.Run(seed, sim.Options{Trace: out}).Failure; f != nil {
+	if f := sim.Run(seed, sim.Options{Trace: out, Ignore: sim.ParseChecks(*ignore)}).Failure; f != nil {
 		return f
 	}
 	return nil
@@ -116,10 +118,17 @@ func sweep() *sim.Tally {
 	debug.SetMemoryLimit(int64(*cores+2) * 128 << 20)
 	runtime.GOMAXPROCS(*cores)
 
-	began, told, done := time.Now(), time.Now(), 0
-	return sim.Sweep(ctx, r, *cores, sim.Options{}, func(seed uint64, r sim.Result) {
-		if done++; r.Failure != nil {
+	began, told, done, unsafe := time.Now(), time.Now(), 0, 0
+	return sim.Sweep(ctx, r, *cores, sim.Options{Ignore: sim.ParseChecks(*ignore)}, func(seed uint64, r sim.Result) {
+		done++
+		if r.Failure != nil {
 			fmt.Fprintln(os.Stderr, sim.Explain(seed, r.Failure))
+		}
+		if r.Failure != nil && r.Failure.Check.Safety() {
+			unsafe++
+		}
+		if *breaches > 0 && unsafe >= *breaches {
+			stop()
 		}
 		if time.Since(told) > 10*time.Second {
 			told = time.Now()
