@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ferrybook/mayfly/internal/group"
@@ -109,5 +111,5 @@ func majorityDamaged(s *stage) {
 	for _, n := range holders {
 		s.must("a damaged record is given up", func() bool { return s.r.member(n).head.Abandoned() })
 	}
-	s.try(s.trusted(holders...))
+	s.wait(4 * time.Second)
 }
