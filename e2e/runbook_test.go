@@ -28,6 +28,7 @@ func TestABackupHasAllThatWasSavedBeforeItBegan(t *testing.T) {
 	crowd.mu.Unlock()
 
 	backup := t.TempDir()
+	check(t, exec.Command("cp", filepath.Join(c.Dir, "cluster.json"), backup).Run())
 	for _, shard := range c.processes(admin.KindStore) {
 		path := "/v1/processes/" + shard.ID + "/signal"
 		check(t, c.admin("POST", path, admin.Signal{Signal: "STOP"}, nil))

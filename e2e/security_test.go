@@ -189,5 +189,7 @@ func (k knocker) store(token string) bool {
 	defer shards.Close()
 	done := make(chan error, 1)
 	shards.Read(0, store.Query{Partition: "route-1/1"}, func(_ store.Page, err error) { done <- err })
-	return <-done == nil
+	// The knock names no cluster, which a shard tells only to a caller with its token.
+	err := <-done
+	return err != nil && strings.Contains(err.Error(), "this shard belongs to cluster")
 }

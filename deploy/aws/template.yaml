@@ -142,7 +142,7 @@ Resources:
       MaximumRetryAttempts: 0
       MaximumEventAgeInSeconds: 60
 
-  # Servers invoke workers and read the claims' counters. They can write nothing.
+  # Servers invoke workers and read the claims' counters. They can write nothing but the table's stamp.
   ServerRole:
     Type: AWS::IAM::Role
     Properties:
@@ -161,6 +161,11 @@ Resources:
               - Effect: Allow
                 Action: [dynamodb:DescribeTable, dynamodb:GetItem, dynamodb:Query]
                 Resource: !GetAtt Table.Arn
+              - Effect: Allow
+                Action: [dynamodb:PutItem, dynamodb:UpdateItem]
+                Resource: !GetAtt Table.Arn
+                Condition:
+                  ForAllValues:StringEquals: {"dynamodb:LeadingKeys": ["$stamp"]}
 
   ServerProfile:
     Type: AWS::IAM::InstanceProfile

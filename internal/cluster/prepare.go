@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/aws/lambda"
-	"github.com/ferrybook/mayfly/internal/cloud/shard"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/folder"
@@ -54,7 +53,7 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	if err := m.checkCard(); err != nil {
 		return err
 	}
-	if err := m.checkStores(ctx); err != nil {
+	if err := m.recallCluster(ctx); err != nil {
 		return err
 	}
 	if err := m.checkFunctions(ctx); err != nil {
@@ -146,7 +145,7 @@ func (m *machine) findSecret() (secret []byte, isNew bool, err error) {
 
 func (m *machine) card() folder.Card {
 	card := folder.Card{
-		Listen: m.booking.address, Admin: m.admin.address,
+		Cluster: m.cluster, Listen: m.booking.address, Admin: m.admin.address,
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
 		ShardHosts: m.topology.Hosts(topology.Store), Alone: len(m.topology.Machines) == 1,
 	}
@@ -190,25 +189,6 @@ func (m *machine) checkCard() error {
 	return nil
 }
 
-// checkStores tries each outside store that this machine's shards use.
-func (m *machine) checkStores(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
-	defer cancel()
-	tried := map[string]bool{}
-	for _, s := range m.topology.On(m.self) {
-		_, cfg := m.configure(s)
-		if cfg, ok := cfg.(shard.Config); ok && cfg.Dir == "" && !tried[cfg.URL] {
-			tried[cfg.URL] = true
-			st, err := shard.Open(ctx, cfg)
-			if err != nil {
-				return fmt.Errorf("--store: %w", err)
-			}
-			st.Close()
-		}
-	}
-	return nil
-}
-
 // checkFunctions tries the Lambda functions that this machine's keepers invoke.
 func (m *machine) checkFunctions(ctx context.Context) error {
 	if len(m.Functions) == 0 || !m.runs(topology.Keeper) {
@@ -225,5 +205,5 @@ func (m *machine) checkFunctions(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	return nil
+	return m.identifyTable(ctx)
 }

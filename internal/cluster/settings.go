@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"net"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cloud/delay"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
@@ -42,6 +44,7 @@ const (
 // Settings are the flags of `up`, which Bind describes.
 type Settings struct {
 	Data, Listen, Admin string
+	ClusterID           string
 
 	Routes, Replicas, NodesPerWorker int
 	Worker                           string
@@ -74,15 +77,15 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Listen, "listen", "127.0.0.1:8080", "`address` of the booking API")
 	f.StringVar(&s.Admin, "admin", "127.0.0.1:8081", "`address` of the admin API")
 	f.IntVar(&s.Routes, "routes", 20, "create route-1 to route-`N` if they are missing")
-	f.IntVar(&s.Replicas, "replicas", 5, "nodes in a new route's group: 1, 3 or 5")
-	f.IntVar(&s.NodesPerWorker, "nodes-per-worker", 1, "nodes that a worker hosts, each of another route")
+	f.IntVar(&s.Replicas, "replicas", 5, "nodes in a new route's group: 1, 3 or 5; the data folder remembers it")
+	f.IntVar(&s.NodesPerWorker, "nodes-per-worker", 1, "nodes that a worker hosts, each of another route; the data folder remembers it")
 	f.StringVar(&s.Worker, "worker", "", "the worker `program` (default: mayfly-worker, beside this one)")
 	f.StringSliceVar(&s.Functions, "lambda", nil, "AWS Lambda `functions` to run the workers on, in place of launchers")
 	f.StringArrayVar(&s.Stores, "store", nil, "`URL` of the shards' store, also read from $"+envStore+"; repeat it to deal the shards over several (default: Pebble, in the data folder)")
 	f.DurationVar(&s.Retention, "log-retention", 168*time.Hour, "how long entries stay readable through the log call")
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
 
-	f.IntVar(&s.Roles.Shards, "shards", 8, "store shards; they can be added but never removed")
+	f.IntVar(&s.Roles.Shards, "shards", 8, "store shards, which can be added but never removed; the data folder remembers it")
 	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 0, fmt.Sprintf("mailbox servers (default: one for every %d workers, and from 2 to %d)", workersPerMailbox, mostMailboxes))
 	f.IntVar(&s.Roles.Launchers, "launchers", 1, "launchers")
 	f.IntVar(&s.Roles.Keepers, "keepers", 1, "keepers")
@@ -91,6 +94,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.StringVar(&s.File, "cluster", "", "run this machine's part of the cluster in a TOML `file`")
 	f.StringVar(&s.Machine, "machine", "", "this machine's `host` in the cluster file (default: found by its name or address)")
 	f.StringVar(&s.SecretFile, "secret-file", "", "the `file` that all credentials derive from (default: one is made in the data folder)")
+	f.StringVar(&s.ClusterID, "cluster-id", "", "take over the stores of the cluster with this `ID`, whose data folder is lost")
 	f.IntVar(&s.BasePort, "base-port", 12000, fmt.Sprintf("with a cluster file, the first of the %d ports that a machine may use", topology.PortSpan))
 
 	f.BoolVar(&s.TLS, "tls", false, "use TLS on every link; clients trust ca.pem in the data folder")
@@ -147,6 +151,9 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	} else if f.Changed("machine") || f.Changed("base-port") {
 		return errors.New("--machine and --base-port go with --cluster")
 	}
+	if err := s.recallShape(f); err != nil {
+		return err
+	}
 	if len(s.NATS) == 0 && !f.Changed("mailboxes") {
 		workers := s.Routes * s.Replicas / max(s.NodesPerWorker, 1)
 		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, 2), mostMailboxes)
@@ -155,6 +162,27 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		s.Roles.Launchers = 0
 	}
 	return s.check()
+}
+
+// recallShape gives the flags that shape a cluster, where they are not set, the
+// values that they last had in the data folder.
+func (s *Settings) recallShape(f *pflag.FlagSet) error {
+	card, err := folder.ReadCard(s.Data)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("--data: %w", err)
+	}
+	if !f.Changed("shards") && s.File == "" {
+		s.Roles.Shards = len(card.ShardHosts)
+	}
+	if !f.Changed("replicas") {
+		s.Replicas = card.Replicas
+	}
+	if !f.Changed("nodes-per-worker") {
+		s.NodesPerWorker = card.NodesPerWorker
+	}
+	return nil
 }
 
 func (s *Settings) readFile(f *pflag.FlagSet) error {
@@ -205,6 +233,7 @@ func (s *Settings) check() error {
 	need(s.Replicas == 1 || s.Replicas == 3 || s.Replicas == 5, "--replicas must be 1, 3 or 5")
 	need(s.NodesPerWorker >= 1, "--nodes-per-worker must be at least 1")
 	need(s.NodesPerWorker <= 3000, "--nodes-per-worker must be at most 3000, or a worker's report would not fit in a letter")
+	need(!repeatsAStore(s.Stores), "--store names the same store twice")
 	need(s.Retention > 0, "--log-retention must be above zero")
 	need(1024 <= s.BasePort && s.BasePort <= 65536-topology.PortSpan, fmt.Sprintf("--base-port must be from 1024 to %d", 65536-topology.PortSpan))
 	need((s.CertFile == "") == (s.KeyFile == "") && (s.CertFile == "" || s.TLS), "--tls-cert and --tls-key go together, and with --tls")
@@ -215,6 +244,14 @@ func (s *Settings) check() error {
 	need(isShare(s.Duplicates), "--duplicate-launches must be between 0 and 1")
 	need(0 <= s.Bandwidth && s.Bandwidth <= 1e9, "--worker-bandwidth must be a number of MB/s, or 0 for no cap")
 	return errors.Join(errs...)
+}
+
+// repeatsAStore reports whether an outside store is listed twice. Its stamp has
+// room for one place in the list.
+func repeatsAStore(urls []string) bool {
+	outside := slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return storeKind(url) == "pebble" })
+	slices.Sort(outside)
+	return len(slices.Compact(outside)) < len(outside)
 }
 
 func isAddress(addr string) bool {

@@ -1,9 +1,10 @@
 // Package cluster is `mayfly up`: it runs one machine's part of a cluster. A
 // machine on its own is a cluster of one.
 //
-// Machines do not coordinate. Each draws the same map from the cluster file
-// (package topology) and the same credentials from the secret (keyring), keeps
-// its own servers running (supervisor), and answers for them (agent).
+// Machines agree only on which running cluster they are part of (package instance).
+// Each draws the same map from the cluster file (topology) and the same credentials
+// from the secret (keyring), keeps its own servers running (supervisor), and answers
+// for them (agent).
 package cluster
 
 import (
@@ -11,15 +12,18 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
+	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/courier"
@@ -30,6 +34,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/state"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // Events tell the caller of Up how it is going.
@@ -60,6 +65,11 @@ type machine struct {
 	ports          ports
 	booking, admin door
 	links          links
+
+	cluster  string     // its ID; empty until it is known
+	stamped  bool       // its stores are in use, though the ID is not known
+	instance string     // empty until it has joined one
+	table    store.Boot // of the DynamoDB table that its keepers vouch for
 }
 
 // Up runs this machine's servers until ctx is done. If it fails to start them,
@@ -79,14 +89,69 @@ func Up(ctx context.Context, s Settings, on Events) error {
 		return err
 	}
 	defer control.Close()
+	on.Started(m.info())
+
+	// The control port outlasts instances, since it is how the next one is found.
+	member := m.newMember(control)
+	var api switchable
+	mux := http.NewServeMux()
+	mux.Handle("/", &api)
+	member.Handle(mux)
+
+	tasks, life := errgroup.WithContext(ctx)
+	own, security := m.ports.bind(m.control()), m.links.control
+	tasks.Go(func() error { return httplink.Serve(life, own, security, mux) })
+	tasks.Go(func() error {
+		for {
+			if err := m.join(life, member); err != nil {
+				return err
+			}
+			r := &running{machine: m, member: member}
+			if err := r.run(life, control, &api, on); err != nil {
+				return err
+			}
+			*m = *r.machine // with any change to the cluster file
+		}
+	})
+	if err := tasks.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// A switchable passes requests to the latest handler that it was given.
+type switchable struct{ atomic.Pointer[http.ServeMux] }
+
+func (s *switchable) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if mux := s.Load(); mux != nil {
+		mux.ServeHTTP(w, r)
+		return
+	}
+	httplink.Refuse(w, http.StatusServiceUnavailable, "not_joined", "this machine has not joined its cluster")
+}
+
+// running is a machine in an instance of its cluster.
+type running struct {
+	*machine
+	member     *instance.Member
+	supervisor supervisor.Supervisor
+	agent      *agent.Agent
+	api        *admin.Server
+}
+
+// run runs the machine's servers until its instance ends, or ctx is done. Nothing
+// that they have learned is carried into the next.
+func (r *running) run(ctx context.Context, control *httplink.Client, controlAPI *switchable, on Events) error {
+	m := r.machine
 	post, err := natsbox.Dial(m.mail())
 	if err != nil {
 		return err
 	}
 	defer post.Close()
 
+	ctx, end := context.WithCancel(ctx)
+	defer end()
 	tasks, ctx := errgroup.WithContext(ctx)
-	r := &running{machine: m}
 	r.agent = agent.New(&r.supervisor, control)
 	r.api = admin.New(admin.Config{
 		Control: control, Courier: &lazyCourier{ctx: ctx, post: post},
@@ -97,12 +162,20 @@ func Up(ctx context.Context, s Settings, on Events) error {
 		return err
 	}
 	info := m.info()
-	on.Started(info)
 
 	inside := r.agent.API()
 	inside.Handle("GET /readyz", r.api.Handler(link.Security{})) // for this machine's gateways
-	own, links, door := m.ports.bind(m.control()), m.links, m.admin
-	tasks.Go(func() error { return httplink.Serve(ctx, own, links.control, inside) })
+	controlAPI.Store(inside)
+	defer controlAPI.Store(nil)
+	tasks.Go(func() error {
+		r.member.Watch(ctx)
+		if ctx.Err() == nil {
+			slog.Warn("this machine is no longer in the running cluster: stopping its servers to join again")
+		}
+		end()
+		return nil
+	})
+	links, door := m.links, m.admin
 	tasks.Go(func() error { return httplink.ServeUnguarded(ctx, door.bind, links.admin, r.api.Handler(links.admin)) })
 	tasks.Go(func() error { r.agent.Sample(ctx); return nil })
 	if creates := m.runs(topology.Keeper); creates || m.runs(topology.Gateway) {
@@ -117,14 +190,6 @@ func Up(ctx context.Context, s Settings, on Events) error {
 		tasks.Go(func() error { r.followFile(ctx); return nil })
 	}
 	return tasks.Wait()
-}
-
-// running is a machine whose servers have been started.
-type running struct {
-	*machine
-	supervisor supervisor.Supervisor
-	agent      *agent.Agent
-	api        *admin.Server
 }
 
 // apply makes the servers that run on this machine those of its topology.
@@ -145,6 +210,7 @@ func (r *running) apply() error {
 	}
 	r.agent.SetChildren(children)
 	r.api.SetTopology(r.topology)
+	r.member.SetTopology(r.topology)
 	r.supervisor.Set(specs)
 	return nil
 }
@@ -221,8 +287,8 @@ func (m *machine) runs(k topology.Kind) bool { return slices.Contains(m.topology
 
 // control returns the address of this machine's agent.
 func (m *machine) control() string {
-	i := slices.IndexFunc(m.topology.Machines, func(other topology.Machine) bool { return other.Host == m.self })
-	return m.topology.Machines[i].Control
+	own, _ := m.topology.Machine(m.self)
+	return own.Control
 }
 
 func (m *machine) info() Info {

@@ -81,12 +81,12 @@ func (m *machine) mail() natsbox.Config {
 		}
 	}
 	cfg.Faults = m.MailFaults
-	return cfg
+	return cfg.In(m.instance)
 }
 
 // store returns how a client with so many MB/s, or 0 for no cap, reaches the shards.
 func (m *machine) store(bandwidth float64) remote.Config {
-	cfg := remote.Config{Security: m.links.store.Client(), Bandwidth: bandwidth}
+	cfg := remote.Config{Security: m.links.store.Client(), Cluster: m.cluster, Instance: m.instance, Bandwidth: bandwidth}
 	for _, s := range m.topology.Servers[topology.Store] {
 		cfg.Shards = append(cfg.Shards, s.Address)
 	}
@@ -125,14 +125,9 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 	listen, control := m.ports.bind(s.Address), m.ports.bind(s.Control)
 	switch s.Kind {
 	case topology.Store:
-		if storeKind(m.storeURL(s.Number)) == "pebble" {
-			child.DataDir = filepath.Join(m.Data, s.ID())
-		}
-		return child, shard.Config{
-			Number: s.Number, URL: m.storeURL(s.Number), Dir: child.DataDir,
-			Listen: listen, Security: l.store, Control: control, ControlSecurity: l.control,
-			Latency: m.StoreLatency, SlowSpells: m.StoreSpells,
-		}
+		cfg := m.configureShard(s)
+		child.DataDir = cfg.Dir
+		return child, cfg
 
 	case topology.Mailbox:
 		return child, mailserver.Config{Listen: listen, Security: l.mail, Status: control, StatusSecurity: l.control}
@@ -147,7 +142,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 	case topology.Keeper:
 		cfg := keeper.Config{
 			Name: s.ID(), Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
-			Store: m.store(m.Bandwidth), Mail: m.mail(),
+			Store: m.store(m.Bandwidth), Table: m.table, Mail: m.mail(),
 			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention,
 		}
 		for _, s := range m.topology.Servers[topology.Launcher] {
@@ -171,6 +166,18 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		}
 	}
 	panic("unknown kind of server: " + s.Kind)
+}
+
+func (m *machine) configureShard(s topology.Server) shard.Config {
+	cfg := shard.Config{
+		Cluster: m.cluster, Instance: m.instance, Number: s.Number, URL: m.storeURL(s.Number), Stores: len(m.Stores),
+		Listen: m.ports.bind(s.Address), Security: m.links.store, Control: m.ports.bind(s.Control), ControlSecurity: m.links.control,
+		Latency: m.StoreLatency, SlowSpells: m.StoreSpells,
+	}
+	if storeKind(cfg.URL) == "pebble" {
+		cfg.Dir = filepath.Join(m.Data, s.ID())
+	}
+	return cfg
 }
 
 // Serve runs one server, whose Config it reads from input, until ctx is done.

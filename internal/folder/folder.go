@@ -2,9 +2,9 @@
 // leaves there.
 //
 //	secret        the root of all credentials, unless --secret-file names another
-//	cluster.json  the Card: how to reach the cluster
+//	cluster.json  the Card: which cluster this is, its shape, and how to reach it
 //	ca.pem        with --tls, the authority that vouches for its ports
-//	store-N/      shard N's records
+//	store-N/      shard N's stamp and records
 package folder
 
 import (
@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"github.com/ferrybook/mayfly/internal/stamp"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -26,9 +27,16 @@ const (
 	CAFile     = "ca.pem"
 )
 
+// format is the layout of a data folder. Folders from before there were stamps
+// have none.
+const format = 2
+
 // A Card says how to reach the cluster that last ran in a folder, and how it was
 // laid out. It holds the tokens of the mailboxes and the store.
 type Card struct {
+	Format  int    `json:"format"`  // of the whole folder; set by WriteCard
+	Cluster string `json:"cluster"` // the ID that its shards are stamped with
+
 	Listen string `json:"listen,omitempty"` // this machine's first gateway
 	Admin  string `json:"admin"`
 
@@ -52,6 +60,12 @@ func ReadCard(dir string) (Card, error) {
 	}
 	if err := json.Unmarshal(data, &card); err != nil {
 		return card, fmt.Errorf("%s: %w", path, err)
+	}
+	switch {
+	case card.Format < format:
+		return Card{}, fmt.Errorf("%s: %w", dir, stamp.ErrOlder)
+	case card.Format > format:
+		return Card{}, fmt.Errorf("%s is from a newer version of Mayfly: it has format %d, and this one reads %d", dir, card.Format, format)
 	}
 	return card, nil
 }
@@ -84,6 +98,7 @@ func (f *Folder) Unlock() { f.dir.Close() }
 
 // WriteCard replaces the card.
 func (f *Folder) WriteCard(card Card) error {
+	card.Format = format
 	data, err := json.MarshalIndent(card, "", "  ")
 	if err != nil {
 		return err

@@ -20,6 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
 
@@ -32,6 +33,7 @@ type Config struct {
 	// Store and Mail serve the keeper, and are passed on to every worker.
 	Store remote.Config  `json:"store"`
 	Mail  natsbox.Config `json:"mail"`
+	Table store.Boot     `json:"table,omitempty"` // see invocation.Payload
 
 	Launchers        []Launcher    `json:"launchers"`
 	LauncherSecurity link.Security `json:"launcher_security"`
@@ -54,7 +56,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	if cfg.Name == "" {
 		return errors.New("a keeper needs a name")
 	}
-	payload := invocation.Payload{Version: invocation.Version}
+	payload := invocation.Payload{Version: invocation.Version, Table: cfg.Table}
 	var err error
 	if payload.Store, err = json.Marshal(cfg.Store); err != nil {
 		return err

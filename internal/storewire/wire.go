@@ -16,8 +16,8 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// Version is the protocol's version. The hello's layout never changes.
-const Version = 1
+// Version is the protocol's version. Every hello begins with the magic and this.
+const Version = 2
 
 const magic = "mayfly-store"
 
@@ -101,25 +101,47 @@ func end(w codec.Writer, start int) []byte {
 	return w
 }
 
-// AppendHello appends the frame that opens a connection.
-func AppendHello(dst []byte, token string) []byte {
+// A Hello opens a connection. It names the shard that the caller means to reach,
+// since an address may be stale or mistaken.
+type Hello struct {
+	Token             string
+	Cluster, Instance string
+	Shard             int
+}
+
+// An OtherInstanceError turns away a caller from another instance of the shard's
+// cluster: one that has ended, or a copy.
+type OtherInstanceError struct {
+	Running string // the shard's own
+}
+
+func (e *OtherInstanceError) Error() string {
+	return "this shard belongs to another instance of the cluster"
+}
+
+// Append appends the hello's frame.
+func (h Hello) Append(dst []byte) []byte {
 	w := begin(dst)
 	w.String(magic)
 	w.Uint(Version)
-	w.String(token)
+	w.String(h.Token)
+	w.String(h.Cluster)
+	w.String(h.Instance)
+	w.Uint(uint64(h.Shard))
 	return end(w, len(dst))
 }
 
-// ParseHello returns the token that a hello presents.
-func ParseHello(body []byte) (token string, err error) {
+// ParseHello returns the hello in a frame's body.
+func ParseHello(body []byte) (Hello, error) {
 	r := codec.NewReader(body)
 	if r.String() != magic {
-		return "", errors.New("not the store's protocol")
+		return Hello{}, errors.New("not the store's protocol")
 	}
 	if v := r.Uint(); v != Version {
-		return "", fmt.Errorf("%w %d: this shard speaks version %d", codec.ErrVersion, v, Version)
+		return Hello{}, fmt.Errorf("%w %d: this shard speaks version %d", codec.ErrVersion, v, Version)
 	}
-	return r.String(), r.Err()
+	h := Hello{Token: r.String(), Cluster: r.String(), Instance: r.String(), Shard: int(r.Uint())}
+	return h, r.Err()
 }
 
 // Append appends the call's frame.
@@ -183,6 +205,9 @@ func (c *Call) Parse(body []byte) error {
 // An outcome travels as its place in verdicts. Any other place means unknown.
 var verdicts = []error{nil, store.ErrFenced, store.ErrRestarted, store.ErrInvalid}
 
+// otherInstance is the outcome that stands for an [OtherInstanceError].
+const otherInstance = 0xff
+
 // Append appends the answer's frame.
 func (a *Answer) Append(dst []byte) []byte {
 	w := begin(dst)
@@ -190,6 +215,11 @@ func (a *Answer) Append(dst []byte) []byte {
 	outcome := 0
 	for outcome < len(verdicts) && !errors.Is(a.Err, verdicts[outcome]) {
 		outcome++
+	}
+	if other, ok := errors.AsType[*OtherInstanceError](a.Err); ok {
+		w.Byte(otherInstance)
+		w.String(other.Running)
+		return end(w, len(dst))
 	}
 	w.Byte(byte(outcome))
 	if a.Err != nil {
@@ -208,6 +238,8 @@ func (a *Answer) Parse(body []byte) error {
 	r := codec.NewReader(body)
 	*a = Answer{Number: r.Uint()}
 	switch outcome := int(r.Byte()); {
+	case outcome == otherInstance:
+		a.Err = &OtherInstanceError{r.String()}
 	case outcome >= len(verdicts):
 		a.Err = errors.New(r.String())
 	case outcome > 0:

@@ -52,7 +52,7 @@ func FuzzAnswer(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	f.Add(AppendHello(nil, "token"))
+	f.Add(Hello{Token: "token", Cluster: "c", Instance: "i", Shard: 3}.Append(nil))
 	f.Add([]byte("GET / HTTP/1.1\r\n"))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		if body, err := Frame(bytes.NewReader(stream), MaxHello); err == nil {
@@ -62,7 +62,7 @@ func FuzzHello(f *testing.F) {
 }
 
 func TestOtherVersionIsRefused(t *testing.T) {
-	hello := AppendHello(nil, "token")[Header:]
+	hello := Hello{Token: "token"}.Append(nil)[Header:]
 	hello[1+len(magic)]++
 	if _, err := ParseHello(hello); !errors.Is(err, codec.ErrVersion) {
 		t.Fatal(err)

@@ -62,6 +62,13 @@ func (c Config) Check() error {
 	return c.Faults.check()
 }
 
+// In returns the configuration for one instance of a cluster, which shares no
+// subject with any other.
+func (c Config) In(instance string) Config {
+	c.Prefix = "mayfly-" + instance
+	return c
+}
+
 func (c Config) prefix() string {
 	if c.Prefix == "" {
 		return "mayfly"

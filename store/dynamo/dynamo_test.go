@@ -319,6 +319,7 @@ func TestTemplateGrantsWhatTheStoreUsesAndNoMore(t *testing.T) {
 		t.Fatal(err)
 	}
 	granted := regexp.MustCompile(`\b(dynamodb|s3):[A-Z*]\w*`).FindAllString(string(template), -1)
+	granted = slices.DeleteFunc(granted, func(name string) bool { return name == "dynamodb:LeadingKeys" }) // a condition, not an action
 	slices.Sort(granted)
 	if granted, used := slices.Compact(granted), cloud.Permissions(); !slices.Equal(granted, used) {
 		t.Errorf("granted %v\nused %v", granted, used)

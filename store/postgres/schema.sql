@@ -3,6 +3,9 @@
 
 DO $$ BEGIN
   PERFORM pg_advisory_xact_lock(hashtext(current_setting('search_path')));
+  IF EXISTS (SELECT FROM pg_description WHERE description = 'mayfly format 1') THEN
+    RAISE 'the database holds data from an older version of Mayfly, which this one cannot read: it has been left as it is';
+  END IF;
   IF current_schema() IS NULL THEN
     EXECUTE format('CREATE SCHEMA IF NOT EXISTS %s', current_setting('search_path'));
   END IF;
@@ -11,7 +14,7 @@ DO $$ BEGIN
       partition   bytea PRIMARY KEY,
       incarnation numeric(20) NOT NULL,
       token       numeric(20) NOT NULL);
-    COMMENT ON TABLE fences IS 'mayfly format 1';
+    COMMENT ON TABLE fences IS 'mayfly format 2';
     -- Log values are deleted within seconds, so vacuum long before 20% are dead.
     CREATE TABLE items (
       partition bytea,
@@ -21,8 +24,8 @@ DO $$ BEGIN
       WITH (autovacuum_vacuum_scale_factor = 0.02);
     ALTER TABLE items ALTER value SET STORAGE EXTERNAL;
   END IF;
-  IF obj_description('fences'::regclass, 'pg_class') <> 'mayfly format 1' THEN
-    RAISE 'schema % is not in format 1, the one that this program reads', current_schema();
+  IF obj_description('fences'::regclass, 'pg_class') <> 'mayfly format 2' THEN
+    RAISE 'schema % is not in format 2, the one that this program reads', current_schema();
   END IF;
   IF EXISTS (SELECT FROM pg_class WHERE oid IN ('fences'::regclass, 'items'::regclass) AND relpersistence <> 'p') THEN
     RAISE 'refusing to run on unlogged tables, which can lose a commit';

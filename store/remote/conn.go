@@ -47,12 +47,14 @@ type pending struct {
 }
 
 func newConn(client *Client, shard int, dialAt time.Time) *conn {
+	cfg := client.cfg
+	hello := storewire.Hello{Token: cfg.Security.Token, Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: shard}
 	return &conn{
 		client:  client,
 		shard:   shard,
 		dialAt:  dialAt,
 		wake:    make(chan struct{}, 1),
-		unsent:  storewire.AppendHello(nil, client.cfg.Security.Token),
+		unsent:  hello.Append(nil),
 		pending: map[uint64]pending{},
 	}
 }
@@ -135,7 +137,7 @@ func (c *conn) receive(socket net.Conn) error {
 			return err
 		}
 		if a.Number == 0 {
-			return fmt.Errorf("turned away: %v", a.Err)
+			return fmt.Errorf("turned away: %w", a.Err)
 		}
 		done, ok := c.settle(a.Number)
 		if size, page, err := len(body), a.Page, a.Err; !ok {

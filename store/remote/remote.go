@@ -20,6 +20,10 @@ import (
 type Config struct {
 	Shards   []string      `json:"shards"` // host:port, by shard number
 	Security link.Security `json:"security"`
+	// A shard answers only a caller that knows its cluster, its instance and its
+	// number.
+	Cluster  string `json:"cluster"`
+	Instance string `json:"instance"`
 	// Bandwidth caps the MB/s that the client moves, to and from all shards
 	// together. Zero means no cap.
 	Bandwidth float64 `json:"bandwidth,omitempty"`

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/host"
 	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/stamp"
 	"github.com/ferrybook/mayfly/internal/state"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
@@ -66,7 +67,7 @@ func Handler(machine state.Machine) func(context.Context, json.RawMessage) error
 		deadline = deadline.Add(-margin)
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
-		shards, err := openShards(ctx, payload.Store)
+		shards, err := openShards(ctx, payload)
 		if err != nil {
 			return fmt.Errorf("store: %w", err)
 		}
@@ -86,17 +87,37 @@ type shards interface {
 	Close() error
 }
 
-func openShards(ctx context.Context, config json.RawMessage) (shards, error) {
-	if url := os.Getenv(EnvStore); url != "" {
-		s, err := dynamo.Open(ctx, url)
-		if err != nil {
-			return nil, err
-		}
-		return newEveryShard(s), nil
-	}
+func openShards(ctx context.Context, payload invocation.Payload) (shards, error) {
 	var cfg remote.Config
-	if err := json.Unmarshal(config, &cfg); err != nil {
+	if err := json.Unmarshal(payload.Store, &cfg); err != nil {
 		return nil, err
 	}
-	return remote.Dial(cfg)
+	url := os.Getenv(EnvStore)
+	if url == "" {
+		return remote.Dial(cfg)
+	}
+	table, err := dynamo.Open(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkTable(ctx, table, cfg.Cluster, payload.Table); err != nil {
+		table.Close()
+		return nil, fmt.Errorf("the table in the function's %s: %w", EnvStore, err)
+	}
+	return newEveryShard(table), nil
+}
+
+// checkTable returns an error unless a table is the very one that the invoking
+// cluster's shards serve. A restored copy has the same stamp, but another boot.
+func checkTable(ctx context.Context, table store.Store, cluster string, boot store.Boot) error {
+	found, err := stamp.Read(ctx, table)
+	switch {
+	case err != nil:
+		return err
+	case found.Boot != boot:
+		return errors.New("it is not the one in the cluster's --store")
+	case found.Stamp == stamp.Stamp{}:
+		return errors.New("no shard has stamped it yet")
+	}
+	return stamp.Stamp{Cluster: cluster, Stores: 1}.Admit(found.Stamp)
 }

@@ -27,8 +27,12 @@ import (
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/stamp"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/dynamo"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // Ten functions run at a time: five for the route and five for the catalog. They
@@ -149,6 +153,8 @@ func TestHandlerStopsBeforeItsDeadlineAndLeavesNothingRunning(t *testing.T) {
 		Invocation: "first", Slot: route.Slot(1), Retention: time.Hour, Assignments: []invocation.Assignment{{Group: route, Incarnation: 4}},
 	}}
 	payload.Mail, _ = json.Marshal(mailConfig)
+	payload.Store, _ = json.Marshal(remote.Config{Cluster: "ours"})
+	payload.Table = stampTable(t, store, "ours")
 	event, _ := json.Marshal(payload)
 
 	// Every goroutine that the handler starts inherits the label.
@@ -173,6 +179,51 @@ func TestHandlerStopsBeforeItsDeadlineAndLeavesNothingRunning(t *testing.T) {
 	mailboxtest.Until(t, "the keeper hears of the exit", exited.Load)
 	if told := time.Duration(life.Load()); told <= 0 || told >= timeout {
 		t.Errorf("the worker expected to live for %v", told)
+	}
+}
+
+// stampTable stamps a table as a cluster's shards would, and returns its boot.
+func stampTable(t *testing.T, url, cluster string) store.Boot {
+	table, err := dynamo.Open(t.Context(), url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer table.Close()
+	boot, err := stamp.Stamp{Cluster: cluster, Stores: 1}.Apply(t.Context(), table)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return boot
+}
+
+// A copy of a cluster, on a restored table, invokes the function of the original.
+func TestHandlerRefusesATableThatIsNotItsClusters(t *testing.T) {
+	storage := awstest.StartStorage(t)
+	_, original := storage.NewStore(t)
+	_, restored := storage.NewStore(t)
+	t.Setenv(lambda.EnvStore, original)
+	originalBoot, restoredBoot := stampTable(t, original, "ours"), stampTable(t, restored, "ours")
+	route := group.Group{Name: "route-1", Number: 1, Shards: []int{0}, Crew: 1}
+
+	for want, invoker := range map[string]struct {
+		cluster string
+		table   store.Boot
+	}{
+		"not the one in the cluster's --store": {"ours", restoredBoot},
+		"of cluster ours, and should be":       {"theirs", originalBoot},
+	} {
+		payload := invocation.Payload{Version: invocation.Version, Table: invoker.table, Orders: invocation.Orders{
+			Slot: route.Slot(1), Assignments: []invocation.Assignment{{Group: route, Incarnation: 1}},
+		}}
+		payload.Mail, _ = json.Marshal(natsbox.Config{Servers: []natsbox.Server{{URL: "127.0.0.1:1"}}})
+		payload.Store, _ = json.Marshal(remote.Config{Cluster: invoker.cluster})
+		event, _ := json.Marshal(payload)
+		ctx, cancel := context.WithTimeout(lambdacontext.NewContext(t.Context(), &lambdacontext.LambdaContext{}), 20*time.Second)
+		err := lambda.Handler(ferry.Ledger{})(ctx, event)
+		cancel()
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -21,15 +22,17 @@ import (
 type Server struct {
 	store    starter
 	security link.Security
+	identity storewire.Hello // what a caller must name
 	delays   *delays
 	budget   budget
 	meter    meter
 }
 
-// NewServer returns a server of st. It uses cfg's Security, Latency and
-// SlowSpells.
+// NewServer returns a server of st. It uses cfg's Cluster, Instance, Number,
+// Security, Latency and SlowSpells.
 func NewServer(st store.Store, cfg Config) *Server {
 	s := &Server{store: blocking{st}, security: cfg.Security, delays: newDelays(cfg.Latency, cfg.SlowSpells)}
+	s.identity = storewire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
 	s.budget.limit = 256 << 20
 	if st, ok := st.(starter); ok {
 		s.store = st
@@ -78,13 +81,9 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 func (s *Server) greet(ctx context.Context, c net.Conn) error {
 	defer context.AfterFunc(ctx, func() { c.Close() })()
 	c.SetDeadline(time.Now().Add(patience))
-	var token string
 	hello, err := storewire.Frame(c, storewire.MaxHello)
 	if err == nil {
-		token, err = storewire.ParseHello(hello)
-	}
-	if err == nil && !s.security.Admits(token) {
-		err = errors.New("wrong token")
+		err = s.admitHello(hello)
 	}
 	if err != nil {
 		c.Write((&storewire.Answer{Err: err}).Append(nil))
@@ -94,6 +93,24 @@ func (s *Server) greet(ctx context.Context, c net.Conn) error {
 		return err
 	}
 	return c.SetDeadline(time.Time{})
+}
+
+// admitHello returns an error unless a hello has the token and is meant for this shard.
+func (s *Server) admitHello(body []byte) error {
+	hello, err := storewire.ParseHello(body)
+	switch own := s.identity; {
+	case err != nil:
+		return err
+	case !s.security.Admits(hello.Token):
+		return errors.New("wrong token")
+	case hello.Cluster != own.Cluster:
+		return fmt.Errorf("this shard belongs to cluster %s", own.Cluster)
+	case hello.Shard != own.Shard:
+		return fmt.Errorf("this is shard %d", own.Shard)
+	case hello.Instance != own.Instance:
+		return &storewire.OtherInstanceError{Running: own.Instance}
+	}
+	return nil
 }
 
 // A door passes greeted connections to the loop.

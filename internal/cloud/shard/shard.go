@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,11 +26,17 @@ import (
 
 // Config is what one shard needs.
 type Config struct {
-	Number int `json:"number"`
+	// Cluster and Number are stamped on the shard's data. Callers must name them,
+	// and Instance too.
+	Cluster  string `json:"cluster"`
+	Instance string `json:"instance"`
+	Number   int    `json:"number"`
 	// URL chooses the store. Empty, or "pebble:", means Pebble in Dir; see
 	// docs/stores.md for the others.
 	URL string `json:"url,omitempty"`
 	Dir string `json:"dir,omitempty"`
+	// Stores is how many URLs the cluster's shards are dealt over. 0 means 1.
+	Stores int `json:"stores,omitempty"`
 
 	Listen   string        `json:"listen"` // host:port for store calls
 	Security link.Security `json:"security"`
@@ -83,20 +88,35 @@ type mortal interface {
 	Err() error
 }
 
-// Open opens the store that cfg names.
+// Open opens the store that cfg names. It stamps one that is empty, and refuses
+// one that has another shard's stamp, or records and no stamp.
 func Open(ctx context.Context, cfg Config) (store.Store, error) {
-	// The rest of a URL may hold a password, so errors name only its scheme.
-	switch scheme, _, _ := strings.Cut(cfg.URL, ":"); scheme {
-	case "", "pebble":
+	switch cfg.scheme() {
+	case "pebble":
 		if cfg.Dir == "" {
 			return nil, errors.New("a Pebble shard needs a folder")
 		}
+		if err := cfg.shardStamp().ApplyToFolder(cfg.Dir); err != nil {
+			return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
+		}
 		return pebblestore.Open(cfg.Dir)
-	case "postgres", "postgresql":
-		return postgres.Open(ctx, cfg.URL, fmt.Sprint("mayfly_shard_", cfg.Number))
+
+	case "postgres":
+		// The database's stamp comes first, so that no schema is made in a wrong one.
+		if err := stampShared(ctx, cfg); err != nil {
+			return nil, err
+		}
+		st, err := postgres.Open(ctx, cfg.URL, fmt.Sprint("mayfly_shard_", cfg.Number))
+		if err != nil {
+			return nil, err
+		}
+		return newChecked(ctx, st, cfg)
+
 	case "dynamodb":
+		if err := stampShared(ctx, cfg); err != nil {
+			return nil, err
+		}
 		return dynamo.Open(ctx, cfg.URL)
-	default:
-		return nil, fmt.Errorf("unknown kind of store %.16q", scheme)
 	}
+	return nil, cfg.errUnknownStore()
 }

@@ -147,6 +147,32 @@ func (t Topology) Find(id string) (Server, bool) {
 	return Server{}, false
 }
 
+// IsID reports whether id could name a server of a kind.
+func IsID(k Kind, id string) bool {
+	number, err := strconv.Atoi(strings.TrimPrefix(id, string(k)+"-"))
+	return err == nil && id == ID(k, number)
+}
+
+// Machine returns the machine with a host.
+func (t Topology) Machine(host string) (Machine, bool) {
+	i := slices.IndexFunc(t.Machines, func(m Machine) bool { return m.Host == host })
+	if i < 0 {
+		return Machine{}, false
+	}
+	return t.Machines[i], true
+}
+
+// Seeds returns the machines that the others ask which cluster this is: those of
+// the first five shards. Adding machines does not change them.
+func (t Topology) Seeds() (seeds []Machine) {
+	hosts := t.Hosts(Store)
+	for _, host := range slices.Compact(hosts[:min(len(hosts), group.Catalog.Size())]) {
+		machine, _ := t.Machine(host)
+		seeds = append(seeds, machine)
+	}
+	return seeds
+}
+
 // On returns the servers of one machine, in the order of Kinds.
 func (t Topology) On(host string) (servers []Server) {
 	for _, k := range Kinds {

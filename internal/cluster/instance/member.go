@@ -1,0 +1,264 @@
+package instance
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
+)
+
+const (
+	joinEvery  = 100 * time.Millisecond
+	watchEvery = time.Second
+	askTimeout = time.Second
+	// drawAfter is how long a seed leaves the drawing to one of lower rank.
+	drawAfter = 2 * time.Second
+)
+
+const (
+	statePath    = "/v1/instance"
+	noncePath    = "/v1/instance/nonce"
+	codeStranger = "stranger"
+)
+
+// NewName draws the name of a cluster or an instance, of 80 bits.
+func NewName() string { return strings.ToLower(rand.Text()[:16]) }
+
+// Config is what a Member needs.
+type Config struct {
+	Self     string // this machine's host
+	Topology topology.Topology
+	State    State // with no instance
+	Control  *httplink.Client
+	// Remember stores the cluster's ID, once it has been learned or drawn, or
+	// refuses it. Nobody hears of it from this machine before then.
+	Remember func(ctx context.Context, cluster string) error
+}
+
+// A Member is one machine's part in the agreement. Join and Watch take turns, and
+// its other methods are safe for concurrent use.
+type Member struct {
+	cfg   Config
+	nonce string // tells this process from any other that has the same name
+
+	mu       sync.Mutex
+	state    State
+	topology topology.Topology
+	found    map[string]string // the nonce that was last found at each address
+}
+
+// A question is what a machine sends to a seed.
+type question struct {
+	Host  string `json:"host"`
+	Nonce string `json:"nonce"`
+}
+
+// New returns a member that is in no instance.
+func New(cfg Config) *Member {
+	return &Member{cfg: cfg, nonce: rand.Text(), state: cfg.State, topology: cfg.Topology, found: map[string]string{}}
+}
+
+// SetTopology takes up a change to the cluster file.
+func (m *Member) SetTopology(t topology.Topology) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.topology = t
+}
+
+func (m *Member) snapshot() (State, topology.Topology) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.state, m.topology
+}
+
+func (m *Member) setState(s State) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state = s
+}
+
+// Join waits until the machine is in an instance. Until then it tells waiting,
+// after each try, what is in the way. It fails only if ctx or Remember does.
+func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, error) {
+	quorateSince := time.Now() // since when a majority of the seeds has answered
+	for ctx.Err() == nil {
+		if own, _ := m.snapshot(); own.Instance != "" {
+			return own, nil
+		}
+		p := m.poll(ctx)
+		if p.answered() < p.majority() {
+			quorateSince = time.Now()
+		}
+		p.impatient = time.Since(quorateSince) > drawAfter
+
+		var cause error
+		if p.own.Cluster != "" {
+			cause = m.settle(p)
+		} else {
+			p.own.Cluster, cause = p.cluster(NewName())
+			if err := m.remember(ctx, p.own); err != nil {
+				return State{}, err
+			}
+		}
+		if cause != nil {
+			waiting(cause)
+			sleep(ctx, joinEvery)
+		}
+	}
+	return State{}, ctx.Err()
+}
+
+// remember takes up a state in which the cluster may have become known.
+func (m *Member) remember(ctx context.Context, s State) error {
+	if s.Cluster == "" {
+		return nil
+	}
+	if err := m.cfg.Remember(ctx, s.Cluster); err != nil {
+		return err
+	}
+	m.setState(s)
+	return nil
+}
+
+// Watch returns when the machine is no longer in the instance that Join gave, or
+// ctx is done.
+func (m *Member) Watch(ctx context.Context) {
+	joined, _ := m.snapshot()
+	for turn := 0; ctx.Err() == nil; turn++ {
+		sleep(ctx, watchEvery)
+		// As a rule one seed is enough to ask, which spares them in a large cluster.
+		_, t := m.snapshot()
+		seeds := t.Seeds()
+		answer, err := m.ask(ctx, seeds[turn%len(seeds)])
+		if err == nil && answer.Instance == joined.Instance {
+			continue
+		}
+		m.settle(m.poll(ctx))
+		if now, _ := m.snapshot(); now.Instance != joined.Instance {
+			return
+		}
+	}
+}
+
+// settle moves the machine to the instance that a poll calls for. If that is
+// none, it says why.
+func (m *Member) settle(p poll) (cause error) {
+	fresh := p.own
+	fresh.Instance, fresh.Began = NewName(), time.Now().UnixMilli()
+	next, cause := p.instance(fresh)
+	own := p.own
+	own.Instance, own.Began = next.Instance, next.Began
+	m.setState(own)
+	return cause
+}
+
+// poll asks all the seeds at once. A machine that is starting takes the first
+// offer, so that a seed that hangs does not hold it up.
+func (m *Member) poll(ctx context.Context) poll {
+	own, t := m.snapshot()
+	seeds := t.Seeds()
+	type reply struct {
+		rank  int
+		state State
+		err   error
+	}
+	replies := make(chan reply, len(seeds))
+	p := poll{own: own, answers: make([]*State, len(seeds))}
+	for rank, seed := range seeds {
+		p.seeds = append(p.seeds, seed.Host)
+		go func() {
+			state, err := m.ask(ctx, seed)
+			replies <- reply{rank, state, err}
+		}()
+	}
+	p.rank = slices.Index(p.seeds, m.cfg.Self)
+
+	for range seeds {
+		r := <-replies
+		if problem, ok := errors.AsType[*httplink.Problem](r.err); ok && problem.Code == codeStranger {
+			p.disowned++
+		}
+		if r.err != nil {
+			continue
+		}
+		p.answers[r.rank] = &r.state
+		if own.Instance == "" && r.state.Instance != "" && r.state.Cluster == own.Cluster {
+			break
+		}
+	}
+	return p
+}
+
+func (m *Member) ask(ctx context.Context, seed topology.Machine) (answer State, err error) {
+	if seed.Host == m.cfg.Self {
+		answer, _ = m.snapshot()
+		return answer, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, question{m.cfg.Self, m.nonce}, &answer)
+	return answer, err
+}
+
+// Handle adds the calls that members make of each other to mux. The caller guards them.
+func (m *Member) Handle(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+noncePath, func(w http.ResponseWriter, _ *http.Request) { httplink.Answer(w, m.nonce) })
+	mux.HandleFunc("POST "+statePath, m.answer)
+}
+
+func (m *Member) answer(w http.ResponseWriter, r *http.Request) {
+	var q question
+	if !httplink.Decode(w, r, &q) {
+		return
+	}
+	known, err := m.callBack(r.Context(), q)
+	switch {
+	case err != nil:
+		httplink.Refuse(w, http.StatusServiceUnavailable, "unreachable", "cannot call you back: "+err.Error())
+	case !known:
+		httplink.Refuse(w, http.StatusForbidden, codeStranger, "this machine's cluster file does not lead to you")
+	default:
+		state, _ := m.snapshot()
+		httplink.Answer(w, state)
+	}
+}
+
+// callBack reports whether the process that asks is the one that this machine's
+// cluster file means by its name.
+func (m *Member) callBack(ctx context.Context, q question) (bool, error) {
+	_, t := m.snapshot()
+	machine, listed := t.Machine(q.Host)
+	if !listed {
+		return false, nil
+	}
+	m.mu.Lock()
+	nonce, found := m.found[machine.Control]
+	m.mu.Unlock()
+	if found && nonce == q.Nonce {
+		return true, nil
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	if err := m.cfg.Control.Get(ctx, machine.Control, noncePath, &nonce); err != nil {
+		return false, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.found[machine.Control] = nonce
+	return nonce == q.Nonce, nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

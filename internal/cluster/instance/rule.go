@@ -1,0 +1,178 @@
+// Package instance is how a cluster's machines agree on which cluster they are,
+// and on which running copy of it.
+//
+// A cluster's ID is drawn once, and is stamped on its disks. A copy of the disks
+// has it too, and the secret, and perhaps even the addresses. So what tells copies
+// apart is never read from a disk. An instance is a random name that is drawn when
+// a stopped cluster starts, and lives in the memory of its machines. All mail goes
+// under that name, and a shard answers only callers that know it.
+//
+// The machines of the first five shards are the seeds. They draw both names, and
+// every machine asks them. A seed answers a machine only after calling it back at
+// the address in the seed's own cluster file. So an instance passes between two
+// machines only if each one's file leads to the other, and no mistake in a copy's
+// file can let it into the original.
+//
+// Safety does not need the machines to agree. Two instances of one cluster are a
+// partition, which Raft tolerates, and the rule in this file soon ends it.
+package instance
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A State is what a machine believes, and what a seed answers.
+type State struct {
+	Cluster string `json:"cluster"` // empty until it is known
+	// Stamped says that the machine's stores belong to some cluster, even if it
+	// does not know its own.
+	Stamped bool `json:"stamped"`
+
+	Instance string `json:"instance"` // empty while it is in none
+	Began    int64  `json:"began"`    // when Instance was drawn, in Unix milliseconds
+
+	// NodesPerWorker decides every mailbox's name, so an instance has only one.
+	NodesPerWorker int `json:"nodes_per_worker"`
+}
+
+// A poll is one round of asking the seeds.
+type poll struct {
+	own     State
+	rank    int      // this machine's place among the seeds, or -1
+	seeds   []string // their hosts
+	answers []*State // by rank; nil where there is none
+	// disowned counts the seeds whose files do not lead to this machine.
+	disowned int
+	// impatient says that a seed of lower rank has had time to draw an instance.
+	impatient bool
+}
+
+func (p poll) majority() int { return len(p.seeds)/2 + 1 }
+
+func (p poll) answered() (n int) {
+	for _, a := range p.answers {
+		if a != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// cluster returns the cluster that a machine which knows of none belongs to. That
+// is fresh, a name that was just drawn, if there has never been one.
+func (p poll) cluster(fresh string) (string, error) {
+	votes := map[string]int{}
+	var stamped []string
+	for rank, a := range p.answers {
+		if a == nil {
+			continue
+		}
+		if a.Cluster != "" {
+			votes[a.Cluster]++
+		} else if a.Stamped {
+			stamped = append(stamped, p.seeds[rank])
+		}
+	}
+
+	var best string
+	var tied bool
+	for cluster, n := range votes {
+		if n >= votes[best] {
+			best, tied = cluster, n == votes[best]
+		}
+	}
+	switch {
+	case p.disowned >= p.majority():
+		return "", p.errDisowned()
+	case p.answered() < p.majority():
+		return "", p.errSilent()
+	case tied:
+		return "", fmt.Errorf("the machines %v belong to different clusters", p.seeds)
+	case best != "":
+		return best, nil
+	case len(stamped) > 0:
+		return "", fmt.Errorf("no machine knows the cluster's ID, and the stores of %v are in use: see --cluster-id", stamped)
+	case p.answered() < len(p.seeds):
+		// A silent seed may be the only one that knows.
+		return "", p.errSilent()
+	case p.rank != 0:
+		return "", fmt.Errorf("%s has yet to name the new cluster", p.seeds[0])
+	}
+	return fresh, nil
+}
+
+// instance returns the next state of a machine that knows its cluster. fresh is
+// that state with an instance that was just drawn. An error says why the machine
+// is in no instance.
+func (p poll) instance(fresh State) (State, error) {
+	if p.disowned >= p.majority() {
+		return State{}, p.errDisowned()
+	}
+	var offers []State
+	var fellows, strangers []int // by rank: the seeds of this cluster, and of others
+	for rank, a := range p.answers {
+		switch {
+		case a == nil || a.Cluster == "":
+		case a.Cluster != p.own.Cluster:
+			strangers = append(strangers, rank)
+		default:
+			fellows = append(fellows, rank)
+			if a.Instance != "" {
+				offers = append(offers, *a)
+			}
+		}
+	}
+
+	if len(offers) > 0 {
+		return p.choose(offers)
+	}
+	switch {
+	case p.own.Instance != "":
+		return p.own, nil
+	case len(fellows) < p.majority() && len(strangers) > 0:
+		rank := strangers[0]
+		return State{}, fmt.Errorf("this machine's folder belongs to cluster %s, and that of %s to cluster %s", p.own.Cluster, p.seeds[rank], p.answers[rank].Cluster)
+	case len(fellows) < p.majority():
+		return State{}, p.errSilent()
+	case p.rank == fellows[0], p.rank >= 0 && p.impatient:
+		return fresh, nil
+	}
+	return State{}, fmt.Errorf("%s has yet to start the cluster", p.seeds[fellows[0]])
+}
+
+// choose returns the instance to be in, of those that the seeds are in. The seeds
+// settle on the oldest, so that a newcomer never restarts a running cluster. The
+// other machines follow them, and never bring an instance back: once every seed
+// has stopped, the disks may have been exchanged for older ones.
+func (p poll) choose(offers []State) (State, error) {
+	if p.rank < 0 && slices.ContainsFunc(offers, func(s State) bool { return s.Instance == p.own.Instance }) {
+		return p.own, nil
+	}
+	oldest := slices.MinFunc(offers, func(a, b State) int {
+		return cmp.Or(cmp.Compare(a.Began, b.Began), cmp.Compare(a.Instance, b.Instance))
+	})
+	if oldest.NodesPerWorker != p.own.NodesPerWorker {
+		return State{}, fmt.Errorf("the cluster runs with --nodes-per-worker %d, and this machine with %d", oldest.NodesPerWorker, p.own.NodesPerWorker)
+	}
+	return oldest, nil
+}
+
+func (p poll) errDisowned() error {
+	return fmt.Errorf("the cluster file on %v does not lead to this machine: it does not list it, or another machine has its address", p.seeds)
+}
+
+func (p poll) errSilent() error {
+	var silent []string
+	for rank, a := range p.answers {
+		if a == nil {
+			silent = append(silent, p.seeds[rank])
+		}
+	}
+	if len(silent) == 0 {
+		return errors.New("the other machines have yet to learn the cluster's ID")
+	}
+	return fmt.Errorf("no answer from %v, which must be up, share this machine's secret, and be able to reach it", silent)
+}

@@ -1,0 +1,67 @@
+package stamp
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// File is the name of the stamp in a shard's folder. It is a file of its own so
+// that it can be read without opening the store, which would write to the folder.
+const File = "STAMP"
+
+const unfinished = File + ".new"
+
+// ReadFolder returns the stamp of a shard's folder, and changes nothing.
+func ReadFolder(dir string) (Stamp, error) {
+	stored, err := os.ReadFile(filepath.Join(dir, File))
+	if err == nil {
+		return decode(stored)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return Stamp{}, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Stamp{}, err
+	}
+	for _, e := range entries {
+		// A store keeps nothing in folders, and a new volume has lost+found.
+		if !e.IsDir() && e.Name() != unfinished {
+			return Stamp{}, ErrOlder
+		}
+	}
+	return Stamp{}, nil
+}
+
+// ApplyToFolder stamps a folder that is empty or missing, and returns an error
+// unless the folder then has this stamp.
+func (s Stamp) ApplyToFolder(dir string) error {
+	found, err := ReadFolder(dir)
+	if err != nil {
+		return err
+	}
+	if found != (Stamp{}) {
+		return s.Admit(found)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, unfinished), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(s.encodeTwice())
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), filepath.Join(dir, File)); err != nil {
+		return err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

@@ -1,0 +1,47 @@
+package remote
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ferrybook/mayfly/internal/storewire"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// voters is how many shards, from shard 0 on, [RunningInstance] asks. Every
+// cluster has that many.
+const voters = 5
+
+// RunningInstance returns the instance of cfg.Cluster that a majority of its
+// first shards belong to. It is for a client whose cfg.Instance may have ended.
+func RunningInstance(ctx context.Context, cfg Config) (string, error) {
+	c, err := Dial(cfg)
+	if err != nil {
+		return "", err
+	}
+	defer c.Close()
+	answers := make(chan error, voters)
+	for shard := range voters {
+		c.Read(shard, store.Query{Partition: "$", KeysOnly: true}, func(_ store.Page, err error) { answers <- err })
+	}
+
+	votes := map[string]int{}
+	for range voters {
+		select {
+		case err = <-answers:
+		case <-ctx.Done():
+			return "", ctx.Err()
+		}
+		instance := cfg.Instance
+		if other, ok := errors.AsType[*storewire.OtherInstanceError](err); ok {
+			instance = other.Running
+		} else if err != nil {
+			continue
+		}
+		votes[instance]++
+		if votes[instance] > voters/2 {
+			return instance, nil
+		}
+	}
+	return "", errors.New("too few of the cluster's shards answer")
+}
