@@ -143,7 +143,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		cfg := keeper.Config{
 			Name: s.ID(), Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
 			Store: m.store(m.Bandwidth), Table: m.table, Mail: m.mail(),
-			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention,
+			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
 		}
 		for _, s := range m.topology.Servers[topology.Launcher] {
 			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: s.Address, Host: s.Host})

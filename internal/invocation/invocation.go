@@ -35,6 +35,9 @@ type Orders struct {
 	// asked to hand each node over before that node is claimed.
 	Relieve   bool          `json:"relieve,omitempty"`
 	Retention time.Duration `json:"retention"` // of each group's history
+	// Bandwidth is the bytes a second that the worker can move to and from the store,
+	// or 0 if that is not known.
+	Bandwidth float64 `json:"bandwidth,omitempty"`
 }
 
 // An Assignment is one node to run. The keeper fixes the bid, so that a launch

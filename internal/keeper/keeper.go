@@ -53,6 +53,7 @@ type Options struct {
 	Name      string        // unique among the keepers, and best kept across restarts
 	ColdStart time.Duration // the platform's median
 	Retention time.Duration // for the workers' orders
+	Bandwidth float64       // likewise
 
 	Loop     *loop.Loop
 	Shards   store.Shards // answers on Loop

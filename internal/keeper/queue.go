@@ -195,7 +195,7 @@ func (k *Keeper) endSurvey(v *survey) {
 func (k *Keeper) orders(s *slot, at *site) invocation.Orders {
 	o := invocation.Orders{
 		Invocation: strconv.FormatUint(k.loop.Rand().Uint64(), 36) + launcherMark + at.Name,
-		Slot:       s.Slot, Relieve: s.want.relieves(), Retention: k.opt.Retention,
+		Slot:       s.Slot, Relieve: s.want.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
 	}
 	for _, m := range s.crew.members {
 		if n := &m.nodes[s.Node-1]; m.Has(s.Node) {

@@ -41,6 +41,7 @@ type Config struct {
 	NodesPerWorker int           `json:"nodes_per_worker"`
 	ColdStart      time.Duration `json:"cold_start"` // the launchers' median
 	Retention      time.Duration `json:"retention"`  // of each group's history
+	Bandwidth      float64       `json:"bandwidth"`  // of each worker, in bytes a second; 0 if not known
 }
 
 // followEvery is how often the catalog is read for new groups.
@@ -79,7 +80,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: make(chan struct{}, 1)}
 	p.runner.Post(func() {
 		p.keeper = Start(Options{
-			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention,
+			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
 			Platform: platform{ctx, p.runner, invoker, payload},
 			Log:      slog.With("keeper", cfg.Name),

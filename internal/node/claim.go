@@ -51,6 +51,7 @@ func (n *Node) claimed(c store.Claim) {
 	n.access = &record.Access{
 		Loop: n.life, Shards: n.cfg.Shards, Log: n.cfg.Log.With("incarnation", c.Incarnation),
 		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter,
+		Scheduler: n.cfg.Scheduler,
 	}
 	n.report.Incarnation = c.Incarnation
 	n.cfg.Changed()

@@ -43,12 +43,13 @@ type Config struct {
 	Retention   time.Duration
 	Scale       int // see snapshot.Config
 
-	Loop   *loop.Loop
-	Shards store.Shards
-	Outbox *mail.Outbox
-	Cache  *snapshot.Cache
-	Log    *slog.Logger
-	Trace  Trace // may be nil
+	Loop      *loop.Loop
+	Shards    store.Shards
+	Scheduler *record.Scheduler
+	Outbox    *mail.Outbox
+	Cache     *snapshot.Cache
+	Log       *slog.Logger
+	Trace     Trace // may be nil
 
 	Changed func() // told that Report has news
 	Stopped func() // told once, when the node has been fenced or has handed over

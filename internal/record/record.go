@@ -30,8 +30,9 @@ type Access struct {
 	Claim  store.Claim
 	// Fenced is told when a write meets store.ErrFenced or store.ErrRestarted,
 	// in place of that write's own callback. It closes Loop.
-	Fenced func(error)
-	Meter  *Meter
+	Fenced    func(error)
+	Meter     *Meter
+	Scheduler *Scheduler // of the worker
 }
 
 // A Meter counts a node's store calls.
@@ -59,6 +60,7 @@ func (a *Access) TryWrite(b store.Batch, done func(error)) {
 	}
 	a.Meter.Writes++
 	a.Meter.BytesWritten += uint64(b.Size())
+	a.Scheduler.charge(b.Size())
 	a.Shards.Write(a.Group.Shard(a.Self), a.Claim, b, func(err error) {
 		switch {
 		case a.Loop.Closed():
@@ -89,13 +91,21 @@ func (a *Access) TryRead(n group.Node, q store.Query, done func(store.Page, erro
 	if a.Loop.Closed() {
 		return
 	}
+	a.read(n, q, func(p store.Page, err error) {
+		a.Scheduler.charge(p.Size())
+		if !a.Loop.Closed() {
+			done(p, err)
+		}
+	})
+}
+
+// read calls done even if Loop has been closed.
+func (a *Access) read(n group.Node, q store.Query, done func(store.Page, error)) {
 	q.Partition = a.Group.Partition(n)
 	a.Meter.Reads++
 	a.Shards.Read(a.Group.Shard(n), q, func(p store.Page, err error) {
 		a.Meter.BytesRead += uint64(p.Size())
-		if !a.Loop.Closed() {
-			done(p, err)
-		}
+		done(p, err)
 	})
 }
 

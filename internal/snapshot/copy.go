@@ -89,7 +89,7 @@ func (c *copier) start() {
 func (c *copier) read(id TableID, sources []group.Node, found func([]store.Item)) {
 	var cause error = errMissing
 	(&search{
-		access: c.job, span: whole(id), sources: sources, patience: leisurely, found: found,
+		access: c.job, span: c.shelf.whole(id), sources: sources, priority: record.Background, found: found,
 		refused: func(n group.Node, err error) {
 			if n == c.shelf.access.Self && lacks(err) {
 				st := c.shelf.stock[id]

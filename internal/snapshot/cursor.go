@@ -2,8 +2,8 @@ package snapshot
 
 import "bytes"
 
-// A source returns a piece, or starts to fetch it and returns nil.
-type source func(pieceID) piece
+// A source returns piece n of a table, or starts to fetch it and returns nil.
+type source func(tb *table, n int) piece
 
 // A cursor walks the rows of a series of tables. It can stop for want of a
 // piece, and carry on later.
@@ -41,14 +41,14 @@ func (c *cursor) load(src source) bool {
 			c.done = true
 			return true
 		case c.index == nil:
-			if c.index, _ = src(pieceID{c.tables[0].id, 0}).(*index); c.index == nil {
+			if c.index, _ = src(&c.tables[0], 0).(*index); c.index == nil {
 				return false
 			}
 			c.n = 1 + c.index.find(c.from)
 		case c.n > len(c.index.lasts), c.family != nil && c.index.share(c.family) == 0:
 			c.tables, c.index = c.tables[1:], nil
 		default:
-			if c.block, _ = src(c.piece()).(*block); c.block == nil {
+			if c.block, _ = src(&c.tables[0], c.n).(*block); c.block == nil {
 				return false
 			}
 			c.i, _ = c.block.find(c.from)

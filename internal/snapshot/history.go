@@ -31,7 +31,7 @@ func (t *Tree) Trimmed() uint64 { return t.manifest.trimmed }
 func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		t := x.tree
-		src := func(id pieceID) piece { return x.piece(id, readAhead) }
+		src := func(tb *table, n int) piece { return x.piece(tb, n, readAhead) }
 		for volumes := t.manifest.from(from); len(volumes) > 0; volumes = volumes[1:] {
 			for c := (cursor{tables: []table{{id: volumes[0].id}}, from: indexKey(from)}); ; c.i++ {
 				if !c.load(src) {
@@ -62,7 +62,7 @@ func (x *Txn) Anticipate(from uint64, size int) {
 		if size <= 0 {
 			return
 		}
-		x.tree.piece(pieceID{v.id, 0}, readAhead, x.hold)
+		x.piece(&table{id: v.id}, 0, readAhead)
 		size -= int(v.id.Pieces-1) * x.tree.limits.block
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/record"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -124,7 +125,7 @@ func (t *Tree) breathe() { t.job.Loop.After(time.Microsecond, t.work) }
 func (t *Tree) work() {
 	s := t.step
 	cs := s.merge.cursors
-	src := func(id pieceID) piece { return t.feed(s.merge, id) }
+	src := func(tb *table, n int) piece { return t.feed(s.merge, tb, n) }
 	var (
 		last *block
 		warm bool // last is in the cache, so its rows should stay there
@@ -151,7 +152,7 @@ func (t *Tree) work() {
 	s.waiting = true
 	for _, c := range cs { // all that will soon run dry wait the same round trip
 		if c.block != nil {
-			t.readAhead(s.merge, pieceID{c.tables[0].id, c.n + 1})
+			t.readAhead(s.merge, &c.tables[0], c.n+1)
 		}
 	}
 }
@@ -171,7 +172,8 @@ func (t *Tree) finish(next *cursor) {
 }
 
 // feed is the source of a merge's cursors.
-func (t *Tree) feed(m *merge, id pieceID) piece {
+func (t *Tree) feed(m *merge, tb *table, n int) piece {
+	id := pieceID{tb.id, n}
 	p := t.cache.peek(id)
 	if it := m.ahead[id]; p == nil && it.Key != nil {
 		var err error
@@ -181,26 +183,26 @@ func (t *Tree) feed(m *merge, id pieceID) piece {
 		}
 	}
 	if p == nil {
-		t.readAhead(m, id)
+		t.readAhead(m, tb, n)
 		return nil
 	}
 	delete(m.ahead, id)
 	return p
 }
 
-func (t *Tree) readAhead(m *merge, first pieceID) {
-	sp := span{first.table, first.n, first.n}
-	for ; sp.to < min(first.n+readAhead, int(sp.table.Pieces)); sp.to++ {
+func (t *Tree) readAhead(m *merge, tb *table, first int) {
+	sp := tb.span(first, first, t.limits)
+	for ; sp.to < min(first+readAhead, int(sp.table.Pieces)); sp.to++ {
 		id := pieceID{sp.table, sp.to}
-		if _, asked := m.ahead[id]; asked || sp.to == first.n && t.cache.peek(id) != nil {
+		if _, asked := m.ahead[id]; asked || sp.to == first && t.cache.peek(id) != nil {
 			break
 		}
 		m.ahead[id] = store.Item{}
 	}
-	if sp.to == sp.from {
+	if sp.to <= sp.from {
 		return
 	}
-	t.shelf.load(t.job, sp, leisurely, func(items []store.Item) {
+	t.shelf.load(t.job, sp, record.Background, func(items []store.Item) {
 		for i, it := range items {
 			id := pieceID{sp.table, sp.from + i}
 			if _, wanted := m.ahead[id]; wanted {

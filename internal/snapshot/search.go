@@ -24,14 +24,29 @@ func lacks(err error) bool { return errors.Is(err, errMissing) || errors.Is(err,
 type span struct {
 	table    TableID
 	from, to int
+	each     int // about how many bytes a piece takes
 }
 
-func whole(id TableID) span { return span{id, 0, int(id.Pieces)} }
+func (sp span) size() int { return (sp.to - sp.from) * sp.each }
 
-// Patience for a read that a call waits on, and for one that only upkeep does.
+// span returns some of the table's pieces. A block may be far above the usual size,
+// if its values are large.
+func (t *table) span(from, to int, l limits) span {
+	each := l.block
+	if t.size > 0 {
+		each = t.size/int(t.id.Pieces) + 1
+	}
+	return span{t.id, from, min(to, int(t.id.Pieces)), each}
+}
+
+func (s *Shelf) whole(id TableID) span { return span{id, 0, int(id.Pieces), s.limits.block} }
+
 const (
-	urgent    = record.Patience
-	leisurely = 8 * record.Patience
+	// backgroundFactor is how many times longer a read is given if nobody waits for it.
+	backgroundFactor = 8
+	// busyFactor is the same for a worker that has no bandwidth to spare. Such a
+	// worker repeats only the reads that seem to be stuck.
+	busyFactor = 16
 )
 
 // A search looks for a span in several partitions. A table's name means the
@@ -39,22 +54,28 @@ const (
 type search struct {
 	access   *record.Access
 	span     span
-	sources  []group.Node  // in the order to try them
-	patience time.Duration // before the next source is tried as well; see next
+	sources  []group.Node // in the order to try them
+	priority record.Priority
 	// refused, if set, is told of each source that fails, even after found.
 	refused func(group.Node, error)
 	// Exactly one of these is called. The pieces have passed their checksums.
 	found     func(pieces []store.Item)
 	exhausted func()
 
-	timer   *loop.Timer
-	pending int
-	over    bool
+	timer    *loop.Timer
+	patience time.Duration // with the latest source, before the next is tried as well
+	asked    time.Duration // when that source was asked
+	pending  int
+	over     bool
 }
 
 func (s *search) start() {
-	s.patience += time.Duration(s.span.to-s.span.from-1) * time.Millisecond
-	s.timer = s.access.Loop.NewTimer(s.next)
+	s.patience = record.Patience
+	if s.priority == record.Background {
+		s.patience *= backgroundFactor
+	}
+	s.patience += time.Duration(s.span.size()>>15) * time.Millisecond
+	s.timer = s.access.Loop.NewTimer(s.hedge)
 	if len(s.sources) == 0 {
 		s.access.Loop.Defer(s.exhausted)
 		return
@@ -62,24 +83,37 @@ func (s *search) start() {
 	s.next()
 }
 
-// next tries one more source. Patience doubles: if two are slow, the reason is
-// probably the worker's own bandwidth or cores, and more reads make that worse.
+// hedge gives up waiting for a slow source. Patience doubles: if two are slow, the
+// reason is probably the worker itself.
+func (s *search) hedge() {
+	waited := s.access.Loop.Now() - s.asked
+	if !s.access.Scheduler.Spare() && waited < busyFactor*s.patience {
+		s.timer.Reset(s.patience)
+		return
+	}
+	s.patience *= 2
+	s.next()
+}
+
+// next tries one more source. Time in the worker's own queue does not count against it.
 func (s *search) next() {
 	n := s.sources[0]
+	s.sources = s.sources[1:]
 	s.timer.Stop()
-	if s.sources = s.sources[1:]; len(s.sources) > 0 {
-		s.timer.Reset(s.patience)
-		s.patience *= 2
-	}
 	s.pending++
-	s.read(n, nil)
+	s.read(n, nil, func() {
+		s.asked = s.access.Loop.Now()
+		if len(s.sources) > 0 && !s.over {
+			s.timer.Reset(s.patience)
+		}
+	})
 }
 
 // read reads from n the pieces that follow those it has.
-func (s *search) read(n group.Node, pieces []store.Item) {
+func (s *search) read(n group.Node, pieces []store.Item, started func()) {
 	id, from, want := s.span.table, s.span.from, s.span.to-s.span.from
 	q := store.Query{From: id.pieceKey(from + len(pieces)), To: id.pieceKey(s.span.to)}
-	s.access.TryRead(n, q, func(p store.Page, err error) {
+	s.access.Fetch(s.priority, (want-len(pieces))*s.span.each, n, q, started, func(p store.Page, err error) {
 		for _, it := range p.Items {
 			if err == nil && !bytes.Equal(it.Key, id.pieceKey(from+len(pieces))) {
 				err = errMissing
@@ -89,7 +123,7 @@ func (s *search) read(n group.Node, pieces []store.Item) {
 		}
 		if err == nil && len(pieces) < want {
 			if p.More && len(p.Items) > 0 {
-				s.read(n, pieces)
+				s.read(n, pieces, func() {})
 				return
 			}
 			err = errMissing
@@ -126,13 +160,13 @@ func (s *Shelf) peers() []group.Node {
 
 // load reads a span of the node's own snapshot, however long that takes. It
 // gives done nil only if the shelf has meanwhile deleted the table.
-func (s *Shelf) load(job *record.Access, sp span, patience time.Duration, done func([]store.Item)) {
+func (s *Shelf) load(job *record.Access, sp span, priority record.Priority, done func([]store.Item)) {
 	self := s.access.Self
 	(&search{
 		access:   job,
 		span:     sp,
 		sources:  slices.Concat([]group.Node{self}, s.peers(), []group.Node{self}),
-		patience: patience,
+		priority: priority,
 		refused: func(n group.Node, err error) {
 			switch {
 			case n == self && lacks(err):
@@ -147,7 +181,7 @@ func (s *Shelf) load(job *record.Access, sp span, patience time.Duration, done f
 				done(nil)
 				return
 			}
-			job.Loop.After(job.Loop.Jitter(record.Backoff), func() { s.load(job, sp, patience, done) })
+			job.Loop.After(job.Loop.Jitter(record.Backoff), func() { s.load(job, sp, priority, done) })
 		},
 	}).start()
 }
@@ -164,7 +198,7 @@ func (s *Shelf) Check(id TableID) {
 	job.Loop.After(checkEvery, func() { s.checking = false; job.Loop.Close() })
 	s.loadManifest(job, root.Manifest, func(m *manifest, _ int) {
 		if slices.Contains(slices.Collect(m.tables()), id) {
-			s.load(job, whole(id), leisurely, func([]store.Item) {})
+			s.load(job, s.whole(id), record.Background, func([]store.Item) {})
 		}
 	})
 }
@@ -199,7 +233,7 @@ func (s *Shelf) refetch(id TableID, cause error, round int) {
 		return gone
 	}
 	(&search{
-		access: s.access, span: whole(id), sources: peers, patience: leisurely,
+		access: s.access, span: s.whole(id), sources: peers, priority: record.Background,
 		refused: func(_ group.Node, err error) {
 			if lacks(err) {
 				lacking++
@@ -236,7 +270,7 @@ func (s *Shelf) lose(id TableID, cause error) {
 
 // loadManifest reads a manifest of the node's own, as load does.
 func (s *Shelf) loadManifest(job *record.Access, id TableID, done func(m *manifest, stored int)) {
-	s.load(job, whole(id), urgent, func(pieces []store.Item) {
+	s.load(job, s.whole(id), record.Recovery, func(pieces []store.Item) {
 		if len(pieces) == 0 {
 			return
 		}

@@ -38,6 +38,7 @@ type Tree struct {
 	living   map[string]bool // some families known not to be retired, since every call asks
 
 	fetches map[pieceID]*fetch
+	awaited int    // about how many bytes they take
 	cold    []span // what warming has yet to ask for
 	warming int    // and how many fetches it waits for
 
@@ -58,10 +59,26 @@ type changes struct {
 // A fetch is a read under way, and the holds that want its pieces.
 type fetch struct{ holds []*Hold }
 
+// await has h keep what the fetch brings.
+func (f *fetch) await(h *Hold) {
+	if h != nil && !slices.Contains(f.holds, h) {
+		f.holds = append(f.holds, h)
+		h.pending++
+	}
+}
+
 // A Hold keeps the pieces that one call has asked for, whatever the cache
 // evicts. So each try of the call gets further than the last, however small or
 // busy the cache is. The zero Hold is empty.
-type Hold struct{ pieces map[pieceID]piece }
+type Hold struct {
+	pieces   map[pieceID]piece
+	pending  int  // fetches
+	admitted bool // see Txn.mayFetch
+}
+
+// Waiting reports whether a piece that the call has asked for is still on its way.
+// Until it is here, trying the call again is a waste of time.
+func (h *Hold) Waiting() bool { return h.pending > 0 }
 
 func (h *Hold) keep(id pieceID, p piece) {
 	if h.pieces == nil {
@@ -126,10 +143,10 @@ func (t *Tree) warmUp() (spans []span) {
 		for _, tb := range r.tables {
 			if blocks -= tb.size; blocks >= 0 {
 				for from := 0; from < int(tb.id.Pieces); from += readAhead {
-					spans = append(spans, span{tb.id, from, min(from+readAhead, int(tb.id.Pieces))})
+					spans = append(spans, tb.span(from, from+readAhead, t.limits))
 				}
 			} else if indexes -= tb.size / 32; indexes >= 0 {
-				spans = append(spans, span{tb.id, 0, 1})
+				spans = append(spans, tb.span(0, 1, t.limits))
 			}
 		}
 	}
@@ -145,7 +162,7 @@ func (t *Tree) warm() {
 		}
 		if sp.from < sp.to {
 			t.warming++
-			t.fetch(sp, 2*urgent, func() { t.warming--; t.warm() })
+			t.fetch(sp, record.Call, func() { t.warming--; t.warm() })
 		}
 	}
 }
@@ -155,40 +172,42 @@ func (t *Tree) expected(id pieceID) bool { return t.cache.peek(id) != nil || t.f
 // readAhead is how many pieces are read at once for a walk in key order.
 const readAhead = 8
 
-// piece returns a piece for a call, or nil after starting to fetch it together
-// with those that follow, up to a count.
-func (t *Tree) piece(id pieceID, count int, h *Hold) piece {
-	if p := t.cache.get(id); p != nil {
-		if h != nil {
-			h.keep(id, p)
-		}
-		return p
+// lookUp returns a piece that is here, and has h keep it.
+func (t *Tree) lookUp(id pieceID, h *Hold) piece {
+	p := t.cache.get(id)
+	switch {
+	case h == nil:
+	case p != nil:
+		h.keep(id, p)
+	default:
+		p = h.pieces[id]
 	}
-	if h != nil && h.pieces[id] != nil {
-		return h.pieces[id]
-	}
-	f := t.fetches[id]
-	if f == nil {
-		sp := span{id.table, id.n, id.n + 1}
-		for sp.to < min(id.n+count, int(id.table.Pieces)) && !t.expected(pieceID{id.table, sp.to}) {
-			sp.to++
-		}
-		f = t.fetch(sp, urgent, func() {})
-	}
-	if h != nil && !slices.Contains(f.holds, h) {
-		f.holds = append(f.holds, h)
-	}
-	return nil
+	return p
 }
 
-func (t *Tree) fetch(sp span, patience time.Duration, done func()) *fetch {
+// absent ends a span before the first piece, after its own first, that is here or on its way.
+func (t *Tree) absent(sp span) span {
+	for n := sp.from + 1; n < sp.to; n++ {
+		if t.expected(pieceID{sp.table, n}) {
+			sp.to = n
+		}
+	}
+	return sp
+}
+
+func (t *Tree) fetch(sp span, priority record.Priority, done func()) *fetch {
 	f := &fetch{}
+	t.awaited += sp.size()
 	for n := sp.from; n < sp.to; n++ {
 		if id := (pieceID{sp.table, n}); t.fetches[id] == nil {
 			t.fetches[id] = f
 		}
 	}
-	t.shelf.load(t.job, sp, patience, func(items []store.Item) {
+	t.shelf.load(t.job, sp, priority, func(items []store.Item) {
+		t.awaited -= sp.size()
+		for _, h := range f.holds {
+			h.pending--
+		}
 		for n := sp.from; n < sp.to; n++ {
 			if id := (pieceID{sp.table, n}); t.fetches[id] == f {
 				delete(t.fetches, id)

@@ -5,24 +5,36 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+
+	"github.com/ferrybook/mayfly/internal/record"
 )
 
 // A Txn is one try of one call. It sees its own writes, and the tree sees them
 // only after Commit. Where it needs a piece that is not here, it starts the
 // fetch, carries on as if the keys were absent, and counts as missed.
 type Txn struct {
-	tree    *Tree
-	hold    *Hold
-	missed  bool
-	writes  memtable
-	retired []string
-	blocks  []pieceID // that it has read
+	tree     *Tree
+	hold     *Hold
+	priority record.Priority
+	admitted bool // see mayFetch
+	missed   bool
+	refused  bool
+	writes   memtable
+	retired  []string
+	blocks   []pieceID // that it has read
 }
 
-// Begin starts a transaction, and abandons the last one. h may be nil.
-func (t *Tree) Begin(h *Hold) *Txn {
+// Begin starts a transaction for a command that is in the log, and abandons the last
+// transaction. Its fetches go first, and are never refused. h may be nil.
+func (t *Tree) Begin(h *Hold) *Txn { return t.begin(h, record.Recovery) }
+
+// BeginCall is Begin for a client's call, which may be refused.
+func (t *Tree) BeginCall(h *Hold) *Txn { return t.begin(h, record.Call) }
+
+func (t *Tree) begin(h *Hold, p record.Priority) *Txn {
 	x := &t.txn
-	x.hold, x.missed, x.retired, x.blocks = h, false, nil, x.blocks[:0]
+	x.hold, x.priority, x.admitted = h, p, p == record.Recovery || h != nil && h.admitted
+	x.missed, x.refused, x.retired, x.blocks = false, false, nil, x.blocks[:0]
 	x.writes.reset()
 	return x
 }
@@ -30,13 +42,54 @@ func (t *Tree) Begin(h *Hold) *Txn {
 // Missed reports whether anything that the transaction has read may be wrong.
 func (x *Txn) Missed() bool { return x.missed }
 
-func (x *Txn) piece(id pieceID, count int) piece {
-	p := x.tree.piece(id, count, x.hold)
-	x.missed = x.missed || p == nil
-	if id.n > 0 {
+// Refused reports whether the transaction has missed a piece that there is no
+// bandwidth to fetch. No Wake is owed for that piece, so the call should be refused.
+func (x *Txn) Refused() bool { return x.refused }
+
+// piece returns piece n of a table, or nil after starting to fetch it together with
+// those that follow, up to a count.
+func (x *Txn) piece(tb *table, n, count int) piece {
+	t, id := x.tree, pieceID{tb.id, n}
+	if n > 0 {
 		x.blocks = append(x.blocks, id)
 	}
-	return p
+	if p := t.lookUp(id, x.hold); p != nil {
+		return p
+	}
+	x.missed = true
+	f := t.fetches[id]
+	if f == nil && !x.mayFetch(n) {
+		x.refused = true
+		return nil
+	}
+	if f == nil {
+		f = t.fetch(t.absent(tb.span(n, n+count, t.limits)), x.priority, func() {})
+		x.admit(n)
+	}
+	f.await(x.hold)
+	return nil
+}
+
+// mayFetch reports whether the call may start a fetch of piece n of some table. One
+// that has been given a block is let finish, or that bandwidth would be wasted. Indexes
+// get twice the room, since one of them serves many calls, and most need nothing more.
+func (x *Txn) mayFetch(n int) bool {
+	allowance := x.tree.job.Scheduler.Allowance()
+	if n == 0 {
+		allowance *= 2
+	}
+	return x.admitted || x.tree.awaited <= allowance
+}
+
+// admit notes that the call has started a fetch of piece n.
+func (x *Txn) admit(n int) {
+	if n == 0 {
+		return
+	}
+	x.admitted = true
+	if x.hold != nil {
+		x.hold.admitted = true
+	}
 }
 
 func (x *Txn) memtables() [3]*memtable {
@@ -60,11 +113,11 @@ func (x *Txn) Get(key []byte) []byte {
 		if len(tables) == 0 || bytes.Compare(key, tables[0].first) < 0 || bytes.Compare(key, runs[i].floor) < 0 {
 			continue
 		}
-		id, count := tables[0].id, 1
-		if id.Pieces <= smallTable {
+		tb, count := &tables[0], 1
+		if tb.id.Pieces <= smallTable {
 			count = smallTable
 		}
-		index, _ := x.piece(pieceID{id, 0}, count).(*index)
+		index, _ := x.piece(tb, 0, count).(*index)
 		if index == nil {
 			sure = false // but go on, to fetch the older indexes in the same round
 			continue
@@ -76,7 +129,7 @@ func (x *Txn) Get(key []byte) []byte {
 		if n == len(index.lasts) {
 			continue
 		}
-		block, _ := x.piece(pieceID{id, 1 + n}, 1).(*block)
+		block, _ := x.piece(tb, 1+n, 1).(*block)
 		if block == nil || !sure {
 			return nil
 		}
@@ -131,7 +184,7 @@ func (x *Txn) Scan(from []byte) iter.Seq2[[]byte, []byte] {
 		for _, r := range slices.Backward(x.tree.manifest.runs) {
 			cs = append(cs, newCursor(&r, from, family))
 		}
-		src := func(id pieceID) piece { return x.piece(id, readAhead/2) }
+		src := func(tb *table, n int) piece { return x.piece(tb, n, readAhead/2) }
 		for next, ok := string(from), cs.load(src); ok; {
 			var least row
 			for _, m := range x.memtables() {

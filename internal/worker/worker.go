@@ -12,6 +12,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/node"
+	"github.com/ferrybook/mayfly/internal/record"
 	"github.com/ferrybook/mayfly/internal/snapshot"
 	"github.com/ferrybook/mayfly/internal/state"
 	"github.com/ferrybook/mayfly/mailbox"
@@ -96,12 +97,13 @@ func Start(cfg Config) *Worker {
 	w.reporter = w.loop.After(0, w.report)
 	w.handOver = w.loop.NewTimer(w.handOverNext)
 	cache := snapshot.NewCache((cacheBytes + cachePerNode*len(cfg.Assignments)) / max(cfg.Scale, 1))
+	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
 	for _, a := range cfg.Assignments {
 		p := &post{number: a.Group.Number}
 		p.Node = node.New(node.Config{
 			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
 			Machine: cfg.Machine(a.Group), Retention: cfg.Retention, Scale: cfg.Scale,
-			Loop: w.loop, Shards: cfg.Shards, Outbox: w.out, Cache: cache, Log: cfg.Log, Trace: cfg.Trace,
+			Loop: w.loop, Shards: cfg.Shards, Scheduler: scheduler, Outbox: w.out, Cache: cache, Log: cfg.Log, Trace: cfg.Trace,
 			Changed: w.changed, Stopped: func() { w.stopped(p) },
 		})
 		w.posts, w.byName[p.number] = append(w.posts, p), p
