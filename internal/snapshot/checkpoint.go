@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"bytes"
-	"slices"
 	"time"
 )
 
@@ -57,7 +56,7 @@ func (t *Tree) Maintain(now int64) {
 func (t *Tree) flushDue() bool {
 	a, l := t.active, t.limits
 	// Every checkpoint rewrites the manifest, so a large one calls for fewer.
-	due := min(max(l.flush, 3*t.weight/l.scale), 6*l.flush)
+	due := min(max(l.flush, 3*t.manifest.stored/l.scale), 6*l.flush)
 	if t.job.Loop.Now() < t.nextFlush && len(a.blocks) < replayBlocks {
 		due = max(due, 4*l.flush) // a busy group's larger runs are merged once less
 	}
@@ -88,6 +87,9 @@ func (t *Tree) checkpoint(flush, stepped bool) {
 		t.nextFlush = t.job.Loop.Now() + t.limits.pause
 		m.Progress = t.frozen.progress
 		t.bury(m, t.frozen.retired)
+		if t.step != nil {
+			t.step.retired = append(t.step.retired, t.frozen.retired...)
+		}
 		drafts = t.flush(m, t.frozen)
 		parcels = t.bind(m, t.frozen.history)
 	}
@@ -101,12 +103,13 @@ func (t *Tree) checkpoint(flush, stepped bool) {
 		parcels = append(parcels, d.parcel)
 	}
 	root := Root{m.Position, m.Term, t.shelf.name(1)}
-	packed := pack(root.Manifest, [][]byte{compress(m.encode())})
+	parcels = append(parcels, m.pack(root.Manifest, t.shelf)...)
 	t.shelf.stamp(t.shelf.begin(root), root.Manifest, m)
 
 	t.writing = true
-	t.shelf.put(t.job, append(parcels, packed), func() {
-		t.manifest, t.weight, t.frozen, t.writing = m, packed.size(), &changes{}, false
+	t.shelf.put(t.job, parcels, func() {
+		t.adopt(m)
+		t.frozen, t.writing = &changes{}, false
 		if stepped {
 			t.step = nil
 		}
@@ -148,7 +151,7 @@ func (t *Tree) flush(m *manifest, c *changes) (drafts []*draft) {
 	return drafts
 }
 
-// bury marks newly retired families in the tables that may hold them.
+// bury counts newly retired families against the tables that may hold them.
 func (t *Tree) bury(m *manifest, families []string) {
 	for _, name := range families {
 		family := []byte(name)
@@ -156,21 +159,22 @@ func (t *Tree) bury(m *manifest, families []string) {
 			tables := r.from(family)
 			for i := 0; i < len(tables) && bytes.Compare(familyOf(tables[i].first), family) <= 0; i++ {
 				// The command that retired the family has brought most of these
-				// indexes. For any other, guess enough to have it swept.
+				// indexes. For any other, guess too much, not too little.
 				tb := &tables[i]
-				size := tb.size / 2
+				size := tb.largest
 				if x, ok := t.cache.peek(pieceID{tb.id, 0}).(*index); ok {
 					size = x.share(family)
 				}
-				tb.bury(name, size)
+				tb.bury(family, size)
 			}
 		}
 	}
 }
 
-func (t *table) bury(family string, size int) {
-	if size > 0 {
-		t.dead, t.deadSize = append(slices.Clip(t.dead), family), min(t.deadSize+size, t.size)
+// bury counts a retired family's bytes as dead, if it is within the table's range.
+func (t *table) bury(family []byte, size int) {
+	if bytes.Compare(familyOf(t.first), family) <= 0 && bytes.Compare(family, t.last) <= 0 {
+		t.dead = min(t.dead+size, t.size)
 	}
 }
 
@@ -185,7 +189,5 @@ func setOf(names []string) families {
 	return set
 }
 
-// covers reports whether key can be dropped. A tombstone never can.
-func (f families) covers(key []byte) bool {
-	return len(f) > 0 && f[string(familyOf(key))] && !isTombstone(key)
-}
+// covers reports whether key can be dropped.
+func (f families) covers(key []byte) bool { return len(f) > 0 && f[string(familyOf(key))] }

@@ -33,8 +33,7 @@ func (s *Shelf) Copy(root Root, from group.Node, done func(error)) (cancel func(
 	return c.job.Loop.Close
 }
 
-// A copier is one Copy. It works in rounds of one store write, which bounds its
-// memory, and its hold on the bandwidth that the log needs too.
+// A copier is one Copy. It works in rounds of about two tables, which bounds its memory.
 type copier struct {
 	shelf   *Shelf
 	job     *record.Access
@@ -43,7 +42,7 @@ type copier struct {
 	sources []group.Node
 	done    func(error)
 
-	lacking []TableID
+	lacking []table
 	parcels []parcel // read and not yet written
 }
 
@@ -58,38 +57,49 @@ func (c *copier) start() {
 		c.job.Loop.Defer(func() { c.end(fmt.Errorf("snapshot: no such manifest as %v", id)) })
 		return
 	}
-	sources := c.sources
-	if s.stock[id].present {
-		sources = slices.Concat([]group.Node{s.access.Self}, sources)
+	read := func(id TableID, found func(store.Item)) {
+		sources := c.sources
+		if s.stock[id].present {
+			sources = slices.Concat([]group.Node{s.access.Self}, sources)
+		}
+		c.read(s.whole(id), sources, func(pieces []store.Item) { found(pieces[0]) })
 	}
-	c.read(id, sources, func(pieces []store.Item) {
-		m, err := openManifest(pieces[0])
-		if err != nil {
-			c.end(fmt.Errorf("snapshot: manifest %v: %w", id, err))
-			return
-		}
-		s.stamp(c.edition, id, m)
-		if !s.stock[id].present {
-			c.parcels = []parcel{{id, pieces}}
-		}
-		for id := range m.tables() {
-			if !s.stock[id].present {
-				c.lacking = append(c.lacking, id)
+	read(id, func(head store.Item) {
+		readManifest(head, read, func(m *manifest, err error) {
+			if err != nil {
+				c.end(fmt.Errorf("snapshot: manifest %v: %w", id, err))
+				return
 			}
-		}
-		if s.deleted[id] || slices.ContainsFunc(c.lacking, func(id TableID) bool { return s.deleted[id] }) {
-			c.job.Loop.Close()
-			s.cfg.Reclaim()
-			return
-		}
-		c.round()
+			c.plan(head, m)
+		})
 	})
 }
 
-func (c *copier) read(id TableID, sources []group.Node, found func([]store.Item)) {
+// plan works out what the shelf lacks of the snapshot, and starts on it.
+func (c *copier) plan(head store.Item, m *manifest) {
+	s, id := c.shelf, c.root.Manifest
+	s.stamp(c.edition, id, m)
+	if !s.stock[id].present {
+		c.parcels = []parcel{{id, []store.Item{head}}}
+	}
+	for t := range m.tables() {
+		if !s.stock[t.id].present {
+			c.lacking = append(c.lacking, t)
+		}
+	}
+	if s.deleted[id] || slices.ContainsFunc(c.lacking, func(t table) bool { return s.deleted[t.id] }) {
+		c.job.Loop.Close()
+		s.cfg.Reclaim()
+		return
+	}
+	c.round()
+}
+
+func (c *copier) read(sp span, sources []group.Node, found func([]store.Item)) {
+	id := sp.table
 	var cause error = errMissing
 	(&search{
-		access: c.job, span: c.shelf.whole(id), sources: sources, priority: record.Background, found: found,
+		access: c.job, span: sp, sources: sources, priority: record.Background, found: found,
 		refused: func(n group.Node, err error) {
 			if n == c.shelf.access.Self && lacks(err) {
 				st := c.shelf.stock[id]
@@ -110,21 +120,30 @@ func (c *copier) read(id TableID, sources []group.Node, found func([]store.Item)
 	}).start()
 }
 
+// A round takes no more tables once it has so many plain bytes, or so many tables.
+const (
+	roundBytes  = 2 << 20
+	roundTables = 32
+)
+
 func (c *copier) round() {
-	ops, pending := 2*len(c.parcels), 0
-	for ; len(c.lacking) > 0 && (pending == 0 || ops+c.lacking[0].ops() <= store.MaxOps); c.lacking = c.lacking[1:] {
-		id := c.lacking[0]
-		ops += id.ops()
-		pending++
-		c.read(id, c.sources, func(pieces []store.Item) {
-			c.parcels = append(c.parcels, parcel{id, pieces})
-			if pending--; pending == 0 {
+	n := 0
+	for size := 0; n < min(len(c.lacking), roundTables) && size < roundBytes; n++ {
+		size += c.lacking[n].size
+	}
+	tables, pending := c.lacking[:n], n
+	c.lacking = c.lacking[n:]
+	if n == 0 {
+		c.write()
+	}
+	for _, t := range tables {
+		c.read(t.whole(), c.sources, func(pieces []store.Item) {
+			c.parcels = append(c.parcels, parcel{t.id, pieces})
+			pending--
+			if pending == 0 {
 				c.write()
 			}
 		})
-	}
-	if pending == 0 {
-		c.write()
 	}
 }
 

@@ -91,3 +91,17 @@ func (cs cursors) pass(key []byte, src source) bool {
 	}
 	return ok
 }
+
+// seek moves the cursors on to the first row at or after key, and loads them.
+func (cs cursors) seek(key []byte, src source) bool {
+	ok := true
+	for _, c := range cs {
+		loaded := c.load(src)
+		for loaded && !c.done && compareRow(c.row, key) < 0 {
+			c.i++
+			loaded = c.load(src)
+		}
+		ok = ok && loaded
+	}
+	return ok
+}

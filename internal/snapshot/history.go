@@ -33,7 +33,7 @@ func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {
 		t := x.tree
 		src := func(tb *table, n int) piece { return x.piece(tb, n, readAhead) }
 		for volumes := t.manifest.from(from); len(volumes) > 0; volumes = volumes[1:] {
-			for c := (cursor{tables: []table{{id: volumes[0].id}}, from: indexKey(from)}); ; c.i++ {
+			for c := (cursor{tables: []table{volumes[0].table()}, from: indexKey(from)}); ; c.i++ {
 				if !c.load(src) {
 					return
 				}
@@ -62,8 +62,9 @@ func (x *Txn) Anticipate(from uint64, size int) {
 		if size <= 0 {
 			return
 		}
-		x.piece(&table{id: v.id}, 0, readAhead)
-		size -= int(v.id.Pieces-1) * x.tree.limits.block
+		tb := v.table()
+		x.piece(&tb, 0, readAhead)
+		size -= tb.size
 	}
 }
 
@@ -82,7 +83,7 @@ func (t *Tree) bind(m *manifest, notes []note) (parcels []parcel) {
 		b.add(row{keys[8*i:], n.data}, false)
 		if b.full() || i == len(notes)-1 {
 			d := b.finish(t.shelf)
-			m.volumes = append(m.volumes, volume{d.id, n.index, n.at})
+			m.volumes = append(m.volumes, volume{d.id, n.index, n.at, d.size>>10 + 1})
 			parcels = append(parcels, d.parcel)
 			b = &builder{limits: t.limits}
 		}

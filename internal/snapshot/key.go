@@ -15,8 +15,7 @@ func AppendFamily(key []byte, kind byte, name string) []byte {
 	return append(append(key, byte(1+len(name)), kind), name...)
 }
 
-// familyOf returns the family of a key. The bare family is itself stored as a
-// key once the family has been retired: its tombstone.
+// familyOf returns the family of a key.
 func familyOf(key []byte) []byte {
 	if len(key) == 0 {
 		return nil
@@ -24,7 +23,14 @@ func familyOf(key []byte) []byte {
 	return key[:min(1+int(key[0]), len(key))]
 }
 
-func isTombstone(key []byte) bool { return len(familyOf(key)) == len(key) }
+// tombstones is the family that has a key for each retired one. It sorts before all
+// others, and its keys are in the order of the families that they name.
+var tombstones = []byte{0}
+
+// appendTombstone appends the key that says that a family has been retired.
+func appendTombstone(key, family []byte) []byte {
+	return append(append(key, tombstones...), family...)
+}
 
 // A row is one key and its value. A nil value hides older rows of the key.
 type row struct{ key, value []byte }

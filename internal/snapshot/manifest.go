@@ -22,6 +22,10 @@ type manifest struct {
 	runs    []run    // oldest first, so levels never rise along the list
 	volumes []volume // the history, oldest first
 	trimmed uint64   // the last index that the history has given up
+
+	// These are known once it has been packed or read.
+	parts  []TableID // that hold it, if it is too large for one piece
+	stored int       // bytes, compressed
 }
 
 // A run is a series of tables with ascending keys. Where two runs have a key,
@@ -49,17 +53,20 @@ const (
 type table struct {
 	id          TableID
 	first, last []byte
-	size        int      // plain bytes
-	dead        []string // retired families that it may hold
-	deadSize    int      // about how many plain bytes they take
+	size        int // plain bytes
+	largest     int // how many of those its largest family takes
+	dead        int // about how many belong to retired families; never 0 if any do
 }
 
 // A volume is a table of history, whose keys are indexes.
 type volume struct {
-	id   TableID
-	last uint64
-	at   int64 // the logged time of last
+	id        TableID
+	last      uint64
+	at        int64 // the logged time of last
+	kilobytes int   // plain, rounded up
 }
+
+func (v volume) table() table { return table{id: v.id, size: v.kilobytes << 10} }
 
 // from returns the run's tables that end at or after key.
 func (r *run) from(key []byte) []table {
@@ -79,6 +86,7 @@ func (r *run) size() (n int) {
 // clone returns a manifest whose lists can be changed or appended to.
 func (m *manifest) clone() *manifest {
 	c := *m
+	c.parts, c.stored = nil, 0
 	c.volumes = slices.Clip(m.volumes)
 	c.runs = slices.Clone(m.runs)
 	for i := range c.runs {
@@ -87,22 +95,37 @@ func (m *manifest) clone() *manifest {
 	return &c
 }
 
-// tables yields every table, the shortest-lived first.
-func (m *manifest) tables() iter.Seq[TableID] {
-	return func(yield func(TableID) bool) {
+// tables yields every table that the manifest needs, the shortest-lived first.
+func (m *manifest) tables() iter.Seq[table] {
+	return func(yield func(table) bool) {
+		for _, id := range m.parts {
+			if !yield(table{id: id, size: m.stored / len(m.parts)}) {
+				return
+			}
+		}
 		for _, r := range slices.Backward(m.runs) {
 			for _, t := range r.tables {
-				if !yield(t.id) {
+				if !yield(t) {
 					return
 				}
 			}
 		}
 		for _, v := range m.volumes {
-			if !yield(v.id) {
+			if !yield(v.table()) {
 				return
 			}
 		}
 	}
+}
+
+// listed returns about how many bytes the manifest spends on the tables of state.
+func (m *manifest) listed() (n int) {
+	for _, r := range m.runs {
+		for _, t := range r.tables {
+			n += len(t.first) + len(t.last) + 16
+		}
+	}
+	return n
 }
 
 // writeID writes id by its difference from prev, which it then replaces.
@@ -146,11 +169,8 @@ func (m *manifest) encode() []byte {
 			w.Bytes(t.first)
 			w.Bytes(t.last)
 			w.Uint(uint64(t.size))
-			w.Uint(uint64(t.deadSize))
-			w.Uint(uint64(len(t.dead)))
-			for _, family := range t.dead {
-				w.String(family)
-			}
+			w.Uint(uint64(t.largest))
+			w.Uint(uint64(t.dead))
 		}
 	}
 	var prev volume
@@ -158,6 +178,7 @@ func (m *manifest) encode() []byte {
 		writeID(&w, v.id, &id)
 		w.Uint(v.last - prev.last)
 		w.Int(v.at - prev.at)
+		w.Uint(uint64(v.kilobytes))
 		prev = v
 	}
 	return w
@@ -171,10 +192,7 @@ func decodeManifest(plain []byte) (*manifest, error) {
 		run := run{level: int(r.Byte()), role: role(r.Byte()), floor: r.Bytes()}
 		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 			t := table{id: readID(&r, &id), first: r.Bytes(), last: r.Bytes()}
-			t.size, t.deadSize = int(uint32(r.Uint())), int(uint32(r.Uint()))
-			for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-				t.dead = append(t.dead, r.String())
-			}
+			t.size, t.largest, t.dead = readSize(&r), readSize(&r), readSize(&r)
 			run.tables = append(run.tables, t)
 		}
 		if run.level >= maxLevels || run.role > output {
@@ -184,35 +202,122 @@ func decodeManifest(plain []byte) (*manifest, error) {
 	}
 	var v volume
 	for r.Len() > 0 {
-		v = volume{readID(&r, &id), v.last + r.Uint(), v.at + r.Int()}
+		v = volume{readID(&r, &id), v.last + r.Uint(), v.at + r.Int(), readSize(&r)}
 		m.volumes = append(m.volumes, v)
 	}
 	return m, r.Err()
 }
 
-func openManifest(it store.Item) (*manifest, error) {
-	plain, err := unpack(it)
-	if err != nil {
-		return nil, err
+func readSize(r *codec.Reader) int { return int(uint32(r.Uint())) }
+
+// pack returns the manifest as it is stored under a name. That one piece starts with a
+// count of parts. If the count is 0 the manifest follows. Otherwise the names of the
+// parts do, each a table of one piece, so that no manifest outgrows a store call.
+func (m *manifest) pack(id TableID, s *Shelf) (parcels []parcel) {
+	plain := m.encode()
+	var head codec.Writer
+	if len(plain) <= s.limits.part {
+		head.Uint(0)
+		head = append(head, plain...)
+	} else {
+		for part := range slices.Chunk(plain, s.limits.part) {
+			name := s.name(1)
+			m.parts = append(m.parts, name)
+			parcels = append(parcels, pack(name, [][]byte{compress(part)}))
+		}
+		head.Uint(uint64(len(m.parts)))
+		for _, name := range m.parts {
+			name.Encode(&head)
+		}
 	}
-	return decodeManifest(plain)
+	parcels = append(parcels, pack(id, [][]byte{compress(head)}))
+	for _, p := range parcels {
+		m.stored += len(p.pieces[0].Value)
+	}
+	return parcels
+}
+
+// readManifest undoes pack, given the piece under the manifest's name. It asks read for
+// all the parts at once, and calls done when it has them.
+func readManifest(head store.Item, read func(TableID, func(store.Item)), done func(*manifest, error)) {
+	parts, plain, err := openHead(head)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	items, pending := make([]store.Item, len(parts)), len(parts)
+	finish := func() {
+		m, err := assemble(plain, items)
+		if err == nil {
+			m.parts = parts
+			m.stored += len(head.Value)
+		}
+		done(m, err)
+	}
+	if pending == 0 {
+		finish()
+	}
+	for i, id := range parts {
+		read(id, func(it store.Item) {
+			items[i] = it
+			pending--
+			if pending == 0 {
+				finish()
+			}
+		})
+	}
+}
+
+// openHead returns the names of a manifest's parts, or if it has none its plain bytes.
+func openHead(head store.Item) (parts []TableID, plain []byte, err error) {
+	plain, err = unpack(head)
+	if err != nil {
+		return nil, nil, err
+	}
+	r := codec.NewReader(plain)
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		id := DecodeTableID(&r)
+		if id.Pieces != 1 {
+			r.Fail()
+		}
+		parts = append(parts, id)
+	}
+	return parts, plain[len(plain)-r.Len():], r.Err()
+}
+
+// assemble decodes the manifest that is plain followed by the parts.
+func assemble(plain []byte, parts []store.Item) (*manifest, error) {
+	stored := 0
+	for _, it := range parts {
+		part, err := unpack(it)
+		if err != nil {
+			return nil, err
+		}
+		plain = append(plain, part...)
+		stored += len(it.Value)
+	}
+	m, err := decodeManifest(plain)
+	m.stored = stored
+	return m, err
 }
 
 // Keys returns the key of every piece that a snapshot needs, for whoever audits a
 // partition from outside. get returns the value under a key, or nil.
-func (r Root) Keys(get func(key []byte) []byte) ([][]byte, error) {
+func (r Root) Keys(get func(key []byte) []byte) (keys [][]byte, err error) {
 	if r.Position == 0 {
 		return nil, nil
 	}
-	key := r.Manifest.pieceKey(0)
-	m, err := openManifest(store.Item{Key: key, Value: get(key)})
+	item := func(id TableID) store.Item { return store.Item{Key: id.pieceKey(0), Value: get(id.pieceKey(0))} }
+	read := func(id TableID, found func(store.Item)) { found(item(id)) }
+	var m *manifest
+	readManifest(item(r.Manifest), read, func(found *manifest, cause error) { m, err = found, cause })
 	if err != nil {
 		return nil, err
 	}
-	keys := [][]byte{key}
-	for id := range m.tables() {
-		for n := range int(id.Pieces) {
-			keys = append(keys, id.pieceKey(n))
+	keys = [][]byte{r.Manifest.pieceKey(0)}
+	for t := range m.tables() {
+		for n := range int(t.id.Pieces) {
+			keys = append(keys, t.id.pieceKey(n))
 		}
 	}
 	return keys, nil

@@ -17,10 +17,12 @@ import (
 // installing, since all that can come between is a flush, which appends.
 type step struct {
 	merge    *merge
-	from, to int // the input runs
-	swept    int // the table's place in run from, or -1 in a merge
-	dead     families
+	from, to int  // the input runs
+	swept    int  // the table's place in run from, or -1 in a merge
 	oldest   bool // no older run has rows for a deletion to hide
+
+	reaper  reaper
+	retired []string // families that flushes have retired since it was planned
 
 	builder builder
 	waiting bool // for a piece
@@ -35,6 +37,7 @@ type step struct {
 type merge struct {
 	cursors cursors
 	ahead   map[pieceID]store.Item // with no key while on its way
+	batch   int                    // how many pieces of a table it reads at once
 }
 
 // plan starts the most pressing step, if any is due.
@@ -65,7 +68,7 @@ func (t *Tree) planMerge() *step {
 		if t.merges[level] == nil {
 			t.merges[level] = newMerge(runs[s.from:s.to])
 		}
-		s.merge, s.dead = t.merges[level], setOf(deadIn(runs[s.from:s.to]))
+		s.merge = t.merges[level]
 		return s
 	}
 	return nil
@@ -77,12 +80,14 @@ func (t *Tree) planSweep() *step {
 	for i, r := range t.manifest.runs {
 		for j := range r.tables {
 			tb := &r.tables[j]
-			if r.role != settled || len(tb.dead) == 0 || tb.deadSize < tb.size/2 {
+			if r.role != settled || tb.dead == 0 || tb.dead < tb.size/2 {
 				continue
 			}
-			s := &step{from: i, to: i + 1, swept: j, dead: setOf(tb.dead), oldest: i == 0}
-			if s.dead.covers(tb.first) && bytes.HasPrefix(tb.last, familyOf(tb.first)) {
-				s.merge = newMerge(nil) // there is no need to read it
+			s := &step{from: i, to: i + 1, swept: j, oldest: i == 0}
+			if bytes.HasPrefix(tb.last, familyOf(tb.first)) {
+				// Only a retired family in the table's range counts as dead, and this
+				// range has just one. So there is no need to read it.
+				s.merge = newMerge(nil)
 			} else {
 				s.merge = newMerge([]run{{tables: r.tables[j : j+1]}})
 			}
@@ -92,18 +97,8 @@ func (t *Tree) planSweep() *step {
 	return nil
 }
 
-func deadIn(runs []run) (dead []string) {
-	for _, r := range runs {
-		for _, t := range r.tables {
-			dead = append(dead, t.dead...)
-		}
-	}
-	slices.Sort(dead)
-	return slices.Compact(dead)
-}
-
 func newMerge(inputs []run) *merge {
-	m := &merge{ahead: map[pieceID]store.Item{}}
+	m := &merge{ahead: map[pieceID]store.Item{}, batch: readAhead}
 	for _, r := range slices.Backward(inputs) {
 		m.cursors = append(m.cursors, newCursor(&r, nil, nil))
 	}
@@ -112,6 +107,8 @@ func newMerge(inputs []run) *merge {
 
 func (t *Tree) start(s *step) {
 	s.builder = builder{limits: t.limits, filtered: true}
+	s.reaper = newReaper(t.manifest.runs, s.from, s.to)
+	s.retired = slices.Clone(t.frozen.retired)
 	t.step = s
 	t.breathe()
 }
@@ -144,7 +141,11 @@ func (t *Tree) work() {
 		if c.block != last {
 			last, warm = c.block, t.cache.peek(c.piece()) != nil
 		}
-		if !s.dead.covers(r.key) && (r.value != nil || !s.oldest) {
+		dead, known := s.reaper.judge(t, c)
+		if !known {
+			break
+		}
+		if !dead && (r.value != nil || !s.oldest) {
 			s.builder.add(r, warm)
 		}
 		loaded = cs.pass(r.key, src)
@@ -191,8 +192,8 @@ func (t *Tree) feed(m *merge, tb *table, n int) piece {
 }
 
 func (t *Tree) readAhead(m *merge, tb *table, first int) {
-	sp := tb.span(first, first, t.limits)
-	for ; sp.to < min(first+readAhead, int(sp.table.Pieces)); sp.to++ {
+	sp := tb.span(first, first)
+	for ; sp.to < min(first+m.batch, int(sp.table.Pieces)); sp.to++ {
 		id := pieceID{sp.table, sp.to}
 		if _, asked := m.ahead[id]; asked || sp.to == first && t.cache.peek(id) != nil {
 			break
@@ -209,7 +210,7 @@ func (t *Tree) readAhead(m *merge, tb *table, first int) {
 				m.ahead[id] = it
 			}
 		}
-		if s := t.step; s != nil && s.merge == m && s.waiting {
+		if s := t.step; s != nil && s.waiting && (s.merge == m || s.reaper.merge == m) {
 			s.waiting = false
 			t.work()
 		}
@@ -222,8 +223,9 @@ func (s *step) install(m *manifest, l limits) (replaced []TableID) {
 	var made []table
 	if d := s.draft; d != nil {
 		// A flush may have retired more since the step began.
-		for _, family := range deadIn(inputs) {
-			d.bury(family, d.index.share([]byte(family)))
+		for _, name := range s.retired {
+			family := []byte(name)
+			d.bury(family, d.index.share(family))
 		}
 		made = []table{d.table}
 	}

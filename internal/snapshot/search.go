@@ -29,16 +29,14 @@ type span struct {
 
 func (sp span) size() int { return (sp.to - sp.from) * sp.each }
 
-// span returns some of the table's pieces. A block may be far above the usual size,
-// if its values are large.
-func (t *table) span(from, to int, l limits) span {
-	each := l.block
-	if t.size > 0 {
-		each = t.size/int(t.id.Pieces) + 1
-	}
-	return span{t.id, from, min(to, int(t.id.Pieces)), each}
+// span returns some of the table's pieces.
+func (t *table) span(from, to int) span {
+	return span{t.id, from, min(to, int(t.id.Pieces)), t.size/int(t.id.Pieces) + 1}
 }
 
+func (t *table) whole() span { return t.span(0, int(t.id.Pieces)) }
+
+// whole returns all of a table whose size is not known.
 func (s *Shelf) whole(id TableID) span { return span{id, 0, int(id.Pieces), s.limits.block} }
 
 const (
@@ -196,9 +194,11 @@ func (s *Shelf) Check(id TableID) {
 	s.checking = true
 	job := s.access.Job()
 	job.Loop.After(checkEvery, func() { s.checking = false; job.Loop.Close() })
-	s.loadManifest(job, root.Manifest, func(m *manifest, _ int) {
-		if slices.Contains(slices.Collect(m.tables()), id) {
-			s.load(job, s.whole(id), record.Background, func([]store.Item) {})
+	s.loadManifest(job, root.Manifest, func(m *manifest) {
+		for t := range m.tables() {
+			if t.id == id {
+				s.load(job, t.whole(), record.Background, func([]store.Item) {})
+			}
 		}
 	})
 }
@@ -269,16 +269,21 @@ func (s *Shelf) lose(id TableID, cause error) {
 }
 
 // loadManifest reads a manifest of the node's own, as load does.
-func (s *Shelf) loadManifest(job *record.Access, id TableID, done func(m *manifest, stored int)) {
-	s.load(job, s.whole(id), record.Recovery, func(pieces []store.Item) {
-		if len(pieces) == 0 {
-			return
-		}
-		m, err := openManifest(pieces[0])
-		if err != nil {
-			s.lose(id, err)
-			return
-		}
-		done(m, len(pieces[0].Value))
+func (s *Shelf) loadManifest(job *record.Access, id TableID, done func(*manifest)) {
+	read := func(id TableID, found func(store.Item)) {
+		s.load(job, s.whole(id), record.Recovery, func(pieces []store.Item) {
+			if len(pieces) > 0 {
+				found(pieces[0])
+			}
+		})
+	}
+	read(id, func(head store.Item) {
+		readManifest(head, read, func(m *manifest, err error) {
+			if err != nil {
+				s.lose(id, err)
+				return
+			}
+			done(m)
+		})
 	})
 }

@@ -9,6 +9,7 @@ package snapshot
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -29,7 +30,8 @@ type Config struct {
 	Lost func(error)
 	// Reclaim is told that the shelf needs a table that it has deleted under
 	// this claim. A late copy of that delete could hit the new copy, so the
-	// node must first claim again.
+	// node must first claim again. It is also told when the shelf has deleted
+	// more tables than it should have to remember.
 	Reclaim func()
 	// Lacking, if set, is told that a copy from a peer has failed for want of a
 	// table. The peer may never read that table itself: it must be told to Check.
@@ -84,8 +86,11 @@ type edition struct {
 const (
 	never      = time.Duration(1<<63 - 1)
 	relist     = 60 // grace periods between listings, which find writes that landed late
-	tidyRuns   = 16 // store calls that one Tidy may start
+	tidyRuns   = 32 // store calls that one Tidy may start
 	listStride = 32 // see listRange
+	// maxDeleted bounds the memory of deleted tables, at a few megabytes. A hot group
+	// takes most of an hour to delete so many, and few workers live that long.
+	maxDeleted = 100_000
 )
 
 // NewShelf returns the shelf of a node whose record points at root. It makes no
@@ -110,6 +115,9 @@ func NewShelf(cfg Config, root Root) *Shelf {
 
 // name returns a name that no table has had.
 func (s *Shelf) name(pieces int) TableID {
+	if s.serial == math.MaxUint32 {
+		s.maker, s.serial = s.access.Loop.Rand().Uint64(), 0
+	}
 	s.serial++
 	return TableID{s.maker, s.serial, uint16(pieces)}
 }
@@ -123,13 +131,14 @@ func (s *Shelf) begin(root Root) uint64 {
 
 // stamp records that an edition needs manifest m, which is named id, and its tables.
 func (s *Shelf) stamp(edition uint64, id TableID, m *manifest) {
-	mark := func(id TableID) bool {
+	mark := func(id TableID) {
 		st := s.stock[id]
 		s.stock[id] = stock{stamp: max(st.stamp, edition), present: st.present}
-		return true
 	}
 	mark(id)
-	m.tables()(mark)
+	for t := range m.tables() {
+		mark(t.id)
+	}
 }
 
 // needs reports whether a table may belong to the stored root or a later one.
@@ -234,6 +243,8 @@ func (s *Shelf) Tidy() {
 		s.list(func() {})
 	}
 	switch {
+	case len(s.deleted) >= maxDeleted && s.cfg.Reclaim != nil:
+		s.cfg.Reclaim()
 	case now < s.nextScan:
 	case s.unread.valid():
 		s.readFirst()
@@ -249,7 +260,7 @@ func (s *Shelf) readFirst() {
 	}
 	s.reading = true
 	id := s.unread
-	s.loadManifest(s.access, id, func(m *manifest, _ int) {
+	s.loadManifest(s.access, id, func(m *manifest) {
 		if s.unread == id {
 			s.stamp(1, id, m)
 			s.unread = TableID{}

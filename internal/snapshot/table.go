@@ -58,13 +58,14 @@ func (b *block) find(key []byte) (i int, found bool) {
 // An index says where in a table a key would be, and whether it may be there.
 type index struct {
 	lasts  [][]byte // each block's last key
-	shares []share  // in order
+	shares []share  // of the large families, in order
+	small  int      // the mean share of the others, which only the filter knows
 	// filter errs once in 65,536. A new request ID is tested against a table
 	// of every run, and must still hardly ever cost a read.
 	filter filter
 }
 
-// A share is how many plain bytes of a table a family takes, its tombstone aside.
+// A share is how many plain bytes of a table a family takes.
 type share struct {
 	family []byte
 	size   int
@@ -75,14 +76,18 @@ func hashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
 func (x *index) mayHold(hash uint64) bool { return x.filter.mayHold(hash) }
 
+// share returns about how many plain bytes a family takes. Zero means none at all.
 func (x *index) share(family []byte) int {
 	i, ok := slices.BinarySearchFunc(x.shares, family, func(s share, family []byte) int {
 		return bytes.Compare(s.family, family)
 	})
-	if !ok {
-		return 0
+	switch {
+	case ok:
+		return x.shares[i].size
+	case x.mayHold(hashKey(family)):
+		return x.small
 	}
-	return x.shares[i].size
+	return 0
 }
 
 // find returns the first block that ends at or after key.
@@ -100,6 +105,7 @@ func (x *index) encode() []byte {
 	for _, last := range x.lasts {
 		w.Bytes(last)
 	}
+	w.Uint(uint64(x.small))
 	w.Uint(uint64(len(x.shares)))
 	for _, s := range x.shares {
 		w.Bytes(s.family)
@@ -115,6 +121,7 @@ func decodeIndex(plain []byte, blocks int) (*index, error) {
 	for i := range x.lasts {
 		x.lasts[i] = bytes.Clone(r.Bytes())
 	}
+	x.small = int(uint32(r.Uint()))
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		x.shares = append(x.shares, share{bytes.Clone(r.Bytes()), int(uint32(r.Uint()))})
 	}
@@ -137,6 +144,10 @@ type builder struct {
 	hashes      []uint64
 	compressed  [][]byte
 	blocks      []*block // nil where no row was warm
+
+	family                   share // the open one
+	largest                  int   // the largest share so far
+	smallFamilies, smallSize int
 
 	plain  codec.Writer // the open block
 	starts []uint32
@@ -166,14 +177,32 @@ func (b *builder) add(r row, warm bool) {
 }
 
 func (b *builder) count(key []byte, size int) {
-	if isTombstone(key) {
-		return
+	if family := familyOf(key); !bytes.Equal(family, b.family.family) {
+		b.endFamily()
+		b.family.family = family
 	}
-	family, shares := familyOf(key), &b.index.shares
-	if n := len(*shares); n == 0 || !bytes.Equal((*shares)[n-1].family, family) {
-		*shares = append(*shares, share{family: bytes.Clone(family)})
+	b.family.size += size
+}
+
+// endFamily lists the open family in the index if it is large, so that an index is
+// small however many families its table has. A bare family is no row's key, and can
+// stand for the family in the filter.
+func (b *builder) endFamily() {
+	f := b.family
+	b.family = share{}
+	switch {
+	case f.size == 0:
+	case f.size >= b.limits.block/2:
+		b.index.shares = append(b.index.shares, share{bytes.Clone(f.family), f.size})
+	default:
+		b.hashes = append(b.hashes, hashKey(f.family))
+		b.smallFamilies++
+		b.smallSize += f.size
+		b.index.small = b.smallSize / b.smallFamilies
 	}
-	(*shares)[len(*shares)-1].size += size
+	if !bytes.Equal(f.family, tombstones) {
+		b.largest = max(b.largest, f.size)
+	}
 }
 
 func (b *builder) endBlock() {
@@ -204,6 +233,7 @@ type draft struct {
 
 // finish ends the table and has the shelf name it.
 func (b *builder) finish(s *Shelf) *draft {
+	b.endFamily()
 	b.endBlock()
 	x := b.index
 	if b.filtered {
@@ -211,7 +241,7 @@ func (b *builder) finish(s *Shelf) *draft {
 	}
 	id := s.name(1 + len(b.blocks))
 	return &draft{
-		table:  table{id: id, first: b.first, last: x.lasts[len(x.lasts)-1], size: b.size},
+		table:  table{id: id, first: b.first, last: x.lasts[len(x.lasts)-1], size: b.size, largest: b.largest},
 		parcel: pack(id, slices.Insert(b.compressed, 0, compress(x.encode()))),
 		index:  &x,
 		blocks: b.blocks,

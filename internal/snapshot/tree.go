@@ -31,7 +31,7 @@ type Tree struct {
 	limits limits
 
 	manifest *manifest
-	weight   int      // of the manifest, as stored
+	outgrown bool
 	active   *changes // since the last flush began
 	frozen   *changes // being flushed, else empty
 	txn      Txn
@@ -100,12 +100,13 @@ func Open(cfg TreeConfig, root Root) *Tree {
 		t.manifest = &manifest{}
 		return t
 	}
-	s.loadManifest(t.job, root.Manifest, func(m *manifest, stored int) {
+	s.loadManifest(t.job, root.Manifest, func(m *manifest) {
 		if s.unread == root.Manifest {
 			s.stamp(1, root.Manifest, m)
 			s.unread = TableID{}
 		}
-		t.manifest, t.weight, t.active.progress = m, stored, m.Progress
+		t.adopt(m)
+		t.active.progress = m.Progress
 		t.cold = t.warmUp()
 		cfg.Opened(m.Progress)
 		cfg.Wake() // first, so that the fetches of waiting calls go first
@@ -115,6 +116,13 @@ func Open(cfg TreeConfig, root Root) *Tree {
 	})
 	return t
 }
+
+func (t *Tree) adopt(m *manifest) { t.manifest, t.outgrown = m, m.listed() >= t.limits.listed }
+
+// Outgrown reports whether the tree has so many tables that it must grow no further.
+// Every node holds their list in memory. That takes some 100 GB of rows with short
+// keys, and 3 GB with the longest.
+func (t *Tree) Outgrown() bool { return t.outgrown }
 
 // Close cancels every fetch and job. No callback runs afterwards.
 func (t *Tree) Close() { t.job.Loop.Close() }
@@ -143,10 +151,10 @@ func (t *Tree) warmUp() (spans []span) {
 		for _, tb := range r.tables {
 			if blocks -= tb.size; blocks >= 0 {
 				for from := 0; from < int(tb.id.Pieces); from += readAhead {
-					spans = append(spans, tb.span(from, from+readAhead, t.limits))
+					spans = append(spans, tb.span(from, from+readAhead))
 				}
 			} else if indexes -= tb.size / 32; indexes >= 0 {
-				spans = append(spans, tb.span(0, 1, t.limits))
+				spans = append(spans, tb.span(0, 1))
 			}
 		}
 	}
@@ -170,7 +178,7 @@ func (t *Tree) warm() {
 func (t *Tree) expected(id pieceID) bool { return t.cache.peek(id) != nil || t.fetches[id] != nil }
 
 // readAhead is how many pieces are read at once for a walk in key order.
-const readAhead = 8
+const readAhead = 16
 
 // lookUp returns a piece that is here, and has h keep it.
 func (t *Tree) lookUp(id pieceID, h *Hold) piece {

@@ -63,7 +63,7 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 		return nil
 	}
 	if f == nil {
-		f = t.fetch(t.absent(tb.span(n, n+count, t.limits)), x.priority, func() {})
+		f = t.fetch(t.absent(tb.span(n, n+count)), x.priority, func() {})
 		x.admit(n)
 	}
 	f.await(x.hold)
@@ -153,7 +153,7 @@ func (x *Txn) Put(key, value []byte) {
 func (x *Txn) Retire(family []byte) {
 	delete(x.tree.living, string(family))
 	x.retired = append(x.retired, string(family))
-	x.Put(family, []byte{})
+	x.Put(appendTombstone(nil, family), []byte{})
 }
 
 // Retired reports whether a family has been given up.
@@ -162,7 +162,7 @@ func (x *Txn) Retired(family []byte) bool {
 	if living[string(family)] {
 		return false
 	}
-	if x.Get(family) != nil {
+	if x.Get(appendTombstone(nil, family)) != nil {
 		return true
 	}
 	if !x.missed {

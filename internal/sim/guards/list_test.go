@@ -160,7 +160,7 @@ var guards = []guard{
 	{
 		name: "request IDs outlive a snapshot",
 		edits: []edit{{"internal/snapshot/checkpoint.go", "; !dead.covers(r.key) {",
-			"; !dead.covers(r.key) && (isTombstone(r.key) || r.key[len(familyOf(r.key))] != 'r') {"}},
+			"; !dead.covers(r.key) && (r.key[0] == 0 || r.key[len(familyOf(r.key))] != 'r') {"}},
 	},
 	{
 		name:  "logged time is the majority's",
