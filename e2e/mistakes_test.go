@@ -47,6 +47,9 @@ func TestABadStartIsExplainedAndChangesNothing(t *testing.T) {
 		"--secret-file " + file("s", "abc"): "shorter than",
 		"surplus":                           "surplus",
 
+		"--store postgres://db?failover=never":    "failover must be",
+		"--store postgres://db?failover=minority": "db:5432 has 8 shards",
+
 		"--cluster /no/such/file":                                            "no such file",
 		"--cluster " + file("1", "[[machines]\n"):                            "line",
 		"--cluster " + file("2", "[settings]\nrutes = 3\n"+five):             `unknown setting "rutes"`,

@@ -16,6 +16,7 @@ why one won, and what we got wrong. Start with the first.
 | [gateway.md](gateway.md) | HTTP/2 as the fast path; overload |
 | [mailboxes.md](mailboxes.md) | independent servers, two to a lane |
 | [store.md](store.md) | the shard server, Pebble and PostgreSQL |
+| [standbys.md](standbys.md) | when a PostgreSQL failover is safe, and how the shards know |
 | [dynamodb.md](dynamodb.md) | why a transaction is not a fence |
 | [deployment.md](deployment.md) | one cluster file, one secret |
 | [scale.md](scale.md) | what broke at each size |

@@ -29,3 +29,5 @@
 | In a long backlog, each command's fetches evicted those of the commands before it, so a new leader applied one command a store round trip and took over 5 s to answer. | the simulator: 20 of 2.1 million seeds, with a crowd of large writes and a tiny cache | `state.TestABacklogIsNotAppliedOneFetchAtATime` |
 | A keeper that was cut off together with a mailbox server took every worker for dead, and started 3,400 for a fleet of 1,000 ([scale.md](scale.md)). | a partition of 18 machines under load | `keeper.TestKeeperInTroubleEvictsNobody` |
 | The generator queued calls behind its dials to a destroyed gateway, and gave 391 up. | a gateway's machine destroyed under load | `TestQueuedCallsLeaveAServerThatWentDown` (the hung dials are simulated), `TestOnlyADeadPortIsLeftOut` |
+| A failover to an asynchronous PostgreSQL standby lost 329 acknowledged holds, in silence ([standbys.md](standbys.md)). | an outside review | `e2e.TestAnAsynchronousStandbyStopsBookingsAndItsFailoverLosesNone` |
+| With a synchronous standby, a commit whose wait was cut short was acknowledged or read, and an old primary went on answering reads. | reasoning, and then the tests | `postgres.TestAWaitForTheStandbyThatIsCutShortIsNoAcknowledgment`, `TestAnOldPrimaryAnswersNothing` |

@@ -53,6 +53,9 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	if err := m.checkCard(); err != nil {
 		return err
 	}
+	if err := m.checkMinorities(len(m.topology.Servers[topology.Store])); err != nil {
+		return fmt.Errorf("--store: %w", err)
+	}
 	if err := m.recallCluster(ctx); err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/ferrybook/mayfly/internal/port"
 )
 
 // A Server is a server on loopback with default settings, which lasts until its
@@ -35,6 +37,14 @@ type Server struct {
 // New creates and starts a server. Without PostgreSQL it skips the test, unless
 // CI=true.
 func New(t testing.TB) *Server {
+	s := Reserve(t)
+	s.Run("initdb", "--pgdata=data", "--username=mayfly", "--auth=trust", "--no-locale", "--no-sync")
+	s.Start()
+	return s
+}
+
+// Reserve returns a server with a folder and a port, and no data.
+func Reserve(t testing.TB) *Server {
 	s := &Server{t: t, bin: find(t)}
 	var err error
 	s.Dir, err = os.MkdirTemp("", "mayfly-pg-") // t.TempDir is closed to other users
@@ -48,14 +58,48 @@ func New(t testing.TB) *Server {
 		s.must(os.Chown(s.Dir, uid, gid))
 		s.credential = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
 	}
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	reserved, err := port.Reserve("127.0.0.1:0")
 	s.must(err)
-	_, s.port, _ = net.SplitHostPort(l.Addr().String())
-	s.URL = fmt.Sprintf("postgres://mayfly@%s/postgres?sslmode=disable", l.Addr())
-	s.Run("initdb", "--pgdata=data", "--username=mayfly", "--auth=trust", "--no-locale", "--no-sync")
-	l.Close()
-	s.Start()
+	t.Cleanup(reserved.Release)
+	_, s.port, _ = net.SplitHostPort(reserved.Address)
+	s.URL = URLOfAny(s)
 	return s
+}
+
+// URLOfAny returns a URL that leads to the first of the servers that takes writes.
+func URLOfAny(servers ...*Server) string {
+	var hosts []string
+	for _, s := range servers {
+		hosts = append(hosts, "127.0.0.1:"+s.port)
+	}
+	url := fmt.Sprintf("postgres://mayfly@%s/postgres?sslmode=disable", strings.Join(hosts, ","))
+	if len(servers) > 1 {
+		url += "&target_session_attrs=read-write"
+	}
+	return url
+}
+
+// CopyFrom gives a reserved server a base backup of a primary. Once started, it is
+// that primary's standby, with a name.
+func (s *Server) CopyFrom(primary *Server, name string) {
+	s.Run("pg_basebackup", "--pgdata=data", "--write-recovery-conf", "--checkpoint=fast", "--no-sync", "--dbname", primary.URL)
+	s.Run("sh", "-c", fmt.Sprintf(`echo "cluster_name = '%s'" >> data/postgresql.auto.conf`, name))
+}
+
+// Promote makes a running standby a primary.
+func (s *Server) Promote() { s.Exec("SELECT pg_promote()") }
+
+// Set changes a setting, and waits until the server has reloaded it.
+func (s *Server) Set(name, value string) {
+	s.t.Helper()
+	s.Exec(fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value), "SELECT pg_reload_conf()")
+	s.Await(fmt.Sprintf("current_setting('%s') = '%s'", name, value))
+}
+
+// Await waits until an SQL condition holds.
+func (s *Server) Await(condition string) {
+	s.t.Helper()
+	s.awaitSuccess("SELECT 1 / (" + condition + ")::integer")
 }
 
 func find(t testing.TB) (bin string) {
@@ -106,11 +150,14 @@ func (s *Server) Start() {
 	s.await()
 }
 
-func (s *Server) await() {
-	for start := time.Now(); s.try("SELECT") != nil; time.Sleep(20 * time.Millisecond) {
+func (s *Server) await() { s.awaitSuccess("SELECT") }
+
+func (s *Server) awaitSuccess(sql string) {
+	s.t.Helper()
+	for start := time.Now(); s.try(sql) != nil; time.Sleep(20 * time.Millisecond) {
 		if time.Since(start) > time.Minute {
 			s.Kill()
-			s.t.Fatalf("PostgreSQL did not start:\n%s", &s.log)
+			s.t.Fatalf("PostgreSQL never answered %q:\n%s", sql, &s.log)
 		}
 	}
 }

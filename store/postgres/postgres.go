@@ -1,23 +1,25 @@
 // Package postgres is a store in one schema of a PostgreSQL database, version 14
 // or later.
 //
-// Every call is one statement, so one round trip and one transaction, in which
-// the boot and the fence are checked together with the write. The statements,
-// and the argument for them, are in schema.sql.
+// Every call is one transaction, in which the boot and the fence are checked
+// together with the write. The statements, and the argument for them, are in
+// schema.sql. What a failover may do to them is in standbys.go.
 package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	_ "embed"
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/ferrybook/mayfly/store"
@@ -40,20 +42,52 @@ var session = map[string]string{
 	"plan_cache_mode":   "force_generic_plan",
 	"jit":               "off",
 	"statement_timeout": "10s",
+	// Only a warning tells that a commit did not wait for the standby.
+	"client_min_messages": "warning",
 }
 
 // A Store is a [store.Store].
-type Store struct{ pool *pgxpool.Pool }
+type Store struct {
+	pool     *pgxpool.Pool
+	failover Failover
+	boots    boots
+	approved atomic.Pointer[approval]
+	refusal  atomic.Value // the text of the last; nil until the first review
+}
 
-// Open connects to the database at url and uses the named schema, which it
-// creates if need be. It refuses a server whose settings can lose a commit. The
-// URL is completed from PGPASSWORD, ~/.pgpass and the like.
-//
-// The boot is the database's: opening it again does not end a claim.
-func Open(ctx context.Context, url, schema string) (*Store, error) {
+// Describe returns the address of the server that a URL names first, and what the
+// URL says of its standbys.
+func Describe(url string) (server string, f Failover, err error) {
+	cfg, f, err := parse(url)
+	if err != nil {
+		return "", "", err
+	}
+	return net.JoinHostPort(cfg.ConnConfig.Host, fmt.Sprint(cfg.ConnConfig.Port)), f, nil
+}
+
+func parse(url string) (*pgxpool.Config, Failover, error) {
 	cfg, err := pgxpool.ParseConfig(url)
 	if err != nil {
-		return nil, errors.New("postgres: malformed URL") // err may quote the password
+		return nil, "", errors.New("postgres: malformed URL") // err may quote the password
+	}
+	f := cmp.Or(Failover(cfg.ConnConfig.RuntimeParams["failover"]), Synchronous)
+	delete(cfg.ConnConfig.RuntimeParams, "failover")
+	if f != Synchronous && f != Minority && f != AcceptLoss {
+		return nil, "", fmt.Errorf("postgres: failover must be %s, %s or %s", Synchronous, Minority, AcceptLoss)
+	}
+	return cfg, f, nil
+}
+
+// Open connects to the database at url and uses the named schema, which it
+// creates if need be. It refuses a server whose settings or standbys can lose a
+// commit. The URL is completed from PGPASSWORD, ~/.pgpass and the like, and may
+// have the parameter "failover", which is a [Failover].
+//
+// Without that, the boot is the database's: opening it again does not end a claim.
+func Open(ctx context.Context, url, schema string) (*Store, error) {
+	cfg, failover, err := parse(url)
+	if err != nil {
+		return nil, err
 	}
 	if !strings.Contains(url, "pool_max_conns") {
 		cfg.MaxConns = connections
@@ -64,7 +98,11 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	params := cfg.ConnConfig.RuntimeParams
 	maps.Copy(params, session)
 	params["search_path"], params["application_name"] = pgx.Identifier{schema}.Sanitize(), schema
+	cfg.ConnConfig.OnNotice = keepWarning
 	cfg.AfterConnect = func(ctx context.Context, c *pgx.Conn) error {
+		// On an old primary this commit would wait for ever, and keep its place in the pool.
+		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
 		_, err := c.Exec(ctx, schemaSQL) // also fails on a standby, whose reads would be stale
 		return err
 	}
@@ -72,7 +110,8 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
-	s := &Store{pool}
+	s := &Store{pool: pool, failover: failover, boots: boots{draw: failover != Synchronous}}
+	s.approved.Store(&approval{})
 	if err := s.query(ctx, "SELECT boot()", nil, new(int64)); err != nil {
 		pool.Close()
 		return nil, err
@@ -96,7 +135,7 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	if boot == 0 {
 		return store.Claim{}, store.ErrFenced
 	}
-	return store.Claim{Partition: b.Partition, Boot: store.Boot(boot), Incarnation: b.Incarnation}, nil
+	return store.Claim{Partition: b.Partition, Boot: s.boot(store.Boot(boot)), Incarnation: b.Incarnation}, nil
 }
 
 func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) error {
@@ -108,7 +147,7 @@ func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) error {
 		keys[i], values[i] = it.Key, notNull(it.Value)
 	}
 	var verdict string
-	args := []any{[]byte(c.Partition), int64(c.Boot), uint64(c.Incarnation), keys, values, b.Deletes}
+	args := []any{[]byte(c.Partition), int64(s.boots.toServer(c.Boot)), uint64(c.Incarnation), keys, values, b.Deletes}
 	if err := s.query(ctx, "SELECT write($1, $2, $3, $4, $5, $6)", args, &verdict); err != nil {
 		return err
 	}
@@ -140,26 +179,12 @@ func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 		(*uint64)(&page.Boot), (*uint64)(&page.Incarnation), &keys, &values, &page.More); err != nil {
 		return store.Page{}, err
 	}
+	page.Boot = s.boot(page.Boot)
 	for i := range min(len(keys), len(values)) {
 		page.Items = append(page.Items, store.Item{Key: keys[i], Value: values[i]})
 	}
 	return page, nil
 }
-
-// query runs a statement that returns one row, and waits for its commit.
-func (s *Store) query(ctx context.Context, sql string, args []any, results ...any) error {
-	err := s.pool.QueryRow(ctx, sql, args...).Scan(results...)
-	if err == nil {
-		return nil
-	}
-	if pg, ok := errors.AsType[*pgconn.PgError](err); ok && schemaGone[pg.Code] {
-		s.pool.Reset() // a new connection makes it again
-	}
-	return fmt.Errorf("postgres: %w", err)
-}
-
-// schemaGone holds the codes for no such schema, table, function and nonce.
-var schemaGone = map[string]bool{"3F000": true, "42P01": true, "42883": true, "P0002": true}
 
 func notNull(b []byte) []byte {
 	if b == nil {

@@ -135,3 +135,59 @@ BEGIN
     room := room - length(item.key) - length(item.value);
   END LOOP;
 END $$;
+
+-- The note of the standbys that have been seen, which standbys.go explains. The
+-- database's shards share it, so that it covers those that are idle too.
+DO $$ BEGIN
+  IF NOT EXISTS (SELECT FROM pg_tables WHERE schemaname = 'mayfly_server' AND tablename = 'standbys') THEN
+    PERFORM pg_advisory_xact_lock(hashtext('mayfly_server'), 0);
+    CREATE SCHEMA IF NOT EXISTS mayfly_server;
+    CREATE TABLE IF NOT EXISTS mayfly_server.standbys (
+      one      boolean PRIMARY KEY CHECK (one),
+      timeline bigint NOT NULL,
+      names    text[] NOT NULL);
+  END IF;
+END $$;
+
+-- arrangement says how the server is replicated, for standbys.go to judge.
+CREATE OR REPLACE FUNCTION arrangement() RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT json_build_object(
+      'timeline', ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
+      'synchronous_commit', current_setting('synchronous_commit'),
+      'synchronous_standby_names', current_setting('synchronous_standby_names'),
+      'physical', array_agg(application_name ORDER BY application_name) FILTER (WHERE datid IS NULL),
+      'logical', array_agg(application_name ORDER BY application_name) FILTER (WHERE datid IS NOT NULL),
+      'note', (SELECT json_build_object('timeline', timeline, 'names', names) FROM mayfly_server.standbys WHERE one))
+    FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid));
+END $$;
+
+-- admit begins every call, and fails unless the arrangement is the one that was
+-- judged safe. It returns the time of the last reload.
+--
+-- A transaction that writes nothing waits for no standby. It could then show a
+-- commit that the standby lacks, whose own wait was cancelled or ended by a crash.
+-- Or it could run on an old primary, and miss all that the new one has done. So
+-- every call writes to the log. Once the standby has confirmed that, it has all
+-- that the call saw, and it had not been promoted when the call looked.
+CREATE OR REPLACE FUNCTION admit(approved text, waits boolean) RETURNS timestamptz LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock_shared(hashtext('mayfly_server'), 0);
+  IF arrangement() <> approved THEN
+    RAISE 'the server''s settings or standbys have changed' USING ERRCODE = 'MF001';
+  END IF;
+  IF waits THEN
+    PERFORM pg_logical_emit_message(true, 'mayfly', '');
+  END IF;
+  RETURN pg_conf_load_time();
+END $$;
+
+-- take_note replaces the note, unless the arrangement has changed since it was
+-- judged. The lock puts every call that was admitted under the old note before
+-- the new one in the log.
+CREATE OR REPLACE FUNCTION take_note(judged text, new_timeline bigint, new_names text[]) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock(hashtext('mayfly_server'), 0);
+  INSERT INTO mayfly_server.standbys SELECT true, new_timeline, new_names WHERE arrangement() = judged
+    ON CONFLICT (one) DO UPDATE SET timeline = new_timeline, names = new_names;
+END $$;

@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/pgtest"
+)
+
+const streaming = "EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming')"
+
+// failOver lets the standby fall behind, if the cluster allows that, and then
+// promotes it in the primary's place.
+func failOver(primary, standby *pgtest.Server, meanwhile func()) {
+	standby.Stop()
+	meanwhile()
+	primary.Kill()
+	standby.Start()
+	standby.Promote()
+}
+
+// startOnPair starts a cluster on a primary, and then copies the primary.
+func startOnPair(t *testing.T) (c cluster, primary, standby *pgtest.Server) {
+	primary, standby = pgtest.New(t), pgtest.Reserve(t)
+	c = startWith(t, spawn.Options{Env: []string{"MAYFLY_STORE=" + pgtest.URLOfAny(primary, standby)}})
+	standby.CopyFrom(primary, "spare")
+	return c, primary, standby
+}
+
+func TestBookingsOutlastAFailoverToASynchronousStandby(t *testing.T) {
+	t.Parallel()
+	c, primary, standby := startOnPair(t)
+	crowd := gather(t, c.client(), "route-1")
+	primary.Set("synchronous_standby_names", "spare")
+	standby.Start()
+	primary.Await(streaming)
+	crowd.progress()
+	failOver(primary, standby, func() { primary.Await("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')") })
+	crowd.audit()
+}
+
+func TestAnAsynchronousStandbyStopsBookingsAndItsFailoverLosesNone(t *testing.T) {
+	t.Parallel()
+	c, primary, standby := startOnPair(t)
+	crowd := gather(t, c.client(), "route-1")
+	standby.Start()
+	standby.Await("EXISTS (SELECT FROM mayfly_server.standbys WHERE names = '{spare}')")
+	failOver(primary, standby, func() {
+		eventually(t, "the cluster says why it has stopped", func() bool {
+			status, _ := c.request("GET", c.AdminURL()+"/healthz", "")
+			return status != 200 && strings.Contains(c.Output(), "is asynchronous")
+		})
+	})
+	crowd.audit()
+}
+
+// Two of the route's five records are on the server, and really go back in time.
+func TestAMinorityMayFailOverToAnAsynchronousStandby(t *testing.T) {
+	t.Parallel()
+	primary, standby := pgtest.New(t), pgtest.Reserve(t)
+	url := pgtest.URLOfAny(primary, standby) + "&failover=minority"
+	c := start(t, "--store", url, "--store", "pebble:", "--store", "pebble:")
+	standby.CopyFrom(primary, "spare")
+	standby.Start()
+	primary.Await(streaming)
+	crowd := gather(t, c.client(), "route-1")
+	was := c.settled("route-1")
+	failOver(primary, standby, crowd.progress)
+	c.refilled("route-1", was, "store-0")
+	c.refilled("route-1", was, "store-3")
+
+	// From here on, every quorum needs both of them.
+	c.keepDead("store-1")
+	c.keepDead("store-2")
+	crowd.audit()
+}

@@ -1,0 +1,134 @@
+package postgres
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+// ErrUnsafeFailover means that the server's standbys could lose an acknowledged
+// write, or that a failover may have lost one.
+var ErrUnsafeFailover = errors.New("refusing to run")
+
+// An approval is an arrangement that has been judged safe, as the server wrote it.
+type approval struct {
+	text  string
+	waits bool
+}
+
+// codeRearranged is the error of the SQL function admit.
+const codeRearranged = "MF001"
+
+// schemaGone holds the codes for no such schema, table, function and nonce.
+var schemaGone = map[string]bool{"3F000": true, "42P01": true, "42883": true, "P0002": true}
+
+func codeOf(err error) string {
+	if pg, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return pg.Code
+	}
+	return ""
+}
+
+// query runs a statement that returns one row, and waits for its commit.
+func (s *Store) query(ctx context.Context, sql string, args []any, results ...any) error {
+	err := s.pool.AcquireFunc(ctx, func(c *pgxpool.Conn) error {
+		err := run(ctx, c.Conn(), *s.approved.Load(), sql, args, results)
+		if codeOf(err) != codeRearranged {
+			return err
+		}
+		approved, err := s.review(ctx, c.Conn())
+		if err != nil {
+			return err
+		}
+		return run(ctx, c.Conn(), approved, sql, args, results)
+	})
+	if err == nil {
+		return nil
+	}
+	if schemaGone[codeOf(err)] {
+		s.pool.Reset() // a new connection makes it again
+	}
+	return fmt.Errorf("postgres: %w", err)
+}
+
+// run runs a statement in one transaction with admit, in one round trip.
+func run(ctx context.Context, c *pgx.Conn, approved approval, sql string, args, results []any) error {
+	var loaded time.Time
+	var batch pgx.Batch
+	batch.Queue("SELECT admit($1, $2)", approved.text, approved.waits).QueryRow(func(row pgx.Row) error { return row.Scan(&loaded) })
+	batch.Queue(sql, args...).QueryRow(func(row pgx.Row) error { return row.Scan(results...) })
+	delete(c.PgConn().CustomData(), warningKey)
+	if err := c.SendBatch(ctx, &batch).Close(); err != nil || !approved.waits {
+		return err
+	}
+
+	// PostgreSQL reports success for a commit whose wait for the standby was cut
+	// short. If the wait was cancelled it adds a warning. If a reload ended it, or
+	// a newcomer answered in the standby's place, it says nothing.
+	if warning, ok := c.PgConn().CustomData()[warningKey]; ok {
+		return fmt.Errorf("the standby may lack the commit: %s", warning)
+	}
+	var same bool
+	if err := c.QueryRow(ctx, "SELECT arrangement() = $1 AND pg_conf_load_time() = $2", approved.text, loaded).Scan(&same); err != nil {
+		return err
+	}
+	if !same {
+		return errors.New("the standby may lack the commit: the server's settings or standbys changed meanwhile")
+	}
+	return nil
+}
+
+const warningKey = "warning"
+
+func keepWarning(c *pgconn.PgConn, n *pgconn.Notice) {
+	if n.SeverityUnlocalized == "WARNING" {
+		c.CustomData()[warningKey] = n.Message
+	}
+}
+
+// review judges the server's arrangement as it is now, and brings the note up to
+// date. It stores the note before a refusal too: a standby that is refused and
+// then goes away can still be promoted.
+func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
+	for {
+		var text string
+		if err := c.QueryRow(ctx, "SELECT arrangement()").Scan(&text); err != nil {
+			return approval{}, err
+		}
+		var a arrangement
+		if err := json.Unmarshal([]byte(text), &a); err != nil {
+			return approval{}, err
+		}
+		next, unsafe := a.judge(s.failover)
+		if !next.equals(a.Note) {
+			if _, err := c.Exec(ctx, "SELECT take_note($1, $2, $3)", text, next.Timeline, next.Names); err != nil {
+				return approval{}, err
+			}
+			continue
+		}
+		if unsafe != nil {
+			return approval{}, s.refuse(unsafe)
+		}
+		approved := approval{text, a.waits()}
+		s.approved.Store(&approved)
+		s.refusal.Store("")
+		return approved, nil
+	}
+}
+
+// refuse returns the error for an unsafe arrangement. It logs each new reason once
+// the store is open, since its callers only try again.
+func (s *Store) refuse(reason error) error {
+	err := fmt.Errorf(`%w: %w (see "A PostgreSQL standby" in docs/runbook.md)`, ErrUnsafeFailover, reason)
+	if last := s.refusal.Swap(err.Error()); last != nil && last != err.Error() {
+		slog.Error("the shard serves nothing", "err", err)
+	}
+	return err
+}

@@ -1,0 +1,149 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// This file decides whether a failover could lose an acknowledged write.
+//
+// Anyone may promote any standby, and the primary is never told. So once a shard
+// has seen a standby it writes that down, and from then on answers only while every
+// commit waits for that standby, attached or not. The note travels in PostgreSQL's
+// log like any other write. A promoted server that finds it therefore has all that
+// was acknowledged: what came earlier is before the note in the log, and what came
+// later waited. A promoted server that does not find it refuses to serve.
+
+// A Failover is what the operator says of a server's standbys, with the URL's
+// parameter "failover".
+type Failover string
+
+const (
+	// Synchronous is the default: no standby may lack an acknowledged write.
+	Synchronous Failover = "synchronous"
+	// Minority says that the server holds a minority of any group's records, and
+	// fails independently of the others. A failover is then one disk's rollback.
+	Minority Failover = "minority"
+	// AcceptLoss says that the operator answers for what a failover loses.
+	AcceptLoss Failover = "accept-loss"
+)
+
+// An arrangement is what the SQL function of that name returns. Any role can see
+// all of it, which is not so of a standby's sync_state or its place in the log.
+type arrangement struct {
+	Timeline     int64    `json:"timeline"` // rises at each promotion
+	Commit       string   `json:"synchronous_commit"`
+	StandbyNames string   `json:"synchronous_standby_names"`
+	Physical     []string `json:"physical"` // the names of those who stream the log now
+	Logical      []string `json:"logical"`
+	Note         *note    `json:"note"`
+}
+
+// A note is the row of the table mayfly_server.standbys.
+type note struct {
+	Timeline int64    `json:"timeline"`
+	Names    []string `json:"names"` // of the standbys seen on that timeline, in order
+}
+
+func (n note) equals(other *note) bool {
+	return other != nil && n.Timeline == other.Timeline && slices.Equal(n.Names, other.Names)
+}
+
+// notStandby matches the names of those who stream the log and are never promoted.
+var notStandby = regexp.MustCompile(`^(pg_basebackup|pg_receivewal|barman|nofailover)`)
+
+// waits reports whether commits wait for some other server.
+func (a arrangement) waits() bool { return a.StandbyNames != "" && a.Commit != "local" }
+
+// judge returns the note that must be stored, and why the shard may not serve.
+func (a arrangement) judge(failover Failover) (note, error) {
+	next := note{Timeline: a.Timeline, Names: []string{}}
+	if failover != Synchronous {
+		return next, nil
+	}
+	switch last := a.Note; {
+	case last == nil:
+	case a.Timeline <= last.Timeline:
+		next.Names = append(next.Names, last.Names...)
+	case len(last.Names) == 0:
+		return *last, errors.New("this server was promoted or recovered from a copy that commits did not wait for, so it may lack acknowledged writes")
+	case len(last.Names) > 1:
+		return *last, fmt.Errorf("this server was promoted from among the standbys %q, and the others would fall behind unseen", last.Names)
+	}
+
+	for _, name := range a.Physical {
+		if !notStandby.MatchString(name) && !slices.Contains(next.Names, name) {
+			next.Names = append(next.Names, name)
+		}
+	}
+	slices.Sort(next.Names)
+	return next, a.checkWaitsFor(next.Names)
+}
+
+// checkWaitsFor returns an error unless every commit waits until each of the
+// standbys has it on disk.
+func (a arrangement) checkWaitsFor(standbys []string) error {
+	if len(standbys) == 0 {
+		return nil
+	}
+	rule := parseStandbyNames(a.StandbyNames)
+	for _, name := range standbys {
+		if !rule.lists(name) {
+			return fmt.Errorf("the standby %q is asynchronous (synchronous_standby_names is %q), so a failover to it would lose acknowledged writes", name, a.StandbyNames)
+		}
+	}
+	if a.Commit != "on" && a.Commit != "remote_apply" {
+		return fmt.Errorf("with synchronous_commit = %s a commit does not wait for a standby's disk, so a failover could lose acknowledged writes", a.Commit)
+	}
+
+	// Whoever the rule lists can answer in a standby's place, be it an archiver or
+	// a second server of the same name. Only pg_basebackup never answers.
+	listed := slices.DeleteFunc(slices.Concat(a.Physical, a.Logical), func(name string) bool {
+		return name == "pg_basebackup" || !rule.lists(name)
+	})
+	for _, name := range standbys {
+		if !slices.Contains(a.Physical, name) {
+			listed = append(listed, name)
+		}
+	}
+	if len(listed) > rule.count {
+		return fmt.Errorf("a commit waits for only %d of %q, so a failover to another would lose acknowledged writes", rule.count, listed)
+	}
+	return nil
+}
+
+// A standbyRule is a value of synchronous_standby_names: a commit waits for count
+// servers among those with the names.
+type standbyRule struct {
+	count int
+	names []string
+}
+
+var (
+	countedNames = regexp.MustCompile(`(?is)^\s*(?:any|first)?\s*(\d+)\s*\((.*)\)\s*$`)
+	standbyName  = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,"]+`)
+)
+
+// parseStandbyNames parses a value that PostgreSQL has accepted.
+func parseStandbyNames(setting string) standbyRule {
+	rule := standbyRule{count: 1}
+	if m := countedNames.FindStringSubmatch(setting); m != nil {
+		rule.count, _ = strconv.Atoi(m[1])
+		setting = m[2]
+	}
+	for _, name := range standbyName.FindAllString(setting, -1) {
+		if name[0] == '"' {
+			name = strings.ReplaceAll(name[1:len(name)-1], `""`, `"`)
+		}
+		rule.names = append(rule.names, name)
+	}
+	return rule
+}
+
+func (r standbyRule) lists(standby string) bool {
+	return slices.ContainsFunc(r.names, func(name string) bool { return name == "*" || strings.EqualFold(name, standby) })
+}

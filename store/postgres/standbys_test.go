@@ -1,0 +1,315 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/storetest"
+)
+
+func TestWhichArrangementsAreSafe(t *testing.T) {
+	for _, c := range []struct {
+		name                     string
+		commit, rule             string
+		physical, logical, noted string
+		promoted                 bool
+		refusal, note            string
+	}{
+		{name: "a lone server"},
+		{name: "a lone server that commits locally", commit: "local"},
+		{name: "backups and subscribers", physical: "pg_basebackup pg_receivewal barman_receive_wal nofailover_1", logical: "feed"},
+		{name: "an asynchronous standby", physical: "a", refusal: "asynchronous", note: "a"},
+		{name: "which has gone away", noted: "a", refusal: "asynchronous", note: "a"},
+		{name: "a synchronous standby", rule: "a", physical: "a", note: "a"},
+		{name: "which is down, so that commits wait", rule: "a", noted: "a", note: "a"},
+		{name: "under any name", rule: "*", physical: "a pg_basebackup", note: "a"},
+		{name: "under a quoted name", rule: `FIRST 1 ("15/Main,""x")`, physical: `15/main,"x`, note: `15/main,"x`},
+		{name: "that applies", commit: "remote_apply", rule: "a", physical: "a", note: "a"},
+		{name: "that need not flush", commit: "remote_write", rule: "a", physical: "a", refusal: "remote_write", note: "a"},
+		{name: "that is not waited for", commit: "local", rule: "a", physical: "a", refusal: "local", note: "a"},
+		{name: "beside an asynchronous one", rule: "a", physical: "a b", refusal: `"b" is asynchronous`, note: "a b"},
+		{name: "in another's place", rule: "b", physical: "b", noted: "a", refusal: `"a" is asynchronous`, note: "a b"},
+		{name: "both of two", rule: "2 (a, b)", physical: "b a", note: "a b"},
+		{name: "the first of two", rule: "a, b", physical: "a b", refusal: "only 1 of", note: "a b"},
+		{name: "either of two", rule: "any 1(a,b)", physical: "b", noted: "a", refusal: "only 1 of", note: "a b"},
+		{name: "two of one name", rule: "a", physical: "a a", refusal: "only 1 of", note: "a"},
+		{name: "an archiver may answer for it", rule: "*", physical: "a pg_receivewal", refusal: "only 1 of", note: "a"},
+		{name: "a subscriber may answer for it", rule: "*", physical: "a", logical: "feed", refusal: "only 1 of", note: "a"},
+		{name: "the promoted standby", noted: "a", promoted: true},
+		{name: "a promoted stranger", promoted: true, refusal: "may lack"},
+		{name: "one promoted of two", noted: "a b", promoted: true, refusal: "the others", note: "a b"},
+	} {
+		a := arrangement{
+			Timeline: 1, Commit: "on", StandbyNames: c.rule, Physical: strings.Fields(c.physical), Logical: strings.Fields(c.logical),
+			Note: &note{Timeline: 1, Names: strings.Fields(c.noted)},
+		}
+		if c.commit != "" {
+			a.Commit = c.commit
+		}
+		if c.promoted {
+			a.Timeline++
+		}
+		next, err := a.judge(Synchronous)
+		if (err == nil) != (c.refusal == "") || !strings.Contains(fmt.Sprint(err), c.refusal) || !slices.Equal(next.Names, strings.Fields(c.note)) {
+			t.Errorf("%s: noted %q, with the error %v", c.name, next.Names, err)
+		}
+		a.Note = &next
+		if _, again := a.judge(Synchronous); fmt.Sprint(again) != fmt.Sprint(err) {
+			t.Errorf("%s: its own note turns %v into %v", c.name, err, again)
+		}
+		if _, err := a.judge(AcceptLoss); err != nil {
+			t.Errorf("%s: refused though accepted: %v", c.name, err)
+		}
+	}
+}
+
+// A pair is a primary, a copy of it that has not been started, and a store on the
+// primary, whose user has the least privilege that will do.
+type pair struct {
+	t                *testing.T
+	primary, standby *pgtest.Server
+	options          string
+	store            *Store
+	claim            store.Claim
+}
+
+func newPair(t *testing.T, options string) *pair {
+	t.Parallel()
+	p := &pair{t: t, primary: pgtest.New(t), standby: pgtest.Reserve(t), options: "&user=plain" + options}
+	p.primary.Exec("CREATE USER plain", "GRANT CREATE ON DATABASE postgres TO plain", "ALTER USER plain SET client_min_messages = error")
+	p.store = p.open(p.primary)
+	p.claim = mustClaim(t, p.store, 1)
+	p.standby.CopyFrom(p.primary, "spare")
+	return p
+}
+
+func (p *pair) open(servers ...*pgtest.Server) *Store {
+	p.t.Helper()
+	return mustOpen(p.t, pgtest.URLOfAny(servers...)+p.options, "shard")
+}
+
+func (p *pair) attach() {
+	p.standby.Start()
+	p.primary.Await("EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming')")
+}
+
+func (p *pair) synchronize() {
+	p.attach()
+	p.primary.Set("synchronous_standby_names", "spare")
+	p.primary.Exec("CHECKPOINT") // it is the checkpointer that makes commits wait
+	p.save("synchronous")
+}
+
+func (p *pair) write(key string) error { return p.store.Write(p.t.Context(), p.claim, put(key)) }
+
+func (p *pair) save(key string) {
+	p.t.Helper()
+	if err := decided(p.t, func() error { return p.write(key) }); err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+func (p *pair) wantRefusal(err error, why string) {
+	p.t.Helper()
+	if !errors.Is(err, ErrUnsafeFailover) || !strings.Contains(err.Error(), why) {
+		p.t.Fatalf("got %v, want a refusal that says %q", err, why)
+	}
+}
+
+// wantSilence demands that the store answers nothing, not even what writes nothing.
+func (p *pair) wantSilence() {
+	p.t.Helper()
+	for name, call := range map[string]func(context.Context) error{
+		"read":  func(ctx context.Context) error { _, err := p.store.Read(ctx, store.Query{Partition: "p"}); return err },
+		"probe": func(ctx context.Context) error { return p.store.Write(ctx, p.claim, store.Batch{}) },
+	} {
+		// Calls that have timed out take their connections with them, and a new
+		// one waits for the standby before it can make any call at all.
+		if p.store.pool.Stat().IdleConns() == 0 {
+			p.t.Fatal("no connection is left to test with")
+		}
+		ctx, cancel := context.WithTimeout(p.t.Context(), 300*time.Millisecond)
+		if err := call(ctx); !errors.Is(err, context.DeadlineExceeded) {
+			p.t.Errorf("without the standby, a %s got %v", name, err)
+		}
+		cancel()
+	}
+}
+
+// fillPool opens all of the store's connections.
+func (p *pair) fillPool() {
+	for range connections {
+		c, err := p.store.pool.Acquire(p.t.Context())
+		if err != nil {
+			p.t.Fatal(err)
+		}
+		defer c.Release()
+	}
+}
+
+// failOver promotes the standby, and returns the keys that it has.
+func (p *pair) failOver() (keys []string) {
+	p.t.Helper()
+	p.standby.Promote()
+	page, err := p.open(p.standby).Read(p.t.Context(), store.Query{Partition: "p"})
+	if err != nil || page.Boot == p.claim.Boot {
+		p.t.Fatalf("after the failover, a read got the boot %d and %v; the claim's is %d", page.Boot, err, p.claim.Boot)
+	}
+	for _, it := range page.Items {
+		keys = append(keys, string(it.Key))
+	}
+	return keys
+}
+
+func TestAnAsynchronousStandbyStopsTheShardAndLosesNothing(t *testing.T) {
+	p := newPair(t, "")
+	p.save("alone")
+	p.attach()
+	p.wantRefusal(p.write("attached"), `"spare" is asynchronous`)
+	_, err := Open(t.Context(), p.primary.URL+p.options, "shard")
+	p.wantRefusal(err, `"spare" is asynchronous`)
+	p.standby.Await("EXISTS (SELECT FROM mayfly_server.standbys WHERE names = '{spare}')")
+
+	p.standby.Stop()
+	p.primary.Stop()
+	p.primary.Start()
+	_, err = Open(t.Context(), p.primary.URL+p.options, "shard")
+	p.wantRefusal(err, `"spare" is asynchronous`)
+
+	p.primary.Kill()
+	p.standby.Start()
+	if keys := p.failOver(); !slices.Equal(keys, []string{"alone"}) {
+		t.Errorf("the promoted standby has %q", keys)
+	}
+}
+
+func TestACopyThatWasNeverSeenIsRefusedWhenPromoted(t *testing.T) {
+	p := newPair(t, "")
+	p.save("lost")
+	p.primary.Kill()
+	p.standby.Start()
+	p.standby.Promote()
+	_, err := Open(t.Context(), p.standby.URL+p.options, "shard")
+	p.wantRefusal(err, "may lack acknowledged writes")
+
+	p.standby.Exec("DELETE FROM mayfly_server.standbys") // the operator accepts the loss
+	p.open(p.standby)
+}
+
+func TestAWaitForTheStandbyThatIsCutShortIsNoAcknowledgment(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	p.fillPool()
+	p.standby.Stop()
+	p.primary.Await("NOT EXISTS (SELECT FROM pg_stat_replication)")
+	const waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+	cutShort := func(key string, how func()) {
+		t.Helper()
+		p.primary.Await("NOT EXISTS (SELECT " + waiting + ")")
+		result := make(chan error)
+		go func() { result <- p.write(key) }()
+		p.primary.Await("EXISTS (SELECT " + waiting + ")")
+		how()
+		if err := <-result; err == nil || !strings.Contains(err.Error(), "the standby may lack") {
+			t.Errorf("a write whose wait was %s got %v", key, err)
+		}
+		p.primary.Await("EXISTS (SELECT FROM shard.items WHERE key = '" + key + "')")
+	}
+
+	cutShort("cancelled", func() { p.primary.Exec("SELECT pg_cancel_backend(pid) " + waiting) })
+	p.wantSilence() // which would show that write
+	cutShort("reloaded", func() { p.primary.Set("synchronous_standby_names", "") })
+	p.wantRefusal(p.write("later"), `"spare" is asynchronous`)
+
+	p.primary.Exec("DELETE FROM mayfly_server.standbys") // the operator says that it is gone for good
+	p.save("alone")
+}
+
+func TestAnOldPrimaryAnswersNothing(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	p.fillPool()
+	if keys := p.failOver(); !slices.Equal(keys, []string{"synchronous"}) {
+		t.Errorf("the promoted standby has %q", keys)
+	}
+	p.wantSilence()
+}
+
+func TestAReturnToAnOldPrimaryIsARollback(t *testing.T) {
+	p := newPair(t, "&failover=minority")
+	p.attach()
+	p.save("asynchronous")
+	p.standby.Promote()
+	p.store = p.open(p.primary, p.standby)
+	seen := []store.Boot{p.claim.Boot}
+	wantNewBoot := func(where string) {
+		t.Helper()
+		was := p.claim
+		p.claim = mustClaim(t, p.store, was.Incarnation+1)
+		if err := p.store.Write(t.Context(), was, put("late")); slices.Contains(seen, p.claim.Boot) || !errors.Is(err, store.ErrRestarted) {
+			t.Fatalf("%s the boot is %d, after %d, and an old claim's write got %v", where, p.claim.Boot, seen, err)
+		}
+		seen = append(seen, p.claim.Boot)
+		p.save(where)
+	}
+	// The old primary runs on, under one boot of its own, while it shuts the user out.
+	const disconnect = "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = 'plain'"
+	wantNewBoot("in a new process")
+	p.primary.Exec("ALTER USER plain SET default_transaction_read_only = on", disconnect)
+	wantNewBoot("on the new primary")
+	p.primary.Exec("ALTER USER plain RESET default_transaction_read_only")
+	p.standby.Exec(disconnect)
+	wantNewBoot("back on the old")
+}
+
+func TestConformanceWithASynchronousStandby(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	storetest.Run(t, func(t *testing.T) storetest.Subject {
+		return storetest.Subject{Store: mustOpen(t, p.primary.URL+p.options, t.Name()), Restart: func() store.Store {
+			p.primary.Stop()
+			p.primary.Start()
+			return mustOpen(t, p.primary.URL+p.options, t.Name())
+		}}
+	})
+}
+
+// BenchmarkCalls times calls one after another, and so shows what waiting for a
+// standby on the same machine adds to each.
+func BenchmarkCalls(b *testing.B) {
+	primary := pgtest.New(b)
+	s, err := Open(b.Context(), primary.URL, "shard")
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer s.Close()
+	c, _ := s.Claim(b.Context(), store.Bid{Partition: "p", Incarnation: 1})
+	measure := func(name string, call func() error) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if err := call(); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	write := func() error { return s.Write(b.Context(), c, put("k")) }
+	read := func() error { _, err := s.Read(b.Context(), store.Key("p", []byte("k"))); return err }
+	measure("alone/write", write)
+	measure("alone/read", read)
+
+	standby := pgtest.Reserve(b)
+	standby.CopyFrom(primary, "spare")
+	standby.Start()
+	primary.Set("synchronous_standby_names", "spare")
+	primary.Await("EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
+	measure("standby/write", write)
+	measure("standby/read", read)
+}
