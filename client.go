@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/state"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // Limits on a call, in bytes.
@@ -77,14 +78,20 @@ func Dial(dataFolder string) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mayfly: find the cluster: %w", err)
 	}
+	shards, err := remote.Dial(card.Store) // only for their copies of the catalog
+	if err != nil {
+		return nil, fmt.Errorf("mayfly: %w", err)
+	}
 	post, err := natsbox.Dial(card.Mail)
 	if err != nil {
 		return nil, fmt.Errorf("mayfly: %w", err)
 	}
 	life, stop := context.WithCancel(context.Background())
 	c := &Client{courier: courier.NewClient(life, post, card.NodesPerWorker), replicas: card.Replicas}
-	c.catalog = catalog.NewClient(c.courier, catalog.Config{NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts})
-	c.close = func() error { stop(); return post.Close() }
+	c.catalog = catalog.NewClient(c.courier, catalog.Config{
+		NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, Fallback: catalog.NewCopies(shards),
+	})
+	c.close = func() error { stop(); return errors.Join(post.Close(), shards.Close()) }
 	return c, nil
 }
 

@@ -14,9 +14,16 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
 )
 
-// Each loopback address stands for a machine.
-func TestAClusterOfSeveralMachines(t *testing.T) {
-	t.Parallel()
+// A fleet is a cluster of five machines. Each loopback address stands for one.
+type fleet struct {
+	t          *testing.T
+	network    string // a machine's address, but for its number
+	file, text string // the cluster file
+	machines   []cluster
+}
+
+// startFleet starts a fleet, and waits until its first machine is ready.
+func startFleet(t *testing.T) *fleet {
 	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)) // apart from other runs
 	dir := t.TempDir()
 	secret, file := filepath.Join(dir, "secret"), filepath.Join(dir, "cluster.toml")
@@ -41,16 +48,25 @@ keepers = 1
 gateways = 1
 `, "NET", network)
 	check(t, os.WriteFile(file, []byte(text), 0o600))
-	machine := func(n int) cluster {
-		host := fmt.Sprint(network, n)
-		return begin(t, spawn.Options{Listen: host + ":8080", Admin: host + ":8081", Flags: []string{"--cluster", file, "--machine", host}})
+	f := &fleet{t: t, network: network, file: file, text: text}
+	for range 5 {
+		f.addMachine()
 	}
-	var machines []cluster
-	for n := range 5 {
-		machines = append(machines, machine(n+1))
-	}
+	check(t, f.machines[0].WaitReady(deadline(t)))
+	return f
+}
+
+func (f *fleet) addMachine() {
+	host := fmt.Sprint(f.network, len(f.machines)+1)
+	flags := []string{"--cluster", f.file, "--machine", host}
+	f.machines = append(f.machines, begin(f.t, spawn.Options{Listen: host + ":8080", Admin: host + ":8081", Flags: flags}))
+}
+
+func TestAClusterOfSeveralMachines(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t)
+	network, file, text, machines := f.network, f.file, f.text, f.machines
 	c := machines[0]
-	check(t, c.WaitReady(deadline(t)))
 	crowd := gather(t, c.client(), "route-1")
 
 	t.Log("any machine shows them all, and a route's records and workers are apart")
@@ -80,7 +96,7 @@ gateways = 1
 
 	t.Log("a machine is added")
 	check(t, os.WriteFile(file, fmt.Appendf(nil, "%s\n[[machines]]\nhosts = ['%s6']\nlaunchers = 1\n", text, network), 0o600))
-	machine(6)
+	f.addMachine()
 	routes := 3
 	eventually(t, "it runs workers", func() bool {
 		if slices.ContainsFunc(c.processes(admin.KindWorker), func(p admin.Process) bool { return p.Host == network+"6" }) {

@@ -17,7 +17,7 @@ import (
 )
 
 func statusCommand() *cobra.Command {
-	var addr, caFile string
+	var port adminPort
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "status [ROUTE]",
@@ -27,18 +27,6 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		Example: "  mayfly status\n  mayfly status route-1\n  mayfly status --admin keeper1:8081 --json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			security := link.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN")}
-			if caFile != "" {
-				pem, err := os.ReadFile(caFile)
-				if err != nil {
-					return err
-				}
-				security.CA = string(pem)
-			}
-			client, err := httplink.NewClient(security)
-			if err != nil {
-				return err
-			}
 			var view admin.Table = new(admin.Routes)
 			path := "/v1/routes"
 			if len(args) == 1 {
@@ -46,8 +34,8 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), 15*time.Second)
 			defer cancel()
-			if err := client.Get(ctx, addr, path, view); err != nil {
-				return fmt.Errorf("ask the cluster at --admin %s: %w%s", addr, err, statusHint(err))
+			if err := port.call(ctx, http.MethodGet, path, nil, view); err != nil {
+				return err
 			}
 			if asJSON {
 				enc := json.NewEncoder(cmd.OutOrStdout())
@@ -57,10 +45,37 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 			return view.WriteTable(cmd.OutOrStdout())
 		},
 	}
-	cmd.Flags().StringVar(&addr, "admin", "127.0.0.1:8081", "`address` of the cluster's admin port")
-	cmd.Flags().StringVar(&caFile, "ca", "", "use TLS, and trust this `file` (ca.pem in the cluster's folder)")
+	port.addFlags(cmd)
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+// An adminPort is how a command reaches a running cluster.
+type adminPort struct{ addr, caFile string }
+
+func (p *adminPort) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&p.addr, "admin", "127.0.0.1:8081", "`address` of the cluster's admin port")
+	cmd.Flags().StringVar(&p.caFile, "ca", "", "use TLS, and trust this `file` (ca.pem in the cluster's folder)")
+}
+
+func (p *adminPort) call(ctx context.Context, method, path string, in, out any) error {
+	security := link.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN")}
+	if p.caFile != "" {
+		pem, err := os.ReadFile(p.caFile)
+		if err != nil {
+			return err
+		}
+		security.CA = string(pem)
+	}
+	client, err := httplink.NewClient(security)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if err := client.Do(ctx, method, p.addr, path, in, out); err != nil {
+		return fmt.Errorf("ask the cluster at --admin %s: %w%s", p.addr, err, statusHint(err))
+	}
+	return nil
 }
 
 // statusHint says what to try after the admin port has refused a call.

@@ -27,7 +27,8 @@ import (
 type Config struct {
 	Control *httplink.Client // reaches every machine's agent and every server's control port
 	Courier catalog.Courier
-	Gateway live.Gateway // for the live page's seat map
+	Shards  catalog.Shards // nil to do without
+	Gateway live.Gateway   // for the live page's seat map
 
 	// Routes must exist before the cluster counts as ready.
 	Routes         []string
@@ -72,8 +73,14 @@ func New(cfg Config, t topology.Topology) *Server {
 // SetTopology tells the server that the cluster has changed.
 func (s *Server) SetTopology(t topology.Topology) {
 	cfg := catalog.Config{NodesPerWorker: s.NodesPerWorker, ShardHosts: t.Hosts(topology.Store)}
+	if s.Shards != nil {
+		cfg.Fallback = catalog.NewCopies(s.Shards)
+	}
 	s.cluster.Store(&cluster{t, catalog.NewClient(s.Courier, cfg)})
 }
+
+// Topology returns the cluster as it was last set.
+func (s *Server) Topology() topology.Topology { return s.cluster.Load().Topology }
 
 // Handler returns the API. Only /readyz, /healthz and the live page's files do
 // without security's token.
@@ -82,6 +89,8 @@ func (s *Server) Handler(security link.Security) http.Handler {
 	api.Handle("GET /v1/routes", &s.routes)
 	api.HandleFunc("GET /v1/routes/{route}", s.getRoute)
 	api.HandleFunc("PUT /v1/routes/{route}", s.putRoute)
+	api.HandleFunc("GET /v1/losses", s.getLosses)
+	api.HandleFunc("POST /v1/losses/accept", s.acceptLosses)
 	api.Handle("GET /v1/processes", &s.processes)
 	api.Handle("GET /v1/totals", &s.totals)
 	api.Handle("GET /metrics", s.metrics())

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/keeper"
@@ -29,8 +30,11 @@ func (s *Server) gatherSummaries(ctx context.Context) []reply[keeper.Summary] {
 func (s *Server) checkReady(ctx context.Context) error {
 	c := s.cluster.Load().catalog
 	for _, name := range s.Routes {
-		if _, err := c.Lookup(ctx, name); err != nil {
+		switch _, err := c.Lookup(ctx, name); {
+		case errors.Is(err, catalog.ErrNotFound):
 			return errors.New("the routes are being created")
+		case err != nil:
+			return errors.New("the list of routes cannot be read")
 		}
 	}
 	// Listed after the lookups, so that the list holds what they found.

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -112,6 +113,22 @@ func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
 	default:
 		httplink.Answer(w, unstaffed(g))
 	}
+}
+
+// ServeCopies answers with the groups in the shards' copies of the catalog, from a
+// number on. It is for gateways, which have no right to the shards.
+func (s *Server) ServeCopies(w http.ResponseWriter, r *http.Request) {
+	from, err := strconv.ParseUint(r.FormValue("from"), 10, 32)
+	if err != nil {
+		httplink.Refuse(w, http.StatusBadRequest, "bad_request", "from must be a group's number")
+		return
+	}
+	groups, err := catalog.NewCopies(s.Shards).Load(r.Context(), group.Number(from))
+	if err != nil {
+		httplink.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+		return
+	}
+	httplink.Answer(w, groups)
 }
 
 func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {

@@ -191,13 +191,13 @@ func TestMissesShareOnlyAFreshRead(t *testing.T) {
 func FuzzMachine(f *testing.F) {
 	seed := creation{replicas: 3, nodesPerWorker: 2, hosts: []int{0, 1, 1, 2}, names: []string{"a", "b", "c"}}.encode()
 	f.Add(seed, head{last: 1, crew: 1, shards: []int{9}, load: []int{1}}.encode())
-	f.Add(encodeEntry(group.Group{Name: "a", Number: 1, Shards: []int{3}}), []byte{})
+	f.Add(append([]byte{opReinstate}, entry{Group: group.Group{Name: "a", Number: 1, Shards: []int{3}}}.encode()...), []byte{})
 	f.Fuzz(func(t *testing.T, input, stored []byte) {
 		d := newDirect()
 		d.Put(keyHead, stored)
 		Machine{}.Apply(d, input)
 		Machine{}.Apply(d, seed)
 		Machine{}.Query(d, input)
-		decodePage(input, 1)
+		decodeEntries(input, 1)
 	})
 }

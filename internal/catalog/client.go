@@ -1,14 +1,15 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
-	"github.com/ferrybook/mayfly/internal/codec"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/state"
@@ -21,9 +22,19 @@ var ErrNotFound = errors.New("no such group")
 // room in state.MaxBody for the hosts of several thousand shards.
 const batchSize = 256
 
+// fallbackAfter is how long a read of the catalog may take before the fallback is asked.
+const fallbackAfter = time.Second
+
 // A Courier carries requests to groups. *courier.Client is one.
 type Courier interface {
 	Do(context.Context, group.Group, mail.Request) (state.Outcome, error)
+}
+
+// A Source knows of groups without asking the catalog. *Copies is one. It need not
+// know of all, so it can never say that a group does not exist.
+type Source interface {
+	// Load returns provisioned groups from a number on, in order.
+	Load(ctx context.Context, from group.Number) ([]group.Group, error)
 }
 
 // Config is the shape of the cluster.
@@ -31,6 +42,8 @@ type Config struct {
 	NodesPerWorker int `json:"nodes_per_worker"` // 0 means 1
 	// ShardHosts names the machine of each store shard. Only Create needs it.
 	ShardHosts []string `json:"shard_hosts,omitempty"`
+	// Fallback, if set, is asked when the catalog is slow, and before a creation.
+	Fallback Source `json:"-"`
 }
 
 // A Client reads and extends the catalog. It keeps a copy of the list, and has
@@ -41,10 +54,14 @@ type Client struct {
 	cfg     Config
 	byName  sync.Map // of group.Group
 
-	mu      sync.Mutex
-	groups  []group.Group // groups[i] has number i+1
-	reading bool
-	next    *refresh // wanted, and not yet begun
+	mu           sync.Mutex
+	groups       []group.Group // in order of number
+	pending      map[group.Number]bool
+	confirmed    group.Number  // the catalog has listed all of groups up to here
+	grown        chan struct{} // closed, and replaced, when the fallback adds to groups
+	contradicted bool
+	reading      bool
+	next         *refresh // wanted, and not yet begun
 }
 
 // A refresh brings the copy up to date, on behalf of all who asked for one
@@ -57,7 +74,7 @@ type refresh struct {
 // NewClient returns a client. It reads nothing until it is asked.
 func NewClient(c Courier, cfg Config) *Client {
 	cfg.NodesPerWorker = max(cfg.NodesPerWorker, 1)
-	return &Client{courier: c, cfg: cfg}
+	return &Client{courier: c, cfg: cfg, pending: map[group.Number]bool{}, grown: make(chan struct{})}
 }
 
 // Lookup returns the group with a name. It waits only for a name that it has
@@ -69,39 +86,72 @@ func (c *Client) Lookup(ctx context.Context, name string) (group.Group, error) {
 	if !ValidName(name) {
 		return group.Group{}, ErrNotFound
 	}
-	_, err := c.List(ctx)
-	if g, ok := c.byName.Load(name); ok {
-		return g.(group.Group), nil
+	r := c.refresh()
+	for {
+		c.mu.Lock()
+		grown := c.grown
+		c.mu.Unlock()
+		if g, ok := c.byName.Load(name); ok {
+			return g.(group.Group), nil
+		}
+		select {
+		case <-grown:
+		case <-ctx.Done():
+			return group.Group{}, ctx.Err()
+		case <-r.done:
+			if g, ok := c.byName.Load(name); ok {
+				return g.(group.Group), nil
+			}
+			return group.Group{}, cmp.Or(r.err, ErrNotFound)
+		}
 	}
-	if err == nil {
-		err = ErrNotFound
-	}
-	return group.Group{}, err
 }
 
 // List returns the groups in order of number, with all that were created before
-// the call. It fetches only what is new. With an error it returns those that it
-// knows of. The caller must not change the list.
+// the call. It fetches only what is new or pending. With an error it returns those
+// that it knows of. The caller must not change the list.
 func (c *Client) List(ctx context.Context) ([]group.Group, error) {
-	// A refresh that is already under way may have been answered before this
-	// call began, so only the next one will do.
-	c.mu.Lock()
-	if c.next == nil {
-		c.next = &refresh{done: make(chan struct{})}
-	}
-	r := c.next
-	if !c.reading {
-		c.reading = true
-		go c.read()
-	}
-	c.mu.Unlock()
-
+	r := c.refresh()
 	select {
 	case <-r.done:
 		return c.known(), r.err
 	case <-ctx.Done():
 		return c.known(), ctx.Err()
 	}
+}
+
+// Known returns the groups that the client knows of, in order of number, without
+// asking anyone. Those that it calls pending were so when the last List that
+// succeeded began, or later.
+func (c *Client) Known() (provisioned, pending []group.Group) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.pending) == 0 {
+		return slices.Clip(c.groups), nil
+	}
+	for _, g := range c.groups {
+		if c.pending[g.Number] {
+			pending = append(pending, g)
+		} else {
+			provisioned = append(provisioned, g)
+		}
+	}
+	return provisioned, pending
+}
+
+// refresh returns a refresh that has not yet begun. One that is already under way
+// may have been answered before this call began.
+func (c *Client) refresh() *refresh {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.next == nil {
+		c.next = &refresh{done: make(chan struct{})}
+	}
+	if !c.reading {
+		c.reading = true
+		go c.read()
+	}
+	return c.next
 }
 
 func (c *Client) known() []group.Group {
@@ -120,37 +170,17 @@ func (c *Client) read() {
 		if r == nil {
 			return
 		}
-		if err := c.catchUp(); err != nil {
+		// No one caller may cancel the read. The courier has its own deadline.
+		ctx, cancel := context.WithCancel(context.Background())
+		var fallback sync.WaitGroup
+		fallback.Go(func() { c.recallWhileSlow(ctx) })
+		err := c.catchUp(ctx)
+		cancel()
+		fallback.Wait()
+		if err != nil {
 			r.err = fmt.Errorf("read the catalog: %w", err)
 		}
 		close(r.done)
-	}
-}
-
-func (c *Client) catchUp() error {
-	for {
-		first := group.Number(len(c.known()) + 1)
-		var query codec.Writer
-		query.Uint(uint64(first))
-		// No one caller may cancel the read. The courier has its own deadline.
-		answer, err := c.call(context.Background(), mail.Read, state.Command{Scope: scope, Body: query})
-		if err != nil {
-			return err
-		}
-		page, err := decodePage(answer, first)
-		if err != nil {
-			return err
-		}
-		for i, g := range page {
-			page[i].Crew = group.CrewOf(g.Number, c.cfg.NodesPerWorker)
-			c.byName.Store(g.Name, page[i])
-		}
-		c.mu.Lock()
-		c.groups = append(c.groups, page...)
-		c.mu.Unlock()
-		if len(page) < pageSize {
-			return nil
-		}
 	}
 }
 
@@ -168,19 +198,66 @@ func (c *Client) Create(ctx context.Context, names []string, replicas int) error
 	if err != nil {
 		return err
 	}
-	missing := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+	if len(c.missing(names)) == 0 {
+		return nil
+	}
+	// If the catalog has forgotten groups, it must have them back before their
+	// names or numbers go to others.
+	if err := c.Recall(ctx); err != nil {
+		return err
+	}
+	if len(c.known()) > len(groups) {
+		if groups, err = c.List(ctx); err != nil {
+			return err
+		}
+	}
+	for cr.names = range slices.Chunk(deal(c.missing(names), lastNumber(groups)+1, cr.nodesPerWorker), batchSize) {
+		if err := c.write(ctx, cr.encode()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) missing(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		_, ok := c.byName.Load(name)
 		return ok
 	})
-	for cr.names = range slices.Chunk(deal(missing, group.Number(len(groups)+1), cr.nodesPerWorker), batchSize) {
-		// The names make a creation repeatable, so its ID need only be unused.
-		refusal, err := c.call(ctx, mail.Write, state.Command{Scope: scope, ID: rand.Text(), Body: cr.encode()})
-		if err != nil {
-			return fmt.Errorf("write to the catalog: %w", err)
+}
+
+// MarkProvisioned says that the records of some pending groups, given in order of
+// number, have all been created. They are never created again.
+func (c *Client) MarkProvisioned(ctx context.Context, groups []group.Group) error {
+	return c.writeEntries(ctx, opProvisioned, groups)
+}
+
+// writeEntries sends as many commands as it takes to hold the groups.
+func (c *Client) writeEntries(ctx context.Context, op byte, groups []group.Group) error {
+	for len(groups) > 0 {
+		command := []byte{op}
+		for ; len(groups) > 0; groups = groups[1:] {
+			next := entry{Group: groups[0]}.encode()
+			if len(command)+len(next) > state.MaxBody {
+				break
+			}
+			command = append(command, next...)
 		}
-		if len(refusal) > 0 {
-			return fmt.Errorf("the catalog refused: %s", refusal)
+		if err := c.write(ctx, command); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (c *Client) write(ctx context.Context, command []byte) error {
+	// Every command is harmless to repeat, so its ID need only be unused.
+	refusal, err := c.call(ctx, mail.Write, state.Command{Scope: scope, ID: rand.Text(), Body: command})
+	if err != nil {
+		return fmt.Errorf("write to the catalog: %w", err)
+	}
+	if len(refusal) > 0 {
+		return fmt.Errorf("the catalog refused: %s", refusal)
 	}
 	return nil
 }

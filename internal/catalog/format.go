@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/ferrybook/mayfly/internal/codec"
@@ -20,7 +21,7 @@ func ValidName(name string) bool {
 	})
 }
 
-// A creation is the catalog's only command. It carries the cluster's shape,
+// A creation is the command that makes groups. It carries the cluster's shape,
 // because applying it must not depend on any worker's configuration.
 type creation struct {
 	replicas, nodesPerWorker int
@@ -28,7 +29,12 @@ type creation struct {
 	names                    []string
 }
 
-const opCreate = 1
+// The first byte of a command. After the other two comes a list of entries.
+const (
+	opCreate = 1 + iota
+	opProvisioned
+	opReinstate
+)
 
 func (c creation) check() error {
 	switch {
@@ -91,26 +97,50 @@ func decodeHead(stored []byte) (head, error) {
 	return h, r.Err()
 }
 
-func encodeEntry(g group.Group) []byte {
+// An entry is a group as the catalog lists it.
+type entry struct {
+	group.Group
+	pending bool // its records have yet to be provisioned
+}
+
+func (e entry) encode() []byte {
 	var w codec.Writer
-	w.String(g.Name)
-	w.Uint(uint64(g.Number))
-	writeInts(&w, g.Shards)
+	w.Bool(e.pending)
+	w.String(e.Name)
+	w.Uint(uint64(e.Number))
+	writeInts(&w, e.Shards)
 	return w
 }
 
-// decodePage reads entries that must be numbered from first on.
-func decodePage(page []byte, first group.Number) ([]group.Group, error) {
-	var groups []group.Group
-	r := codec.NewReader(page)
-	for next := first; r.Len() > 0; next++ {
-		g := group.Group{Name: r.String(), Number: group.Number(r.Uint()), Shards: readInts(&r)}
-		if g.Number != next || g.Size() < 1 || g.Size() > group.MaxNodes {
+// sameGroup reports whether two entries differ in nothing that the catalog fixes.
+func sameGroup(a, b group.Group) bool {
+	return slices.Equal(entry{Group: a}.encode(), entry{Group: b}.encode())
+}
+
+// encodeEntries lists groups, none of them as pending.
+func encodeEntries(groups []group.Group) (list []byte) {
+	for _, g := range groups {
+		list = append(list, entry{Group: g}.encode()...)
+	}
+	return list
+}
+
+// maxShard bounds the shard numbers that an entry may name.
+const maxShard = 1 << 16
+
+// decodeEntries reads entries whose numbers must rise, from first on.
+func decodeEntries(list []byte, first group.Number) ([]entry, error) {
+	var entries []entry
+	r := codec.NewReader(list)
+	for next := first; r.Len() > 0; {
+		e := entry{pending: r.Bool()}
+		e.Group = group.Group{Name: r.String(), Number: group.Number(r.Uint()), Shards: readInts(&r)}
+		if e.Number < next || !ValidName(e.Name) || e.Size() < 1 || e.Size() > group.MaxNodes || slices.Max(e.Shards) > maxShard {
 			r.Fail()
 		}
-		groups = append(groups, g)
+		entries, next = append(entries, e), e.Number+1
 	}
-	return groups, r.Err()
+	return entries, r.Err()
 }
 
 func writeInts(w *codec.Writer, list []int) {

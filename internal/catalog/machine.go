@@ -2,11 +2,16 @@
 // the shards that hold its nodes' records.
 //
 // The list is the state of [group.Catalog], so it is as durable as any booking.
-// It only grows, and an entry never changes. That is why a [Client] may keep
-// what it has read for ever.
+// It only grows, and a group's entry never changes. That is why a [Client] may keep
+// what it has read for ever, and why every shard can hold a copy ([Copies]) for the
+// times when the catalog does not answer.
+//
+// A new group is pending until its records have been provisioned, and nobody runs
+// it before then. From that moment on, an empty record is a lost one.
 package catalog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"strings"
 
@@ -32,17 +37,34 @@ func numberKey(n group.Number) string {
 // Machine is the state machine of [group.Catalog].
 type Machine struct{}
 
-// Apply enters those of a creation's names that are new, under the next
-// numbers. It answers with nothing, or with the reason for a refusal.
+// Apply answers with nothing, or with the reason for a refusal.
 func (Machine) Apply(tx state.Tx, command []byte) []byte {
-	c, err := decodeCreation(command)
+	var err error
+	switch r := codec.NewReader(command); r.Byte() {
+	case opProvisioned:
+		err = applyProvisioned(tx, command)
+	case opReinstate:
+		err = applyReinstatement(tx, command)
+	default:
+		err = applyCreation(tx, command)
+	}
 	if err != nil {
 		return []byte(err.Error())
+	}
+	return nil
+}
+
+// applyCreation enters those of a creation's names that are new, as pending groups
+// under the next numbers.
+func applyCreation(tx state.Tx, command []byte) error {
+	c, err := decodeCreation(command)
+	if err != nil {
+		return err
 	}
 	stored, _ := tx.Get(keyHead)
 	h, err := decodeHead(stored)
 	if err != nil {
-		return []byte(err.Error())
+		return err
 	}
 	for _, name := range c.names {
 		if _, taken := tx.Get(prefixName + name); taken {
@@ -50,8 +72,50 @@ func (Machine) Apply(tx state.Tx, command []byte) []byte {
 		}
 		h.last++
 		shards := h.place(group.CrewOf(h.last, c.nodesPerWorker), c.replicas, c.hosts)
-		tx.Put(prefixName+name, []byte{1})
-		tx.Put(numberKey(h.last), encodeEntry(group.Group{Name: name, Number: h.last, Shards: shards}))
+		enter(tx, entry{Group: group.Group{Name: name, Number: h.last, Shards: shards}, pending: true})
+	}
+	tx.Put(keyHead, h.encode())
+	return nil
+}
+
+func enter(tx state.Tx, e entry) {
+	tx.Put(prefixName+e.Name, []byte{1})
+	tx.Put(numberKey(e.Number), e.encode())
+}
+
+// applyProvisioned ends the time in which some groups' records may be created.
+func applyProvisioned(tx state.Tx, command []byte) error {
+	groups, err := decodeEntries(command[1:], 1)
+	if err != nil {
+		return err
+	}
+	for _, g := range groups {
+		pending := entry{Group: g.Group, pending: true}
+		if stored, _ := tx.Get(numberKey(g.Number)); bytes.Equal(stored, pending.encode()) {
+			enter(tx, entry{Group: g.Group})
+		}
+	}
+	return nil
+}
+
+// applyReinstatement enters groups that the catalog has forgotten, in a restore or
+// an accepted loss. They may have run, so they are not pending.
+func applyReinstatement(tx state.Tx, command []byte) error {
+	groups, err := decodeEntries(command[1:], 1)
+	if err != nil {
+		return err
+	}
+	stored, _ := tx.Get(keyHead)
+	h, err := decodeHead(stored)
+	if err != nil {
+		return err
+	}
+	for _, g := range groups {
+		if _, taken := tx.Get(prefixName + g.Name); taken || g.Number <= h.last {
+			continue
+		}
+		h.reinstate(g.Group)
+		enter(tx, entry{Group: g.Group})
 	}
 	tx.Put(keyHead, h.encode())
 	return nil
@@ -63,11 +127,11 @@ func (Machine) Query(tx state.Tx, query []byte) []byte {
 	r := codec.NewReader(query)
 	var page []byte
 	entries := 0
-	for key, entry := range tx.Scan(numberKey(group.Number(r.Uint()))) {
+	for key, stored := range tx.Scan(numberKey(group.Number(r.Uint()))) {
 		if entries++; entries > pageSize || !strings.HasPrefix(key, prefixNumber) {
 			break
 		}
-		page = append(page, entry...)
+		page = append(page, stored...)
 	}
 	return page
 }

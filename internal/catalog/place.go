@@ -35,6 +35,17 @@ func (h *head) place(crew group.Crew, replicas int, hosts []int) []int {
 	return h.shards[:replicas]
 }
 
+// reinstate counts a group that was placed before.
+func (h *head) reinstate(g group.Group) {
+	h.last = g.Number
+	for _, s := range g.Shards {
+		if grown := s + 1 - len(h.load); grown > 0 {
+			h.load = append(h.load, make([]int, grown)...)
+		}
+		h.load[s]++
+	}
+}
+
 // pick returns one more shard for the crew: on the machine that it uses least,
 // then with the fewest nodes. Ties fall differently for each crew, so that the
 // peers of a lost shard's nodes, who will refill it, are all over the cluster.

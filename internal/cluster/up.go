@@ -28,6 +28,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
@@ -137,6 +138,7 @@ type running struct {
 	supervisor supervisor.Supervisor
 	agent      *agent.Agent
 	api        *admin.Server
+	shards     latestShards
 }
 
 // run runs the machine's servers until its instance ends, or ctx is done. Nothing
@@ -152,9 +154,13 @@ func (r *running) run(ctx context.Context, control *httplink.Client, controlAPI 
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	tasks, ctx := errgroup.WithContext(ctx)
+	if err := r.shards.set(m.store(0)); err != nil {
+		return err
+	}
+	defer r.shards.close()
 	r.agent = agent.New(&r.supervisor, control)
 	r.api = admin.New(admin.Config{
-		Control: control, Courier: &lazyCourier{ctx: ctx, post: post},
+		Control: control, Courier: &lazyCourier{ctx: ctx, post: post}, Shards: &r.shards,
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker,
 	}, m.topology)
 	defer r.supervisor.Set(nil)
@@ -165,6 +171,10 @@ func (r *running) run(ctx context.Context, control *httplink.Client, controlAPI 
 
 	inside := r.agent.API()
 	inside.Handle("GET /readyz", r.api.Handler(link.Security{})) // for this machine's gateways
+	inside.HandleFunc("GET "+gateway.GroupsPath, r.api.ServeCopies)
+	founding := m.newFounding(r.api.Topology, control, &r.shards)
+	inside.Handle("GET "+foundedPath, founding)
+	tasks.Go(func() error { return founding.run(ctx) })
 	controlAPI.Store(inside)
 	defer controlAPI.Store(nil)
 	tasks.Go(func() error {
@@ -277,6 +287,9 @@ func (r *running) reload() (err error) {
 		return err
 	}
 	if err := next.checkCard(); err != nil {
+		return err
+	}
+	if err := r.shards.set(next.store(0)); err != nil {
 		return err
 	}
 	r.machine = &next

@@ -151,7 +151,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		for _, name := range m.Functions {
 			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: name, Host: name})
 		}
-		return child, keeperConfig{cfg, len(m.Functions) > 0}
+		return child, keeperConfig{cfg, len(m.Functions) > 0, m.foundedFile()}
 
 	case topology.Gateway:
 		d := m.booking
@@ -200,10 +200,14 @@ func Serve(ctx context.Context, kind topology.Kind, input io.Reader) error {
 
 type keeperConfig struct {
 	keeper.Config
-	Lambda bool `json:"lambda,omitempty"` // the launchers are functions
+	Lambda  bool   `json:"lambda,omitempty"` // the launchers are functions
+	Founded string `json:"founded"`          // the file to wait for
 }
 
 func runKeeper(ctx context.Context, cfg keeperConfig) error {
+	if !awaitFile(ctx, cfg.Founded) {
+		return nil
+	}
 	if !cfg.Lambda {
 		return keeper.Run(ctx, cfg.Config)
 	}

@@ -144,6 +144,8 @@ func (p *partition) inspect() error {
 				p.end(errRetry)
 			case used(r):
 				p.end(ErrUsed)
+			case r.Lost(): // it may have been used, which will show once it is rebuilt
+				p.end(errRetry)
 			default:
 				p.end(nil)
 			}
@@ -161,14 +163,14 @@ func (p *partition) suspect(term uint64) error {
 				p.end(nil)
 			}
 		})
-		p.log.Join(0, term) // forgetting the vote is harmless: it rejoins at a higher term
+		p.log.Join(wal.Provisioned, term) // forgetting the vote is harmless: it rejoins at a higher term
 	})
 }
 
 // install replaces the log with the past.
 func (p *partition) install(term uint64) error {
 	return p.holding(func() {
-		p.log.Join(0, term)
+		p.log.Join(wal.Provisioned, term)
 		p.log.Reset(p.past.root, []wal.Entry{{Term: term}})
 	})
 }

@@ -4,6 +4,7 @@
 //	secret        the root of all credentials, unless --secret-file names another
 //	cluster.json  the Card: which cluster this is, its shape, and how to reach it
 //	ca.pem        with --tls, the authority that vouches for its ports
+//	founded       says that the cluster has existed, so that it is never taken for new
 //	store-N/      shard N's stamp and records
 package folder
 
@@ -22,9 +23,10 @@ import (
 
 // The files in a folder.
 const (
-	SecretFile = "secret"
-	CardFile   = "cluster.json"
-	CAFile     = "ca.pem"
+	SecretFile  = "secret"
+	CardFile    = "cluster.json"
+	CAFile      = "ca.pem"
+	FoundedFile = "founded"
 )
 
 // format is the layout of a data folder. Folders from before there were stamps

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"runtime"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
@@ -27,8 +29,9 @@ type Config struct {
 	Internal         string        `json:"internal,omitempty"`
 	InternalSecurity link.Security `json:"internal_security"`
 
-	// Admin, if set, is the admin port whose /readyz this gateway's repeats.
-	// Without it, a gateway is ready when the catalog answers.
+	// Admin, if set, is the admin port whose /readyz this gateway's repeats, and
+	// that knows the routes when the catalog is silent. Without it,
+	// a gateway is ready when the catalog answers.
 	Admin         string        `json:"admin,omitempty"`
 	AdminSecurity link.Security `json:"admin_security"`
 
@@ -61,6 +64,20 @@ func (l Limits) withDefaults() Limits {
 // never touched, so unlike a higher GOGC it adds a fixed amount of memory.
 const ballastBytes = 64 << 20
 
+// GroupsPath is where Config.Admin serves the shards' copies of the catalog.
+const GroupsPath = "/v1/groups"
+
+// copies is a gateway's [catalog.Source].
+type copies struct {
+	client *httplink.Client
+	admin  string
+}
+
+func (c copies) Load(ctx context.Context, from group.Number) (groups []group.Group, err error) {
+	err = c.client.Get(ctx, c.admin, fmt.Sprint(GroupsPath, "?from=", from), &groups)
+	return groups, err
+}
+
 // Run serves until ctx is done.
 func Run(ctx context.Context, cfg Config) error {
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
@@ -84,8 +101,10 @@ func Run(ctx context.Context, cfg Config) error {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	carrier := courier.NewClient(life, post, cfg.Catalog.NodesPerWorker)
+	if cfg.Admin != "" {
+		cfg.Catalog.Fallback = copies{admin, cfg.Admin}
+	}
 	routes := catalog.NewClient(carrier, cfg.Catalog)
-	go routes.List(life) // so that first calls need not wait for it
 	ready := func(ctx context.Context) error {
 		if _, err := routes.List(ctx); err != nil || cfg.Admin == "" {
 			return err
@@ -95,6 +114,7 @@ func Run(ctx context.Context, cfg Config) error {
 	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready, Dispatch: carrier.Dispatch}, cfg.Security, cfg.Limits)
 
 	servers, ctx := errgroup.WithContext(ctx)
+	servers.Go(func() error { return routes.Watch(ctx) }) // a gateway cannot forget a route, but its successor starts afresh
 	servers.Go(func() error { return fitCores(ctx) })
 	servers.Go(func() error { return g.Serve(ctx, listener) })
 	if cfg.Internal != "" {

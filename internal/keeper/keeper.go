@@ -19,7 +19,9 @@
 package keeper
 
 import (
+	"cmp"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
@@ -96,12 +98,25 @@ func Start(opt Options) *Keeper {
 	return k
 }
 
-// SetGroups tells the keeper the catalog's list, which is in order of number
-// and only grows.
+// SetGroups tells the keeper which groups may run. The list is in order of number.
+// It only grows, but a group can come after others with higher numbers.
 func (k *Keeper) SetGroups(groups []group.Group) {
 	k.listed = true
-	fresh := groups[min(len(k.groups)-1, len(groups)):]
+	var fresh []group.Group
+	known := k.groups[1:]
+	for _, g := range groups {
+		for len(known) > 0 && known[0].Number < g.Number {
+			known = known[1:]
+		}
+		if len(known) == 0 || known[0].Number != g.Number {
+			fresh = append(fresh, g)
+		}
+	}
+	if len(fresh) == 0 {
+		return
+	}
 	k.groups = append(k.groups, fresh...)
+	slices.SortFunc(k.groups, func(a, b group.Group) int { return cmp.Compare(a.Number, b.Number) })
 	for _, g := range fresh {
 		k.bearings.chart(g)
 	}

@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/link"
@@ -44,9 +43,6 @@ type Config struct {
 	Bandwidth      float64       `json:"bandwidth"`  // of each worker, in bytes a second; 0 if not known
 }
 
-// followEvery is how often the catalog is read for new groups.
-const followEvery = time.Second
-
 // Run runs a keeper over the stand-in platform until ctx is done.
 func Run(ctx context.Context, cfg Config) error {
 	return RunOn(ctx, cfg, newStandIn(cfg.LauncherSecurity))
@@ -77,7 +73,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	defer post.Close()
 
 	tasks, ctx := errgroup.WithContext(ctx)
-	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: make(chan struct{}, 1)}
+	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt()}
 	p.runner.Post(func() {
 		p.keeper = Start(Options{
 			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth,
@@ -87,9 +83,10 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		})
 		p.keeper.AddLaunchers(cfg.Launchers...)
 	})
-	groups := catalog.NewClient(courier.NewClient(ctx, post, 1), catalog.Config{NodesPerWorker: cfg.NodesPerWorker})
 	tasks.Go(func() error { p.runner.Run(ctx); return nil })
-	tasks.Go(func() error { p.follow(ctx, groups); return nil })
+	tasks.Go(func() error {
+		return p.runCatalogJobs(ctx, courier.NewClient(ctx, post, 1), shards, cfg.NodesPerWorker)
+	})
 	tasks.Go(func() error { return httplink.Serve(ctx, cfg.Listen, cfg.Security, p.routes()) })
 	return tasks.Wait()
 }
@@ -99,7 +96,7 @@ type process struct {
 	runner *loop.Runner
 	keeper *Keeper // only on the runner's loop
 	post   mailbox.Post
-	poked  chan struct{}
+	poked  prompt // to read the catalog
 }
 
 func (p *process) listen(at mailbox.Address) (stop func()) {
@@ -107,22 +104,6 @@ func (p *process) listen(at mailbox.Address) (stop func()) {
 		messages, _ := mail.Decode(letter) // most of a report's cost, kept off the loop
 		p.runner.Post(func() { p.keeper.receive(messages) })
 	})
-}
-
-func (p *process) follow(ctx context.Context, c *catalog.Client) {
-	for ctx.Err() == nil {
-		groups, err := c.List(ctx)
-		if err == nil {
-			p.runner.Post(func() { p.keeper.SetGroups(groups) })
-		} else if ctx.Err() == nil {
-			slog.Warn("keeper cannot look for new groups", "err", err)
-		}
-		select {
-		case <-ctx.Done():
-		case <-p.poked:
-		case <-time.After(followEvery):
-		}
-	}
 }
 
 func (p *process) routes() *http.ServeMux {
@@ -135,10 +116,7 @@ func (p *process) routes() *http.ServeMux {
 		p.answer(w, r, func() any { return p.keeper.View(name) })
 	})
 	mux.HandleFunc("POST /v1/poke", func(w http.ResponseWriter, r *http.Request) {
-		select {
-		case p.poked <- struct{}{}:
-		default:
-		}
+		p.poked.send()
 		w.WriteHeader(http.StatusNoContent)
 	})
 	return mux

@@ -74,7 +74,7 @@ func (n *Node) load(again bool) {
 		case damaged && !again:
 			n.load(true) // the damage may have happened on the way
 		case damaged && a.Group.Size() == 1:
-			n.setTrouble("the record is damaged and has no peer, so restore it from a backup: " + err.Error())
+			n.setTrouble("the record is damaged and has no peer, so restore it from a backup or see `mayfly accept-loss`: " + err.Error())
 			n.life.After(TickEvery, func() { n.load(false) })
 		default:
 			n.setTrouble("")
@@ -119,7 +119,7 @@ func (n *Node) resume() {
 	}
 	n.reached("rejoin")
 	rejoin.Start(rejoin.Config{
-		Record: n.stint, Log: n.log, Shelf: n.shelf, Reached: n.reached, Done: n.join,
+		Record: n.stint, Log: n.log, Shelf: n.shelf, Trouble: n.setTrouble, Reached: n.reached, Done: n.join,
 		Raise: func(to group.Node, term uint64) {
 			if to == n.cfg.Self {
 				n.raise(term)

@@ -15,11 +15,18 @@
 //  4. Take the most up-to-date log of that set, with its snapshot, and store it in
 //     one write that also marks the record as trusted.
 //
+// A set of every record holds each committed entry only if at most a minority has
+// lost anything. So it does not count while a majority is known to be lost, being
+// empty or damaged. Nothing that a node writes changes that: the group waits until
+// the disks are back, or until package provision says otherwise.
+//
 // A forgotten vote is dealt with elsewhere: see the ballot in package replica.
 package rejoin
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/codec"
@@ -32,6 +39,8 @@ import (
 const (
 	firstPoll = 30 * time.Millisecond
 	lastPoll  = 300 * time.Millisecond
+	// stoppedPoll is for a wait that may last for hours, in every group at once.
+	stoppedPoll = time.Second
 )
 
 // Config is what a rejoin needs.
@@ -43,6 +52,8 @@ type Config struct {
 	Raise func(n group.Node, term uint64)
 	// Damaged tells a node that its record does not read back.
 	Damaged func(n group.Node)
+	// Trouble is told why the group waits for its disks, or "" when it does not.
+	Trouble func(reason string)
 	// Reached is told of rare paths.
 	Reached func(path string)
 	// Done is told once the log in memory is trusted.
@@ -134,10 +145,14 @@ func (r *rejoin) gather(done func(views)) {
 			if r.usable(n, v, err) {
 				vs[n] = v
 			}
-			if r.suffice(vs) {
+			r.Trouble(r.explain(vs))
+			switch {
+			case r.suffice(vs):
 				job.Loop.Close()
 				done(vs)
-			} else if vs[n].Boot == 0 || !vs[n].Trusted() {
+			case r.majorityLost(vs):
+				job.Loop.After(stoppedPoll, func() { poll(n, wait) })
+			case vs[n].Boot == 0 || !vs[n].Trusted():
 				job.Loop.After(wait, func() { poll(n, min(wait*3/2, lastPoll)) })
 			}
 		})
@@ -173,24 +188,41 @@ func (r *rejoin) trustedMajority(vs views) bool {
 	return trusted >= r.Record.Group.Quorum()
 }
 
-// everyRecord reports whether all were read. A minority at most has really lost
-// anything, so some record then holds each committed entry. When more are known
-// to have lost their logs, the group stays down rather than forget a write.
+// everyRecord reports whether all were read, and few enough are lost for some
+// record to hold each committed entry.
 func (r *rejoin) everyRecord(vs views) bool {
-	g, abandoned := r.Record.Group, 0
-	for _, n := range g.Nodes() {
+	for _, n := range r.Record.Group.Nodes() {
 		if vs[n].Boot == 0 {
 			return false
 		}
-		if vs[n].Abandoned() {
-			abandoned++
+	}
+	return !r.majorityLost(vs)
+}
+
+func (r *rejoin) majorityLost(vs views) bool { return len(r.lost(vs)) >= r.Record.Group.Quorum() }
+
+// lost lists the nodes whose records were found empty or damaged.
+func (r *rejoin) lost(vs views) (nodes []group.Node) {
+	for _, n := range r.Record.Group.Nodes() {
+		if vs[n].Boot != 0 && vs[n].Lost() {
+			nodes = append(nodes, n)
 		}
 	}
-	if abandoned >= g.Quorum() {
-		r.Record.Log.Error("a majority of the records are damaged: restore from a backup")
-		return false
+	return nodes
+}
+
+// explain tells an operator why the group waits for its disks, if it does.
+func (r *rejoin) explain(vs views) string {
+	if !r.majorityLost(vs) {
+		return ""
 	}
-	return true
+	g := r.Record.Group
+	var shards []string
+	for _, n := range r.lost(vs) {
+		shards = append(shards, fmt.Sprint("store-", g.Shard(n)))
+	}
+	return fmt.Sprintf("%d of its %d records are empty or damaged (on %s), so acknowledged writes may be missing: "+
+		"bring the disks back, or see `mayfly accept-loss`", len(shards), g.Size(), strings.Join(shards, ", "))
 }
 
 func (r *rejoin) sameEpochs(vs views) bool {

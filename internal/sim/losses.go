@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/wal"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -50,11 +49,9 @@ func (w *world) restore(s *shard, backup *version) bool {
 	s.restore(backup)
 	w.restart(s)
 	for _, m := range hit {
-		m.lost, m.head = true, wal.Head{}
+		m.lost = true
 		clear(m.damaged)
-		if _, values := m.items(); len(values) > 0 {
-			m.head, _ = wal.DecodeHead(m.name, values[len(values)-1])
-		}
+		m.rereadHead()
 	}
 	return true
 }

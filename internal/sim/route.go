@@ -72,6 +72,7 @@ func (w *world) addRoute(size int) {
 		w.members[m.name] = m
 	}
 	w.routes = append(w.routes, r)
+	w.provision(r)
 }
 
 // viable returns the routes that must serve again once faults end.

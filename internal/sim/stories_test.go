@@ -47,6 +47,12 @@ func TestStory(t *testing.T) {
 		{"longer log of an older term", longerLogOfAnOlderTerm},
 		{"two wipes and then damage", twoWipesAndThenDamage},
 		{"majority damaged", majorityDamaged},
+
+		{"majority unmounted", majorityUnmounted},
+		{"all unmounted", allUnmounted},
+		{"two empty and one damaged", twoEmptyAndOneDamaged},
+		{"creation held up until a loss", creationHeldUpUntilALoss},
+		{"accepted loss excuses no later one", acceptedLossExcusesNoLaterOne},
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()

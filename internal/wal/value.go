@@ -22,16 +22,24 @@ type Entry struct {
 // It changes when the shard restarts, and when the record is found damaged.
 type Epoch uint64
 
+// Provisioned stands in for the epoch of a record that has been created and has yet
+// to rejoin. Such a record is suspect, but it is not lost.
+const Provisioned Epoch = 1
+
 // A Standing is what a node has promised, and whether it may be believed.
 type Standing struct {
 	Term   uint64
 	Vote   group.Node
-	Joined Epoch  // in which the node last rejoined; 0 if it never has
+	Joined Epoch  // in which the node last rejoined, or Provisioned; 0 if the record is lost
 	Repair uint64 // drawn anew each time the record is abandoned as damaged
 }
 
 // Epoch returns the record's epoch under a boot of its shard.
 func (s Standing) Epoch(boot store.Boot) Epoch { return Epoch(uint64(boot) ^ s.Repair) }
+
+// Lost reports whether the record is known to have lost what it held: it was found
+// empty or damaged, and is not yet rebuilt. Storing a term does not change that.
+func (s Standing) Lost() bool { return s.Joined == 0 }
 
 // Abandoned reports whether the record was found damaged and is not yet rebuilt.
 func (s Standing) Abandoned() bool { return s.Repair != 0 && s.Joined == 0 }

@@ -201,26 +201,14 @@ func (s *Store) Close() error {
 }
 
 func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
-	return await(ctx, func(done func(store.Claim, error)) { s.StartClaim(b, done) })
+	return store.Await(ctx, func(done func(store.Claim, error)) { s.StartClaim(b, done) })
 }
 
 func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) error {
-	_, err := await(ctx, func(done func(any, error)) { s.StartWrite(c, b, func(err error) { done(nil, err) }) })
+	_, err := store.Await(ctx, func(done func(any, error)) { s.StartWrite(c, b, func(err error) { done(nil, err) }) })
 	return err
 }
 
 func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
-	return await(ctx, func(done func(store.Page, error)) { s.StartRead(q, done) })
-}
-
-func await[T any](ctx context.Context, start func(done func(T, error))) (none T, _ error) {
-	var result T
-	ended := make(chan error, 1)
-	start(func(v T, err error) { result = v; ended <- err })
-	select {
-	case err := <-ended:
-		return result, err
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
+	return store.Await(ctx, func(done func(store.Page, error)) { s.StartRead(q, done) })
 }

@@ -64,6 +64,9 @@ func Dial(cfg Config) (*Client, error) {
 	return &Client{cfg: cfg, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}, nil
 }
 
+// Count returns how many shards there are.
+func (c *Client) Count() int { return len(c.cfg.Shards) }
+
 // Close ends every call with an unknown outcome.
 func (c *Client) Close() error {
 	c.mu.Lock()

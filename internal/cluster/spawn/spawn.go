@@ -196,6 +196,9 @@ func (c *Cluster) Restart(ctx context.Context) error {
 	return c.WaitReady(ctx)
 }
 
+// BeginAgain is Restart without the wait, for a cluster that may not become ready.
+func (c *Cluster) BeginAgain() error { return c.run() }
+
 // Stop ends the cluster as SIGTERM does, and leaves its folder. It may be called
 // more than once.
 func (c *Cluster) Stop() error {

@@ -246,8 +246,23 @@ var guards = []guard{
 	},
 	{
 		name:  "a damaged majority stays down",
-		edits: []edit{{rejoin, "if abandoned >= g.Quorum() {", "if abandoned > g.Size() {"}},
+		edits: []edit{{rejoin, "vs[n].Boot != 0 && vs[n].Lost()", "vs[n].Boot != 0 && vs[n].Lost() && !vs[n].Abandoned()"}},
 		story: "majority damaged",
+	},
+	{
+		name:  "an empty majority stays down",
+		edits: []edit{{rejoin, "vs[n].Boot != 0 && vs[n].Lost()", "vs[n].Boot != 0 && vs[n].Abandoned()"}},
+		story: "majority unmounted",
+	},
+	{
+		name:  "storing a term does not make an empty record whole",
+		edits: []edit{{"internal/wal/value.go", "{ return s.Joined == 0 }", "{ return s.Joined == 0 && (s.Term == 0 || s.Repair != 0) }"}},
+		story: "majority unmounted",
+	},
+	{
+		name:  "only the disks that were inspected are provisioned",
+		edits: []edit{{"internal/provision/provision.go", "case c.Boot != seen.Boot:", "case false:"}},
+		story: "creation held up until a loss",
 	},
 	{
 		name:  "damage changes the epoch of a witness",

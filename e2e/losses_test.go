@@ -1,0 +1,307 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/client"
+	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/folder"
+)
+
+var catalogShards = []string{"store-0", "store-1", "store-2", "store-3", "store-4"}
+
+// holdSeat opens a sailing if need be, and holds its first seat.
+func (c cluster) holdSeat(ctx context.Context, route, customer string) error {
+	sailing := c.client().Route(route).Sailing("noon")
+	if _, err := sailing.Open(ctx, 10, client.WithKey("open")); err != nil {
+		return err
+	}
+	_, err := sailing.Hold(ctx, client.Hold{Seats: []int{1}, Customer: customer})
+	return err
+}
+
+func (c cluster) seatIsFree(route string) {
+	c.t.Helper()
+	check(c.t, c.holdSeat(deadline(c.t), route, "ada"))
+}
+
+func (c cluster) seatIsTaken(route string) {
+	c.t.Helper()
+	if err := c.holdSeat(deadline(c.t), route, "bob"); !errors.Is(err, client.Code("seat_taken")) {
+		c.t.Fatalf("%s: a seat that was held got %v", route, err)
+	}
+}
+
+// waitsForDisks waits until a route says why it has stopped, and checks that it has.
+func (c cluster) waitsForDisks(route string) {
+	c.t.Helper()
+	eventually(c.t, route+" says that its records are gone", func() bool {
+		var r admin.Route
+		return c.admin("GET", "/v1/routes/"+route, nil, &r) == nil && strings.Contains(r.Trouble, "empty or damaged")
+	})
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+	defer cancel()
+	name := strings.Replace(route, "$catalog", "route-unknown", 1)
+	if err := c.holdSeat(ctx, name, "eve"); !errors.Is(err, context.DeadlineExceeded) {
+		c.t.Fatalf("%s has lost its records, and a call got %v", route, err)
+	}
+}
+
+// unmount moves shards' folders away. The function that it returns moves them back,
+// in place of whatever is there by then.
+func (c cluster) unmount(shards ...string) (mount func()) {
+	away := c.t.TempDir()
+	for _, id := range shards {
+		check(c.t, os.Rename(filepath.Join(c.Dir, id), filepath.Join(away, id)))
+	}
+	return func() {
+		for _, id := range shards {
+			revive := c.keepDead(id)
+			check(c.t, os.RemoveAll(filepath.Join(c.Dir, id)))
+			check(c.t, os.Rename(filepath.Join(away, id), filepath.Join(c.Dir, id)))
+			revive()
+		}
+	}
+}
+
+// wipe has running shards come back empty, together.
+func (c cluster) wipe(shards ...string) {
+	var revivals []func()
+	for _, id := range shards {
+		revivals = append(revivals, c.keepDead(id))
+		check(c.t, os.RemoveAll(filepath.Join(c.Dir, id)))
+	}
+	for _, revive := range revivals {
+		revive()
+	}
+}
+
+func (c cluster) acceptLoss(args ...string) (string, error) {
+	return command(c.t, nil, append([]string{"accept-loss", "--admin", c.Admin}, args...)...)
+}
+
+func (c cluster) mustAcceptLoss(want string, args ...string) {
+	c.t.Helper()
+	if out, err := c.acceptLoss(append(args, "--yes")...); err != nil || !strings.Contains(out, want) {
+		c.t.Fatalf("accept-loss %v: %v\n%s", args, err, out)
+	}
+}
+
+func shardsOf(r admin.Route) (shards []string) {
+	for _, n := range r.Nodes {
+		shards = append(shards, n.StoreShard)
+	}
+	return shards
+}
+
+// routeOutsideCatalog returns a route that has no record on any of the catalog's shards.
+func (c cluster) routeOutsideCatalog() admin.Route {
+	for _, r := range get[admin.Routes](c, "/v1/routes").Routes {
+		if !slices.ContainsFunc(shardsOf(r), func(id string) bool { return slices.Contains(catalogShards, id) }) {
+			return r
+		}
+	}
+	c.t.Fatal("every route shares a shard with the catalog")
+	return admin.Route{}
+}
+
+func TestAClusterWithoutItsDisksWaitsForThem(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	c.seatIsFree("route-1")
+
+	t.Log("no volume is mounted")
+	c.Kill()
+	mount := c.unmount(catalogShards...)
+	check(t, c.BeginAgain())
+	c.waitsForDisks("$catalog")
+	if status, _ := c.request("GET", c.AdminURL()+"/readyz", ""); status == http.StatusOK {
+		t.Error("it is ready")
+	}
+	mount()
+	c.seatIsTaken("route-1")
+
+	t.Log("three are not, and the data folder has forgotten that the cluster was founded")
+	c.Kill()
+	mount = c.unmount("store-0", "store-2", "store-4")
+	check(t, os.Remove(filepath.Join(c.Dir, folder.FoundedFile)))
+	check(t, c.BeginAgain())
+	c.waitsForDisks("$catalog")
+	c.waitsForDisks("route-1")
+	mount()
+	c.seatIsTaken("route-1")
+}
+
+func TestARouteWaitsUntilItsLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	for _, size := range []struct{ replicas, lost int }{{1, 1}, {3, 2}, {5, 5}} {
+		t.Run(fmt.Sprint(size.lost, " of ", size.replicas), func(t *testing.T) {
+			t.Parallel()
+			c := start(t, "--shards", fmt.Sprint(5+size.replicas), "--replicas", fmt.Sprint(size.replicas), "--routes", "0", "--store-latency", "0,0")
+			var route admin.Route
+			for n := 1; ; n++ { // until one falls where the catalog can bear its loss
+				check(t, c.admin("PUT", fmt.Sprint("/v1/routes/route-", n), nil, &route))
+				if lost := shardsOf(route)[:size.lost]; len(slices.DeleteFunc(lost, func(id string) bool { return id > "store-4" })) <= 2 {
+					break
+				}
+			}
+			name, shards := route.Route, shardsOf(route)[:size.lost]
+			c.seatIsFree(name)
+			c.settled(name)
+			c.mustAcceptLoss("no loss to accept", "--all")
+
+			c.wipe(shards...)
+			c.waitsForDisks(name)
+			if out, err := c.acceptLoss(name); err == nil || !strings.Contains(out, shards[0]+" empty") || !strings.Contains(out, "is lost") {
+				t.Fatalf("without --yes: %v\n%s", err, out)
+			}
+			c.waitsForDisks(name)
+			c.mustAcceptLoss("The loss is accepted", name)
+			if size.lost == size.replicas {
+				c.seatIsFree(name)
+			}
+			c.seatIsTaken(name)
+			c.mustAcceptLoss("no loss to accept", name)
+
+			t.Log("that excuses no later loss")
+			c.settled("$catalog")
+			c.wipe(shards...)
+			c.waitsForDisks(name)
+		})
+	}
+}
+
+func TestRoutesDoWithoutTheCatalogsShards(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--shards", "7", "--replicas", "1", "--routes", "7", "--nodes-per-worker", "1")
+	route := c.routeOutsideCatalog().Route
+	c.seatIsFree(route)
+	check(t, c.admin("PUT", "/v1/routes/extra", nil, nil))
+	c.seatIsFree("extra")
+
+	t.Log("one of them does not start")
+	c.Kill()
+	mount := c.unmount("store-2")
+	check(t, os.WriteFile(filepath.Join(c.Dir, "store-2"), nil, 0o600))
+	check(t, c.BeginAgain())
+	c.seatIsTaken(route)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := c.holdSeat(ctx, "unknown", "eve"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("without the catalog, an unknown name got %v", err)
+	}
+	mount()
+	check(t, c.WaitReady(deadline(t)))
+
+	t.Log("all five are lost, and only the other shards know that the cluster existed")
+	before := get[admin.Routes](c, "/v1/routes").Routes
+	c.Kill()
+	c.unmount(catalogShards...)
+	check(t, os.Remove(filepath.Join(c.Dir, folder.FoundedFile)))
+	check(t, c.BeginAgain())
+	c.waitsForDisks("$catalog")
+	c.seatIsTaken(route)
+
+	t.Log("accepting the catalog's loss forgets no route, and excuses none")
+	c.mustAcceptLoss("The loss is accepted", "$catalog")
+	check(t, c.admin("PUT", "/v1/routes/later", nil, nil))
+	c.seatIsFree("later")
+	c.seatIsTaken(route)
+	for _, was := range before {
+		if now := c.route(was.Route); !slices.Equal(shardsOf(now), shardsOf(was)) {
+			t.Errorf("%s was on %v, and is on %v", was.Route, shardsOf(was), shardsOf(now))
+		}
+	}
+	lost := before[slices.IndexFunc(before, func(r admin.Route) bool { return r.Nodes[0].StoreShard == "store-0" })]
+	c.waitsForDisks(lost.Route)
+	if err := c.holdSeat(deadline(t), "unknown", "eve"); !errors.Is(err, client.Code("no_such_route")) {
+		t.Errorf("an unknown name got %v", err)
+	}
+	c.mustAcceptLoss("Everything is lost", "--all")
+	check(t, c.WaitReady(deadline(t)))
+}
+
+func TestAWholeClustersLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	c.seatIsFree("route-1")
+	c.Kill()
+	mountOne := c.unmount("store-0")
+	c.unmount(catalogShards[1:]...)
+	check(t, c.BeginAgain())
+	c.waitsForDisks("$catalog")
+	c.mustAcceptLoss("The loss is accepted", "--all")
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+
+	t.Log("a disk from before turns up, and its log loses")
+	was := c.settled("route-1")
+	mountOne()
+	c.refilled("route-1", was, "store-0")
+	c.seatIsFree("route-1")
+	crowd.audit()
+}
+
+// Each start is killed a little later than the one before, until one gets through.
+func TestACrashedFoundingCompletes(t *testing.T) {
+	t.Parallel()
+	c := begin(t, spawn.Options{Flags: []string{"--routes", "30", "--nodes-per-worker", "30", "--shards", "6", "--random-kills", "0"}})
+	for life := 20 * time.Millisecond; ; life += life / 3 {
+		ctx, cancel := context.WithTimeout(t.Context(), life)
+		err := c.WaitReady(ctx)
+		cancel()
+		if err == nil {
+			break
+		}
+		if life > patience {
+			t.Fatal(err)
+		}
+		c.Kill()
+		check(t, c.BeginAgain())
+	}
+	c.seatIsFree("route-30")
+}
+
+// The keepers' machines are new, and no other has its shard's volume.
+func TestNewMachinesDoNotFoundTheirClusterAgain(t *testing.T) {
+	t.Parallel()
+	machines := startFleet(t).machines
+	c := machines[0]
+	c.seatIsFree("route-1")
+
+	var mounts []func()
+	for _, m := range machines {
+		eventually(t, "every machine knows of the founding", func() bool {
+			_, err := os.Stat(filepath.Join(m.Dir, folder.FoundedFile))
+			return err == nil
+		})
+	}
+	for _, m := range machines {
+		m.Kill()
+		var shards []string
+		for _, dir := range must(filepath.Glob(filepath.Join(m.Dir, "store-*"))) {
+			shards = append(shards, filepath.Base(dir))
+		}
+		mounts = append(mounts, m.unmount(shards...))
+	}
+	check(t, os.RemoveAll(machines[0].Dir))
+	check(t, os.RemoveAll(machines[1].Dir))
+	for _, m := range machines {
+		check(t, m.BeginAgain())
+	}
+	c.waitsForDisks("$catalog")
+	for _, mount := range mounts {
+		mount()
+	}
+	c.seatIsTaken("route-1")
+}
