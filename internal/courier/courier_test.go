@@ -102,3 +102,50 @@ func TestCallsThatMayBeQueuedAreNotRepeated(t *testing.T) {
 		t.Fatalf("%d repeats of %d lost calls", n, calls)
 	}
 }
+
+func (r *rig) wait(d time.Duration) {
+	until := r.loop.Now() + d
+	for at, ok := r.loop.Next(); ok && at <= until; at, ok = r.loop.Next() {
+		r.loop.Turn(at, 0)
+	}
+}
+
+func (r *rig) add(calls int) {
+	for range calls {
+		r.loop.Turn(r.loop.Now(), 0, func() { r.Do(three, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {}) })
+	}
+}
+
+func TestAZombiesWordMovesOnlyTheOldestCall(t *testing.T) {
+	r := newRig()
+	r.add(49)
+	leader := mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 5}
+	zombie := mail.Reply{Verdict: mail.Elsewhere, Leader: 3, Term: 4}
+	r.hear(leader)
+	r.wait(2 * time.Second)
+	r.asked = nil
+	for range 100 {
+		r.hear(zombie)
+		r.hear(leader)
+	}
+	r.wait(lastRetry)
+	if want := []string{"slot-1-2", "slot-1-3"}; !slices.Equal(r.asked, want) {
+		t.Fatalf("asked %d times, want %v", len(r.asked), want)
+	}
+}
+
+func TestALowerTermIsBelievedOnceItsLeaderAnswers(t *testing.T) {
+	r := newRig()
+	r.add(2)
+	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 9})
+	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 3, Term: 2}) // back from a backup
+	r.wait(2 * time.Second)
+	if !slices.Contains(r.asked, "slot-1-3") {
+		t.Fatalf("asked only %v", r.asked)
+	}
+	r.asked = nil
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Answered, Leader: 3, Term: 2})
+	if want := []string{"slot-1-3", "slot-1-3"}; !slices.Equal(r.asked, want) {
+		t.Fatalf("asked %v, want %v", r.asked, want)
+	}
+}
