@@ -70,6 +70,11 @@ func Key(partition string, key []byte) Query {
 	return Query{Partition: partition, From: key, To: After(key)}
 }
 
+// Counter returns the smallest query: for a partition's counter, and no item.
+func Counter(partition string) Query {
+	return Query{Partition: partition, From: []byte{0}, To: []byte{0, 0}, KeysOnly: true}
+}
+
 // After returns the first key that sorts after key.
 func After(key []byte) []byte { return append(key[:len(key):len(key)], 0) }
 

@@ -38,6 +38,8 @@ type Orders struct {
 	// Bandwidth is the bytes a second that the worker can move to and from the store,
 	// or 0 if that is not known.
 	Bandwidth float64 `json:"bandwidth,omitempty"`
+	// StoreLatency is what that worker last reported. A handover takes longer by it.
+	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
 }
 
 // An Assignment is one node to run. The keeper fixes the bid, so that a launch

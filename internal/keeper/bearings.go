@@ -61,7 +61,7 @@ func (k *Keeper) takeBearings() {
 	b, now := &k.bearings, k.loop.Now()
 	if k.fleet.mostlyFailing() {
 		for shard := range b.answered {
-			k.opt.Shards.Read(shard, counterOf(group.Catalog.Partition(1)), func(_ store.Page, err error) {
+			k.opt.Shards.Read(shard, store.Counter(group.Catalog.Partition(1)), func(_ store.Page, err error) {
 				if err == nil {
 					b.answered[shard] = k.loop.Now() + aliveFor
 					k.kick()

@@ -19,20 +19,22 @@ const (
 	quorum          // it has no worker, and its groups cannot do without
 	vacancy         // it has no worker
 	mending         // its worker lacks a node
+	relocation      // its worker cannot reach a shard that others can
 	retirement      // its worker is near its deadline
 	wants
 )
 
 func (w want) String() string {
-	return [wants]string{"nothing", "quorum", "vacancy", "mending", "retirement"}[w]
+	return [wants]string{"nothing", "quorum", "vacancy", "mending", "relocation", "retirement"}[w]
 }
 
 // relieves reports whether the new worker will find an old one to take over from.
 func (w want) relieves() bool { return w >= mending }
 
 const (
-	handover     = 2 * time.Second       // to allow for one, however few its nodes
-	handoverNode = 25 * time.Millisecond // and for each node
+	handover      = 2 * time.Second       // to allow for one, however few its nodes
+	handoverNode  = 25 * time.Millisecond // and for each node
+	handoverCalls = 12                    // and store calls: the old leader's handover, then a claim and a read
 	// coalesce is how long a lack must last, so that one launch mends many.
 	coalesce = 250 * time.Millisecond
 )
@@ -83,6 +85,7 @@ func (k *Keeper) review(c *crew) {
 		if l := s.launch; l != nil && a.reached(max(l.at, k.watch.since)+k.launchPatience(c)) {
 			k.opt.Log.Warn("a launch was never heard from", "slot", s.Slot, "invocation", l.invocation)
 			k.totals.Unheard++
+			l.site.machine.unheard(a.now)
 			s.endLaunch()
 			s.fail()
 		}
@@ -187,6 +190,8 @@ func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
 		case s.stranded() && s.launch == nil && a.reached(max(s.lacksSince+coalesce, s.notBefore)):
 			next[i] = mending // it has nothing to wait its turn for
 			busy++
+		case s.launch == nil && k.misplaced(s, a) && (c.down() || a.reached(s.busyUntil)):
+			due = append(due, s)
 		case !a.reached(s.busyUntil):
 			busy++
 		case s.staff == 0 || s.launch != nil || !a.reached(s.notBefore):
@@ -201,6 +206,8 @@ func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
 	slices.SortStableFunc(due, func(x, y *slot) int { return cmp.Compare(x.turn(), y.turn()) })
 	for _, s := range due {
 		switch {
+		case k.misplaced(s, a) && (busy < 2 || c.down()):
+			next[s.Node-1] = relocation
 		case s.lacking && busy < 2:
 			next[s.Node-1] = mending
 		case !s.lacking && busy < 1:
@@ -212,7 +219,7 @@ func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
 
 // turn orders the slots that are due to hand over.
 func (s *slot) turn() time.Duration {
-	if s.lacking {
+	if s.lacking || s.holder.cutOff {
 		return math.MinInt64
 	}
 	return s.holder.deadline
@@ -220,7 +227,7 @@ func (s *slot) turn() time.Duration {
 
 // lead is how long a successor needs to start and take over.
 func (k *Keeper) lead(s *slot) time.Duration {
-	return 3*k.opt.ColdStart + handover + time.Duration(s.size)*handoverNode
+	return 3*k.opt.ColdStart + handover + time.Duration(s.size)*handoverNode + handoverCalls*s.storeLatency()
 }
 
 // plan returns when each slot's holder should retire: as late as is safe, except

@@ -28,11 +28,12 @@ const (
 
 // The fleet is the launchers.
 type fleet struct {
-	byName  map[string]*site
-	open    []*site // those that can be asked for a worker now
-	failing int
-	host    string // of the first
-	spread  bool   // over more than that one
+	byName   map[string]*site
+	machines map[string]*machine // by Launcher.Host
+	open     []*site             // those that can be asked for a worker now
+	failing  int
+	host     string // of the first
+	spread   bool   // over more than that one
 }
 
 // mostlyFailing reports whether the keeper may be cut off from the fleet.
@@ -41,6 +42,7 @@ func (f *fleet) mostlyFailing() bool { return f.spread && 2*f.failing > len(f.by
 // A site is what the keeper knows of one launcher.
 type site struct {
 	Launcher
+	machine  *machine
 	workers  []*worker
 	starting int // launches that have not reported
 	asking   int // launches that it has not answered
@@ -58,7 +60,10 @@ func (s *site) load() int { return len(s.workers) + s.starting }
 func (k *Keeper) AddLaunchers(launchers ...Launcher) {
 	for _, l := range launchers {
 		if k.fleet.byName[l.Name] == nil {
-			s := &site{Launcher: l, index: -1}
+			if k.fleet.machines[l.Host] == nil {
+				k.fleet.machines[l.Host] = new(machine)
+			}
+			s := &site{Launcher: l, machine: k.fleet.machines[l.Host], index: -1}
 			k.fleet.byName[l.Name] = s
 			k.fleet.host = cmp.Or(k.fleet.host, l.Host)
 			k.fleet.spread = k.fleet.spread || l.Host != k.fleet.host
@@ -88,7 +93,8 @@ func (k *Keeper) reconsider(s *site) {
 }
 
 // choose returns the launcher for a slot's next worker, or nil if none is open:
-// of a shortlist, the least loaded on a machine that the crew uses least.
+// of a shortlist, the least loaded on a machine that the crew uses least. A machine
+// that is known for dead links comes after all others.
 func (k *Keeper) choose(s *slot) (best *site) {
 	var used []string
 	for i := range s.crew.slots {
@@ -115,6 +121,9 @@ func (k *Keeper) choose(s *slot) (best *site) {
 			if host == open[i].Host {
 				shared++
 			}
+		}
+		if open[i].machine.shunned(k.loop.Now()) {
+			shared += len(used) + 1
 		}
 		if best == nil || cmp.Or(cmp.Compare(shared, bestShared), cmp.Compare(open[i].load(), best.load())) < 0 {
 			best, bestShared = open[i], shared

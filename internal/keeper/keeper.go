@@ -81,6 +81,7 @@ type Keeper struct {
 	bearings bearings
 	queue    queue
 	fleet    fleet
+	shards   map[int]*shardHealth // those that some worker has complained of
 	totals   Totals
 }
 
@@ -90,7 +91,8 @@ func Start(opt Options) *Keeper {
 		opt: opt, loop: opt.Loop, out: mail.NewOutbox(opt.Loop, opt.Mail),
 		groups: []group.Group{group.Catalog},
 		crews:  map[group.Crew]*crew{},
-		fleet:  fleet{byName: map[string]*site{}},
+		fleet:  fleet{byName: map[string]*site{}, machines: map[string]*machine{}},
+		shards: map[int]*shardHealth{},
 	}
 	k.bearings.chart(group.Catalog)
 	k.queue.timer = k.loop.NewTimer(k.dispatch)

@@ -166,23 +166,23 @@ func (k *Keeper) read(s *slot, v *survey, wait time.Duration) {
 		if v.answered[i] || !m.Has(s.Node) {
 			continue
 		}
-		k.opt.Shards.Read(m.Shard(s.Node), counterOf(m.Partition(s.Node)), func(p store.Page, err error) {
-			if err != nil || v.loop.Closed() || v.answered[i] {
+		k.opt.Shards.Read(m.Shard(s.Node), store.Counter(m.Partition(s.Node)), func(p store.Page, err error) {
+			if err != nil {
 				return
 			}
+			// On a slow store every answer is too late for its own survey, but serves the next.
 			n := &m.nodes[s.Node-1]
-			n.counter, v.answered[i] = max(n.counter, p.Incarnation), true
+			n.counter = max(n.counter, p.Incarnation)
+			if v.loop.Closed() || v.answered[i] {
+				return
+			}
+			v.answered[i] = true
 			if v.left--; v.left == 0 {
 				finish()
 			}
 		})
 	}
 	v.loop.After(wait, func() { k.read(s, v, 2*wait) })
-}
-
-// counterOf is the read of a partition's counter, and of no item.
-func counterOf(partition string) store.Query {
-	return store.Query{Partition: partition, From: []byte{0}, To: []byte{0, 0}, KeysOnly: true}
 }
 
 func (k *Keeper) endSurvey(v *survey) {
@@ -196,6 +196,7 @@ func (k *Keeper) orders(s *slot, at *site) invocation.Orders {
 	o := invocation.Orders{
 		Invocation: strconv.FormatUint(k.loop.Rand().Uint64(), 36) + launcherMark + at.Name,
 		Slot:       s.Slot, Relieve: s.want.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
+		StoreLatency: s.storeLatency(),
 	}
 	for _, m := range s.crew.members {
 		if n := &m.nodes[s.Node-1]; m.Has(s.Node) {
@@ -223,6 +224,9 @@ func (k *Keeper) launch(s *slot, at *site) {
 		switch {
 		case err == nil:
 			k.totals.launched(why)
+			if why == relocation {
+				s.moved(now)
+			}
 			k.opt.Log.Debug("launched", "slot", s.Slot, "for", why, "invocation", o.Invocation)
 			return
 		case errors.Is(err, launch.ErrThrottled):

@@ -58,6 +58,8 @@ type slot struct {
 	busyUntil   time.Duration // the latest that its handover can still be going on
 	failures    int           // launches in a row that came to nothing
 	notBefore   time.Duration // the back-off for those
+	moves       int           // relocations in a row
+	movable     time.Duration // the back-off for those
 }
 
 // settle works out who has which node. It is called whenever a worker's report
@@ -130,6 +132,16 @@ func (s *slot) stranded() bool {
 	return s.lacking && slices.ContainsFunc(s.crew.members, func(m *member) bool {
 		return m.Has(s.Node) && m.nodes[s.Node-1].worker == nil && m.down()
 	})
+}
+
+// storeLatency returns the longest that the slot's workers have reported.
+func (s *slot) storeLatency() (longest time.Duration) {
+	for _, w := range s.workers {
+		if w.has > 0 {
+			longest = max(longest, w.StoreLatency)
+		}
+	}
+	return longest
 }
 
 // settled reports whether one worker runs all the slot's nodes, and they vote.

@@ -43,6 +43,7 @@ type Totals struct {
 	ForQuorum     uint64 `json:"for_quorum"`
 	ForVacancy    uint64 `json:"for_vacancy"`
 	ForMending    uint64 `json:"for_mending"`
+	ForRelocation uint64 `json:"for_relocation"`
 	ForRetirement uint64 `json:"for_retirement"`
 
 	Throttled    uint64 `json:"throttled"`
@@ -67,7 +68,11 @@ type Totals struct {
 }
 
 func (t *Totals) launched(why want) {
-	*[wants]*uint64{quorum: &t.ForQuorum, vacancy: &t.ForVacancy, mending: &t.ForMending, retirement: &t.ForRetirement}[why]++
+	counts := [wants]*uint64{
+		quorum: &t.ForQuorum, vacancy: &t.ForVacancy, mending: &t.ForMending,
+		relocation: &t.ForRelocation, retirement: &t.ForRetirement,
+	}
+	*counts[why]++
 }
 
 // A View is all that a keeper knows of its share of the cluster.

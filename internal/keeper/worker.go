@@ -34,6 +34,7 @@ type worker struct {
 	rollCall   rollCall
 	suspect    bool // its launcher does not answer
 	missed     bool // it has been silent, and may be a zombie
+	cutOff     bool // from a shard that answers the keeper
 
 	has, runs int  // nodes; see slot.settle
 	stopgap   bool // this keeper launched it into a vacancy
@@ -79,6 +80,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 		s.vouched, s.rollCall = false, rollCall{}
 	}
 	k.release(s)
+	k.checkLinks(w)
 	if w == s.holder && w.Age > infancy {
 		s.failures, s.notBefore, w.missed = 0, 0, false
 	}
@@ -150,6 +152,9 @@ func (k *Keeper) examine(w *worker, a *agenda) {
 		wait = muster
 	}
 	if a.reached(asked + wait) {
+		if w.site != nil {
+			w.site.machine.unheard(a.now)
+		}
 		k.mourn(w, silent, "fell silent", &k.totals.Silent)
 	}
 }

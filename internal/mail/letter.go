@@ -134,6 +134,8 @@ func (m *Peer) encode(w *codec.Writer) {
 	w.Int(m.Sent.Milliseconds())
 	w.Int(m.Echo.Milliseconds())
 	w.Int(m.Life.Milliseconds())
+	w.Int(m.Latency.Milliseconds())
+	w.Bool(m.Stalled)
 	switch m.Signal {
 	case SignalRaft:
 		encodeRaft(w, m.Raft)
@@ -147,6 +149,7 @@ func decodePeer(r *codec.Reader) *Peer {
 		Group: group.Number(r.Uint()), From: group.Node(r.Byte()), Incarnation: store.Incarnation(r.Uint()),
 		Signal: Signal(r.Byte()), Term: r.Uint(), Epoch: r.Uint(), Root: snapshot.DecodeRoot(r),
 		Wall: r.Int(), Sent: milliseconds(r), Echo: milliseconds(r), Life: milliseconds(r),
+		Latency: milliseconds(r), Stalled: r.Bool(),
 	}
 	switch m.Signal {
 	case SignalRaft:

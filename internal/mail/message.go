@@ -33,6 +33,9 @@ type Peer struct {
 	Wall       int64
 	Sent, Echo time.Duration
 	Life       time.Duration // left to the sender's worker
+	// Latency is that of the sender's shard. Stalled says that it has hung.
+	Latency time.Duration
+	Stalled bool
 }
 
 // A Signal says what a Peer message is for. Only SignalRaft and SignalRaise
@@ -119,6 +122,16 @@ type Report struct {
 	// Nodes lists what the worker runs or is about to claim. A node that has
 	// been fenced or handed over is left out, and a worker with none exits.
 	Nodes []NodeReport `json:"nodes"`
+	// StoreLatency is the longest that a handover of any of them would meet.
+	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
+	Links        []Link        `json:"links,omitempty"` // only those in trouble
+}
+
+// A Link is a worker's way to a shard that has stopped answering it.
+type Link struct {
+	Shard  int           `json:"shard"`
+	Silent time.Duration `json:"silent_ns"`      // for how long it has left calls unanswered
+	Dead   bool          `json:"dead,omitempty"` // even the smallest read fails
 }
 
 // A NodeReport describes one node. Counters start at zero with each worker.

@@ -27,6 +27,7 @@ func (n *Node) claim(incarnation store.Incarnation) {
 	again := bidding.NewTimer(func() { try() })
 	try = func() {
 		again.Reset(bidding.Jitter(2 * record.Backoff))
+		began := bidding.Now()
 		n.cfg.Shards.Claim(n.cfg.Group.Shard(n.cfg.Self), bid, func(c store.Claim, err error) {
 			switch {
 			case bidding.Closed():
@@ -37,6 +38,7 @@ func (n *Node) claim(incarnation store.Incarnation) {
 			case err != nil:
 				again.Within(bidding.Jitter(record.Backoff))
 			default:
+				n.latency.Observe(bidding.Now() - began)
 				again.Stop()
 				bidding.Close()
 				n.claimed(c)
@@ -51,7 +53,7 @@ func (n *Node) claimed(c store.Claim) {
 	n.access = &record.Access{
 		Loop: n.life, Shards: n.cfg.Shards, Log: n.cfg.Log.With("incarnation", c.Incarnation),
 		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter,
-		Scheduler: n.cfg.Scheduler,
+		Scheduler: n.cfg.Scheduler, Latency: &n.latency,
 	}
 	n.report.Incarnation = c.Incarnation
 	n.cfg.Changed()

@@ -34,7 +34,7 @@ func (c *copier) caughtUp() bool {
 // swamped reports whether the node should take no more entries for now.
 func (c *copier) swamped(leader snapshot.Root) bool {
 	m := c.member
-	return m.stalled() || m.log.Tail() > maxFollowerTail && leader.Position > m.log.Head().Root.Position
+	return m.logStalled() || m.log.Tail() > maxFollowerTail && leader.Position > m.log.Head().Root.Position
 }
 
 // follow takes note of the root in an append or a heartbeat from the leader.

@@ -10,8 +10,9 @@ import (
 
 const (
 	warmLimit  = 400 * time.Millisecond // an heir takes over after this, warm or not
-	heirWait   = warmLimit + 250*time.Millisecond
-	retireWait = 2 * time.Second // a worker that must go does, heir or no heir
+	warmCalls  = 4                      // or after this many calls of a slow store
+	heirSlack  = 250 * time.Millisecond // for the mail to the heir and back
+	retireWait = 2 * time.Second        // a worker that must go does, heir or no heir
 )
 
 // A handover passes leadership on without a gap: the heir loads the state while
@@ -30,11 +31,12 @@ func (m *member) retire() {
 		return
 	}
 	m.retiring = true
-	if m.reign == nil || m.cfg.Group.Size() == 1 {
+	// An heir's election might need this node's vote, and only a successor could store it.
+	if m.reign == nil || m.cfg.Group.Size() == 1 || m.cutOff() {
 		m.stop()
 		return
 	}
-	m.job.Loop.After(retireWait, m.stop)
+	m.job.Loop.After(retireWait+HandoverCalls*m.StoreLatency(), m.stop)
 	if m.handover == nil {
 		m.reign.handOver()
 	}
@@ -58,6 +60,9 @@ func (h *handover) choose() {
 		if n == r.cfg.Self || h.tried[n] || p.heard == 0 || r.now()-p.heard > silence || !r.replica.Keeping(n) {
 			continue
 		}
+		if p.stalled || stallCalls*p.latency > 2*r.commitLimit() {
+			continue // its shard is so much slower than the rest that it would soon hand over too
+		}
 		if h.heir == 0 || p.deadline > r.peers[h.heir].deadline {
 			h.heir = n
 		}
@@ -66,7 +71,7 @@ func (h *handover) choose() {
 	case h.heir != 0:
 		h.tried[h.heir] = true
 		r.signal(h.heir, mail.SignalWarm)
-		h.timer.Reset(heirWait)
+		h.timer.Reset(stretch(warmLimit, warmCalls, r.peers[h.heir].latency) + heirSlack)
 	case r.retiring:
 		clear(h.tried[:])
 		h.timer.Reset(resendAfter)
@@ -81,7 +86,7 @@ func (h *handover) warmed(from group.Node) {
 		r.reached("handed over")
 		h.handed = true
 		r.replica.HandTo(h.heir)
-		h.timer.Reset(electionWait)
+		h.timer.Reset(stretch(electionWait, electionCalls, r.peers[h.heir].latency))
 	}
 }
 
@@ -97,6 +102,6 @@ func (m *member) warm(leader group.Node) {
 		a.warmed = nil
 		m.signal(leader, mail.SignalWarmed)
 	}
-	limit, a.warmed = m.job.Loop.After(warmLimit, warmed), warmed
+	limit, a.warmed = m.job.Loop.After(stretch(warmLimit, warmCalls, m.latency.Typical()), warmed), warmed
 	a.apply()
 }

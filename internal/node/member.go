@@ -15,10 +15,6 @@ import (
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
-// stallLimit is how long a node's writes may go unconfirmed before it counts its
-// store as hung. It is far beyond the store's tail.
-const stallLimit = time.Second
-
 // A member is a node whose record is trusted.
 type member struct {
 	*Node
@@ -57,7 +53,6 @@ func (m *member) close() {
 }
 
 func (m *member) now() time.Duration { return m.job.Loop.Now() }
-func (m *member) stalled() bool      { return m.log.Stalled() > stallLimit }
 
 func (m *member) sendRaft(msg *raftpb.Message) {
 	envelope := mail.Peer{Raft: msg}
@@ -68,7 +63,7 @@ func (m *member) sendRaft(msg *raftpb.Message) {
 		envelope.Epoch = uint64(m.log.Head().Joined)
 	case raftpb.MsgPreVoteResp:
 		if !msg.GetReject() {
-			m.watch.back(group.Node(msg.GetTo()), preVoteBacking)
+			m.watch.back(group.Node(msg.GetTo()), preVoteBacking, preVoteCalls)
 		}
 	}
 	m.send(group.Node(msg.GetTo()), envelope)
@@ -159,7 +154,7 @@ func (m *member) tick() {
 	} else {
 		m.watch.tick()
 	}
-	if m.applier != nil && m.reign == nil && m.now() > m.applier.until {
+	if m.applier != nil && m.reign == nil && m.now() > m.applier.until+HandoverCalls*m.latency.Typical() {
 		m.closeApplier()
 	}
 	if m.reign != nil || m.copier.caughtUp() {

@@ -51,18 +51,22 @@ type Config struct {
 	Log       *slog.Logger
 	Trace     Trace // may be nil
 
+	// Unreachable reports whether a shard has stopped answering the worker altogether.
+	Unreachable func(shard int) bool
+
 	Changed func() // told that Report has news
 	Stopped func() // told once, when the node has been fenced or has handed over
 }
 
 // A Node is one worker's hold on one of a group's identities.
 type Node struct {
-	cfg    Config
-	peers  [group.MaxNodes + 1]peer
-	clock  clock
-	askers []string // couriers to tell when a leader is known
-	report mail.NodeReport
-	shard  *shardMonitor
+	cfg     Config
+	peers   [group.MaxNodes + 1]peer
+	clock   clock
+	latency record.Latency
+	askers  []string // couriers to tell when a leader is known
+	report  mail.NodeReport
+	shard   *shardMonitor
 
 	// All below belongs to one claim. Closing life ends it.
 	life   *loop.Loop
@@ -83,7 +87,10 @@ type peer struct {
 	heard       time.Duration // when; 0 if never, or if it is known to be gone
 	sent        time.Duration // its last Sent, to echo
 	deadline    time.Duration
-	gone        bool // a keeper has said so, and it has not been heard since
+	gone        bool          // a keeper has said so, and it has not been heard since
+	responded   time.Duration // when it last showed that it hears this node
+	latency     time.Duration // of its shard
+	stalled     bool
 }
 
 // New returns a node that only notes who asks for it until Start.
@@ -111,7 +118,7 @@ func (n *Node) Tick() {
 	// A node with nothing to write would never learn that it is a zombie, or that
 	// its shard has restarted.
 	if n.wrote == n.report.Writes {
-		n.access.TryWrite(store.Batch{}, func(error) {})
+		n.probe()
 	}
 	n.wrote = n.report.Writes
 	if n.member != nil {
@@ -127,7 +134,10 @@ func (n *Node) Receive(m *mail.Peer) {
 	p, now := &n.peers[m.From], n.cfg.Loop.Now()
 	reborn := m.Incarnation > p.incarnation
 	p.incarnation, p.heard, p.sent, p.deadline = m.Incarnation, now, m.Sent, now+m.Life
-	p.gone = false
+	p.gone, p.latency, p.stalled = false, m.Latency, m.Stalled
+	if responds(m) {
+		p.responded = now
+	}
 	n.clock.hear(m)
 	switch {
 	case m.Signal == mail.SignalRaise:
@@ -157,7 +167,9 @@ func (n *Node) Gone(other group.Node) {
 	if !n.cfg.Group.Has(other) || other == n.cfg.Self {
 		return
 	}
-	n.peers[other].heard, n.peers[other].gone = 0, true
+	p := &n.peers[other]
+	p.heard, p.gone = 0, true
+	p.responded, p.stalled = n.cfg.Loop.Now(), false // its successor is given time to start
 	if n.member != nil {
 		n.member.watch.gone(other)
 	}
@@ -222,6 +234,7 @@ func (n *Node) send(to group.Node, m mail.Peer) {
 	l, p := n.cfg.Loop, &n.peers[to]
 	m.Group, m.From, m.Incarnation = n.cfg.Group.Number, n.cfg.Self, n.report.Incarnation
 	m.Wall, m.Sent, m.Echo, m.Life = l.Wall(), l.Now()+n.clock.origin, p.sent, n.cfg.Deadline-l.Now()
+	m.Latency, m.Stalled = n.latency.Typical(), n.stalled()
 	n.cfg.Outbox.Send(p.address, &m)
 }
 

@@ -269,6 +269,11 @@ func (r *reign) maintain() {
 
 func (r *reign) nag() {
 	stuck := r.now() - r.moved
+	if stuck >= r.commitLimit() && r.inTheWay() {
+		r.reached("resigned for want of a majority that can store")
+		r.replica.Resign()
+		return
+	}
 	if stuck >= resendAfter {
 		r.reached("resend")
 		r.replica.Heartbeat()
@@ -277,8 +282,7 @@ func (r *reign) nag() {
 }
 
 func (r *reign) serving() bool {
-	return r.replica.Commit >= r.opened && (!r.resend.Active() || r.now()-r.moved < stallLimit) &&
-		r.inTouch(silence)
+	return r.replica.Commit >= r.opened && !r.commitStalled() && r.inTouch(silence)
 }
 
 // inTouch reports whether a majority has been heard from lately.
@@ -301,8 +305,9 @@ func (r *reign) tick() {
 	r.replica.Heartbeat()
 	r.maintain()
 	// Followers can commit without their leader's store, but it could take no
-	// snapshot, and would in the end refuse every write.
-	if r.stalled() && r.handover == nil {
+	// snapshot, and would in the end refuse every write. Nor can it read the tables
+	// that they have not yet copied.
+	if (r.log.Stalled() > r.commitLimit() || r.cutOff()) && r.handover == nil {
 		r.reached("leader stalled")
 		r.handOver()
 	}

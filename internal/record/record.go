@@ -33,6 +33,7 @@ type Access struct {
 	Fenced    func(error)
 	Meter     *Meter
 	Scheduler *Scheduler // of the worker
+	Latency   *Latency   // of its own shard; may be nil
 }
 
 // A Meter counts a node's store calls.
@@ -61,7 +62,11 @@ func (a *Access) TryWrite(b store.Batch, done func(error)) {
 	a.Meter.Writes++
 	a.Meter.BytesWritten += uint64(b.Size())
 	a.Scheduler.charge(b.Size())
+	began := a.Loop.Now()
 	a.Shards.Write(a.Group.Shard(a.Self), a.Claim, b, func(err error) {
+		if err == nil {
+			a.Latency.Observe(a.Loop.Now() - began)
+		}
 		switch {
 		case a.Loop.Closed():
 		case errors.Is(err, store.ErrFenced), errors.Is(err, store.ErrRestarted):

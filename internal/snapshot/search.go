@@ -72,6 +72,7 @@ func (s *search) start() {
 	if s.priority == record.Background {
 		s.patience *= backgroundFactor
 	}
+	s.patience = s.access.Latency.HedgeAfter(s.patience)
 	s.patience += time.Duration(s.span.size()>>15) * time.Millisecond
 	s.timer = s.access.Loop.NewTimer(s.hedge)
 	if len(s.sources) == 0 {
@@ -193,7 +194,8 @@ func (s *Shelf) Check(id TableID) {
 	}
 	s.checking = true
 	job := s.access.Job()
-	job.Loop.After(checkEvery, func() { s.checking = false; job.Loop.Close() })
+	limit := max(checkEvery, checkCalls*s.access.Latency.Typical())
+	job.Loop.After(limit, func() { s.checking = false; job.Loop.Close() })
 	s.loadManifest(job, root.Manifest, func(m *manifest) {
 		for t := range m.tables() {
 			if t.id == id {
@@ -203,8 +205,12 @@ func (s *Shelf) Check(id TableID) {
 	})
 }
 
-// checkEvery is how long a Check may take, and how long until the next.
-const checkEvery = 500 * time.Millisecond
+// checkEvery is how long a Check may take, and how long until the next. On a slow
+// store it has the time of checkCalls calls.
+const (
+	checkEvery = 500 * time.Millisecond
+	checkCalls = 5
+)
 
 // repairRounds is how often a silent peer is asked before a table counts as lost.
 const repairRounds = 3

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/node"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -32,7 +33,7 @@ func (w *Worker) askForRelief() {
 	if w.waiting == 0 {
 		return
 	}
-	if w.loop.Now()-w.progress >= relievePatience {
+	if w.loop.Now()-w.progress >= relievePatience+node.HandoverCalls*w.cfg.StoreLatency {
 		w.startAll()
 		return
 	}

@@ -30,6 +30,8 @@ func (s *slot) Claim(_ int, bid store.Bid, done func(store.Claim, error)) {
 	}
 }
 
+func (s *slot) Read(int, store.Query, func(store.Page, error)) {}
+
 func (s *slot) Send(to mailbox.Address, letter []byte) {
 	if letter = slices.Clone(letter); to == s.Address() {
 		s.loop.After(time.Millisecond, func() {

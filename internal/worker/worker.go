@@ -63,6 +63,7 @@ type Worker struct {
 	cfg    Config
 	loop   *loop.Loop
 	out    *mail.Outbox
+	links  *links
 	born   time.Duration
 	posts  []*post // in the order assigned, until they stop
 	byName map[group.Number]*post
@@ -96,6 +97,7 @@ func Start(cfg Config) *Worker {
 	w.ticker = w.loop.After(w.untilTick(), w.tick)
 	w.reporter = w.loop.After(0, w.report)
 	w.handOver = w.loop.NewTimer(w.handOverNext)
+	w.links = &links{shards: cfg.Shards, loop: w.loop, changed: w.changed}
 	cache := snapshot.NewCache((cacheBytes + cachePerNode*len(cfg.Assignments)) / max(cfg.Scale, 1))
 	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
 	for _, a := range cfg.Assignments {
@@ -103,8 +105,8 @@ func Start(cfg Config) *Worker {
 		p.Node = node.New(node.Config{
 			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
 			Machine: cfg.Machine(a.Group), Retention: cfg.Retention, Scale: cfg.Scale,
-			Loop: w.loop, Shards: cfg.Shards, Scheduler: scheduler, Outbox: w.out, Cache: cache, Log: cfg.Log, Trace: cfg.Trace,
-			Changed: w.changed, Stopped: func() { w.stopped(p) },
+			Loop: w.loop, Shards: w.links, Scheduler: scheduler, Outbox: w.out, Cache: cache, Log: cfg.Log, Trace: cfg.Trace,
+			Unreachable: w.links.dead, Changed: w.changed, Stopped: func() { w.stopped(p) },
 		})
 		w.posts, w.byName[p.number] = append(w.posts, p), p
 	}
@@ -183,9 +185,11 @@ func (w *Worker) report() {
 	r := &mail.Report{
 		Slot: w.cfg.Slot, Worker: w.cfg.Name, Invocation: w.cfg.Invocation, Host: w.cfg.Host,
 		Age: age, Life: w.cfg.Life - age, Letters: w.out.Letters, Messages: w.out.Messages,
+		Links: w.links.report(),
 	}
 	for _, p := range w.posts {
 		r.Nodes = append(r.Nodes, p.Report())
+		r.StoreLatency = max(r.StoreLatency, p.StoreLatency())
 	}
 	w.out.Send(w.cfg.Slot.Crew.Keeper(), r)
 }

@@ -1,0 +1,139 @@
+package keeper
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A worker that cannot reach a shard says so. If the shard is down, no other worker
+// would do better, and replacing all that use it would be a storm of our own making.
+// So the keeper reads the shard too. It moves the worker to another machine only if
+// its own reads were answered all through the time in which the worker's were not.
+
+const (
+	// A shard is probed at this interval, for as long as complaints keep coming.
+	probeEvery = 250 * time.Millisecond
+	probeFor   = 2 * mail.ReportEvery
+	// complaintDelay is how long after a link fell silent the keeper's first probe may
+	// be answered, and still show that the shard was well from the start.
+	complaintDelay = time.Second
+	// reconnectTime is how long a worker may take to find that a shard is back.
+	reconnectTime = 2 * store.Timeout
+
+	// After two moves in a row that did not help, each doubles the wait for the next.
+	firstMoveWait, longestMoveWait = 2 * time.Second, 2 * time.Minute
+	// settlingAge is the age at which a worker with no complaint ends such a row.
+	settlingAge = 30 * time.Second
+
+	// shunFor is how long a machine is passed over after the last sign of a dead link.
+	shunFor = 5 * time.Minute
+)
+
+// A shardHealth is what the keeper's own probes have shown of a shard.
+type shardHealth struct {
+	probeUntil time.Duration
+	timer      *loop.Timer   // for the next probe
+	wellSince  time.Duration // the first of an unbroken run of answers, or never
+	answered   time.Duration // when the latest probe to be answered was sent
+}
+
+// A machine is what the keeper holds against a host. Its launcher may answer well
+// enough, and with its workers gone it would have the lowest load of all.
+type machine struct {
+	cutOffUntil time.Duration // a worker there could not reach a healthy shard
+	muteUntil   time.Duration // one fell silent or was never heard, and none has spoken since
+}
+
+func (m *machine) shunned(now time.Duration) bool { return now < max(m.cutOffUntil, m.muteUntil) }
+
+func (m *machine) unheard(now time.Duration) { m.muteUntil = now + shunFor }
+
+// checkLinks follows each report.
+func (k *Keeper) checkLinks(w *worker) {
+	for _, l := range w.Links {
+		k.probeShard(l.Shard)
+	}
+	was := w.cutOff
+	w.cutOff = slices.ContainsFunc(w.Links, k.onlyLinkIsDead)
+	if w.cutOff && !was {
+		k.opt.Log.Warn("a worker cannot reach a healthy shard", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host, "links", w.Links)
+	}
+	if w == w.slot.holder && len(w.Links) == 0 && w.Age > settlingAge {
+		w.slot.moves = 0
+	}
+	if w.site == nil {
+		return
+	}
+	w.site.machine.muteUntil = 0
+	if w.cutOff {
+		w.site.machine.cutOffUntil = k.loop.Now() + shunFor
+	}
+}
+
+// onlyLinkIsDead reports whether a link that has just been reported is dead, while its
+// shard is well.
+func (k *Keeper) onlyLinkIsDead(l mail.Link) bool {
+	h, now := k.shards[l.Shard], k.loop.Now()
+	if !l.Dead || h.wellSince == never || now-h.answered > store.Timeout+probeEvery {
+		return false
+	}
+	return now-h.wellSince >= min(l.Silent-complaintDelay, reconnectTime)
+}
+
+// probeShard has a shard probed for a while, if it is not already.
+func (k *Keeper) probeShard(shard int) {
+	h := k.shards[shard]
+	if h == nil {
+		h = &shardHealth{wellSince: never}
+		h.timer = k.loop.NewTimer(func() { k.probe(shard, h) })
+		k.shards[shard] = h
+	}
+	h.probeUntil = k.loop.Now() + probeFor
+	if !h.timer.Active() {
+		h.wellSince = never // nothing is known of the time since the last probe
+		k.probe(shard, h)
+	}
+}
+
+func (k *Keeper) probe(shard int, h *shardHealth) {
+	began := k.loop.Now()
+	if began >= h.probeUntil {
+		return
+	}
+	h.timer.Reset(probeEvery)
+	k.opt.Shards.Read(shard, store.Counter(group.Catalog.Partition(1)), func(_ store.Page, err error) {
+		switch {
+		case err == nil:
+			h.wellSince, h.answered = min(h.wellSince, k.loop.Now()), max(h.answered, began)
+		case began < h.answered: // a timeout is old news
+			h.wellSince = max(h.wellSince, began+probeEvery)
+		default:
+			h.wellSince = never
+		}
+	})
+}
+
+// misplaced reports whether it is time to move a slot's worker. Of several, the
+// youngest counts: the others are on their way out.
+func (k *Keeper) misplaced(s *slot, a *agenda) bool {
+	var youngest *worker
+	for _, w := range s.workers {
+		if w.has > 0 && (youngest == nil || w.deadline > youngest.deadline) {
+			youngest = w
+		}
+	}
+	return youngest != nil && youngest.cutOff && a.reached(s.movable)
+}
+
+// moved notes a relocation. The fault may lie with every machine but the keeper's.
+func (s *slot) moved(now time.Duration) {
+	s.moves++
+	if s.moves >= 2 {
+		s.movable = now + min(firstMoveWait<<min(s.moves-2, 8), longestMoveWait)
+	}
+}

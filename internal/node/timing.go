@@ -1,0 +1,118 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// Every wait for the store has two lengths: a time that suits a usual store, and a
+// number of store calls. The longer counts. Each node measures its own shard, and
+// names the result in all its mail, since elections and commits wait for a majority's.
+// None of this bears on safety.
+
+const (
+	// A write is stalled when it has gone unconfirmed for this long, which is far
+	// beyond the store's tail. It may wait for one call to end before its own begins.
+	stallLimit = time.Second
+	stallCalls = 3
+)
+
+// HandoverCalls is how many store calls in a row a leadership transfer may take: those
+// that warm the new leader's cache, and then its election.
+const HandoverCalls = warmCalls + electionCalls
+
+// stretch returns the longer of a usual wait and of so many calls.
+func stretch(usual time.Duration, calls int, latency time.Duration) time.Duration {
+	return max(usual, time.Duration(calls)*latency)
+}
+
+// stalled reports whether the node's shard is hung or out of reach, as opposed to slow.
+func (n *Node) stalled() bool { return n.logStalled() || n.cutOff() }
+
+func (n *Node) logStalled() bool {
+	return n.log != nil && n.log.Stalled() > stretch(stallLimit, stallCalls, n.latency.Typical())
+}
+
+// cutOff reports whether the node cannot reach its own shard, which its log does not
+// show while there is nothing to write.
+func (n *Node) cutOff() bool { return n.cfg.Unreachable(n.cfg.Group.Shard(n.cfg.Self)) }
+
+// probe makes an empty write. It tests the claim, and measures the shard.
+func (n *Node) probe() { n.access.TryWrite(store.Batch{}, func(error) {}) }
+
+// quorumLatency returns the latency of the fastest majority, among this node and the
+// peers heard since a given time. If those are too few, it returns the slowest of them.
+func (n *Node) quorumLatency(since time.Duration) time.Duration {
+	latencies := make([]time.Duration, 0, group.MaxNodes)
+	if !n.stalled() {
+		latencies = append(latencies, n.latency.Typical())
+	}
+	for i := range n.peers {
+		if p := &n.peers[i]; p.heard != 0 && p.heard >= since && !p.stalled {
+			latencies = append(latencies, p.latency)
+		}
+	}
+	if len(latencies) == 0 {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[min(n.cfg.Group.Quorum(), len(latencies))-1]
+}
+
+// StoreLatency returns the latency that a transfer of this node's leadership would
+// meet, or that of its own shard if it does not lead.
+func (n *Node) StoreLatency() time.Duration {
+	if m := n.member; m != nil && m.reign != nil {
+		return m.reign.commitLatency()
+	}
+	return n.latency.Typical()
+}
+
+// commitLatency returns how long a majority takes to store an entry.
+func (r *reign) commitLatency() time.Duration {
+	return r.quorumLatency(r.now() - silence - store.Timeout)
+}
+
+// commitLimit returns how long the group's writes may take before they count as stalled.
+func (r *reign) commitLimit() time.Duration {
+	return stretch(stallLimit, stallCalls, r.commitLatency())
+}
+
+// commitStalled reports whether entries have waited too long for a commit.
+func (r *reign) commitStalled() bool {
+	return r.resend.Active() && r.now()-r.moved >= r.commitLimit()
+}
+
+// inTheWay reports whether the leader lacks a majority that can store entries, while
+// another node might have one. The followers that do hear it would vote for nobody
+// else, so it must step down. If too many shards are out for anyone to commit, it
+// stays, and can go on answering reads.
+func (r *reign) inTheWay() bool {
+	able, unknown := 0, 0
+	for _, n := range r.cfg.Group.Nodes() {
+		switch p := &r.peers[n]; {
+		case n == r.cfg.Self && r.stalled():
+		case n == r.cfg.Self:
+			able++
+		case r.now()-p.responded > silence:
+			unknown++
+		case !p.stalled:
+			able++
+		}
+	}
+	quorum := r.cfg.Group.Quorum()
+	return able < quorum && able+unknown >= quorum
+}
+
+// responds reports whether a message shows that its sender hears this node's appends
+// or heartbeats. Other mail shows only that the way back is open.
+func responds(m *mail.Peer) bool {
+	kind := m.Raft.GetType()
+	return m.Raft != nil && (kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgVoteResp)
+}
