@@ -105,6 +105,9 @@ func describeMessage(message mail.Message) string {
 		for _, n := range m.Nodes {
 			s += fmt.Sprintf(" r%d:%s/inc%d/t%d", n.Group, n.Role, n.Incarnation, n.Term)
 		}
+		if len(m.Links) > 0 {
+			s += fmt.Sprintf(" links %+v", m.Links)
+		}
 		return s
 	}
 	return strings.TrimPrefix(fmt.Sprintf("%T %+v", message, message), "*mail.")

@@ -136,7 +136,7 @@ func (w *world) trouble() time.Duration { return w.span(5*ms, 40*time.Second) }
 // what was sent late still arrives.
 func (w *world) heal() {
 	w.say("HEAL", "all faults end")
-	w.stormy, w.cuts = false, nil
+	w.stormy, w.cuts, w.mailCuts = false, nil, nil
 	for _, s := range w.shards {
 		s.down, s.hung, s.slow, s.full = 0, min(s.hung, w.now), 0, 0
 	}

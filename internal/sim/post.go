@@ -52,7 +52,7 @@ func (w *world) carry(l letter) {
 // arrive hands a letter to everyone who listens at its address.
 func (w *world) arrive(l letter) {
 	for _, p := range w.listeners[l.to.Name] {
-		if w.reaches(l.from.host, p.host) {
+		if w.reaches(l.from.host, p.host) && !severed(w.mailCuts, l.from.host, p.host) {
 			p.receive(l)
 		}
 	}

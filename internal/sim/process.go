@@ -171,11 +171,8 @@ type places uint64
 // A cut loses all that one set of hosts sends to another.
 type cut struct{ from, to places }
 
-func (w *world) reaches(from, to *host) bool {
-	for _, c := range w.cuts {
-		if c.from&from.place != 0 && c.to&to.place != 0 {
-			return false
-		}
-	}
-	return true
+func (w *world) reaches(from, to *host) bool { return !severed(w.cuts, from, to) }
+
+func severed(cuts []*cut, from, to *host) bool {
+	return slices.ContainsFunc(cuts, func(c *cut) bool { return c.from&from.place != 0 && c.to&to.place != 0 })
 }

@@ -55,6 +55,7 @@ type world struct {
 
 	stormy      bool
 	cuts        []*cut
+	mailCuts    []*cut                    // that only letters meet
 	clocks      [group.MaxNodes + 1]clock // of the workers, by node number; the first is a gateway's
 	wrongClocks uint8                     // those that have gone wrong, as bits
 
@@ -90,7 +91,7 @@ func Run(seed uint64, opt Options) Result {
 	for i := range w.keepers {
 		w.startKeeper(i, w.newHost("keeper%d", i+1))
 	}
-	for _, act := range []func(){w.weather, w.recover, w.audit} {
+	for _, act := range []func(){w.weather, w.recover, w.audit, w.linger} {
 		if w.result.Failure == nil {
 			act()
 		}

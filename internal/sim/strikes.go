@@ -138,10 +138,7 @@ func (w *world) sever(cuts ...*cut) {
 }
 
 // oneWayOrBoth cuts a from b, b from a, or both.
-func (w *world) oneWayOrBoth(a, b places) {
-	both := []*cut{{a, b}, {b, a}}
-	w.sever(pick(w.dice, both, both, both[:1], both[1:])...)
-}
+func (w *world) oneWayOrBoth(a, b places) { w.sever(w.deadLink(a, b)...) }
 
 // isolate may leave the worker its shards and its clients, which makes for a
 // leader that has every reason to think that it still leads.

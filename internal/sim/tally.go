@@ -40,6 +40,9 @@ func NewTally() *Tally {
 	for _, name := range mishapNames {
 		t.Faults[name] = Count{}
 	}
+	for _, name := range lastingFaultNames() {
+		t.Faults[name] = Count{}
+	}
 	for _, k := range strikes {
 		t.Faults[k.name] = Count{}
 	}
