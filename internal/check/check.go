@@ -80,6 +80,8 @@ func checkRoute(h *history.Route, opts Options) *checker {
 	c.checkLeaders()
 	c.buildTimeline()
 	c.opened, c.doubts = c.findOpened(), c.findDoubts()
+	c.countUnanswered()
+	c.countUnread()
 	c.checkRealTime()
 	c.checkStamps()
 	c.checkUnplaced()

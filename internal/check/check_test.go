@@ -171,7 +171,8 @@ func (s *story) elsewhere() {
 
 func (s *story) staleRead() { s.try("full").Answer = s.try("held").Answer }
 
-const kept Promise = -1
+// unbroken stands for no violation. TestMissingEvidenceIsNeverKept says when that is enough.
+const unbroken Promise = -1
 
 func TestVerdicts(t *testing.T) {
 	for _, c := range []struct {
@@ -179,16 +180,16 @@ func TestVerdicts(t *testing.T) {
 		change func(*story)
 		want   Promise
 	}{
-		{"as told", func(*story) {}, kept},
-		{"recorded in another order", func(s *story) { slices.Reverse(s.Tries) }, kept},
-		{"the log was never read", func(s *story) { s.Entries, s.Pages = nil, nil }, kept},
-		{"the log is trimmed past a lost answer", func(s *story) { s.trim("early", false) }, kept},
-		{"the sailing is older than the history", func(s *story) { s.trim("sell", true); s.try("misuse").Answer = h.Answer{} }, kept},
+		{"as told", func(*story) {}, unbroken},
+		{"recorded in another order", func(s *story) { slices.Reverse(s.Tries) }, unbroken},
+		{"the log was never read", func(s *story) { s.Entries, s.Pages = nil, nil }, unbroken},
+		{"the log is trimmed past a lost answer", func(s *story) { s.trim("early", false) }, unbroken},
+		{"the sailing is older than the history", func(s *story) { s.trim("sell", true); s.try("misuse").Answer = h.Answer{} }, unbroken},
 		{"a write lands long after its try gave up", func(s *story) {
 			s.try("lost answer").Start, s.try("lost answer").End = s.Tries[0].Start, s.Tries[0].End
-		}, kept},
-		{"a slow read overlaps later writes", func(s *story) { s.try("held").End = s.try("retire").End }, kept},
-		{"two clocks", (*story).elsewhere, kept},
+		}, unbroken},
+		{"a slow read overlaps later writes", func(s *story) { s.try("held").End = s.try("retire").End }, unbroken},
+		{"two clocks", (*story).elsewhere, unbroken},
 
 		{"an acknowledged write is not in the log", func(s *story) { s.unlog("sell") }, Saved},
 		{"the log ends early", func(s *story) { s.unlog("retire"); s.Pages[0].Next -= 1; s.Pages[1].From -= 1 }, Saved},
@@ -244,7 +245,7 @@ func TestVerdicts(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if c.want == kept && report.Err() != nil || c.want != kept && report.Verdicts[c.want].Violations == 0 {
+			if c.want == unbroken && report.Violations() > 0 || c.want != unbroken && report.Verdicts[c.want].Violations == 0 {
 				var text strings.Builder
 				report.Print(&text)
 				t.Errorf("want promise %d broken (0 is none):\n%s", c.want+1, &text)

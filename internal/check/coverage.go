@@ -61,14 +61,58 @@ func (c coverage) wholeFrom(after map[int]history.Time) uint64 {
 	return math.MaxUint64
 }
 
+// lastEnds returns when the last try ended, on each clock.
+func (c *checker) lastEnds() map[int]history.Time {
+	ends := map[int]history.Time{}
+	for i := range c.Tries {
+		t := &c.Tries[i]
+		ends[t.Clock] = max(ends[t.Clock], t.End)
+	}
+	return ends
+}
+
+// countUnread counts the route as unread unless its log was read, after its last
+// try, from its clients' first write to the end. Otherwise a write could have been
+// lost or repeated out of sight.
+func (c *checker) countUnread() {
+	if !slices.ContainsFunc(c.Tries, func(t history.Try) bool { return t.Request.Op.Write() }) {
+		return
+	}
+	whole := c.log.wholeFrom(c.lastEnds())
+	first := slices.IndexFunc(c.timeline, func(e event) bool { return !e.read && e.began != nil })
+	if whole == math.MaxUint64 || first >= 0 && c.timeline[first].index < whole {
+		c.report.Unread++
+	}
+}
+
+// countUnanswered counts the writes of which no try got a decided answer.
+func (c *checker) countUnanswered() {
+	gaveUp := map[writeID]bool{} // has every write with an undecided try
+	for i := range c.Tries {
+		if t := &c.Tries[i]; t.Request.Op.Write() && t.Answer.Undecided() {
+			id := idOf(&t.Request)
+			gaveUp[id] = gaveUp[id] || t.GaveUp && t.Answer.Status == 429
+		}
+	}
+	for i := range c.Tries {
+		if t := &c.Tries[i]; !t.Answer.Undecided() {
+			delete(gaveUp, idOf(&t.Request))
+		}
+	}
+	for _, refused := range gaveUp {
+		if refused {
+			c.report.Refused++
+		} else {
+			c.report.Unanswered++
+		}
+	}
+}
+
 // findDoubts finds the writes whose outcome nobody knows: they got no answer with a
 // place, and could lie in a part of the log that was not read. It returns, for
 // each sailing that has one, the earliest time that such a write could bear.
 func (c *checker) findDoubts() map[string]int64 {
-	lastEnd := map[int]history.Time{}
-	for i := range c.Tries {
-		lastEnd[c.Tries[i].Clock] = max(lastEnd[c.Tries[i].Clock], c.Tries[i].End)
-	}
+	lastEnd := c.lastEnds()
 	// A write that began after an event at whole-1 or later had ended can only
 	// be at whole or later, and there the log would have shown it.
 	whole := c.log.wholeFrom(lastEnd)

@@ -26,7 +26,11 @@ func (c *checker) replay() {
 			continue
 		}
 		s.expire(e.answer.At)
-		if want := s.answer(e); !matches(e, want) {
+		want := s.answer(e)
+		if s.phase == open && !s.whole && e.ended != nil {
+			c.report.Believed++
+		}
+		if !matches(e, want) {
 			want.Index, want.At = e.answer.Index, e.answer.At
 			c.fail(NeverWrong, "%v got %v, where the ledger says %v", *e.request, *e.answer, want)
 			*s = sailing{lost: true} // one wrong answer is reported once

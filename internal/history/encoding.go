@@ -55,6 +55,7 @@ func (e *encoder) try(t *Try) {
 	e.request(&t.Request)
 	e.answer(&t.Answer)
 	e.String(t.Map)
+	e.Bool(t.GaveUp)
 }
 
 func (e *encoder) entry(en *Entry) {
@@ -111,7 +112,7 @@ func (r *Route) decode(block []byte, clock int) error {
 		switch d.Byte() {
 		case tagTry:
 			start := Time(d.Int())
-			r.Tries = append(r.Tries, Try{start, start + Time(d.Int()), d.request(), d.answer(), d.string(), clock})
+			r.Tries = append(r.Tries, Try{start, start + Time(d.Int()), d.request(), d.answer(), d.string(), d.Bool(), clock})
 		case tagEntry:
 			r.Entries = append(r.Entries, Entry{d.request(), d.answer()})
 		case tagPage:

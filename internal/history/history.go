@@ -217,8 +217,11 @@ type Try struct {
 	Answer     Answer
 	// Map is the seat map in full. It is kept only for a sailing that was opened
 	// before the history began, whose seats the checker has to learn.
-	Map   string
-	Clock int // which file's clock Start and End are on; set by reading
+	Map string
+	// GaveUp is set on a 429 that the workload told its customer to take as final.
+	// Any other write that ends without a decided answer is unanswered.
+	GaveUp bool
+	Clock  int // which file's clock Start and End are on; set by reading
 }
 
 // An Entry is one line of a route's log. Of its answer, the log gives the index,

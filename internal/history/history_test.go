@@ -12,7 +12,7 @@ func sample() *Route {
 	a := Answer{Index: 7, At: 8, Expires: 9, Booking: 10, Party: 11, Map: 12, Seats: SeatsOf(13), Status: 409, Size: 14, Free: 15, Code: WrongState, State: Sold}
 	route := &Route{Name: "route-1", Entries: []Entry{{r, a}}, Pages: []Page{{Start: 1, From: 2, Next: 3, Last: true}}, Sightings: []Sighting{{1, 2, 3}}}
 	for i := range Time(1000) { // several blocks
-		route.Tries = append(route.Tries, Try{Start: i, End: 2 * i, Request: r, Answer: a, Map: ".HS"})
+		route.Tries = append(route.Tries, Try{Start: i, End: 2 * i, Request: r, Answer: a, Map: ".HS", GaveUp: i%2 == 0})
 	}
 	return route
 }

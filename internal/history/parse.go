@@ -43,6 +43,20 @@ func (p *Parser) Log(body []byte) (entries []Entry, next uint64, err error) {
 	return entries, v.GetUint64("next"), nil
 }
 
+// A Booked is a booking that a page of the log shows being made.
+type Booked struct{ Sailing, Booking, Details []byte }
+
+// Bookings lists those that one page of the log made.
+func (p *Parser) Bookings(body []byte) (made []Booked, err error) {
+	v, err := p.json.ParseBytes(body)
+	for _, e := range v.GetArray("entries") {
+		if string(e.GetStringBytes("op")) == Hold.String() && e.GetUint("status") == 201 {
+			made = append(made, Booked{e.GetStringBytes("sailing"), e.GetStringBytes("booking"), e.GetStringBytes("body", "details")})
+		}
+	}
+	return made, err
+}
+
 func answer(v *fastjson.Value) Answer {
 	a := Answer{
 		Index:   v.GetUint64("index"),

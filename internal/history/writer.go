@@ -19,7 +19,7 @@ import (
 //	length of name (1 byte) | length of body (4) | name | body (S2, sealed)
 const (
 	magic      = "mayfly history\n"
-	version    = 1
+	version    = 2
 	headerSize = 5
 	blockSize  = 16 << 10 // a block is closed once it has this much
 	maxBlock   = 1 << 20
