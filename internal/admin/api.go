@@ -147,8 +147,9 @@ const (
 	StoreRejectedWrites = "store_rejected_writes" // from a fenced incarnation
 	StoreReadBytes      = "store_read_bytes"
 	StoreWrittenBytes   = "store_written_bytes"
-	MailLetters         = "mail_letters"  // carried by the mailbox servers
-	MailMessages        = "mail_messages" // sent by workers; a letter holds one or more
+	StoreWrittenItems   = "store_written_items" // put or deleted; a write may carry many
+	MailLetters         = "mail_letters"        // carried by the mailbox servers
+	MailMessages        = "mail_messages"       // sent by workers; a letter holds one or more
 	MailBytes           = "mail_bytes"
 	Elections           = "elections"
 	LoggedBytes         = "logged_bytes" // added to logs, summed over nodes

@@ -27,6 +27,7 @@ type Counters struct {
 	Writes uint64 `json:"writes"` // with puts or deletes
 	Polls  uint64 `json:"polls"`  // empty writes, which only test a claim
 	Reads  uint64 `json:"reads"`
+	Items  uint64 `json:"items"` // that writes put or deleted
 
 	Fenced    uint64 `json:"fenced"`    // writes and polls rejected with store.ErrFenced
 	Restarted uint64 `json:"restarted"` // and with store.ErrRestarted
@@ -50,6 +51,7 @@ type meter struct {
 	claims, writes, polls, reads    atomic.Uint64
 	fenced, restarted, failed, shed atomic.Uint64
 	bytesIn, bytesOut, service      atomic.Uint64
+	items                           atomic.Uint64
 	connections                     atomic.Int64
 }
 
@@ -64,6 +66,7 @@ func (m *meter) count(c *storewire.Call, err error, took time.Duration) {
 		m.polls.Add(1)
 	default:
 		m.writes.Add(1)
+		m.items.Add(uint64(len(c.Batch.Puts) + len(c.Batch.Deletes)))
 	}
 	switch {
 	case err == nil, errors.Is(err, store.ErrInvalid):
@@ -83,7 +86,7 @@ func (s *Server) Counters() Counters {
 		Claims: m.claims.Load(), Writes: m.writes.Load(), Polls: m.polls.Load(), Reads: m.reads.Load(),
 		Fenced: m.fenced.Load(), Restarted: m.restarted.Load(), Failed: m.failed.Load(), Shed: m.shed.Load(),
 		BytesIn: m.bytesIn.Load(), BytesOut: m.bytesOut.Load(), Service: time.Duration(m.service.Load()),
-		Connections: m.connections.Load(),
+		Items: m.items.Load(), Connections: m.connections.Load(),
 	}
 }
 

@@ -121,6 +121,7 @@ func (a *Agent) count(ctx context.Context, r run) admin.Counters {
 		return admin.Counters{
 			admin.StoreClaims: c.Claims, admin.StoreReads: c.Reads, admin.StoreWrites: c.Writes, admin.StorePolls: c.Polls,
 			admin.StoreRejectedWrites: c.Fenced, admin.StoreReadBytes: c.BytesOut, admin.StoreWrittenBytes: c.BytesIn,
+			admin.StoreWrittenItems: c.Items,
 		}
 	case topology.Mailbox:
 		var s mailserver.Stats
