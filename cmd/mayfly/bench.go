@@ -25,12 +25,14 @@ func benchCommand() *cobra.Command {
 		Short: "Measure a cluster under open-loop load, and check every answer",
 		Long: `Book seats through the public API at a fixed rate, and report the waits and the cost.
 A wait runs from when a call was due to its decided answer, retries included.
+It fails if a promise was broken or could not be checked, or if the generator fell behind.
 
 It starts a cluster of its own, and takes any flag of 'mayfly up' for that; or,
 with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN.`,
 		Example: `  mayfly bench
   mayfly bench --routes 200 --rate 4000 --lifetime 2m --duration 4m
   mayfly bench --scenario overload --rate 10000 --multiple 4
+  mayfly bench --scenario kill-leader --routes 1 --past 200MB --details 1000 --old-rate 1300
   mayfly bench --admin keeper1:8081 --part 2/4 --start-at 1800000000 --out 2.json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -43,15 +45,15 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 			if startAt != 0 {
 				cfg.StartAt = time.Unix(startAt, 0)
 			}
-			return f.with(cmd, func(t *bench.Target, _ *spawn.Cluster) (bool, error) {
+			return f.with(cmd, func(t *bench.Target, own *spawn.Cluster) (bool, error) {
 				cfg.Workload, cfg.History, cfg.Progress = f.workload, f.history, cmd.ErrOrStderr()
 				cfg.Cores = cmp.Or(cfg.Cores, cfg.EnoughCores())
 				result, err := bench.Run(cmd.Context(), t, cfg)
 				if result == nil {
 					return false, err
 				}
-				result.Flags = f.publicFlags()
-				return result.Broken(), errors.Join(err, f.give(cmd.OutOrStdout(), result), result.Err())
+				f.describe(result, own)
+				return result.Broken(), errors.Join(f.give(cmd.OutOrStdout(), result), result.Err())
 			})
 		},
 	}
@@ -61,12 +63,13 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 	flags.StringVar(&cfg.Scenario, "scenario", bench.Steady, "one of "+strings.Join(bench.Scenarios, ", "))
 	flags.Float64Var(&cfg.SaleRate, "sale-rate", 20000, "writes a second at the sailing that is on sale")
 	flags.Float64Var(&cfg.Multiple, "multiple", 2, "the overload, as a multiple of --rate")
+	flags.IntVar(&cfg.Repeat, "repeat", 1, "how many kills or storms in a row, each with a phase of its own")
 	flags.IntVar(&cfg.Cores, "generator-cores", 0, "most cores for making the load (default: enough for the rate)")
 	flags.Var(&f.workload.Part, "part", "be one of several generators, which share --rate and the routes")
 	flags.Int64Var(&startAt, "start-at", 0, "start the load at this Unix time, in `seconds`")
 	flags.DurationSliceVar(&cfg.Sweeps, "sweep-at", nil, "write to every route at once at these `times` from the start, to time recovery from a fault of your own")
 	flags.DurationVar(&cfg.Check.Skew, "skew", 0, skewUsage)
-	f.register(cmd, 500, 0.002, 2)
+	f.register(cmd, 500, 0.002, 10*time.Millisecond)
 	cmd.AddCommand(benchReportCommand())
 	return cmd
 }

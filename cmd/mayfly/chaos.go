@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/internal/bench"
-	"github.com/ferrybook/mayfly/internal/bench/pool"
 	"github.com/ferrybook/mayfly/internal/chaos"
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
 )
@@ -24,7 +23,8 @@ func chaosCommand() *cobra.Command {
 		Use:   "chaos",
 		Short: "Do harm to a cluster under load, and give a verdict on each promise",
 		Long: `Kill, pause and rob a cluster's processes while customers book seats, measure each
-recovery, and check everything that the customers saw. It fails if a promise is broken.
+recovery, and check everything that the customers saw. It fails if a promise is broken
+or could not be checked.
 
 It starts a cluster of its own, and takes any flag of 'mayfly up' for that. With
 --admin it attacks a running one, and skips the faults that touch disks or restart it.
@@ -50,14 +50,15 @@ The faults, and the sets that they are in besides "all":
 				if result == nil {
 					return false, err
 				}
-				result.Flags = f.publicFlags()
-				return result.Broken(), errors.Join(err, f.give(cmd.OutOrStdout(), result), result.Err())
+				f.describe(result.Result, own)
+				return result.Broken(), errors.Join(f.give(cmd.OutOrStdout(), result), result.Err())
 			})
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringSliceVar(&cfg.Faults, "faults", []string{"safety"}, "`names` of faults or sets")
 	flags.DurationVar(&cfg.Duration, "duration", 0, "repeat the faults in random orders for this long (default: each once)")
+	flags.IntVar(&cfg.Repeat, "repeat", 1, "run each fault this many times in a row")
 	flags.DurationVar(&cfg.Pause, "pause", 30*time.Second, "how long workers are stopped for")
 	flags.DurationVar(&cfg.Outage, "outage", 8*time.Second, "how long any other fault lasts")
 	flags.DurationVar(&cfg.Watch, "watch", 30*time.Second, "how long to measure after a storm, in calm and when idle")
@@ -70,6 +71,6 @@ The faults, and the sets that they are in besides "all":
 		return nil
 	})
 	flags.DurationVar(&cfg.Check.Skew, "skew", 0, skewUsage)
-	f.register(cmd, 300, 0.05, pool.Either)
+	f.register(cmd, 300, 0.05, time.Second)
 	return cmd
 }

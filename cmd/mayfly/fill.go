@@ -27,6 +27,9 @@ A route that has ever been written to is refused.`,
 		Example: "  mayfly fill --data data --size 200MB route-{1..20}",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, routes []string) error {
+			if size == 0 {
+				return errors.New("--size must be above zero")
+			}
 			return fill.Cluster(cmd.Context(), data, routes, int(size), cmd.ErrOrStderr())
 		},
 	}
@@ -57,7 +60,7 @@ func (s *byteSize) String() string {
 
 func (s *byteSize) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
-	if err != nil || n == 0 || n > 8e9 {
+	if err != nil || n > 8e9 {
 		return errors.New("want a size such as 200MB, and at most 8GB")
 	}
 	*s = byteSize(n)

@@ -2,24 +2,25 @@ package main
 
 import (
 	"context"
+	"debug/buildinfo"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/ferrybook/mayfly/internal/bench"
-	"github.com/ferrybook/mayfly/internal/bench/pool"
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/fill"
 	"github.com/ferrybook/mayfly/internal/link"
 )
 
@@ -35,29 +36,40 @@ type loadFlags struct {
 	history  string
 	fill     byteSize
 	filled   int
+	past     byteSize
+	program  string
 	output
 }
 
-func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, http pool.Version) {
+func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag time.Duration) {
 	flags, w := cmd.Flags(), &f.workload
 	flags.SortFlags = false
+	flags.StringVar((*string)(&w.Profile), "profile", string(bench.Heavy), "the kind of `day`: heavy or light")
 	flags.Float64Var(&w.Rate, "rate", rate, "writes a second")
 	flags.Float64Var(&w.ReadsPerWrite, "reads-per-write", 1, "reads for each write")
 	flags.IntVar(&f.target.Routes, "routes", 0, "load route-1 to route-`N` (default: 20, or all that a running cluster has)")
 	flags.Uint64Var(&w.Seed, "seed", 0, "seed of the workload (default: a fresh one)")
-	flags.Float64Var(&w.Zipf, "zipf", 1, "skew of the traffic over the routes; 0 is none")
-	flags.Float64Var(&w.OldShare, "old", 0.05, "`share` of a route's calls that go to sailings from before the run, where it has any")
+	flags.Float64Var(&w.Zipf, "zipf", 0, "skew of the traffic over the routes; 0 is none (default: 0.8, or 1 on a light day)")
+	flags.IntVar(&w.Details, "details", 0, "give every booking this many `bytes` of random details (default: as the profile has it)")
+	flags.IntVar(&w.GiveUp, "give-up", 0, "customers give up after `N` refusals in a row (default: never, but in an overload 4, or 1 on a light day)")
+	flags.Var(&f.past, "past", "first grow each route to this size, through the API (default: 100kB, or 0 on a light day)")
+	flags.IntVar(&w.PastRoutes, "past-routes", 0, "grow only route-1 to route-`N` (default: all)")
+	flags.Float64Var(&w.OldShare, "old", 0.05, "`share` of reads and of new customers that turn to a past booking, where a route has any")
+	flags.Float64Var(&w.OldRate, "old-rate", 0, "so many more `calls` a second on the past bookings of each route that has any")
+	flags.Float64Var(&w.OldWrites, "old-writes", 0.33, "`share` of --old-rate that are refunds; the rest are reads")
 	flags.BoolVar(&w.Revisit, "revisit", false, "count the sailings of earlier runs as old ones; no other run may be using them")
 	flags.DurationVar(&w.RetireAfter, "retire-after", 0, "retire each sailing this long after it fills (default: never)")
 	flags.Float64Var(&w.Echoes, "echoes", echoes, "`share` of writes that are sent twice, to test at-most-once")
-	flags.IntVar(&w.Connections, "connections", 14000, "most HTTP/1.1 connections to the gateways, and most calls that wait on HTTP/2")
-	flags.IntVar((*int)(&w.HTTP), "http", int(http), "HTTP `version`: 1 or 2, or 0 for both")
+	flags.IntVar(&w.Connections, "connections", 14000, "most HTTP/1.1 connections to the gateways")
+	flags.IntVar((*int)(&w.HTTP), "http", 0, "HTTP `version`: 1 or 2, or 0 for both (default: both, or 2 on a light day)")
+	flags.DurationVar(&w.MaxLag, "max-lag", maxLag, "a phase is invalid if one try in a hundred is sent later than this")
 	flags.StringVar(&f.history, "history", "", "save the history in this `file` (default: only if a promise is broken)")
 	f.output.register(flags)
 
 	flags.StringVar(&f.target.Admin, "admin", "", "drive the running cluster with this admin `address`, instead of starting one")
 	flags.StringSliceVar(&f.target.Gateways, "gateway", nil, "with --admin: gateway `addresses` (default: all)")
 	flags.StringVar(&f.ca, "ca", "", "with --admin: use TLS, and trust this `file`")
+	flags.StringVar(&f.program, "program", "", "start the cluster with this mayfly `program`, which may be of another build (default: this one)")
 	flags.StringVar(&f.data, "data", "", "the started cluster's `folder`, which is kept (default: a temporary one)")
 	flags.Var(&f.fill, "fill", "first give the started cluster's busiest routes a past of this size, as 'mayfly fill' does")
 	flags.IntVar(&f.filled, "filled-routes", 20, "with --fill: how many routes")
@@ -68,6 +80,46 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, http pool
 			flags.AddFlag(&pflag.Flag{Name: up.Name, NoOptDefVal: up.NoOptDefVal, Hidden: true, Value: passedOn{up, &f.upFlags}})
 		}
 	})
+}
+
+// applyProfile fills in what the command line left to the profile.
+func (f *loadFlags) applyProfile(flags *pflag.FlagSet) {
+	w := &f.workload
+	defaults := w.Profile.Defaults()
+	if !flags.Changed("zipf") {
+		w.Zipf = defaults.Zipf
+	}
+	if !flags.Changed("http") {
+		w.HTTP = defaults.HTTP
+	}
+	w.Past = int(f.past)
+	if !flags.Changed("past") {
+		w.Past = defaults.Past
+	}
+}
+
+// describe adds to a result what it should say of the cluster that was started for it.
+func (f *loadFlags) describe(result *bench.Result, own *spawn.Cluster) {
+	result.Flags = f.publicFlags()
+	if own != nil {
+		result.Build = commitOf(own.Program)
+	}
+}
+
+// commitOf returns the commit that a program was built from, if it says.
+func commitOf(program string) string {
+	info, err := buildinfo.ReadFile(program)
+	if err != nil {
+		return ""
+	}
+	settings := map[string]string{}
+	for _, s := range info.Settings {
+		settings[s.Key] = s.Value
+	}
+	if settings["vcs.modified"] == "true" {
+		return settings["vcs.revision"] + " with changes"
+	}
+	return settings["vcs.revision"]
 }
 
 // passedOn is a flag of `up`, given to another command.
@@ -101,6 +153,7 @@ type loadRun func(t *bench.Target, own *spawn.Cluster) (broken bool, err error)
 
 // with provides a cluster and a place for the history, and clears up after run.
 func (f *loadFlags) with(cmd *cobra.Command, run loadRun) error {
+	f.applyProfile(cmd.Flags())
 	if f.workload.Seed == 0 {
 		f.workload.Seed = 1 + rand.Uint64N(1<<48)
 	}
@@ -141,7 +194,7 @@ func (f *loadFlags) cluster(ctx context.Context, dir string, progress io.Writer)
 	if f.target.Routes > 0 {
 		f.upFlags = append(f.upFlags, "--routes="+strconv.Itoa(f.target.Routes))
 	}
-	opts := spawn.Options{Dir: f.data, Flags: f.upFlags}
+	opts := spawn.Options{Program: f.program, Dir: f.data, Flags: f.upFlags}
 	if opts.Dir == "" {
 		opts.Dir = filepath.Join(dir, "data")
 	}
@@ -159,14 +212,25 @@ func (f *loadFlags) cluster(ctx context.Context, dir string, progress io.Writer)
 	}
 	target, err := bench.Own(ctx, own)
 	if err == nil && f.fill > 0 {
-		err = fill.Cluster(ctx, opts.Dir, firstRoutes(min(f.filled, target.Routes)), int(f.fill), progress)
+		err = f.fillRoutes(ctx, own, min(f.filled, target.Routes), progress)
 	}
 	return target, own, err
 }
 
+// fillRoutes leaves the work to the cluster's own program, which alone knows its stored formats.
+func (f *loadFlags) fillRoutes(ctx context.Context, own *spawn.Cluster, routes int, progress io.Writer) error {
+	args := append([]string{"fill", "--data", own.Dir, "--size", strconv.Itoa(int(f.fill))}, firstRoutes(routes)...)
+	cmd := exec.CommandContext(ctx, own.Program, args...)
+	cmd.Stdout, cmd.Stderr = progress, progress
+	if err := cmd.Run(); err != nil {
+		return fmt.Errorf("mayfly fill: %w", err)
+	}
+	return nil
+}
+
 func (f *loadFlags) connect(ctx context.Context) (err error) {
-	if len(f.upFlags) > 0 || f.data != "" || f.fill > 0 {
-		return errors.New("--data, --fill and the flags of `up` do not apply to the running cluster at --admin")
+	if len(f.upFlags) > 0 || f.data != "" || f.program != "" || f.fill > 0 {
+		return errors.New("--data, --program, --fill and the flags of `up` do not apply to the running cluster at --admin")
 	}
 	var ca []byte
 	if f.ca != "" {

@@ -14,55 +14,64 @@ import (
 
 // stop ends the arrivals, and waits a while for the calls that are under way.
 func (l *Load) stop() {
+	l.SetPace(0)
 	l.stopArriving()
+	defer time.AfterFunc(l.Drain, l.stopCalling).Stop()
 	l.flows.Wait()
-	defer time.AfterFunc(patience, l.stopCalling).Stop()
-	l.queue.close()
-	l.echoing.Wait()
+	l.calls.Wait()
 	l.stopCalling()
+	l.noteSilences()
 }
 
 // audit reads back what the run left behind, so that a write which was lost
-// after its last use is missed too.
+// after its last use is missed too. It repeats each route's first write, so that
+// every run tests at-most-once.
 func (l *Load) audit(ctx context.Context) error {
 	err := l.eachRoute(ctx, 256, func(ctx context.Context, r *route) error {
-		for _, o := range append(r.shop.Audit(100), r.shop.Sound()) {
-			a, err := l.insist(ctx, r, o)
+		for _, o := range append(r.shop.Audit(100), r.first, r.shop.Sound()) {
+			c, err := l.insist(ctx, r, o)
 			if err != nil {
 				return err
 			}
-			r.logEnd = a.Index
+			r.logEnd = c.Answer.Index
 		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	// A page waits for the store, so a long log is read in stretches, side by side.
-	const stretch = 50_000
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(32)
+	group.SetLimit(logReaders)
 	for _, r := range l.routes {
-		from := r.logFrom
-		for ; from+stretch < r.logEnd; from += stretch {
-			group.Go(l.logReader(ctx, r, from, from+stretch))
-		}
-		group.Go(l.logReader(ctx, r, from, math.MaxUint64))
+		// Retries and ticks move a log's end, so the last stretch runs until it finds that.
+		last := r.logFrom + (max(r.logEnd, r.logFrom)-r.logFrom)/stretch*stretch
+		l.readStretches(ctx, group, r, r.logFrom, last, nil)
+		group.Go(func() error { return l.readLog(ctx, r, last, math.MaxUint64, nil) })
 	}
 	return group.Wait()
 }
 
-func (l *Load) logReader(ctx context.Context, r *route, from, to uint64) func() error {
-	return func() error {
-		if err := l.readLog(ctx, r, from, to); err != nil {
-			return fmt.Errorf("%s: %w", r.name, err)
-		}
-		return nil
+// A page waits for the store, so a long log is read in stretches, side by side.
+const (
+	stretch    = 20_000
+	logReaders = 32
+)
+
+func (l *Load) readStretches(ctx context.Context, group *errgroup.Group, r *route, from, to uint64, recall func([]history.Booked)) {
+	for ; from < to; from += stretch {
+		start := from
+		group.Go(func() error { return l.readLog(ctx, r, start, min(start+stretch, to), recall) })
 	}
 }
 
-// readLog records the log from <= index < to, or what is left of that.
-func (l *Load) readLog(ctx context.Context, r *route, from, to uint64) error {
+// readLog records the log from <= index < to, or what is left of that. If recall
+// is not nil, it is told of the bookings that were made there.
+func (l *Load) readLog(ctx context.Context, r *route, from, to uint64, recall func([]history.Booked)) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("%s: %w", r.name, err)
+		}
+	}()
 	var (
 		parser history.Parser
 		buf    []byte
@@ -88,13 +97,29 @@ func (l *Load) readLog(ctx context.Context, r *route, from, to uint64) error {
 		if err := inOrder(entries, from, next); err != nil {
 			return err
 		}
+		if recall != nil {
+			bookings, _ := parser.Bookings(body) // which has just been parsed without error
+			recall(bookings[:countBelow(entries, to)])
+		}
 		page.Next, page.Last = next, len(entries) == 0
-		if r.recorder.Page(page, entries); page.Last {
+		r.recorder.Page(page, entries)
+		if page.Last {
 			return nil
 		}
 		from = next
 	}
 	return nil
+}
+
+// countBelow counts the bookings that were made before an index. A page may run on
+// into the next stretch, whose reader will find the rest.
+func countBelow(entries []history.Entry, index uint64) (n int) {
+	for _, e := range entries {
+		if e.Answer.Index < index && e.Request.Op == history.Hold && e.Answer.Status == 201 {
+			n++
+		}
+	}
+	return n
 }
 
 func inOrder(entries []history.Entry, from, next uint64) error {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -49,12 +50,31 @@ func TestAgainstACluster(t *testing.T) {
 			r.Print(&text)
 			p := r.Phases[len(r.Phases)-1]
 			if r.Err() != nil || r.Check.Unlogged+r.Check.Unmodelled > 0 || r.Check.Repeats == 0 || p.Writes.Succeeded < 0.8 ||
-				(r.OldSailings > 0) != (i > 0) || (p.Sale.Calls > 0) != (scenario == Sale) ||
+				(r.Past.PastBookings > 0) != (i > 0) || (p.Sale.Calls > 0) != (scenario == Sale) ||
 				!regexp.MustCompile(`write p99 \d+\.\d ms.*\n$`).MatchString(text.String()) {
 				t.Error(&text)
 			}
 		})
 	}
+
+	t.Run("a heavy day's whole past", func(t *testing.T) {
+		cfg := config(KillLeader)
+		cfg.Profile, cfg.Revisit, cfg.Repeat = Heavy, false, 2
+		cfg.Past, cfg.PastRoutes, cfg.Details, cfg.OldRate, cfg.OldWrites = 550_000, 1, 1000, 100, 0.33
+		r, err := Run(t.Context(), target, cfg)
+		if err != nil {
+			t.Fatal(err)
+		}
+		before := r.Phases[0]
+		if r.Err() != nil || r.Past.PastBookings != 500 || len(r.Phases) != 3 || r.Check.Recoveries != 2 || r.Phases[1].Elections == nil ||
+			before.OldReads.Succeeded != 1 || before.OldWrites.Calls == 0 || before.HTTP1 < 0.3 || before.HTTP1 > 0.7 ||
+			before.Overall.StoreItems == 0 || before.Cost.Disk.UsedBytes == 0 || before.Cost.RouteBytes < cfg.Past {
+			r.Print(t.Output())
+			t.Fail()
+		}
+	})
+
+	t.Run("honesty", func(t *testing.T) { testHonesty(t, target) })
 
 	t.Run("parts", func(t *testing.T) {
 		var (
@@ -95,6 +115,9 @@ func TestAgainstACluster(t *testing.T) {
 		}
 		if _, err := Merge(results[0], results[0]); err == nil {
 			t.Error("a part was counted twice")
+		}
+		if half, err := Merge(results[0]); err != nil || !errors.Is(half.Err(), ErrInvalid) {
+			t.Error("one part passed for the whole run")
 		}
 	})
 }

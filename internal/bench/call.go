@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -16,21 +15,40 @@ import (
 const (
 	firstBackoff = 10 * time.Millisecond
 	lastBackoff  = 400 * time.Millisecond
-	retryAfter   = time.Second // what a 429 asks for
+	// refusalBackoff is the first wait of a heavy day's customer who is refused twice.
+	refusalBackoff = 100 * time.Millisecond
+	retryAfter     = time.Second // what a 429 asks for
+)
+
+// A call is dropped, which makes its phase invalid, if so many are waiting that the
+// generator's memory is at stake, or if it is so late that the generator must skip
+// ahead ever to catch up.
+const (
+	maxWaiting = 1 << 20
+	hopeless   = 10 * time.Second
 )
 
 // arrive starts a timed call.
 func (l *Load) arrive(a arrival) {
-	l.series.Sent(a.stream, a.due, l.Elapsed())
-	if l.HTTP == 1 || !l.queue.bypass(a) {
-		l.queue.add(a)
+	l.series.Due(a.stream, a.due)
+	now := l.clock.Now()
+	if l.waiting.Load() >= maxWaiting || now.Sub(l.start)-a.due > hopeless {
+		l.series.Dropped(a.stream, a.due)
 		return
 	}
-	// Nearly every call is decided by its first try, and so needs no goroutine.
-	c := l.begin(a)
-	if !l.pool.Start(c.request(), c.answered) {
-		go c.goOn()
+	r := a.route
+	o := r.next(a.stream, now)
+	if o.Op.Write() && rand.Float64() < l.Echoes {
+		l.calls.Go(func() { l.echo(r, o) })
 	}
+	c := l.newCall(l.calling, r, o)
+	c.timed, c.lane = true, a.lane
+	c.times = series.Call{Stream: a.stream, Due: a.due, Admitted: a.due}
+	c.tryDue = a.due
+	l.waiting.Add(1)
+	c.watch(a.due)
+	l.calls.Add(1)
+	c.try()
 }
 
 func (r *route) next(stream series.Stream, now history.Time) *shop.Order {
@@ -39,129 +57,168 @@ func (r *route) next(stream series.Stream, now history.Time) *shop.Order {
 		return r.shop.Read()
 	case series.Sale:
 		return r.sale.Write(now)
+	case series.OldWrites:
+		return r.shop.OldWrite()
+	case series.OldReads:
+		return r.shop.OldRead()
 	}
 	return r.shop.Write(now)
 }
 
-// A call is an order on its way to being decided.
+// A call is an order on its way to being decided. It moves on by callbacks and timers.
+// With a goroutine for each, a stall of a second or two at full rate would leave so
+// many stacks to scan that the generator could never catch up.
 type call struct {
 	load  *Load
+	ctx   context.Context // it is not tried again once this is done
 	route *route
 	order *shop.Order
-	shed  bool // a 429 ends it
+	lane  int
+	done  chan struct{} // if anyone waits for its end
 
-	arrival // if it is timed
+	timed   bool // it counts in the series
+	watched bool // it counts in its route's silences
+	copy    bool // it is tried once, and the shop is not told
+	times   series.Call
+	tryDue  time.Duration
 
-	tries       int
-	history.Try        // the last
-	booking     string // the name of a new one
+	tries, refusals int
+	history.Try            // the last
+	booking         string // the name of a new one
 }
 
-func (l *Load) newCall(r *route, o *shop.Order) *call { return &call{load: l, route: r, order: o} }
-
-func (l *Load) serve(a arrival) {
-	c := l.begin(a)
-	c.persist(l.calling)
-	c.end()
+func (l *Load) newCall(ctx context.Context, r *route, o *shop.Order) *call {
+	return &call{load: l, ctx: ctx, route: r, order: o}
 }
 
-// begin makes up the order for an arrival.
-func (l *Load) begin(a arrival) *call {
-	r := l.routes[a.route]
-	o := r.next(a.stream, l.clock.Now())
-	c := l.newCall(r, o)
-	c.arrival, c.shed = a, l.shed.Load()
-	if o.Op.Write() && rand.Float64() < l.Echoes {
-		l.echoing.Go(func() { l.echo(r, o) })
+// launch starts an untimed call, and returns a channel that is closed at its end.
+func (c *call) launch() <-chan struct{} {
+	c.done = make(chan struct{})
+	c.load.calls.Add(1)
+	c.try()
+	return c.done
+}
+
+func (c *call) try() {
+	l, timed, due := c.load, c.timed, c.tryDue // the answer may come before Start returns
+	transport := l.pool.Start(c.lane, c.request, c.answered)
+	if timed {
+		l.series.Started(due, transport)
 	}
-	c.silence().ask(a.due)
-	return c
-}
-
-func (c *call) silence() *silence {
-	if c.order.Op.Write() {
-		return &c.route.writes
-	}
-	return &c.route.reads
-}
-
-// answered takes the first answer of a call that bypassed the queue.
-func (c *call) answered(status int, body []byte, err error) {
-	if c.record(status, body, err); c.over(c.load.calling) {
-		c.goOn() // which has nothing to wait for
-	} else {
-		go c.goOn()
-	}
-}
-
-func (c *call) goOn() {
-	c.persist(c.load.calling)
-	c.end()
-	c.load.queue.bypassed(c.arrival)
-}
-
-func (c *call) end() {
-	l, decided := c.load, !c.Answer.Undecided()
-	now := l.Elapsed()
-	if decided {
-		l.series.Decided(c.stream, c.due, now, c.Answer.OK(), c.tries > 1)
-	} else if c.Answer.Status == 429 && l.calling.Err() == nil {
-		l.series.Refused(c.stream, c.due)
-	}
-	if since, ended := c.silence().leave(now, decided); ended {
-		l.series.Gap(c.route.name, since, now)
-	}
-}
-
-func (c *call) over(ctx context.Context) bool {
-	return c.tries > 0 && (!c.Answer.Undecided() || c.shed && c.Answer.Status == 429 || ctx.Err() != nil)
-}
-
-// persist tries the order until it is decided, and tells the shop.
-func (c *call) persist(ctx context.Context) history.Answer {
-	for backoff := firstBackoff; !c.over(ctx); c.try(ctx) {
-		if c.Answer.Status == 429 {
-			Sleep(ctx, retryAfter)
-		}
-		if c.tries > 0 {
-			Sleep(ctx, backoff/2+rand.N(backoff/2))
-			backoff = min(2*backoff, lastBackoff)
-		}
-	}
-	if c.order.Op.Write() {
-		c.route.shop.Heard(c.order, c.Answer, c.booking, c.load.clock.Now())
-	}
-	return c.Answer
-}
-
-// try makes one exchange and records it.
-func (c *call) try(ctx context.Context) {
-	c.load.pool.Do(ctx, c.request, c.record)
 }
 
 func (c *call) request() pool.Request {
-	c.Start = c.load.clock.Now()
+	l := c.load
+	c.Start = l.clock.Now()
+	if c.timed {
+		l.series.Sent(c.tryDue, c.Start.Sub(l.start))
+	}
 	return c.order.HTTP(c.route.name)
+}
+
+// answered takes the end of one try, and makes another or ends the call.
+func (c *call) answered(status int, body []byte, err error) {
+	c.record(status, body, err)
+	if !c.Answer.Undecided() || c.GaveUp || c.copy || c.ctx.Err() != nil {
+		c.end()
+		return
+	}
+	wait := c.load.Profile.backoff(c.tries, c.Answer.Status == 429)
+	c.tryDue = c.End.Sub(c.load.start) + wait
+	if c.onlyRefused() {
+		c.times.Admitted = c.tryDue
+	}
+	if wait == 0 {
+		c.try()
+	} else {
+		time.AfterFunc(wait, c.try)
+	}
+}
+
+// onlyRefused reports whether every try so far got 429. A call that was let in and
+// timed out has been admitted, however it is treated later.
+func (c *call) onlyRefused() bool { return c.refusals == c.tries }
+
+// backoff returns how long a customer waits after so many tries.
+func (p Profile) backoff(tries int, refused bool) time.Duration {
+	doubled := func(first time.Duration, times int) time.Duration {
+		d := min(first<<min(times, 10), lastBackoff)
+		return d/2 + rand.N(d/2)
+	}
+	switch {
+	case !refused:
+		return doubled(firstBackoff, tries-1)
+	case p != Heavy:
+		return retryAfter + doubled(firstBackoff, tries-1)
+	case tries == 1:
+		return 0
+	}
+	return doubled(refusalBackoff, tries-2)
 }
 
 var parsers = sync.Pool{New: func() any { return new(history.Parser) }}
 
+// record adds a try to the history. One that found no connection is there too, or a
+// write that never reached a gateway would leave no trace.
 func (c *call) record(status int, body []byte, err error) {
+	l := c.load
 	c.tries++
-	c.Try = history.Try{Request: c.order.Request, Start: c.Start, End: c.load.clock.Now()}
-	if err == nil {
-		parser := parsers.Get().(*history.Parser)
-		defer parsers.Put(parser)
-		var verbatim history.Verbatim
-		if c.Answer, verbatim = parser.Answer(status, body); c.order.Old {
-			c.Map = string(verbatim.Map)
-		}
-		if c.order.Op == history.Hold {
-			c.booking = string(verbatim.Booking)
-		}
+	c.Try = history.Try{Request: c.order.Request, Start: c.Start, End: l.clock.Now()}
+	switch {
+	case err != nil:
+	case status == 429:
+		c.Answer.Status = 429
+		c.refusals++
+	default:
+		c.parse(status, body)
 	}
-	if !errors.Is(err, pool.ErrUnsent) {
-		c.route.recorder.Try(&c.Try)
+	if c.timed && c.Answer.Status == 429 {
+		c.GaveUp = c.onlyRefused() && c.refusals == l.GiveUp
+		l.series.Refusal(c.tryDue, c.End.Sub(l.start))
+	}
+	c.route.recorder.Try(&c.Try)
+}
+
+func (c *call) parse(status int, body []byte) {
+	parser := parsers.Get().(*history.Parser)
+	defer parsers.Put(parser)
+	var verbatim history.Verbatim
+	c.Answer, verbatim = parser.Answer(status, body)
+	if c.order.Old {
+		c.Map = string(verbatim.Map)
+	}
+	if c.order.Op == history.Hold {
+		c.booking = string(verbatim.Booking)
+	}
+}
+
+func (c *call) end() {
+	l := c.load
+	defer l.calls.Done()
+	now, decided := c.End.Sub(l.start), !c.Answer.Undecided()
+	if c.order.Op.Write() && !c.copy {
+		c.route.shop.Heard(c.order, c.Answer, c.booking, c.End)
+	}
+	if c.watched {
+		c.unwatch(now, decided)
+	}
+	if c.timed {
+		c.count(now, decided)
+	}
+	if c.done != nil {
+		close(c.done)
+	}
+}
+
+func (c *call) count(now time.Duration, decided bool) {
+	l := c.load
+	l.waiting.Add(-1)
+	switch {
+	case decided:
+		c.times.OK, c.times.Retried = c.Answer.OK(), c.tries > 1
+		l.series.Decided(c.times, now)
+	case c.GaveUp:
+		l.series.Refused(c.times.Stream, c.times.Due)
 	}
 }
 
@@ -173,59 +230,52 @@ func (l *Load) echo(r *route, o *shop.Order) {
 	if rand.IntN(8) == 0 && o.Op != history.Open && Sleep(l.arriving, time.Second) == nil {
 		o = r.shop.Misuse(o)
 	}
-	l.newCall(r, o).try(l.calling)
-}
-
-// A silence follows how long a route has had calls waiting and answered none.
-type silence struct {
-	mu      sync.Mutex
-	waiting int
-	since   time.Duration
-}
-
-func (s *silence) ask(now time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.waiting++; s.waiting == 1 {
-		s.since = max(s.since, now)
-	}
-}
-
-// leave reports whether the call's going ended a silence, and when that began.
-func (s *silence) leave(now time.Duration, answered bool) (since time.Duration, ended bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.waiting--
-	since, ended = s.since, answered || s.waiting == 0
-	if ended {
-		s.since = max(s.since, now)
-	}
-	return since, ended
+	c := l.newCall(l.calling, r, o)
+	c.copy = true
+	c.launch()
 }
 
 // Probe sends a write to every route at once, on a random old sailing where
 // there are any, and returns how long after from each was decided. It waits
-// until ctx is done.
+// until ctx is done. A write that is undecided by then is still retried.
 func (l *Load) Probe(ctx context.Context, from time.Duration, only func(route string) bool) map[string]series.Millis {
-	var (
-		mu     sync.Mutex
-		probes sync.WaitGroup
-		waits  = map[string]series.Millis{}
-	)
+	var probes []*call
 	for _, r := range l.routes {
-		if only != nil && !only(r.name) {
-			continue
+		if only == nil || only(r.name) {
+			c := l.newCall(l.calling, r, r.shop.Probe())
+			c.launch()
+			probes = append(probes, c)
 		}
-		probes.Go(func() {
-			wait := series.Forever
-			if a := l.newCall(r, r.shop.Probe()).persist(ctx); a.Placed() {
-				wait = series.In(l.Elapsed() - from)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			waits[r.name] = wait
-		})
 	}
-	probes.Wait()
+	waits := map[string]series.Millis{}
+	for _, c := range probes {
+		waits[c.route.name] = series.Forever
+		if c.endsBefore(ctx) && c.Answer.Placed() {
+			waits[c.route.name] = series.In(c.End.Sub(l.start) - from)
+		}
+	}
 	return waits
+}
+
+func (c *call) endsBefore(ctx context.Context) bool {
+	select {
+	case <-c.done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// HoldEverywhere sends a new hold to every route, as if it had been due at from. A
+// quiet route would otherwise have no call waiting after a fault, and so show no gap.
+func (l *Load) HoldEverywhere(from time.Duration) {
+	for _, r := range l.routes {
+		c := l.newCall(l.calling, r, r.shop.Hold(l.clock.Now()))
+		c.watch(from)
+		c.launch()
+	}
 }

@@ -1,21 +1,24 @@
 package bench
 
 import (
-	"context"
-	"fmt"
-	"io"
-	"syscall"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/admin"
 )
 
-// Cost is what a phase used.
+// Cost is what a phase used. What could not be measured is left out.
 type Cost struct {
-	Kinds     map[string]Use `json:"kinds,omitempty"` // the cluster, by kind of process
-	Cluster   Use            `json:"cluster"`
+	Seconds   float64        `json:"seconds,omitempty"` // between the cluster's two readings
+	Kinds     map[string]Use `json:"kinds,omitempty"`   // the cluster, by kind of process
+	Cluster   Use            `json:"cluster,omitzero"`
 	Generator Use            `json:"generator"`
-	Counters  admin.Counters `json:"counters,omitempty"`
+	// MostMemory is the most that the whole cluster had at any reading.
+	MostMemory int64          `json:"most_memory_bytes,omitempty"`
+	Counters   admin.Counters `json:"counters,omitempty"`
+	Disk       Disk           `json:"disk,omitzero"`
+	Machine    Machine        `json:"machine,omitzero"`
+	// RouteBytes is the size of the bookings on all routes at the end.
+	RouteBytes int `json:"route_bytes"`
 }
 
 // Use is the cores that some processes kept busy, and their memory at the end.
@@ -30,40 +33,45 @@ func (u *Use) add(o Use) {
 	*u = Use{u.Processes + o.Processes, u.Cores + o.Cores, u.MemoryBytes + o.MemoryBytes, max(u.PeakBytes, o.PeakBytes)}
 }
 
-// A reading is the meters at one moment.
-type reading struct {
-	at      time.Time
-	self    syscall.Rusage
-	cluster admin.Totals
+// Disk is what the store's shards did to their disk.
+type Disk struct {
+	WrittenBytes uint64 `json:"written_bytes"`
+	UsedBytes    int64  `json:"used_bytes"`      // at the end
+	MostBytes    int64  `json:"most_used_bytes"` // at any reading
 }
 
-func (l *Load) read(ctx context.Context, progress io.Writer) reading {
-	r := reading{at: time.Now()}
-	syscall.Getrusage(syscall.RUSAGE_SELF, &r.self)
-	if l.Part.first() {
-		var err error
-		if r.cluster, err = l.target.Totals(ctx); err != nil {
-			fmt.Fprintln(progress, "the cluster's cost will be missing:", err)
-		}
-	}
-	return r
+// Machine is how busy the generator's machine was, in cores. It shows whether a run had it to itself.
+type Machine struct {
+	Busy   float64 `json:"busy_cores"`
+	Stolen float64 `json:"stolen_cores"` // a virtual machine's waits for its host
 }
 
 func (r reading) since(then reading) Cost {
-	cpu := r.self.Utime.Nano() + r.self.Stime.Nano() - then.self.Utime.Nano() - then.self.Stime.Nano()
-	c := CostBetween(then.cluster, r.cluster)
-	c.Generator = Use{1, float64(cpu) / float64(r.at.Sub(then.at)), r.self.Maxrss << 10, r.self.Maxrss << 10}
+	seconds := r.at.Sub(then.at).Seconds()
+	c := CostBetween(then.totals, r.totals)
+	c.Generator = Use{1, (r.ownCPU - then.ownCPU).Seconds() / seconds, r.ownMemory, r.ownMemory}
+	c.Machine = Machine{(r.busy - then.busy) / seconds, (r.stolen - then.stolen) / seconds}
+	c.RouteBytes = r.routeBytes
+	if c.Kinds != nil {
+		c.MostMemory = r.mostMemory
+	}
+	if r.disk.UsedBytes > 0 && then.disk.UsedBytes > 0 {
+		c.Disk = r.disk
+		c.Disk.WrittenBytes -= then.disk.WrittenBytes
+	}
 	return c
 }
 
-// CostBetween returns what the cluster used between two of its totals.
+// CostBetween returns what the cluster used between two of its totals. It is empty if
+// either lacks a machine, whose work would seem to have cost nothing.
 func CostBetween(then, now admin.Totals) (c Cost) {
-	if then.At == 0 || now.At <= then.At {
+	if then.At == 0 || now.At <= then.At || len(then.Unreachable)+len(now.Unreachable) > 0 {
 		return c
 	}
+	c.Seconds = (time.Duration(now.At-then.At) * time.Millisecond).Seconds()
 	c.Kinds, c.Counters = map[string]Use{}, admin.Counters{}
 	for kind, u := range now.Kinds {
-		cores := (u.CPUSeconds - then.Kinds[kind].CPUSeconds) * 1000 / float64(now.At-then.At)
+		cores := (u.CPUSeconds - then.Kinds[kind].CPUSeconds) / c.Seconds
 		c.Kinds[kind] = Use{u.Processes, cores, u.MemoryBytes, u.PeakBytes}
 		c.Cluster.add(c.Kinds[kind])
 	}
@@ -71,4 +79,13 @@ func CostBetween(then, now admin.Totals) (c Cost) {
 		c.Counters[name] = n - min(n, then.Counters[name])
 	}
 	return c
+}
+
+// add takes in another part's cost. Only the first part has measured the cluster.
+func (c *Cost) add(o Cost) {
+	if o.Kinds != nil {
+		*c, o = o, *c
+	}
+	c.Generator.add(o.Generator)
+	c.RouteBytes += o.RouteBytes
 }

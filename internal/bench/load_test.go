@@ -1,6 +1,8 @@
 package bench
 
 import (
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -24,39 +26,85 @@ func TestPartsShareTheRoutesEvenly(t *testing.T) {
 	}
 }
 
-func TestSilenceCountsOnlyWhileACallWaits(t *testing.T) {
+func TestOnlyAnAnswerEndsASilence(t *testing.T) {
 	var s silence
-	want := func(now time.Duration, answered bool, since time.Duration, ended bool) {
+	want := func(now, since time.Duration) {
 		t.Helper()
-		if gotSince, gotEnded := s.leave(now, answered); gotEnded != ended || ended && gotSince != since {
-			t.Errorf("at %d: since %d, ended %t", now, gotSince, gotEnded)
+		if got := s.answer(now); got != since {
+			t.Errorf("at %d: silent since %d, want %d", now, got, since)
 		}
 	}
 	s.ask(10)
 	s.ask(12)
 	s.ask(13)
-	want(20, true, 10, true)
-	want(25, false, 0, false)
-	want(30, true, 20, true)
+	want(20, 10)
+	s.giveUp()
+	want(30, 20)
+	if _, silent := s.ongoing(); silent {
+		t.Error("a route that nobody asks is silent")
+	}
 	s.ask(100)
-	want(150, false, 100, true)
+	s.giveUp()
+	if since, silent := s.ongoing(); !silent || since != 100 {
+		t.Error("a refusal ended the silence")
+	}
+	s.ask(150)
+	want(160, 100)
 }
 
-func TestStalledRouteLeavesCallersForOthers(t *testing.T) {
-	stalled, served := make(chan struct{}), make(chan arrival, 200)
-	q := newQueue(2, 8, func(a arrival) {
-		if a.route == 0 {
-			<-stalled
-		}
-		served <- a
-	})
-	for range 100 {
-		q.add(arrival{route: 0})
+func TestPopularityShiftsAndKeepsItsShape(t *testing.T) {
+	routes := make([]*route, 2000)
+	for i := range routes {
+		routes[i] = &route{number: i}
 	}
-	q.add(arrival{route: 1})
-	<-served
-	close(stalled)
-	if q.close(); len(served) != 100 || q.waiting.Load() != 0 {
-		t.Errorf("%d of 100 were served in the end", len(served))
+	shares := zipf(len(routes), Heavy.Defaults().Zipf)
+	p, rng := newPopularity(routes, shares), rand.New(rand.NewPCG(1, 1))
+	for range 6 {
+		p.shift(rng)
+	}
+	moved, seen := 0.0, map[*route]bool{}
+	for rank, r := range *p.ranks.Load() {
+		seen[r] = true
+		if r.number != rank {
+			moved += shares[rank]
+		}
+	}
+	if len(seen) != len(routes) || moved < 0.5 || moved > 0.9 {
+		t.Errorf("after a minute %d routes are ranked, and %.2f of the traffic has moved", len(seen), moved)
+	}
+	busiest, calls := (*p.ranks.Load())[0], 0
+	for range 100_000 {
+		if p.pick(rng) == busiest {
+			calls++
+		}
+	}
+	if got := float64(calls) / 100_000; math.Abs(got-shares[0]) > 0.005 {
+		t.Errorf("the busiest route has %.3f of the calls, want %.3f", got, shares[0])
+	}
+}
+
+func TestOnlyAHeavyDayBursts(t *testing.T) {
+	seconds := map[Profile]int{}
+	for _, p := range []Profile{Heavy, Light} {
+		for s := range time.Duration(60) {
+			if p.burst(s*time.Second) == 1.3 {
+				seconds[p]++
+			}
+		}
+	}
+	if seconds[Heavy] != 8 || seconds[Light] != 0 {
+		t.Errorf("the seconds of bursts in a minute are %v", seconds)
+	}
+}
+
+func TestRefusalIsRetriedAtOnceAndThenLater(t *testing.T) {
+	const ms = time.Millisecond
+	for tries, most := range []time.Duration{0, 100 * ms, 200 * ms, 400 * ms, 400 * ms} {
+		if wait := Heavy.backoff(tries+1, true); wait < most/2 || wait > most {
+			t.Errorf("after %d refusals a customer waits %v", tries+1, wait)
+		}
+	}
+	if wait := Light.backoff(1, true); wait < retryAfter {
+		t.Errorf("on a light day a customer waits only %v", wait)
 	}
 }

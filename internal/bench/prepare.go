@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/url"
 	"strings"
 	"time"
@@ -36,33 +35,66 @@ func (l *Load) eachRoute(ctx context.Context, limit int, f func(context.Context,
 }
 
 // insist makes an untimed call, whose answer must have a place in the route's order.
-func (l *Load) insist(ctx context.Context, r *route, o *shop.Order) (history.Answer, error) {
+func (l *Load) insist(ctx context.Context, r *route, o *shop.Order) (*call, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	a := l.newCall(r, o).persist(ctx)
-	switch {
+	c := l.newCall(ctx, r, o)
+	<-c.launch()
+	switch a := c.Answer; {
 	case a.Status == 0:
-		return a, fmt.Errorf("no gateway answered %v", o.Request)
+		return c, fmt.Errorf("no gateway answered %v", o.Request)
 	case a.Status == 401:
-		return a, errors.New("the gateway wants another token: set MAYFLY_TOKEN")
+		return c, errors.New("the gateway wants another token: set MAYFLY_TOKEN")
 	case !a.Placed() && a.Code != history.SailingRetired:
-		return a, fmt.Errorf("%v got %d %v", o.Request, a.Status, a.Code)
+		return c, fmt.Errorf("%v got %d %v", o.Request, a.Status, a.Code)
 	}
-	return a, nil
+	return c, nil
 }
 
-// prepare learns what a route holds already, and opens its first sailings.
-func (l *Load) prepare(ctx context.Context, r *route) error {
-	a, err := l.insist(ctx, r, r.shop.Sound())
+// prepare learns what the routes hold already, grows their past, and opens their first sailings.
+func (l *Load) prepare(ctx context.Context) error {
+	if err := l.eachRoute(ctx, 256, l.survey); err != nil {
+		return err
+	}
+	if err := l.recall(ctx); err != nil {
+		return err
+	}
+	if err := l.growPast(ctx); err != nil {
+		return err
+	}
+	return l.eachRoute(ctx, 256, l.stock)
+}
+
+// survey finds where the route's log ends, and which old sailings it has.
+func (l *Load) survey(ctx context.Context, r *route) error {
+	c, err := l.insist(ctx, r, r.shop.Sound())
 	if err != nil {
 		return err
 	}
-	if r.logFrom = a.Index + 1; a.Index > 0 && l.OldShare > 0 {
-		if err := l.inherit(ctx, r); err != nil {
-			return err
+	r.logFrom = c.Answer.Index + 1
+	if c.Answer.Index == 0 || l.OldShare == 0 && l.OldRate == 0 {
+		return nil
+	}
+	return l.inherit(ctx, r)
+}
+
+// recall reads the whole log of each route that has old sailings. Old calls then
+// range over all its bookings, and the checker knows what each must answer.
+func (l *Load) recall(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(logReaders)
+	for _, r := range l.routes {
+		if r.shop.Holdings().OldSailings > 0 {
+			l.readStretches(ctx, group, r, 1, r.logFrom, r.shop.Recall)
 		}
 	}
-	for _, o := range r.shop.Stock() {
+	return group.Wait()
+}
+
+func (l *Load) stock(ctx context.Context, r *route) error {
+	orders := r.shop.Stock()
+	r.first = orders[0]
+	for _, o := range orders {
 		if _, err := l.insist(ctx, r, o); err != nil {
 			return err
 		}
@@ -70,7 +102,7 @@ func (l *Load) prepare(ctx context.Context, r *route) error {
 	return nil
 }
 
-// inherit lists the route's old sailings, and samples the log for their bookings.
+// inherit lists the route's old sailings.
 func (l *Load) inherit(ctx context.Context, r *route) error {
 	var sailings []string
 	for from, more := "", true; more; more = from != "" {
@@ -90,22 +122,7 @@ func (l *Load) inherit(ctx context.Context, r *route) error {
 			from = "&from=" + url.QueryEscape(page.Next)
 		}
 	}
-	bookings := map[string][]string{}
-	for range min(len(sailings), 16) {
-		var page struct {
-			Entries []struct{ Sailing, Booking string }
-		}
-		if err := l.getJSON(ctx, r, fmt.Sprintf("/log?limit=50&from=%d", 1+rand.Uint64N(r.logFrom)), &page); err != nil {
-			return err
-		}
-		for _, e := range page.Entries {
-			if e.Booking != "" {
-				bookings[e.Sailing] = append(bookings[e.Sailing], e.Booking)
-			}
-		}
-	}
-	r.old = len(sailings)
-	r.shop.Inherit(sailings, bookings)
+	r.shop.Inherit(sailings)
 	return nil
 }
 

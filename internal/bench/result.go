@@ -7,80 +7,37 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/bench/pool"
 	"github.com/ferrybook/mayfly/internal/bench/series"
 	"github.com/ferrybook/mayfly/internal/check"
 )
 
 // A Result is the outcome of a run, or of some of its parts.
 type Result struct {
-	Scenario    string   `json:"scenario"`
-	Workload    Workload `json:"workload"`
-	Flags       []string `json:"flags,omitempty"` // of the cluster, if the run started it
-	Routes      int      `json:"routes"`
-	OldSailings int      `json:"old_sailings"`
-	Parts       int      `json:"parts"` // how many are summed here
-	Start       int64    `json:"start"` // Unix milliseconds
+	Scenario string   `json:"scenario"`
+	Workload Workload `json:"workload"`
+	Flags    []string `json:"flags,omitempty"` // of the cluster, if the run started it
+	Routes   int      `json:"routes"`
+	Build    string   `json:"build,omitempty"` // its commit, likewise
+	Past     Past     `json:"past"`
+	Parts    int      `json:"parts"` // how many are summed here
+	Start    int64    `json:"start"` // Unix milliseconds
 
-	Phases []Phase `json:"phases"`
+	// Invalid says why the run does not count, beyond what its phases say.
+	Invalid []string `json:"invalid,omitempty"`
+	Phases  []Phase  `json:"phases"`
 	// Recovery is how many seconds after an overload the waits were back to
 	// normal, or -1 if they never were.
 	Recovery *int          `json:"recovery_s,omitempty"`
 	Check    *check.Report `json:"check"`
+	Gateways []pool.Use    `json:"gateways"`
 	Marks    []Mark        `json:"marks,omitempty"`
 	Sweeps   []Sweep       `json:"sweeps,omitempty"`
 
 	Points  []Point         `json:"series"`  // for plots
 	Seconds []series.Period `json:"seconds"` // what all the figures are computed from
-}
-
-// A Phase is the seconds From <= i < To of a run.
-type Phase struct {
-	Name string `json:"name"`
-	From int    `json:"from"`
-	To   int    `json:"to"`
-
-	Writes  Figures       `json:"writes"`
-	Reads   Figures       `json:"reads"`
-	Sale    Figures       `json:"sale,omitzero"`
-	Gap     series.Gap    `json:"longest_gap"`
-	Lag     series.Millis `json:"generator_lag_p99_ms"`
-	Cost    Cost          `json:"cost"`
-	Overall PerWrite      `json:"per_write"`
-}
-
-// Figures describe one stream of calls.
-type Figures struct {
-	Calls      int           `json:"calls"`
-	Offered    float64       `json:"offered_per_s"`
-	Goodput    float64       `json:"decided_per_s"`
-	Succeeded  float64       `json:"succeeded"` // the share of the decided ones
-	Refused    int           `json:"refused"`
-	Retried    int           `json:"retried"`
-	Unanswered int           `json:"unanswered"`
-	P50        series.Millis `json:"p50_ms"`
-	P99        series.Millis `json:"p99_ms"`
-	P999       series.Millis `json:"p999_ms"`
-	Max        series.Millis `json:"max_ms"`
-}
-
-// FiguresOf describes a tally of some seconds.
-func FiguresOf(t *series.Tally, seconds int) Figures {
-	return Figures{t.Due, ratio(t.Due, seconds), ratio(t.Done, seconds), ratio(t.OK, t.OK+t.Declined),
-		t.Refused, t.Retried, t.Unanswered(), t.Quantile(0.5), t.Quantile(0.99), t.Quantile(0.999), t.Quantile(1)}
-}
-
-// PerWrite is all that the cluster did, divided by the writes that it decided.
-type PerWrite struct {
-	StoreWrites   float64 `json:"store_writes"`
-	StorePolls    float64 `json:"store_polls"` // empty writes
-	StoreReads    float64 `json:"store_reads"`
-	BytesWritten  float64 `json:"bytes_written"`
-	BytesRead     float64 `json:"bytes_read"`
-	Letters       float64 `json:"letters"`
-	Messages      float64 `json:"messages"`
-	Amplification float64 `json:"bytes_written_per_byte_logged"`
 }
 
 // A Point is one second.
@@ -95,17 +52,10 @@ type Point struct {
 	Gap      series.Millis `json:"gap_ms"`
 }
 
-func ratio[T int | uint64](a, b T) float64 {
-	if b == 0 {
-		return 0
-	}
-	return float64(a) / float64(b)
-}
-
 // Summarize computes the figures from the seconds.
 func (r *Result) Summarize() {
 	for i := range r.Phases {
-		r.Phases[i].summarize(r.Seconds)
+		r.Phases[i].summarize(r.Seconds, r.Workload.MaxLag)
 	}
 	r.Points = nil
 	for i := range r.Seconds {
@@ -119,38 +69,78 @@ func (r *Result) Summarize() {
 	}
 }
 
-func (p *Phase) summarize(seconds []series.Period) {
-	sum, n := series.Sum(seconds, p.From, p.To), p.To-p.From
-	writes, sale := &sum.Streams[series.Writes], &sum.Streams[series.Sale]
-	p.Writes, p.Reads, p.Sale = FiguresOf(writes, n), FiguresOf(&sum.Streams[series.Reads], n), FiguresOf(sale, n)
-	p.Gap, p.Lag = sum.Gap, sum.Lag.Quantile(0.99)
-
-	c := p.Cost.Counters
-	per := func(counter string) float64 { return ratio(c[counter], uint64(writes.Done+sale.Done)) }
-	p.Overall = PerWrite{per(admin.StoreWrites), per(admin.StorePolls), per(admin.StoreReads), per(admin.StoreWrittenBytes), per(admin.StoreReadBytes),
-		per(admin.MailLetters), per(admin.MailMessages), ratio(c[admin.StoreWrittenBytes], c[admin.LoggedBytes])}
-}
-
-// recovery finds the first of three seconds in a row with nothing refused and
-// a write p99 within half as much again as it was before.
+// recovery finds the first second from which things are normal: nothing is refused for
+// good, and write p99 is within half as much again as it was before. That must hold in
+// each of the next three seconds, and over all the rest of the phase together, so that a
+// lull before a relapse does not count.
 func (r *Result) recovery(before, after Phase) int {
-	normal := 0
-	for _, p := range r.Points[min(after.From, len(r.Points)):min(after.To, len(r.Points))] {
-		if normal++; p.Refused > 0 || p.WriteP99 > 1.5*before.Writes.P99 {
-			normal = 0
-		} else if normal == 3 {
-			return p.Second - 2 - after.From
+	if before.Writes.P99 == series.Forever {
+		return -1
+	}
+	normal := func(from, to int) bool {
+		p := series.Sum(r.Seconds, from, to)
+		writes, reads := &p.Streams[series.Writes], &p.Streams[series.Reads]
+		return writes.Due > 0 && writes.Refused+reads.Refused == 0 && writes.Quantile(0.99) <= 1.5*before.Writes.P99
+	}
+	for s := after.From; s+3 <= after.To; s++ {
+		if normal(s, s+1) && normal(s+1, s+2) && normal(s+2, s+3) && normal(s, after.To) {
+			return s - after.From
 		}
 	}
 	return -1
 }
 
-// Err returns an error unless the history was checked and kept every promise.
-func (r *Result) Err() error {
+// Promised is how soon after a fault has ended every route has a leader.
+const Promised = 5 * time.Second
+
+// judgeSilences holds a benchmark's gaps against the promise that a leader returns.
+// A kill is over in an instant, so a long gap after one breaks it. Any other long gap
+// may have had a fault behind it, or not.
+func (r *Result) judgeSilences() {
 	if r.Check == nil {
-		return errors.New("the history was not checked")
+		return
 	}
-	return r.Check.Err()
+	for _, p := range r.Phases {
+		killed := p.Name == KillLeader || p.Name == Storm
+		if killed && r.Workload.Part.first() {
+			r.Check.Recoveries++
+		}
+		if killed && p.HoldGap.Length > series.In(Promised) {
+			r.Check.Fail(check.NeverWrong, "%s at second %d: no new hold was decided for %v", p.Name, p.From, p.HoldGap)
+		}
+	}
+	whole := series.Sum(r.Seconds, 0, len(r.Seconds))
+	if gap := whole.Gap.Longer(whole.HoldGap); gap.Length > series.In(Promised) {
+		r.Check.Doubt(check.NeverWrong, "there was a gap of %v, and no fault is known to excuse it", gap)
+	}
+}
+
+// CutShort makes the result invalid if err, which ended the run, is not nil.
+func (r *Result) CutShort(err error) {
+	if err != nil {
+		r.Invalid = append(r.Invalid, "it was cut short: "+err.Error())
+	}
+}
+
+// ErrInvalid means that a run did not offer the load that was asked for.
+var ErrInvalid = errors.New("the run is invalid")
+
+// Err returns an error unless the run was valid, and its history was checked and kept every promise.
+func (r *Result) Err() error {
+	verdict := errors.New("the history was not checked")
+	if r.Check != nil {
+		verdict = r.Check.Err()
+	}
+	reasons := slices.Clone(r.Invalid)
+	for _, p := range r.Phases {
+		if p.Invalid != "" {
+			reasons = append(reasons, fmt.Sprintf("in %q, %s", p.Name, p.Invalid))
+		}
+	}
+	if len(reasons) == 0 {
+		return verdict
+	}
+	return errors.Join(verdict, fmt.Errorf("%w: %s", ErrInvalid, strings.Join(reasons, "; ")))
 }
 
 // Merge reads saved results, which must be different parts of one run, and adds them up.
@@ -166,6 +156,9 @@ func Merge(paths ...string) (*Result, error) {
 			return nil, err
 		case sum == nil:
 			sum = r
+			if len(paths) > 1 {
+				r.keepInvalid()
+			}
 		case slices.Contains(seen, r.Workload.Part.Number) || r.Workload.Part.Of != sum.Workload.Part.Of ||
 			len(r.Phases) != len(sum.Phases) || len(r.Sweeps) != len(sum.Sweeps) || max(r.Start-sum.Start, sum.Start-r.Start) > 500:
 			return nil, fmt.Errorf("%s is not another part of the run in %s", path, paths[0])
@@ -173,6 +166,9 @@ func Merge(paths ...string) (*Result, error) {
 			sum.add(r)
 		}
 		seen = append(seen, r.Workload.Part.Number)
+	}
+	if of := sum.Workload.Part.Of; sum.Parts < of {
+		sum.Invalid = append(sum.Invalid, fmt.Sprintf("only %d of its %d parts are here", sum.Parts, of))
 	}
 	sum.Summarize()
 	return sum, nil
@@ -190,9 +186,25 @@ func readResult(path string) (*Result, error) {
 	return r, nil
 }
 
+// keepInvalid remembers a part's invalid phases, since its lateness may vanish in the sum.
+func (r *Result) keepInvalid() {
+	for _, p := range r.Phases {
+		if p.Invalid != "" {
+			r.Invalid = append(r.Invalid, fmt.Sprintf("in %q of part %v, %s", p.Name, &r.Workload.Part, p.Invalid))
+		}
+	}
+}
+
 func (r *Result) add(o *Result) {
 	r.Parts += o.Parts
-	r.OldSailings += o.OldSailings
+	r.Past.Add(o.Past.Holdings)
+	r.Past.Seconds = max(r.Past.Seconds, o.Past.Seconds)
+	r.Past.Disk = Disk{} // each part grew its share at a time of its own
+	o.keepInvalid()
+	r.Invalid = append(r.Invalid, o.Invalid...)
+	for _, u := range o.Gateways {
+		r.Gateways = pool.AddUse(r.Gateways, u)
+	}
 	r.Marks = append(r.Marks, o.Marks...)
 	for i := range r.Sweeps {
 		r.Sweeps[i].add(o.Sweeps[i])
@@ -204,11 +216,7 @@ func (r *Result) add(o *Result) {
 		r.Seconds[i].Add(&o.Seconds[i])
 	}
 	for i := range r.Phases {
-		mine, theirs := &r.Phases[i].Cost, o.Phases[i].Cost
-		if theirs.Kinds != nil {
-			*mine, theirs = theirs, *mine
-		}
-		mine.Generator.add(theirs.Generator)
+		r.Phases[i].add(o.Phases[i])
 	}
 	if r.Check != nil && o.Check != nil {
 		r.Check.Merge(o.Check)
@@ -232,7 +240,7 @@ func (r *Result) AddWindow(spec string) error {
 		p.From, p.To = p.From-start, p.To-start
 	}
 	p.Name = name
-	p.summarize(r.Seconds)
+	p.summarize(r.Seconds, r.Workload.MaxLag)
 	r.Phases, r.Marks = append(r.Phases, p), append(r.Marks, Mark{name, float64(p.From), float64(p.To)})
 	return nil
 }

@@ -41,6 +41,9 @@ func (l *Load) sweepAt(times []time.Duration) []Sweep {
 	return sweeps
 }
 
+// quantile counts a route that never answered as having waited for ever.
+func (s *Sweep) quantile(q float64) series.Millis { return s.Waits.Among(s.Routes, q) }
+
 func (s *Sweep) add(o Sweep) {
 	s.Routes += o.Routes
 	s.Silent += o.Silent

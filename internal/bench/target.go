@@ -135,3 +135,9 @@ func (l *Load) Rediscover(ctx context.Context) error {
 	}
 	return err
 }
+
+// IsLocal reports whether the admin port is on this machine.
+func (t *Target) IsLocal() bool {
+	host, _, _ := net.SplitHostPort(t.Admin)
+	return link.Loopback(host)
+}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -28,6 +29,7 @@ type Config struct {
 	// Duration repeats the faults in random orders until it has passed. Zero
 	// runs each once, as listed.
 	Duration time.Duration
+	Repeat   int // how many times in a row each fault is run; once, if zero
 
 	Pause  time.Duration // how long workers are stopped for
 	Outage time.Duration // how long any other fault lasts
@@ -70,17 +72,47 @@ func Run(ctx context.Context, t *bench.Target, own *spawn.Cluster, cfg Config) (
 	load.Begin(time.Now())
 
 	result := &Result{}
-	result.Trials, err = r.tryAll(ctx, faults)
+	result.Trials, err = r.tryAll(ctx, repeated(faults, max(cfg.Repeat, 1)))
 	r.watcher.stop()
-	end := int(load.Elapsed().Seconds())
+	end := int(math.Ceil(load.Elapsed().Seconds()))
 
 	var finishErr error
 	result.Result, finishErr = load.Finish(ctx, cfg.Check, cfg.Progress)
 	result.Scenario, result.Phases = "chaos", []bench.Phase{{Name: "the whole run", To: end}}
-	if result.Summarize(); result.Check != nil {
+	result.Summarize()
+	r.doubtSkipped(result.Trials)
+	if result.Check != nil {
 		result.Check.Merge(&r.verdict)
 	}
-	return result, cmp.Or(err, finishErr)
+	err = cmp.Or(err, finishErr)
+	result.CutShort(err)
+	return result, err
+}
+
+func repeated(faults []fault, times int) (all []fault) {
+	for _, f := range faults {
+		all = append(all, slices.Repeat([]fault{f}, times)...)
+	}
+	return all
+}
+
+// doubtSkipped keeps a run from passing if it did no harm, or not all that was asked
+// for by name. A set is expected to have faults that do not suit every cluster.
+func (r *run) doubtSkipped(outcomes []Outcome) {
+	tried := map[string]bool{}
+	for _, o := range outcomes {
+		if o.Skipped == "" {
+			tried[o.Fault] = true
+		}
+	}
+	if len(tried) == 0 {
+		r.verdict.Doubt(check.NeverWrong, "no fault was injected")
+	}
+	for _, f := range faults {
+		if slices.Contains(r.Faults, f.name) && !tried[f.name] {
+			r.verdict.Doubt(check.NeverWrong, "%s was asked for, and not injected", f.name)
+		}
+	}
 }
 
 // errBroken ends the run early: another fault could go beyond what is promised.

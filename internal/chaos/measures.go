@@ -8,6 +8,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/admin"
 	"github.com/ferrybook/mayfly/internal/bench"
 	"github.com/ferrybook/mayfly/internal/bench/series"
+	"github.com/ferrybook/mayfly/internal/check"
 )
 
 func (t *trial) since(then time.Duration) series.Millis { return series.In(t.load.Elapsed() - then) }
@@ -47,6 +48,24 @@ func (t *trial) termsUsed(dead []string) {
 	t.limit("those of them that used a term", float64(len(slices.DeleteFunc(spared, func(n int) bool { return n == 0 }))), "", 0)
 }
 
+// holdEverywhere gives every route a new hold to decide, so that even a quiet one shows its gap.
+func (t *trial) holdEverywhere() {
+	if t.err == nil {
+		t.load.HoldEverywhere(t.struck)
+	}
+}
+
+// holdsFlow watches new holds for a while after a kill. One write that slips through
+// is no recovery, if the route then stalls again.
+func (t *trial) holdsFlow(watch time.Duration) {
+	t.lasting(watch)
+	gap := t.load.Between(t.struck, t.struck+watch).HoldGap
+	t.wait("longest gap for new holds", gap.Length, 2*time.Second)
+	if gap.Length > series.In(promised) {
+		t.fail(check.NeverWrong, "after the kill, no new hold was decided for %v", gap)
+	}
+}
+
 // newcomers records what the present workers read before they were of use.
 func (t *trial) newcomers() {
 	t.sleep(viewLag)
@@ -76,7 +95,7 @@ func (t *trial) watchWrites(d time.Duration) (w watched) {
 	t.sleep(d + 3*time.Second)
 	p := t.load.Between(from, from+d)
 	for i := range p.Streams {
-		w.failed += p.Streams[i].Retried + p.Streams[i].Unanswered()
+		w.failed += p.Streams[i].Retried + p.Streams[i].Refused + p.Streams[i].Unanswered()
 	}
 	w.longest = p.Streams[series.Writes].Quantile(1)
 	return w
@@ -123,6 +142,9 @@ func idle(t *trial) {
 	before := t.totalsNow()
 	t.sleep(t.Watch)
 	cost := bench.CostBetween(before, t.totalsNow())
+	if cost.Kinds == nil {
+		t.do(func() error { return skip("the cluster's cost could not be measured") })
+	}
 	t.limit("an idle route, with its share of every server", 1000*cost.Cluster.Cores/float64(max(1, len(t.view))), "millicores", 5)
 }
 

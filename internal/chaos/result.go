@@ -19,12 +19,14 @@ type Result struct {
 
 // An Outcome is what one trial found.
 type Outcome struct {
-	Fault    string        `json:"fault"`
-	Skipped  string        `json:"skipped,omitempty"` // why
-	Failures []string      `json:"failures,omitempty"`
-	Figures  []Figure      `json:"figures,omitempty"`
-	Writes   bench.Figures `json:"writes,omitzero"` // that were due during it
-	Gap      series.Gap    `json:"longest_gap,omitzero"`
+	Fault     string           `json:"fault"`
+	Skipped   string           `json:"skipped,omitempty"` // why
+	Failures  []string         `json:"failures,omitempty"`
+	Figures   []Figure         `json:"figures,omitempty"`
+	Writes    bench.Figures    `json:"writes,omitzero"` // that were due during it
+	Gap       series.Gap       `json:"longest_gap,omitzero"`
+	HoldGap   series.Gap       `json:"longest_hold_gap,omitzero"`
+	Elections *bench.Elections `json:"elections,omitempty"`
 }
 
 // A Figure is one measurement. To miss a goal breaks no promise.
@@ -89,6 +91,7 @@ func (o Outcome) print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "%s%d writes meanwhile: p50 %v, p99 %v, %d retried; longest gap %v\n",
 		indent, o.Writes.Calls, o.Writes.P50, o.Writes.P99, o.Writes.Retried, o.Gap.Length)
+	fmt.Fprintf(w, "%sgap for new holds %v; %v\n", indent, o.HoldGap, o.Elections)
 	for _, f := range o.Failures {
 		fmt.Fprintf(w, "%sFAILED: %s\n", indent, f)
 	}
@@ -114,9 +117,16 @@ func (r *Result) Print(w io.Writer) {
 			}
 		}
 	}
-	verdict := "all five promises kept"
-	if err := r.Err(); err != nil {
-		verdict = "FAILED: " + err.Error()
+	fmt.Fprintf(w, "%d faults, %d skipped, %d of %d goals met, %s\n", tried, len(r.Trials)-tried, goals-missed, goals, r.verdict())
+}
+
+func (r *Result) verdict() string {
+	err := r.Err()
+	switch {
+	case err != nil:
+		return "FAILED: " + strings.ReplaceAll(err.Error(), "\n", "; ")
+	case r.Check.Zombies == 0 || r.Check.Recoveries == 0:
+		return "no promise broken, but these faults do not test all of them"
 	}
-	fmt.Fprintf(w, "%d faults, %d of %d goals met, %s\n", tried, goals-missed, goals, verdict)
+	return "all five promises kept"
 }

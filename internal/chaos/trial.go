@@ -18,7 +18,7 @@ import (
 
 // promised is how soon after a fault has ended every route has a leader. What is
 // tested is stricter: that every route has decided a write.
-const promised = 5 * time.Second
+const promised = bench.Promised
 
 // A trial is one fault, once.
 //
@@ -30,12 +30,13 @@ type trial struct {
 	ctx context.Context
 	err error
 
-	began  time.Duration // since the load began, like all times here
-	view   []admin.Route // then
-	totals admin.Totals  // then
-	struck time.Duration // when the last signal was sent
-	undo   []func()
-	usual  []string // the cluster's flags, while it runs under others
+	began          time.Duration // since the load began, like all times here
+	view           []admin.Route // then
+	totals         admin.Totals  // then
+	struck         time.Duration // when the last signal was sent
+	aimed, reached int           // processes that signals were meant for, and that they found
+	undo           []func()
+	usual          []string // the cluster's flags, while it runs under others
 }
 
 // skip is the error of a fault that this cluster cannot be given.
@@ -49,6 +50,9 @@ func (r *run) try(ctx context.Context, f fault) (Outcome, error) {
 	t.begin()
 	f.run(t)
 	t.heal()
+	if t.err == nil && t.aimed > 0 && t.reached == 0 {
+		t.err = skip("its signals reached no process")
+	}
 	if why := skip(""); errors.As(t.err, &why) {
 		t.Skipped, t.err = string(why), nil
 		return t.Outcome, nil
@@ -58,7 +62,8 @@ func (r *run) try(ctx context.Context, f fault) (Outcome, error) {
 	t.settle()
 	during := r.load.Between(t.began, ended)
 	t.Writes = bench.FiguresOf(&during.Streams[series.Writes], int(ended.Seconds())+1-int(t.began.Seconds()))
-	t.Gap = during.Gap
+	t.Gap, t.HoldGap = during.Gap, during.HoldGap
+	t.Elections = bench.TermsOf(t.viewNow()).Since(bench.TermsOf(t.view))
 	if t.usual != nil && t.err == nil {
 		t.restart(t.usual)
 		t.settle()
@@ -127,6 +132,7 @@ func (t *trial) signal(s admin.Signal, ids []string) (reached []string) {
 		}
 		t.struck = t.load.Elapsed()
 		reached, err = t.target.Signal(t.ctx, s, ids...)
+		t.aimed, t.reached = t.aimed+len(ids), t.reached+len(reached)
 		return err
 	})
 	return reached
@@ -195,6 +201,9 @@ func (t *trial) recovers(goal time.Duration) {
 }
 
 func (t *trial) promise(waits []series.Millis) {
+	if len(waits) > 0 && t.err == nil {
+		t.verdict.Recoveries++
+	}
 	if n := len(waits); n > 0 && waits[n-1] > series.In(promised) {
 		t.fail(check.NeverWrong, "%v after the fault had ended, a route had decided no write; the last took %v", promised, waits[n-1])
 	}

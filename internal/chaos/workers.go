@@ -73,10 +73,12 @@ func killWorkers(t *trial) {
 func killLeaders(t *trial) {
 	leaders := t.leaders()
 	t.kill(leaders)
+	t.holdEverywhere()
 	if waits := t.probe("a route that lost its leader writes again, at worst", time.Second, t.ledBy(leaders)); waits != nil {
 		t.wait("and at the median", waits[len(waits)/2], 300*time.Millisecond)
 	}
 	t.recovers(0)
+	t.holdsFlow(min(t.Watch, 2*promised))
 }
 
 func killMajorities(t *trial) {
@@ -128,6 +130,7 @@ func (t *trial) wake(paused []string, leaders bool) {
 	}
 	rejected := t.counted(admin.StoreRejectedWrites)
 	t.count("zombies woken", len(zombies))
+	t.verdict.Zombies += len(zombies)
 	t.count("writes that the store rejected", int(rejected))
 	if len(left) > 0 {
 		t.fail(check.OneLeader, "%v after waking, the zombies %v had not exited", zombieLife, left)
@@ -156,11 +159,13 @@ func storm(t *trial) {
 	dead := t.share(0.3)
 	t.view = t.viewNow()
 	t.kill(dead)
+	t.holdEverywhere()
 	t.count("workers killed", len(dead))
 	t.recovers(2 * time.Second)
 	t.lasting(min(t.Watch, 2*promised))
 	t.termsUsed(dead)
 	t.newcomers()
+	t.holdsFlow(t.Watch)
 	t.lasting(t.Watch + time.Second)
 	after := t.load.Between(t.struck, t.struck+t.Watch)
 	t.wait("write p99 over the "+t.Watch.String()+" from the kill", after.Streams[series.Writes].Quantile(0.99), 100*time.Millisecond)

@@ -2,10 +2,8 @@ package pool
 
 import (
 	"errors"
-	"net"
 	"net/http"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/link"
@@ -46,6 +44,9 @@ func TestOnlyADeadPortIsLeftOut(t *testing.T) {
 				t.Fatal("a server whose port answers was left out")
 			}
 		}
+		if uses := p.Uses(); uses[0] != (Use{nowhere, 1, 1, 1}) || uses[1] != (Use{servers[1].address, 20, 10, 0}) {
+			t.Errorf("the servers' use is reported as %+v", uses)
+		}
 	})
 }
 
@@ -74,29 +75,4 @@ func TestServerThatReturnsIsTakenBack(t *testing.T) {
 			t.Fatal("still left out")
 		}
 	}
-}
-
-// A destroyed machine refuses nothing, so each dial to it takes all of dialTimeout.
-// The calls queued behind the first dials must not each make one more.
-func TestQueuedCallsLeaveAServerThatWentDown(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const calls = 4 * maxDials
-		p := New([]string{"no port"}, link.Security{}, 1, calls)
-		s := (*p.servers.Load())[0]
-		for range maxDials {
-			s.dials <- struct{}{} // a dial that hangs
-		}
-		errs := make(chan error, calls)
-		for range calls {
-			go func() { _, _, err := get(t, p, "/"); errs <- err }()
-		}
-		synctest.Wait()
-		s.down.Store(true) // one of them times out
-		<-s.dials
-		for range calls {
-			if err := <-errs; !errors.Is(err, ErrUnsent) || errors.As(err, new(*net.OpError)) {
-				t.Errorf("%v; want it unsent, without a dial", err)
-			}
-		}
-	})
 }

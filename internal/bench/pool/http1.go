@@ -3,136 +3,110 @@ package pool
 import (
 	"context"
 	"errors"
-	"strconv"
-	"sync"
+	"net"
 	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/ferrybook/mayfly/internal/link/quiet"
 )
 
 const (
-	maxIdle  = time.Minute // less than a server lets a connection idle
-	maxDials = 16
+	maxIdle    = 20 * time.Second // less than a server lets a connection idle
+	bufferSize = 2 << 10          // nearly every request and answer fits
 )
 
-// doHTTP1 is one write and one read, on the caller's goroutine.
-func (p *Pool) doHTTP1(ctx context.Context, s *server, request func() Request, answer Answer) {
-	c, err := p.connect(ctx, s, time.Now())
+func (p *Pool) newHTTP1(address string, connections int) *fasthttp.HostClient {
+	return &fasthttp.HostClient{
+		Addr:                      address,
+		Dial:                      p.dialHTTP1,
+		MaxConns:                  connections,
+		ConnPoolStrategy:          fasthttp.LIFO, // its buffers are the likeliest to be in the processor's cache
+		MaxIdemponentCallAttempts: 1,
+		MaxIdleConnDuration:       maxIdle,
+		ReadTimeout:               timeout,
+		ReadBufferSize:            bufferSize,
+		WriteBufferSize:           bufferSize,
+		MaxResponseBodySize:       maxBody,
+		NoDefaultUserAgentHeader:  true,
+		DisablePathNormalizing:    true,
+	}
+}
+
+func (p *Pool) dialHTTP1(address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel()
+	c, err := p.security.Dial(ctx, address)
 	if err != nil {
-		s.down.Store(true)
-		answer(0, nil, unsent(err))
+		return nil, unsent(err)
+	}
+	return quiet.Conn(c), nil
+}
+
+// An exchange is one request over HTTP/1.1, on its way to a goroutine.
+type exchange struct {
+	server  *server
+	request func() Request
+	answer  Answer
+}
+
+// startHTTP1 begins an exchange, unless all of the server's connections are in use.
+func (p *Pool) startHTTP1(x exchange) bool {
+	if x.server.inUse.Add(1) > int64(x.server.http1.MaxConns) {
+		x.server.inUse.Add(-1)
+		return false
+	}
+	select {
+	case p.exchanges <- x:
+	default:
+		go p.work(x)
+	}
+	return true
+}
+
+// work makes one exchange after another, because growing a new goroutine's stack
+// for each is dear.
+func (p *Pool) work(first exchange) {
+	var (
+		req  fasthttp.Request
+		resp fasthttp.Response
+	)
+	p.exchange(first, &req, &resp)
+	for x := range p.exchanges {
+		p.exchange(x, &req, &resp)
+	}
+}
+
+func (p *Pool) exchange(x exchange, req *fasthttp.Request, resp *fasthttp.Response) {
+	s := x.server
+	p.fill(req, s, x.request())
+	err := s.http1.Do(req, resp)
+	s.inUse.Add(-1)
+	if err == nil {
+		x.answer(resp.StatusCode(), resp.Body(), nil)
+		resp.ReleaseBody(2 * bufferSize)
 		return
 	}
-	c.used = time.Now()
-	c.SetDeadline(c.used.Add(timeout))
-	status, body, err := c.exchange(p.appendHTTP1(c.buf[:0], s, request()))
-	switch answer(status, body, err); {
-	case err != nil:
-		p.close(c)
-		p.drain(s) // if the server died, its other connections are dead too
-	case c.last:
-		p.close(c)
-	default:
-		s.idle.put(c)
+	if errors.Is(err, ErrUnsent) {
+		s.leaveOut()
 	}
+	s.http1.CloseIdleConnections() // if the server died, they are dead too
+	x.answer(0, nil, err)
 }
 
-func (p *Pool) appendHTTP1(b []byte, s *server, r Request) []byte {
-	b = append(append(append(b, r.Method...), ' '), r.Path...)
-	b = append(append(b, " HTTP/1.1\r\nHost: "...), s.address...)
+func (p *Pool) fill(req *fasthttp.Request, s *server, r Request) {
+	req.Reset()
+	req.Header.SetMethod(r.Method)
+	req.Header.SetHost(s.address)
+	req.SetRequestURI(r.Path)
 	if p.authorization != "" {
-		b = append(append(b, "\r\nAuthorization: "...), p.authorization...)
+		req.Header.Set("Authorization", p.authorization)
 	}
 	if r.Key != "" {
-		b = append(append(b, "\r\nIdempotency-Key: "...), r.Key...)
-		b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), int64(len(r.Body)), 10)
+		req.Header.Set("Idempotency-Key", r.Key)
 	}
 	if len(r.Body) > 0 {
-		b = append(b, "\r\nContent-Type: application/json"...)
-	}
-	return append(append(b, "\r\n\r\n"...), r.Body...)
-}
-
-// connect dials only a few connections at a time, and takes one that comes free
-// meanwhile. Dialling is dear, and a burst of it would feed the delay that caused it.
-func (p *Pool) connect(ctx context.Context, s *server, now time.Time) (*conn, error) {
-	wasDown := s.down.Load()
-	for {
-		c := s.idle.take()
-		if c == nil {
-			select {
-			case c = <-s.idle.freed:
-			case s.dials <- struct{}{}:
-				defer func() { <-s.dials }()
-				if !wasDown && s.down.Load() {
-					return nil, errors.New("the server went down while the call waited for a connection")
-				}
-				return p.dial(ctx, s)
-			}
-		}
-		if now.Sub(c.used) < maxIdle {
-			return c, nil
-		}
-		p.close(c)
-	}
-}
-
-func (p *Pool) dial(ctx context.Context, s *server) (*conn, error) {
-	if p.open.Add(1) > int64(cap(p.turns)) {
-		p.evict()
-	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	c, err := p.security.Dial(ctx, s.address)
-	if err != nil {
-		p.open.Add(-1)
-		return nil, err
-	}
-	return newConn(c), nil
-}
-
-// idlers is a stack of idle connections. The last one used is the next, since its
-// buffers, at both ends, are the likeliest to be in the processor's cache.
-type idlers struct {
-	freed chan *conn // to a caller that is waiting to dial
-	mu    sync.Mutex
-	stack []*conn
-}
-
-func (i *idlers) put(c *conn) {
-	select {
-	case i.freed <- c:
-	default:
-		i.mu.Lock()
-		defer i.mu.Unlock()
-		i.stack = append(i.stack, c)
-	}
-}
-
-func (i *idlers) take() (c *conn) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	if last := len(i.stack) - 1; last >= 0 {
-		c, i.stack = i.stack[last], i.stack[:last]
-	}
-	return c
-}
-
-// evict closes some idle connection, to make room for another.
-func (p *Pool) evict() {
-	for _, s := range *p.servers.Load() {
-		if c := s.idle.take(); c != nil {
-			p.close(c)
-			return
-		}
-	}
-}
-
-func (p *Pool) close(c *conn) {
-	c.Close()
-	p.open.Add(-1)
-}
-
-func (p *Pool) drain(s *server) {
-	for c := s.idle.take(); c != nil; c = s.idle.take() {
-		p.close(c)
+		req.Header.SetContentType("application/json")
+		req.SetBodyRaw(r.Body)
 	}
 }

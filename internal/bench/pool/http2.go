@@ -10,8 +10,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/link/quiet"
 )
 
-// shared is a server's HTTP/2 connections. A request takes the first that has
-// room, so that as many as can be share a write.
+// shared is one lane's HTTP/2 connections to a server. A request takes the first
+// that has room, so that as many as can be share a write.
 type shared struct {
 	clients atomic.Pointer[[]*h2.Client]
 
@@ -20,10 +20,7 @@ type shared struct {
 }
 
 // A dial is one try for a connection, on behalf of all who found no room.
-type dial struct {
-	done chan struct{}
-	err  error
-}
+type dial struct{ waiting []func(error) }
 
 func (s *shared) all() []*h2.Client {
 	if clients := s.clients.Load(); clients != nil {
@@ -38,7 +35,7 @@ func (s *shared) retire() {
 	}
 }
 
-func (p *Pool) send(s *server, r Request, answer Answer) bool {
+func (p *Pool) send(s *server, lane *shared, r Request, answer Answer) bool {
 	scheme := "http"
 	if p.security.CA != "" {
 		scheme = "https"
@@ -55,65 +52,75 @@ func (p *Pool) send(s *server, r Request, answer Answer) bool {
 	if len(r.Body) > 0 {
 		header = append(header, h2.Field{Name: "content-type", Value: "application/json"})
 	}
-	for _, c := range s.all() {
-		if c.Send(header, r.Body, answer) {
+	for _, c := range lane.all() {
+		sent := c.Send(header, r.Body, answer)
+		if sent {
 			return true
 		}
 	}
 	return false
 }
 
-func (p *Pool) doHTTP2(ctx context.Context, s *server, request func() Request, answer Answer) {
-	done := make(chan struct{})
-	tell := func(status int, body []byte, err error) {
-		answer(status, body, err)
-		close(done)
-	}
+// startHTTP2 sends a request, on a new connection if no other has room.
+func (p *Pool) startHTTP2(s *server, lane *shared, r Request, answer Answer) {
 	for {
-		full := s.clients.Load()
-		if p.send(s, request(), tell) {
-			<-done
+		full := lane.clients.Load()
+		sent := p.send(s, lane, r, answer)
+		if sent {
 			return
 		}
-		if err := p.widen(ctx, s, full); err != nil {
-			answer(0, nil, unsent(err))
+		waits := p.widen(s, lane, full, func(err error) {
+			if err != nil {
+				answer(0, nil, unsent(err))
+			} else {
+				p.startHTTP2(s, lane, r, answer)
+			}
+		})
+		if waits {
 			return
 		}
 	}
 }
 
-// widen adds a connection to those that were found full, unless another caller has.
-func (p *Pool) widen(ctx context.Context, s *server, full *[]*h2.Client) error {
-	s.mu.Lock()
-	if s.clients.Load() != full {
-		s.mu.Unlock()
-		return ctx.Err()
+// widen adds a connection to those that were found full, and then calls done. If
+// another caller has added one already, it does nothing and returns false.
+func (p *Pool) widen(s *server, lane *shared, full *[]*h2.Client, done func(error)) bool {
+	lane.mu.Lock()
+	defer lane.mu.Unlock()
+	if lane.clients.Load() != full {
+		return false
 	}
-	if s.dialling == nil {
-		s.dialling = &dial{done: make(chan struct{})}
-		go p.dialHTTP2(s, s.dialling)
+	if lane.dialling == nil {
+		lane.dialling = &dial{}
+		go p.connect(s, lane)
 	}
-	d := s.dialling
-	s.mu.Unlock()
-	<-d.done
-	return d.err
+	lane.dialling.waiting = append(lane.dialling.waiting, done)
+	return true
 }
 
-func (p *Pool) dialHTTP2(s *server, d *dial) {
-	defer close(d.done)
+func (p *Pool) connect(s *server, lane *shared) {
+	c, err := p.dialHTTP2(s.address)
+	lane.mu.Lock()
+	waiting := lane.dialling.waiting
+	lane.dialling = nil
+	if err == nil {
+		clients := append(slices.DeleteFunc(slices.Clone(lane.all()), (*h2.Client).Spent), c)
+		lane.clients.Store(&clients)
+	} else {
+		s.leaveOut()
+	}
+	lane.mu.Unlock()
+	for _, done := range waiting {
+		done(err)
+	}
+}
+
+func (p *Pool) dialHTTP2(address string) (*h2.Client, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
-	var c *h2.Client
-	socket, err := p.security.Dial(ctx, s.address, "h2")
-	if err == nil {
-		c, err = h2.NewClient(ctx, quiet.Conn(socket), h2.Limits{Header: 8 << 10, Body: maxBody, Timeout: timeout})
+	socket, err := p.security.Dial(ctx, address, "h2")
+	if err != nil {
+		return nil, err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.dialling, d.err = nil, err; err != nil {
-		s.down.Store(true)
-		return
-	}
-	clients := append(slices.DeleteFunc(slices.Clone(s.all()), (*h2.Client).Spent), c)
-	s.clients.Store(&clients)
+	return h2.NewClient(ctx, quiet.Conn(socket), h2.Limits{Header: 8 << 10, Body: maxBody, Timeout: timeout})
 }

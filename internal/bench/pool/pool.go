@@ -1,6 +1,7 @@
-// Package pool is an HTTP client for a load generator, which shares a machine
-// with what it measures and so must cost far less than net/http does. It never
-// repeats a request unasked, so every try is on record.
+// Package pool spreads a load generator's requests over gateways and versions of
+// HTTP. It shares a machine with what it measures, and so must cost far less than
+// net/http does. It never repeats a request unasked, so every try is on record, and
+// never makes one wait for another, so the load stays open-loop.
 package pool
 
 import (
@@ -8,8 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/valyala/fasthttp"
 
 	"github.com/ferrybook/mayfly/internal/link"
 )
@@ -19,7 +24,12 @@ const (
 	timeout     = 12 * time.Second
 	dialTimeout = 2 * time.Second
 	lookEvery   = 200 * time.Millisecond // for a server that is down
+	maxBody     = 64 << 20
 )
+
+// Lanes is how many sets of HTTP/2 connections a server can have. One goroutine
+// reads each connection, so a fast generator needs several.
+const Lanes = 16
 
 // A Version of HTTP is 1, 2 or Either.
 type Version int
@@ -47,9 +57,12 @@ type Pool struct {
 	security      link.Security
 	authorization string
 	version       Version
+	connections   int
 	servers       atomic.Pointer[[]*server]
-	turns         chan struct{} // one for each Do under way
-	open          atomic.Int64  // HTTP/1.1 connections
+	exchanges     chan exchange // to goroutines that are idle
+
+	mu     sync.Mutex
+	former []*server
 }
 
 type server struct {
@@ -58,14 +71,16 @@ type server struct {
 	down     atomic.Bool  // a dial has failed, and no look has found it since
 	lookedAt atomic.Int64 // Unix nanoseconds
 
-	dials chan struct{} // of HTTP/1.1, one for each under way
-	idle  *idlers
-	shared
+	tries, failed, outages atomic.Int64
+
+	http1 *fasthttp.HostClient
+	inUse atomic.Int64 // of its connections
+	http2 [Lanes]shared
 }
 
-// New returns a pool that runs at most limit calls of Do at once. The others wait.
-func New(addresses []string, security link.Security, version Version, limit int) *Pool {
-	p := &Pool{security: security, version: version, turns: make(chan struct{}, limit)}
+// New returns a pool that has at most so many HTTP/1.1 connections.
+func New(addresses []string, security link.Security, version Version, connections int) *Pool {
+	p := &Pool{security: security, version: version, connections: connections, exchanges: make(chan exchange)}
 	if security.Token != "" {
 		p.authorization = "Bearer " + security.Token
 	}
@@ -77,59 +92,82 @@ func New(addresses []string, security link.Security, version Version, limit int)
 func (p *Pool) Point(addresses []string) {
 	var servers []*server
 	for _, a := range addresses {
-		servers = append(servers, &server{address: a, dials: make(chan struct{}, maxDials), idle: &idlers{freed: make(chan *conn)}})
+		servers = append(servers, &server{address: a, http1: p.newHTTP1(a, max(1, p.connections/len(addresses)))})
 	}
-	if old := p.servers.Swap(&servers); old != nil {
-		for _, s := range *old {
-			p.drain(s)
-			s.retire()
-		}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	old := p.servers.Swap(&servers)
+	if old == nil {
+		return
 	}
+	for _, s := range *old {
+		s.retire()
+	}
+	p.former = append(p.former, *old...)
 }
 
-// Close closes each connection once it is idle.
+// Close closes the idle connections. No exchange may start afterwards.
 func (p *Pool) Close() {
+	close(p.exchanges)
 	for _, s := range *p.servers.Load() {
-		p.drain(s)
 		s.retire()
 	}
 }
 
-// Do makes one exchange, and returns when answer has. It calls request just
-// before it sends.
+func (s *server) retire() {
+	s.http1.CloseIdleConnections()
+	for i := range s.http2 {
+		s.http2[i].retire()
+	}
+}
+
+// Do makes one exchange, and returns when answer has.
 func (p *Pool) Do(ctx context.Context, request func() Request, answer Answer) {
-	p.turns <- struct{}{}
-	defer func() { <-p.turns }()
 	if err := ctx.Err(); err != nil {
 		answer(0, nil, unsent(err))
 		return
 	}
-	s := p.choose(time.Now())
-	s.busy.Add(1)
-	defer s.busy.Add(-1)
-	if p.version == 2 || p.version == Either && rand.IntN(2) == 0 {
-		p.doHTTP2(ctx, s, request, answer)
-	} else {
-		p.doHTTP1(ctx, s, request, answer)
-	}
+	done := make(chan struct{})
+	p.Start(rand.IntN(Lanes), request, func(status int, body []byte, err error) {
+		answer(status, body, err)
+		close(done)
+	})
+	<-done
 }
 
-// Start begins an exchange if it can without waiting, which takes an HTTP/2
-// connection with room. Otherwise it does nothing, and returns false.
-func (p *Pool) Start(r Request, answer Answer) bool {
-	if p.version == 1 || p.version == Either && rand.IntN(3) > 0 {
-		return false
-	}
+// A Transport is how a request travelled.
+type Transport uint8
+
+const (
+	HTTP1 Transport = iota
+	HTTP2
+	// Spilled is HTTP/2 in place of HTTP/1.1, whose connections were all in use.
+	Spilled
+)
+
+// Start begins an exchange, and never waits. It calls request once, when only the
+// network is left to wait for, and later answer, on another goroutine.
+func (p *Pool) Start(lane int, request func() Request, answer Answer) Transport {
 	s := p.choose(time.Now())
+	s.tries.Add(1)
 	s.busy.Add(1)
-	started := p.send(s, r, func(status int, body []byte, err error) {
+	counted := func(status int, body []byte, err error) {
 		s.busy.Add(-1)
+		if err != nil {
+			s.failed.Add(1)
+		}
 		answer(status, body, err)
-	})
-	if !started {
-		s.busy.Add(-1)
 	}
-	return started
+	transport := HTTP2
+	if p.version == 1 || p.version == Either && rand.IntN(2) == 0 {
+		transport = Spilled
+		started := p.startHTTP1(exchange{s, request, counted})
+		if started {
+			return HTTP1
+		}
+	}
+	p.startHTTP2(s, &s.http2[lane%Lanes], request(), counted)
+	return transport
 }
 
 // choose takes the less busy of two servers, and so steers round one that hangs.
@@ -138,10 +176,10 @@ func (p *Pool) choose(now time.Time) *server {
 	servers := *p.servers.Load()
 	up := make([]*server, 0, 64)
 	for _, s := range servers {
-		if !s.down.Load() {
+		if s.down.Load() {
+			p.lookAgain(s, now)
+		} else {
 			up = append(up, s)
-		} else if last := s.lookedAt.Load(); now.UnixNano()-last > int64(lookEvery) && s.lookedAt.CompareAndSwap(last, now.UnixNano()) {
-			go p.lookFor(s)
 		}
 	}
 	n := len(up)
@@ -159,11 +197,59 @@ func (p *Pool) choose(now time.Time) *server {
 	return a
 }
 
-func (p *Pool) lookFor(s *server) {
-	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
-	defer cancel()
-	if c, err := p.security.Dial(ctx, s.address); err == nil {
-		c.Close()
-		s.down.Store(false)
+func (s *server) leaveOut() {
+	wasDown := s.down.Swap(true)
+	if !wasDown {
+		s.outages.Add(1)
 	}
+}
+
+// lookAgain takes a server back if its port answers. It dials only now and then.
+func (p *Pool) lookAgain(s *server, now time.Time) {
+	last := s.lookedAt.Load()
+	if now.UnixNano()-last <= int64(lookEvery) {
+		return
+	}
+	mine := s.lookedAt.CompareAndSwap(last, now.UnixNano())
+	if !mine {
+		return
+	}
+	go func() {
+		c, err := p.dialHTTP1(s.address)
+		if err == nil {
+			c.Close()
+			s.down.Store(false)
+		}
+	}()
+}
+
+// Use says how one server was used. The pool spares its callers a dead or hanging
+// server, which a customer with one address would not be spared, so reports show it.
+type Use struct {
+	Address string `json:"address"`
+	Tries   int64  `json:"tries"`
+	Failed  int64  `json:"failed"`   // tries that got no answer of any kind
+	LeftOut int64  `json:"left_out"` // times that it was found dead
+}
+
+// Uses describes every server that the pool has had.
+func (p *Pool) Uses() (uses []Use) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range slices.Concat(p.former, *p.servers.Load()) {
+		uses = AddUse(uses, Use{s.address, s.tries.Load(), s.failed.Load(), s.outages.Load()})
+	}
+	return uses
+}
+
+// AddUse adds u to the list's entry for its address.
+func AddUse(uses []Use, u Use) []Use {
+	i := slices.IndexFunc(uses, func(other Use) bool { return other.Address == u.Address })
+	if i < 0 {
+		return append(uses, u)
+	}
+	uses[i].Tries += u.Tries
+	uses[i].Failed += u.Failed
+	uses[i].LeftOut += u.LeftOut
+	return uses
 }

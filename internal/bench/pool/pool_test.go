@@ -1,8 +1,6 @@
 package pool
 
 import (
-	"bufio"
-	"bytes"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -105,8 +103,28 @@ func TestHungServerIsSteeredRound(t *testing.T) {
 	}
 }
 
-func FuzzReadAnswer(f *testing.F) {
-	f.Add([]byte("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nhi"))
-	f.Add([]byte("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n"))
-	f.Fuzz(func(t *testing.T, data []byte) { (&conn{in: bufio.NewReader(bytes.NewReader(data))}).readAnswer(nil) })
+// A pool that made requests wait for a connection would ease the load on a slow server.
+func TestNoRequestWaitsForAnother(t *testing.T) {
+	const requests = 10
+	var arrived, answered sync.WaitGroup
+	arrived.Add(requests)
+	answered.Add(requests)
+	s := serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { arrived.Done(); arrived.Wait() }))
+	defer s.Close()
+	p := New([]string{s.Listener.Addr().String()}, link.Security{}, 1, 4)
+	defer p.Close()
+	transports := map[Transport]int{}
+	for range requests {
+		transport := p.Start(0, func() Request { return Request{Method: "GET", Path: "/"} }, func(status int, _ []byte, err error) {
+			defer answered.Done()
+			if status != 200 {
+				t.Errorf("status %d, %v", status, err)
+			}
+		})
+		transports[transport]++
+	}
+	answered.Wait()
+	if transports[HTTP1] != 4 || transports[Spilled] != 6 {
+		t.Errorf("the transports were %v", transports)
+	}
 }

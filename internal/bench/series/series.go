@@ -17,7 +17,9 @@ type Stream uint8
 const (
 	Writes Stream = iota
 	Reads
-	Sale // writes at the sailing that is on sale
+	Sale      // writes at the sailing that is on sale
+	OldWrites // on past bookings, at a rate of their own
+	OldReads
 	streams
 )
 
@@ -26,60 +28,84 @@ type Tally struct {
 	Due      int `json:"due"`
 	OK       int `json:"ok"`
 	Declined int `json:"declined"` // decided, but not a success
-	Refused  int `json:"refused"`  // got 429, and was not tried again
+	Refused  int `json:"refused"`  // got 429 until the customer gave up
+	Dropped  int `json:"dropped"`  // the generator never sent them
 	Retried  int `json:"retried"`
 	// Done counts the decided answers that came in the period, whenever they were due.
-	Done  int       `json:"done"`
+	Done int `json:"done"`
+	// Waits run from when a call was due to its decided answer.
 	Waits Histogram `json:"waits"`
+	// Admitted are the same waits, less the time up to the try after the last 429.
+	Admitted Histogram `json:"admitted"`
 }
 
-// Unanswered returns how many calls are still waiting, or were given up.
+// Unanswered returns how many calls got neither a decided answer nor a final refusal.
 func (t *Tally) Unanswered() int { return t.Due - t.OK - t.Declined - t.Refused }
 
-// Quantile returns the wait that a share q of the calls did not exceed. An
-// unanswered call has waited for ever; a refused one does not count.
-func (t *Tally) Quantile(q float64) Millis {
-	rank := math.Ceil(q*float64(t.Due-t.Refused) - 1e-9)
-	if rank > float64(t.OK+t.Declined) {
-		return Forever
-	}
-	return t.Waits.ranked(rank)
-}
+// Quantile returns the wait that a share q of all the calls did not exceed. One
+// that was never decided has waited for ever, even if it was refused.
+func (t *Tally) Quantile(q float64) Millis { return t.Waits.Among(t.Due, q) }
 
-func (t *Tally) decided(wait time.Duration, ok, retried bool) {
-	t.Waits.Record(wait)
-	if ok {
-		t.OK++
-	} else {
-		t.Declined++
-	}
-	if retried {
-		t.Retried++
-	}
-}
+// AdmittedQuantile is Quantile without the refused calls, and without the refused
+// tries of the others.
+func (t *Tally) AdmittedQuantile(q float64) Millis { return t.Admitted.Among(t.Due-t.Refused, q) }
 
 func (t *Tally) add(o *Tally) {
 	t.Due += o.Due
 	t.OK += o.OK
 	t.Declined += o.Declined
 	t.Refused += o.Refused
+	t.Dropped += o.Dropped
 	t.Retried += o.Retried
 	t.Done += o.Done
 	t.Waits.Add(o.Waits)
+	t.Admitted.Add(o.Admitted)
 }
 
 // A Period is what happened in one second, or in several.
 type Period struct {
 	Streams [streams]Tally `json:"streams"`
-	Gap     Gap            `json:"gap"` // the longest that ended in the period
-	// Lag is how late the generator itself was in sending. It is part of every wait.
+	// Gap is the longest silence that overlaps the period, at its full length.
+	Gap Gap `json:"gap"`
+	// HoldGap is the same for new holds alone.
+	HoldGap Gap `json:"hold_gap"`
+
+	// Lag is how late the generator itself was in sending each try. It is part of every wait.
 	Lag Histogram `json:"lag"`
+	// Refusals are how long each 429 took to come.
+	Refusals Histogram `json:"refusals"`
+	Tries    int       `json:"tries"`
+	HTTP1    int       `json:"http1"`   // tries that used it
+	Spilled  int       `json:"spilled"` // tries that should have, but found no connection
 }
 
-// A Gap is a time for which a route had a call waiting, and answered none.
+// Total returns the tally of all streams together.
+func (p *Period) Total() (total Tally) {
+	for s := range p.Streams {
+		total.add(&p.Streams[s])
+	}
+	return total
+}
+
+// A Gap is a time for which a route had been asked, and decided nothing.
 type Gap struct {
 	Route  string `json:"route,omitempty"`
 	Length Millis `json:"ms"`
+}
+
+func (g Gap) String() string {
+	if g.Route == "" {
+		return "none"
+	}
+	return fmt.Sprintf("%v on %s", g.Length, g.Route)
+}
+
+// Longer returns the longer of two gaps.
+func (g Gap) Longer(o Gap) Gap {
+	if o.Length > g.Length {
+		return o
+	}
+	return g
 }
 
 // Add adds another period to p.
@@ -87,9 +113,13 @@ func (p *Period) Add(o *Period) {
 	for s := range p.Streams {
 		p.Streams[s].add(&o.Streams[s])
 	}
-	if p.Lag.Add(o.Lag); o.Gap.Length > p.Gap.Length {
-		p.Gap = o.Gap
-	}
+	p.Gap = p.Gap.Longer(o.Gap)
+	p.HoldGap = p.HoldGap.Longer(o.HoldGap)
+	p.Lag.Add(o.Lag)
+	p.Refusals.Add(o.Refusals)
+	p.Tries += o.Tries
+	p.HTTP1 += o.HTTP1
+	p.Spilled += o.Spilled
 }
 
 // Sum adds up the seconds from <= i < to.
@@ -126,11 +156,24 @@ func (h Histogram) Quantile(q float64) Millis {
 	return Millis(h.h.ValueAtQuantile(100*q)) / 1000
 }
 
-func (h Histogram) ranked(rank float64) Millis {
-	if rank == 0 {
+// Count returns how many waits there are.
+func (h Histogram) Count() int {
+	if h.h == nil {
 		return 0
 	}
-	return h.Quantile(rank / float64(h.make().TotalCount()))
+	return int(h.h.TotalCount())
+}
+
+// Among returns a quantile of n waits, of which those that h lacks never ended.
+func (h Histogram) Among(n int, q float64) Millis {
+	rank := math.Ceil(q*float64(n) - 1e-9)
+	switch {
+	case rank <= 0:
+		return 0
+	case rank > float64(h.Count()):
+		return Forever
+	}
+	return h.Quantile(rank / float64(h.Count()))
 }
 
 // Add adds the waits of another histogram.

@@ -1,9 +1,8 @@
 package shop
 
 import (
-	"encoding/hex"
+	"bytes"
 	"math/rand/v2"
-	"strconv"
 
 	"github.com/ferrybook/mayfly/internal/bench/pool"
 	"github.com/ferrybook/mayfly/internal/history"
@@ -13,7 +12,9 @@ import (
 // It never changes, so it can be sent again.
 type Order struct {
 	history.Request
-	Old bool // its sailing is older than the run
+	Old     bool // its sailing is older than the run
+	NewHold bool // it is a hold on a sailing that is on sale
+	Size    int  // what a hold adds to its route, if it succeeds
 
 	sailing *sailing
 	booking string
@@ -49,9 +50,9 @@ func openOrder(s *sailing) *Order {
 }
 
 // holdOrder asks for the seats, or for count seats if none are named.
-func holdOrder(rng *rand.Rand, s *sailing, seats []int, count, ttl int) *Order {
-	o := newOrder(history.Hold, s, "")
-	b := make([]byte, 0, 288)
+func (s *Shop) holdOrder(sl *sailing, seats []int, count, ttl int) *Order {
+	o := newOrder(history.Hold, sl, "")
+	b := s.scratch[:0]
 	if len(seats) == 0 {
 		o.Count = uint16(count)
 		b = appendInt(append(b, `{"count":`...), count)
@@ -66,45 +67,20 @@ func holdOrder(rng *rand.Rand, s *sailing, seats []int, count, ttl int) *Order {
 	o.TTL = uint32(ttl)
 	b = appendInt(append(b, `,"ttl_ms":`...), ttl)
 
-	who := rng.IntN(Customers)
+	who := s.rng.IntN(Customers)
 	b = append(b, `,"customer":"`...)
 	from := len(b)
 	b = appendInt(append(b, 'c'), who)
 	customer := b[from:]
 	b = append(b, `","details":"`...)
 	from = len(b)
-	b = appendDetails(b, rng, who, count)
+	b = s.appendDetails(b, who, count)
 	o.Party = history.PartyOf(customer, b[from:])
-	o.body = append(b, `"}`...)
+	o.Size = bookingSize(len(b) - from)
+	s.scratch = append(b, `"}`...)
+	o.body = bytes.Clone(s.scratch)
 	return o
 }
-
-// Customers is how many different people book.
-const Customers = 3_000_000
-
-var (
-	givenNames  = []string{"Aino", "Bjorn", "Catriona", "Dimitris", "Eleni", "Fergus", "Giulia", "Hamish", "Ingrid", "Joao", "Kaisa", "Luca", "Maren", "Niamh", "Oskar", "Priya", "Ruaridh"}
-	familyNames = []string{"Andersen", "Bianchi", "Campbell", "Dahl", "Esposito", "Ferreira", "Gallagher", "Halvorsen", "Ioannou", "Jokinen", "Kowalski", "Lindqvist", "MacLeod", "Novak", "Papadakis", "Rossi", "Virtanen", "Walsh", "Yilmaz"}
-	fares       = []string{"saver", "standard", "standard", "flexible", "islander"}
-)
-
-// appendDetails writes about 130 bytes of what a booking site would keep.
-func appendDetails(b []byte, rng *rand.Rand, who, party int) []byte {
-	given, family := givenNames[who%len(givenNames)], familyNames[who%len(familyNames)]
-	b = append(append(append(b, given...), ' '), family...)
-	b = append(append(append(append(b, "; "...), given...), '.'), family...)
-	b = append(appendInt(b, who%9973), "@example.com; +44 7"...)
-	b = appendInt(b, 100_000_000+who*293)
-	b = appendInt(append(b, "; passengers "...), party)
-	b = append(append(b, "; fare "...), fares[rng.IntN(len(fares))]...)
-	var payment [8]byte
-	for i, bits := 0, rng.Uint64(); i < len(payment); i, bits = i+1, bits>>8 {
-		payment[i] = byte(bits)
-	}
-	return hex.AppendEncode(append(b, "; payment "...), payment[:])
-}
-
-func appendInt(b []byte, n int) []byte { return strconv.AppendInt(b, int64(n), 10) }
 
 // HTTP returns the order as it is sent to a route.
 func (o *Order) HTTP(route string) pool.Request {

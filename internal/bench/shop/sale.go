@@ -36,7 +36,7 @@ func (sale *Sale) Write(now history.Time) *Order {
 	if s.chance(0.9) {
 		among = bestSeats
 	}
-	o := holdOrder(s.rng, sale.sailing, run(1+s.rng.IntN(among-party+1), party), party, 2000+s.rng.IntN(3000))
+	o := s.holdOrder(sale.sailing, run(1+s.rng.IntN(among-party+1), party), party, 2000+s.rng.IntN(3000))
 	switch r := s.rng.Float64(); {
 	case r < 0.02:
 		o.then = history.Sell

@@ -26,8 +26,12 @@ const (
 type Config struct {
 	Seed uint64
 	Run  string  // makes the names of sailings unique
-	Rate float64 // writes a second, roughly
-	// OldShare is the share of calls that go to old sailings, if there are any.
+	Rate float64 // writes a second at first, roughly
+	// Heavy customers write details of any size, and a few come in large parties.
+	Heavy bool
+	// Details, unless it is zero, is the size of every booking's details. They are then random.
+	Details int
+	// OldShare is the share of calls that go to past bookings, if there are any.
 	OldShare float64
 	// RetireAfter is how long after it fills a sailing is retired. Zero is never.
 	RetireAfter time.Duration
@@ -44,18 +48,28 @@ type Shop struct {
 	opening int
 	recent  [64]booking // the latest, for reads
 	booked  int
+	size    int // of all bookings
+	scratch []byte
+
+	// The rate of writes is measured, since popularity shifts.
+	second                 history.Time // when the present one began
+	thisSecond, lastSecond int
 
 	// Errands are done in turn as they fall due, before any new customer is served.
 	payments, refunds, retirements []errand
 
-	old         []*sailing
-	oldBookings []booking
+	old       []*sailing // inherited or grown
+	inherited map[string]*sailing
+	past      past
 }
 
 type sailing struct {
 	name    string
 	size    int
-	old     bool
+	old     bool // it is older than the run
+	grown   bool // the run filled it before the load began
+	listed  bool // it has a place in the past's list
+	place   uint32
 	retired bool
 	// Named seats are taken from the top down and counted ones from the bottom
 	// up, so that most holds succeed until the two meet.
@@ -74,11 +88,20 @@ type errand struct {
 }
 
 // New returns a shop with nothing on sale.
-func New(cfg Config) *Shop { return &Shop{cfg: cfg, rng: rand.New(rand.NewPCG(cfg.Seed, 0))} }
+func New(cfg Config) *Shop {
+	return &Shop{cfg: cfg, rng: rand.New(rand.NewPCG(cfg.Seed, 0)), thisSecond: int(cfg.Rate)}
+}
 
 // wanted is how many sailings are on sale at once. A busy route has more, so
 // that it does not run out while the next is being opened.
-func (s *Shop) wanted() int { return 3 + int(s.cfg.Rate/200) }
+func (s *Shop) wanted() int { return 3 + max(s.thisSecond, s.lastSecond)/200 }
+
+func (s *Shop) countWrite(now history.Time) {
+	if now.Sub(s.second) >= time.Second {
+		s.second, s.lastSecond, s.thisSecond = now, s.thisSecond, 0
+	}
+	s.thisSecond++
+}
 
 // Stock returns the orders that open the first sailings.
 func (s *Shop) Stock() (orders []*Order) {
@@ -97,24 +120,11 @@ func (s *Shop) open() *Order {
 	return openOrder(sl)
 }
 
-// Inherit tells the shop of sailings from before the run, and of some of their
-// bookings, by sailing.
-func (s *Shop) Inherit(sailings []string, bookings map[string][]string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, name := range sailings {
-		sl := &sailing{name: name, old: true}
-		s.old = append(s.old, sl)
-		for _, b := range bookings[name] {
-			s.oldBookings = append(s.oldBookings, booking{sl, b})
-		}
-	}
-}
-
 // Write returns the next write.
 func (s *Shop) Write(now history.Time) *Order {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.countWrite(now)
 	if len(s.onSale)+s.opening < s.wanted() {
 		return s.open()
 	}
@@ -124,9 +134,18 @@ func (s *Shop) Write(now history.Time) *Order {
 			return newOrder(q[0].op, q[0].sailing, q[0].name)
 		}
 	}
-	if len(s.old) > 0 && s.chance(s.cfg.OldShare) {
-		return s.browse(pick(s.rng, s.old))
+	if s.turnsToPast() {
+		return s.onPast(history.Refund)
 	}
+	return s.hold(now)
+}
+
+func (s *Shop) turnsToPast() bool { return len(s.past.bookings) > 0 && s.chance(s.cfg.OldShare) }
+
+// Hold returns a new customer's hold.
+func (s *Shop) Hold(now history.Time) *Order {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	return s.hold(now)
 }
 
@@ -145,7 +164,7 @@ func (s *Shop) Probe() *Order {
 
 // browse holds a seat and gives it back, so that an old sailing never fills.
 func (s *Shop) browse(sl *sailing) *Order {
-	o := holdOrder(s.rng, sl, nil, 1, longTTL)
+	o := s.holdOrder(sl, nil, 1, longTTL)
 	o.then = history.Release
 	return o
 }
@@ -161,8 +180,16 @@ func (s *Shop) selling() *sailing {
 
 var partySizes = []int{1, 1, 1, 2, 2, 2, 2, 3, 4, 4}
 
+// party draws how many seats a customer wants. On a heavy day, one in fifty books for a coach.
+func (s *Shop) party() int {
+	if s.cfg.Heavy && s.chance(0.02) {
+		return 10 + s.rng.IntN(41)
+	}
+	return pick(s.rng, partySizes)
+}
+
 func (s *Shop) hold(now history.Time) *Order {
-	sl, party := s.selling(), pick(s.rng, partySizes)
+	sl, party := s.selling(), s.party()
 	var seats []int
 	switch r := s.rng.Float64(); {
 	case r < 0.05: // from a stale map, so they may be taken
@@ -186,8 +213,8 @@ func (s *Shop) hold(now history.Time) *Order {
 	case r < 0.17:
 		then = history.Release
 	}
-	o := holdOrder(s.rng, sl, seats, party, ttl)
-	o.then = then
+	o := s.holdOrder(sl, seats, party, ttl)
+	o.then, o.NewHold = then, true
 	return o
 }
 
@@ -201,19 +228,14 @@ func (s *Shop) planRetirement(sl *sailing, now history.Time) {
 func (s *Shop) Read() *Order {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	target, ofBooking := booking{sailing: s.selling()}, s.chance(0.3)
-	switch old := len(s.old) > 0 && s.chance(s.cfg.OldShare); {
-	case old && ofBooking && len(s.oldBookings) > 0:
-		target = pick(s.rng, s.oldBookings)
-	case old:
-		target.sailing = pick(s.rng, s.old)
-	case ofBooking && s.booked > 0:
-		target = pick(s.rng, s.recent[:min(s.booked, len(s.recent))])
+	switch {
+	case s.turnsToPast():
+		return s.onPast(history.ReadBooking)
+	case s.booked > 0 && s.chance(0.3):
+		b := pick(s.rng, s.recent[:min(s.booked, len(s.recent))])
+		return newOrder(history.ReadBooking, b.sailing, b.name)
 	}
-	if target.name == "" {
-		return newOrder(history.ReadSailing, target.sailing, "")
-	}
-	return newOrder(history.ReadBooking, target.sailing, target.name)
+	return newOrder(history.ReadSailing, s.selling(), "")
 }
 
 // Heard tells the shop how a write ended: with its decided answer and the name
@@ -231,13 +253,27 @@ func (s *Shop) Heard(o *Order, a history.Answer, name string, now history.Time) 
 			s.planRetirement(o.sailing, now)
 		}
 	case o.Op == history.Hold && a.OK():
+		s.size += o.Size
 		b := booking{o.sailing, name}
 		s.recent[s.booked%len(s.recent)] = b
 		if s.booked++; o.then != history.UnknownOp {
 			s.payments = append(s.payments, errand{b, o.then, now.Add(payAfter)})
 		}
-	case o.Op == history.Sell && a.OK() && s.chance(0.05):
-		s.refunds = append(s.refunds, errand{booking{o.sailing, o.booking}, history.Refund, now.Add(refundAfter)})
+	case o.Op == history.Sell && a.OK():
+		s.sold(booking{o.sailing, o.booking}, now)
+	}
+}
+
+// sold plans a booking's future. A route that began with a past adds to it, unless
+// the booking's sailing will be retired.
+func (s *Shop) sold(b booking, now history.Time) {
+	switch {
+	case b.sailing.grown:
+		s.past.add(b.sailing, b.name)
+	case s.chance(0.05):
+		s.refunds = append(s.refunds, errand{b, history.Refund, now.Add(refundAfter)})
+	case len(s.past.bookings) > 0 && s.cfg.RetireAfter == 0:
+		s.past.add(b.sailing, b.name)
 	}
 }
 
@@ -245,7 +281,7 @@ func (s *Shop) Heard(o *Order, a history.Answer, name string, now history.Time) 
 func (s *Shop) Misuse(o *Order) *Order {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	other := holdOrder(s.rng, o.sailing, nil, 1, 1000)
+	other := s.holdOrder(o.sailing, nil, 1, 1000)
 	other.key, other.Key = o.key, o.Key
 	return other
 }
@@ -273,7 +309,7 @@ func (s *Shop) chance(p float64) bool { return s.rng.Float64() < p }
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
 
 func run(first, n int) []int {
-	seats := make([]int, n, 4)
+	seats := make([]int, n, max(n, 4))
 	for i := range seats {
 		seats[i] = first + i
 	}
