@@ -32,7 +32,14 @@ var (
 	ErrIDReused = errors.New("mayfly: the ID was first used for another command")
 	// ErrRetired does not say whether an earlier try took effect. The history does.
 	ErrRetired = errors.New("mayfly: the scope is retired")
+	// ErrOverLimit means that the machine broke a limit on a key, a value or its answer.
+	// For a write the refusal is remembered under its ID, and has an index.
+	ErrOverLimit = errors.New("mayfly: the machine broke a limit")
 )
+
+// ErrPanicked means that the machine panicked. Nothing is remembered of such a write, so
+// it takes effect if it reaches a mended worker, as a repeat or as a late copy.
+var ErrPanicked = errors.New("mayfly: the call failed")
 
 // A TrimmedError means that the history no longer reaches back so far.
 type TrimmedError struct {
@@ -55,6 +62,7 @@ type Decision struct {
 	Scope, ID string
 	Command   []byte
 	Result
+	Refusal error // wraps [ErrOverLimit] if the command was refused so, and has no answer
 }
 
 // A Client calls the groups of one cluster, through its mailboxes. It finds
@@ -99,9 +107,15 @@ func Dial(dataFolder string) (*Client, error) {
 func (c *Client) Close() error { return c.close() }
 
 // Create creates those of the groups that are missing. A name is 1 to 64 letters,
-// digits, _ or -.
+// digits, _ or -. They run the same machine as the cluster's first group, which runs
+// the first machine of the worker program.
 func (c *Client) Create(ctx context.Context, groups ...string) error {
-	err := persist(ctx, func() error { return c.catalog.Create(ctx, groups, c.replicas) })
+	return c.CreateFor(ctx, "", groups...)
+}
+
+// CreateFor is Create for groups that run the machine with a name: see [Named].
+func (c *Client) CreateFor(ctx context.Context, machine string, groups ...string) error {
+	err := persist(ctx, func() error { return c.catalog.Create(ctx, machine, groups, c.replicas) })
 	if errors.Is(err, catalog.ErrInvalid) {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -139,7 +153,8 @@ func (c *Client) History(ctx context.Context, group string, from uint64) iter.Se
 				return
 			}
 			for _, d := range page.Decisions {
-				if !yield(Decision{d.Scope, d.ID, d.Body, Result{d.Index, time.UnixMilli(d.At), d.Answer}}, nil) {
+				r, refusal := resultOf(state.Outcome{Status: d.Status, Index: d.Index, At: d.At, Answer: d.Answer})
+				if !yield(Decision{d.Scope, d.ID, d.Body, r, refusal}, nil) {
 					return
 				}
 			}
@@ -168,14 +183,26 @@ func (c *Client) call(ctx context.Context, name string, r mail.Request) (Result,
 		return Result{}, fmt.Errorf("%w: %q", ErrNoGroup, name)
 	case err != nil:
 		return Result{}, fmt.Errorf("mayfly: %w", err)
-	case o.Status == state.Reused:
-		return Result{}, ErrIDReused
-	case o.Status == state.Retired:
-		return Result{}, ErrRetired
-	case o.Status == state.Trimmed:
-		return Result{}, &TrimmedError{o.Index}
 	}
-	return Result{o.Index, time.UnixMilli(o.At), o.Answer}, nil
+	return resultOf(o)
+}
+
+func resultOf(o state.Outcome) (Result, error) {
+	switch o.Status {
+	case state.Decided:
+		return Result{o.Index, time.UnixMilli(o.At), o.Answer}, nil
+	case state.Reused:
+		return Result{}, ErrIDReused
+	case state.Retired:
+		return Result{}, ErrRetired
+	case state.Trimmed:
+		return Result{}, &TrimmedError{o.Index}
+	case state.OverLimit:
+		return Result{Index: o.Index, At: time.UnixMilli(o.At)}, fmt.Errorf("%w: %v", ErrOverLimit, state.Breached(o.Answer))
+	case state.Failed:
+		return Result{}, fmt.Errorf("%w: %s", ErrPanicked, o.Answer)
+	}
+	return Result{}, fmt.Errorf("mayfly: the answer has status %d, which this client does not know", o.Status)
 }
 
 // persist repeats a call while its group is silent or overloaded.

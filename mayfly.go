@@ -41,9 +41,14 @@ import "iter"
 // A method may be run several times for one call, with all but the last run thrown
 // away. Those runs may find keys absent that are only not yet fetched.
 //
-// A method must answer any bytes, in at most 256 KiB. A command is in the log
-// before it is applied, so one that makes Apply panic stops its group until the
-// worker program is mended.
+// A call that breaks one of the limits of [Tx], or whose answer is over 256 KiB, is
+// refused with [ErrOverLimit]. A call that panics fails with [ErrPanicked]. Neither
+// changes anything, and the group carries on.
+//
+// The log records a digest of what each command answered and wrote. A new leader runs
+// the latest commands again, and does not serve if it gets other results.
+//
+// A machine should also be [Named], and must be [Versioned] once its behaviour changes.
 type Machine = interface {
 	// Apply carries out a command. Its answer, a refusal too, is remembered and
 	// given again to every retry.
@@ -52,15 +57,36 @@ type Machine = interface {
 	Query(tx Tx, query []byte) (answer []byte)
 }
 
+// A Named machine has a name of its own choosing, of at most 200 bytes. A group records
+// the name of its machine, and no other machine ever leads it. One that is not Named
+// goes by the import path and name of its type, which must then never change.
+type Named interface {
+	Machine
+	Name() string
+}
+
+// A Versioned machine can behave as each version from oldest to newest, and asks
+// [Tx] which. One that is not Versioned has only version 1.
+//
+// A group stays at its version, whatever program its workers run, until an operator
+// raises it with `mayfly upgrade`. So a new program can be tried and taken back. A
+// worker that lacks a version which the group's log needs does not lead.
+type Versioned interface {
+	Machine
+	Versions() (oldest, newest int)
+}
+
 // A Tx is one call's view of one scope. It is valid only during the call. Values
 // that it returns must not be changed, nor those given to it. A key is at most
-// 1 KiB and a value 512 KiB.
+// 1 KiB and a value 512 KiB, and one command may write about 2 MiB in all.
 type Tx = interface {
 	// Scope returns the name of the scope.
 	Scope() string
 	// Index returns the command's place in the group's order. For a query it
 	// is the place of the last command.
 	Index() uint64
+	// Version returns the version that the machine must behave as: see [Versioned].
+	Version() int
 	// Now returns the logged time at Index, in Unix milliseconds. It never runs
 	// backwards. A query that compares times must use Reached instead.
 	Now() int64

@@ -24,7 +24,13 @@ const seatsKey = "$"
 // [Command] values, and its answers are encoded [Answer] values.
 type Ledger struct{}
 
-var _ mayfly.Machine = Ledger{}
+var _ mayfly.Named = Ledger{}
+
+// Name is the name under which routes record that they run the ledger.
+const Name = "ferrybook"
+
+// Name returns [Name].
+func (Ledger) Name() string { return Name }
 
 // Apply carries out a write.
 func (Ledger) Apply(tx mayfly.Tx, command []byte) []byte { return answer(tx, command, true) }

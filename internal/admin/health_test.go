@@ -25,6 +25,7 @@ type lateCatalog struct {
 	values map[string][]byte
 	writes [][]byte
 	reads  int
+	scope  string
 }
 
 func (c *lateCatalog) Do(_ context.Context, _ group.Group, r mail.Request) (state.Outcome, error) {
@@ -33,15 +34,25 @@ func (c *lateCatalog) Do(_ context.Context, _ group.Group, r mail.Request) (stat
 		c.writes = append(c.writes, r.Body)
 		return o, nil
 	}
+	if len(r.Body) == 0 { // which machines there are
+		o.Answer = catalog.Machine{Carried: state.Program{{Name: "m", Newest: 1}}}.Query(c.in(r.Scope), nil)
+		return o, nil
+	}
 	if c.reads--; c.reads == -1 {
 		for _, command := range c.writes {
 			catalog.Machine{}.Apply(c, command)
 		}
 	}
-	o.Answer = catalog.Machine{}.Query(c, r.Body)
+	o.Answer = catalog.Machine{}.Query(c.in(r.Scope), r.Body)
 	return o, nil
 }
 
+func (c *lateCatalog) in(scope string) state.Tx {
+	c.scope = scope
+	return c
+}
+
+func (c *lateCatalog) Scope() string                 { return c.scope }
 func (c *lateCatalog) Get(key string) ([]byte, bool) { v, ok := c.values[key]; return v, ok }
 func (c *lateCatalog) Put(key string, v []byte)      { c.values[key] = v }
 
@@ -63,7 +74,7 @@ func TestRoutesCreatedDuringTheCheckMustServeToo(t *testing.T) {
 		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
 			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Beats: group.Beats, Serving: serving}}}
 		}
-		if err := s.cluster.Load().catalog.Create(t.Context(), routes, 5); err != nil {
+		if err := s.cluster.Load().catalog.Create(t.Context(), "", routes, 5); err != nil {
 			t.Fatal(err)
 		}
 		w := httptest.NewRecorder()

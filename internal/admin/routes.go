@@ -145,7 +145,7 @@ func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
 // Create creates those of the routes that are missing. It does not wait for
 // their workers. After an error, call it again.
 func (s *Server) Create(ctx context.Context, routes ...string) error {
-	if err := s.cluster.Load().catalog.Create(ctx, routes, s.Replicas); err != nil {
+	if err := s.cluster.Load().catalog.Create(ctx, "", routes, s.Replicas); err != nil {
 		return err
 	}
 	s.routes.forget()

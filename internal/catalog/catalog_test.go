@@ -22,18 +22,21 @@ import (
 // A direct is a courier that runs the Machine itself, and the Tx that it uses.
 type direct struct {
 	state.Tx
-	mu     sync.Mutex
-	keys   *btree.BTreeG[string]
-	values map[string][]byte
-	reads  int
-	held   chan struct{} // if set, answers to reads wait for it
-	err    error
+	mu      sync.Mutex
+	keys    *btree.BTreeG[string]
+	values  map[string][]byte
+	reads   int
+	held    chan struct{} // if set, answers to reads wait for it
+	err     error
+	scope   string
+	program state.Program
 }
 
 func newDirect() *direct {
-	return &direct{keys: btree.NewOrderedG[string](16), values: map[string][]byte{}}
+	return &direct{keys: btree.NewOrderedG[string](16), values: map[string][]byte{}, program: state.Program{{Name: "m", Oldest: 1, Newest: 1}}}
 }
 
+func (d *direct) Scope() string                 { return d.scope }
 func (d *direct) Get(key string) ([]byte, bool) { v, ok := d.values[key]; return v, ok }
 func (d *direct) Put(key string, v []byte)      { d.keys.ReplaceOrInsert(key); d.values[key] = v }
 
@@ -46,10 +49,11 @@ func (d *direct) Scan(from string) iter.Seq2[string, []byte] {
 func (d *direct) Do(_ context.Context, _ group.Group, r mail.Request) (state.Outcome, error) {
 	d.mu.Lock()
 	o := state.Outcome{Status: state.Decided}
+	d.scope = r.Scope
 	if r.Verb == mail.Write {
 		o.Answer = Machine{}.Apply(d, r.Body)
 	} else {
-		o.Answer = Machine{}.Query(d, r.Body)
+		o.Answer = Machine{d.program}.Query(d, r.Body)
 		d.reads++
 	}
 	held, err := d.held, d.err
@@ -72,7 +76,7 @@ func names(format string, n int) (list []string) {
 
 func create(t *testing.T, c *Client, names []string, replicas int) []group.Group {
 	t.Helper()
-	if err := c.Create(t.Context(), names, replicas); err != nil {
+	if err := c.Create(t.Context(), "", names, replicas); err != nil {
 		t.Fatal(err)
 	}
 	groups, err := c.List(t.Context())
@@ -92,9 +96,41 @@ func TestEntriesNeverChange(t *testing.T) {
 }
 
 func TestLongestNamesFitInCommandsAndPages(t *testing.T) {
-	c := NewClient(newDirect(), Config{ShardHosts: names("host-%d", 300)})
+	d := newDirect()
+	d.program[0].Name = strings.Repeat("m", state.MaxName)
+	c := NewClient(d, Config{ShardHosts: names("host-%d", 300)})
 	if groups := create(t, c, names("%064d", 2*pageSize), 5); len(groups) != 2*pageSize {
 		t.Errorf("%d groups", len(groups))
+	}
+}
+
+func TestGroupsKeepTheirMachineWhateverProgramRuns(t *testing.T) {
+	d := newDirect()
+	c := NewClient(d, Config{ShardHosts: names("host-%d", 5)})
+	add := func(machine, name string) Deployment {
+		t.Helper()
+		if err := c.Create(t.Context(), machine, []string{name}, 5); err != nil {
+			t.Fatal(err)
+		}
+		g, _ := c.Lookup(t.Context(), name)
+		return Deployment{g.Machine, g.Version}
+	}
+	got := []Deployment{add("", "first")}
+	d.program = state.Program{{Name: "other", Oldest: 1, Newest: 7}, {Name: "m", Oldest: 1, Newest: 2}}
+	got = append(got, add("", "tried"), add("other", "named"))
+	for _, version := range []uint32{2, 1} {
+		if err := c.Upgrade(t.Context(), Deployment{"m", version}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	got = append(got, add("m", "upgraded"))
+	if want := []Deployment{{"m", 1}, {"m", 1}, {"other", 7}, {"m", 2}}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	for machine, name := range map[string]string{"absent": "new", "other": "first"} {
+		if err := c.Create(t.Context(), machine, []string{name}, 5); !errors.Is(err, ErrInvalid) {
+			t.Errorf("%s for %s: %v", name, machine, err)
+		}
 	}
 }
 
@@ -140,7 +176,7 @@ func TestCrewsShareShardsAndSplitTheBusiest(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	c := NewClient(newDirect(), Config{ShardHosts: names("host-%d", 3)})
 	for name, replicas := range map[string]int{"": 1, "a/b": 1, group.Catalog.Name: 1, strings.Repeat("x", 65): 1, "even": 2, "many": 5} {
-		if err := c.Create(t.Context(), []string{"fine", name}, replicas); !errors.Is(err, ErrInvalid) {
+		if err := c.Create(t.Context(), "", []string{"fine", name}, replicas); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%q with %d: %v", name, replicas, err)
 		}
 	}
@@ -171,7 +207,7 @@ func TestMissesShareOnlyAFreshRead(t *testing.T) {
 		c := NewClient(d, Config{})
 		go c.List(t.Context())
 		synctest.Wait()
-		Machine{}.Apply(d, creation{replicas: 1, nodesPerWorker: 1, hosts: []int{0}, names: []string{"new"}}.encode())
+		Machine{}.Apply(d, creation{replicas: 1, nodesPerWorker: 1, hosts: []int{0}, machine: Deployment{"m", 1}, names: []string{"new"}}.encode())
 		var lookups sync.WaitGroup
 		for range 100 {
 			lookups.Go(func() {
@@ -189,7 +225,7 @@ func TestMissesShareOnlyAFreshRead(t *testing.T) {
 }
 
 func FuzzMachine(f *testing.F) {
-	seed := creation{replicas: 3, nodesPerWorker: 2, hosts: []int{0, 1, 1, 2}, names: []string{"a", "b", "c"}}.encode()
+	seed := creation{replicas: 3, nodesPerWorker: 2, hosts: []int{0, 1, 1, 2}, machine: Deployment{"m", 1}, names: []string{"a", "b", "c"}}.encode()
 	f.Add(seed, head{last: 1, crew: 1, shards: []int{9}, load: []int{1}}.encode())
 	f.Add(append([]byte{opReinstate}, entry{Group: group.Group{Name: "a", Number: 1, Shards: []int{3}}}.encode()...), []byte{})
 	f.Fuzz(func(t *testing.T, input, stored []byte) {

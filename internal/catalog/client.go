@@ -184,9 +184,10 @@ func (c *Client) read() {
 	}
 }
 
-// Create makes a group of replicas nodes for each name that has none. After an
-// error other than ErrInvalid some may have been made; call it again.
-func (c *Client) Create(ctx context.Context, names []string, replicas int) error {
+// Create makes a group of replicas nodes for each name that has none. They run the
+// named state machine, or with an empty name the cluster's first. After an error
+// other than ErrInvalid some may have been made; call it again.
+func (c *Client) Create(ctx context.Context, machine string, names []string, replicas int) error {
 	cr := creation{replicas: replicas, nodesPerWorker: c.cfg.NodesPerWorker, names: names}
 	for _, host := range c.cfg.ShardHosts {
 		cr.hosts = append(cr.hosts, slices.Index(c.cfg.ShardHosts, host))
@@ -196,6 +197,9 @@ func (c *Client) Create(ctx context.Context, names []string, replicas int) error
 	}
 	groups, err := c.List(ctx)
 	if err != nil {
+		return err
+	}
+	if err := c.checkMachine(names, machine); err != nil {
 		return err
 	}
 	if len(c.missing(names)) == 0 {
@@ -210,6 +214,9 @@ func (c *Client) Create(ctx context.Context, names []string, replicas int) error
 		if groups, err = c.List(ctx); err != nil {
 			return err
 		}
+	}
+	if cr.machine, err = c.resolve(ctx, machine); err != nil {
+		return err
 	}
 	for cr.names = range slices.Chunk(deal(c.missing(names), lastNumber(groups)+1, cr.nodesPerWorker), batchSize) {
 		if err := c.write(ctx, cr.encode()); err != nil {

@@ -25,15 +25,18 @@ func ValidName(name string) bool {
 // because applying it must not depend on any worker's configuration.
 type creation struct {
 	replicas, nodesPerWorker int
-	hosts                    []int // a number for each shard's machine
+	hosts                    []int      // a number for each shard's machine
+	machine                  Deployment // its version counts only if the catalog has not met its name
 	names                    []string
 }
 
-// The first byte of a command. After the other two comes a list of entries.
+// The first byte of a command. After opProvisioned and opReinstate comes a list of
+// entries, and after opUpgrade a Deployment.
 const (
 	opCreate = 1 + iota
 	opProvisioned
 	opReinstate
+	opUpgrade
 )
 
 func (c creation) check() error {
@@ -58,6 +61,7 @@ func (c creation) encode() []byte {
 	w.Uint(uint64(c.replicas))
 	w.Uint(uint64(c.nodesPerWorker))
 	writeInts(&w, c.hosts)
+	c.machine.write(&w)
 	for _, name := range c.names {
 		w.String(name)
 	}
@@ -69,7 +73,7 @@ func decodeCreation(command []byte) (creation, error) {
 	if r.Byte() != opCreate {
 		r.Fail()
 	}
-	c := creation{replicas: readInt(&r), nodesPerWorker: readInt(&r), hosts: readInts(&r)}
+	c := creation{replicas: readInt(&r), nodesPerWorker: readInt(&r), hosts: readInts(&r), machine: readDeployment(&r)}
 	for r.Len() > 0 {
 		c.names = append(c.names, r.String())
 	}
@@ -109,6 +113,8 @@ func (e entry) encode() []byte {
 	w.String(e.Name)
 	w.Uint(uint64(e.Number))
 	writeInts(&w, e.Shards)
+	w.String(e.Machine)
+	w.Uint(uint64(e.Version))
 	return w
 }
 
@@ -134,7 +140,7 @@ func decodeEntries(list []byte, first group.Number) ([]entry, error) {
 	r := codec.NewReader(list)
 	for next := first; r.Len() > 0; {
 		e := entry{pending: r.Bool()}
-		e.Group = group.Group{Name: r.String(), Number: group.Number(r.Uint()), Shards: readInts(&r)}
+		e.Group = group.Group{Name: r.String(), Number: group.Number(r.Uint()), Shards: readInts(&r), Machine: r.String(), Version: uint32(r.Uint())}
 		if e.Number < next || !ValidName(e.Name) || e.Size() < 1 || e.Size() > group.MaxNodes || slices.Max(e.Shards) > maxShard {
 			r.Fail()
 		}

@@ -1,5 +1,5 @@
-// Package catalog lists a cluster's groups: each one's name, its number, and
-// the shards that hold its nodes' records.
+// Package catalog lists a cluster's groups: each one's name, its number, its state
+// machine, and the shards that hold its nodes' records.
 //
 // The list is the state of [group.Catalog], so it is as durable as any booking.
 // It only grows, and a group's entry never changes. That is why a [Client] may keep
@@ -13,6 +13,7 @@ package catalog
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/ferrybook/mayfly/internal/codec"
@@ -21,13 +22,16 @@ import (
 )
 
 const (
-	scope = "groups" // the only one
+	scope = "groups"
+	// scopeProgram has no state. A query of it is answered from the leader's program.
+	scopeProgram = "program"
 
 	keyHead      = "head"
-	prefixName   = "name/"   // is the name taken?
-	prefixNumber = "number/" // the entries, in order
+	prefixName   = "name/"    // is the name taken?
+	prefixNumber = "number/"  // the entries, in order
+	keyMachines  = "machines" // the Deployments
 
-	pageSize = 2048 // entries; the longest still fit in state.MaxAnswer
+	pageSize = 512 // entries; the longest still fit in state.MaxAnswer
 )
 
 func numberKey(n group.Number) string {
@@ -35,7 +39,16 @@ func numberKey(n group.Number) string {
 }
 
 // Machine is the state machine of [group.Catalog].
-type Machine struct{}
+type Machine struct {
+	// Carried is the other machines of the worker's program. No command depends on it.
+	Carried state.Program
+}
+
+// Include returns the program with the catalog's machine added.
+func Include(p state.Program) state.Program {
+	g := group.Catalog
+	return append(slices.Clip(p), state.Release{Machine: Machine{p}, Name: g.Machine, Oldest: g.Version, Newest: g.Version})
+}
 
 // Apply answers with nothing, or with the reason for a refusal.
 func (Machine) Apply(tx state.Tx, command []byte) []byte {
@@ -45,6 +58,8 @@ func (Machine) Apply(tx state.Tx, command []byte) []byte {
 		err = applyProvisioned(tx, command)
 	case opReinstate:
 		err = applyReinstatement(tx, command)
+	case opUpgrade:
+		err = applyUpgrade(tx, command)
 	default:
 		err = applyCreation(tx, command)
 	}
@@ -61,6 +76,10 @@ func applyCreation(tx state.Tx, command []byte) error {
 	if err != nil {
 		return err
 	}
+	machine, err := deploy(tx, c.machine)
+	if err != nil {
+		return err
+	}
 	stored, _ := tx.Get(keyHead)
 	h, err := decodeHead(stored)
 	if err != nil {
@@ -72,7 +91,8 @@ func applyCreation(tx state.Tx, command []byte) error {
 		}
 		h.last++
 		shards := h.place(group.CrewOf(h.last, c.nodesPerWorker), c.replicas, c.hosts)
-		enter(tx, entry{Group: group.Group{Name: name, Number: h.last, Shards: shards}, pending: true})
+		g := group.Group{Name: name, Number: h.last, Shards: shards, Machine: machine.Name, Version: machine.Version}
+		enter(tx, entry{Group: g, pending: true})
 	}
 	tx.Put(keyHead, h.encode())
 	return nil
@@ -114,6 +134,9 @@ func applyReinstatement(tx state.Tx, command []byte) error {
 		if _, taken := tx.Get(prefixName + g.Name); taken || g.Number <= h.last {
 			continue
 		}
+		if _, err := deploy(tx, Deployment{g.Machine, g.Version}); err != nil {
+			return err
+		}
 		h.reinstate(g.Group)
 		enter(tx, entry{Group: g.Group})
 	}
@@ -122,8 +145,15 @@ func applyReinstatement(tx state.Tx, command []byte) error {
 }
 
 // Query answers with a page of entries, from the number in the query on. Only
-// the last page is shorter than pageSize.
-func (Machine) Query(tx state.Tx, query []byte) []byte {
+// the last page is shorter than pageSize. An empty query asks for the Deployments.
+func (m Machine) Query(tx state.Tx, query []byte) []byte {
+	if tx.Scope() == scopeProgram {
+		return describe(m.Carried)
+	}
+	if len(query) == 0 {
+		stored, _ := tx.Get(keyMachines)
+		return stored
+	}
 	r := codec.NewReader(query)
 	var page []byte
 	entries := 0

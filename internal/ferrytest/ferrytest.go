@@ -103,7 +103,7 @@ func (c *Cluster) Do(_ context.Context, g group.Group, req mail.Request) (state.
 	r.index++
 	d, seen := t.scope.decided[req.ID]
 	if !seen {
-		d = state.Decision{Index: r.index, At: r.now, Command: req.Command, Answer: ferry.Ledger{}.Apply(t, req.Body)}
+		d = state.Decision{Index: r.index, At: r.now, Command: req.Command, Status: state.Decided, Answer: ferry.Ledger{}.Apply(t, req.Body)}
 		t.scope.decided[req.ID], r.history = d, append(r.history, d)
 	}
 	if !bytes.Equal(d.Body, req.Body) {
@@ -140,6 +140,7 @@ type tx struct {
 
 func (t tx) Scope() string                { return t.name }
 func (t tx) Index() uint64                { return t.route.index }
+func (t tx) Version() int                 { return 1 }
 func (t tx) Now() int64                   { return t.route.now }
 func (t tx) Reached(at int64) bool        { return t.route.now >= at }
 func (t tx) Put(key string, value []byte) { t.scope.values[key] = value }

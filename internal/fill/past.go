@@ -37,6 +37,8 @@ const (
 	pastTerm   = 1
 )
 
+var ledger, _ = state.Describe(ferry.Ledger{})
+
 // scratch is the one-node group in which a past is made.
 var scratch = group.Group{Name: "past", Shards: []int{0}}
 
@@ -90,7 +92,7 @@ func newMaker(ctx context.Context, seed uint64, began, end time.Time) (*maker, e
 		Cache: snapshot.NewCache(32 << 20),
 	}, snapshot.Root{})
 	m.state = state.Open(state.Config{
-		Shelf: m.shelf, Machine: ferry.Ledger{}, Wake: func() {},
+		Shelf: m.shelf, Release: ledger, Version: ledger.Newest, Wake: func() {},
 		Checkpointed: func(root snapshot.Root) {
 			m.root = root
 			m.shelf.Stored(root)
@@ -114,16 +116,20 @@ func (m *maker) command() {
 }
 
 func (m *maker) apply(e errand, c state.Command) {
-	b := state.Batch{Stamp: m.loop.Wall(), Commands: []state.Command{c}}
 	m.Commands++
 	m.logged += c.Size()
-	heard := func(_ int, o state.Outcome) {
+	for {
+		draft := m.state.Draft(m.loop.Wall(), ledger.Newest)
+		o, ok := draft.Add(c)
+		if !ok {
+			m.pass(time.Millisecond)
+			continue
+		}
+		draft.Close(pastTerm)
 		if ferry.Code(o.Answer[0]) == ferry.OK {
 			m.customers.heard(e, o.Index)
 		}
-	}
-	for !m.state.Apply(pastTerm, b, heard) {
-		m.pass(time.Millisecond)
+		return
 	}
 }
 

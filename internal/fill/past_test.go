@@ -60,7 +60,7 @@ func (r *reader) Read(_ int, q store.Query, done func(store.Page, error)) {
 
 func (r *reader) open(root snapshot.Root) {
 	shelf := snapshot.NewShelf(snapshot.Config{Record: r.access, Cache: snapshot.NewCache(32 << 20)}, root)
-	r.state = state.Open(state.Config{Shelf: shelf, Machine: ferry.Ledger{}, Wake: func() {}}, root)
+	r.state = state.Open(state.Config{Shelf: shelf, Release: ledger, Wake: func() {}}, root)
 }
 
 func (r *reader) until(ready func() bool) {
@@ -74,8 +74,12 @@ func (r *reader) until(ready func() bool) {
 }
 
 func (r *reader) write(c state.Command) (o state.Outcome) {
-	b := state.Batch{Stamp: time.Now().UnixMilli(), Commands: []state.Command{c}}
-	r.until(func() bool { return r.state.Apply(2, b, func(_ int, got state.Outcome) { o = got }) })
+	draft := r.state.Draft(time.Now().UnixMilli(), 1)
+	r.until(func() (ok bool) {
+		o, ok = draft.Add(c)
+		return ok
+	})
+	draft.Close(2)
 	return o
 }
 

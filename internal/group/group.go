@@ -17,17 +17,20 @@ type Node uint8
 // MaxNodes is the size of the largest group.
 const MaxNodes = 5
 
-// A Group is one Raft group. Name, Number and Shards never change.
+// A Group is one Raft group. Only Crew ever changes.
 type Group struct {
 	Name   string `json:"name"`
 	Number Number `json:"number"`
 	Shards []int  `json:"shards"` // Shards[i] holds the record of node i+1
 	Crew   Crew   `json:"crew"`   // see CrewOf
+
+	Machine string `json:"machine"` // the name of its state machine
+	Version uint32 `json:"version"` // of that machine when the group was made; its log may raise it
 }
 
 // Catalog is the group that lists all the others. It is found without a lookup,
 // and its name is one that no client can ask for.
-var Catalog = Group{Name: "$catalog", Shards: []int{0, 1, 2, 3, 4}}
+var Catalog = Group{Name: "$catalog", Shards: []int{0, 1, 2, 3, 4}, Machine: "$catalog", Version: 1}
 
 // Size returns the number of nodes.
 func (g Group) Size() int { return len(g.Shards) }

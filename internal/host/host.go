@@ -29,7 +29,7 @@ type Config struct {
 	Orders     invocation.Orders
 	Name, Host string
 	Deadline   time.Time
-	Machine    state.Machine // of every group but the catalog
+	Program    state.Program // the machines of every group but the catalog
 	Shards     store.Shards
 	Post       mailbox.Post
 	Log        *slog.Logger
@@ -49,12 +49,7 @@ func Run(ctx context.Context, cfg Config) {
 		w = worker.Start(worker.Config{
 			Orders: cfg.Orders, Name: cfg.Name, Host: cfg.Host, Life: time.Until(cfg.Deadline),
 			Loop: runner.Loop, Shards: runner.Shards(cfg.Shards), Mail: cfg.Post, Log: cfg.Log, Done: done,
-			Machine: func(g group.Group) state.Machine {
-				if g.Number == group.Catalog.Number {
-					return catalog.Machine{}
-				}
-				return cfg.Machine
-			},
+			Program: catalog.Include(cfg.Program),
 		})
 	})
 	stop := cfg.Post.Listen(cfg.Orders.Slot.Address(), func(letter []byte) {
@@ -66,7 +61,11 @@ func Run(ctx context.Context, cfg Config) {
 
 // Serve runs the invocation of the stand-in platform: its payload is on
 // standard input, and the rest in the environment.
-func Serve(ctx context.Context, machine state.Machine) error {
+func Serve(ctx context.Context, machines ...state.Machine) error {
+	program, err := state.NewProgram(machines...)
+	if err != nil {
+		return err
+	}
 	deadline, err := strconv.ParseInt(os.Getenv(invocation.EnvDeadline), 10, 64)
 	if err != nil {
 		return fmt.Errorf("%s is not set: this program is started by `mayfly up`, not by hand", invocation.EnvDeadline)
@@ -95,7 +94,7 @@ func Serve(ctx context.Context, machine state.Machine) error {
 	name := os.Getenv(invocation.EnvWorker)
 	Run(ctx, Config{
 		Orders: payload.Orders, Name: name, Host: os.Getenv(invocation.EnvHost), Deadline: time.UnixMilli(deadline),
-		Machine: machine, Shards: shards, Post: post, Log: newLog().With("worker", name),
+		Program: program, Shards: shards, Post: post, Log: newLog().With("worker", name),
 	})
 	return nil
 }

@@ -62,6 +62,10 @@ const (
 	Read                    // query Command.Scope with Command.Body
 	History                 // list Limit decisions from index From
 	Nudge                   // the leader is not answering: test it, and say who leads
+	Upgrade                 // run the state machine as version From, from now on
+	// Waive goes to every node: the log that ends at position From may be given other
+	// results than it had. It is answered once the group has gone on.
+	Waive
 )
 
 // A Request goes from a courier to a node.
@@ -145,6 +149,12 @@ type NodeReport struct {
 	Trouble     string            `json:"trouble"`                // why the node cannot serve, in a sentence for an operator; empty if it can
 	ShardSilent bool              `json:"shard_silent,omitempty"` // its shard has stopped confirming its claims and writes
 	Suspect     bool              `json:"suspect,omitempty"`      // it has read its record, which has yet to rejoin
+	// Version is the version of the state machine at the end of the node's log, and Newest
+	// the highest that the worker's program has. Both are 0 until the record is trusted.
+	Version   uint32 `json:"version,omitempty"`
+	Newest    uint32 `json:"newest,omitempty"`
+	Panics    uint64 `json:"panics,omitempty"`     // calls in which the state machine panicked
+	LastPanic string `json:"last_panic,omitempty"` // the latest, in a sentence
 	record.Meter
 	BytesToVote   uint64 `json:"bytes_to_vote"`   // read from the store before it could vote
 	BytesToAnswer uint64 `json:"bytes_to_answer"` // read between its latest loading of the state and its first answer

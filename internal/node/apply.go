@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/snapshot"
 	"github.com/ferrybook/mayfly/internal/state"
 )
 
 const (
-	// keepWarm is how long a node that does not lead keeps its state open, in
-	// case it is elected after all.
+	// keepWarm is how long a follower that has been asked to take over keeps its
+	// state open, while it waits to be elected.
 	keepWarm = 2 * time.Second
 
 	// After a miss the commands behind it are run dry, so that their fetches
@@ -18,10 +20,22 @@ const (
 	lookAheadEvery = 5 * time.Millisecond
 )
 
-// An applier feeds committed entries to the state.
+// An applier keeps a state in step with the log.
+//
+// Raft applies an entry once it is committed (thesis 3.5). A leader here applies
+// it first, so that the entry can carry a digest of the results, and holds the
+// results back instead: no answer and no snapshot leaves before its entry is
+// committed. A leader never overwrites its own log, so its state is right for as
+// long as it leads. When it stops leading, the state is thrown away.
 type applier struct {
 	*member
-	state     *state.State
+	state *state.State
+
+	uncommitted []*execution    // applied and not known to be committed, oldest first
+	roots       []snapshot.Root // snapshots of such entries, oldest first
+	replayed    []state.Outcome // of the entry that is being replayed, for the Trace
+	broken      bool            // replay has failed, and the applier is about to be closed
+
 	until     time.Duration // when to close it, if the node does not lead
 	bytesRead uint64        // at opening; see NodeReport.BytesToAnswer
 	answered  bool
@@ -30,16 +44,27 @@ type applier struct {
 	warmed    func() // see warm
 }
 
+// An execution is an entry that has been applied, and what waits for its commit.
+type execution struct {
+	position uint64
+	commands []state.Command
+	outcomes []state.Outcome // one for each command
+	requests []*mail.Request // likewise, if this leader proposed the entry
+	reads    uint64          // how many had arrived before it did
+}
+
+// openApplier must be called only on a node whose program has the group's machine.
 func (m *member) openApplier() *applier {
 	if m.applier == nil {
 		m.copier.stop()
 		a := &applier{member: m, bytesRead: m.report.BytesRead}
 		a.state = state.Open(state.Config{
-			Shelf: m.shelf, Machine: m.cfg.Machine, Retention: m.cfg.Retention,
-			Wake: a.wake, Checkpointed: m.log.SetRoot,
+			Shelf: m.shelf, Release: m.machine.release, Version: m.cfg.Group.Version, Retention: m.cfg.Retention,
+			Wake: a.wake, Checkpointed: a.checkpointed, Panicked: m.machine.panicked,
 		}, m.log.Head().Root)
 		m.applier = a
 	}
+	m.applier.state.Waive(m.machine.waiver())
 	m.applier.until = m.now() + keepWarm
 	return m.applier
 }
@@ -51,68 +76,126 @@ func (m *member) closeApplier() {
 	}
 }
 
+// wake goes on, at the end of the turn, with whatever waited for the state.
 func (a *applier) wake() {
 	if a.waking {
 		return
 	}
 	a.waking = true
 	a.job.Loop.Defer(func() {
-		if a.waking = false; a.applier != a {
+		a.waking = false
+		if a.applier != a {
 			return
 		}
 		if a.reign != nil {
-			a.reign.thaw()
+			a.reign.retryFetched()
 		}
-		a.apply()
+		a.advance()
 	})
 }
 
-// apply applies what is committed, up to the first miss. It does not wait for
-// the node's own copy of an entry: a majority has it.
-func (a *applier) apply() {
-	trace := a.cfg.Trace
-	for a.state.Position() < a.replica.Commit {
-		position := a.state.Position() + 1
-		entry := a.log.Entry(position)
-		batch, waiting := a.batch(position)
-		if trace != nil {
-			trace.Committed(a.who(), position, entry.Term, entry.Data)
-		}
-		ok := a.state.Apply(entry.Term, batch, func(i int, o state.Outcome) {
-			if trace != nil {
-				trace.Decided(a.who(), position, i, batch.Commands[i], o)
-			}
-			if waiting != nil {
-				a.reign.answer(waiting.requests[i], o)
-			}
-		})
-		if !ok {
-			a.reached("apply missed")
-			a.prefetch(position)
-			break
-		}
-		if waiting != nil {
-			a.reign.applied(waiting)
-		}
+func (a *applier) checkpointed(root snapshot.Root) {
+	a.roots = append(a.roots, root)
+	a.wake()
+}
+
+// advance applies what it can, and lets go of what is committed.
+func (a *applier) advance() {
+	a.replay()
+	if a.broken {
+		return
 	}
+	a.releaseCommitted()
 	if a.reign != nil {
 		a.reign.progress()
 	}
-	if a.warmed != nil && a.state.Warm() && a.state.Position() >= a.replica.Commit {
+	caughtUp := a.state.Position() >= a.replica.Commit || a.state.Full()
+	if a.warmed != nil && a.state.Warm() && caughtUp {
 		a.warmed()
 	}
 }
 
-// batch returns the commands at a position, and who waits for them, if anyone.
-func (a *applier) batch(position uint64) (state.Batch, *proposal) {
-	if r := a.reign; r != nil && len(r.proposed) > 0 && r.proposed[0].position == position {
-		return r.proposed[0].Batch, r.proposed[0]
+// replay applies the entries of earlier leaders, up to the first miss. A follower
+// applies only those that are committed, since the rest may yet be overwritten.
+func (a *applier) replay() {
+	end := a.replica.Commit
+	if a.reign != nil {
+		end = a.reign.opened
 	}
+	for !a.broken && a.state.Position() < end {
+		if a.state.Full() {
+			if a.reign != nil {
+				a.state.Flush()
+			}
+			return
+		}
+		if !a.replayNext() {
+			return
+		}
+	}
+}
+
+func (a *applier) replayNext() (done bool) {
+	position := a.state.Position() + 1
+	batch := a.batch(position)
+	done, err := a.state.Replay(a.log.Term(position), batch, a.noteReplayed)
+	switch {
+	case err != nil:
+		a.broken = true
+		a.machine.fail(position, err)
+	case !done:
+		a.reached("apply missed")
+		a.prefetch(position)
+	case a.cfg.Trace != nil:
+		a.uncommitted = append(a.uncommitted, &execution{position: position, commands: batch.Commands, outcomes: a.replayed})
+		a.replayed = nil
+	}
+	return done
+}
+
+func (a *applier) noteReplayed(o state.Outcome) {
+	if a.cfg.Trace != nil {
+		a.replayed = append(a.replayed, o)
+	}
+}
+
+// releaseCommitted acknowledges the writes whose entries are committed, and points
+// the record at the snapshots of such entries. It does not wait for the node's own
+// copy of an entry: a majority has it.
+func (a *applier) releaseCommitted() {
+	commit := a.replica.Commit
+	for len(a.uncommitted) > 0 && a.uncommitted[0].position <= commit {
+		e := a.uncommitted[0]
+		a.uncommitted[0], a.uncommitted = nil, a.uncommitted[1:]
+		a.trace(e)
+		if a.reign != nil {
+			a.reign.acknowledge(e)
+		}
+	}
+	for len(a.roots) > 0 && a.roots[0].Position <= commit {
+		a.log.SetRoot(a.roots[0])
+		a.roots = a.roots[1:]
+	}
+}
+
+func (a *applier) trace(e *execution) {
+	trace := a.cfg.Trace
+	if trace == nil {
+		return
+	}
+	entry := a.log.Entry(e.position)
+	trace.Committed(a.who(), e.position, entry.Term, entry.Data)
+	for i, o := range e.outcomes {
+		trace.Decided(a.who(), e.position, i, e.commands[i], o)
+	}
+}
+
+func (a *applier) batch(position uint64) state.Batch {
 	batch, err := state.DecodeBatch(a.log.Entry(position).Data)
 	if err != nil {
 		panic(fmt.Sprintf("entry %d passed its checksum and does not decode", position))
 	}
-	return batch, nil
+	return batch
 }
 
 func (a *applier) prefetch(from uint64) {
@@ -121,7 +204,7 @@ func (a *applier) prefetch(from uint64) {
 	}
 	a.lookAt = a.now() + lookAheadEvery
 	for position, seen := from, 0; position <= a.log.Head().Last && seen < lookAhead; position++ {
-		batch, _ := a.batch(position)
+		batch := a.batch(position)
 		if position == from {
 			batch.Commands = batch.Commands[a.state.Next():]
 		}

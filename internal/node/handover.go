@@ -92,7 +92,7 @@ func (h *handover) warmed(from group.Node) {
 
 // warm loads the state on the leader's word, and says when it is done.
 func (m *member) warm(leader group.Node) {
-	if leader != m.replica.Leader || m.stalled() {
+	if leader != m.replica.Leader || !m.electable() {
 		return
 	}
 	a := m.openApplier()
@@ -100,8 +100,10 @@ func (m *member) warm(leader group.Node) {
 	warmed := func() {
 		limit.Stop()
 		a.warmed = nil
-		m.signal(leader, mail.SignalWarmed)
+		if !a.broken {
+			m.signal(leader, mail.SignalWarmed)
+		}
 	}
 	limit, a.warmed = m.job.Loop.After(stretch(warmLimit, warmCalls, m.latency.Typical()), warmed), warmed
-	a.apply()
+	a.advance()
 }

@@ -22,8 +22,9 @@ type member struct {
 	replica *replica.Replica
 	watch   watch
 	copier  copier
+	machine machine
 
-	applier  *applier  // while it leads, and briefly before and after
+	applier  *applier  // while it leads, and briefly before
 	reign    *reign    // while it leads
 	handover *handover // while it looks for an heir, or waits for one to win
 	retiring bool
@@ -36,6 +37,7 @@ func newMember(n *Node) *member {
 	m := &member{Node: n, job: n.access.Job()}
 	m.replica = replica.New(replica.Config{Record: m.job, Log: n.log, Send: m.sendRaft, Changed: m.changed})
 	m.copier.member = m
+	m.machine.start(m)
 	m.watch.start(m)
 	for _, p := range n.cfg.Group.Nodes() {
 		if p != n.cfg.Self {
@@ -53,6 +55,9 @@ func (m *member) close() {
 }
 
 func (m *member) now() time.Duration { return m.job.Loop.Now() }
+
+// electable reports whether the node would be of use as a leader.
+func (m *member) electable() bool { return !m.stalled() && !m.retiring && m.machine.mayLead() }
 
 func (m *member) sendRaft(msg *raftpb.Message) {
 	envelope := mail.Peer{Raft: msg}
@@ -139,7 +144,7 @@ func (m *member) changed(was replica.Status) {
 		m.cfg.Changed()
 	}
 	if m.applier != nil {
-		m.applier.apply()
+		m.applier.advance()
 	}
 }
 
@@ -149,6 +154,7 @@ func (m *member) tick() {
 	m.log.Forget(m.forget)
 	m.forget = m.log.Head().Root.Position
 	m.countStuckTick()
+	m.machine.report()
 	if m.reign != nil {
 		m.reign.tick()
 	} else {
@@ -163,6 +169,9 @@ func (m *member) tick() {
 }
 
 func (m *member) serve(r *mail.Request) {
+	if r.Verb == mail.Waive {
+		m.machine.waive(r.From)
+	}
 	switch {
 	case m.handover != nil && m.handover.handed, m.replica.Leader == 0:
 		m.remember(r.Courier)
@@ -191,6 +200,8 @@ func (m *member) reply(courier string, r mail.Reply) {
 
 func (m *member) describe(r *mail.NodeReport) {
 	r.Commit = m.replica.Commit
+	_, r.Version = m.machine.versions()
+	r.Newest = m.machine.release.Newest
 	r.Trouble = cmp.Or(r.Trouble, m.whyStuck())
 	switch m.replica.Role {
 	case raft.StateLeader:

@@ -6,7 +6,8 @@
 // watches its leader (watch.go) and copies its snapshots (follow.go), or leads
 // (reign.go, read.go, clock.go) until it hands over (handover.go). Only a leader,
 // or one about to be, applies entries (apply.go): a follower holds a short log
-// and never loads the state.
+// and never loads the state. A node leads only if its worker's program can run the
+// group's log (machine.go).
 package node
 
 import (
@@ -39,7 +40,7 @@ type Config struct {
 	Self        group.Node
 	Incarnation store.Incarnation // to bid for
 	Deadline    time.Duration     // when the worker is killed, on Loop's clock
-	Machine     state.Machine
+	Program     state.Program
 	Retention   time.Duration
 	Scale       int // see snapshot.Config
 

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
@@ -25,14 +28,9 @@ const (
 	// lonely is how long a leader goes on without hearing from a majority.
 	lonely = 3 * TickEvery
 
-	// Writes wait outside the log for their fetches only while they are few, and
-	// not for long: nothing keeps what was fetched for them there.
-	maxCold  = 64
-	coldWait = 100 * time.Millisecond
-
 	// Beyond these a leader refuses work at once instead of queueing it.
 	maxRequests = 8192
-	maxBacklog  = 1 << 20 // bytes of commands that are not yet applied
+	maxBacklog  = 1 << 20 // bytes of commands that are not yet answered
 	maxTail     = 2 << 20 // bytes of log that no snapshot covers
 )
 
@@ -44,17 +42,19 @@ type reign struct {
 	opened uint64 // the position of the term's first entry
 	began  time.Duration
 
-	requests map[requestID]bool // all that wait, so that a repeat adds nothing
-	cold     []*mail.Request    // writes that wait for a fetch
-	thawing  *loop.Timer        // for coldWait
-	next     []*mail.Request    // writes for the next entry
-	tickDue  bool               // an entry is wanted even if there is no write
-	timeless bool               // the next entry waits for the time to be known
-	proposed []*proposal        // not yet applied, oldest first
-	backlog  int
-	last     time.Duration // when the last entry was proposed
-	pace     time.Duration // from then until the next may be
-	pacer    *loop.Timer
+	version  uint32 // of the state machine, for the next entry
+	replayed bool   // it has applied and committed all that earlier leaders logged
+
+	requests      map[requestID]bool // all that wait, so that a repeat adds nothing
+	next          []*mail.Request    // writes for the next entry
+	awaitingFetch []*mail.Request    // writes that have missed
+	tickDue       bool               // an entry is wanted even if there is no write
+	timeless      bool               // the next entry waits for the time to be known
+	awaitingState bool               // or for the state to catch up, or to make room
+	backlog       int
+	last          time.Duration // when the last entry was proposed
+	pace          time.Duration // from then until the next may be
+	pacer         *loop.Timer
 
 	commit uint64
 	moved  time.Duration // when commit last rose, or entries began to wait
@@ -68,21 +68,13 @@ type requestID struct {
 	serial  uint64
 }
 
-// A proposal is an entry of this reign, and who waits for it.
-type proposal struct {
-	state.Batch
-	position uint64
-	requests []*mail.Request // one for each command
-	reads    uint64          // how many had arrived before it
-}
-
 func (m *member) beginReign() {
 	r := &reign{
 		member: m, job: m.job.Job(), term: m.replica.Term, opened: m.log.Head().Last,
 		began: m.now(), moved: m.now(), requests: map[requestID]bool{},
 	}
 	r.pacer = r.job.Loop.NewTimer(r.propose)
-	r.thawing = r.job.Loop.NewTimer(r.logCold)
+	_, r.version = m.machine.versions()
 	r.resend = r.job.Loop.After(resendAfter, r.nag)
 	r.reader.start(r)
 	m.reign = r
@@ -94,7 +86,8 @@ func (m *member) beginReign() {
 }
 
 // endReign leaves what waits unanswered: a write's fate is now up to the next
-// leader, and its courier asks that one.
+// leader, and its courier asks that one. The state goes too, since it may hold
+// entries that will never be committed.
 func (m *member) endReign() {
 	r := m.reign
 	if r == nil {
@@ -102,21 +95,18 @@ func (m *member) endReign() {
 	}
 	r.job.Loop.Close()
 	m.reign, m.handover = nil, nil
-	m.applier.until = m.now() + keepWarm
-	for _, request := range r.next {
+	for _, request := range slices.Concat(r.next, r.awaitingFetch) {
 		m.remember(request.Courier)
 	}
-	for _, request := range r.cold {
-		m.remember(request.Courier)
-	}
-	for _, p := range r.proposed {
-		for _, request := range p.requests {
+	for _, e := range m.applier.uncommitted {
+		for _, request := range e.requests {
 			m.remember(request.Courier)
 		}
 	}
-	for _, read := range r.reader.reads {
+	for _, read := range slices.Concat(r.reader.waiting, r.reader.evaluated) {
 		m.remember(read.Courier)
 	}
+	m.closeApplier()
 }
 
 func (r *reign) serve(request *mail.Request) {
@@ -134,7 +124,24 @@ func (r *reign) serve(request *mail.Request) {
 	case request.Verb == mail.Read, request.Verb == mail.History:
 		r.requests[id] = true
 		r.reader.add(request)
+	case request.Verb == mail.Upgrade:
+		r.upgrade(request)
+	case request.Verb == mail.Waive:
+		r.requests[id] = true
+		r.reader.addAfterTick(request)
 	}
+}
+
+// upgrade raises the version of the state machine, by logging an entry under the new one.
+func (r *reign) upgrade(request *mail.Request) {
+	version := max(r.version, uint32(min(request.From, math.MaxUint32)))
+	if err := r.machine.release.Supports(version); err != nil {
+		r.answer(request, state.Outcome{Status: state.Failed, Answer: []byte(err.Error())})
+		return
+	}
+	r.version = version
+	r.requests[requestID{request.Courier, request.Serial}] = true
+	r.reader.addAfterTick(request)
 }
 
 // full reports whether there is no room for a write. Large ones are refused sooner,
@@ -144,35 +151,23 @@ func (r *reign) full(request *mail.Request) bool {
 	return room < 16*request.Size()
 }
 
-// admit starts a write's fetches. In a quiet group they overlap its replication.
-// In a busy one it waits for them outside the log, where it holds up nobody.
+// admit queues a write for the next entry. While the leader is still replaying, it
+// starts the write's fetches, which then overlap those of the replay.
 func (r *reign) admit(request *mail.Request) {
-	if !r.applier.state.Prefetch(request.Command) && len(r.proposed) > 0 && len(r.cold) < maxCold &&
-		r.applier.state.Position() >= r.opened {
-		r.reached("write waits for a fetch")
-		r.cold = append(r.cold, request)
-		r.thawing.Within(coldWait)
-		return
+	if s := r.applier.state; s.Position() < r.opened {
+		s.Prefetch(request.Command)
 	}
 	r.next = append(r.next, request)
 	r.schedule()
 }
 
-// thaw tries the cold writes again, after a fetch.
-func (r *reign) thaw() {
-	cold := r.cold
-	r.cold = nil
-	for _, request := range cold {
-		r.admit(request)
+// retryFetched gives the writes that missed another try, after a fetch.
+func (r *reign) retryFetched() {
+	if len(r.awaitingFetch) == 0 {
+		return
 	}
-	if len(r.cold) == 0 {
-		r.thawing.Stop()
-	}
-}
-
-// logCold puts the cold writes in the log as they are.
-func (r *reign) logCold() {
-	r.next, r.cold = append(r.next, r.cold...), nil
+	r.next = append(r.awaitingFetch, r.next...)
+	r.awaitingFetch = nil
 	r.schedule()
 }
 
@@ -184,40 +179,77 @@ func (r *reign) logTick() {
 
 func (r *reign) schedule() { r.pacer.Within(max(r.last+r.pace-r.now(), 0)) }
 
+// stateReady reports whether the state can run the commands of the next entry.
+func (r *reign) stateReady() bool {
+	s := r.applier.state
+	return s.Position() >= r.opened && !s.Full()
+}
+
+// propose runs the writes that wait, and logs those that got through as one entry.
 func (r *reign) propose() {
 	if len(r.next) == 0 && !r.tickDue || r.handover != nil && r.handover.handed {
 		return
 	}
-	stamp, ok := r.clock.now(r.began)
-	if r.timeless = !ok; r.timeless {
+	r.awaitingState = !r.stateReady()
+	if r.awaitingState {
+		return
+	}
+	stamp, known := r.clock.now(r.began)
+	r.timeless = !known
+	if r.timeless {
 		r.reached("waiting for clocks")
 		r.replica.Heartbeat()
 		r.pacer.Reset(resendAfter)
 		return
 	}
-	n := 0
-	for size := 0; n < len(r.next) && size < replica.MaxAppend; n++ {
-		size += r.next[n].Size()
+	draft := r.applier.state.Draft(stamp, r.version)
+	e := r.execute(&draft)
+	if len(e.requests) == 0 && !r.tickDue {
+		return
 	}
-	p := &proposal{
-		Batch:    state.Batch{Stamp: stamp, Commands: make([]state.Command, n)},
-		position: r.log.Head().Last + 1, requests: r.next[:n:n], reads: r.reader.cover(),
+	batch := draft.Close(r.term)
+	e.position, e.commands, e.reads = r.log.Head().Last+1, batch.Commands, r.reader.cover()
+	if e.position != r.applier.state.Position() {
+		panic(fmt.Sprintf("the state is at position %d, and its entry would be logged at %d", r.applier.state.Position(), e.position))
 	}
-	for i, request := range p.requests {
-		p.Commands[i] = request.Command
-	}
-	r.pace = min(leastPace+time.Duration(n)*pacePerCommand, mostPace)
-	if r.next, r.tickDue, r.last = r.next[n:], false, r.now(); len(r.next) > 0 {
+	r.applier.uncommitted = append(r.applier.uncommitted, e)
+
+	r.tickDue, r.last = false, r.now()
+	r.pace = min(leastPace+time.Duration(len(e.requests))*pacePerCommand, mostPace)
+	if len(r.next) > 0 {
 		r.pacer.Reset(0)
-	} else {
-		r.next = nil
 	}
 	if !r.resend.Active() {
 		r.moved = r.now()
 		r.resend.Reset(resendAfter)
 	}
-	r.proposed = append(r.proposed, p)
-	r.replica.Propose(p.Encode())
+	r.replica.Propose(batch.Encode())
+	r.reader.evaluateWaiting()
+}
+
+// execute moves writes from the queue into the draft, until either is exhausted. A
+// write that misses waits for its fetches outside the log, where it holds up nobody.
+func (r *reign) execute(draft *state.Draft) *execution {
+	e := &execution{requests: make([]*mail.Request, 0, len(r.next)), outcomes: make([]state.Outcome, 0, len(r.next))}
+	taken, size := 0, 0
+	for taken < len(r.next) && size < replica.MaxAppend && !draft.Full() {
+		request := r.next[taken]
+		taken++
+		o, ok := draft.Add(request.Command)
+		switch {
+		case !ok:
+			r.reached("write waits for a fetch")
+			r.awaitingFetch = append(r.awaitingFetch, request)
+		case o.Status == state.Failed:
+			r.answer(request, o)
+		default:
+			e.requests = append(e.requests, request)
+			e.outcomes = append(e.outcomes, o)
+			size += request.Size()
+		}
+	}
+	r.next = slices.Delete(r.next, 0, taken)
+	return e
 }
 
 // heardClock lets an entry go that waited only for the time.
@@ -241,23 +273,35 @@ func (r *reign) answer(request *mail.Request, o state.Outcome) {
 	r.reply(request.Courier, mail.Reply{Serial: request.Serial, Verdict: mail.Answered, Outcome: o})
 }
 
-func (r *reign) applied(p *proposal) {
-	r.proposed[0], r.proposed = nil, r.proposed[1:]
-	r.reader.prove(p.reads)
+// acknowledge answers the writes of an entry that is committed. This is the moment at
+// which a write is saved. The commit also proves that this node led when it proposed
+// the entry, which is all that the reads before it wait for.
+func (r *reign) acknowledge(e *execution) {
+	for i, request := range e.requests {
+		r.answer(request, e.outcomes[i])
+	}
+	r.reader.prove(e.reads)
 }
 
-// progress follows each round of applying.
+// progress follows each commit, and each round of applying.
 func (r *reign) progress() {
 	if commit := r.replica.Commit; commit != r.commit {
-		if r.commit < r.opened && commit >= r.opened {
-			r.cfg.Changed()
-		}
 		r.commit, r.moved = commit, r.now()
 		if commit == r.log.Head().Last {
 			r.resend.Stop()
 		}
 	}
+	if !r.replayed && min(r.commit, r.applier.state.Position()) >= r.opened {
+		r.replayed = true
+		r.machine.report()
+		r.cfg.Changed()
+	}
+	if r.awaitingState && r.stateReady() {
+		r.awaitingState = false
+		r.schedule()
+	}
 	r.reader.answer()
+	r.reader.evaluateWaiting()
 	r.maintain()
 }
 
@@ -282,7 +326,7 @@ func (r *reign) nag() {
 }
 
 func (r *reign) serving() bool {
-	return r.replica.Commit >= r.opened && !r.commitStalled() && r.inTouch(silence)
+	return r.replayed && !r.commitStalled() && r.inTouch(silence)
 }
 
 // inTouch reports whether a majority has been heard from lately.

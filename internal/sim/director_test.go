@@ -38,6 +38,7 @@ type stage struct {
 	silence    *barrier
 	candidates []*instance
 	current    [group.MaxNodes + 1]*instance
+	trouble    [group.MaxNodes + 1]string // as each node last reported it
 }
 
 // A packet is one message for one process, or one store call.
@@ -99,6 +100,9 @@ func verdict(f *Failure) string {
 func (s *stage) carry(l letter) {
 	messages, _ := mail.Decode(l.bytes)
 	for _, m := range messages {
+		if report, ok := m.(*mail.Report); ok && len(report.Nodes) > 0 {
+			s.trouble[report.Slot.Node] = report.Nodes[0].Trouble
+		}
 		one := letter{l.from, l.to, mail.Encode(m)}
 		for _, to := range s.listeners[l.to.Name] {
 			s.pass(&packet{from: l.from, to: to, message: m, deliver: func() { to.receive(one) }})

@@ -26,7 +26,7 @@ func (w *world) checkLinearizable(r *route) {
 		op.turn = turn
 		history = append(history, porcupine.Operation{Input: op, Output: op.outcome, Call: op.began, Return: op.ended})
 	}
-	if !porcupine.CheckOperations(specification(r.models[0]), history) {
+	if !porcupine.CheckOperations(specification(r.models), history) {
 		w.fail(Linearizability, "no one order explains what the clients of %s saw", r.Name)
 	}
 }
@@ -89,14 +89,15 @@ func inTurn(ops []*witness) []*witness {
 	return ops
 }
 
-// specification wraps the model for Porcupine.
-func specification(initial *model) porcupine.Model {
+// specification wraps the model for Porcupine. Of the log's models, by index, it takes
+// only the first, and the version of the machine that an operator had set at each.
+func specification(logged []*model) porcupine.Model {
 	type progress struct {
 		*model
 		turn int
 	}
 	return porcupine.Model{
-		Init:  func() any { return progress{initial, 0} },
+		Init:  func() any { return progress{logged[0], 0} },
 		Equal: func(a, b any) bool { return a.(progress).turn == b.(progress).turn },
 		Step: func(before, input, output any) (bool, any) {
 			m, op, got := before.(progress).model, input.(*witness), output.(state.Outcome)
@@ -108,6 +109,7 @@ func specification(initial *model) porcupine.Model {
 					return false, before
 				}
 				m = m.tick(got.Index, got.At)
+				m.version = logged[min(got.Index, uint64(len(logged)-1))].version
 			}
 			var want state.Outcome
 			if op.Verb == mail.Read {

@@ -16,6 +16,7 @@ type model struct {
 	machine state.Machine
 	index   uint64
 	at      int64
+	version uint32
 	decided int // how many commands the machine has answered
 	scopes  map[string]*scope
 }
@@ -100,6 +101,7 @@ type tx struct {
 
 func (t tx) Scope() string                { return t.name }
 func (t tx) Index() uint64                { return t.m.index }
+func (t tx) Version() int                 { return int(t.m.version) }
 func (t tx) Now() int64                   { return t.m.at }
 func (t tx) Reached(at int64) bool        { return t.m.at >= at }
 func (t tx) Put(key string, value []byte) { t.s.keys[key] = value }

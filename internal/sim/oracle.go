@@ -86,6 +86,10 @@ func (w *world) commit(r *route, e wal.Entry) {
 		w.fail(EqualLogs, "a committed entry of %s does not decode: %v", r.Name, err)
 	}
 	m := r.latest()
+	if b.Version > m.version {
+		m = m.tick(m.index, m.at)
+		m.version = b.Version
+	}
 	at := max(m.at, b.Stamp)
 	if ahead := time.Duration(at-genesis)*ms - w.now; at > 0 && ahead > clockSlack && w.timely(r) {
 		w.fail(LoggedTime, "the time of %s is dragged %v ahead", r.Name, ahead)

@@ -23,6 +23,14 @@ type instance struct {
 	clean    bool // it left by itself
 }
 
+func programOf(m state.Machine) state.Program {
+	program, err := state.NewProgram(m)
+	if err != nil {
+		panic(err)
+	}
+	return program
+}
+
 // startWorker starts a process at once, and kills it at the end of its lifetime.
 func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	w.started++
@@ -33,11 +41,12 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	w.say(name, "starts on %s for %v, to bid %d; relieves: %v", k.host.name, o.Slot, o.Assignments[0].Incarnation, o.Relieve)
 
 	k.listen(o.Slot.Address())
+	program := w.program
 	k.post(func() {
 		k.deliver = worker.Start(worker.Config{
 			Orders: o, Name: name, Host: k.host.name, Life: w.plan.lifetime,
 			Loop: k.loop, Shards: k.process, Mail: k.process, Log: k.log, Scale: w.plan.scale, Trace: k,
-			Machine: func(g group.Group) state.Machine { return w.routes[g.Number-1].machine },
+			Program: program,
 			Done:    func() { k.loop.Defer(k.exit) },
 		}).Deliver
 	})

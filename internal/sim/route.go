@@ -58,11 +58,11 @@ type member struct {
 func (w *world) addRoute(size int) {
 	n := group.Number(len(w.routes) + 1)
 	r := &route{
-		Group:   group.Group{Name: fmt.Sprintf("r%d", n), Number: n, Crew: group.CrewOf(n, w.plan.nodesPerWorker)},
+		Group:   group.Group{Name: fmt.Sprintf("r%d", n), Number: n, Crew: group.CrewOf(n, w.plan.nodesPerWorker), Machine: ferry.Name, Version: 1},
 		machine: ferry.Ledger{},
 		leaders: map[uint64]*leadership{},
 	}
-	r.models = []*model{{machine: r.machine}}
+	r.models = []*model{{machine: r.machine, version: r.Version}}
 	r.log = []entry{{after: r.models[0]}}
 	for i := range size {
 		r.Shards = append(r.Shards, (int(n-1)+i)%len(w.shards))

@@ -24,6 +24,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/snapshot"
+	"github.com/ferrybook/mayfly/internal/state"
 )
 
 const (
@@ -64,9 +65,10 @@ type world struct {
 	launchers []*process
 	keepers   []*process
 	gateways  []*gateway
-	workers   []*instance // that are alive
-	started   int         // workers, ever
-	processes []*process  // that are alive
+	program   state.Program // that new workers run
+	workers   []*instance   // that are alive
+	started   int           // workers, ever
+	processes []*process    // that are alive
 	listeners map[string][]*process
 	held      map[string][]letter
 
@@ -103,6 +105,7 @@ func newWorld(d dice, p plan, opt Options) *world {
 	w := &world{
 		dice: d, plan: p, trace: opt.Trace, ignore: opt.Ignore,
 		result:    Result{Faults: map[string]int{}, Paths: map[string]int{}},
+		program:   programOf(ferry.Ledger{}),
 		keepers:   make([]*process, p.keepers),
 		gateways:  make([]*gateway, 2),
 		listeners: map[string][]*process{}, held: map[string][]letter{}, members: map[string]*member{},

@@ -30,6 +30,14 @@ func TestStory(t *testing.T) {
 		{"old terms prove a later read", oldTermsProveALaterRead},
 		{"old entry proves a later read", oldEntryProvesALaterRead},
 
+		{"read sees an entry that is never committed", readSeesAnUncommittedEntry},
+		{"snapshot of an entry that is never committed", snapshotOfAnUncommittedEntry},
+		{"deposed leader is elected again", deposedLeaderIsElectedAgain},
+		{"program changes without a version", programChangesWithoutAVersion},
+		{"wrong program", wrongProgram},
+		{"old program after an upgrade", oldProgramAfterAnUpgrade},
+		{"one good program among five", oneGoodProgramAmongFive},
+
 		{"unreachable floor", unreachableFloor},
 		{"term reused", termReused},
 		{"leapfrog", leapfrog},

@@ -62,8 +62,14 @@ func (t *Tree) flushDue() bool {
 	}
 	retention := t.cfg.Retention.Milliseconds()
 	stale := len(a.history) > 0 && retention > 0 && t.now-a.history[0].at >= retention/4
-	return a.logged >= due || a.logged > 0 && stale
+	// A short command can write a long value or give a long answer.
+	swollen := a.size >= due*amplification || t.Full()
+	return a.logged >= due || a.logged > 0 && (stale || swollen)
 }
+
+// Full reports whether the changes that no table holds take so much memory that
+// the next entry must wait for a flush.
+func (t *Tree) Full() bool { return t.active.size+t.frozen.size >= maxUnflushed/t.limits.scale }
 
 // Flush starts a checkpoint of all that has been applied, unless one is being
 // written or an entry is half applied.
@@ -102,7 +108,7 @@ func (t *Tree) checkpoint(flush, stepped bool) {
 	for _, d := range drafts {
 		parcels = append(parcels, d.parcel)
 	}
-	root := Root{m.Position, m.Term, t.shelf.name(1)}
+	root := Root{m.Position, m.Term, t.shelf.name(1), m.Version}
 	parcels = append(parcels, m.pack(root.Manifest, t.shelf)...)
 	t.shelf.stamp(t.shelf.begin(root), root.Manifest, m)
 

@@ -30,7 +30,7 @@ func samplePlain(n int) []byte {
 }
 
 var sampleManifest = &manifest{
-	Progress: Progress{9, 2, 30, 1_800_000_000_000},
+	Progress: Progress{9, 2, 30, 1_800_000_000_000, 3},
 	trimmed:  4,
 	runs: []run{{level: 1, role: input, floor: []byte("b"), tables: []table{
 		{TableID{7, 5, 2}, []byte("a"), []byte("c"), 100, 60, 10},

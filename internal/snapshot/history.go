@@ -20,6 +20,7 @@ func indexKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, i
 // Note appends to the history. Indexes ascend, and times never descend.
 func (t *Tree) Note(index uint64, at int64, data []byte) {
 	t.active.history = append(t.active.history, note{index, at, data})
+	t.active.size += len(data) + rowOverhead
 	t.active.midway = true
 }
 

@@ -10,6 +10,12 @@ const (
 	// A new leader applies the log after the snapshot again, and must fetch every
 	// block that it read. A log that has read so many is flushed without a pause.
 	replayBlocks = 64
+
+	// A flush is due when the changes in memory are this many times the size of
+	// the log that would make one due. Ferrybook's stay below that.
+	amplification = 8
+	// maxUnflushed bounds the bytes of changes in memory, give or take one entry.
+	maxUnflushed = 12 << 20
 )
 
 // limits are the sizes and times that shape a snapshot. None bears on safety.

@@ -14,6 +14,7 @@ type Progress struct {
 	Position, Term uint64
 	Index          uint64 // of the last command
 	At             int64  // logged time
+	Version        uint32 // of the state machine
 }
 
 // A manifest lists the tables of a snapshot. It never changes once stored.
@@ -156,6 +157,7 @@ func (m *manifest) encode() []byte {
 	w.Uint(m.Term)
 	w.Uint(m.Index)
 	w.Int(m.At)
+	w.Uint(uint64(m.Version))
 	w.Uint(m.trimmed)
 	var id TableID
 	w.Uint(uint64(len(m.runs)))
@@ -186,7 +188,7 @@ func (m *manifest) encode() []byte {
 
 func decodeManifest(plain []byte) (*manifest, error) {
 	r := codec.NewReader(plain)
-	m := &manifest{Progress: Progress{r.Uint(), r.Uint(), r.Uint(), r.Int()}, trimmed: r.Uint()}
+	m := &manifest{Progress: Progress{r.Uint(), r.Uint(), r.Uint(), r.Int(), uint32(r.Uint())}, trimmed: r.Uint()}
 	var id TableID
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		run := run{level: int(r.Byte()), role: role(r.Byte()), floor: r.Bytes()}

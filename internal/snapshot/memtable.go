@@ -8,21 +8,29 @@ type memtable struct {
 	values map[string][]byte
 	keys   []string
 	sorted int // how many keys, from the first, are in order
+	size   int // about how many bytes of memory it takes
 }
+
+// rowOverhead is about what a row takes in memory beyond its key and value.
+const rowOverhead = 32
 
 func (m *memtable) put(key string, value []byte) {
 	if m.values == nil {
 		m.values = map[string][]byte{}
 	}
-	if m.values[key] = value; len(m.values) > len(m.keys) {
+	old, replaced := m.values[key]
+	m.values[key] = value
+	m.size += len(value) - len(old)
+	if !replaced {
 		m.keys = append(m.keys, key)
+		m.size += len(key) + rowOverhead
 	}
 }
 
 func (m *memtable) reset() {
 	if len(m.keys) > 0 {
 		clear(m.values)
-		m.keys, m.sorted = m.keys[:0], 0
+		m.keys, m.sorted, m.size = m.keys[:0], 0, 0
 	}
 }
 

@@ -28,6 +28,9 @@ func DecodeTableID(r *codec.Reader) TableID {
 type Root struct {
 	Position, Term uint64
 	Manifest       TableID
+	// Version is that of the state machine at Position. It is here so that a
+	// node knows whether it may lead without reading the snapshot.
+	Version uint32
 }
 
 // Encode appends the root to w.
@@ -38,6 +41,7 @@ func (r Root) Encode(w *codec.Writer) {
 	}
 	w.Uint(r.Term)
 	r.Manifest.Encode(w)
+	w.Uint(uint64(r.Version))
 }
 
 // DecodeRoot undoes Root.Encode.
@@ -46,5 +50,5 @@ func DecodeRoot(r *codec.Reader) Root {
 	if position == 0 {
 		return Root{}
 	}
-	return Root{position, r.Uint(), DecodeTableID(r)}
+	return Root{position, r.Uint(), DecodeTableID(r), uint32(r.Uint())}
 }

@@ -148,6 +148,27 @@ func (x *Txn) Put(key, value []byte) {
 	x.writes.put(string(key), value)
 }
 
+// Size returns about how many bytes of memory the transaction's writes take.
+func (x *Txn) Size() int { return x.writes.size }
+
+// Writes yields each key that the transaction has written, in no fixed order, with
+// its last value. That is nil for a deletion.
+func (x *Txn) Writes() iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for _, key := range x.writes.keys {
+			if !yield(key, x.writes.values[key]) {
+				return
+			}
+		}
+	}
+}
+
+// Discard drops the transaction's writes so far.
+func (x *Txn) Discard() {
+	x.writes.reset()
+	x.retired = nil
+}
+
 // Retire gives up a family for good. Its rows linger until merges drop them, so
 // the caller must ask Retired before it reads or writes any family.
 func (x *Txn) Retire(family []byte) {

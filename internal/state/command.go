@@ -7,7 +7,6 @@ const (
 	MaxScope   = 128
 	MaxID      = 128
 	MaxBody    = 32 << 10
-	MaxAnswer  = 256 << 10
 	MaxHistory = 512 << 10 // bytes in a Page, give or take one Decision
 )
 
@@ -22,7 +21,13 @@ type Command struct {
 type Batch struct {
 	// Stamp is the leader's time in Unix milliseconds. Logged time is the
 	// highest stamp so far, so it never runs backwards.
-	Stamp    int64
+	Stamp int64
+	// Version is the version of the machine under which the commands run. It never
+	// falls along the log.
+	Version uint32
+	// Digest sums up what the commands answered and wrote when the leader that
+	// logged them ran them. Whoever runs them again must arrive at the same.
+	Digest   uint64
 	Commands []Command
 }
 
@@ -34,6 +39,12 @@ const (
 	Reused                    // the ID was first used for another command
 	Retired                   // the scope is gone for good
 	Trimmed                   // the history now starts at Outcome.Index
+	// OverLimit means that the machine broke the Limit in Outcome.Answer, so none of
+	// its writes count. For a command this is remembered, like any other answer.
+	OverLimit
+	// Failed means that the leader could not carry out the call, for the reason in
+	// Outcome.Answer. It decides nothing: another try of the same write may succeed.
+	Failed
 )
 
 // An Outcome is what a client learns.
@@ -49,6 +60,7 @@ type Decision struct {
 	Index uint64
 	At    int64
 	Command
+	Status Status // Decided or OverLimit
 	Answer []byte
 }
 
@@ -79,12 +91,14 @@ func DecodeCommand(r *codec.Reader) Command {
 
 // Encode returns the batch as the data of a log entry.
 func (b Batch) Encode() []byte {
-	size := 12
+	size := 24
 	for _, c := range b.Commands {
 		size += c.Size()
 	}
 	w := make(codec.Writer, 0, size)
 	w.Int(b.Stamp)
+	w.Uint(uint64(b.Version))
+	w.Fixed(b.Digest)
 	for _, c := range b.Commands {
 		c.Encode(&w)
 	}
@@ -98,11 +112,21 @@ func DecodeBatch(data []byte) (Batch, error) {
 		return Batch{}, nil
 	}
 	r := codec.NewReader(data)
-	b := Batch{Stamp: r.Int()}
+	b := decodeHeader(&r)
 	for r.Len() > 0 {
 		b.Commands = append(b.Commands, DecodeCommand(&r))
 	}
 	return b, r.Err()
+}
+
+func decodeHeader(r *codec.Reader) Batch {
+	return Batch{Stamp: r.Int(), Version: uint32(r.Uint()), Digest: r.Fixed()}
+}
+
+// VersionOf returns the Version of an encoded Batch. It is 0 for the zero Batch.
+func VersionOf(data []byte) uint32 {
+	r := codec.NewReader(data)
+	return decodeHeader(&r).Version
 }
 
 // Encode returns the page as an Outcome's Answer.
@@ -113,6 +137,7 @@ func (p Page) Encode() []byte {
 		w.Uint(d.Index)
 		w.Int(d.At)
 		d.Command.Encode(&w)
+		w.Byte(byte(d.Status))
 		w.Bytes(d.Answer)
 	}
 	return w
@@ -123,7 +148,7 @@ func DecodePage(data []byte) (Page, error) {
 	r := codec.NewReader(data)
 	p := Page{Next: r.Uint()}
 	for r.Len() > 0 {
-		p.Decisions = append(p.Decisions, Decision{r.Uint(), r.Int(), DecodeCommand(&r), r.Bytes()})
+		p.Decisions = append(p.Decisions, Decision{r.Uint(), r.Int(), DecodeCommand(&r), Status(r.Byte()), r.Bytes()})
 	}
 	return p, r.Err()
 }

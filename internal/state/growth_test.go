@@ -43,7 +43,7 @@ func (n *node) orders(count, size int) (scopes []string) {
 			scopes = append(scopes, scope)
 			b.Commands = append(b.Commands, state.Command{Scope: scope, ID: "create", Body: []byte("put k " + n.noise(size))})
 		}
-		n.apply(b)
+		n.propose(b)
 		n.settle()
 	}
 	return scopes

@@ -14,6 +14,7 @@ type (
 	Tx = interface {
 		Scope() string
 		Index() uint64
+		Version() int
 		Now() int64
 		Reached(t int64) bool
 

@@ -88,6 +88,7 @@ func sorted(m map[string][]byte, from string) iter.Seq2[string, []byte] {
 
 func (m *model) Scope() string                                { return m.scope }
 func (m *model) Index() uint64                                { return m.index }
+func (m *model) Version() int                                 { return 1 }
 func (m *model) Now() int64                                   { return m.at }
 func (m *model) Reached(t int64) bool                         { return t <= m.at }
 func (m *model) Put(key string, value []byte)                 { m.data[m.scope][key] = value }
@@ -127,7 +128,7 @@ func (m *model) apply(b state.Batch) (outcomes []state.Outcome) {
 			o = state.Outcome{Status: state.Reused, Index: m.index, At: m.at}
 		case !seen:
 			o = m.query(c.Scope, c.Body)
-			d := state.Decision{Index: o.Index, At: o.At, Command: c, Answer: o.Answer}
+			d := state.Decision{Index: o.Index, At: o.At, Command: c, Status: state.Decided, Answer: o.Answer}
 			m.receipts[[2]string{c.Scope, c.ID}], m.history = d, append(m.history, d)
 			if m.retired[c.Scope] {
 				delete(m.listed, c.Scope)
@@ -206,13 +207,21 @@ func (t *trial) write() {
 			t.leader.state.Prefetch(c)
 		}
 	}
-	t.log, t.outcomes = append(t.log, b), append(t.outcomes, t.model.apply(b))
+	want := t.model.apply(b)
+	if b.Stamp != 0 {
+		var got []state.Outcome
+		b, got = t.leader.propose(b)
+		t.same("a new entry", got, want)
+	}
+	t.log, t.outcomes = append(t.log, b), append(t.outcomes, want)
 	t.catchUp()
 }
 
 func (t *trial) catchUp() {
 	for p := t.leader.state.Position(); p < uint64(len(t.log)); p++ {
-		t.same(fmt.Sprint("entry ", p+1), t.leader.apply(t.log[p]), t.outcomes[p])
+		got, err := t.leader.replay(t.log[p])
+		t.same(fmt.Sprint("the replay of entry ", p+1), err, nil)
+		t.same(fmt.Sprint("entry ", p+1), got, t.outcomes[p])
 	}
 }
 

@@ -26,6 +26,7 @@ func encodeReceipt(c Command, o Outcome) []byte {
 	var buf [digestSize + 1]byte
 	w := make(codec.Writer, 0, 32+len(o.Answer))
 	w.Bytes(appendDigest(buf[:0], c.Body))
+	w.Byte(byte(o.Status))
 	w.Uint(o.Index)
 	w.Int(o.At)
 	return append(w, o.Answer...)
@@ -33,16 +34,17 @@ func encodeReceipt(c Command, o Outcome) []byte {
 
 func decodeReceipt(b []byte) (body []byte, o Outcome) {
 	r := codec.NewReader(b)
-	body, o = r.Bytes(), Outcome{Status: Decided, Index: r.Uint(), At: r.Int()}
+	body, o = r.Bytes(), Outcome{Status: Status(r.Byte()), Index: r.Uint(), At: r.Int()}
 	o.Answer = b[len(b)-r.Len() : len(b) : len(b)]
 	return body, o
 }
 
 // encodeNote returns a decision as a Page holds it, but for the index.
 func encodeNote(c Command, o Outcome) []byte {
-	w := make(codec.Writer, 0, 10+c.Size()+len(o.Answer))
+	w := make(codec.Writer, 0, 16+c.Size()+len(o.Answer))
 	w.Int(o.At)
 	c.Encode(&w)
+	w.Byte(byte(o.Status))
 	w.Bytes(o.Answer)
 	return w
 }

@@ -1,5 +1,9 @@
 // Package state applies a group's log to a Machine: once for each request ID,
 // in one order, at logged time, over data that is fetched only when touched.
+//
+// A leader runs commands before it logs them (draft.go), and the entry carries a
+// digest of what they did. Every later leader runs them again and compares
+// (replay.go). So no answer is ever given that the log cannot vouch for.
 package state
 
 import (
@@ -14,25 +18,34 @@ import (
 // Config is what a State needs.
 type Config struct {
 	Shelf     *snapshot.Shelf
-	Machine   Machine
+	Release   Release
+	Version   uint32        // of the machine, until the log says otherwise
 	Retention time.Duration // how long the history stays readable; 0 means for ever
 	// Wake is told that a fetch has ended, so a call that reported a miss may
 	// now succeed. It is never called from within a method of State.
 	Wake func()
 	// Checkpointed is given each new snapshot, once all of it is on the shelf.
 	Checkpointed func(snapshot.Root)
+	// Panicked, if set, is told of each call that fails because the machine panicked.
+	Panicked func(*Panic)
 }
 
 // A State is a snapshot and the entries applied since. Methods that return
 // ok == false have missed: they changed nothing, and have started the fetches.
 type State struct {
-	machine Machine
+	cfg     Config
 	tree    *snapshot.Tree
-	applied snapshot.Progress // Index and At may be partway into the next entry
+	applied snapshot.Progress // all but Position and Term may be partway into the next entry
 	next    int               // the first command of that entry that is not applied
+	digest  digest            // of the commands before that one
 	tx      tx
 
-	holds   map[commandName]*snapshot.Hold // of logged commands that have missed, until they are applied
+	// A later leader may be unable to run the entries up to position obsolete again,
+	// so a snapshot should cover them soon. The newest is at position saved.
+	obsolete, saved uint64
+	waived          uint64 // see Waive
+
+	holds   map[commandName]*snapshot.Hold // of commands that have missed, until they are applied
 	waiting map[string]*waiter             // reads that missed, by what they ask
 	now     int64                          // as of the last Maintain
 }
@@ -56,20 +69,29 @@ const (
 // few megabytes, the filters and newest pieces that first calls are likely to need.
 func Open(cfg Config, root snapshot.Root) *State {
 	s := &State{
-		machine: cfg.Machine,
-		applied: snapshot.Progress{Position: root.Position, Term: root.Term},
+		cfg:     cfg,
+		applied: snapshot.Progress{Position: root.Position, Term: root.Term, Version: max(root.Version, cfg.Version)},
+		saved:   root.Position,
 		holds:   map[commandName]*snapshot.Hold{},
 		waiting: map[string]*waiter{},
 	}
 	s.tree = snapshot.Open(snapshot.TreeConfig{
 		Shelf:        cfg.Shelf,
 		Retention:    cfg.Retention,
-		Opened:       func(p snapshot.Progress) { s.applied = p },
+		Opened:       func(p snapshot.Progress) { s.applied.Index, s.applied.At = p.Index, p.At },
 		Wake:         cfg.Wake,
-		Checkpointed: cfg.Checkpointed,
+		Checkpointed: s.checkpointed,
 	}, root)
 	return s
 }
+
+func (s *State) checkpointed(root snapshot.Root) {
+	s.saved = root.Position
+	s.cfg.Checkpointed(root)
+}
+
+// Full reports whether the next entry must wait for a checkpoint to free memory.
+func (s *State) Full() bool { return s.next == 0 && s.tree.Full() }
 
 // Close cancels every fetch and job. No callback runs afterwards.
 func (s *State) Close() { s.tree.Close() }
@@ -89,8 +111,19 @@ func (s *State) Prefetch(c Command) (ok bool) {
 	if !s.tree.Ready() {
 		return false
 	}
-	s.decide(c, s.applied.At, nil)
+	s.decide(c, s.applied, nil)
 	return !s.tx.txn.Missed()
+}
+
+// PrefetchQuery is Prefetch for a query.
+func (s *State) PrefetchQuery(scope string, query []byte) {
+	if !s.tree.Ready() {
+		return
+	}
+	s.tx.begin(s.tree.Begin(nil), scope, s.applied, false)
+	if !s.tx.retired() {
+		s.tx.run(s.cfg.Release.Query, query)
+	}
 }
 
 // Looking ahead is bounded in what it keeps and in what it has on its way.
@@ -99,7 +132,7 @@ const (
 	maxFetching = 256
 )
 
-// Anticipate is Prefetch for the commands that Apply will soon meet, in their
+// Anticipate is Prefetch for the commands that Replay will soon meet, in their
 // order. It reports whether looking further is worthwhile.
 //
 // The first few that miss keep their pieces. Otherwise, in a long backlog, each
@@ -109,91 +142,93 @@ func (s *State) Anticipate(c Command) (more bool) {
 	if !s.tree.Ready() {
 		return false
 	}
-	s.try(c, s.applied.At, len(s.holds) < maxHolds)
+	s.try(c, s.applied, len(s.holds) < maxHolds)
 	return len(s.holds) < maxHolds || s.holds[commandName{c.Scope, c.ID}] != nil || s.tree.Fetching() < maxFetching
 }
 
 // try is decide under c's hold. After a miss, c is given one if it may have it.
-func (s *State) try(c Command, at int64, mayHold bool) (o Outcome, first bool) {
+func (s *State) try(c Command, before snapshot.Progress, mayHold bool) (o Outcome, first bool) {
 	key := commandName{c.Scope, c.ID}
 	hold := s.holds[key]
-	o, first = s.decide(c, at, hold)
+	o, first = s.decide(c, before, hold)
 	if s.tx.txn.Missed() && hold == nil && mayHold {
 		s.holds[key] = new(snapshot.Hold)
-		return s.decide(c, at, s.holds[key])
+		return s.decide(c, before, s.holds[key])
 	}
 	return o, first
 }
 
-// Apply applies the entry at Position()+1, calling decided with the outcome of
-// each command in turn. After a miss it is called again with the same entry,
-// and resumes at the command that missed. Every command takes one index, and so
-// does a batch with a Stamp and no commands. The zero Batch takes none.
-func (s *State) Apply(term uint64, b Batch, decided func(i int, o Outcome)) (ok bool) {
-	if !s.tree.Ready() {
-		return false
+// decide runs c as the command after before.Index, without committing. first is
+// true if the machine was asked. Both results are void if the transaction has missed.
+func (s *State) decide(c Command, before snapshot.Progress, h *snapshot.Hold) (o Outcome, first bool) {
+	tx, at := &s.tx, before
+	at.Index++
+	tx.begin(s.tree.Begin(h), c.Scope, at, true)
+	if tx.retired() {
+		return tx.outcome(Retired, nil), false
 	}
-	at := max(s.applied.At, b.Stamp)
-	for s.next < len(b.Commands) {
-		i := s.next
-		o, ok := s.apply(b.Commands[i], at)
-		if !ok {
-			return false
-		}
-		s.next++
-		decided(i, o)
+	stored := tx.txn.Get(tx.receiptKey(c.ID))
+	if stored == nil {
+		tx.id = c.ID
+		return tx.run(s.cfg.Release.Apply, c.Body), true
 	}
+	var buf [digestSize + 1]byte
+	body, earlier := decodeReceipt(stored)
+	if !bytes.Equal(body, appendDigest(buf[:0], c.Body)) {
+		return tx.outcome(Reused, nil), false
+	}
+	return earlier, false
+}
+
+// under returns the progress with the time and version at which b's commands run.
+func (s *State) under(b Batch) snapshot.Progress {
+	p := s.applied
+	p.At, p.Version = max(p.At, b.Stamp), max(p.Version, b.Version)
+	return p
+}
+
+// take makes the command that was last decided the next of the entry b.
+func (s *State) take(b Batch, c Command, o Outcome, first bool) Outcome {
+	s.digest.addOutcome(o)
+	if first {
+		s.digest.addWrites(s.tx.txn, s.tx.retiring)
+		o = s.tx.commit(c, o)
+		s.tree.Note(o.Index, o.At, encodeNote(c, o))
+	}
+	s.step(b)
+	s.next++
+	return o
+}
+
+// step gives the next index to a command of the entry b, or to b itself.
+func (s *State) step(b Batch) {
+	if b.Version > s.applied.Version {
+		s.obsolete = s.applied.Position
+	}
+	s.applied = s.under(b)
+	s.applied.Index++
+}
+
+// finish ends the entry b, whose commands have all been taken. Every command takes
+// one index, and so does a batch with a Stamp and no commands. The zero Batch takes none.
+func (s *State) finish(term uint64, b Batch) {
 	if len(b.Commands) == 0 && b.Stamp != 0 {
-		s.applied.Index, s.applied.At = s.applied.Index+1, at
-	}
-	if b.Stamp == 0 {
-		clear(s.holds) // a new term may have overwritten what was anticipated
+		s.step(b)
 	}
 	size := entryOverhead
 	for _, c := range b.Commands {
 		size += c.Size()
 	}
-	s.applied.Position, s.applied.Term, s.next = s.applied.Position+1, term, 0
+	s.applied.Position, s.applied.Term = s.applied.Position+1, term
+	s.next, s.digest = 0, 0
 	s.tree.Advance(s.applied, size)
-	return true
 }
 
-func (s *State) apply(c Command, at int64) (o Outcome, ok bool) {
-	o, first := s.try(c, at, true)
-	if s.tx.txn.Missed() {
-		return Outcome{}, false
+// failed tells the owner of the panic that has just failed a call.
+func (s *State) failed() {
+	if s.cfg.Panicked != nil {
+		s.cfg.Panicked(s.tx.panicked)
 	}
-	delete(s.holds, commandName{c.Scope, c.ID})
-	if first {
-		s.tx.commit(c, o)
-		s.tree.Note(o.Index, at, encodeNote(c, o))
-	}
-	s.applied.Index, s.applied.At = s.applied.Index+1, at
-	return o, true
-}
-
-// decide runs c as the next command, without committing. first is true if the
-// machine was asked, so that there is something to commit. Both results are
-// void if the transaction has missed.
-func (s *State) decide(c Command, at int64, h *snapshot.Hold) (o Outcome, first bool) {
-	o = Outcome{Status: Decided, Index: s.applied.Index + 1, At: at}
-	tx := &s.tx
-	tx.begin(s.tree.Begin(h), c.Scope, o.Index, at, true)
-	if tx.retired() {
-		o.Status = Retired
-		return o, false
-	}
-	if stored := tx.txn.Get(tx.receiptKey(c.ID)); stored != nil {
-		var buf [digestSize + 1]byte
-		body, earlier := decodeReceipt(stored)
-		if !bytes.Equal(body, appendDigest(buf[:0], c.Body)) {
-			o.Status = Reused
-			return o, false
-		}
-		return earlier, false
-	}
-	o.Answer = tx.run(s.machine.Apply, c.Body)
-	return o, true
 }
 
 // Query answers a read from the state as it is. If the answer would differ at a
@@ -201,18 +236,21 @@ func (s *State) decide(c Command, at int64, h *snapshot.Hold) (o Outcome, first 
 func (s *State) Query(scope string, query []byte) (o Outcome, until int64, ok bool) {
 	name := func() string { return strconv.Itoa(len(scope)) + " " + scope + string(query) }
 	ok = s.read(name, func(txn *snapshot.Txn) bool {
-		o = Outcome{Status: Decided, Index: s.applied.Index, At: s.applied.At}
-		s.tx.begin(txn, scope, o.Index, o.At, false)
+		s.tx.begin(txn, scope, s.applied, false)
 		if s.tx.retired() {
-			o.Status = Retired
+			o = s.tx.outcome(Retired, nil)
 		} else {
-			o.Answer = s.tx.run(s.machine.Query, query)
+			o = s.tx.run(s.cfg.Release.Query, query)
 		}
 		return !txn.Missed()
 	})
 	if !ok {
 		return Outcome{}, 0, false
 	}
+	if o.Status == Failed {
+		s.failed()
+	}
+	o.Answer = bytes.Clone(o.Answer) // it is kept for a while, and the machine may reuse its buffer
 	return o, s.tx.until, true
 }
 
@@ -292,6 +330,9 @@ func (s *State) Maintain(now int64) {
 	}
 	s.now = now
 	s.tree.Maintain(now)
+	if s.saved < s.obsolete {
+		s.tree.Flush()
+	}
 }
 
 // Flush starts a checkpoint of all that has been applied, due or not, unless one

@@ -117,12 +117,9 @@ func TestAMachineMayPanicOnlyAfterAMiss(t *testing.T) {
 	_, n := grown(t, 200)
 	n.lead()
 	n.readAll(200)
-	defer func() {
-		if recover() == nil {
-			t.Error("the panic was swallowed")
-		}
-	}()
-	n.do("s", "x", "need nothing")
+	if o := n.do("s", "x", "need nothing"); o.Status != state.Failed {
+		t.Errorf("the panic was swallowed: %+v", o)
+	}
 }
 
 func TestAHungShardCostsLittle(t *testing.T) {
@@ -323,7 +320,7 @@ func TestAQuerySaysUntilWhenItHolds(t *testing.T) {
 	n := newWorld(t, 1, 1, func(w *world) { w.machine = deadline{} }).nodes[0]
 	n.lead()
 	for _, step := range []struct{ stamp, until int64 }{{epoch, epoch + 500}, {epoch + 500, epoch + 900}, {epoch, epoch + 900}, {epoch + 901, 0}} {
-		n.apply(state.Batch{Stamp: step.stamp})
+		n.propose(state.Batch{Stamp: step.stamp})
 		if o, until, _ := n.state.Query("s", nil); until != step.until {
 			t.Errorf("after stamp %d: %s until %d", step.stamp, o.Answer, until)
 		}
@@ -395,16 +392,24 @@ func TestABacklogIsNotAppliedOneFetchAtATime(t *testing.T) {
 	t.Parallel()
 	const keys = 300
 	w, n := grown(t, keys)
-	w.cache = 1
-	n.restart()
-	n.lead()
 	b := state.Batch{Stamp: w.loop.Wall()}
 	for i := range keys {
 		b.Commands = append(b.Commands, state.Command{Scope: "s", ID: fmt.Sprint("again", i), Body: fmt.Append(nil, "need k", i)})
 	}
+	other := w.nodes[1]
+	other.lead()
+	b, _ = other.propose(b)
+	other.state.Close()
+	w.cache = 1
+	n.restart()
+	n.lead()
 	began := w.loop.Now()
 	n.retry("the backlog", func() bool {
-		if n.state.Apply(1, b, func(int, state.Outcome) {}) {
+		done, err := n.state.Replay(1, b, func(state.Outcome) {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if done {
 			return true
 		}
 		for _, c := range b.Commands[n.state.Next():] {

@@ -2,7 +2,9 @@ package state
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
+	"runtime/debug"
 
 	"github.com/ferrybook/mayfly/internal/snapshot"
 )
@@ -23,19 +25,27 @@ var directory = append(snapshot.AppendFamily(nil, directoryFamily, ""), dataKey)
 type tx struct {
 	txn      *snapshot.Txn
 	scope    string
+	id       string // of a command
 	index    uint64
 	now      int64
+	version  uint32
 	until    int64 // the earliest time that Reached has denied
 	writable bool
 	retiring bool
+	breached Limit  // the first that the machine broke
+	panicked *Panic // if the machine did
 
 	buf    []byte // the scope's family, then the key last asked for
 	family int    // its length
 }
 
-func (t *tx) begin(txn *snapshot.Txn, scope string, index uint64, now int64, writable bool) {
+// begin starts a call that sees the index, time and version in p.
+func (t *tx) begin(txn *snapshot.Txn, scope string, p snapshot.Progress, writable bool) {
 	buf := snapshot.AppendFamily(t.buf[:0], scopeFamily, scope)
-	*t = tx{txn: txn, scope: scope, index: index, now: now, writable: writable, buf: buf, family: len(buf)}
+	*t = tx{
+		txn: txn, scope: scope, index: p.Index, now: p.At, version: p.Version,
+		writable: writable, buf: buf, family: len(buf),
+	}
 }
 
 func (t *tx) key(key string) []byte {
@@ -52,30 +62,68 @@ func listingKey(scope string) []byte { return append(bytes.Clone(directory), sco
 
 func (t *tx) retired() bool { return t.txn.Retired(t.buf[:t.family]) }
 
-// run calls the machine. After a miss the machine sees a state that never was,
-// so it may well panic, and that run is thrown away like any other that missed.
-func (t *tx) run(method func(Tx, []byte) []byte, input []byte) []byte {
+// outcome returns an outcome at the call's index and time.
+func (t *tx) outcome(status Status, answer []byte) Outcome {
+	return Outcome{Status: status, Index: t.index, At: t.now, Answer: answer}
+}
+
+// run calls the machine, and returns a Decided, OverLimit or Failed outcome. Only
+// with the first are the machine's writes left in the transaction.
+func (t *tx) run(method func(Tx, []byte) []byte, input []byte) Outcome {
+	answer := t.call(method, input)
+	if len(answer) > MaxAnswer && t.breached == 0 {
+		t.breached = AnswerLimit
+	}
+	if t.breached == 0 && t.panicked == nil {
+		return t.outcome(Decided, answer)
+	}
+	t.txn.Discard()
+	t.retiring = false
+	if t.breached != 0 {
+		return t.outcome(OverLimit, []byte{byte(t.breached)})
+	}
+	return t.outcome(Failed, []byte(t.panicked.Error()))
+}
+
+// call keeps a panic of the machine from ending the worker. After a miss the
+// machine sees a state that never was, so it may well panic, and that run is thrown
+// away like any other that missed.
+func (t *tx) call(method func(Tx, []byte) []byte, input []byte) []byte {
 	defer func() {
-		if t.txn.Missed() {
-			_ = recover()
+		cause := recover()
+		if cause != nil && !t.txn.Missed() && t.breached == 0 {
+			t.panicked = &Panic{Scope: t.scope, ID: t.id, Index: t.index, Cause: fmt.Sprintf("%.200v", cause), Stack: debug.Stack()}
 		}
 	}()
 	return method(t, input)
 }
 
-// commit makes the machine's writes, and the memory of c, part of the state.
-func (t *tx) commit(c Command, o Outcome) {
+// breach ends the machine's run. The flag counts even if the machine recovers.
+func (t *tx) breach(l Limit) {
+	if t.breached == 0 {
+		t.breached = l
+	}
+	panic(l)
+}
+
+// commit makes the machine's writes, and the memory of c, part of the state. It
+// returns o with an answer that no longer shares the machine's memory.
+func (t *tx) commit(c Command, o Outcome) Outcome {
+	receipt := encodeReceipt(c, o)
 	if t.retiring {
 		t.txn.Retire(t.buf[:t.family])
 		t.txn.Put(listingKey(t.scope), nil)
 	} else {
-		t.txn.Put(t.receiptKey(c.ID), encodeReceipt(c, o))
+		t.txn.Put(t.receiptKey(c.ID), receipt)
 	}
 	t.txn.Commit()
+	o.Answer = receipt[len(receipt)-len(o.Answer):]
+	return o
 }
 
 func (t *tx) Scope() string { return t.scope }
 func (t *tx) Index() uint64 { return t.index }
+func (t *tx) Version() int  { return int(t.version) }
 func (t *tx) Now() int64    { return t.now }
 
 func (t *tx) Reached(at int64) bool {
@@ -96,20 +144,35 @@ func (t *tx) mustWrite() {
 	}
 }
 
-func (t *tx) put(key, value []byte) {
-	if t.mustWrite(); value == nil {
-		value = []byte{}
+// write sets a key of the tree, or deletes it if value is nil.
+func (t *tx) write(key, value []byte) {
+	t.mustWrite()
+	if len(value) > MaxValue {
+		t.breach(ValueLimit)
 	}
 	t.txn.Put(key, value)
+	if t.txn.Size() > MaxWritten {
+		t.breach(WrittenLimit)
+	}
 }
 
-func (t *tx) Put(key string, value []byte) { t.put(t.key(key), value) }
-func (t *tx) List(label []byte)            { t.put(listingKey(t.scope), label) }
-
-func (t *tx) Delete(key string) {
-	t.mustWrite()
-	t.txn.Put(t.key(key), nil)
+func (t *tx) writableKey(key string) []byte {
+	if len(key) > MaxKey {
+		t.breach(KeyLimit)
+	}
+	return t.key(key)
 }
+
+func notNil(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
+
+func (t *tx) Put(key string, value []byte) { t.write(t.writableKey(key), notNil(value)) }
+func (t *tx) Delete(key string)            { t.write(t.writableKey(key), nil) }
+func (t *tx) List(label []byte)            { t.write(listingKey(t.scope), notNil(label)) }
 
 func (t *tx) Retire() {
 	t.mustWrite()

@@ -42,6 +42,7 @@ type world struct {
 	cache     int
 	retention time.Duration
 	machine   state.Machine
+	newest    uint32 // its version
 }
 
 // A node is as much of one as a State and a Shelf need.
@@ -61,7 +62,7 @@ type node struct {
 
 func newWorld(t testing.TB, seed uint64, size int, configure func(*world)) *world {
 	w := &world{TB: t, loop: loop.New(seed), rand: rand.New(rand.NewPCG(seed, 1)),
-		hung: map[int]bool{}, cache: 32 << 20, machine: script{}}
+		hung: map[int]bool{}, cache: 32 << 20, machine: script{}, newest: 1}
 	w.loop.Turn(0, epoch)
 	configure(w)
 	w.group = group.Group{Name: "g", Shards: []int{0, 1, 2, 3, 4}[:size]}
@@ -192,8 +193,9 @@ func (n *node) store(root snapshot.Root) {
 // lead opens the node's State on its stored root.
 func (n *node) lead() {
 	n.state = state.Open(state.Config{
-		Shelf: n.shelf, Machine: n.machine, Retention: n.retention,
-		Wake: func() { n.woken = true },
+		Shelf: n.shelf, Release: state.Release{Machine: n.machine, Name: "m", Oldest: 1, Newest: n.newest}, Version: 1,
+		Retention: n.retention,
+		Wake:      func() { n.woken = true },
 		Checkpointed: func(root snapshot.Root) {
 			if n.store(root); n.made != nil {
 				n.made(root)
@@ -213,25 +215,44 @@ func (n *node) retry(what string, call func() bool) {
 	}
 }
 
-// apply applies the next entry, and returns its outcomes.
-func (n *node) apply(b state.Batch) (outcomes []state.Outcome) {
+// propose makes the next entry of b's commands, waiting for each one's fetches. It
+// returns the entry and its outcomes.
+func (n *node) propose(b state.Batch) (entry state.Batch, outcomes []state.Outcome) {
 	n.Helper()
-	n.retry("an entry", func() bool {
-		defer n.state.Maintain(n.loop.Wall())
-		return n.state.Apply(1, b, func(i int, o state.Outcome) {
-			if i != len(outcomes) {
-				n.Fatalf("command %d was decided in place %d", i, len(outcomes))
+	defer n.state.Maintain(n.loop.Wall())
+	n.history(math.MaxUint64, 1) // for the manifest
+	draft := n.state.Draft(b.Stamp, max(b.Version, 1))
+	for _, c := range b.Commands {
+		n.retry("a command", func() bool {
+			defer n.state.Maintain(n.loop.Wall())
+			o, ok := draft.Add(c)
+			if ok {
+				outcomes = append(outcomes, o)
 			}
-			outcomes = append(outcomes, o)
+			return ok
 		})
+	}
+	return draft.Close(1), outcomes
+}
+
+// replay applies the next entry again, and returns its outcomes.
+func (n *node) replay(b state.Batch) (outcomes []state.Outcome, err error) {
+	n.Helper()
+	n.retry("an entry", func() (done bool) {
+		done, err = n.state.Replay(1, b, func(o state.Outcome) { outcomes = append(outcomes, o) })
+		if err == nil {
+			n.state.Maintain(n.loop.Wall())
+		}
+		return done || err != nil
 	})
-	return outcomes
+	return outcomes, err
 }
 
 func (n *node) do(scope, id, body string) state.Outcome {
 	n.Helper()
 	c := state.Command{Scope: scope, ID: id, Body: []byte(body)}
-	return n.apply(state.Batch{Stamp: n.loop.Wall(), Commands: []state.Command{c}})[0]
+	_, outcomes := n.propose(state.Batch{Stamp: n.loop.Wall(), Commands: []state.Command{c}})
+	return outcomes[0]
 }
 
 func (n *node) query(scope string, query []byte) (o state.Outcome) {

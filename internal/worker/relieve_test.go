@@ -9,7 +9,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/loop"
-	"github.com/ferrybook/mayfly/internal/state"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -46,7 +45,7 @@ func (s *slot) start(o invocation.Orders) (w *Worker) {
 	s.loop.Turn(s.loop.Now(), 0, func() {
 		w = Start(Config{
 			Orders: o, Life: time.Hour, Loop: s.loop, Shards: s, Mail: s, Log: slog.New(slog.DiscardHandler),
-			Machine: func(group.Group) state.Machine { return nil }, Done: func() {},
+			Done: func() {},
 		})
 	})
 	s.workers = append(s.workers, w)

@@ -52,7 +52,7 @@ type Config struct {
 	Shards  store.Shards // answers on Loop
 	Mail    mailbox.Sender
 	Log     *slog.Logger
-	Machine func(group.Group) state.Machine
+	Program state.Program
 	Scale   int        // see snapshot.Config
 	Trace   node.Trace // may be nil
 	Done    func()     // told when no node is left to run
@@ -104,7 +104,7 @@ func Start(cfg Config) *Worker {
 		p := &post{number: a.Group.Number}
 		p.Node = node.New(node.Config{
 			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
-			Machine: cfg.Machine(a.Group), Retention: cfg.Retention, Scale: cfg.Scale,
+			Program: cfg.Program, Retention: cfg.Retention, Scale: cfg.Scale,
 			Loop: w.loop, Shards: w.links, Scheduler: scheduler, Outbox: w.out, Cache: cache, Log: cfg.Log, Trace: cfg.Trace,
 			Unreachable: w.links.dead, Changed: w.changed, Stopped: func() { w.stopped(p) },
 		})

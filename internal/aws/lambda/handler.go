@@ -37,8 +37,12 @@ const margin = 500 * time.Millisecond
 // Lambda freezes a process between invocations, and whatever it had left running
 // would wake in the next as a zombie. So the function leaves nothing: it makes
 // its own connections, and ends them before it returns.
-func Handler(machine state.Machine) func(context.Context, json.RawMessage) error {
+func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) error {
 	return func(ctx context.Context, event json.RawMessage) error {
+		program, err := state.NewProgram(machines...)
+		if err != nil {
+			return err
+		}
 		deadline, timed := ctx.Deadline()
 		request, known := lambdacontext.FromContext(ctx)
 		if !timed || !known {
@@ -75,7 +79,7 @@ func Handler(machine state.Machine) func(context.Context, json.RawMessage) error
 
 		host.Run(ctx, host.Config{
 			Orders: orders, Name: name, Host: lambdacontext.FunctionName, Deadline: deadline,
-			Machine: machine, Shards: shards, Post: post, Log: slog.With("worker", name),
+			Program: program, Shards: shards, Post: post, Log: slog.With("worker", name),
 		})
 		exit.Clean = ctx.Err() == nil
 		return nil

@@ -135,7 +135,7 @@ func TestHandlerStopsBeforeItsDeadlineAndLeavesNothingRunning(t *testing.T) {
 	keeper, _ := natsbox.Dial(mailConfig)
 	defer keeper.Close()
 
-	route := group.Group{Name: "route-1", Number: 1, Shards: []int{0}, Crew: 1}
+	route := group.Group{Name: "route-1", Number: 1, Shards: []int{0}, Crew: 1, Machine: ferry.Name, Version: 1}
 	var life atomic.Int64
 	var exited atomic.Bool
 	keeper.Listen(route.Crew.Keeper(), func(letter []byte) {

@@ -10,6 +10,8 @@ const (
 	node    = "internal/node/node.go"
 	claim   = "internal/node/claim.go"
 	read    = "internal/node/read.go"
+	apply   = "internal/node/apply.go"
+	machine = "internal/node/machine.go"
 	reign   = "internal/node/reign.go"
 )
 
@@ -135,7 +137,7 @@ var guards = []guard{
 	},
 	{
 		name:  "an entry proves only earlier reads",
-		edits: []edit{{reign, "r.reader.prove(p.reads)", "r.reader.prove(r.reader.arrived)"}},
+		edits: []edit{{reign, "r.reader.prove(e.reads)", "r.reader.prove(r.reader.arrived)"}},
 		story: "old entry proves a later read",
 	},
 	{
@@ -145,7 +147,45 @@ var guards = []guard{
 	},
 	{
 		name:  "a new leader applies before it reads",
-		edits: []edit{{read, "need: max(r.replica.Commit, r.opened)", "need: r.replica.Commit"}},
+		edits: []edit{{read, "need: r.opened", "need: r.replica.Commit"}},
+	},
+
+	// A leader's state runs ahead of the commit.
+	{
+		name:  "a write is answered only once it is committed",
+		edits: []edit{{apply, "a.uncommitted[0].position <= commit {", "a.uncommitted[0].position <= commit+1 {"}},
+	},
+	{
+		name:  "a read shows only what is committed",
+		edits: []edit{{read, " || q.position > r.replica.Commit {", " {"}},
+		story: "read sees an entry that is never committed",
+	},
+	{
+		name:  "a snapshot holds only what is committed",
+		edits: []edit{{apply, " && a.roots[0].Position <= commit {", " {"}},
+		story: "snapshot of an entry that is never committed",
+	},
+	{
+		name:  "a deposed leader drops its state",
+		edits: []edit{{reign, "\tm.closeApplier()\n", "m.applier.uncommitted, m.applier.roots, m.applier.until = nil, nil, m.now()+10*keepWarm\n"}},
+		story: "deposed leader is elected again",
+	},
+
+	// Programs.
+	{
+		name:  "a replay must match the digest",
+		edits: []edit{{"internal/state/replay.go", "if uint64(s.digest) != b.Digest && !waived {", "if false {"}},
+		story: "program changes without a version",
+	},
+	{
+		name:  "a group is led only by its own machine",
+		edits: []edit{{"internal/state/release.go", "if r.Name == name {", "if true {"}},
+		story: "wrong program",
+	},
+	{
+		name:  "a snapshot remembers its version",
+		edits: []edit{{machine, "max(head.Root.Version, k.m.cfg.Group.Version)", "k.m.cfg.Group.Version"}},
+		story: "old program after an upgrade",
 	},
 
 	// The state.

@@ -1,0 +1,153 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+)
+
+// A Deployment is a state machine that the cluster's groups run, and the version at
+// which a new group starts. That is not the newest that the workers have: a group made
+// while a new program is being tried must not stand in the way of going back.
+type Deployment struct {
+	Name    string
+	Version uint32
+}
+
+// maxDeployments keeps their list within one value and one answer.
+const maxDeployments = 256
+
+func (d Deployment) write(w *codec.Writer) {
+	w.String(d.Name)
+	w.Uint(uint64(d.Version))
+}
+
+func readDeployment(r *codec.Reader) Deployment {
+	d := Deployment{r.String(), uint32(r.Uint())}
+	if d.Name == "" || len(d.Name) > state.MaxName || d.Version == 0 {
+		r.Fail()
+	}
+	return d
+}
+
+func encodeDeployments(list []Deployment) []byte {
+	var w codec.Writer
+	for _, d := range list {
+		d.write(&w)
+	}
+	return w
+}
+
+func decodeDeployments(data []byte) ([]Deployment, error) {
+	var list []Deployment
+	r := codec.NewReader(data)
+	for r.Len() > 0 {
+		list = append(list, readDeployment(&r))
+	}
+	return list, r.Err()
+}
+
+// describe lists a program's machines, each at its newest version.
+func describe(p state.Program) []byte {
+	var list []Deployment
+	for _, r := range p {
+		list = append(list, Deployment{r.Name, r.Newest})
+	}
+	return encodeDeployments(list)
+}
+
+// find returns the place of a name in the list, or -1. The empty name is the first.
+func find(list []Deployment, name string) int {
+	return slices.IndexFunc(list, func(d Deployment) bool { return d.Name == name || name == "" })
+}
+
+// deploy returns the deployment with d's name. If there is none, d becomes it.
+func deploy(tx state.Tx, d Deployment) (Deployment, error) {
+	stored, _ := tx.Get(keyMachines)
+	list, err := decodeDeployments(stored)
+	if err != nil {
+		return d, err
+	}
+	if i := find(list, d.Name); i >= 0 {
+		return list[i], nil
+	}
+	if len(list) == maxDeployments {
+		return d, errors.New("the cluster runs too many state machines")
+	}
+	tx.Put(keyMachines, encodeDeployments(append(list, d)))
+	return d, nil
+}
+
+// applyUpgrade raises the version at which a machine's new groups start.
+func applyUpgrade(tx state.Tx, command []byte) error {
+	r := codec.NewReader(command[1:])
+	d := readDeployment(&r)
+	stored, _ := tx.Get(keyMachines)
+	list, err := decodeDeployments(stored)
+	if err := errors.Join(r.Err(), err); err != nil {
+		return err
+	}
+	i := find(list, d.Name)
+	if i < 0 {
+		return fmt.Errorf("no group runs the state machine %q", d.Name)
+	}
+	list[i].Version = max(list[i].Version, d.Version)
+	tx.Put(keyMachines, encodeDeployments(list))
+	return nil
+}
+
+// Deployments lists the state machines of the cluster's groups, the first one first.
+func (c *Client) Deployments(ctx context.Context) ([]Deployment, error) {
+	return c.readDeployments(ctx, scope)
+}
+
+func (c *Client) readDeployments(ctx context.Context, scope string) ([]Deployment, error) {
+	answer, err := c.call(ctx, mail.Read, state.Command{Scope: scope})
+	if err != nil {
+		return nil, fmt.Errorf("read the catalog: %w", err)
+	}
+	return decodeDeployments(answer)
+}
+
+// Upgrade has a machine's new groups start at a version, unless they start at a higher.
+func (c *Client) Upgrade(ctx context.Context, d Deployment) error {
+	w := codec.Writer{opUpgrade}
+	d.write(&w)
+	return c.write(ctx, w)
+}
+
+// resolve returns what new groups of a machine are to run. The workers' program has a
+// say only about a machine that no group runs yet, so starting the wrong one changes
+// nothing here.
+func (c *Client) resolve(ctx context.Context, machine string) (Deployment, error) {
+	for _, source := range []string{scope, scopeProgram} {
+		list, err := c.readDeployments(ctx, source)
+		if err != nil {
+			return Deployment{}, err
+		}
+		if i := find(list, machine); i >= 0 {
+			return list[i], nil
+		}
+	}
+	return Deployment{}, fmt.Errorf("%w: the worker program has no state machine named %.200q", ErrInvalid, machine)
+}
+
+// checkMachine refuses names that are known to belong to groups of another machine.
+func (c *Client) checkMachine(names []string, machine string) error {
+	for _, name := range names {
+		known, ok := c.byName.Load(name)
+		if !ok || machine == "" {
+			continue
+		}
+		if runs := known.(group.Group).Machine; runs != machine {
+			return fmt.Errorf("%w: %s exists, and runs the state machine %q", ErrInvalid, name, runs)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+package sim
+
+import (
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
+)
+
+// The stories in this file are about the state machine: a leader runs it ahead of the
+// commit, and an operator may start workers with another one.
+
+// stranded has A run a hold that no other node will ever hear of. A still reaches
+// every shard, so it can prove that it leads.
+func (s *stage) stranded(c ferry.Command) (a *instance, cut *barrier) {
+	s.t.Helper()
+	a = s.openSailing()
+	cut = s.bar(from(a), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	last := s.r.member(A).head.Last
+	s.ask(0, "s1", c)
+	s.must("A logs the hold", func() bool { return s.r.member(A).head.Last > last })
+	return a, cut
+}
+
+// overwrite has D lead, unheard by gateway 0, and log another hold in the stranded one's place.
+func (s *stage) overwrite(a *instance) {
+	s.t.Helper()
+	s.splitOff(a)
+	held := s.ask(1, "s1", ferry.Command{Op: ferry.Hold, Seats: []int{seats}, Customer: "d", TTL: ferry.MaxTTL})
+	s.elect(D)
+	s.must("another seat is held", held)
+}
+
+func readSeesAnUncommittedEntry(s *stage) {
+	a, _ := s.stranded(hold)
+	s.runFor(200*ms, s.ask(0, "s1", readSeats))
+	s.overwrite(a)
+}
+
+// The stranded hold is large enough to make a snapshot due.
+func snapshotOfAnUncommittedEntry(s *stage) {
+	large := hold
+	large.Details = strings.Repeat("x", ferry.MaxDetails)
+	a, cut := s.stranded(large)
+	s.wait(200 * ms)
+	s.overwrite(a)
+	cut.drop()
+	s.replace(a)
+}
+
+// A's entry is overwritten by the empty one that opens D's term, which has no digest
+// to show that A's state differs. Then the same worker leads again.
+func deposedLeaderIsElectedAgain(s *stage) {
+	a, cut := s.stranded(hold)
+	s.bar(s.through(0))
+	mute := s.bar(from(a), peer) // or it would pass its followers' tests
+	d := s.elect(D)
+	cut.drop()
+	mute.drop()
+	s.must("A follows", func() bool { return s.r.member(A).head.LastTerm == s.term(D) })
+	d.kill()
+	read := s.ask(1, "s1", readSeats)
+	s.elect(a.Slot.Node)
+	s.must("the seats are read", read)
+	s.start(D)
+}
+
+// replace kills workers, and starts others that run the present program.
+func (s *stage) replace(workers ...*instance) {
+	for _, k := range workers {
+		k.kill()
+		s.start(k.Slot.Node)
+	}
+}
+
+// deploy replaces every worker with one that runs m, and lets them all stand.
+func (s *stage) deploy(m state.Machine) {
+	s.program = programOf(m)
+	s.replace(s.current[A:]...)
+	s.silence.drop()
+}
+
+// refuses demands that a hold go unanswered, and that every node say why.
+func (s *stage) refuses(reason string) (answered func() bool) {
+	s.t.Helper()
+	answered = s.ask(1, "s1", hold)
+	s.runFor(20*time.Second, answered)
+	if s.result.Failure != nil {
+		return answered
+	}
+	for _, n := range s.r.Nodes() {
+		if trouble := s.trouble[n]; answered() || !strings.Contains(trouble, reason) {
+			s.t.Fatalf("the hold is answered: %v, and node %d says %q", answered(), n, trouble)
+		}
+	}
+	return answered
+}
+
+// A ledger that seats a party of any size in the last seat, from some version on.
+type sternFirst struct {
+	ferry.Ledger
+	name         string
+	from, newest int
+}
+
+func (m sternFirst) Name() string         { return m.name }
+func (m sternFirst) Versions() (int, int) { return 1, m.newest }
+
+func (m sternFirst) Apply(tx state.Tx, command []byte) []byte {
+	c, err := ferry.DecodeCommand(command)
+	if err == nil && c.Op == ferry.Hold && c.Count > 0 && tx.Version() >= m.from {
+		c.Count, c.Seats = 0, []int{seats}
+		command = c.Encode()
+	}
+	return m.Ledger.Apply(tx, command)
+}
+
+// The new program gives a logged hold another seat, and claims to be the same version.
+func programChangesWithoutAVersion(s *stage) {
+	s.bar(func(p *packet) bool { return writes(p) && len(p.call.batch.Puts) > 1 }) // no snapshot is made
+	s.openSailing()
+	s.must("a seat is held", s.ask(0, "s1", hold))
+	s.deploy(sternFirst{name: ferry.Name, from: 1, newest: 1})
+	held := s.refuses("other results than were given")
+	if term := s.r.term; term > 40 {
+		s.t.Errorf("the nodes do not back off: they have reached term %d", term)
+	}
+	s.deploy(ferry.Ledger{})
+	s.must("the right program carries on", held)
+}
+
+// The wrong program would replay this log alike. Only its name gives it away.
+func wrongProgram(s *stage) {
+	s.openSailing()
+	s.deploy(sternFirst{name: "another", from: 1, newest: 1})
+	held := s.refuses(`"ferrybook" is needed`)
+	s.deploy(ferry.Ledger{})
+	s.must("the right program carries on", held)
+}
+
+// The old program is fine until the version is raised. Afterwards a snapshot covers
+// the whole log, so there is no entry to show that it is too old.
+func oldProgramAfterAnUpgrade(s *stage) {
+	newer := sternFirst{name: ferry.Name, from: 2, newest: 2}
+	s.r.models[0].machine = newer
+	s.openSailing()
+	for _, m := range []state.Machine{newer, ferry.Ledger{}, newer} {
+		s.deploy(m)
+		s.must("a seat is held as by version 1", s.ask(0, "s1", hold))
+	}
+	upgraded := false
+	g := s.gateways[0]
+	g.post(func() {
+		g.courier.Do(s.r.Group, mail.Request{Verb: mail.Upgrade, From: 2}, func(o state.Outcome, err error) {
+			upgraded = err == nil && o.Status == state.Decided
+		})
+	})
+	s.must("the version is raised", func() bool { return upgraded })
+	s.must("snapshots cover every log", func() bool {
+		for _, m := range s.r.members {
+			if m.head.Root.Position < m.head.Last {
+				return false
+			}
+		}
+		return true
+	})
+	s.deploy(ferry.Ledger{})
+	held := s.refuses("version 2")
+	s.deploy(newer)
+	s.must("the new program carries on", held)
+}
+
+// Nodes that cannot lead still vote and store, so one that can is enough.
+func oneGoodProgramAmongFive(s *stage) {
+	s.openSailing()
+	s.deploy(sternFirst{name: "another", from: 1, newest: 1})
+	s.program = programOf(ferry.Ledger{})
+	s.replace(s.current[E])
+	s.must("a seat is held", s.ask(0, "s1", hold))
+}

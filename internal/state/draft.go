@@ -1,0 +1,57 @@
+package state
+
+// maxDraftWeight is the memory, in bytes of writes and answers, at which an entry
+// takes no more commands. A checkpoint can fall only between entries.
+const maxDraftWeight = 1 << 20
+
+// A Draft is the entry that a leader is making. Each command is run as it is added,
+// so the state runs ahead of what is committed. Its owner must give no outcome, no
+// query's answer and no snapshot to anyone until the entry is committed, and must
+// close the State if it never is.
+type Draft struct {
+	Batch
+	state  *State
+	weight int
+}
+
+// Draft begins the entry at Position()+1, under a version of the machine. The State
+// must answer no query until the draft is closed. A draft with no commands may instead be dropped.
+func (s *State) Draft(stamp int64, version uint32) Draft {
+	return Draft{Batch: Batch{Stamp: stamp, Version: version}, state: s}
+}
+
+// Add runs c and adds it to the entry. A command that misses or whose outcome is
+// Failed changes nothing and stays out, so the log holds only commands that a
+// machine has been seen to get through.
+func (d *Draft) Add(c Command) (o Outcome, ok bool) {
+	s := d.state
+	if !s.tree.Ready() {
+		return Outcome{}, false
+	}
+	o, first := s.try(c, s.under(d.Batch), len(s.holds) < maxHolds)
+	if s.tx.txn.Missed() {
+		return Outcome{}, false
+	}
+	s.Forget(c)
+	if o.Status == Failed {
+		s.failed()
+		return o, true
+	}
+	d.weight += s.tx.txn.Size() + 2*len(o.Answer) // in its receipt, and in the history
+	d.Commands = append(d.Commands, c)
+	return s.take(d.Batch, c, o, first), true
+}
+
+// Full reports whether the entry should take no more commands.
+func (d *Draft) Full() bool { return d.weight >= maxDraftWeight }
+
+// Close ends the entry, and returns it. The State must have loaded its snapshot, as it
+// has once any command has been added or any entry replayed.
+func (d *Draft) Close(term uint64) Batch {
+	d.Digest = uint64(d.state.digest)
+	d.state.finish(term, d.Batch)
+	return d.Batch
+}
+
+// Forget lets go of what has been fetched for a command that missed.
+func (s *State) Forget(c Command) { delete(s.holds, commandName{c.Scope, c.ID}) }

@@ -1,0 +1,104 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"runtime/debug"
+	"slices"
+	"strings"
+)
+
+// MaxName is the most bytes in a machine's name.
+const MaxName = 200
+
+// A Release is a machine as one worker program carries it: under a name, and able
+// to behave as each version from Oldest to Newest.
+type Release struct {
+	Machine
+	Name           string
+	Oldest, Newest uint32
+}
+
+// Describe asks a machine for its name and versions. One that does not say is named
+// after its type, and has only version 1.
+func Describe(m Machine) (Release, error) {
+	if m == nil {
+		return Release{}, errors.New("a machine is nil")
+	}
+	name, oldest, newest := typeName(m), 1, 1
+	if named, ok := m.(interface{ Name() string }); ok {
+		name = named.Name()
+	}
+	if versioned, ok := m.(interface{ Versions() (int, int) }); ok {
+		oldest, newest = versioned.Versions()
+	}
+	if name == "" || len(name) > MaxName {
+		return Release{}, fmt.Errorf("the name %.40q of a machine is not 1 to %d bytes", name, MaxName)
+	}
+	if oldest < 1 || newest < oldest || newest > math.MaxInt32 {
+		return Release{}, fmt.Errorf("machine %q has versions %d to %d, and they must count up from 1", name, oldest, newest)
+	}
+	return Release{m, name, uint32(oldest), uint32(newest)}, nil
+}
+
+// typeName returns the import path and name of m's type. Every program has a package
+// main, so that one goes by the program's own path.
+func typeName(m Machine) string {
+	t := reflect.TypeOf(m)
+	for t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	path := t.PkgPath()
+	if build, ok := debug.ReadBuildInfo(); ok && path == "main" {
+		path = build.Path
+	}
+	return path + "." + t.Name()
+}
+
+// Supports returns why the release cannot behave as a version, or nil if it can.
+func (r Release) Supports(version uint32) error {
+	if r.Oldest <= version && version <= r.Newest {
+		return nil
+	}
+	has := fmt.Sprintf("versions %d to %d", r.Oldest, r.Newest)
+	if r.Oldest == r.Newest {
+		has = fmt.Sprintf("version %d", r.Newest)
+	}
+	return fmt.Errorf("version %d of the state machine %q is needed, and this worker program has only %s", version, r.Name, has)
+}
+
+// A Program is the machines that a worker program carries.
+type Program []Release
+
+// NewProgram describes the machines, whose names must differ.
+func NewProgram(machines ...Machine) (Program, error) {
+	if len(machines) == 0 {
+		return nil, errors.New("a worker program needs a machine")
+	}
+	var p Program
+	for _, m := range machines {
+		r, err := Describe(m)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(p, func(other Release) bool { return other.Name == r.Name }) {
+			return nil, fmt.Errorf("two machines are named %q", r.Name)
+		}
+		p = append(p, r)
+	}
+	return p, nil
+}
+
+// Find returns the machine with a name, or says why there is none.
+func (p Program) Find(name string) (Release, error) {
+	var others []string
+	for _, r := range p {
+		if r.Name == name {
+			return r, nil
+		}
+		others = append(others, fmt.Sprintf("%q", r.Name))
+	}
+	return Release{}, fmt.Errorf("the state machine %q is needed, and this worker program has only %s", name, strings.Join(others, ", "))
+}
