@@ -29,10 +29,17 @@ type Security struct {
 	// Name is what the server's certificate must name. Empty means the host
 	// that is dialled.
 	Name string `json:"name,omitempty"`
+
+	// Instance is the running cluster that this end belongs to. A copy of a cluster
+	// has its token too, so an HTTP server turns away a client that names another.
+	Instance string `json:"instance,omitempty"`
 }
 
 // Client returns the part that a client needs: everything but the server's key.
-func (s Security) Client() Security { return Security{Token: s.Token, CA: s.CA, Name: s.Name} }
+func (s Security) Client() Security {
+	s.Cert, s.Key = "", ""
+	return s
+}
 
 // String keeps secrets out of anything formatted.
 func (s Security) String() string {
