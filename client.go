@@ -9,12 +9,9 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/state"
-	"github.com/ferrybook/mayfly/mailbox/natsbox"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // Limits on a call, in bytes.
@@ -69,42 +66,31 @@ type Decision struct {
 // leaders and repeats calls for as long as a call's context lasts, so give that
 // a deadline. It is safe for concurrent use.
 type Client struct {
-	courier  *courier.Client
-	catalog  *catalog.Client
+	dialer   *dialer
 	replicas int
-	close    func() error
 }
 
 // Dial returns a client of the cluster that `mayfly up` runs in a data folder. It
 // needs only the cluster.json there, which may be copied to another machine, and
 // holds a secret. It waits for no server.
 //
-// Without a cluster file, `up` picks new ports each time that it starts, and
-// clients must dial again.
+// With a cluster file the client outlasts any restart of the cluster, if it can reach
+// the shards. Without one, `up` picks new ports each time that it starts, and clients
+// must dial again. So they must after a restore, with the new cluster.json.
 func Dial(dataFolder string) (*Client, error) {
 	card, err := folder.ReadCard(dataFolder)
 	if err != nil {
 		return nil, fmt.Errorf("mayfly: find the cluster: %w", err)
 	}
-	shards, err := remote.Dial(card.Store) // only for their copies of the catalog
+	d, err := newDialer(card)
 	if err != nil {
 		return nil, fmt.Errorf("mayfly: %w", err)
 	}
-	post, err := natsbox.Dial(card.Mail)
-	if err != nil {
-		return nil, fmt.Errorf("mayfly: %w", err)
-	}
-	life, stop := context.WithCancel(context.Background())
-	c := &Client{courier: courier.NewClient(life, post, card.NodesPerWorker), replicas: card.Replicas}
-	c.catalog = catalog.NewClient(c.courier, catalog.Config{
-		NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, Fallback: catalog.NewCopies(shards),
-	})
-	c.close = func() error { stop(); return errors.Join(post.Close(), shards.Close()) }
-	return c, nil
+	return &Client{dialer: d, replicas: card.Replicas}, nil
 }
 
 // Close ends the client's calls and connections.
-func (c *Client) Close() error { return c.close() }
+func (c *Client) Close() error { return c.dialer.close() }
 
 // Create creates those of the groups that are missing. A name is 1 to 64 letters,
 // digits, _ or -. They run the same machine as the cluster's first group, which runs
@@ -115,7 +101,7 @@ func (c *Client) Create(ctx context.Context, groups ...string) error {
 
 // CreateFor is Create for groups that run the machine with a name: see [Named].
 func (c *Client) CreateFor(ctx context.Context, machine string, groups ...string) error {
-	err := persist(ctx, func() error { return c.catalog.Create(ctx, machine, groups, c.replicas) })
+	err := c.dialer.persist(ctx, func(via *connection) error { return via.catalog.Create(ctx, machine, groups, c.replicas) })
 	if errors.Is(err, catalog.ErrInvalid) {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -171,10 +157,10 @@ func (c *Client) call(ctx context.Context, name string, r mail.Request) (Result,
 	}
 	r.Body = bytes.Clone(r.Body) // the courier may outlast ctx
 	var o state.Outcome
-	err := persist(ctx, func() error {
-		g, err := c.catalog.Lookup(ctx, name)
+	err := c.dialer.persist(ctx, func(via *connection) error {
+		g, err := via.catalog.Lookup(ctx, name)
 		if err == nil {
-			o, err = c.courier.Do(ctx, g, r)
+			o, err = via.courier.Do(ctx, g, r)
 		}
 		return err
 	})
@@ -203,19 +189,4 @@ func resultOf(o state.Outcome) (Result, error) {
 		return Result{}, fmt.Errorf("%w: %s", ErrPanicked, o.Answer)
 	}
 	return Result{}, fmt.Errorf("mayfly: the answer has status %d, which this client does not know", o.Status)
-}
-
-// persist repeats a call while its group is silent or overloaded.
-func persist(ctx context.Context, try func() error) error {
-	for wait := 50 * time.Millisecond; ; wait = min(2*wait, time.Second) {
-		err := try()
-		if !errors.Is(err, courier.ErrTimeout) && !errors.Is(err, courier.ErrBusy) {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", err, ctx.Err())
-		case <-time.After(wait):
-		}
-	}
 }

@@ -1,0 +1,131 @@
+package mayfly
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+// A connection reaches one instance of a cluster. What it has learned there, such
+// as the numbers of groups, may be false in the next.
+type connection struct {
+	instance string
+	courier  *courier.Client
+	catalog  *catalog.Client
+	close    func() error
+}
+
+func connect(card folder.Card, instance string) (*connection, error) {
+	card.Store.Instance = instance
+	shards, err := remote.Dial(card.Store) // only for their copies of the catalog
+	if err != nil {
+		return nil, err
+	}
+	post, err := natsbox.Dial(card.Mail.In(instance))
+	if err != nil {
+		return nil, err
+	}
+	life, stop := context.WithCancel(context.Background())
+	c := &connection{instance: instance, courier: courier.NewClient(life, post, card.NodesPerWorker)}
+	c.catalog = catalog.NewClient(c.courier, catalog.Config{
+		NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, Fallback: catalog.NewCopies(shards),
+	})
+	c.close = func() error { stop(); return errors.Join(post.Close(), shards.Close()) }
+	return c, nil
+}
+
+// lookEvery is how often a dialer whose calls go unanswered looks for a new instance.
+const lookEvery = 500 * time.Millisecond
+
+// A dialer keeps a connection to whichever instance of a cluster runs on the shards
+// in its card. A cluster that was stopped and started again is a new instance. One
+// that was restored is another cluster, whose shards tell the dialer nothing.
+type dialer struct {
+	card    folder.Card
+	current atomic.Pointer[connection]
+	stop    context.CancelFunc
+	stopped chan struct{}
+
+	// What has become of calls: the two flags are since the last look.
+	pending          atomic.Int64
+	answered, failed atomic.Bool
+}
+
+func newDialer(card folder.Card) (*dialer, error) {
+	first, err := connect(card, card.Store.Instance)
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	d := &dialer{card: card, stop: stop, stopped: make(chan struct{})}
+	d.current.Store(first)
+	go d.follow(ctx)
+	return d, nil
+}
+
+func (d *dialer) close() error {
+	d.stop()
+	<-d.stopped
+	return d.current.Load().close()
+}
+
+func (d *dialer) follow(ctx context.Context) {
+	defer close(d.stopped)
+	for tick := time.Tick(lookEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		answered, failed := d.answered.Swap(false), d.failed.Swap(false)
+		if !answered && (failed || d.pending.Load() > 0) {
+			d.redial(ctx)
+		}
+	}
+}
+
+// redial moves to the running instance, if the shards say that it is another.
+func (d *dialer) redial(ctx context.Context) {
+	running, err := remote.RunningInstance(ctx, d.card.Store)
+	if err != nil || running == d.current.Load().instance {
+		return
+	}
+	next, err := connect(d.card, running)
+	if err != nil {
+		return
+	}
+	d.current.Swap(next).close()
+}
+
+// persist repeats a call while its group is silent or overloaded, or its connection
+// has been replaced.
+func (d *dialer) persist(ctx context.Context, try func(*connection) error) error {
+	d.pending.Add(1)
+	defer d.pending.Add(-1)
+	for wait := 50 * time.Millisecond; ; wait = min(2*wait, time.Second) {
+		c := d.current.Load()
+		err := try(c)
+		if err == nil {
+			d.answered.Store(true)
+			return nil
+		}
+		d.failed.Store(true)
+		replaced := c != d.current.Load()
+		if !replaced && !errors.Is(err, courier.ErrTimeout) && !errors.Is(err, courier.ErrBusy) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", err, ctx.Err())
+		case <-time.After(wait):
+		}
+	}
+}
