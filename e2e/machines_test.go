@@ -2,9 +2,7 @@ package e2e
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -24,31 +22,8 @@ type fleet struct {
 
 // startFleet starts a fleet, and waits until its first machine is ready.
 func startFleet(t *testing.T) *fleet {
-	network := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)) // apart from other runs
-	dir := t.TempDir()
-	secret, file := filepath.Join(dir, "secret"), filepath.Join(dir, "cluster.toml")
-	_, err := command(t, nil, "secret", secret)
-	check(t, err)
-	text := strings.ReplaceAll(`
-[settings]
-routes = 3
-random-kills = 0
-tls = true
-secret-file = "`+secret+`"
-
-[[machines]]
-hosts = ["NET[1-5]"]
-shards = 1
-launchers = 1
-
-[[machines]]
-hosts = ["NET[1-2]"]
-mailboxes = 1
-keepers = 1
-gateways = 1
-`, "NET", network)
-	check(t, os.WriteFile(file, []byte(text), 0o600))
-	f := &fleet{t: t, network: network, file: file, text: text}
+	s := newSite(t, fiveMachines(t, "routes = 3\ntls = true", "mailboxes = 1"))
+	f := &fleet{t: t, network: s.network, file: s.file(), text: string(must(os.ReadFile(s.file())))}
 	for range 5 {
 		f.addMachine()
 	}

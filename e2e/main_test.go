@@ -105,7 +105,12 @@ func startWith(t *testing.T, o spawn.Options) cluster {
 
 func begin(t *testing.T, o spawn.Options) cluster {
 	t.Helper()
-	o.Program, o.Dir = program("mayfly"), filepath.Join(t.TempDir(), "data")
+	return beginIn(t, filepath.Join(t.TempDir(), "data"), o)
+}
+
+func beginIn(t *testing.T, dir string, o spawn.Options) cluster {
+	t.Helper()
+	o.Program, o.Dir = program("mayfly"), dir
 	c, err := spawn.Begin(o)
 	check(t, err)
 	t.Cleanup(func() {

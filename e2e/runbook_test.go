@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,46 +9,12 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/ferrybook/mayfly/client"
 	"github.com/ferrybook/mayfly/internal/admin"
 	"github.com/ferrybook/mayfly/internal/cloud/mailserver"
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/pgtest"
 )
-
-// The shards are copied at five different times, under load.
-func TestABackupHasAllThatWasSavedBeforeItBegan(t *testing.T) {
-	t.Parallel()
-	c := start(t)
-	crowd := gather(t, c.client(), "route-1")
-	crowd.mu.Lock()
-	saved := maps.Clone(crowd.held)
-	crowd.mu.Unlock()
-
-	backup := t.TempDir()
-	check(t, exec.Command("cp", filepath.Join(c.Dir, "cluster.json"), backup).Run())
-	for _, shard := range c.processes(admin.KindStore) {
-		path := "/v1/processes/" + shard.ID + "/signal"
-		check(t, c.admin("POST", path, admin.Signal{Signal: "STOP"}, nil))
-		check(t, exec.Command("cp", "-a", shard.DataDir, backup).Run())
-		check(t, c.admin("POST", path, admin.Signal{Signal: "CONT"}, nil))
-		crowd.progress()
-	}
-	crowd.audit()
-
-	c.Kill()
-	c.Dir = backup
-	check(t, c.Restart(deadline(t)))
-	for key, b := range saved {
-		if again, err := crowd.hold(key); err != nil || again.Place != b.Place {
-			t.Errorf("%s was answered %+v, and after the restore %+v (%v)", key, b, again, err)
-		}
-	}
-	_, err := crowd.sailing.Hold(deadline(t), client.Hold{Count: 1, Customer: "later"})
-	check(t, err)
-	check(t, c.Stop())
-}
 
 func TestWorkersAreUpgradedByRecycling(t *testing.T) {
 	t.Parallel()

@@ -37,7 +37,7 @@ func rootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false
 
 	// Running a cluster.
-	root.AddCommand(upCommand(), statusCommand(), acceptLossCommand(), secretCommand(), serveCommand())
+	root.AddCommand(upCommand(), statusCommand(), backupCommand(), restoreCommand(), acceptLossCommand(), secretCommand(), serveCommand())
 
 	// Booking seats.
 	root.AddCommand(bookingCommands()...)

@@ -142,7 +142,7 @@ Resources:
       MaximumRetryAttempts: 0
       MaximumEventAgeInSeconds: 60
 
-  # Servers invoke workers and read the claims' counters. They can write nothing but the table's stamp.
+  # Servers invoke workers and read the claims' counters. They can write nothing but the table's stamp and their leases.
   ServerRole:
     Type: AWS::IAM::Role
     Properties:
@@ -165,7 +165,7 @@ Resources:
                 Action: [dynamodb:PutItem, dynamodb:UpdateItem]
                 Resource: !GetAtt Table.Arn
                 Condition:
-                  ForAllValues:StringEquals: {"dynamodb:LeadingKeys": ["$stamp"]}
+                  ForAllValues:StringLike: {"dynamodb:LeadingKeys": ["$stamp*"]}
 
   ServerProfile:
     Type: AWS::IAM::InstanceProfile

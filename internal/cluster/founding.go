@@ -34,8 +34,6 @@ import (
 
 const foundedPath = "/v1/founded"
 
-const foundedNote = "This machine's cluster has been founded. While this file is here, empty shards are taken for lost ones.\n"
-
 // A founding is one machine's wait for its cluster to have been founded.
 type founding struct {
 	self     string
@@ -69,7 +67,7 @@ func (f *founding) run(ctx context.Context) error {
 	for wait := 20 * time.Millisecond; !exists(f.file); wait = min(wait*5/4, 500*time.Millisecond) {
 		err := f.try(ctx)
 		if err == nil {
-			return f.folder.Write(folder.FoundedFile, []byte(foundedNote))
+			return f.folder.MarkFounded()
 		}
 		if time.Now().After(complain) {
 			slog.Warn("this machine has not seen its cluster before, and cannot yet tell whether it is new", "cause", err)

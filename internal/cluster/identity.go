@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -8,9 +9,11 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cloud/shard"
@@ -32,7 +35,37 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	if m.ClusterID != "" && m.ClusterID != m.cluster {
 		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, m.cluster)
 	}
-	return m.checkStamps(ctx)
+	if err := m.checkStamps(ctx); err != nil {
+		return err
+	}
+	return m.checkLease(ctx)
+}
+
+// checkLease refuses to start on an outside store on which the cluster is already
+// running. One shard is enough to try: each looks again when it starts.
+func (m *machine) checkLease(ctx context.Context) error {
+	if m.cluster == "" {
+		return nil
+	}
+	for _, s := range m.topology.On(m.self) {
+		if s.Kind != topology.Store || storeKind(m.storeURL(s.Number)) == "pebble" {
+			continue
+		}
+		if err := shard.CheckLease(ctx, m.configureShard(s)); err != nil {
+			return fmt.Errorf("the --store of %s: %w", s.ID(), err)
+		}
+		break
+	}
+	return nil
+}
+
+// holder names the lock on the data folder: the kernel that keeps it, and the folder's
+// inode. Whoever had that name before has ended, so a restart need not wait for it.
+func (m *machine) holder() string {
+	kernel, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	var dir syscall.Stat_t
+	syscall.Stat(m.Data, &dir) // a folder that is missing has held no lease
+	return fmt.Sprintf("%s/%s/%d/%d", m.self, bytes.TrimSpace(kernel), dir.Dev, dir.Ino)
 }
 
 // checkStamps refuses stores that are not those of this machine's shards. Each
@@ -154,6 +187,6 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 			complain = time.Now().Add(complainEvery)
 		}
 	})
-	m.instance = state.Instance
+	m.instance, m.links.control.Instance = state.Instance, state.Instance
 	return err
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -152,7 +153,9 @@ func (m *machine) card() folder.Card {
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
 		ShardHosts: m.topology.Hosts(topology.Store), Alone: len(m.topology.Machines) == 1,
 	}
-	for n := range card.ShardHosts {
+	card.SecretFile, _ = filepath.Abs(cmp.Or(m.SecretFile, filepath.Join(m.Data, folder.SecretFile)))
+	for n, s := range m.topology.Servers[topology.Store] {
+		card.ShardControls = append(card.ShardControls, s.Control)
 		name := storeKind(m.storeURL(n))
 		if place := n % max(len(m.Stores), 1); place > 0 {
 			name += fmt.Sprintf(" (--store number %d)", place+1)

@@ -108,7 +108,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 				return err
 			}
 			r := &running{machine: m, member: member}
-			if err := r.run(life, control, &api, on); err != nil {
+			if err := r.run(life, &api, on); err != nil {
 				return err
 			}
 			*m = *r.machine // with any change to the cluster file
@@ -121,11 +121,11 @@ func Up(ctx context.Context, s Settings, on Events) error {
 }
 
 // A switchable passes requests to the latest handler that it was given.
-type switchable struct{ atomic.Pointer[http.ServeMux] }
+type switchable struct{ atomic.Pointer[http.Handler] }
 
 func (s *switchable) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if mux := s.Load(); mux != nil {
-		mux.ServeHTTP(w, r)
+	if h := s.Load(); h != nil {
+		(*h).ServeHTTP(w, r)
 		return
 	}
 	httplink.Refuse(w, http.StatusServiceUnavailable, "not_joined", "this machine has not joined its cluster")
@@ -143,8 +143,13 @@ type running struct {
 
 // run runs the machine's servers until its instance ends, or ctx is done. Nothing
 // that they have learned is carried into the next.
-func (r *running) run(ctx context.Context, control *httplink.Client, controlAPI *switchable, on Events) error {
+func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) error {
 	m := r.machine
+	control, err := httplink.NewClient(m.links.control)
+	if err != nil {
+		return err
+	}
+	defer control.Close()
 	post, err := natsbox.Dial(m.mail())
 	if err != nil {
 		return err
@@ -175,7 +180,7 @@ func (r *running) run(ctx context.Context, control *httplink.Client, controlAPI 
 	founding := m.newFounding(r.api.Topology, control, &r.shards)
 	inside.Handle("GET "+foundedPath, founding)
 	tasks.Go(func() error { return founding.run(ctx) })
-	controlAPI.Store(inside)
+	controlAPI.Store(new(httplink.Guard(m.links.control, inside)))
 	defer controlAPI.Store(nil)
 	tasks.Go(func() error {
 		r.member.Watch(ctx)

@@ -176,6 +176,8 @@ func (m *machine) configureShard(s topology.Server) shard.Config {
 	}
 	if storeKind(cfg.URL) == "pebble" {
 		cfg.Dir = filepath.Join(m.Data, s.ID())
+	} else {
+		cfg.Holder = m.holder()
 	}
 	return cfg
 }

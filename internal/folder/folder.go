@@ -5,6 +5,7 @@
 //	cluster.json  the Card: which cluster this is, its shape, and how to reach it
 //	ca.pem        with --tls, the authority that vouches for its ports
 //	founded       says that the cluster has existed, so that it is never taken for new
+//	restoring     says that `mayfly restore` has begun, and has not finished
 //	store-N/      shard N's stamp and records
 package folder
 
@@ -23,10 +24,11 @@ import (
 
 // The files in a folder.
 const (
-	SecretFile  = "secret"
-	CardFile    = "cluster.json"
-	CAFile      = "ca.pem"
-	FoundedFile = "founded"
+	SecretFile    = "secret"
+	CardFile      = "cluster.json"
+	CAFile        = "ca.pem"
+	FoundedFile   = "founded"
+	RestoringFile = "restoring"
 )
 
 // format is the layout of a data folder. Folders from before there were stamps
@@ -49,12 +51,19 @@ type Card struct {
 	ShardHosts     []string       `json:"shard_hosts"` // each shard's machine, by number
 	Stores         []string       `json:"stores"`      // each shard's kind of store
 	Alone          bool           `json:"alone"`       // the cluster has one machine
+
+	// What a backup needs in order to reach the shards' control ports.
+	ShardControls []string `json:"shard_controls"`
+	SecretFile    string   `json:"secret_file"`
 }
 
 // ReadCard reads the card in dir. If no cluster has run there, the error wraps
 // fs.ErrNotExist.
 func ReadCard(dir string) (Card, error) {
 	var card Card
+	if _, err := os.Stat(filepath.Join(dir, RestoringFile)); err == nil {
+		return card, fmt.Errorf("a restore into %s has not finished: if it was cut short, empty the folder and restore again", dir)
+	}
 	path := filepath.Join(dir, CardFile)
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -106,6 +115,12 @@ func (f *Folder) WriteCard(card Card) error {
 		return err
 	}
 	return f.Write(CardFile, append(data, '\n'))
+}
+
+// MarkFounded notes that the folder's cluster has existed.
+func (f *Folder) MarkFounded() error {
+	const note = "This machine's cluster has been founded. While this file is here, empty shards are taken for lost ones.\n"
+	return f.Write(FoundedFile, []byte(note))
 }
 
 // Write replaces a file, for its owner's eyes only. A crash leaves the old one

@@ -121,24 +121,36 @@ const fenceTag, itemTag = 'f', 'i'
 
 func fenceKey(name string) []byte { return append([]byte{fenceTag}, name...) }
 
+func itemPrefix(name string) []byte { return append([]byte{itemTag, byte(len(name))}, name...) }
+
 func (s *Store) loadFences() error {
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{fenceTag}, UpperBound: []byte{fenceTag + 1}})
 	if err != nil {
 		return err
 	}
-	for it.First(); it.Valid(); it.Next() {
+	fences, err := readFences(it)
+	for name, fence := range fences {
+		s.add(name, &view{fence: fence})
+	}
+	return errors.Join(err, it.Close())
+}
+
+// readFences returns the fence of each partition, by name.
+func readFences(it *pebble.Iterator) (map[string]store.Fence, error) {
+	fences := map[string]store.Fence{}
+	for it.SeekGE([]byte{fenceTag}); it.Valid() && it.Key()[0] == fenceTag; it.Next() {
 		r := codec.NewReader(it.Value())
 		fence := store.Fence{Incarnation: store.Incarnation(r.Uint()), Token: r.Fixed()}
 		if r.Err() != nil {
-			return errors.Join(fmt.Errorf("fence of %q: %w", it.Key()[1:], r.Err()), it.Close())
+			return nil, fmt.Errorf("fence of %q: %w", it.Key()[1:], r.Err())
 		}
-		s.add(string(it.Key()[1:]), &view{fence: fence})
+		fences[string(it.Key()[1:])] = fence
 	}
-	return it.Close()
+	return fences, it.Error()
 }
 
 func (s *Store) add(name string, v *view) *partition {
-	p := &partition{prefix: append([]byte{itemTag, byte(len(name))}, name...)}
+	p := &partition{prefix: itemPrefix(name)}
 	p.view.Store(v)
 	s.index.Lock()
 	defer s.index.Unlock()

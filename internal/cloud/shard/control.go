@@ -94,6 +94,7 @@ func (s *Server) Counters() Counters {
 func (s *Server) Control() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics(), promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET "+DumpPath, s.serveDump)
 	mux.HandleFunc("GET "+CountersPath, func(w http.ResponseWriter, _ *http.Request) {
 		httplink.Answer(w, s.Counters())
 	})

@@ -21,6 +21,7 @@ import (
 // A Server answers store calls.
 type Server struct {
 	store    starter
+	walker   store.Walker // nil if the store is none
 	security link.Security
 	identity storewire.Hello // what a caller must name
 	delays   *delays
@@ -33,6 +34,7 @@ type Server struct {
 func NewServer(st store.Store, cfg Config) *Server {
 	s := &Server{store: blocking{st}, security: cfg.Security, delays: newDelays(cfg.Latency, cfg.SlowSpells)}
 	s.identity = storewire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
+	s.walker, _ = st.(store.Walker)
 	s.budget.limit = 256 << 20
 	if st, ok := st.(starter); ok {
 		s.store = st

@@ -37,10 +37,13 @@ type Config struct {
 	Dir string `json:"dir,omitempty"`
 	// Stores is how many URLs the cluster's shards are dealt over. 0 means 1.
 	Stores int `json:"stores,omitempty"`
+	// Holder names the shard in its lease on an outside store. The caller sees to it
+	// that no two running shards of one number have the same.
+	Holder string `json:"holder,omitempty"`
 
 	Listen   string        `json:"listen"` // host:port for store calls
 	Security link.Security `json:"security"`
-	// Control is the host:port for [CountersPath], [SlowdownPath] and /metrics.
+	// Control is the host:port for [CountersPath], [SlowdownPath], [DumpPath] and /metrics.
 	Control         string        `json:"control"`
 	ControlSecurity link.Security `json:"control_security"`
 
@@ -61,6 +64,13 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer st.Close()
+	var held *lease
+	if cfg.scheme() != "pebble" {
+		held = newLease(st, cfg)
+		if err := held.take(ctx); err != nil {
+			return fmt.Errorf("its --store: %w", err)
+		}
+	}
 	l, err := cfg.Security.Listen(cfg.Listen)
 	if err != nil {
 		return err
@@ -69,6 +79,9 @@ func Run(ctx context.Context, cfg Config) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.Serve(ctx, l) })
 	g.Go(func() error { return httplink.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
+	if held != nil {
+		g.Go(func() error { return held.keep(ctx) })
+	}
 	if st, ok := st.(mortal); ok {
 		g.Go(func() error {
 			select {

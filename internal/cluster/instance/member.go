@@ -89,21 +89,22 @@ func (m *Member) setState(s State) {
 func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, error) {
 	quorateSince := time.Now() // since when a majority of the seeds has answered
 	for ctx.Err() == nil {
-		if own, _ := m.snapshot(); own.Instance != "" {
+		own, t := m.snapshot()
+		if own.Instance != "" {
 			return own, nil
 		}
-		p := m.poll(ctx)
+		p := m.poll(ctx, t.Seeds())
 		if p.answered() < p.majority() {
 			quorateSince = time.Now()
 		}
 		p.impatient = time.Since(quorateSince) > drawAfter
 
 		var cause error
-		if p.own.Cluster != "" {
+		if own.Cluster != "" {
 			cause = m.settle(p)
 		} else {
-			p.own.Cluster, cause = p.cluster(NewName())
-			if err := m.remember(ctx, p.own); err != nil {
+			own.Cluster, cause = m.findCluster(ctx, t, p)
+			if err := m.remember(ctx, own); err != nil {
 				return State{}, err
 			}
 		}
@@ -113,6 +114,25 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 		}
 	}
 	return State{}, ctx.Err()
+}
+
+// findCluster returns the cluster of a machine that knows of none, given a poll of
+// the seeds. Empty seeds may have lost their disks, so before it names a new cluster
+// it asks every machine with a shard or a keeper.
+func (m *Member) findCluster(ctx context.Context, t topology.Topology, seeds poll) (string, error) {
+	fresh := NewName()
+	cluster, cause := seeds.cluster(fresh)
+	if cluster != fresh {
+		return cluster, cause
+	}
+	hosts := slices.Concat(t.Hosts(topology.Store), t.Hosts(topology.Keeper))
+	witnesses := t.Seeds()
+	for _, other := range t.Machines {
+		if slices.Contains(hosts, other.Host) && !slices.Contains(seeds.seeds, other.Host) {
+			witnesses = append(witnesses, other)
+		}
+	}
+	return m.poll(ctx, witnesses).cluster(fresh)
 }
 
 // remember takes up a state in which the cluster may have become known.
@@ -140,7 +160,7 @@ func (m *Member) Watch(ctx context.Context) {
 		if err == nil && answer.Instance == joined.Instance {
 			continue
 		}
-		m.settle(m.poll(ctx))
+		m.settle(m.poll(ctx, seeds))
 		if now, _ := m.snapshot(); now.Instance != joined.Instance {
 			return
 		}
@@ -161,9 +181,8 @@ func (m *Member) settle(p poll) (cause error) {
 
 // poll asks all the seeds at once. A machine that is starting takes the first
 // offer, so that a seed that hangs does not hold it up.
-func (m *Member) poll(ctx context.Context) poll {
-	own, t := m.snapshot()
-	seeds := t.Seeds()
+func (m *Member) poll(ctx context.Context, seeds []topology.Machine) poll {
+	own, _ := m.snapshot()
 	type reply struct {
 		rank  int
 		state State

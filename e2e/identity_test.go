@@ -1,0 +1,258 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/ferrybook/mayfly/client"
+	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/cloud/mailserver"
+	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/store/pebblestore"
+)
+
+// contents returns the digest of each file under dir.
+func contents(t *testing.T, dir string) map[string][sha256.Size]byte {
+	files := map[string][sha256.Size]byte{}
+	err := filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && !d.IsDir() {
+			files[path] = sha256.Sum256(must(os.ReadFile(path)))
+		}
+		return err
+	})
+	if !errors.Is(err, fs.ErrNotExist) {
+		check(t, err)
+	}
+	return files
+}
+
+// refusesToStart checks that `up` explains why it will not run in a folder, and
+// changes no byte there.
+func refusesToStart(t *testing.T, dir, want string, flags ...string) {
+	t.Helper()
+	before := contents(t, dir)
+	out, err := command(t, nil, append([]string{"up", "--data", dir, "--listen", "127.0.0.1:0", "--admin", "127.0.0.1:0"}, flags...)...)
+	if err == nil || !strings.Contains(out, want) {
+		t.Errorf("%v; want %q in:\n%s", err, want, out)
+	}
+	if !maps.Equal(before, contents(t, dir)) {
+		t.Errorf("a start that was refused (%s) changed the folder", want)
+	}
+}
+
+// refuses is refusesToStart for a cluster that has been killed.
+func (c cluster) refuses(want string, flags ...string) {
+	c.t.Helper()
+	eventually(c.t, "its processes have ended", func() bool { return len(runningIn(c.PID())) == 0 })
+	refusesToStart(c.t, c.Dir, want, flags...)
+}
+
+// runningIn lists the live processes of a process group.
+func runningIn(group int) (pids []int) {
+	all, _ := procfs.AllProcs()
+	for _, p := range all {
+		if stat, err := p.Stat(); err == nil && stat.PGRP == group && stat.State != "Z" {
+			pids = append(pids, p.PID)
+		}
+	}
+	return pids
+}
+
+func swap(t *testing.T, a, b string) {
+	t.Helper()
+	check(t, errors.Join(os.Rename(a, a+".swap"), os.Rename(b, a), os.Rename(a+".swap", b)))
+}
+
+func TestAShardInTheWrongPlaceIsRefused(t *testing.T) {
+	t.Parallel()
+	other := start(t, "--routes", "0")
+	other.Kill()
+	c := start(t, "--shards", "6")
+	crowd := gather(t, c.client(), "route-1")
+	shard := func(c cluster, id string) string { return filepath.Join(c.Dir, id) }
+
+	t.Log("under a running cluster")
+	revive1, revive2 := c.keepDead("store-1"), c.keepDead("store-2")
+	swap(t, shard(c, "store-1"), shard(c, "store-2"))
+	before := contents(t, shard(c, "store-1"))
+	revive1()
+	revive2()
+	eventually(t, "the shard says why it does not start", func() bool { return strings.Contains(c.Output(), "and should be store-1 of cluster") })
+	crowd.progress()
+	if !maps.Equal(before, contents(t, shard(c, "store-1"))) {
+		t.Error("the shard wrote to another's folder")
+	}
+
+	t.Log("across a restart")
+	c.Kill()
+	c.refuses("store-1: it is store-2 of cluster")
+	swap(t, shard(c, "store-1"), shard(c, "store-2"))
+
+	swap(t, shard(c, "store-3"), shard(other, "store-3"))
+	c.refuses("it is store-3 of cluster " + must(folder.ReadCard(other.Dir)).Cluster)
+	swap(t, shard(c, "store-3"), shard(other, "store-3"))
+
+	t.Log("without the card, which has the shape")
+	id := must(folder.ReadCard(c.Dir)).Cluster
+	check(t, os.Remove(filepath.Join(c.Dir, folder.CardFile)))
+	c.refuses("give --cluster-id " + id)
+	c.refuses("and should be store-0 of cluster another", "--cluster-id", "another")
+	c.refuses("this machine would not run it", "--cluster-id", id, "--shards", "5")
+
+	t.Log("the cluster's ID outlasts its secret")
+	check(t, os.Remove(filepath.Join(c.Dir, folder.SecretFile)))
+	c.Flags = append(c.Flags, "--cluster-id", id)
+	check(t, c.Restart(deadline(t)))
+	crowd.audit()
+}
+
+func TestPostgreSQLURLsInAnotherOrderAreRefused(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	db.Run("psql", "--command=CREATE DATABASE second", db.URL)
+	first, second := db.URL, strings.Replace(db.URL, "/postgres?", "/second?", 1)
+	c := start(t, "--store", first, "--store", second)
+	crowd := gather(t, c.client(), "route-1")
+
+	refusesToStart(t, filepath.Join(t.TempDir(), "another"), "to say that it is that cluster's folder", "--store", first, "--store", second)
+	c.Kill()
+	c.refuses("it is --store number 2 of 2", "--store", second, "--store", first)
+	c.refuses("the same store twice", "--store", first, "--store", first)
+	check(t, c.Restart(deadline(t)))
+	crowd.audit()
+}
+
+func TestDataFromBeforeStampsIsRefusedAndLeftAlone(t *testing.T) {
+	t.Parallel()
+	const want = "from an older version of Mayfly"
+	dir := t.TempDir()
+	check(t, must(pebblestore.Open(filepath.Join(dir, "store-0"))).Close())
+	refusesToStart(t, dir, want)
+	check(t, os.WriteFile(filepath.Join(dir, folder.CardFile), []byte(`{"admin":"127.0.0.1:8081","replicas":5}`), 0o600))
+	refusesToStart(t, dir, want)
+
+	db := pgtest.New(t)
+	db.Run("psql", "--command=CREATE SCHEMA mayfly_shard_7; CREATE TABLE mayfly_shard_7.fences (); COMMENT ON TABLE mayfly_shard_7.fences IS 'mayfly format 1'", db.URL)
+	refusesToStart(t, filepath.Join(t.TempDir(), "data"), want, "--store", db.URL)
+	db.Run("psql", "--command=CREATE SCHEMA mayfly_cluster", db.URL) // fails if up has made it
+}
+
+func sharedNATS(t *testing.T) (url string) {
+	server := must(mailserver.Start(mailserver.Config{Listen: "127.0.0.1:0"}))
+	t.Cleanup(server.Close)
+	return "nats://" + server.Addr()
+}
+
+// sideBySide has crowds hold the same seats under the same keys on two clusters, while
+// the workers of both are killed. Any letter that crossed would fail an audit.
+func sideBySide(t *testing.T, original, copied cluster) {
+	t.Helper()
+	both := []cluster{original, copied}
+	_, err := copied.client().Route("route-1").Sailing("only-a-test").Open(deadline(t), 8)
+	check(t, err)
+	crowds := []*crowd{gather(t, original.client(), "route-2"), gather(t, copied.client(), "route-2")}
+	for _, c := range both {
+		for _, worker := range c.processes(admin.KindWorker) {
+			c.admin("POST", "/v1/processes/"+worker.ID+"/signal", admin.Signal{Signal: "KILL"}, nil) // it may have ended
+		}
+		for _, crowd := range crowds {
+			crowd.progress()
+		}
+	}
+	for i, c := range both {
+		crowds[i].audit()
+		for _, n := range c.settled("route-2").Nodes {
+			if c.process(n.Worker).ID == "" {
+				t.Errorf("the keeper in %s has heard from %s, which is not its own", c.Dir, n.Worker)
+			}
+		}
+	}
+	_, err = original.client().Route("route-1").Sailing("only-a-test").Seats(deadline(t))
+	if !errors.Is(err, client.Code("no_such_sailing")) {
+		t.Errorf("the original was asked about the copy's sailing, and said %v", err)
+	}
+}
+
+func TestTwoClustersOnOneNATSNeverHearEachOther(t *testing.T) {
+	t.Parallel()
+	for name, makeFolder := range map[string]func(t *testing.T, original cluster, dir string){
+		"a new cluster": func(*testing.T, cluster, string) {},
+		"a restored backup": func(t *testing.T, original cluster, dir string) {
+			runbook := rehearsal{t, filepath.Dir(dir), []string{"D=" + original.Dir, "B=backup"}}
+			runbook.run("Backup", 0)
+			runbook.run("Testing a backup", 0)
+		},
+		"a copy of every byte": func(t *testing.T, original cluster, dir string) {
+			original.Signal(syscall.SIGSTOP)
+			defer original.Signal(syscall.SIGCONT)
+			check(t, exec.Command("cp", "-a", original.Dir, dir).Run())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			original := start(t, "--nats", sharedNATS(t))
+			crowd := gather(t, original.client(), "route-1")
+			dir := filepath.Join(t.TempDir(), "trial")
+			makeFolder(t, original, dir)
+			copied := beginIn(t, dir, spawn.Options{Flags: original.Flags})
+			check(t, copied.WaitReady(deadline(t)))
+			sideBySide(t, original, copied)
+			crowd.audit()
+		})
+	}
+}
+
+// The copy has the original's disks, ID and secret, and its cluster file was edited
+// in a hurry: it still names the original's fifth machine.
+func TestACopyOfFiveMachinesIsNotLetIn(t *testing.T) {
+	t.Parallel()
+	text := fiveMachines(t, "routes = 2\nnats = '"+sharedNATS(t)+"'", "")
+	ours := newSite(t, text)
+	machines := ours.beginAll()
+	original := machines[0]
+	check(t, original.WaitReady(deadline(t)))
+	crowd := gather(t, original.client(), "route-1")
+
+	theirs := newSite(t, strings.Replace(text, `"NET[1-5]"`, `"NET[1-4]", "`+ours.host(4)+`"`, 1))
+	for i, m := range machines {
+		m.Signal(syscall.SIGSTOP)
+		check(t, exec.Command("cp", "-a", m.Dir, theirs.data(i)).Run())
+		m.Signal(syscall.SIGCONT)
+		// The copy's machines are to think that they always had their names.
+		card := filepath.Join(theirs.data(i), folder.CardFile)
+		renamed := strings.ReplaceAll(string(must(os.ReadFile(card))), ours.network, theirs.network)
+		check(t, os.WriteFile(card, []byte(renamed), 0o600))
+	}
+	var copies []cluster
+	for i := range 4 {
+		copies = append(copies, theirs.begin(i))
+	}
+	instance := func(c cluster) string { return must(folder.ReadCard(c.Dir)).Store.Instance }
+	eventually(t, "the copy has an instance of its own", func() bool {
+		return !slices.ContainsFunc(copies, func(c cluster) bool { return instance(c) == "" || instance(c) == instance(original) })
+	})
+	crowd.progress()
+	if seen := get[admin.Processes](copies[0], "/v1/processes"); !slices.Equal(seen.Unreachable, []string{ours.host(4)}) {
+		t.Errorf("the copy can see and signal the original's machine: %+v", seen)
+	}
+
+	t.Log("its file is mended, and the last machine joins it")
+	check(t, os.WriteFile(theirs.file(), []byte(strings.ReplaceAll(text, "NET", theirs.network)), 0o600))
+	theirs.begin(4)
+	check(t, copies[0].WaitReady(deadline(t)))
+	sideBySide(t, original, copies[0])
+	crowd.audit()
+}

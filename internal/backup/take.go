@@ -1,0 +1,256 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/time/rate"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cloud/shard"
+	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/dump"
+	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+const (
+	// openTimeout is how long a shard may take to begin its dump, and stallTimeout
+	// how long it may then send nothing.
+	openTimeout  = 10 * time.Second
+	stallTimeout = time.Minute
+	// chunk is the most that is read from a shard in one turn at the rate limit.
+	chunk = 64 << 10
+)
+
+// Take backs up the cluster that runs in the data folder of one of its machines, into
+// a folder that is empty or missing. It reads at most so many bytes a second from the
+// shards, or without a limit if that is 0. If it fails, it leaves no files.
+func Take(ctx context.Context, data, into string, bytesPerSecond float64) (m Manifest, err error) {
+	card, err := folder.ReadCard(data)
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, fmt.Errorf("no cluster has run in %s: name its data folder with --data", data)
+	} else if err != nil {
+		return m, err
+	}
+	target, err := lockEmpty(into)
+	if err != nil {
+		return m, err
+	}
+	defer target.Unlock()
+
+	m = Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker}
+	for n, host := range card.ShardHosts {
+		m.Shards = append(m.Shards, Shard{Host: host, Store: card.Stores[n]})
+	}
+	defer func() {
+		for n := 0; err != nil && n < len(m.Shards); n++ {
+			os.Remove(dumpPath(into, n))
+		}
+	}()
+	limit := rate.NewLimiter(rate.Limit(bytesPerSecond), chunk)
+	if bytesPerSecond == 0 {
+		limit.SetLimit(rate.Inf)
+	}
+	if err := m.download(ctx, card, into, limit); err != nil {
+		return m, err
+	}
+	if err := m.check(ctx, into, m.allShards()); err != nil {
+		return m, fmt.Errorf("the backup does not read back: %w", err)
+	}
+	file, err := m.encode()
+	if err != nil {
+		return m, err
+	}
+	return m, target.Write(ManifestFile, file)
+}
+
+// A source is a dump that a shard has begun.
+type source struct {
+	shard int
+	boot  store.Boot
+	body  io.ReadCloser
+	// watchdog breaks the connection when it fires.
+	watchdog *time.Timer
+}
+
+// download stores the dumps of the Pebble shards, and notes them in the manifest.
+func (m Manifest) download(ctx context.Context, card folder.Card, into string, limit *rate.Limiter) error {
+	secret, err := keyring.ReadSecret(card.SecretFile)
+	if err != nil {
+		return fmt.Errorf("run this on one of the cluster's machines, as the user of `mayfly up`: %w", err)
+	}
+	control, err := httplink.NewClient(keyring.New(secret, card.Store.Security.CA != "").Link("control").Client())
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+
+	var sources []*source
+	for n, s := range m.Shards {
+		if strings.HasPrefix(s.Store, "pebble") {
+			sources = append(sources, &source{shard: n})
+		}
+	}
+	// each takes a step with all the sources at once. The first failure ends them all.
+	each := func(step func(*source) error) error {
+		var steps sync.WaitGroup
+		for _, s := range sources {
+			steps.Go(func() {
+				if err := step(s); err != nil {
+					hangUp(fmt.Errorf("%s on %s: %w", topology.ID(topology.Store, s.shard), m.Shards[s.shard].Host, err))
+				}
+			})
+		}
+		steps.Wait()
+		return context.Cause(ctx)
+	}
+
+	err = each(func(s *source) error { return s.open(ctx, control, card.ShardControls[s.shard]) })
+	if err != nil {
+		return fmt.Errorf("a backup needs every shard to be up: %w", err)
+	}
+	shards, err := remote.Dial(card.Store)
+	if err != nil {
+		return err
+	}
+	defer shards.Close()
+	if err := each(func(s *source) error { return s.confirm(ctx, shards) }); err != nil {
+		return err
+	}
+	if len(sources) > 0 {
+		if err := checkCount(ctx, shards); err != nil {
+			return err
+		}
+	}
+	return each(func(s *source) error {
+		summary, err := s.save(ctx, dumpPath(into, s.shard), limit)
+		m.Shards[s.shard].Dump = &summary
+		return err
+	})
+}
+
+// checkCount returns an error if a route has a record beyond the shards that are
+// being copied. A machine's cluster file may be behind those of the others.
+func checkCount(ctx context.Context, shards *remote.Client) error {
+	groups, err := catalog.NewCopies(shards).Load(ctx, 1)
+	if err != nil {
+		return err
+	}
+	for _, g := range groups {
+		if last := slices.Max(g.Shards); last >= shards.Count() {
+			return fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
+		}
+	}
+	return nil
+}
+
+var errStalled = errors.New("it has stopped answering")
+
+// open has the shard fix the moment that its dump shows. The dump ends with ctx.
+func (s *source) open(ctx context.Context, control *httplink.Client, addr string) error {
+	ctx, hangUp := context.WithCancelCause(ctx)
+	s.watchdog = time.AfterFunc(openTimeout, func() { hangUp(errStalled) })
+	defer s.watchdog.Stop()
+	resp, err := control.Open(ctx, http.MethodGet, addr, shard.DumpPath, nil)
+	if err != nil {
+		return err
+	}
+	boot, err := strconv.ParseUint(resp.Header.Get(shard.BootHeader), 10, 64)
+	if err != nil {
+		return fmt.Errorf("it answers %s", resp.Status)
+	}
+	s.boot, s.body = store.Boot(boot), resp.Body
+	return nil
+}
+
+// confirm returns an error unless the dump is from the cluster's shard of that
+// number, which has not restarted since. If that holds for all, once all have begun,
+// then no record lacks more in the backup than it did at one moment in the cluster.
+// Without it, three shards could each be caught empty, at three different times.
+func (s *source) confirm(ctx context.Context, shards store.Shards) error {
+	page, err := store.Await(ctx, func(done func(store.Page, error)) {
+		shards.Read(s.shard, store.Query{Partition: "$", KeysOnly: true}, done)
+	})
+	if err == nil && page.Boot != s.boot {
+		return errors.New("it restarted as the backup began: try again")
+	}
+	return err
+}
+
+// save checks the dump as it arrives, and stores it at path.
+func (s *source) save(ctx context.Context, path string, limit *rate.Limiter) (dump.Summary, error) {
+	defer s.body.Close()
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return dump.Summary{}, err
+	}
+	defer file.Close()
+	packed, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
+	if err != nil {
+		return dump.Summary{}, err
+	}
+	summary, err := dump.Check(io.TeeReader(pacedReader{ctx, s, limit}, packed))
+	return summary, errors.Join(err, packed.Close(), file.Sync())
+}
+
+// A pacedReader reads a source within the rate limit, and gives up if it stalls.
+type pacedReader struct {
+	ctx    context.Context
+	source *source
+	limit  *rate.Limiter
+}
+
+func (r pacedReader) Read(p []byte) (int, error) {
+	r.source.watchdog.Reset(stallTimeout)
+	n, err := r.source.body.Read(p[:min(len(p), chunk)])
+	r.source.watchdog.Stop()
+	if err := r.limit.WaitN(r.ctx, n); err != nil {
+		return n, err
+	}
+	return n, err
+}
+
+// lockEmpty takes a folder that has no files, and makes it if need be. It may have
+// empty folders, which is what unused volumes look like.
+func lockEmpty(dir string) (*folder.Folder, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	locked, err := folder.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	err = fs.WalkDir(os.DirFS(dir), ".", func(path string, d fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case d.Name() == "lost+found":
+			return fs.SkipDir
+		case !d.IsDir():
+			return fmt.Errorf("%s is not empty, it has %s: move it aside, or name another folder", dir, path)
+		}
+		return nil
+	})
+	if err != nil {
+		locked.Unlock()
+		return nil, err
+	}
+	return locked, nil
+}
