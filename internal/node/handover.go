@@ -22,7 +22,7 @@ type handover struct {
 	tried  [group.MaxNodes + 1]bool
 	heir   group.Node
 	handed bool // the heir has been told to stand; the leader takes no more work
-	timer  *loop.Timer
+	timer  *elasticTimer
 }
 
 // retire stops the node as soon as its group can do without it.
@@ -36,7 +36,9 @@ func (m *member) retire() {
 		m.stop()
 		return
 	}
-	m.job.Loop.After(retireWait+HandoverCalls*m.StoreLatency(), m.stop)
+	newElasticTimer(m.job.Loop, m.stop).reset(func() time.Duration {
+		return retireWait + HandoverCalls*m.StoreLatency()
+	})
 	if m.handover == nil {
 		m.reign.handOver()
 	}
@@ -44,7 +46,7 @@ func (m *member) retire() {
 
 func (r *reign) handOver() {
 	h := &handover{r: r}
-	h.timer = r.job.Loop.NewTimer(h.choose)
+	h.timer = newElasticTimer(r.job.Loop, h.choose)
 	r.handover = h
 	h.choose()
 }
@@ -71,14 +73,22 @@ func (h *handover) choose() {
 	case h.heir != 0:
 		h.tried[h.heir] = true
 		r.signal(h.heir, mail.SignalWarm)
-		h.timer.Reset(stretch(warmLimit, warmCalls, r.peers[h.heir].latency) + heirSlack)
+		h.timer.reset(func() time.Duration { return stretch(warmLimit, warmCalls, h.heirLatency()) + heirSlack })
 	case r.retiring:
 		clear(h.tried[:])
-		h.timer.Reset(resendAfter)
+		h.timer.reset(func() time.Duration { return resendAfter })
 	default:
 		r.reached("no heir")
 		r.handover = nil
 	}
+}
+
+// heirLatency returns the latency of the heir's shard, as long as it is worth waiting for.
+func (h *handover) heirLatency() time.Duration {
+	if p := &h.r.peers[h.heir]; !p.gone && !p.stalled {
+		return p.latency
+	}
+	return 0
 }
 
 func (h *handover) warmed(from group.Node) {
@@ -86,7 +96,7 @@ func (h *handover) warmed(from group.Node) {
 		r.reached("handed over")
 		h.handed = true
 		r.replica.HandTo(h.heir)
-		h.timer.Reset(stretch(electionWait, electionCalls, r.peers[h.heir].latency))
+		h.timer.reset(func() time.Duration { return stretch(electionWait, preVoteCalls, h.heirLatency()) })
 	}
 }
 

@@ -118,7 +118,7 @@ func (n *Node) Tick() {
 	}
 	// A node with nothing to write would never learn that it is a zombie, or that
 	// its shard has restarted.
-	if n.wrote == n.report.Writes {
+	if n.wrote == n.report.Writes || n.latency.Falling() {
 		n.probe()
 	}
 	n.wrote = n.report.Writes

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -21,6 +22,10 @@ const (
 	// beyond the store's tail. It may wait for one call to end before its own begins.
 	stallLimit = time.Second
 	stallCalls = 3
+
+	// remeasureEvery is how often a wait that has been stretched is looked at again,
+	// so that it ends soon after the slowness does.
+	remeasureEvery = 250 * time.Millisecond
 )
 
 // HandoverCalls is how many store calls in a row a leadership transfer may take: those
@@ -30,6 +35,31 @@ const HandoverCalls = warmCalls + electionCalls
 // stretch returns the longer of a usual wait and of so many calls.
 func stretch(usual time.Duration, calls int, latency time.Duration) time.Duration {
 	return max(usual, time.Duration(calls)*latency)
+}
+
+// An elasticTimer runs a callback after a wait whose length may change meanwhile.
+type elasticTimer struct {
+	loop   *loop.Loop
+	timer  *loop.Timer
+	since  time.Duration
+	length func() time.Duration
+}
+
+func newElasticTimer(l *loop.Loop, f func()) *elasticTimer {
+	t := &elasticTimer{loop: l}
+	t.timer = l.NewTimer(func() {
+		if left := t.since + t.length() - l.Now(); left > 0 {
+			t.timer.Reset(min(left, remeasureEvery))
+			return
+		}
+		f()
+	})
+	return t
+}
+
+func (t *elasticTimer) reset(length func() time.Duration) {
+	t.since, t.length = t.loop.Now(), length
+	t.timer.Reset(min(length(), remeasureEvery))
 }
 
 // stalled reports whether the node's shard is hung or out of reach, as opposed to slow.
@@ -43,8 +73,15 @@ func (n *Node) logStalled() bool {
 // show while there is nothing to write.
 func (n *Node) cutOff() bool { return n.cfg.Unreachable(n.cfg.Group.Shard(n.cfg.Self)) }
 
-// probe makes an empty write. It tests the claim, and measures the shard.
-func (n *Node) probe() { n.access.TryWrite(store.Batch{}, func(error) {}) }
+// probe makes an empty write. It tests the claim, and measures the shard: several
+// times over, if a slow shard seems to have recovered.
+func (n *Node) probe() {
+	n.access.TryWrite(store.Batch{}, func(err error) {
+		if err == nil && n.latency.Falling() {
+			n.probe()
+		}
+	})
+}
 
 // quorumLatency returns the latency of the fastest majority, among this node and the
 // peers heard since a given time. If those are too few, it returns the slowest of them.
@@ -65,23 +102,15 @@ func (n *Node) quorumLatency(since time.Duration) time.Duration {
 	return latencies[min(n.cfg.Group.Quorum(), len(latencies))-1]
 }
 
-// StoreLatency returns the latency that a transfer of this node's leadership would
-// meet, or that of its own shard if it does not lead.
+// StoreLatency returns how long a majority takes to store an entry. Only a leader
+// hears enough of its peers to know; for others it is a guess.
 func (n *Node) StoreLatency() time.Duration {
-	if m := n.member; m != nil && m.reign != nil {
-		return m.reign.commitLatency()
-	}
-	return n.latency.Typical()
-}
-
-// commitLatency returns how long a majority takes to store an entry.
-func (r *reign) commitLatency() time.Duration {
-	return r.quorumLatency(r.now() - silence - store.Timeout)
+	return n.quorumLatency(n.cfg.Loop.Now() - silence - store.Timeout)
 }
 
 // commitLimit returns how long the group's writes may take before they count as stalled.
 func (r *reign) commitLimit() time.Duration {
-	return stretch(stallLimit, stallCalls, r.commitLatency())
+	return stretch(stallLimit, stallCalls, r.StoreLatency())
 }
 
 // commitStalled reports whether entries have waited too long for a commit.

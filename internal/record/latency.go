@@ -36,6 +36,14 @@ func (l *Latency) Typical() time.Duration {
 	return recent[max(n-2, 0)]
 }
 
+// Falling reports whether the shard counts as slow, although its latest answer was
+// far faster. A few more calls would settle it.
+func (l *Latency) Falling() bool {
+	const slow = 100 * time.Millisecond
+	typical := l.Typical()
+	return typical > slow && l.recent[(l.calls-1)%len(l.recent)] < typical/4
+}
+
 // HedgeAfter returns how long to wait for a call before making another, given what
 // suits a usual store. That is stretched only if every recent call took longer:
 // a second call would then be no faster, and would add to the store's trouble.
