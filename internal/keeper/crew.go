@@ -85,7 +85,7 @@ func (k *Keeper) review(c *crew) {
 		if l := s.launch; l != nil && a.reached(max(l.at, k.watch.since)+k.launchPatience(c)) {
 			k.opt.Log.Warn("a launch was never heard from", "slot", s.Slot, "invocation", l.invocation)
 			k.totals.Unheard++
-			l.site.machine.unheard(a.now)
+			s.unheard(l.site, a.now)
 			s.endLaunch()
 			s.fail()
 		}

@@ -93,8 +93,8 @@ func (k *Keeper) reconsider(s *site) {
 }
 
 // choose returns the launcher for a slot's next worker, or nil if none is open:
-// of a shortlist, the least loaded on a machine that the crew uses least. A machine
-// that is known for dead links comes after all others.
+// of a shortlist, the least loaded on a machine that the crew uses least, and that
+// has given the least trouble.
 func (k *Keeper) choose(s *slot) (best *site) {
 	var used []string
 	for i := range s.crew.slots {
@@ -111,25 +111,40 @@ func (k *Keeper) choose(s *slot) (best *site) {
 			}
 		}
 	}
-	open, bestShared := k.fleet.open, 0
+	var bestRank rank
+	open := k.fleet.open
 	for i := range min(len(open), shortlist) {
 		if len(open) > shortlist {
 			i = k.loop.Rand().IntN(len(open))
 		}
-		shared := 0
-		for _, host := range used {
-			if host == open[i].Host {
-				shared++
-			}
-		}
-		if open[i].machine.shunned(k.loop.Now()) {
-			shared += len(used) + 1
-		}
-		if best == nil || cmp.Or(cmp.Compare(shared, bestShared), cmp.Compare(open[i].load(), best.load())) < 0 {
-			best, bestShared = open[i], shared
+		r := k.rank(s, open[i], used)
+		if best == nil || slices.Compare(r[:], bestRank[:]) < 0 {
+			best, bestRank = open[i], r
 		}
 	}
 	return best
+}
+
+// A rank is what counts against a launcher, the weightiest first.
+type rank [4]int
+
+// rank weighs a launcher for a slot whose peers run on the used hosts. A machine that
+// will probably fail the slot is worse than sharing one; a mere doubt is not.
+func (k *Keeper) rank(s *slot, at *site, used []string) rank {
+	var useless, shared, doubtful int
+	now, m := k.loop.Now(), at.machine
+	if now < m.muteUntil {
+		doubtful = 1
+	}
+	if now < m.cutOffUntil || now < m.muteUntil && m == s.lostOn {
+		useless = 1
+	}
+	for _, host := range used {
+		if host == at.Host {
+			shared++
+		}
+	}
+	return rank{useless, shared, doubtful, at.load()}
 }
 
 // ask passes a launch to a launcher, and learns from its answer.

@@ -49,9 +49,10 @@ type machine struct {
 	muteUntil   time.Duration // one fell silent or was never heard, and none has spoken since
 }
 
-func (m *machine) shunned(now time.Duration) bool { return now < max(m.cutOffUntil, m.muteUntil) }
-
-func (m *machine) unheard(now time.Duration) { m.muteUntil = now + shunFor }
+// unheard notes that the slot's worker at a site has fallen silent, or never spoke.
+func (s *slot) unheard(at *site, now time.Duration) {
+	s.lostOn, at.machine.muteUntil = at.machine, now+shunFor
+}
 
 // checkLinks follows each report.
 func (k *Keeper) checkLinks(w *worker) {

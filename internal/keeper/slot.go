@@ -60,6 +60,7 @@ type slot struct {
 	notBefore   time.Duration // the back-off for those
 	moves       int           // relocations in a row
 	movable     time.Duration // the back-off for those
+	lostOn      *machine      // where it last had a worker that was not heard
 }
 
 // settle works out who has which node. It is called whenever a worker's report

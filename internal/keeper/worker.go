@@ -153,7 +153,7 @@ func (k *Keeper) examine(w *worker, a *agenda) {
 	}
 	if a.reached(asked + wait) {
 		if w.site != nil {
-			w.site.machine.unheard(a.now)
+			w.slot.unheard(w.site, a.now)
 		}
 		k.mourn(w, silent, "fell silent", &k.totals.Silent)
 	}
