@@ -10,6 +10,10 @@ import "time"
 // the request on once more, because a gateway that has lost a leader hears only
 // from the followers. There it stops, or a detour would keep itself alive.
 //
+// Whoever takes the detour for another's sake sends by the primary as well. A third
+// process may have lost the secondary, which it has no way to know or to say, and
+// would otherwise be deaf for as long as the detour lasted.
+//
 // The mark travels as the NATS reply subject, which mail has no other use for.
 type mark string
 
@@ -45,6 +49,9 @@ func (ln *lane) heed(m mark, now time.Time) {
 		ln.hearsay = now.Add(detourFor)
 	}
 }
+
+// doubles reports whether a letter that takes l must take the primary too.
+func (ln *lane) doubles(l *line) bool { return l != ln.primary && ln.primary.state == up }
 
 // choose returns the line for the next letter, or nil if it must wait.
 func (ln *lane) choose(now time.Time) (*line, mark) {

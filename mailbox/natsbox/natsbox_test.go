@@ -137,6 +137,30 @@ func TestDetourReachesWhoeverIsCutOff(t *testing.T) {
 	})
 }
 
+// Alice has lost the primary, and Carol the secondary. Bob reaches both servers.
+func TestDetourLeavesNobodyDeaf(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 2, link.Security{})
+	alices, primary := behindValve(t, cfg, 0)
+	carols, secondary := behindValve(t, cfg, 1)
+	a, b, c := dial(t, alices), dial(t, cfg), dial(t, carols)
+	toAlice, toCarol := listen(t, a, alice), listen(t, c, carol)
+	listen(t, b, bob)
+
+	primary.frozen.Store(true)
+	secondary.frozen.Store(true)
+	mailboxtest.Until(t, "Bob takes the detour", func() bool {
+		a.Send(bob, nil)
+		b.Send(alice, []byte("by the detour"))
+		return toAlice.Count("by the detour") > 0
+	})
+	mailboxtest.Until(t, "Carol hears Bob", func() bool {
+		a.Send(bob, nil)
+		b.Send(carol, []byte("during the detour"))
+		return toCarol.Count("during the detour") > 0
+	})
+}
+
 func TestSendNeitherWaitsNorHoardsForAStoppedServer(t *testing.T) {
 	t.Parallel()
 	cfg, _ := servers(t, 1, link.Security{})

@@ -77,10 +77,14 @@ func (p *Post) send(to mailbox.Address, letter []byte) {
 
 func (p *Post) forward(c parcel, now time.Time) {
 	ln := p.lane(c.to.Lane)
-	if l, m := ln.choose(now); l != nil {
-		l.publish(c, ln, m, now)
-	} else {
+	l, m := ln.choose(now)
+	if l == nil {
 		p.waiting.keep(c, now)
+		return
+	}
+	l.publish(c, ln, m, now)
+	if ln.doubles(l) {
+		ln.primary.publish(c, ln, m, now)
 	}
 }
 
