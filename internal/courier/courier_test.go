@@ -149,3 +149,19 @@ func TestALowerTermIsBelievedOnceItsLeaderAnswers(t *testing.T) {
 		t.Fatalf("asked %v, want %v", r.asked, want)
 	}
 }
+
+func TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach(t *testing.T) {
+	r := newRig()
+	for range 20 {
+		r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 5, From: 3})
+		r.wait(firstRetry)
+		r.loop.Turn(r.loop.Now()+firstRetry/2, 0)
+	}
+	r.asked = nil
+	r.add(1)
+	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 5, From: 2})
+	r.add(1)
+	if want := []string{"slot-1-3", "slot-1-2"}; !slices.Equal(r.asked, want) {
+		t.Fatalf("asked %v, want %v", r.asked, want)
+	}
+}

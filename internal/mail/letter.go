@@ -238,6 +238,7 @@ func (m *Request) encode(w *codec.Writer) {
 	w.Uint(m.Serial)
 	w.Byte(byte(m.Verb))
 	w.Int(m.Wall)
+	w.Byte(byte(m.Via))
 	m.Command.Encode(w)
 	w.Uint(m.From)
 	w.Uint(uint64(m.Limit))
@@ -246,7 +247,7 @@ func (m *Request) encode(w *codec.Writer) {
 func decodeRequest(r *codec.Reader) *Request {
 	return &Request{
 		Group: group.Number(r.Uint()), Courier: r.String(), Serial: r.Uint(), Verb: Verb(r.Byte()), Wall: r.Int(),
-		Command: state.DecodeCommand(r), From: r.Uint(), Limit: int(min(r.Uint(), 1<<20)),
+		Via: group.Node(r.Byte()), Command: state.DecodeCommand(r), From: r.Uint(), Limit: int(min(r.Uint(), 1<<20)),
 	}
 }
 
@@ -256,6 +257,8 @@ func (m *Reply) encode(w *codec.Writer) {
 	w.Byte(byte(m.Verdict))
 	w.Byte(byte(m.Leader))
 	w.Uint(m.Term)
+	w.Byte(byte(m.From))
+	w.String(m.Courier)
 	w.Byte(byte(m.Status))
 	w.Uint(m.Index)
 	w.Int(m.At)
@@ -265,6 +268,7 @@ func (m *Reply) encode(w *codec.Writer) {
 func decodeReply(r *codec.Reader) *Reply {
 	return &Reply{
 		Group: group.Number(r.Uint()), Serial: r.Uint(), Verdict: Verdict(r.Byte()), Leader: group.Node(r.Byte()), Term: r.Uint(),
+		From: group.Node(r.Byte()), Courier: r.String(),
 		Outcome: state.Outcome{Status: state.Status(r.Byte()), Index: r.Uint(), At: r.Int(), Answer: r.Bytes()},
 	}
 }

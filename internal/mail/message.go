@@ -74,7 +74,8 @@ type Request struct {
 	Courier string // the mailbox for the reply; never reused
 	Serial  uint64 // unique to Courier
 	Verb    Verb
-	Wall    int64 // the courier's clock, when it sent this copy
+	Wall    int64      // the courier's clock, when it sent this copy
+	Via     group.Node // the follower that is to relay it and its reply, if any
 	state.Command
 	From  uint64
 	Limit int
@@ -96,6 +97,8 @@ type Reply struct {
 	Verdict Verdict
 	Leader  group.Node // who leads Term, as far as the sender knows
 	Term    uint64
+	From    group.Node // the sender, or the follower that relayed it
+	Courier string     // whom to relay it to, on its way to that follower
 	state.Outcome
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/record"
 	"github.com/ferrybook/mayfly/internal/replica"
 	"github.com/ferrybook/mayfly/internal/wal"
-	"github.com/ferrybook/mayfly/mailbox"
 )
 
 // A member is a node whose record is trusted.
@@ -68,7 +67,7 @@ func (m *member) sendRaft(msg *raftpb.Message) {
 		envelope.Epoch = uint64(m.log.Head().Joined)
 	case raftpb.MsgPreVoteResp:
 		if !msg.GetReject() {
-			m.watch.back(group.Node(msg.GetTo()), preVoteBacking, preVoteCalls)
+			m.watch.grant(group.Node(msg.GetTo()))
 		}
 	}
 	m.send(group.Node(msg.GetTo()), envelope)
@@ -134,7 +133,7 @@ func (m *member) changed(was replica.Status) {
 		}
 		if is.Leader != 0 {
 			for _, courier := range m.askers {
-				m.reply(courier, mail.Reply{Verdict: mail.Elsewhere})
+				m.reply(&mail.Request{Courier: courier}, mail.Reply{Verdict: mail.Elsewhere})
 			}
 			m.askers = nil
 		}
@@ -180,22 +179,17 @@ func (m *member) serve(r *mail.Request) {
 			m.remember(r.Courier)
 			m.watch.test()
 		}
-		m.reply(r.Courier, mail.Reply{Serial: r.Serial, Verdict: mail.Elsewhere})
+		m.reply(r, mail.Reply{Verdict: mail.Elsewhere})
+	case m.asksRelay(r):
+		m.remember(r.Courier)
+		m.relayRequest(r)
 	case m.reign == nil:
 		m.remember(r.Courier)
-		m.reply(r.Courier, mail.Reply{Serial: r.Serial, Verdict: mail.Elsewhere})
+		m.reply(r, mail.Reply{Verdict: mail.Elsewhere})
 	default:
 		m.clock.overhear(r.Wall)
 		m.reign.serve(r)
 	}
-}
-
-func (m *member) reply(courier string, r mail.Reply) {
-	if r.Verdict == mail.Answered {
-		m.stuck = 0
-	}
-	r.Group, r.Leader, r.Term = m.cfg.Group.Number, m.replica.Leader, m.replica.Term
-	m.cfg.Outbox.Send(mailbox.Address{Lane: m.cfg.Group.Crew.Lane(), Name: courier}, &r)
 }
 
 func (m *member) describe(r *mail.NodeReport) {

@@ -116,7 +116,7 @@ func (r *reign) serve(request *mail.Request) {
 	case r.requests[id]:
 	case len(r.requests) >= maxRequests, write && r.full(request):
 		r.reached("busy")
-		r.reply(request.Courier, mail.Reply{Serial: request.Serial, Verdict: mail.Busy})
+		r.reply(request, mail.Reply{Verdict: mail.Busy})
 	case write:
 		r.requests[id] = true
 		r.backlog += request.Size()
@@ -270,7 +270,7 @@ func (r *reign) answer(request *mail.Request, o state.Outcome) {
 		r.backlog -= request.Size()
 	}
 	delete(r.requests, requestID{request.Courier, request.Serial})
-	r.reply(request.Courier, mail.Reply{Serial: request.Serial, Verdict: mail.Answered, Outcome: o})
+	r.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o})
 }
 
 // acknowledge answers the writes of an entry that is committed. This is the moment at

@@ -94,7 +94,11 @@ func (w *world) loseMail(ill *illness, h *host) {
 	ill.broken &^= h.place
 	ill.badMail |= h.place
 	share := pick(w.dice, 0.2, 0.5, 0.8)
-	for _, p := range w.launchers {
+	others := slices.Clone(w.launchers)
+	for _, g := range w.gateways {
+		others = append(others, g.process)
+	}
+	for _, p := range others {
 		if p.host != h && w.chance(share) {
 			w.say("FAULT", "mail is lost between %s and %s", h.name, p.host.name)
 			w.mailCuts = append(w.mailCuts, w.deadLink(h.place, p.host.place)...)

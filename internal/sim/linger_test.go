@@ -125,6 +125,17 @@ func TestFaultsThatStay(t *testing.T) {
 				s.cutBothWays(s.machineOf(leader), s.machineOf(m))
 			}
 		},
+		"a shard is dead, and the leader hears none of its peers": func(s *service, leader *member, followers []*member) {
+			s.stopShards(followers[0])
+			for _, m := range followers {
+				s.mailCuts = append(s.mailCuts, &cut{s.machineOf(m).place, s.machineOf(leader).place})
+			}
+		},
+		"the gateway reaches neither the leader nor two followers": func(s *service, leader *member, followers []*member) {
+			for _, m := range []*member{leader, followers[0], followers[1]} {
+				s.cutBothWays(s.gateways[0].host, s.machineOf(m))
+			}
+		},
 		"two shards are dead, and a machine has a launcher but no mail": func(s *service, _ *member, followers []*member) {
 			s.stopShards(followers[:2]...)
 			h := s.machineOf(followers[2]).place

@@ -142,6 +142,10 @@ func (w *Worker) receive(m mail.Message) {
 		if p := w.byName[m.Group]; p != nil {
 			p.Serve(m)
 		}
+	case *mail.Reply:
+		if p := w.byName[m.Group]; p != nil {
+			p.RelayReply(m)
+		}
 	case *mail.Gone:
 		if m.Node == w.cfg.Slot.Node {
 			w.startAll() // nobody is left to hand over

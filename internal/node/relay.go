@@ -1,0 +1,44 @@
+package node
+
+import (
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// A courier and a leader may have no mailbox server in common, while both reach the
+// followers. Nothing is wrong with the leader then, and nobody would replace it. So
+// the courier names a follower, which passes the request on and the reply back. It
+// keeps nothing, and to either end it is no different from slow mail.
+
+// asksRelay reports whether a request is for this node to pass on.
+func (m *member) asksRelay(r *mail.Request) bool { return r.Via == m.cfg.Self && m.reign == nil }
+
+func (m *member) relayRequest(r *mail.Request) {
+	m.reached("request relayed")
+	m.cfg.Outbox.Send(m.peers[m.replica.Leader].address, r)
+}
+
+// RelayReply passes a reply on to its courier.
+func (n *Node) RelayReply(r *mail.Reply) {
+	courier := r.Courier
+	r.Courier, r.From = "", n.cfg.Self
+	n.cfg.Outbox.Send(n.courierAddress(courier), r)
+}
+
+// reply answers a request by the way that it came.
+func (m *member) reply(request *mail.Request, r mail.Reply) {
+	if r.Verdict == mail.Answered {
+		m.stuck = 0
+	}
+	r.Group, r.Serial, r.From = m.cfg.Group.Number, request.Serial, m.cfg.Self
+	r.Leader, r.Term = m.replica.Leader, m.replica.Term
+	to := m.courierAddress(request.Courier)
+	if request.Via != m.cfg.Self && m.cfg.Group.Has(request.Via) {
+		to, r.Courier = m.peers[request.Via].address, request.Courier
+	}
+	m.cfg.Outbox.Send(to, &r)
+}
+
+func (n *Node) courierAddress(courier string) mailbox.Address {
+	return mailbox.Address{Lane: n.cfg.Group.Crew.Lane(), Name: courier}
+}
