@@ -31,3 +31,5 @@
 | The generator queued calls behind its dials to a destroyed gateway, and gave 391 up. | a gateway's machine destroyed under load | `TestQueuedCallsLeaveAServerThatWentDown` (the hung dials are simulated), `TestOnlyADeadPortIsLeftOut` |
 | A failover to an asynchronous PostgreSQL standby lost 329 acknowledged holds, in silence ([standbys.md](standbys.md)). | an outside review | `e2e.TestAnAsynchronousStandbyStopsBookingsAndItsFailoverLosesNone` |
 | With a synchronous standby, a commit whose wait was cut short was acknowledged or read, and an old primary went on answering reads. | reasoning, and then the tests | `postgres.TestAWaitForTheStandbyThatIsCutShortIsNoAcknowledgment`, `TestAnOldPrimaryAnswersNothing` |
+| Once DynamoDB had throttled a node, its writer copied the same rows for ever, and the route stayed down ([dynamodb.md](dynamodb.md#throttling)). | an outside review | `dynamo.TestAHeavyHeadGetsLighterThoughEveryOtherCallFails`, `e2e.TestARouteGetsThroughABurstThatDynamoDBThrottles` |
+| The AWS template opened ports from 7000, where `up` uses 12000. Its functions lived 15 minutes for 10. | an outside review, by reading | `deploy.TestTheTemplateOpensThePortsThatUpUsesAndNoOthers`, `TestTheTemplatesFunctionSuitsTheDefaults` |

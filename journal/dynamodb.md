@@ -36,3 +36,33 @@ Considered and not built:
 - *An S3 object for each large value.* A table of 95 pieces would be 95 uploads. There is one
   object for a batch, read by range. As objects are then shared, they are collected by
   reachability, which also finds a killed worker's uploads.
+
+## Throttling
+
+**Problem.** DynamoDB gives a partition 1,000 write units a second, and a hold cost its five nodes 21
+to 34. A reviewer put that limit in front of the emulator and sent one route 7,500 holds at about 500 a
+second. The route stopped, and had not come back 79 s after the last of them.
+
+Two things fed on each other. A heavy head takes two calls to get lighter: one copies its changes to
+rows, and the next drops them. The first used up the units, the second was throttled, and the writer took
+that for an unknown outcome and forgot what it had copied. So it copied the same rows for ever. And a node
+that is made to wait writes larger values, since each carries all that is not confirmed, while the table
+charges for every byte several times: in two or three heads, in a row, and again to delete it.
+
+| | of those 7,500, held | p50 | p99 | longest gap | 3,000 holds of 1 KB, at 200 units a second |
+|---|--:|--:|--:|--:|--:|
+| before | 2,553 | | | over 79 s | not within the test's minute |
+| remember what was copied | 7,500 | 68 ms | 1,403 ms | 1,131 ms | |
+| and repeat a throttled call | | | | | 45 s |
+| **and then send values to S3 for 10 s** | 7,500 | 74 ms | 527 ms | 337 ms | 14 s |
+
+Each figure is one run on a 32-core EPYC VM that others kept at a load of about 30, against the emulator.
+For the burst it took 4 ms more for DynamoDB and 20 for S3. The last column is the whole of
+`go test ./e2e -run Throttles`. None of this says what AWS would do.
+
+The first cure is enough to end the outage. The last is there because with it a write's cost no longer
+grows with its size, so waiting cannot make throttling worse. The writes that have queued share one
+object, and the sweep now deletes objects by the thousand.
+
+Not built: sending every value to S3, which would add its wait to every quiet route's bookings; and
+counting units in the writer so as never to be throttled, which needs a limit that only DynamoDB knows.

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/store"
@@ -24,7 +27,7 @@ const (
 	sweepEvery = 4
 )
 
-// A bucket makes every call to S3. A batch puts at most one object there, named
+// A bucket makes every call to S3. Values that go there together share an object, named
 //
 //	hex(partition)/boot-incarnation-random
 //
@@ -42,23 +45,19 @@ func stem(boot store.Boot, n store.Incarnation) string {
 	return fmt.Sprintf("%016x-%016x-", uint64(boot), uint64(n))
 }
 
-// spill turns a batch into changes, and uploads the values that they cannot hold.
-func (b bucket) spill(ctx context.Context, c store.Claim, batch store.Batch) (changes []change, err error) {
+// spill returns the changes with no more than room bytes of values in them. It
+// uploads the rest.
+func (b bucket) spill(ctx context.Context, c store.Claim, changes []change, room int) ([]change, error) {
 	object := fmt.Sprintf("%s%016x", stem(c.Boot, c.Incarnation), rand.Uint64())
 	var body []byte
-	room := maxInline
-	for _, it := range batch.Puts {
-		put := change{key: string(it.Key)}
-		if len(it.Value) <= room {
-			put.inline, room = it.Value, room-len(it.Value)
-		} else {
-			put.cell = cell{object: object, offset: len(body), size: len(it.Value)}
-			body = append(body, it.Value...)
+	changes = slices.Clone(changes)
+	for i, ch := range changes {
+		if len(ch.inline) <= room {
+			room -= len(ch.inline)
+			continue
 		}
-		changes = append(changes, put)
-	}
-	for _, key := range batch.Deletes {
-		changes = append(changes, change{key: string(key), gone: true})
+		changes[i].cell = cell{object: object, offset: len(body), size: len(ch.inline)}
+		body = append(body, ch.inline...)
 	}
 	if body != nil {
 		in := &s3.PutObjectInput{Bucket: b.name, Key: aws.String(folder(c.Partition) + object), Body: bytes.NewReader(body)}
@@ -161,10 +160,23 @@ func (s *Store) Sweep(ctx context.Context, partition string) error {
 			delete(garbage, c.object)
 		}
 	}
-	for object := range garbage {
-		in := &s3.DeleteObjectInput{Bucket: s.bucket.name, Key: aws.String(folder(partition) + object)}
-		if _, err := s.bucket.s3.DeleteObject(ctx, in); err != nil {
+	return s.bucket.delete(ctx, partition, slices.Collect(maps.Keys(garbage)))
+}
+
+// delete deletes objects by the thousand, since a throttled partition makes tens
+// of them a second.
+func (b bucket) delete(ctx context.Context, partition string, objects []string) error {
+	for chunk := range slices.Chunk(objects, 1000) {
+		in := &s3.DeleteObjectsInput{Bucket: b.name, Delete: &types.Delete{Quiet: aws.Bool(true)}}
+		for _, object := range chunk {
+			in.Delete.Objects = append(in.Delete.Objects, types.ObjectIdentifier{Key: aws.String(folder(partition) + object)})
+		}
+		out, err := b.s3.DeleteObjects(ctx, in)
+		if err != nil {
 			return err
+		}
+		if len(out.Errors) > 0 {
+			return fmt.Errorf("%d objects are left: %s", len(out.Errors), aws.ToString(out.Errors[0].Message))
 		}
 	}
 	return nil

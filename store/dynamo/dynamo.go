@@ -137,7 +137,7 @@ func parse(rawURL string) (location, error) {
 // identify returns the boot. DynamoDB never rolls a table back, and restores a
 // backup only as a new one, so the table's identity will do.
 func (s *Store) identify(ctx context.Context) (store.Boot, error) {
-	out, err := s.table.db.DescribeTable(ctx, &dynamodb.DescribeTableInput{TableName: s.table.name})
+	out, err := persist(ctx, s.table.db.DescribeTable, &dynamodb.DescribeTableInput{TableName: s.table.name})
 	if err != nil {
 		return 0, err
 	}
@@ -158,11 +158,6 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 		return store.Claim{}, store.ErrFenced
 	}
 	err := s.table.raise(ctx, b)
-	for errors.Is(err, errConflict) {
-		if err = pause(ctx); err == nil {
-			err = s.table.raise(ctx, b)
-		}
-	}
 	switch {
 	case errors.Is(err, errCondition):
 		return store.Claim{}, store.ErrFenced

@@ -283,7 +283,7 @@ func TestSweepDeletesOnlyGarbage(t *testing.T) {
 	if err := write(old, []string{"orphan"}); !errors.Is(err, store.ErrFenced) {
 		t.Fatal(err)
 	}
-	underWay, _ := s.bucket.spill(t.Context(), present, store.Batch{Puts: []store.Item{{Key: []byte("e"), Value: large("e")}}})
+	underWay, _ := s.bucket.spill(t.Context(), present, []change{{key: "e", cell: cell{inline: large("e")}}}, maxInline)
 
 	if err := s.Sweep(t.Context(), "p"); err != nil {
 		t.Fatal(err)
@@ -319,7 +319,6 @@ func TestTemplateGrantsWhatTheStoreUsesAndNoMore(t *testing.T) {
 		t.Fatal(err)
 	}
 	granted := regexp.MustCompile(`\b(dynamodb|s3):[A-Z*]\w*`).FindAllString(string(template), -1)
-	granted = slices.DeleteFunc(granted, func(name string) bool { return name == "dynamodb:LeadingKeys" }) // a condition, not an action
 	slices.Sort(granted)
 	if granted, used := slices.Compact(granted), cloud.Permissions(); !slices.Equal(granted, used) {
 		t.Errorf("granted %v\nused %v", granted, used)

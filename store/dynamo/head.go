@@ -23,6 +23,16 @@ type change struct {
 	cell
 }
 
+func changesOf(b store.Batch) (changes []change) {
+	for _, it := range b.Puts {
+		changes = append(changes, change{key: string(it.Key), cell: cell{inline: it.Value}})
+	}
+	for _, key := range b.Deletes {
+		changes = append(changes, change{key: string(key), gone: true})
+	}
+	return changes
+}
+
 // A cell is a value, or says where in the bucket it is.
 type cell struct {
 	inline       []byte

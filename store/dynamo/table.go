@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
+	"github.com/aws/smithy-go"
 
 	"github.com/ferrybook/mayfly/store"
 )
@@ -32,29 +33,30 @@ type item = map[string]types.AttributeValue
 
 const headKey, rowPrefix, afterRows = "head", "k", "l"
 
-// After either of these, a call has had no effect.
+// After any of these, a call has had no effect.
 var (
 	errCondition = errors.New("dynamo: the head is not as expected")
 	errConflict  = errors.New("dynamo: another transaction has the item")
+	errThrottled = errors.New("dynamo: throttled")
 )
 
 // raise sets a partition's fence, by the rule of [store.Fence.Raise]. It does
 // not depend on the rest of the head, so a busy zombie cannot starve it.
 func (t table) raise(ctx context.Context, b store.Bid) error {
-	_, err := t.db.UpdateItem(ctx, &dynamodb.UpdateItemInput{
+	_, err := persist(ctx, t.db.UpdateItem, &dynamodb.UpdateItemInput{
 		TableName: t.name, Key: key(b.Partition, headKey),
 		UpdateExpression:          aws.String("SET inc = :inc, bid = :bid"),
 		ConditionExpression:       aws.String("attribute_not_exists(inc) OR inc < :inc OR (inc = :inc AND bid = :bid)"),
 		ExpressionAttributeValues: item{":inc": number(uint64(b.Incarnation)), ":bid": number(b.Token)},
 	})
-	return classify(err)
+	return err
 }
 
 // head returns the zero head for a partition that was never claimed.
 func (t table) head(ctx context.Context, partition string) (h head, err error) {
-	out, err := t.db.GetItem(ctx, &dynamodb.GetItemInput{TableName: t.name, Key: key(partition, headKey), ConsistentRead: aws.Bool(true)})
+	out, err := persist(ctx, t.db.GetItem, &dynamodb.GetItemInput{TableName: t.name, Key: key(partition, headKey), ConsistentRead: aws.Bool(true)})
 	if err != nil || len(out.Item) == 0 {
-		return h, classify(err)
+		return h, err
 	}
 	parse := func(name string) uint64 {
 		n, e := strconv.ParseUint(textOf(out.Item[name]), 16, 64)
@@ -132,9 +134,9 @@ func (t table) next(ctx context.Context, s *scan, limit int) (map[string]cell, e
 	if s.edge != "" {
 		in.ExclusiveStartKey = key(s.Partition, rowKey(s.edge))
 	}
-	out, err := t.db.Query(ctx, in)
+	out, err := persist(ctx, t.db.Query, in)
 	if err != nil {
-		return nil, classify(err)
+		return nil, err
 	}
 	rows := make(map[string]cell, len(out.Items))
 	for _, row := range out.Items {
@@ -168,19 +170,45 @@ func classify(err error) error {
 				return errCondition
 			case "TransactionConflict":
 				return errConflict
+			case "ThrottlingError", "ProvisionedThroughputExceeded":
+				return errThrottled
 			}
+		}
+	}
+	if refusal, ok := errors.AsType[smithy.APIError](err); ok {
+		switch refusal.ErrorCode() {
+		case "ThrottlingException", "ProvisionedThroughputExceededException", "RequestLimitExceeded":
+			return errThrottled
 		}
 	}
 	return fmt.Errorf("dynamo: %w", err)
 }
 
-// pause waits before another try at an item that a transaction had.
-func pause(ctx context.Context) error {
+// persist makes a call, and makes it again for as long as it is put off.
+func persist[In, Out any](ctx context.Context, call func(context.Context, In, ...func(*dynamodb.Options)) (Out, error), in In) (Out, error) {
+	for tries := 0; ; tries++ {
+		out, err := call(ctx, in)
+		err = classify(err)
+		if !isPutOff(err) {
+			return out, err
+		}
+		if err := backOff(ctx, tries, err); err != nil {
+			return out, err
+		}
+	}
+}
+
+// isPutOff reports whether a call has had no effect, and may succeed later.
+func isPutOff(err error) bool { return errors.Is(err, errConflict) || errors.Is(err, errThrottled) }
+
+// backOff waits before another try at a call that was put off: at random, up to
+// 10 ms at first, and up to 160 ms after a few tries.
+func backOff(ctx context.Context, tries int, why error) error {
 	select {
-	case <-time.After(rand.N(10 * time.Millisecond)):
+	case <-time.After(rand.N(10 * time.Millisecond << min(tries, 4))):
 		return nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return fmt.Errorf("%w: %w", why, ctx.Err())
 	}
 }
 

@@ -15,7 +15,8 @@ import (
 //   - its items become visible one by one, in any order;
 //   - a query reads its items at different moments;
 //   - a read that does not ask to be consistent may be stale, so it is refused;
-//   - a write that is answered with an internal error may land.
+//   - a write that is answered with an internal error may land;
+//   - a partition key that uses too many write units is throttled.
 //
 // It knows tables keyed by "pk" and "sk", with string and binary attributes.
 
@@ -71,6 +72,9 @@ func (s *Storage) write(action string, in object) (int, object) {
 	if size(in["Item"]) > maxItem {
 		return refuse("ValidationException", "the item is too large")
 	}
+	if !s.charge(1, action == "UpdateItem", in) {
+		return refuse("ProvisionedThroughputExceededException", "the partition key is throttled")
+	}
 	id := itemID(in)
 	s.mu.Lock()
 	if s.holders[id] < 0 {
@@ -82,6 +86,38 @@ func (s *Storage) write(action string, in object) (int, object) {
 	s.mu.Unlock()
 	defer s.release(id)
 	return s.call(action, in)
+}
+
+// A credit is the write units that a partition key had at some time.
+type credit struct {
+	units float64
+	at    time.Time
+}
+
+// charge takes the price of writes to one partition key, and reports false if it is
+// throttled instead. Each costs factor units for a KB of the larger of the old item
+// and the new. A key saves up for a second at most, and a call may overdraw.
+func (s *Storage) charge(factor int, keepsSize bool, writes ...object) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	partition := fmt.Sprint(writes[0]["TableName"], keyOf(writes[0])["pk"])
+	rate, was := float64(s.WriteUnits.Load()), s.credits[partition]
+	units := min(was.units+rate*time.Since(was.at).Seconds(), rate)
+	if rate > 0 && units <= 0 {
+		s.Throttled.Add(1)
+		return false
+	}
+	for _, in := range writes {
+		id, n := itemID(in), size(in["Item"])
+		units -= float64(factor * max(1, (max(n, s.sizes[id])+1023)/1024))
+		if !keepsSize {
+			s.sizes[id] = n
+		}
+	}
+	if rate > 0 {
+		s.credits[partition] = credit{units, time.Now()}
+	}
+	return true
 }
 
 func (s *Storage) release(id string) {
@@ -100,6 +136,7 @@ type action struct {
 
 func (s *Storage) transact(in object) (int, object) {
 	var actions []action
+	var writes []object
 	seen, total := map[string]bool{}, 0
 	for _, a := range in["TransactItems"].([]any) {
 		for kind, body := range a.(object) {
@@ -110,7 +147,13 @@ func (s *Storage) transact(in object) (int, object) {
 				return refuse("ValidationException", "the transaction is too large, or names an item twice")
 			}
 			actions, seen[a.id] = append(actions, a), true
+			writes = append(writes, a.in)
 		}
+	}
+	if !s.charge(2, false, writes...) {
+		status, out := refuse("TransactionCanceledException", "the partition key is throttled")
+		out["CancellationReasons"] = []object{{"Code": "ThrottlingError"}}
+		return status, out
 	}
 	if reasons := s.hold(actions); reasons != nil {
 		s.Conflicts.Add(1)

@@ -29,6 +29,11 @@ type Storage struct {
 	Doubt atomic.Int32
 	// Conflicts counts the writes that met a transaction.
 	Conflicts atomic.Int64
+	// WriteUnits, unless it is 0, is how many a partition key gets in a second.
+	// DynamoDB's own limit is 1,000.
+	WriteUnits atomic.Int64
+	// Throttled counts the writes that were refused for want of them.
+	Throttled atomic.Int64
 
 	kumo     *url.URL
 	client   *http.Client
@@ -38,6 +43,8 @@ type Storage struct {
 	mu      sync.Mutex
 	used    map[string]bool // IAM actions
 	holders map[string]int  // by item: writes in progress, or -1 for a transaction
+	sizes   map[string]int  // by item, in bytes
+	credits map[string]credit
 }
 
 // StartStorage starts an empty DynamoDB and S3, which last as long as the test.
@@ -56,6 +63,7 @@ func StartStorage(t testing.TB) *Storage {
 	}
 	s := &Storage{
 		kumo: &url.URL{Scheme: "http", Host: kumo.addr}, holders: map[string]int{}, used: map[string]bool{},
+		sizes: map[string]int{}, credits: map[string]credit{},
 		client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}},
 	}
 	s3 := httputil.NewSingleHostReverseProxy(s.kumo)
@@ -126,6 +134,9 @@ func (s *Storage) use(permission string) {
 func s3Action(r *http.Request) string {
 	if r.URL.Query().Has("list-type") {
 		return "s3:ListBucket"
+	}
+	if r.URL.Query().Has("delete") {
+		return "s3:DeleteObject"
 	}
 	return "s3:" + r.Method[:1] + strings.ToLower(r.Method[1:]) + "Object"
 }
