@@ -68,6 +68,29 @@ Resources:
     Properties:
       RetentionInDays: 14
 
+  StoreAccess:
+    Type: AWS::IAM::ManagedPolicy
+    Properties:
+      PolicyDocument:
+        Version: "2012-10-17"
+        Statement:
+          # A test in store/dynamo holds these to the calls that the store makes.
+          - Effect: Allow
+            Action:
+              - dynamodb:DeleteItem
+              - dynamodb:DescribeTable
+              - dynamodb:GetItem
+              - dynamodb:PutItem
+              - dynamodb:Query
+              - dynamodb:UpdateItem
+            Resource: !GetAtt Table.Arn
+          - Effect: Allow
+            Action: [s3:DeleteObject, s3:GetObject, s3:PutObject]
+            Resource: !Sub ${Bucket.Arn}/*
+          - Effect: Allow
+            Action: s3:ListBucket
+            Resource: !GetAtt Bucket.Arn
+
   WorkerRole:
     Type: AWS::IAM::Role
     Properties:
@@ -75,27 +98,12 @@ Resources:
         Version: "2012-10-17"
         Statement:
           - {Effect: Allow, Principal: {Service: lambda.amazonaws.com}, Action: sts:AssumeRole}
+      ManagedPolicyArns: [!Ref StoreAccess]
       Policies:
         - PolicyName: worker
           PolicyDocument:
             Version: "2012-10-17"
             Statement:
-              # A test in store/dynamo holds these to the calls that the store makes.
-              - Effect: Allow
-                Action:
-                  - dynamodb:DeleteItem
-                  - dynamodb:DescribeTable
-                  - dynamodb:GetItem
-                  - dynamodb:PutItem
-                  - dynamodb:Query
-                  - dynamodb:UpdateItem
-                Resource: !GetAtt Table.Arn
-              - Effect: Allow
-                Action: [s3:DeleteObject, s3:GetObject, s3:PutObject]
-                Resource: !Sub ${Bucket.Arn}/*
-              - Effect: Allow
-                Action: s3:ListBucket
-                Resource: !GetAtt Bucket.Arn
               - Effect: Allow
                 Action: [logs:CreateLogStream, logs:PutLogEvents]
                 Resource: !GetAtt Logs.Arn
@@ -123,7 +131,7 @@ Resources:
       Handler: bootstrap
       Code: {S3Bucket: !Ref CodeBucket, S3Key: !Ref CodeKey}
       Role: !GetAtt WorkerRole.Arn
-      Timeout: 900
+      Timeout: 600 # the default --lifetime
       MemorySize: !Ref MemorySize
       ReservedConcurrentExecutions: !Ref Concurrency
       LoggingConfig: {LogGroup: !Ref Logs, LogFormat: JSON, ApplicationLogLevel: WARN}
@@ -142,7 +150,8 @@ Resources:
       MaximumRetryAttempts: 0
       MaximumEventAgeInSeconds: 60
 
-  # Servers invoke workers and read the claims' counters. They can write nothing but the table's stamp and their leases.
+  # Servers invoke workers. They also stamp the table, give each new route its first
+  # records, and keep copies of the list of routes.
   ServerRole:
     Type: AWS::IAM::Role
     Properties:
@@ -150,6 +159,7 @@ Resources:
         Version: "2012-10-17"
         Statement:
           - {Effect: Allow, Principal: {Service: ec2.amazonaws.com}, Action: sts:AssumeRole}
+      ManagedPolicyArns: [!Ref StoreAccess]
       Policies:
         - PolicyName: server
           PolicyDocument:
@@ -158,21 +168,14 @@ Resources:
               - Effect: Allow
                 Action: lambda:InvokeFunction
                 Resource: !GetAtt Worker.Arn
-              - Effect: Allow
-                Action: [dynamodb:DescribeTable, dynamodb:GetItem, dynamodb:Query]
-                Resource: !GetAtt Table.Arn
-              - Effect: Allow
-                Action: [dynamodb:PutItem, dynamodb:UpdateItem]
-                Resource: !GetAtt Table.Arn
-                Condition:
-                  ForAllValues:StringLike: {"dynamodb:LeadingKeys": ["$stamp*"]}
 
   ServerProfile:
     Type: AWS::IAM::InstanceProfile
     Properties:
       Roles: [!Ref ServerRole]
 
-  # The ports below go with the default --base-port, 7000.
+  # The ports below go with the default --base-port and --listen. A test in deploy
+  # holds them, and the other numbers here, to the program's defaults.
   Servers:
     Type: AWS::EC2::SecurityGroup
     Properties:
@@ -185,17 +188,22 @@ Resources:
       GroupDescription: Mayfly workers, which accept nothing
       VpcId: !Ref Vpc
       SecurityGroupEgress:
-        - {Description: mailboxes, IpProtocol: tcp, FromPort: 7400, ToPort: 7499, DestinationSecurityGroupId: !Ref Servers}
+        - {Description: mailboxes, IpProtocol: tcp, FromPort: 12400, ToPort: 12499, DestinationSecurityGroupId: !Ref Servers}
         - {Description: DynamoDB, IpProtocol: tcp, FromPort: 443, ToPort: 443, DestinationPrefixListId: !Ref DynamoPrefixList}
         - {Description: S3, IpProtocol: tcp, FromPort: 443, ToPort: 443, DestinationPrefixListId: !Ref S3PrefixList}
 
   MailFromWorkers:
     Type: AWS::EC2::SecurityGroupIngress
-    Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 7400, ToPort: 7499, SourceSecurityGroupId: !Ref Workers}
+    Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 12400, ToPort: 12499, SourceSecurityGroupId: !Ref Workers}
 
   ServersAmongThemselves:
     Type: AWS::EC2::SecurityGroupIngress
-    Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 7000, ToPort: 8199, SourceSecurityGroupId: !Ref Servers}
+    Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 12000, ToPort: 13199, SourceSecurityGroupId: !Ref Servers}
+
+  # The live page of a machine with no gateway books through another machine's.
+  BookingsFromServers:
+    Type: AWS::EC2::SecurityGroupIngress
+    Properties: {GroupId: !Ref Servers, IpProtocol: tcp, FromPort: 8080, ToPort: 8080, SourceSecurityGroupId: !Ref Servers}
 
 Outputs:
   Store:
@@ -208,5 +216,5 @@ Outputs:
     Description: The instance profile for the machines that run `mayfly up`.
     Value: !Ref ServerProfile
   ServerSecurityGroup:
-    Description: Their security group. Let your clients in to port 8080.
+    Description: Their security group. Let your clients in to port 8080, and your operators to 8081.
     Value: !Ref Servers
