@@ -19,7 +19,8 @@ type operation struct {
 	booking ferry.Command
 	repeat  bool // of a write that was already answered
 
-	began, ended int64 // in the order of all calls and answers
+	began, ended int64  // in the order of all calls and answers
+	beganIn      uint64 // the highest term that had a leader then
 	beganAt      time.Duration
 	answered     bool
 	outcome      state.Outcome
@@ -53,11 +54,31 @@ func (w *world) startGateway(i int, h *host) {
 
 // begin starts an operation, and calls then once it is answered.
 func (w *world) begin(op *operation, g *gateway, then func()) {
+	w.open(op, g.name, then)
+	w.try(op, g)
+}
+
+// open enters an operation's call in the history.
+func (w *world) open(op *operation, gateway string, then func()) {
 	w.ticket++
 	op.began, op.beganAt, op.then = w.ticket, w.now, then
+	op.beganIn = op.route.term
 	op.route.operations = append(op.route.operations, op)
-	w.say(g.name, "asks %v", op)
-	w.try(op, g)
+	w.say(gateway, "asks %v", op)
+}
+
+// settle enters an operation's answer in the history, and checks it.
+func (w *world) settle(op *operation, gateway string, o state.Outcome) {
+	w.ticket++
+	op.ended, op.answered, op.outcome = w.ticket, true, o
+	w.say(gateway, "%v is answered: %v", op, describeOutcome(op))
+	w.checkAnswer(op)
+	op.route.learn(op)
+	w.after(0, op.then)
+	if r := op.route; op.Verb == mail.Write && r.answeredIn < r.term {
+		r.answeredIn = r.term
+		w.tempt(r.leader.process, atFirstAnswer)
+	}
 }
 
 func (w *world) try(op *operation, g *gateway) {
@@ -76,12 +97,7 @@ func (w *world) try(op *operation, g *gateway) {
 				w.reach("client: " + err.Error())
 				w.after(100*ms, func() { w.try(op, pick(w.dice, w.gateways...)) })
 			default:
-				w.ticket++
-				op.ended, op.answered, op.outcome = w.ticket, true, o
-				w.say(g.name, "%v is answered: %v", op, describeOutcome(op))
-				w.checkAnswer(op)
-				op.route.learn(op)
-				w.after(0, op.then)
+				w.settle(op, g.name, o)
 			}
 		})
 	})
@@ -125,6 +141,8 @@ type market struct {
 type booking struct{ sailing, name string }
 
 const seats = 6
+
+var readOfSeats = ferry.Command{Op: ferry.ReadSeats}
 
 func (m *market) learn(op *operation) {
 	if op.Verb != mail.Write || op.repeat || op.outcome.Status != state.Decided {

@@ -20,6 +20,7 @@ const (
 	storeLandsLate
 	storeReplyLost
 	storePageShort
+	deleteLandsLate
 	launchLost
 	launchThrottled
 	launchRepeated
@@ -38,6 +39,7 @@ var mishapNames = [...]string{
 	storeLandsLate:  "store call fails, then lands late",
 	storeReplyLost:  "store call lands, reply lost",
 	storePageShort:  "store page cut short",
+	deleteLandsLate: "delete fails, then lands much later",
 	launchLost:      "launch lost",
 	launchThrottled: "launch throttled",
 	launchRepeated:  "launch repeated",
@@ -57,14 +59,24 @@ func (w *world) befalls(m mishap) bool {
 type moment int
 
 const (
-	atSend moment = iota
-	atRead
+	atSend    moment = iota
+	atRead           // of a snapshot
+	atPeek           // at the head of a record
+	atConfirm        // the same, by a leader
+	atLoad           // of a whole log
 	atWrite
 	atDelete
 	atClaim
-	atVote // asking for one or giving one
+	atCampaign
+	atVote
 	atLead
-	atRejoin
+	atAppend
+	atAcknowledge
+	atFirstCommit // of a term
+	atFirstAnswer // to a write, in a term
+	atRaise       // asking for a higher term
+	atRejoin      // a suspect's write
+	atTrusted
 	atRarePath
 	moments
 )
@@ -72,21 +84,26 @@ const (
 // allure is the highest chance of a strike at each moment. The rarer the moment,
 // the higher it is.
 var allure = [moments]float64{
-	atSend: 0.004, atRead: 0.01, atWrite: 0.01, atDelete: 0.2, atClaim: 0.2,
-	atVote: 0.15, atLead: 0.8, atRejoin: 0.2, atRarePath: 0.2,
+	atSend: 0.004, atRead: 0.01, atPeek: 0.01, atConfirm: 0.01, atLoad: 0.05, atWrite: 0.01, atDelete: 0.2, atClaim: 0.2,
+	atCampaign: 0.15, atVote: 0.15, atLead: 0.8, atAppend: 0.004, atAcknowledge: 0.004, atFirstCommit: 0.3,
+	atFirstAnswer: 0.3, atRaise: 0.05, atRejoin: 0.2, atTrusted: 0.2, atRarePath: 0.2,
 }
 
 // tempt may strike at p, now or very soon.
 func (w *world) tempt(p *process, at moment) {
-	if !w.stormy || w.plan.budget == 0 || p.dead || !w.chance(w.plan.temptations[at]) {
+	if !w.stormy || p.dead || p.node == 0 {
 		return
 	}
-	i := slices.IndexFunc(w.workers, func(k *instance) bool { return k.process == p })
-	if i < 0 {
+	victim := w.workers[slices.IndexFunc(w.workers, func(k *instance) bool { return k.process == p })]
+	if w.nemesis != nil {
+		w.nemesis.saw(victim, at)
+		return
+	}
+	if w.plan.budget == 0 || !w.chance(w.plan.temptations[at]) {
 		return
 	}
 	w.plan.budget--
-	if victim := w.workers[i]; w.chance(0.6) {
+	if w.chance(0.6) {
 		w.strike(victim)
 	} else {
 		w.after(w.span(ms/10, 100*ms), func() { w.strike(victim) })
@@ -112,19 +129,25 @@ func (w *world) strike(victim *instance) {
 	if !w.stormy {
 		return
 	}
-	k := pick(w.dice, w.plan.strikes...)
-	orders := pick(w.dice, victim.Assignments...)
-	t := target{victim, w.routes[orders.Group.Number-1].member(victim.Slot.Node)}
-	if k.hit(w, t) {
-		w.say("FAULT", "%s (aimed at %s, %s)", k.name, victim, t.member)
-		w.result.Faults[k.name]++
-	}
+	w.hit(pick(w.dice, w.plan.strikes...), w.aimAt(victim))
 	if w.chance(0.2) { // troubles come together
 		w.after(w.span(ms, 500*ms), func() {
 			if len(w.workers) > 0 {
 				w.strike(pick(w.dice, w.workers...))
 			}
 		})
+	}
+}
+
+// aimAt picks one of a worker's nodes.
+func (w *world) aimAt(victim *instance) target {
+	return target{worker: victim, member: w.memberOf(pick(w.dice, victim.Assignments...), victim)}
+}
+
+func (w *world) hit(k *strike, t target) {
+	if k.hit(w, t) {
+		w.say("FAULT", "%s (aimed at %s, %s)", k.name, t.worker, t.member)
+		w.result.Faults[k.name]++
 	}
 }
 
@@ -137,6 +160,9 @@ func (w *world) trouble() time.Duration { return w.span(5*ms, 40*time.Second) }
 func (w *world) heal() {
 	w.say("HEAL", "all faults end")
 	w.stormy, w.cuts, w.mailCuts = false, nil, nil
+	for len(w.hindrances) > 0 {
+		w.release(w.hindrances[0])
+	}
 	for _, s := range w.shards {
 		s.down, s.hung, s.slow, s.full = 0, min(s.hung, w.now), 0, 0
 	}

@@ -71,7 +71,28 @@ func damagePiece(w *world, t target) bool {
 
 // damage flips a bit of one item, cuts it short, or swaps in another's bytes.
 func (w *world) damage(m *member, among []store.Item) bool {
-	if len(among) == 0 || !m.mayLose() {
+	return m.mayLose() && w.corrupt(m, among)
+}
+
+// ruin damages more of a route's records than the contract allows. Damage can be seen,
+// so the route must still give no wrong answer. It ends the use of a run, so it waits
+// for the last quarter.
+func ruin(w *world, t target) bool {
+	r := t.member.route
+	anyLost := slices.ContainsFunc(r.members, func(m *member) bool { return m.lost })
+	if anyLost || w.now < w.plan.calm+w.plan.stormy*3/4 {
+		return false
+	}
+	r.ruined = true
+	for _, i := range w.Perm(r.Size())[:r.Quorum()+w.IntN(r.Size()-r.Quorum()+1)] {
+		_, values := r.members[i].items()
+		w.corrupt(r.members[i], values[max(len(values)-1, 0):])
+	}
+	return kill(crew)(w, t)
+}
+
+func (w *world) corrupt(m *member, among []store.Item) bool {
+	if len(among) == 0 {
 		return false
 	}
 	it, other := &among[w.IntN(len(among))], pick(w.dice, among...)

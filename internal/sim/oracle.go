@@ -34,6 +34,7 @@ func (k *instance) Led(who node.Who, term uint64) {
 	if term > r.term {
 		r.leader, r.term = k, term
 	}
+	w.checkElection(r, term, who.Node)
 	w.reach("an election is won")
 	if who.Claim != r.member(who.Node).owner {
 		w.reach("a zombie wins an election")
@@ -49,6 +50,9 @@ func (k *instance) Committed(who node.Who, position, term uint64, data []byte) {
 		w.commit(r, wal.Entry{Term: term, Data: bytes.Clone(data)})
 		if who.Claim != r.member(who.Node).owner {
 			w.reach("a zombie commits")
+		}
+		if term != r.log[position-1].Term {
+			w.tempt(k.process, atFirstCommit)
 		}
 	case position > next:
 		w.fail(EqualLogs, "%s applies position %d of %s, and nobody has applied %d", k, position, r.Name, next)

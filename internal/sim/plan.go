@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cloud/delay"
@@ -37,9 +38,80 @@ type plan struct {
 	temptations [moments]float64 // the chance of a strike at each such moment
 	budget      int              // of strikes at moments
 	wrongClocks uint8            // the node numbers whose workers' clocks may go wrong, as bits; 0 is a gateway
+
+	// A run with hindrances has a nemesis in place of the storm and the temptations.
+	hindrances, harms []*strike
+	cues              []moment // the steps at which its rounds begin
+	lasting           float64  // the chance that a round leaves links blocked for several more
+	horizon           int      // the most kinds of step that it lets pass before a move
+	depth             float64  // the chance that a round goes on to a further race
+	straggling        float64  // the chance that deposed leaders are sent calls, before it lets go
 }
 
 func newPlan(d dice) plan {
+	if d.chance(nemesisShare) {
+		return nemesisPlan(d)
+	}
+	return stormPlan(d)
+}
+
+// nemesisShare is the share of the seeds that have a nemesis.
+const nemesisShare = 0.5
+
+// nemesisPlan draws a run on one busy route, with few kinds of fault and no noise.
+func nemesisPlan(d dice) plan {
+	p := plan{
+		sizes:          []int{pick(d, 3, 3, 5)},
+		nodesPerWorker: 1,
+		keepers:        1,
+		scale:          pick(d, 1, 1, 1, 1, 1024, 16384),
+		retention:      time.Hour,
+		lifetime:       10 * time.Minute,
+		coldStart:      d.span(10*ms, 100*ms),
+		storeDelay:     pick(d, delay.Latency{P50: 10 * ms, P99: 80 * ms}, delay.Latency{P50: ms, P99: 5 * ms}),
+		mailDelay:      d.span(ms/10, 5*ms),
+		wakeUp:         pick(d, 0, ms/10),
+		pageBytes:      pick(d, 0, 0, 0, 1),
+		calm:           time.Second,
+		stormy:         15 * time.Second,
+		clients:        2,
+		operations:     int(d.spread(10, 100)),
+		readShare:      pick(d, 0.1, 0.4, 0.7),
+		horizon:        3 + d.IntN(9),
+		depth:          pick(d, 0, 0.3, 0.3, 0.7),
+		lasting:        pick(d, 0, 0, 0.1, 0.3),
+		straggling:     pick(d, 0.3, 0.9),
+	}
+	for range 1 + d.IntN(3) {
+		p.hindrances = append(p.hindrances, favoured(d, hindrances))
+	}
+	for range 1 + d.IntN(4) {
+		p.harms = append(p.harms, favoured(d, harms))
+	}
+	p.strikes = slices.Concat(p.hindrances, p.harms)
+	for range 1 + d.IntN(4) {
+		p.cues = append(p.cues, pick(d, cues...))
+	}
+	for _, m := range []mishap{storeFails, deleteLandsLate} {
+		if d.chance(0.25) {
+			p.mishaps[m] = d.spread(0.05, 0.3)
+		}
+	}
+	return p
+}
+
+var cues = []moment{
+	atConfirm, atPeek, atLoad, atWrite, atDelete, atClaim, atCampaign, atCampaign, atVote, atLead,
+	atAppend, atAcknowledge, atRaise, atRejoin,
+}
+
+// favoured draws a strike, and those at the head of the list more often.
+func favoured(d dice, from []strike) *strike {
+	return &from[int(d.spread(1, float64(len(from)+1)))-1]
+}
+
+// stormPlan draws a run that may have anything: any shape of cluster, and any fault.
+func stormPlan(d dice) plan {
 	p := plan{
 		sizes:          []int{pick(d, 5, 5, 5, 5, 3, 3, 3, 1)},
 		nodesPerWorker: 1,

@@ -36,7 +36,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	w.started++
 	name := fmt.Sprintf("%c%d", 'A'+rune(o.Slot.Node)-1, w.started)
 	k := &instance{process: w.spawn(name, launcher.host), Orders: o, launcher: launcher}
-	k.clock, k.stored = &w.clocks[o.Slot.Node], map[*member]uint64{}
+	k.node, k.clock, k.stored = o.Slot.Node, &w.clocks[o.Slot.Node], map[*member]uint64{}
 	w.workers = append(w.workers, k)
 	w.say(name, "starts on %s for %v, to bid %d; relieves: %v", k.host.name, o.Slot, o.Assignments[0].Incarnation, o.Relieve)
 

@@ -53,7 +53,7 @@ func (w *world) carry(l letter) {
 func (w *world) arrive(l letter) {
 	for _, p := range w.listeners[l.to.Name] {
 		if w.reaches(l.from.host, p.host) && !severed(w.mailCuts, l.from.host, p.host) {
-			p.receive(l)
+			w.passLetter(l, p)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/mailbox"
 )
@@ -17,6 +18,7 @@ type process struct {
 	w     *world
 	name  string
 	host  *host
+	node  group.Node // that a worker runs; 0 for any other process
 	clock *clock
 	loop  *loop.Loop
 	log   *slog.Logger

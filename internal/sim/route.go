@@ -22,10 +22,12 @@ type route struct {
 	// may stay down for good, but must still give no wrong answer.
 	ruined bool
 
-	leader  *instance // of the highest term
-	term    uint64
-	leaders map[uint64]*leadership // by term
+	leader     *instance // of the highest term
+	term       uint64
+	answeredIn uint64                 // the last term in which a write was answered
+	leaders    map[uint64]*leadership // by term
 
+	chosen    wal.Head         // the last entry that a majority has stored in its own term
 	log       []entry          // committed, by position; log[0] is the empty state
 	models    []*model         // by index
 	decisions []state.Decision // in order
@@ -49,6 +51,10 @@ type member struct {
 	head  wal.Head    // of the newest value that was written
 	votes map[ballot]vote
 
+	longest       map[uint64]uint64 // by term: the last position of that term that it stored in it
+	owes          wal.Head          // the last entry that it must hold whenever it is trusted
+	chosenAtClaim wal.Head
+
 	// lost says that the record has come back old, empty or damaged, and has not
 	// caught up since. The contract allows that for a minority.
 	lost    bool
@@ -66,7 +72,7 @@ func (w *world) addRoute(size int) {
 	r.log = []entry{{after: r.models[0]}}
 	for i := range size {
 		r.Shards = append(r.Shards, (int(n-1)+i)%len(w.shards))
-		m := &member{route: r, node: group.Node(i + 1), shard: w.shards[r.Shards[i]], votes: map[ballot]vote{}}
+		m := &member{route: r, node: group.Node(i + 1), shard: w.shards[r.Shards[i]], votes: map[ballot]vote{}, longest: map[uint64]uint64{}}
 		m.name = r.Partition(m.node)
 		r.members = append(r.members, m)
 		w.members[m.name] = m

@@ -78,7 +78,20 @@ func (p *process) Read(shard int, q store.Query, done func(store.Page, error)) {
 		}
 		return func() { done(page, q.Check()) }
 	}
-	p.act(atRead, func() { p.w.dial(c) })
+	p.act(p.momentOf(q), func() { p.w.dial(c) })
+}
+
+func (p *process) momentOf(q store.Query) moment {
+	m := p.w.members[q.Partition]
+	switch {
+	case q.Last && m != nil && m.route.leader != nil && m.route.leader.process == p:
+		return atConfirm
+	case q.Last:
+		return atPeek
+	case len(q.From) > 0 && q.From[0] == logPrefix:
+		return atLoad
+	}
+	return atRead
 }
 
 func (w *world) claim(c *call) (store.Claim, error) {
@@ -91,7 +104,10 @@ func (w *world) claim(c *call) (store.Claim, error) {
 	}
 	s.change(b.Partition, fence, store.Batch{})
 	m := w.members[b.Partition]
-	m.owner = store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}
+	owner := store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}
+	if owner != m.owner { // a bid may land twice
+		m.owner, m.chosenAtClaim = owner, m.route.chosen
+	}
 	c.from.stored[m] = max(c.from.stored[m], m.head.Term)
 	return m.owner, nil
 }
@@ -144,13 +160,18 @@ func (w *world) dial(c *call) {
 	case w.befalls(storeLandsLate):
 		c.answer(c.failure(errRefused), delay)
 		there = delay + w.span(ms, 10*time.Second)
+	case len(c.batch.Deletes) > 0 && w.befalls(deleteLandsLate):
+		c.answer(c.failure(errRefused), delay)
+		there = delay + w.upto(20*time.Second)
 	case w.befalls(storeCallLost), !w.reaches(c.from.host, c.shard.host):
 		c.answer(c.failure(errTimeout), store.Timeout)
 		return
 	case there > store.Timeout:
 		c.answer(c.failure(errTimeout), store.Timeout)
 	}
-	w.after(there, func() { w.serve(c, back, timeout) })
+	w.after(there, func() {
+		w.passCall(c, false, timeout, func() { w.serve(c, back, timeout) })
+	})
 }
 
 func (w *world) serve(c *call, back, timeout time.Duration) {
@@ -172,7 +193,9 @@ func (w *world) serve(c *call, back, timeout time.Duration) {
 		case w.befalls(storeReplyLost):
 			c.answer(c.failure(errRefused), back+w.span(ms, time.Second))
 		default:
-			c.answer(reply, back)
+			w.after(back, func() {
+				w.passCall(c, true, timeout, func() { c.answer(reply, 0) })
+			})
 		}
 	}
 }

@@ -56,7 +56,10 @@ type world struct {
 
 	stormy      bool
 	cuts        []*cut
-	mailCuts    []*cut                    // that only letters meet
+	mailCuts    []*cut // that only letters meet
+	blocks      []*block
+	hindrances  []*hindrance
+	nemesis     *nemesis                  // nil if the run has a storm instead
 	clocks      [group.MaxNodes + 1]clock // of the workers, by node number; the first is a gateway's
 	wrongClocks uint8                     // those that have gone wrong, as bits
 
@@ -65,6 +68,7 @@ type world struct {
 	launchers []*process
 	keepers   []*process
 	gateways  []*gateway
+	straggler *straggler
 	program   state.Program // that new workers run
 	workers   []*instance   // that are alive
 	started   int           // workers, ever
@@ -127,6 +131,7 @@ func newWorld(d dice, p plan, opt Options) *world {
 	for i := range w.gateways {
 		w.startGateway(i, w.newHost("gateway%d", i+1))
 	}
+	w.startStraggler()
 	for _, size := range p.sizes {
 		w.addRoute(size)
 	}
@@ -136,10 +141,16 @@ func newWorld(d dice, p plan, opt Options) *world {
 func (w *world) weather() {
 	w.runFor(w.plan.calm, nil)
 	w.stormy = true
-	w.storm()
 	for range w.plan.clients {
 		w.client()
 	}
+	if len(w.plan.hindrances) > 0 {
+		w.nemesis = &nemesis{world: w}
+		w.nemesis.hunt()
+		w.nemesis = nil
+		return
+	}
+	w.storm()
 	w.runFor(w.plan.stormy, nil)
 }
 

@@ -18,6 +18,7 @@ type strike struct {
 type target struct {
 	worker *instance
 	member *member
+	sent   traffic // by the step that brought on the strike, if one did
 }
 
 const (
@@ -25,11 +26,35 @@ const (
 	emptyDisk = "shard back empty"
 )
 
-var strikes []strike
+// strikes lists them all. A nemesis has only the hindrances, which last until it ends
+// them, and the harms, which are over at once.
+var strikes, hindrances, harms []strike
 
-func init() { // the strikes lead back to this table, so it cannot be initialized in place
-	strikes = []strike{
+func init() { // the strikes lead back to these tables, so they cannot be initialized in place
+	hindrances = []strike{
+		{"what a step sent is held", holdSent},
+		{"split brain, with zombies", splitBrain},
+		{"worker frozen, and wakes to its sockets in any order", freeze},
+		{"worker's mail blocked", blockLinks(peerMail, raftMail, raftMail, voteMail, appendMail, ackMail, signalMail)},
+		{"worker's store calls blocked", blockLinks(storeCalls, storeReads, storeReads, storeWrites)},
+		{"worker's mail and store calls blocked", blockLinks(peerMail|storeCalls, raftMail|storeWrites, raftMail|storeReads)},
+	}
+	harms = []strike{
+		{oldDisk + ", and worker replaced", thenSucceed(rollBack)},
+		{emptyDisk + ", and worker replaced", thenSucceed(wipe)},
+		{"live worker said to be gone", slander},
+		{"live worker replaced at once", succeed},
+		{oldDisk, rollBack},
+		{"record damaged, and worker replaced", thenSucceed(damageRecord)},
+		{"shard restarted, and worker replaced", thenSucceed(restartShard)},
+		{emptyDisk, wipe},
+		{"shard restarted", restartShard},
+		{"every shard restarted", outage},
 		{"worker killed", kill(one)},
+		{"most records damaged", ruin},
+	}
+	strikes = slices.Concat(hindrances, harms, []strike{
+		{"calls go to deposed leaders", askTheDeposed},
 		{"worker killed, nobody told", func(_ *world, t target) bool { t.worker.unseen = true; t.worker.kill(); return true }},
 		{"majority killed", kill(majority)},
 		{"whole crew killed", kill(crew)},
@@ -38,7 +63,6 @@ func init() { // the strikes lead back to this table, so it cannot be initialize
 		{"whole crew paused", pause(crew)},
 		{"live worker replaced", replace},
 		{"live worker replaced, and cannot find out", func(w *world, t target) bool { return replace(w, t) && unplug(w, t) }},
-		{"live worker said to be gone", slander},
 		{"keeper killed", kill(keepers)},
 		{"keeper paused", pause(keepers)},
 		{"gateway killed", kill(gateways)},
@@ -52,10 +76,6 @@ func init() { // the strikes lead back to this table, so it cannot be initialize
 		{"shard slow", func(w *world, t target) bool { t.member.shard.slow = w.now + w.trouble(); return true }},
 		{"shard hung", hang},
 		{"shard's disk full", func(w *world, t target) bool { t.member.shard.full = w.now + w.trouble(); return true }},
-		{"shard restarted", func(w *world, t target) bool { w.restart(t.member.shard); return true }},
-		{"every shard restarted", outage},
-		{oldDisk, rollBack},
-		{emptyDisk, wipe},
 		{"record damaged", damageRecord},
 		{"snapshot piece damaged", damagePiece},
 		{"snapshot piece lost", losePiece},
@@ -64,7 +84,7 @@ func init() { // the strikes lead back to this table, so it cannot be initialize
 			return w.setClock(t, 1, pick[time.Duration](w.dice, -1, 1)*w.span(100*ms, 1000*time.Hour))
 		}},
 		{"clock drifts", func(w *world, t target) bool { return w.setClock(t, w.spread(0.7, 1.4), 0) }},
-	}
+	})
 }
 
 // A choice picks the processes that a strike hits.
@@ -185,7 +205,14 @@ func hang(w *world, t target) bool {
 
 func (w *world) restart(s *shard) {
 	w.reboot(s)
-	s.down = w.now + w.span(ms/10, 3*time.Second)
+	if w.nemesis == nil || w.chance(0.2) { // its races are mostly over sooner
+		s.down = w.now + w.span(ms/10, 3*time.Second)
+	}
+}
+
+func restartShard(w *world, t target) bool {
+	w.restart(t.member.shard)
+	return true
 }
 
 func outage(w *world, _ target) bool {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -62,6 +63,12 @@ func (w *world) written(c *call) {
 	}
 	w.recovered(m, c.batch)
 	w.checkSurvival(m.route)
+	rejoined := !trusted && m.trusted()
+	if rejoined {
+		w.noteRejoined(m)
+	}
+	w.noteStored(m)
+	w.checkPromises(m.route)
 	if len(c.batch.Deletes) > 0 || m.head.Root != root {
 		w.checkRecord(m)
 	}
@@ -73,7 +80,10 @@ func (w *world) written(c *call) {
 	case len(deletes) > 0 && deletes[0][0] < logPrefix:
 		w.reach("tables are collected")
 	}
-	if !trusted {
+	switch {
+	case rejoined:
+		w.tempt(c.from, atTrusted)
+	case !trusted:
 		w.tempt(c.from, atRejoin)
 	}
 }
@@ -88,8 +98,12 @@ func (w *world) inspect(l letter) {
 		w.fail(Crash, "%s sends a letter that does not decode: %v", l.from, err)
 	}
 	for _, message := range messages {
-		if p, ok := message.(*mail.Peer); ok && p.Raft != nil {
+		p, ok := message.(*mail.Peer)
+		switch {
+		case ok && p.Raft != nil:
 			w.inspectRaft(l.from, w.routes[p.Group-1].member(p.From), p)
+		case ok && p.Signal == mail.SignalRaise:
+			w.tempt(l.from, atRaise)
 		}
 	}
 }
@@ -105,8 +119,15 @@ func (w *world) inspectRaft(from *process, m *member, p *mail.Peer) {
 	if kind == raftpb.MsgVoteResp && !p.Raft.GetReject() {
 		w.voted(m, ballot{wal.Epoch(p.Epoch), term}, vote{candidate: group.Node(p.Raft.GetTo())})
 	}
-	if kind == raftpb.MsgVote || kind == raftpb.MsgVoteResp {
+	switch {
+	case kind == raftpb.MsgVote:
+		w.tempt(from, atCampaign)
+	case kind == raftpb.MsgVoteResp:
 		w.tempt(from, atVote)
+	case kind == raftpb.MsgApp && len(p.Raft.Entries) > 0:
+		w.tempt(from, atAppend)
+	case kind == raftpb.MsgAppResp && !p.Raft.GetReject():
+		w.tempt(from, atAcknowledge)
 	}
 }
 
@@ -142,10 +163,13 @@ func (w *world) checkRecord(m *member) {
 		w.fail(EqualLogs, "%s has a snapshot at position %d of term %d, which is not committed", m, root.Position, root.Term)
 		return
 	}
-	for i, e := range record.Entries {
+	// Two logs that share an entry share all before it.
+	shared := false
+	for i, e := range slices.Backward(record.Entries) {
 		position := int(root.Position) + 1 + i
-		if position < len(log) && log[position].Term == e.Term && !bytes.Equal(log[position].Data, e.Data) {
-			w.fail(EqualLogs, "%s holds another entry at position %d of term %d", m, position, e.Term)
+		shared = shared || position < len(log) && log[position].Term == e.Term
+		if shared && (log[position].Term != e.Term || !bytes.Equal(log[position].Data, e.Data)) {
+			w.fail(EqualLogs, "%s holds another entry at position %d, of term %d", m, position, e.Term)
 		}
 	}
 	w.checkTables(m, root)

@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// A straggler is a gateway that is behind with the news, and sends its calls to leaders
+// that have been deposed. A real courier asks all round and soon knows better, so by
+// itself it would seldom put a stale leader to the test.
+type straggler struct {
+	*process
+	calls []*operation // by serial
+}
+
+var stragglerAddress = mailbox.Address{Lane: mailbox.AnyLane, Name: "straggler"}
+
+func (w *world) startStraggler() {
+	s := &straggler{process: w.spawn(stragglerAddress.Name, w.gateways[0].host), calls: []*operation{nil}}
+	s.deliver = s.hear
+	s.listen(stragglerAddress)
+	w.straggler = s
+}
+
+// askTheDeposed sends a call to each of a route's deposed leaders.
+func askTheDeposed(w *world, t target) bool {
+	r := t.member.route
+	deposed := w.deposed(r)
+	if len(deposed) == 0 || len(r.sailings) == 0 {
+		return false
+	}
+	for _, k := range deposed {
+		op := w.invent(r)
+		if w.chance(0.7) {
+			op = r.operation(pick(w.dice, r.sailings...), readOfSeats)
+		}
+		w.straggler.ask(k, op)
+	}
+	return true
+}
+
+// ask sends a call to one worker. In time its client gives up, and tries a real gateway.
+func (s *straggler) ask(k *instance, op *operation) {
+	w := s.w
+	w.open(op, s.name, func() {})
+	request := op.Request
+	request.Group, request.Courier, request.Serial = op.route.Number, s.name, uint64(len(s.calls))
+	request.Wall = s.clock.wall(w.now)
+	s.calls = append(s.calls, op)
+	w.passLetter(letter{s.process, k.Slot.Address(), mail.Encode(&request)}, k.process)
+	w.after(2*time.Second, func() { w.try(op, pick(w.dice, w.gateways...)) })
+}
+
+func (s *straggler) hear(letter []byte) {
+	messages, _ := mail.Decode(letter) // a damaged letter is a lost letter
+	for _, m := range messages {
+		reply, ok := m.(*mail.Reply)
+		if !ok || reply.Verdict != mail.Answered {
+			continue
+		}
+		op := s.calls[reply.Serial]
+		if op.Verb != mail.Write && reply.Term < op.beganIn {
+			s.w.fail(ConfirmedLeader, "%v is answered in term %d, and term %d had a leader before it began", op, reply.Term, op.beganIn)
+		}
+		if !op.answered {
+			s.w.settle(op, s.name, reply.Outcome)
+		}
+	}
+}
