@@ -243,7 +243,7 @@ func (w *world) owed(r *route, ill *illness) bool {
 		spare = 0
 	}
 	spare -= w.nodesOn(r, ill.badMail)
-	return spare >= 0 && w.nodesOn(r, ill.broken) <= spare+1
+	return !r.ruined && spare >= 0 && w.nodesOn(r, ill.broken) <= spare+1
 }
 
 // nodesOn returns how many of r's nodes some machines run, counting at least one for

@@ -35,25 +35,32 @@ func wipe(w *world, t target) bool { return w.restore(t.member.shard, nil) }
 
 // restore restarts a shard from a backup, if every group can bear it.
 func (w *world) restore(s *shard, backup *version) bool {
-	var hit []*member
-	for _, r := range w.routes {
-		for _, m := range r.members {
-			if m.shard == s {
-				hit = append(hit, m)
-			}
-		}
-	}
-	if slices.ContainsFunc(hit, func(m *member) bool { return !m.mayLose() }) {
+	if slices.ContainsFunc(w.membersOn(s), func(m *member) bool { return !m.mayLose() }) {
 		return false
 	}
+	w.replaceDisk(s, backup)
+	return true
+}
+
+func (w *world) replaceDisk(s *shard, backup *version) {
 	s.restore(backup)
 	w.restart(s)
-	for _, m := range hit {
+	for _, m := range w.membersOn(s) {
 		m.lost = true
 		clear(m.damaged)
 		m.rereadHead()
 	}
-	return true
+}
+
+func (w *world) membersOn(s *shard) (members []*member) {
+	for _, r := range w.routes {
+		for _, m := range r.members {
+			if m.shard == s {
+				members = append(members, m)
+			}
+		}
+	}
+	return members
 }
 
 func damageRecord(w *world, t target) bool {
@@ -74,9 +81,9 @@ func (w *world) damage(m *member, among []store.Item) bool {
 	return m.mayLose() && w.corrupt(m, among)
 }
 
-// ruin damages more of a route's records than the contract allows. Damage can be seen,
-// so the route must still give no wrong answer. It ends the use of a run, so it waits
-// for the last quarter.
+// ruin destroys more of a route's records than the contract allows. An empty or damaged
+// record can be told from a good one, so the route must still give no wrong answer.
+// Nothing more can be learned from the route, so this waits for the storm's last quarter.
 func ruin(w *world, t target) bool {
 	r := t.member.route
 	anyLost := slices.ContainsFunc(r.members, func(m *member) bool { return m.lost })
@@ -84,11 +91,20 @@ func ruin(w *world, t target) bool {
 		return false
 	}
 	r.ruined = true
-	for _, i := range w.Perm(r.Size())[:r.Quorum()+w.IntN(r.Size()-r.Quorum()+1)] {
-		_, values := r.members[i].items()
-		w.corrupt(r.members[i], values[max(len(values)-1, 0):])
+	count := r.Quorum() + w.IntN(r.Size()-r.Quorum()+1)
+	for _, i := range w.Perm(r.Size())[:count] {
+		m := r.members[i]
+		if len(w.routes) == 1 && w.chance(0.5) { // a shard may hold other routes' records
+			w.replaceDisk(m.shard, nil)
+			continue
+		}
+		_, values := m.items()
+		w.corrupt(m, values[max(len(values)-1, 0):])
 	}
-	return kill(crew)(w, t)
+	if w.chance(0.7) {
+		kill(crew)(w, t)
+	}
+	return true
 }
 
 func (w *world) corrupt(m *member, among []store.Item) bool {

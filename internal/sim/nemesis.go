@@ -177,7 +177,7 @@ func (n *nemesis) saw(actor *instance, at moment) {
 
 func (n *nemesis) straggle() {
 	if n.chance(n.plan.straggling) {
-		askTheDeposed(n.world, target{member: n.route().members[0]})
+		n.askTheDeposed(n.route())
 	}
 }
 

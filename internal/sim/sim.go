@@ -53,6 +53,7 @@ type world struct {
 	ignore   []Check
 	result   Result
 	steps    int
+	messages int // that workers have sent
 
 	stormy      bool
 	cuts        []*cut

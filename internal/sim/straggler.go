@@ -25,20 +25,18 @@ func (w *world) startStraggler() {
 }
 
 // askTheDeposed sends a call to each of a route's deposed leaders.
-func askTheDeposed(w *world, t target) bool {
-	r := t.member.route
-	deposed := w.deposed(r)
-	if len(deposed) == 0 || len(r.sailings) == 0 {
-		return false
+func (w *world) askTheDeposed(r *route) {
+	if len(r.sailings) == 0 {
+		return
 	}
-	for _, k := range deposed {
+	for _, k := range w.deposed(r) {
 		op := w.invent(r)
 		if w.chance(0.7) {
 			op = r.operation(pick(w.dice, r.sailings...), readOfSeats)
 		}
+		w.reach("a deposed leader is sent a call")
 		w.straggler.ask(k, op)
 	}
-	return true
 }
 
 // ask sends a call to one worker. In time its client gives up, and tries a real gateway.

@@ -51,10 +51,9 @@ func init() { // the strikes lead back to these tables, so they cannot be initia
 		{"shard restarted", restartShard},
 		{"every shard restarted", outage},
 		{"worker killed", kill(one)},
-		{"most records damaged", ruin},
+		{"most records emptied or damaged", ruin},
 	}
 	strikes = slices.Concat(hindrances, harms, []strike{
-		{"calls go to deposed leaders", askTheDeposed},
 		{"worker killed, nobody told", func(_ *world, t target) bool { t.worker.unseen = true; t.worker.kill(); return true }},
 		{"majority killed", kill(majority)},
 		{"whole crew killed", kill(crew)},

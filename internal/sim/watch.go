@@ -97,6 +97,11 @@ func (w *world) inspect(l letter) {
 	if err != nil {
 		w.fail(Crash, "%s sends a letter that does not decode: %v", l.from, err)
 	}
+	// A letter may hold any number of messages, so a storm of them can take few events.
+	w.messages += len(messages)
+	if w.messages > maxEvents {
+		w.fail(Liveness, "still busy after %d messages", maxEvents)
+	}
 	for _, message := range messages {
 		p, ok := message.(*mail.Peer)
 		switch {
