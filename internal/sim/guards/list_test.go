@@ -226,6 +226,7 @@ var guards = []guard{
 		name: "a deleted table is not copied again",
 		edits: []edit{{"internal/snapshot/copy.go",
 			"if s.deleted[id] || slices.ContainsFunc(c.lacking, func(t table) bool { return s.deleted[t.id] }) {", "if false {"}},
+		test: test{"internal/state", "TestADeletedTableIsNotCopiedUnderTheSameClaim"},
 	},
 
 	// Rejoining.
