@@ -97,7 +97,7 @@ func longerLogOfAnOlderTerm(s *stage) {
 }
 
 // As three rollbacks in turn, but the third loss is damage, which changes no boot.
-func twoWipesAndThenDamage(s *stage) { s.threeLossesInTurn(s.damageHead) }
+func twoRollbacksAndThenDamage(s *stage) { s.threeLossesInTurn(s.damageHead) }
 
 // All three records that hold a booking are damaged. That is more than the route
 // can bear, so it must stay down, and not go on without the booking.

@@ -53,7 +53,7 @@ func TestStory(t *testing.T) {
 		{"rolled-back witnesses", rolledBackWitnesses},
 		{"best witness wiped before its load", bestWitnessWipedBeforeItsLoad},
 		{"longer log of an older term", longerLogOfAnOlderTerm},
-		{"two wipes and then damage", twoWipesAndThenDamage},
+		{"two rollbacks and then damage", twoRollbacksAndThenDamage},
 		{"majority damaged", majorityDamaged},
 
 		{"majority unmounted", majorityUnmounted},
@@ -114,12 +114,15 @@ func oldTermsProveALaterRead(s *stage) {
 		reply := p.call.land()
 		answers = append(answers, func() { p.call.answer(reply, 0) })
 	}
+	old.pause(false) // or it would give up on the terms, and log an entry
 	s.depose(old)
 	second := s.ask(0, "s1", readSeats)
 	s.wait(10 * ms)
 	for _, answer := range answers {
 		answer()
 	}
+	s.wait(ms)
+	old.resume()
 	s.try(second)
 }
 
@@ -323,14 +326,19 @@ func winnerIsAZombie(s *stage) {
 	s.standTwice(zombie, term, E)
 }
 
-// A, B and C hold a booking. Never have more than two been wiped and not yet
-// caught up, but A reads so slowly that it finds each of the three empty.
-func threeRollbacksInTurn(s *stage) { s.threeLossesInTurn(s.wipe) }
+// A, B and C hold a booking. Never have more than two been rolled back and not yet
+// caught up, but A reads so slowly that it finds each of the three without it. (Three
+// empty records would stop the rejoin by themselves.)
+func threeRollbacksInTurn(s *stage) {
+	backup := s.backup(C)
+	s.threeLossesInTurn(func(n group.Node) *instance { return s.rollBack(n, backup) })
+}
 
 // threeLossesInTurn tells that story, with any kind of loss as the third.
 func (s *stage) threeLossesInTurn(lose func(group.Node) *instance) {
+	oldA, oldB := s.backup(A), s.backup(B)
 	s.openOnBareMajority()
-	a, b := s.wipe(A), s.wipe(B)
+	a, b := s.rollBack(A, oldA), s.rollBack(B, oldB)
 	waiting := s.bar(from(b), s.reads(A, C, D, E))
 
 	// A's first look sees all five, and the term rises.
@@ -343,7 +351,7 @@ func (s *stage) threeLossesInTurn(lose func(group.Node) *instance) {
 	rising.lift()
 	s.wait(500 * ms)
 
-	// Its second has seen all but C, and B still empty.
+	// Its second has seen all but C, and B still without the booking.
 	s.bar(from(a), s.reads(B))
 	waiting.lift()
 	s.rejoin(B, A)

@@ -308,7 +308,7 @@ var guards = []guard{
 	{
 		name:  "damage changes the epoch of a witness",
 		edits: []edit{{rejoin, "v.Epoch() != r.first[n].Epoch()", "v.Boot != r.first[n].Boot"}},
-		story: "two wipes and then damage",
+		story: "two rollbacks and then damage",
 	},
 	{
 		name:  "suspects witness only in unchanged epochs",
