@@ -27,6 +27,7 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 		{"servers", "", "kill-store kill-mailboxes kill-gateways kill-keepers kill-launchers"},
 		{"disks", "", "wipe-shards roll-back-shards full-disk"},
 		{"shared workers", "--nodes-per-worker=2", "storm pause-leaders wipe-shards"},
+		{"the operator", "", "swap-shards run-a-copy back-up"},
 		{"everything at once", "", "mayhem"},
 		{"postgres", "", "kill-leaders crash-database storm"},
 	} {

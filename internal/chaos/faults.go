@@ -16,7 +16,8 @@ type fault struct {
 	run   func(*trial)
 }
 
-// The set "safety" attacks the promises, and "goals" measures what recycling costs.
+// The set "safety" attacks the promises, "operator" is the part of it that people do,
+// and "goals" measures what recycling costs.
 var faults = []fault{
 	{"kill-workers", "safety", "SIGKILL a tenth of the workers, three times", killWorkers},
 	{"kill-leaders", "safety goals", "SIGKILL the leaders of some routes", killLeaders},
@@ -54,6 +55,10 @@ var faults = []fault{
 	{"kill-everything", "safety", "kill -9 of every process, and up again", killEverything},
 	{"mayhem", "safety", "kills and pauses of workers and servers, overlapping at random", mayhem},
 
+	{"swap-shards", "safety operator", "two shards' folders are swapped across a restart, and then put back", swapShards},
+	{"run-a-copy", "safety operator", "a copy of the data folder runs beside the cluster, on the same mailbox servers", runACopy},
+	{"back-up", "safety operator", "a backup is taken under load, and restored beside the cluster likewise", backUp},
+
 	{"backstop", "goals", "leaders hang while there is no traffic and no keeper", backstop},
 	{"calm", "goals", "no fault, and no random kills", calm},
 	{"idle", "goals", "no fault, and no traffic", idle},
@@ -63,7 +68,7 @@ var faults = []fault{
 func Catalog() string {
 	var b strings.Builder
 	for _, f := range faults {
-		fmt.Fprintf(&b, "  %-17s %-13s %s\n", f.name, f.sets, f.about)
+		fmt.Fprintf(&b, "  %-17s %-15s %s\n", f.name, f.sets, f.about)
 	}
 	return b.String()
 }
