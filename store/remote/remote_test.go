@@ -126,6 +126,52 @@ func TestConformance(t *testing.T) {
 	})
 }
 
+func TestOnlyTheShardThatIsMeantAnswers(t *testing.T) {
+	st := memstore.New()
+	addr, _ := serve(t, st, shard.Config{Cluster: "ours", Instance: "now", Number: 1})
+	bid := func(cfg Config, shard int) error {
+		c := dial(t, cfg).Client
+		_, err := store.Await(t.Context(), func(done func(store.Claim, error)) {
+			c.Claim(shard, store.Bid{Partition: "p", Incarnation: 1}, done)
+		})
+		return err
+	}
+	for want, err := range map[string]error{
+		"this is shard 1":         bid(Config{Shards: []string{addr}, Cluster: "ours", Instance: "now"}, 0),
+		"belongs to cluster ours": bid(Config{Shards: []string{"", addr}, Cluster: "theirs", Instance: "now"}, 1),
+		"another instance":        bid(Config{Shards: []string{"", addr}, Cluster: "ours", Instance: "earlier"}, 1),
+	} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	if page, _ := st.Read(t.Context(), store.Query{Partition: "p"}); page.Incarnation != 0 {
+		t.Error("a bid was made all the same")
+	}
+	if err := bid(Config{Shards: []string{"", addr}, Cluster: "ours", Instance: "now"}, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestTheRunningInstanceIsThatOfAMajority(t *testing.T) {
+	for _, tc := range []struct{ shards, want string }{
+		{"ours/new ours/new ours/new ours/old ours/copy", "new"},
+		{"ours/old ours/old ours/old ours/new ours/new", "old"},
+		{"ours/new ours/new ours/old ours/copy theirs/new", ""},
+		{"theirs/new theirs/new theirs/new theirs/new theirs/new", ""},
+	} {
+		cfg := Config{Cluster: "ours", Instance: "old"}
+		for number, name := range strings.Fields(tc.shards) {
+			cluster, instance, _ := strings.Cut(name, "/")
+			addr, _ := serve(t, memstore.New(), shard.Config{Cluster: cluster, Instance: instance, Number: number})
+			cfg.Shards = append(cfg.Shards, addr)
+		}
+		if got, err := RunningInstance(t.Context(), cfg); got != tc.want || (err == nil) != (got != "") {
+			t.Errorf("%s: got %q, %v", tc.shards, got, err)
+		}
+	}
+}
+
 func TestWrongTokenIsTurnedAway(t *testing.T) {
 	st := memstore.New()
 	addr, _ := serve(t, st, shard.Config{Security: link.Security{Token: "secret"}})

@@ -1,0 +1,291 @@
+package instance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
+)
+
+// parse reads a state such as "ours/x5": a cluster, and an instance that began at 5.
+// "-" is no answer, "new" knows of no cluster, and "used" has stamped stores besides.
+func parse(text string) *State {
+	switch text {
+	case "-":
+		return nil
+	case "new", "used":
+		return &State{Stamped: text == "used"}
+	}
+	s := &State{}
+	s.Cluster, s.Instance, _ = strings.Cut(text, "/")
+	fmt.Sscan(strings.TrimLeft(s.Instance, "xyz"), &s.Began)
+	return s
+}
+
+func pollOf(rank int, own, answers string) poll {
+	p := poll{own: *parse(own), rank: rank, seeds: strings.Fields("s0 s1 s2 s3 s4")}
+	for _, a := range strings.Fields(answers) {
+		p.answers = append(p.answers, parse(a))
+	}
+	return p
+}
+
+func TestWhichCluster(t *testing.T) {
+	for _, tc := range []struct {
+		rank          int
+		answers, want string
+	}{
+		{0, "new new new new new", "fresh"},
+		{1, "new new new new new", "s0 has yet to name"},
+		{0, "new new new new -", "no answer from [s4]"},
+		{0, "new new used new new", "see --cluster-id"},
+		{0, "new ours - new -", "ours"},
+		{-1, "ours ours - - -", "no answer from [s2 s3 s4]"},
+		{-1, "old restored restored - -", "restored"},
+		{-1, "old old restored restored new", "different clusters"},
+	} {
+		got, err := pollOf(tc.rank, "new", tc.answers).cluster("fresh")
+		if got != tc.want && (err == nil || got != "" || !strings.Contains(err.Error(), tc.want)) {
+			t.Errorf("rank %d, %s: got %q, %v; want %q", tc.rank, tc.answers, got, err, tc.want)
+		}
+	}
+}
+
+func TestWhichInstance(t *testing.T) {
+	for _, tc := range []struct {
+		name               string
+		rank               int
+		own, answers, want string
+	}{
+		{"the first seed of a majority draws", 1, "ours", "- ours ours ours -", "fresh"},
+		{"the others wait for it", 2, "ours", "- ours ours ours -", "s1 has yet to start"},
+		{"a minority waits", 0, "ours", "ours ours - - -", "no answer from"},
+		{"other clusters make no majority", 0, "ours", "ours ours theirs/x1 theirs/x1 new", "belongs to cluster ours, and that of s2 to cluster theirs"},
+		{"one seed is enough to join", 0, "ours", "ours - - - ours/x1", "x1"},
+		{"seeds settle on the oldest", 0, "ours/y2", "ours/y2 ours/y2 ours/y2 ours/x1 -", "x1"},
+		{"and it stays", 3, "ours/x1", "ours/y2 ours/y2 ours/y2 ours/x1 -", "x1"},
+		{"silence ends nothing", -1, "ours/x1", "- - - - -", "x1"},
+		{"a follower stays while any seed does", -1, "ours/y2", "ours/x1 ours/x1 ours/y2 - -", "y2"},
+		{"and never brings an instance back", -1, "ours/x1", "ours/y2 ours/y2 ours/y2 ours ours", "y2"},
+	} {
+		got, err := pollOf(tc.rank, tc.own, tc.answers).instance(State{Instance: "fresh"})
+		if got.Instance != tc.want && (err == nil || got.Instance != "" || !strings.Contains(err.Error(), tc.want)) {
+			t.Errorf("%s: got %q, %v; want %q", tc.name, got.Instance, err, tc.want)
+		}
+	}
+
+	p := pollOf(2, "ours", "- ours ours ours -")
+	p.impatient = true
+	if got, _ := p.instance(State{Instance: "fresh"}); got.Instance != "fresh" {
+		t.Error("a seed waits for ever for one that does not draw")
+	}
+	p = pollOf(0, "ours", "ours ours/x1 - - -")
+	p.own.NodesPerWorker = 10
+	if _, err := p.instance(State{}); err == nil || !strings.Contains(err.Error(), "--nodes-per-worker") {
+		t.Errorf("with other mailboxes: %v", err)
+	}
+}
+
+// A box is an address at which one machine after another runs.
+type box struct {
+	t       *testing.T
+	host    string
+	address string
+	member  atomic.Pointer[Member]
+	stop    func()
+
+	mu      sync.Mutex
+	cluster string // what its folder says
+	cause   error  // of its latest wait
+}
+
+// newBoxes returns five boxes for seeds and two for others. Every call uses the same names.
+func newBoxes(t *testing.T) (boxes []*box) {
+	for i := range 7 {
+		b := &box{t: t, host: fmt.Sprint("m", i), stop: func() {}}
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			m := b.member.Load()
+			if m == nil {
+				io.Copy(io.Discard, r.Body)
+				w.WriteHeader(http.StatusBadGateway)
+				return
+			}
+			mux := http.NewServeMux()
+			m.Handle(mux)
+			mux.ServeHTTP(w, r)
+		}))
+		t.Cleanup(func() { b.stop(); server.Close() })
+		b.address = server.Listener.Addr().String()
+		boxes = append(boxes, b)
+	}
+	return boxes
+}
+
+// fileOf returns the topology of a cluster file that lists the boxes.
+func fileOf(boxes []*box) topology.Topology {
+	var machines []topology.Machine
+	for _, b := range boxes {
+		machines = append(machines, topology.Machine{Host: b.host, Roles: topology.Roles{Shards: 1}, Control: b.address})
+	}
+	return topology.New(machines)
+}
+
+// start does as `up` does, after stopping whatever ran on the box.
+func (b *box) start(file []*box) {
+	b.stop()
+	control, _ := httplink.NewClient(link.Security{})
+	m := New(Config{Self: b.host, Topology: fileOf(file), State: State{Cluster: b.cluster}, Control: control,
+		Remember: func(_ context.Context, cluster string) error { b.cluster = cluster; return nil },
+	})
+	b.member.Store(m)
+	ctx, cancel := context.WithCancel(b.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		for ctx.Err() == nil {
+			m.Join(ctx, func(cause error) { b.mu.Lock(); b.cause = cause; b.mu.Unlock() })
+			m.Watch(ctx)
+		}
+	})
+	b.stop = func() { cancel(); running.Wait(); b.member.Store(nil); control.Close() }
+}
+
+func startAll(boxes, file []*box) {
+	for _, i := range rand.Perm(len(boxes)) {
+		boxes[i].start(file)
+	}
+}
+
+func (b *box) state() State {
+	s, _ := b.member.Load().snapshot()
+	return s
+}
+
+func eventually(t *testing.T, what func() error) {
+	t.Helper()
+	for limit := time.Now().Add(time.Minute); what() != nil; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatal(what())
+		}
+	}
+}
+
+// agreed waits until the boxes are all in one instance.
+func agreed(t *testing.T, boxes []*box) (s State) {
+	t.Helper()
+	eventually(t, func() error {
+		states := map[State]bool{}
+		for _, b := range boxes {
+			s = b.state()
+			states[s] = true
+		}
+		if len(states) > 1 || s.Instance == "" {
+			return fmt.Errorf("the machines are in %+v", slices.Collect(maps.Keys(states)))
+		}
+		return nil
+	})
+	return s
+}
+
+// staysOut waits until a box is in no instance, for a cause.
+func (b *box) staysOut(cause string) {
+	b.t.Helper()
+	eventually(b.t, func() error {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.state().Instance != "" || b.cause == nil || !strings.Contains(b.cause.Error(), cause) {
+			return errors.Join(fmt.Errorf("%s is in %+v", b.host, b.state()), b.cause)
+		}
+		return nil
+	})
+}
+
+func TestAnInstanceLastsUntilEverySeedHasStopped(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	startAll(boxes, boxes)
+	first := agreed(t, boxes)
+
+	for _, b := range boxes {
+		b.stop()
+		b.cluster = "" // each comes back with an empty folder
+		b.start(boxes)
+		if now := agreed(t, boxes); now != first {
+			t.Fatalf("replacing %s changed %+v to %+v", b.host, first, now)
+		}
+	}
+
+	for _, b := range boxes[:5] {
+		b.stop()
+	}
+	startAll(boxes[:5], boxes)
+	if now := agreed(t, boxes); now.Cluster != first.Cluster || now.Instance == first.Instance {
+		t.Errorf("a stop of every seed changed %+v to %+v", first, now)
+	}
+
+	t.Log("one machine's memory keeps five empty seeds from being a new cluster")
+	for _, b := range boxes[:6] {
+		b.stop()
+		b.cluster = ""
+	}
+	startAll(boxes[:6], boxes)
+	if now := agreed(t, boxes); now.Cluster != first.Cluster {
+		t.Errorf("cluster %s has become %s", first.Cluster, now.Cluster)
+	}
+}
+
+func TestNoMistakeInACopysFileLetsItIntoTheOriginal(t *testing.T) {
+	t.Parallel()
+	originals := newBoxes(t)
+	startAll(originals, originals)
+	original := agreed(t, originals)
+	copies := newBoxes(t)
+	for _, b := range copies {
+		b.cluster = original.Cluster
+	}
+
+	t.Log("its file leads to two of the original's seeds")
+	startAll(copies[2:], slices.Concat(originals[:2], copies[2:]))
+	if copied := agreed(t, copies[2:]); copied.Instance == original.Instance {
+		t.Error("the copy is in the original's instance")
+	}
+
+	t.Log("one machine is cloned, with the original's very file")
+	copies[6].start(originals)
+	copies[6].staysOut("does not lead to this machine")
+
+	if now := agreed(t, originals); now != original {
+		t.Errorf("the original went from %+v to %+v", original, now)
+	}
+}
+
+func TestAMachineThatHasBeenReplacedLeaves(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	startAll(boxes, boxes)
+	first := agreed(t, boxes)
+
+	old, file := boxes[3], slices.Clone(boxes)
+	file[3] = newBoxes(t)[3]
+	for _, b := range slices.Concat(file[:3], file[4:]) {
+		b.member.Load().SetTopology(fileOf(file))
+	}
+	file[3].start(file)
+	if now := agreed(t, file); now != first {
+		t.Errorf("%+v has become %+v", first, now)
+	}
+	old.staysOut("does not lead to this machine")
+}

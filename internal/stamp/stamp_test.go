@@ -1,0 +1,93 @@
+package stamp
+
+import (
+	"encoding/hex"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+var ours = Stamp{Cluster: "ours", Number: 3}
+
+func TestAFolderKeepsItsFirstStamp(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "store-3")
+	// This is a new volume, on which an earlier try was cut short.
+	err := errors.Join(os.MkdirAll(filepath.Join(dir, "lost+found"), 0o700), os.WriteFile(filepath.Join(dir, unfinished), []byte("ha"), 0o600))
+	if err := errors.Join(err, ours.ApplyToFolder(dir), ours.ApplyToFolder(dir)); err != nil {
+		t.Fatal(err)
+	}
+	for _, other := range []Stamp{{Cluster: "theirs", Number: 3}, {Cluster: "ours", Number: 4}, {Cluster: "ours", Number: 3, Stores: 4}} {
+		if err := other.ApplyToFolder(dir); !errors.Is(err, ErrWrong) {
+			t.Errorf("as %v: %v", other, err)
+		}
+	}
+}
+
+func TestRecordsWithoutAStampAreRefused(t *testing.T) {
+	dir, st := t.TempDir(), memstore.New()
+	_, err := st.Claim(t.Context(), store.Bid{Partition: group.Catalog.Partition(4), Incarnation: 1})
+	if err := errors.Join(err, os.WriteFile(filepath.Join(dir, "000002.log"), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if err := ours.ApplyToFolder(dir); !errors.Is(err, ErrOlder) {
+		t.Errorf("a folder: %v", err)
+	}
+	if _, err := ours.Apply(t.Context(), st); !errors.Is(err, ErrOlder) {
+		t.Errorf("a store: %v", err)
+	}
+	files, _ := os.ReadDir(dir)
+	page, _ := st.Read(t.Context(), store.Query{Partition: Partition})
+	if len(files) != 1 || page.Incarnation != 0 {
+		t.Error("they were not left as they were")
+	}
+}
+
+func TestOneOfManyRivalsStampsAStore(t *testing.T) {
+	for range 50 {
+		st, errs := memstore.New(), make([]error, 8)
+		var rivals sync.WaitGroup
+		for i := range errs {
+			rivals.Go(func() { _, errs[i] = Stamp{Cluster: "ours", Number: i}.Apply(t.Context(), st) })
+		}
+		rivals.Wait()
+		found, err := Read(t.Context(), st)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, err := range errs {
+			if won := i == found.Number; won != (err == nil) || !won && !errors.Is(err, ErrWrong) {
+				t.Fatalf("the store is %v, and rival %d got %v", found.Stamp, i, err)
+			}
+		}
+	}
+}
+
+func TestAStampSurvivesAnyFlippedBit(t *testing.T) {
+	stored := ours.encodeTwice()
+	for bit := range 8 * len(stored) {
+		damaged := slices.Clone(stored)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if got, err := decode(damaged); got != ours || err != nil {
+			t.Fatalf("bit %d: %v, %v", bit, got, err)
+		}
+	}
+	for size := range len(stored) / 2 {
+		if got, err := decode(stored[:size]); err == nil {
+			t.Errorf("%d bytes were read as %v", size, got)
+		}
+	}
+}
+
+func TestTheStoredFormIsPinned(t *testing.T) {
+	const once = "046f7572730102018548b729"
+	if got := hex.EncodeToString(Stamp{Cluster: "ours", Number: 1, Stores: 2}.encodeTwice()); got != once+once {
+		t.Errorf("got %s", got)
+	}
+}
