@@ -31,6 +31,13 @@ groups:
           summary: "{{ $value | humanizePercentage }} of calls end without an answer"
           description: "429 means overload, and 503 or 504 a route without a quorum."
 
+      - alert: MayflyStateMachinePanics
+        expr: increase(mayfly_machine_panics_total[5m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The state machine has panicked, and those calls have failed"
+          description: "The routes carry on. The launchers' logs have each call's route, scope and ID, and the stack."
+
       - alert: MayflyWritesSlow
         expr: |
           histogram_quantile(0.99, sum by (le) (rate(mayfly_gateway_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.05

@@ -37,7 +37,7 @@ func run(m *testing.M) int {
 	var err error
 	if bin, err = os.MkdirTemp("", "mayfly-bin"); err == nil {
 		defer os.RemoveAll(bin)
-		_, err = spawn.Build(context.Background(), bin, "../examples/...")
+		_, err = spawn.Build(context.Background(), bin, "../examples/...", "./testdata/bank1", "./testdata/bank2", "./testdata/careless", "./testdata/noextend")
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

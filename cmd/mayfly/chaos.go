@@ -5,10 +5,12 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/bench"
 	"github.com/ferrybook/mayfly/internal/chaos"
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
@@ -73,4 +75,20 @@ The faults, and the sets that they are in besides "all":
 	flags.DurationVar(&cfg.Check.Skew, "skew", 0, skewUsage)
 	f.register(cmd, 300, 0.05, time.Second)
 	return cmd
+}
+
+// mistakenWorkerCommand is the worker program that chaos starts in place of the right one.
+func mistakenWorkerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    chaos.MistakenWorker + " NAME UNTIL",
+		Hidden: true,
+		Args:   cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			until, err := strconv.ParseInt(args[1], 10, 64)
+			if err == nil {
+				mayfly.Main(chaos.Mistaken{Named: args[0], Until: until})
+			}
+			return err
+		},
+	}
 }

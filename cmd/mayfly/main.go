@@ -37,13 +37,13 @@ func rootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false
 
 	// Running a cluster.
-	root.AddCommand(upCommand(), statusCommand(), backupCommand(), restoreCommand(), acceptLossCommand(), secretCommand(), serveCommand())
+	root.AddCommand(upCommand(), statusCommand(), upgradeCommand(), acceptDivergenceCommand(), backupCommand(), restoreCommand(), acceptLossCommand(), secretCommand(), serveCommand())
 
 	// Booking seats.
 	root.AddCommand(bookingCommands()...)
 
 	// Loading and testing.
-	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), fillCommand())
+	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), fillCommand(), mistakenWorkerCommand())
 
 	return root
 }

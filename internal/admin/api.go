@@ -19,6 +19,8 @@ type Routes struct {
 // /v1/routes/{route}.
 type Route struct {
 	Route   string `json:"route"`
+	Machine string `json:"machine"` // the name of its state machine
+	Version uint32 `json:"version"` // of that machine: the highest in any node's log
 	Term    uint64 `json:"term"`
 	Leader  int    `json:"leader"`            // 0 when there is none
 	Serving bool   `json:"serving"`           // the leader has committed in its term, and its writes land
@@ -45,6 +47,7 @@ type Node struct {
 	AgeMS   int64  `json:"age_ms,omitempty"`  // how long the worker has lived
 	LifeMS  int64  `json:"life_ms,omitempty"` // how long it has left
 	Commit  uint64 `json:"commit,omitempty"`  // a log position
+	Newest  uint32 `json:"newest,omitempty"`  // the highest version of the state machine that the worker has
 	Overdue bool   `json:"overdue,omitempty"` // the worker has missed a report
 
 	// What this incarnation has done.
@@ -152,6 +155,7 @@ const (
 	MailMessages        = "mail_messages"       // sent by workers; a letter holds one or more
 	MailBytes           = "mail_bytes"
 	Elections           = "elections"
+	MachinePanics       = "machine_panics"
 	LoggedBytes         = "logged_bytes" // added to logs, summed over nodes
 	WorkersStarted      = "workers_started"
 	WorkersKilled       = "workers_killed" // by the hard timeout, at random, or by a signal

@@ -59,12 +59,22 @@ func (s *Server) checkReady(ctx context.Context) error {
 var probe = mail.Request{Verb: mail.Write, Command: state.Command{Scope: "health", ID: "probe"}}
 
 // checkHealth returns nil if a write commits now, and every route's leader says
-// that its own do.
+// that its own do. A command that makes a state machine panic stops no route, but it
+// is a fault that no retry will mend, so it counts too.
 func (s *Server) checkHealth(ctx context.Context) error {
 	if _, err := s.Courier.Do(ctx, group.Catalog, probe); err != nil {
 		return errors.New("a test write did not commit")
 	}
-	return s.Ready(ctx)
+	if err := s.Ready(ctx); err != nil {
+		return err
+	}
+	summaries, err := s.summaries.get(ctx)
+	for _, r := range summaries {
+		if r.value.Panicking > 0 {
+			return errors.New("a command has lately made a state machine panic")
+		}
+	}
+	return err
 }
 
 // maxReasons is for how many routes /healthz says why they do not serve.
@@ -78,7 +88,10 @@ func (s *Server) reasonsFor(security link.Security) func(*http.Request) string {
 			return ""
 		}
 		routes, _ := s.routes.get(r.Context())
-		down, _ := routes.troubles()
+		down, warnings := routes.troubles()
+		if len(down) == 0 {
+			down = warnings
+		}
 		if len(down) > maxReasons {
 			down = append(down[:maxReasons], "`mayfly status` has the rest")
 		}

@@ -57,6 +57,7 @@ var counterHelp = map[string]string{
 	MailBytes:         "Bytes in those letters.",
 	MailMessages:      "Messages sent by workers. A letter holds one or more.",
 	LoggedBytes:       "Bytes added to logs, summed over nodes.",
+	MachinePanics:     "Commands and queries in which a state machine panicked.",
 	Elections:         "Elections won.",
 	WorkersStarted:    "Workers started.",
 	WorkersKilled:     "Workers killed by the hard timeout, at random or by a signal.",

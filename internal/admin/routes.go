@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,15 +73,16 @@ func (s *Server) askKeepers(ctx context.Context, name string) (routes map[group.
 }
 
 func describe(g keeper.GroupView, hosts map[string]string) Route {
-	r := Route{Route: g.Name, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g)}
+	r := Route{Route: g.Name, Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g)}
 	for _, n := range g.Nodes {
 		var trouble string
 		if !g.Serving || n.Cause.Abnormal() {
 			trouble = nodeTrouble(n)
 		}
+		r.Version = max(r.Version, n.Version)
 		r.Nodes = append(r.Nodes, Node{
 			Node: int(n.Node), Incarnation: uint64(n.Incarnation), Term: n.Term, Role: string(n.Role),
-			Worker: n.Worker, StoreShard: topology.ID(topology.Store, n.Shard), Trouble: trouble,
+			Worker: n.Worker, StoreShard: topology.ID(topology.Store, n.Shard), Trouble: cmp.Or(trouble, n.LastPanic), Newest: n.Newest,
 			Host: hosts[n.Worker], AgeMS: n.Age.Milliseconds(), LifeMS: n.Life.Milliseconds(), Commit: n.Commit, Overdue: n.Overdue,
 			BytesWritten: n.BytesWritten, BytesLogged: n.BytesLogged, BytesToVote: n.BytesToVote, BytesToAnswer: n.BytesToAnswer,
 		})
@@ -90,7 +92,7 @@ func describe(g keeper.GroupView, hosts map[string]string) Route {
 
 // unstaffed describes a group that no keeper has spoken for.
 func unstaffed(g group.Group) Route {
-	r := Route{Route: g.Name, Trouble: unreported}
+	r := Route{Route: g.Name, Machine: g.Machine, Version: g.Version, Trouble: unreported}
 	for _, n := range g.Nodes() {
 		r.Nodes = append(r.Nodes, Node{Node: int(n), Role: Absent, StoreShard: topology.ID(topology.Store, g.Shard(n))})
 	}
@@ -132,7 +134,7 @@ func (s *Server) ServeCopies(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
-	switch err := s.Create(r.Context(), r.PathValue("route")); {
+	switch err := s.Create(r.Context(), r.URL.Query().Get("machine"), r.PathValue("route")); {
 	case errors.Is(err, catalog.ErrInvalid):
 		httplink.Refuse(w, http.StatusBadRequest, "bad_request", err.Error())
 	case err != nil:
@@ -142,10 +144,10 @@ func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// Create creates those of the routes that are missing. It does not wait for
-// their workers. After an error, call it again.
-func (s *Server) Create(ctx context.Context, routes ...string) error {
-	if err := s.cluster.Load().catalog.Create(ctx, "", routes, s.Replicas); err != nil {
+// Create creates those of the routes that are missing, for a state machine or else for
+// the cluster's first. It does not wait for their workers. After an error, call it again.
+func (s *Server) Create(ctx context.Context, machine string, routes ...string) error {
+	if err := s.cluster.Load().catalog.Create(ctx, machine, routes, s.Replicas); err != nil {
 		return err
 	}
 	s.routes.forget()

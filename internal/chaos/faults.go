@@ -53,6 +53,8 @@ var faults = []fault{
 	{"kill-launchers", "safety", "every launcher is dead", outage(admin.KindLauncher, every, (*trial).down)},
 	{"pause-launchers", "safety", "every launcher hangs, and workers die meanwhile", unstaffed(admin.KindLauncher, (*trial).pause)},
 	{"kill-everything", "safety", "kill -9 of every process, and up again", killEverything},
+	{"wrong-worker", "safety", "up is started with another application's worker program", wrongWorker},
+	{"changed-worker", "safety", "up is started with a ledger that would give logged commands other answers", changedWorker},
 	{"mayhem", "safety", "kills and pauses of workers and servers, overlapping at random", mayhem},
 
 	{"swap-shards", "safety operator", "two shards' folders are swapped across a restart, and then put back", swapShards},

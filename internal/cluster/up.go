@@ -237,7 +237,7 @@ func open(ctx context.Context, api *admin.Server, create bool) bool {
 	for complain := time.Now().Add(complainEvery); ; {
 		var err error
 		if create {
-			err = api.Create(ctx, api.Routes...)
+			err = api.Create(ctx, "", api.Routes...)
 			create = err != nil
 		}
 		if err == nil {

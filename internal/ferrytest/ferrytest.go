@@ -82,7 +82,7 @@ func (c *Cluster) Lookup(_ context.Context, name string) (group.Group, error) {
 	if c.routes[name] == nil {
 		return group.Group{}, catalog.ErrNotFound
 	}
-	return group.Group{Name: name}, nil
+	return group.Group{Name: name, Machine: ferry.Name, Version: 1}, nil
 }
 
 // Do answers a request as a route's leader would.

@@ -13,6 +13,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -153,6 +154,9 @@ func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
 	if err != nil {
 		return nil, err
 	}
+	if found.Machine != ferry.Name {
+		return nil, &problem{status: http.StatusNotFound, code: "no_such_route", detail: fmt.Sprintf("the group with this name runs the state machine %q, not the seat ledger", found.Machine)}
+	}
 	r, _ := g.routes.LoadOrStore(found.Name, &route{Group: found})
 	return r.(*route), nil
 }
@@ -193,6 +197,8 @@ func (g *Gateway) tell(r *route, c *call, o state.Outcome, err error, out *reply
 		return errKeyReused
 	case state.Retired:
 		return errRetired
+	case state.Failed: // the worker has logged why
+		return errFailed
 	}
 	return broken(r, errUnexpectedStatus)
 }

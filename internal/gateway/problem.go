@@ -34,6 +34,7 @@ var (
 	errKeyReused    = &problem{status: 422, code: "key_reused", detail: "the Idempotency-Key was first used for another request"}
 	errOverloaded   = &problem{status: 429, code: "overloaded", detail: "there is too much to do" + retryAdvice}
 	errInternal     = &problem{status: 500, code: "internal", detail: "the route's answer could not be read" + retryAdvice}
+	errFailed       = &problem{status: 500, code: "internal", detail: "the route's state machine failed on this call" + retryAdvice}
 	errUnavailable  = &problem{status: 503, code: "unavailable", detail: "the route cannot be reached" + retryAdvice}
 	errTimeout      = &problem{status: 504, code: "timeout", detail: "the route did not answer in time" + retryAdvice}
 

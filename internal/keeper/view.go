@@ -27,6 +27,8 @@ type Summary struct {
 	Down     map[Cause]int `json:"down"`     // the other groups, by their chief cause
 	Troubled map[Cause]int `json:"troubled"` // nodes with an abnormal cause, whether or not their groups serve
 
+	Panicking int `json:"panicking"` // nodes in which a command has lately made the state machine panic
+
 	Nodes            map[mail.Role]int `json:"nodes"`
 	Workers          int               `json:"workers"`
 	Starting         int               `json:"starting"` // launched, and not yet heard from
@@ -56,6 +58,7 @@ type Totals struct {
 
 	// From the workers' reports.
 	Elections         uint64 `json:"elections"`
+	Panics            uint64 `json:"panics"`
 	Letters           uint64 `json:"letters"`
 	Messages          uint64 `json:"messages"`
 	StoreReads        uint64 `json:"store_reads"`
@@ -103,6 +106,9 @@ type NodeView struct {
 	Commit      uint64            `json:"commit"`
 	Cause       Cause             `json:"cause,omitempty"`
 	Trouble     string            `json:"trouble,omitempty"` // in the node's own words
+	LastPanic   string            `json:"last_panic,omitempty"`
+	Version     uint32            `json:"version,omitempty"` // see mail.NodeReport
+	Newest      uint32            `json:"newest,omitempty"`
 
 	Worker  string        `json:"worker,omitempty"`
 	Age     time.Duration `json:"age,omitempty"`
@@ -167,6 +173,9 @@ func (k *Keeper) Summary() Summary {
 			for i := range m.Size() {
 				if cause := k.nodeCause(&m.nodes[i], &c.slots[i]); cause.Abnormal() {
 					s.Troubled[cause]++
+				}
+				if r := m.nodes[i].report; r != nil && r.LastPanic != "" {
+					s.Panicking++
 				}
 				if role := m.nodes[i].role(); role == mail.Follower {
 					followers++
@@ -244,6 +253,7 @@ func (k *Keeper) groupView(m *member, c *crew, now time.Duration) GroupView {
 		*v = NodeView{Node: group.Node(i + 1), Shard: m.Shards[i], Incarnation: n.reported, Role: n.role(), Cause: k.nodeCause(n, &c.slots[i])}
 		if w, r := n.worker, n.report; w != nil {
 			v.Term, v.Commit, v.Trouble = r.Term, r.Commit, r.Trouble
+			v.LastPanic, v.Version, v.Newest = r.LastPanic, r.Version, r.Newest
 			v.Worker, v.Age, v.Life, v.Overdue = w.Worker, w.age(now), w.deadline-now, now-w.heard > overdue
 			v.BytesWritten, v.BytesLogged, v.BytesToVote, v.BytesToAnswer = r.BytesWritten, r.BytesLogged, r.BytesToVote, r.BytesToAnswer
 		}

@@ -248,6 +248,7 @@ func (t *Totals) count(before, after *mail.Report) {
 				old = byGroup[n.Group]
 			}
 		}
+		t.Panics += growth(old.Panics, n.Panics)
 		t.StoreReads += growth(old.Reads, n.Reads)
 		t.StoreWrites += growth(old.Writes, n.Writes)
 		t.BytesRead += growth(old.BytesRead, n.BytesRead)

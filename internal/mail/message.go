@@ -157,7 +157,7 @@ type NodeReport struct {
 	Version   uint32 `json:"version,omitempty"`
 	Newest    uint32 `json:"newest,omitempty"`
 	Panics    uint64 `json:"panics,omitempty"`     // calls in which the state machine panicked
-	LastPanic string `json:"last_panic,omitempty"` // the latest, in a sentence
+	LastPanic string `json:"last_panic,omitempty"` // the latest command that did, while that is recent
 	record.Meter
 	BytesToVote   uint64 `json:"bytes_to_vote"`   // read from the store before it could vote
 	BytesToAnswer uint64 `json:"bytes_to_answer"` // read between its latest loading of the state and its first answer

@@ -14,6 +14,8 @@ const (
 	lastBackoff  = time.Minute
 
 	panicLogEvery = time.Second
+	// panicShows is for how long a command that panicked shows in the node's reports.
+	panicShows = 30 * time.Second
 )
 
 // A machine decides whether this worker's program may lead the group. It may not if
@@ -33,9 +35,10 @@ type machine struct {
 	backoff  time.Duration
 	retryAt  time.Duration
 
-	waived   uint64 // see waiver
-	reported string // the reason that was last given to setTrouble
-	logAt    time.Duration
+	waived   uint64        // see waiver
+	reported string        // the reason that was last given to setTrouble
+	logAt    time.Duration // when a panic may next be logged
+	calmAt   time.Duration // when the last command that panicked stops showing
 }
 
 func (k *machine) start(m *member) {
@@ -115,6 +118,9 @@ func (k *machine) report() {
 	if k.failure != nil && (replayed || m.log.Head().Root.Position >= k.failedAt) {
 		k.failure, k.backoff, k.retryAt = nil, 0, 0
 	}
+	if m.now() >= k.calmAt {
+		m.report.LastPanic = ""
+	}
 	reason := ""
 	if err := k.unfit(); err != nil {
 		reason = err.Error()
@@ -152,7 +158,9 @@ func (k *machine) panicked(p *state.Panic) {
 	m := k.m
 	m.reached("the machine panicked")
 	m.report.Panics++
-	m.report.LastPanic = p.Error()
+	if p.ID != "" {
+		m.report.LastPanic, k.calmAt = p.Error(), m.now()+panicShows
+	}
 	if m.now() < k.logAt {
 		return
 	}

@@ -133,6 +133,7 @@ func (r *reign) serve(request *mail.Request) {
 }
 
 // upgrade raises the version of the state machine, by logging an entry under the new one.
+// Even if the version stays, a snapshot follows, so the next program has nothing to replay.
 func (r *reign) upgrade(request *mail.Request) {
 	version := max(r.version, uint32(min(request.From, math.MaxUint32)))
 	if err := r.machine.release.Supports(version); err != nil {
@@ -140,6 +141,7 @@ func (r *reign) upgrade(request *mail.Request) {
 		return
 	}
 	r.version = version
+	r.applier.state.Cover(r.log.Head().Last + 1)
 	r.requests[requestID{request.Courier, request.Serial}] = true
 	r.reader.addAfterTick(request)
 }

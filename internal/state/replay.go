@@ -69,5 +69,5 @@ func (s *State) divergence(b Batch) error {
 // for it.
 func (s *State) Waive(position uint64) {
 	s.waived = position
-	s.obsolete = max(s.obsolete, position)
+	s.Cover(position)
 }

@@ -40,10 +40,10 @@ type State struct {
 	digest  digest            // of the commands before that one
 	tx      tx
 
-	// A later leader may be unable to run the entries up to position obsolete again,
-	// so a snapshot should cover them soon. The newest is at position saved.
-	obsolete, saved uint64
-	waived          uint64 // see Waive
+	// These are positions.
+	saved    uint64 // of the newest snapshot
+	obsolete uint64 // see Cover
+	waived   uint64 // see Waive
 
 	holds   map[commandName]*snapshot.Hold // of commands that have missed, until they are applied
 	waiting map[string]*waiter             // reads that missed, by what they ask
@@ -203,7 +203,7 @@ func (s *State) take(b Batch, c Command, o Outcome, first bool) Outcome {
 // step gives the next index to a command of the entry b, or to b itself.
 func (s *State) step(b Batch) {
 	if b.Version > s.applied.Version {
-		s.obsolete = s.applied.Position
+		s.Cover(s.applied.Position)
 	}
 	s.applied = s.under(b)
 	s.applied.Index++
@@ -334,6 +334,10 @@ func (s *State) Maintain(now int64) {
 		s.tree.Flush()
 	}
 }
+
+// Cover has Maintain see to it that a snapshot covers the entries up to a position, so
+// that no later leader has to run them again.
+func (s *State) Cover(position uint64) { s.obsolete = max(s.obsolete, position) }
 
 // Flush starts a checkpoint of all that has been applied, due or not, unless one
 // is being written or an entry is half applied.

@@ -137,7 +137,7 @@ func (a *Agent) count(ctx context.Context, r run) admin.Counters {
 		s, _ := keeper.NewClient(a.control).Summary(ctx, r.Control)
 		t := s.Totals
 		return admin.Counters{
-			admin.MailMessages: t.Messages, admin.LoggedBytes: t.BytesLogged, admin.Elections: t.Elections,
+			admin.MailMessages: t.Messages, admin.LoggedBytes: t.BytesLogged, admin.Elections: t.Elections, admin.MachinePanics: t.Panics,
 			admin.WorkersSilent: t.Silent, admin.Zombies: t.Zombies,
 		}
 	}
