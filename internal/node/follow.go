@@ -5,11 +5,17 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/snapshot"
+	"github.com/ferrybook/mayfly/internal/state"
 )
 
-// maxFollowerTail bounds the log of a follower whose copies lag, so that the
-// whole of it always fits one store write.
-const maxFollowerTail = 3 << 20
+// These bound the log of a follower whose copies lag. A majority that is so far behind
+// slows the leader down to the pace of their copies.
+const (
+	maxFollowerTail = 3 << 20 // bytes of log, so that the whole of it fits one store write
+	// maxReplayWeight is in bytes of state, which the node would have to work out and store
+	// again before it could serve as leader.
+	maxReplayWeight = 32 << 20
+)
 
 // A copier keeps a follower's snapshot the same as its leader's. That is both
 // how its log is trimmed and how it catches up from far behind.
@@ -34,7 +40,20 @@ func (c *copier) caughtUp() bool {
 // swamped reports whether the node should take no more entries for now.
 func (c *copier) swamped(leader snapshot.Root) bool {
 	m := c.member
-	return m.logStalled() || m.log.Tail() > maxFollowerTail && leader.Position > m.log.Head().Root.Position
+	if m.logStalled() {
+		return true
+	}
+	lagging := leader.Position > m.log.Head().Root.Position
+	return lagging && (m.log.Tail() > maxFollowerTail || c.replayWeight() > maxReplayWeight)
+}
+
+// replayWeight adds up the weights of the entries that the node's snapshot lacks.
+func (c *copier) replayWeight() (weight int) {
+	log := c.member.log
+	for position := log.Head().Root.Position + 1; position <= log.Head().Last; position++ {
+		weight += state.PeekBatch(log.Entry(position).Data).Weight
+	}
+	return weight
 }
 
 // follow takes note of the root in an append or a heartbeat from the leader.

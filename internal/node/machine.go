@@ -72,9 +72,9 @@ func (k *machine) versions() (lowest, highest uint32) {
 		return version, version
 	}
 	for position := head.Root.Position + 1; lowest == 0; position++ {
-		lowest = state.VersionOf(log.Entry(position).Data)
+		lowest = state.PeekBatch(log.Entry(position).Data).Version
 	}
-	return lowest, state.VersionOf(log.Entry(last).Data)
+	return lowest, state.PeekBatch(log.Entry(last).Data).Version
 }
 
 // lastStamped returns the position of the last entry after the snapshot that does more

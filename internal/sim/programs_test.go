@@ -182,3 +182,26 @@ func oneGoodProgramAmongFive(s *stage) {
 	s.replace(s.current[E])
 	s.must("a seat is held", s.ask(0, "s1", hold))
 }
+
+// A ledger that answers each hold at great length.
+type verbose struct{ ferry.Ledger }
+
+func (m verbose) Apply(tx state.Tx, command []byte) []byte {
+	return append(m.Ledger.Apply(tx, command), make([]byte, 200<<10)...)
+}
+
+// The followers cannot copy the leader's snapshots. Their logs stay short in bytes, but
+// replaying them would make ever more state.
+func followersLagBehindLongAnswers(s *stage) {
+	s.r.models[0].machine = verbose{}
+	s.program = programOf(verbose{})
+	s.replace(s.current[A:]...)
+	a := s.openSailing()
+	s.bar(not(from(a)), s.reads(A, B, C, D, E))
+	for range 100 {
+		if !s.runFor(500*ms, s.ask(0, "s1", hold)) {
+			return
+		}
+	}
+	s.t.Error("a new leader would have 40 MB to work out and store before it could serve")
+}

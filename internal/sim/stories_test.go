@@ -36,6 +36,7 @@ func TestStory(t *testing.T) {
 		{"program changes without a version", programChangesWithoutAVersion},
 		{"wrong program", wrongProgram},
 		{"old program after an upgrade", oldProgramAfterAnUpgrade},
+		{"followers lag behind long answers", followersLagBehindLongAnswers},
 		{"one good program among five", oneGoodProgramAmongFive},
 
 		{"unreachable floor", unreachableFloor},

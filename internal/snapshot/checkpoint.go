@@ -69,7 +69,10 @@ func (t *Tree) flushDue() bool {
 
 // Full reports whether the changes that no table holds take so much memory that
 // the next entry must wait for a flush.
-func (t *Tree) Full() bool { return t.active.size+t.frozen.size >= maxUnflushed/t.limits.scale }
+func (t *Tree) Full() bool { return t.Unflushed() >= maxUnflushed/t.limits.scale }
+
+// Unflushed returns about how many bytes of memory those changes take.
+func (t *Tree) Unflushed() int { return t.active.size + t.frozen.size }
 
 // Flush starts a checkpoint of all that has been applied, unless one is being
 // written or an entry is half applied.

@@ -27,7 +27,10 @@ type Batch struct {
 	Version uint32
 	// Digest sums up what the commands answered and wrote when the leader that
 	// logged them ran them. Whoever runs them again must arrive at the same.
-	Digest   uint64
+	Digest uint64
+	// Weight is about how many bytes they added to the state and its history, which whoever
+	// runs them again must hold and store. It decides no outcome.
+	Weight   int
 	Commands []Command
 }
 
@@ -91,7 +94,7 @@ func DecodeCommand(r *codec.Reader) Command {
 
 // Encode returns the batch as the data of a log entry.
 func (b Batch) Encode() []byte {
-	size := 24
+	size := 28
 	for _, c := range b.Commands {
 		size += c.Size()
 	}
@@ -99,6 +102,7 @@ func (b Batch) Encode() []byte {
 	w.Int(b.Stamp)
 	w.Uint(uint64(b.Version))
 	w.Fixed(b.Digest)
+	w.Uint(uint64(b.Weight))
 	for _, c := range b.Commands {
 		c.Encode(&w)
 	}
@@ -120,13 +124,13 @@ func DecodeBatch(data []byte) (Batch, error) {
 }
 
 func decodeHeader(r *codec.Reader) Batch {
-	return Batch{Stamp: r.Int(), Version: uint32(r.Uint()), Digest: r.Fixed()}
+	return Batch{Stamp: r.Int(), Version: uint32(r.Uint()), Digest: r.Fixed(), Weight: int(uint32(r.Uint()))}
 }
 
-// VersionOf returns the Version of an encoded Batch. It is 0 for the zero Batch.
-func VersionOf(data []byte) uint32 {
+// PeekBatch is DecodeBatch without the commands, for data that is known to be a batch.
+func PeekBatch(data []byte) Batch {
 	r := codec.NewReader(data)
-	return decodeHeader(&r).Version
+	return decodeHeader(&r)
 }
 
 // Encode returns the page as an Outcome's Answer.

@@ -1,8 +1,8 @@
 package state
 
-// maxDraftWeight is the memory, in bytes of writes and answers, at which an entry
-// takes no more commands. A checkpoint can fall only between entries.
-const maxDraftWeight = 1 << 20
+// maxDraftMemory is the bytes of changes and answers at which an entry takes no more
+// commands. A checkpoint can fall only between entries.
+const maxDraftMemory = 1 << 20
 
 // A Draft is the entry that a leader is making. Each command is run as it is added,
 // so the state runs ahead of what is committed. Its owner must give no outcome, no
@@ -10,8 +10,8 @@ const maxDraftWeight = 1 << 20
 // close the State if it never is.
 type Draft struct {
 	Batch
-	state  *State
-	weight int
+	state    *State
+	answered int // bytes
 }
 
 // Draft begins the entry at Position()+1, under a version of the machine. The State
@@ -37,13 +37,16 @@ func (d *Draft) Add(c Command) (o Outcome, ok bool) {
 		s.failed()
 		return o, true
 	}
-	d.weight += s.tx.txn.Size() + 2*len(o.Answer) // in its receipt, and in the history
+	before := s.tree.Unflushed()
+	o = s.take(d.Batch, c, o, first)
 	d.Commands = append(d.Commands, c)
-	return s.take(d.Batch, c, o, first), true
+	d.Weight += max(s.tree.Unflushed()-before, 0)
+	d.answered += len(o.Answer)
+	return o, true
 }
 
 // Full reports whether the entry should take no more commands.
-func (d *Draft) Full() bool { return d.weight >= maxDraftWeight }
+func (d *Draft) Full() bool { return d.Weight+d.answered >= maxDraftMemory }
 
 // Close ends the entry, and returns it. The State must have loaded its snapshot, as it
 // has once any command has been added or any entry replayed.
