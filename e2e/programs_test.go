@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -36,8 +35,7 @@ func deploy(t *testing.T, first string, flags ...string) deployment {
 }
 
 func (d deployment) install(name string) {
-	check(d.t, exec.Command("cp", program(name), d.worker+".new").Run())
-	check(d.t, os.Rename(d.worker+".new", d.worker))
+	rehearsal{d.t, bin, []string{"NEW=" + name, "WORKER=" + d.worker}}.run("Upgrading", 0)
 }
 
 // roll installs a program, and waits until every worker runs it. They are replaced as
@@ -183,7 +181,10 @@ func TestUpgradeAndRollbackUnderLoad(t *testing.T) {
 
 	d.roll("bank2", true)
 	before := must(load.api.Read(deadline(t), "route-1", "account", nil)).Index
-	eventually(t, "the upgrade is accepted", func() bool { _, err := d.mayfly("upgrade", "bank", "2"); return err == nil })
+	eventually(t, "every worker has said that it has version 2", func() bool {
+		return get[admin.StateMachines](d.cluster, "/v1/state-machines").StateMachines[0].Possible == 2
+	})
+	rehearsal{t, bin, []string{"ADMIN=" + d.Admin, "MACHINE=bank", "VERSION=2"}}.run("Upgrading", 1)
 	after := must(deposit{"route-1", "after"}.send(deadline(t), load.api))
 	load.answers.Store(deposit{"route-1", "after"}, after)
 	load.progress()
@@ -257,9 +258,7 @@ func TestAMachineThatIsNotDeterministicStopsItsGroup(t *testing.T) {
 	must(api.Write(deadline(t), "route-2", "s", "neighbour", nil))
 
 	position := regexp.MustCompile(`ends at position (\d+)`).FindStringSubmatch(status)[1]
-	if out, err := c.mayfly("accept-divergence", "route-1", "--position", position); err != nil {
-		t.Fatalf("%v:\n%s", err, out)
-	}
+	rehearsal{t, bin, []string{"ADMIN=" + c.Admin, "ROUTE=route-1", "POSITION=" + position}}.run("A route refuses its worker program", 0)
 	must(guess(deadline(t)))
 
 	// The operator's word does not reach to the next mistake.
