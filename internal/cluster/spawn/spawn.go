@@ -4,6 +4,7 @@ package spawn
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -137,11 +138,25 @@ func (c *Cluster) ready(ctx context.Context) error {
 	if err := client.Get(ctx, c.Admin, "/readyz", nil); err != nil {
 		return err
 	}
-	card, err := folder.ReadCard(c.Dir)
-	if err != nil || card.Listen == "" {
+	hasGateway, err := c.hasGateway()
+	if err != nil || !hasGateway {
 		return err
 	}
 	return client.Get(ctx, c.Listen, "/readyz", nil)
+}
+
+// hasGateway reads one field of the card, and not its format, because the program
+// may be of another build.
+func (c *Cluster) hasGateway() (bool, error) {
+	data, err := os.ReadFile(filepath.Join(c.Dir, folder.CardFile))
+	if err != nil {
+		return false, err
+	}
+	var card struct {
+		Listen string `json:"listen"`
+	}
+	err = json.Unmarshal(data, &card)
+	return card.Listen != "", err
 }
 
 // CA returns the PEM that vouches for the cluster's ports, or "" without --tls.
