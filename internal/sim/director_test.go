@@ -199,7 +199,7 @@ func (s *stage) reads(of ...group.Node) match {
 func (s *stage) start(n group.Node) *instance {
 	bid := s.r.member(n).partition().fence.Incarnation + 1
 	s.current[n] = s.startWorker(s.launchers[n], invocation.Orders{
-		Invocation: time.Duration(s.started).String(), Slot: s.r.Slot(n), Retention: time.Hour,
+		Invocation: time.Duration(s.started).String(), Slot: s.r.Slot(n), Retention: time.Hour, Bandwidth: s.plan.bandwidth,
 		Assignments: []invocation.Assignment{{Group: s.r.Group, Incarnation: bid}},
 	})
 	return s.current[n]

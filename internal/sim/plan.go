@@ -18,10 +18,13 @@ type plan struct {
 	keepers        int
 	scale          int // see snapshot.Config
 	retention      time.Duration
+	cache          int // see worker.Config
 
 	lifetime, coldStart time.Duration
 	storeDelay          delay.Latency
 	mailDelay           time.Duration
+	bandwidth           float64       // bytes a second between each worker and the store; 0 is no cap
+	smallFirst          bool          // see network
 	pageBytes           int           // at which the store ends every page, faults or none, if not 0
 	wakeUp              time.Duration // the longest that a process takes to notice an event
 
@@ -179,6 +182,9 @@ func stormPlan(d dice) plan {
 	if d.chance(0.2) {
 		p.wrongClocks |= 1
 	}
+	if d.chance(0.25) { // a run moves few bytes, so only a low cap is ever felt
+		p.bandwidth, p.smallFirst = d.spread(200, 2000)*float64(p.details+500), d.chance(0.5)
+	}
 	return p
 }
 
@@ -202,6 +208,9 @@ func (p plan) String() string {
 	s := fmt.Sprintf("groups of %v, %d nodes a worker, %d keepers, scale %d, retention %v, lifetime %v, store %v, pages of %d, mail %v\nfaults from %v for %v:",
 		p.sizes, p.nodesPerWorker, p.keepers, p.scale, p.retention, p.lifetime.Round(ms), p.storeDelay, p.pageBytes, p.mailDelay.Round(ms/10),
 		p.calm, p.stormy.Round(ms))
+	if p.bandwidth > 0 {
+		s += fmt.Sprintf("\n  workers move %.0f KB/s", p.bandwidth/1000)
+	}
 	for m, rate := range p.mishaps {
 		if rate > 0 {
 			s += fmt.Sprintf("\n  %s: %.1f%%", mishapNames[m], 100*rate)

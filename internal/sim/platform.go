@@ -37,6 +37,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	name := fmt.Sprintf("%c%d", 'A'+rune(o.Slot.Node)-1, w.started)
 	k := &instance{process: w.spawn(name, launcher.host), Orders: o, launcher: launcher}
 	k.node, k.clock, k.stored = o.Slot.Node, &w.clocks[o.Slot.Node], map[*member]uint64{}
+	k.network = network{rate: w.plan.bandwidth, smallFirst: w.plan.smallFirst}
 	w.workers = append(w.workers, k)
 	w.say(name, "starts on %s for %v, to bid %d; relieves: %v", k.host.name, o.Slot, o.Assignments[0].Incarnation, o.Relieve)
 
@@ -45,7 +46,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	k.post(func() {
 		k.deliver = worker.Start(worker.Config{
 			Orders: o, Name: name, Host: k.host.name, Life: w.plan.lifetime,
-			Loop: k.loop, Shards: k.process, Mail: k.process, Log: k.log, Scale: w.plan.scale, Trace: k,
+			Loop: k.loop, Shards: k.process, Mail: k.process, Log: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
 			Program: program,
 			Done:    func() { k.loop.Defer(k.exit) },
 		}).Deliver
@@ -87,7 +88,7 @@ func (w *world) startKeeper(i int, h *host) {
 	p.ended = func() { w.after(w.span(10*ms, time.Second), func() { w.startKeeper(i, h) }) }
 	p.post(func() {
 		k := keeper.Start(keeper.Options{
-			Name: p.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention,
+			Name: p.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth,
 			Loop: p.loop, Shards: p, Platform: platform{p}, Mail: p, Listen: p.listen, Log: p.log,
 		})
 		p.deliver = k.Deliver

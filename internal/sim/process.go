@@ -23,6 +23,8 @@ type process struct {
 	loop  *loop.Loop
 	log   *slog.Logger
 
+	network network
+
 	// The monotonic clock read elapsed at the world's time since.
 	elapsed, since time.Duration
 

@@ -37,6 +37,7 @@ type call struct {
 	land     func() (reply func())
 	fail     func(error)
 	answered bool
+	read     int // bytes in the answer
 }
 
 // Claim, Write and Read make a process a store.Shards.
@@ -59,7 +60,7 @@ func (p *process) Write(shard int, claim store.Claim, b store.Batch, done func(e
 	if len(b.Deletes) > 0 {
 		at = atDelete
 	}
-	p.act(at, func() { p.w.dial(c) })
+	p.act(at, func() { p.transfer(b.Size(), func() { p.w.dial(c) }) })
 }
 
 func (p *process) Read(shard int, q store.Query, done func(store.Page, error)) {
@@ -72,7 +73,7 @@ func (p *process) Read(shard int, q store.Query, done func(store.Page, error)) {
 	}
 	c.land = func() func() {
 		page := c.shard.partition(q.Partition).read(q)
-		page.Boot = c.shard.boot
+		page.Boot, c.read = c.shard.boot, page.Size()
 		if p.w.trace != nil && p.stored != nil {
 			p.w.say(p.name, "reads %s", describeRead(q, page))
 		}
@@ -204,7 +205,8 @@ func (w *world) serve(c *call, back, timeout time.Duration) {
 func (c *call) answer(reply func(), delay time.Duration) {
 	if !c.answered {
 		c.answered = true
-		c.from.w.after(delay, func() { c.from.post(reply) })
+		size := c.read
+		c.from.w.after(delay, func() { c.from.transfer(size, func() { c.from.post(reply) }) })
 	}
 }
 

@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -54,6 +55,7 @@ type Config struct {
 	Log     *slog.Logger
 	Program state.Program
 	Scale   int        // see snapshot.Config
+	Cache   int        // bytes in the cache; 0 suits the number of nodes
 	Trace   node.Trace // may be nil
 	Done    func()     // told when no node is left to run
 }
@@ -98,7 +100,7 @@ func Start(cfg Config) *Worker {
 	w.reporter = w.loop.After(0, w.report)
 	w.handOver = w.loop.NewTimer(w.handOverNext)
 	w.links = &links{shards: cfg.Shards, loop: w.loop, changed: w.changed}
-	cache := snapshot.NewCache((cacheBytes + cachePerNode*len(cfg.Assignments)) / max(cfg.Scale, 1))
+	cache := snapshot.NewCache(cmp.Or(cfg.Cache, (cacheBytes+cachePerNode*len(cfg.Assignments))/max(cfg.Scale, 1)))
 	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
 	for _, a := range cfg.Assignments {
 		p := &post{number: a.Group.Number}
