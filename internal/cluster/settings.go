@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cloud/delay"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
@@ -232,7 +233,7 @@ func (s *Settings) check() error {
 	need(0 <= s.Routes && s.Routes <= maxRoutes, fmt.Sprintf("--routes must be from 0 to %d", maxRoutes))
 	need(s.Replicas == 1 || s.Replicas == 3 || s.Replicas == 5, "--replicas must be 1, 3 or 5")
 	need(s.NodesPerWorker >= 1, "--nodes-per-worker must be at least 1")
-	need(s.NodesPerWorker <= 3000, "--nodes-per-worker must be at most 3000, or a worker's report would not fit in a letter")
+	need(s.NodesPerWorker <= group.MaxNodesPerWorker, fmt.Sprintf("--nodes-per-worker must be at most %d, or a worker's report would not fit in a letter", group.MaxNodesPerWorker))
 	need(!repeatsAStore(s.Stores), "--store names the same store twice")
 	need(s.Retention > 0, "--log-retention must be above zero")
 	need(1024 <= s.BasePort && s.BasePort <= 65536-topology.PortSpan, fmt.Sprintf("--base-port must be from 1024 to %d", 65536-topology.PortSpan))

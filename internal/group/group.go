@@ -59,6 +59,10 @@ func (g Group) Slot(n Node) Slot { return Slot{g.Crew, n} }
 // for each node number. With one node a worker, each group has its own crew.
 type Crew uint32
 
+// MaxNodesPerWorker keeps a worker's orders within one request, and its report
+// within one letter.
+const MaxNodesPerWorker = 2000
+
 // CrewOf returns the crew of a group. The catalog has crew 0 to itself.
 func CrewOf(n Number, nodesPerWorker int) Crew {
 	return Crew((int(n) + nodesPerWorker - 1) / nodesPerWorker)

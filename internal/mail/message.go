@@ -141,6 +141,23 @@ type Link struct {
 	Dead   bool          `json:"dead,omitempty"` // even the smallest read fails
 }
 
+// maxTroubles bounds the bytes of a report's sentences. JSON may take six for each.
+const maxTroubles = 24 << 10
+
+// Abridge keeps the report within a letter, however many nodes are in trouble. Too
+// large a letter is dropped, and its worker is then taken for dead.
+func (r *Report) Abridge() {
+	room := maxTroubles
+	for i := range r.Nodes {
+		n := &r.Nodes[i]
+		if len(n.Trouble) > room {
+			n.Trouble = "see its worker's log"
+			continue
+		}
+		room -= len(n.Trouble)
+	}
+}
+
 // A NodeReport describes one node. Counters start at zero with each worker.
 type NodeReport struct {
 	Group       group.Number      `json:"group"`

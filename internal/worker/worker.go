@@ -197,6 +197,7 @@ func (w *Worker) report() {
 		r.Nodes = append(r.Nodes, p.Report())
 		r.StoreLatency = max(r.StoreLatency, p.StoreLatency())
 	}
+	r.Abridge()
 	w.out.Send(w.cfg.Slot.Crew.Keeper(), r)
 }
 
