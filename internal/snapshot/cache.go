@@ -1,16 +1,28 @@
 package snapshot
 
-// A Cache holds pieces of tables for all the nodes of one worker, and drops the
-// least recently used. Like a loop, it is not safe for concurrent use.
+// A Cache holds pieces of tables for all the nodes of one worker. Like a loop, it is
+// not safe for concurrent use.
+//
+// It is a segmented LRU cache. A block starts on probation, and is protected once a
+// second call has used it. Those on probation are dropped first, so a flood of calls
+// on the distant past does not push out what the present needs.
 type Cache struct {
-	limit, size int
-	entries     map[pieceID]*entry
-	ring        entry // next is the most recently used
+	limit                int
+	entries              map[pieceID]*entry
+	probation, protected segment
+}
+
+// A segment is a list of entries in order of use.
+type segment struct {
+	ring entry // next is the most recently used
+	size int
 }
 
 type entry struct {
 	id         pieceID
 	piece      piece
+	weight     int
+	segment    *segment
 	prev, next *entry
 }
 
@@ -19,16 +31,22 @@ const entryOverhead = 160
 // NewCache returns a cache of at most about limit bytes.
 func NewCache(limit int) *Cache {
 	c := &Cache{limit: limit, entries: map[pieceID]*entry{}}
-	c.ring.prev, c.ring.next = &c.ring, &c.ring
+	for _, s := range []*segment{&c.probation, &c.protected} {
+		s.ring.prev, s.ring.next = &s.ring, &s.ring
+	}
 	return c
 }
 
-func (c *Cache) link(e *entry) {
-	e.prev, e.next = &c.ring, c.ring.next
+func (s *segment) link(e *entry) {
+	e.segment, e.prev, e.next = s, &s.ring, s.ring.next
 	e.prev.next, e.next.prev = e, e
+	s.size += e.weight
 }
 
-func (e *entry) unlink() { e.prev.next, e.next.prev = e.next, e.prev }
+func (e *entry) unlink() {
+	e.prev.next, e.next.prev = e.next, e.prev
+	e.segment.size -= e.weight
+}
 
 // get returns a piece, or nil, and counts that as a use.
 func (c *Cache) get(id pieceID) piece {
@@ -37,7 +55,12 @@ func (c *Cache) get(id pieceID) piece {
 		return nil
 	}
 	e.unlink()
-	c.link(e)
+	c.protected.link(e)
+	for c.protected.size > c.limit/4*3 {
+		oldest := c.protected.ring.prev
+		oldest.unlink()
+		c.probation.link(oldest)
+	}
 	return e.piece
 }
 
@@ -51,12 +74,11 @@ func (c *Cache) peek(id pieceID) piece {
 
 func (c *Cache) put(id pieceID, p piece) {
 	c.remove(id)
-	e := &entry{id: id, piece: p}
+	e := &entry{id: id, piece: p, weight: entryOverhead + p.weight()}
 	c.entries[id] = e
-	c.link(e)
-	c.size += entryOverhead + p.weight()
-	for c.size > c.limit && len(c.entries) > 0 {
-		c.remove(c.ring.prev.id)
+	c.probation.link(e)
+	for c.probation.size+c.protected.size > c.limit {
+		c.remove(c.probation.ring.prev.id)
 	}
 }
 
@@ -64,17 +86,23 @@ func (c *Cache) remove(id pieceID) {
 	if e := c.entries[id]; e != nil {
 		e.unlink()
 		delete(c.entries, id)
-		c.size -= entryOverhead + e.piece.weight()
 	}
 }
 
-func (c *Cache) admit(d *draft) {
+// admit puts in a table that has just been made. Its index is protected, and so is all
+// of it if it holds the latest changes, which are the likeliest to be wanted.
+func (c *Cache) admit(d *draft, latest bool) {
 	for i, b := range d.blocks {
+		id := pieceID{d.id, 1 + i}
 		if b != nil {
-			c.put(pieceID{d.id, 1 + i}, b)
+			c.put(id, b)
+		}
+		if latest {
+			c.get(id)
 		}
 	}
 	c.put(pieceID{d.id, 0}, d.index)
+	c.get(pieceID{d.id, 0})
 }
 
 func (c *Cache) evict(id TableID) {

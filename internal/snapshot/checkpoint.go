@@ -102,6 +102,7 @@ func (t *Tree) checkpoint(flush, stepped bool) {
 		drafts = t.flush(m, t.frozen)
 		parcels = t.bind(m, t.frozen.history)
 	}
+	flushed := len(drafts)
 	if stepped {
 		if replaced = t.step.install(m, t.limits); t.step.draft != nil {
 			drafts = append(drafts, t.step.draft)
@@ -125,8 +126,8 @@ func (t *Tree) checkpoint(flush, stepped bool) {
 		for _, id := range replaced {
 			t.cache.evict(id)
 		}
-		for _, d := range drafts {
-			t.cache.admit(d)
+		for i, d := range drafts {
+			t.cache.admit(d, i < flushed)
 		}
 		if t.cfg.Checkpointed(root); !t.job.Loop.Closed() {
 			t.Maintain(t.now)

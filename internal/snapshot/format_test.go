@@ -96,6 +96,21 @@ func TestTheCacheDropsTheLeastRecentlyUsed(t *testing.T) {
 	}
 }
 
+func TestAFloodOfColdBlocksDoesNotEmptyTheCache(t *testing.T) {
+	c := NewCache(10 * (entryOverhead + 100))
+	for n := range 100 {
+		c.put(pieceID{n: n}, &block{plain: make([]byte, 100)})
+		if n < 5 {
+			c.get(pieceID{n: n})
+		}
+	}
+	for n := range 100 {
+		if cached := c.peek(pieceID{n: n}) != nil; cached != (n < 5 || n >= 95) {
+			t.Errorf("piece %d cached: %v", n, cached)
+		}
+	}
+}
+
 func FuzzManifest(f *testing.F) {
 	f.Add(sampleManifest.encode())
 	f.Fuzz(func(t *testing.T, plain []byte) {

@@ -180,15 +180,15 @@ func (t *Tree) expected(id pieceID) bool { return t.cache.peek(id) != nil || t.f
 // readAhead is how many pieces are read at once for a walk in key order.
 const readAhead = 16
 
-// lookUp returns a piece that is here, and has h keep it.
+// lookUp returns a piece that is here, and has h keep it. A call's later tries do not
+// count as further uses of the piece.
 func (t *Tree) lookUp(id pieceID, h *Hold) piece {
+	if h != nil && h.pieces[id] != nil {
+		return h.pieces[id]
+	}
 	p := t.cache.get(id)
-	switch {
-	case h == nil:
-	case p != nil:
+	if h != nil && p != nil {
 		h.keep(id, p)
-	default:
-		p = h.pieces[id]
 	}
 	return p
 }

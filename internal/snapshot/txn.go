@@ -46,6 +46,9 @@ func (x *Txn) Missed() bool { return x.missed }
 // bandwidth to fetch. No Wake is owed for that piece, so the call should be refused.
 func (x *Txn) Refused() bool { return x.refused }
 
+// NewHold returns a hold for the later tries of a call that has missed without one.
+func (x *Txn) NewHold() *Hold { return &Hold{admitted: x.admitted} }
+
 // piece returns piece n of a table, or nil after starting to fetch it together with
 // those that follow, up to a count.
 func (x *Txn) piece(tb *table, n, count int) piece {
