@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -70,9 +71,11 @@ func (m *member) countStuckTick() {
 	m.stuck++
 }
 
-// whyStuck returns why a leader answers no call, or nothing if it does.
+// whyStuck returns why a leader does not serve, or nothing if it does.
 func (m *member) whyStuck() string {
 	switch {
+	case m.reign != nil && m.applier.state.Outgrown():
+		return state.OutgrownReason
 	case m.reign == nil || m.stuck <= stuckTicks:
 		return ""
 	case m.reign.timeless:

@@ -242,7 +242,7 @@ func (r *reign) execute(draft *state.Draft) *execution {
 		case !ok:
 			r.reached("write waits for a fetch")
 			r.awaitingFetch = append(r.awaitingFetch, request)
-		case o.Status == state.Failed:
+		case o.Status == state.Failed, o.Status == state.Overloaded:
 			r.answer(request, o)
 		default:
 			e.requests = append(e.requests, request)
@@ -265,13 +265,18 @@ func (r *reign) heardClock() {
 }
 
 func (r *reign) answer(request *mail.Request, o state.Outcome) {
-	if a := r.applier; !a.answered {
-		a.answered, r.report.BytesToAnswer = true, r.report.BytesRead-a.bytesRead
-	}
 	if request.Verb == mail.Write {
 		r.backlog -= request.Size()
 	}
 	delete(r.requests, requestID{request.Courier, request.Serial})
+	if o.Status == state.Overloaded {
+		r.reached("no bandwidth for a call's fetches")
+		r.reply(request, mail.Reply{Verdict: mail.Busy})
+		return
+	}
+	if a := r.applier; !a.answered {
+		a.answered, r.report.BytesToAnswer = true, r.report.BytesRead-a.bytesRead
+	}
 	r.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o})
 }
 

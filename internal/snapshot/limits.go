@@ -40,7 +40,7 @@ func scaled(scale int) limits {
 	}
 	block := max(32<<10/scale, 1)
 	return limits{
-		scale: scale, block: block, table: 4 * block, part: max(4*block, 512), listed: 1 << 20,
+		scale: scale, block: block, table: 4 * block, part: max(4*block, 512), listed: 256 << 10,
 		fanIn: 3, flush: 2 * block, grace: max(10*time.Second/time.Duration(scale), 500*time.Millisecond),
 	}
 }

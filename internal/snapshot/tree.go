@@ -133,9 +133,6 @@ func (t *Tree) Ready() bool { return t.manifest != nil }
 // Warm reports whether what Open started has been loaded.
 func (t *Tree) Warm() bool { return t.Ready() && len(t.cold) == 0 && t.warming == 0 }
 
-// Fetching returns how many pieces are on their way.
-func (t *Tree) Fetching() int { return len(t.fetches) }
-
 // What warming may read, in plain bytes, and how many reads it has in flight.
 const (
 	warmBlocks  = 2 << 20

@@ -48,6 +48,9 @@ const (
 	// Failed means that the leader could not carry out the call, for the reason in
 	// Outcome.Answer. It decides nothing: another try of the same write may succeed.
 	Failed
+	// Overloaded means that the call needs data which there is no bandwidth to fetch. It
+	// decides nothing, and never leaves the leader, which says that it is busy.
+	Overloaded
 )
 
 // An Outcome is what a client learns.

@@ -1,5 +1,7 @@
 package state
 
+import "github.com/ferrybook/mayfly/internal/snapshot"
+
 // maxDraftMemory is the bytes of changes and answers at which an entry takes no more
 // commands. A checkpoint can fall only between entries.
 const maxDraftMemory = 1 << 20
@@ -20,22 +22,32 @@ func (s *State) Draft(stamp int64, version uint32) Draft {
 	return Draft{Batch: Batch{Stamp: stamp, Version: version}, state: s}
 }
 
-// Add runs c and adds it to the entry. A command that misses or whose outcome is
-// Failed changes nothing and stays out, so the log holds only commands that a
-// machine has been seen to get through.
+// OutgrownReason is why an outgrown state fails a write.
+const OutgrownReason = "the group holds as much as one can, and takes only commands that retire a scope"
+
+// Add runs c and adds it to the entry. A command that misses, or whose outcome is
+// Failed or Overloaded, changes nothing and stays out, so the log holds only commands
+// that a machine has been seen to get through.
 func (d *Draft) Add(c Command) (o Outcome, ok bool) {
-	s := d.state
+	s, name := d.state, commandName{c.Scope, c.ID}
 	if !s.tree.Ready() {
 		return Outcome{}, false
 	}
-	o, first := s.try(c, s.under(d.Batch), len(s.holds) < maxHolds)
-	if s.tx.txn.Missed() {
+	first := false
+	hold, refused := s.attempt(s.holds[name], func(txn *snapshot.Txn) { o, first = s.decide(txn, c, s.under(d.Batch)) })
+	if hold != nil {
+		s.holds[name] = hold
 		return Outcome{}, false
 	}
-	s.Forget(c)
-	if o.Status == Failed {
+	s.forget(c)
+	switch {
+	case refused:
+		return Outcome{Status: Overloaded}, true
+	case o.Status == Failed:
 		s.failed()
 		return o, true
+	case first && s.Outgrown() && !s.tx.retiring:
+		return Outcome{Status: Failed, Answer: []byte(OutgrownReason)}, true
 	}
 	before := s.tree.Unflushed()
 	o = s.take(d.Batch, c, o, first)
@@ -56,5 +68,5 @@ func (d *Draft) Close(term uint64) Batch {
 	return d.Batch
 }
 
-// Forget lets go of what has been fetched for a command that missed.
-func (s *State) Forget(c Command) { delete(s.holds, commandName{c.Scope, c.ID}) }
+// forget lets go of what has been fetched for a command that missed.
+func (s *State) forget(c Command) { delete(s.holds, commandName{c.Scope, c.ID}) }

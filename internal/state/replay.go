@@ -27,11 +27,11 @@ func (s *State) Replay(term uint64, b Batch, decided func(Outcome)) (done bool, 
 	waived := s.applied.Position < s.waived
 	for s.next < len(b.Commands) {
 		c := b.Commands[s.next]
-		o, first := s.try(c, s.under(b), true)
+		o, first := s.try(c, s.under(b))
 		if s.tx.txn.Missed() {
 			return false, nil
 		}
-		s.Forget(c)
+		s.forget(c)
 		if o.Status == Failed {
 			s.failed()
 			if !waived {

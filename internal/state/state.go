@@ -46,24 +46,14 @@ type State struct {
 	waived   uint64 // see Waive
 
 	holds   map[commandName]*snapshot.Hold // of commands that have missed, until they are applied
-	waiting map[string]*waiter             // reads that missed, by what they ask
+	waiting map[string]waiter              // reads that missed, by what they ask
 	now     int64                          // as of the last Maintain
 }
 
 type commandName struct{ scope, id string }
 
-// A waiter keeps what has been fetched for a read until it is tried again.
-type waiter struct {
-	hold  snapshot.Hold
-	tried int64
-}
-
-const (
-	// entryOverhead is about what a log entry takes beyond its commands.
-	entryOverhead = 64
-	// abandoned is how many milliseconds after its last try a read is forgotten.
-	abandoned = 5000
-)
+// entryOverhead is about what a log entry takes beyond its commands.
+const entryOverhead = 64
 
 // Open starts to load root's manifest, and then, in the background and within a
 // few megabytes, the filters and newest pieces that first calls are likely to need.
@@ -73,7 +63,7 @@ func Open(cfg Config, root snapshot.Root) *State {
 		applied: snapshot.Progress{Position: root.Position, Term: root.Term, Version: max(root.Version, cfg.Version)},
 		saved:   root.Position,
 		holds:   map[commandName]*snapshot.Hold{},
-		waiting: map[string]*waiter{},
+		waiting: map[string]waiter{},
 	}
 	s.tree = snapshot.Open(snapshot.TreeConfig{
 		Shelf:        cfg.Shelf,
@@ -93,6 +83,9 @@ func (s *State) checkpointed(root snapshot.Root) {
 // Full reports whether the next entry must wait for a checkpoint to free memory.
 func (s *State) Full() bool { return s.next == 0 && s.tree.Full() }
 
+// Outgrown reports whether the state is so large that it takes no write but a retirement.
+func (s *State) Outgrown() bool { return s.tree.Outgrown() }
+
 // Close cancels every fetch and job. No callback runs afterwards.
 func (s *State) Close() { s.tree.Close() }
 
@@ -105,65 +98,43 @@ func (s *State) Next() int { return s.next }
 // Position returns the position of the last log entry that is wholly applied.
 func (s *State) Position() uint64 { return s.applied.Position }
 
-// Prefetch starts to fetch what c will need, and reports whether it is all here.
-// It finds that out by a dry run, which may need several rounds of fetches.
-func (s *State) Prefetch(c Command) (ok bool) {
-	if !s.tree.Ready() {
-		return false
-	}
-	s.decide(c, s.applied, nil)
-	return !s.tx.txn.Missed()
-}
-
-// PrefetchQuery is Prefetch for a query.
-func (s *State) PrefetchQuery(scope string, query []byte) {
-	if !s.tree.Ready() {
-		return
-	}
-	s.tx.begin(s.tree.Begin(nil), scope, s.applied, false)
-	if !s.tx.retired() {
-		s.tx.run(s.cfg.Release.Query, query)
-	}
-}
-
-// Looking ahead is bounded in what it keeps and in what it has on its way.
-const (
-	maxHolds    = 64
-	maxFetching = 256
-)
+// maxHolds bounds looking ahead: so many commands may be keeping what they fetch.
+const maxHolds = 128
 
 // Anticipate is Prefetch for the commands that Replay will soon meet, in their
 // order. It reports whether looking further is worthwhile.
 //
-// The first few that miss keep their pieces. Otherwise, in a long backlog, each
-// command's fetches would evict those of the ones before it, and the backlog
-// would be applied at one command a store round trip.
+// It fetches only what it keeps. Otherwise, in a long backlog, each command's fetches
+// would evict those of the ones before it, and the next look would fetch them all again.
 func (s *State) Anticipate(c Command) (more bool) {
-	if !s.tree.Ready() {
+	hold := s.holds[commandName{c.Scope, c.ID}]
+	if !s.tree.Ready() || hold == nil && len(s.holds) >= maxHolds {
 		return false
 	}
-	s.try(c, s.applied, len(s.holds) < maxHolds)
-	return len(s.holds) < maxHolds || s.holds[commandName{c.Scope, c.ID}] != nil || s.tree.Fetching() < maxFetching
+	if hold == nil || !hold.Waiting() {
+		s.try(c, s.applied)
+	}
+	return true
 }
 
-// try is decide under c's hold. After a miss, c is given one if it may have it.
-func (s *State) try(c Command, before snapshot.Progress, mayHold bool) (o Outcome, first bool) {
+// try is decide for a command that is in the log. After a miss, c has a hold.
+func (s *State) try(c Command, before snapshot.Progress) (o Outcome, first bool) {
 	key := commandName{c.Scope, c.ID}
 	hold := s.holds[key]
-	o, first = s.decide(c, before, hold)
-	if s.tx.txn.Missed() && hold == nil && mayHold {
+	o, first = s.decide(s.tree.Begin(hold), c, before)
+	if s.tx.txn.Missed() && hold == nil {
 		s.holds[key] = new(snapshot.Hold)
-		return s.decide(c, before, s.holds[key])
+		return s.decide(s.tree.Begin(s.holds[key]), c, before)
 	}
 	return o, first
 }
 
 // decide runs c as the command after before.Index, without committing. first is
 // true if the machine was asked. Both results are void if the transaction has missed.
-func (s *State) decide(c Command, before snapshot.Progress, h *snapshot.Hold) (o Outcome, first bool) {
+func (s *State) decide(txn *snapshot.Txn, c Command, before snapshot.Progress) (o Outcome, first bool) {
 	tx, at := &s.tx, before
 	at.Index++
-	tx.begin(s.tree.Begin(h), c.Scope, at, true)
+	tx.begin(txn, c.Scope, at, true)
 	if tx.retired() {
 		return tx.outcome(Retired, nil), false
 	}
@@ -235,17 +206,9 @@ func (s *State) failed() {
 // later logged time, until is the earliest such time; otherwise it is 0.
 func (s *State) Query(scope string, query []byte) (o Outcome, until int64, ok bool) {
 	name := func() string { return strconv.Itoa(len(scope)) + " " + scope + string(query) }
-	ok = s.read(name, func(txn *snapshot.Txn) bool {
-		s.tx.begin(txn, scope, s.applied, false)
-		if s.tx.retired() {
-			o = s.tx.outcome(Retired, nil)
-		} else {
-			o = s.tx.run(s.cfg.Release.Query, query)
-		}
-		return !txn.Missed()
-	})
-	if !ok {
-		return Outcome{}, 0, false
+	o, ok = s.read(name, func(txn *snapshot.Txn) Outcome { return s.query(txn, scope, query) })
+	if !ok || o.Status == Overloaded {
+		return o, 0, ok
 	}
 	if o.Status == Failed {
 		s.failed()
@@ -254,68 +217,50 @@ func (s *State) Query(scope string, query []byte) (o Outcome, until int64, ok bo
 	return o, s.tx.until, true
 }
 
+func (s *State) query(txn *snapshot.Txn, scope string, query []byte) Outcome {
+	s.tx.begin(txn, scope, s.applied, false)
+	if s.tx.retired() {
+		return s.tx.outcome(Retired, nil)
+	}
+	return s.tx.run(s.cfg.Release.Query, query)
+}
+
 // History answers with an encoded Page of the decided commands from an index on.
 func (s *State) History(from uint64, limit int) (o Outcome, ok bool) {
 	from, limit = max(from, 1), max(limit, 1)
 	name := func() string { return "history " + strconv.FormatUint(from, 10) }
-	ok = s.read(name, func(txn *snapshot.Txn) bool {
-		o = Outcome{Status: Decided, Index: s.applied.Index, At: s.applied.At}
-		if trimmed := s.tree.Trimmed(); from <= trimmed {
-			o.Status, o.Index = Trimmed, trimmed+1
-			return true
-		}
-		var body codec.Writer
-		next, reached, count := max(from, o.Index+1), from, 0
-		for index, note := range txn.History(from) {
-			body.Uint(index)
-			body = append(body, note...)
-			if count++; count == limit || len(body) >= MaxHistory {
-				next = index + 1
-				break
-			}
-			reached = index + 1
-		}
-		if txn.Missed() {
-			txn.Anticipate(reached, min(MaxHistory-len(body), (limit-count)*typicalNote))
-			return false
-		}
-		page := make(codec.Writer, 0, len(body)+10)
-		page.Uint(next)
-		o.Answer = append(page, body...)
-		return true
-	})
-	if !ok {
-		return Outcome{}, false
+	return s.read(name, func(txn *snapshot.Txn) Outcome { return s.history(txn, from, limit) })
+}
+
+func (s *State) history(txn *snapshot.Txn, from uint64, limit int) Outcome {
+	o := Outcome{Status: Decided, Index: s.applied.Index, At: s.applied.At}
+	if trimmed := s.tree.Trimmed(); from <= trimmed {
+		o.Status, o.Index = Trimmed, trimmed+1
+		return o
 	}
-	return o, true
+	var body codec.Writer
+	next, reached, count := max(from, o.Index+1), from, 0
+	for index, note := range txn.History(from) {
+		body.Uint(index)
+		body = append(body, note...)
+		if count++; count == limit || len(body) >= MaxHistory {
+			next = index + 1
+			break
+		}
+		reached = index + 1
+	}
+	if txn.Missed() {
+		txn.Anticipate(reached, min(MaxHistory-len(body), (limit-count)*typicalNote))
+		return Outcome{}
+	}
+	page := make(codec.Writer, 0, len(body)+10)
+	page.Uint(next)
+	o.Answer = append(page, body...)
+	return o
 }
 
 // typicalNote is a guess at the bytes of one decision, for reading ahead.
 const typicalNote = 128
-
-// read makes one try of a read, under the hold of its earlier tries.
-func (s *State) read(name func() string, try func(*snapshot.Txn) bool) (ok bool) {
-	if !s.tree.Ready() {
-		return false
-	}
-	if try(s.tree.Begin(nil)) {
-		if len(s.waiting) > 0 {
-			delete(s.waiting, name())
-		}
-		return true
-	}
-	key := name()
-	w := s.waiting[key]
-	if w == nil {
-		w = &waiter{}
-		s.waiting[key] = w
-	}
-	w.tried = s.now
-	if ok = try(s.tree.Begin(&w.hold)); ok {
-		delete(s.waiting, key)
-	}
-	return ok
-}
 
 // Maintain starts a checkpoint, a merge step or a trim of the history if one is
 // due and none is running, and carries on while more are due. Only a leader

@@ -1,0 +1,77 @@
+package state
+
+import (
+	"github.com/ferrybook/mayfly/internal/snapshot"
+)
+
+// A waiter keeps what has been fetched for a read until it is tried again.
+type waiter struct {
+	hold  *snapshot.Hold
+	tried int64
+}
+
+// abandoned is how many milliseconds after its last try a read is forgotten.
+const abandoned = 5000
+
+// attempt makes one try of a client's call, under the hold of its earlier tries if it
+// has had any. If the call must wait for a fetch, attempt returns the hold for its next
+// try. Otherwise the call has either run to its end or been refused.
+//
+// Such a call is not in the log, so nothing waits for it but its client. That is why it
+// can be refused, and why it is left alone until all that it has asked for is here.
+func (s *State) attempt(hold *snapshot.Hold, run func(*snapshot.Txn)) (next *snapshot.Hold, refused bool) {
+	if hold != nil && hold.Waiting() {
+		return hold, false
+	}
+	txn := s.tree.BeginCall(hold)
+	run(txn)
+	if !txn.Missed() || txn.Refused() {
+		return nil, txn.Refused()
+	}
+	if hold == nil {
+		hold = txn.NewHold()
+		run(s.tree.BeginCall(hold)) // so that it keeps what the first run has asked for
+	}
+	return hold, false
+}
+
+// read makes one try of a read. Reads of one name share their fetches.
+func (s *State) read(name func() string, run func(*snapshot.Txn) Outcome) (o Outcome, ok bool) {
+	if !s.tree.Ready() {
+		return Outcome{}, false
+	}
+	var earlier waiter
+	if len(s.waiting) > 0 {
+		earlier = s.waiting[name()]
+	}
+	hold, refused := s.attempt(earlier.hold, func(txn *snapshot.Txn) { o = run(txn) })
+	if hold != nil {
+		s.waiting[name()] = waiter{hold, s.now}
+		return Outcome{}, false
+	}
+	if earlier.hold != nil {
+		delete(s.waiting, name())
+	}
+	if refused {
+		return Outcome{Status: Overloaded}, true
+	}
+	return o, true
+}
+
+// Prefetch starts to fetch what c will need, if there is bandwidth for it, and reports
+// whether it is all here. It finds that out by a dry run, which may need several rounds
+// of fetches.
+func (s *State) Prefetch(c Command) (ok bool) {
+	if !s.tree.Ready() {
+		return false
+	}
+	s.decide(s.tree.BeginCall(nil), c, s.applied)
+	return !s.tx.txn.Missed()
+}
+
+// PrefetchQuery is Prefetch for a query.
+func (s *State) PrefetchQuery(scope string, query []byte) {
+	if s.tree.Ready() {
+		s.query(s.tree.BeginCall(nil), scope, query)
+	}
+}
