@@ -33,7 +33,7 @@ func TestAColdLeaderKeepsSelling(t *testing.T) {
 					s.start(n)
 				}
 				leader := s.elect(A)
-				past := s.sellAll(40, 50)
+				past := s.sellAll(60, 50)
 				for _, k := range s.workers {
 					k.network.rate, k.network.smallFirst = bandwidth, network.smallFirst
 				}
@@ -45,23 +45,24 @@ func TestAColdLeaderKeepsSelling(t *testing.T) {
 
 func coldLeader(s *stage, leader *instance, past []booking) {
 	const (
-		oldCalls = 1000 // a second, which is twice what there is bandwidth for
+		oldCalls = 1500 // a second, which is more than there is bandwidth for
 		newHolds = 50
 	)
 	s.must("a new sailing opens", s.ask(0, "new", ferry.Command{Op: ferry.Open, Capacity: 1000}))
 	s.silence.lift()
 	term, end := s.r.term, s.now+4*time.Second
-	oldDecided, longest := 0, time.Duration(0)
+	oldDecided := 0
 	s.offer(oldCalls, end, func() {
 		b := pick(s.dice, past...)
 		op := s.r.operation(b.sailing, ferry.Command{Op: pick(s.dice, ferry.ReadBooking, ferry.ReadBooking, ferry.Release), Booking: b.name})
 		s.begin(op, s.gateways[0], func() { oldDecided++ })
 	})
 	var holds []*operation
+	var waits []time.Duration
 	s.offer(newHolds, end, func() {
 		op := s.r.operation("new", hold)
 		holds = append(holds, op)
-		s.begin(op, s.gateways[1], func() { longest = max(longest, s.now-op.beganAt) })
+		s.begin(op, s.gateways[1], func() { waits = append(waits, s.now-op.beganAt) })
 	})
 
 	s.wait(time.Second)
@@ -73,12 +74,18 @@ func coldLeader(s *stage, leader *instance, past []booking) {
 	decided := oldDecided
 	s.await(2*time.Second, holds)
 
-	s.t.Logf("a new hold waited %v at most; %d old calls were decided", longest, decided)
-	if longest > 2*time.Second || s.r.term != term+1 {
-		s.t.Errorf("a new hold waited %v, and the route used %d terms", longest, s.r.term-term)
+	if len(waits) < len(holds) {
+		s.t.Fatalf("only %d new holds of %d were decided", len(waits), len(holds))
 	}
-	if decided < oldCalls {
-		s.t.Errorf("only %d old calls were decided", decided)
+	slices.Sort(waits)
+	median, longest := waits[len(waits)/2], waits[len(waits)-1]
+	refusals := s.result.Paths["no bandwidth for a call's fetches"]
+	s.t.Logf("new holds waited %v at the median and %v at most; %d old calls were decided, and %d tries refused", median, longest, decided, refusals)
+	if median > 50*ms || longest > 2*time.Second || s.r.term != term+1 {
+		s.t.Errorf("new holds were held up, or the route used %d terms and not one", s.r.term-term)
+	}
+	if decided < oldCalls || refusals == 0 {
+		s.t.Error("old calls were starved, or never refused")
 	}
 	s.start(A)
 	s.await(patience, s.r.operations)

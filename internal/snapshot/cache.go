@@ -5,11 +5,12 @@ package snapshot
 //
 // It is a segmented LRU cache. A block starts on probation, and is protected once a
 // second call has used it. Those on probation are dropped first, so a flood of calls
-// on the distant past does not push out what the present needs.
+// on the distant past does not push out what the present needs. Indexes have a segment
+// of their own, which no block can push them out of, since every write consults them.
 type Cache struct {
-	limit                int
-	entries              map[pieceID]*entry
-	probation, protected segment
+	limit                         int
+	entries                       map[pieceID]*entry
+	probation, protected, indexes segment
 }
 
 // A segment is a list of entries in order of use.
@@ -31,7 +32,7 @@ const entryOverhead = 160
 // NewCache returns a cache of at most about limit bytes.
 func NewCache(limit int) *Cache {
 	c := &Cache{limit: limit, entries: map[pieceID]*entry{}}
-	for _, s := range []*segment{&c.probation, &c.protected} {
+	for _, s := range []*segment{&c.probation, &c.protected, &c.indexes} {
 		s.ring.prev, s.ring.next = &s.ring, &s.ring
 	}
 	return c
@@ -55,13 +56,29 @@ func (c *Cache) get(id pieceID) piece {
 		return nil
 	}
 	e.unlink()
-	c.protected.link(e)
-	for c.protected.size > c.limit/4*3 {
-		oldest := c.protected.ring.prev
+	c.protect(e)
+	return e.piece
+}
+
+// protect links an entry where it is safe, and makes room there. Indexes take at most
+// half of the cache, and a quarter is always left for probation.
+func (c *Cache) protect(e *entry) {
+	if _, ok := e.piece.(*index); ok {
+		c.indexes.link(e)
+	} else {
+		c.protected.link(e)
+	}
+	c.demote(&c.indexes, c.limit/2)
+	c.demote(&c.protected, c.limit/4*3-c.indexes.size)
+}
+
+// demote puts a segment's oldest entries on probation, until it is within a size.
+func (c *Cache) demote(s *segment, size int) {
+	for s.size > max(size, 0) {
+		oldest := s.ring.prev
 		oldest.unlink()
 		c.probation.link(oldest)
 	}
-	return e.piece
 }
 
 // peek is get without the use.
@@ -76,8 +93,12 @@ func (c *Cache) put(id pieceID, p piece) {
 	c.remove(id)
 	e := &entry{id: id, piece: p, weight: entryOverhead + p.weight()}
 	c.entries[id] = e
-	c.probation.link(e)
-	for c.probation.size+c.protected.size > c.limit {
+	if _, ok := p.(*index); ok {
+		c.protect(e)
+	} else {
+		c.probation.link(e)
+	}
+	for c.probation.size+c.protected.size+c.indexes.size > c.limit {
 		c.remove(c.probation.ring.prev.id)
 	}
 }
@@ -89,8 +110,8 @@ func (c *Cache) remove(id pieceID) {
 	}
 }
 
-// admit puts in a table that has just been made. Its index is protected, and so is all
-// of it if it holds the latest changes, which are the likeliest to be wanted.
+// admit puts in a table that has just been made. Its blocks are protected if it
+// holds the latest changes, which are the likeliest to be wanted.
 func (c *Cache) admit(d *draft, latest bool) {
 	for i, b := range d.blocks {
 		id := pieceID{d.id, 1 + i}
@@ -102,7 +123,6 @@ func (c *Cache) admit(d *draft, latest bool) {
 		}
 	}
 	c.put(pieceID{d.id, 0}, d.index)
-	c.get(pieceID{d.id, 0})
 }
 
 func (c *Cache) evict(id TableID) {

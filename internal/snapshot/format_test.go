@@ -111,6 +111,18 @@ func TestAFloodOfColdBlocksDoesNotEmptyTheCache(t *testing.T) {
 	}
 }
 
+func TestNoBlockPushesOutAnIndex(t *testing.T) {
+	c := NewCache(10 * (entryOverhead + 100))
+	c.put(pieceID{}, &index{})
+	for n := 1; n < 100; n++ {
+		c.put(pieceID{n: n}, &block{plain: make([]byte, 100)})
+		c.get(pieceID{n: n})
+	}
+	if c.peek(pieceID{}) == nil {
+		t.Error("the index is gone")
+	}
+}
+
 func FuzzManifest(f *testing.F) {
 	f.Add(sampleManifest.encode())
 	f.Fuzz(func(t *testing.T, plain []byte) {

@@ -207,6 +207,18 @@ var guards = []guard{
 		edits: []edit{{"internal/node/clock.go", "return t, true", "return c.loop.Wall(), true"}},
 	},
 
+	// Bandwidth. These guard the promise of a leader within five seconds.
+	{
+		name:  "reads of tables are rationed",
+		edits: []edit{{"internal/node/claim.go", "Scheduler: n.cfg.Scheduler,", ""}},
+		test:  test{"internal/sim", "TestAColdLeaderKeepsSelling"},
+	},
+	{
+		name:  "calls beyond the bandwidth are refused",
+		edits: []edit{{"internal/snapshot/txn.go", "return x.admitted || x.tree.awaited <= allowance", "return allowance >= 0"}},
+		test:  test{"internal/sim", "TestAColdLeaderKeepsSelling"},
+	},
+
 	// Garbage.
 	{
 		name:    "a paused worker's deletes are fenced",
