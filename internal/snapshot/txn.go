@@ -17,6 +17,7 @@ type Txn struct {
 	hold     *Hold
 	priority record.Priority
 	admitted bool // see mayFetch
+	backlog  int  // likewise
 	missed   bool
 	refused  bool
 	writes   memtable
@@ -34,6 +35,7 @@ func (t *Tree) BeginCall(h *Hold) *Txn { return t.begin(h, record.Call) }
 func (t *Tree) begin(h *Hold, p record.Priority) *Txn {
 	x := &t.txn
 	x.hold, x.priority, x.admitted = h, p, p == record.Recovery || h != nil && h.admitted
+	x.backlog = t.awaited
 	x.missed, x.refused, x.retired, x.blocks = false, false, nil, x.blocks[:0]
 	x.writes.reset()
 	return x
@@ -61,34 +63,34 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 	}
 	x.missed = true
 	f := t.fetches[id]
-	if f == nil && !x.mayFetch(n) {
-		x.refused = true
-		return nil
-	}
 	if f == nil {
+		indexOnly := n == 0 && count <= smallTable
+		if !x.mayFetch(indexOnly) {
+			x.refused = true
+			return nil
+		}
 		f = t.fetch(t.absent(tb.span(n, n+count)), x.priority, func() {})
-		x.admit(n)
+		if !indexOnly {
+			x.admit()
+		}
 	}
 	f.await(x.hold)
 	return nil
 }
 
-// mayFetch reports whether the call may start a fetch of piece n of some table. One
-// that has been given a block is let finish, or that bandwidth would be wasted. Indexes
-// get twice the room, since one of them serves many calls, and most need nothing more.
-func (x *Txn) mayFetch(n int) bool {
+// mayFetch reports whether the call may start a fetch. It is judged by what others were
+// waiting for when this try began, so a call that is alone is never refused. One that
+// has been given a block is let finish, or that bandwidth would be wasted. Indexes get
+// twice the room, since one of them serves many calls, and most need nothing more.
+func (x *Txn) mayFetch(indexOnly bool) bool {
 	allowance := x.tree.job.Scheduler.Allowance()
-	if n == 0 {
+	if indexOnly {
 		allowance *= 2
 	}
-	return x.admitted || x.tree.awaited <= allowance
+	return x.admitted || x.backlog <= allowance
 }
 
-// admit notes that the call has started a fetch of piece n.
-func (x *Txn) admit(n int) {
-	if n == 0 {
-		return
-	}
+func (x *Txn) admit() {
 	x.admitted = true
 	if x.hold != nil {
 		x.hold.admitted = true

@@ -47,6 +47,18 @@ func TestCallsBeyondTheBandwidthAreRefusedAndHoldUpNoOthers(t *testing.T) {
 	})
 }
 
+func TestACallThatIsAloneIsNeverRefused(t *testing.T) {
+	t.Parallel()
+	w, n := grown(t, 300)
+	w.cache = 1
+	n.restart()
+	n.access.Scheduler = record.NewScheduler(w.loop, 10e3)
+	n.lead()
+	if o := n.history(1, 1000); o.Status != state.Decided {
+		t.Errorf("a read of the whole history got %+v", o)
+	}
+}
+
 // The tail touches more blocks than the cache holds.
 func TestAReplayFetchesNothingOverAndOver(t *testing.T) {
 	t.Parallel()
