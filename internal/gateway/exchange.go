@@ -14,10 +14,10 @@ const smallBody = 8 << 10
 
 // A request is the parts of an HTTP request's head that matter, whatever its version.
 type request struct {
-	method        string
-	path, query   string // still escaped
-	authorization string
-	keys          []string // the values of Idempotency-Key
+	method      string
+	path, query string   // still escaped
+	authorized  bool     // it bears the token
+	keys        []string // the values of Idempotency-Key
 }
 
 // An exchange is a request, and what it has been found to ask for.
@@ -31,7 +31,7 @@ type exchange struct {
 func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	wrong := x.find(x.method, x.path)
 	switch public := x.endpoint != nil && x.endpoint.public; {
-	case !public && !g.admits(x.authorization):
+	case !public && !x.authorized:
 		return errUnauthorized
 	case wrong != nil || unread != nil || public:
 		return cmp.Or(wrong, unread)

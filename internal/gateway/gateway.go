@@ -11,6 +11,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/listener"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/state"
 )
@@ -63,8 +65,7 @@ type Gateway struct {
 	pages    *gate // log calls that are reading
 	waits    *gate // log calls that wait at the end
 
-	connections *lobby
-	transfers   *lobby // bodies on their way in or out
+	connections *listener.Pool
 }
 
 // A route is a group, and what this gateway has outstanding with it.
@@ -76,7 +77,6 @@ type route struct {
 
 // New returns a gateway that admits the bearers of security's token.
 func New(b Backend, security link.Security, limits Limits) *Gateway {
-	limits = limits.withDefaults()
 	if b.Dispatch == nil {
 		b.Dispatch = func(g group.Group, r mail.Request, done func(state.Outcome, error)) {
 			go func() { done(b.Courier.Do(context.Background(), g, r)) }()
@@ -85,11 +85,10 @@ func New(b Backend, security link.Security, limits Limits) *Gateway {
 	g := &Gateway{
 		backend:     b,
 		security:    security,
-		calls:       newGate(limits.Calls),
+		calls:       newGate(cmp.Or(limits.Calls, defaultCalls)),
 		pages:       newGate(maxPages),
 		waits:       newGate(maxWaits),
-		connections: newLobby(limits.Connections),
-		transfers:   newLobby(limits.TransferBytes),
+		connections: listener.NewPool(limits.ofPort()),
 	}
 	g.governor = newGovernor(g.calls)
 	g.metrics = newMetrics(g)
@@ -208,6 +207,7 @@ func (g *Gateway) tell(r *route, c *call, o state.Outcome, err error, out *reply
 type readiness struct {
 	mu      sync.Mutex
 	asking  chan struct{} // closed when the backend has answered
+	waiting int           // callers
 	checked time.Time
 	err     error
 }
@@ -215,23 +215,26 @@ type readiness struct {
 const (
 	readinessLasts = 200 * time.Millisecond
 	readinessWait  = 2 * time.Second
+	// Callers beyond so many get the last word, and do not wait for the next.
+	readinessWaiters = 1024
 )
 
 func (g *Gateway) ready(out *reply) error {
 	r := &g.readiness
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.asking == nil && time.Since(r.checked) > readinessLasts {
 		r.asking = make(chan struct{})
 		go r.ask(g.backend.Ready)
 	}
-	asking := r.asking
-	r.mu.Unlock()
-	if asking != nil {
+	if asking := r.asking; asking != nil && r.waiting < readinessWaiters {
+		r.waiting++
+		r.mu.Unlock()
 		<-asking
+		r.mu.Lock()
+		r.waiting--
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.err != nil {
+	if r.err != nil || r.checked.IsZero() {
 		return &problem{status: http.StatusServiceUnavailable, code: "not_ready", detail: "not every route can be served yet"}
 	}
 	out.begin(http.StatusOK)

@@ -58,6 +58,7 @@ func direct(g *Gateway, method, path, key, body string) *httptest.ResponseRecord
 
 func record(g *Gateway, req *http.Request, body string) *httptest.ResponseRecorder {
 	x := exchange{request: request{method: req.Method, path: req.URL.EscapedPath(), query: req.URL.RawQuery, keys: req.Header["Idempotency-Key"]}}
+	x.authorized = g.admits("")
 	var out reply
 	g.respond(&x, []byte(body), nil, &out)
 	w := httptest.NewRecorder()
@@ -220,7 +221,7 @@ func TestSlowClientsAreExpelled(t *testing.T) {
 			for range 40 {
 				<-hungUp
 			}
-			if n := g.connections.expulsions() + g.transfers.expulsions(); n != 40 {
+			if n := g.connections.Expelled(); n != 40 {
 				t.Errorf("%v were expelled", n)
 			}
 			c.expect(`PUT sailings/s k {"seats":5}`, 201, "")
@@ -251,7 +252,7 @@ func TestSlowStreamsAreExpelled(t *testing.T) {
 				frames.WriteData(id, path != "/x", make([]byte, 10_000))
 			}
 			io.Copy(io.Discard, conn)
-			if g.transfers.expulsions() == 0 {
+			if g.connections.Expelled() == 0 {
 				t.Error("the connection ended, but was not expelled")
 			}
 			c.expect(`PUT sailings/s k {"seats":5}`, 201, "")
@@ -380,7 +381,7 @@ func TestClientsThatDoNotReadAreExpelled(t *testing.T) {
 			ours, theirs := net.Pipe()
 			defer theirs.Close()
 			open.Add(1)
-			go func() { server.ServeConn(g.admit(ours)); open.Add(-1) }()
+			go func() { server.ServeConn(g.newConn(ours, g.connections.Admit(ours))); open.Add(-1) }()
 			io.WriteString(theirs, "GET /v1/routes/r/log HTTP/1.1\r\nHost: h\r\n\r\n")
 			synctest.Wait()
 			theirs.Read(make([]byte, 4096)) // and no more

@@ -37,7 +37,7 @@ func newMetrics(g *Gateway) *metrics {
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_limit", Help: "The bound on calls in flight. It falls under overload."},
 		func() float64 { return float64(g.calls.limit.Load()) })
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "expelled_connections_total", Help: "Idle or slow connections closed to make room."},
-		func() float64 { return g.connections.expulsions() + g.transfers.expulsions() })
+		func() float64 { return float64(g.connections.Expelled()) })
 	return m
 }
 

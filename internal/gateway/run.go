@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/link/listener"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
@@ -43,20 +43,19 @@ type Config struct {
 // Limits bound a gateway's memory. Zero means the default.
 type Limits struct {
 	Calls         int `json:"calls,omitempty"`          // writes and reads that wait on routes
-	Connections   int `json:"connections,omitempty"`    // lowered to fit the limit on open files
+	Connections   int `json:"connections,omitempty"`    // that have shown the token; it can only be lowered
 	TransferBytes int `json:"transfer_bytes,omitempty"` // bodies on their way in or out
 }
 
-// spareFiles is how many descriptors are kept from clients.
-const spareFiles = 512
+const defaultCalls = 12288
 
-func (l Limits) withDefaults() Limits {
-	l = Limits{cmp.Or(l.Calls, 12288), cmp.Or(l.Connections, 60_000), cmp.Or(l.TransferBytes, 256<<20)}
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil && files.Cur < uint64(l.Connections+spareFiles) {
-		l.Connections = max(int(files.Cur)-spareFiles, int(files.Cur)/2)
-	}
-	return l
+// ofPort returns the limits of the booking port.
+func (l Limits) ofPort() listener.Limits {
+	port := listener.Data()
+	port.Trusted = min(port.Trusted, cmp.Or(l.Connections, port.Trusted))
+	port.Strangers = min(port.Strangers, port.Trusted)
+	port.Bytes = cmp.Or(l.TransferBytes, port.Bytes)
+	return port
 }
 
 // ballastBytes spaces out garbage collections. A gateway keeps a few megabytes
@@ -86,11 +85,11 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer admin.Close()
-	listener, err := cfg.Security.Listen(cfg.Listen, "h2", "http/1.1")
+	l, err := cfg.Security.Listen(cfg.Listen, "h2", "http/1.1")
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
+	defer l.Close()
 	post, err := natsbox.Dial(cfg.Mail)
 	if err != nil {
 		return err
@@ -116,7 +115,7 @@ func Run(ctx context.Context, cfg Config) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return routes.Watch(ctx) }) // a gateway cannot forget a route, but its successor starts afresh
 	servers.Go(func() error { return fitCores(ctx) })
-	servers.Go(func() error { return g.Serve(ctx, listener) })
+	servers.Go(func() error { return g.Serve(ctx, l) })
 	if cfg.Internal != "" {
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", g.Metrics())

@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -11,18 +9,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/link/listener"
 	"github.com/ferrybook/mayfly/internal/link/quiet"
 )
 
 const (
-	greetTimeout = 10 * time.Second // for a new connection's first bytes
-	readTimeout  = 10 * time.Second
-	writeTimeout = 10 * time.Second
-	idleTimeout  = 2 * time.Minute
 	drainTimeout = time.Second
-	acceptPause  = 20 * time.Millisecond
-
-	maxHeader = 8 << 10
+	drainPause   = 20 * time.Millisecond
 
 	// http2Greeting is how HTTP/2 begins, with TLS or without.
 	http2Greeting = "PRI "
@@ -37,18 +30,13 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	defer g.drain()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
 	for {
-		accepted, err := l.Accept()
-		switch {
-		case ctx.Err() != nil && err != nil:
+		accepted, ticket, err := g.connections.Accept(l)
+		if err != nil && ctx.Err() != nil {
 			return nil
-		case errors.Is(err, net.ErrClosed):
+		} else if err != nil {
 			return err
-		case err != nil: // out of descriptors, most likely
-			complaints.Do(func() { slog.Warn("cannot accept a connection", "err", err) })
-			time.Sleep(acceptPause)
-			continue
 		}
-		c := g.admit(accepted)
+		c := g.newConn(accepted, ticket)
 		go func() {
 			defer c.survive()
 			switch {
@@ -67,38 +55,42 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 // Whoever was still waiting will retry.
 func (g *Gateway) drain() {
 	for until := time.Now().Add(drainTimeout); g.calls.inside.Load() > 0 && time.Now().Before(until); {
-		time.Sleep(acceptPause)
+		time.Sleep(drainPause)
 	}
-	time.Sleep(acceptPause) // for the last answers to be written
-	g.connections.empty()
+	time.Sleep(drainPause) // for the last answers to be written
+	g.connections.Close()
 }
 
-// A conn is a client's connection, with its place in the lobby.
+// A conn is a client's connection, with its standing in the port's limits.
 type conn struct {
 	net.Conn
 	gateway  *Gateway
-	place    guest
+	ticket   *listener.Ticket
 	closed   sync.Once
 	greeting []byte // read already, and not yet by the HTTP server
 	turn     *turn  // of HTTP/1.1
 }
 
-func (g *Gateway) admit(accepted net.Conn) *conn {
-	c := &conn{Conn: quiet.Conn(accepted), gateway: g, place: guest{socket: accepted}}
-	if secure, ok := accepted.(*tls.Conn); ok {
-		c.place.socket = secure.NetConn() // a polite goodbye could block
-	}
+func (g *Gateway) newConn(accepted net.Conn, ticket *listener.Ticket) *conn {
 	g.metrics.connections.Inc()
-	g.connections.enter(&c.place, 1)
-	return c
+	return &conn{Conn: quiet.Conn(accepted), gateway: g, ticket: ticket}
 }
 
+// greet needs no deadline, because a stranger's ticket has one.
 func (c *conn) greet() error {
-	c.SetDeadline(time.Now().Add(greetTimeout))
-	defer c.SetDeadline(time.Time{})
 	c.greeting = make([]byte, len(http2Greeting))
 	_, err := io.ReadFull(c.Conn, c.greeting)
 	return err
+}
+
+// authorize reports whether an Authorization header bears the token, and if so
+// trusts the connection.
+func (c *conn) authorize(authorization string) bool {
+	if !c.gateway.admits(authorization) {
+		return false
+	}
+	c.ticket.Trust()
+	return true
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -110,20 +102,19 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// Write counts a large HTTP/1.1 answer against the lobby until its client has
+// Write counts a large HTTP/1.1 answer against its connection until its client has
 // taken it.
 func (c *conn) Write(p []byte) (int, error) {
 	if c.turn != nil && len(p) > 4*smallBody {
-		transfer := guest{socket: c.place.socket}
-		c.gateway.transfers.enter(&transfer, len(p))
-		defer c.gateway.transfers.leave(&transfer)
+		c.ticket.Hold(len(p))
+		defer c.ticket.Hold(0)
 	}
 	return c.Conn.Write(p)
 }
 
 func (c *conn) Close() error {
 	defer c.closed.Do(func() {
-		c.gateway.connections.leave(&c.place)
+		c.ticket.Leave()
 		c.gateway.metrics.connections.Dec()
 	})
 	return c.Conn.Close()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/ferrytest"
 	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/listener"
 )
 
 // A tape is a connection whose client has said all that it will.
@@ -24,13 +25,14 @@ type tape struct {
 
 func (t *tape) Read(p []byte) (int, error)     { return t.in.Read(p) }
 func (t *tape) Write(p []byte) (int, error)    { return t.out.Write(p) }
+func (*tape) RemoteAddr() net.Addr             { return nil }
 func (*tape) Close() error                     { return nil }
 func (*tape) SetReadDeadline(time.Time) error  { return nil }
 func (*tape) SetWriteDeadline(time.Time) error { return nil }
 
 func playHTTP1(sent string) *bytes.Buffer {
 	g, t := New(backendOf(ferrytest.New("r")), link.Security{}, Limits{}), &tape{in: strings.NewReader(sent)}
-	g.newHTTP1().ServeConn(g.admit(t))
+	g.newHTTP1().ServeConn(g.newConn(t, g.connections.Admit(t)))
 	return &t.out
 }
 
@@ -56,7 +58,7 @@ var wireCases = []struct{ sent, statuses string }{
 	{put + "Idempotency-Key: other\r\n" + five + get, "400 404"},
 	{put + five + "DELETE /v1/routes/r/sailings/s HTTP/1.1\r\nHost: h\r\nIdempotency-Key: d\r\n\r\n" + get, "201 200 410"},
 	{put + five + "POST /v1/routes/r/sailings/s/bookings/b/sell HTTP/1.1\r\nHost: h\r\nIdempotency-Key: d\r\n\r\n" + get, "201 404 200"},
-	{put + "Cookie: " + strings.Repeat("c", maxHeader) + "\r\n" + five, "400"},
+	{put + "Cookie: " + strings.Repeat("c", listener.MaxHeader) + "\r\n" + five, "400"},
 	{"GET http://h/readyz HTTP/1.1\r\nHost: h\r\n\r\n", "200"},
 	{"GET /readyz HTTP/1.0\r\n\r\n", "200"},
 	{"GET /v1/routes/r/../../../readyz HTTP/1.1\r\nHost: h\r\n\r\n", "404"},

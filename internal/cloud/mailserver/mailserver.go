@@ -15,9 +15,11 @@ import (
 	"time"
 
 	nats "github.com/nats-io/nats-server/v2/server"
+	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/link/listener"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
@@ -70,11 +72,16 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 // A Server carries mail.
-type Server struct{ nats *nats.Server }
+type Server struct {
+	nats *nats.Server
+	stop func()
+}
 
 // Start starts a server with no status port. Port 0 picks a free one.
-func Start(cfg Config) (*Server, error) {
-	options, err := cfg.options()
+func Start(cfg Config) (*Server, error) { return startWithin(cfg, listener.Data()) }
+
+func startWithin(cfg Config, limits listener.Limits) (*Server, error) {
+	options, err := cfg.options(limits)
 	if err != nil {
 		return nil, fmt.Errorf("mailbox server: %w", err)
 	}
@@ -82,7 +89,7 @@ func Start(cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mailbox server: %w", err)
 	}
-	log := logger{fatal: make(chan error, 1)}
+	log := logger{fatal: make(chan error, 1), warnings: rate.NewLimiter(1, 20)}
 	s.SetLogger(log, false, false)
 	s.Start() // returns once it listens, or has logged why it cannot
 	select {
@@ -90,11 +97,14 @@ func Start(cfg Config) (*Server, error) {
 		s.Shutdown()
 		return nil, fmt.Errorf("mailbox server: %w", err)
 	default:
-		return &Server{s}, nil
 	}
+	ctx, stop := context.WithCancel(context.Background())
+	server := &Server{nats: s, stop: stop}
+	go server.limitStrangers(ctx, limits.Strangers)
+	return server, nil
 }
 
-func (cfg Config) options() (*nats.Options, error) {
+func (cfg Config) options(limits listener.Limits) (*nats.Options, error) {
 	if err := cfg.Security.CheckListen(cfg.Listen); err != nil {
 		return nil, err
 	}
@@ -112,8 +122,11 @@ func (cfg Config) options() (*nats.Options, error) {
 	}
 	return &nats.Options{
 		Host: host, Port: port, NoSigs: true, NoSystemAccount: true,
-		Authorization: cfg.Security.Token, AuthTimeout: 5, TLSConfig: tls, TLSTimeout: 5,
-		MaxPayload: mailbox.MaxLetter,
+		Authorization: cfg.Security.Token, TLSConfig: tls,
+		TLSTimeout: listener.AuthTimeout.Seconds() / 2, AuthTimeout: listener.AuthTimeout.Seconds() / 2,
+		MaxConn: limits.Trusted + limits.Strangers, MaxControlLine: listener.MaxHeader,
+		MaxClosedClients: 1, // NATS would otherwise remember thousands, with all that they said
+		MaxPayload:       mailbox.MaxLetter,
 		// A paused worker stops reading. It must cost its senders nothing, and the
 		// server only so much, before it is cut off.
 		NoFastProducerStall: true,
@@ -136,18 +149,27 @@ func (s *Server) Stats() Stats {
 
 // Close ends every connection.
 func (s *Server) Close() {
+	s.stop()
 	s.nats.Shutdown()
 	s.nats.WaitForShutdown()
 }
 
 // logger passes on what the NATS server has to say. Its notices are routine.
-type logger struct{ fatal chan error }
+type logger struct {
+	fatal    chan error
+	warnings *rate.Limiter // any stranger can cause one, and must not fill the disk
+}
 
 func (logger) Tracef(string, ...any)       {}
 func (logger) Debugf(string, ...any)       {}
 func (logger) Noticef(f string, a ...any)  { slog.Debug("nats: " + fmt.Sprintf(f, a...)) }
-func (logger) Warnf(f string, a ...any)    { slog.Warn("nats: " + fmt.Sprintf(f, a...)) }
 func (l logger) Errorf(f string, a ...any) { l.Warnf(f, a...) }
+
+func (l logger) Warnf(f string, a ...any) {
+	if l.warnings.Allow() {
+		slog.Warn("nats: " + fmt.Sprintf(f, a...))
+	}
+}
 
 func (l logger) Fatalf(f string, a ...any) {
 	select {

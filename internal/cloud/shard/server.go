@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/listener"
 	"github.com/ferrybook/mayfly/internal/storewire"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -24,6 +24,7 @@ type Server struct {
 	walker   store.Walker // nil if the store is none
 	security link.Security
 	identity storewire.Hello // what a caller must name
+	limits   listener.Limits
 	delays   *delays
 	budget   budget
 	meter    meter
@@ -35,7 +36,8 @@ func NewServer(st store.Store, cfg Config) *Server {
 	s := &Server{store: blocking{st}, security: cfg.Security, delays: newDelays(cfg.Latency, cfg.SlowSpells)}
 	s.identity = storewire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
 	s.walker, _ = st.(store.Walker)
-	s.budget.limit = 256 << 20
+	s.limits = listener.Data()
+	s.budget.limit = int64(s.limits.Bytes)
 	if st, ok := st.(starter); ok {
 		s.store = st
 	}
@@ -58,18 +60,20 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 	defer cancel()
 	running.Go(func() { <-ctx.Done(); l.Close(); door.ring() })
 	running.Go(func() {
+		pool := listener.NewPool(s.limits)
 		for {
-			c, err := l.Accept()
-			if errors.Is(err, net.ErrClosed) {
+			c, ticket, err := pool.Accept(l)
+			if err != nil {
 				cancel()
 				return
-			} else if err != nil { // most likely out of file descriptors, which passes
-				slog.Warn("shard cannot accept a connection", "err", err)
-				time.Sleep(100 * time.Millisecond)
-				continue
 			}
 			running.Go(func() {
-				if s.greet(ctx, c) != nil || door.enter(ctx, c) != nil {
+				err := s.greet(ctx, c)
+				ticket.Leave() // the loop counts the connections that it is given
+				if err == nil {
+					err = door.enter(ctx, c)
+				}
+				if err != nil {
 					c.Close()
 				}
 			})
@@ -86,6 +90,9 @@ func (s *Server) greet(ctx context.Context, c net.Conn) error {
 	hello, err := storewire.Frame(c, storewire.MaxHello)
 	if err == nil {
 		err = s.admitHello(hello)
+	}
+	if err == nil && s.meter.connections.Load() >= int64(s.limits.Trusted) {
+		err = errBusy
 	}
 	if err != nil {
 		c.Write((&storewire.Answer{Err: err}).Append(nil))

@@ -150,3 +150,5 @@ func (c *clientConn) tick() {
 
 func (*clientConn) sent(*Stream)  {}
 func (*clientConn) taken() uint32 { return 0 }
+
+func (*clientConn) spend(int) {} // a client keeps no account of its server

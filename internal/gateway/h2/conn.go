@@ -74,6 +74,8 @@ type end interface {
 	// taken returns the last stream that the peer began.
 	taken() uint32
 	tick()
+	// spend takes the cost of a frame that has been handled. It may unlock, and wait.
+	spend(cost int)
 }
 
 type conn struct {
@@ -81,7 +83,8 @@ type conn struct {
 	limits Limits
 	end    end
 	framer *http2.Framer // its reading half is the reader's; its writing half, under mu
-	block  block         // the reader's
+	reader reader        // the reader's
+	block  block         // under mu
 	hold   func(bytes int)
 
 	mu      sync.Mutex
@@ -93,6 +96,7 @@ type conn struct {
 	ticks   int
 	clock   *time.Timer
 
+	cost     int // of the frame that is being handled; see credit.go
 	received int // bytes since the peer's window was last topped up
 	held     int // bytes in streams that wait on the peer
 	reported int // to hold
@@ -105,6 +109,8 @@ type Stream struct {
 	Header []Field // the peer's, with the pseudo-headers first
 	Body   []byte
 	Err    error // ErrHeaderTooLarge or ErrBodyTooLarge, if either is cut short
+
+	Wanted bool // see Server.Wants
 
 	id       uint32
 	since    int  // the tick at which it began to wait on the peer
@@ -134,7 +140,8 @@ func (s *Stream) Get(name string) string {
 
 func (c *conn) init(socket net.Conn, limits Limits, e end) {
 	c.socket, c.limits, c.end, c.streams = socket, limits, e, map[uint32]*Stream{}
-	c.framer = http2.NewFramer(&c.out, &reader{from: socket})
+	c.reader.from = socket
+	c.framer = http2.NewFramer(&c.out, &c.reader)
 	c.framer.SetMaxReadFrameSize(maxFrame)
 	c.framer.SetReuseFrames()
 	c.block.init(limits.Header)
@@ -157,7 +164,7 @@ func (c *conn) unlock() {
 		c.work.Signal()
 	}
 	const grain = 16 << 10
-	held := (c.held + len(c.out) + c.writing) / grain * grain
+	held := (c.held + cap(c.block.pending) + len(c.out) + c.writing) / grain * grain
 	if c.err != nil {
 		held = 0
 	}
@@ -171,7 +178,8 @@ func (c *conn) unlock() {
 func (c *conn) tick() {
 	c.mu.Lock()
 	defer c.unlock()
-	if c.ticks++; c.writing > 0 && c.late(c.writingSince) || !c.greeted && c.late(0) {
+	c.ticks++
+	if c.writing > 0 && c.late(c.writingSince) || !c.greeted && c.late(0) || c.block.open && c.late(c.block.since) {
 		c.fail(errTimeout)
 	}
 	if c.err == nil {

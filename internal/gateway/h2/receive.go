@@ -37,12 +37,15 @@ func (c *conn) read() {
 func (c *conn) take(f http2.Frame, err error) (more bool) {
 	c.mu.Lock()
 	defer c.unlock()
+	c.cost = frameCost
 	if err == nil && c.err == nil {
+		c.cost = costOf(f)
 		err = c.handle(f)
 	}
 	if err != nil {
 		c.object(err)
 	}
+	c.end.spend(c.cost)
 	// A peer that does not read is not read, or it could queue answers without end.
 	for len(c.out) > maxQueued && c.err == nil {
 		c.work.Signal()
@@ -89,7 +92,7 @@ func (c *conn) handle(f http2.Frame) error {
 	}
 	switch f := f.(type) {
 	case *http2.HeadersFrame:
-		c.block.begin(f)
+		c.block.begin(f, c.ticks)
 		return c.takeHeaders(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.ContinuationFrame: // the framer has checked its place
 		return c.takeHeaders(f.StreamID, f.HeaderBlockFragment(), f.HeadersEnded())
@@ -188,10 +191,20 @@ func (c *conn) takeHeaders(id uint32, fragment []byte, last bool) (err error) {
 		c.reset(id, http2.ErrCodeProtocol)
 	case !s.headed && !c.takeHead(s):
 		c.reset(id, http2.ErrCodeProtocol)
-	case b.endsStream:
-		c.takeEnd(s)
+	default:
+		c.waive(s)
+		if b.endsStream {
+			c.takeEnd(s)
+		}
 	}
 	return nil
+}
+
+// waive makes the frame that is being handled free, if its request is wanted.
+func (c *conn) waive(s *Stream) {
+	if s.Wanted {
+		c.cost = 0
+	}
 }
 
 func (c *conn) takeHead(s *Stream) bool {
@@ -224,6 +237,9 @@ func (c *conn) takeData(f *http2.DataFrame) error {
 		s.Body = append(s.Body, f.Data()...)
 		c.charge(s, s.held+cap(s.Body)-before)
 	}
+	if s.Err == nil && (len(f.Data()) > 0 || f.StreamEnded()) {
+		c.waive(s)
+	}
 	switch {
 	case f.StreamEnded():
 		c.takeEnd(s)
@@ -248,6 +264,10 @@ type block struct {
 	decoder *hpack.Decoder
 	limit   int
 
+	open    bool   // more of it is to come
+	since   int    // the tick at which it began
+	pending []byte // its fragments so far
+
 	fields                []Field
 	pseudo                int // how many of them are pseudo-headers
 	size, encoded         int
@@ -264,8 +284,8 @@ func (b *block) init(limit int) {
 	b.decoder.SetMaxStringLength(hopeless * limit)
 }
 
-func (b *block) begin(f *http2.HeadersFrame) {
-	*b = block{decoder: b.decoder, limit: b.limit, fields: b.fields[:0], length: -1,
+func (b *block) begin(f *http2.HeadersFrame, tick int) {
+	*b = block{decoder: b.decoder, limit: b.limit, since: tick, fields: b.fields[:0], length: -1,
 		endsStream: f.StreamEnded(), malformed: f.Priority.StreamDep == f.StreamID}
 	b.decoder.SetEmitEnabled(true)
 }
@@ -275,7 +295,17 @@ func (b *block) add(fragment []byte, last bool) error {
 	if b.encoded += frameHeader + len(fragment); b.encoded > hopeless*b.limit {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
-	if _, err := b.decoder.Write(fragment); err != nil || last && b.decoder.Close() != nil {
+	// Fragments wait here, where they are counted and then let go. The decoder
+	// would keep a buffer of their size for as long as the connection lasts.
+	b.open = !last
+	if b.open {
+		b.pending = append(b.pending, fragment...)
+		return nil
+	}
+	if b.pending != nil {
+		fragment, b.pending = append(b.pending, fragment...), nil
+	}
+	if _, err := b.decoder.Write(fragment); err != nil || b.decoder.Close() != nil {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	return nil
@@ -308,16 +338,17 @@ func (b *block) emit(f Field) {
 }
 
 // A reader is a buffer that starts small, as most connections stay, and grows
-// whenever one read fills it.
+// whenever one read fills it, unless it is stunted.
 type reader struct {
 	from        io.Reader
 	buf, unread []byte
 	full        bool
+	stunted     bool
 }
 
 func (r *reader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 {
-		if r.buf == nil || r.full && len(r.buf) < 64<<10 {
+		if r.buf == nil || r.full && !r.stunted && len(r.buf) < 64<<10 {
 			r.buf = make([]byte, max(2*len(r.buf), 2<<10))
 		} else if r.full {
 			runtime.Gosched() // a peer that always has more must not keep a core to itself

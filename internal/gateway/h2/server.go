@@ -27,11 +27,19 @@ type Server struct {
 	// Hold, if set, is told how many bytes wait on the client to send or to read,
 	// whenever that changes much. It may close the socket.
 	Hold func(bytes int)
+
+	// Wants, if set, is shown each request's headers, with the connection locked.
+	// It reports whether the request is of the kind that the server is there for.
+	// The others are served too, but at the client's cost; see credit.go.
+	Wants func(*Stream) bool
+	// Throttle, if set, is called while a connection is in debt, and waits.
+	Throttle func()
 }
 
 type serverConn struct {
 	conn
 	server Server
+	credit credit
 
 	// Requests count until they are answered, even if the client has taken them
 	// back. Otherwise it could start any number by resetting each at once.
@@ -57,7 +65,9 @@ func (srv Server) Serve(ctx context.Context, socket net.Conn) {
 	}
 	socket.SetReadDeadline(time.Time{})
 
-	c := &serverConn{server: srv}
+	// A client that has earned it may take back every request that it has open.
+	c := &serverConn{server: srv, credit: credit{balance: allowance, most: allowance + srv.Streams*(resetCost+frameCost)}}
+	c.reader.stunted = true
 	c.init(socket, srv.Limits, c)
 	c.hold = srv.Hold
 	c.start(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(srv.Streams)})
@@ -109,6 +119,7 @@ func (c *serverConn) head(s *Stream) bool {
 	if seen&required != required {
 		return false
 	}
+	s.Wanted = c.server.Wants == nil || c.server.Wants(s)
 	if !c.block.endsStream && strings.EqualFold(s.Get("expect"), "100-continue") {
 		c.field(":status", "100")
 		c.sendHeaders(s, false)
@@ -133,6 +144,11 @@ func (s *Stream) Respond(status int, header []Field, body []byte) {
 	c.serving--
 	if s.served = false; !c.has(s) || c.err != nil {
 		return
+	}
+	if s.Wanted {
+		c.credit.earn(answerCredit + len(body))
+	} else {
+		c.credit.spend(len(body))
 	}
 	if now := time.Now(); now.Unix() != c.second {
 		c.second, c.date = now.Unix(), now.UTC().Format(http.TimeFormat)
@@ -187,6 +203,17 @@ func (c *serverConn) tick() {
 	if len(c.streams) == 0 && (c.leaving || idle > c.server.Idle) {
 		c.leave()
 		c.fail(errIdle)
+	}
+}
+
+func (c *serverConn) spend(cost int) {
+	c.reader.stunted = !c.credit.earned
+	c.credit.spend(cost)
+	for c.credit.balance < 0 && c.err == nil && c.server.Throttle != nil {
+		c.unlock()
+		c.server.Throttle()
+		c.mu.Lock()
+		c.credit.balance += allowance
 	}
 }
 

@@ -1,4 +1,4 @@
-package gateway
+package listener
 
 import (
 	"io"
@@ -31,16 +31,6 @@ func newLobby(room int) *lobby {
 	return l
 }
 
-// enter admits g, and expels others to make room.
-func (l *lobby) enter(g *guest, size int) {
-	l.mu.Lock()
-	expelled := l.makeRoom(size)
-	g.size = size
-	l.add(g)
-	l.mu.Unlock()
-	hangUp(expelled)
-}
-
 // resize changes g's claim, which keeps its age until it falls to nothing. To
 // make room, g itself may be expelled.
 func (l *lobby) resize(g *guest, size int) {
@@ -54,13 +44,13 @@ func (l *lobby) resize(g *guest, size int) {
 	default:
 		l.room, g.size = l.room+g.size-size, size
 	}
-	expelled := l.makeRoom(0)
+	expelled := l.makeRoom()
 	l.mu.Unlock()
 	hangUp(expelled)
 }
 
-func (l *lobby) makeRoom(size int) (expelled []io.Closer) {
-	for l.room < size && l.ring.next != &l.ring {
+func (l *lobby) makeRoom() (expelled []io.Closer) {
+	for l.room < 0 && l.ring.next != &l.ring {
 		expelled = append(expelled, l.ring.next.socket)
 		l.remove(l.ring.next)
 		l.expelled++
@@ -114,8 +104,8 @@ func (l *lobby) remove(g *guest) {
 	}
 }
 
-func (l *lobby) expulsions() float64 {
+func (l *lobby) expulsions() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return float64(l.expelled)
+	return l.expelled
 }
