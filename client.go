@@ -21,18 +21,22 @@ const (
 	MaxCommand = state.MaxBody  // 32 KiB, and a query too
 )
 
-// After any of these errors, nothing has changed. After any other, a write may
-// or may not take effect: repeat it with the same ID to find out.
+// After any of these errors, the call has changed nothing. After any other, a write
+// may or may not take effect: repeat it with the same ID to find out.
 var (
 	ErrInvalid  = errors.New("mayfly: invalid call")
 	ErrNoGroup  = errors.New("mayfly: no such group")
 	ErrIDReused = errors.New("mayfly: the ID was first used for another command")
-	// ErrRetired does not say whether an earlier try took effect. The history does.
-	ErrRetired = errors.New("mayfly: the scope is retired")
 	// ErrOverLimit means that the machine broke a limit on a key, a value or its answer.
 	// For a write the refusal is remembered under its ID, and has an index.
 	ErrOverLimit = errors.New("mayfly: the machine broke a limit")
 )
+
+// ErrRetired means that the scope has been retired, and has forgotten its IDs. A
+// write that gets it may have taken effect all the same, even on its first call,
+// since the client repeats what goes unanswered. A write that retires the scope
+// gets it whenever its first answer is lost. Only [Client.History] can tell.
+var ErrRetired = errors.New("mayfly: the scope is retired")
 
 // ErrPanicked means that the machine panicked. Nothing is remembered of such a write, so
 // it takes effect if it reaches a mended worker, as a repeat or as a late copy.
@@ -157,14 +161,18 @@ func (c *Client) call(ctx context.Context, name string, r mail.Request) (Result,
 	}
 	r.Body = bytes.Clone(r.Body) // the courier may outlast ctx
 	var o state.Outcome
+	sent := false
 	err := c.dialer.persist(ctx, func(via *connection) error {
 		g, err := via.catalog.Lookup(ctx, name)
 		if err == nil {
+			sent = true
 			o, err = via.courier.Do(ctx, g, r)
 		}
 		return err
 	})
 	switch {
+	case errors.Is(err, catalog.ErrNotFound) && sent && r.Verb == mail.Write:
+		return Result{}, fmt.Errorf("mayfly: the group %q has gone since the write was sent to it", name)
 	case errors.Is(err, catalog.ErrNotFound):
 		return Result{}, fmt.Errorf("%w: %q", ErrNoGroup, name)
 	case err != nil:

@@ -1,14 +1,17 @@
 // Package client books seats through Ferrybook's gateways.
 //
 // It gives every write an idempotency key, and repeats a call with that key, on
-// one gateway after another, until the answer is decided. So a call ends in one
+// one gateway after another, until the answer is decided. So a write ends in one
 // of three ways:
 //
 //   - no error: it took effect, once;
-//   - an [*UndecidedError]: time ran out, and a write may or may not take effect.
+//   - an [*UndecidedError]: it may or may not take effect, or may have already.
 //     Repeat it with [WithKey] to find out;
-//   - any other error: it did not take effect. A refusal is a [*Problem], and
-//     matches one of this package's Err values under [errors.Is].
+//   - any other error: it did not take effect, and never will. A refusal is a
+//     [*Problem], and matches one of this package's Err values under [errors.Is].
+//
+// An UndecidedError wraps what went wrong last, which may be a Problem too, so
+// look for it first.
 package client
 
 import (
@@ -86,9 +89,27 @@ func New(cfg Config) (*Client, error) {
 			IdleConnTimeout:     90 * time.Second,
 		}}
 	}
+	cfg.HTTP = keepingMethods(*cfg.HTTP)
 	c := &Client{cfg: cfg}
 	c.current.Store(rand.Uint32()) // so that clients spread over the gateways
 	return c, nil
+}
+
+// keepingMethods returns h, but without the redirects that turn a write into a
+// GET, whose answer would be taken for the write's.
+func keepingMethods(h http.Client) *http.Client {
+	const maxRedirects = 10
+	check := h.CheckRedirect
+	h.CheckRedirect = func(next *http.Request, via []*http.Request) error {
+		switch {
+		case next.Method != via[0].Method || len(via) >= maxRedirects:
+			return http.ErrUseLastResponse
+		case check != nil:
+			return check(next, via)
+		}
+		return nil
+	}
+	return &h
 }
 
 // Close drops the client's idle connections.
@@ -99,7 +120,8 @@ type request struct {
 	method, path string
 	key          string // of a write
 	body         []byte
-	// doubtful is set once a try may have reached a route without an answer.
+	// doubtful is set once any try with this key, by anyone, may have reached the
+	// route. From then on only the route's own decision settles a write.
 	doubtful bool
 }
 
@@ -180,8 +202,8 @@ func (c *Client) try(ctx context.Context, gateway string, r *request, answer any
 		return err
 	}
 	defer resp.Body.Close()
-	err = decode(resp, answer)
-	if p, ok := errors.AsType[*Problem](err); !ok || p.passing() || sendings.Load() > 1 {
+	err = r.decode(resp, answer)
+	if p, ok := errors.AsType[*Problem](err); !ok || !p.turnedAway() || sendings.Load() > 1 {
 		r.doubtful = true
 	}
 	return err
@@ -197,12 +219,18 @@ func untrusted(err error) bool {
 	return ok
 }
 
-func decode(resp *http.Response, answer any) error {
+var errNoIndex = errors.New("the answer to a write has no index, so it is not a gateway's")
+
+func (r *request) decode(resp *http.Response, answer any) error {
 	data, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
 	if err != nil {
 		return err
 	}
 	if resp.StatusCode/100 == 2 {
+		var place Place
+		if r.key != "" && (json.Unmarshal(data, &place) != nil || place.Index == 0) {
+			return errNoIndex
+		}
 		return json.Unmarshal(data, answer)
 	}
 	p := &Problem{}

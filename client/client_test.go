@@ -19,7 +19,10 @@ import (
 	"github.com/ferrybook/mayfly/client"
 	"github.com/ferrybook/mayfly/internal/ferrytest"
 	"github.com/ferrybook/mayfly/internal/gateway"
+	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/state"
 )
 
 // gatewayURL serves an empty route-1 until ctx is done.
@@ -103,6 +106,7 @@ func (s *script) RoundTrip(*http.Request) (*http.Response, error) {
 	}
 	body := map[int]string{
 		201: `{"index":7}`, 401: `{"code":"unauthorized"}`, 409: `{"code":"sailing_exists","index":7}`, 410: `{"code":"sailing_retired"}`,
+		422: `{"code":"key_reused"}`, 200: `{}`,
 	}[status]
 	if status == 0 {
 		return nil, &net.OpError{Op: "dial", Err: errors.New("refused")}
@@ -121,22 +125,95 @@ func TestWhatIsUndecided(t *testing.T) {
 		{script{504, 409}, client.ErrSailingExists, false, time.Second},
 		{script{0, 401}, client.ErrUnauthorized, false, 0},
 		{script{504, 401}, client.ErrUnauthorized, true, 0},
-		{script{410}, client.ErrSailingRetired, false, 0},
+		{script{410}, client.ErrSailingRetired, true, 0},
 		{script{504, 410}, client.ErrSailingRetired, true, 0},
 		{script{0}, context.DeadlineExceeded, false, 30 * time.Second},
 		{script{429, 0}, context.DeadlineExceeded, true, 30 * time.Second},
+		{script{504, 422}, client.ErrKeyReused, false, time.Second},
+		{script{408}, client.Code(""), true, 0},                         // a proxy's refusal
+		{script{200}, context.DeadlineExceeded, true, 30 * time.Second}, // and its success
 	} {
-		t.Run(fmt.Sprint(tc.script), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := must(client.New(client.Config{Gateways: []string{"g"}, HTTP: &http.Client{Transport: &tc.script}}))
-				start := time.Now()
-				_, err := c.Route("r").Sailing("s").Open(t.Context(), 5, client.WithKey("k"))
-				u, undecided := errors.AsType[*client.UndecidedError](err)
-				if !errors.Is(err, tc.want) || undecided != tc.undecided || undecided && u.Key != "k" || time.Since(start) < tc.least {
-					t.Errorf("after %v: %v", time.Since(start), err)
-				}
+		for _, options := range [][]client.Option{nil, {client.WithKey("k")}} {
+			// The caller's own key may have been tried before, so only the route can settle it.
+			settled := tc.want == nil || tc.want == client.ErrSailingExists || tc.want == client.ErrKeyReused
+			ownKey := options != nil
+			want := tc.undecided || ownKey && !settled
+			t.Run(fmt.Sprint(tc.script, ownKey), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := must(client.New(client.Config{Gateways: []string{"g"}, HTTP: &http.Client{Transport: new(tc.script)}}))
+					start := time.Now()
+					_, err := c.Route("r").Sailing("s").Open(t.Context(), 5, options...)
+					u, undecided := errors.AsType[*client.UndecidedError](err)
+					if !errors.Is(err, tc.want) || undecided != want || undecided && (u.Key == "k") != ownKey || time.Since(start) < tc.least {
+						t.Errorf("after %v: %v", time.Since(start), err)
+					}
+				})
 			})
-		})
+		}
+	}
+}
+
+// A gateway passes a write on and dies. The caller repeats the write as it was
+// told to, while the gateway is still down.
+func TestARepeatThatReachesNobodyIsStillUndecided(t *testing.T) {
+	ctx := t.Context()
+	gateway := gatewayURL(ctx)
+	direct := must(client.New(client.Config{Gateways: []string{gateway}})).Route("route-1").Sailing("s")
+	must(direct.Open(ctx, 2))
+	proxy := httputil.NewSingleHostReverseProxy(must(url.Parse(gateway)))
+	first, die := context.WithCancel(ctx)
+	dying := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		proxy.ServeHTTP(httptest.NewRecorder(), r)
+		die()
+		panic(http.ErrAbortHandler)
+	}))
+	defer dying.Close()
+	hold := client.Hold{Seats: []int{1}, Customer: "ada"}
+	_, err := must(client.New(client.Config{Gateways: []string{dying.URL}})).Route("route-1").Sailing("s").Hold(first, hold)
+	u, ok := errors.AsType[*client.UndecidedError](err)
+	if !ok {
+		t.Fatal(err)
+	}
+
+	down := must(client.New(client.Config{Gateways: []string{nobody}, Patience: 100 * time.Millisecond}))
+	_, err = down.Route("route-1").Sailing("s").Hold(ctx, hold, client.WithKey(u.Key))
+	if _, ok := errors.AsType[*client.UndecidedError](err); !ok {
+		t.Errorf("%v, yet the map is %s", err, must(direct.Seats(ctx)).Map)
+	}
+	must(direct.Hold(ctx, hold, client.WithKey(u.Key)))
+}
+
+// A repeater is a courier whose first reply to every request is lost.
+type repeater struct{ *ferrytest.Cluster }
+
+func (c repeater) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	c.Cluster.Do(ctx, g, r)
+	return c.Cluster.Do(ctx, g, r)
+}
+
+func TestARetirementThatTheGatewayRepeatedSucceeds(t *testing.T) {
+	l, routes := must(net.Listen("tcp", "127.0.0.1:0")), ferrytest.New("r")
+	go gateway.New(gateway.Backend{Courier: repeater{routes}, Catalog: routes}, link.Security{}, gateway.Limits{}).Serve(t.Context(), l)
+	s := must(client.New(client.Config{Gateways: []string{l.Addr().String()}})).Route("r").Sailing("s")
+	must(s.Open(t.Context(), 1))
+	if _, err := s.Retire(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+// Followed as a GET, the redirect would bring back a seat map, with an index.
+func TestARedirectedWriteIsNotTakenForDone(t *testing.T) {
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			io.WriteString(w, `{"index":7}`)
+		} else {
+			http.Redirect(w, r, r.URL.Path, http.StatusMovedPermanently)
+		}
+	}))
+	defer front.Close()
+	_, err := must(client.New(client.Config{Gateways: []string{front.URL}})).Route("r").Sailing("s").Retire(t.Context())
+	if _, ok := errors.AsType[*client.UndecidedError](err); !ok {
+		t.Error(err)
 	}
 }
 

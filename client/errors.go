@@ -57,12 +57,28 @@ func (p *Problem) Is(target error) bool { return target == p.Code }
 func (p *Problem) passing() bool { return p.Status == http.StatusTooManyRequests || p.Status >= 500 }
 
 // settles reports whether the problem is the answer to every try with its key.
-func (p *Problem) settles() bool { return !p.passing() && p.Index > 0 || p.Code == ErrKeyReused }
+// A retired sailing has forgotten its keys, so it speaks for none of them.
+func (p *Problem) settles() bool {
+	return !p.passing() && p.Index > 0 && p.Code != ErrSailingRetired || p.Code == ErrKeyReused
+}
 
-// An UndecidedError means that a write may or may not take effect. Repeating it
-// [WithKey] is safe, however much later, and gets its one answer.
+// turnedAway reports whether a gateway refused this one try before it sent the
+// route anything. Nothing else shows that a try had no effect: a gateway repeats
+// what it sends, so even its first answer may be the route's second.
+func (p *Problem) turnedAway() bool {
+	switch p.Code {
+	case ErrBadRequest, ErrUnauthorized, ErrNoSuchRoute, "not_found", "method_not_allowed", "body_too_large":
+		return true
+	}
+	return false
+}
+
+// An UndecidedError means that a write may or may not take effect, or may have
+// already. Repeating it [WithKey] is safe, however much later, and gets its one
+// answer.
 //
-// If Err is [ErrSailingRetired], only the route's log can tell: look for Key.
+// A write that meets [ErrSailingRetired] always ends so, and then only the route's
+// log can tell: look for Key.
 type UndecidedError struct {
 	Key string
 	Err error

@@ -82,7 +82,12 @@ type Option func(*request)
 // WithKey gives a write its idempotency key, in place of a random one: 1 to 64
 // visible ASCII characters, unique within the sailing. A key that follows from
 // the order number makes a write safe to repeat even after the caller crashes.
-func WithKey(key string) Option { return func(r *request) { r.key = key } }
+//
+// The client cannot know what was tried with the key before. So unless the route
+// decides the write, it ends in an [*UndecidedError], even if no gateway was reached.
+func WithKey(key string) Option {
+	return func(r *request) { r.key, r.doubtful = key, true }
+}
 
 // A Sailing is a handle on one sailing, which need not exist yet.
 type Sailing struct {
@@ -129,10 +134,11 @@ func (s Sailing) Refund(ctx context.Context, booking string, options ...Option) 
 }
 
 // Retire drops the sailing for good. A retired sailing forgets its keys, this
-// one's too, so if the first answer is lost Retire returns the zero Place.
+// one's too, so nobody can say which call retired it. If it is retired already,
+// by an earlier try or by another caller, Retire succeeds with the zero Place.
 func (s Sailing) Retire(ctx context.Context, options ...Option) (Place, error) {
 	place, err := write[Place](ctx, s, http.MethodDelete, "", nil, options)
-	if _, retried := errors.AsType[*UndecidedError](err); retried && errors.Is(err, ErrSailingRetired) {
+	if errors.Is(err, ErrSailingRetired) {
 		return Place{}, nil
 	}
 	return place, err

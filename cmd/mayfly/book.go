@@ -106,6 +106,9 @@ func retireCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if place.Index == 0 {
+			return c.Done(fmt.Sprintf("%s on %s is retired, by this command or an earlier one", args[1], args[0]), place)
+		}
 		return c.Done(fmt.Sprintf("retired %s on %s", args[1], args[0]), place)
 	})
 }

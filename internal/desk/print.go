@@ -84,31 +84,38 @@ func (p Printer) Entry(e client.Entry) error {
 }
 
 // Failure returns err with advice added. As JSON it also prints a refusal, so
-// that a script can read its code.
+// that a script can read its code, or the code "undecided" and the write's key.
 func (p Printer) Failure(err error, route, sailing string) error {
 	if err == nil {
 		return nil
 	}
 	problem, refused := errors.AsType[*client.Problem](err)
-	if undecided, ok := errors.AsType[*client.UndecidedError](err); ok {
-		if errors.Is(err, client.ErrSailingRetired) {
-			return fmt.Errorf("%w\nLook for the key in: mayfly log %s --json", err, route)
-		}
-		return fmt.Errorf("%w\nTo find out, run the same command again with --key %s", err, undecided.Key)
-	}
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		return fmt.Errorf("%w\nStart a cluster with 'mayfly up', or say where one is with --gateway or MAYFLY_GATEWAY", err)
-	}
-	if !refused {
-		return err
-	}
-	if p.JSON {
+	undecided, _ := errors.AsType[*client.UndecidedError](err)
+	switch {
+	case p.JSON && undecided != nil:
+		p.print(map[string]string{"code": "undecided", "key": undecided.Key, "detail": undecided.Err.Error()}, "")
+	case p.JSON && refused:
 		p.print(problem, "")
 	}
-	if text := advice(problem, route, sailing); text != "" {
-		return fmt.Errorf("%w\n%s", err, text)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		err = withAdvice(err, "Start a cluster with 'mayfly up', or say where one is with --gateway or MAYFLY_GATEWAY")
+	} else if refused {
+		err = withAdvice(err, advice(problem, route, sailing))
 	}
-	return err
+	switch {
+	case undecided == nil:
+		return err
+	case errors.Is(err, client.ErrSailingRetired):
+		return withAdvice(err, fmt.Sprintf("Look for the key in: mayfly log %s --json", route))
+	}
+	return withAdvice(err, "To find out, run the same command again with --key "+undecided.Key)
+}
+
+func withAdvice(err error, advice string) error {
+	if advice == "" {
+		return err
+	}
+	return fmt.Errorf("%w\n%s", err, advice)
 }
 
 func advice(p *client.Problem, route, sailing string) string {
