@@ -21,6 +21,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/strict"
 )
 
 // Config is what a Server needs.
@@ -110,8 +111,8 @@ func (s *Server) Handler(security link.Security) http.Handler {
 
 	mux := http.NewServeMux()
 	live.AddPage(mux)
-	mux.Handle("GET /readyz", verdict(&s.ready, "ready", nil))
-	mux.Handle("GET /healthz", verdict(&s.healthy, "healthy", s.reasonsFor(security)))
+	mux.Handle("GET /readyz", strictly(verdict(&s.ready, "ready", nil)))
+	mux.Handle("GET /healthz", strictly(verdict(&s.healthy, "healthy", s.reasonsFor(security))))
 	if security.Token == "" {
 		mux.Handle("/", localOnly(withProblems(api)))
 	} else {
@@ -152,7 +153,7 @@ func withProblems(mux *http.ServeMux) http.HandlerFunc {
 			probe := *r
 			probe.Method = method
 			if _, pattern := mux.Handler(&probe); pattern != "" && method == r.Method {
-				mux.ServeHTTP(w, r)
+				strictly(mux, writeParameters[pattern]...).ServeHTTP(w, r)
 				return
 			} else if pattern != "" {
 				allowed = append(allowed, method)
@@ -164,6 +165,34 @@ func withProblems(mux *http.ServeMux) http.HandlerFunc {
 		}
 		w.Header().Set("Allow", strings.Join(allowed, ", "))
 		httplink.Refuse(w, http.StatusMethodNotAllowed, "method_not_allowed", "this path takes "+strings.Join(allowed, " or "))
+	}
+}
+
+// writeParameters lists the query parameters of the calls that change something.
+var writeParameters = map[string][]string{"PUT /v1/routes/{route}": {"machine"}}
+
+// strictly refuses a malformed query, a body on a call that only reads, and on any
+// other call a parameter that is not among those given. Those other calls read
+// their own bodies, with httplink.Decode or httplink.NoBody.
+func strictly(next http.Handler, parameters ...string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+		query := strict.ParseQuery(r.URL.RawQuery)
+		if !reads {
+			query.Only(parameters...)
+		}
+		if query.Err != nil {
+			httplink.Refuse(w, http.StatusBadRequest, "bad_request", query.Err.Error())
+			return
+		}
+		if reads {
+			if !httplink.NoBody(w, r) {
+				return
+			}
+			r = r.Clone(r.Context())
+			r.Body, r.ContentLength = http.NoBody, 0 // in case it is passed on
+		}
+		next.ServeHTTP(w, r)
 	}
 }
 

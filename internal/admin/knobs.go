@@ -12,6 +12,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cloud/shard"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/strict"
 )
 
 // maxDownMS is the longest that a signal may keep a server dead: a day.
@@ -56,13 +57,13 @@ func (s *Server) signal(ctx context.Context, signals Signals) Signalled {
 }
 
 func (s *Server) putSlowdown(w http.ResponseWriter, r *http.Request) {
+	var slowdown shard.Slowdown
+	if !httplink.Decode(w, r, &slowdown) {
+		return
+	}
 	server, ok := s.cluster.Load().Find(r.PathValue("id"))
 	if !ok || server.Kind != topology.Store {
 		refuseID(w, r, "store shard")
-		return
-	}
-	var slowdown shard.Slowdown
-	if !httplink.Decode(w, r, &slowdown) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
@@ -82,6 +83,15 @@ func (s *Server) getProfile(w http.ResponseWriter, r *http.Request) {
 	server, ok := s.cluster.Load().Find(r.PathValue("id"))
 	if !ok || strings.ContainsAny(r.PathValue("profile"), "/.%?#") {
 		refuseID(w, r, "server with this profile")
+		return
+	}
+	// The profiler would take a number that it cannot read for its default.
+	query := strict.ParseQuery(r.URL.RawQuery)
+	for _, name := range []string{"seconds", "debug", "gc"} {
+		query.Number(name)
+	}
+	if query.Err != nil {
+		httplink.Refuse(w, http.StatusBadRequest, "bad_request", query.Err.Error())
 		return
 	}
 	resp, err := s.Control.Open(r.Context(), http.MethodGet, server.Control, "/debug/pprof/"+r.PathValue("profile")+"?"+r.URL.RawQuery, nil)

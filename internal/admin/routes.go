@@ -134,6 +134,9 @@ func (s *Server) ServeCopies(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
+	if !httplink.NoBody(w, r) {
+		return
+	}
 	switch err := s.Create(r.Context(), r.URL.Query().Get("machine"), r.PathValue("route")); {
 	case errors.Is(err, catalog.ErrInvalid):
 		httplink.Refuse(w, http.StatusBadRequest, "bad_request", err.Error())

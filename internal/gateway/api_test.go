@@ -200,6 +200,47 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 	}
 }
 
+// It goes over the table of endpoints, so a new one is tested too.
+func TestNoCallTakesWhatItWouldIgnore(t *testing.T) {
+	bodies := map[string]string{"open": `"seats":5`, "hold": `"count":1,"customer":"c"`, "extend": `"ttl_ms":700000`}
+	names := strings.NewReplacer("{route}", "r", "{sailing}", "s", "{booking}", "b2")
+	for _, http2 := range []bool{false, true} {
+		c := newCaller(t, New(backendOf(ferrytest.New("r")), link.Security{}, Limits{}), http2)
+		for _, e := range endpoints {
+			call := func(query, body string) string { return e.method + " " + names.Replace(e.path) + query + " k " + body }
+			valid := bodies[e.name]
+			with := func(member string) string { return "{" + strings.TrimPrefix(valid+","+member, ",") + "}" }
+			wrong := []string{with(`"places":[2]`), with(`"places":null`), "{" + valid + "}{}", "{" + valid + "}]", "[2]", "2", `"s"`, "\u00a0"}
+			if valid == "" {
+				wrong = append(wrong, `{"seats":[2]}`, `{"ttl_ms":700000}`)
+			} else {
+				wrong = append(wrong, with(valid), "{"+strings.ToUpper(valid)+"}")
+			}
+			for _, body := range wrong {
+				c.expect(call("", body), 400, "bad_request")
+			}
+			if e.writes() {
+				c.expect(call("?seats=2", "{"+valid+"}"), 400, "bad_request")
+			} else if !e.public {
+				c.expect(call("?a=%zz", ""), 400, "bad_request")
+			}
+		}
+		for _, parameter := range []string{"log?from=", "log?limit=", "log?wait_ms=", "sailings?limit="} {
+			for _, number := range []string{"9223372036854775808", "18446744073709551616", strings.Repeat("9", 99), "-0", "%2B1", "1e3", "0x1", "1_0"} {
+				c.expect("GET "+parameter+number, 400, "bad_request")
+			}
+		}
+		c.expect("GET sailings?from=a&from=b", 400, "bad_request")
+		if _, _, log := c.call(`GET log?limit=9223372036854775807&cache=1`); string(log) != `{"entries":[],"next":1}`+"\n" {
+			t.Errorf("the log is %s", log)
+		}
+		c.expect("GET log?from=9223372036854775807", 200, "")
+		for _, nothing := range []string{"", " ", "{}", "null"} {
+			c.expect("POST sailings/s/bookings/b2/refund k "+nothing, 404, "no_such_sailing")
+		}
+	}
+}
+
 func TestToken(t *testing.T) {
 	c := newCaller(t, New(backendOf(ferrytest.New("r")), link.Security{Token: "secret"}, Limits{}), false)
 	for _, c.authorization = range []string{"", "secret", "Bearer", "Bearer secre", "Basic secret"} {

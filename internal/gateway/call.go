@@ -1,20 +1,15 @@
 package gateway
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
-	"fmt"
-	"math"
 	"net/http"
 	"net/url"
-	"strconv"
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/internal/strict"
 )
 
 const (
@@ -158,35 +153,52 @@ func (c *call) readKey(values []string) error {
 
 // readArguments completes the call from its query and body, and validates it.
 // It keeps none of body.
-func (c *call) readArguments(query string, body []byte) (err error) {
-	switch {
-	case c.endpoint == readLog:
-		return badRequest(c.readLogQuery(query))
-	case c.Op == ferry.ListSailings:
-		err = c.readListQuery(query)
-	case c.Op == ferry.Open:
-		var b struct {
-			Seats int `json:"seats"`
-		}
-		err = unmarshal(body, &b)
-		c.Capacity = b.Seats
-	case c.Op == ferry.Hold:
-		err = c.readHold(body)
-	case len(bytes.TrimSpace(body)) == 0:
-		c.TTL = ferry.DefaultTTL
-	case c.Op == ferry.Extend:
-		var b struct {
-			TTL *int64 `json:"ttl_ms"`
-		}
-		err = unmarshal(body, &b)
-		c.TTL = ttlOrDefault(b.TTL)
-	case !jsontext.Value(body).IsValid():
-		err = errors.New("this call takes no body")
-	}
-	if err == nil {
+func (c *call) readArguments(query string, body []byte) error {
+	err := cmp.Or(c.readQuery(query), c.readBody(body))
+	if err == nil && c.endpoint != readLog {
 		err = c.Validate()
 	}
 	return badRequest(err)
+}
+
+// readQuery ignores the parameters that a read does not know, since caches are
+// often defeated with one. On a write they could only be misplaced arguments.
+func (c *call) readQuery(query string) error {
+	q := strict.ParseQuery(query)
+	switch {
+	case c.endpoint.writes():
+		q.Only()
+	case c.endpoint == readLog:
+		c.from = uint64(cmp.Or(q.Number("from"), 1))
+		c.limit = int(min(cmp.Or(q.Number("limit"), defaultLogLimit), maxLogLimit))
+		c.wait = time.Duration(min(q.Number("wait_ms"), maxWait.Milliseconds())) * time.Millisecond
+	case c.Op == ferry.ListSailings:
+		c.From = q.Text("from")
+		c.Count = int(min(cmp.Or(q.Number("limit"), ferry.MaxListed), ferry.MaxListed))
+	}
+	return q.Err
+}
+
+func (c *call) readBody(body []byte) error {
+	switch c.Op {
+	case ferry.Open:
+		var b struct {
+			Seats int `json:"seats"`
+		}
+		err := strict.Unmarshal(body, &b)
+		c.Capacity = b.Seats
+		return err
+	case ferry.Hold:
+		return c.readHold(body)
+	case ferry.Extend:
+		var b struct {
+			TTL *int64 `json:"ttl_ms"`
+		}
+		err := strict.Optional(body, &b)
+		c.TTL = ttlOrDefault(b.TTL)
+		return err
+	}
+	return strict.NoBody(body)
 }
 
 func (c *call) readHold(body []byte) error {
@@ -197,7 +209,7 @@ func (c *call) readHold(body []byte) error {
 		TTL      *int64 `json:"ttl_ms"`
 		Details  string `json:"details"`
 	}
-	if err := unmarshal(body, &b); err != nil {
+	if err := strict.Unmarshal(body, &b); err != nil {
 		return err
 	}
 	switch {
@@ -217,70 +229,4 @@ func ttlOrDefault(ttl *int64) int64 {
 		return ferry.DefaultTTL
 	}
 	return *ttl
-}
-
-// A misspelt "ttl_ms" must not quietly become ten minutes.
-var strict = json.RejectUnknownMembers(true)
-
-// unmarshal reads a JSON object, and explains a failure without Go's names.
-func unmarshal(body []byte, v any) error {
-	err := json.Unmarshal(body, v, strict)
-	if err == nil {
-		return nil
-	}
-	if e, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		return fmt.Errorf("the body is not valid JSON at byte %d: %.100v", e.ByteOffset, e.Err)
-	}
-	e, ok := errors.AsType[*json.SemanticError](err)
-	switch {
-	case !ok || e.JSONPointer == "":
-		return errors.New("the body must be a JSON object")
-	case errors.Is(err, json.ErrUnknownName):
-		return fmt.Errorf("this call takes no member %.64q", e.JSONPointer.LastToken())
-	}
-	return fmt.Errorf("the value at %.64s has the wrong type, or is out of range", e.JSONPointer)
-}
-
-func (c *call) readLogQuery(query string) error {
-	q := parseQuery(query)
-	c.from = uint64(q.number("from", 1, math.MaxInt64))
-	c.limit = int(q.number("limit", defaultLogLimit, maxLogLimit))
-	c.wait = time.Duration(q.number("wait_ms", 0, maxWait.Milliseconds())) * time.Millisecond
-	return q.err
-}
-
-func (c *call) readListQuery(query string) error {
-	q := parseQuery(query)
-	c.From = q.Get("from")
-	c.Count = int(q.number("limit", ferry.MaxListed, ferry.MaxListed))
-	return q.err
-}
-
-// parameters is a query, and the last thing found wrong with it.
-type parameters struct {
-	url.Values
-	err error
-}
-
-func parseQuery(query string) parameters {
-	values, err := url.ParseQuery(query)
-	if err != nil {
-		err = errors.New("the query is malformed")
-	}
-	return parameters{values, err}
-}
-
-// number returns a parameter, lowered to most. Absent or 0, it is usual.
-func (p *parameters) number(name string, usual, most int64) int64 {
-	if !p.Has(name) {
-		return usual
-	}
-	n, err := strconv.ParseUint(p.Get(name), 10, 64)
-	if err != nil && !errors.Is(err, strconv.ErrRange) || len(p.Values[name]) > 1 { // out of range, n is the most there is
-		p.err = fmt.Errorf("%s must be one whole number, and not negative", name)
-	}
-	if n == 0 {
-		return usual
-	}
-	return int64(min(n, uint64(most)))
 }

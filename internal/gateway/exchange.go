@@ -4,6 +4,8 @@ import (
 	"cmp"
 	_ "embed"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/strict"
 )
 
 //go:embed openapi.json
@@ -33,8 +35,10 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 	switch public := x.endpoint != nil && x.endpoint.public; {
 	case !public && !x.authorized:
 		return errUnauthorized
-	case wrong != nil || unread != nil || public:
+	case wrong != nil || unread != nil:
 		return cmp.Or(wrong, unread)
+	case public:
+		return badRequest(strict.NoBody(body))
 	case x.endpoint.writes():
 		if err := x.readKey(x.keys); err != nil {
 			return err

@@ -249,7 +249,11 @@ func TestSlowStreamsAreExpelled(t *testing.T) {
 			frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
 			for id := uint32(1); id < maxStreams; id += 2 {
 				frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
-				frames.WriteData(id, path != "/x", make([]byte, 10_000))
+				if path == "/x" {
+					frames.WriteData(id, false, make([]byte, 10_000))
+				} else {
+					frames.WriteData(id, true, nil)
+				}
 			}
 			io.Copy(io.Discard, conn)
 			if g.connections.Expelled() == 0 {
