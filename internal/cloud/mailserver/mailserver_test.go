@@ -2,12 +2,15 @@ package mailserver
 
 import (
 	"errors"
+	"io"
+	"net"
 	"strings"
 	"testing"
 
 	"github.com/nats-io/nats.go"
 
 	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/listener"
 )
 
 func TestRefusesToStart(t *testing.T) {
@@ -46,4 +49,33 @@ func start(t *testing.T) *Server {
 	}
 	t.Cleanup(s.Close)
 	return s
+}
+
+func TestStrangersAreSweptAndClientsAreNot(t *testing.T) {
+	s, err := startWithin(Config{Listen: "127.0.0.1:0", Security: link.Security{Token: "t"}}, listener.Limits{Strangers: 5, Trusted: 100})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	client, err := nats.Connect(s.Addr(), nats.Token("t"), nats.NoReconnect())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	var strangers []net.Conn
+	for range 20 {
+		conn, err := net.Dial("tcp", s.Addr())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		conn.Read(make([]byte, 1)) // the greeting shows that it has been accepted
+		strangers = append(strangers, conn)
+	}
+	if said, _ := io.ReadAll(strangers[0]); strings.Contains(string(said), "Timeout") {
+		t.Errorf("the oldest stranger was left to time out: %s", said)
+	}
+	if err := client.Flush(); err != nil {
+		t.Error(err)
+	}
 }

@@ -15,7 +15,7 @@ const (
 	// An answer earns enough for the window updates that it may bring about. A
 	// reset costs more, so that it does not pay even when its refusal has gone out.
 	answerCredit = 2 * frameCost
-	resetCost    = 4 * frameCost
+	resetCost    = 6 * frameCost
 
 	// allowance is what a new connection has, and what each turn adds.
 	allowance = 32 * frameCost

@@ -120,6 +120,18 @@ func TestEndlessHeadersEndTheConnection(t *testing.T) {
 	})
 }
 
+func TestTrailersOfARefusedStreamAreDropped(t *testing.T) {
+	attack(t, echo, func(t *testing.T, p *peer) {
+		p.drain()
+		var refused uint32
+		for range server(nil).Streams + 1 {
+			refused, _ = p.ask("/", false)
+		}
+		p.WriteHeaders(http2.HeadersFrameParam{StreamID: refused, BlockFragment: []byte{0, 1, 'a', 1, 'b'}, EndHeaders: true, EndStream: true})
+		p.after(t, time.Second, true, false)
+	})
+}
+
 func TestStoppingAnswersWhatWasTaken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ours, theirs := net.Pipe()

@@ -33,7 +33,8 @@ type Server struct {
 	// The others are served too, but at the client's cost; see credit.go.
 	Wants func(*Stream) bool
 	// Throttle, if set, is called while a connection is in debt, and waits.
-	Throttle func()
+	// An error ends the connection.
+	Throttle func() error
 }
 
 type serverConn struct {
@@ -88,6 +89,9 @@ func (c *serverConn) leave() {
 }
 
 func (c *serverConn) open(id uint32) (*Stream, error) {
+	if !c.unused(id) && c.block.endsStream && c.block.pseudo == 0 {
+		return nil, nil // trailers, which crossed this end's reset of their stream
+	}
 	if id <= c.last || id%2 == 0 {
 		return nil, errProtocol
 	}
@@ -211,8 +215,11 @@ func (c *serverConn) spend(cost int) {
 	c.credit.spend(cost)
 	for c.credit.balance < 0 && c.err == nil && c.server.Throttle != nil {
 		c.unlock()
-		c.server.Throttle()
+		err := c.server.Throttle()
 		c.mu.Lock()
+		if err != nil {
+			c.fail(err)
+		}
 		c.credit.balance += allowance
 	}
 }

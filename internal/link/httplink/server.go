@@ -84,7 +84,7 @@ func limited(s link.Security, next http.Handler) http.HandlerFunc {
 			w.Header().Set("Connection", "close")
 		}
 		defer t.Hold(0)
-		answer := timedWriter{w}
+		answer := &timedWriter{ResponseWriter: w}
 		defer answer.extend() // for what is flushed after the handler
 		held := *r            // net/http goes on using the request's own body
 		held.Body = &heldBody{ReadCloser: r.Body, ticket: t}
@@ -110,9 +110,12 @@ func (b *heldBody) Read(p []byte) (int, error) {
 
 // A timedWriter gives the client a limited time for each part of an answer. One
 // limit on the whole would cut short a profile, or any other that is slow to make.
-type timedWriter struct{ http.ResponseWriter }
+type timedWriter struct {
+	http.ResponseWriter
+	overridden bool // the handler sets deadlines of its own
+}
 
-func (w timedWriter) Write(p []byte) (written int, err error) {
+func (w *timedWriter) Write(p []byte) (written int, err error) {
 	const part = 256 << 10
 	for written < len(p) && err == nil {
 		var n int
@@ -123,9 +126,17 @@ func (w timedWriter) Write(p []byte) (written int, err error) {
 	return written, err
 }
 
-func (w timedWriter) extend() {
-	http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(listener.WriteTimeout))
+func (w *timedWriter) extend() {
+	if !w.overridden {
+		http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(listener.WriteTimeout))
+	}
+}
+
+// SetWriteDeadline is what a handler's [http.ResponseController] calls.
+func (w *timedWriter) SetWriteDeadline(deadline time.Time) error {
+	w.overridden = true
+	return http.NewResponseController(w.ResponseWriter).SetWriteDeadline(deadline)
 }
 
 // Unwrap lets an [http.ResponseController] reach the connection.
-func (w timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w *timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
