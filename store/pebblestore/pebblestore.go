@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -36,6 +37,8 @@ var errClosed = errors.New("pebblestore: closed")
 type Store struct {
 	db       *pebble.DB
 	lock     io.Closer
+	folder   *os.File // nil on a simulated disk
+	damage   *damage
 	boot     store.Boot
 	scanners chan struct{} // bounds the pages being filled at once
 	wake     chan struct{} // for the committer
@@ -69,10 +72,11 @@ type view struct {
 // maxKept is the largest value that a view holds.
 const maxKept = 64 << 10
 
-// Open opens the store in dir, or creates it, under a new boot.
+// Open opens the store in dir, or creates it, under a new boot. An error may wrap
+// [ErrDamaged].
 func Open(dir string) (*Store, error) { return open(dir, vfs.Default) }
 
-func open(dir string, fs vfs.FS) (*Store, error) {
+func open(dir string, fs vfs.FS, changes ...func(*pebble.Options)) (*Store, error) {
 	if err := makeFolder(fs, dir); err != nil {
 		return nil, fmt.Errorf("pebblestore: %w", err)
 	}
@@ -80,21 +84,49 @@ func open(dir string, fs vfs.FS) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("pebblestore: cannot lock %s; is another process using it? (%w)", dir, err)
 	}
-	db, err := pebble.Open(dir, options(fs, lock))
-	if err != nil {
-		lock.Close()
-		return nil, fmt.Errorf("pebblestore: open %s: %w", dir, err)
-	}
 	s := &Store{
-		db: db, lock: lock, boot: store.NewBoot(), partitions: map[string]*partition{},
+		lock: lock, damage: newDamage(), boot: store.NewBoot(), partitions: map[string]*partition{},
 		scanners: make(chan struct{}, 32), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
-	if err := s.loadFences(); err != nil {
+	if err := s.openFiles(dir, fs, lock, changes); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("pebblestore: open %s: %w", dir, err)
 	}
 	s.working.Go(s.commitLoop)
+	if s.folder != nil {
+		s.working.Go(s.watchFolder)
+	}
 	return s, nil
+}
+
+func (s *Store) openFiles(dir string, fs vfs.FS, lock *pebble.Lock, changes []func(*pebble.Options)) (err error) {
+	if fs == vfs.Default {
+		if s.folder, err = os.Open(dir); err != nil {
+			return err
+		}
+		dir, fs = pin(s.folder)
+		if _, err := finishSettingAside(dir); err != nil {
+			return err
+		}
+	}
+	if err := checkManifest(fs, dir); err != nil {
+		return classify(err)
+	}
+	o := options(fs, lock)
+	s.listenForDamage(o)
+	for _, change := range changes {
+		change(o)
+	}
+	if s.db, err = pebble.Open(dir, o); err != nil {
+		return classify(err)
+	}
+	if err := countBlobFiles(fs, dir, s.db); err != nil {
+		return classify(err)
+	}
+	if err := s.loadFences(); err != nil {
+		return classify(err)
+	}
+	return nil
 }
 
 // makeFolder creates dir, and syncs the folders above it: an fsync saves nothing
@@ -209,7 +241,12 @@ func (s *Store) Err() error {
 func (s *Store) Close() error {
 	s.stop(errClosed)
 	s.working.Wait()
-	return errors.Join(s.db.Close(), s.lock.Close())
+	var err error
+	if s.db != nil {
+		err = s.db.Close()
+	}
+	s.folder.Close() // which nothing was written to
+	return errors.Join(err, s.lock.Close())
 }
 
 func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {

@@ -81,6 +81,9 @@ func (s *Store) scan(p *partition, q store.Query) (store.Page, error) {
 		p.learnLast(it, v)
 	}
 	if err := errors.Join(it.Error(), it.Close()); err != nil {
+		if pebble.IsCorruptionError(err) {
+			s.damage.report(err)
+		}
 		return store.Page{}, fmt.Errorf("pebblestore: read %q: %w", q.Partition, err)
 	}
 	return page, nil
