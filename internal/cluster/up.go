@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/cloud/shard"
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
@@ -177,6 +178,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside := r.agent.API()
 	inside.Handle("GET /readyz", r.api.Handler(link.Security{})) // for this machine's gateways
 	inside.HandleFunc("GET "+gateway.GroupsPath, r.api.ServeCopies)
+	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
 	founding := m.newFounding(r.api.Topology, control, &r.shards)
 	inside.Handle("GET "+foundedPath, founding)
 	tasks.Go(func() error { return founding.run(ctx) })

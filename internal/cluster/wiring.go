@@ -175,7 +175,7 @@ func (m *machine) configureShard(s topology.Server) shard.Config {
 		Latency: m.StoreLatency, SlowSpells: m.StoreSpells,
 	}
 	if storeKind(cfg.URL) == "pebble" {
-		cfg.Dir = filepath.Join(m.Data, s.ID())
+		cfg.Dir, cfg.Admin = filepath.Join(m.Data, s.ID()), m.control()
 	} else {
 		cfg.Holder = m.holder()
 	}

@@ -14,12 +14,15 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrybook/mayfly/store"
 )
 
 // ErrDamaged means that the store's files are not what it wrote. Opening it again
@@ -46,6 +49,31 @@ type damage struct {
 	once  sync.Once
 	found chan struct{} // closed when err is set
 	err   error
+	reads sync.Map // the failedReads of late
+}
+
+// A failedRead is a read that has met damage. Pebble spends a good part of a second
+// on each bad block, in search of the flipped bit, and callers repeat their reads. So
+// for a while the same read fails at once.
+type failedRead struct {
+	partition, from, to string
+	last, keysOnly      bool
+}
+
+const rememberFailedRead = 30 * time.Second
+
+func (d *damage) noteFailure(q store.Query) {
+	read := failedRead{q.Partition, string(q.From), string(q.To), q.Last, q.KeysOnly}
+	d.reads.Store(read, true)
+	time.AfterFunc(rememberFailedRead, func() { d.reads.Delete(read) })
+}
+
+func (d *damage) failedLately(q store.Query) bool {
+	if d.get() == nil {
+		return false
+	}
+	_, failed := d.reads.Load(failedRead{q.Partition, string(q.From), string(q.To), q.Last, q.KeysOnly})
+	return failed
 }
 
 func newDamage() *damage { return &damage{found: make(chan struct{})} }
@@ -57,7 +85,7 @@ func (d *damage) report(cause error) {
 	})
 }
 
-// Damaged is closed when a read or a compaction has met damage. The store goes on:
+// Damaged is closed when a read, a compaction or the scrub has met damage. The store goes on:
 // it may hold the only copy of something, and only reads of the bad part fail.
 func (s *Store) Damaged() <-chan struct{} { return s.damage.found }
 

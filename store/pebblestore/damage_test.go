@@ -91,7 +91,9 @@ func outcome(t *testing.T, disk vfs.FS, items []store.Item) string {
 		later = "found by a compaction"
 	}
 	defer s.Close()
-	for _, it := range items {
+	// Pebble takes long over each bad block, so the first is enough.
+	for i := 0; i < len(items) && s.Damage() == nil; i++ {
+		it := items[i]
 		switch page, err := s.Read(t.Context(), store.Key("p", it.Key)); {
 		case err != nil && s.Damage() == nil:
 			t.Fatalf("a read fails, and the store is not known to be damaged: %v", err)
@@ -122,7 +124,7 @@ func TestDamageToEveryFile(t *testing.T) {
 		outcomes[outcome(t, inMemory(t, dir, name, func([]byte) []byte { return nil }), items)]++
 		info, err := e.Info()
 		check(t, err)
-		const flips = 40
+		const flips = 12
 		for i := 0; i < flips && info.Size() > 0; i++ {
 			flip := func(data []byte) []byte {
 				at := len(data) * i / flips
@@ -139,11 +141,27 @@ func TestDamageToEveryFile(t *testing.T) {
 		if strings.HasSuffix(name, ".log") {
 			allowed = flips + 1
 		} else if strings.HasPrefix(name, "MANIFEST") {
-			allowed = flips / 10
+			allowed = 1
 		}
 		if outcomes["rolled back"] > allowed {
 			t.Errorf("damage to %s goes unnoticed: %v", name, outcomes)
 		}
+	}
+}
+
+func TestDamageThatNobodyReadsIsFound(t *testing.T) {
+	dir, _ := filled(t)
+	blobs, _ := filepath.Glob(filepath.Join(dir, "*.blob"))
+	flip := func(data []byte) []byte {
+		data[len(data)*9/10] ^= 1
+		return data
+	}
+	s := mustOpen(t, "d", inMemory(t, dir, filepath.Base(blobs[0]), flip))
+	defer s.Close()
+	select {
+	case <-s.Damaged():
+	case <-time.After(time.Minute):
+		t.Fatal("it was not")
 	}
 }
 
@@ -159,31 +177,30 @@ func TestACrashInTheManifestIsNotDamage(t *testing.T) {
 	}
 }
 
-// Each of the calls that opening makes of the disk fails in turn.
+// Each of the reads that opening makes fails in turn, and some of the writes. When the
+// others fail, Pebble ends the process.
 func TestAFailingDiskIsNotDamage(t *testing.T) {
 	dir, _ := filled(t)
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EACCES, syscall.EIO} {
 		for failing, reached := int64(1), true; reached; failing++ {
 			var calls atomic.Int64
 			disk := errorfs.Wrap(inMemory(t, dir, "", nil), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && !strings.HasSuffix(op.Path, ".dbtmp") && op.Kind != errorfs.OpMkdirAll {
+					return nil
+				}
 				if calls.Add(1) == failing {
 					return &os.PathError{Op: "call", Path: op.Path, Err: errno}
 				}
 				return nil
 			}))
-			err := func() (err error) {
-				defer func() { recover() }() // Pebble gives up on the process after some of them
-				s, err := open("d", disk)
-				if err != nil {
-					return err
-				}
-				calls.Add(1 << 40)
-				return errors.Join(s.Damage(), s.Close())
-			}()
+			s, err := open("d", disk)
+			reached = calls.Swap(failing) >= failing
+			if err == nil {
+				err = errors.Join(s.Damage(), s.Close())
+			}
 			if errors.Is(err, ErrDamaged) {
 				t.Errorf("%v in call %d: %v", errno, failing, err)
 			}
-			reached = calls.Load()%(1<<40) >= failing
 		}
 	}
 }

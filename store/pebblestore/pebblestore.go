@@ -93,6 +93,7 @@ func open(dir string, fs vfs.FS, changes ...func(*pebble.Options)) (*Store, erro
 		return nil, fmt.Errorf("pebblestore: open %s: %w", dir, err)
 	}
 	s.working.Go(s.commitLoop)
+	s.working.Go(s.scrub)
 	if s.folder != nil {
 		s.working.Go(s.watchFolder)
 	}

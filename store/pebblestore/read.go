@@ -57,6 +57,9 @@ func (s *Store) startScan(p *partition, q store.Query, done func(store.Page, err
 }
 
 func (s *Store) scan(p *partition, q store.Query) (store.Page, error) {
+	if s.damage.failedLately(q) {
+		return store.Page{}, s.Damage()
+	}
 	it, v, err := s.pin(p, q.From, q.To)
 	if err != nil {
 		return store.Page{}, err
@@ -83,6 +86,7 @@ func (s *Store) scan(p *partition, q store.Query) (store.Page, error) {
 	if err := errors.Join(it.Error(), it.Close()); err != nil {
 		if pebble.IsCorruptionError(err) {
 			s.damage.report(err)
+			s.damage.noteFailure(q)
 		}
 		return store.Page{}, fmt.Errorf("pebblestore: read %q: %w", q.Partition, err)
 	}

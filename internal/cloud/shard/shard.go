@@ -46,6 +46,9 @@ type Config struct {
 	// Control is the host:port for [CountersPath], [SlowdownPath], [DumpPath] and /metrics.
 	Control         string        `json:"control"`
 	ControlSecurity link.Security `json:"control_security"`
+	// Admin is the host:port for [RedundancyPath], on the same link as Control. Without
+	// it, a damaged shard never refills.
+	Admin string `json:"admin,omitempty"`
 
 	Latency delay.Latency `json:"latency"`
 	// SlowSpells gives all of a partition's calls within 100 ms the same delay.
@@ -59,18 +62,23 @@ func Run(ctx context.Context, cfg Config) error {
 	// One processor is the loop's, even while it sleeps. More than a few others
 	// would only be more threads to wake.
 	runtime.GOMAXPROCS(1 + min(runtime.GOMAXPROCS(0), 4))
+	if cfg.scheme() == "pebble" {
+		return runPebble(ctx, cfg)
+	}
 	st, err := Open(ctx, cfg)
 	if err != nil {
 		return err
 	}
 	defer st.Close()
-	var held *lease
-	if cfg.scheme() != "pebble" {
-		held = newLease(st, cfg)
-		if err := held.take(ctx); err != nil {
-			return fmt.Errorf("its --store: %w", err)
-		}
+	held := newLease(st, cfg)
+	if err := held.take(ctx); err != nil {
+		return fmt.Errorf("its --store: %w", err)
 	}
+	return serve(ctx, cfg, st, held.keep)
+}
+
+// serve serves an open store until ctx is done, the store stops, or watch fails.
+func serve(ctx context.Context, cfg Config, st store.Store, watch func(context.Context) error) error {
 	l, err := cfg.Security.Listen(cfg.Listen)
 	if err != nil {
 		return err
@@ -79,9 +87,7 @@ func Run(ctx context.Context, cfg Config) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return s.Serve(ctx, l) })
 	g.Go(func() error { return httplink.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
-	if held != nil {
-		g.Go(func() error { return held.keep(ctx) })
-	}
+	g.Go(func() error { return watch(ctx) })
 	if st, ok := st.(mortal); ok {
 		g.Go(func() error {
 			select {
@@ -106,13 +112,11 @@ type mortal interface {
 func Open(ctx context.Context, cfg Config) (store.Store, error) {
 	switch cfg.scheme() {
 	case "pebble":
-		if cfg.Dir == "" {
-			return nil, errors.New("a Pebble shard needs a folder")
+		st, err := openPebble(cfg, pebblestore.Open)
+		if err != nil {
+			return nil, err
 		}
-		if err := cfg.shardStamp().ApplyToFolder(cfg.Dir); err != nil {
-			return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
-		}
-		return pebblestore.Open(cfg.Dir)
+		return st, nil
 
 	case "postgres":
 		// The database's stamp comes first, so that no schema is made in a wrong one.
@@ -132,4 +136,14 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 		return dynamo.Open(ctx, cfg.URL)
 	}
 	return nil, cfg.errUnknownStore()
+}
+
+func openPebble(cfg Config, open func(dir string) (*pebblestore.Store, error)) (*pebblestore.Store, error) {
+	if cfg.Dir == "" {
+		return nil, errors.New("a Pebble shard needs a folder")
+	}
+	if err := cfg.shardStamp().ApplyToFolder(cfg.Dir); err != nil {
+		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
+	}
+	return open(cfg.Dir)
 }
