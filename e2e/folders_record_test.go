@@ -1,0 +1,181 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/internal/wal"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/pebblestore"
+)
+
+// Every old folder has a sailing of this name on route-1, with seats to spare.
+const lastingSailing = "morning"
+
+// A recorder makes calls, and keeps them with their answers.
+type recorder struct {
+	cluster
+	exchanges []exchange
+	bookings  []string // their paths
+	retired   []string // the paths of sailings
+}
+
+func (r *recorder) write(method, path, body string) (answer map[string]any) {
+	key := fmt.Sprint("key-", len(r.exchanges))
+	if len(r.exchanges)%2 == 0 {
+		key = "a-key-that-is-stored-as-its-hash-" + key
+	}
+	e := r.send(exchange{Method: method, Path: path, Key: key, Body: json.RawMessage(body)})
+	r.exchanges = append(r.exchanges, e)
+	return e.Answer
+}
+
+func (r *recorder) read(path string) (answer map[string]any) {
+	e := r.send(exchange{Method: "GET", Path: path})
+	r.exchanges = append(r.exchanges, e)
+	return e.Answer
+}
+
+// trade takes bookings on a sailing through every state, and meets every refusal.
+func (r *recorder) trade(sailing, customer string) {
+	hold := func(members string) string {
+		booking := r.write("POST", sailing+"/bookings", fmt.Sprintf(`{"customer":%q,%s}`, customer, members))["booking"]
+		if booking != nil {
+			r.bookings = append(r.bookings, fmt.Sprint(sailing, "/bookings/", booking))
+		}
+		return fmt.Sprint(sailing, "/bookings/", booking)
+	}
+	sold, refunded, released := hold(`"count":2,"details":"a car and a caravan"`), hold(`"count":1`), hold(`"count":3`)
+	r.write("POST", sold+"/extend", `{"ttl_ms":700000}`)
+	r.write("POST", sold+"/sell", "")
+	r.write("POST", refunded+"/sell", "")
+	r.write("POST", refunded+"/refund", "")
+	r.write("DELETE", sailing, "")
+	r.write("POST", released+"/release", "")
+	r.write("POST", released+"/sell", "")
+	r.write("POST", sailing+"/bookings/b0/sell", "")
+	r.write("PUT", sailing, `{"seats":1}`)
+	hold(`"seats":[1]`)
+	hold(`"seats":[4000]`)
+	hold(`"count":1,"ttl_ms":100`) // left to expire
+}
+
+// sail opens a sailing, trades on it, and retires it.
+func (r *recorder) sail(sailing string) {
+	r.write("PUT", sailing, `{"seats":10}`)
+	r.write("POST", sailing+"/bookings", `{"customer":"a coach party","count":11}`)
+	booking := r.write("POST", sailing+"/bookings", `{"customer":"ada","seats":[3,1]}`)["booking"]
+	r.write("POST", fmt.Sprint(sailing, "/bookings/", booking, "/sell"), "")
+	r.write("DELETE", sailing, "")
+	r.retired = append(r.retired, sailing)
+}
+
+// recordFolder makes a small data folder that has some of everything, and its answers.
+func recordFolder(t *testing.T, into string) {
+	if _, err := os.Stat(into); err == nil {
+		t.Fatalf("%s exists, and an old folder is never replaced", into)
+	}
+	// A leader takes a snapshot when its history has waited for a quarter of the retention.
+	// So each round makes one, the eighth starts a merge, and early history is trimmed.
+	const rounds, retention = 11, 8 * time.Second
+	r := &recorder{cluster: start(t, "--log-retention", retention.String())}
+	morning, evening, other := "route-1/sailings/"+lastingSailing, "route-1/sailings/evening", "route-2/sailings/noon"
+	r.write("PUT", morning, `{"seats":300}`)
+	r.write("PUT", evening, `{"seats":20}`)
+	r.trade(evening, "an early customer")
+	for round := range rounds {
+		r.trade(morning, fmt.Sprint("customer ", round))
+		if round%5 == 0 {
+			r.sail(fmt.Sprint("route-1/sailings/retired-", round))
+		}
+		time.Sleep(retention/4 + time.Second)
+	}
+
+	// A restart has Pebble write its tables. All that follows stays in the routes' logs.
+	r.Kill()
+	r.Flags = append(r.Flags, keepHistory...)
+	check(t, r.Restart(deadline(t)))
+	r.write("PUT", other, `{"seats":5000}`)
+	r.trade(other, "a customer elsewhere")
+	r.trade(morning, "a late customer")
+	r.sail("route-1/sailings/retired-late")
+	r.write("POST", "route-1/sailings/unopened/bookings", `{"customer":"too early","count":1}`)
+	time.Sleep(3 * time.Second) // until reads show every hold as ended
+
+	r.settleRetries()
+	for _, path := range slices.Concat([]string{morning, evening, other, "route-1/sailings", "route-2/log"}, r.bookings, r.retired) {
+		r.read(path)
+	}
+	r.read(fmt.Sprint("route-1/log?from=", r.read("route-1/log")["first"]))
+	r.Kill()
+	r.save(into)
+	checkRecord(t, filepath.Join(r.Dir, "store-0"), rounds)
+}
+
+// settleRetries replaces the answers that a retry no longer gets, which are those of
+// retired sailings, and adds a key that is reused.
+func (r *recorder) settleRetries() {
+	for i, e := range r.exchanges {
+		if slices.ContainsFunc(r.retired, func(sailing string) bool { return strings.HasPrefix(e.Path+"/", sailing+"/") }) {
+			r.exchanges[i] = unplaced(r.send(e))
+		}
+	}
+	reused := r.exchanges[0]
+	reused.Body = json.RawMessage(`{"seats":1}`)
+	r.exchanges = append(r.exchanges, unplaced(r.send(reused)))
+}
+
+// unplaced leaves out the index and time of an answer that is not remembered.
+func unplaced(e exchange) exchange {
+	delete(e.Answer, "index")
+	delete(e.Answer, "at")
+	return e
+}
+
+// save copies the data folder, without its credentials, and writes the answers.
+func (r *recorder) save(into string) {
+	data := filepath.Join(into, "data")
+	check(r.t, os.CopyFS(data, os.DirFS(r.Dir)))
+	check(r.t, os.Remove(filepath.Join(data, folder.SecretFile)))
+	card := must(os.ReadFile(filepath.Join(data, folder.CardFile)))
+	card = regexp.MustCompile(`("(?:token|secret_file)": )".*"`).ReplaceAll(card, []byte(`$1"removed"`))
+	check(r.t, os.WriteFile(filepath.Join(data, folder.CardFile), card, 0o644))
+
+	var lines []byte
+	for _, e := range r.exchanges {
+		lines = append(append(lines, must(json.Marshal(e))...), '\n')
+	}
+	check(r.t, os.WriteFile(filepath.Join(into, answersFile), lines, 0o644))
+}
+
+// checkRecord demands that route-1's record on a shard has a log after its snapshot,
+// and fewer tables than snapshots were taken, which only a merge explains.
+func checkRecord(t *testing.T, dir string, snapshots int) {
+	shard := must(pebblestore.Open(dir))
+	defer shard.Close()
+	for node := 1; node <= 5; node++ {
+		partition := fmt.Sprint("route-1/", node)
+		values := must(shard.Read(t.Context(), store.Query{Partition: partition, From: []byte("w")})).Items
+		if len(values) == 0 {
+			continue
+		}
+		record := must(wal.Assemble(partition, values))
+		pieces := must(record.Root.Keys(func(key []byte) []byte {
+			return must(shard.Read(t.Context(), store.Key(partition, key))).Items[0].Value
+		}))
+		tables := len(slices.DeleteFunc(pieces, func(key []byte) bool { return key[len(key)-1] != 0 }))
+		if tables == 0 || tables >= snapshots || len(record.Entries) < 20 {
+			t.Fatalf("the record has %d tables and %d entries: remove the folder, and see what has changed", tables, len(record.Entries))
+		}
+		return
+	}
+	t.Fatal("the shard has no record of route-1")
+}
