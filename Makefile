@@ -9,7 +9,7 @@ FLAGS  ?=
 # The race detector needs cgo, and so a C compiler. `make test RACE=` turns it off.
 RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),$(if $(shell command -v $(firstword $(shell go env CC))),-race))
 
-.PHONY: emulators build run test soak guards detection lint clean
+.PHONY: emulators build run test soak guards golden data-folder detection lint clean
 
 build: ## put the programs in bin/
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -31,6 +31,13 @@ guards: ## remove each guard in turn, and demand that the simulator catches it
 
 detection: ## count the seeds that find each removed guard, with no story; DETECTION="-first 1 -seeds 10000"
 	go test -count=1 -timeout 0 -v ./internal/sim/guards -run TestSeedsToDetection -detect $(DETECTION)
+
+golden: ## add the samples of formats that are missing, and change none: see docs/formats.md
+	MAYFLY_GOLDEN=add go test -count=1 -run '^TestFormat' ./...
+
+data-folder: ## record a data folder that every later version must open; NAME=v2
+	$(if $(NAME),,$(error Give it a name, as in `make data-folder NAME=v2`))
+	go test -count=1 ./e2e -run '^TestOldDataFolders' -record-folder $(NAME)
 
 emulators: ## build what the tests of DynamoDB, S3 and Lambda need; they are skipped without it
 	GOBIN=$(CURDIR)/bin/emulators go install github.com/sivchari/kumo/cmd/kumo@v0.33.1

@@ -35,8 +35,10 @@ func TestARouteGetsThroughABurstThatDynamoDBThrottles(t *testing.T) {
 		})
 	}
 	burst.Wait()
-	if m, err := sailing.Seats(ctx); err != nil || m.Free != 0 || cloud.Throttled.Load() == 0 {
-		t.Fatalf("%d seats are not held, and %d writes were throttled: %v", m.Free, cloud.Throttled.Load(), err)
+	m, err := sailing.Seats(ctx)
+	check(t, err)
+	if m.Free != 0 || cloud.Throttled.Load() == 0 {
+		t.Fatalf("%d seats are not held, and %d writes were throttled", m.Free, cloud.Throttled.Load())
 	}
 	crowd.audit()
 }

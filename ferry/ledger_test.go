@@ -231,12 +231,12 @@ func TestStoredBytesDoNotChange(t *testing.T) {
 	for _, key := range slices.Sorted(maps.Keys(s.Values("r", "s"))) {
 		got += key + " " + hex.EncodeToString(s.Values("r", "s")[key]) + "\n"
 	}
-	if got != golden {
+	if got != storedBytes {
 		t.Errorf("got\n%s", got)
 	}
 }
 
-const golden = `0114 00
+const storedBytes = `0114 00
 02020d0c00c0cf240263370164 00
 0200026402633800 00020102
 07026233c801 000102010290c3e285e36802633800

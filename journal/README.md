@@ -19,6 +19,7 @@ why one won, and what we got wrong. Start with the first.
 | [store.md](store.md) | the shard server, Pebble and PostgreSQL |
 | [standbys.md](standbys.md) | when a PostgreSQL failover is safe, and how the shards know |
 | [dynamodb.md](dynamodb.md) | why a transaction is not a fence; throttling |
+| [formats.md](formats.md) | pinning every format; a filter of our own |
 | [deployment.md](deployment.md) | one cluster file, one secret |
 | [scale.md](scale.md) | what broke at each size |
 | [simulator.md](simulator.md) | what the simulator can and cannot show |

@@ -227,7 +227,7 @@ func TestMissesShareOnlyAFreshRead(t *testing.T) {
 func FuzzMachine(f *testing.F) {
 	seed := creation{replicas: 3, nodesPerWorker: 2, hosts: []int{0, 1, 1, 2}, machine: Deployment{"m", 1}, names: []string{"a", "b", "c"}}.encode()
 	f.Add(seed, head{last: 1, crew: 1, shards: []int{9}, load: []int{1}}.encode())
-	f.Add(append([]byte{opReinstate}, entry{Group: group.Group{Name: "a", Number: 1, Shards: []int{3}}}.encode()...), []byte{})
+	f.Add(append([]byte{byte(opReinstate)}, entry{Group: group.Group{Name: "a", Number: 1, Shards: []int{3}}}.encode()...), []byte{})
 	f.Fuzz(func(t *testing.T, input, stored []byte) {
 		d := newDirect()
 		d.Put(keyHead, stored)

@@ -240,9 +240,9 @@ func (c *Client) MarkProvisioned(ctx context.Context, groups []group.Group) erro
 }
 
 // writeEntries sends as many commands as it takes to hold the groups.
-func (c *Client) writeEntries(ctx context.Context, op byte, groups []group.Group) error {
+func (c *Client) writeEntries(ctx context.Context, op op, groups []group.Group) error {
 	for len(groups) > 0 {
-		command := []byte{op}
+		command := []byte{byte(op)}
 		for ; len(groups) > 0; groups = groups[1:] {
 			next := entry{Group: groups[0]}.encode()
 			if len(command)+len(next) > state.MaxBody {

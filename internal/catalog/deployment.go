@@ -117,7 +117,7 @@ func (c *Client) readDeployments(ctx context.Context, scope string) ([]Deploymen
 
 // Upgrade has a machine's new groups start at a version, unless they start at a higher.
 func (c *Client) Upgrade(ctx context.Context, d Deployment) error {
-	w := codec.Writer{opUpgrade}
+	w := codec.Writer{byte(opUpgrade)}
 	d.write(&w)
 	return c.write(ctx, w)
 }

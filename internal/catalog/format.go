@@ -30,10 +30,12 @@ type creation struct {
 	names                    []string
 }
 
-// The first byte of a command. After opProvisioned and opReinstate comes a list of
-// entries, and after opUpgrade a Deployment.
+// An op is the first byte of a command. After opProvisioned and opReinstate comes a
+// list of entries, and after opUpgrade a Deployment.
+type op byte
+
 const (
-	opCreate = 1 + iota
+	opCreate op = 1 + iota
 	opProvisioned
 	opReinstate
 	opUpgrade
@@ -57,7 +59,7 @@ func (c creation) check() error {
 }
 
 func (c creation) encode() []byte {
-	w := codec.Writer{opCreate}
+	w := codec.Writer{byte(opCreate)}
 	w.Uint(uint64(c.replicas))
 	w.Uint(uint64(c.nodesPerWorker))
 	writeInts(&w, c.hosts)
@@ -70,7 +72,7 @@ func (c creation) encode() []byte {
 
 func decodeCreation(command []byte) (creation, error) {
 	r := codec.NewReader(command)
-	if r.Byte() != opCreate {
+	if op(r.Byte()) != opCreate {
 		r.Fail()
 	}
 	c := creation{replicas: readInt(&r), nodesPerWorker: readInt(&r), hosts: readInts(&r), machine: readDeployment(&r)}

@@ -53,7 +53,7 @@ func Include(p state.Program) state.Program {
 // Apply answers with nothing, or with the reason for a refusal.
 func (Machine) Apply(tx state.Tx, command []byte) []byte {
 	var err error
-	switch r := codec.NewReader(command); r.Byte() {
+	switch r := codec.NewReader(command); op(r.Byte()) {
 	case opProvisioned:
 		err = applyProvisioned(tx, command)
 	case opReinstate:

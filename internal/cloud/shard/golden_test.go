@@ -1,0 +1,32 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/ferrybook/mayfly/internal/golden"
+	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+func TestFormatOfALease(t *testing.T) {
+	st := memstore.New()
+	l := newLease(st, Config{Number: 3, Holder: "holder-1"})
+	if err := l.take(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	it := golden.Must(st.Read(t.Context(), store.Query{Partition: l.partition})).Items[0]
+	golden.Open(t, "lease").Pin("a lease", golden.Table{{l.partition, string(it.Key), string(it.Value)}}.Bytes())
+}
+
+func TestFormatOfADatabase(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	defer golden.Must(Open(t.Context(), Config{URL: pg.URL, Cluster: "cluster", Number: 3})).Close()
+	c := golden.Must(pgx.Connect(t.Context(), pg.URL))
+	defer c.Close(t.Context())
+	rows := golden.Must(c.Query(t.Context(), "SELECT nspname::text FROM pg_namespace WHERE nspname LIKE 'mayfly%' ORDER BY nspname"))
+	golden.Open(t, "database").Pin("the schemas of shard 3", golden.Table{golden.Must(pgx.CollectRows(rows, pgx.RowTo[string]))}.Bytes())
+}

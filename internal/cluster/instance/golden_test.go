@@ -1,0 +1,14 @@
+package instance
+
+import (
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/golden"
+)
+
+func TestFormatOfQuestions(t *testing.T) {
+	g := golden.Open(t, "questions")
+	g.Pin("the paths", golden.Table{{statePath, noncePath}}.Bytes())
+	golden.JSON[question]().Pin(g, "a question", question{Host: "host-1", Nonce: "nonce"})
+	golden.JSON[State]().Pin(g, "its answer", State{Cluster: "cluster", Stamped: true, Instance: "instance", Began: 1_800_000_000_000, NodesPerWorker: 20})
+}

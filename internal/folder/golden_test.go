@@ -1,0 +1,56 @@
+package folder
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/golden"
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+// The members "mail" and "store" are also those of a worker's payload.
+func TestFormatOfTheCard(t *testing.T) {
+	g := golden.Open(t, "card")
+	g.Pin("the files", golden.Table{{SecretFile, CardFile, CAFile, FoundedFile, RestoringFile}}.Bytes())
+
+	dir := t.TempDir()
+	path := filepath.Join(dir, CardFile)
+	f := golden.Must(Lock(dir))
+	defer f.Unlock()
+	golden.Format[Card]{
+		Encode: func(card Card) []byte {
+			if err := f.WriteCard(card); err != nil {
+				t.Fatal(err)
+			}
+			return golden.Must(os.ReadFile(path))
+		},
+		Decode: func(sample []byte) (Card, error) {
+			if err := os.WriteFile(path, sample, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			return ReadCard(dir)
+		},
+	}.Pin(g, "cluster.json", Card{
+		Format: 2, Cluster: "cluster", Listen: "host-1:8080", Admin: "host-1:8081",
+		Mail: natsbox.Config{
+			Servers: []natsbox.Server{{URL: "host-1:12400", Host: "host-1"}}, Prefix: "mayfly-instance",
+			Security: link.Security{Token: "mail token", CA: "authority", Cert: "certificate", Key: "key", Name: "mail.mayfly.internal"},
+			User:     "user", Password: "password", Credentials: "credentials",
+			Faults: natsbox.Faults{
+				Latency: delay.Latency{P50: time.Millisecond, P99: time.Second},
+				Loss:    0.1, Duplication: 0.2, HoldBack: 0.3, HoldFor: time.Minute,
+			},
+		},
+		Store: remote.Config{
+			Shards: []string{"host-1:12200"}, Security: link.Security{Token: "store token", Instance: "instance"},
+			Cluster: "cluster", Instance: "instance", Bandwidth: 75,
+		},
+		NodesPerWorker: 20, Replicas: 5, ShardHosts: []string{"host-1"}, Stores: []string{"pebble"}, Alone: true,
+		ShardControls: []string{"host-1:12300"}, SecretFile: "/etc/mayfly/secret",
+	})
+}
