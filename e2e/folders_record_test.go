@@ -103,7 +103,7 @@ func recordFolder(t *testing.T, into string) {
 	r.Kill()
 	r.Flags = append(r.Flags, keepHistory...)
 	check(t, r.Restart(deadline(t)))
-	r.write("PUT", other, `{"seats":5000}`)
+	r.write("PUT", other, `{"seats":3000}`)
 	r.trade(other, "a customer elsewhere")
 	r.trade(morning, "a late customer")
 	r.sail("route-1/sailings/retired-late")
@@ -112,7 +112,9 @@ func recordFolder(t *testing.T, into string) {
 
 	r.settleRetries()
 	for _, path := range slices.Concat([]string{morning, evening, other, "route-1/sailings", "route-2/log"}, r.bookings, r.retired) {
-		r.read(path)
+		if answer := r.read(path); answer["state"] == "held" || strings.Contains(fmt.Sprint(answer["map"]), "H") {
+			t.Fatalf("%s shows a hold, and so will be answered otherwise one day", path)
+		}
 	}
 	r.read(fmt.Sprint("route-1/log?from=", r.read("route-1/log")["first"]))
 	r.Kill()
