@@ -369,4 +369,8 @@ func TestABackupOfPostgreSQLIsRestoredBesideTheOriginal(t *testing.T) {
 	check(t, trial.WaitReady(deadline(t)))
 	trial.has("route-1", saved)
 	crowd.audit()
+
+	check(t, trial.Stop())
+	c.Kill()
+	c.refuses("last used by another copy", "--store", url("trial"))
 }

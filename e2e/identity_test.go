@@ -105,6 +105,17 @@ func TestAShardInTheWrongPlaceIsRefused(t *testing.T) {
 	c.refuses("it is store-3 of cluster " + must(folder.ReadCard(other.Dir)).Cluster)
 	swap(t, shard(c, "store-3"), shard(other, "store-3"))
 
+	t.Log("a copy's shard is an older disk until the copy has run")
+	copied := filepath.Join(t.TempDir(), "copy")
+	check(t, exec.Command("cp", "-a", c.Dir, copied).Run())
+	swap(t, shard(c, "store-3"), filepath.Join(copied, "store-3"))
+	trial := beginIn(t, copied, spawn.Options{Flags: c.Flags})
+	check(t, trial.WaitReady(deadline(t)))
+	check(t, trial.Stop())
+	swap(t, shard(c, "store-4"), shard(trial, "store-4"))
+	c.refuses("store-4: it was last used by another copy")
+	swap(t, shard(c, "store-4"), shard(trial, "store-4"))
+
 	t.Log("without the card, which has the shape")
 	id := must(folder.ReadCard(c.Dir)).Cluster
 	check(t, os.Remove(filepath.Join(c.Dir, folder.CardFile)))

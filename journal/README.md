@@ -21,6 +21,7 @@ why one won, and what we got wrong. Start with the first.
 | [dynamodb.md](dynamodb.md) | why a transaction is not a fence; throttling |
 | [formats.md](formats.md) | pinning every format; a filter of our own |
 | [deployment.md](deployment.md) | one cluster file, one secret |
+| [identity.md](identity.md) | telling a cluster from its own copy; backups |
 | [scale.md](scale.md) | what broke at each size |
 | [simulator.md](simulator.md) | what the simulator can and cannot show |
 | [load-generator.md](load-generator.md) | open-loop load and the checker |

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,7 +32,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	m.cluster = cmp.Or(card.Cluster, m.ClusterID)
+	m.cluster, m.lineage = cmp.Or(card.Cluster, m.ClusterID), card.Lineage
 	if m.ClusterID != "" && m.ClusterID != m.cluster {
 		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, m.cluster)
 	}
@@ -47,8 +48,8 @@ func (m *machine) checkLease(ctx context.Context) error {
 	if m.cluster == "" {
 		return nil
 	}
-	for _, s := range m.topology.On(m.self) {
-		if s.Kind != topology.Store || storeKind(m.storeURL(s.Number)) == "pebble" {
+	for _, s := range m.ownShards() {
+		if storeKind(m.storeURL(s.Number)) == "pebble" {
 			continue
 		}
 		if err := shard.CheckLease(ctx, m.configureShard(s)); err != nil {
@@ -74,10 +75,7 @@ func (m *machine) checkStamps(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
 	own := map[string]bool{} // the folders and URLs that have been checked
-	for _, s := range m.topology.On(m.self) {
-		if s.Kind != topology.Store {
-			continue
-		}
+	for _, s := range m.ownShards() {
 		cfg := m.configureShard(s)
 		place := cmp.Or(cfg.Dir, cfg.URL)
 		if own[place] {
@@ -120,7 +118,10 @@ func (m *machine) checkStamp(ctx context.Context, cfg shard.Config) error {
 		m.stamped = true
 		wanted.Cluster = found.Cluster
 	}
-	return wanted.Admit(found.Stamp)
+	if err := wanted.Admit(found.Stamp); err != nil || cfg.Dir == "" {
+		return err
+	}
+	return shard.CheckFolder(cfg)
 }
 
 // identifyTable finds the boot of the DynamoDB table that this machine's keepers
@@ -187,6 +188,41 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 			complain = time.Now().Add(complainEvery)
 		}
 	})
+	if err != nil {
+		return err
+	}
 	m.instance, m.links.control.Instance = state.Instance, state.Instance
-	return err
+	return m.extendLineage(ctx)
+}
+
+// maxLineage bounds the card. A shard from before so many stops of the whole cluster
+// is refused, and must be emptied.
+const maxLineage = 1000
+
+// extendLineage adds the machine's instance to those that its shards may have been in.
+// The card has it before any shard starts. A new or restored folder has no past to
+// judge by, and takes over that of its shards.
+func (m *machine) extendLineage(ctx context.Context) error {
+	lineage := slices.Clone(m.lineage)
+	add := func(instance string) {
+		if instance != "" && !slices.Contains(lineage, instance) {
+			lineage = append(lineage, instance)
+		}
+	}
+	if len(lineage) == 0 {
+		for _, s := range m.ownShards() {
+			last, err := shard.LastInstance(ctx, m.configureShard(s))
+			if err != nil {
+				return fmt.Errorf("%s: %w", s.ID(), err)
+			}
+			add(last)
+		}
+	}
+	add(m.instance)
+	m.lineage = lineage[max(0, len(lineage)-maxLineage):]
+	return nil
+}
+
+func (m *machine) ownShards() []topology.Server {
+	return slices.DeleteFunc(m.topology.On(m.self), func(s topology.Server) bool { return s.Kind != topology.Store })
 }

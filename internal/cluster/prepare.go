@@ -149,7 +149,7 @@ func (m *machine) findSecret() (secret []byte, isNew bool, err error) {
 
 func (m *machine) card() folder.Card {
 	card := folder.Card{
-		Cluster: m.cluster, Listen: m.booking.address, Admin: m.admin.address,
+		Cluster: m.cluster, Lineage: m.lineage, Listen: m.booking.address, Admin: m.admin.address,
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
 		ShardHosts: m.topology.Hosts(topology.Store), Alone: len(m.topology.Machines) == 1,
 	}

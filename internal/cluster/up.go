@@ -71,6 +71,7 @@ type machine struct {
 	cluster  string     // its ID; empty until it is known
 	stamped  bool       // its stores are in use, though the ID is not known
 	instance string     // empty until it has joined one
+	lineage  []string   // see folder.Card
 	table    store.Boot // of the DynamoDB table that its keepers vouch for
 }
 

@@ -170,7 +170,8 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 
 func (m *machine) configureShard(s topology.Server) shard.Config {
 	cfg := shard.Config{
-		Cluster: m.cluster, Instance: m.instance, Number: s.Number, URL: m.storeURL(s.Number), Stores: len(m.Stores),
+		Cluster: m.cluster, Instance: m.instance, Lineage: m.lineage,
+		Number: s.Number, URL: m.storeURL(s.Number), Stores: len(m.Stores),
 		Listen: m.ports.bind(s.Address), Security: m.links.store, Control: m.ports.bind(s.Control), ControlSecurity: m.links.control,
 		Latency: m.StoreLatency, SlowSpells: m.StoreSpells,
 	}

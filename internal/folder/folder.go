@@ -40,6 +40,8 @@ const format = 2
 type Card struct {
 	Format  int    `json:"format"`  // of the whole folder; set by WriteCard
 	Cluster string `json:"cluster"` // the ID that its shards are stamped with
+	// Lineage lists the instances that the folder's shards have been in, oldest first.
+	Lineage []string `json:"lineage"`
 
 	Listen string `json:"listen,omitempty"` // this machine's first gateway
 	Admin  string `json:"admin"`

@@ -5,11 +5,16 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/ferrybook/mayfly/internal/codec"
 )
 
 // File is the name of the stamp in a shard's folder. It is a file of its own so
 // that it can be read without opening the store, which would write to the folder.
 const File = "STAMP"
+
+// InstanceFile, beside the stamp, names the instance that last used the folder.
+const InstanceFile = "INSTANCE"
 
 const unfinished = File + ".new"
 
@@ -48,15 +53,36 @@ func (s Stamp) ApplyToFolder(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
+	return replace(dir, File, s.encodeTwice())
+}
+
+// LastInstance returns the instance that was last noted in a shard's folder, or ""
+// if none can be read.
+func LastInstance(dir string) string {
+	sealed, _ := os.ReadFile(filepath.Join(dir, InstanceFile))
+	instance, _ := codec.Open(sealed, version, []byte(InstanceFile))
+	return string(instance)
+}
+
+// NoteInstance notes in a stamped folder the instance that is about to use it.
+func NoteInstance(dir, instance string) error {
+	if LastInstance(dir) == instance {
+		return nil
+	}
+	return replace(dir, InstanceFile, codec.Seal([]byte(instance), version, []byte(InstanceFile)))
+}
+
+// replace writes a file durably. A crash leaves the old one or the new.
+func replace(dir, name string, data []byte) error {
 	file, err := os.OpenFile(filepath.Join(dir, unfinished), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(s.encodeTwice())
+	_, err = file.Write(data)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), filepath.Join(dir, File)); err != nil {
+	if err := os.Rename(file.Name(), filepath.Join(dir, name)); err != nil {
 		return err
 	}
 	folder, err := os.Open(dir)

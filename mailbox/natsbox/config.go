@@ -65,7 +65,7 @@ func (c Config) Check() error {
 // In returns the configuration for one instance of a cluster, which shares no
 // subject with any other.
 func (c Config) In(instance string) Config {
-	c.Prefix = "mayfly-" + instance
+	c.Prefix = "mayfly.i" + instance
 	return c
 }
 

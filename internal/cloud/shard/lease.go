@@ -29,19 +29,23 @@ const (
 // ErrLeased means that a shard's outside store is being served by another process.
 var ErrLeased = errors.New("another cluster is running on it, from a copy of this one's data folder or on another machine")
 
-var leaseKey = []byte("holder")
+var (
+	leaseKey    = []byte("holder")
+	instanceKey = []byte("instance")
+)
 
 // A lease is one shard's hold on its outside store.
 type lease struct {
 	store     store.Store
 	partition string
 	holder    string // see Config.Holder
+	instance  string
 	claim     store.Claim
 	renewals  int
 }
 
 func newLease(st store.Store, cfg Config) *lease {
-	return &lease{store: st, partition: stamp.Partition + "/" + strconv.Itoa(cfg.Number), holder: cfg.Holder}
+	return &lease{store: st, partition: stamp.Partition + "/" + strconv.Itoa(cfg.Number), holder: cfg.Holder, instance: cfg.Instance}
 }
 
 // CheckLease returns an error that wraps ErrLeased if the shard could not take its
@@ -90,12 +94,22 @@ func (l *lease) take(ctx context.Context) error {
 	return l.renew(ctx)
 }
 
+// lastInstance returns the instance of the lease's last holder, or "" if it has had none.
+func (l *lease) lastInstance(ctx context.Context) (string, error) {
+	page, err := l.store.Read(ctx, store.Key(l.partition, instanceKey))
+	if err != nil || len(page.Items) == 0 {
+		return "", err
+	}
+	return string(page.Items[0].Value), nil
+}
+
 func (l *lease) renew(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, store.Timeout)
 	defer cancel()
 	l.renewals++
 	value := fmt.Appendf(nil, "%s %d %d", l.holder, l.claim.Incarnation, l.renewals)
-	return l.store.Write(ctx, l.claim, store.Batch{Puts: []store.Item{{Key: leaseKey, Value: value}}})
+	puts := []store.Item{{Key: leaseKey, Value: value}, {Key: instanceKey, Value: []byte(l.instance)}}
+	return l.store.Write(ctx, l.claim, store.Batch{Puts: puts})
 }
 
 // keep renews the lease until ctx is done, or another has it. It rides out any

@@ -31,6 +31,9 @@ type Config struct {
 	Cluster  string `json:"cluster"`
 	Instance string `json:"instance"`
 	Number   int    `json:"number"`
+	// Lineage lists the instances in which the shard's records may last have been
+	// used. Nil admits any.
+	Lineage []string `json:"lineage"`
 	// URL chooses the store. Empty, or "pebble:", means Pebble in Dir; see
 	// docs/stores.md for the others.
 	URL string `json:"url,omitempty"`
@@ -108,7 +111,7 @@ type mortal interface {
 }
 
 // Open opens the store that cfg names. It stamps one that is empty, and refuses
-// one that has another shard's stamp, or records and no stamp.
+// one that is another shard's, a copy's or an older version's.
 func Open(ctx context.Context, cfg Config) (store.Store, error) {
 	switch cfg.scheme() {
 	case "pebble":
@@ -133,7 +136,15 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 		if err := stampShared(ctx, cfg); err != nil {
 			return nil, err
 		}
-		return dynamo.Open(ctx, cfg.URL)
+		st, err := dynamo.Open(ctx, cfg.URL)
+		if err != nil {
+			return nil, err
+		}
+		if err := checkLineage(ctx, st, cfg); err != nil {
+			st.Close()
+			return nil, err
+		}
+		return st, nil
 	}
 	return nil, cfg.errUnknownStore()
 }
@@ -142,7 +153,7 @@ func openPebble(cfg Config, open func(dir string) (*pebblestore.Store, error)) (
 	if cfg.Dir == "" {
 		return nil, errors.New("a Pebble shard needs a folder")
 	}
-	if err := cfg.shardStamp().ApplyToFolder(cfg.Dir); err != nil {
+	if err := prepareFolder(cfg); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
 	}
 	return open(cfg.Dir)

@@ -157,11 +157,14 @@ func (c *checked) check(ctx context.Context, boot store.Boot) error {
 	if err := stampShared(ctx, c.cfg); err != nil {
 		return err
 	}
+	if err := checkLineage(ctx, c.Store, c.cfg); err != nil {
+		return err
+	}
 	present, err := c.cfg.shardStamp().Apply(ctx, c.Store)
 	if err != nil {
 		return fmt.Errorf("its schema: %w", err)
 	}
-	// A boot never comes back. So if it is still the same, both stamps were read
+	// A boot never comes back. So if it is still the same, all that was read
 	// from the database that the caller saw.
 	if present != boot {
 		return errUnchecked

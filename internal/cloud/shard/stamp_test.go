@@ -46,6 +46,23 @@ func TestEveryKindOfStoreKnowsItsOwn(t *testing.T) {
 					t.Errorf("as shard %d of %s: %v", cfg.Number, cfg.Cluster, err)
 				}
 			}
+
+			copied := own
+			copied.Instance, copied.Lineage = "trial", []string{"first", "trial"}
+			st := mustOpen(t, copied)
+			if own.URL != "" {
+				if err := newLease(st, copied).take(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+			}
+			st.Close()
+			own.Instance, own.Lineage = "second", []string{"first", "second"}
+			if _, err := Open(t.Context(), own); !errors.Is(err, ErrDiverged) {
+				t.Errorf("after a copy has run on it: %v", err)
+			}
+			if last, err := LastInstance(t.Context(), own); last != "trial" || err != nil {
+				t.Errorf("it was last in %q (%v)", last, err)
+			}
 		})
 	}
 }
