@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
@@ -266,4 +268,52 @@ func TestACopyOfFiveMachinesIsNotLetIn(t *testing.T) {
 	check(t, copies[0].WaitReady(deadline(t)))
 	sideBySide(t, original, copies[0])
 	crowd.audit()
+}
+
+func TestAMachineThatRunsOnFollowsTheSeedsIntoANewInstance(t *testing.T) {
+	t.Parallel()
+	text := fiveMachines(t, "routes = 2", "mailboxes = 1")
+	s := newSite(t, text)
+	seeds := s.beginAll()
+	check(t, seeds[0].WaitReady(deadline(t)))
+
+	t.Log("a machine that the seeds do not list runs nothing, and says why")
+	grown := strings.ReplaceAll(text+"[[machines]]\nhosts = ['NET6']\nshards = 1\nlaunchers = 1\ngateways = 1\n", "NET", s.network)
+	own := site{t, s.network, t.TempDir()}
+	check(t, os.WriteFile(own.file(), []byte(grown), 0o600))
+	sixth := own.begin(5)
+	eventually(t, "its status says so", func() bool {
+		out, _ := command(t, nil, "status", "--admin", sixth.Admin)
+		return strings.Contains(out, "does not lead to this machine")
+	})
+	check(t, os.WriteFile(s.file(), []byte(grown), 0o600))
+	check(t, sixth.WaitReady(deadline(t)))
+	crowd := gather(t, sixth.client(), "route-1")
+
+	t.Log("every seed is down at once")
+	gateway := sixth.process("gateway-2")
+	for _, m := range seeds {
+		m.Kill()
+	}
+	seeds = s.beginAll()
+	check(t, seeds[0].WaitReady(deadline(t)))
+	crowd.audit()
+	if alive(gateway.PID) {
+		t.Error("a gateway has kept what it knew in the last instance")
+	}
+
+	t.Log("a machine whose file lacks the new shard takes no backup")
+	eventually(t, "a route is placed there", func() bool {
+		name := "route-" + strings.ToLower(rand.Text())
+		check(t, sixth.admin("PUT", "/v1/routes/"+name, nil, nil))
+		return slices.ContainsFunc(sixth.settled(name).Nodes, func(n admin.Node) bool { return n.StoreShard == "store-5" })
+	})
+	card := must(folder.ReadCard(sixth.Dir))
+	card.ShardHosts, card.Store.Shards = card.ShardHosts[:5], card.Store.Shards[:5]
+	behind := t.TempDir()
+	check(t, os.WriteFile(filepath.Join(behind, folder.CardFile), must(json.Marshal(card)), 0o600))
+	eventually(t, "it says why", func() bool {
+		out, err := command(t, nil, "backup", "--data", behind, t.TempDir())
+		return err != nil && strings.Contains(out, "has a record on store-5")
+	})
 }
