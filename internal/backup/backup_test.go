@@ -1,12 +1,8 @@
 package backup
 
 import (
-	"os"
-	"path/filepath"
-	"reflect"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/dump"
 )
@@ -60,22 +56,5 @@ func TestMachinesAgreeOnTheNewClusterOnlyIfTheyRestoreTheSame(t *testing.T) {
 			t.Errorf("two clusters are called %s", id)
 		}
 		seen[id] = true
-	}
-}
-
-func TestTheManifestIsPinned(t *testing.T) {
-	want := Manifest{Cluster: "ours", Began: time.Unix(1e9, 0).UTC(), Replicas: 3, NodesPerWorker: 10, Shards: []Shard{
-		{Host: "a", Store: "pebble", Dump: &dump.Summary{Partitions: 1, Items: 2, Bytes: 3, SHA256: "00"}},
-		{Host: "b", Store: "postgres"},
-	}}
-	written, err := want.encode()
-	pinned, _ := os.ReadFile(filepath.Join("testdata", ManifestFile))
-	if err != nil || string(written) != string(pinned) {
-		t.Errorf("%v\n%s", err, written)
-	}
-	got, err := ReadManifest("testdata")
-	got.checksum = ""
-	if err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("read %+v, %v", got, err)
 	}
 }

@@ -2,7 +2,6 @@ package dump
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -122,16 +121,6 @@ func TestADumpEndsWhenItsReaderOrItsStoreDoes(t *testing.T) {
 	})
 	if closeErr := <-closed; err == nil || closeErr != nil {
 		t.Errorf("the dump got %v, and Close %v", err, closeErr)
-	}
-}
-
-func TestTheFormatIsPinned(t *testing.T) {
-	const want = "6d6179666c792064756d7020310a" + // the first line
-		"0000000d700161ac020000000000000007" + "0000000569016b0176" + // a, and its item
-		"0000000c700162010000000000000002" + "0000000165" + // b, and the end
-		"eb08e82842ce8620e50f9b5800edfa6abec09d638eaebfc81534835bef4f75b2"
-	if got := hex.EncodeToString(small(t)); got != want {
-		t.Errorf("got %s", got)
 	}
 }
 

@@ -36,9 +36,9 @@ func TestFormatOfTheCard(t *testing.T) {
 			return ReadCard(dir)
 		},
 	}.Pin(g, "cluster.json", Card{
-		Format: 2, Cluster: "cluster", Listen: "host-1:8080", Admin: "host-1:8081",
+		Format: 2, Cluster: "cluster", Lineage: []string{"earlier", "instance"}, Listen: "host-1:8080", Admin: "host-1:8081",
 		Mail: natsbox.Config{
-			Servers: []natsbox.Server{{URL: "host-1:12400", Host: "host-1"}}, Prefix: "mayfly-instance",
+			Servers: []natsbox.Server{{URL: "host-1:12400", Host: "host-1"}}, Prefix: "mayfly.iinstance",
 			Security: link.Security{Token: "mail token", CA: "authority", Cert: "certificate", Key: "key", Name: "mail.mayfly.internal"},
 			User:     "user", Password: "password", Credentials: "credentials",
 			Faults: natsbox.Faults{

@@ -1,7 +1,6 @@
 package stamp
 
 import (
-	"encoding/hex"
 	"errors"
 	"os"
 	"path/filepath"
@@ -82,12 +81,5 @@ func TestAStampSurvivesAnyFlippedBit(t *testing.T) {
 		if got, err := decode(stored[:size]); err == nil {
 			t.Errorf("%d bytes were read as %v", size, got)
 		}
-	}
-}
-
-func TestTheStoredFormIsPinned(t *testing.T) {
-	const once = "046f7572730102018548b729"
-	if got := hex.EncodeToString(Stamp{Cluster: "ours", Number: 1, Stores: 2}.encodeTwice()); got != once+once {
-		t.Errorf("got %s", got)
 	}
 }

@@ -63,7 +63,7 @@ func (c Config) Check() error {
 }
 
 // In returns the configuration for one instance of a cluster, which shares no
-// subject with any other.
+// subject with any other. All begin with one token, for the sake of NATS's permissions.
 func (c Config) In(instance string) Config {
 	c.Prefix = "mayfly.i" + instance
 	return c

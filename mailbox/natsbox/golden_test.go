@@ -19,7 +19,7 @@ func TestFormatOfSubjects(t *testing.T) {
 	cfg = cfg.In("instance")
 	stranger := golden.Must(nats.Connect(cfg.Servers[0].URL))
 	defer stranger.Close()
-	everything := golden.Must(stranger.SubscribeSync("mayfly-instance.>"))
+	everything := golden.Must(stranger.SubscribeSync("mayfly.>"))
 	if err := stranger.Flush(); err != nil {
 		t.Fatal(err)
 	}

@@ -13,12 +13,15 @@ import (
 
 func TestFormatOfALease(t *testing.T) {
 	st := memstore.New()
-	l := newLease(st, Config{Number: 3, Holder: "holder-1"})
+	l := newLease(st, Config{Number: 3, Instance: "instance", Holder: "holder-1"})
 	if err := l.take(t.Context()); err != nil {
 		t.Fatal(err)
 	}
-	it := golden.Must(st.Read(t.Context(), store.Query{Partition: l.partition})).Items[0]
-	golden.Open(t, "lease").Pin("a lease", golden.Table{{l.partition, string(it.Key), string(it.Value)}}.Bytes())
+	var items golden.Table
+	for _, it := range golden.Must(st.Read(t.Context(), store.Query{Partition: l.partition})).Items {
+		items.Add(l.partition, string(it.Key), string(it.Value))
+	}
+	golden.Open(t, "lease").Pin("a lease", items.Bytes())
 }
 
 func TestFormatOfADatabase(t *testing.T) {
