@@ -63,12 +63,13 @@ type Settings struct {
 	NATS                    []string
 	NATSCredentials, NATSCA string
 
-	Lifetime, ColdStart     time.Duration
-	RandomKills, Duplicates float64
-	StoreLatency            delay.Latency
-	StoreSpells             bool
-	Bandwidth               float64
-	MailFaults              natsbox.Faults
+	Lifetime, ColdStart        time.Duration
+	RandomKills, Duplicates    float64
+	StoreLatency               delay.Latency
+	StoreSpells                bool
+	StoreTogether, StoreSerial bool
+	Bandwidth                  float64
+	MailFaults                 natsbox.Faults
 }
 
 // Bind defines the flags that set s.
@@ -112,6 +113,8 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.Float64Var(&s.Duplicates, "duplicate-launches", 0, "`share` of requested workers that are started twice")
 	f.Var(&s.StoreLatency, "store-latency", "lognormal delay of every store call; 0,0 turns it off")
 	f.BoolVar(&s.StoreSpells, "store-spells", false, "make a node's store calls within 100 ms slow together")
+	f.BoolVar(&s.StoreTogether, "store-together", false, "make all store calls within 100 ms slow together, on every shard")
+	f.BoolVar(&s.StoreSerial, "store-serial", false, "let a node have one store write under way at a time; those that wait share the next")
 	f.Float64Var(&s.Bandwidth, "worker-bandwidth", 75, "`MB/s` that one worker can move to or from the store; 0 for no cap")
 	f.Var(&s.MailFaults.Latency, "mailbox-latency", "lognormal delay of every message")
 	f.Func("mail-faults", "`shares` of letters that go wrong, as loss=0.01,duplication=0.01,hold-back=0.01", s.setMailFaults)

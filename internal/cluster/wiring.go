@@ -173,7 +173,7 @@ func (m *machine) configureShard(s topology.Server) shard.Config {
 		Cluster: m.cluster, Instance: m.instance, Lineage: m.lineage,
 		Number: s.Number, URL: m.storeURL(s.Number), Stores: len(m.Stores),
 		Listen: m.ports.bind(s.Address), Security: m.links.store, Control: m.ports.bind(s.Control), ControlSecurity: m.links.control,
-		Latency: m.StoreLatency, SlowSpells: m.StoreSpells,
+		Latency: m.StoreLatency, SlowSpells: m.StoreSpells, SlowTogether: m.StoreTogether, SerialWrites: m.StoreSerial,
 	}
 	if storeKind(cfg.URL) == "pebble" {
 		cfg.Dir, cfg.Admin = filepath.Join(m.Data, s.ID()), m.control()

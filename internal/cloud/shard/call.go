@@ -53,7 +53,7 @@ func (l *loop) admit(from *conn, n int) (c *call) {
 // arrive draws the delay of a call that has been read in full.
 func (l *loop) arrive(c *call) {
 	var effect time.Duration
-	effect, c.due = l.delays.draw(c.request.Partition(), l.now())
+	effect, c.due = l.delays.draw(c.request.Partition(), c.request.Op == storewire.Write, l.now())
 	l.agenda.add(effect, c)
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// spell is how long a partition keeps one delay under Config.SlowSpells.
+	// spell is how long one delay is kept under Config.SlowSpells and Config.SlowTogether.
 	spell = 100 * time.Millisecond
 	// stride is the spacing of the moments at which calls take effect, when
 	// their delays allow it. Where in its delay a call takes effect costs its
@@ -20,29 +20,55 @@ const (
 
 // delays draws each call's delay.
 type delays struct {
-	latency delay.Latency
-	spells  bool
-	seed    maphash.Seed
+	latency                  delay.Latency
+	spells, together, serial bool
+	wall                     func() time.Time
+	seed                     maphash.Seed
 
 	mu       sync.Mutex
 	slowdown float64
 	fresh    *rand.Rand
 	state    rand.PCG // of replay
 	replay   *rand.Rand
+	syncs    map[string]span // each partition's latest, under Config.SerialWrites
 }
 
-func newDelays(latency delay.Latency, spells bool) *delays {
-	d := &delays{latency: latency, spells: spells, seed: maphash.MakeSeed(), slowdown: 1}
+// A span is the time that a call's delay takes up.
+type span struct{ start, end time.Duration }
+
+func newDelays(cfg Config) *delays {
+	d := &delays{latency: cfg.Latency, spells: cfg.SlowSpells, together: cfg.SlowTogether, serial: cfg.SerialWrites,
+		wall: time.Now, seed: maphash.MakeSeed(), slowdown: 1, syncs: map[string]span{}}
 	d.fresh, d.replay = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), rand.New(&d.state)
 	return d
 }
 
 // draw returns when a call that arrives now takes effect, and when its delay ends.
-func (d *delays) draw(partition string, now time.Duration) (effect, end time.Duration) {
+func (d *delays) draw(partition string, write bool, now time.Duration) (effect, end time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	s := span{now, now + d.length(partition, now)}
+	if d.serial && write {
+		s = d.queue(partition, s)
+	}
+	effect = s.start + time.Duration(float64(s.end-s.start)*d.fresh.Float64())
+	if down := effect.Truncate(stride); down > s.start {
+		effect = down
+	} else if down+stride < s.end {
+		effect = down + stride
+	}
+	return effect, s.end
+}
+
+func (d *delays) length(partition string, now time.Duration) time.Duration {
 	r := d.fresh
-	if d.spells {
+	switch {
+	case d.together:
+		// Shards share nothing but the wall clock, so that alone decides the draw.
+		nth := uint64(d.wall().UnixNano() / int64(spell))
+		d.state.Seed(nth, nth)
+		r = d.replay
+	case d.spells:
 		// The same partition and spell give the same draw. Partitions begin their
 		// spells at different moments.
 		name := maphash.String(d.seed, partition)
@@ -50,14 +76,20 @@ func (d *delays) draw(partition string, now time.Duration) (effect, end time.Dur
 		d.state.Seed(name, maphash.Comparable(d.seed, nth))
 		r = d.replay
 	}
-	wait := time.Duration(float64(d.latency.Draw(r)) * d.slowdown)
-	effect = now + time.Duration(float64(wait)*d.fresh.Float64())
-	if down := effect.Truncate(stride); down > now {
-		effect = down
-	} else if down+stride < now+wait {
-		effect = down + stride
+	return time.Duration(float64(d.latency.Draw(r)) * d.slowdown)
+}
+
+// queue makes a write wait for its partition's last one. All that wait together share
+// the next delay, as they would share the next sync of a log with group commit.
+func (d *delays) queue(partition string, alone span) span {
+	last := d.syncs[partition]
+	if last.start > alone.start {
+		return last
 	}
-	return effect, now + wait
+	start := max(alone.start, last.end)
+	next := span{start, start + alone.end - alone.start}
+	d.syncs[partition] = next
+	return next
 }
 
 func (d *delays) setSlowdown(factor float64) {

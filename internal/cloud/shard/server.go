@@ -31,9 +31,9 @@ type Server struct {
 }
 
 // NewServer returns a server of st. It uses cfg's Cluster, Instance, Number,
-// Security, Latency and SlowSpells.
+// Security, and the fields about delays.
 func NewServer(st store.Store, cfg Config) *Server {
-	s := &Server{store: blocking{st}, security: cfg.Security, delays: newDelays(cfg.Latency, cfg.SlowSpells)}
+	s := &Server{store: blocking{st}, security: cfg.Security, delays: newDelays(cfg)}
 	s.identity = storewire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
 	s.walker, _ = st.(store.Walker)
 	s.limits = listener.Data()

@@ -56,6 +56,10 @@ type Config struct {
 	Latency delay.Latency `json:"latency"`
 	// SlowSpells gives all of a partition's calls within 100 ms the same delay.
 	SlowSpells bool `json:"slow_spells,omitempty"`
+	// SlowTogether gives all calls within 100 ms the same delay, on every shard.
+	SlowTogether bool `json:"slow_together,omitempty"`
+	// SerialWrites keeps the delays of a partition's writes from overlapping.
+	SerialWrites bool `json:"serial_writes,omitempty"`
 }
 
 // Run is the whole of a shard's process. It serves until ctx is done or the store

@@ -159,11 +159,11 @@ func TestEveryCallWaitsItsWholeDelayAndItsFsync(t *testing.T) {
 
 func TestDelaysKeepTheirPercentiles(t *testing.T) {
 	for _, spells := range []bool{false, true} {
-		d := newDelays(delay.Latency{P50: 10 * ms, P99: 80 * ms}, spells)
+		d := newDelays(Config{Latency: delay.Latency{P50: 10 * ms, P99: 80 * ms}, SlowSpells: spells})
 		var waits []time.Duration
 		var repeats, early int
 		for now := time.Duration(0); len(waits) < 400_000; now += spell/4 + 1 {
-			effect, end := d.draw("p", now)
+			effect, end := d.draw("p", true, now)
 			if effect < now || effect > end {
 				t.Fatalf("a call from %v to %v takes effect at %v", now, end, effect)
 			}
