@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"strconv"
 	"strings"
 	"time"
@@ -51,7 +50,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.Uint64Var(&w.Seed, "seed", 0, "seed of the workload (default: a fresh one)")
 	flags.Float64Var(&w.Zipf, "zipf", 0, "skew of the traffic over the routes; 0 is none (default: 0.8, or 1 on a light day)")
 	flags.IntVar(&w.Details, "details", 0, "give every booking this many `bytes` of random details (default: as the profile has it)")
-	flags.IntVar(&w.GiveUp, "give-up", 0, "customers give up after `N` refusals in a row (default: never, but in an overload 4, or 1 on a light day)")
+	flags.IntVar(&w.GiveUp, "give-up", 0, "customers give up after `N` refusals in a row (default: never, but in an overload 3, or 1 on a light day)")
 	flags.Var(&f.past, "past", "first grow each route to this size, through the API (default: 100kB, or 0 on a light day)")
 	flags.IntVar(&w.PastRoutes, "past-routes", 0, "grow only route-1 to route-`N` (default: all)")
 	flags.Float64Var(&w.OldShare, "old", 0.05, "`share` of reads and of new customers that turn to a past booking, where a route has any")
@@ -160,7 +159,6 @@ func (f *loadFlags) with(cmd *cobra.Command, run loadRun) error {
 	if err := f.workload.Check(); err != nil {
 		return err
 	}
-	debug.SetGCPercent(300) // a collection in the generator is a wait charged to the cluster
 	dir, err := os.MkdirTemp("", "mayfly-"+cmd.Name()+"-")
 	if err != nil {
 		return err

@@ -19,8 +19,8 @@ type arrival struct {
 	lane   int
 }
 
-// callsPerLane is about a third of the calls a second that one goroutine can start.
-const callsPerLane = 50_000
+// callsPerLane is far fewer a second than one goroutine can start, so that it soon catches up after a pause.
+const callsPerLane = 30_000
 
 // Begin starts the arrivals, at a time that may lie ahead.
 func (l *Load) Begin(at time.Time) {

@@ -44,13 +44,15 @@ type Disk struct {
 type Machine struct {
 	Busy   float64 `json:"busy_cores"`
 	Stolen float64 `json:"stolen_cores"` // a virtual machine's waits for its host
+	// Wanted is how many of the generator's threads were waiting for a core, on average.
+	Wanted float64 `json:"wanted_cores"`
 }
 
 func (r reading) since(then reading) Cost {
 	seconds := r.at.Sub(then.at).Seconds()
 	c := CostBetween(then.totals, r.totals)
 	c.Generator = Use{1, (r.ownCPU - then.ownCPU).Seconds() / seconds, r.ownMemory, r.ownMemory}
-	c.Machine = Machine{(r.busy - then.busy) / seconds, (r.stolen - then.stolen) / seconds}
+	c.Machine = Machine{(r.busy - then.busy) / seconds, (r.stolen - then.stolen) / seconds, max(0, r.queued-then.queued) / seconds}
 	c.RouteBytes = r.routeBytes
 	if c.Kinds != nil {
 		c.MostMemory = r.mostMemory

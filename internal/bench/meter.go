@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -43,6 +44,7 @@ type reading struct {
 	ownCPU       time.Duration
 	ownMemory    int64
 	busy, stolen float64 // seconds of this machine's cores
+	queued       float64 // seconds that this process's threads have waited for one
 }
 
 func newMeter(t *Target, part Part) *meter {
@@ -120,6 +122,7 @@ func (l *Load) read(ctx context.Context) reading {
 	syscall.Getrusage(syscall.RUSAGE_SELF, &self)
 	r.ownCPU, r.ownMemory = time.Duration(self.Utime.Nano()+self.Stime.Nano()), self.Maxrss<<10
 	r.busy, r.stolen = machineTime()
+	r.queued = queuedTime()
 
 	m := l.meter
 	m.mu.Lock()
@@ -138,6 +141,15 @@ func machineTime() (busy, stolen float64) {
 	stat, _ := proc.Stat()
 	cpu := stat.CPUTotal
 	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, cpu.Steal
+}
+
+func queuedTime() (seconds float64) {
+	threads, _ := procfs.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		stat, _ := thread.Schedstat()
+		seconds += time.Duration(stat.WaitingNanoseconds).Seconds()
+	}
+	return seconds
 }
 
 // Terms are the routes' terms at one moment.

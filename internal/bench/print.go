@@ -133,7 +133,8 @@ func (p *Phase) printCost(w io.Writer) {
 	use("cluster", c.Cluster)
 	use("generator", c.Generator)
 	table.Flush()
-	fmt.Fprintf(w, "  the generator's machine had %.1f cores busy in all, and lost %.1f to its host\n", c.Machine.Busy, c.Machine.Stolen)
+	fmt.Fprintf(w, "  the generator's machine had %.1f cores busy in all, and lost %.1f to its host; the generator waited for %.1f\n",
+		c.Machine.Busy, c.Machine.Stolen, c.Machine.Wanted)
 	if c.Kinds == nil {
 		fmt.Fprintln(w, "  the cluster's cost was not measured")
 		return

@@ -50,6 +50,7 @@ type Point struct {
 	WriteP99 series.Millis `json:"write_p99_ms"`
 	ReadP99  series.Millis `json:"read_p99_ms"`
 	Gap      series.Millis `json:"gap_ms"`
+	Lag      series.Millis `json:"generator_lag_p99_ms"`
 }
 
 // Summarize computes the figures from the seconds.
@@ -62,7 +63,7 @@ func (r *Result) Summarize() {
 		s := &r.Seconds[i]
 		writes, reads := &s.Streams[series.Writes], &s.Streams[series.Reads]
 		r.Points = append(r.Points, Point{i, writes.Done + s.Streams[series.Sale].Done, reads.Done, writes.Refused + reads.Refused,
-			writes.Quantile(0.5), writes.Quantile(0.99), reads.Quantile(0.99), s.Gap.Length})
+			writes.Quantile(0.5), writes.Quantile(0.99), reads.Quantile(0.99), s.Gap.Length, s.Lag.Quantile(0.99)})
 	}
 	if r.Scenario == Overload && len(r.Phases) >= 3 {
 		r.Recovery = new(r.recovery(r.Phases[0], r.Phases[2]))

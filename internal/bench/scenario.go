@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -54,7 +55,7 @@ func (c Config) giveUp() int {
 	case c.GiveUp > 0 || c.Scenario != Overload:
 		return c.GiveUp
 	case c.Profile == Heavy:
-		return 4
+		return 3 // so a call is retried at once, and again after backing off
 	}
 	return 1
 }
@@ -101,7 +102,7 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 		return nil, errors.Join(err, l.abandon())
 	}
 	l.schedule(cfg, steps)
-	allCores := runtime.GOMAXPROCS(cfg.Cores)
+	untune := tune(cfg.Cores)
 	l.Begin(cmp.Or(cfg.StartAt, time.Now()))
 	l.flows.Go(func() { l.showProgress(cfg.Progress) })
 	l.flows.Go(l.watchLeaders)
@@ -109,7 +110,7 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	phases, err := l.play(ctx, cfg, steps)
 	l.SetPace(0)
 	l.stopArriving()
-	runtime.GOMAXPROCS(allCores)
+	untune()
 	err = errors.Join(err, undo())
 
 	result, finishErr := l.Finish(ctx, cfg.Check, cfg.Progress)
@@ -119,6 +120,16 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	err = cmp.Or(err, finishErr)
 	result.CutShort(err)
 	return result, err
+}
+
+// tune suits the runtime to making load, where a collection is a wait that the cluster
+// is charged for. The checker needs the opposite: every core, and no memory to spare.
+func tune(cores int) (undo func()) {
+	allCores, usualGC := runtime.GOMAXPROCS(cores), debug.SetGCPercent(300)
+	return func() {
+		runtime.GOMAXPROCS(allCores)
+		debug.SetGCPercent(usualGC)
+	}
 }
 
 // plan returns the scenario's steps, and what undoes any fault among them.

@@ -66,6 +66,13 @@ func (t *trial) holdsFlow(watch time.Duration) {
 	}
 }
 
+// writesAfterKill shows what a gap cannot: a route that decides a trickle, while most writes wait.
+func (t *trial) writesAfterKill(watch, goal time.Duration) {
+	t.lasting(watch + time.Second)
+	after := t.load.Between(t.struck, t.struck+watch)
+	t.wait("write p99 over the "+watch.String()+" from the kill", after.Streams[series.Writes].Quantile(0.99), goal)
+}
+
 // newcomers records what the present workers read before they were of use.
 func (t *trial) newcomers() {
 	t.sleep(viewLag)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/bench/series"
 	"github.com/ferrybook/mayfly/internal/check"
 	"github.com/ferrybook/mayfly/internal/cloud/launch"
 )
@@ -78,7 +77,9 @@ func killLeaders(t *trial) {
 		t.wait("and at the median", waits[len(waits)/2], 300*time.Millisecond)
 	}
 	t.recovers(0)
-	t.holdsFlow(min(t.Watch, 2*promised))
+	watch := min(t.Watch, 2*promised)
+	t.holdsFlow(watch)
+	t.writesAfterKill(watch, 0)
 }
 
 func killMajorities(t *trial) {
@@ -166,9 +167,7 @@ func storm(t *trial) {
 	t.termsUsed(dead)
 	t.newcomers()
 	t.holdsFlow(t.Watch)
-	t.lasting(t.Watch + time.Second)
-	after := t.load.Between(t.struck, t.struck+t.Watch)
-	t.wait("write p99 over the "+t.Watch.String()+" from the kill", after.Streams[series.Writes].Quantile(0.99), 100*time.Millisecond)
+	t.writesAfterKill(t.Watch, 100*time.Millisecond)
 }
 
 func rationedStorm(t *trial) {

@@ -4,22 +4,27 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sys/unix"
 
 	"github.com/ferrybook/mayfly/internal/link/quiet"
 )
 
 const (
-	maxIdle    = 20 * time.Second // less than a server lets a connection idle
-	bufferSize = 2 << 10          // nearly every request and answer fits
+	maxIdle = time.Minute // less than a server lets a connection idle
+	// maxDials bounds the dials to one server at a time. Dialling is dear, and a
+	// burst of it would feed the delay that caused it.
+	maxDials   = 64
+	bufferSize = 2 << 10 // nearly every request and answer fits
 )
 
-func (p *Pool) newHTTP1(address string, connections int) *fasthttp.HostClient {
+func (p *Pool) newHTTP1(s *server, connections int) *fasthttp.HostClient {
 	return &fasthttp.HostClient{
-		Addr:                      address,
-		Dial:                      p.dialHTTP1,
+		Addr:                      s.address,
+		Dial:                      func(string) (net.Conn, error) { return p.dialHTTP1(s) },
 		MaxConns:                  connections,
 		ConnPoolStrategy:          fasthttp.LIFO, // its buffers are the likeliest to be in the processor's cache
 		MaxIdemponentCallAttempts: 1,
@@ -33,14 +38,35 @@ func (p *Pool) newHTTP1(address string, connections int) *fasthttp.HostClient {
 	}
 }
 
-func (p *Pool) dialHTTP1(address string) (net.Conn, error) {
+func (p *Pool) dialHTTP1(s *server) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
-	c, err := p.security.Dial(ctx, address)
+	c, err := p.security.Dial(ctx, s.address)
 	if err != nil {
 		return nil, unsent(err)
 	}
-	return quiet.Conn(c), nil
+	s.open.Add(1)
+	return &counted{quiet.Conn(c), sync.OnceFunc(func() { s.open.Add(-1) })}, nil
+}
+
+type counted struct {
+	net.Conn
+	uncount func()
+}
+
+func (c *counted) Close() error {
+	c.uncount()
+	return c.Conn.Close()
+}
+
+// reserveDescriptors has the kernel size the process's table of files now. Each time
+// that it doubles the table later, it holds up every thread that wants a socket until
+// all the machine's cores have passed a quiet point, which on a busy one takes long.
+func reserveDescriptors(n int) {
+	fd, err := unix.FcntlInt(uintptr(unix.Stderr), unix.F_DUPFD_CLOEXEC, n)
+	if err == nil {
+		unix.Close(fd)
+	}
 }
 
 // An exchange is one request over HTTP/1.1, on its way to a goroutine.
@@ -50,10 +76,12 @@ type exchange struct {
 	answer  Answer
 }
 
-// startHTTP1 begins an exchange, unless all of the server's connections are in use.
+// startHTTP1 begins an exchange, unless it would have to wait for a connection.
 func (p *Pool) startHTTP1(x exchange) bool {
-	if x.server.inUse.Add(1) > int64(x.server.http1.MaxConns) {
-		x.server.inUse.Add(-1)
+	s := x.server
+	inUse := s.inUse.Add(1)
+	if inUse > min(int64(s.http1.MaxConns), s.open.Load()+maxDials) {
+		s.inUse.Add(-1)
 		return false
 	}
 	select {

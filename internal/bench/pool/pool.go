@@ -73,9 +73,9 @@ type server struct {
 
 	tries, failed, outages atomic.Int64
 
-	http1 *fasthttp.HostClient
-	inUse atomic.Int64 // of its connections
-	http2 [Lanes]shared
+	http1       *fasthttp.HostClient
+	open, inUse atomic.Int64 // its connections, and the exchanges that need one
+	http2       [Lanes]shared
 }
 
 // New returns a pool that has at most so many HTTP/1.1 connections.
@@ -84,6 +84,7 @@ func New(addresses []string, security link.Security, version Version, connection
 	if security.Token != "" {
 		p.authorization = "Bearer " + security.Token
 	}
+	reserveDescriptors(connections)
 	p.Point(addresses)
 	return p
 }
@@ -92,7 +93,9 @@ func New(addresses []string, security link.Security, version Version, connection
 func (p *Pool) Point(addresses []string) {
 	var servers []*server
 	for _, a := range addresses {
-		servers = append(servers, &server{address: a, http1: p.newHTTP1(a, max(1, p.connections/len(addresses)))})
+		s := &server{address: a}
+		s.http1 = p.newHTTP1(s, max(1, p.connections/len(addresses)))
+		servers = append(servers, s)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -141,7 +144,7 @@ type Transport uint8
 const (
 	HTTP1 Transport = iota
 	HTTP2
-	// Spilled is HTTP/2 in place of HTTP/1.1, whose connections were all in use.
+	// Spilled is HTTP/2 in place of HTTP/1.1, which had no connection free.
 	Spilled
 )
 
@@ -215,7 +218,7 @@ func (p *Pool) lookAgain(s *server, now time.Time) {
 		return
 	}
 	go func() {
-		c, err := p.dialHTTP1(s.address)
+		c, err := p.dialHTTP1(s)
 		if err == nil {
 			c.Close()
 			s.down.Store(false)
