@@ -16,8 +16,8 @@ type Phase struct {
 	// Invalid says why the figures are the generator's and not the cluster's, if they are.
 	Invalid string `json:"invalid,omitempty"`
 
-	Writes    Figures `json:"writes"`
-	Reads     Figures `json:"reads"`
+	Writes    Figures `json:"writes,omitzero"`
+	Reads     Figures `json:"reads,omitzero"`
 	Sale      Figures `json:"sale,omitzero"`
 	OldWrites Figures `json:"old_writes,omitzero"`
 	OldReads  Figures `json:"old_reads,omitzero"`

@@ -72,7 +72,7 @@ func (l *Load) survey(ctx context.Context, r *route) error {
 		return err
 	}
 	r.logFrom = c.Answer.Index + 1
-	if c.Answer.Index == 0 || l.OldShare == 0 && l.OldRate == 0 {
+	if c.Answer.Index == 0 || l.OldShare == 0 && l.OldRate == 0 && !l.Revisit {
 		return nil
 	}
 	return l.inherit(ctx, r)

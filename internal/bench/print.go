@@ -188,8 +188,15 @@ func (r *Result) printSummary(w io.Writer) {
 	fmt.Fprintf(w, "%s cores, %s MB, %s store writes and %s letters a write; generator %.2f cores\n",
 		known("%.2f", p.Cost.Cluster.Cores), known("%.0f", float64(p.Cost.Cluster.MemoryBytes)/1e6),
 		known("%.2f", p.Overall.StoreWrites), known("%.2f", p.Overall.Letters), p.Cost.Generator.Cores)
-	fmt.Fprintf(w, "read p50 %v, read p99 %v, read p99.9 %v%s\n", p.Reads.P50, p.Reads.P99, p.Reads.P999, flag)
-	fmt.Fprintf(w, "write p50 %v, write p99 %v, write p99.9 %v%s\n", p.Writes.P50, p.Writes.P99, p.Writes.P999, flag)
+	waits := func(name string, f Figures) {
+		if f.Calls > 0 {
+			fmt.Fprintf(w, "%[1]s p50 %[2]v, %[1]s p99 %[3]v, %[1]s p99.9 %[4]v%[5]s\n", name, f.P50, f.P99, f.P999, flag)
+		}
+	}
+	waits("old read", p.OldReads)
+	waits("old write", p.OldWrites)
+	waits("read", p.Reads)
+	waits("write", p.Writes)
 }
 
 func (r *Result) printScenario(w io.Writer, p *Phase) {
