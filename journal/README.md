@@ -24,5 +24,5 @@ why one won, and what we got wrong. Start with the first.
 | [identity.md](identity.md) | telling a cluster from its own copy; backups |
 | [scale.md](scale.md) | what broke at each size |
 | [simulator.md](simulator.md) | what the simulator can and cannot show |
-| [load-generator.md](load-generator.md) | open-loop load and the checker |
+| [load-generator.md](load-generator.md) | open-loop load and the checker; how they flattered, and a heavier day |
 | [bugs.md](bugs.md) | every bug that a test found, and the test that now guards it |

@@ -34,3 +34,4 @@
 | Once DynamoDB had throttled a node, its writer copied the same rows for ever, and the route stayed down ([dynamodb.md](dynamodb.md#throttling)). | an outside review | `dynamo.TestAHeavyHeadGetsLighterThoughEveryOtherCallFails`, `e2e.TestARouteGetsThroughABurstThatDynamoDBThrottles` |
 | The AWS template opened ports from 7000, where `up` uses 12000. Its functions lived 15 minutes for 10. | an outside review, by reading | `deploy.TestTheTemplateOpensThePortsThatUpUsesAndNoOthers`, `TestTheTemplatesFunctionSuitsTheDefaults` |
 | No test noticed a change to the filter's hash, the log's layout, a receipt's key or a mailed name ([formats.md](formats.md)). | an outside review, by planting them | every `TestFormat…`; `e2e.TestOldDataFoldersGiveTheirOldAnswers` |
+| `bench`, `chaos` and `check` passed runs whose generator had dropped calls, whose writes went unanswered or whose log was trimmed ([load-generator.md](load-generator.md)). | a review, with an outside generator | `bench.TestAgainstACluster/honesty`, `check.TestMissingEvidenceIsNeverKept`, `chaos.TestTheVerdictClaimsOnlyWhatWasTested` |

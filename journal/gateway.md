@@ -65,6 +65,9 @@ share a port. curl, nghttp (with tiny windows and no header table) and h2load we
 
 ## Overload
 
+These runs used a `bench` that did not retry refusals, left them out of its percentiles, and did not notice when it fell behind
+([load-generator.md](load-generator.md)). Where calls "queued for seconds", some of that may have been in the generator.
+
 The cluster (100 routes, 50 nodes a worker, 5 shards, one gateway) ran under `taskset` on three cores, which it shared with the
 neighbours, and `mayfly bench --scenario overload` on others.
 

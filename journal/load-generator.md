@@ -16,7 +16,7 @@ In its best run, at a load average of 30, the third design decided all 80,000 a 
 
 The first guess, a convoy on the mutex and a burst of dialling, was not the main cause. A profile of the second design showed 27% of its time spent scanning stacks and 11% copying them: each late call was a goroutine, which made the next call later. In the third a waiting call is 16 bytes. That matters most in the overload and storm runs, where calls pile up by design.
 
-These runs were over HTTP/1.1; [gateway.md](gateway.md) has HTTP/2, which is now the default. The HTTP client is our own, because the history must hold every try, and so no request may be repeated unasked. `net/http` was not measured.
+These runs were over HTTP/1.1, with a client of our own; [gateway.md](gateway.md) has HTTP/2. The queue and that client are now gone, as the last section tells.
 
 ## The checker
 
@@ -28,3 +28,47 @@ For several machines, each generator takes whole routes instead of a share of ev
 
 - Idempotency keys came from the seed. A second run with the same seed met its own keys on old sailings, got the first run's answers, and the checker rightly objected. Keys are now always fresh.
 - The model replayed an old sailing across a part of the log that it had not read, and raised a false alarm. It now models such a sailing only where the log shows every write.
+
+## It flattered
+
+**How we knew.** An outside generator collapsed a cluster that `bench` passed. Then `bench` was shown to report a p99 of 28 ms while it dropped calls, and to print KEPT with two thirds of the writes unanswered. Reading it for more of the same found these. Each now has a test in which the tool objects.
+
+| how it flattered | now |
+|---|---|
+| A late generator used the rate of the moment at which it got round to a call. So when a phase ended, its backlog vanished uncounted. | The rate is that of the moment when the call was due, and every due call is counted. |
+| Lateness was measured before a call queued for a caller, and only printed. | It is measured as each try leaves, and too much makes the phase invalid. |
+| A gap was counted in the second in which it ended, and a refusal ended it. | It counts wherever it reaches, and only a decided answer ends it. |
+| Refused calls were left out of the percentiles, and so were silent routes in a sweep. | They have waited for ever. The admitted have percentiles of their own. |
+| "Back to normal" was any three quiet seconds, even with no calls in them, or a relapse after. | The rest of the phase must be normal too. |
+| A try that found no connection was not in the history, and a dead gateway was routed round in silence. | Both are recorded. |
+| A missing reading of the cluster cost 0.00 cores, and one part of four passed for a run. | The first is unknown, and the second invalid. |
+| The checker called a promise kept whenever it found no violation. | NOT CHECKED is a third verdict. |
+| `chaos` kept all five promises when every fault was skipped, or when it was cut short. | It fails. |
+| Old calls drew from 800 log entries, so they were soon all in the cache. | They range over the whole past. |
+
+**Refusals and the verdict.** A write that was only ever refused is no proof of anything, so it counts as unanswered. But in an overload customers must give up, or no cluster could be normal 5 s after three times its load. The history marks such a refusal as final, so `mayfly check` on the file agrees with `bench`.
+
+**The past is grown through the API.** Writing it into the store is quicker, but that needs the stored format of the build under test, and leaves the checker to take the first answer about each booking on trust. Growing it works on any build, and puts every booking in the history. One route takes 84 s to reach 200 MB. A past that is already there is learned by reading its whole log.
+
+## No ceiling, and a library's HTTP/1.1
+
+One goroutine started every call, which topped out near 105,000 a second. Now each 30,000 calls a second get a lane: a Poisson process with its own HTTP/2 connections. A call moves on by callbacks and timers, so a waiting one has no stack, and the queue of callers is gone. That queue had also closed the loop: once its callers were all waiting, a slow cluster was offered less.
+
+HTTP/1.1 is fasthttp's client, which the gateway already depends on, with its retries turned off. It needs a goroutine and a connection for each try. When no connection is free the try takes HTTP/2 and is counted, because making it wait would close the loop again.
+
+These runs were on the 32-core VM while other work kept it at a load average of 22 to 40. They give the generator's cost, and say nothing of how punctual it is on a quiet machine. The cluster was a cheap one:
+
+    bin/mayfly bench --routes 200 --replicas 1 --nodes-per-worker 25 --shards 5 --gateways 4 \
+        --rate 40000 --past 10kB --random-kills 0 --warmup 4s --duration 10s
+
+| run | calls/s offered | cores | memory | lateness, p99 | |
+|---|--:|--:|--:|--:|---|
+| with no bound on dials, 6 s of warm-up | 82,500 | 2.8 | 487 MB | 1,090 ms | invalid |
+| with 64 dials at a time, for 16 s | 86,000 | 2.7 | 585 MB | 606 ms | invalid |
+| the same, a minute later | 80,000 | 3.2 | 216 MB | 7.4 ms | valid |
+| `--scenario overload --multiple 3`; it got 3 cores and waited for 12 | 271,000 | 3.2 | 829 MB | 10 s | invalid |
+| `--http 2 --give-up 1 --rate 130000`, at ten routes with a 500 ms store | 260,000 | 4.1 | 582 MB | 1,262 ms | invalid, but it kept pace |
+
+So a try costs 33 to 40 µs when half use HTTP/1.1, a third of that in the kernel, and 16 µs over HTTP/2 alone. Retries multiply it: if a cluster decides 160,000 of 240,000 calls a second, three tries each make about 520,000, which needs some 17 cores (modelled). That takes generators on other machines.
+
+A wrong guess: the first run's stall was put down to a burst of dialling, which was 7% of its profile. Dials were bounded and the next run was late all the same. Its threads were waiting for cores, which the report now shows.
