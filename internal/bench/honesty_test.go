@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/admin"
 	"github.com/ferrybook/mayfly/internal/bench/series"
 	"github.com/ferrybook/mayfly/internal/check"
 )
@@ -144,6 +145,32 @@ func testHonesty(t *testing.T, target *Target) {
 		}
 	})
 
+	t.Run("writes that never reach a gateway", func(t *testing.T) {
+		t.Parallel()
+		cfg := briefRun(t)
+		cfg.Drain = time.Millisecond
+		l, err := NewLoad(t.Context(), target, cfg.Workload, cfg.History)
+		if err != nil {
+			t.Fatal(err)
+		}
+		l.pool.Point([]string{"127.0.0.1:0"})
+		l.Begin(time.Now().Add(-time.Second))
+		l.stop()
+		l.pool.Point(target.Gateways)
+		r, err := l.Finish(t.Context(), check.Options{}, io.Discard)
+		if err != nil || r.Check.Unanswered == 0 || r.Seconds[0].Gap.Length == 0 {
+			r.Print(t.Output())
+			t.Error(err)
+		}
+	})
+
+	t.Run("a kill that misses", func(t *testing.T) {
+		l := Load{target: target}
+		if err := l.strike(t.Context(), admin.Signal{Signal: "KILL"}, "nobody"); err == nil {
+			t.Error("it passed for a fault")
+		}
+	})
+
 	t.Run("a generator that is late", func(t *testing.T) {
 		t.Parallel()
 		cfg := briefRun(t)
@@ -253,5 +280,34 @@ func TestRecoveryIsNotALull(t *testing.T) {
 		if *r.Recovery != want {
 			t.Errorf("%q is back to normal after %d s, want %d", after, *r.Recovery, want)
 		}
+	}
+}
+
+func TestALongGapAfterAKillBreaksThePromise(t *testing.T) {
+	r := Result{Scenario: Storm, Check: new(check.Report), Phases: []Phase{{Name: Storm, To: 1}},
+		Seconds: []series.Period{{HoldGap: series.Gap{Route: "route-1", Length: 5001}}}}
+	r.Summarize()
+	r.judgeSilences()
+	if !r.Broken() {
+		t.Errorf("the verdict is %v", r.Err())
+	}
+}
+
+func TestASweepCountsTheRoutesThatNeverAnswered(t *testing.T) {
+	s := Sweep{Routes: 2, Silent: 1}
+	s.Waits.Record(time.Second)
+	if half, last := s.quantile(0.5), s.quantile(1); half > 1010 || last != series.Forever {
+		t.Errorf("half took %v, and the last %v", half, last)
+	}
+}
+
+func TestAMachineThatIsNotHeardIsNotFree(t *testing.T) {
+	then := admin.Totals{At: 1000, Kinds: map[string]admin.Usage{admin.KindWorker: {CPUSeconds: 1}}}
+	now := admin.Totals{At: 2000, Kinds: then.Kinds, Unreachable: []string{"worker7"}}
+	r := Result{Scenario: Steady, Phases: []Phase{{Name: Steady, Cost: CostBetween(then, now)}}}
+	var text strings.Builder
+	r.Print(&text)
+	if !strings.Contains(text.String(), "unknown cores, unknown MB") {
+		t.Error(&text)
 	}
 }

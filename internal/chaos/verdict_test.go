@@ -1,6 +1,9 @@
 package chaos
 
 import (
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -29,5 +32,19 @@ func TestTheVerdictClaimsOnlyWhatWasTested(t *testing.T) {
 		if got := result.verdict(); !strings.Contains(got, c.want) {
 			t.Errorf("%s: the verdict is %q", c.name, got)
 		}
+	}
+}
+
+func TestAFaultThatReachedNoProcessIsSkipped(t *testing.T) {
+	emptyAdmin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") }))
+	defer emptyAdmin.Close()
+	target := &bench.Target{Admin: emptyAdmin.Listener.Addr().String(), Routes: 1, Gateways: []string{"unused"}}
+	if err := target.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	r := run{Config: Config{Progress: io.Discard}, target: target, load: new(bench.Load)}
+	outcome, err := r.try(t.Context(), fault{name: "miss", run: func(t *trial) { t.kill([]string{"gone"}) }})
+	if err != nil || !strings.Contains(outcome.Skipped, "reached no process") {
+		t.Errorf("the outcome is %+v (%v)", outcome, err)
 	}
 }
