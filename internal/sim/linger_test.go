@@ -238,6 +238,29 @@ func TestASlowStoreOutlastsItsWorkers(t *testing.T) {
 	}
 }
 
+// Nothing is left that has measured the store, or that knows what to bid. A claim, a
+// read, the rejoin and the election come one after another.
+func TestASlowStoreComesBackFromAPowerCut(t *testing.T) {
+	for _, store := range slowStores {
+		t.Run(store.String(), func(t *testing.T) {
+			t.Parallel()
+			var calls []float64
+			serve(t, 10*time.Minute, func(s *service) {
+				s.plan.storeDelay = store
+				for _, p := range slices.Clone(s.processes) {
+					p.kill()
+				}
+				for _, sh := range s.shards {
+					s.reboot(sh)
+				}
+				calls = append(calls, float64(s.call(hold, recovery+25*store.P50))/float64(store.P50))
+			})
+			slices.Sort(calls)
+			t.Logf("calls until a write: median %.1f, most %.1f", calls[len(calls)/2], slices.Max(calls))
+		})
+	}
+}
+
 // A candidate on a fast shard must give its slow voters their time.
 func TestASlowMajorityStillElects(t *testing.T) {
 	serve(t, 10*time.Minute, func(s *service) {
