@@ -161,6 +161,7 @@ const (
 	WorkersKilled       = "workers_killed" // by the hard timeout, at random, or by a signal
 	WorkersCrashed      = "workers_crashed"
 	WorkersSilent       = "workers_silent" // given up for their silence
+	WorkersMoved        = "workers_moved"  // to another machine, for a dead link to a shard
 	Zombies             = "zombies"        // silent workers that woke, were fenced and left
 	LaunchesThrottled   = "launches_throttled"
 	ServerRestarts      = "server_restarts"

@@ -63,6 +63,7 @@ var counterHelp = map[string]string{
 	WorkersKilled:     "Workers killed by the hard timeout, at random or by a signal.",
 	WorkersCrashed:    "Workers that exited with an error.",
 	WorkersSilent:     "Workers replaced for their silence.",
+	WorkersMoved:      "Workers replaced because they could not reach a healthy shard.",
 	Zombies:           "Silent workers that woke, were fenced and left.",
 	LaunchesThrottled: "Launches that the platform refused.",
 	ServerRestarts:    "Restarts of shards, mailbox servers, launchers, keepers and gateways.",

@@ -340,3 +340,46 @@ func TestAZombieStartsNoStormOfMail(t *testing.T) {
 		t.Error("no seed put the zombie in the leader's slot")
 	}
 }
+
+// If only the keeper reaches a shard, no move helps, and each costs a start.
+func TestMovesThatDoNotHelpBecomeRare(t *testing.T) {
+	serve(t, 10*time.Minute, func(s *service) {
+		started, sick := s.started, s.shards[0].host.place
+		s.cuts = append(s.cuts, &cut{^s.keepers[0].host.place, sick})
+		s.keepCalling(hold, recovery, time.Minute)
+		if moves := s.started - started; moves < 2 || moves > 8 {
+			t.Errorf("%d workers were started in a minute", moves)
+		}
+	})
+}
+
+// The timers that a slow store has stretched must not outlast it.
+func TestFailoverIsFastAgainAfterASlowStore(t *testing.T) {
+	serve(t, 10*time.Minute, func(s *service) {
+		usual := s.plan.storeDelay
+		s.plan.storeDelay = slowStores[len(slowStores)-1]
+		s.runFor(recovery, nil)
+		term := s.r.term
+		s.r.leader.kill()
+		s.runFor(recovery, func() bool { return s.r.members[0].head.Term > term || s.r.members[1].head.Term > term })
+		for _, m := range s.r.members { // the candidate, and nobody is told
+			if m.head.Term > term && m.head.Vote == m.node {
+				s.mailCuts = append(s.mailCuts, &cut{s.machineOf(m).place, ^places(0)})
+			}
+		}
+		s.plan.storeDelay = usual
+		s.call(hold, 3*time.Second)
+	})
+}
+
+// The first in line to stand hears no peer, and so asks for pre-votes for ever.
+func TestADeafCandidateHoldsUpNobody(t *testing.T) {
+	serve(t, 10*time.Minute, func(s *service) {
+		deaf := s.machineOf(s.r.member(s.r.leader.Slot.Node%5 + 1))
+		for _, l := range s.launchers {
+			s.mailCuts = append(s.mailCuts, &cut{l.host.place, deaf.place})
+		}
+		s.r.leader.kill()
+		s.call(hold, 1500*ms)
+	})
+}

@@ -138,7 +138,7 @@ func (a *Agent) count(ctx context.Context, r run) admin.Counters {
 		t := s.Totals
 		return admin.Counters{
 			admin.MailMessages: t.Messages, admin.LoggedBytes: t.BytesLogged, admin.Elections: t.Elections, admin.MachinePanics: t.Panics,
-			admin.WorkersSilent: t.Silent, admin.Zombies: t.Zombies,
+			admin.WorkersSilent: t.Silent, admin.WorkersMoved: t.ForRelocation, admin.Zombies: t.Zombies,
 		}
 	}
 	return nil
