@@ -157,9 +157,14 @@ func TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach(t *testing.T) {
 		r.wait(firstRetry)
 		r.loop.Turn(r.loop.Now()+firstRetry/2, 0)
 	}
+	if last := r.asked[len(r.asked)-1]; last != "slot-1-3" {
+		t.Fatalf("the stuck call went to %s", last)
+	}
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Answered, Leader: 2, Term: 5, From: 3})
+	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 6, From: 1}) // elected again
 	r.asked = nil
 	r.add(1)
-	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 5, From: 2})
+	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 6, From: 2})
 	r.add(1)
 	if want := []string{"slot-1-3", "slot-1-2"}; !slices.Equal(r.asked, want) {
 		t.Fatalf("asked %v, want %v", r.asked, want)
