@@ -11,6 +11,8 @@ why one won, and what we got wrong. Start with the first.
 | [answers.md](answers.md) | running a command before logging it, so that no answer ever changes; versions; panics |
 | [snapshot.md](snapshot.md) | snapshots that nobody loads; copying the leader's tables against every node making its own |
 | [failover.md](failover.md) | elections on evidence, and handover |
+| [slow-store.md](slow-store.md) | timers that follow the store's latency |
+| [lasting-faults.md](lasting-faults.md) | progress while faults stay: dead links, relays, and the gaps after a partition |
 | [keeper.md](keeper.md) | staffing, staggering and rationing |
 | [catalog.md](catalog.md) | the list of routes, and placement |
 | [ledger.md](ledger.md) | how seats and answers are laid out |

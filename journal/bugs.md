@@ -35,3 +35,10 @@
 | The AWS template opened ports from 7000, where `up` uses 12000. Its functions lived 15 minutes for 10. | an outside review, by reading | `deploy.TestTheTemplateOpensThePortsThatUpUsesAndNoOthers`, `TestTheTemplatesFunctionSuitsTheDefaults` |
 | No test noticed a change to the filter's hash, the log's layout, a receipt's key or a mailed name ([formats.md](formats.md)). | an outside review, by planting them | every `TestFormat…`; `e2e.TestOldDataFoldersGiveTheirOldAnswers` |
 | `bench`, `chaos` and `check` passed runs whose generator had dropped calls, whose writes went unanswered or whose log was trimmed ([load-generator.md](load-generator.md)). | a review, with an outside generator | `bench.TestAgainstACluster/honesty`, `check.TestMissingEvidenceIsNeverKept`, `chaos.TestTheVerdictClaimsOnlyWhatWasTested` |
+| On a store with a median of 400 ms no election ever finished ([slow-store.md](slow-store.md)). | an outside review | `sim.TestASlowStoreStillElects`, `TestASlowStoreOutlastsItsWorkers` |
+| A leader that could not reach three peers' shards answered no read, and a worker with a dead link to a healthy shard was never moved ([lasting-faults.md](lasting-faults.md)). | an outside review | `sim.TestFaultsThatStay` |
+| Beside a zombie, a courier mailed 50 bookings 36,000 times in 2 s. | an outside review | `sim.TestAZombieStartsNoStormOfMail`, `courier.TestAZombiesWordMovesOnlyTheOldestCall` |
+| An idle leader whose shard had died could not read its newest tables, and never handed over. | simulator, with faults that stay: 4 seeds in 4,000 | simulator: *liveness* |
+| A leader that could not commit kept a follower from the majority that could. A machine without mail was given every replacement. A gateway that reached only the followers got no answer. | reasoning, and the simulator with faults that stay | `sim.TestFaultsThatStay` |
+| A candidate that heard nobody kept putting off the campaign of the only node that could win. | simulator, with faults that stay: 1 seed in 30,000 | `sim.TestADeafCandidateHoldsUpNobody` |
+| After a partition healed, the detour of those still reconnecting left a process with a dead link to the secondary deaf for up to 6 s at a time. | 156 machines; traced on 17 loopback addresses | `natsbox.TestDetourLeavesNobodyDeaf` |

@@ -61,6 +61,8 @@ queue. So a server has one core, and more mail calls for more servers.
   same detour. One hop would be worse than none: the leader would keep its followers, and
   still not hear the gateway. The request is therefore passed on once more
   (`TestDetourReachesWhoeverIsCutOff`).
+- **The detour took only the secondary,** and so cut off whoever had lost that one. It now takes both
+  ([lasting-faults.md](lasting-faults.md#the-gaps-after-a-partition)).
 
 ## Limits
 

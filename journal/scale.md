@@ -39,11 +39,11 @@ spent a quarter of its busy time in the mailbox server. The large cluster was si
 
 ## 156 machines, 10,000 workers
 
-The 20-minute run needed no further change. What is left, none of it fixed:
+The 20-minute run needed no further change. What was left:
 
-- **A worker that cannot reach its shard is left alone,** since the keeper takes the shard to be down. One machine came up with a dead link to
+- **A worker that cannot reach its shard was left alone,** since the keeper took the shard to be down. One machine came up with a dead link to
   one shard, and three new routes, which need all five nodes, did not start. That machine and another with dead links were dropped before the run.
-  The keeper could move a worker whose shard answers the keeper.
+  The keeper [now moves](lasting-faults.md) a worker whose shard answers the keeper.
 - **A route has only two mailbox servers.** With 3 of 27 cut off, about 1 route in 120 has neither, however healthy its nodes.
 - **A gateway that vanishes costs its calls the client's whole timeout,** 12 s in `bench`. A client that pinged would know sooner.
 - **The count of rejected writes falls when a shard's machine restarts,** as totals run from the start of each `up`.

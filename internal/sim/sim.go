@@ -8,7 +8,8 @@
 //
 // A run has three acts. In the storm, clients book while faults strike (plan.go,
 // faults.go, strikes.go, losses.go). Then everything heals, and each route must
-// answer within five seconds. Last, an audit reads it all back. Checks watch
+// answer within five seconds. Then an audit reads it all back. Half the runs have a
+// fourth act, in which a minority's faults stay (linger.go). Checks watch
 // throughout: the disks and the mail (watch.go), the nodes and the clients
 // against a model (oracle.go), and at the end the clients' history alone
 // (linearizable.go).
