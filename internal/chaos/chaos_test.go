@@ -28,6 +28,7 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 		{"disks", "", "wipe-shards roll-back-shards full-disk"},
 		{"shared workers", "--nodes-per-worker=2", "storm pause-leaders wipe-shards"},
 		{"the operator", "", "swap-shards run-a-copy back-up"},
+		{"lost disks", "", "unmount-shards flip-bit"},
 		{"programs", "", "wrong-worker changed-worker"},
 		{"everything at once", "", "mayhem"},
 		{"postgres", "", "kill-leaders crash-database storm"},

@@ -40,6 +40,7 @@ var faults = []fault{
 	{"wipe-shards", "safety", "as many shards as may be lost come back empty, while zombies sleep", wipeShards},
 	{"roll-back-shards", "safety", "as many shards as may be lost come back with an older disk, while zombies sleep", rollBackShards},
 	{"damage-shard", "safety", "one shard comes back with damaged bytes, and is then emptied", damageShard},
+	{"flip-bit", "safety", "one bit of one shard's files is flipped, and nobody comes to help", flipBit},
 	{"crash-database", "safety", "the command of --crash-database", crashDatabase},
 
 	{"kill-mailbox", "safety", "one mailbox server is dead", outage(admin.KindMailbox, 1, (*trial).down)},
@@ -58,6 +59,7 @@ var faults = []fault{
 	{"mayhem", "safety", "kills and pauses of workers and servers, overlapping at random", mayhem},
 
 	{"swap-shards", "safety operator", "two shards' folders are swapped across a restart, and then put back", swapShards},
+	{"unmount-shards", "safety operator", "most shards' volumes are missing across a restart, and then put back", unmountShards},
 	{"run-a-copy", "safety operator", "a copy of the data folder runs beside the cluster, on the same mailbox servers", runACopy},
 	{"back-up", "safety operator", "a backup is taken under load, and restored beside the cluster likewise", backUp},
 
