@@ -15,6 +15,7 @@ why one won, and what we got wrong. Start with the first.
 | [lasting-faults.md](lasting-faults.md) | progress while faults stay: dead links, relays, and the gaps after a partition |
 | [keeper.md](keeper.md) | staffing, staggering and rationing |
 | [catalog.md](catalog.md) | the list of routes, and placement |
+| [losses.md](losses.md) | why empty disks never make a new route; accepting a loss; copies of the catalog; damaged shards |
 | [ledger.md](ledger.md) | how seats and answers are laid out |
 | [gateway.md](gateway.md) | HTTP/2 as the fast path; overload |
 | [mailboxes.md](mailboxes.md) | independent servers, two to a lane |

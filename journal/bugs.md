@@ -42,3 +42,7 @@
 | A leader that could not commit kept a follower from the majority that could. A machine without mail was given every replacement. A gateway that reached only the followers got no answer. | reasoning, and the simulator with faults that stay | `sim.TestFaultsThatStay` |
 | A candidate that heard nobody kept putting off the campaign of the only node that could win. | simulator, with faults that stay: 1 seed in 30,000 | `sim.TestADeafCandidateHoldsUpNobody` |
 | After a partition healed, the detour of those still reconnecting left a process with a dead link to the secondary deaf for up to 6 s at a time. | 156 machines; traced on 17 loopback addresses | `natsbox.TestDetourLeavesNobodyDeaf` |
+| With most of its shards empty, a route or a whole cluster started again from nothing, and sold a seat twice ([losses.md](losses.md)). | an outside review | `e2e.TestAClusterWithoutItsDisksWaitsForThem`, `sim.TestStory/majority_unmounted` |
+| One flipped bit ended a Pebble shard at every start, and after a restart every route waited for the catalog, which waited for that shard. | an outside review | `e2e.TestADamagedShardRefills`, `e2e.TestRoutesDoWithoutTheCatalogsShards` |
+| A missing blob file made Pebble panic at the first read of it, though damage was being reported and not fatal. | the first run of a test that damages every file | `pebblestore.TestDamageToEveryFile` |
+| Each attempt to open a damaged store wrote to it. | the first run of the test | `e2e.TestARoutesOnlyRecordIsNeverSetAside` |

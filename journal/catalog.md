@@ -10,6 +10,9 @@ small table would have been a second thing to prove. The price is that a cluster
 needs five shards, and starts in two steps: the catalog, then the routes. The
 keeper staffs the catalog without reading it.
 
+Since then a new route is *pending* until its records have been created, and every shard has a copy of the
+list: see [losses.md](losses.md).
+
 **Lookups.** The list only grows, so every client keeps a copy, and a miss is one
 read of "what is new". Misses share that read, but only one that began after they
 did. At most one is under way, so unknown names cannot flood the group. A query
