@@ -142,6 +142,24 @@ func TestAClusterWithoutItsDisksWaitsForThem(t *testing.T) {
 	c.seatIsTaken("route-1")
 }
 
+func TestVolumesAreMountedOverRunningShards(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	c.seatIsFree("route-1")
+	c.Kill()
+	rename := func(from, to string) {
+		for _, id := range catalogShards {
+			check(t, os.Rename(filepath.Join(c.Dir, from+id), filepath.Join(c.Dir, to+id)))
+		}
+	}
+	rename("", "volume-")
+	check(t, c.BeginAgain())
+	c.waitsForDisks("$catalog")
+	rename("", "hidden-")
+	rename("volume-", "")
+	c.seatIsTaken("route-1")
+}
+
 func TestARouteWaitsUntilItsLossIsAccepted(t *testing.T) {
 	t.Parallel()
 	for _, size := range []struct{ replicas, lost int }{{1, 1}, {3, 2}, {5, 5}} {
