@@ -152,7 +152,7 @@ func (m *machine) newMember(control *httplink.Client) *instance.Member {
 
 // join waits until the machine is in an instance of its cluster. Meanwhile the log
 // and the admin port say what it is waiting for.
-func (m *machine) join(ctx context.Context, member *instance.Member) error {
+func (m *machine) join(ctx context.Context, member *instance.Member, control *httplink.Client) error {
 	const (
 		complainAfter = 3 * time.Second
 		complainEvery = 30 * time.Second
@@ -192,7 +192,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 		return err
 	}
 	m.instance, m.links.control.Instance = state.Instance, state.Instance
-	return m.extendLineage(ctx)
+	return m.extendLineage(ctx, control)
 }
 
 // maxLineage bounds the card. A shard from before so many stops of the whole cluster
@@ -201,8 +201,9 @@ const maxLineage = 1000
 
 // extendLineage adds the machine's instance to those that its shards may have been in.
 // The card has it before any shard starts. A new or restored folder has no past to
-// judge by, and takes over that of its shards.
-func (m *machine) extendLineage(ctx context.Context) error {
+// judge by, and takes over that of its shards. It takes the seeds' too, since its
+// shards' real disks may be mounted only later.
+func (m *machine) extendLineage(ctx context.Context, control *httplink.Client) error {
 	lineage := slices.Clone(m.lineage)
 	add := func(instance string) {
 		if instance != "" && !slices.Contains(lineage, instance) {
@@ -210,6 +211,9 @@ func (m *machine) extendLineage(ctx context.Context) error {
 		}
 	}
 	if len(lineage) == 0 {
+		for _, instance := range m.seedsLineage(ctx, control) {
+			add(instance)
+		}
 		for _, s := range m.ownShards() {
 			last, err := shard.LastInstance(ctx, m.configureShard(s))
 			if err != nil {
@@ -221,6 +225,32 @@ func (m *machine) extendLineage(ctx context.Context) error {
 	add(m.instance)
 	m.lineage = lineage[max(0, len(lineage)-maxLineage):]
 	return nil
+}
+
+const lineagePath = "/v1/lineage"
+
+// serveLineage answers with the lineage in a data folder's card.
+func serveLineage(dir string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		card, _ := folder.ReadCard(dir) // a new folder has none
+		httplink.Answer(w, card.Lineage)
+	}
+}
+
+// seedsLineage returns the instances in the lineages of the seeds that answer.
+func (m *machine) seedsLineage(ctx context.Context, control *httplink.Client) []string {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	seeds := m.topology.Seeds()
+	lineages := make([][]string, len(seeds))
+	var asking sync.WaitGroup
+	for i, seed := range seeds {
+		if seed.Host != m.self {
+			asking.Go(func() { control.Get(ctx, seed.Control, lineagePath, &lineages[i]) })
+		}
+	}
+	asking.Wait()
+	return slices.Concat(lineages...)
 }
 
 func (m *machine) ownShards() []topology.Server {

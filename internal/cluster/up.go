@@ -100,13 +100,14 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", &api)
 	member.Handle(mux)
+	mux.Handle("GET "+lineagePath, serveLineage(m.Data))
 
 	tasks, life := errgroup.WithContext(ctx)
 	own, security := m.ports.bind(m.control()), m.links.control
 	tasks.Go(func() error { return httplink.Serve(life, own, security, mux) })
 	tasks.Go(func() error {
 		for {
-			if err := m.join(life, member); err != nil {
+			if err := m.join(life, member, control); err != nil {
 				return err
 			}
 			r := &running{machine: m, member: member}
