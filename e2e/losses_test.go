@@ -270,6 +270,23 @@ func TestAWholeClustersLossIsAccepted(t *testing.T) {
 	crowd.audit()
 }
 
+func TestANewRouteWaitsOnlyForItsOwnShards(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--shards", "6", "--replicas", "1", "--routes", "0")
+	revive := c.keepDead("store-5")
+	var waiting admin.Route
+	for n := 1; waiting.Nodes == nil || waiting.Nodes[0].StoreShard != "store-5"; n++ {
+		check(t, c.admin("PUT", fmt.Sprint("/v1/routes/route-", n), nil, &waiting))
+	}
+	check(t, c.admin("PUT", "/v1/routes/later", nil, nil))
+	c.seatIsFree("later")
+	if trouble := c.route(waiting.Route).Trouble; !strings.Contains(trouble, "it is new") {
+		t.Errorf("%s says %q", waiting.Route, trouble)
+	}
+	revive()
+	c.seatIsFree(waiting.Route)
+}
+
 // Each start is killed a little later than the one before, until one gets through.
 func TestACrashedFoundingCompletes(t *testing.T) {
 	t.Parallel()

@@ -33,7 +33,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	routes, silent := s.askKeepers(ctx, "")
 	for _, g := range <-listed {
 		if _, ok := routes[g.Number]; !ok {
-			routes[g.Number] = unstaffed(g)
+			routes[g.Number] = s.describeListed(g)
 		}
 	}
 	view := Routes{Routes: []Route{}, Unreachable: silent}
@@ -90,6 +90,15 @@ func describe(g keeper.GroupView, hosts map[string]string) Route {
 	return r
 }
 
+// describeListed describes a group that only the catalog knows of.
+func (s *Server) describeListed(g group.Group) Route {
+	r := unstaffed(g)
+	if s.cluster.Load().catalog.Pending(g.Number) {
+		r.Trouble = "it is new, and its records are being created, which takes a keeper and all its shards"
+	}
+	return r
+}
+
 // unstaffed describes a group that no keeper has spoken for.
 func unstaffed(g group.Group) Route {
 	r := Route{Route: g.Name, Machine: g.Machine, Version: g.Version, Trouble: unreported}
@@ -113,7 +122,7 @@ func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
 	case err != nil:
 		httplink.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 	default:
-		httplink.Answer(w, unstaffed(g))
+		httplink.Answer(w, s.describeListed(g))
 	}
 }
 

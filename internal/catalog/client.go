@@ -139,6 +139,13 @@ func (c *Client) Known() (provisioned, pending []group.Group) {
 	return provisioned, pending
 }
 
+// Pending reports whether the catalog last listed a group as pending.
+func (c *Client) Pending(n group.Number) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.pending[n]
+}
+
 // refresh returns a refresh that has not yet begun. One that is already under way
 // may have been answered before this call began.
 func (c *Client) refresh() *refresh {

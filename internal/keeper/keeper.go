@@ -1,7 +1,7 @@
 // Package keeper keeps every node staffed: it listens to the workers, and asks
 // the platform for a new one when one has died, fallen silent or grown old.
 //
-// Safety does not rest on a keeper, and it stores nothing. The store's fence
+// Safety does not rest on the staffing, which stores nothing. The store's fence
 // settles who runs a node, so the worst that a mistaken keeper can do is to
 // evict a healthy worker. Three habits make that rare:
 //
