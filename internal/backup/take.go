@@ -202,12 +202,30 @@ func (s *source) save(ctx context.Context, path string, limit *rate.Limiter) (du
 		return dump.Summary{}, err
 	}
 	defer file.Close()
-	packed, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
+	packed, err := zstd.NewWriter(&syncingWriter{file: file}, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
 	if err != nil {
 		return dump.Summary{}, err
 	}
 	summary, err := dump.Check(io.TeeReader(pacedReader{ctx, s, limit}, packed))
 	return summary, errors.Join(err, packed.Close(), file.Sync())
+}
+
+// A syncingWriter never leaves much for the disk to do at once. The shards may share
+// that disk, and their own syncs would wait.
+type syncingWriter struct {
+	file     *os.File
+	unsynced int
+}
+
+func (w *syncingWriter) Write(p []byte) (int, error) {
+	const syncEvery = 1 << 20
+	n, err := w.file.Write(p)
+	w.unsynced += n
+	if err != nil || w.unsynced < syncEvery {
+		return n, err
+	}
+	w.unsynced = 0
+	return n, w.file.Sync()
 }
 
 // A pacedReader reads a source within the rate limit, and gives up if it stalls.
