@@ -46,3 +46,6 @@
 | One flipped bit ended a Pebble shard at every start, and after a restart every route waited for the catalog, which waited for that shard. | an outside review | `e2e.TestADamagedShardRefills`, `e2e.TestRoutesDoWithoutTheCatalogsShards` |
 | A missing blob file made Pebble panic at the first read of it, though damage was being reported and not fatal. | the first run of a test that damages every file | `pebblestore.TestDamageToEveryFile` |
 | Each attempt to open a damaged store wrote to it. | the first run of the test | `e2e.TestARoutesOnlyRecordIsNeverSetAside` |
+| A backup that was tested beside production, on the same NATS, made production give seats twice ([identity.md](identity.md)). | a test from outside, following the runbook | `e2e.TestTwoClustersOnOneNATSNeverHearEachOther` |
+| Two `--store` URLs in the wrong order gave "Ready" and an empty ledger. | the same | `e2e.TestPostgreSQLURLsInAnotherOrderAreRefused` |
+| A backup of 12 shards was started as 8, and most routes never served. | the same | `e2e.TestABackupHasTheShapeAndAllThatWasSavedBeforeItBegan` |
