@@ -155,14 +155,18 @@ func (p Provisioner) Create(inv Inventory, term uint64, done func(error)) {
 //
 // The lost records may have held any term, and a zombie or a disk that turns up
 // later may still show it. So the group goes on from a term that none of them can
-// have reached, the time in milliseconds, and the new log beats the old one.
+// have reached, and the new log beats the old one. That term is the time in
+// milliseconds, or well above the terms that are left if the clock has not passed those.
 func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 	if !inv.Stopped() {
 		p.Loop.Defer(func() { done(nil) })
 		return
 	}
-	p.initialize(inv, max(inv.Term()+1, uint64(p.Loop.Wall())), done)
+	p.initialize(inv, max(inv.Term()+termMargin, uint64(p.Loop.Wall())), done)
 }
+
+// termMargin allows for the lost records having been ahead of those that are left.
+const termMargin = 1000
 
 // ErrUnreachable means that nothing was written, because a shard did not answer.
 var ErrUnreachable = errors.New("one of its shards does not answer")

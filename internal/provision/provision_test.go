@@ -59,15 +59,16 @@ func (b bed) claim(n group.Node) store.Claim {
 	return claim
 }
 
-// run has every node join, and store an entry.
+// run has every node join above the highest term, as a rejoin does, and store an entry.
 func (b bed) run() {
+	term := b.inspect().Term() + 1
 	for _, n := range b.group.Nodes() {
 		each(b.Context(), b.shards, []store.Claim{b.claim(n)}, func(p Provisioner, c store.Claim, done func(any)) {
 			a := &record.Access{Loop: p.Loop, Shards: p.Shards, Group: b.group, Self: n, Claim: c, Meter: &record.Meter{}}
 			wal.Load(a, n, func(r wal.Record, _ error) {
 				log := wal.Open(a, r, func() { done(nil) })
-				log.Join(r.Epoch(), r.Term+1)
-				log.Append(r.Last+1, wal.Entry{Term: r.Term + 1})
+				log.Join(r.Epoch(), term)
+				log.Append(r.Last+1, wal.Entry{Term: term})
 			})
 		})
 	}
