@@ -15,20 +15,50 @@ func (s Items) Find(key []byte) (i int, found bool) {
 	return slices.BinarySearchFunc(s, key, func(it store.Item, key []byte) int { return bytes.Compare(it.Key, key) })
 }
 
-// Apply makes a batch's puts, and then its deletes.
+// Apply makes a batch's puts, and then its deletes. Each of the two moves an item at
+// most once, since a partition may hold a hundred thousand.
 func (s *Items) Apply(b store.Batch) {
+	var added []store.Item
 	for _, it := range b.Puts {
-		if i, found := s.Find(it.Key); found {
+		i, found := s.Find(it.Key)
+		if found {
 			(*s)[i] = it
 		} else {
-			*s = slices.Insert(*s, i, it)
+			added = append(added, it)
 		}
 	}
-	for _, key := range b.Deletes {
-		if i, found := s.Find(key); found {
-			*s = slices.Delete(*s, i, i+1)
+	s.insert(added)
+	s.delete(b.Deletes)
+}
+
+// insert merges in items whose keys are new, from the last to the first.
+func (s *Items) insert(added []store.Item) {
+	slices.SortFunc(added, func(a, b store.Item) int { return bytes.Compare(a.Key, b.Key) })
+	end := len(*s) // of the old items that have not yet moved
+	*s = append(*s, added...)
+	for before, it := range slices.Backward(added) {
+		at, _ := (*s)[:end].Find(it.Key)
+		copy((*s)[at+before+1:], (*s)[at:end])
+		(*s)[at+before], end = it, at
+	}
+}
+
+func (s *Items) delete(keys [][]byte) {
+	var gaps []int
+	for _, key := range keys {
+		i, found := s.Find(key)
+		if found {
+			gaps = append(gaps, i)
 		}
 	}
+	slices.Sort(gaps)
+	gaps = append(slices.Compact(gaps), len(*s))
+	end := gaps[0] // of the items that are in place
+	for i, next := range gaps[1:] {
+		end += copy((*s)[end:], (*s)[gaps[i]+1:next])
+	}
+	clear((*s)[end:])
+	*s = (*s)[:end]
 }
 
 // Page answers a query, but for the boot and the incarnation.
