@@ -38,8 +38,9 @@ var (
 // gets it whenever its first answer is lost. Only [Client.History] can tell.
 var ErrRetired = errors.New("mayfly: the scope is retired")
 
-// ErrPanicked means that the machine panicked. Nothing is remembered of such a write, so
-// it takes effect if it reaches a mended worker, as a repeat or as a late copy.
+// ErrPanicked means that the machine panicked, or else, as its text says, that the call
+// reads too much or that the group is full. Nothing is remembered of such a write, so it
+// takes effect if it reaches a mended worker, as a repeat or as a late copy.
 var ErrPanicked = errors.New("mayfly: the call failed")
 
 // A TrimmedError means that the history no longer reaches back so far.

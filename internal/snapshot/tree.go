@@ -57,13 +57,17 @@ type changes struct {
 }
 
 // A fetch is a read under way, and the holds that want its pieces.
-type fetch struct{ holds []*Hold }
+type fetch struct {
+	size  int // about, in bytes
+	holds []*Hold
+}
 
 // await has h keep what the fetch brings.
 func (f *fetch) await(h *Hold) {
 	if h != nil && !slices.Contains(f.holds, h) {
 		f.holds = append(f.holds, h)
 		h.pending++
+		h.fetched += f.size
 	}
 }
 
@@ -73,7 +77,8 @@ func (f *fetch) await(h *Hold) {
 type Hold struct {
 	pieces   map[pieceID]piece
 	pending  int  // fetches
-	admitted bool // see Txn.mayFetch
+	admitted bool // see Txn.objection
+	fetched  int  // likewise
 }
 
 // Waiting reports whether a piece that the call has asked for is still on its way.
@@ -201,15 +206,15 @@ func (t *Tree) absent(sp span) span {
 }
 
 func (t *Tree) fetch(sp span, priority record.Priority, done func()) *fetch {
-	f := &fetch{}
-	t.awaited += sp.size()
+	f := &fetch{size: sp.size()}
+	t.awaited += f.size
 	for n := sp.from; n < sp.to; n++ {
 		if id := (pieceID{sp.table, n}); t.fetches[id] == nil {
 			t.fetches[id] = f
 		}
 	}
 	t.shelf.load(t.job, sp, priority, func(items []store.Item) {
-		t.awaited -= sp.size()
+		t.awaited -= f.size
 		for _, h := range f.holds {
 			h.pending--
 		}

@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -13,17 +14,29 @@ import (
 // only after Commit. Where it needs a piece that is not here, it starts the
 // fetch, carries on as if the keys were absent, and counts as missed.
 type Txn struct {
-	tree     *Tree
-	hold     *Hold
+	tree    *Tree
+	hold    *Hold
+	missed  bool
+	writes  memtable
+	retired []string
+	blocks  []pieceID // that it has read
+
+	// These decide whether it may fetch. See objection.
 	priority record.Priority
-	admitted bool // see mayFetch
-	backlog  int  // likewise
-	missed   bool
-	refused  bool
-	writes   memtable
-	retired  []string
-	blocks   []pieceID // that it has read
+	admitted bool
+	backlog  int // bytes that others were waiting for when it began
+	fetched  int // bytes that its call has asked for, in this try and earlier ones
+	refusal  error
 }
+
+// A client's call is refused for one of these reasons. Their text is for that client.
+var (
+	ErrNoBandwidth = errors.New("there is no bandwidth to fetch what the call needs")
+	ErrTooMuch     = errors.New("the call reads more than 32 MiB that is not in memory")
+)
+
+// maxFetched bounds what one call fetches, all of which it keeps in memory until it ends.
+const maxFetched = 32 << 20
 
 // Begin starts a transaction for a command that is in the log, and abandons the last
 // transaction. Its fetches go first, and are never refused. h may be nil.
@@ -34,9 +47,10 @@ func (t *Tree) BeginCall(h *Hold) *Txn { return t.begin(h, record.Call) }
 
 func (t *Tree) begin(h *Hold, p record.Priority) *Txn {
 	x := &t.txn
-	x.hold, x.priority, x.admitted = h, p, p == record.Recovery || h != nil && h.admitted
-	x.backlog = t.awaited
-	x.missed, x.refused, x.retired, x.blocks = false, false, nil, x.blocks[:0]
+	*x = Txn{tree: t, hold: h, writes: x.writes, blocks: x.blocks[:0], priority: p, backlog: t.awaited}
+	if h != nil {
+		x.admitted, x.fetched = h.admitted, h.fetched
+	}
 	x.writes.reset()
 	return x
 }
@@ -44,9 +58,9 @@ func (t *Tree) begin(h *Hold, p record.Priority) *Txn {
 // Missed reports whether anything that the transaction has read may be wrong.
 func (x *Txn) Missed() bool { return x.missed }
 
-// Refused reports whether the transaction has missed a piece that there is no
-// bandwidth to fetch. No Wake is owed for that piece, so the call should be refused.
-func (x *Txn) Refused() bool { return x.refused }
+// Refusal returns why the transaction was not let fetch a piece that it missed, or nil.
+// No Wake is owed for that piece, so the call must be refused.
+func (x *Txn) Refusal() error { return x.refusal }
 
 // NewHold returns a hold for the later tries of a call that has missed without one.
 func (x *Txn) NewHold() *Hold { return &Hold{admitted: x.admitted} }
@@ -65,11 +79,12 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 	f := t.fetches[id]
 	if f == nil {
 		indexOnly := n == 0 && count <= smallTable
-		if !x.mayFetch(indexOnly) {
-			x.refused = true
+		if err := x.objection(indexOnly); err != nil {
+			x.refusal = err
 			return nil
 		}
 		f = t.fetch(t.absent(tb.span(n, n+count)), x.priority, func() {})
+		x.fetched += f.size
 		if !indexOnly {
 			x.admit()
 		}
@@ -78,16 +93,26 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 	return nil
 }
 
-// mayFetch reports whether the call may start a fetch. It is judged by what others were
-// waiting for when this try began, so a call that is alone is never refused. One that
-// has been given a block is let finish, or that bandwidth would be wasted. Indexes get
-// twice the room, since one of them serves many calls, and most need nothing more.
-func (x *Txn) mayFetch(indexOnly bool) bool {
+// objection returns why the transaction may not start a fetch, or nil if it may.
+//
+// A call is judged by what others were waiting for when this try began, so one that is
+// alone always has bandwidth. One that has been given a block is let finish, or that
+// bandwidth would be wasted. Indexes get twice the room, since one of them serves many
+// calls, and most need nothing more.
+func (x *Txn) objection(indexOnly bool) error {
 	allowance := x.tree.job.Scheduler.Allowance()
 	if indexOnly {
 		allowance *= 2
 	}
-	return x.admitted || x.backlog <= allowance
+	switch {
+	case x.priority == record.Recovery:
+		return nil
+	case x.fetched >= maxFetched:
+		return ErrTooMuch
+	case !x.admitted && x.backlog > allowance:
+		return ErrNoBandwidth
+	}
+	return nil
 }
 
 func (x *Txn) admit() {

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"errors"
+
 	"github.com/ferrybook/mayfly/internal/snapshot"
 )
 
@@ -19,20 +21,29 @@ const abandoned = 5000
 //
 // Such a call is not in the log, so nothing waits for it but its client. That is why it
 // can be refused, and why it is left alone until all that it has asked for is here.
-func (s *State) attempt(hold *snapshot.Hold, run func(*snapshot.Txn)) (next *snapshot.Hold, refused bool) {
+func (s *State) attempt(hold *snapshot.Hold, run func(*snapshot.Txn)) (next *snapshot.Hold, refusal error) {
 	if hold != nil && hold.Waiting() {
-		return hold, false
+		return hold, nil
 	}
 	txn := s.tree.BeginCall(hold)
 	run(txn)
-	if !txn.Missed() || txn.Refused() {
-		return nil, txn.Refused()
+	if !txn.Missed() || txn.Refusal() != nil {
+		return nil, txn.Refusal()
 	}
 	if hold == nil {
 		hold = txn.NewHold()
 		run(s.tree.BeginCall(hold)) // so that it keeps what the first run has asked for
 	}
-	return hold, false
+	return hold, nil
+}
+
+// refused returns the outcome of a call that was not let fetch. It depends on what is in
+// memory, which another leader would not find the same, so it is never remembered.
+func refused(refusal error) Outcome {
+	if errors.Is(refusal, snapshot.ErrNoBandwidth) {
+		return Outcome{Status: Overloaded}
+	}
+	return Outcome{Status: Failed, Answer: []byte(refusal.Error())}
 }
 
 // read makes one try of a read. Reads of one name share their fetches.
@@ -44,7 +55,7 @@ func (s *State) read(name func() string, run func(*snapshot.Txn) Outcome) (o Out
 	if len(s.waiting) > 0 {
 		earlier = s.waiting[name()]
 	}
-	hold, refused := s.attempt(earlier.hold, func(txn *snapshot.Txn) { o = run(txn) })
+	hold, refusal := s.attempt(earlier.hold, func(txn *snapshot.Txn) { o = run(txn) })
 	if hold != nil {
 		s.waiting[name()] = waiter{hold, s.now}
 		return Outcome{}, false
@@ -52,8 +63,11 @@ func (s *State) read(name func() string, run func(*snapshot.Txn) Outcome) (o Out
 	if earlier.hold != nil {
 		delete(s.waiting, name())
 	}
-	if refused {
-		return Outcome{Status: Overloaded}, true
+	if refusal != nil {
+		return refused(refusal), true
+	}
+	if o.Status == Failed {
+		s.failed()
 	}
 	return o, true
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/record"
+	"github.com/ferrybook/mayfly/internal/snapshot"
 	"github.com/ferrybook/mayfly/internal/state"
 )
 
@@ -59,6 +60,28 @@ func TestACallThatIsAloneIsNeverRefused(t *testing.T) {
 	}
 }
 
+func TestACallCannotFetchMoreThanAWorkerHolds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, func(w *world) { w.cache = 1 << 20 })
+	n := w.nodes[0]
+	n.lead()
+	var needs []string
+	for i := range 100 {
+		n.do("s", fmt.Sprint(i), fmt.Sprintf("put k%d %s", i, strings.Repeat("v", state.MaxValue)))
+		n.settle()
+		needs = append(needs, fmt.Sprint("need k", i))
+	}
+	if o := n.query("s", []byte(strings.Join(needs[:30], ";"))); o.Status != state.Decided {
+		t.Errorf("a read of 15 MiB got %+v", o)
+	}
+	all := strings.Join(needs, ";")
+	for _, o := range []state.Outcome{n.query("s", []byte(all)), n.do("s", "all", all)} {
+		if o.Status != state.Failed || string(o.Answer) != snapshot.ErrTooMuch.Error() {
+			t.Errorf("a call that reads 50 MiB got %+v", o)
+		}
+	}
+}
+
 // The tail touches more blocks than the cache holds.
 func TestAReplayFetchesNothingOverAndOver(t *testing.T) {
 	t.Parallel()
@@ -94,7 +117,7 @@ func TestAnOutgrownStateTakesOnlyRetirementsUntilItHasShrunk(t *testing.T) {
 	first := n.do("small", "1", "put k v")
 	for i := 0; !n.state.Outgrown(); i++ {
 		var puts []string
-		for range 30 {
+		for range 150 {
 			puts = append(puts, "put "+w.noise(state.MaxKey)+" v")
 		}
 		n.do("large", fmt.Sprint(i), strings.Join(puts, ";"))

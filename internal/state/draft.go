@@ -34,15 +34,15 @@ func (d *Draft) Add(c Command) (o Outcome, ok bool) {
 		return Outcome{}, false
 	}
 	first := false
-	hold, refused := s.attempt(s.holds[name], func(txn *snapshot.Txn) { o, first = s.decide(txn, c, s.under(d.Batch)) })
+	hold, refusal := s.attempt(s.holds[name], func(txn *snapshot.Txn) { o, first = s.decide(txn, c, s.under(d.Batch)) })
 	if hold != nil {
 		s.holds[name] = hold
 		return Outcome{}, false
 	}
 	s.forget(c)
 	switch {
-	case refused:
-		return Outcome{Status: Overloaded}, true
+	case refusal != nil:
+		return refused(refusal), true
 	case o.Status == Failed:
 		s.failed()
 		return o, true

@@ -207,11 +207,8 @@ func (s *State) failed() {
 func (s *State) Query(scope string, query []byte) (o Outcome, until int64, ok bool) {
 	name := func() string { return strconv.Itoa(len(scope)) + " " + scope + string(query) }
 	o, ok = s.read(name, func(txn *snapshot.Txn) Outcome { return s.query(txn, scope, query) })
-	if !ok || o.Status == Overloaded {
+	if !ok || o.Status == Overloaded || o.Status == Failed {
 		return o, 0, ok
-	}
-	if o.Status == Failed {
-		s.failed()
 	}
 	o.Answer = bytes.Clone(o.Answer) // it is kept for a while, and the machine may reuse its buffer
 	return o, s.tx.until, true

@@ -195,6 +195,17 @@ func TestSnapshotTrimsValues(t *testing.T) {
 	}
 }
 
+func TestElectionsDoNotPileUpValues(t *testing.T) {
+	r := filled(t, 3)
+	for term := range uint64(maxValues) {
+		r.turn(func() { r.SetVote(term+2, 1) })
+		r.settle()
+	}
+	if n := len(r.disk.items); n > 10 || newRig(t, r.disk, 2).state() != r.state() {
+		t.Fatalf("%d values are left, or they do not read back", n)
+	}
+}
+
 func TestDamageIsRefused(t *testing.T) {
 	items := filled(t, 5).disk.list()
 	for i, it := range items {

@@ -215,7 +215,7 @@ var guards = []guard{
 	},
 	{
 		name:  "calls beyond the bandwidth are refused",
-		edits: []edit{{"internal/snapshot/txn.go", "return x.admitted || x.backlog <= allowance", "return allowance >= 0"}},
+		edits: []edit{{"internal/snapshot/txn.go", "case !x.admitted && x.backlog > allowance:", "case allowance < 0:"}},
 		test:  test{"internal/sim", "TestAColdLeaderKeepsSelling"},
 	},
 
