@@ -104,7 +104,7 @@ func TestAReplayFetchesNothingOverAndOver(t *testing.T) {
 		}
 		return done
 	})
-	if reads := n.meter.Reads - before; reads > 3*keys {
+	if reads := n.meter.Reads - before; reads > keys {
 		t.Errorf("%d commands took %d reads", keys, reads)
 	}
 }
