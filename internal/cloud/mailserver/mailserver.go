@@ -52,12 +52,8 @@ type Stats struct {
 
 // Run is the whole of a mailbox server's process. It serves until ctx is done.
 func Run(ctx context.Context, cfg Config) error {
-	// Passing a letter on is less work than waking a second core to do it. More
-	// mail calls for more servers.
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(1)
-	}
-	s, err := Start(cfg)
+	fitCores(false)
+	s, err := startWithin(cfg, listener.Data(), fitCores)
 	if err != nil {
 		return err
 	}
@@ -71,6 +67,19 @@ func Run(ctx context.Context, cfg Config) error {
 	return httplink.Serve(ctx, cfg.Status, cfg.StatusSecurity, mux)
 }
 
+// fitCores sets GOMAXPROCS, unless the operator has. Passing a letter on is less
+// work than waking a second core to do it, and more mail calls for more servers.
+// But a flood of connections fills one core, and letters would queue behind it.
+func fitCores(flooded bool) {
+	switch {
+	case os.Getenv("GOMAXPROCS") != "":
+	case flooded:
+		runtime.GOMAXPROCS(min(runtime.NumCPU(), 4))
+	default:
+		runtime.GOMAXPROCS(1)
+	}
+}
+
 // A Server carries mail.
 type Server struct {
 	nats *nats.Server
@@ -78,9 +87,9 @@ type Server struct {
 }
 
 // Start starts a server with no status port. Port 0 picks a free one.
-func Start(cfg Config) (*Server, error) { return startWithin(cfg, listener.Data()) }
+func Start(cfg Config) (*Server, error) { return startWithin(cfg, listener.Data(), func(bool) {}) }
 
-func startWithin(cfg Config, limits listener.Limits) (*Server, error) {
+func startWithin(cfg Config, limits listener.Limits, flooded func(bool)) (*Server, error) {
 	options, err := cfg.options(limits)
 	if err != nil {
 		return nil, fmt.Errorf("mailbox server: %w", err)
@@ -100,7 +109,7 @@ func startWithin(cfg Config, limits listener.Limits) (*Server, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	server := &Server{nats: s, stop: stop}
-	go server.limitStrangers(ctx, limits.Strangers)
+	go server.limitStrangers(ctx, limits.Strangers, flooded)
 	return server, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/nats-io/nats.go"
@@ -52,7 +53,9 @@ func start(t *testing.T) *Server {
 }
 
 func TestStrangersAreSweptAndClientsAreNot(t *testing.T) {
-	s, err := startWithin(Config{Listen: "127.0.0.1:0", Security: link.Security{Token: "t"}}, listener.Limits{Strangers: 5, Trusted: 100})
+	var flooded atomic.Bool
+	cfg := Config{Listen: "127.0.0.1:0", Security: link.Security{Token: "t"}}
+	s, err := startWithin(cfg, listener.Limits{Strangers: 5, Trusted: 100}, flooded.Store)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -74,6 +77,9 @@ func TestStrangersAreSweptAndClientsAreNot(t *testing.T) {
 	}
 	if said, _ := io.ReadAll(strangers[0]); strings.Contains(string(said), "Timeout") {
 		t.Errorf("the oldest stranger was left to time out: %s", said)
+	}
+	if !flooded.Load() {
+		t.Error("the flood was not noticed")
 	}
 	if err := client.Flush(); err != nil {
 		t.Error(err)
