@@ -18,6 +18,8 @@ why one won, and what we got wrong. Start with the first.
 | [losses.md](losses.md) | why empty disks never make a new route; accepting a loss; copies of the catalog; damaged shards |
 | [ledger.md](ledger.md) | how seats and answers are laid out |
 | [gateway.md](gateway.md) | HTTP/2 as the fast path; overload |
+| [strangers.md](strangers.md) | the limits of every port; HTTP/2 floods |
+| [health.md](health.md) | knowing that a route is dead, and why |
 | [mailboxes.md](mailboxes.md) | independent servers, two to a lane |
 | [store.md](store.md) | the shard server, Pebble and PostgreSQL |
 | [standbys.md](standbys.md) | when a PostgreSQL failover is safe, and how the shards know |

@@ -49,3 +49,8 @@
 | A backup that was tested beside production, on the same NATS, made production give seats twice ([identity.md](identity.md)). | a test from outside, following the runbook | `e2e.TestTwoClustersOnOneNATSNeverHearEachOther` |
 | Two `--store` URLs in the wrong order gave "Ready" and an empty ledger. | the same | `e2e.TestPostgreSQLURLsInAnotherOrderAreRefused` |
 | A backup of 12 shards was started as 8, and most routes never served. | the same | `e2e.TestABackupHasTheShapeAndAllThatWasSavedBeforeItBegan` |
+| `/healthz` said 200 while an idle route had lost most of its shards, if they were not the catalog's ([health.md](health.md)). | reading the code | `e2e.TestHealthSeesAnIdleRouteLoseItsShards` |
+| Calls with no body took any JSON, so a refund that named one seat freed them all. The admin port took repeated and miscased members, and trailing data. | a review from outside | `TestNoCallTakesWhatItWouldIgnore`, in `gateway` and `admin` |
+| The Go client said that a write had not taken effect when it was a repeat that reached no gateway, or got a 410 after the gateway's own repeat. It also took the answer to a redirect's GET for the write's. | a review from outside; the last by reading | `client.TestWhatIsUndecided` and the three after it |
+| Strangers could hold a control port's memory without end, and stop a gateway by resetting HTTP/2 streams ([strangers.md](strangers.md)). | a review from outside | `e2e.TestEveryPortLimitsStrangers`, `gateway.TestRapidResetGetsAFixedShareOfTheGateway` |
+| HTTP/2 trailers that crossed the refusal of their stream ended the whole connection. | `h2.TestStandardClient` failed 5 runs of 25 on a busy machine, and none of 60 after | `h2.TestTrailersOfARefusedStreamAreDropped` |
