@@ -120,7 +120,8 @@ func (k *Keeper) probe(shard int, h *shardHealth) {
 }
 
 // misplaced reports whether it is time to move a slot's worker. Of several, the
-// youngest counts: the others are on their way out.
+// youngest counts, since the others are on their way out. But if it has started beside
+// one that is cut off, it need not find that out for itself.
 func (k *Keeper) misplaced(s *slot, a *agenda) bool {
 	var youngest *worker
 	for _, w := range s.workers {
@@ -128,7 +129,10 @@ func (k *Keeper) misplaced(s *slot, a *agenda) bool {
 			youngest = w
 		}
 	}
-	return youngest != nil && youngest.cutOff && a.reached(s.movable)
+	cutOff := slices.ContainsFunc(s.workers, func(w *worker) bool {
+		return w.cutOff && w.has > 0 && (w == youngest || k.fleet.spread && w.Host == youngest.Host)
+	})
+	return cutOff && a.reached(s.movable)
 }
 
 // moved notes a relocation. The fault may lie with every machine but the keeper's.

@@ -37,6 +37,9 @@ func (m *member) retire() {
 		return
 	}
 	newElasticTimer(m.job.Loop, m.stop).reset(func() time.Duration {
+		if m.cutOff() {
+			return 0
+		}
 		return retireWait + HandoverCalls*m.StoreLatency()
 	})
 	if m.handover == nil {
