@@ -167,6 +167,17 @@ func to(ks ...*instance) match {
 
 func peer(p *packet) bool { _, ok := p.message.(*mail.Peer); return ok }
 
+// relayed matches a courier's request or its reply, on its way from one worker to another.
+func relayed(p *packet) bool {
+	switch m := p.message.(type) {
+	case *mail.Request:
+		return p.from.stored != nil
+	case *mail.Reply:
+		return m.Courier != ""
+	}
+	return false
+}
+
 func raises(p *packet) bool {
 	m, ok := p.message.(*mail.Peer)
 	return ok && m.Signal == mail.SignalRaise

@@ -24,7 +24,7 @@ func (s *stage) openOnBareMajority() {
 // splitOff leaves some workers with only each other and gateway 0. The rest have
 // gateway 1. All still reach the store.
 func (s *stage) splitOff(past ...*instance) {
-	s.bar(peer, either(every(from(past...), not(to(past...))), every(not(from(past...)), to(past...))))
+	s.bar(either(peer, relayed), either(every(from(past...), not(to(past...))), every(not(from(past...)), to(past...))))
 	s.bar(s.through(0), not(either(from(past...), to(past...))))
 	s.bar(s.through(1), either(from(past...), to(past...)))
 }
