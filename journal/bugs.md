@@ -54,3 +54,5 @@
 | The Go client said that a write had not taken effect when it was a repeat that reached no gateway, or got a 410 after the gateway's own repeat. It also took the answer to a redirect's GET for the write's. | a review from outside; the last by reading | `client.TestWhatIsUndecided` and the three after it |
 | Strangers could hold a control port's memory without end, and stop a gateway by resetting HTTP/2 streams ([strangers.md](strangers.md)). | a review from outside | `e2e.TestEveryPortLimitsStrangers`, `gateway.TestRapidResetGetsAFixedShareOfTheGateway` |
 | HTTP/2 trailers that crossed the refusal of their stream ended the whole connection. | `h2.TestStandardClient` failed 5 runs of 25 on a busy machine, and none of 60 after | `h2.TestTrailersOfARefusedStreamAreDropped` |
+| A courier began its search for a relay anew at each term, and beside a shard that kept restarting it never finished. | simulator, with faults that stay: about 1 seed in 10,000 | `courier.TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach` |
+| A successor that started beside a worker with a dead link had to find that link for itself, which took the route past 5 s. | simulator, with faults that stay: 1 seed | `keeper.TestASuccessorBesideADeadLinkIsMovedToo` |

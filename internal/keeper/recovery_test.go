@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/invocation"
+	"github.com/ferrybook/mayfly/internal/mail"
 )
 
 // The simulator found each of these delays, in groups that were down. Here node 1
@@ -58,4 +59,25 @@ func TestSuccessorsDoNotWaitForEachOther(t *testing.T) {
 		})
 	}
 	w.until("they are told", 1100*ms, func() bool { return w.released > 0 })
+}
+
+// The successor has made no store call yet, and would need as long again to complain.
+func TestASuccessorBesideADeadLinkIsMovedToo(t *testing.T) {
+	w := newWorld(t, 1, 1, 10)
+	w.steady()
+	old := w.worker(1, 1)
+	old.links = []mail.Link{{Shard: 0, Silent: 600 * ms}}
+	old.report()
+	w.run(time.Second)
+
+	w.spawn(old.launcher, invocation.Orders{Invocation: "successor", Slot: old.Slot, Relieve: true})
+	successor := w.workers[old.Slot][1]
+	successor.nodes = []mail.NodeReport{{Group: 1, Role: mail.Recovering}}
+	successor.report()
+	old.links = []mail.Link{{Shard: 0, Silent: 1600 * ms, Dead: true}}
+	old.report()
+	w.afterLaunch()
+	if l := w.launches[len(w.launches)-1]; l.Slot != old.Slot || l.launcher == old.launcher {
+		t.Errorf("launched %v on %s", l.Slot, l.launcher)
+	}
 }

@@ -306,6 +306,7 @@ type fakeWorker struct {
 	born           time.Duration
 	nodes          []mail.NodeReport
 	paused         bool
+	links          []mail.Link
 }
 
 func (w *world) spawn(launcher string, o invocation.Orders) {
@@ -383,7 +384,7 @@ func (f *fakeWorker) report() {
 	age := f.world.now() - f.born
 	f.world.tell(f.Slot.Crew.Keeper(), &mail.Report{
 		Slot: f.Slot, Worker: f.name, Invocation: f.Invocation, Age: age, Life: f.world.lifetime - age,
-		Letters: uint64(age / ms), Nodes: slices.Clone(f.nodes),
+		Letters: uint64(age / ms), Nodes: slices.Clone(f.nodes), Host: f.launcher, Links: f.links,
 	})
 }
 
