@@ -123,3 +123,24 @@ func (p posted) Write(shard int, c store.Claim, b store.Batch, done func(error))
 func (p posted) Read(shard int, q store.Query, done func(store.Page, error)) {
 	p.shards.Read(shard, q, func(page store.Page, err error) { p.runner.Post(func() { done(page, err) }) })
 }
+
+// Multi is Shards for multi-calls. It returns nil if s has none.
+func (r *Runner) Multi(s store.Shards) store.MultiShards {
+	if multi, ok := s.(store.MultiShards); ok {
+		return postedMulti{r, multi}
+	}
+	return nil
+}
+
+type postedMulti struct {
+	runner *Runner
+	shards store.MultiShards
+}
+
+func (p postedMulti) MultiWrite(shard int, writes []store.Write, done func([]error)) {
+	p.shards.MultiWrite(shard, writes, func(errs []error) { p.runner.Post(func() { done(errs) }) })
+}
+
+func (p postedMulti) MultiRead(shard int, queries []store.Query, done func([]store.Result)) {
+	p.shards.MultiRead(shard, queries, func(results []store.Result) { p.runner.Post(func() { done(results) }) })
+}

@@ -46,7 +46,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	k.post(func() {
 		k.deliver = worker.Start(worker.Config{
 			Orders: o, Name: name, Host: k.host.name, Life: w.plan.lifetime,
-			Loop: k.loop, Shards: k.process, Mail: k.process, Log: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
+			Loop: k.loop, Shards: k.process, Multi: k.process, Mail: k.process, Log: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
 			Program: program,
 			Done:    func() { k.loop.Defer(k.exit) },
 		}).Deliver

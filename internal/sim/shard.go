@@ -26,18 +26,19 @@ var (
 
 // A call is one store call on its way.
 type call struct {
-	from  *process
-	shard *shard
-	bid   *store.Bid
-	claim *store.Claim // with batch
-	batch store.Batch
-	query *store.Query
+	from   *process
+	shard  *shard
+	moment moment // for faults that strike as it is sent
+	bid    *store.Bid
+	claim  *store.Claim // with batch
+	batch  store.Batch
+	query  *store.Query
 
 	// land makes the call take effect, and returns what tells the caller.
-	land     func() (reply func())
-	fail     func(error)
-	answered bool
-	read     int // bytes in the answer
+	land       func() (reply func())
+	fail       func(error)
+	answered   bool
+	sent, read int // bytes in the call, and in the answer
 }
 
 // Claim, Write and Read make a process a store.Shards.
@@ -51,20 +52,92 @@ func (p *process) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
 }
 
 func (p *process) Write(shard int, claim store.Claim, b store.Batch, done func(error)) {
-	c := &call{from: p, shard: p.w.shards[shard], claim: &claim, batch: b, fail: done}
+	p.send(p.newWrite(shard, claim, b, done))
+}
+
+func (p *process) Read(shard int, q store.Query, done func(store.Page, error)) {
+	p.send(p.newRead(shard, q, done))
+}
+
+// MultiWrite and MultiRead make it a store.MultiShards.
+func (p *process) MultiWrite(shard int, writes []store.Write, done func([]error)) {
+	errs, parts := make([]error, len(writes)), make([]*call, len(writes))
+	for i, w := range writes {
+		parts[i] = p.newWrite(shard, w.Claim, w.Batch, func(err error) { errs[i] = err })
+	}
+	p.send(p.w.combine(parts, func() { done(errs) }))
+}
+
+func (p *process) MultiRead(shard int, queries []store.Query, done func([]store.Result)) {
+	results, parts := make([]store.Result, len(queries)), make([]*call, len(queries))
+	for i, q := range queries {
+		parts[i] = p.newRead(shard, q, func(page store.Page, err error) { results[i] = store.Result{Page: page, Err: err} })
+	}
+	p.send(p.w.combine(parts, func() {
+		if p.w.befalls(storePageShort) {
+			results[p.w.IntN(len(results))] = store.Result{Err: store.ErrLeftOut}
+		}
+		done(results)
+	}))
+}
+
+// combine returns the call that carries some parts. Whatever befalls it befalls them all.
+// To the faults that aim at a kind of call, it looks like one of them.
+func (w *world) combine(parts []*call, done func()) *call {
+	if len(parts) > 1 {
+		w.reach("store: nodes share a call")
+	}
+	c := *pick(w.dice, parts...)
+	c.sent = 0
+	for _, part := range parts {
+		c.sent += part.sent
+	}
+	c.fail = func(err error) {
+		for _, part := range parts {
+			part.fail(err)
+		}
+		done()
+	}
+	c.land = func() func() {
+		replies := make([]func(), len(parts))
+		c.read = 0
+		for _, i := range w.Perm(len(parts)) {
+			replies[i] = parts[i].land()
+			c.read += parts[i].read
+		}
+		return func() {
+			for _, reply := range replies {
+				reply()
+			}
+			done()
+		}
+	}
+	return &c
+}
+
+func (p *process) send(c *call) {
+	dial := func() { p.w.dial(c) }
+	if c.claim == nil {
+		p.act(c.moment, dial)
+		return
+	}
+	p.act(c.moment, func() { p.transfer(c.sent, dial) })
+}
+
+func (p *process) newWrite(shard int, claim store.Claim, b store.Batch, done func(error)) *call {
+	c := &call{from: p, shard: p.w.shards[shard], moment: atWrite, claim: &claim, batch: b, sent: b.Size(), fail: done}
 	c.land = func() func() {
 		err := p.w.write(c)
 		return func() { done(err) }
 	}
-	at := atWrite
 	if len(b.Deletes) > 0 {
-		at = atDelete
+		c.moment = atDelete
 	}
-	p.act(at, func() { p.transfer(b.Size(), func() { p.w.dial(c) }) })
+	return c
 }
 
-func (p *process) Read(shard int, q store.Query, done func(store.Page, error)) {
-	c := &call{from: p, shard: p.w.shards[shard], query: &q, fail: func(err error) { done(store.Page{}, err) }}
+func (p *process) newRead(shard int, q store.Query, done func(store.Page, error)) *call {
+	c := &call{from: p, shard: p.w.shards[shard], moment: p.momentOf(q), query: &q, fail: func(err error) { done(store.Page{}, err) }}
 	if limit := p.w.plan.pageBytes; limit > 0 {
 		q.MaxBytes = min(q.Limit(), limit)
 	}
@@ -79,7 +152,7 @@ func (p *process) Read(shard int, q store.Query, done func(store.Page, error)) {
 		}
 		return func() { done(page, q.Check()) }
 	}
-	p.act(p.momentOf(q), func() { p.w.dial(c) })
+	return c
 }
 
 func (p *process) momentOf(q store.Query) moment {

@@ -25,30 +25,34 @@ const magic = "mayfly-store"
 // item, and tiny items take up to three times their size.
 const (
 	MaxHello  = 1 << 10
-	MaxCall   = store.MaxBatch + 4<<10
+	MaxCall   = store.MaxBatch + 1<<20 // the rest is for the names and lengths of a multi-call
 	MaxAnswer = 3*store.MaxPage + MaxCall
 )
 
 // Header is the size of a frame without its body.
 const Header = 4
 
-// An Op is a method of [store.Store].
+// An Op is a method of [store.Store] or [store.MultiStore].
 type Op byte
 
 const (
 	Claim Op = iota + 1
 	Write
 	Read
+	MultiWrite
+	MultiRead
 )
 
 // A Call holds the arguments of Op. The other fields are zero.
 type Call struct {
-	Number uint64
-	Op     Op
-	Bid    store.Bid
-	Claim  store.Claim
-	Batch  store.Batch
-	Query  store.Query
+	Number  uint64
+	Op      Op
+	Bid     store.Bid
+	Claim   store.Claim
+	Batch   store.Batch
+	Query   store.Query
+	Writes  []store.Write
+	Queries []store.Query
 }
 
 // An Answer holds the results of a call. That of a claim is Page.Boot.
@@ -56,15 +60,20 @@ type Answer struct {
 	Number uint64
 	Err    error
 	Page   store.Page
+	Parts  []store.Result // of a multi-call, unless Err is the outcome of them all
 }
 
-// Partition returns the partition that the call touches.
+// Partition returns the partition that the call touches, or the first of them.
 func (c *Call) Partition() string {
 	switch c.Op {
 	case Claim:
 		return c.Bid.Partition
 	case Write:
 		return c.Claim.Partition
+	case MultiWrite:
+		return c.Writes[0].Claim.Partition
+	case MultiRead:
+		return c.Queries[0].Partition
 	}
 	return c.Query.Partition
 }
@@ -149,27 +158,76 @@ func (c *Call) Append(dst []byte) []byte {
 	w := begin(dst)
 	w.Uint(c.Number)
 	w.Byte(byte(c.Op))
-	w.String(c.Partition())
 	switch c.Op {
 	case Claim:
+		w.String(c.Bid.Partition)
 		w.Uint(uint64(c.Bid.Incarnation))
 		w.Fixed(c.Bid.Token)
 	case Write:
-		w.Fixed(uint64(c.Claim.Boot))
-		w.Uint(uint64(c.Claim.Incarnation))
-		writeItems(&w, c.Batch.Puts)
-		w.Uint(uint64(len(c.Batch.Deletes)))
-		for _, key := range c.Batch.Deletes {
-			w.Bytes(key)
-		}
+		writeWrite(&w, store.Write{Claim: c.Claim, Batch: c.Batch})
 	case Read:
-		w.Bytes(c.Query.From)
-		w.Bytes(c.Query.To)
-		w.Bool(c.Query.Last)
-		w.Bool(c.Query.KeysOnly)
-		w.Int(int64(c.Query.MaxBytes))
+		writeQuery(&w, c.Query)
+	case MultiWrite:
+		writeParts(&w, c.Writes, writeWrite)
+	case MultiRead:
+		writeParts(&w, c.Queries, writeQuery)
 	}
 	return end(w, len(dst))
+}
+
+func writeWrite(w *codec.Writer, part store.Write) {
+	w.String(part.Claim.Partition)
+	w.Fixed(uint64(part.Claim.Boot))
+	w.Uint(uint64(part.Claim.Incarnation))
+	writeItems(w, part.Batch.Puts)
+	w.Uint(uint64(len(part.Batch.Deletes)))
+	for _, key := range part.Batch.Deletes {
+		w.Bytes(key)
+	}
+}
+
+func readWrite(r *codec.Reader) (part store.Write) {
+	part.Claim = store.Claim{Partition: r.String(), Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint())}
+	part.Batch.Puts = readItems(r, store.MaxOps)
+	if n := count(r, store.MaxOps); n > 0 {
+		part.Batch.Deletes = make([][]byte, n)
+		for i := range n {
+			part.Batch.Deletes[i] = r.Bytes()
+		}
+	}
+	return part
+}
+
+func writeQuery(w *codec.Writer, q store.Query) {
+	w.String(q.Partition)
+	w.Bytes(q.From)
+	w.Bytes(q.To)
+	w.Bool(q.Last)
+	w.Bool(q.KeysOnly)
+	w.Int(int64(q.MaxBytes))
+}
+
+func readQuery(r *codec.Reader) store.Query {
+	return store.Query{Partition: r.String(), From: r.Bytes(), To: r.Bytes(), Last: r.Bool(), KeysOnly: r.Bool(), MaxBytes: int(r.Int())}
+}
+
+func writeParts[P any](w *codec.Writer, parts []P, write func(*codec.Writer, P)) {
+	w.Uint(uint64(len(parts)))
+	for _, part := range parts {
+		write(w, part)
+	}
+}
+
+// readParts reads the parts of a multi-call or of its answer. There is at least one.
+func readParts[P any](r *codec.Reader, read func(*codec.Reader) P) []P {
+	parts := make([]P, count(r, store.MaxParts))
+	if len(parts) == 0 {
+		r.Fail()
+	}
+	for i := range parts {
+		parts[i] = read(r)
+	}
+	return parts
 }
 
 // NumberOf returns the number of a call, given the start of its body.
@@ -182,20 +240,18 @@ func NumberOf(start []byte) uint64 {
 func (c *Call) Parse(body []byte) error {
 	r := codec.NewReader(body)
 	*c = Call{Number: r.Uint(), Op: Op(r.Byte())}
-	switch partition := r.String(); c.Op {
+	switch c.Op {
 	case Claim:
-		c.Bid = store.Bid{Partition: partition, Incarnation: store.Incarnation(r.Uint()), Token: r.Fixed()}
+		c.Bid = store.Bid{Partition: r.String(), Incarnation: store.Incarnation(r.Uint()), Token: r.Fixed()}
 	case Write:
-		c.Claim = store.Claim{Partition: partition, Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint())}
-		c.Batch.Puts = readItems(&r, store.MaxOps)
-		if n := count(&r, store.MaxOps); n > 0 {
-			c.Batch.Deletes = make([][]byte, n)
-			for i := range n {
-				c.Batch.Deletes[i] = r.Bytes()
-			}
-		}
+		part := readWrite(&r)
+		c.Claim, c.Batch = part.Claim, part.Batch
 	case Read:
-		c.Query = store.Query{Partition: partition, From: r.Bytes(), To: r.Bytes(), Last: r.Bool(), KeysOnly: r.Bool(), MaxBytes: int(r.Int())}
+		c.Query = readQuery(&r)
+	case MultiWrite:
+		c.Writes = readParts(&r, readWrite)
+	case MultiRead:
+		c.Queries = readParts(&r, readQuery)
 	default:
 		r.Fail()
 	}
@@ -205,30 +261,26 @@ func (c *Call) Parse(body []byte) error {
 // An outcome travels as its place in verdicts. Any other place means unknown.
 var verdicts = []error{nil, store.ErrFenced, store.ErrRestarted, store.ErrInvalid}
 
-// otherInstance is the outcome that stands for an [OtherInstanceError].
-const otherInstance = 0xff
+// These stand in the place of an outcome.
+const (
+	otherInstance = 0xff // an [OtherInstanceError]
+	inParts       = 0xfe // each part of a multi-call has its own
+	withPage      = 0xfd // a part has succeeded, and has a page
+	leftOut       = 0xfc // store.ErrLeftOut
+)
 
 // Append appends the answer's frame.
 func (a *Answer) Append(dst []byte) []byte {
 	w := begin(dst)
 	w.Uint(a.Number)
-	outcome := 0
-	for outcome < len(verdicts) && !errors.Is(a.Err, verdicts[outcome]) {
-		outcome++
-	}
-	if other, ok := errors.AsType[*OtherInstanceError](a.Err); ok {
-		w.Byte(otherInstance)
-		w.String(other.Running)
+	if a.Err == nil && len(a.Parts) > 0 {
+		w.Byte(inParts)
+		writeParts(&w, a.Parts, writeResult)
 		return end(w, len(dst))
 	}
-	w.Byte(byte(outcome))
-	if a.Err != nil {
-		w.String(a.Err.Error())
-	} else if a.Page.Boot != 0 {
-		w.Fixed(uint64(a.Page.Boot))
-		w.Uint(uint64(a.Page.Incarnation))
-		w.Bool(a.Page.More)
-		writeItems(&w, a.Page.Items)
+	writeOutcome(&w, a.Err)
+	if a.Err == nil && a.Page.Boot != 0 {
+		writePage(&w, a.Page)
 	}
 	return end(w, len(dst))
 }
@@ -237,21 +289,88 @@ func (a *Answer) Append(dst []byte) []byte {
 func (a *Answer) Parse(body []byte) error {
 	r := codec.NewReader(body)
 	*a = Answer{Number: r.Uint()}
-	switch outcome := int(r.Byte()); {
-	case outcome == otherInstance:
-		a.Err = &OtherInstanceError{r.String()}
-	case outcome >= len(verdicts):
-		a.Err = errors.New(r.String())
-	case outcome > 0:
-		a.Err = verdicts[outcome]
-	case r.Len() > 0:
-		a.Page = store.Page{Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint()), More: r.Bool()}
-		a.Page.Items = readItems(&r, r.Len()/2)
-		if a.Page.Boot == 0 {
-			r.Fail()
-		}
+	outcome := r.Byte()
+	if outcome == inParts {
+		a.Parts = readParts(&r, readResult)
+		return r.Err()
+	}
+	a.Err = readOutcome(&r, outcome)
+	if a.Err == nil && r.Len() > 0 {
+		a.Page = readPage(&r)
 	}
 	return r.Err()
+}
+
+func writeResult(w *codec.Writer, result store.Result) {
+	if result.Err != nil || result.Page.Boot == 0 {
+		writeOutcome(w, result.Err)
+		return
+	}
+	w.Byte(withPage)
+	writePage(w, result.Page)
+}
+
+func readResult(r *codec.Reader) store.Result {
+	outcome := r.Byte()
+	if outcome == withPage {
+		return store.Result{Page: readPage(r)}
+	}
+	return store.Result{Err: readOutcome(r, outcome)}
+}
+
+func writeOutcome(w *codec.Writer, err error) {
+	if err == nil {
+		w.Byte(0)
+		return
+	}
+	if other, ok := errors.AsType[*OtherInstanceError](err); ok {
+		w.Byte(otherInstance)
+		w.String(other.Running)
+		return
+	}
+	if errors.Is(err, store.ErrLeftOut) {
+		w.Byte(leftOut)
+		return
+	}
+	outcome := 1
+	for outcome < len(verdicts) && !errors.Is(err, verdicts[outcome]) {
+		outcome++
+	}
+	w.Byte(byte(outcome))
+	w.String(err.Error())
+}
+
+// readOutcome reads what follows an outcome's first byte.
+func readOutcome(r *codec.Reader, outcome byte) error {
+	switch outcome {
+	case 0:
+		return nil
+	case leftOut:
+		return store.ErrLeftOut
+	case otherInstance:
+		return &OtherInstanceError{r.String()}
+	}
+	reason := r.String()
+	if int(outcome) < len(verdicts) {
+		return verdicts[outcome]
+	}
+	return errors.New(reason)
+}
+
+func writePage(w *codec.Writer, p store.Page) {
+	w.Fixed(uint64(p.Boot))
+	w.Uint(uint64(p.Incarnation))
+	w.Bool(p.More)
+	writeItems(w, p.Items)
+}
+
+func readPage(r *codec.Reader) store.Page {
+	p := store.Page{Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint()), More: r.Bool()}
+	p.Items = readItems(r, r.Len()/2)
+	if p.Boot == 0 {
+		r.Fail()
+	}
+	return p
 }
 
 func writeItems(w *codec.Writer, items []store.Item) {

@@ -50,7 +50,8 @@ type Config struct {
 	Life       time.Duration // until the platform kills the process
 
 	Loop    *loop.Loop
-	Shards  store.Shards // answers on Loop
+	Shards  store.Shards      // answers on Loop
+	Multi   store.MultiShards // likewise; nil if the store has no multi-calls
 	Mail    mailbox.Sender
 	Log     *slog.Logger
 	Program state.Program
@@ -99,7 +100,11 @@ func Start(cfg Config) *Worker {
 	w.ticker = w.loop.After(w.untilTick(), w.tick)
 	w.reporter = w.loop.After(0, w.report)
 	w.handOver = w.loop.NewTimer(w.handOverNext)
-	w.links = &links{shards: cfg.Shards, loop: w.loop, changed: w.changed}
+	shards := cfg.Shards
+	if cfg.Multi != nil && len(cfg.Assignments) > 1 {
+		shards = newBatcher(w.loop, shards, cfg.Multi)
+	}
+	w.links = &links{shards: shards, loop: w.loop, changed: w.changed}
 	cache := snapshot.NewCache(cmp.Or(cfg.Cache, (cacheBytes+cachePerNode*len(cfg.Assignments))/max(cfg.Scale, 1)))
 	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
 	for _, a := range cfg.Assignments {

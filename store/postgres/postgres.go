@@ -46,7 +46,7 @@ var session = map[string]string{
 	"client_min_messages": "warning",
 }
 
-// A Store is a [store.Store].
+// A Store is a [store.MultiStore].
 type Store struct {
 	pool     *pgxpool.Pool
 	failover Failover
@@ -151,6 +151,10 @@ func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) error {
 	if err := s.query(ctx, "SELECT write($1, $2, $3, $4, $5, $6)", args, &verdict); err != nil {
 		return err
 	}
+	return errorOf(verdict)
+}
+
+func errorOf(verdict string) error {
 	switch verdict {
 	case "ok":
 		return nil
@@ -165,25 +169,34 @@ func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) error {
 // aboveAll sorts after every key.
 var aboveAll = bytes.Repeat([]byte{0xff}, store.MaxKey+1)
 
+func upperBound(q store.Query) []byte {
+	if len(q.To) == 0 {
+		return aboveAll
+	}
+	return q.To
+}
+
 func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 	if err := q.Check(); err != nil {
 		return store.Page{}, err
 	}
-	if len(q.To) == 0 {
-		q.To = aboveAll
-	}
 	var page store.Page
 	var keys, values [][]byte
-	args := []any{[]byte(q.Partition), notNull(q.From), q.To, q.Last, q.KeysOnly, q.Limit()}
-	if err := s.query(ctx, "SELECT * FROM read($1, $2, $3, $4, $5, $6)", args,
+	args := []any{[]byte(q.Partition), notNull(q.From), upperBound(q), q.Last, q.KeysOnly, q.Limit()}
+	if err := s.query(ctx, "SELECT boot(), * FROM read_under($1, $2, $3, $4, $5, $6)", args,
 		(*uint64)(&page.Boot), (*uint64)(&page.Incarnation), &keys, &values, &page.More); err != nil {
 		return store.Page{}, err
 	}
 	page.Boot = s.boot(page.Boot)
-	for i := range min(len(keys), len(values)) {
-		page.Items = append(page.Items, store.Item{Key: keys[i], Value: values[i]})
-	}
+	page.Items = itemsOf(keys, values)
 	return page, nil
+}
+
+func itemsOf(keys, values [][]byte) (items []store.Item) {
+	for i := range min(len(keys), len(values)) {
+		items = append(items, store.Item{Key: keys[i], Value: values[i]})
+	}
+	return items
 }
 
 func notNull(b []byte) []byte {

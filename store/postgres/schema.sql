@@ -89,13 +89,14 @@ BEGIN
   RETURN CASE WHEN FOUND THEN present ELSE 0 END;
 END $$;
 
-CREATE OR REPLACE FUNCTION write(name bytea, claim_boot bigint, claim_incarnation numeric,
+-- write_under is a write whose boot has been checked. One that changes nothing needs no
+-- lock, and a multi-write may hold more of those than the server has locks.
+CREATE OR REPLACE FUNCTION write_under(name bytea, claim_incarnation numeric,
   put_keys bytea[], put_values bytea[], delete_keys bytea[]) RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
-  IF boot() <> claim_boot THEN
-    RETURN 'restarted';
+  IF cardinality(put_keys) > 0 OR cardinality(delete_keys) > 0 THEN
+    PERFORM pg_advisory_xact_lock_shared(lock_of(name));
   END IF;
-  PERFORM pg_advisory_xact_lock_shared(lock_of(name));
   PERFORM FROM fences WHERE partition = name AND incarnation = claim_incarnation;
   IF NOT FOUND THEN
     RETURN 'fenced';
@@ -110,14 +111,44 @@ BEGIN
   RETURN 'ok';
 END $$;
 
--- read is STABLE, so all of it sees one snapshot, taken after the call began.
--- PostgreSQL shows a commit to others only once it is flushed.
-CREATE OR REPLACE FUNCTION read(name bytea, low bytea, high bytea, last_only boolean, keys_only boolean, room integer,
-  OUT page_boot bigint, OUT page_incarnation numeric, OUT page_keys bytea[], OUT page_values bytea[], OUT more boolean)
+CREATE OR REPLACE FUNCTION write(name bytea, claim_boot bigint, claim_incarnation numeric,
+  put_keys bytea[], put_values bytea[], delete_keys bytea[]) RETURNS text LANGUAGE plpgsql AS $$
+BEGIN
+  IF boot() <> claim_boot THEN
+    RETURN 'restarted';
+  END IF;
+  RETURN write_under(name, claim_incarnation, put_keys, put_values, delete_keys);
+END $$;
+
+-- write_all is write for each part of a multi-write. All of those take their locks, and
+-- then their rows, in one order, so that none waits for another in a ring.
+CREATE OR REPLACE FUNCTION write_all(names bytea[], boots bigint[], incarnations numeric[],
+  put_ends integer[], put_keys bytea[], put_values bytea[], delete_ends integer[], delete_keys bytea[])
+RETURNS text[] LANGUAGE plpgsql AS $$
+DECLARE
+  present bigint := boot();
+  verdicts text[] := array_fill('restarted'::text, ARRAY[cardinality(names)]);
+  i integer;
+BEGIN
+  FOR i IN SELECT part FROM generate_subscripts(names, 1) AS part WHERE boots[part] = present
+    ORDER BY lock_of(names[part]),
+      CASE WHEN put_ends[part + 1] > put_ends[part] THEN put_keys[put_ends[part] + 1] ELSE delete_keys[delete_ends[part] + 1] END
+  LOOP
+    verdicts[i] := write_under(names[i], incarnations[i],
+      put_keys[put_ends[i] + 1 : put_ends[i + 1]], put_values[put_ends[i] + 1 : put_ends[i + 1]],
+      delete_keys[delete_ends[i] + 1 : delete_ends[i + 1]]);
+  END LOOP;
+  RETURN verdicts;
+END $$;
+
+-- read_under is a read without its boot. It and its callers are STABLE, so all of a call
+-- sees one snapshot, taken after the call began. PostgreSQL shows a commit to others only
+-- once it is flushed.
+CREATE OR REPLACE FUNCTION read_under(name bytea, low bytea, high bytea, last_only boolean, keys_only boolean, room integer,
+  OUT page_incarnation numeric, OUT page_keys bytea[], OUT page_values bytea[], OUT more boolean)
 STABLE LANGUAGE plpgsql AS $$
 DECLARE item record;
 BEGIN
-  page_boot := boot();
   page_incarnation := coalesce((SELECT incarnation FROM fences WHERE partition = name), 0);
   more := false;
   IF last_only THEN
@@ -133,6 +164,23 @@ BEGIN
     page_keys := array_append(page_keys, item.key);
     page_values := array_append(page_values, item.value);
     room := room - length(item.key) - length(item.value);
+  END LOOP;
+END $$;
+
+-- read_all is read_under for each part of a multi-read, with the pages' items end to end.
+CREATE OR REPLACE FUNCTION read_all(names bytea[], lows bytea[], highs bytea[], last_only boolean[], keys_only boolean[], rooms integer[],
+  OUT all_boot bigint, OUT incarnations numeric[], OUT mores boolean[], OUT counts integer[], OUT all_keys bytea[], OUT all_values bytea[])
+STABLE LANGUAGE plpgsql AS $$
+DECLARE page record;
+BEGIN
+  all_boot := boot();
+  FOR i IN 1 .. cardinality(names) LOOP
+    page := read_under(names[i], lows[i], highs[i], last_only[i], keys_only[i], rooms[i]);
+    incarnations := array_append(incarnations, page.page_incarnation);
+    mores := array_append(mores, page.more);
+    counts := array_append(counts, coalesce(cardinality(page.page_keys), 0));
+    all_keys := array_cat(all_keys, page.page_keys);
+    all_values := array_cat(all_values, page.page_values);
   END LOOP;
 END $$;
 

@@ -17,10 +17,10 @@ const (
 	// linger is how long a connection with no call is kept.
 	linger = time.Minute
 	// sweep is the least time between two searches for overdue calls.
-	sweep = 10 * time.Millisecond
-	// buffer is the size of the read buffer, and of the largest write buffer
-	// that is kept for reuse.
-	buffer = 16 << 10
+	sweep      = 10 * time.Millisecond
+	readBuffer = 16 << 10
+	// maxKept is the largest write buffer that is kept for reuse. A multi-call fits.
+	maxKept = 128 << 10
 )
 
 // A conn is one connection to a shard. Once it has failed it is never used
@@ -101,7 +101,7 @@ func (c *conn) run() {
 		if _, err := socket.Write(out); err != nil {
 			c.fail(err)
 		}
-		if cap(out) > buffer {
+		if cap(out) > maxKept {
 			out = nil
 		}
 	}
@@ -126,7 +126,7 @@ func (c *conn) dial() (net.Conn, error) {
 }
 
 func (c *conn) receive(socket net.Conn) error {
-	r := bufio.NewReaderSize(socket, buffer)
+	r := bufio.NewReaderSize(socket, readBuffer)
 	for {
 		body, err := storewire.Frame(r, storewire.MaxAnswer)
 		if err != nil {
@@ -140,13 +140,13 @@ func (c *conn) receive(socket net.Conn) error {
 			return fmt.Errorf("turned away: %w", a.Err)
 		}
 		done, ok := c.settle(a.Number)
-		if size, page, err := len(body), a.Page, a.Err; !ok {
-			continue // it has timed out
-		} else if c.client.throttle.pass(size) {
-			done.run(page, err)
-		} else {
-			held := page
-			c.client.throttle.hold(size, func() { done.run(held, err) })
+		switch {
+		case !ok: // it has timed out
+		case c.client.throttle.pass(len(body)):
+			done.run(a)
+		default:
+			held := a // so that only an answer that waits is moved to the heap
+			c.client.throttle.hold(len(body), func() { done.run(held) })
 		}
 	}
 }
@@ -193,7 +193,7 @@ func (c *conn) expire() {
 	}
 	c.mu.Unlock()
 	for _, done := range overdue {
-		done.run(store.Page{}, c.unknown(errSilent))
+		done.fail(c.unknown(errSilent))
 	}
 }
 
@@ -214,7 +214,7 @@ func (c *conn) failLocked(err error) {
 	close(c.wake)
 	go func() {
 		for _, p := range ended {
-			p.done.run(store.Page{}, c.unknown(err))
+			p.done.fail(c.unknown(err))
 		}
 		if socket != nil {
 			socket.Close() // last, because TLS may block to say goodbye

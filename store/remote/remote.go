@@ -6,8 +6,10 @@
 package remote
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,6 +34,7 @@ type Config struct {
 var (
 	errClosed = errors.New("client closed")
 	errSilent = fmt.Errorf("no answer in %v", store.Timeout)
+	errParts  = errors.New("the answer does not have the call's parts")
 	errIdle   = errors.New("idle")
 )
 
@@ -39,7 +42,7 @@ var (
 // the longest that a call to a dead shard takes to fail.
 const redial = 25 * time.Millisecond
 
-// A Client is a [store.Shards]. It is safe for concurrent use. Callbacks run on
+// A Client is a [store.Shards] and a [store.MultiShards]. It is safe for concurrent use. Callbacks run on
 // its own goroutines, and must not block.
 type Client struct {
 	cfg      Config
@@ -98,29 +101,64 @@ func (c *Client) Read(shard int, q store.Query, done func(store.Page, error)) {
 	c.start(shard, storewire.Call{Op: storewire.Read, Query: q}, q.Check(), callback{page: done})
 }
 
-// A callback is a caller's done, in one of its two shapes.
-type callback struct {
-	bare func(error)
-	page func(store.Page, error)
+func (c *Client) MultiWrite(shard int, writes []store.Write, done func([]error)) {
+	call := storewire.Call{Op: storewire.MultiWrite, Writes: writes}
+	c.start(shard, call, store.CheckWrites(writes), callback{count: len(writes), parts: func(results []store.Result) {
+		errs := make([]error, len(results))
+		for i, r := range results {
+			errs[i] = r.Err
+		}
+		done(errs)
+	}})
 }
 
-func (cb callback) run(p store.Page, err error) {
-	if cb.bare != nil {
-		cb.bare(err)
-	} else {
-		cb.page(p, err)
+func (c *Client) MultiRead(shard int, queries []store.Query, done func([]store.Result)) {
+	call := storewire.Call{Op: storewire.MultiRead, Queries: queries}
+	c.start(shard, call, store.CheckQueries(queries), callback{count: len(queries), parts: done})
+}
+
+// A callback is a caller's done, in one of its three shapes.
+type callback struct {
+	bare  func(error)
+	page  func(store.Page, error)
+	parts func([]store.Result)
+	count int // of the parts
+}
+
+func (cb callback) run(a storewire.Answer) {
+	switch {
+	case cb.bare != nil:
+		cb.bare(a.Err)
+	case cb.page != nil:
+		cb.page(a.Page, a.Err)
+	case a.Err == nil && len(a.Parts) == cb.count:
+		cb.parts(a.Parts)
+	default:
+		cb.parts(slices.Repeat([]store.Result{{Err: cmp.Or(a.Err, errParts)}}, cb.count))
 	}
 }
+
+func (cb callback) fail(err error) { cb.run(storewire.Answer{Err: err}) }
 
 // framing is what the cap charges for a call beyond its keys and values.
 const framing = 64
 
+// sizeOf returns what the cap charges for a call. Each part of a multi-call pays for its
+// partition's name and its claim or bounds.
+func sizeOf(call *storewire.Call) int {
+	size := framing + call.Batch.Size() + framing/2*(len(call.Writes)+len(call.Queries))
+	for _, w := range call.Writes {
+		size += w.Batch.Size()
+	}
+	return size
+}
+
 func (c *Client) start(shard int, call storewire.Call, invalid error, done callback) {
 	if invalid != nil {
-		go done.run(store.Page{}, invalid)
+		go done.fail(invalid)
 		return
 	}
-	if size := framing + call.Batch.Size(); c.throttle.pass(size) {
+	if size := sizeOf(&call); c.throttle.pass(size) {
 		c.send(shard, &call, done)
 	} else {
 		held := call // so that only a call that waits is moved to the heap
@@ -133,9 +171,9 @@ func (c *Client) send(shard int, call *storewire.Call, done callback) {
 	defer c.mu.Unlock()
 	switch conn := c.conns[shard]; {
 	case c.closed:
-		go done.run(store.Page{}, errClosed)
+		go done.fail(errClosed)
 	case shard < 0 || shard >= len(c.cfg.Shards):
-		go done.run(store.Page{}, fmt.Errorf("no shard %d among %d", shard, len(c.cfg.Shards)))
+		go done.fail(fmt.Errorf("no shard %d among %d", shard, len(c.cfg.Shards)))
 	case conn == nil || !conn.send(call, done):
 		dialAt := time.Now()
 		if conn != nil && dialAt.Sub(conn.dialAt) < redial {

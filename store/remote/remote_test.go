@@ -73,6 +73,18 @@ func (s first) Read(_ context.Context, q store.Query) (page store.Page, _ error)
 	return page, err
 }
 
+func (s first) MultiWrite(_ context.Context, writes []store.Write) []error {
+	done := make(chan []error)
+	s.Client.MultiWrite(0, writes, func(errs []error) { done <- errs })
+	return <-done
+}
+
+func (s first) MultiRead(_ context.Context, queries []store.Query) []store.Result {
+	done := make(chan []store.Result)
+	s.Client.MultiRead(0, queries, func(results []store.Result) { done <- results })
+	return <-done
+}
+
 func (s first) ping() error {
 	_, err := s.Read(context.Background(), store.Query{Partition: "p"})
 	return err
@@ -263,5 +275,27 @@ func TestCloseEndsEveryCall(t *testing.T) {
 		if !errors.Is(err, errClosed) {
 			t.Errorf("got %v", err)
 		}
+	}
+}
+
+func TestAMultiCallDrawsTheFullDelayAndBoundsItsAnswer(t *testing.T) {
+	const wait = 50 * time.Millisecond
+	addr, _ := serve(t, memstore.New(), shard.Config{Latency: delay.Latency{P50: wait, P99: wait}})
+	s := dial(t, Config{Shards: []string{addr}})
+	claim, err := s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	large := store.Batch{Puts: []store.Item{{Key: []byte("k"), Value: make([]byte, store.MaxMultiRead*2/3)}}}
+	began := time.Now()
+	if errs := s.MultiWrite(t.Context(), []store.Write{{Claim: claim, Batch: large}, {Claim: claim}}); errors.Join(errs...) != nil {
+		t.Fatal(errs)
+	}
+	results := s.MultiRead(t.Context(), []store.Query{{Partition: "p"}, {Partition: "p"}, {Partition: "p", KeysOnly: true}})
+	if took := time.Since(began); took < 2*wait {
+		t.Errorf("two calls took %v", took)
+	}
+	if results[0].Err != nil || results[1].Err != store.ErrLeftOut || len(results[2].Page.Items) != 1 {
+		t.Errorf("the outcomes are %v, %v and %v", results[0].Err, results[1].Err, results[2].Err)
 	}
 }

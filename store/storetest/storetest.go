@@ -37,6 +37,8 @@ func Run(t *testing.T, open func(*testing.T) Subject) {
 		{"Ranges", ranges},
 		{"Pages", pages},
 		{"ReadsSeeWholeBatchesInOrder", readsSeeWholeBatchesInOrder},
+		{"EachPartHasItsOwnVerdict", eachPartHasItsOwnVerdict},
+		{"MultiWritesRaceWithClaims", multiWritesRaceWithClaims},
 		{"RandomCallsMatchTheModel", randomCallsMatchTheModel},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(&tester{t, open(t)}) })

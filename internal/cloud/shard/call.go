@@ -19,6 +19,7 @@ type call struct {
 	claimed func(store.Claim, error)
 	written func(error)
 	read    func(store.Page, error)
+	parted  func([]store.Result)
 
 	progress
 }
@@ -42,15 +43,19 @@ func (l *loop) admit(from *conn, n int) (c *call) {
 		c, l.spare = l.spare[last], l.spare[:last]
 	} else {
 		c = &call{loop: l}
-		c.claimed = func(claim store.Claim, err error) { c.finish(store.Page{Boot: claim.Boot}, err) }
-		c.written = func(err error) { c.finish(store.Page{}, err) }
-		c.read = c.finish
+		c.claimed = func(claim store.Claim, err error) {
+			c.finish(storewire.Answer{Page: store.Page{Boot: claim.Boot}, Err: err})
+		}
+		c.written = func(err error) { c.finish(storewire.Answer{Err: err}) }
+		c.read = func(page store.Page, err error) { c.finish(storewire.Answer{Page: page, Err: err}) }
+		c.parted = func(results []store.Result) { c.finish(storewire.Answer{Parts: results}) }
 	}
 	c.conn, c.held = from, overhead+n
 	return c
 }
 
-// arrive draws the delay of a call that has been read in full.
+// arrive draws the delay of a call that has been read in full. A multi-call gets one
+// draw, like any other.
 func (l *loop) arrive(c *call) {
 	var effect time.Duration
 	effect, c.due = l.delays.draw(c.request.Partition(), c.request.Op == storewire.Write, l.now())
@@ -67,21 +72,27 @@ func (c *call) start() {
 		st.StartWrite(r.Claim, r.Batch, c.written)
 	case storewire.Read:
 		st.StartRead(r.Query, c.read)
+	case storewire.MultiWrite:
+		c.loop.startMultiWrite(r.Writes, c.parted)
+	case storewire.MultiRead:
+		c.loop.startMultiRead(r.Queries, c.parted)
 	}
 }
 
 // finish takes the store's answer, on any goroutine. The time that the store
 // really took, fsync included, is added to the delay and not hidden in it.
-func (c *call) finish(page store.Page, err error) {
+func (c *call) finish(a storewire.Answer) {
 	l := c.loop
 	took := l.now() - c.started
-	if size := page.Size(); size > 0 && !l.budget.take(size) {
-		page, err = store.Page{}, errBusy
-	} else {
+	size := a.Page.Size() + store.LeaveOut(a.Parts)
+	if size == 0 || l.budget.take(size) {
 		c.held += size
+	} else {
+		a = storewire.Answer{Err: errBusy}
 	}
-	l.meter.count(&c.request, err, took)
-	c.answer = storewire.Answer{Number: c.request.Number, Page: page, Err: err}
+	l.meter.count(&c.request, &a, took)
+	c.answer = a
+	c.answer.Number = c.request.Number
 	c.due, c.finished = c.due+took, true
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -28,6 +28,10 @@ type Counters struct {
 	Polls  uint64 `json:"polls"`  // empty writes, which only test a claim
 	Reads  uint64 `json:"reads"`
 	Items  uint64 `json:"items"` // that writes put or deleted
+	// A multi-call counts as one of the above. These count each of its parts, and every
+	// other call that is a write or a read.
+	WriteParts uint64 `json:"write_parts"`
+	ReadParts  uint64 `json:"read_parts"`
 
 	Fenced    uint64 `json:"fenced"`    // writes and polls rejected with store.ErrFenced
 	Restarted uint64 `json:"restarted"` // and with store.ErrRestarted
@@ -51,30 +55,53 @@ type meter struct {
 	claims, writes, polls, reads    atomic.Uint64
 	fenced, restarted, failed, shed atomic.Uint64
 	bytesIn, bytesOut, service      atomic.Uint64
-	items                           atomic.Uint64
+	items, writeParts, readParts    atomic.Uint64
 	connections                     atomic.Int64
 }
 
-func (m *meter) count(c *storewire.Call, err error, took time.Duration) {
+func (m *meter) count(c *storewire.Call, a *storewire.Answer, took time.Duration) {
 	m.service.Add(uint64(took))
-	switch {
-	case c.Op == storewire.Claim:
+	switch c.Op {
+	case storewire.Claim:
 		m.claims.Add(1)
-	case c.Op == storewire.Read:
+	case storewire.Read, storewire.MultiRead:
 		m.reads.Add(1)
-	case len(c.Batch.Puts)+len(c.Batch.Deletes) == 0:
-		m.polls.Add(1)
-	default:
-		m.writes.Add(1)
-		m.items.Add(uint64(len(c.Batch.Puts) + len(c.Batch.Deletes)))
+		m.readParts.Add(uint64(max(len(c.Queries), 1)))
+	case storewire.Write:
+		m.countWrites(store.Write{Batch: c.Batch})
+	case storewire.MultiWrite:
+		m.countWrites(c.Writes...)
 	}
+	m.countOutcome(c.Op, a.Err)
+	for _, part := range a.Parts {
+		m.countOutcome(c.Op, part.Err)
+	}
+}
+
+// countWrites counts one call. It is a poll if none of its parts changes anything.
+func (m *meter) countWrites(parts ...store.Write) {
+	var changing, items uint64
+	for _, w := range parts {
+		n := uint64(len(w.Batch.Puts) + len(w.Batch.Deletes))
+		changing, items = changing+min(n, 1), items+n
+	}
+	if changing == 0 {
+		m.polls.Add(1)
+		return
+	}
+	m.writes.Add(1)
+	m.writeParts.Add(changing)
+	m.items.Add(items)
+}
+
+func (m *meter) countOutcome(op storewire.Op, err error) {
 	switch {
-	case err == nil, errors.Is(err, store.ErrInvalid):
+	case err == nil, errors.Is(err, store.ErrInvalid), errors.Is(err, store.ErrLeftOut):
 	case errors.Is(err, store.ErrRestarted):
 		m.restarted.Add(1)
 	case !errors.Is(err, store.ErrFenced):
 		m.failed.Add(1)
-	case c.Op == storewire.Write:
+	case op != storewire.Claim:
 		m.fenced.Add(1)
 	}
 }
@@ -86,7 +113,7 @@ func (s *Server) Counters() Counters {
 		Claims: m.claims.Load(), Writes: m.writes.Load(), Polls: m.polls.Load(), Reads: m.reads.Load(),
 		Fenced: m.fenced.Load(), Restarted: m.restarted.Load(), Failed: m.failed.Load(), Shed: m.shed.Load(),
 		BytesIn: m.bytesIn.Load(), BytesOut: m.bytesOut.Load(), Service: time.Duration(m.service.Load()),
-		Items: m.items.Load(), Connections: m.connections.Load(),
+		Items: m.items.Load(), WriteParts: m.writeParts.Load(), ReadParts: m.readParts.Load(), Connections: m.connections.Load(),
 	}
 }
 

@@ -21,7 +21,8 @@ import (
 // A Server answers store calls.
 type Server struct {
 	store    starter
-	walker   store.Walker // nil if the store is none
+	multi    store.MultiStore // nil if the store is none
+	walker   store.Walker     // nil if the store is none
 	security link.Security
 	identity storewire.Hello // what a caller must name
 	limits   listener.Limits
@@ -35,6 +36,7 @@ type Server struct {
 func NewServer(st store.Store, cfg Config) *Server {
 	s := &Server{store: blocking{st}, security: cfg.Security, delays: newDelays(cfg)}
 	s.identity = storewire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
+	s.multi, _ = st.(store.MultiStore)
 	s.walker, _ = st.(store.Walker)
 	s.limits = listener.Data()
 	s.budget.limit = int64(s.limits.Bytes)

@@ -281,7 +281,7 @@ func TestCounters(t *testing.T) {
 		c.do(call)
 	}
 	got := r.Counters()
-	want := Counters{Claims: 3, Writes: 3, Polls: 1, Reads: 1, Items: 3, Fenced: 1, Restarted: 1, Connections: 1, BytesIn: got.BytesIn, BytesOut: got.BytesOut}
+	want := Counters{Claims: 3, Writes: 3, Polls: 1, Reads: 1, Items: 3, WriteParts: 3, ReadParts: 1, Fenced: 1, Restarted: 1, Connections: 1, BytesIn: got.BytesIn, BytesOut: got.BytesOut}
 	if got != want || got.BytesIn < 1000 || got.BytesOut < 1000 {
 		t.Errorf("got %+v", got)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -92,7 +93,7 @@ func stampShared(ctx context.Context, cfg Config) error {
 // Write needs no check. It takes effect only under the boot of its claim, and
 // Claim gives out none that has not been checked.
 type checked struct {
-	store.Store
+	store.MultiStore
 	cfg  Config
 	boot atomic.Uint64 // under which the stamps were last found right
 	turn chan struct{} // held while checking
@@ -100,8 +101,8 @@ type checked struct {
 
 var errUnchecked = errors.New("the store changed while its stamp was being checked")
 
-func newChecked(ctx context.Context, st store.Store, cfg Config) (store.Store, error) {
-	c := &checked{Store: st, cfg: cfg, turn: make(chan struct{}, 1)}
+func newChecked(ctx context.Context, st store.MultiStore, cfg Config) (store.Store, error) {
+	c := &checked{MultiStore: st, cfg: cfg, turn: make(chan struct{}, 1)}
 	if err := c.checkPresentBoot(ctx); err != nil {
 		st.Close()
 		return nil, err
@@ -114,7 +115,7 @@ func (c *checked) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	if err := c.checkPresentBoot(ctx); err != nil {
 		return store.Claim{}, err
 	}
-	claim, err := c.Store.Claim(ctx, b)
+	claim, err := c.MultiStore.Claim(ctx, b)
 	if err == nil {
 		err = c.check(ctx, claim.Boot)
 	}
@@ -125,7 +126,7 @@ func (c *checked) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 }
 
 func (c *checked) Read(ctx context.Context, q store.Query) (store.Page, error) {
-	page, err := c.Store.Read(ctx, q)
+	page, err := c.MultiStore.Read(ctx, q)
 	if err == nil {
 		err = c.check(ctx, page.Boot)
 	}
@@ -133,6 +134,19 @@ func (c *checked) Read(ctx context.Context, q store.Query) (store.Page, error) {
 		return store.Page{}, err
 	}
 	return page, nil
+}
+
+func (c *checked) MultiRead(ctx context.Context, queries []store.Query) []store.Result {
+	results := c.MultiStore.MultiRead(ctx, queries)
+	for _, r := range results {
+		if r.Err != nil {
+			continue
+		}
+		if err := c.check(ctx, r.Page.Boot); err != nil {
+			return slices.Repeat([]store.Result{{Err: err}}, len(queries))
+		}
+	}
+	return results
 }
 
 func (c *checked) checkPresentBoot(ctx context.Context) error {
@@ -157,10 +171,10 @@ func (c *checked) check(ctx context.Context, boot store.Boot) error {
 	if err := stampShared(ctx, c.cfg); err != nil {
 		return err
 	}
-	if err := checkLineage(ctx, c.Store, c.cfg); err != nil {
+	if err := checkLineage(ctx, c.MultiStore, c.cfg); err != nil {
 		return err
 	}
-	present, err := c.cfg.shardStamp().Apply(ctx, c.Store)
+	present, err := c.cfg.shardStamp().Apply(ctx, c.MultiStore)
 	if err != nil {
 		return fmt.Errorf("its schema: %w", err)
 	}

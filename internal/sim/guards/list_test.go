@@ -74,6 +74,41 @@ var guards = []guard{
 		test:  test{"store/pebblestore", "TestAClaimFencesTheRestOfItsCommit"},
 	},
 
+	{
+		name: "each part of a call has its own verdict",
+		edits: []edit{{"internal/worker/batcher.go", "b.multi.MultiWrite(shard, writes, done)", `b.multi.MultiWrite(shard, writes, func(errs []error) {
+			for i := range errs {
+				errs[i] = errs[0]
+			}
+			done(errs)
+		})`}},
+		test: test{"internal/worker", "TestOneTurnsWritesShareACall"},
+	},
+	{
+		name: "a read shares only a call that is not yet sent",
+		edits: []edit{
+			{"internal/worker/batcher.go", "\tmulti store.MultiShards\n", "multi store.MultiShards\nflying map[string][]func(store.Page, error)\n"},
+			{"internal/worker/batcher.go", "\tq := b.reads[shard]\n", `if b.flying == nil {
+				b.flying = map[string][]func(store.Page, error){}
+			}
+			if !query.KeysOnly {
+				if b.flying[query.Partition] = append(b.flying[query.Partition], done); len(b.flying[query.Partition]) > 1 {
+					return
+				}
+				done = func(p store.Page, err error) {
+					all := b.flying[query.Partition]
+					delete(b.flying, query.Partition)
+					for _, each := range all {
+						each(p, err)
+					}
+				}
+			}
+			q := b.reads[shard]
+			`},
+		},
+		test: test{"internal/worker", "TestALaterReadGetsALaterCall"},
+	},
+
 	// Raft.
 	{
 		name: "a vote is held until it is stored",

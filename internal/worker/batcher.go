@@ -1,0 +1,159 @@
+package worker
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	// batchEvery is the least time between two multi-calls of a kind to one shard. A quiet
+	// worker's calls still go at the end of the turn that made them.
+	batchEvery = 2 * time.Millisecond
+
+	// Larger writes are tables, or the logs of the few busiest groups, and go alone. That
+	// keeps a multi-call small enough to pass them on a busy link.
+	maxPart      = 16 << 10
+	maxBatchSize = 56 << 10
+	partOverhead = 48 // about what a part's claim and framing take
+)
+
+// A batcher lets the nodes of a shared worker share store calls. It gathers their small
+// writes, and their reads of a record's head, into multi-calls.
+//
+// It only ever delays a call. Each part keeps its own claim and gets its own outcome, and a
+// read is never answered from a call that was sent before it was made. So a node cannot tell
+// a batcher from a slightly slower store.
+type batcher struct {
+	store.Shards
+	multi store.MultiShards
+	loop  *loop.Loop
+
+	writes map[int]*batches[store.Write, error] // by shard
+	reads  map[int]*batches[store.Query, store.Result]
+}
+
+func newBatcher(l *loop.Loop, shards store.Shards, multi store.MultiShards) *batcher {
+	return &batcher{
+		Shards: shards, multi: multi, loop: l,
+		writes: map[int]*batches[store.Write, error]{}, reads: map[int]*batches[store.Query, store.Result]{},
+	}
+}
+
+func (b *batcher) Write(shard int, c store.Claim, batch store.Batch, done func(error)) {
+	size := batch.Size()
+	if size > maxPart {
+		b.Shards.Write(shard, c, batch, done)
+		return
+	}
+	q := b.writes[shard]
+	if q == nil {
+		q = newBatches(b.loop, func(writes []store.Write, done func([]error)) { b.multi.MultiWrite(shard, writes, done) })
+		b.writes[shard] = q
+	}
+	var first []byte
+	if len(batch.Puts) > 0 {
+		first = batch.Puts[0].Key
+	}
+	q.add(store.Write{Claim: c, Batch: batch}, partName{c.Partition, string(first)}, size, done)
+}
+
+func (b *batcher) Read(shard int, query store.Query, done func(store.Page, error)) {
+	if !query.Last {
+		b.Shards.Read(shard, query, done)
+		return
+	}
+	q := b.reads[shard]
+	if q == nil {
+		q = newBatches(b.loop, func(queries []store.Query, done func([]store.Result)) { b.multi.MultiRead(shard, queries, done) })
+		b.reads[shard] = q
+	}
+	q.add(query, partName{partition: query.Partition}, 0, func(r store.Result) {
+		if errors.Is(r.Err, store.ErrLeftOut) {
+			b.Shards.Read(shard, query, done)
+			return
+		}
+		done(r.Page, r.Err)
+	})
+}
+
+// A partName tells a part that repeats another. A node repeats a call in order to get the
+// faster of two, so the repeat must not share the first one's delay.
+type partName struct{ partition, key string }
+
+// batches holds the parts, with outcomes of type R, that wait to go to one shard.
+type batches[P, R any] struct {
+	loop  *loop.Loop
+	send  func([]P, func([]R))
+	timer *loop.Timer
+	next  time.Duration // when they may go
+
+	waiting []batch[P, R]
+	latest  map[partName]int // the last batch that has such a part
+}
+
+// A batch becomes one multi-call.
+type batch[P, R any] struct {
+	parts []P
+	done  []func(R)
+	size  int
+}
+
+func newBatches[P, R any](l *loop.Loop, send func([]P, func([]R))) *batches[P, R] {
+	q := &batches[P, R]{loop: l, send: send, latest: map[partName]int{}}
+	q.timer = l.NewTimer(q.flushLater)
+	return q
+}
+
+func (q *batches[P, R]) add(part P, name partName, size int, done func(R)) {
+	if len(q.waiting) == 0 {
+		q.schedule()
+	}
+	size += partOverhead
+	i := 0
+	if repeated, ok := q.latest[name]; ok {
+		i = repeated + 1
+	}
+	for i < len(q.waiting) && !q.waiting[i].fits(size) {
+		i++
+	}
+	if i == len(q.waiting) {
+		q.waiting = append(q.waiting, batch[P, R]{})
+	}
+	b := &q.waiting[i]
+	b.parts = append(b.parts, part)
+	b.done = append(b.done, done)
+	b.size += size
+	q.latest[name] = i
+}
+
+func (b *batch[P, R]) fits(size int) bool {
+	return len(b.parts) < store.MaxParts && b.size+size <= maxBatchSize
+}
+
+func (q *batches[P, R]) schedule() {
+	if wait := q.next - q.loop.Now(); wait > 0 {
+		q.timer.Reset(wait)
+		return
+	}
+	q.flushLater()
+}
+
+// flushLater flushes at the very end of this turn. Logs write from work that they defer, and
+// that may be deferred after this.
+func (q *batches[P, R]) flushLater() { q.loop.Defer(func() { q.loop.Defer(q.flush) }) }
+
+func (q *batches[P, R]) flush() {
+	q.next = q.loop.Now() + batchEvery
+	for _, b := range q.waiting {
+		q.send(b.parts, func(outcomes []R) {
+			for i, done := range b.done {
+				done(outcomes[i])
+			}
+		})
+	}
+	q.waiting = nil
+	clear(q.latest)
+}

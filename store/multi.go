@@ -1,0 +1,89 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// A multi-call carries the writes, or the reads, of many partitions of one shard, for the
+// price of one call. Each part is exactly the call that it would have been alone: it is
+// judged under its own claim, takes effect at a moment of its own between the call's start
+// and its end, and has its own outcome. So no promise rests on how calls are grouped.
+
+// A Write is one part of a multi-write.
+type Write struct {
+	Claim Claim
+	Batch Batch
+}
+
+// A Result is the outcome of one part of a multi-read.
+type Result struct {
+	Page Page
+	Err  error
+}
+
+// Limits on a multi-call. The parts of a multi-write may hold MaxBatch bytes together.
+const (
+	MaxParts = 1024
+	// MaxMultiRead is the bytes of pages after which a multi-read leaves parts out.
+	MaxMultiRead = 256 << 10
+)
+
+// ErrLeftOut means that a part of a multi-read did not fit the answer. Read it alone.
+var ErrLeftOut = errors.New("store: left out of a multi-read")
+
+// A MultiStore is a Store that can carry out a multi-call in one step. It returns one
+// outcome for each part, in order. For any other Store a shard splits the call.
+type MultiStore interface {
+	Store
+	MultiWrite(ctx context.Context, writes []Write) []error
+	MultiRead(ctx context.Context, queries []Query) []Result
+}
+
+// MultiShards is [Shards] for multi-calls. done gets one outcome for each part, in order.
+type MultiShards interface {
+	MultiWrite(shard int, writes []Write, done func([]error))
+	MultiRead(shard int, queries []Query, done func([]Result))
+}
+
+// CheckWrites returns an error that wraps ErrInvalid if a multi-write, or any part of it,
+// breaks a limit.
+func CheckWrites(writes []Write) error {
+	size := 0
+	for _, w := range writes {
+		if err := w.Claim.Check(w.Batch); err != nil {
+			return err
+		}
+		size += w.Batch.Size()
+	}
+	if len(writes) == 0 || len(writes) > MaxParts || size > MaxBatch {
+		return fmt.Errorf("%w: %d bytes in %d writes", ErrInvalid, size, len(writes))
+	}
+	return nil
+}
+
+// CheckQueries is CheckWrites for a multi-read.
+func CheckQueries(queries []Query) error {
+	for _, q := range queries {
+		if err := q.Check(); err != nil {
+			return err
+		}
+	}
+	if len(queries) == 0 || len(queries) > MaxParts {
+		return fmt.Errorf("%w: %d reads", ErrInvalid, len(queries))
+	}
+	return nil
+}
+
+// LeaveOut cuts the results of a multi-read down to MaxMultiRead, and returns the bytes left.
+func LeaveOut(results []Result) (size int) {
+	for i, r := range results {
+		if n := r.Page.Size(); size+n > MaxMultiRead {
+			results[i] = Result{Err: ErrLeftOut}
+		} else {
+			size += n
+		}
+	}
+	return size
+}
