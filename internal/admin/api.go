@@ -150,6 +150,8 @@ const (
 	StoreRejectedWrites = "store_rejected_writes" // from a fenced incarnation
 	StoreReadBytes      = "store_read_bytes"
 	StoreWrittenBytes   = "store_written_bytes"
+	StoreWriteParts     = "store_write_parts" // one for each node whose write a call carries
+	StoreReadParts      = "store_read_parts"
 	StoreWrittenItems   = "store_written_items" // put or deleted; a write may carry many
 	MailLetters         = "mail_letters"        // carried by the mailbox servers
 	MailMessages        = "mail_messages"       // sent by workers; a letter holds one or more

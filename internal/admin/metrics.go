@@ -57,6 +57,8 @@ var counterHelp = map[string]string{
 	MailBytes:         "Bytes in those letters.",
 	MailMessages:      "Messages sent by workers. A letter holds one or more.",
 	LoggedBytes:       "Bytes added to logs, summed over nodes.",
+	StoreWriteParts:   "Writes of single nodes. One store call may carry many.",
+	StoreReadParts:    "Reads of single records. One store call may carry many.",
 	MachinePanics:     "Commands and queries in which a state machine panicked.",
 	Elections:         "Elections won.",
 	WorkersStarted:    "Workers started.",

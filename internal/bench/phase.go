@@ -72,8 +72,10 @@ func FiguresOf(t *series.Tally, seconds int) Figures {
 // PerWrite is all that the cluster did, divided by the writes that it decided.
 type PerWrite struct {
 	StoreWrites   float64 `json:"store_writes"`
-	StoreItems    float64 `json:"store_items,omitempty"` // older builds do not count them
-	StorePolls    float64 `json:"store_polls"`           // empty writes
+	StoreItems    float64 `json:"store_items,omitempty"`       // older builds do not count them
+	WriteParts    float64 `json:"store_write_parts,omitempty"` // nodes' writes; a call may carry many
+	ReadParts     float64 `json:"store_read_parts,omitempty"`
+	StorePolls    float64 `json:"store_polls"` // empty writes
 	StoreReads    float64 `json:"store_reads"`
 	BytesWritten  float64 `json:"bytes_written"`
 	BytesRead     float64 `json:"bytes_read"`
@@ -142,6 +144,8 @@ func (p *Phase) divideCost() {
 	p.Overall = PerWrite{
 		StoreWrites:   per(writes, admin.StoreWrites),
 		StoreItems:    per(writes, admin.StoreWrittenItems),
+		WriteParts:    per(writes, admin.StoreWriteParts),
+		ReadParts:     per(writes, admin.StoreReadParts),
 		StorePolls:    per(writes, admin.StorePolls),
 		StoreReads:    per(writes, admin.StoreReads),
 		BytesWritten:  per(writes, admin.StoreWrittenBytes),

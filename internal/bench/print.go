@@ -142,8 +142,9 @@ func (p *Phase) printCost(w io.Writer) {
 	fmt.Fprintf(w, "  the cluster had %d MB of memory at most\n", c.MostMemory/1e6)
 	c.Disk.print(w, c.RouteBytes)
 	if o := p.Overall; o.StoreWrites > 0 {
-		fmt.Fprintf(w, "  for each write: %.2f store writes (%s items, %.0f B), %.2f empty ones, %.2f store reads (%.0f B), %.2f messages in %.2f letters\n",
-			o.StoreWrites, known("%.2f", o.StoreItems), o.BytesWritten, o.StorePolls, o.StoreReads, o.BytesRead, o.Messages, o.Letters)
+		fmt.Fprintf(w, "  for each write: %.2f store writes (%s parts, %s items, %.0f B), %.2f empty ones, %.2f store reads (%s parts, %.0f B), %.2f messages in %.2f letters\n",
+			o.StoreWrites, known("%.2f", o.WriteParts), known("%.2f", o.StoreItems), o.BytesWritten, o.StorePolls,
+			o.StoreReads, known("%.2f", o.ReadParts), o.BytesRead, o.Messages, o.Letters)
 		fmt.Fprintf(w, "  bytes on disk for each write: %s; bytes sent to the store for each byte logged: %.1f\n", known("%.0f", o.DiskBytes), o.Amplification)
 	}
 	if p.PerRead.StoreReads > 0 {

@@ -136,6 +136,7 @@ func (m *Peer) encode(w *codec.Writer) {
 	w.Int(m.Life.Milliseconds())
 	w.Int(m.Latency.Milliseconds())
 	w.Bool(m.Stalled)
+	w.Uint(uint64(m.Leads))
 	switch m.Signal {
 	case SignalRaft:
 		encodeRaft(w, m.Raft)
@@ -149,7 +150,7 @@ func decodePeer(r *codec.Reader) *Peer {
 		Group: group.Number(r.Uint()), From: group.Node(r.Byte()), Incarnation: store.Incarnation(r.Uint()),
 		Signal: Signal(r.Byte()), Term: r.Uint(), Epoch: r.Uint(), Root: snapshot.DecodeRoot(r),
 		Wall: r.Int(), Sent: milliseconds(r), Echo: milliseconds(r), Life: milliseconds(r),
-		Latency: milliseconds(r), Stalled: r.Bool(),
+		Latency: milliseconds(r), Stalled: r.Bool(), Leads: int(uint32(r.Uint())),
 	}
 	switch m.Signal {
 	case SignalRaft:

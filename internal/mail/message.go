@@ -36,6 +36,7 @@ type Peer struct {
 	// Latency is that of the sender's shard. Stalled says that it has hung.
 	Latency time.Duration
 	Stalled bool
+	Leads   int // how many groups the sender's worker leads
 }
 
 // A Signal says what a Peer message is for. Only SignalRaft and SignalRaise

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
@@ -54,24 +56,11 @@ func (r *reign) handOver() {
 	h.choose()
 }
 
-// choose picks the follower with the longest life ahead, so that leadership
-// moves as seldom as it can.
+// choose asks the next follower to take over.
 func (h *handover) choose() {
 	r := h.r
-	h.heir, h.handed = 0, false
+	h.heir, h.handed = h.best(h.candidates()), false
 	r.schedule()
-	for _, n := range r.cfg.Group.Nodes() {
-		p := r.peers[n]
-		if n == r.cfg.Self || h.tried[n] || p.heard == 0 || r.now()-p.heard > silence || !r.replica.Keeping(n) {
-			continue
-		}
-		if p.stalled || stallCalls*p.latency > 2*r.commitLimit() {
-			continue // its shard is so much slower than the rest that it would soon hand over too
-		}
-		if h.heir == 0 || p.deadline > r.peers[h.heir].deadline {
-			h.heir = n
-		}
-	}
 	switch {
 	case h.heir != 0:
 		h.tried[h.heir] = true
@@ -84,6 +73,41 @@ func (h *handover) choose() {
 		r.reached("no heir")
 		r.handover = nil
 	}
+}
+
+// candidates lists the followers that could take over at once, and have not been asked.
+func (h *handover) candidates() (candidates []group.Node) {
+	r := h.r
+	for _, n := range r.cfg.Group.Nodes() {
+		p := r.peers[n]
+		if n == r.cfg.Self || h.tried[n] || p.heard == 0 || r.now()-p.heard > silence || !r.replica.Keeping(n) {
+			continue
+		}
+		if p.stalled || stallCalls*p.latency > 2*r.commitLimit() {
+			continue // its shard is so much slower than the rest that it would soon hand over too
+		}
+		candidates = append(candidates, n)
+	}
+	return candidates
+}
+
+// best returns the candidate whose worker leads the fewest groups, so that no one core does
+// all the leading for a crew. Among equals it is the one with the longest life ahead, so that
+// leadership moves as seldom as it can, and one that is about to retire itself does not count.
+func (h *handover) best(candidates []group.Node) group.Node {
+	r := h.r
+	if len(candidates) == 0 {
+		return 0
+	}
+	life := func(n group.Node) time.Duration { return r.peers[n].deadline - r.now() }
+	slices.SortStableFunc(candidates, func(a, b group.Node) int { return cmp.Compare(life(b), life(a)) })
+	best := candidates[0]
+	for _, n := range candidates[1:] {
+		if life(n) > life(candidates[0])/3 && r.cfg.Leaders[n] < r.cfg.Leaders[best] {
+			best = n
+		}
+	}
+	return best
 }
 
 // heirLatency returns the latency of the heir's shard, as long as it is worth waiting for.

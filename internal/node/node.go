@@ -48,6 +48,7 @@ type Config struct {
 	Shards    store.Shards
 	Scheduler *record.Scheduler
 	Outbox    *mail.Outbox
+	Leaders   *Leaders
 	Cache     *snapshot.Cache
 	Log       *slog.Logger
 	Trace     Trace // may be nil
@@ -58,6 +59,10 @@ type Config struct {
 	Changed func() // told that Report has news
 	Stopped func() // told once, when the node has been fenced or has handed over
 }
+
+// Leaders says how many groups each worker of a crew leads, by node number. A worker's nodes
+// share one: they keep their own worker's count, and note the others' from the mail.
+type Leaders [group.MaxNodes + 1]int
 
 // A Node is one worker's hold on one of a group's identities.
 type Node struct {
@@ -139,6 +144,7 @@ func (n *Node) Receive(m *mail.Peer) {
 	if responds(m) {
 		p.responded = now
 	}
+	n.cfg.Leaders[m.From] = m.Leads
 	n.clock.hear(m)
 	switch {
 	case m.Signal == mail.SignalRaise:
@@ -236,6 +242,7 @@ func (n *Node) send(to group.Node, m mail.Peer) {
 	m.Group, m.From, m.Incarnation = n.cfg.Group.Number, n.cfg.Self, n.report.Incarnation
 	m.Wall, m.Sent, m.Echo, m.Life = l.Wall(), l.Now()+n.clock.origin, p.sent, n.cfg.Deadline-l.Now()
 	m.Latency, m.Stalled = n.latency.Typical(), n.stalled()
+	m.Leads = n.cfg.Leaders[n.cfg.Self]
 	n.cfg.Outbox.Send(p.address, &m)
 }
 

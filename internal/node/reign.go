@@ -78,6 +78,7 @@ func (m *member) beginReign() {
 	r.resend = r.job.Loop.After(resendAfter, r.nag)
 	r.reader.start(r)
 	m.reign = r
+	m.cfg.Leaders[m.cfg.Self]++
 	m.openApplier()
 	m.job.Log.Debug("leading", "term", r.term)
 	if m.cfg.Trace != nil {
@@ -95,6 +96,7 @@ func (m *member) endReign() {
 	}
 	r.job.Loop.Close()
 	m.reign, m.handover = nil, nil
+	m.cfg.Leaders[m.cfg.Self]--
 	for _, request := range slices.Concat(r.next, r.awaitingFetch) {
 		m.remember(request.Courier)
 	}

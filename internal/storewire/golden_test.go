@@ -39,6 +39,11 @@ func TestFormatOfFrames(t *testing.T) {
 	})
 	calls.Pin(g, "a read of the last item", Call{Number: 302, Op: Read, Query: store.Query{Partition: partition, From: []byte("a"), To: []byte("z"), Last: true}})
 	calls.Pin(g, "a read of keys", Call{Number: 303, Op: Read, Query: store.Query{Partition: partition, KeysOnly: true, MaxBytes: 4000}})
+	calls.Pin(g, "a multi-write", Call{Number: 305, Op: MultiWrite, Writes: []store.Write{
+		{Claim: store.Claim{Partition: partition, Boot: boot, Incarnation: 9}, Batch: store.Batch{Puts: items, Deletes: [][]byte{[]byte("gone")}}},
+		{Claim: store.Claim{Partition: "route-2/2", Boot: boot, Incarnation: 4}},
+	}})
+	calls.Pin(g, "a multi-read", Call{Number: 306, Op: MultiRead, Queries: []store.Query{{Partition: partition, Last: true}, {Partition: "route-2/2"}}})
 
 	answers := framed((*Answer).Append, (*Answer).Parse)
 	answers.Pin(g, "written", Answer{Number: 301})
@@ -47,5 +52,8 @@ func TestFormatOfFrames(t *testing.T) {
 		answers.Pin(g, verdict.Error(), Answer{Number: 303, Err: verdict})
 	}
 	answers.Pin(g, "an unknown outcome", Answer{Number: 304, Err: errors.New("disk on fire")})
+	answers.Pin(g, "the parts of a multi-call", Answer{Number: 305, Parts: []store.Result{
+		{}, {Page: store.Page{Boot: boot, Incarnation: 9, Items: items}}, {Err: store.ErrFenced}, {Err: store.ErrLeftOut},
+	}})
 	answers.Pin(g, "another instance", Answer{Err: &OtherInstanceError{Running: "instance"}})
 }

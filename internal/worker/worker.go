@@ -107,12 +107,13 @@ func Start(cfg Config) *Worker {
 	w.links = &links{shards: shards, loop: w.loop, changed: w.changed}
 	cache := snapshot.NewCache(cmp.Or(cfg.Cache, (cacheBytes+cachePerNode*len(cfg.Assignments))/max(cfg.Scale, 1)))
 	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
+	leaders := &node.Leaders{}
 	for _, a := range cfg.Assignments {
 		p := &post{number: a.Group.Number}
 		p.Node = node.New(node.Config{
 			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
 			Program: cfg.Program, Retention: cfg.Retention, Scale: cfg.Scale,
-			Loop: w.loop, Shards: w.links, Scheduler: scheduler, Outbox: w.out, Cache: cache, Log: cfg.Log, Trace: cfg.Trace,
+			Loop: w.loop, Shards: w.links, Scheduler: scheduler, Outbox: w.out, Cache: cache, Leaders: leaders, Log: cfg.Log, Trace: cfg.Trace,
 			Unreachable: w.links.dead, Changed: w.changed, Stopped: func() { w.stopped(p) },
 		})
 		w.posts, w.byName[p.number] = append(w.posts, p), p

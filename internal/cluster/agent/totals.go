@@ -120,6 +120,7 @@ func (a *Agent) count(ctx context.Context, r run) admin.Counters {
 		a.control.Get(ctx, r.Control, shard.CountersPath, &c)
 		return admin.Counters{
 			admin.StoreClaims: c.Claims, admin.StoreReads: c.Reads, admin.StoreWrites: c.Writes, admin.StorePolls: c.Polls,
+			admin.StoreWriteParts: c.WriteParts, admin.StoreReadParts: c.ReadParts,
 			admin.StoreRejectedWrites: c.Fenced, admin.StoreReadBytes: c.BytesOut, admin.StoreWrittenBytes: c.BytesIn,
 			admin.StoreWrittenItems: c.Items,
 		}
