@@ -64,5 +64,10 @@ The first cure is enough to end the outage. The last is there because with it a 
 grows with its size, so waiting cannot make throttling worse. The writes that have queued share one
 object, and the sweep now deletes objects by the thousand.
 
+**With faults.** `mayfly chaos` ran for three minutes on one route at 200 writes a second, with 400 units, while
+leaders were killed and paused, and shards and 30% of the workers killed. All five promises were kept. It was
+slow: the median write took 1.1 s, and the longest gap was 4.0 s. We took that for throttling, but it is the
+emulator on a busy machine. `mayfly bench` at that rate had a median of 672 ms with no limit, and 352 ms with it.
+
 Not built: sending every value to S3, which would add its wait to every quiet route's bookings; and
 counting units in the writer so as never to be throttled, which needs a limit that only DynamoDB knows.

@@ -54,6 +54,11 @@ With asynchronous standbys the shard now draws its own boot at each start and ea
 **The note was first kept in each shard's schema.** A shard with no calls never saw the standby, and
 would have refused a sound failover. There is now one for the database.
 
+**Under load.** `mayfly chaos --routes 6 --rate 150 --profile light --repeat 4` killed and paused leaders, and with
+`--crash-database` failed over four times: the standby was stopped for a second, the primary killed, the standby promoted, and
+a new one added by the runbook's steps. All five promises were kept over 31,399 writes, and the longest gap was 1.7 s.
+The machine's load was about 50.
+
 **The price.** Attaching an asynchronous standby to a running cluster stops it. That is deliberate, and the
 log says why. Quorum commit is refused although a good failover manager makes it safe, because we cannot
 see the manager: that takes `failover=accept-loss`.
