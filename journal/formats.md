@@ -37,7 +37,7 @@ stranger in 64,400, and the library one in 67,100; theory says 65,536 for both.
 
 **The data folder** had to hold a merge, which takes eight snapshots, and each of those takes 64 KB of log. Real
 bookings would have made it megabytes. A short `--log-retention` makes a leader take a snapshot every few seconds
-however little is written, and trims the history too, so the folder is 240 KB.
+however little is written, and trims the history too, so the folder is under 250 KB.
 
 The first folder had a hold with ten minutes left, by an oversight in the script. That showed when the programs were built
 with their clock ten years ahead. The recorder now refuses a live hold, and the test passes ten years ahead and two behind.
