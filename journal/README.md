@@ -10,6 +10,8 @@ why one won, and what we got wrong. Start with the first.
 | [wake-ups.md](wake-ups.md) | naps and one core a process; how many nodes share a worker |
 | [answers.md](answers.md) | running a command before logging it, so that no answer ever changes; versions; panics |
 | [snapshot.md](snapshot.md) | snapshots that nobody loads; copying the leader's tables against every node making its own |
+| [cold-leader.md](cold-leader.md) | rationing a worker's bandwidth, and refusing calls that there is none for |
+| [growth.md](growth.md) | everything that grows with history, and its bound |
 | [failover.md](failover.md) | elections on evidence, and handover |
 | [slow-store.md](slow-store.md) | timers that follow the store's latency |
 | [lasting-faults.md](lasting-faults.md) | progress while faults stay: dead links, relays, and the gaps after a partition |

@@ -56,3 +56,8 @@
 | HTTP/2 trailers that crossed the refusal of their stream ended the whole connection. | `h2.TestStandardClient` failed 5 runs of 25 on a busy machine, and none of 60 after | `h2.TestTrailersOfARefusedStreamAreDropped` |
 | A courier began its search for a relay anew at each term, and beside a shard that kept restarting it never finished. | simulator, with faults that stay: about 1 seed in 10,000 | `courier.TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach` |
 | A successor that started beside a worker with a dead link had to find that link for itself, which took the route past 5 s. | simulator, with faults that stay: 1 seed | `keeper.TestASuccessorBesideADeadLinkIsMovedToo` |
+| A cold leader repeated every slow read at every peer, which filled its bandwidth and stalled its log. It handed over to a colder one, and the route stayed down ([cold-leader.md](cold-leader.md)). | an outside review | `sim.TestAColdLeaderKeepsSelling` |
+| With a small cache, a replay fetched the same blocks over and over. | that story | `state.TestAReplayFetchesNothingOverAndOver` |
+| Flushes pushed indexes out of the cache, so new holds were refused with the old calls. Never on the main branch. | that story | `snapshot.TestNoBlockPushesOutAnIndex` |
+| A long read of the history was refused for its own fetches, for ever. Never on the main branch. | the simulator, within 150 seeds | `state.TestACallThatIsAloneIsNeverRefused` |
+| About 100,000 retired scopes outgrew the manifest, and every leader panicked ([growth.md](growth.md)). | an outside review | `state.TestTheManifestDoesNotGrowWithRetirements` |

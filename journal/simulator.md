@@ -83,6 +83,6 @@ had ever made there, so 800 calls grew to hundreds of thousands, and the run hit
   and the conformance suites cover those. Only the store's fence is shared with the real shards.
 - The catalog. Keepers are handed the list of routes. The catalog is a group like any other, with another
   state machine.
-- CPU time and bandwidth. Snapshots are made deep by dividing their thresholds, not by being large.
+- CPU time, and the bandwidth of anything but a worker's way to the store. Snapshots are made deep by dividing their thresholds, not by being large.
 - Losses beyond the contract, so also any damage to a route of one node.
 - A bug in the ledger itself, since the model runs the same one. `ferry` and `mayfly check` have models of their own.

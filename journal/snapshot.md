@@ -115,10 +115,12 @@ table, so each of these would mean copying 200 MB.
   sailings, against 6, and did not bring that load under 5 MB.
 - On a very hot route, or with most calls on old sailings, the calls that waited for the election all start their
   fetches at once, and the leader reads 6 to 20 MB before its first answer. Limiting such fetches to 64 at a time
-  gave 8 to 11 MB against 10 to 15, and no faster answer (three kills each), so it was not kept.
+  gave 8 to 11 MB against 10 to 15, and no faster answer (three kills each), so it was not kept. That was a
+  mistake: heavier traffic on the past stopped the route ([cold-leader.md](cold-leader.md)).
 - The manifest lists every table of the history, in a few bytes each, and is written whole at each
   checkpoint. Flushes grow with it, to at most 384 KB of log. Beyond 150,000 such tables the history is
-  trimmed before its time. A route that is hot for days needs a manifest in two tiers.
+  trimmed before its time. A route that is hot for days needs a manifest in two tiers. [growth.md](growth.md)
+  has the other bounds.
 
 ## Filling routes
 
