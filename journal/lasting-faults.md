@@ -47,7 +47,11 @@ Three things were wrong at first. The wait before a probe followed the link's la
 is fixed at 300 ms. One probe lost in an outage of half a second condemned a link that had come back; a second is now sent before the first
 fails. And a machine that had lost a launch ranked below one that the crew already used, which put two nodes on one sick machine.
 
-If only the keeper reaches a shard, no move helps. The wait between them then doubles, up to two minutes.
+If only the keeper reaches a shard, no move helps. The wait between them then doubles, up to two minutes. At first it doubled after moves that had helped
+too, and a later dead link waited behind them; now a successor's claim ends it.
+
+With real processes (the rig is described below), two of five shards were cut off for 20 s, and one of seven launchers' machines from the other three. At `bd4673a`
+over half the writes waited for the whole 20 s. Now 13 workers were found cut off, and the longest gap was 2.0 s.
 
 ## The courier's storm
 
@@ -66,9 +70,9 @@ one way for 21 s.
 
 | after the healing | gaps over 1 s after it, at `bd4673a` | now |
 |---|---|---|
-| no dead link (four runs, with either direction and more machines) | none, but for routes that the partition had stopped | none (one run) |
+| no dead link (four runs, with either direction and more machines) | none, but for routes that the partition had stopped, which wrote again within 2 s | none (one run) |
 | the gateway cannot reach one mailbox server (two runs each) | **2.3 to 6.0 s, ending up to 14 s after; 1.1 to 6.1 s, up to 7 s after** | none |
-| and a launcher's machine cannot reach another | 6.2 s, and 18.3 s, which was until the links were mended | none |
+| and a launcher's machine cannot reach another | 6.2 s, and 18.3 s, which was until the links were mended | none (two runs) |
 
 The cause is the [detour](mailboxes.md). A process that is still reconnecting to a lane's primary asks the others to use the secondary. They did so for 3 s,
 and those who heard from them for 3 s more, and they used only the secondary. Whoever had a dead link to that server heard nothing meanwhile, although its

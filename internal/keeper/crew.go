@@ -48,6 +48,7 @@ type crew struct {
 	byNumber map[group.Number]*member
 	sizes    [group.MaxNodes + 1]bool // of the members
 	slots    [group.MaxNodes]slot
+	moves    moveBackoff
 	// Crews that start together, at first or after a storm, must not retire in
 	// step. So a stopgap's life is cut by this share of the time between two
 	// retirements. Multiples of the golden ratio spread the crews evenly.
@@ -219,7 +220,7 @@ func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
 
 // turn orders the slots that are due to hand over.
 func (s *slot) turn() time.Duration {
-	if s.lacking || s.holder.cutOff {
+	if s.lacking || len(s.holder.cutOff) > 0 {
 		return math.MinInt64
 	}
 	return s.holder.deadline

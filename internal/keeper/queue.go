@@ -209,6 +209,7 @@ func (k *Keeper) orders(s *slot, at *site) invocation.Orders {
 func (k *Keeper) launch(s *slot, at *site) {
 	q, now := &k.queue, k.loop.Now()
 	o, why, since, survey, launched := k.orders(s, at), s.want, s.wantedSince, s.survey, s.launched
+	backoff := k.reasonToMove(s)
 	l := &launching{invocation: o.Invocation, relieve: o.Relieve, at: now, site: at}
 	s.launch, s.launched, s.busyUntil = l, now, now+k.lead(s)
 	at.starting++
@@ -224,8 +225,8 @@ func (k *Keeper) launch(s *slot, at *site) {
 		switch {
 		case err == nil:
 			k.totals.launched(why)
-			if why == relocation {
-				s.moved(now)
+			if why == relocation && backoff != nil {
+				backoff.moved(now)
 			}
 			k.opt.Log.Debug("launched", "slot", s.Slot, "for", why, "invocation", o.Invocation)
 			return

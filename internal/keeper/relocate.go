@@ -27,8 +27,8 @@ const (
 
 	// After two moves in a row that did not help, each doubles the wait for the next.
 	firstMoveWait, longestMoveWait = 2 * time.Second, 2 * time.Minute
-	// settlingAge is the age at which a worker with no complaint ends such a row.
-	settlingAge = 30 * time.Second
+	// settlingTime without a reason to move ends such a row.
+	settlingTime = 30 * time.Second
 
 	// shunFor is how long a machine is passed over after the last sign of a dead link.
 	shunFor = 5 * time.Minute
@@ -59,19 +59,24 @@ func (k *Keeper) checkLinks(w *worker) {
 	for _, l := range w.Links {
 		k.probeShard(l.Shard)
 	}
-	was := w.cutOff
-	w.cutOff = slices.ContainsFunc(w.Links, k.onlyLinkIsDead)
-	if w.cutOff && !was {
-		k.opt.Log.Warn("a worker cannot reach a healthy shard", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host, "links", w.Links)
+	known := len(w.cutOff) > 0
+	w.cutOff = nil
+	for _, l := range w.Links {
+		if k.onlyLinkIsDead(l) {
+			w.cutOff = append(w.cutOff, l.Shard)
+		}
 	}
-	if w == w.slot.holder && len(w.Links) == 0 && w.Age > settlingAge {
-		w.slot.moves = 0
+	if len(w.cutOff) > 0 && !known {
+		k.opt.Log.Warn("a worker cannot reach a healthy shard", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host, "shards", w.cutOff)
+	}
+	if s := w.slot; w == s.holder && w.runs >= s.size && len(w.Links) == 0 {
+		s.moves = moveBackoff{}
 	}
 	if w.site == nil {
 		return
 	}
 	w.site.machine.muteUntil = 0
-	if w.cutOff {
+	if len(w.cutOff) > 0 {
 		w.site.machine.cutOffUntil = k.loop.Now() + shunFor
 	}
 }
@@ -119,26 +124,56 @@ func (k *Keeper) probe(shard int, h *shardHealth) {
 	})
 }
 
-// misplaced reports whether it is time to move a slot's worker. Of several, the
-// youngest counts, since the others are on their way out. But if it has started beside
-// one that is cut off, it need not find that out for itself.
+// misplaced reports whether it is time to move a slot's worker.
 func (k *Keeper) misplaced(s *slot, a *agenda) bool {
+	b := k.reasonToMove(s)
+	return b != nil && a.reached(b.until)
+}
+
+// reasonToMove returns the back-off that a move of the slot's worker falls under, or nil
+// if there is no reason for one. Of several workers the youngest counts, since the others
+// are on their way out. But if it has started beside one that is cut off, it need not
+// find that out for itself.
+func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	var youngest *worker
 	for _, w := range s.workers {
 		if w.has > 0 && (youngest == nil || w.deadline > youngest.deadline) {
 			youngest = w
 		}
 	}
-	cutOff := slices.ContainsFunc(s.workers, func(w *worker) bool {
-		return w.cutOff && w.has > 0 && (w == youngest || k.fleet.spread && w.Host == youngest.Host)
-	})
-	return cutOff && a.reached(s.movable)
+	for _, w := range s.workers {
+		switch {
+		case len(w.cutOff) == 0 || w.has == 0:
+		case w != youngest && (!k.fleet.spread || w.Host != youngest.Host):
+		case slices.ContainsFunc(w.cutOff, s.storesOn):
+			return &s.moves
+		default:
+			b = &s.crew.moves
+		}
+	}
+	return b
 }
 
-// moved notes a relocation. The fault may lie with every machine but the keeper's.
-func (s *slot) moved(now time.Duration) {
-	s.moves++
-	if s.moves >= 2 {
-		s.movable = now + min(firstMoveWait<<min(s.moves-2, 8), longestMoveWait)
+// storesOn reports whether a shard holds the record of one of the slot's nodes.
+func (s *slot) storesOn(shard int) bool {
+	return slices.ContainsFunc(s.crew.members, func(m *member) bool { return m.Has(s.Node) && m.Shard(s.Node) == shard })
+}
+
+// A moveBackoff spaces out moves, in case the fault lies with every machine but the
+// keeper's. A slot has one for its own shards, which ends when a worker has claimed its
+// nodes. A crew has one for its peers' shards, since it is whoever leads that needs them.
+type moveBackoff struct {
+	moves int // in a row
+	until time.Duration
+}
+
+func (b *moveBackoff) moved(now time.Duration) {
+	if now > b.until+settlingTime {
+		b.moves = 0
+	}
+	b.moves++
+	b.until = now
+	if b.moves >= 2 {
+		b.until += min(firstMoveWait<<min(b.moves-2, 8), longestMoveWait)
 	}
 }

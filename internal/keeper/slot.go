@@ -58,9 +58,8 @@ type slot struct {
 	busyUntil   time.Duration // the latest that its handover can still be going on
 	failures    int           // launches in a row that came to nothing
 	notBefore   time.Duration // the back-off for those
-	moves       int           // relocations in a row
-	movable     time.Duration // the back-off for those
-	lostOn      *machine      // where it last had a worker that was not heard
+	moves       moveBackoff
+	lostOn      *machine // where it last had a worker that was not heard
 }
 
 // settle works out who has which node. It is called whenever a worker's report

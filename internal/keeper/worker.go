@@ -32,9 +32,9 @@ type worker struct {
 	deadline   time.Duration // when the platform will kill it
 	forgotten  time.Duration // when the keeper will forget it, unless it is alive
 	rollCall   rollCall
-	suspect    bool // its launcher does not answer
-	missed     bool // it has been silent, and may be a zombie
-	cutOff     bool // from a shard that answers the keeper
+	suspect    bool  // its launcher does not answer
+	missed     bool  // it has been silent, and may be a zombie
+	cutOff     []int // the shards that answer the keeper, and not it
 
 	has, runs int  // nodes; see slot.settle
 	stopgap   bool // this keeper launched it into a vacancy

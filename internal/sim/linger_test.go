@@ -353,6 +353,29 @@ func TestMovesThatDoNotHelpBecomeRare(t *testing.T) {
 	})
 }
 
+// Reads have each leader in turn find that shard out of reach.
+func TestLeadersAreNotMovedForEver(t *testing.T) {
+	serve(t, 10*time.Minute, func(s *service) {
+		started, sick := s.started, s.shards[0].host.place
+		s.cuts = append(s.cuts, &cut{^s.keepers[0].host.place, sick})
+		s.keepCalling(readSeats, recovery, time.Minute)
+		if moves := s.started - started; moves > 16 {
+			t.Errorf("%d workers were started in a minute", moves)
+		}
+	})
+}
+
+func TestMovesThatHelpDelayNoOther(t *testing.T) {
+	serve(t, 10*time.Minute, func(s *service) {
+		_, followers := s.roles()
+		s.stopShards(followers[:2]...)
+		for range 5 {
+			s.unlink(followers[2], followers[2])
+			s.call(hold, recovery)
+		}
+	})
+}
+
 // The timers that a slow store has stretched must not outlast it.
 func TestFailoverIsFastAgainAfterASlowStore(t *testing.T) {
 	serve(t, 10*time.Minute, func(s *service) {
