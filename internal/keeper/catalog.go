@@ -1,10 +1,7 @@
 package keeper
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -13,7 +10,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/provision"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -116,54 +112,18 @@ func (j *catalogJobs) own(ctx context.Context, groups ...group.Group) ([]group.G
 	})
 }
 
-// provision creates the records of pending groups. It can die at any step: a group
-// stays pending until all its records are there, and nobody runs it before then.
+// provision creates the records of the pending groups on the keeper's beats.
 func (j *catalogJobs) provision(ctx context.Context) error {
 	_, pending := j.catalog.Known()
 	pending, err := j.own(ctx, pending...)
 	if err != nil || len(pending) == 0 {
 		return err
 	}
-	inventories, err := provision.Inspect(ctx, j.shards, append(pending, group.Catalog)...)
-	if err != nil {
-		return err
+	created, err := Provision(ctx, j.catalog, shardDisks{j.shards}, pending)
+	if created > 0 {
+		j.poked.send()
 	}
-	// A group starts at the catalog's term. If it takes the name of one that was
-	// lost with an earlier catalog, its log then beats any that is left of that.
-	list, inventories := inventories[len(pending)], inventories[:len(pending)]
-	if list.Count(provision.Intact) < group.Catalog.Quorum() {
-		return errors.New("too few of the catalog's records can be read")
-	}
-
-	// The catalog is asked again now that the disks have been inspected.
-	if _, err := j.catalog.List(ctx); err != nil {
-		return err
-	}
-	_, pending = j.catalog.Known()
-	stillPending := map[group.Number]bool{}
-	for _, g := range pending {
-		stillPending[g.Number] = true
-	}
-	inventories = slices.DeleteFunc(inventories, func(inv provision.Inventory) bool { return !stillPending[inv.Group.Number] })
-
-	errs, err := provision.Create(ctx, j.shards, list.Term(), inventories...)
-	if err != nil {
-		return err
-	}
-	var created []group.Group
-	var failure error
-	for i, inv := range inventories {
-		if errs[i] != nil {
-			failure = fmt.Errorf("%s: %w", inv.Group.Name, errs[i])
-			continue
-		}
-		created = append(created, inv.Group)
-	}
-	if len(created) == 0 {
-		return failure
-	}
-	defer j.poked.send()
-	return cmp.Or(j.catalog.MarkProvisioned(ctx, created), failure)
+	return err
 }
 
 // saveCopies reads the copies before it writes them, in case a disk has come back

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferry"
 	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/state"
 )
@@ -73,7 +74,9 @@ func (w *world) settle(op *operation, gateway string, o state.Outcome) {
 	op.ended, op.answered, op.outcome = w.ticket, true, o
 	w.say(gateway, "%v is answered: %v", op, describeOutcome(op))
 	w.checkAnswer(op)
-	op.route.learn(op)
+	if op.route.Number != group.Catalog.Number {
+		op.route.learn(op)
+	}
 	w.after(0, op.then)
 	if r := op.route; op.Verb == mail.Write && r.answeredIn < r.term {
 		r.answeredIn = r.term
@@ -114,6 +117,10 @@ func (w *world) client() {
 	}
 	w.after(time.Duration(w.ExpFloat64()*mean), func() {
 		if w.now >= w.plan.calm+w.plan.stormy {
+			return
+		}
+		if len(w.routes) == 0 {
+			w.client()
 			return
 		}
 		moved := false

@@ -44,7 +44,7 @@ func (d diary) WithAttrs(attrs []slog.Attr) slog.Handler {
 
 func (d diary) Handle(_ context.Context, r slog.Record) error {
 	attrs := slices.AppendSeq(slices.Clip(d.attrs), r.Attrs)
-	if slices.ContainsFunc(attrs, aboutCatalog) {
+	if d.w.catalog == nil && slices.ContainsFunc(attrs, aboutCatalog) {
 		return nil
 	}
 	if r.Level >= slog.LevelInfo {
@@ -54,7 +54,8 @@ func (d diary) Handle(_ context.Context, r slog.Record) error {
 	return nil
 }
 
-// aboutCatalog picks out a keeper's complaints that the catalog is never staffed.
+// aboutCatalog picks out a keeper's complaints that the catalog is not staffed, in a run
+// that has none.
 func aboutCatalog(a slog.Attr) bool {
 	slot, ok := a.Value.Any().(group.Slot)
 	return ok && slot.Crew == group.Catalog.Crew
@@ -159,6 +160,9 @@ func describeRead(q store.Query, p store.Page) string {
 }
 
 func (op *operation) String() string {
+	if op.route.Number == group.Catalog.Number {
+		return fmt.Sprintf("%s %s %q", op.route.Name, op.ID, op.Body)
+	}
 	if op.Verb == mail.History {
 		return fmt.Sprintf("%s history from %d", op.route.Name, op.From)
 	}
@@ -167,7 +171,7 @@ func (op *operation) String() string {
 
 func describeOutcome(op *operation) string {
 	o := op.outcome
-	if o.Status != state.Decided || op.Verb == mail.History {
+	if o.Status != state.Decided || op.Verb == mail.History || op.route.Number == group.Catalog.Number {
 		return name(o.Status, "", "listed", "key reused", "retired", "trimmed")
 	}
 	a, _ := ferry.DecodeAnswer(op.booking, o.Index, o.At, o.Answer)

@@ -21,6 +21,7 @@ const (
 	storeReplyLost
 	storePageShort
 	deleteLandsLate
+	provisionerStops
 	launchLost
 	launchThrottled
 	launchRepeated
@@ -28,22 +29,23 @@ const (
 )
 
 var mishapNames = [...]string{
-	mailLost:        "letter lost",
-	mailRepeated:    "letter repeated",
-	mailLate:        "letter overtaken",
-	mailHeld:        "letter held for a later incarnation",
-	mailGarbled:     "letter garbled",
-	storeSlow:       "store call slow",
-	storeFails:      "store call fails",
-	storeCallLost:   "store call lost",
-	storeLandsLate:  "store call fails, then lands late",
-	storeReplyLost:  "store call lands, reply lost",
-	storePageShort:  "store page cut short",
-	deleteLandsLate: "delete fails, then lands much later",
-	launchLost:      "launch lost",
-	launchThrottled: "launch throttled",
-	launchRepeated:  "launch repeated",
-	launchLate:      "launch late",
+	mailLost:         "letter lost",
+	mailRepeated:     "letter repeated",
+	mailLate:         "letter overtaken",
+	mailHeld:         "letter held for a later incarnation",
+	mailGarbled:      "letter garbled",
+	storeSlow:        "store call slow",
+	storeFails:       "store call fails",
+	storeCallLost:    "store call lost",
+	storeLandsLate:   "store call fails, then lands late",
+	storeReplyLost:   "store call lands, reply lost",
+	storePageShort:   "store page cut short",
+	deleteLandsLate:  "delete fails, then lands much later",
+	provisionerStops: "keeper stops while it creates records",
+	launchLost:       "launch lost",
+	launchThrottled:  "launch throttled",
+	launchRepeated:   "launch repeated",
+	launchLate:       "launch late",
 }
 
 func (w *world) befalls(m mishap) bool {
@@ -91,7 +93,11 @@ var allure = [moments]float64{
 
 // tempt may strike at p, now or very soon.
 func (w *world) tempt(p *process, at moment) {
-	if !w.stormy || p.dead || p.node == 0 {
+	if !w.stormy || p.dead {
+		return
+	}
+	if p.node == 0 {
+		w.temptKeeper(p, at)
 		return
 	}
 	victim := w.workers[slices.IndexFunc(w.workers, func(k *instance) bool { return k.process == p })]
@@ -110,13 +116,27 @@ func (w *world) tempt(p *process, at moment) {
 	}
 }
 
+// temptKeeper may stop a keeper in the middle of creating a route's records. No other
+// process but a worker claims or writes.
+func (w *world) temptKeeper(p *process, at moment) {
+	if at != atClaim && at != atWrite || !w.befalls(provisionerStops) {
+		return
+	}
+	if w.chance(0.3) {
+		p.kill()
+		return
+	}
+	p.pause(false)
+	w.after(pick(w.dice, w.trouble(), forever), p.resume)
+}
+
 // storm strikes now and then for as long as faults last, at leaders above all.
 func (w *world) storm() {
 	w.after(time.Duration(w.ExpFloat64()*float64(w.plan.strikeEvery)), func() {
 		if !w.stormy {
 			return
 		}
-		if leader := pick(w.dice, w.routes...).leader; leader != nil && w.chance(0.5) {
+		if leader := pick(w.dice, w.groups()...).leader; leader != nil && w.chance(0.5) {
 			w.strike(leader)
 		} else if len(w.workers) > 0 {
 			w.strike(pick(w.dice, w.workers...))
@@ -160,6 +180,7 @@ func (w *world) trouble() time.Duration { return w.span(5*ms, 40*time.Second) }
 func (w *world) heal() {
 	w.say("HEAL", "all faults end")
 	w.stormy, w.cuts, w.mailCuts = false, nil, nil
+	w.redeploy()
 	for len(w.hindrances) > 0 {
 		w.release(w.hindrances[0])
 	}

@@ -90,7 +90,7 @@ func inTurn(ops []*witness) []*witness {
 }
 
 // specification wraps the model for Porcupine. Of the log's models, by index, it takes
-// only the first, and the version of the machine that an operator had set at each.
+// only the first, and the machine and the version that an operator had set at each.
 func specification(logged []*model) porcupine.Model {
 	type progress struct {
 		*model
@@ -109,7 +109,8 @@ func specification(logged []*model) porcupine.Model {
 					return false, before
 				}
 				m = m.tick(got.Index, got.At)
-				m.version = logged[min(got.Index, uint64(len(logged)-1))].version
+				set := logged[min(got.Index, uint64(len(logged)-1))]
+				m.machine, m.version = set.machine, set.version
 			}
 			var want state.Outcome
 			if op.Verb == mail.Read {

@@ -116,7 +116,7 @@ func inflict[T any](w *world, ill *illness, faults []lastingFault[T], victim T, 
 // linger leaves faults in place, and demands progress all the same. Then it heals
 // them, and checks all that the acts before it did.
 func (w *world) linger() {
-	if !w.chance(lingerShare) {
+	if w.catalog != nil || !w.chance(lingerShare) {
 		return
 	}
 	ill, usual := new(illness), w.plan.storeDelay

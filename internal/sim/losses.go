@@ -21,6 +21,10 @@ func (m *member) mayLose() bool {
 	return lost < m.route.Quorum()
 }
 
+func (r *route) hasLost() bool {
+	return slices.ContainsFunc(r.members, func(m *member) bool { return m.lost })
+}
+
 // rollBack mostly loses the last few writes, which hold the promises that others
 // still rely on.
 func rollBack(w *world, t target) bool {
@@ -53,7 +57,7 @@ func (w *world) replaceDisk(s *shard, backup *version) {
 }
 
 func (w *world) membersOn(s *shard) (members []*member) {
-	for _, r := range w.routes {
+	for _, r := range w.groups() {
 		for _, m := range r.members {
 			if m.shard == s {
 				members = append(members, m)
@@ -82,19 +86,21 @@ func (w *world) damage(m *member, among []store.Item) bool {
 }
 
 // ruin destroys more of a route's records than the contract allows. An empty or damaged
-// record can be told from a good one, so the route must still give no wrong answer.
-// Nothing more can be learned from the route, so this waits for the storm's last quarter.
+// record can be told from a good one, so no route may give a wrong answer even now.
+// Little more can be learned from the run, so this waits for the storm's last quarter.
 func ruin(w *world, t target) bool {
-	r := t.member.route
-	anyLost := slices.ContainsFunc(r.members, func(m *member) bool { return m.lost })
+	anyLost := slices.ContainsFunc(w.groups(), (*route).hasLost)
 	if anyLost || w.now < w.plan.calm+w.plan.stormy*3/4 {
 		return false
 	}
-	r.ruined = true
+	for _, r := range w.groups() {
+		r.ruined = true // they share the shards, and need the catalog
+	}
+	r, emptied := t.member.route, pick(w.dice, 0, 0.5, 1)
 	count := r.Quorum() + w.IntN(r.Size()-r.Quorum()+1)
 	for _, i := range w.Perm(r.Size())[:count] {
 		m := r.members[i]
-		if len(w.routes) == 1 && w.chance(0.5) { // a shard may hold other routes' records
+		if w.chance(emptied) {
 			w.replaceDisk(m.shard, nil)
 			continue
 		}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"slices"
 	"time"
 )
 
@@ -203,6 +202,5 @@ func (n *nemesis) route() *route { return n.routes[0] }
 
 // settled reports whether the route has a leader, and may lose a disk again.
 func (n *nemesis) settled() bool {
-	r := n.route()
-	return r.led() && !slices.ContainsFunc(r.members, func(m *member) bool { return m.lost })
+	return n.route().led() && !n.route().hasLost()
 }

@@ -25,7 +25,7 @@ type leadership struct {
 
 // Led, Committed, Decided and Reached make an instance a node.Trace.
 func (k *instance) Led(who node.Who, term uint64) {
-	w, r := k.w, k.w.routes[who.Group-1]
+	w, r := k.w, k.w.route(who.Group)
 	w.say(k.name, "LEADS %s in term %d", r.Name, term)
 	if l := r.leaders[term]; l != nil && *l != (leadership{k, who}) {
 		w.fail(OneLeader, "%s and %s both lead %s in term %d", l.worker, k, r.Name, term)
@@ -43,7 +43,7 @@ func (k *instance) Led(who node.Who, term uint64) {
 }
 
 func (k *instance) Committed(who node.Who, position, term uint64, data []byte) {
-	w, r := k.w, k.w.routes[who.Group-1]
+	w, r := k.w, k.w.route(who.Group)
 	switch next := uint64(len(r.log)); {
 	case position == next:
 		w.say(k.name, "COMMITS %s position %d of term %d", r.Name, position, term)
@@ -63,7 +63,7 @@ func (k *instance) Committed(who node.Who, position, term uint64, data []byte) {
 }
 
 func (k *instance) Decided(who node.Who, position uint64, i int, c state.Command, got state.Outcome) {
-	w, r := k.w, k.w.routes[who.Group-1]
+	w, r := k.w, k.w.route(who.Group)
 	if position >= uint64(len(r.log)) || i >= len(r.log[position].outcomes) {
 		w.fail(EqualLogs, "%s decides command %d at position %d of %s, which was not committed", k, i, position, r.Name)
 		return
@@ -90,10 +90,8 @@ func (w *world) commit(r *route, e wal.Entry) {
 		w.fail(EqualLogs, "a committed entry of %s does not decode: %v", r.Name, err)
 	}
 	m := r.latest()
-	if b.Version > m.version {
-		m = m.tick(m.index, m.at)
-		m.version = b.Version
-	}
+	m = m.tick(m.index, m.at)
+	m.machine, m.version = r.machineIn(e.Term), max(m.version, b.Version)
 	at := max(m.at, b.Stamp)
 	if ahead := time.Duration(at-genesis)*ms - w.now; at > 0 && ahead > clockSlack && w.timely(r) {
 		w.fail(LoggedTime, "the time of %s is dragged %v ahead", r.Name, ahead)

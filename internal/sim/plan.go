@@ -16,7 +16,9 @@ type plan struct {
 	sizes          []int // of each group
 	nodesPerWorker int
 	keepers        int
-	scale          int // see snapshot.Config
+	catalog        bool // the routes are created through one, while faults last
+	deployments    bool // workers may be started with other programs
+	scale          int  // see snapshot.Config
 	retention      time.Duration
 	cache          int // see worker.Config
 
@@ -175,6 +177,12 @@ func stormPlan(d dice) plan {
 	if d.chance(0.25) {
 		p.forgetful(d)
 	}
+	switch draw := d.Float64(); {
+	case draw < 0.2:
+		p.withCatalog(d)
+	case draw < 0.35:
+		p.withDeployments(d)
+	}
 	// Mostly a minority of the first group, so that logged time can be judged.
 	for _, n := range d.Perm(p.sizes[0])[:pick(d, p.sizes[0]/2, p.sizes[0]/2, p.sizes[0]/2, p.sizes[0])] {
 		p.wrongClocks |= 1 << (n + 1)
@@ -188,16 +196,35 @@ func stormPlan(d dice) plan {
 	return p
 }
 
+// favour makes some strikes common in the plan.
+func (p *plan) favour(names ...string) {
+	times := 1 + len(p.strikes)/2
+	for i, k := range strikes {
+		if slices.Contains(names, k.name) {
+			p.strikes = append(p.strikes, slices.Repeat([]*strike{&strikes[i]}, times)...)
+		}
+	}
+}
+
+// withCatalog makes a storm long enough for routes to be born in it and then used.
+func (p *plan) withCatalog(d dice) {
+	p.catalog, p.keepers = true, pick(d, 1, 2, 2)
+	p.stormy = max(p.stormy, 8*time.Second)
+	p.mishaps[provisionerStops] = pick(d, 0, 0.03, 0.2)
+	if d.chance(0.25) {
+		p.favour(ruinedRoute)
+	}
+}
+
+func (p *plan) withDeployments(d dice) {
+	p.deployments = true
+	p.favour(pick(d, otherProgram, changedProgram, oldProgram, oldProgram), versionRaised)
+}
+
 // forgetful turns a plan on the rejoin rules. They matter only if a disk goes back
 // just after a promise, while mail and store calls from before are still about.
 func (p *plan) forgetful(d dice) {
-	for i, k := range strikes {
-		if k.name == oldDisk || k.name == emptyDisk {
-			for range 1 + len(p.strikes)/2 {
-				p.strikes = append(p.strikes, &strikes[i])
-			}
-		}
-	}
+	p.favour(oldDisk, emptyDisk)
 	p.mishaps[mailLate], p.mishaps[storeSlow] = d.spread(0.1, 0.6), d.spread(0.01, 0.3)
 	p.mishaps[mailLost] = pick(d, 0, d.spread(0.05, 0.4))
 	p.temptations[atVote], p.temptations[atWrite] = d.spread(0.01, 0.2), d.spread(0.002, 0.03)
@@ -210,6 +237,9 @@ func (p plan) String() string {
 		p.calm, p.stormy.Round(ms))
 	if p.bandwidth > 0 {
 		s += fmt.Sprintf("\n  workers move %.0f KB/s", p.bandwidth/1000)
+	}
+	if p.catalog {
+		s += "\n  (the routes are created meanwhile)"
 	}
 	for m, rate := range p.mishaps {
 		if rate > 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cloud/launch"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/invocation"
@@ -19,8 +20,9 @@ type instance struct {
 	*process
 	invocation.Orders
 	launcher *process
-	unseen   bool // its end is not reported
-	clean    bool // it left by itself
+	machine  state.Machine // the first in its program
+	unseen   bool          // its end is not reported
+	clean    bool          // it left by itself
 }
 
 func programOf(m state.Machine) state.Program {
@@ -35,14 +37,14 @@ func programOf(m state.Machine) state.Program {
 func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	w.started++
 	name := fmt.Sprintf("%c%d", 'A'+rune(o.Slot.Node)-1, w.started)
-	k := &instance{process: w.spawn(name, launcher.host), Orders: o, launcher: launcher}
+	k := &instance{process: w.spawn(name, launcher.host), Orders: o, launcher: launcher, machine: w.program[0].Machine}
 	k.node, k.clock, k.stored = o.Slot.Node, &w.clocks[o.Slot.Node], map[*member]uint64{}
 	k.network = network{rate: w.plan.bandwidth, smallFirst: w.plan.smallFirst}
 	w.workers = append(w.workers, k)
 	w.say(name, "starts on %s for %v, to bid %d; relieves: %v", k.host.name, o.Slot, o.Assignments[0].Incarnation, o.Relieve)
 
 	k.listen(o.Slot.Address())
-	program := w.program
+	program := catalog.Include(w.program)
 	k.post(func() {
 		k.deliver = worker.Start(worker.Config{
 			Orders: o, Name: name, Host: k.host.name, Life: w.plan.lifetime,
@@ -85,6 +87,9 @@ func (w *world) reportExit(k *instance, clean bool) {
 func (w *world) startKeeper(i int, h *host) {
 	p := w.spawn(fmt.Sprintf("keeper%d", i+1), h)
 	w.keepers[i] = p
+	if w.catalog != nil {
+		w.catalog.staffed[i] = 0
+	}
 	p.ended = func() { w.after(w.span(10*ms, time.Second), func() { w.startKeeper(i, h) }) }
 	p.post(func() {
 		k := keeper.Start(keeper.Options{
@@ -94,6 +99,10 @@ func (w *world) startKeeper(i int, h *host) {
 		p.deliver = k.Deliver
 		for _, l := range w.launchers {
 			k.AddLaunchers(keeper.Launcher{Name: l.name, Host: l.host.name})
+		}
+		if w.catalog != nil {
+			w.followCatalog(i, k, w.newCatalogClient(p))
+			return
 		}
 		var groups []group.Group
 		for _, r := range w.routes {
@@ -127,8 +136,8 @@ func (p platform) Launch(name string, o invocation.Orders, done func(error)) {
 	w := p.w
 	p.ask(name, func(l *process) error {
 		switch {
-		case o.Slot.Crew == group.Catalog.Crew:
-			return nil // it is a group like any other, and the keepers are given its list
+		case o.Slot.Crew == group.Catalog.Crew && w.catalog == nil:
+			return nil
 		case w.befalls(launchThrottled):
 			return launch.ErrThrottled
 		case w.befalls(launchLost):

@@ -140,6 +140,13 @@ func (p *process) resume() {
 	p.w.move(&p.alarm, p.w.now)
 }
 
+// noteTerm is told of a term that p has found in a record, or has put there.
+func (p *process) noteTerm(m *member, term uint64) {
+	if p.stored != nil { // a keeper writes records too, but sends nothing at their terms
+		p.stored[m] = max(p.stored[m], term)
+	}
+}
+
 func (p *process) String() string { return p.name }
 
 // genesis is the real time at which every run begins, in Unix milliseconds.

@@ -100,25 +100,6 @@ func (s *stage) refuses(reason string) (answered func() bool) {
 	return answered
 }
 
-// A ledger that seats a party of any size in the last seat, from some version on.
-type sternFirst struct {
-	ferry.Ledger
-	name         string
-	from, newest int
-}
-
-func (m sternFirst) Name() string         { return m.name }
-func (m sternFirst) Versions() (int, int) { return 1, m.newest }
-
-func (m sternFirst) Apply(tx state.Tx, command []byte) []byte {
-	c, err := ferry.DecodeCommand(command)
-	if err == nil && c.Op == ferry.Hold && c.Count > 0 && tx.Version() >= m.from {
-		c.Count, c.Seats = 0, []int{seats}
-		command = c.Encode()
-	}
-	return m.Ledger.Apply(tx, command)
-}
-
 // The new program gives a logged hold another seat, and claims to be the same version.
 func programChangesWithoutAVersion(s *stage) {
 	s.bar(func(p *packet) bool { return writes(p) && len(p.call.batch.Puts) > 1 }) // no snapshot is made

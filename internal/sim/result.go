@@ -20,12 +20,13 @@ const (
 	EqualLogs       Check = "equal logs"         // one entry is committed at each position
 	EqualState      Check = "equal state"        // at equal index, in memory and in snapshots
 	AtMostOnce      Check = "at most once"
-	Survival        Check = "survival"         // a majority of the disks holds all that is committed
-	KeptPromise     Check = "kept promise"     // a trusted record holds each chosen entry that it answers for
-	FinalElection   Check = "final election"   // no term that has been won could be won again
-	ConfirmedLeader Check = "confirmed leader" // no read is answered by a leader that was deposed before it
-	WholeRecord     Check = "whole record"     // a record can always be recovered, snapshot included
-	LoggedTime      Check = "logged time"      // it follows real time while most clocks do
+	Survival        Check = "survival"           // a majority of the disks holds all that is committed
+	KeptPromise     Check = "kept promise"       // a trusted record holds each chosen entry that it answers for
+	FinalElection   Check = "final election"     // no term that has been won could be won again
+	ConfirmedLeader Check = "confirmed leader"   // no read is answered by a leader that was deposed before it
+	OneList         Check = "one list of routes" // all clients of the catalog agree, and none misses a route that exists
+	WholeRecord     Check = "whole record"       // a record can always be recovered, snapshot included
+	LoggedTime      Check = "logged time"        // it follows real time while most clocks do
 )
 
 // Other checks.

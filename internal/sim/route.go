@@ -16,7 +16,6 @@ import (
 type route struct {
 	group.Group
 	market
-	machine state.Machine
 	members []*member
 	// ruined says that more records were destroyed than the route can bear. It
 	// may stay down for good, but must still give no wrong answer.
@@ -61,24 +60,47 @@ type member struct {
 	damaged map[string]bool // keys that are still not what was written; nil if none ever was
 }
 
+// addRoute makes a route without a catalog.
 func (w *world) addRoute(size int) {
 	n := group.Number(len(w.routes) + 1)
-	r := &route{
-		Group:   group.Group{Name: fmt.Sprintf("r%d", n), Number: n, Crew: group.CrewOf(n, w.plan.nodesPerWorker), Machine: ferry.Name, Version: 1},
-		machine: ferry.Ledger{},
-		leaders: map[uint64]*leadership{},
-	}
-	r.models = []*model{{machine: r.machine, version: r.Version}}
-	r.log = []entry{{after: r.models[0]}}
+	g := group.Group{Name: fmt.Sprintf("r%d", n), Number: n, Crew: group.CrewOf(n, w.plan.nodesPerWorker), Machine: ferry.Name, Version: 1}
 	for i := range size {
-		r.Shards = append(r.Shards, (int(n-1)+i)%len(w.shards))
-		m := &member{route: r, node: group.Node(i + 1), shard: w.shards[r.Shards[i]], votes: map[ballot]vote{}, longest: map[uint64]uint64{}}
-		m.name = r.Partition(m.node)
+		g.Shards = append(g.Shards, (int(n-1)+i)%len(w.shards))
+	}
+	r := w.newRoute(g, w.ledger())
+	w.routes = append(w.routes, r)
+	w.provision(r)
+}
+
+func (w *world) newRoute(g group.Group, machine state.Machine) *route {
+	r := &route{Group: g, leaders: map[uint64]*leadership{}}
+	r.models = []*model{{machine: machine, version: g.Version}}
+	r.log = []entry{{after: r.models[0]}}
+	for _, n := range g.Nodes() {
+		m := &member{
+			route: r, node: n, shard: w.shards[g.Shard(n)], name: g.Partition(n),
+			votes: map[ballot]vote{}, longest: map[uint64]uint64{},
+		}
 		r.members = append(r.members, m)
 		w.members[m.name] = m
 	}
-	w.routes = append(w.routes, r)
-	w.provision(r)
+	return r
+}
+
+// route returns a group by its number.
+func (w *world) route(n group.Number) *route {
+	if n == group.Catalog.Number {
+		return w.catalog.route
+	}
+	return w.routes[n-1]
+}
+
+// groups returns the routes, and the catalog if there is one.
+func (w *world) groups() []*route {
+	if w.catalog == nil {
+		return w.routes
+	}
+	return append([]*route{w.catalog.route}, w.routes...)
 }
 
 // viable returns the routes that must serve again once faults end.

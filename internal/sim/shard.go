@@ -182,7 +182,7 @@ func (w *world) claim(c *call) (store.Claim, error) {
 	if owner != m.owner { // a bid may land twice
 		m.owner, m.chosenAtClaim = owner, m.route.chosen
 	}
-	c.from.stored[m] = max(c.from.stored[m], m.head.Term)
+	c.from.noteTerm(m, m.head.Term)
 	return m.owner, nil
 }
 

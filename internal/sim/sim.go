@@ -54,7 +54,8 @@ type world struct {
 	ignore   []Check
 	result   Result
 	steps    int
-	messages int // that workers have sent
+	over     chan struct{} // closed at the end, for the tasks that still wait
+	messages int           // that workers have sent
 
 	stormy      bool
 	cuts        []*cut
@@ -79,6 +80,7 @@ type world struct {
 	held      map[string][]letter
 
 	routes  []*route
+	catalog *directory                 // nil if the keepers are handed the routes
 	members map[string]*member         // by partition
 	needs   map[snapshot.Root][][]byte // the keys of each snapshot
 	pieces  map[string][]byte          // every piece that was ever stored
@@ -111,7 +113,7 @@ func newWorld(d dice, p plan, opt Options) *world {
 	w := &world{
 		dice: d, plan: p, trace: opt.Trace, ignore: opt.Ignore,
 		result:    Result{Faults: map[string]int{}, Paths: map[string]int{}},
-		program:   programOf(ferry.Ledger{}),
+		over:      make(chan struct{}),
 		keepers:   make([]*process, p.keepers),
 		gateways:  make([]*gateway, 2),
 		listeners: map[string][]*process{}, held: map[string][]letter{}, members: map[string]*member{},
@@ -134,6 +136,11 @@ func newWorld(d dice, p plan, opt Options) *world {
 		w.startGateway(i, w.newHost("gateway%d", i+1))
 	}
 	w.startStraggler()
+	w.program = programOf(w.ledger())
+	if p.catalog {
+		w.foundCatalog()
+		return w
+	}
 	for _, size := range p.sizes {
 		w.addRoute(size)
 	}
@@ -145,6 +152,9 @@ func (w *world) weather() {
 	w.stormy = true
 	for range w.plan.clients {
 		w.client()
+	}
+	if w.catalog != nil {
+		w.useCatalog()
 	}
 	if len(w.plan.hindrances) > 0 {
 		w.nemesis = &nemesis{world: w}
@@ -158,6 +168,10 @@ func (w *world) weather() {
 
 func (w *world) recover() {
 	w.heal()
+	w.recoverCatalog()
+	if len(w.viable()) < len(w.routes) {
+		w.runFor(recovery, nil) // for a ruined route to show what it will do
+	}
 	if w.plan.quiet {
 		w.awaitLeaders()
 	}
@@ -215,7 +229,10 @@ func (w *world) readBack() {
 			}
 		}
 	}
-	for _, r := range w.viable() {
+	for _, r := range w.groups() {
+		if r.ruined {
+			continue
+		}
 		w.await(patience, r.operations)
 		commit := uint64(len(r.log) - 1)
 		for _, m := range r.members {
@@ -254,17 +271,18 @@ func (w *world) runFor(d time.Duration, done func() bool) bool {
 }
 
 func (w *world) finish() Result {
+	close(w.over)
 	// A stale answer that came before a stall is the worse news of the two.
 	if f := w.result.Failure; f == nil || !f.Check.Safety() {
 		w.result.Failure = nil
-		for _, r := range w.routes {
+		for _, r := range w.groups() {
 			w.checkLinearizable(r)
 		}
 		if w.result.Failure == nil {
 			w.result.Failure = f
 		}
 	}
-	for _, r := range w.routes {
+	for _, r := range w.groups() {
 		w.result.Operations += len(r.operations)
 	}
 	w.result.Simulated = w.now

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/ferry"
 	"github.com/ferrybook/mayfly/internal/mail"
 )
 
@@ -22,8 +23,14 @@ type target struct {
 }
 
 const (
-	oldDisk   = "shard back with an old disk"
-	emptyDisk = "shard back empty"
+	oldDisk     = "shard back with an old disk"
+	emptyDisk   = "shard back empty"
+	ruinedRoute = "most records emptied or damaged"
+
+	otherProgram   = "workers run another state machine"
+	oldProgram     = "workers run an older program"
+	changedProgram = "workers run a program that changed without a version"
+	versionRaised  = "a route's version is raised"
 )
 
 // strikes lists them all. A nemesis has only the hindrances, which last until it ends
@@ -51,7 +58,7 @@ func init() { // the strikes lead back to these tables, so they cannot be initia
 		{"shard restarted", restartShard},
 		{"every shard restarted", outage},
 		{"worker killed", kill(one)},
-		{"most records emptied or damaged", ruin},
+		{ruinedRoute, ruin},
 	}
 	strikes = slices.Concat(hindrances, harms, []strike{
 		{"worker killed, nobody told", func(_ *world, t target) bool { t.worker.unseen = true; t.worker.kill(); return true }},
@@ -78,6 +85,11 @@ func init() { // the strikes lead back to these tables, so they cannot be initia
 		{"record damaged", damageRecord},
 		{"snapshot piece damaged", damagePiece},
 		{"snapshot piece lost", losePiece},
+
+		{otherProgram, deployed(otherMachine)},
+		{oldProgram, deployed(ferry.Ledger{})},
+		{changedProgram, deployChanged},
+		{versionRaised, upgrade},
 
 		{"clock jumps", func(w *world, t target) bool {
 			return w.setClock(t, 1, pick[time.Duration](w.dice, -1, 1)*w.span(100*ms, 1000*time.Hour))

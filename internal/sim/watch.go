@@ -53,7 +53,7 @@ func (w *world) written(c *call) {
 			w.checkPiece(m, it)
 			continue
 		}
-		c.from.stored[m] = max(c.from.stored[m], head.Term)
+		c.from.noteTerm(m, head.Term)
 		if head.Vote != 0 && head.Joined != 0 {
 			w.voted(m, ballot{head.Joined, head.Term}, vote{head.Vote, true})
 		}
@@ -106,7 +106,7 @@ func (w *world) inspect(l letter) {
 		p, ok := message.(*mail.Peer)
 		switch {
 		case ok && p.Raft != nil:
-			w.inspectRaft(l.from, w.routes[p.Group-1].member(p.From), p)
+			w.inspectRaft(l.from, w.route(p.Group).member(p.From), p)
 		case ok && p.Signal == mail.SignalRaise:
 			w.tempt(l.from, atRaise)
 		}
