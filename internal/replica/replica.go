@@ -132,12 +132,27 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 		return
 	case raftpb.MsgHeartbeat:
 		m = r.believable(m)
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp,
-		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgTimeoutNow:
+	case raftpb.MsgAppResp:
+		// Only a zombie can lack what its node has acknowledged. Raft would send the
+		// same probe again at once, to every worker of that node, and so on without end.
+		if m.GetReject() && m.GetTerm() == r.Term && m.GetIndex() <= r.matched(m.GetFrom()) {
+			return
+		}
+	case raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgTimeoutNow:
 	default:
 		return // nothing else is ever mailed
 	}
 	r.step(m)
+}
+
+// matched returns how far a node has acknowledged this leader's log, in this term.
+func (r *Replica) matched(node uint64) (match uint64) {
+	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == node {
+			match = p.Match
+		}
+	})
+	return match
 }
 
 // believable cuts a heartbeat's commit index down to what this log is known to

@@ -126,7 +126,9 @@ func (c *catalogClient) check() {
 	slices.SortFunc(listed, func(a, b group.Group) int { return int(a.Number) - int(b.Number) })
 	for i, g := range listed {
 		if i == len(w.routes) && int(g.Number) == i+1 && !w.catalog.known[g.Name] {
-			w.routes = append(w.routes, w.newRoute(g, w.ledger()))
+			r := w.newRoute(g, w.ledger())
+			r.ruined = w.catalog.ruined // no keeper may ever hear of it
+			w.routes = append(w.routes, r)
 			w.catalog.known[g.Name] = true
 			w.reach("catalog: a route is created")
 		}

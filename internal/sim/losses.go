@@ -110,6 +110,9 @@ func ruin(w *world, t target) bool {
 	if w.chance(0.7) {
 		kill(crew)(w, t)
 	}
+	for _, p := range w.processes { // whoever was held up wakes to find the disks gone
+		w.after(w.span(ms, 100*ms), p.resume)
+	}
 	return true
 }
 

@@ -87,9 +87,10 @@ func (n *nemesis) race(start func(func(step))) {
 		}
 		if together {
 			n.strike(n.plan.harms, s)
+			n.straggle()
 		}
 	})
-	if n.chance(0.25) || !together {
+	if n.chance(0.4) || !together {
 		n.atAStep(func(s step) {
 			n.strike(n.plan.harms, s)
 			n.straggle()
@@ -109,11 +110,8 @@ func (n *nemesis) relent(step) {
 // atACue makes a move at one of the run's cues. A route at rest takes few kinds of step,
 // so it is stirred with calls and with harm until that one comes.
 func (n *nemesis) atACue(move func(step)) {
-	n.move, n.skip = move, 0
-	cue := pick(n.dice, n.plan.cues...)
-	for at := range n.passed {
-		n.passed[at] = moment(at) != cue
-	}
+	n.move = move
+	n.awaitOnly(pick(n.dice, n.plan.cues...))
 	for tries := 0; tries < 3 && n.move != nil; tries++ {
 		if tries > 0 || n.chance(0.3) {
 			n.strike(n.plan.harms, step{actor: n.route().leader})
@@ -131,12 +129,25 @@ func (n *nemesis) atAStep(move func(step)) {
 	for at := range n.passed {
 		n.passed[at] = n.chance(dullness[at])
 	}
+	if n.chance(0.3) {
+		n.awaitOnly(pick(n.dice, milestones...))
+	}
 	if n.chance(0.5) {
 		n.call()
 	}
 	n.runFor(n.span(100*ms, time.Second), n.moved)
 	n.force()
 }
+
+func (n *nemesis) awaitOnly(cue moment) {
+	n.skip = 0
+	for at := range n.passed {
+		n.passed[at] = moment(at) != cue
+	}
+}
+
+// milestones are the steps that show that the route has moved on without a victim.
+var milestones = []moment{atLead, atLead, atFirstCommit, atFirstAnswer, atTrusted}
 
 // dullness is the chance that a kind of step is not counted.
 var dullness = [moments]float64{atSend: 1, atRarePath: 1, atRead: 0.8, atDelete: 0.8, atWrite: 0.5}

@@ -97,10 +97,11 @@ func nemesisPlan(d dice) plan {
 	for range 1 + d.IntN(4) {
 		p.cues = append(p.cues, pick(d, cues...))
 	}
-	for _, m := range []mishap{storeFails, deleteLandsLate} {
-		if d.chance(0.25) {
-			p.mishaps[m] = d.spread(0.05, 0.3)
-		}
+	if d.chance(0.4) {
+		p.mishaps[storeFails] = d.spread(0.1, 0.4)
+	}
+	if p.scale > 1 { // tables are collected, so let nodes lag behind that
+		p.mishaps[deleteLandsLate], p.lasting = d.spread(0.1, 0.6), pick(d, 0, 0.3, 0.6)
 	}
 	return p
 }

@@ -136,12 +136,14 @@ func oldEntryProvesALaterRead(s *stage) {
 	s.ask(0, "s1", hold)
 	s.wait(20 * ms)
 	late := slices.Clone(acknowledgments.kept)
+	old.pause(false) // or it would give up on the entry, and resign
 	s.depose(old)
 	read := s.ask(0, "s1", readSeats)
 	s.wait(10 * ms)
 	for _, p := range late {
 		p.deliver()
 	}
+	old.resume()
 	s.try(read)
 }
 

@@ -52,13 +52,13 @@ func init() { // the strikes lead back to these tables, so they cannot be initia
 		{"live worker said to be gone", slander},
 		{"live worker replaced at once", succeed},
 		{oldDisk, rollBack},
+		{ruinedRoute, ruin},
 		{"record damaged, and worker replaced", thenSucceed(damageRecord)},
 		{"shard restarted, and worker replaced", thenSucceed(restartShard)},
 		{emptyDisk, wipe},
 		{"shard restarted", restartShard},
 		{"every shard restarted", outage},
 		{"worker killed", kill(one)},
-		{ruinedRoute, ruin},
 	}
 	strikes = slices.Concat(hindrances, harms, []strike{
 		{"worker killed, nobody told", func(_ *world, t target) bool { t.worker.unseen = true; t.worker.kill(); return true }},

@@ -76,8 +76,8 @@ func splitBrain(w *world, t target) bool {
 		}
 	}
 	w.impose(blocks...)
-	if w.chance(0.5) {
-		w.impose(w.randomBlock(t, storeReads))
+	for w.chance(0.6) {
+		w.impose(&block{worker: t.worker.process, out: storeReads, far: w.someEnds(t.member.route.Group), room: math.MaxInt})
 	}
 	if w.chance(0.5) {
 		slander(w, t)

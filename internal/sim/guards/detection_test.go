@@ -41,7 +41,8 @@ func TestSeedsToDetection(t *testing.T) {
 	fmt.Println("| guard | seeds to the first find | finds | in seeds | check that objected |")
 	fmt.Println("|---|--:|--:|--:|---|")
 	found, sought := 0, 0
-	for _, g := range guards {
+	safety := slices.DeleteFunc(slices.Clone(guards), func(g guard) bool { return g.bound != "" })
+	for _, g := range safety {
 		if !g.simulated() {
 			fmt.Printf("| %s | not in the simulator | | | |\n", g.name)
 			continue
@@ -55,7 +56,7 @@ func TestSeedsToDetection(t *testing.T) {
 		found++
 		fmt.Printf("| %s | %d | %d | %d | %s |\n", g.name, d.found[0], len(d.found), d.tried, d.check)
 	}
-	fmt.Printf("\nFound within %d seeds: %d of the %d guards that the simulator runs, of %d in all.\n", *seeds, found, sought, len(guards))
+	fmt.Printf("\nFound within %d seeds: %d of the %d guards that the simulator runs, of %d guards of safety.\n", *seeds, found, sought, len(safety))
 }
 
 // simulated reports whether the simulator runs the code that g protects. It has no Pebble.

@@ -22,6 +22,8 @@ type guard struct {
 	// The story or else the test must catch it. If there is neither, the seeds must.
 	story string
 	test  test
+	// A guard of speed has a bound instead: the story of TestBound that must fail.
+	bound string
 	// despite lists the checks that look at the guard itself. They are turned off,
 	// to show that its loss does real harm.
 	despite []sim.Check
@@ -69,8 +71,9 @@ func (g guard) ignored() string {
 }
 
 var (
-	unsafe = regexp.MustCompile(`UNSAFE: .*(\n\s*seed \d+)?`)
-	failed = regexp.MustCompile(`(--- FAIL: .*\n\s*)+\w+_test\.go:.*`)
+	unsafe  = regexp.MustCompile(`UNSAFE: .*(\n\s*seed \d+)?`)
+	tooSlow = regexp.MustCompile(`liveness: broken at .*`)
+	failed  = regexp.MustCompile(`(--- FAIL: .*\n\s*)+\w+_test\.go:.*`)
 )
 
 // trial returns the arguments of the go test that must fail without g, and what it
@@ -80,6 +83,8 @@ func (g guard) trial() (args []string, objection *regexp.Regexp) {
 	switch {
 	case g.story != "":
 		return append(simulator, "-run", only("TestStory/"+g.story)), unsafe
+	case g.bound != "":
+		return []string{"./internal/sim", "-run", only("TestBound/" + g.bound)}, tooSlow
 	case g.test.name != "":
 		return []string{"./" + g.test.folder, "-run", only(g.test.name)}, failed
 	}

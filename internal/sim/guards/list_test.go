@@ -3,16 +3,17 @@ package guards
 import "github.com/ferrybook/mayfly/internal/sim"
 
 const (
-	fence   = "store/rules.go"
-	replica = "internal/replica/replica.go"
-	ballot  = "internal/replica/ballot.go"
-	rejoin  = "internal/rejoin/rejoin.go"
-	node    = "internal/node/node.go"
-	claim   = "internal/node/claim.go"
-	read    = "internal/node/read.go"
-	apply   = "internal/node/apply.go"
-	machine = "internal/node/machine.go"
-	reign   = "internal/node/reign.go"
+	fence    = "store/rules.go"
+	replica  = "internal/replica/replica.go"
+	ballot   = "internal/replica/ballot.go"
+	rejoin   = "internal/rejoin/rejoin.go"
+	node     = "internal/node/node.go"
+	claim    = "internal/node/claim.go"
+	read     = "internal/node/read.go"
+	apply    = "internal/node/apply.go"
+	machine  = "internal/node/machine.go"
+	handover = "internal/node/handover.go"
+	reign    = "internal/node/reign.go"
 )
 
 var guards = []guard{
@@ -399,5 +400,42 @@ var guards = []guard{
 		name:  "the winner's own vote is among them",
 		edits: []edit{{ballot, " && b.votes[r.cfg.Record.Self] != 0", ""}},
 		story: "winner is a zombie",
+	},
+
+	// Speed.
+	{
+		name:  "followers act on the keeper's word",
+		edits: []edit{{node, "n.member.watch.gone(other)", ""}},
+		bound: "failover after a kill",
+	},
+	{
+		name:  "followers test their leader on a nudge",
+		edits: []edit{{"internal/node/member.go", "\t\t\tm.watch.test()\n", ""}},
+		bound: "failover after a pause",
+	},
+	{
+		name:  "a stalled leader hands over",
+		edits: []edit{{reign, "if (r.log.Stalled() > r.commitLimit() || r.cutOff()) && r.handover == nil {", "if false {"}},
+		bound: "failover from a hung disk",
+	},
+	{
+		name:  "a retiring leader hands over",
+		edits: []edit{{handover, "if m.reign == nil || m.cfg.Group.Size() == 1 || m.cutOff() {", "if true {"}},
+		bound: "handover",
+	},
+	{
+		name:  "a retiring leader does not wait long for an heir",
+		edits: []edit{{handover, "retireWait = 2 * time.Second", "retireWait = 20 * time.Second"}},
+		bound: "retirement with no heir",
+	},
+	{
+		name:  "entries are paced",
+		edits: []edit{{reign, "r.pace = min(leastPace+time.Duration(len(e.requests))*pacePerCommand, mostPace)", "r.pace = 0"}},
+		bound: "store calls for a crowd",
+	},
+	{
+		name:  "a zombie's rejections are not answered",
+		edits: []edit{{replica, "if m.GetReject() && m.GetTerm() == r.Term && m.GetIndex() <= r.matched(m.GetFrom()) {", "if false {"}},
+		bound: "mail for two zombies",
 	},
 }
