@@ -270,6 +270,15 @@ func (c *call) endsBefore(ctx context.Context) bool {
 	}
 }
 
+// ReadFrom sends a read to each of some routes, and does not wait for the answers.
+func (l *Load) ReadFrom(routes map[string]bool) {
+	for _, r := range l.routes {
+		if routes[r.name] {
+			l.newCall(l.calling, r, r.shop.Read()).launch()
+		}
+	}
+}
+
 // HoldEverywhere sends a new hold to every route, as if it had been due at from. A
 // quiet route would otherwise have no call waiting after a fault, and so show no gap.
 func (l *Load) HoldEverywhere(from time.Duration) {

@@ -24,6 +24,7 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 	}
 	for _, c := range []struct{ name, flags, faults string }{
 		{"workers", "", "kill-leaders pause-leaders storm kill-majorities kill-everything"},
+		{"stale reads", "", "stale-leaders"},
 		{"servers", "", "kill-store kill-mailboxes kill-gateways kill-keepers kill-launchers"},
 		{"disks", "", "wipe-shards roll-back-shards full-disk"},
 		{"shared workers", "--nodes-per-worker=2", "storm pause-leaders wipe-shards"},

@@ -25,6 +25,7 @@ var faults = []fault{
 	{"kill-all-workers", "safety goals", "SIGKILL every worker", killAllWorkers},
 	{"pause-workers", "safety", "SIGSTOP a tenth of the workers, and wake them as zombies", pauseWorkers},
 	{"pause-leaders", "safety goals", "SIGSTOP the leaders of some routes, and wake them as zombies", pauseLeaders},
+	{"stale-leaders", "safety", "deposed leaders wake with no news of it, and are the only ones left to ask for reads", staleLeaders},
 	{"pause-majorities", "safety", "SIGSTOP a majority of the nodes of some routes, and wake them as zombies", pauseMajorities},
 	{"storm", "safety goals", "SIGKILL 30% of the workers together", storm},
 	{"rationed-storm", "safety goals", "the storm, while starts are rationed to 10% of the fleet and then 1% a second", rationedStorm},
