@@ -127,7 +127,7 @@ func (w *world) temptKeeper(p *process, at moment) {
 		return
 	}
 	p.pause(false)
-	w.after(pick(w.dice, w.trouble(), forever), p.resume)
+	w.after(pick(w.dice, w.trouble(), forever, forever), p.resume)
 }
 
 // storm strikes now and then for as long as faults last, at leaders above all.

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/store"
 )
@@ -96,12 +97,14 @@ func ruin(w *world, t target) bool {
 	for _, r := range w.groups() {
 		r.ruined = true // they share the shards, and need the catalog
 	}
-	r, emptied := t.member.route, pick(w.dice, 0, 0.5, 1)
-	count := r.Quorum() + w.IntN(r.Size()-r.Quorum()+1)
+	r, emptied := t.member.route, pick(w.dice, 0, 0.5, 1, 1)
+	count := pick(w.dice, r.Quorum(), r.Size(), r.Quorum()+w.IntN(r.Size()-r.Quorum()+1))
+	back := w.now + pick(w.dice, 0, w.span(ms, 3*time.Second))
 	for _, i := range w.Perm(r.Size())[:count] {
 		m := r.members[i]
 		if w.chance(emptied) {
 			w.replaceDisk(m.shard, nil)
+			m.shard.down = back
 			continue
 		}
 		_, values := m.items()

@@ -73,9 +73,7 @@ func (n *nemesis) hinderForLong() {
 		return
 	}
 	t := n.aimAt(pick(n.dice, n.workers...))
-	b := n.randomBlock(t, appendMail, voteMail, storeReads, storeReads)
-	n.blocks = append(n.blocks, b)
-	n.after(min(n.span(time.Second, 6*time.Second), n.plan.calm+n.plan.stormy-n.now), func() { n.lift(b) })
+	n.blockFor(n.randomBlock(t, appendMail, voteMail, storeReads, storeReads), n.span(time.Second, 6*time.Second))
 }
 
 // race holds something up and does harm, at one step or at two.
@@ -101,10 +99,25 @@ func (n *nemesis) race(start func(func(step))) {
 // relent ends one hindrance, or all.
 func (n *nemesis) relent(step) {
 	n.straggle()
+	if len(n.victims) > 0 && n.chance(0.25) {
+		n.breakConnections(pick(n.dice, n.victims...))
+	}
 	all := n.chance(0.5)
 	for again := true; again && len(n.hindrances) > 0; again = all {
 		n.release(pick(n.dice, n.hindrances...))
 	}
+}
+
+// breakConnections fails a worker's next reads of some records, as after a long silence.
+func (n *nemesis) breakConnections(k *instance) {
+	b := &block{worker: k.process, out: storeReads, far: n.someEnds(n.route().Group), fate: refused, room: 1 + n.IntN(6)}
+	n.blockFor(b, 200*ms)
+}
+
+// blockFor blocks links for a time, whatever the rounds do, but not beyond the storm.
+func (n *nemesis) blockFor(b *block, d time.Duration) {
+	n.blocks = append(n.blocks, b)
+	n.after(min(d, n.plan.calm+n.plan.stormy-n.now), func() { n.lift(b) })
 }
 
 // atACue makes a move at one of the run's cues. A route at rest takes few kinds of step,

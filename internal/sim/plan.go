@@ -97,7 +97,7 @@ func nemesisPlan(d dice) plan {
 	for range 1 + d.IntN(4) {
 		p.cues = append(p.cues, pick(d, cues...))
 	}
-	if d.chance(0.4) {
+	if d.chance(0.1) {
 		p.mishaps[storeFails] = d.spread(0.1, 0.4)
 	}
 	if p.scale > 1 { // tables are collected, so let nodes lag behind that
@@ -211,8 +211,8 @@ func (p *plan) favour(names ...string) {
 func (p *plan) withCatalog(d dice) {
 	p.catalog, p.keepers = true, pick(d, 1, 2, 2)
 	p.stormy = max(p.stormy, 8*time.Second)
-	p.mishaps[provisionerStops] = pick(d, 0, 0.03, 0.2)
-	if d.chance(0.25) {
+	p.mishaps[provisionerStops] = pick(d, 0, 0.1, 0.3)
+	if d.chance(0.4) {
 		p.favour(ruinedRoute)
 	}
 }

@@ -31,7 +31,7 @@ func (w *world) askTheDeposed(r *route) {
 	}
 	for _, k := range w.deposed(r) {
 		op := w.invent(r)
-		if w.chance(0.7) {
+		if w.chance(0.85) {
 			op = r.operation(pick(w.dice, r.sailings...), readOfSeats)
 		}
 		w.reach("a deposed leader is sent a call")

@@ -51,7 +51,7 @@ func thenSucceed(hit func(*world, target) bool) func(*world, target) bool {
 
 // splitBrain cuts a worker and some of its crew off from the mail of the rest, who may be
 // given successors to any of them. Those that are cut off may lose some records from
-// sight too, and keep their clients.
+// sight too, and keep some of their clients.
 func splitBrain(w *world, t target) bool {
 	past, share := []*instance{t.worker}, pick(w.dice, 0, 0.3, 0.6)
 	for _, k := range w.workers {
@@ -74,6 +74,12 @@ func splitBrain(w *world, t target) bool {
 			blocks = append(blocks, unfenceable(k))
 			w.startSuccessor(k)
 		}
+	}
+	if w.chance(0.6) { // so that a leader has no write stranded, which would hold up its reads
+		blocks = append(blocks, &block{
+			worker: t.worker.process, in: clientMail, far: everyEnd,
+			spared: []*process{w.straggler.process}, fate: dropped, room: math.MaxInt,
+		})
 	}
 	w.impose(blocks...)
 	for w.chance(0.6) {
