@@ -43,7 +43,7 @@ func (l *Load) audit(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(logReaders)
 	for _, r := range l.routes {
-		// Retries and ticks move a log's end, so the last stretch runs until it finds that.
+		// The last stretch runs until it finds the log's end, which the checker must be shown.
 		last := r.logFrom + (max(r.logEnd, r.logFrom)-r.logFrom)/stretch*stretch
 		l.readStretches(ctx, group, r, r.logFrom, last, nil)
 		group.Go(func() error { return l.readLog(ctx, r, last, math.MaxUint64, nil) })
@@ -82,9 +82,11 @@ func (l *Load) readLog(ctx context.Context, r *route, from, to uint64, recall fu
 		if err != nil {
 			return err
 		}
-		if buf = body; status == 410 {
+		buf = body
+		if status == 410 {
 			var trimmed struct{ First uint64 }
-			if json.Unmarshal(body, &trimmed); trimmed.First <= from {
+			err := json.Unmarshal(body, &trimmed)
+			if err != nil || trimmed.First <= from {
 				return fmt.Errorf("the log from %d: %.200s", from, body)
 			}
 			from = trimmed.First

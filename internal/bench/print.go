@@ -71,7 +71,7 @@ func printGateways(w io.Writer, uses []pool.Use) {
 	for _, u := range uses {
 		share := ratio(u.Tries, tries)
 		if u.Failed > 0 || u.LeftOut > 0 || share < 0.8/float64(len(uses)) {
-			fmt.Fprintf(w, "\ngateway %s, one of %d, took %.0f%% of the tries; %d failed, and it was routed round as dead %d times",
+			fmt.Fprintf(w, "\ngateway %s, one of %d addresses, took %.0f%% of the tries; %d failed, and it was routed round as dead %d times",
 				u.Address, len(uses), 100*share, u.Failed, u.LeftOut)
 		}
 	}
@@ -207,7 +207,7 @@ func (r *Result) printScenario(w io.Writer, p *Phase) {
 		fmt.Fprintf(w, "sale: %.0f writes/s at p99 %v; the other routes went from %v to %v (%+.1f%%)\n",
 			p.Sale.Goodput, p.Sale.P99, before.Writes.P99, p.Writes.P99, 100*(p.Writes.P99/before.Writes.P99-1))
 	case r.Recovery != nil:
-		back := fmt.Sprintf("back to normal after %d s", *r.Recovery)
+		back := fmt.Sprintf("back to normal (p99 was %v before) after %d s", before.Writes.P99, *r.Recovery)
 		if *r.Recovery < 0 {
 			back = "never back to normal"
 		}

@@ -76,7 +76,8 @@ func TestWhatOnlyAFaultCanTestIsNamed(t *testing.T) {
 	report := checkRoute(&whole().Route, Options{}).report
 	for _, want := range []int{2, 0} {
 		var text strings.Builder
-		if report.Print(&text); strings.Count(text.String(), "not checked: ") != want {
+		report.Print(&text)
+		if strings.Count(text.String(), "not checked: ") != want {
 			t.Errorf("want %d halves of promises named as not checked:\n%s", want, &text)
 		}
 		report.Merge(&Report{Recoveries: 1, Zombies: 1})
