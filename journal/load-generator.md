@@ -72,3 +72,12 @@ These runs were on the 32-core VM while other work kept it at a load average of 
 So a try costs 33 to 40 µs when half use HTTP/1.1, a third of that in the kernel, and 16 µs over HTTP/2 alone. Retries multiply it: if a cluster decides 160,000 of 240,000 calls a second, three tries each make about 520,000, which needs some 17 cores (modelled). That takes generators on other machines.
 
 A wrong guess: the first run's stall was put down to a burst of dialling, which was 7% of its profile. Dials were bounded and the next run was late all the same. Its threads were waiting for cores, which the report now shows.
+
+**Collections.** With `GOGC` at 300 the generator collected every 3 to 5 s, and was late each time. A ballast of 4 GB made that rare, but the runtime zeroed it, and the process took 8 GB. Now the generator turns the collector off, and asks for a collection after 20 s of garbage, or 2 GB. At 2,000 routes and 12,000 writes/s, one run each:
+
+| | collections in 30 s | lateness, p99 | memory | cores busy on the machine |
+|---|--:|--:|--:|--:|
+| `GOGC` 300 | 6 | 9.0 ms | 300 MB | 24 |
+| asked for | 1 | 2.6 ms | 890 MB | 17 |
+
+The machine was calmer for the second, so the two do not compare. Within that run, the second with the collection had a p99 of 21 ms, and nearly all the others 1 to 4.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -42,7 +41,7 @@ type Config struct {
 	Repeat   int             // how many kills or storms, each with a phase; one, if zero
 	StartAt  time.Time       // as soon as may be, if zero
 	Sweeps   []time.Duration // when to write to every route at once
-	Cores    int             // that the generator may use while it makes load; all, if zero
+	Cores    int             // that the generator may use while it makes load; zero leaves the runtime alone
 	History  string          // where to save it
 	Check    check.Options
 	Progress io.Writer
@@ -60,9 +59,8 @@ func (c Config) giveUp() int {
 	return 1
 }
 
-// EnoughCores returns how many cores the generator needs. Given more, Go's
-// scheduler spends them on looking for work, at the cluster's expense.
-func (c Config) EnoughCores() int {
+// mostTries returns about how many tries a second this generator must make at the peak.
+func (c Config) mostTries() float64 {
 	tries := c.Rate * (1 + c.ReadsPerWrite) / float64(max(c.Part.Of, 1))
 	switch c.Scenario {
 	case Sale:
@@ -70,8 +68,14 @@ func (c Config) EnoughCores() int {
 	case Overload:
 		tries *= c.Multiple * float64(1+c.giveUp()) / 2
 	}
+	return tries + c.OldRate
+}
+
+// EnoughCores returns how many cores the generator needs. Given more, Go's
+// scheduler spends them on looking for work, at the cluster's expense.
+func (c Config) EnoughCores() int {
 	perCore := map[pool.Version]float64{1: 12_000, pool.Either: 18_000, 2: 40_000}[c.HTTP]
-	return min(runtime.GOMAXPROCS(0), 2+int((tries+c.OldRate)/perCore))
+	return min(runtime.GOMAXPROCS(0), 2+int(c.mostTries()/perCore))
 }
 
 // A step is one phase of a scenario.
@@ -102,7 +106,7 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 		return nil, errors.Join(err, l.abandon())
 	}
 	l.schedule(cfg, steps)
-	untune := tune(cfg.Cores)
+	untune := cfg.tune()
 	l.Begin(cmp.Or(cfg.StartAt, time.Now()))
 	l.flows.Go(func() { l.showProgress(cfg.Progress) })
 	l.flows.Go(l.watchLeaders)
@@ -120,16 +124,6 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	err = cmp.Or(err, finishErr)
 	result.CutShort(err)
 	return result, err
-}
-
-// tune suits the runtime to making load, where a collection is a wait that the cluster
-// is charged for. The checker needs the opposite: every core, and no memory to spare.
-func tune(cores int) (undo func()) {
-	allCores, usualGC := runtime.GOMAXPROCS(cores), debug.SetGCPercent(300)
-	return func() {
-		runtime.GOMAXPROCS(allCores)
-		debug.SetGCPercent(usualGC)
-	}
 }
 
 // plan returns the scenario's steps, and what undoes any fault among them.
