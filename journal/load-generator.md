@@ -42,6 +42,7 @@ For several machines, each generator takes whole routes instead of a share of ev
 | "Back to normal" was any three quiet seconds, even with no calls in them, or a relapse after. | The rest of the phase must be normal too. |
 | A try that found no connection was not in the history, and a dead gateway was routed round in silence. | Both are recorded. |
 | A missing reading of the cluster cost 0.00 cores, and one part of four passed for a run. | The first is unknown, and the second invalid. |
+| A server too busy to tell its counters seemed to have done nothing lately. | The admin port names it, and the report doubts the counts. |
 | The checker called a promise kept whenever it found no violation. | NOT CHECKED is a third verdict. |
 | `chaos` kept all five promises when every fault was skipped, or when it was cut short. | It fails. |
 | Old calls drew from 800 log entries, so they were soon all in the cache. | They range over the whole past. |

@@ -124,9 +124,11 @@ type Totals struct {
 	Machines int   `json:"machines"`
 	// Unreachable names the machines that did not answer. Their last known
 	// figures are counted.
-	Unreachable []string         `json:"unreachable,omitempty"`
-	Kinds       map[string]Usage `json:"kinds"` // by kind of process
-	Counters    Counters         `json:"counters"`
+	Unreachable []string `json:"unreachable,omitempty"`
+	// Stale names the servers that did not answer, and whose counters are likewise old.
+	Stale    []string         `json:"stale,omitempty"`
+	Kinds    map[string]Usage `json:"kinds"` // by kind of process
+	Counters Counters         `json:"counters"`
 }
 
 // Usage is what the processes of one kind use.

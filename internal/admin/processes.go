@@ -28,6 +28,7 @@ func (s *Server) gatherTotals(ctx context.Context) Totals {
 	}
 	for _, m := range machines {
 		t := s.lastTotals[m.name]
+		sum.Stale = append(sum.Stale, t.Stale...)
 		for name, n := range t.Counters {
 			sum.Counters[name] += n
 		}

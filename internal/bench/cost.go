@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/admin"
@@ -15,8 +16,10 @@ type Cost struct {
 	// MostMemory is the most that the whole cluster had at any reading.
 	MostMemory int64          `json:"most_memory_bytes,omitempty"`
 	Counters   admin.Counters `json:"counters,omitempty"`
-	Disk       Disk           `json:"disk,omitzero"`
-	Machine    Machine        `json:"machine,omitzero"`
+	// Stale names servers that were too slow to tell their counters, which may then be too low.
+	Stale   []string `json:"stale,omitempty"`
+	Disk    Disk     `json:"disk,omitzero"`
+	Machine Machine  `json:"machine,omitzero"`
 	// RouteBytes is the size of the bookings on all routes at the end.
 	RouteBytes int `json:"route_bytes"`
 }
@@ -77,6 +80,7 @@ func CostBetween(then, now admin.Totals) (c Cost) {
 		c.Kinds[kind] = Use{u.Processes, cores, u.MemoryBytes, u.PeakBytes}
 		c.Cluster.add(c.Kinds[kind])
 	}
+	c.Stale = slices.Concat(then.Stale, now.Stale)
 	for name, n := range now.Counters {
 		c.Counters[name] = n - min(n, then.Counters[name])
 	}

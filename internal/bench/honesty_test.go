@@ -311,3 +311,13 @@ func TestAMachineThatIsNotHeardIsNotFree(t *testing.T) {
 		t.Error(&text)
 	}
 }
+
+func TestCountsFromASilentServerAreDoubted(t *testing.T) {
+	kinds := map[string]admin.Usage{admin.KindStore: {}}
+	p := Phase{Cost: CostBetween(admin.Totals{At: 1000, Kinds: kinds}, admin.Totals{At: 2000, Kinds: kinds, Stale: []string{"store-3"}})}
+	var text strings.Builder
+	p.printCost(&text)
+	if !strings.Contains(text.String(), "DOUBTFUL: store-3") {
+		t.Error(&text)
+	}
+}

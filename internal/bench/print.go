@@ -141,6 +141,9 @@ func (p *Phase) printCost(w io.Writer) {
 	}
 	fmt.Fprintf(w, "  the cluster had %d MB of memory at most\n", c.MostMemory/1e6)
 	c.Disk.print(w, c.RouteBytes)
+	if len(c.Stale) > 0 {
+		fmt.Fprintf(w, "  the counts below are DOUBTFUL: %s did not tell theirs in time\n", strings.Join(c.Stale, ", "))
+	}
 	if o := p.Overall; o.StoreWrites > 0 {
 		fmt.Fprintf(w, "  for each write: %.2f store writes (%s parts, %s items, %.0f B), %.2f empty ones, %.2f store reads (%s parts, %.0f B), %.2f messages in %.2f letters\n",
 			o.StoreWrites, known("%.2f", o.WriteParts), known("%.2f", o.StoreItems), o.BytesWritten, o.StorePolls,

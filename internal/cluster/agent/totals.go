@@ -65,9 +65,10 @@ func (a *Agent) totals(ctx context.Context) admin.Totals {
 
 	runs := a.runs()
 	counters := make([]admin.Counters, len(runs))
+	errs := make([]error, len(runs))
 	var wg sync.WaitGroup
 	for i, r := range runs {
-		wg.Go(func() { counters[i] = a.count(ctx, r) })
+		wg.Go(func() { counters[i], errs[i] = a.count(ctx, r) })
 	}
 	workers := a.listWorkers(ctx, runs)
 	wg.Wait()
@@ -78,6 +79,9 @@ func (a *Agent) totals(ctx context.Context) admin.Totals {
 	memory.add(admin.KindUp, os.Getpid())
 	readings := map[run]*tally{}
 	for i, r := range runs {
+		if errs[i] != nil {
+			view.Stale = append(view.Stale, r.ID)
+		}
 		now := map[string]float64{}
 		now[string(r.Kind)], _ = cpu(r.PID)
 		memory.add(string(r.Kind), r.PID)
@@ -111,36 +115,36 @@ func (a *Agent) totals(ctx context.Context) admin.Totals {
 
 // count asks a server what it has done since it started. Zeros, which is what a
 // silent server gives, leave the totals as they are.
-func (a *Agent) count(ctx context.Context, r run) admin.Counters {
+func (a *Agent) count(ctx context.Context, r run) (admin.Counters, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	switch r.Kind {
 	case topology.Store:
 		var c shard.Counters
-		a.control.Get(ctx, r.Control, shard.CountersPath, &c)
+		err := a.control.Get(ctx, r.Control, shard.CountersPath, &c)
 		return admin.Counters{
 			admin.StoreClaims: c.Claims, admin.StoreReads: c.Reads, admin.StoreWrites: c.Writes, admin.StorePolls: c.Polls,
 			admin.StoreWriteParts: c.WriteParts, admin.StoreReadParts: c.ReadParts,
 			admin.StoreRejectedWrites: c.Fenced, admin.StoreReadBytes: c.BytesOut, admin.StoreWrittenBytes: c.BytesIn,
 			admin.StoreWrittenItems: c.Items,
-		}
+		}, err
 	case topology.Mailbox:
 		var s mailserver.Stats
-		a.control.Get(ctx, r.Control, mailserver.StatsPath, &s)
-		return admin.Counters{admin.MailLetters: uint64(s.LettersIn), admin.MailBytes: uint64(s.BytesIn)}
+		err := a.control.Get(ctx, r.Control, mailserver.StatsPath, &s)
+		return admin.Counters{admin.MailLetters: uint64(s.LettersIn), admin.MailBytes: uint64(s.BytesIn)}, err
 	case topology.Launcher:
-		s, _ := a.launcher(r).Stats(ctx)
+		s, err := a.launcher(r).Stats(ctx)
 		return admin.Counters{
 			admin.WorkersStarted: s.Started, admin.WorkersKilled: s.TimedOut + s.RandomKilled + s.Killed,
 			admin.WorkersCrashed: s.Crashed, admin.LaunchesThrottled: s.Throttled,
-		}
+		}, err
 	case topology.Keeper:
-		s, _ := keeper.NewClient(a.control).Summary(ctx, r.Control)
+		s, err := keeper.NewClient(a.control).Summary(ctx, r.Control)
 		t := s.Totals
 		return admin.Counters{
 			admin.MailMessages: t.Messages, admin.LoggedBytes: t.BytesLogged, admin.Elections: t.Elections, admin.MachinePanics: t.Panics,
 			admin.WorkersSilent: t.Silent, admin.WorkersMoved: t.ForRelocation, admin.Zombies: t.Zombies,
-		}
+		}, err
 	}
-	return nil
+	return nil, nil
 }
