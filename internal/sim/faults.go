@@ -116,10 +116,10 @@ func (w *world) tempt(p *process, at moment) {
 	}
 }
 
-// temptKeeper may stop a keeper in the middle of creating a route's records. No other
-// process but a worker claims or writes.
+// temptKeeper may stop the first keeper in the middle of creating a route's records. A
+// second, if there is one, is left to finish the job.
 func (w *world) temptKeeper(p *process, at moment) {
-	if at != atClaim && at != atWrite || !w.befalls(provisionerStops) {
+	if p != w.keepers[0] || at != atClaim && at != atWrite || !w.befalls(provisionerStops) {
 		return
 	}
 	if w.chance(0.3) {

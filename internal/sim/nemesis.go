@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -73,7 +74,11 @@ func (n *nemesis) hinderForLong() {
 		return
 	}
 	t := n.aimAt(pick(n.dice, n.workers...))
-	n.blockFor(n.randomBlock(t, appendMail, voteMail, storeReads, storeReads), n.span(time.Second, 6*time.Second))
+	b := n.randomBlock(t, appendMail, voteMail, storeReads, storeReads)
+	if n.chance(0.5) {
+		b.far, b.room = everyEnd, math.MaxInt
+	}
+	n.blockFor(b, n.span(time.Second, 6*time.Second))
 }
 
 // race holds something up and does harm, at one step or at two.

@@ -4,13 +4,17 @@
 // The workers, nodes, logs, snapshots, ledger, keepers and couriers are the real
 // ones, each process on a loop of its own. Time, the store's servers, the mail
 // and the function platform are simulated, and do the worst that their contracts
-// allow. One goroutine draws every chance from one seed, so a run replays exactly.
+// allow. Only one goroutine runs at a time, and it draws every chance from one seed,
+// so a run replays exactly.
 //
 // A run has three acts. In the storm, clients book while faults strike (plan.go,
-// faults.go, strikes.go, losses.go). Then everything heals, and each route must
+// faults.go, strikes.go, losses.go). In half the runs they strike in step with the
+// protocol (nemesis.go, links.go, zombies.go), and in some the routes are created
+// meanwhile (catalog.go) or the workers' program changes (deployments.go).
+// Then everything heals, and each route must
 // answer within five seconds. Then an audit reads it all back. Half the runs have a
 // fourth act, in which a minority's faults stay (linger.go). Checks watch
-// throughout: the disks and the mail (watch.go), the nodes and the clients
+// throughout: the disks and the mail (watch.go, promises.go), the nodes and the clients
 // against a model (oracle.go), and at the end the clients' history alone
 // (linearizable.go).
 package sim

@@ -49,10 +49,13 @@ func thenSucceed(hit func(*world, target) bool) func(*world, target) bool {
 	return func(w *world, t target) bool { return hit(w, t) && succeed(w, t) }
 }
 
-// splitBrain cuts a worker and some of its crew off from the mail of the rest, who may be
-// given successors to any of them. Those that are cut off may lose some records from
-// sight too, and keep some of their clients.
+// splitBrain cuts a worker, mostly the leader, and some of its crew off from the
+// mail of the rest. Any of them may be given a successor on the other side. The
+// worker may lose some records from sight too.
 func splitBrain(w *world, t target) bool {
+	if leader := t.member.route.leader; leader != nil && !leader.dead && w.chance(0.6) {
+		t = w.aimAt(leader)
+	}
 	past, share := []*instance{t.worker}, pick(w.dice, 0, 0.3, 0.6)
 	for _, k := range w.workers {
 		if k != t.worker && k.Slot.Crew == t.worker.Slot.Crew && w.chance(share) {
