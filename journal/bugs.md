@@ -61,3 +61,6 @@
 | Flushes pushed indexes out of the cache, so new holds were refused with the old calls. Never on the main branch. | that story | `snapshot.TestNoBlockPushesOutAnIndex` |
 | A long read of the history was refused for its own fetches, for ever. Never on the main branch. | the simulator, within 150 seeds | `state.TestACallThatIsAloneIsNeverRefused` |
 | About 100,000 retired scopes outgrew the manifest, and every leader panicked ([growth.md](growth.md)). | an outside review | `state.TestTheManifestDoesNotGrowWithRetirements` |
+| A leader that only one follower heard could not tell the time, so it logged nothing, saw no commit stall, and stayed. | simulator, with faults that stay: 1 seed in 35,000 | `sim.TestFaultsThatStay` |
+| A leader whose shard had died handed over to the one node on a slow shard, which took seconds to load the state. | simulator, with faults that stay: 1 seed | `sim.TestLeadershipDoesNotGoToASlowShard` |
+| The move of a worker with a dead link waited behind the back-off of moves that had helped, or behind late launches that could claim nothing. | simulator, with faults that stay: 2 seeds | `sim.TestMovesThatHelpDelayNoOther`, `keeper.TestAStragglerHoldsUpNoMove` |

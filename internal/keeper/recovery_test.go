@@ -81,3 +81,21 @@ func TestASuccessorBesideADeadLinkIsMovedToo(t *testing.T) {
 		t.Errorf("launched %v on %s", l.Slot, l.launcher)
 	}
 }
+
+// It waits for a handover that will not come, since its bid is an old one.
+func TestAStragglerHoldsUpNoMove(t *testing.T) {
+	w := newWorld(t, 1, 1, 10)
+	w.steady()
+	old := w.worker(1, 1)
+	old.links = []mail.Link{{Shard: 0, Silent: 600 * ms}}
+	old.report()
+	w.run(time.Second)
+
+	w.spawn("elsewhere", invocation.Orders{Invocation: "late", Slot: old.Slot, Relieve: true})
+	straggler := w.workers[old.Slot][1]
+	straggler.nodes = []mail.NodeReport{{Group: 1, Role: mail.Recovering}}
+	straggler.report()
+	old.links = []mail.Link{{Shard: 0, Silent: 1600 * ms, Dead: true}}
+	old.report()
+	w.afterLaunch()
+}

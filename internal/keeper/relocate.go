@@ -133,11 +133,13 @@ func (k *Keeper) misplaced(s *slot, a *agenda) bool {
 // reasonToMove returns the back-off that a move of the slot's worker falls under, or nil
 // if there is no reason for one. Of several workers the youngest counts, since the others
 // are on their way out. But if it has started beside one that is cut off, it need not
-// find that out for itself.
+// find that out for itself. A straggler, which this keeper did not expect and which has
+// claimed nothing, probably never will.
 func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	var youngest *worker
 	for _, w := range s.workers {
-		if w.has > 0 && (youngest == nil || w.deadline > youngest.deadline) {
+		straggler := w.runs == 0 && !w.successor && !w.stopgap && len(w.cutOff) == 0
+		if w.has > 0 && !straggler && (youngest == nil || w.deadline > youngest.deadline) {
 			youngest = w
 		}
 	}

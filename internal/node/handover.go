@@ -15,6 +15,7 @@ const (
 	warmCalls  = 4                      // or after this many calls of a slow store
 	heirSlack  = 250 * time.Millisecond // for the mail to the heir and back
 	retireWait = 2 * time.Second        // a worker that must go does, heir or no heir
+	slowShard  = 50 * time.Millisecond  // the least latency that counts against an heir
 )
 
 // A handover passes leadership on without a gap: the heir loads the state while
@@ -87,6 +88,12 @@ func (h *handover) candidates() (candidates []group.Node) {
 			continue // its shard is so much slower than the rest that it would soon hand over too
 		}
 		candidates = append(candidates, n)
+	}
+	// A leader fetches its state from its own shard, so a slow one is a last resort.
+	slowAbove := max(slowShard, 3*r.StoreLatency())
+	fast := slices.DeleteFunc(slices.Clone(candidates), func(n group.Node) bool { return r.peers[n].latency > slowAbove })
+	if len(fast) > 0 {
+		return fast
 	}
 	return candidates
 }

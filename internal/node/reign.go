@@ -355,6 +355,12 @@ func (r *reign) tick() {
 		r.replica.Resign()
 		return
 	}
+	// Without a majority's clocks nothing is logged, so no commit is seen to stall.
+	if r.timeless && r.now()-r.began > silence && r.inTheWay() {
+		r.reached("resigned for want of a majority's clocks")
+		r.replica.Resign()
+		return
+	}
 	r.replica.Heartbeat()
 	r.maintain()
 	// Followers can commit without their leader's store, but it could take no

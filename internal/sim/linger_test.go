@@ -131,6 +131,14 @@ func TestFaultsThatStay(t *testing.T) {
 				s.mailCuts = append(s.mailCuts, &cut{s.machineOf(m).place, s.machineOf(leader).place})
 			}
 		},
+		"an idle leader hears two followers, and only one hears it": func(s *service, leader *member, followers []*member) {
+			s.stopShards(followers[3])
+			s.runFor(recovery, nil)
+			s.cutBothWays(s.machineOf(leader), s.machineOf(followers[3]))
+			s.cutBothWays(s.machineOf(leader), s.machineOf(followers[2]))
+			s.cuts = append(s.cuts, &cut{s.machineOf(leader).place, s.machineOf(followers[1]).place})
+			s.runFor(recovery, nil) // until it no longer knows the time
+		},
 		"the gateway reaches neither the leader nor two followers": func(s *service, leader *member, followers []*member) {
 			for _, m := range []*member{leader, followers[0], followers[1]} {
 				s.cutBothWays(s.gateways[0].host, s.machineOf(m))
@@ -404,5 +412,20 @@ func TestADeafCandidateHoldsUpNobody(t *testing.T) {
 		}
 		s.r.leader.kill()
 		s.call(hold, 1500*ms)
+	})
+}
+
+// A new leader fetches its state from its own shard, one call after another.
+func TestLeadershipDoesNotGoToASlowShard(t *testing.T) {
+	serve(t, 10*time.Minute, func(s *service) {
+		s.plan.storeDelay = delay.Latency{P50: 15 * ms, P99: 25 * ms}
+		leader, followers := s.roles()
+		followers[0].shard.slow, followers[1].shard.slow = forever, forever
+		s.runFor(recovery, nil)
+		s.stopShards(leader)
+		s.keepCalling(hold, recovery, recovery)
+		if heir, _ := s.roles(); heir != followers[2] && heir != followers[3] {
+			t.Errorf("%v leads after %v", heir, leader)
+		}
 	})
 }
