@@ -8,6 +8,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/store"
 )
 
 const (
@@ -90,12 +91,11 @@ func (h *handover) candidates() (candidates []group.Node) {
 		candidates = append(candidates, n)
 	}
 	// A leader fetches its state from its own shard, so a slow one is a last resort.
-	slowAbove := max(slowShard, 3*r.StoreLatency())
-	fast := slices.DeleteFunc(slices.Clone(candidates), func(n group.Node) bool { return r.peers[n].latency > slowAbove })
-	if len(fast) > 0 {
-		return fast
+	fastest := store.Timeout
+	for _, n := range candidates {
+		fastest = min(fastest, r.peers[n].latency)
 	}
-	return candidates
+	return slices.DeleteFunc(candidates, func(n group.Node) bool { return r.peers[n].latency > max(slowShard, 3*fastest) })
 }
 
 // best returns the candidate whose worker leads the fewest groups, so that no one core does
