@@ -57,7 +57,7 @@ One goroutine started every call, which topped out near 105,000 a second. Now ea
 
 HTTP/1.1 is fasthttp's client, which the gateway already depends on, with its retries turned off. It needs a goroutine and a connection for each try. When no connection is free the try takes HTTP/2 and is counted, because making it wait would close the loop again.
 
-These runs were on the 32-core VM while other work kept it at a load average of 22 to 40. They give the generator's cost, and say nothing of how punctual it is on a quiet machine. The cluster was a cheap one:
+These runs were on the 32-core VM while other work kept it at a load average of 22 to 69. They give the generator's cost, and say nothing of how punctual it is on a quiet machine. The cluster was a cheap one:
 
     bin/mayfly bench --routes 200 --replicas 1 --nodes-per-worker 25 --shards 5 --gateways 4 \
         --rate 40000 --past 10kB --random-kills 0 --warmup 4s --duration 10s
@@ -69,8 +69,10 @@ These runs were on the 32-core VM while other work kept it at a load average of 
 | the same, a minute later | 80,000 | 3.2 | 216 MB | 7.4 ms | valid |
 | `--scenario overload --multiple 3`; it got 3 cores and waited for 12 | 271,000 | 3.2 | 829 MB | 10 s | invalid |
 | `--http 2 --give-up 1 --rate 130000`, at ten routes with a 500 ms store | 260,000 | 4.1 | 582 MB | 1,262 ms | invalid, but it kept pace |
+| 2,000 routes, 286 nodes a worker, the default past, for 30 s | 83,000 | 3.1 | 784 MB | 114 ms | invalid |
+| five more at 2,000 routes, in which it waited for 3.4 to 4.1 cores | 83,000 | 1.7 to 2.2 | up to 2.6 GB; 8 with ballast | 1.3 to 10 s | invalid |
 
-So a try costs 33 to 40 µs when half use HTTP/1.1, a third of that in the kernel, and 16 µs over HTTP/2 alone. Retries multiply it: if a cluster decides 160,000 of 240,000 calls a second, three tries each make about 520,000, which needs some 17 cores (modelled). That takes generators on other machines.
+No run has yet shown it punctual at three times the peak. A try costs 33 to 40 µs when half use HTTP/1.1, nearly a third of that in the kernel, and 16 µs over HTTP/2 alone. Retries multiply it: if a cluster decides 160,000 of 240,000 calls a second, three tries each make about 520,000, which needs some 17 cores (modelled). That takes generators on other machines.
 
 A wrong guess: the first run's stall was put down to a burst of dialling, which was 7% of its profile. Dials were bounded and the next run was late all the same. Its threads were waiting for cores, which the report now shows.
 
@@ -82,3 +84,13 @@ A wrong guess: the first run's stall was put down to a burst of dialling, which 
 | asked for | 1 | 2.6 ms | 890 MB | 17 |
 
 The machine was calmer for the second, so the two do not compare. Within that run, the second with the collection had a p99 of 21 ms, and nearly all the others 1 to 4.
+
+## What the tail rests on
+
+`--store-serial` and `--store-together` are made in the shard, so they need nothing of the nodes. A plain queue for each node's writes would never drain, since a busy node writes more often than once a mean delay. So the writes that wait share the next delay, which is the peers' rule of group commit. Table writes wait in the same line. With `bin/mayfly bench --routes 10 --shards 5 --rate 1000 --random-kills 0 --max-lag 200ms`, on the busy machine, write p50 and p99 were:
+
+| | at a load average of about 40 | of about 60 |
+|---|--:|--:|
+| neither | 16.5, 36.1 | 25.1, 95.2 |
+| `--store-serial` | 30.3, 77.8 | 36.4, 113.2 |
+| `--store-together` | 16.6, 74.2 | 20.6, 84.0 |
