@@ -6,6 +6,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/snapshot"
 	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/wal"
 )
 
 // These bound the log of a follower whose copies lag. A majority that is so far behind
@@ -24,6 +25,7 @@ type copier struct {
 	leader snapshot.Root // as last announced
 	cancel func()        // while copying
 	failed snapshot.Root // not tried again until a heartbeat brings it
+	tail   scale
 }
 
 func (c *copier) behind(root snapshot.Root) bool {
@@ -44,16 +46,27 @@ func (c *copier) swamped(leader snapshot.Root) bool {
 		return true
 	}
 	lagging := leader.Position > m.log.Head().Root.Position
-	return lagging && (m.log.Tail() > maxFollowerTail || c.replayWeight() > maxReplayWeight)
+	return lagging && (m.log.Tail() > maxFollowerTail || c.tail.weigh(m.log) > maxReplayWeight)
 }
 
-// replayWeight adds up the weights of the entries that the node's snapshot lacks.
-func (c *copier) replayWeight() (weight int) {
-	log := c.member.log
-	for position := log.Head().Root.Position + 1; position <= log.Head().Last; position++ {
-		weight += state.PeekBatch(log.Entry(position).Data).Weight
+// A scale adds up the weights of the entries that a log's snapshot lacks. It looks at each
+// entry once for each root. One that is overwritten meanwhile keeps its first weight, which
+// is near enough.
+type scale struct {
+	root, last uint64 // positions
+	weight     int
+}
+
+func (s *scale) weigh(log *wal.Log) int {
+	head := log.Head()
+	if s.root != head.Root.Position {
+		*s = scale{root: head.Root.Position, last: head.Root.Position}
 	}
-	return weight
+	for s.last < head.Last {
+		s.last++
+		s.weight += state.PeekBatch(log.Entry(s.last).Data).Weight
+	}
+	return s.weight
 }
 
 // follow takes note of the root in an append or a heartbeat from the leader.
