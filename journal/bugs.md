@@ -64,3 +64,4 @@
 | A leader that only one follower heard could not tell the time, so it logged nothing, saw no commit stall, and stayed. | simulator, with faults that stay: 1 seed in 35,000 | `sim.TestFaultsThatStay` |
 | A leader whose shard had died handed over to the one node on a slow shard, which took seconds to load the state. | simulator, with faults that stay: 1 seed | `sim.TestLeadershipDoesNotGoToASlowShard` |
 | The move of a worker with a dead link waited behind the back-off of moves that had helped, or behind late launches that could claim nothing. | simulator, with faults that stay: 2 seeds | `sim.TestMovesThatHelpDelayNoOther`, `keeper.TestAStragglerHoldsUpNoMove` |
+| A zombie that lacked an entry which its successor had acknowledged rejected every probe for it, and the leader answered each rejection with another probe. With two zombies the mail doubled with each round trip. | simulator, with the nemesis: 1 seed in 30,000 | `sim.TestBound`, mail for two zombies |

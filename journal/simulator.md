@@ -22,7 +22,7 @@ within 3 s in 7,444, within 4 s in 133 and within 5 s in one. So the bound holds
 In a fifth of the seeds the clients stay silent until there is a leader, which has its own limit of 5 s;
 for those, the time above starts at that leader.
 
-`make guards` removes guards in 29 ways, and a check of safety catches each. It took 20 s, and 215 s of CPU.
+`make guards` removes guards in 66 ways, and a check or a test catches each. At `7b1d6d5` it took 42 s on six cores.
 
 ## Decisions
 
@@ -36,8 +36,8 @@ disks after every write. Likewise a node reads a missing table from a peer, so o
 partition shows that garbage collection took too much. Where a guard has a check aimed straight at it,
 the guard suite turns that check off and demands a consequence.
 
-**Chance is not enough for the rejoin rules.** Each of the 15 removals that is left to the seeds is
-caught by seed 103. But of five that are left to stories, 4,000 seeds caught one:
+**Plain chance was not enough for the rejoin rules.** Each of the 15 removals that were left to the seeds was
+caught by seed 103. But of five that were left to stories, 4,000 seeds caught one:
 
 | removed | 4,000 seeds | story |
 |---|---|---|
@@ -47,8 +47,8 @@ caught by seed 103. But of five that are left to stories, 4,000 seeds caught one
 | suspects witness only in unchanged epochs | missed | caught |
 | a suspect record proves no read | missed | caught |
 
-That is with a quarter of the seeds concentrating on lost disks. So a million clean seeds say little
-about those rules: the evidence for them is the argument and the stories. A story moves no timer and
+That is with a quarter of the seeds concentrating on lost disks. So the soaks above say little
+about those rules, and [search.md](search.md) tells what we did about it. A story moves no timer and
 calls no private method. It only holds back mail and store calls, and lets the real code walk into the trap.
 
 **Guards are removed in the compiler's overlay.** A switch in the code would be one more way to lose
@@ -81,8 +81,8 @@ had ever made there, so 800 calls grew to hundreds of thousands, and the run hit
 
 - Everything with a socket: HTTP, NATS, the store's wire protocol, Pebble, the launcher. `mayfly chaos`
   and the conformance suites cover those. Only the store's fence is shared with the real shards.
-- The catalog. Keepers are handed the list of routes. The catalog is a group like any other, with another
-  state machine.
+- The shards' copies of the catalog, and the loop in which a keeper's process calls the catalog's client. In the
+  seeds that have a catalog, the routes' 5 s begin once the keepers have read it, and no fault stays.
 - CPU time, and the bandwidth of anything but a worker's way to the store. Snapshots are made deep by dividing their thresholds, not by being large.
-- Losses beyond the contract, so also any damage to a route of one node.
+- Rollbacks of a majority, which nothing can detect. A majority that is empty or damaged is simulated.
 - A bug in the ledger itself, since the model runs the same one. `ferry` and `mayfly check` have models of their own.

@@ -17,20 +17,39 @@ var (
 func TestSeeds(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	tally := Sweep(ctx, Range{1, *seeds}, runtime.GOMAXPROCS(0), options(), func(seed uint64, r Result) {
-		if f := r.Failure; f != nil && (!*hunt || f.Check.Safety()) {
-			t.Errorf("%s\n%s", verdict(f), Explain(seed, f))
-			stop()
-		}
-	})
-	if t.Failed() || *hunt {
+	sweep := func(seeds Range) *Tally {
+		return Sweep(ctx, seeds, runtime.GOMAXPROCS(0), options(), func(seed uint64, r Result) {
+			if f := r.Failure; f != nil && (!*hunt || f.Check.Safety()) {
+				t.Errorf("%s\n%s", verdict(f), Explain(seed, f))
+				stop()
+			}
+		})
+	}
+	tally := sweep(Range{1, *seeds})
+	if *hunt {
 		return
 	}
-	for name, count := range tally.Faults {
-		if count.Times == 0 {
-			t.Errorf("no seed had this fault: %s", name)
+	// Every fault must have been tried. The rarest come in one seed of a hundred, so
+	// a short run goes on until they have.
+	const step, most = 40, 2000
+	for !t.Failed() && len(untried(tally)) > 0 && tally.Seeds < most {
+		err := tally.Merge(sweep(Range{uint64(tally.Seeds) + 1, step}))
+		if err != nil {
+			t.Fatal(err)
 		}
 	}
+	if faults := untried(tally); !t.Failed() && len(faults) > 0 {
+		t.Errorf("no seed had these faults: %q", faults)
+	}
+}
+
+func untried(tally *Tally) (faults []string) {
+	for name, count := range tally.Faults {
+		if count.Times == 0 {
+			faults = append(faults, name)
+		}
+	}
+	return faults
 }
 
 // A seed gives the same trace each time, and the same result with no trace.

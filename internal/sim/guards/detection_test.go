@@ -41,7 +41,7 @@ func TestSeedsToDetection(t *testing.T) {
 	fmt.Println("| guard | seeds to the first find | finds | in seeds | check that objected |")
 	fmt.Println("|---|--:|--:|--:|---|")
 	found, sought := 0, 0
-	safety := slices.DeleteFunc(slices.Clone(guards), func(g guard) bool { return g.bound != "" })
+	safety := slices.DeleteFunc(slices.Clone(guards), func(g guard) bool { return g.bound != "" || g.speed })
 	for _, g := range safety {
 		if !g.simulated() {
 			fmt.Printf("| %s | not in the simulator | | | |\n", g.name)
@@ -59,8 +59,12 @@ func TestSeedsToDetection(t *testing.T) {
 	fmt.Printf("\nFound within %d seeds: %d of the %d guards that the simulator runs, of %d guards of safety.\n", *seeds, found, sought, len(safety))
 }
 
-// simulated reports whether the simulator runs the code that g protects. It has no Pebble.
-func (g guard) simulated() bool { return !strings.HasPrefix(g.edits[0].file, "store/pebblestore/") }
+// simulated reports whether the simulator runs the code that g protects. It has no
+// Pebble, and its workers do not batch their store calls.
+func (g guard) simulated() bool {
+	file := g.edits[0].file
+	return !strings.HasPrefix(file, "store/pebblestore/") && file != "internal/worker/batcher.go"
+}
 
 // seek builds the simulator without g, and runs seeds on every core.
 func (g guard) seek(t *testing.T) detection {

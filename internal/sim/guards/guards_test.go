@@ -22,8 +22,10 @@ type guard struct {
 	// The story or else the test must catch it. If there is neither, the seeds must.
 	story string
 	test  test
-	// A guard of speed has a bound instead: the story of TestBound that must fail.
+	// A guard of speed has a bound instead, the story of TestBound that must fail, or
+	// else says that it is one. No check of safety could miss it.
 	bound string
+	speed bool
 	// despite lists the checks that look at the guard itself. They are turned off,
 	// to show that its loss does real harm.
 	despite []sim.Check

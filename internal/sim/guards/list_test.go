@@ -248,11 +248,13 @@ var guards = []guard{
 		name:  "reads of tables are rationed",
 		edits: []edit{{"internal/node/claim.go", "Scheduler: n.cfg.Scheduler,", ""}},
 		test:  test{"internal/sim", "TestAColdLeaderKeepsSelling"},
+		speed: true,
 	},
 	{
 		name:  "calls beyond the bandwidth are refused",
 		edits: []edit{{"internal/snapshot/txn.go", "case !x.admitted && x.backlog > allowance:", "case allowance < 0:"}},
 		test:  test{"internal/sim", "TestAColdLeaderKeepsSelling"},
+		speed: true,
 	},
 
 	// Garbage.
