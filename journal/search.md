@@ -13,11 +13,10 @@ The goal was nine in ten within 10,000 seeds.
 |---|--:|--:|
 | before, at `d9ef232` | 43 | 25 (58%) |
 | now, at `7b1d6d5`, those same guards | 43 | 40 (93%) |
-| now, with the guards added since | 53 | **50 (94%)** |
+| now, with the guards added since | 55 | **50 (91%)** |
 
-Four more guards of safety are in code that the simulator does not run: two in Pebble, and two in the batching of store
-calls. Counting those as missed makes it 50 of 57, or 88%. Four of the 50 were found only once, so another
-10,000 seeds may well find two or three fewer. Unit tests or stories catch all the rest, and `make guards` demands that.
+Two more guards of safety are in Pebble, which the simulator does not run. Counting those as missed makes it 50 of 57,
+or 88%. Four of the 50 were found only once, so another 10,000 seeds may well find one or two fewer, and miss the goal. Unit tests or stories catch all the rest, and `make guards` demands that.
 
 ## What we built
 
@@ -31,7 +30,8 @@ Links are blocked by worker, kind of traffic and peer, and zombies are kept from
 **Three checks on the steps of the safety argument.** *Kept promise*: a trusted record holds every chosen entry that it
 stored, or that was chosen before it rejoined. *Final election*: a term that has been won cannot be won again.
 *Confirmed leader*: no read is answered by a leader that was deposed before the read began. With these three turned off
-the same seeds found 45 guards, not 50. The difference is the confirmation of votes, which takes a second election in
+the same seeds found 45 guards, not 50 (three of the five had only 8,500 seeds).
+The difference is the confirmation of votes, which takes a second election in
 the same term to do visible harm.
 
 **The catalog**, in a tenth of the seeds. Its client is blocking code, so it runs on a goroutine in lockstep with the
@@ -69,6 +69,9 @@ One real bug, of liveness: two zombies of a node made the leader's mail double w
 A load that spans a restart, and the two guards on a witness's epoch. Each needs five or six things in order, such as
 three losses in turn between the reads of one slow rejoin.
 
+The two guards on store calls that nodes share came after the tuning, and the seeds miss both. The nemesis plays on one
+route, whose workers share nothing. Giving it two routes on one crew is the next thing to try.
+
 ## Seeds to detection
 
 "Now" is `make detection DETECTION="-first 9000000001"` at `7b1d6d5`, on seeds that were never used before. We ran the same
@@ -83,6 +86,8 @@ gives, and the count of finds is larger. "Before" is from seed 7000000001. A see
 | claim before read | 193 | 7 | 62 in 330 | kept promise |
 | checksums | 38 | 11 | 44 in 841 | whole record |
 | a load does not span a restart | missed | **missed** | 0 in 10,000 | |
+| each part of a call has its own verdict | new | **missed** | 0 in 10,000 | |
+| a read shares only a call that is not yet sent | new | **missed** | 0 in 10,000 | |
 | a vote is held until it is stored | 52 | 4 | 97 in 212 | final election |
 | an acknowledgment is held until it is stored | 2 | 1 | 168 in 185 | survival |
 | a leader's own copy counts only once it is stored | 3 | 1 | 130 in 186 | survival |

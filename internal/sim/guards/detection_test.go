@@ -59,12 +59,8 @@ func TestSeedsToDetection(t *testing.T) {
 	fmt.Printf("\nFound within %d seeds: %d of the %d guards that the simulator runs, of %d guards of safety.\n", *seeds, found, sought, len(safety))
 }
 
-// simulated reports whether the simulator runs the code that g protects. It has no
-// Pebble, and its workers do not batch their store calls.
-func (g guard) simulated() bool {
-	file := g.edits[0].file
-	return !strings.HasPrefix(file, "store/pebblestore/") && file != "internal/worker/batcher.go"
-}
+// simulated reports whether the simulator runs the code that g protects. It has no Pebble.
+func (g guard) simulated() bool { return !strings.HasPrefix(g.edits[0].file, "store/pebblestore/") }
 
 // seek builds the simulator without g, and runs seeds on every core.
 func (g guard) seek(t *testing.T) detection {
