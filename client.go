@@ -64,6 +64,9 @@ type Decision struct {
 	Scope, ID string
 	Command   []byte
 	Result
+	// Quote is the index of the command that the answer went on to quote, or 0. The
+	// history leaves the quotation out. See [Tx].
+	Quote   uint64
 	Refusal error // wraps [ErrOverLimit] if the command was refused so, and has no answer
 }
 
@@ -145,7 +148,7 @@ func (c *Client) History(ctx context.Context, group string, from uint64) iter.Se
 			}
 			for _, d := range page.Decisions {
 				r, refusal := resultOf(state.Outcome{Status: d.Status, Index: d.Index, At: d.At, Answer: d.Answer})
-				if !yield(Decision{d.Scope, d.ID, d.Body, r, refusal}, nil) {
+				if !yield(Decision{d.Scope, d.ID, d.Body, r, d.Quote, refusal}, nil) {
 					return
 				}
 			}

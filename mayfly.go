@@ -104,6 +104,14 @@ type Tx = interface {
 	// Scan yields the scope's keys from a key on, in order.
 	Scan(from string) iter.Seq2[string, []byte]
 
+	// Keep keeps the command for as long as the scope, so that answers can quote it.
+	// The history holds it anyway, so this costs far less than a Put of its bytes.
+	Keep()
+	// Quote has the answer end with the command that the scope kept at an index, or
+	// with nothing if it kept none there. Those bytes are not stored again, nor do they
+	// count towards the answer's limit. Of several calls, the last counts.
+	Quote(index uint64)
+
 	// List enters the scope in the group's directory, with a short label.
 	List(label []byte)
 	// Listed yields the directory's scopes and labels from a name on, in order.

@@ -2,6 +2,7 @@ package ferry
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/codec"
 )
@@ -64,22 +65,23 @@ func BookingName(index uint64) string {
 	return string(strconv.AppendUint(append(name[:0], 'b'), index, 10))
 }
 
-// write appends all of the booking but its name.
+// holdIndex undoes BookingName.
+func holdIndex(name string) uint64 {
+	index, _ := strconv.ParseUint(strings.TrimPrefix(name, "b"), 10, 64)
+	return index
+}
+
+// write appends the part of the booking that its hold's command does not settle.
 func (b *Booking) write(w *codec.Writer) {
 	w.Byte(byte(b.State))
 	writeSeats(w, b.Seats)
 	w.Int(b.ExpiresAt)
-	w.String(b.Customer)
-	w.String(b.Details)
 }
 
-func (b *Booking) size() int { return 14 + 2*len(b.Seats) + len(b.Customer) + len(b.Details) }
+func (b *Booking) size() int { return 10 + 2*len(b.Seats) }
 
 func readBooking(r *codec.Reader, name string) Booking {
-	return Booking{
-		Name: name, State: readState(r), Seats: readSeats(r), ExpiresAt: r.Int(),
-		Customer: r.String(), Details: r.String(),
-	}
+	return Booking{Name: name, State: readState(r), Seats: readSeats(r), ExpiresAt: r.Int()}
 }
 
 func readState(r *codec.Reader) State {
@@ -108,7 +110,8 @@ type Answer struct {
 
 // Encode returns the bytes of the answer to c. A write's answer is kept for as
 // long as its sailing, so it leaves out whatever DecodeAnswer can work out from
-// c and from c's place in the log: most take one byte.
+// c and from c's place in the log: most take one byte. A booking's customer and
+// details are left out too. The ledger quotes its hold, which has them.
 func (a Answer) Encode(c Command) []byte {
 	w := codec.Writer{byte(a.Code)}
 	if a.Code == WrongState {
@@ -141,6 +144,7 @@ func (a Answer) Encode(c Command) []byte {
 
 // DecodeAnswer undoes Answer.Encode, given the command that was answered and
 // the index and logged time of its outcome. The answer may share data's bytes.
+// The history leaves quotations out, so a booking from there has no customer or details.
 func DecodeAnswer(c Command, index uint64, at int64, data []byte) (Answer, error) {
 	r := codec.NewReader(data)
 	a := Answer{Code: Code(r.Byte())}
@@ -158,6 +162,10 @@ func DecodeAnswer(c Command, index uint64, at int64, data []byte) (Answer, error
 		a.Booking = newBooking(c, seats, index, at)
 	case c.Op == Sell, c.Op == Release, c.Op == Refund, c.Op == Extend, c.Op == ReadBooking:
 		a.Booking = readBooking(&r, c.Booking)
+		if r.Len() > 0 {
+			hold := readCommand(&r)
+			a.Booking.Customer, a.Booking.Details = hold.Customer, hold.Details
+		}
 	case c.Op == ReadSeats:
 		a.Map = readSeatMap(&r)
 	case c.Op == ListSailings:

@@ -181,12 +181,20 @@ func (c Command) Encode() []byte {
 // DecodeCommand undoes Command.Encode. It returns only valid commands.
 func DecodeCommand(data []byte) (Command, error) {
 	r := codec.NewReader(data)
+	c := readCommand(&r)
+	if err := finish(&r); err != nil {
+		return Command{}, err
+	}
+	return c, c.Validate()
+}
+
+func readCommand(r *codec.Reader) Command {
 	c := Command{Op: Op(r.Byte())}
 	switch c.Op {
 	case Open:
 		c.Capacity = int(r.Uint())
 	case Hold:
-		c.Seats, c.Count, c.TTL = readSeats(&r), int(r.Uint()), int64(r.Uint())
+		c.Seats, c.Count, c.TTL = readSeats(r), int(r.Uint()), int64(r.Uint())
 		c.Customer, c.Details = r.String(), r.String()
 	case Sell, Release, Refund, ReadBooking:
 		c.Booking = r.String()
@@ -195,10 +203,7 @@ func DecodeCommand(data []byte) (Command, error) {
 	case ListSailings:
 		c.From, c.Count = r.String(), int(r.Uint())
 	}
-	if err := finish(&r); err != nil {
-		return Command{}, err
-	}
-	return c, c.Validate()
+	return c
 }
 
 func writeSeats(w *codec.Writer, seats []int) {

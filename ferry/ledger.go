@@ -1,8 +1,11 @@
 // Package ferry is Ferrybook's seat ledger: the state machine of one route.
 //
 // A sailing is a scope. It stores one value for its seats, and one for each
-// booking. The library does the rest: it remembers answers by key, refuses
+// booking's state. The library does the rest: it remembers answers by key, refuses
 // calls on a retired sailing, and keeps the history.
+//
+// A booking's customer and details are most of its bytes, and never change. They stay
+// in the command that made the hold, which the ledger keeps, and quotes in its answers.
 //
 // A hold expires by logged time alone. Nothing is written when it does: whoever
 // next loads the seats or the booking compares its expiry with the log's time,
@@ -61,6 +64,9 @@ func answer(tx mayfly.Tx, data []byte, write bool) []byte {
 	case ListSailings:
 		a = list(tx, c.From, c.Count)
 	}
+	if a.Code == OK && c.Booking != "" {
+		tx.Quote(holdIndex(c.Booking))
+	}
 	return a.Encode(c)
 }
 
@@ -93,6 +99,7 @@ func hold(tx mayfly.Tx, c Command) (Booking, Code) {
 	}
 	b := newBooking(c, wanted, tx.Index(), tx.Now())
 	save(tx, s, &Booking{}, &b)
+	tx.Keep()
 	return b, OK
 }
 

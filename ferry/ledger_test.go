@@ -239,17 +239,17 @@ func TestStoredBytesDoNotChange(t *testing.T) {
 const storedBytes = `0114 00
 02020d0c00c0cf240263370164 00
 0200026402633800 00020102
-07026233c801 000102010290c3e285e36802633800
-03026232 0002020d0c80dfab86e3680263370164
+07026233c801 000102010290c3e285e3680200026402633800
+03026232 0002020d0c80dfab86e36802020d0c00c0cf240263370164
 04026232 0702020d0c
 40 00140300180003030000
-41026233 000102010290c3e285e36802633800
+41026233 000102010290c3e285e3680200026402633800
 420001 000001731480c0e285e368
-05026232 0004020d0c80dfab86e3680263370164
+05026232 0004020d0c80dfab86e36802020d0c00c0cf240263370164
 06 08
 $ 14030000000303000001a3185c50c8000101a3185c50c80002
-b2 04020d0c80dfab86e3680263370164
-b3 0102010290c3e285e36802633800
+b2 04020d0c80dfab86e368
+b3 0102010290c3e285e368
 `
 
 // FuzzLedger runs any command over any stored bytes.
@@ -300,6 +300,8 @@ type frozen struct {
 
 func (f frozen) Get(key string) ([]byte, bool) { return f.values[key], true }
 func (frozen) Put(string, []byte)              {}
+func (frozen) Keep()                           {}
+func (frozen) Quote(uint64)                    {}
 func (frozen) Index() uint64                   { return 1 << 20 }
 func (frozen) Now() int64                      { return ferrytest.Epoch }
 func (frozen) Reached(int64) bool              { return false }

@@ -21,6 +21,7 @@ why one won, and what we got wrong. Start with the first.
 | [ledger.md](ledger.md) | how seats and answers are laid out |
 | [gateway.md](gateway.md) | HTTP/2 as the fast path; overload |
 | [strangers.md](strangers.md) | the limits of every port; HTTP/2 floods |
+| [table-bytes.md](table-bytes.md) | one copy of a booking: receipts that point into the history, and answers that quote it |
 | [health.md](health.md) | knowing that a route is dead, and why |
 | [mailboxes.md](mailboxes.md) | independent servers, two to a lane |
 | [store.md](store.md) | the shard server, Pebble and PostgreSQL |

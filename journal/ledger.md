@@ -17,4 +17,5 @@ Its worst case is 5,000 seats with 4,990 of them held singly, a value of 41 kB. 
 28 µs with `-cpu 32`). A sale is mostly refusals, but even 20,000 successes a second would be a quarter of a core.
 
 Answers are kept for as long as their sailing, and again in the log. A hold's is one byte, or that and its seats, since
-the gateway can work out the rest from the command, its index and its time. A sale's has to repeat the booking.
+the gateway can work out the rest from the command, its index and its time. A sale's has to repeat the booking, and does
+so by quoting its hold ([table-bytes.md](table-bytes.md)).

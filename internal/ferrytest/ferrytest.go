@@ -41,6 +41,7 @@ type route struct {
 type scope struct {
 	values  map[string][]byte
 	decided map[string]state.Decision
+	kept    map[uint64][]byte
 	retired bool
 }
 
@@ -93,28 +94,30 @@ func (c *Cluster) Do(_ context.Context, g group.Group, req mail.Request) (state.
 	if req.Verb == mail.History {
 		return r.page(req.From, min(req.Limit, PageSize)), nil
 	}
-	t := tx{r, r.scope(req.Scope), req.Scope}
+	t := &tx{route: r, scope: r.scope(req.Scope), name: req.Scope, body: req.Body}
 	if t.scope.retired {
 		return state.Outcome{Status: state.Retired}, nil
 	}
 	if req.Verb == mail.Read {
-		return state.Outcome{Status: state.Decided, Index: r.index, At: r.now, Answer: ferry.Ledger{}.Query(t, req.Body)}, nil
+		answer := ferry.Ledger{}.Query(t, req.Body)
+		return state.Outcome{Status: state.Decided, Index: r.index, At: r.now, Answer: slices.Concat(answer, t.scope.kept[t.quote])}, nil
 	}
 	r.index++
 	d, seen := t.scope.decided[req.ID]
 	if !seen {
-		d = state.Decision{Index: r.index, At: r.now, Command: req.Command, Status: state.Decided, Answer: ferry.Ledger{}.Apply(t, req.Body)}
+		answer := ferry.Ledger{}.Apply(t, req.Body)
+		d = state.Decision{Index: r.index, At: r.now, Command: req.Command, Status: state.Decided, Answer: answer, Quote: t.quote}
 		t.scope.decided[req.ID], r.history = d, append(r.history, d)
 	}
 	if !bytes.Equal(d.Body, req.Body) {
 		return state.Outcome{Status: state.Reused}, nil
 	}
-	return state.Outcome{Status: state.Decided, Index: d.Index, At: d.At, Answer: d.Answer}, nil
+	return state.Outcome{Status: state.Decided, Index: d.Index, At: d.At, Answer: slices.Concat(d.Answer, t.scope.kept[d.Quote])}, nil
 }
 
 func (r *route) scope(name string) *scope {
 	if r.scopes[name] == nil {
-		r.scopes[name] = &scope{values: map[string][]byte{}, decided: map[string]state.Decision{}}
+		r.scopes[name] = &scope{values: map[string][]byte{}, decided: map[string]state.Decision{}, kept: map[uint64][]byte{}}
 	}
 	return r.scopes[name]
 }
@@ -136,26 +139,30 @@ type tx struct {
 	route *route
 	scope *scope
 	name  string
+	body  []byte
+	quote uint64
 }
 
-func (t tx) Scope() string                { return t.name }
-func (t tx) Index() uint64                { return t.route.index }
-func (t tx) Version() int                 { return 1 }
-func (t tx) Now() int64                   { return t.route.now }
-func (t tx) Reached(at int64) bool        { return t.route.now >= at }
-func (t tx) Put(key string, value []byte) { t.scope.values[key] = value }
-func (t tx) Delete(key string)            { delete(t.scope.values, key) }
-func (t tx) List(label []byte)            { t.route.listed[t.name] = label }
+func (t *tx) Scope() string                { return t.name }
+func (t *tx) Index() uint64                { return t.route.index }
+func (t *tx) Version() int                 { return 1 }
+func (t *tx) Now() int64                   { return t.route.now }
+func (t *tx) Reached(at int64) bool        { return t.route.now >= at }
+func (t *tx) Put(key string, value []byte) { t.scope.values[key] = value }
+func (t *tx) Delete(key string)            { delete(t.scope.values, key) }
+func (t *tx) Keep()                        { t.scope.kept[t.route.index] = t.body }
+func (t *tx) Quote(index uint64)           { t.quote = index }
+func (t *tx) List(label []byte)            { t.route.listed[t.name] = label }
 
-func (t tx) Get(key string) ([]byte, bool) {
+func (t *tx) Get(key string) ([]byte, bool) {
 	value, ok := t.scope.values[key]
 	return value, ok
 }
 
-func (t tx) Scan(from string) iter.Seq2[string, []byte]   { return ascend(t.scope.values, from) }
-func (t tx) Listed(from string) iter.Seq2[string, []byte] { return ascend(t.route.listed, from) }
+func (t *tx) Scan(from string) iter.Seq2[string, []byte]   { return ascend(t.scope.values, from) }
+func (t *tx) Listed(from string) iter.Seq2[string, []byte] { return ascend(t.route.listed, from) }
 
-func (t tx) Retire() {
+func (t *tx) Retire() {
 	t.scope.retired = true
 	delete(t.route.listed, t.name)
 }

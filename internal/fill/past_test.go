@@ -108,7 +108,7 @@ func readsBack(t *testing.T, r *reader, past *Past) {
 	}
 	for i := 0; i < len(all); i += 97 {
 		d := all[i]
-		if o := r.write(d.Command); o.Index != d.Index || o.At != d.At || !slices.Equal(o.Answer, d.Answer) {
+		if o := r.write(d.Command); o.Index != d.Index || o.At != d.At || o.Quote != d.Quote || !slices.Equal(o.Answer, d.Answer) {
 			t.Fatalf("a retry of %+v got %+v", d, o)
 		}
 	}

@@ -57,6 +57,7 @@ func TestFormatOfLetters(t *testing.T) {
 		Command: state.Command{Scope: "morning", ID: "order-7", Body: []byte("hold")},
 	})
 	pin(g, "the verbs", &Request{Verb: Read}, &Request{Verb: History}, &Request{Verb: Nudge}, &Request{Verb: Upgrade}, &Request{Verb: Waive})
+	g.Unwritten("state.Outcome.Quote")
 	pin(g, "a reply", &Reply{
 		Group: 300, Serial: 7000, Verdict: Answered, Leader: 4, Term: 12, From: 3, Courier: "courier-1",
 		Outcome: state.Outcome{Status: state.Reused, Index: 3000, At: wall, Answer: []byte("held")},

@@ -48,6 +48,7 @@ type reign struct {
 	requests      map[requestID]bool // all that wait, so that a repeat adds nothing
 	next          []*mail.Request    // writes for the next entry
 	awaitingFetch []*mail.Request    // writes that have missed
+	awaitingQuote []savedWrite       // committed writes whose answers wait for a fetch
 	tickDue       bool               // an entry is wanted even if there is no write
 	timeless      bool               // the next entry waits for the time to be known
 	awaitingState bool               // or for the state to catch up, or to make room
@@ -99,6 +100,9 @@ func (m *member) endReign() {
 	m.cfg.Leaders[m.cfg.Self]--
 	for _, request := range slices.Concat(r.next, r.awaitingFetch) {
 		m.remember(request.Courier)
+	}
+	for _, w := range r.awaitingQuote {
+		m.remember(w.request.Courier)
 	}
 	for _, e := range m.applier.uncommitted {
 		for _, request := range e.requests {
@@ -167,6 +171,11 @@ func (r *reign) admit(request *mail.Request) {
 
 // retryFetched gives the writes that missed another try, after a fetch.
 func (r *reign) retryFetched() {
+	saved := r.awaitingQuote
+	r.awaitingQuote = nil
+	for _, w := range saved {
+		r.complete(w)
+	}
 	if len(r.awaitingFetch) == 0 {
 		return
 	}
@@ -287,9 +296,26 @@ func (r *reign) answer(request *mail.Request, o state.Outcome) {
 // the entry, which is all that the reads before it wait for.
 func (r *reign) acknowledge(e *execution) {
 	for i, request := range e.requests {
-		r.answer(request, e.outcomes[i])
+		r.complete(savedWrite{request, e.outcomes[i]})
 	}
 	r.reader.prove(e.reads)
+}
+
+// A savedWrite is one that is committed, and not yet answered.
+type savedWrite struct {
+	request *mail.Request
+	outcome state.Outcome
+}
+
+// complete answers a write, unless the command that its answer quotes is still being fetched.
+func (r *reign) complete(w savedWrite) {
+	o, ok := r.applier.state.Complete(w.request.Scope, w.outcome)
+	if !ok {
+		r.reached("answer waits for its quotation")
+		r.awaitingQuote = append(r.awaitingQuote, w)
+		return
+	}
+	r.answer(w.request, o)
 }
 
 // progress follows each commit, and each round of applying.

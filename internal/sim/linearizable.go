@@ -117,6 +117,7 @@ func specification(logged []*model) porcupine.Model {
 				want = m.query(op.Command)
 			} else {
 				m, want = m.apply(op.Command)
+				want = m.scope(op.Scope).complete(want)
 			}
 			return same(got, want), progress{m, op.turn + 1}
 		},

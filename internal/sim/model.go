@@ -31,6 +31,7 @@ type scope struct {
 
 type decision struct {
 	state.Decision
+	kept   bool
 	before *decision
 }
 
@@ -66,16 +67,33 @@ func (m *model) apply(c state.Command) (*model, state.Outcome) {
 		if !bytes.Equal(d.Body, c.Body) {
 			return m, state.Outcome{Status: state.Reused}
 		}
-		return m, state.Outcome{Status: state.Decided, Index: d.Index, At: d.At, Answer: d.Answer}
+		return m, outcomeOf(d)
 	}
 	next, s := *m, *m.scope(c.Scope)
 	s.keys = maps.Collect(maps.All(s.keys))
 	next.scopes = maps.Collect(maps.All(m.scopes))
 	next.scopes[c.Scope] = &s
 	next.decided++
-	answer := m.machine.Apply(tx{&next, c.Scope, &s}, c.Body)
-	s.last = &decision{state.Decision{Index: m.index, At: m.at, Command: c, Answer: answer}, s.last}
-	return &next, state.Outcome{Status: state.Decided, Index: m.index, At: m.at, Answer: answer}
+	d := &decision{Decision: state.Decision{Index: m.index, At: m.at, Command: c}, before: s.last}
+	d.Answer = m.machine.Apply(tx{&next, c.Scope, &s, d}, c.Body)
+	s.last = d
+	return &next, outcomeOf(&d.Decision)
+}
+
+// outcomeOf returns a decision's outcome as a leader works it out, with no quotation yet.
+func outcomeOf(d *state.Decision) state.Outcome {
+	return state.Outcome{Status: state.Decided, Index: d.Index, At: d.At, Answer: d.Answer, Quote: d.Quote}
+}
+
+// complete returns an outcome as a client must get it.
+func (s *scope) complete(o state.Outcome) state.Outcome {
+	for d := s.last; d != nil && o.Quote != 0; d = d.before {
+		if d.Index == o.Quote && d.kept {
+			o.Answer = slices.Concat(o.Answer, d.Body)
+		}
+	}
+	o.Quote = 0
+	return o
 }
 
 func (m *model) query(c state.Command) state.Outcome {
@@ -83,13 +101,15 @@ func (m *model) query(c state.Command) state.Outcome {
 	if s.retired {
 		return state.Outcome{Status: state.Retired}
 	}
-	return state.Outcome{Status: state.Decided, Index: m.index, At: m.at, Answer: m.machine.Query(tx{m, c.Scope, s}, c.Body)}
+	d := &decision{Decision: state.Decision{Index: m.index, At: m.at}}
+	d.Answer = m.machine.Query(tx{m, c.Scope, s, d}, c.Body)
+	return s.complete(outcomeOf(&d.Decision))
 }
 
 // same reports whether two outcomes tell a client the same thing.
 func same(a, b state.Outcome) bool {
 	return a.Status == b.Status &&
-		(a.Status != state.Decided || a.Index == b.Index && a.At == b.At && bytes.Equal(a.Answer, b.Answer))
+		(a.Status != state.Decided || a.Index == b.Index && a.At == b.At && a.Quote == b.Quote && bytes.Equal(a.Answer, b.Answer))
 }
 
 // tx is the model's state.Tx.
@@ -97,6 +117,7 @@ type tx struct {
 	m    *model
 	name string
 	s    *scope
+	d    *decision // that the call is making
 }
 
 func (t tx) Scope() string                { return t.name }
@@ -107,6 +128,8 @@ func (t tx) Reached(at int64) bool        { return t.m.at >= at }
 func (t tx) Put(key string, value []byte) { t.s.keys[key] = value }
 func (t tx) Delete(key string)            { delete(t.s.keys, key) }
 func (t tx) List(label []byte)            { t.s.label, t.s.listed = label, true }
+func (t tx) Keep()                        { t.d.kept = true }
+func (t tx) Quote(index uint64)           { t.d.Quote = index }
 func (t tx) Retire()                      { t.s.retired = true }
 
 func (t tx) Get(key string) ([]byte, bool) {

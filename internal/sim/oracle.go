@@ -172,7 +172,7 @@ func (w *world) checkHistory(op *operation) {
 	n := len(page.Decisions)
 	equal := func(a, b state.Decision) bool {
 		return a.Index == b.Index && a.At == b.At && a.Scope == b.Scope && a.ID == b.ID &&
-			bytes.Equal(a.Body, b.Body) && bytes.Equal(a.Answer, b.Answer)
+			bytes.Equal(a.Body, b.Body) && bytes.Equal(a.Answer, b.Answer) && a.Quote == b.Quote
 	}
 	if err != nil || n > len(want) || !slices.EqualFunc(page.Decisions, want[:n], equal) || len(from(page.Next)) != len(want)-n {
 		w.fail(Answer, "%v lists %d decisions up to %d, which are not the log's", op, n, page.Next)

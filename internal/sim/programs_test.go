@@ -179,7 +179,7 @@ func followersLagBehindLongAnswers(s *stage) {
 	s.replace(s.current[A:]...)
 	a := s.openSailing()
 	s.bar(not(from(a)), s.reads(A, B, C, D, E))
-	for range 100 {
+	for range 200 {
 		if !s.runFor(500*ms, s.ask(0, "s1", hold)) {
 			return
 		}

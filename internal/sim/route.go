@@ -118,7 +118,7 @@ func (r *route) firstOutcome(c state.Command) (state.Outcome, bool) {
 	if d == nil || string(d.Body) != string(c.Body) {
 		return state.Outcome{}, false
 	}
-	return state.Outcome{Status: state.Decided, Index: d.Index, At: d.At, Answer: d.Answer}, true
+	return r.latest().scope(c.Scope).complete(outcomeOf(d)), true
 }
 
 // timely reports whether too few clocks have ever been wrong to make a quorum of

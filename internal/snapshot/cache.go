@@ -7,6 +7,7 @@ package snapshot
 // second call has used it. Those on probation are dropped first, so a flood of calls
 // on the distant past does not push out what the present needs. Indexes have a segment
 // of their own, which no block can push them out of, since every write consults them.
+// Blocks of history never leave probation: a command can run without them.
 type Cache struct {
 	limit                         int
 	entries                       map[pieceID]*entry
@@ -60,6 +61,23 @@ func (c *Cache) get(id pieceID) piece {
 	return e.piece
 }
 
+// refresh is get for a block that stays on probation, however often it is used.
+func (c *Cache) refresh(id pieceID) piece {
+	e := c.entries[id]
+	if e == nil {
+		return nil
+	}
+	e.unlink()
+	c.probation.link(e)
+	return e.piece
+}
+
+// protects reports whether a block is here, and not on probation.
+func (c *Cache) protects(id pieceID) bool {
+	e := c.entries[id]
+	return e != nil && e.segment == &c.protected
+}
+
 // protect links an entry where it is safe, and makes room there. Indexes take at most
 // half of the cache, and a quarter is always left for probation.
 func (c *Cache) protect(e *entry) {
@@ -110,16 +128,11 @@ func (c *Cache) remove(id pieceID) {
 	}
 }
 
-// admit puts in a table that has just been made. Its blocks are protected if it
-// holds the latest changes, which are the likeliest to be wanted.
-func (c *Cache) admit(d *draft, latest bool) {
+// admit puts in a table that has just been made.
+func (c *Cache) admit(d *draft) {
 	for i, b := range d.blocks {
-		id := pieceID{d.id, 1 + i}
 		if b != nil {
-			c.put(id, b)
-		}
-		if latest {
-			c.get(id)
+			c.put(pieceID{d.id, 1 + i}, b)
 		}
 	}
 	c.put(pieceID{d.id, 0}, d.index)

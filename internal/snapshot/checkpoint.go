@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"slices"
 	"time"
 )
 
@@ -17,6 +18,7 @@ type upkeep struct {
 	owed      bool          // a flush is due, and waits for the entry's end
 	nextFlush time.Duration // see limits.pause
 	step      *step
+	salvage   *salvage
 	planned   *manifest         // the last that was searched for a step
 	merges    [maxLevels]*merge // kept between steps, for what they have read ahead
 }
@@ -41,30 +43,61 @@ func (t *Tree) Maintain(now int64) {
 		t.planned = t.manifest
 		t.plan()
 	}
+	t.planSalvage()
 	if t.writing {
 		return
 	}
-	flush := t.flushDue()
-	if flush && t.active.midway {
-		flush, t.owed = false, true
-	}
-	if stepped := t.step != nil && t.step.ready; flush || stepped || t.trimDue() {
-		t.checkpoint(flush, stepped)
+	due := t.flushDue()
+	t.owed = due && t.active.midway
+	switch {
+	case due && !t.owed:
+		t.startFlush()
+	case t.stepped():
+		t.checkpoint(nil)
 	}
 }
 
-func (t *Tree) flushDue() bool {
-	a, l := t.active, t.limits
+// stepped reports whether a step waits for a checkpoint to install it.
+func (t *Tree) stepped() bool { return t.step != nil && t.step.ready }
+
+// A stride counts the upkeep that is done at a time, about a third of a millisecond's
+// worth. The loop serves calls in between.
+type stride struct{ rows, bytes int }
+
+const (
+	strideRows  = 768
+	strideBytes = 128 << 10
+)
+
+func (s *stride) add(r row) {
+	s.rows++
+	s.bytes += len(r.key) + len(r.value)
+}
+
+func (s *stride) full() bool { return s.rows >= strideRows || s.bytes >= strideBytes }
+
+// yield runs the next stride in a later turn.
+func (t *Tree) yield(next func()) { t.job.Loop.After(time.Microsecond, next) }
+
+// flushSize returns the bytes of log that make a flush due.
+func (t *Tree) flushSize() int {
+	l := t.limits
 	// Every checkpoint rewrites the manifest, so a large one calls for fewer.
-	due := min(max(l.flush, 3*t.manifest.stored/l.scale), 6*l.flush)
-	if t.job.Loop.Now() < t.nextFlush && len(a.blocks) < replayBlocks {
-		due = max(due, 4*l.flush) // a busy group's larger runs are merged once less
+	size := min(max(l.flush, 3*t.manifest.stored/l.scale), 6*l.flush)
+	if t.job.Loop.Now() < t.nextFlush && len(t.active.blocks) < replayBlocks {
+		size = max(size, 4*l.flush) // a busy group's larger runs are merged once less
 	}
-	retention := t.cfg.Retention.Milliseconds()
+	return size
+}
+
+// swollen reports whether the changes are due a flush for the memory that they take. A
+// short command can write a long value or give a long answer, and a salvage logs nothing.
+func (t *Tree) swollen() bool { return t.active.size >= t.flushSize()*amplification || t.Full() }
+
+func (t *Tree) flushDue() bool {
+	a, retention := t.active, t.cfg.Retention.Milliseconds()
 	stale := len(a.history) > 0 && retention > 0 && t.now-a.history[0].at >= retention/4
-	// A short command can write a long value or give a long answer.
-	swollen := a.size >= due*amplification || t.Full()
-	return a.logged >= due || a.logged > 0 && (stale || swollen)
+	return a.logged >= t.flushSize() || a.logged > 0 && stale || t.swollen() || t.trimDue()
 }
 
 // Full reports whether the changes that no table holds take so much memory that
@@ -77,39 +110,32 @@ func (t *Tree) Unflushed() int { return t.active.size + t.frozen.size }
 // Flush starts a checkpoint of all that has been applied, unless one is being
 // written or an entry is half applied.
 func (t *Tree) Flush() {
-	if !t.writing && !t.active.midway && t.active.logged > 0 {
-		t.checkpoint(true, t.step != nil && t.step.ready)
+	if !t.writing && !t.active.midway && (t.active.logged > 0 || t.active.size > 0) {
+		t.startFlush()
 	}
 }
 
 // Busy reports whether upkeep is under way.
-func (t *Tree) Busy() bool { return t.writing || t.step != nil }
+func (t *Tree) Busy() bool { return t.writing || t.step != nil || t.salvage != nil }
 
-func (t *Tree) checkpoint(flush, stepped bool) {
-	m := t.manifest.clone()
-	var drafts []*draft
-	var parcels []parcel
+// checkpoint writes the next snapshot, with a flush if f is not nil, and a step if one is ready.
+func (t *Tree) checkpoint(f *flush) {
+	m, stepped := t.manifest.clone(), t.stepped()
+	var tables, history []*draft
 	var replaced []TableID
-	if flush {
-		t.frozen, t.active = t.active, &changes{progress: t.active.progress}
-		t.active.values = make(map[string][]byte, min(len(t.frozen.keys), 1024))
-		t.nextFlush = t.job.Loop.Now() + t.limits.pause
-		m.Progress = t.frozen.progress
-		t.bury(m, t.frozen.retired)
-		if t.step != nil {
-			t.step.retired = append(t.step.retired, t.frozen.retired...)
-		}
-		drafts = t.flush(m, t.frozen)
-		parcels = t.bind(m, t.frozen.history)
+	if f != nil {
+		t.bury(m, f.changes.retired)
+		f.install(m)
+		tables, history = f.tables, f.history
 	}
-	flushed := len(drafts)
 	if stepped {
-		if replaced = t.step.install(m, t.limits); t.step.draft != nil {
-			drafts = append(drafts, t.step.draft)
+		replaced = t.step.install(m, t.limits)
+		if t.step.draft != nil {
+			tables = append(tables, t.step.draft)
 		}
 	}
-	m.trim(t.horizon())
-	for _, d := range drafts {
+	var parcels []parcel
+	for _, d := range slices.Concat(history, tables) {
 		parcels = append(parcels, d.parcel)
 	}
 	root := Root{m.Position, m.Term, t.shelf.name(1), m.Version}
@@ -126,39 +152,20 @@ func (t *Tree) checkpoint(flush, stepped bool) {
 		for _, id := range replaced {
 			t.cache.evict(id)
 		}
-		for i, d := range drafts {
-			t.cache.admit(d, i < flushed)
+		for _, d := range history {
+			t.cache.admit(d)
 		}
-		if t.cfg.Checkpointed(root); !t.job.Loop.Closed() {
+		for _, d := range tables {
+			t.cache.admit(d)
+			for i := range d.blocks {
+				t.settle(pieceID{d.id, 1 + i})
+			}
+		}
+		t.cfg.Checkpointed(root)
+		if !t.job.Loop.Closed() {
 			t.Maintain(t.now)
 		}
 	})
-}
-
-// flush adds c's rows to m as a new run, and returns its tables.
-func (t *Tree) flush(m *manifest, c *changes) (drafts []*draft) {
-	dead := setOf(c.retired)
-	b := &builder{limits: t.limits, filtered: true}
-	for _, key := range c.sort() {
-		if r := (row{[]byte(key), c.values[key]}); !dead.covers(r.key) {
-			b.add(r, true)
-		}
-		if b.full() {
-			drafts = append(drafts, b.finish(t.shelf))
-			b = &builder{limits: t.limits, filtered: true}
-		}
-	}
-	if !b.empty() {
-		drafts = append(drafts, b.finish(t.shelf))
-	}
-	var r run
-	for _, d := range drafts {
-		r.tables = append(r.tables, d.table)
-	}
-	if len(r.tables) > 0 {
-		m.runs = append(m.runs, r)
-	}
-	return drafts
 }
 
 // bury counts newly retired families against the tables that may hold them.

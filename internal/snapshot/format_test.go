@@ -33,8 +33,8 @@ var sampleManifest = &manifest{
 	Progress: Progress{9, 2, 30, 1_800_000_000_000, 3},
 	trimmed:  4,
 	runs: []run{{level: 1, role: input, floor: []byte("b"), tables: []table{
-		{TableID{7, 5, 2}, []byte("a"), []byte("c"), 100, 60, 10},
-		{TableID{8, 1, 33}, []byte("d"), []byte("e"), 200, 200, 0},
+		{TableID{7, 5, 2}, []byte("a"), []byte("c"), 100, 60, 10, false},
+		{TableID{8, 1, 33}, []byte("d"), []byte("e"), 200, 200, 0, false},
 	}}},
 	volumes: []volume{{TableID{7, 2, 2}, 10, 500, 1}, {TableID{7, 4, 3}, 30, 900, 40}},
 }

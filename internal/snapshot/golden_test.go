@@ -69,7 +69,7 @@ func TestFormatOfPlainBytes(t *testing.T) {
 	})
 	indexes.Pin(g, "an index with no filter", &index{lasts: lasts})
 
-	g.Unwritten("snapshot.manifest.parts", "snapshot.manifest.stored")
+	g.Unwritten("snapshot.manifest.parts", "snapshot.manifest.stored", "snapshot.table.history")
 	golden.Format[*manifest]{Encode: (*manifest).encode, Decode: decodeManifest}.Pin(g, "a manifest", pinnedManifest())
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
-	"time"
 )
 
 // A note is one item of the history that is in no volume yet.
@@ -47,8 +46,7 @@ func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {
 			}
 		}
 		for _, notes := range [][]note{t.frozen.history, t.active.history} {
-			i, _ := slices.BinarySearchFunc(notes, from, func(n note, from uint64) int { return cmp.Compare(n.index, from) })
-			for _, n := range notes[i:] {
+			for _, n := range notesFrom(notes, from) {
 				if !yield(n.index, n.data) {
 					return
 				}
@@ -70,46 +68,69 @@ func (x *Txn) Anticipate(from uint64, size int) {
 }
 
 // from returns the volumes that end at or after an index.
-func (m *manifest) from(index uint64) []volume {
-	i, _ := slices.BinarySearchFunc(m.volumes, index, func(v volume, index uint64) int { return cmp.Compare(v.last, index) })
-	return m.volumes[i:]
+func (m *manifest) from(index uint64) []volume { return endingFrom(m.volumes, index) }
+
+func endingFrom(volumes []volume, index uint64) []volume {
+	i, _ := slices.BinarySearchFunc(volumes, index, func(v volume, index uint64) int { return cmp.Compare(v.last, index) })
+	return volumes[i:]
 }
 
-// bind adds notes to m as new volumes, and returns their tables.
-func (t *Tree) bind(m *manifest, notes []note) (parcels []parcel) {
-	b := &builder{limits: t.limits}
-	keys := make([]byte, 0, 8*len(notes))
-	for i, n := range notes {
-		keys = binary.BigEndian.AppendUint64(keys, n.index)
-		b.add(row{keys[8*i:], n.data}, false)
-		if b.full() || i == len(notes)-1 {
-			d := b.finish(t.shelf)
-			m.volumes = append(m.volumes, volume{d.id, n.index, n.at, d.size>>10 + 1})
-			parcels = append(parcels, d.parcel)
-			b = &builder{limits: t.limits}
+// notesFrom returns the notes at or after an index.
+func notesFrom(notes []note, index uint64) []note {
+	i, _ := slices.BinarySearchFunc(notes, index, func(n note, index uint64) int { return cmp.Compare(n.index, index) })
+	return notes[i:]
+}
+
+// Noted returns the history's item at an index, or nil if there is none or it has been trimmed.
+func (x *Txn) Noted(at uint64) []byte {
+	t := x.tree
+	volumes := t.manifest.from(at)
+	switch {
+	case at <= t.manifest.trimmed:
+		return nil
+	case len(volumes) == 0:
+		return t.unflushedNote(at)
+	}
+	tb, key := volumes[0].table(), indexKey(at)
+	index, _ := x.piece(&tb, 0, 1).(*index)
+	if index == nil {
+		x.piece(&tb, t.likelyBlock(volumes, at), 1) // as a rule this saves a round trip
+		return nil
+	}
+	n := index.find(key)
+	if n == len(index.lasts) {
+		return nil
+	}
+	block, _ := x.piece(&tb, 1+n, 1).(*block)
+	if block == nil {
+		return nil
+	}
+	i, found := block.find(key)
+	if !found {
+		return nil
+	}
+	return block.rowAt(block.starts[i]).value
+}
+
+func (t *Tree) unflushedNote(index uint64) []byte {
+	for _, notes := range [...][]note{t.frozen.history, t.active.history} {
+		if rest := notesFrom(notes, index); len(rest) > 0 && rest[0].index == index {
+			return rest[0].data
 		}
 	}
-	return parcels
+	return nil
 }
 
-// trim drops the volumes that ended before a time.
-func (m *manifest) trim(before int64) {
-	for len(m.volumes) > 0 && (m.volumes[0].at < before || len(m.volumes) > maxVolumes) {
-		m.trimmed, m.volumes = m.volumes[0].last, m.volumes[1:]
+// likelyBlock returns the piece of volumes[0] that would hold an index if all its notes
+// were of one size. The volumes are the manifest's last.
+func (t *Tree) likelyBlock(volumes []volume, index uint64) int {
+	m, v := t.manifest, volumes[0]
+	before := m.trimmed
+	if earlier := len(m.volumes) - len(volumes); earlier > 0 {
+		before = m.volumes[earlier-1].last
 	}
-}
-
-// horizon returns the logged time before which history need not be kept.
-func (t *Tree) horizon() int64 {
-	if t.cfg.Retention <= 0 {
-		return 0
-	}
-	return t.now - t.cfg.Retention.Milliseconds()
-}
-
-// trimDue reports whether the history is so overgrown that a trim is worth a
-// checkpoint of its own. Every other checkpoint trims in passing.
-func (t *Tree) trimDue() bool {
-	slack := min(t.cfg.Retention/4, time.Minute).Milliseconds()
-	return t.cfg.Retention > 0 && len(t.manifest.volumes) > 0 && t.manifest.volumes[0].at < t.horizon()-slack
+	each := float64(v.kilobytes<<10) / float64(v.last-before)
+	block := float64(t.limits.block) + each/2 // a block ends after the note that fills it
+	n := int(float64(index-before-1) * each / block)
+	return min(1+n, int(v.id.Pieces)-1)
 }

@@ -15,6 +15,14 @@ func AppendFamily(key []byte, kind byte, name string) []byte {
 	return append(append(key, byte(1+len(name)), kind), name...)
 }
 
+// KindOf returns the kind of a key's family, or 0 for a key of the tree's own.
+func KindOf(key []byte) byte {
+	if family := familyOf(key); len(family) > 1 {
+		return family[1]
+	}
+	return 0
+}
+
 // familyOf returns the family of a key.
 func familyOf(key []byte) []byte {
 	if len(key) == 0 {

@@ -11,6 +11,10 @@ const (
 	// block that it read. A log that has read so many is flushed without a pause.
 	replayBlocks = 64
 
+	// tableKeys is the keys at which a table ends, so that its filter takes under a
+	// millisecond to build, and no more to fetch than two blocks.
+	tableKeys = 10_000
+
 	// A flush is due when the changes in memory are this many times the size of
 	// the log that would make one due. Ferrybook's stay below that.
 	amplification = 8

@@ -71,7 +71,8 @@ func TestTheHistoryIsTrimmedBeforeItsListOutgrowsMemory(t *testing.T) {
 	for i := range maxVolumes + 3 {
 		m.volumes = append(m.volumes, volume{last: uint64(i + 1), at: 1})
 	}
-	m.trim(0)
+	expired := m.expired(0)
+	m.trim(expired[len(expired)-1].last)
 	if len(m.volumes) != maxVolumes || m.trimmed != 3 {
 		t.Errorf("%d volumes are left, from index %d", len(m.volumes), m.trimmed+1)
 	}

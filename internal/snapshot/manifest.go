@@ -54,9 +54,10 @@ const (
 type table struct {
 	id          TableID
 	first, last []byte
-	size        int // plain bytes
-	largest     int // how many of those its largest family takes
-	dead        int // about how many belong to retired families; never 0 if any do
+	size        int  // plain bytes
+	largest     int  // how many of those its largest family takes
+	dead        int  // about how many belong to retired families; never 0 if any do
+	history     bool // it stands for a volume
 }
 
 // A volume is a table of history, whose keys are indexes.
@@ -67,7 +68,7 @@ type volume struct {
 	kilobytes int   // plain, rounded up
 }
 
-func (v volume) table() table { return table{id: v.id, size: v.kilobytes << 10} }
+func (v volume) table() table { return table{id: v.id, size: v.kilobytes << 10, history: true} }
 
 // from returns the run's tables that end at or after key.
 func (r *run) from(key []byte) []table {

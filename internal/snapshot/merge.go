@@ -3,7 +3,6 @@ package snapshot
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/record"
 	"github.com/ferrybook/mayfly/store"
@@ -110,14 +109,8 @@ func (t *Tree) start(s *step) {
 	s.reaper = newReaper(t.manifest.runs, s.from, s.to)
 	s.retired = slices.Clone(t.frozen.retired)
 	t.step = s
-	t.breathe()
+	t.yield(t.work)
 }
-
-// A step works through so many rows at a time, about half a millisecond's
-// worth, and lets the loop serve calls in between.
-const stride = 1024
-
-func (t *Tree) breathe() { t.job.Loop.After(time.Microsecond, t.work) }
 
 func (t *Tree) work() {
 	s := t.step
@@ -125,29 +118,31 @@ func (t *Tree) work() {
 	src := func(tb *table, n int) piece { return t.feed(s.merge, tb, n) }
 	var (
 		last *block
-		warm bool // last is in the cache, so its rows should stay there
+		warm bool // last is protected in the cache, so its rows should stay there
+		done stride
 	)
-	for rows, loaded := 0, cs.load(src); loaded; rows++ {
+	for loaded := cs.load(src); loaded; {
 		c := cs.least()
 		if c == nil || s.swept < 0 && s.builder.full() {
-			t.finish(c)
+			t.yield(func() { t.finish(c) })
 			return
 		}
-		if rows == stride {
-			t.breathe()
+		if done.full() {
+			t.yield(t.work)
 			return
 		}
 		r := c.row
 		if c.block != last {
-			last, warm = c.block, t.cache.peek(c.piece()) != nil
+			last, warm = c.block, t.cache.protects(c.piece())
 		}
 		dead, known := s.reaper.judge(t, c)
 		if !known {
 			break
 		}
 		if !dead && (r.value != nil || !s.oldest) {
-			s.builder.add(r, warm)
+			s.builder.add(r, warm && !t.cfg.Rare(r.key))
 		}
+		done.add(r)
 		loaded = cs.pass(r.key, src)
 	}
 	s.waiting = true

@@ -221,7 +221,9 @@ func (b *builder) endBlock() {
 
 func (b *builder) empty() bool { return b.size == 0 }
 
-func (b *builder) full() bool { return len(b.plain) == 0 && b.size >= b.limits.table }
+func (b *builder) full() bool {
+	return len(b.plain) == 0 && (b.size >= b.limits.table || len(b.hashes) >= tableKeys)
+}
 
 // A draft is a table that has been built and not yet stored.
 type draft struct {

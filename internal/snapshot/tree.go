@@ -8,11 +8,17 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// TreeConfig is what a Tree needs. Its callbacks are never called from within a
-// method of Tree or Txn.
+// TreeConfig is what a Tree needs. But for Rare, its callbacks are never called from
+// within a method of Tree or Txn.
 type TreeConfig struct {
 	Shelf     *Shelf
 	Retention time.Duration // how long the history stays readable
+	// Salvage is shown each note before the history gives it up, perhaps more than once,
+	// and writes whatever rows must outlive it.
+	Salvage func(x *Txn, index uint64, note []byte)
+	// Rare reports whether a key is of those that are often looked for and seldom found.
+	// The cache prefers other rows.
+	Rare func(key []byte) bool
 	// Opened is told how far the root had got. Until then the tree is unusable.
 	Opened func(Progress)
 	// Wake is told that a fetch has ended.
@@ -38,10 +44,9 @@ type Tree struct {
 	living   map[string]bool // some families known not to be retired, since every call asks
 
 	fetches map[pieceID]*fetch
-	awaited int    // about how many bytes they take
-	cold    []span // what warming has yet to ask for
-	warming int    // and how many fetches it waits for
+	awaited int // about how many bytes those take that calls may wait for
 
+	warming
 	upkeep
 }
 
@@ -53,13 +58,15 @@ type changes struct {
 	blocks   []pieceID // that it has read, up to replayBlocks
 	progress Progress  // at the end of the last whole entry
 	logged   int       // bytes of log
+	salvaged uint64    // the history up to here is not needed by these rows or older ones
 	midway   bool      // part of the next entry is here too
 }
 
 // A fetch is a read under way, and the holds that want its pieces.
 type fetch struct {
-	size  int // about, in bytes
+	span  span
 	holds []*Hold
+	then  []func() // run when it has ended
 }
 
 // await has h keep what the fetch brings.
@@ -67,7 +74,7 @@ func (f *fetch) await(h *Hold) {
 	if h != nil && !slices.Contains(f.holds, h) {
 		f.holds = append(f.holds, h)
 		h.pending++
-		h.fetched += f.size
+		h.fetched += f.span.size()
 	}
 }
 
@@ -111,8 +118,8 @@ func Open(cfg TreeConfig, root Root) *Tree {
 			s.unread = TableID{}
 		}
 		t.adopt(m)
-		t.active.progress = m.Progress
-		t.cold = t.warmUp()
+		t.active.progress, t.active.salvaged = m.Progress, m.trimmed
+		t.planWarming()
 		cfg.Opened(m.Progress)
 		cfg.Wake() // first, so that the fetches of waiting calls go first
 		if t.warm(); t.Warm() && !t.job.Loop.Closed() {
@@ -125,8 +132,8 @@ func Open(cfg TreeConfig, root Root) *Tree {
 func (t *Tree) adopt(m *manifest) { t.manifest, t.outgrown = m, m.listed() >= t.limits.listed }
 
 // Outgrown reports whether the tree has so many tables that it must grow no further.
-// Every node holds their list in memory. That takes some 100 GB of rows with short
-// keys, and 3 GB with the longest.
+// Every node holds their list in memory. That takes some 100 GB or 800 million rows
+// with short keys, and 3 GB with the longest.
 func (t *Tree) Outgrown() bool { return t.outgrown }
 
 // Close cancels every fetch and job. No callback runs afterwards.
@@ -135,48 +142,6 @@ func (t *Tree) Close() { t.job.Loop.Close() }
 // Ready reports whether the manifest is loaded.
 func (t *Tree) Ready() bool { return t.manifest != nil }
 
-// Warm reports whether what Open started has been loaded.
-func (t *Tree) Warm() bool { return t.Ready() && len(t.cold) == 0 && t.warming == 0 }
-
-// What warming may read, in plain bytes, and how many reads it has in flight.
-const (
-	warmBlocks  = 2 << 20
-	warmIndexes = 1 << 20
-	warmReads   = 4
-)
-
-// warmUp lists the newest tables, and the indexes of the next newest.
-func (t *Tree) warmUp() (spans []span) {
-	blocks := min(warmBlocks/t.limits.scale, t.cache.limit/4)
-	indexes := min(warmIndexes/t.limits.scale, t.cache.limit/4)
-	for _, r := range slices.Backward(t.manifest.runs) {
-		for _, tb := range r.tables {
-			if blocks -= tb.size; blocks >= 0 {
-				for from := 0; from < int(tb.id.Pieces); from += readAhead {
-					spans = append(spans, tb.span(from, from+readAhead))
-				}
-			} else if indexes -= tb.size / 32; indexes >= 0 {
-				spans = append(spans, tb.span(0, 1))
-			}
-		}
-	}
-	return spans
-}
-
-func (t *Tree) warm() {
-	for len(t.cold) > 0 && t.warming < warmReads {
-		sp := t.cold[0]
-		t.cold = t.cold[1:]
-		for sp.from < sp.to && t.expected(pieceID{sp.table, sp.from}) {
-			sp.from++
-		}
-		if sp.from < sp.to {
-			t.warming++
-			t.fetch(sp, record.Call, func() { t.warming--; t.warm() })
-		}
-	}
-}
-
 func (t *Tree) expected(id pieceID) bool { return t.cache.peek(id) != nil || t.fetches[id] != nil }
 
 // readAhead is how many pieces are read at once for a walk in key order.
@@ -184,11 +149,17 @@ const readAhead = 16
 
 // lookUp returns a piece that is here, and has h keep it. A call's later tries do not
 // count as further uses of the piece.
-func (t *Tree) lookUp(id pieceID, h *Hold) piece {
+func (t *Tree) lookUp(tb *table, n int, h *Hold) piece {
+	id := pieceID{tb.id, n}
 	if h != nil && h.pieces[id] != nil {
 		return h.pieces[id]
 	}
-	p := t.cache.get(id)
+	var p piece
+	if tb.history && n > 0 {
+		p = t.cache.refresh(id)
+	} else {
+		p = t.cache.get(id)
+	}
 	if h != nil && p != nil {
 		h.keep(id, p)
 	}
@@ -205,16 +176,19 @@ func (t *Tree) absent(sp span) span {
 	return sp
 }
 
-func (t *Tree) fetch(sp span, priority record.Priority, done func()) *fetch {
-	f := &fetch{size: sp.size()}
-	t.awaited += f.size
+func (t *Tree) fetch(sp span, priority record.Priority) *fetch {
+	f, awaited := &fetch{span: sp}, sp.size()
+	if priority == record.Background {
+		awaited = 0
+	}
+	t.awaited += awaited
 	for n := sp.from; n < sp.to; n++ {
 		if id := (pieceID{sp.table, n}); t.fetches[id] == nil {
 			t.fetches[id] = f
 		}
 	}
 	t.shelf.load(t.job, sp, priority, func(items []store.Item) {
-		t.awaited -= f.size
+		t.awaited -= awaited
 		for _, h := range f.holds {
 			h.pending--
 		}
@@ -235,7 +209,10 @@ func (t *Tree) fetch(sp span, priority record.Priority, done func()) *fetch {
 				h.keep(id, p)
 			}
 		}
-		done()
+		for _, next := range f.then {
+			next()
+		}
+		t.resumeSalvage()
 		t.cfg.Wake()
 	})
 	return f

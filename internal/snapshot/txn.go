@@ -65,6 +65,16 @@ func (x *Txn) Refusal() error { return x.refusal }
 // NewHold returns a hold for the later tries of a call that has missed without one.
 func (x *Txn) NewHold() *Hold { return &Hold{admitted: x.admitted} }
 
+// Prefetch runs read for the fetches that it starts. Unless one of them is refused, its
+// misses do not count as the transaction's.
+func (x *Txn) Prefetch(read func()) {
+	missed, blocks := x.missed, len(x.blocks)
+	read()
+	if x.refusal == nil {
+		x.missed, x.blocks = missed, x.blocks[:blocks]
+	}
+}
+
 // piece returns piece n of a table, or nil after starting to fetch it together with
 // those that follow, up to a count.
 func (x *Txn) piece(tb *table, n, count int) piece {
@@ -72,7 +82,7 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 	if n > 0 {
 		x.blocks = append(x.blocks, id)
 	}
-	if p := t.lookUp(id, x.hold); p != nil {
+	if p := t.lookUp(tb, n, x.hold); p != nil {
 		return p
 	}
 	x.missed = true
@@ -83,8 +93,8 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 			x.refusal = err
 			return nil
 		}
-		f = t.fetch(t.absent(tb.span(n, n+count)), x.priority, func() {})
-		x.fetched += f.size
+		f = t.fetch(t.absent(tb.span(n, n+count)), x.priority)
+		x.fetched += f.span.size()
 		if !indexOnly {
 			x.admit()
 		}
@@ -105,7 +115,7 @@ func (x *Txn) objection(indexOnly bool) error {
 		allowance *= 2
 	}
 	switch {
-	case x.priority == record.Recovery:
+	case x.priority != record.Call:
 		return nil
 	case x.fetched >= maxFetched:
 		return ErrTooMuch
@@ -259,10 +269,8 @@ func (x *Txn) Commit() {
 	if x.missed {
 		panic("snapshot: commit after a miss")
 	}
+	x.apply()
 	active := x.tree.active
-	for _, key := range x.writes.keys {
-		active.put(key, x.writes.values[key])
-	}
 	for _, id := range x.blocks {
 		if len(active.blocks) < replayBlocks && !slices.Contains(active.blocks, id) {
 			active.blocks = append(active.blocks, id)
@@ -270,4 +278,10 @@ func (x *Txn) Commit() {
 	}
 	active.retired = append(active.retired, x.retired...)
 	active.midway = true
+}
+
+func (x *Txn) apply() {
+	for _, key := range x.writes.keys {
+		x.tree.active.put(key, x.writes.values[key])
+	}
 }

@@ -59,6 +59,9 @@ type Outcome struct {
 	Index  uint64 // a command's own place in the order; for a read, the last it reflects
 	At     int64  // the logged time at Index
 	Answer []byte
+	// Quote, unless it is 0, is the index of a command whose body the answer still lacks.
+	// Such an outcome never leaves the leader: see State.Complete.
+	Quote uint64
 }
 
 // A Decision is one command in the history, with its first outcome.
@@ -67,7 +70,8 @@ type Decision struct {
 	At    int64
 	Command
 	Status Status // Decided or OverLimit
-	Answer []byte
+	Answer []byte // without its quotation
+	Quote  uint64 // the index of the command that it quoted, or 0
 }
 
 // A Page is a stretch of the history. It is empty only at the history's end.
@@ -141,13 +145,18 @@ func (p Page) Encode() []byte {
 	var w codec.Writer
 	w.Uint(p.Next)
 	for _, d := range p.Decisions {
-		w.Uint(d.Index)
-		w.Int(d.At)
-		d.Command.Encode(&w)
-		w.Byte(byte(d.Status))
-		w.Bytes(d.Answer)
+		d.encode(&w)
 	}
 	return w
+}
+
+func (d Decision) encode(w *codec.Writer) {
+	w.Uint(d.Index)
+	w.Int(d.At)
+	d.Command.Encode(w)
+	w.Byte(byte(d.Status))
+	w.Bytes(d.Answer)
+	w.Uint(d.Quote)
 }
 
 // DecodePage undoes Page.Encode.
@@ -155,7 +164,7 @@ func DecodePage(data []byte) (Page, error) {
 	r := codec.NewReader(data)
 	p := Page{Next: r.Uint()}
 	for r.Len() > 0 {
-		p.Decisions = append(p.Decisions, Decision{r.Uint(), r.Int(), DecodeCommand(&r), Status(r.Byte()), r.Bytes()})
+		p.Decisions = append(p.Decisions, Decision{r.Uint(), r.Int(), DecodeCommand(&r), Status(r.Byte()), r.Bytes(), r.Uint()})
 	}
 	return p, r.Err()
 }

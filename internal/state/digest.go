@@ -25,11 +25,12 @@ func (d *digest) addOutcome(o Outcome) {
 	d.add(o.Index)
 	d.add(uint64(o.At))
 	d.add(xxhash.Sum64(o.Answer))
+	d.add(o.Quote)
 }
 
 // addWrites does not depend on the order in which the keys were written, since the
 // state does not.
-func (d *digest) addWrites(txn *snapshot.Txn, retiring bool) {
+func (d *digest) addWrites(txn *snapshot.Txn, retiring, keeping bool) {
 	var sum uint64
 	for key, value := range txn.Writes() {
 		row := digest(xxhash.Sum64String(key))
@@ -40,6 +41,9 @@ func (d *digest) addWrites(txn *snapshot.Txn, retiring bool) {
 	}
 	if retiring {
 		sum++
+	}
+	if keeping {
+		sum += 2
 	}
 	d.add(sum)
 }

@@ -27,14 +27,17 @@ const OutgrownReason = "the group holds as much as one can, and takes only comma
 
 // Add runs c and adds it to the entry. A command that misses, or whose outcome is
 // Failed or Overloaded, changes nothing and stays out, so the log holds only commands
-// that a machine has been seen to get through.
+// that a machine has been seen to get through. The outcome has yet to be made Complete.
 func (d *Draft) Add(c Command) (o Outcome, ok bool) {
 	s, name := d.state, commandName{c.Scope, c.ID}
 	if !s.tree.Ready() {
 		return Outcome{}, false
 	}
 	first := false
-	hold, refusal := s.attempt(s.holds[name], func(txn *snapshot.Txn) { o, first = s.decide(txn, c, s.under(d.Batch)) })
+	hold, refusal := s.attempt(s.holds[name], func(txn *snapshot.Txn) {
+		o, first = s.decide(txn, c, s.under(d.Batch))
+		s.prefetchQuotation(o)
+	})
 	if hold != nil {
 		s.holds[name] = hold
 		return Outcome{}, false

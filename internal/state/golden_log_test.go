@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -27,6 +28,11 @@ func (notebook) Apply(tx state.Tx, command []byte) []byte {
 		tx.Put(key, nil)
 	case "delete":
 		tx.Delete(key)
+	case "keep":
+		tx.Keep()
+	case "quote":
+		index, _ := strconv.ParseUint(key, 10, 64)
+		tx.Quote(index)
 	case "retire":
 		tx.Retire()
 	case "breach":
@@ -55,6 +61,7 @@ func pinnedCommands() (entries [][]state.Command) {
 		{c("a", "2", "put gone"), c("a", "3", "delete gone"), c("a", "4", "blank z"), c("a", "5", "breach")},
 		{},
 		{c("a", "1", "put x"), c("a", "1", "put other"), c("b", "2", "retire"), c("b", "1", "put y")},
+		{c("a", "6", "keep this"), c("a", "7", "quote 13"), c("a", "8", "quote 1")},
 	}
 }
 

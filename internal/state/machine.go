@@ -23,6 +23,9 @@ type (
 		Delete(key string)
 		Scan(from string) iter.Seq2[string, []byte]
 
+		Keep()
+		Quote(index uint64)
+
 		List(label []byte)
 		Listed(from string) iter.Seq2[string, []byte]
 		Retire()

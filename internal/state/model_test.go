@@ -7,6 +7,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +53,11 @@ func (script) Apply(tx state.Tx, command []byte) []byte {
 			tx.List([]byte(key))
 		case "listed":
 			list(tx.Listed(key))
+		case "keep":
+			tx.Keep()
+		case "quote":
+			index, _ := strconv.ParseUint(key, 10, 64)
+			tx.Quote(index)
 		case "retire":
 			tx.Retire()
 		}
@@ -68,12 +74,17 @@ type model struct {
 	history  []state.Decision
 	index    uint64
 	at       int64
-	scope    string
+	kept     map[uint64]state.Command
+
+	// These are of the call in progress.
+	scope string
+	body  []byte
+	quote uint64
 }
 
 func newModel() *model {
 	return &model{data: map[string]map[string][]byte{}, listed: map[string][]byte{},
-		retired: map[string]bool{}, receipts: map[[2]string]state.Decision{}}
+		retired: map[string]bool{}, receipts: map[[2]string]state.Decision{}, kept: map[uint64]state.Command{}}
 }
 
 func sorted(m map[string][]byte, from string) iter.Seq2[string, []byte] {
@@ -98,19 +109,42 @@ func (m *model) List(label []byte)                            { m.listed[m.scope
 func (m *model) Listed(from string) iter.Seq2[string, []byte] { return sorted(m.listed, from) }
 func (m *model) Retire()                                      { m.retired[m.scope] = true }
 
+func (m *model) Keep() { m.kept[m.index] = state.Command{Scope: m.scope, Body: m.body} }
+
+func (m *model) Quote(index uint64) {
+	m.quote = index
+	if index > m.index {
+		m.quote = 0
+	}
+}
+
+func (m *model) complete(scope string, o state.Outcome) state.Outcome {
+	if c := m.kept[o.Quote]; c.Scope == scope {
+		o.Answer = slices.Concat(o.Answer, c.Body)
+	}
+	o.Quote = 0
+	return o
+}
+
 func (m *model) Get(key string) ([]byte, bool) {
 	v, ok := m.data[m.scope][key]
 	return v, ok
 }
 
 func (m *model) query(scope string, body []byte) state.Outcome {
+	return m.complete(scope, m.run(scope, body))
+}
+
+func (m *model) run(scope string, body []byte) state.Outcome {
 	if m.retired[scope] {
 		return state.Outcome{Status: state.Retired, Index: m.index, At: m.at}
 	}
 	if m.scope = scope; m.data[scope] == nil {
 		m.data[scope] = map[string][]byte{}
 	}
-	return state.Outcome{Status: state.Decided, Index: m.index, At: m.at, Answer: script{}.Apply(m, body)}
+	m.body, m.quote = body, 0
+	answer := script{}.Apply(m, body)
+	return state.Outcome{Status: state.Decided, Index: m.index, At: m.at, Answer: answer, Quote: m.quote}
 }
 
 func (m *model) apply(b state.Batch) (outcomes []state.Outcome) {
@@ -120,15 +154,15 @@ func (m *model) apply(b state.Batch) (outcomes []state.Outcome) {
 	for _, c := range b.Commands {
 		m.index++
 		first, seen := m.receipts[[2]string{c.Scope, c.ID}]
-		o := state.Outcome{Status: state.Decided, Index: first.Index, At: first.At, Answer: first.Answer}
+		o := state.Outcome{Status: state.Decided, Index: first.Index, At: first.At, Answer: first.Answer, Quote: first.Quote}
 		switch {
 		case m.retired[c.Scope]:
 			o = m.query(c.Scope, nil)
 		case seen && !bytes.Equal(first.Body, c.Body):
 			o = state.Outcome{Status: state.Reused, Index: m.index, At: m.at}
 		case !seen:
-			o = m.query(c.Scope, c.Body)
-			d := state.Decision{Index: o.Index, At: o.At, Command: c, Status: state.Decided, Answer: o.Answer}
+			o = m.run(c.Scope, c.Body)
+			d := state.Decision{Index: o.Index, At: o.At, Command: c, Status: state.Decided, Answer: o.Answer, Quote: o.Quote}
 			m.receipts[[2]string{c.Scope, c.ID}], m.history = d, append(m.history, d)
 			if m.retired[c.Scope] {
 				delete(m.listed, c.Scope)
@@ -155,6 +189,9 @@ func (t *trial) scope() string { return fmt.Sprint("s", t.scopes+t.rand.IntN(6))
 func (t *trial) key() string   { return fmt.Sprint("k", t.rand.IntN(40)) }
 
 func (t *trial) reading() string {
+	if t.rand.IntN(3) == 0 { // of any scope, kept or not, and now and then of the future
+		return fmt.Sprint("quote ", max(int(t.model.index)+4-t.rand.IntN(200), 0))
+	}
 	return []string{"get ", "get ", "scan ", "listed s"}[t.rand.IntN(4)] + t.key()[t.rand.IntN(2):]
 }
 
@@ -182,7 +219,13 @@ func (t *trial) command() state.Command {
 			ops = append(ops, t.reading())
 		}
 	}
+	if t.rand.IntN(3) > 0 {
+		ops = append(ops, "keep")
+	}
 	id := fmt.Sprintf("%0*d", 1+t.rand.IntN(24), len(t.sent))
+	if t.rand.IntN(3) == 0 { // a UUID, unless it has capitals
+		id = fmt.Sprintf([]string{"%08x", "%08X"}[t.rand.IntN(2)]+"-d9cb-469f-a165-70867728950e", len(t.sent))
+	}
 	t.sent = append(t.sent, state.Command{Scope: t.scope(), ID: id, Body: []byte(strings.Join(ops, ";"))})
 	return t.sent[len(t.sent)-1]
 }
@@ -211,7 +254,13 @@ func (t *trial) write() {
 	if b.Stamp != 0 {
 		var got []state.Outcome
 		b, got = t.leader.propose(b)
-		t.same("a new entry", got, want)
+		for i, c := range b.Commands {
+			if got[i].Status == state.Overloaded && t.model.retired[c.Scope] && want[i].Quote != 0 {
+				continue // the quotation has gone with its scope
+			}
+			t.same("a new entry", got[i], t.model.complete(c.Scope, want[i]))
+		}
+		t.same("outcomes", len(got), len(want))
 	}
 	t.log, t.outcomes = append(t.log, b), append(t.outcomes, want)
 	t.catchUp()

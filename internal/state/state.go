@@ -46,6 +46,7 @@ type State struct {
 	waived   uint64 // see Waive
 
 	holds   map[commandName]*snapshot.Hold // of commands that have missed, until they are applied
+	quoting map[uint64]*snapshot.Hold      // of outcomes that wait for their quotations, by index
 	waiting map[string]waiter              // reads that missed, by what they ask
 	now     int64                          // as of the last Maintain
 }
@@ -63,11 +64,14 @@ func Open(cfg Config, root snapshot.Root) *State {
 		applied: snapshot.Progress{Position: root.Position, Term: root.Term, Version: max(root.Version, cfg.Version)},
 		saved:   root.Position,
 		holds:   map[commandName]*snapshot.Hold{},
+		quoting: map[uint64]*snapshot.Hold{},
 		waiting: map[string]waiter{},
 	}
 	s.tree = snapshot.Open(snapshot.TreeConfig{
 		Shelf:        cfg.Shelf,
 		Retention:    cfg.Retention,
+		Salvage:      s.salvage,
+		Rare:         archived,
 		Opened:       func(p snapshot.Progress) { s.applied.Index, s.applied.At = p.Index, p.At },
 		Wake:         cfg.Wake,
 		Checkpointed: s.checkpointed,
@@ -138,17 +142,11 @@ func (s *State) decide(txn *snapshot.Txn, c Command, before snapshot.Progress) (
 	if tx.retired() {
 		return tx.outcome(Retired, nil), false
 	}
-	stored := tx.txn.Get(tx.receiptKey(c.ID))
-	if stored == nil {
-		tx.id = c.ID
-		return tx.run(s.cfg.Release.Apply, c.Body), true
+	if earlier, found := tx.recall(c); found {
+		return earlier, false
 	}
-	var buf [digestSize + 1]byte
-	body, earlier := decodeReceipt(stored)
-	if !bytes.Equal(body, appendDigest(buf[:0], c.Body)) {
-		return tx.outcome(Reused, nil), false
-	}
-	return earlier, false
+	tx.id = c.ID
+	return tx.run(s.cfg.Release.Apply, c.Body), true
 }
 
 // under returns the progress with the time and version at which b's commands run.
@@ -162,9 +160,11 @@ func (s *State) under(b Batch) snapshot.Progress {
 func (s *State) take(b Batch, c Command, o Outcome, first bool) Outcome {
 	s.digest.addOutcome(o)
 	if first {
-		s.digest.addWrites(s.tx.txn, s.tx.retiring)
-		o = s.tx.commit(c, o)
-		s.tree.Note(o.Index, o.At, encodeNote(c, o))
+		s.digest.addWrites(s.tx.txn, s.tx.retiring, s.tx.keeping)
+		s.tx.commit(c)
+		note := encodeNote(c, o, s.tx.keeping)
+		s.tree.Note(o.Index, o.At, note)
+		o.Answer = note[len(note)-len(o.Answer):] // the machine may reuse its buffer
 	}
 	s.step(b)
 	s.next++
@@ -210,7 +210,6 @@ func (s *State) Query(scope string, query []byte) (o Outcome, until int64, ok bo
 	if !ok || o.Status == Overloaded || o.Status == Failed {
 		return o, 0, ok
 	}
-	o.Answer = bytes.Clone(o.Answer) // it is kept for a while, and the machine may reuse its buffer
 	return o, s.tx.until, true
 }
 
@@ -219,7 +218,12 @@ func (s *State) query(txn *snapshot.Txn, scope string, query []byte) Outcome {
 	if s.tx.retired() {
 		return s.tx.outcome(Retired, nil)
 	}
-	return s.tx.run(s.cfg.Release.Query, query)
+	o := s.tx.run(s.cfg.Release.Query, query)
+	if o.Quote == 0 || txn.Missed() {
+		o.Answer = bytes.Clone(o.Answer) // it is kept for a while, and the machine may reuse its buffer
+		return o
+	}
+	return quoted(o, s.tx.kept(o.Quote, s.tree.Trimmed()))
 }
 
 // History answers with an encoded Page of the decided commands from an index on.
@@ -238,8 +242,7 @@ func (s *State) history(txn *snapshot.Txn, from uint64, limit int) Outcome {
 	var body codec.Writer
 	next, reached, count := max(from, o.Index+1), from, 0
 	for index, note := range txn.History(from) {
-		body.Uint(index)
-		body = append(body, note...)
+		decodeNote(index, note).decision().encode(&body)
 		if count++; count == limit || len(body) >= MaxHistory {
 			next = index + 1
 			break

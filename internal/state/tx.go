@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"runtime/debug"
@@ -9,15 +10,22 @@ import (
 	"github.com/ferrybook/mayfly/internal/snapshot"
 )
 
-// The key space. A scope is one family, so that it can be retired as a whole,
-// and the directory is another.
+// The key space. A scope is two families, which are retired together: its data, and its
+// archive. Nearly every look into an archive is for a new ID, and ends at a filter. Kept
+// apart, the data fills a third as many blocks, and only those need be in memory. The
+// directory is one more family.
 const (
 	scopeFamily     = 's'
+	archiveFamily   = 'a'
 	directoryFamily = 'd'
 
 	dataKey    = 'k' // then the machine's key, or in the directory a scope
-	receiptKey = 'r' // then the digest of a request ID
+	receiptKey = 'r' // in an archive, and then the digest of a request ID
+	keptKey    = 'c' // in an archive, and then the index of a command that the history has given up
 )
+
+// archived reports whether a key is in some scope's archive.
+func archived(key []byte) bool { return snapshot.KindOf(key) == archiveFamily }
 
 var directory = append(snapshot.AppendFamily(nil, directoryFamily, ""), dataKey)
 
@@ -32,11 +40,14 @@ type tx struct {
 	until    int64 // the earliest time that Reached has denied
 	writable bool
 	retiring bool
+	keeping  bool
+	quote    uint64
 	breached Limit  // the first that the machine broke
 	panicked *Panic // if the machine did
 
-	buf    []byte // the scope's family, then the key last asked for
-	family int    // its length
+	buf        []byte // the scope's family, then the key last asked for
+	family     int    // its length
+	archiveBuf []byte // the key last asked for in its archive
 }
 
 // begin starts a call that sees the index, time and version in p.
@@ -44,7 +55,7 @@ func (t *tx) begin(txn *snapshot.Txn, scope string, p snapshot.Progress, writabl
 	buf := snapshot.AppendFamily(t.buf[:0], scopeFamily, scope)
 	*t = tx{
 		txn: txn, scope: scope, index: p.Index, now: p.At, version: p.Version,
-		writable: writable, buf: buf, family: len(buf),
+		writable: writable, buf: buf, family: len(buf), archiveBuf: t.archiveBuf,
 	}
 }
 
@@ -53,9 +64,16 @@ func (t *tx) key(key string) []byte {
 	return t.buf
 }
 
+func (t *tx) archive() []byte { return snapshot.AppendFamily(t.archiveBuf[:0], archiveFamily, t.scope) }
+
 func (t *tx) receiptKey(id string) []byte {
-	t.buf = appendDigest(append(t.buf[:t.family], receiptKey), id)
-	return t.buf
+	t.archiveBuf = appendDigest(append(t.archive(), receiptKey), id)
+	return t.archiveBuf
+}
+
+func (t *tx) keptKey(index uint64) []byte {
+	t.archiveBuf = binary.BigEndian.AppendUint64(append(t.archive(), keptKey), index)
+	return t.archiveBuf
 }
 
 func listingKey(scope string) []byte { return append(bytes.Clone(directory), scope...) }
@@ -75,10 +93,12 @@ func (t *tx) run(method func(Tx, []byte) []byte, input []byte) Outcome {
 		t.breached = AnswerLimit
 	}
 	if t.breached == 0 && t.panicked == nil {
-		return t.outcome(Decided, answer)
+		o := t.outcome(Decided, answer)
+		o.Quote = t.quote
+		return o
 	}
 	t.txn.Discard()
-	t.retiring = false
+	t.retiring, t.keeping = false, false
 	if t.breached != 0 {
 		return t.outcome(OverLimit, []byte{byte(t.breached)})
 	}
@@ -106,19 +126,16 @@ func (t *tx) breach(l Limit) {
 	panic(l)
 }
 
-// commit makes the machine's writes, and the memory of c, part of the state. It
-// returns o with an answer that no longer shares the machine's memory.
-func (t *tx) commit(c Command, o Outcome) Outcome {
-	receipt := encodeReceipt(c, o)
+// commit makes the machine's writes, and the receipt of c, part of the state.
+func (t *tx) commit(c Command) {
 	if t.retiring {
 		t.txn.Retire(t.buf[:t.family])
+		t.txn.Retire(t.archive())
 		t.txn.Put(listingKey(t.scope), nil)
 	} else {
-		t.txn.Put(t.receiptKey(c.ID), receipt)
+		t.txn.Put(t.receiptKey(c.ID), encodeShortReceipt(t.index))
 	}
 	t.txn.Commit()
-	o.Answer = receipt[len(receipt)-len(o.Answer):]
-	return o
 }
 
 func (t *tx) Scope() string { return t.scope }

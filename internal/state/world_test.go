@@ -232,7 +232,23 @@ func (n *node) propose(b state.Batch) (entry state.Batch, outcomes []state.Outco
 			return ok
 		})
 	}
-	return draft.Close(1), outcomes
+	entry = draft.Close(1)
+	n.complete(entry, outcomes)
+	return entry, outcomes
+}
+
+// complete adds their quotations to the outcomes of an entry that has no failed command.
+func (n *node) complete(b state.Batch, outcomes []state.Outcome) {
+	n.Helper()
+	for i, o := range outcomes {
+		if o.Quote == 0 {
+			continue
+		}
+		n.retry("a quotation", func() (ok bool) {
+			outcomes[i], ok = n.state.Complete(b.Commands[i].Scope, o)
+			return ok
+		})
+	}
 }
 
 // replay applies the next entry again, and returns its outcomes.

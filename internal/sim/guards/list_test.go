@@ -234,9 +234,16 @@ var guards = []guard{
 		},
 	},
 	{
-		name: "request IDs outlive a snapshot",
-		edits: []edit{{"internal/snapshot/checkpoint.go", "; !dead.covers(r.key) {",
-			"; !dead.covers(r.key) && (r.key[0] == 0 || r.key[len(familyOf(r.key))] != 'r') {"}},
+		name:  "request IDs outlive a snapshot",
+		edits: []edit{{"internal/snapshot/flush.go", "if !f.dead.covers(r.key) {", "if !f.dead.covers(r.key) && KindOf(r.key) != 'a' {"}},
+	},
+	{
+		name:  "receipts outlive the history",
+		edits: []edit{{"internal/state/receipt.go", "txn.Put(tx.receiptKey(n.id.String()), encodeFullReceipt(n.body, n.outcome))", "txn.Put(tx.receiptKey(n.id.String()), nil)"}},
+	},
+	{
+		name:  "kept commands outlive the history",
+		edits: []edit{{"internal/state/receipt.go", "if n.kept {", "if false {"}},
 	},
 	{
 		name:  "logged time is the majority's",
