@@ -1,0 +1,142 @@
+package diskstore
+
+import (
+	"slices"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// bulky reports whether a batch's values should go to a blob file. That takes a second sync,
+// but spares the log's other writes the wait, and the cleaner a copy. Values that come many
+// at a time tend to stay long and to go together. One that comes alone tends to be urgent.
+func (z sizes) bulky(b store.Batch) bool {
+	size := store.Batch{Puts: b.Puts}.Size()
+	return size >= z.bulk && len(b.Puts) > 1 || size >= 128*z.bulk
+}
+
+// stageAll writes the values of bulky writes, and passes the writes on to be judged. If one
+// is refused, or the power goes first, nothing leads to its values, and their room is free.
+func (s *Store) stageAll(changes []change) {
+	for len(changes) > 0 {
+		var batches [][]store.Item
+		for size := 0; len(batches) < len(changes) && size < maxCommit; {
+			b := changes[len(batches)].batch
+			batches = append(batches, b.Puts)
+			size += b.Size()
+		}
+		staged, err := s.writeBlobs(batches...)
+		these := changes[:len(batches)]
+		changes = changes[len(batches):]
+		if err != nil {
+			for _, c := range these {
+				c.done(err)
+			}
+			continue
+		}
+		for i := range these {
+			these[i].staged = staged[i]
+		}
+		s.toCommit.add(these...)
+	}
+}
+
+// writeBlobs makes the values of some batches durable in blob files, and returns their
+// locations, which the caller must release. No two batches share a page.
+func (s *Store) writeBlobs(batches ...[]store.Item) (staged [][]location, _ error) {
+	s.staging.Lock()
+	defer s.staging.Unlock()
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	var written []file
+	for _, items := range batches {
+		locations := make([]location, len(items))
+		staged = append(staged, locations)
+		for done := 0; done < len(items); {
+			if len(items[done].Value) == 0 {
+				done++
+				continue
+			}
+			n, f, err := s.fillGap(items[done:], locations[done:])
+			if err != nil {
+				return nil, s.fail(err)
+			}
+			done += n
+			if !slices.Contains(written, f) {
+				written = append(written, f)
+			}
+		}
+	}
+	for _, f := range written {
+		if err := f.sync(); err != nil {
+			return nil, s.fail(err)
+		}
+	}
+	return staged, nil
+}
+
+// fillGap writes as many of the values as the next gap takes, which is at least one.
+func (s *Store) fillGap(items []store.Item, locations []location) (n int, _ file, _ error) {
+	g, n := s.reserve(items, locations)
+	for n == 0 {
+		if err := s.newBlobFile(len(items[0].Value)); err != nil {
+			return 0, nil, err
+		}
+		g, n = s.reserve(items, locations)
+	}
+	s.stage = s.stage[:0]
+	for i, it := range items[:n] {
+		locations[i].sum = checksum(it.Value)
+		s.stage = append(s.stage, it.Value...)
+	}
+	s.stage = pad(s.stage)
+	// The system caches old values in units of many pages, and would count a whole unit as written.
+	g.file.uncache(g.offset, g.room)
+	_, err := g.file.WriteAt(s.stage, g.offset)
+	return n, g.file, err
+}
+
+// reserve finds a gap, and holds locations in it for the first n values. n is 0 if there is none.
+func (s *Store) reserve(items []store.Item, locations []location) (g gap, n int) {
+	wanted := 0
+	for i := 0; i < len(items) && wanted < s.sizes.gap; i++ {
+		wanted += len(items[i].Value)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	g, found := s.space.findGap(max(len(items[0].Value), min(wanted, s.sizes.gap)))
+	if !found {
+		return g, 0
+	}
+	used := 0
+	for ; n < len(items) && int64(used+len(items[n].Value)) <= g.room; n++ {
+		if size := len(items[n].Value); size > 0 {
+			locations[n] = location{file: g.id, offset: uint32(g.offset) + uint32(used), size: uint32(size)}
+			s.space.hold(locations[n])
+			used += size
+		}
+	}
+	g.size = max(g.size, g.offset+int64(pagesFor(used))*pageSize)
+	s.space.staged += int64(used)
+	return g, n
+}
+
+// newBlobFile starts to fill a new file, which has room for at least so many bytes.
+func (s *Store) newBlobFile(bytes int) error {
+	id := s.nextBlob
+	f, err := s.folder.create(id.String())
+	if err != nil {
+		return err
+	}
+	if err := s.folder.sync(); err != nil {
+		f.Close()
+		return err
+	}
+	s.nextBlob = id.next()
+	seg := &segment{id: id, file: f, pages: make([]int32, pagesFor(max(bytes, int(s.sizes.blobFile))))}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.space.segments[id] = seg
+	s.space.fill(seg)
+	return nil
+}

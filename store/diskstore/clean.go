@@ -1,0 +1,331 @@
+package diskstore
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// The cleaner gives room back. Most of that is free: a log file's values nearly all die within
+// minutes, and the gaps in blob files are filled by new values. What remains is to drain a file,
+// by copying its survivors to blob files. None of this policy bears on safety.
+const (
+	tick = time.Second
+	// fading is how many ticks of writing count as recent.
+	fading = 10
+
+	// A checkpoint is written when a restart would have maxReplay bytes of log to read. One is
+	// written sooner if it is small beside that log, or after checkpointAge ticks.
+	maxReplay     = 256 << 20
+	checkpointAge = 30
+
+	// A log file is drained once its garbage, times its age, is logPatience times its survivors.
+	// One that is 1% alive goes after 6 s, and one that is half alive after ten minutes.
+	logPatience = 600
+	// drainLogsEvery lets log files wait for each other, since each draining reads every index.
+	drainLogsEvery = 5
+	maxSpares      = 4
+
+	// A round drains up to maxDrain bytes. It rests for drainRest after each maxMove, so that it
+	// takes about 30 MB/s of the disk at most.
+	maxDrain  = 32 << 20
+	maxMove   = 1 << 20
+	drainRest = 25 * time.Millisecond
+)
+
+// cleaner is the state of the one goroutine that cleans.
+type cleaner struct {
+	ticks int
+	rests bool // between moves; tests do not
+
+	replayFrom     fileID // the first log file that a restart would read
+	toReplay       int64  // the bytes of log from there on
+	checkpointSize int64
+	checkpointedAt int         // the tick
+	renew          atomic.Bool // asks for a checkpoint
+
+	logged, staged int64 // bytes written recently
+}
+
+func (c *cleaner) checkpointed(from fileID, size int64) {
+	c.replayFrom, c.toReplay, c.checkpointSize, c.checkpointedAt = from, 0, size, c.ticks
+}
+
+func (s *Store) cleanLoop() {
+	s.cleaner.rests = true
+	s.prefetchLog()
+	for s.rest(tick) {
+		s.clean()
+	}
+}
+
+// prefetchLog has the system read the log files in order. After a restart every node reads its
+// values, which lie all over them.
+func (s *Store) prefetchLog() {
+	for _, seg := range s.segmentsWhere(func(seg *segment) bool { return !seg.id.isBlob() && seg.held > seg.size/16 }) {
+		for offset := int64(0); offset < s.sizes.logFile; offset += 128 << 10 {
+			seg.file.prefetch(offset, 128<<10)
+		}
+	}
+}
+
+// clean does one tick's work.
+func (s *Store) clean() {
+	c := &s.cleaner
+	if idle := s.countTick(); idle {
+		s.vouch()
+	}
+	if c.renew.Swap(false) || c.wantsCheckpoint(s.sizes) {
+		s.checkpoint()
+	}
+	s.removeDead()
+	s.drain(s.chooseVictims())
+}
+
+// countTick brings the cleaner's figures up to date, and reports whether the log has stood still.
+func (s *Store) countTick() (idle bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c, space := &s.cleaner, &s.space
+	c.ticks++
+	c.toReplay += space.logged
+	c.logged += space.logged - c.logged/fading
+	c.staged += space.staged - c.staged/fading
+	idle = space.logged == 0
+	space.logged, space.staged = 0, 0
+	for _, seg := range space.segments {
+		seg.age++
+	}
+	return idle
+}
+
+func (c *cleaner) wantsCheckpoint(z sizes) bool {
+	if c.toReplay < 2*c.checkpointSize+z.slack {
+		return false
+	}
+	return c.toReplay >= min(32*c.checkpointSize+2*z.logFile, maxReplay) || c.ticks-c.checkpointedAt >= checkpointAge
+}
+
+// segmentsWhere returns the segments that pass a test, in order of ID.
+func (s *Store) segmentsWhere(test func(*segment) bool) (found []*segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range s.space.segments {
+		if test(seg) {
+			found = append(found, seg)
+		}
+	}
+	slices.SortFunc(found, func(a, b *segment) int { return cmp.Compare(a.id, b.id) })
+	return found
+}
+
+// removable reports whether a segment is needed only for the values that are held in it.
+func (s *Store) removable(seg *segment) bool {
+	return seg.walks == 0 && (seg.id.isBlob() || seg.id < s.cleaner.replayFrom)
+}
+
+// isDead leaves out a file that has only just been made, for values that are on their way.
+func (s *Store) isDead(seg *segment) bool {
+	return seg.held == 0 && s.removable(seg) && (seg.size > 0 || seg != s.space.filling)
+}
+
+// removeDead removes the files that nothing needs, but for a few spares while the log is busy.
+// A crash may bring one back, which does no harm.
+func (s *Store) removeDead() {
+	if s.Err() != nil {
+		return
+	}
+	dead := s.segmentsWhere(s.isDead)
+	for _, seg := range s.retire(dead) {
+		if err := s.removeFile(seg); err != nil {
+			s.fail(err)
+		}
+	}
+}
+
+// retire forgets those of the segments that are still dead, and returns the ones to remove.
+func (s *Store) retire(dead []*segment) (remove []*segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	space := &s.space
+	for _, seg := range dead {
+		if !s.isDead(seg) {
+			continue
+		}
+		delete(space.segments, seg.id)
+		if space.filling == seg {
+			space.fill(nil)
+		}
+		if seg.id.isBlob() {
+			remove = append(remove, seg)
+		} else {
+			space.spares = append(space.spares, seg)
+		}
+	}
+	for int64(len(space.spares)) > min(s.cleaner.logged/s.sizes.logFile, maxSpares) {
+		remove = append(remove, space.takeSpare())
+	}
+	return remove
+}
+
+func (s *Store) removeFile(seg *segment) error {
+	return errors.Join(s.folder.remove(seg.id.String()), seg.file.Close())
+}
+
+// chooseVictims returns the files that are worth draining, the emptiest first.
+func (s *Store) chooseVictims() (victims []*segment) {
+	candidates := s.segmentsWhere(func(seg *segment) bool { return s.removable(seg) && seg.held > 0 && !seg.damaged })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	slices.SortStableFunc(candidates, func(a, b *segment) int { return cmp.Compare(a.held*b.size, b.held*a.size) })
+	excess, budget := s.excessInBlobs(), int64(maxDrain)
+	for _, seg := range candidates {
+		garbage := seg.size - seg.held
+		worth := s.cleaner.ticks%drainLogsEvery == 0 && garbage*int64(seg.age) >= logPatience*seg.held
+		if seg.id.isBlob() {
+			worth = excess > 0 && garbage > seg.size/10
+		}
+		if !worth || budget <= 0 {
+			continue
+		}
+		if seg.id.isBlob() {
+			excess -= garbage
+		}
+		budget -= seg.held
+		victims = append(victims, seg)
+	}
+	return victims
+}
+
+// excessInBlobs returns the garbage in blob files beyond what is borne. More is borne while new
+// values are coming, since those will fill the gaps for nothing.
+func (s *Store) excessInBlobs() int64 {
+	var size, held int64
+	for _, seg := range s.space.segments {
+		if seg.id.isBlob() {
+			size += seg.size
+			held += seg.held
+		}
+	}
+	return size - held - (s.sizes.slack + held/8 + min(4*s.cleaner.staged, held/4+2*s.sizes.blobFile))
+}
+
+// A survivor is a live value in a file that is being drained.
+type survivor struct {
+	partition string
+	key       []byte
+	at        location
+}
+
+// drain moves the values out of some files, and removes those that are then dead.
+//
+// The survivors need no holding. Nothing is written to a file that is draining, and only this
+// goroutine removes files, so even one that has died meanwhile can still be read.
+func (s *Store) drain(victims []*segment) {
+	if len(victims) == 0 {
+		return
+	}
+	s.setDraining(victims, true)
+	defer s.setDraining(victims, false)
+	for rest := s.survivorsIn(victims); len(rest) > 0 && s.Err() == nil; {
+		n, size := 0, 0
+		for ; n < len(rest) && size < maxMove; n++ {
+			size += int(rest[n].at.size) + 256 // for its share of the time that commits wait
+		}
+		s.move(rest[:n])
+		rest = rest[n:]
+		if s.cleaner.rests {
+			s.rest(drainRest)
+		}
+	}
+	s.removeDead()
+}
+
+func (s *Store) setDraining(victims []*segment, draining bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, seg := range victims {
+		seg.draining = draining
+	}
+}
+
+// survivorsIn returns the values in some files, in order of partition and key. That is how they
+// are read, and neighbours in that order tend to die together.
+func (s *Store) survivorsIn(victims []*segment) (survivors []survivor) {
+	ids := make([]fileID, len(victims))
+	for i, seg := range victims {
+		ids[i] = seg.id
+	}
+	s.mu.Lock()
+	all := s.freeze()
+	s.mu.Unlock()
+	slices.SortFunc(all, byName)
+	for _, p := range all {
+		for key, at := range p.index.from(nil) {
+			if slices.Contains(ids, at.file) {
+				survivors = append(survivors, survivor{p.name, key, at})
+			}
+		}
+	}
+	return survivors
+}
+
+// move copies survivors to blob files, and commits their new locations.
+func (s *Store) move(survivors []survivor) {
+	survivors, items := s.readSurvivors(survivors)
+	staged, err := s.writeBlobs(items)
+	if err != nil {
+		return // the store has stopped
+	}
+	defer s.release(staged[0])
+	s.commitMoves(survivors, staged[0])
+}
+
+// readSurvivors returns those that can be read, and their values. The others stay where they are.
+func (s *Store) readSurvivors(survivors []survivor) (read []survivor, items []store.Item) {
+	for _, v := range survivors {
+		item := make([]store.Item, 1)
+		if err := s.readValues(item, []location{v.at}); err != nil {
+			s.giveUpOn(v.at.file, err)
+			continue
+		}
+		read, items = append(read, v), append(items, item[0])
+	}
+	return read, items
+}
+
+func (s *Store) giveUpOn(id fileID, cause error) {
+	s.mu.Lock()
+	seg := s.space.segments[id]
+	known := seg.damaged
+	seg.damaged = true
+	s.mu.Unlock()
+	if !known && !errors.Is(cause, ErrDamaged) { // damage has been reported
+		slog.Error("a file of the store cannot be cleaned until the next start", "file", id.String(), "err", cause)
+	}
+}
+
+// commitMoves gives each survivor its new location, unless its key has been put or deleted since
+// it was read. It needs no claim, because it changes nothing that a caller can see.
+func (s *Store) commitMoves(survivors []survivor, to []location) {
+	s.committing.Lock()
+	defer s.committing.Unlock()
+	var body codec.Writer
+	var ops []op
+	for i, v := range survivors {
+		if s.find(v.partition).index.has(v.key, v.at) {
+			ops = append(ops, op{kind: referenceOp, key: v.key, at: to[i]})
+		}
+		if len(ops) > 0 && (i == len(survivors)-1 || survivors[i+1].partition != v.partition) {
+			writeOps(&body, v.partition, ops)
+			ops = ops[:0]
+		}
+	}
+	s.append(body) // or the store has stopped
+}

@@ -1,0 +1,140 @@
+package diskstore
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// table returns a batch of pieces, whose keys start with a name.
+func table(name string, pieces, size int) (b store.Batch) {
+	value := noise(size)
+	for i := range pieces {
+		b.Puts = append(b.Puts, store.Item{Key: append([]byte(name), byte(i)), Value: value})
+	}
+	return b
+}
+
+func undo(b store.Batch) (deletes store.Batch) {
+	for _, it := range b.Puts {
+		deletes.Deletes = append(deletes.Deletes, it.Key)
+	}
+	return deletes
+}
+
+func TestRoomFollowsTheItemsWithFewCopies(t *testing.T) {
+	d, dice := newDisk(), rand.New(rand.NewPCG(1, 2))
+	z := usualSizes
+	z.logFile, z.blobFile, z.slack = 64<<10, 2<<20, 64<<10
+	s, err := open(d, z)
+	check(t, err)
+	defer s.Close()
+	claim := mustClaim(t, s, "p")
+	var tables []store.Batch
+	live, sent, staged := 0, 0, 0
+	add := func(name string) {
+		b := table(name, 5+dice.IntN(30), 6000+dice.IntN(4000))
+		check(t, s.Write(t.Context(), claim, b))
+		tables, live, sent = append(tables, b), live+b.Size(), sent+b.Size()
+	}
+	drop := func() {
+		i := dice.IntN(len(tables))
+		check(t, s.Write(t.Context(), claim, undo(tables[i])))
+		live -= tables[i].Size()
+		tables[i], tables = tables[len(tables)-1], tables[:len(tables)-1]
+	}
+	tick := func() {
+		staged += int(s.space.staged)
+		s.space.staged, s.cleaner.staged = 0, s.cleaner.staged+s.space.staged
+		s.clean()
+	}
+
+	for i := range 600 {
+		add(fmt.Sprint(i, "/"))
+		if i >= 100 {
+			drop()
+		}
+		if i%10 == 0 {
+			tick()
+		}
+	}
+	if staged > sent*21/20 || d.used() > live*3/2 {
+		t.Errorf("while tables come and go, %d bytes were written for %d, and %d take up %d", staged, sent, live, d.used())
+	}
+
+	for range 50 {
+		drop()
+	}
+	for range 60 {
+		tick()
+	}
+	if d.used() > live*6/5 {
+		t.Errorf("a minute after half have gone, %d bytes take up %d", live, d.used())
+	}
+}
+
+func TestASurvivorDoesNotKeepItsLogFile(t *testing.T) {
+	d := newDisk()
+	s := mustOpen(t, d)
+	defer s.Close()
+	claim := mustClaim(t, s, "p")
+	for i := range 100 {
+		check(t, s.Write(t.Context(), claim, table(fmt.Sprint(i), 1, 10)))
+	}
+	for range 2 * checkpointAge {
+		s.clean()
+	}
+	names, err := d.list()
+	check(t, err)
+	if logs := strings.Count(fmt.Sprint(names), ".log"); logs != 1 || d.used() > 16*pageSize {
+		t.Errorf("it has %d bytes, in %v", d.used(), names)
+	}
+	page, err := s.Read(t.Context(), store.Query{Partition: "p"})
+	if err != nil || len(page.Items) != 100 {
+		t.Errorf("it has %d items (%v)", len(page.Items), err)
+	}
+}
+
+// BenchmarkRestart opens a store with as many keys as 40 GB of tables have, and with the most
+// log that a restart has to read. The tables' pieces are tiny, since a restart reads none.
+func BenchmarkRestart(b *testing.B) {
+	const partitions, tablesEach, pieces, logValue = 1250, 42, 96, 300
+	dir := b.TempDir()
+	f, err := openFolder(dir)
+	check(b, err)
+	s, err := open(f, usualSizes)
+	check(b, err)
+	var claims []store.Claim
+	for i := range partitions {
+		claims = append(claims, mustClaim(b, s, fmt.Sprint("route-", i, "/1")))
+	}
+	writeToAll := func(batch store.Batch) {
+		ended := make(chan error, partitions)
+		for _, c := range claims {
+			s.StartWrite(c, batch, func(err error) { ended <- err })
+		}
+		for range claims {
+			check(b, <-ended)
+		}
+	}
+	for i := range tablesEach {
+		writeToAll(table(fmt.Sprintf("t%017d", i), pieces, 40))
+	}
+	s.checkpoint()
+	for i := range maxReplay / partitions / (logValue + 40) {
+		writeToAll(table(fmt.Sprintf("w%015d", i), 1, logValue))
+	}
+	for b.Loop() {
+		check(b, s.Close())
+		s = mustOpenFolder(b, dir)
+	}
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc>>20), "MB-of-heap")
+	check(b, s.Close())
+}

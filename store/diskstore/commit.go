@@ -1,0 +1,263 @@
+package diskstore
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	// maxCommit is the size at which a commit takes no more changes.
+	maxCommit = 2 << 20
+	// maxKept is the largest last value that a partition keeps in memory.
+	maxKept = 64 << 10
+)
+
+// A log is the file that takes commits. It is guarded by Store.committing.
+type log struct {
+	frames
+	unvouched bool // the last frame has records: see [Store.vouch]
+
+	// Memory to reuse.
+	body    codec.Writer
+	ops     []op
+	records recordReader
+}
+
+// StartClaim is Claim without blocking.
+func (s *Store) StartClaim(b store.Bid, done func(store.Claim, error)) {
+	if err := b.Check(); err != nil {
+		done(store.Claim{}, err)
+		return
+	}
+	s.toCommit.add(change{bid: &b, done: func(err error) {
+		if err != nil {
+			done(store.Claim{}, err)
+			return
+		}
+		done(store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}, nil)
+	}})
+}
+
+// StartWrite is Write without blocking.
+func (s *Store) StartWrite(c store.Claim, b store.Batch, done func(error)) {
+	switch err := cmp.Or(c.Check(b), s.Err()); {
+	case err != nil:
+		done(err)
+	case len(b.Puts)+len(b.Deletes) == 0:
+		s.mu.Lock()
+		fence := s.find(c.Partition).fence
+		s.mu.Unlock()
+		done(fence.Admit(s.boot, c))
+	case s.sizes.bulky(b):
+		s.toStage.add(change{claim: c, batch: b, done: done})
+	default:
+		s.toCommit.add(change{claim: c, batch: b, done: done})
+	}
+}
+
+// Together lets the claims and writes that start starts share a sync. Otherwise the first
+// would get one to itself. start must not wait for them.
+func (s *Store) Together(start func()) {
+	s.toCommit.pause(+1)
+	defer s.toCommit.pause(-1)
+	s.toStage.pause(+1)
+	defer s.toStage.pause(-1)
+	start()
+}
+
+// unclaimed stands for every partition that nobody has claimed. It never changes.
+var unclaimed partition
+
+func (s *Store) find(name string) *partition { return cmp.Or(s.partitions[name], &unclaimed) }
+
+func (s *Store) commitAll(changes []change) {
+	for len(changes) > 0 {
+		n, err := s.commit(changes)
+		// Refusals wait for the sync too: the bid that they lost to may be in this very commit.
+		for _, c := range changes[:n] {
+			s.release(c.staged)
+			c.done(cmp.Or(err, c.verdict))
+		}
+		changes = changes[n:]
+	}
+}
+
+// commit judges the first n changes in order, and makes the good ones durable. Nothing else
+// moves a fence, so the check and the write are a single step.
+func (s *Store) commit(changes []change) (n int, _ error) {
+	s.committing.Lock()
+	defer s.committing.Unlock()
+	l := &s.log
+	l.body = l.body[:0]
+	raised := map[string]store.Fence{}
+	fenceOf := func(name string) store.Fence { return cmp.Or(raised[name], s.find(name).fence) }
+	for ; n < len(changes) && len(l.body) < maxCommit; n++ {
+		c := &changes[n]
+		if c.bid != nil {
+			var fence store.Fence
+			fence, c.verdict = fenceOf(c.bid.Partition).Raise(*c.bid)
+			if c.verdict == nil {
+				raised[c.bid.Partition] = fence
+				writeFence(&l.body, c.bid.Partition, fence)
+			}
+			continue
+		}
+		c.verdict = fenceOf(c.claim.Partition).Admit(s.boot, c.claim)
+		if c.verdict == nil {
+			l.ops = opsOf(l.ops[:0], c.batch, c.staged)
+			writeOps(&l.body, c.claim.Partition, l.ops)
+		}
+	}
+	if len(l.body) == 0 {
+		return n, s.Err()
+	}
+	return n, s.append(l.body)
+}
+
+// append syncs a frame to the log, and then applies it. The caller holds committing.
+func (s *Store) append(body []byte) error {
+	l := &s.log
+	if l.offset >= s.sizes.logFile {
+		s.rotate()
+	}
+	if err := s.Err(); err != nil {
+		return err
+	}
+	if err := l.append(body, false); err != nil {
+		return s.fail(err)
+	}
+	l.unvouched = len(body) > 0
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	seg := s.space.segments[l.id]
+	seg.size = max(seg.size, l.offset)
+	s.space.logged += l.offset - l.lastAt
+	if err := s.apply(body, l.id, l.lastAt, s.space.hold, s.space.release); err != nil {
+		return s.fail(err)
+	}
+	return nil
+}
+
+// apply carries out the records of the frame at an offset. It reports each value that
+// enters an index, and each that leaves one.
+func (s *Store) apply(body []byte, file fileID, offset int64, entered, left func(location)) error {
+	r := &s.log.records
+	for r.begin(body, file, offset); r.Len() > 0; {
+		if err := r.next(); err != nil {
+			return err
+		}
+		p := s.partitions[string(r.partition)]
+		if p == nil {
+			p = &partition{}
+			s.partitions[string(r.partition)] = p
+		}
+		if r.kind == fenceRecord {
+			p.fence = r.fence
+			continue
+		}
+		for _, o := range r.ops {
+			entered(o.at)
+		}
+		p.apply(r.ops, left)
+	}
+	return nil
+}
+
+func (p *partition) apply(ops []op, left func(location)) {
+	p.index.apply(ops, left)
+	p.version++
+	p.last = nil
+	if len(ops) == 0 {
+		return
+	}
+	lastKey, _ := p.index.last()
+	if o := ops[len(ops)-1]; o.kind == inlineOp && len(o.value) <= maxKept && bytes.Equal(o.key, lastKey) {
+		p.last = bytes.Clone(o.value)
+	}
+}
+
+// rotate goes on to the next log file, or stops the store. The caller holds committing.
+//
+// The new file is made first, then the old one gets its final frame, and only then does the
+// new one get any. So a final frame proves that there is a next file, and a frame in the next
+// file proves that there was a final one. The loss of either is not taken for the log's end.
+func (s *Store) rotate() {
+	if s.Err() != nil {
+		return
+	}
+	l := &s.log
+	next, err := s.newLogFile(l.id.next())
+	if err == nil {
+		err = s.folder.sync()
+	}
+	if err == nil {
+		err = l.append(nil, true)
+	}
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	l.file, l.id, l.offset, l.unvouched = next.file, next.id, 0, false
+}
+
+// newLogFile prefers a spare file to a new one. A sync that does not make its file longer
+// takes half the time.
+func (s *Store) newLogFile(id fileID) (*segment, error) {
+	s.mu.Lock()
+	spare := s.space.takeSpare()
+	s.mu.Unlock()
+
+	seg := &segment{id: id}
+	if spare != nil {
+		seg.file, seg.size = spare.file, spare.size
+		s.addSegment(seg)
+		seg.file.uncache(0, 0)
+		return seg, s.folder.rename(spare.id.String(), id.String())
+	}
+	var err error
+	if seg.file, err = s.folder.create(id.String()); err != nil {
+		return nil, err
+	}
+	s.addSegment(seg)
+	return seg, nil
+}
+
+func (s *space) takeSpare() *segment {
+	if len(s.spares) == 0 {
+		return nil
+	}
+	spare := s.spares[0]
+	s.spares = s.spares[1:]
+	return spare
+}
+
+func (s *Store) addSegment(seg *segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.space.segments[seg.id] = seg
+}
+
+// vouch puts an empty frame after one with records. Damage to the log's last frame looks like
+// a torn write, and this keeps that from being a frame that matters for long.
+func (s *Store) vouch() {
+	s.committing.Lock()
+	defer s.committing.Unlock()
+	if s.log.unvouched {
+		s.append(nil)
+	}
+}
+
+func (s *Store) release(held []location) {
+	if len(held) == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, at := range held {
+		s.space.release(at)
+	}
+}

@@ -1,0 +1,301 @@
+package diskstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// fill writes to the partition "p", and closes the store. It leaves values in blob files, in log
+// files before the checkpoint and in those after it, and garbage among them.
+func fill(t *testing.T, s *Store) (items []store.Item) {
+	claim := mustClaim(t, s, "p")
+	for i := range 24 {
+		b := table(fmt.Sprintf("%02d", i), 1+i%2*7, 1500)
+		check(t, s.Write(t.Context(), claim, b))
+		if i%5 == 0 {
+			check(t, s.Write(t.Context(), claim, undo(b)))
+		} else {
+			items = append(items, b.Puts...)
+		}
+		if i == 15 {
+			s.checkpoint()
+		}
+	}
+	check(t, s.Close())
+	return items
+}
+
+func filled(t *testing.T) (*disk, []store.Item) {
+	d := newDisk()
+	return d, fill(t, mustOpen(t, d))
+}
+
+func filledFolder(t *testing.T) (dir string, items []store.Item) {
+	dir = t.TempDir()
+	f, err := openFolder(dir)
+	check(t, err)
+	s, err := open(f, tinySizes)
+	check(t, err)
+	return dir, fill(t, s)
+}
+
+// with returns a copy of a disk with one file changed, or left out if change returns nil.
+func (d *disk) with(name string, change func([]byte) []byte) *disk {
+	d = d.cut(nil)
+	data := change(d.names[name].cached)
+	d.names[name] = newInode(data)
+	if data == nil {
+		delete(d.names, name)
+	}
+	d.synced = maps.Clone(d.names)
+	return d
+}
+
+func flip(at int) func([]byte) []byte {
+	return func(data []byte) []byte {
+		data[at] ^= 1 << (at % 8)
+		return data
+	}
+}
+
+// outcome opens a store, drains its files, reads it, and says what came of that.
+func outcome(t *testing.T, d *disk, items []store.Item) string {
+	var changes []string
+	d.before = func(call, name string) error {
+		if !slices.Contains([]string{"read", "open", "list", "size"}, call) {
+			changes = append(changes, call+" "+name)
+		}
+		return nil
+	}
+	s, err := open(d, tinySizes)
+	if errors.Is(err, ErrDamaged) {
+		if len(changes) > 0 {
+			t.Errorf("a damaged store was changed: %v", changes)
+		}
+		return "found on opening"
+	}
+	check(t, err)
+	defer s.Close()
+	s.drain(s.segmentsWhere(s.removable))
+	failed := 0
+	for _, it := range items {
+		switch page, err := s.Read(t.Context(), store.Key("p", it.Key)); {
+		case errors.Is(err, ErrDamaged):
+			failed++
+		case err != nil || len(page.Items) == 0:
+			t.Fatalf("%q is lost, and the store does not say so (%v)", it.Key, err)
+		case !bytes.Equal(page.Items[0].Value, it.Value):
+			t.Fatalf("%q reads back wrong", it.Key)
+		}
+	}
+	if failed > 1 || (failed == 1) != (s.Damage() != nil) {
+		t.Fatalf("%d reads fail, and the store's damage is %v", failed, s.Damage())
+	}
+	mustClaim(t, s, "other")
+	if failed > 0 {
+		return "found by a read"
+	}
+	return "harmless"
+}
+
+// No damage to any file ends the process, is served, or passes for a rollback.
+func TestDamageToEveryFile(t *testing.T) {
+	d, items := filled(t)
+	for _, name := range slices.Sorted(maps.Keys(d.names)) {
+		size, outcomes := len(d.names[name].cached), map[string]int{}
+		outcomes[outcome(t, d.with(name, func([]byte) []byte { return nil }), items)]++
+		for page := 0; page < size; page += pageSize {
+			for _, at := range []int{0, 3, 5, 9, headerSize, 700, pageSize - 1} {
+				outcomes[outcome(t, d.with(name, flip(page+at)), items)]++
+			}
+			// A log that is cut short is one that has been rolled back, if no file follows it.
+			if name != lastLog(d) {
+				outcomes[outcome(t, d.with(name, func(data []byte) []byte { return data[:page] }), items)]++
+			}
+		}
+		t.Log(name, outcomes)
+	}
+}
+
+func lastLog(d *disk) string {
+	return slices.Max(slices.DeleteFunc(slices.Collect(maps.Keys(d.names)), func(name string) bool { return !strings.HasSuffix(name, ".log") }))
+}
+
+func TestVitalsAreVital(t *testing.T) {
+	d, items := filled(t)
+	vitals, err := inspect(d, "")
+	check(t, err)
+	for want, extents := range map[string][]Extent{"found on opening": vitals.Frames, "found by a read": vitals.Values[:20]} {
+		for _, e := range extents {
+			for _, at := range []int64{e.Offset, e.Offset + e.Size - 1} {
+				if got := outcome(t, d.with(e.Path, flip(int(at))), items); got != want {
+					t.Errorf("a flipped bit in %+v is %s", e, got)
+				}
+			}
+		}
+	}
+}
+
+func TestDamageThatNobodyReadsIsFound(t *testing.T) {
+	dir, _ := filledFolder(t)
+	vitals, err := Inspect(dir)
+	check(t, err)
+	value := vitals.Values[len(vitals.Values)-1]
+	data, err := os.ReadFile(value.Path)
+	check(t, err)
+	check(t, os.WriteFile(value.Path, flip(int(value.Offset))(data), 0o600))
+	s := mustOpenFolder(t, dir)
+	defer s.Close()
+	select {
+	case <-s.Damaged():
+	case <-time.After(time.Minute):
+		t.Fatal("it was not")
+	}
+}
+
+// A crash leaves no empty frame at the log's end, unless the store has been idle for a tick.
+func TestAnIdleStoreVouchesForItsLastWrite(t *testing.T) {
+	d := newDisk()
+	s := mustOpen(t, d)
+	defer s.Close()
+	mustClaim(t, s, "p")
+	s.clean()
+	s.clean()
+	if _, err := open(d.with(firstLog.String(), flip(headerSize)), tinySizes); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a flipped bit in the last claim gives %v", err)
+	}
+}
+
+// Each of the calls that opening and reading make fails in turn.
+func TestAFailingDiskIsNotDamage(t *testing.T) {
+	original, _ := filled(t)
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EACCES, syscall.EIO} {
+		for failing, calls := 1, 1; calls >= failing-1; failing++ {
+			d := original.cut(nil)
+			calls = 0
+			d.before = func(string, string) error {
+				calls++
+				if calls == failing {
+					return errno
+				}
+				return nil
+			}
+			s, err := open(d, tinySizes)
+			if err == nil {
+				s.scrub(0)
+				err = errors.Join(s.Damage(), s.Close())
+			}
+			if errors.Is(err, ErrDamaged) {
+				t.Errorf("%v in call %d: %v", errno, failing, err)
+			}
+		}
+	}
+}
+
+func TestANewerFormatIsNotDamage(t *testing.T) {
+	for name, write := range map[string]func(*Store) error{
+		"record": func(s *Store) error { return s.log.append([]byte{99, 1, 'p'}, false) },
+		"checkpoint": func(s *Store) error {
+			f, _ := s.folder.open(checkpointName)
+			return (&frames{file: f}).append([]byte{version + 1}, false)
+		},
+	} {
+		d := newDisk()
+		s := mustOpen(t, d)
+		check(t, errors.Join(write(s), s.Close()))
+		if _, err := open(d, tinySizes); err == nil || errors.Is(err, ErrDamaged) {
+			t.Errorf("a newer %s gives %v", name, err)
+		}
+	}
+}
+
+func TestSettingAsideSurvivesACrash(t *testing.T) {
+	for _, crash := range []bool{false, true} {
+		dir, items := filledFolder(t)
+		check(t, os.WriteFile(filepath.Join(dir, "STAMP"), nil, 0o600))
+		blobs, _ := filepath.Glob(filepath.Join(dir, "*.blob"))
+		if crash {
+			check(t, os.Mkdir(filepath.Join(dir, movingAside), 0o700))
+			check(t, os.Rename(blobs[0], filepath.Join(dir, movingAside, filepath.Base(blobs[0]))))
+		} else {
+			_, err := SetAside(dir)
+			check(t, err)
+		}
+		s := mustOpenFolder(t, dir)
+		if _, err := SetAside(dir); err == nil {
+			t.Error("an open store was set aside")
+		}
+		if page, err := s.Read(t.Context(), store.Query{Partition: "p"}); err != nil || page.Incarnation != 0 || len(page.Items) > 0 {
+			t.Errorf("the new store has %+v (%v)", page, err)
+		}
+		check(t, s.Close())
+		_, err := os.Stat(filepath.Join(dir, "STAMP"))
+		check(t, err)
+
+		aside := DamagedStores(dir)
+		if len(aside) != 1 || aside[0].Bytes == 0 {
+			t.Fatalf("set aside: %+v", aside)
+		}
+		s = mustOpenFolder(t, aside[0].Path)
+		if page, err := s.Read(t.Context(), store.Query{Partition: "p"}); err != nil || len(page.Items) != len(items) {
+			t.Errorf("the old store has %d items (%v)", len(page.Items), err)
+		}
+		check(t, s.Close())
+	}
+}
+
+// The real volume turns up under a store that has been running in its empty place.
+func TestAReplacedFolderIsLeftAlone(t *testing.T) {
+	volume, _ := filledFolder(t)
+	list := func(dir string) string { entries, _ := os.ReadDir(dir); return fmt.Sprint(entries) }
+	before, dir := list(volume), filepath.Join(t.TempDir(), "store")
+	s := mustOpenFolder(t, dir)
+	claim := mustClaim(t, s, "p")
+	check(t, os.Rename(dir, dir+".hidden"))
+	check(t, os.Rename(volume, dir))
+	s.Write(t.Context(), claim, table("t", 2, 5000)) // which makes a file, unless the store has stopped already
+	select {
+	case <-s.Stopped():
+	case <-time.After(time.Minute):
+		t.Error("the store goes on")
+	}
+	check(t, s.Close())
+	if after := list(dir); after != before {
+		t.Errorf("the volume had %s, and has %s", before, after)
+	}
+}
+
+func TestAStoreWhoseFilesAreDeletedStops(t *testing.T) {
+	for _, writes := range []bool{false, true} {
+		dir := t.TempDir()
+		s := mustOpenFolder(t, dir)
+		claim := mustClaim(t, s, "p")
+		files, _ := filepath.Glob(filepath.Join(dir, "*"))
+		for _, name := range files {
+			check(t, os.Remove(name))
+		}
+		if writes && s.Write(t.Context(), claim, table("t", 2, 5000)) == nil {
+			t.Error("it has made a new file")
+		}
+		select {
+		case <-s.Stopped():
+		case <-time.After(time.Minute):
+			t.Error("the store goes on")
+		}
+		check(t, s.Close())
+		if left, _ := os.ReadDir(dir); len(left) > 0 {
+			t.Errorf("it has left %v", left)
+		}
+	}
+}

@@ -1,0 +1,230 @@
+package diskstore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A folder is all that the store asks of a file system. Tests give it one that loses power.
+type folder interface {
+	list() ([]string, error)
+	open(name string) (file, error)
+	// create makes an empty file, in place of any with that name.
+	create(name string) (file, error)
+	rename(from, to string) error
+	remove(name string) error
+	// sync makes the changes of names durable.
+	sync() error
+	close() error
+}
+
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Truncate(size int64) error
+	size() (int64, error)
+	// sync makes the file's bytes and its size durable.
+	sync() error
+	// uncache and prefetch are hints to the system's cache. A size of 0 means to the end.
+	uncache(offset, size int64)
+	prefetch(offset, size int64)
+}
+
+// A fileID names a log file if it is even, and a blob file if it is odd. Each kind is
+// numbered upwards, in steps of two. Zero is the checkpoint.
+type fileID uint32
+
+const (
+	checkpointID fileID = 0
+	firstBlob    fileID = 1
+	firstLog     fileID = 2
+
+	checkpointName = "CHECKPOINT"
+	newCheckpoint  = checkpointName + ".new"
+)
+
+func (id fileID) isBlob() bool { return id%2 == 1 }
+func (id fileID) next() fileID { return id + 2 }
+
+func (id fileID) String() string {
+	switch {
+	case id == checkpointID:
+		return checkpointName
+	case id.isBlob():
+		return fmt.Sprintf("%010d.blob", uint32(id))
+	}
+	return fmt.Sprintf("%010d.log", uint32(id))
+}
+
+// parseName returns the ID of a log file or a blob file.
+func parseName(name string) (_ fileID, ok bool) {
+	number, _, _ := strings.Cut(name, ".")
+	n, err := strconv.ParseUint(number, 10, 32)
+	return fileID(n), err == nil && fileID(n).String() == name
+}
+
+// An osFolder is a real folder, which is locked. A volume can be mounted over it while the
+// store runs. So files are named from the folder that was opened, and not by their paths,
+// which would wreck the store on that volume.
+type osFolder struct {
+	root *os.Root
+	self *os.File
+	// inUse is set once the store has been opened. From then on there must be a checkpoint.
+	inUse atomic.Bool
+}
+
+func openFolder(dir string) (*osFolder, error) {
+	if err := makeFolder(dir, syncFolder); err != nil {
+		return nil, err
+	}
+	f, err := lockFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := f.finishSettingAside(); err != nil {
+		f.close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func lockFolder(dir string) (*osFolder, error) {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	self, err := root.Open(".")
+	if err != nil {
+		root.Close()
+		return nil, err
+	}
+	if err := syscall.Flock(int(self.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		self.Close()
+		root.Close()
+		return nil, fmt.Errorf("cannot lock %s; is another process using it? (%w)", dir, err)
+	}
+	return &osFolder{root: root, self: self}, nil
+}
+
+// makeFolder creates dir, and syncs the folders above it: an fsync saves nothing
+// in a folder whose own name is lost with the power.
+func makeFolder(dir string, sync func(dir string) error) error {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for above := filepath.Dir(dir); above != dir; dir, above = above, filepath.Dir(above) {
+		// A folder that we may not read, or on a read-only file system, is not of our making.
+		err := sync(above)
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	return nil
+}
+
+func syncFolder(dir string) error { return syncOpened(os.Open(dir)) }
+
+func syncOpened(f *os.File, err error) error {
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+func (f *osFolder) list() ([]string, error) {
+	dir, err := f.root.Open(".")
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	return dir.Readdirnames(0)
+}
+
+func (f *osFolder) open(name string) (file, error) { return f.openFile(name, os.O_RDWR) }
+
+func (f *osFolder) create(name string) (file, error) {
+	if f.emptied() {
+		return nil, errEmptied // or a few new files would pass for a damaged store
+	}
+	return f.openFile(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+}
+
+func (f *osFolder) openFile(name string, flags int) (file, error) {
+	opened, err := f.root.OpenFile(name, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{opened}, nil
+}
+
+func (f *osFolder) rename(from, to string) error { return f.root.Rename(from, to) }
+func (f *osFolder) remove(name string) error     { return f.root.Remove(name) }
+func (f *osFolder) sync() error                  { return f.self.Sync() }
+
+func (f *osFolder) close() error {
+	// Closing alone would leave the lock with a child process that has not yet run its program.
+	err := syscall.Flock(int(f.self.Fd()), syscall.LOCK_UN)
+	return errors.Join(err, f.self.Close(), f.root.Close())
+}
+
+// replaced reports whether the folder's name no longer leads to it.
+func (f *osFolder) replaced() bool {
+	there, err := os.Stat(f.root.Name())
+	if err != nil {
+		return true
+	}
+	own, err := f.self.Stat()
+	return err != nil || !os.SameFile(there, own)
+}
+
+// emptied reports whether someone has deleted the store's files. Those that are open would go
+// on taking writes, and lose them.
+func (f *osFolder) emptied() bool {
+	_, err := f.root.Stat(checkpointName)
+	return f.inUse.Load() && errors.Is(err, os.ErrNotExist)
+}
+
+var (
+	errReplaced = errors.New("another folder has taken the store's place")
+	errEmptied  = errors.New("the store's files have been deleted")
+)
+
+// watch stops the store when its folder has been replaced or emptied. It looks twice, so that
+// a new store is not made between someone's rm and their mv.
+func (s *Store) watch(f *osFolder) {
+	for missed := false; s.rest(500 * time.Millisecond); {
+		var err error
+		if f.replaced() {
+			err = errReplaced
+		} else if f.emptied() {
+			err = errEmptied
+		}
+		if err != nil && missed {
+			s.fail(err)
+		}
+		missed = err != nil
+	}
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,27 @@
+package diskstore
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func (f osFile) sync() error {
+	for {
+		err := unix.Fdatasync(int(f.Fd()))
+		if err == nil {
+			return nil
+		}
+		if err != unix.EINTR {
+			return &os.PathError{Op: "sync", Path: f.Name(), Err: err}
+		}
+	}
+}
+
+func (f osFile) uncache(offset, size int64) {
+	unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_DONTNEED)
+}
+
+func (f osFile) prefetch(offset, size int64) {
+	unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_WILLNEED)
+}

@@ -1,0 +1,78 @@
+package diskstore
+
+import (
+	"sync"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A change is a bid, or else a write, on its way to the log.
+type change struct {
+	bid     *store.Bid
+	claim   store.Claim
+	batch   store.Batch
+	staged  []location // where the batch's values are, if they are not to go in the log
+	verdict error
+	done    func(error)
+}
+
+// A queue hands changes to one goroutine, which takes all that are waiting at once.
+type queue struct {
+	wake chan struct{}
+
+	mu      sync.Mutex
+	changes []change
+	pauses  int   // while there are any, nobody wakes the goroutine
+	err     error // once the goroutine has taken its last changes
+}
+
+func newQueue() queue { return queue{wake: make(chan struct{}, 1)} }
+
+func (q *queue) add(changes ...change) {
+	q.mu.Lock()
+	err := q.err
+	if err == nil {
+		q.changes = append(q.changes, changes...)
+		q.ring()
+	}
+	q.mu.Unlock()
+	if err != nil {
+		for _, c := range changes {
+			c.done(err)
+		}
+	}
+}
+
+func (q *queue) pause(change int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.pauses += change
+	q.ring()
+}
+
+func (q *queue) ring() {
+	if q.pauses > 0 || len(q.changes) == 0 {
+		return
+	}
+	select {
+	case q.wake <- struct{}{}:
+	default:
+	}
+}
+
+// serve gives every change to handle, until the store has stopped.
+func (q *queue) serve(stopped *latch, handle func([]change)) {
+	var changes []change
+	for err := error(nil); err == nil; {
+		select {
+		case <-q.wake:
+		case <-stopped.done:
+			err = stopped.get()
+		}
+		q.mu.Lock()
+		changes, q.changes, q.err = q.changes, changes[:0], err
+		q.mu.Unlock()
+		handle(changes)
+		clear(changes)
+	}
+}

@@ -1,0 +1,181 @@
+package diskstore
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// StartRead is Read without blocking.
+func (s *Store) StartRead(q store.Query, done func(store.Page, error)) {
+	if err := cmp.Or(q.Check(), s.Err()); err != nil {
+		done(store.Page{}, err)
+		return
+	}
+	if page, ok := s.readFromMemory(q); ok {
+		done(page, nil)
+		return
+	}
+	if err := s.enter(); err != nil {
+		done(store.Page{}, err)
+		return
+	}
+	go func() {
+		defer s.working.Done()
+		done(s.scan(q))
+	}()
+}
+
+// readFromMemory answers a query for the last item, unless that takes a read of a file.
+func (s *Store) readFromMemory(q store.Query) (_ store.Page, ok bool) {
+	if !q.Last {
+		return store.Page{}, false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.find(q.Partition)
+	page := store.Page{Boot: s.boot, Incarnation: p.fence.Incarnation}
+	key, at := p.index.last()
+	switch {
+	case key == nil || bytes.Compare(key, q.From) < 0:
+	case len(q.To) > 0 && bytes.Compare(key, q.To) >= 0:
+		return store.Page{}, false
+	case q.KeysOnly || at.size == 0:
+		page.Items = []store.Item{{Key: key}}
+	case p.last != nil:
+		page.Items = []store.Item{{Key: key, Value: p.last[:at.size:at.size]}}
+	default:
+		return store.Page{}, false
+	}
+	return page, true
+}
+
+// A lookup is a page without its values, and where those lie. They are held until it is finished.
+type lookup struct {
+	page      store.Page
+	locations []location // none if only keys are wanted
+	// If the page has just the partition's last item, this is the partition and its version.
+	lastOf  *partition
+	version uint64
+}
+
+func (s *Store) scan(q store.Query) (store.Page, error) {
+	s.scanners <- struct{}{}
+	defer func() { <-s.scanners }()
+	page, err := s.finish(s.lookUp(q))
+	if err != nil {
+		return store.Page{}, fmt.Errorf("diskstore: read %q: %w", q.Partition, err)
+	}
+	return page, nil
+}
+
+// lookUp is the moment at which a read takes effect.
+func (s *Store) lookUp(q store.Query) (l lookup) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	p := s.find(q.Partition)
+	l.page = store.Page{Boot: s.boot, Incarnation: p.fence.Incarnation}
+	size := 0
+	add := func(key []byte, at location) {
+		l.page.Items = append(l.page.Items, store.Item{Key: key})
+		size += len(key)
+		if !q.KeysOnly {
+			s.space.hold(at)
+			l.locations = append(l.locations, at)
+			size += int(at.size)
+		}
+	}
+	if q.Last {
+		key, at := p.index.lastBelow(q.To)
+		if key == nil || bytes.Compare(key, q.From) < 0 {
+			return l
+		}
+		add(key, at)
+		if lastKey, _ := p.index.last(); bytes.Equal(key, lastKey) && !q.KeysOnly && at.size <= maxKept {
+			l.lastOf, l.version = p, p.version
+		}
+		return l
+	}
+	for key, at := range p.index.from(q.From) {
+		if len(q.To) > 0 && bytes.Compare(key, q.To) >= 0 {
+			break
+		}
+		if size >= q.Limit() {
+			l.page.More = true
+			break
+		}
+		add(key, at)
+	}
+	return l
+}
+
+// finish reads a lookup's values.
+func (s *Store) finish(l lookup) (store.Page, error) {
+	defer s.release(l.locations)
+	if err := s.readValues(l.page.Items, l.locations); err != nil {
+		return store.Page{}, err
+	}
+	if p := l.lastOf; p != nil {
+		s.mu.Lock()
+		if p.version == l.version {
+			p.last = l.page.Items[0].Value
+		}
+		s.mu.Unlock()
+	}
+	return l.page, nil
+}
+
+// readValues gives items the values at their locations, and checks them. Those that lie end to
+// end take one read. The caller sees to it that they are not overwritten or removed meanwhile.
+func (s *Store) readValues(items []store.Item, locations []location) error {
+	size := 0
+	files := make([]file, len(locations))
+	s.mu.Lock()
+	for i, at := range locations {
+		if at.size > 0 {
+			size += int(at.size)
+			files[i] = s.space.segments[at.file].file
+		}
+	}
+	s.mu.Unlock()
+
+	buffer := make([]byte, size)
+	unchecked := 0 // bytes at the start of buffer that have been read
+	for i, at := range locations {
+		if at.size == 0 {
+			continue
+		}
+		if unchecked == 0 {
+			unchecked = adjoining(locations[i:])
+			_, err := files[i].ReadAt(buffer[:unchecked], int64(at.offset))
+			if err == io.EOF {
+				return s.reportDamage(damagef("%v is too short", at.file))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		value := buffer[:at.size:at.size]
+		if checksum(value) != at.sum {
+			return s.reportDamage(damagef("%v has a bad value at byte %d", at.file, at.offset))
+		}
+		items[i].Value = value
+		buffer, unchecked = buffer[at.size:], unchecked-int(at.size)
+	}
+	return nil
+}
+
+// adjoining returns the bytes of the first value, and of those that follow on from it in its file.
+func adjoining(locations []location) int {
+	first, size := locations[0], uint32(0)
+	for _, at := range locations {
+		if at.size > 0 && (at.file != first.file || at.offset != first.offset+size) {
+			break
+		}
+		size += at.size
+	}
+	return int(size)
+}

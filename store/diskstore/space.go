@@ -1,0 +1,114 @@
+package diskstore
+
+// A segment is an open log file or blob file.
+type segment struct {
+	id   fileID
+	file file
+
+	// The rest is guarded by Store.mu.
+	size  int64
+	held  int64 // bytes of the values that indexes, readers and waiting writes hold
+	walks int   // that began while it existed, and so may read any part of it
+
+	// Only a blob file has these.
+	pages []int32 // how many holds touch each page
+	freed int     // pages that have become free since it was last filled
+
+	// Only the cleaner changes these.
+	draining bool // its values are being copied out, so it takes no new ones
+	damaged  bool // so it cannot be drained
+	age      int  // in ticks
+}
+
+// space knows which parts of the files are in use. It is guarded by Store.mu.
+type space struct {
+	segments map[fileID]*segment
+	spares   []*segment // log files that nothing needs, which are kept to be used again
+
+	filling *segment // the blob file whose gaps are being filled
+	cursor  int      // the page from which to look for the next
+
+	// The bytes written since the cleaner's last tick.
+	logged, staged int64
+}
+
+// hold keeps a value from being overwritten or removed until it is released.
+func (s *space) hold(at location)    { s.count(at, +1) }
+func (s *space) release(at location) { s.count(at, -1) }
+
+func (s *space) count(at location, change int32) {
+	if at.size == 0 {
+		return
+	}
+	seg := s.segments[at.file]
+	seg.held += int64(change) * int64(at.size)
+	if !seg.id.isBlob() {
+		return
+	}
+	for page := at.offset / pageSize; page <= (at.offset+at.size-1)/pageSize; page++ {
+		seg.pages[page] += change
+		if seg.pages[page] == 0 {
+			seg.freed++
+		}
+	}
+}
+
+// A gap is a run of free pages in a blob file.
+type gap struct {
+	*segment
+	offset, room int64
+}
+
+// findGap returns a gap for at least so many bytes, if the blob files have one. It fills one
+// file from its start to its end, and then takes the one that has lost most in the meantime.
+// So a value lands beside others of its age, and a sync seldom has more than one file to do.
+func (s *space) findGap(bytes int) (_ gap, found bool) {
+	for {
+		if s.filling != nil && s.filling.takesValues() {
+			first, end := s.filling.freeRun(s.cursor, pagesFor(bytes))
+			if first < end {
+				s.cursor = first
+				return gap{s.filling, int64(first) * pageSize, int64(end-first) * pageSize}, true
+			}
+		}
+		s.fill(s.mostFreed())
+		if s.filling == nil {
+			return gap{}, false
+		}
+	}
+}
+
+func (s *space) fill(seg *segment) {
+	s.filling, s.cursor = seg, 0
+	if seg != nil {
+		seg.freed = 0
+	}
+}
+
+// mostFreed returns the blob file that is most worth searching for gaps, or nil if none is.
+func (s *space) mostFreed() (best *segment) {
+	for _, seg := range s.segments {
+		if !seg.takesValues() || seg.freed <= len(seg.pages)/32 {
+			continue
+		}
+		if best == nil || seg.freed > best.freed || seg.freed == best.freed && seg.id < best.id {
+			best = seg
+		}
+	}
+	return best
+}
+
+func (seg *segment) takesValues() bool { return seg.id.isBlob() && !seg.draining && seg.walks == 0 }
+
+// freeRun returns the first run of at least n free pages from a page on, or an empty one.
+func (seg *segment) freeRun(from, n int) (first, end int) {
+	for first = from; first < len(seg.pages); first = end + 1 {
+		for end = first; end < len(seg.pages) && seg.pages[end] == 0; {
+			end++
+		}
+		if end-first >= n {
+			return first, end
+		}
+	}
+	return 0, 0
+}

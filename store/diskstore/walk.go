@@ -1,0 +1,78 @@
+package diskstore
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A frozen partition is one as it was at some moment.
+type frozen struct {
+	name  string
+	fence store.Fence
+	index index
+}
+
+// freeze returns every partition, in no order. The caller holds mu or committing.
+func (s *Store) freeze() []frozen {
+	all := make([]frozen, 0, len(s.partitions))
+	for name, p := range s.partitions {
+		all = append(all, frozen{name, p.fence, slices.Clone(p.index)})
+	}
+	return all
+}
+
+func byName(a, b frozen) int { return strings.Compare(a.name, b.name) }
+
+// Walk shows v the whole store as it was at one moment, while writes go on. The files of that
+// moment are kept as they are until it ends. Close waits for it, and it ends at v's next return after that.
+func (s *Store) Walk(v store.Visitor) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.working.Done()
+
+	s.mu.Lock()
+	all, segments := s.freeze(), slices.Collect(maps.Values(s.space.segments))
+	for _, seg := range segments {
+		seg.walks++
+	}
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, seg := range segments {
+			seg.walks--
+		}
+	}()
+
+	slices.SortFunc(all, byName)
+	err := v.Begin(s.boot)
+	for i := 0; i < len(all) && err == nil; i++ {
+		err = s.walk(all[i], v)
+	}
+	if err != nil {
+		return fmt.Errorf("diskstore: %w", err)
+	}
+	return nil
+}
+
+func (s *Store) walk(p frozen, v store.Visitor) error {
+	if err := v.Partition(p.name, p.fence); err != nil {
+		return err
+	}
+	for key, at := range p.index.from(nil) {
+		item := []store.Item{{Key: key}}
+		if err := cmp.Or(s.Err(), s.readValues(item, []location{at})); err != nil {
+			return err
+		}
+		if err := v.Item(item[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
