@@ -59,3 +59,8 @@ func (logger) Errorf(format string, args ...any) {
 func (logger) Fatalf(format string, args ...any) {
 	panic("pebble: " + fmt.Sprintf(format, args...))
 }
+
+// OpenTuned is Open with other options, for the trial of engines.
+func OpenTuned(dir string, change func(*pebble.Options)) (*Store, error) {
+	return open(dir, vfs.Default, change)
+}

@@ -29,6 +29,7 @@ type Server struct {
 	delays   *delays
 	budget   budget
 	meter    meter
+	trace    trace
 }
 
 // NewServer returns a server of st. It uses cfg's Cluster, Instance, Number,
@@ -38,6 +39,7 @@ func NewServer(st store.Store, cfg Config) *Server {
 	s.identity = storewire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
 	s.multi, _ = st.(store.MultiStore)
 	s.walker, _ = st.(store.Walker)
+	s.trace = newTrace(cfg)
 	s.limits = listener.Data()
 	s.budget.limit = int64(s.limits.Bytes)
 	if st, ok := st.(starter); ok {
