@@ -88,8 +88,8 @@ func TestTheWorkerLinksNoServer(t *testing.T) {
 	servers := strings.Fields(`
 		./internal/gateway ./internal/keeper ./internal/admin ./internal/cluster ./internal/link/httplink
 		./internal/cloud/launch ./internal/cloud/launcher ./internal/cloud/mailserver ./internal/cloud/shard
-		./store/pebblestore ./store/postgres
-		github.com/cockroachdb github.com/nats-io/nats-server github.com/jackc github.com/aws
+		./store/diskstore ./store/postgres
+		github.com/nats-io/nats-server github.com/jackc github.com/aws
 		github.com/prometheus github.com/spf13 net/http/pprof testing`)
 	for _, dep := range list(t, "Deps", "./cmd/mayfly-worker")["./cmd/mayfly-worker"] {
 		if slices.ContainsFunc(servers, func(server string) bool { return within(dep, server) }) {

@@ -8,29 +8,50 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/store/pebblestore"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
-// flipBit flips one bit in each of a shard's tables, at a share of its length. It
-// returns what flips them back.
-func (c cluster) flipBit(shard string, share float64) (mend func()) {
+// flipBit flips one bit of a stopped shard's files, at a share of the extent that pick
+// chooses. It returns what flips it back.
+func (c cluster) flipBit(shard string, pick func(diskstore.Vitals) diskstore.Extent, share float64) (mend func()) {
 	c.t.Helper()
-	tables := must(filepath.Glob(filepath.Join(c.Dir, shard, "*.sst")))
-	if len(tables) == 0 {
-		c.t.Fatalf("%s has no table", shard)
-	}
+	extent := pick(c.vitals(shard))
 	flip := func() {
-		for _, table := range tables {
-			data := must(os.ReadFile(table))
-			data[int(share*float64(len(data)-1))] ^= 1
-			check(c.t, os.WriteFile(table, data, 0o600))
-		}
+		data := must(os.ReadFile(extent.Path))
+		data[extent.Offset+int64(share*float64(extent.Size-1))] ^= 1
+		check(c.t, os.WriteFile(extent.Path, data, 0o600))
 	}
 	flip()
 	return flip
 }
 
-// restart starts the cluster again, which has Pebble turn its log into a table.
+// vitals waits until a shard that has been killed has let go of its folder.
+func (c cluster) vitals(shard string) (v diskstore.Vitals) {
+	c.t.Helper()
+	eventually(c.t, shard+" can be inspected", func() bool {
+		var err error
+		v, err = diskstore.Inspect(filepath.Join(c.Dir, shard))
+		return err == nil
+	})
+	return v
+}
+
+func inCheckpoint(v diskstore.Vitals) diskstore.Extent { return v.Frames[0] }
+func inLog(v diskstore.Vitals) diskstore.Extent        { return v.Frames[len(v.Frames)-1] }
+func inValue(v diskstore.Vitals) diskstore.Extent      { return v.Values[0] }
+
+// addUnreadValues gives a stopped shard values that neither a restart nor any node reads.
+func (c cluster) addUnreadValues(shard string) {
+	c.t.Helper()
+	c.vitals(shard)
+	st := must(diskstore.Open(filepath.Join(c.Dir, shard)))
+	claim := must(st.Claim(c.t.Context(), store.Bid{Partition: "!unread", Incarnation: 1}))
+	value := make([]byte, 16<<10)
+	check(c.t, st.Write(c.t.Context(), claim, store.Batch{Puts: []store.Item{{Key: []byte("a"), Value: value}, {Key: []byte("b"), Value: value}}}))
+	check(c.t, st.Close())
+}
+
 func (c cluster) restart() {
 	c.t.Helper()
 	c.Kill()
@@ -38,7 +59,7 @@ func (c cluster) restart() {
 }
 
 func (c cluster) setAside(shard string) int {
-	return len(pebblestore.DamagedStores(filepath.Join(c.Dir, shard)))
+	return len(diskstore.DamagedStores(filepath.Join(c.Dir, shard)))
 }
 
 func (c cluster) says(what string) {
@@ -58,7 +79,8 @@ func TestADamagedShardRefills(t *testing.T) {
 		before[name] = c.settled(name)
 	}
 	revive := c.keepDead("store-2")
-	c.flipBit("store-2", 0.5)
+	c.addUnreadValues("store-2")
+	c.flipBit("store-2", inValue, 0.5)
 	revive()
 	eventually(t, "it has set its data aside", func() bool { return c.setAside("store-2") == 1 })
 	for name, was := range before {
@@ -67,8 +89,8 @@ func TestADamagedShardRefills(t *testing.T) {
 
 	t.Log("two, when everything starts")
 	c.Kill()
-	c.flipBit("store-0", 0.1)
-	c.flipBit("store-4", 1)
+	c.flipBit("store-0", inCheckpoint, 0.1)
+	c.flipBit("store-4", inLog, 1)
 	check(t, c.Restart(deadline(t)))
 	crowd.audit()
 	for _, shard := range []string{"store-0", "store-2", "store-4"} {
@@ -90,7 +112,7 @@ func TestDamagedShardsThatAreNeededStayAsTheyAre(t *testing.T) {
 	damaged := []string{"store-1", "store-2", "store-3"}
 	var mend func()
 	for _, shard := range damaged {
-		mend = c.flipBit(shard, 0.1)
+		mend = c.flipBit(shard, inCheckpoint, 0.1)
 	}
 	check(t, c.BeginAgain())
 	for _, shard := range damaged {
@@ -115,7 +137,7 @@ func TestARoutesOnlyRecordIsNeverSetAside(t *testing.T) {
 	c.restart()
 	shard := c.route("route-1").Nodes[0].StoreShard
 	revive := c.keepDead(shard)
-	mend := c.flipBit(shard, 0.1)
+	mend := c.flipBit(shard, inCheckpoint, 0.1)
 	revive()
 	c.says("route-1 needs 1 of its 1 records")
 	if c.setAside(shard) > 0 {
@@ -123,4 +145,20 @@ func TestARoutesOnlyRecordIsNeverSetAside(t *testing.T) {
 	}
 	mend()
 	c.seatIsTaken("route-1")
+}
+
+func TestANeededShardServesWhatItCan(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--replicas", "1")
+	c.seatIsFree("route-1")
+	shard := c.route("route-1").Nodes[0].StoreShard
+	revive := c.keepDead(shard)
+	c.addUnreadValues(shard)
+	c.flipBit(shard, inValue, 0.5)
+	revive()
+	c.says("serves what it can")
+	c.seatIsTaken("route-1")
+	if c.setAside(shard) > 0 {
+		t.Error("it was set aside")
+	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/internal/wal"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/pebblestore"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
 // Every old folder has a sailing of this name on route-1, with seats to spare.
@@ -99,8 +99,9 @@ func recordFolder(t *testing.T, into string) {
 		time.Sleep(retention/4 + time.Second)
 	}
 
-	// A restart has Pebble write its tables. All that follows stays in the routes' logs.
+	// All that follows this restart stays in the routes' logs.
 	r.Kill()
+	r.compact("store-*")
 	r.Flags = append(r.Flags, keepHistory...)
 	check(t, r.Restart(deadline(t)))
 	r.write("PUT", other, `{"seats":3000}`)
@@ -118,8 +119,17 @@ func recordFolder(t *testing.T, into string) {
 	}
 	r.read(fmt.Sprint("route-1/log?from=", r.read("route-1/log")["first"]))
 	r.Kill()
+	r.compact("store-[^0]") // one keeps its log as the kill left it
 	r.save(into)
 	checkRecord(t, filepath.Join(r.Dir, "store-0"), rounds)
+}
+
+// compact keeps the sample small: each of a shard's commits takes a page.
+func (r *recorder) compact(shards string) {
+	for _, dir := range must(filepath.Glob(filepath.Join(r.Dir, shards))) {
+		r.vitals(filepath.Base(dir))
+		check(r.t, diskstore.Compact(dir))
+	}
 }
 
 // settleRetries replaces the answers that a retry no longer gets, which are those of
@@ -161,7 +171,7 @@ func (r *recorder) save(into string) {
 // checkRecord demands that route-1's record on a shard has a log after its snapshot,
 // and fewer tables than snapshots were taken, which only a merge explains.
 func checkRecord(t *testing.T, dir string, snapshots int) {
-	shard := must(pebblestore.Open(dir))
+	shard := must(diskstore.Open(dir))
 	defer shard.Close()
 	for node := 1; node <= 5; node++ {
 		partition := fmt.Sprint("route-1/", node)

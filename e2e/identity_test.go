@@ -23,7 +23,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
 	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/internal/pgtest"
-	"github.com/ferrybook/mayfly/store/pebblestore"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
 // contents returns the digest of each file under dir.
@@ -152,7 +152,7 @@ func TestDataFromBeforeStampsIsRefusedAndLeftAlone(t *testing.T) {
 	t.Parallel()
 	const want = "from an older version of Mayfly"
 	dir := t.TempDir()
-	check(t, must(pebblestore.Open(filepath.Join(dir, "store-0"))).Close())
+	check(t, must(diskstore.Open(filepath.Join(dir, "store-0"))).Close())
 	refusesToStart(t, dir, want)
 	check(t, os.WriteFile(filepath.Join(dir, folder.CardFile), []byte(`{"admin":"127.0.0.1:8081","replicas":5}`), 0o600))
 	refusesToStart(t, dir, want)

@@ -60,7 +60,7 @@ func TestAMinorityMayFailOverToAnAsynchronousStandby(t *testing.T) {
 	t.Parallel()
 	primary, standby := pgtest.New(t), pgtest.Reserve(t)
 	url := pgtest.URLOfAny(primary, standby) + "&failover=minority"
-	c := start(t, "--store", url, "--store", "pebble:", "--store", "pebble:")
+	c := start(t, "--store", url, "--store", "disk:", "--store", "disk:")
 	standby.CopyFrom(primary, "spare")
 	standby.Start()
 	primary.Await(streaming)

@@ -25,6 +25,7 @@ why one won, and what we got wrong. Start with the first.
 | [health.md](health.md) | knowing that a route is dead, and why |
 | [mailboxes.md](mailboxes.md) | independent servers, two to a lane |
 | [store.md](store.md) | the shard server, Pebble and PostgreSQL |
+| [engine.md](engine.md) | why the shards have a storage engine of their own, in place of Pebble |
 | [standbys.md](standbys.md) | when a PostgreSQL failover is safe, and how the shards know |
 | [dynamodb.md](dynamodb.md) | why a transaction is not a fence; throttling |
 | [formats.md](formats.md) | pinning every format; a filter of our own |

@@ -2,7 +2,7 @@
 
 | what | how it was found | regression test |
 |---|---|---|
-| A new shard's folder was never synced into its parent, so a power cut could take the whole folder, with claims and writes that had been acknowledged. | the first run of a test that drops unsynced data | `pebblestore.TestAnswersSurviveAPowerCut` |
+| A new shard's folder was never synced into its parent, so a power cut could take the whole folder, with claims and writes that had been acknowledged. | the first run of a test that drops unsynced data | `diskstore.TestANewFolderIsSyncedIntoItsParents` |
 | A gateway short of CPU time spent it all on 429s, and its goodput fell to a quarter ([gateway.md](gateway.md)). | `mayfly bench --scenario overload` on few cores | `gateway.TestSheddingThatBuysNothingIsUndone` (the governor only; the collapse needs the benchmark) |
 | Under overload the governor narrowed the gate until batches were small, and lost over a third of the throughput ([gateway.md](gateway.md)). | `mayfly bench --scenario overload` on three cores | `gateway.TestSheddingThatBuysNothingIsUndone` |
 | Duplicate launches ratcheted a crew's retirement times forward, until workers were retired seconds after they started. | the keeper's fake platform | `keeper.TestDuplicatesCauseNoChurn` |
@@ -44,7 +44,8 @@
 | After a partition healed, the detour of those still reconnecting left a process with a dead link to the secondary deaf for up to 6 s at a time. | 156 machines; traced on 17 loopback addresses | `natsbox.TestDetourLeavesNobodyDeaf` |
 | With most of its shards empty, a route or a whole cluster started again from nothing, and sold a seat twice ([losses.md](losses.md)). | an outside review | `e2e.TestAClusterWithoutItsDisksWaitsForThem`, `sim.TestStory/majority_unmounted` |
 | One flipped bit ended a Pebble shard at every start, and after a restart every route waited for the catalog, which waited for that shard. | an outside review | `e2e.TestADamagedShardRefills`, `e2e.TestRoutesDoWithoutTheCatalogsShards` |
-| A missing blob file made Pebble panic at the first read of it, though damage was being reported and not fatal. | the first run of a test that damages every file | `pebblestore.TestDamageToEveryFile` |
+| A missing blob file made Pebble panic at the first read of it, though damage was being reported and not fatal. | the first run of a test that damages every file | `diskstore.TestDamageToEveryFile` |
+| Deleting the files in a running shard's folder went unnoticed, and it confirmed writes into files that no longer had names. | an outside check | `diskstore.TestAStoreWhoseFilesAreDeletedStops` |
 | Each attempt to open a damaged store wrote to it. | the first run of the test | `e2e.TestARoutesOnlyRecordIsNeverSetAside` |
 | A backup that was tested beside production, on the same NATS, made production give seats twice ([identity.md](identity.md)). | a test from outside, following the runbook | `e2e.TestTwoClustersOnOneNATSNeverHearEachOther` |
 | Two `--store` URLs in the wrong order gave "Ready" and an empty ledger. | the same | `e2e.TestPostgreSQLURLsInAnotherOrderAreRefused` |

@@ -59,7 +59,7 @@ Setting a shard aside turns one bad block into hundreds of lost records. Three s
 it. So a shard goes only if each of its groups has a majority of intact records elsewhere, and it asks *while it is not serving*: the last of
 several to stop cannot count on the others. No lock is needed.
 
-What we got wrong, and what the tests found:
+What we got wrong, and what the tests found (the shards used Pebble then, and now have [their own engine](engine.md)):
 
 - **We meant to wait for a read to find the damage.** In the first end-to-end test nothing read it, and a restart then found too many shards unfit at
   once. Stores now scrub themselves.

@@ -63,6 +63,8 @@ delay a call takes effect, so those moments lie on a 2 ms grid and writes share 
 
 ## Pebble
 
+The shards have since changed to [an engine of their own](engine.md).
+
 Pebble shows a write before its fsync. Making every read wait for the commit in progress would put
 an fsync into 150,000 reads a second, so each partition has a view of its synced fence and last item,
 and only other reads wait, for their own partition alone.

@@ -11,7 +11,7 @@ import (
 
 func manifestOf(hosts string) (m Manifest) {
 	for _, host := range strings.Fields(hosts) {
-		m.Shards = append(m.Shards, Shard{Host: host, Store: "pebble", Dump: &dump.Summary{}})
+		m.Shards = append(m.Shards, Shard{Host: host, Store: "disk", Dump: &dump.Summary{}})
 	}
 	return m
 }

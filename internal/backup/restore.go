@@ -21,7 +21,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/internal/stamp"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/pebblestore"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
 // Check reads the whole backup in dir, and returns an error unless it could be restored.
@@ -163,13 +163,13 @@ func (m Manifest) restoreShard(ctx context.Context, dir, data string, own stamp.
 	if err := own.ApplyToFolder(into); err != nil {
 		return err
 	}
-	err := withStore(into, func(st *pebblestore.Store) error {
+	err := withStore(into, func(st *diskstore.Store) error {
 		return m.readDump(dir, own.Number, func(r io.Reader) (dump.Summary, error) { return dump.Load(ctx, r, st) })
 	})
 	if err != nil {
 		return err
 	}
-	return withStore(into, func(st *pebblestore.Store) error {
+	return withStore(into, func(st *diskstore.Store) error {
 		found, err := dump.Write(io.Discard, st, func(store.Boot) error { return ctx.Err() })
 		if err == nil && found != *m.Shards[own.Number].Dump {
 			err = fmt.Errorf("%s does not read back as it was written", into)
@@ -178,8 +178,8 @@ func (m Manifest) restoreShard(ctx context.Context, dir, data string, own stamp.
 	})
 }
 
-func withStore(dir string, use func(*pebblestore.Store) error) error {
-	st, err := pebblestore.Open(dir)
+func withStore(dir string, use func(*diskstore.Store) error) error {
+	st, err := diskstore.Open(dir)
 	if err != nil {
 		return err
 	}

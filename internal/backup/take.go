@@ -88,7 +88,7 @@ type source struct {
 	watchdog *time.Timer
 }
 
-// download stores the dumps of the Pebble shards, and notes them in the manifest.
+// download stores the dumps of the shards on disk, and notes them in the manifest.
 func (m Manifest) download(ctx context.Context, card folder.Card, into string, limit *rate.Limiter) error {
 	secret, err := keyring.ReadSecret(card.SecretFile)
 	if err != nil {
@@ -104,7 +104,7 @@ func (m Manifest) download(ctx context.Context, card folder.Card, into string, l
 
 	var sources []*source
 	for n, s := range m.Shards {
-		if strings.HasPrefix(s.Store, "pebble") {
+		if strings.HasPrefix(s.Store, "disk") {
 			sources = append(sources, &source{shard: n})
 		}
 	}

@@ -3,15 +3,13 @@ package chaos
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/admin"
 	"github.com/ferrybook/mayfly/internal/check"
-	"github.com/ferrybook/mayfly/store/pebblestore"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
 // unmountShards starts the cluster without most of its volumes, or without any. A route
@@ -78,19 +76,19 @@ func flipBit(t *trial) {
 		return
 	}
 	dir := shards[0].DataDir
-	t.kill(ids(shards)) // a shard that starts turns its log into a table
+	t.kill(ids(shards))
 	t.settle()
 
 	began, size := time.Now(), int64(0)
 	t.offline(shards, func(dir string) (err error) {
-		size, err = t.flipBitInTable(dir)
+		size, err = t.flipVitalBit(dir)
 		return err
 	})
 	t.heal()
 	t.struck = t.load.Elapsed()
 	const scrubbedPerSecond = 2 << 20 // at the least
 	found := t.until(4*promised+time.Duration(size/scrubbedPerSecond)*time.Second, func(context.Context) bool {
-		aside := pebblestore.DamagedStores(dir)
+		aside := diskstore.DamagedStores(dir)
 		return len(aside) > 0 && aside[len(aside)-1].Since.After(began)
 	})
 	if !found {
@@ -105,28 +103,25 @@ func flipBit(t *trial) {
 	t.recovers(0)
 }
 
-// flipBitInTable flips one bit in the data of a shard's newest table, which is sure to
-// be in use. It returns the size of all the shard's files.
-func (t *trial) flipBitInTable(dir string) (size int64, _ error) {
-	files, err := os.ReadDir(dir)
+// flipVitalBit flips one bit that a shard needs, and returns the size of all that it needs.
+// That is in its checkpoint, its log, or the value that its scrub reads first: a later
+// one might be deleted before anything had read it.
+func (t *trial) flipVitalBit(dir string) (size int64, _ error) {
+	vitals, err := diskstore.Inspect(dir)
 	if err != nil {
 		return 0, err
 	}
-	var newest string
-	for _, f := range files {
-		if info, err := f.Info(); err == nil {
-			size += info.Size()
-		}
-		if filepath.Ext(f.Name()) == ".sst" {
-			newest = filepath.Join(dir, f.Name())
-		}
+	for _, e := range slices.Concat(vitals.Frames, vitals.Values) {
+		size += e.Size
 	}
-	data, err := os.ReadFile(newest)
-	if err != nil || len(data) == 0 {
-		return 0, fmt.Errorf("%s has no table: %w", dir, err)
+	choices := slices.Concat(vitals.Frames, vitals.Values[:min(1, len(vitals.Values))])
+	extent := choices[t.rng.IntN(len(choices))]
+	data, err := os.ReadFile(extent.Path)
+	if err != nil {
+		return 0, err
 	}
-	data[t.rng.IntN(1+len(data)/4)] ^= 1 << t.rng.IntN(8)
-	return size, os.WriteFile(newest, data, 0o600)
+	data[extent.Offset+t.rng.Int64N(extent.Size)] ^= 1 << t.rng.IntN(8)
+	return size, os.WriteFile(extent.Path, data, 0o600)
 }
 
 // until waits for something, and reports whether it came about within a limit.

@@ -49,7 +49,7 @@ func (m *machine) checkLease(ctx context.Context) error {
 		return nil
 	}
 	for _, s := range m.ownShards() {
-		if storeKind(m.storeURL(s.Number)) == "pebble" {
+		if storeKind(m.storeURL(s.Number)) == "disk" {
 			continue
 		}
 		if err := shard.CheckLease(ctx, m.configureShard(s)); err != nil {

@@ -83,7 +83,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.NodesPerWorker, "nodes-per-worker", 1, "nodes that a worker hosts, each of another route; the data folder remembers it")
 	f.StringVar(&s.Worker, "worker", "", "the worker `program` (default: mayfly-worker, beside this one)")
 	f.StringSliceVar(&s.Functions, "lambda", nil, "AWS Lambda `functions` to run the workers on, in place of launchers")
-	f.StringArrayVar(&s.Stores, "store", nil, "`URL` of the shards' store, also read from $"+envStore+"; repeat it to deal the shards over several (default: Pebble, in the data folder)")
+	f.StringArrayVar(&s.Stores, "store", nil, "`URL` of the shards' store, also read from $"+envStore+"; repeat it to deal the shards over several (default: disk:, which is the data folder)")
 	f.DurationVar(&s.Retention, "log-retention", 168*time.Hour, "how long entries stay readable through the log call")
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
 
@@ -253,7 +253,7 @@ func (s *Settings) check() error {
 // repeatsAStore reports whether an outside store is listed twice. Its stamp has
 // room for one place in the list.
 func repeatsAStore(urls []string) bool {
-	outside := slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return storeKind(url) == "pebble" })
+	outside := slices.DeleteFunc(slices.Clone(urls), func(url string) bool { return storeKind(url) == "disk" })
 	slices.Sort(outside)
 	return len(slices.Compact(outside)) < len(outside)
 }

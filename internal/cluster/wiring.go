@@ -114,7 +114,7 @@ func (m *machine) gateway() live.Gateway {
 // storeURL returns the store of a shard.
 func (s *Settings) storeURL(shard int) string {
 	if len(s.Stores) == 0 {
-		return cmp.Or(os.Getenv(envStore), "pebble:")
+		return cmp.Or(os.Getenv(envStore), "disk:")
 	}
 	return s.Stores[shard%len(s.Stores)]
 }
@@ -175,7 +175,7 @@ func (m *machine) configureShard(s topology.Server) shard.Config {
 		Listen: m.ports.bind(s.Address), Security: m.links.store, Control: m.ports.bind(s.Control), ControlSecurity: m.links.control,
 		Latency: m.StoreLatency, SlowSpells: m.StoreSpells, SlowTogether: m.StoreTogether, SerialWrites: m.StoreSerial,
 	}
-	if storeKind(cfg.URL) == "pebble" {
+	if storeKind(cfg.URL) == "disk" {
 		cfg.Dir, cfg.Admin = filepath.Join(m.Data, s.ID()), m.control()
 	} else {
 		cfg.Holder = m.holder()

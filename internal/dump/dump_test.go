@@ -9,12 +9,12 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/memstore"
-	"github.com/ferrybook/mayfly/store/pebblestore"
 )
 
-func open(t testing.TB) *pebblestore.Store {
-	st, err := pebblestore.Open(t.TempDir())
+func open(t testing.TB) *diskstore.Store {
+	st, err := diskstore.Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -108,7 +108,7 @@ func TestADumpEndsWhenItsReaderOrItsStoreDoes(t *testing.T) {
 		t.Errorf("without a reader: %v", err)
 	}
 
-	closing, err := pebblestore.Open(t.TempDir())
+	closing, err := diskstore.Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,13 +6,13 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/golden"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/memstore"
-	"github.com/ferrybook/mayfly/store/pebblestore"
 	"github.com/ferrybook/mayfly/store/storetest"
 )
 
 func TestFormatOfADump(t *testing.T) {
-	shard := golden.Must(pebblestore.Open(t.TempDir()))
+	shard := golden.Must(diskstore.Open(t.TempDir()))
 	defer shard.Close()
 	storetest.WriteSample(t, shard)
 	var written bytes.Buffer

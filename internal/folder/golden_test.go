@@ -50,7 +50,7 @@ func TestFormatOfTheCard(t *testing.T) {
 			Shards: []string{"host-1:12200"}, Security: link.Security{Token: "store token", Instance: "instance"},
 			Cluster: "cluster", Instance: "instance", Bandwidth: 75,
 		},
-		NodesPerWorker: 20, Replicas: 5, ShardHosts: []string{"host-1"}, Stores: []string{"pebble"}, Alone: true,
+		NodesPerWorker: 20, Replicas: 5, ShardHosts: []string{"host-1"}, Stores: []string{"disk"}, Alone: true,
 		ShardControls: []string{"host-1:12300"}, SecretFile: "/etc/mayfly/secret",
 	})
 }

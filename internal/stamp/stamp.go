@@ -1,7 +1,7 @@
 // Package stamp marks a place where records are kept with the cluster and the
 // shards that it belongs to, so that a wrong one is refused before it is used.
 //
-// A place is a Pebble shard's folder, a PostgreSQL shard's schema, or a whole
+// A place is a shard's folder, a PostgreSQL shard's schema, or a whole
 // database or table. An empty place is stamped before its first record is
 // written, and a stamp never changes. So a place that has records and no stamp
 // is from before there were stamps.

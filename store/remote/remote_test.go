@@ -19,8 +19,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/cloud/shard"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/memstore"
-	"github.com/ferrybook/mayfly/store/pebblestore"
 	"github.com/ferrybook/mayfly/store/storetest"
 )
 
@@ -117,12 +117,12 @@ func TestConformance(t *testing.T) {
 			return storetest.Subject{Store: restart(), Restart: restart}
 		})
 	}
-	t.Run("PebbleDelayedAndCapped", func(t *testing.T) {
+	t.Run("DiskDelayedAndCapped", func(t *testing.T) {
 		cfg := shard.Config{Latency: delay.Latency{P50: 200 * time.Microsecond, P99: 3 * time.Millisecond}}
 		run(t, cfg, 75, func(t *testing.T) func() store.Store {
 			dir := t.TempDir()
 			return func() store.Store {
-				st, err := pebblestore.Open(dir)
+				st, err := diskstore.Open(dir)
 				if err != nil {
 					t.Fatal(err)
 				}

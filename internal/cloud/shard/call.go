@@ -65,7 +65,6 @@ func (l *loop) arrive(c *call) {
 // start hands the call to the store.
 func (c *call) start() {
 	c.started = c.loop.now()
-	c.loop.trace.add(c.started, &c.request)
 	switch st, r := c.loop.store, &c.request; r.Op {
 	case storewire.Claim:
 		st.StartClaim(r.Bid, c.claimed)

@@ -15,10 +15,10 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/pebblestore"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
-// A Pebble shard that finds its files damaged sets them aside and starts empty, and
+// A shard that finds its files damaged sets them aside and starts empty, and
 // its nodes refill it. That loses every record on the shard for the sake of a few, so
 // it is done only if each of their groups has a majority of intact records elsewhere.
 //
@@ -54,25 +54,24 @@ const (
 	sweepEvery    = 10 * time.Second
 )
 
-// A pebbleShard is one Run over Pebble.
-type pebbleShard struct {
-	cfg      Config
-	admin    *httplink.Client
-	damage   error // known from before the store was last opened
-	compacts bool
-	wait     time.Duration // before the next question
+// A diskShard is one Run over a folder.
+type diskShard struct {
+	cfg    Config
+	admin  *httplink.Client
+	damage error         // known from before the store was last opened
+	wait   time.Duration // before the next question
 
 	complaint  string
 	complained time.Time
 }
 
-func runPebble(ctx context.Context, cfg Config) error {
+func runOnDisk(ctx context.Context, cfg Config) error {
 	admin, err := httplink.NewClient(cfg.ControlSecurity.Client())
 	if err != nil {
 		return err
 	}
 	defer admin.Close()
-	p := &pebbleShard{cfg: cfg, admin: admin, compacts: true, wait: firstAsk}
+	p := &diskShard{cfg: cfg, admin: admin, wait: firstAsk}
 
 	var sweeper sync.WaitGroup
 	defer sweeper.Wait()
@@ -86,23 +85,23 @@ func runPebble(ctx context.Context, cfg Config) error {
 
 	for ctx.Err() == nil {
 		opened, err := p.serve(ctx)
-		if !errors.Is(err, pebblestore.ErrDamaged) {
+		if !errors.Is(err, diskstore.ErrDamaged) {
 			p.sweep(ctx) // in case it has failed for want of room
 			return err
 		}
 		if !opened {
 			p.stayDown(ctx, err)
 		} else if p.setAside(ctx, err) != nil {
-			p.damage, p.compacts = err, p.compacts && !errors.Is(err, pebblestore.ErrCannotCompact)
+			p.damage = err
 		}
 	}
 	return nil
 }
 
 // stayDown waits until a store that does not open has been set aside, or until someone
-// has changed its files. It does not just try again, since Pebble writes as it opens.
-func (p *pebbleShard) stayDown(ctx context.Context, damage error) {
-	p.damage, p.compacts = nil, true
+// has changed its files.
+func (p *diskShard) stayDown(ctx context.Context, damage error) {
+	p.damage = nil
 	for files := listFiles(p.cfg.Dir); ctx.Err() == nil && listFiles(p.cfg.Dir) == files; p.pause(ctx) {
 		why := p.setAside(ctx, damage)
 		if why == nil {
@@ -125,7 +124,7 @@ func listFiles(dir string) string {
 }
 
 // complain logs why the shard is not refilled, when that changes and now and then.
-func (p *pebbleShard) complain(ctx context.Context, message string, damage, why error) {
+func (p *diskShard) complain(ctx context.Context, message string, damage, why error) {
 	if ctx.Err() != nil || why.Error() == p.complaint && time.Since(p.complained) < complainEvery {
 		return
 	}
@@ -134,12 +133,8 @@ func (p *pebbleShard) complain(ctx context.Context, message string, damage, why 
 }
 
 // serve serves until the store stops, or is damaged and can be spared.
-func (p *pebbleShard) serve(ctx context.Context) (opened bool, _ error) {
-	open := pebblestore.Open
-	if !p.compacts {
-		open = pebblestore.OpenWithoutCompactions
-	}
-	st, err := openPebble(p.cfg, open)
+func (p *diskShard) serve(ctx context.Context) (opened bool, _ error) {
+	st, err := openDisk(p.cfg)
 	if err != nil {
 		return false, err
 	}
@@ -149,7 +144,7 @@ func (p *pebbleShard) serve(ctx context.Context) (opened bool, _ error) {
 
 // awaitSpare returns the store's damage once there is some and the shard can be spared.
 // To stop costs each of its groups an election, so it first asks while it serves.
-func (p *pebbleShard) awaitSpare(ctx context.Context, st *pebblestore.Store) error {
+func (p *diskShard) awaitSpare(ctx context.Context, st *diskstore.Store) error {
 	if p.damage == nil {
 		select {
 		case <-ctx.Done():
@@ -172,28 +167,28 @@ func (p *pebbleShard) awaitSpare(ctx context.Context, st *pebblestore.Store) err
 }
 
 // setAside empties the shard, which is not serving, or says why not.
-func (p *pebbleShard) setAside(ctx context.Context, damage error) error {
+func (p *diskShard) setAside(ctx context.Context, damage error) error {
 	if why := p.whyNeeded(ctx); why != nil {
 		return why
 	}
-	path, err := pebblestore.SetAside(p.cfg.Dir)
+	path, err := diskstore.SetAside(p.cfg.Dir)
 	if err != nil {
 		return err
 	}
 	slog.Error("the shard is damaged: it has set its data aside, and is rebuilding from its peers", "shard", p.cfg.Number, "damage", damage, "folder", path)
-	p.damage, p.compacts, p.wait = nil, true, firstAsk
+	p.damage, p.wait = nil, firstAsk
 	p.sweep(ctx)
 	return nil
 }
 
-func (p *pebbleShard) redundancy(ctx context.Context) (r Redundancy, err error) {
+func (p *diskShard) redundancy(ctx context.Context) (r Redundancy, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 40*store.Timeout)
 	defer cancel()
 	err = p.admin.Get(ctx, p.cfg.Admin, fmt.Sprint(RedundancyPath, p.cfg.Number), &r)
 	return r, err
 }
 
-func (p *pebbleShard) whyNeeded(ctx context.Context) error {
+func (p *diskShard) whyNeeded(ctx context.Context) error {
 	r, err := p.redundancy(ctx)
 	if err == nil && r.Needed != "" {
 		err = errors.New(r.Needed)
@@ -202,7 +197,7 @@ func (p *pebbleShard) whyNeeded(ctx context.Context) error {
 }
 
 // pause waits before the next question. Chance keeps two shards from asking in step.
-func (p *pebbleShard) pause(ctx context.Context) {
+func (p *diskShard) pause(ctx context.Context) {
 	sleep(ctx, p.wait/2+rand.N(p.wait))
 	p.wait = min(p.wait*3/2, lastAsk)
 }
@@ -217,8 +212,8 @@ func sleep(ctx context.Context, d time.Duration) bool {
 }
 
 // sweep deletes the stores that were set aside and may go.
-func (p *pebbleShard) sweep(ctx context.Context) {
-	stores := pebblestore.DamagedStores(p.cfg.Dir)
+func (p *diskShard) sweep(ctx context.Context) {
+	stores := diskstore.DamagedStores(p.cfg.Dir)
 	var disk unix.Statfs_t
 	if len(stores) == 0 || unix.Statfs(p.cfg.Dir, &disk) != nil {
 		return
@@ -237,7 +232,7 @@ func (p *pebbleShard) sweep(ctx context.Context) {
 // latest is kept for a while, in case someone wants to look at it. None goes before the
 // shard has been refilled, unless the refill needs its room and no other record of any
 // group is lost.
-func expendable(stores []pebblestore.DamagedStore, freeBytes int64, now time.Time, ask func() Redundancy) []pebblestore.DamagedStore {
+func expendable(stores []diskstore.DamagedStore, freeBytes int64, now time.Time, ask func() Redundancy) []diskstore.DamagedStore {
 	latest := stores[len(stores)-1]
 	switch {
 	case freeBytes < latest.Bytes && (ask().Refilled || ask().OthersIntact):

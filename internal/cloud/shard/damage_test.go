@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/store/pebblestore"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
 func TestDamagedStoresAreKeptWhileTheyMayBeNeeded(t *testing.T) {
@@ -25,9 +25,9 @@ func TestDamagedStoresAreKeptWhileTheyMayBeNeeded(t *testing.T) {
 		{2, cramped, 0, Redundancy{Refilled: true}, 2},
 		{2, cramped, 2 * keepDamaged, Redundancy{}, 0},
 	} {
-		now, stores := time.Now(), make([]pebblestore.DamagedStore, c.stores)
+		now, stores := time.Now(), make([]diskstore.DamagedStore, c.stores)
 		for i := range stores {
-			stores[i] = pebblestore.DamagedStore{Since: now.Add(-c.age), Bytes: 100}
+			stores[i] = diskstore.DamagedStore{Since: now.Add(-c.age), Bytes: 100}
 		}
 		if got := expendable(stores, c.free, now, func() Redundancy { return c.others }); len(got) != c.deleted {
 			t.Errorf("%+v: %d are deleted", c, len(got))

@@ -29,10 +29,10 @@ func (cfg Config) admitLast(instance string) error {
 	return ErrDiverged
 }
 
-// CheckFolder returns ErrDiverged if a Pebble shard would refuse its folder for that.
+// CheckFolder returns ErrDiverged if a shard would refuse its folder for that.
 func CheckFolder(cfg Config) error { return cfg.admitLast(stamp.LastInstance(cfg.Dir)) }
 
-// prepareFolder readies a Pebble shard's folder for use, or refuses it.
+// prepareFolder readies a shard's folder for use, or refuses it.
 func prepareFolder(cfg Config) error {
 	if err := cfg.shardStamp().ApplyToFolder(cfg.Dir); err != nil {
 		return err
@@ -58,7 +58,7 @@ func checkLineage(ctx context.Context, st store.Store, cfg Config) error {
 // LastInstance returns the instance in which a shard's records were last used, or ""
 // if there is none.
 func LastInstance(ctx context.Context, cfg Config) (string, error) {
-	if cfg.scheme() == "pebble" {
+	if cfg.scheme() == "disk" {
 		return stamp.LastInstance(cfg.Dir), nil
 	}
 	cfg.Lineage = nil

@@ -92,6 +92,17 @@ func (l *loop) welcome(door *door, p *poller) {
 func (l *loop) advance() {
 	l.collect()
 	now := l.now()
+	l.store.Together(func() { l.runAgenda(now) })
+	l.collect()
+	l.flush()
+	if now >= l.nextScan {
+		l.nextScan = now + time.Second
+		l.closeStalled(now)
+	}
+}
+
+// runAgenda starts the calls whose moment has come, and answers those whose delay is over.
+func (l *loop) runAgenda(now time.Duration) {
 	for len(l.agenda) > 0 && l.agenda[0].at <= now {
 		if c := heap.Pop(&l.agenda).(*call); c.finished {
 			l.answer(c.conn, &c.answer)
@@ -100,12 +111,6 @@ func (l *loop) advance() {
 			l.inStore++
 			c.start()
 		}
-	}
-	l.collect()
-	l.flush()
-	if now >= l.nextScan {
-		l.nextScan = now + time.Second
-		l.closeStalled(now)
 	}
 }
 

@@ -29,7 +29,6 @@ type Server struct {
 	delays   *delays
 	budget   budget
 	meter    meter
-	trace    trace
 }
 
 // NewServer returns a server of st. It uses cfg's Cluster, Instance, Number,
@@ -39,7 +38,6 @@ func NewServer(st store.Store, cfg Config) *Server {
 	s.identity = storewire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
 	s.multi, _ = st.(store.MultiStore)
 	s.walker, _ = st.(store.Walker)
-	s.trace = newTrace(cfg)
 	s.limits = listener.Data()
 	s.budget.limit = int64(s.limits.Bytes)
 	if st, ok := st.(starter); ok {
@@ -158,6 +156,8 @@ type starter interface {
 	StartClaim(store.Bid, func(store.Claim, error))
 	StartWrite(store.Claim, store.Batch, func(error))
 	StartRead(store.Query, func(store.Page, error))
+	// Together lets the calls that start starts share an fsync.
+	Together(start func())
 }
 
 // blocking makes a starter of any store.
@@ -171,6 +171,8 @@ func (blocking) start(call func(context.Context)) {
 		call(ctx)
 	}()
 }
+
+func (blocking) Together(start func()) { start() }
 
 func (s blocking) StartClaim(b store.Bid, done func(store.Claim, error)) {
 	s.start(func(ctx context.Context) { done(s.Claim(ctx, b)) })

@@ -19,8 +19,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/dynamo"
-	"github.com/ferrybook/mayfly/store/pebblestore"
 	"github.com/ferrybook/mayfly/store/postgres"
 )
 
@@ -34,7 +34,7 @@ type Config struct {
 	// Lineage lists the instances in which the shard's records may last have been
 	// used. Nil admits any.
 	Lineage []string `json:"lineage"`
-	// URL chooses the store. Empty, or "pebble:", means Pebble in Dir; see
+	// URL chooses the store. Empty, or "disk:", means files in Dir; see
 	// docs/stores.md for the others.
 	URL string `json:"url,omitempty"`
 	Dir string `json:"dir,omitempty"`
@@ -69,8 +69,8 @@ func Run(ctx context.Context, cfg Config) error {
 	// One processor is the loop's, even while it sleeps. More than a few others
 	// would only be more threads to wake.
 	runtime.GOMAXPROCS(1 + min(runtime.GOMAXPROCS(0), 4))
-	if cfg.scheme() == "pebble" {
-		return runPebble(ctx, cfg)
+	if cfg.scheme() == "disk" {
+		return runOnDisk(ctx, cfg)
 	}
 	st, err := Open(ctx, cfg)
 	if err != nil {
@@ -118,8 +118,8 @@ type mortal interface {
 // one that is another shard's, a copy's or an older version's.
 func Open(ctx context.Context, cfg Config) (store.Store, error) {
 	switch cfg.scheme() {
-	case "pebble":
-		st, err := openPebble(cfg, pebblestore.Open)
+	case "disk":
+		st, err := openDisk(cfg)
 		if err != nil {
 			return nil, err
 		}
@@ -153,12 +153,12 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 	return nil, cfg.errUnknownStore()
 }
 
-func openPebble(cfg Config, open func(dir string) (*pebblestore.Store, error)) (*pebblestore.Store, error) {
+func openDisk(cfg Config) (*diskstore.Store, error) {
 	if cfg.Dir == "" {
-		return nil, errors.New("a Pebble shard needs a folder")
+		return nil, errors.New("a shard on disk needs a folder")
 	}
 	if err := prepareFolder(cfg); err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
 	}
-	return open(cfg.Dir)
+	return diskstore.Open(cfg.Dir)
 }

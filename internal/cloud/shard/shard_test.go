@@ -43,6 +43,8 @@ func (r *rig) StartClaim(b store.Bid, done func(store.Claim, error)) {
 	done(r.mem.Claim(context.Background(), b))
 }
 
+func (r *rig) Together(start func()) { start() }
+
 func (r *rig) StartWrite(c store.Claim, b store.Batch, done func(error)) {
 	r.clock += r.fsync
 	done(r.mem.Write(context.Background(), c, b))

@@ -25,7 +25,7 @@ func (cfg Config) scheme() string {
 	scheme, _, _ := strings.Cut(cfg.URL, ":")
 	switch scheme {
 	case "":
-		return "pebble"
+		return "disk"
 	case "postgresql":
 		return "postgres"
 	}
@@ -50,7 +50,7 @@ func (cfg Config) storeStamp() stamp.Stamp {
 // Inspect returns the stamp that the shard's folder, database or table has, and
 // the one that it should have. It stamps nothing.
 func Inspect(ctx context.Context, cfg Config) (found stamp.Reading, wanted stamp.Stamp, err error) {
-	if cfg.scheme() == "pebble" {
+	if cfg.scheme() == "disk" {
 		found.Stamp, err = stamp.ReadFolder(cfg.Dir)
 		return found, cfg.shardStamp(), err
 	}

@@ -26,7 +26,7 @@ func mustOpen(t *testing.T, cfg Config) store.Store {
 
 func TestEveryKindOfStoreKnowsItsOwn(t *testing.T) {
 	for name, place := range map[string]func(*testing.T) Config{
-		"pebble":   func(t *testing.T) Config { return Config{Dir: t.TempDir()} },
+		"disk":     func(t *testing.T) Config { return Config{Dir: t.TempDir()} },
 		"postgres": func(t *testing.T) Config { return Config{URL: pgtest.New(t).URL} },
 		"dynamodb": func(t *testing.T) Config {
 			_, url := awstest.StartStorage(t).NewStore(t)

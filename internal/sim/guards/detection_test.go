@@ -59,8 +59,8 @@ func TestSeedsToDetection(t *testing.T) {
 	fmt.Printf("\nFound within %d seeds: %d of the %d guards that the simulator runs, of %d guards of safety.\n", *seeds, found, sought, len(safety))
 }
 
-// simulated reports whether the simulator runs the code that g protects. It has no Pebble.
-func (g guard) simulated() bool { return !strings.HasPrefix(g.edits[0].file, "store/pebblestore/") }
+// simulated reports whether the simulator runs the code that g protects. It has no real store.
+func (g guard) simulated() bool { return !strings.HasPrefix(g.edits[0].file, "store/diskstore/") }
 
 // seek builds the simulator without g, and runs seeds on every core.
 func (g guard) seek(t *testing.T) detection {

@@ -65,14 +65,64 @@ var guards = []guard{
 		test:  test{"internal/wal", "TestLoadDoesNotSpanARestart"},
 	},
 	{
-		name:  "Pebble: a slow scan keeps the new fence",
-		edits: []edit{{"store/pebblestore/read.go", "p.view.CompareAndSwap(v, learnt)", "p.view.Store(learnt)"}},
-		test:  test{"store/pebblestore", "TestSlowScanKeepsTheNewFence"},
+		name:  "disk: a slow scan keeps what is newer",
+		edits: []edit{{"store/diskstore/read.go", "if p.version == l.version {", "if true {"}},
+		test:  test{"store/diskstore", "TestSlowScanKeepsWhatIsNewer"},
 	},
 	{
-		name:  "Pebble: a claim fences the rest of its commit",
-		edits: []edit{{"store/pebblestore/commit.go", "if p != nil && p.next != nil {", "if false {"}},
-		test:  test{"store/pebblestore", "TestAClaimFencesTheRestOfItsCommit"},
+		name:  "disk: a claim fences the rest of its commit",
+		edits: []edit{{"store/diskstore/commit.go", "raised[c.bid.Partition] = fence", ""}},
+		test:  test{"store/diskstore", "TestAClaimFencesTheRestOfItsCommit"},
+	},
+	{
+		name:  "disk: a frame is synced",
+		edits: []edit{{"store/diskstore/frame.go", "return f.file.sync()", "return nil"}},
+		test:  test{"store/diskstore", "TestAnswersSurviveAPowerCut"},
+	},
+	{
+		name:  "disk: values are synced before a frame names them",
+		edits: []edit{{"store/diskstore/blob.go", "for _, f := range written {", "for _, f := range written[:0] {"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a blob file's name is synced",
+		edits: []edit{{"store/diskstore/blob.go", "if err := s.folder.sync(); err != nil {", "if false {"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a log file's name is synced",
+		edits: []edit{{"store/diskstore/commit.go", "err = s.folder.sync()", ""}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a checkpoint's name is synced before the log goes",
+		edits: []edit{{"store/diskstore/checkpoint.go", "if err := s.folder.sync(); err != nil {", "if false {"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a restart writes its last frame again",
+		edits: []edit{{"store/diskstore/recover.go", "last.file.WriteAt(frame, last.offset)", "last.file.size()"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a move does not undo a write",
+		edits: []edit{{"store/diskstore/clean.go", "if s.find(v.partition).index.has(v.key, v.at) {", "if true {"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a walk keeps its files as they are",
+		edits: []edit{{"store/diskstore/space.go", " && seg.walks == 0", ""}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: damage is not taken for a torn write",
+		edits: []edit{{"store/diskstore/recover.go", "if begun {", "if begun && false {"}},
+		test:  test{"store/diskstore", "TestDamageToEveryFile"},
+	},
+	{
+		name:  "disk: every value that is read is checked",
+		edits: []edit{{"store/diskstore/read.go", "if checksum(value) != at.sum {", "if false {"}},
+		test:  test{"store/diskstore", "TestDamageToEveryFile"},
 	},
 
 	{

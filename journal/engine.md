@@ -1,0 +1,1 @@
+# A shard that writes each byte once
