@@ -82,6 +82,12 @@ it was the same cause, since that run kept no record of which links were dead.
 A detour for another's sake now takes both servers. That alone would have made one case worse. A leader without the secondary used to go deaf and be
 replaced; now it stays, out of reach of a gateway that has only the secondary. Hence the relay.
 
+## The soak
+
+`go run ./internal/sim/soak -for 10m` at `dcb65a8`, on 6 cores of a busy 32-core VM: 45,988 fresh seeds, and none failed. Of 304,000 calls made with faults in place,
+77 waited 3 to 4 s and 11 waited longer. Each of the four fresh soaks before it, of 13,000 to 33,000 seeds, had one miss, each with a cause of its own
+([bugs.md](bugs.md)). So a soak of millions will probably find more.
+
 ## Left as it is
 
 - Two workers with no mailbox server in common cannot talk, and nobody moves either. They cost their route one node.
