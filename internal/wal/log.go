@@ -10,6 +10,7 @@
 package wal
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -77,14 +78,15 @@ func (l *Log) SetVote(term uint64, vote group.Node) {
 	l.changed(untouched)
 }
 
-// Append puts e at a position, in place of that entry and all after it.
+// Append puts e at a position, in place of that entry and all after it. It copies e's data,
+// which may be a sliver of a letter: a quiet group would keep that alive for minutes.
 func (l *Log) Append(position uint64, e Entry) {
 	if position <= l.head.Root.Position || position > l.head.Last+1 {
 		panic(fmt.Sprintf("wal: append at %d to a log of (%d, %d]", position, l.head.Root.Position, l.head.Last))
 	}
 	keep := position - l.First()
 	l.tail += weigh(e) - weigh(l.entries[keep:]...)
-	l.entries = append(l.entries[:keep], e)
+	l.entries = append(l.entries[:keep], Entry{e.Term, bytes.Clone(e.Data)})
 	l.head.Last, l.head.LastTerm = position, e.Term
 	l.access.Meter.BytesLogged += uint64(len(e.Data))
 	l.changed(position)
@@ -139,9 +141,9 @@ func (l *Log) Forget(position uint64) {
 	}
 }
 
-func weigh(entries ...Entry) (bytes int) {
+func weigh(entries ...Entry) (size int) {
 	for _, e := range entries {
-		bytes += len(e.Data) + 8
+		size += len(e.Data) + 8
 	}
-	return bytes
+	return size
 }
