@@ -1,0 +1,204 @@
+package worker_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/invocation"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/provision"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/worker"
+	"github.com/ferrybook/mayfly/mailbox"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+// A crew is five shared workers and a courier on one loop, in simulated time, with no
+// fault. It is their mail and their store.
+type crew struct {
+	loop      *loop.Loop
+	rand      *rand.Rand
+	disk      *memstore.Store
+	listeners map[string]func([]byte)
+	groups    []group.Group
+	leads     [group.MaxNodes + 1]int // groups, as each worker last reported
+	courier   *courier.Courier
+
+	writeCalls int
+}
+
+func newCrew(tb testing.TB, groups int) *crew {
+	c := &crew{loop: loop.New(1), rand: rand.New(rand.NewPCG(1, 1)), disk: memstore.New(), listeners: map[string]func([]byte){}}
+	program, err := state.NewProgram(ferry.Ledger{})
+	if err != nil {
+		tb.Fatal(err)
+	}
+	var assignments []invocation.Assignment
+	p := provision.Provisioner{Loop: c.loop, Shards: c}
+	for n := range group.Number(groups) {
+		g := group.Group{Name: fmt.Sprint("route-", n+1), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Crew: 1, Machine: ferry.Name, Version: 1}
+		c.groups = append(c.groups, g)
+		assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: 10})
+		p.Inspect(g, func(inv provision.Inventory) { p.Create(inv, 0, func(error) {}) })
+	}
+	c.pass(5 * time.Second)
+	for _, n := range c.groups[0].Nodes() {
+		slot := c.groups[0].Slot(n)
+		w := worker.Start(worker.Config{
+			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour}, Life: 1000 * time.Hour,
+			Loop: c.loop, Shards: c, Multi: c, Mail: c, Log: slog.New(slog.DiscardHandler), Program: program,
+		})
+		c.listeners[slot.Address().Name] = w.Deliver
+	}
+	c.courier = courier.New(c.loop, c)
+	c.listeners[c.courier.Address().Name] = c.courier.Deliver
+	c.pass(5 * time.Second)
+	return c
+}
+
+// pass takes a turn every millisecond, as a busy worker does.
+func (c *crew) pass(d time.Duration) {
+	for end := c.loop.Now() + d; c.loop.Now() < end; {
+		now := c.loop.Now() + time.Millisecond
+		c.loop.Turn(now, 1_800_000_000_000+now.Milliseconds())
+	}
+}
+
+func (c *crew) Send(to mailbox.Address, letter []byte) {
+	if deliver := c.listeners[to.Name]; deliver != nil {
+		letter = bytes.Clone(letter)
+		c.loop.After(time.Millisecond, func() { deliver(letter) })
+	}
+}
+
+func (c *crew) call(f func()) {
+	c.loop.After(delay.Latency{P50: 10 * time.Millisecond, P99: 80 * time.Millisecond}.Draw(c.rand), f)
+}
+
+func (c *crew) Claim(_ int, b store.Bid, done func(store.Claim, error)) {
+	c.call(func() { done(c.disk.Claim(context.Background(), b)) })
+}
+
+func (c *crew) Write(_ int, claim store.Claim, b store.Batch, done func(error)) {
+	c.MultiWrite(0, []store.Write{{Claim: claim, Batch: b}}, func(errs []error) { done(errs[0]) })
+}
+
+func (c *crew) Read(_ int, q store.Query, done func(store.Page, error)) {
+	c.MultiRead(0, []store.Query{q}, func(results []store.Result) { done(results[0].Page, results[0].Err) })
+}
+
+func (c *crew) MultiWrite(_ int, writes []store.Write, done func([]error)) {
+	c.writeCalls++
+	c.call(func() {
+		errs := make([]error, len(writes))
+		for i, w := range writes {
+			errs[i] = c.disk.Write(context.Background(), w.Claim, w.Batch)
+		}
+		done(errs)
+	})
+}
+
+func (c *crew) MultiRead(_ int, queries []store.Query, done func([]store.Result)) {
+	c.call(func() {
+		results := make([]store.Result, len(queries))
+		for i, q := range queries {
+			results[i].Page, results[i].Err = c.disk.Read(context.Background(), q)
+		}
+		done(results)
+	})
+}
+
+// trade offers so many bookings, 13 a millisecond, each with a read. Popular routes get more.
+func (c *crew) trade(tb testing.TB, bookings int) {
+	const perSailing = 400
+	sold, waiting := make([]int, len(c.groups)), 0
+	ask := func(route int, verb mail.Verb, command ferry.Command) {
+		sailing := fmt.Sprint("sailing-", sold[route]/perSailing)
+		r := mail.Request{Verb: verb, Command: state.Command{Scope: sailing, Body: command.Encode()}}
+		if verb == mail.Write {
+			r.ID = fmt.Sprintf("%016x%016x", c.rand.Uint64(), c.rand.Uint64())
+		}
+		waiting++
+		c.courier.Do(c.groups[route], r, func(_ state.Outcome, err error) {
+			waiting--
+			if err != nil {
+				tb.Fatal(err)
+			}
+		})
+	}
+	popular := func() int {
+		x := c.rand.Float64()
+		return int(x * x * x * float64(len(c.groups)))
+	}
+	for i := range bookings {
+		route := popular()
+		command := ferry.Command{Op: ferry.Hold, Count: 1, Customer: "customer", TTL: 5000}
+		for range c.rand.IntN(16) {
+			command.Details += fmt.Sprintf("%016x", c.rand.Uint64())
+		}
+		if sold[route]%perSailing == 0 {
+			command = ferry.Command{Op: ferry.Open, Capacity: perSailing}
+		}
+		ask(route, mail.Write, command)
+		sold[route]++
+		ask(popular(), mail.Read, ferry.Command{Op: ferry.ReadSeats})
+		if i%13 == 0 {
+			c.pass(time.Millisecond)
+		}
+	}
+	for waiting > 0 {
+		c.pass(time.Millisecond)
+	}
+}
+
+func TestACrewSharesItsCallsAndItsLeading(t *testing.T) {
+	const groups, bookings = 100, 5000
+	c := newCrew(t, groups)
+	before := c.writeCalls
+	c.trade(t, bookings)
+	if each := float64(c.writeCalls-before) / bookings; each > 0.3 {
+		t.Errorf("a booking takes %.2f store writes", each)
+	}
+	c.listeners[c.groups[0].Crew.Keeper().Name] = c.countLeaders
+	c.pass(2 * mail.ReportEvery)
+	if most := slices.Max(c.leads[:]); most == 0 || most > groups/3 {
+		t.Errorf("the workers lead %v of %d groups", c.leads[1:], groups)
+	}
+}
+
+func (c *crew) countLeaders(letter []byte) {
+	messages, _ := mail.Decode(letter)
+	for _, m := range messages {
+		report := m.(*mail.Report)
+		following := func(n mail.NodeReport) bool { return n.Role != mail.Leader }
+		c.leads[report.Slot.Node] = len(slices.DeleteFunc(report.Nodes, following))
+	}
+}
+
+// BenchmarkCrew is the work of a booking and a read, on all five nodes, without the sockets.
+func BenchmarkCrew(b *testing.B) {
+	c := newCrew(b, 667)
+	b.ReportAllocs()
+	b.ResetTimer()
+	c.trade(b, b.N)
+	b.StopTimer()
+	c.disk = nil
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/5e6, "live-MB/worker")
+	runtime.KeepAlive(c)
+}
