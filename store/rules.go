@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // This file holds the rules that every implementation shares.
@@ -117,6 +118,18 @@ func (q Query) Limit() int {
 		return MaxPage
 	}
 	return q.MaxBytes
+}
+
+// Cut returns a page of the query with its values cut down to Prefix.
+func (q Query) Cut(p Page) Page {
+	if q.Prefix <= 0 {
+		return p
+	}
+	p.Items = slices.Clone(p.Items)
+	for i, it := range p.Items {
+		p.Items[i].Value = it.Value[:min(len(it.Value), q.Prefix)]
+	}
+	return p
 }
 
 func checkPartition(name string) error {

@@ -60,6 +60,9 @@ type Query struct {
 	From, To  []byte
 	Last      bool // only the last item of the range
 	KeysOnly  bool // leave the values out
+	// Prefix, if not zero, says that the caller needs only so many bytes of each value.
+	// A store may give more, and a shard never does.
+	Prefix int
 	// MaxBytes ends the page after the item that reaches it, so a page always
 	// makes progress. Zero, or anything above MaxPage, means MaxPage.
 	MaxBytes int

@@ -120,6 +120,9 @@ func checksum(name, b []byte) uint32 {
 	return crc32.Update(crc32.Checksum(name, castagnoli), castagnoli, b)
 }
 
+// SealSize is how many bytes Seal adds.
+const SealSize = 5
+
 // Seal appends a format version and a checksum to body. The checksum covers
 // name too, so bytes that turn up under another name do not open.
 func Seal(body []byte, version byte, name []byte) []byte {

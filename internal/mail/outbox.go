@@ -32,6 +32,20 @@ func NewOutbox(l *loop.Loop, s mailbox.Sender) *Outbox {
 
 // Send adds m to the letter for an address. It does not keep m.
 func (o *Outbox) Send(to mailbox.Address, m Message) {
+	d := o.draftFor(to)
+	encode(&d.body, m)
+	o.added(d)
+}
+
+// SendPeer is Send for the commonest message. It lets m stay on the caller's stack.
+func (o *Outbox) SendPeer(to mailbox.Address, m *Peer) {
+	d := o.draftFor(to)
+	d.body.Byte(byte(kindPeer))
+	m.encode(&d.body)
+	o.added(d)
+}
+
+func (o *Outbox) draftFor(to mailbox.Address) *draft {
 	i, ok := o.index[to]
 	if !ok {
 		if i = len(o.drafts); i == 0 {
@@ -44,8 +58,10 @@ func (o *Outbox) Send(to mailbox.Address, m Message) {
 		}
 		o.index[to], o.drafts[i].to = i, to
 	}
-	d := &o.drafts[i]
-	encode(&d.body, m)
+	return &o.drafts[i]
+}
+
+func (o *Outbox) added(d *draft) {
 	o.Messages++
 	if len(d.body) >= fullLetter {
 		o.post(d)

@@ -243,7 +243,7 @@ func (n *Node) send(to group.Node, m mail.Peer) {
 	m.Wall, m.Sent, m.Echo, m.Life = l.Wall(), l.Now()+n.clock.origin, p.sent, n.cfg.Deadline-l.Now()
 	m.Latency, m.Stalled = n.latency.Typical(), n.stalled()
 	m.Leads = n.cfg.Leaders[n.cfg.Self]
-	n.cfg.Outbox.Send(p.address, &m)
+	n.cfg.Outbox.SendPeer(p.address, &m)
 }
 
 func (n *Node) who() Who {

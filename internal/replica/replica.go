@@ -100,6 +100,7 @@ func (r *Replica) boot() {
 		ElectionTick:              1 << 30, // only leaders tick, so Raft's own dice never matter
 		PreVote:                   true,
 		MaxSizePerMsg:             MaxAppend,
+		MaxCommittedSizePerReady:  1, // see markApplied
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          1 << 20,
 		DisableProposalForwarding: true,
@@ -138,7 +139,9 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 		if m.GetReject() && m.GetTerm() == r.Term && m.GetIndex() <= r.matched(m.GetFrom()) {
 			return
 		}
-	case raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgTimeoutNow:
+	case raftpb.MsgTimeoutNow:
+		r.markApplied()
+	case raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote:
 	default:
 		return // nothing else is ever mailed
 	}
@@ -204,8 +207,19 @@ func (r *Replica) stepEarly(force uint64) {
 // Campaign asks for pre-votes, and stands for election if it gets them.
 func (r *Replica) Campaign() {
 	defer r.tell()
+	r.markApplied()
 	_ = r.raw.Campaign()
 	r.drain(false)
+}
+
+// markApplied tells Raft that all committed entries are applied, which it wants to know only
+// before a campaign. The owner reads entries from the log by itself. So Raft's requests to
+// apply them go unanswered, and after the first it saves itself the work of making more.
+func (r *Replica) markApplied() {
+	_ = r.raw.Step(&raftpb.Message{
+		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(uint64(r.cfg.Record.Self)),
+		Entries: []*raftpb.Entry{{Index: new(r.Commit)}},
+	})
 }
 
 // Propose appends an entry to a leader's log, at the position after its last.
@@ -317,7 +331,8 @@ func (r *Replica) drain(probing bool) {
 		r.save(&rd)
 		for _, m := range rd.Messages {
 			switch {
-			case raft.IsLocalMsgTarget(m.GetTo()):
+			case m.GetTo() == raft.LocalApplyThread: // see markApplied
+			case m.GetTo() == raft.LocalAppendThread:
 				for _, response := range m.Responses {
 					r.route(response)
 				}
@@ -352,8 +367,8 @@ func (r *Replica) route(m *raftpb.Message) {
 	version := r.cfg.Log.Version()
 	var wait bool
 	switch m.GetType() {
-	case raftpb.MsgStorageAppendResp, raftpb.MsgStorageApplyResp:
-		// These only move entries from Raft's memory to the log's. A leader's own
+	case raftpb.MsgStorageAppendResp:
+		// This only moves entries from Raft's memory to the log's. A leader's own
 		// copy counts towards a commit through its own acknowledgment, which waits.
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		// A pre-vote promises nothing.

@@ -145,7 +145,7 @@ func (p *process) newRead(shard int, q store.Query, done func(store.Page, error)
 		q.MaxBytes = min(q.Limit(), pick(p.w.dice, 1, 300))
 	}
 	c.land = func() func() {
-		page := c.shard.partition(q.Partition).read(q)
+		page := q.Cut(c.shard.partition(q.Partition).read(q))
 		page.Boot, c.read = c.shard.boot, page.Size()
 		if p.w.trace != nil && p.stored != nil {
 			p.w.say(p.name, "reads %s", describeRead(q, page))

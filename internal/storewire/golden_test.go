@@ -37,7 +37,7 @@ func TestFormatOfFrames(t *testing.T) {
 		Number: 301, Op: Write, Claim: store.Claim{Partition: partition, Boot: boot, Incarnation: 9},
 		Batch: store.Batch{Puts: items, Deletes: [][]byte{[]byte("gone")}},
 	})
-	calls.Pin(g, "a read of the last item", Call{Number: 302, Op: Read, Query: store.Query{Partition: partition, From: []byte("a"), To: []byte("z"), Last: true}})
+	calls.Pin(g, "a read of the last item", Call{Number: 302, Op: Read, Query: store.Query{Partition: partition, From: []byte("a"), To: []byte("z"), Last: true, Prefix: 40}})
 	calls.Pin(g, "a read of keys", Call{Number: 303, Op: Read, Query: store.Query{Partition: partition, KeysOnly: true, MaxBytes: 4000}})
 	calls.Pin(g, "a multi-write", Call{Number: 305, Op: MultiWrite, Writes: []store.Write{
 		{Claim: store.Claim{Partition: partition, Boot: boot, Incarnation: 9}, Batch: store.Batch{Puts: items, Deletes: [][]byte{[]byte("gone")}}},

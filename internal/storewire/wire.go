@@ -205,10 +205,14 @@ func writeQuery(w *codec.Writer, q store.Query) {
 	w.Bool(q.Last)
 	w.Bool(q.KeysOnly)
 	w.Int(int64(q.MaxBytes))
+	w.Int(int64(q.Prefix))
 }
 
 func readQuery(r *codec.Reader) store.Query {
-	return store.Query{Partition: r.String(), From: r.Bytes(), To: r.Bytes(), Last: r.Bool(), KeysOnly: r.Bool(), MaxBytes: int(r.Int())}
+	return store.Query{
+		Partition: r.String(), From: r.Bytes(), To: r.Bytes(), Last: r.Bool(), KeysOnly: r.Bool(),
+		MaxBytes: int(r.Int()), Prefix: int(r.Int()),
+	}
 }
 
 func writeParts[P any](w *codec.Writer, parts []P, write func(*codec.Writer, P)) {

@@ -40,6 +40,18 @@ func Peek(a *record.Access, n group.Node, done func(View, error)) {
 	})
 }
 
+// PeekStanding is Peek for the Standing alone, which spares the store the newest entries.
+func PeekStanding(a *record.Access, n group.Node, done func(View, error)) {
+	a.TryRead(n, store.Query{From: everyValue, Last: true, Prefix: maxStanding}, func(p store.Page, err error) {
+		v := View{Boot: p.Boot, Incarnation: p.Incarnation}
+		if err == nil && len(p.Items) > 0 {
+			r := codec.NewReader(p.Items[0].Value)
+			v.Standing, err = openStanding(&r, sealName(a.Group.Partition(n), p.Items[0].Key))
+		}
+		done(v, err)
+	})
+}
+
 // A Record is a node's head and the entries after its snapshot.
 type Record struct {
 	View

@@ -96,16 +96,37 @@ func sealName(partition string, key []byte) []byte {
 	return append(append(make([]byte, 0, len(partition)+len(key)), partition...), key...)
 }
 
+// A value starts with its standing, under a checksum of its own, so that the proof of a read
+// can fetch just that. maxStanding is the most bytes that this takes.
+const maxStanding = 1 + 2*binary.MaxVarintLen64 + 1 + 8 + codec.SealSize
+
+func (s Standing) seal(w codec.Writer, name []byte) codec.Writer {
+	body := make(codec.Writer, 0, maxStanding)
+	body.Uint(s.Term)
+	body.Byte(byte(s.Vote))
+	body.Fixed(uint64(s.Joined))
+	body.Uint(s.Repair)
+	w.Bytes(codec.Seal(body, version, name))
+	return w
+}
+
+func openStanding(r *codec.Reader, name []byte) (Standing, error) {
+	body, err := codec.Open(r.Bytes(), version, name)
+	if err != nil {
+		return Standing{}, err
+	}
+	inner := codec.NewReader(body)
+	return Standing{inner.Uint(), group.Node(inner.Byte()), Epoch(inner.Fixed()), inner.Uint()}, inner.Err()
+}
+
 func (v *value) item(partition string, at id) store.Item {
-	size := 96
+	size := 112
 	for _, e := range v.entries {
 		size += len(e.Data) + 8
 	}
-	w := make(codec.Writer, 0, size)
-	w.Uint(v.Term)
-	w.Byte(byte(v.Vote))
-	w.Fixed(uint64(v.Joined))
-	w.Uint(v.Repair)
+	key := at.key()
+	name := sealName(partition, key)
+	w := v.Standing.seal(make(codec.Writer, 0, size), name)
 	v.Root.Encode(&w)
 	w.Uint(v.Last)
 	w.Uint(v.LastTerm)
@@ -116,22 +137,23 @@ func (v *value) item(partition string, at id) store.Item {
 		w.Uint(e.Term)
 		w.Bytes(e.Data)
 	}
-	key := at.key()
-	return store.Item{Key: key, Value: codec.Seal(w, version, sealName(partition, key))}
+	return store.Item{Key: key, Value: codec.Seal(w, version, name)}
 }
 
 // open checks an item, and decodes it up to its entries.
 func open(partition string, it store.Item) (value, codec.Reader, error) {
-	body, err := codec.Open(it.Value, version, sealName(partition, it.Key))
+	name := sealName(partition, it.Key)
+	body, err := codec.Open(it.Value, version, name)
 	if err != nil {
 		return value{}, codec.Reader{}, fmt.Errorf("value %x: %w", it.Key, err)
 	}
 	r := codec.NewReader(body)
+	standing, err := openStanding(&r, name)
+	if err != nil {
+		return value{}, codec.Reader{}, fmt.Errorf("value %x: %w", it.Key, err)
+	}
 	v := value{
-		Head: Head{
-			Standing{r.Uint(), group.Node(r.Byte()), Epoch(r.Fixed()), r.Uint()},
-			snapshot.DecodeRoot(&r), r.Uint(), r.Uint(),
-		},
+		Head: Head{standing, snapshot.DecodeRoot(&r), r.Uint(), r.Uint()},
 		base: id{store.Incarnation(r.Uint()), r.Uint()},
 	}
 	return v, r, r.Err()

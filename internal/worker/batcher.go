@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// batchEvery is the least time between two multi-calls of a kind to one shard. A quiet
-	// worker's calls still go at the end of the turn that made them.
-	batchEvery = 2 * time.Millisecond
+	// These are the least times between two multi-calls of a kind to one shard. A quiet
+	// worker's calls still go at the end of the turn that made them. Reads go to five shards
+	// where writes go to one, and no write waits for them.
+	writeEvery = 2 * time.Millisecond
+	readEvery  = 4 * time.Millisecond
 
 	// Larger writes are tables, or the logs of the few busiest groups, and go alone. That
 	// keeps a multi-call small enough to pass them on a busy link.
@@ -50,14 +52,14 @@ func (b *batcher) Write(shard int, c store.Claim, batch store.Batch, done func(e
 	}
 	q := b.writes[shard]
 	if q == nil {
-		q = newBatches(b.loop, func(writes []store.Write, done func([]error)) { b.multi.MultiWrite(shard, writes, done) })
+		q = newBatches(b.loop, writeEvery, func(writes []store.Write, done func([]error)) { b.multi.MultiWrite(shard, writes, done) })
 		b.writes[shard] = q
 	}
-	var first []byte
+	name := partName{partition: c.Partition}
 	if len(batch.Puts) > 0 {
-		first = batch.Puts[0].Key
+		name.first = &batch.Puts[0]
 	}
-	q.add(store.Write{Claim: c, Batch: batch}, partName{c.Partition, string(first)}, size, done)
+	q.add(store.Write{Claim: c, Batch: batch}, name, size, done)
 }
 
 func (b *batcher) Read(shard int, query store.Query, done func(store.Page, error)) {
@@ -67,7 +69,7 @@ func (b *batcher) Read(shard int, query store.Query, done func(store.Page, error
 	}
 	q := b.reads[shard]
 	if q == nil {
-		q = newBatches(b.loop, func(queries []store.Query, done func([]store.Result)) { b.multi.MultiRead(shard, queries, done) })
+		q = newBatches(b.loop, readEvery, func(queries []store.Query, done func([]store.Result)) { b.multi.MultiRead(shard, queries, done) })
 		b.reads[shard] = q
 	}
 	q.add(query, partName{partition: query.Partition}, 0, func(r store.Result) {
@@ -81,15 +83,20 @@ func (b *batcher) Read(shard int, query store.Query, done func(store.Page, error
 
 // A partName tells a part that repeats another. A node repeats a call in order to get the
 // faster of two, so the repeat must not share the first one's delay.
-type partName struct{ partition, key string }
+type partName struct {
+	partition string
+	first     *store.Item // of a write, which a repeat shares
+}
 
 // batches holds the parts, with outcomes of type R, that wait to go to one shard.
 type batches[P, R any] struct {
 	loop  *loop.Loop
 	send  func([]P, func([]R))
 	timer *loop.Timer
+	every time.Duration
 	next  time.Duration // when they may go
 
+	usual   int // about how many parts to make room for
 	waiting []batch[P, R]
 	latest  map[partName]int // the last batch that has such a part
 }
@@ -101,8 +108,8 @@ type batch[P, R any] struct {
 	size  int
 }
 
-func newBatches[P, R any](l *loop.Loop, send func([]P, func([]R))) *batches[P, R] {
-	q := &batches[P, R]{loop: l, send: send, latest: map[partName]int{}}
+func newBatches[P, R any](l *loop.Loop, every time.Duration, send func([]P, func([]R))) *batches[P, R] {
+	q := &batches[P, R]{loop: l, every: every, send: send, latest: map[partName]int{}}
 	q.timer = l.NewTimer(q.flushLater)
 	return q
 }
@@ -120,7 +127,7 @@ func (q *batches[P, R]) add(part P, name partName, size int, done func(R)) {
 		i++
 	}
 	if i == len(q.waiting) {
-		q.waiting = append(q.waiting, batch[P, R]{})
+		q.waiting = append(q.waiting, batch[P, R]{parts: make([]P, 0, q.usual), done: make([]func(R), 0, q.usual)})
 	}
 	b := &q.waiting[i]
 	b.parts = append(b.parts, part)
@@ -146,7 +153,7 @@ func (q *batches[P, R]) schedule() {
 func (q *batches[P, R]) flushLater() { q.loop.Defer(func() { q.loop.Defer(q.flush) }) }
 
 func (q *batches[P, R]) flush() {
-	q.next = q.loop.Now() + batchEvery
+	q.next = q.loop.Now() + q.every
 	for _, b := range q.waiting {
 		q.send(b.parts, func(outcomes []R) {
 			for i, done := range b.done {
@@ -154,6 +161,8 @@ func (q *batches[P, R]) flush() {
 			}
 		})
 	}
-	q.waiting = nil
+	q.usual = (q.usual + len(q.waiting[0].parts)*3/2) / 2
+	clear(q.waiting)
+	q.waiting = q.waiting[:0]
 	clear(q.latest)
 }

@@ -77,9 +77,9 @@ func TestOneTurnsWritesShareACall(t *testing.T) {
 		t.Errorf("the verdicts are %v", verdicts)
 	}
 
-	l.Turn(batchEvery/2, 0, func() { put(0, "a", 100) })
+	l.Turn(writeEvery/2, 0, func() { put(0, "a", 100) })
 	r.expect(t)
-	l.Turn(batchEvery, 0, func() {
+	l.Turn(writeEvery, 0, func() {
 		for _, partition := range []string{"b", "c", "d", "e"} {
 			put(0, partition, maxPart-1)
 		}
@@ -90,8 +90,10 @@ func TestOneTurnsWritesShareACall(t *testing.T) {
 func TestARepeatDoesNotShareItsOriginalsDelay(t *testing.T) {
 	l, b, r := recorded()
 	l.Turn(0, 0, func() {
-		for _, partition := range []string{"a", "a", "b", "b"} {
-			b.put(0, partition, "k", 1, nil)
+		for _, partition := range []string{"a", "b"} {
+			batch := store.Batch{Puts: []store.Item{{Key: []byte("k")}}}
+			b.Write(0, store.Claim{Partition: partition}, batch, nil)
+			b.Write(0, store.Claim{Partition: partition}, batch, nil)
 		}
 		b.put(0, "a", "other", 1, nil)
 	})

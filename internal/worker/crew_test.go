@@ -115,7 +115,8 @@ func (c *crew) MultiRead(_ int, queries []store.Query, done func([]store.Result)
 	c.call(func() {
 		results := make([]store.Result, len(queries))
 		for i, q := range queries {
-			results[i].Page, results[i].Err = c.disk.Read(context.Background(), q)
+			page, err := c.disk.Read(context.Background(), q)
+			results[i] = store.Result{Page: q.Cut(page), Err: err}
 		}
 		done(results)
 	})

@@ -84,6 +84,10 @@ func (c *call) start() {
 func (c *call) finish(a storewire.Answer) {
 	l := c.loop
 	took := l.now() - c.started
+	a.Page = c.request.Query.Cut(a.Page)
+	for i, q := range c.request.Queries {
+		a.Parts[i].Page = q.Cut(a.Parts[i].Page)
+	}
 	size := a.Page.Size() + store.LeaveOut(a.Parts)
 	if size == 0 || l.budget.take(size) {
 		c.held += size
