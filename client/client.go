@@ -51,7 +51,8 @@ type Config struct {
 	Token string
 	// Patience is how long one call is tried. The default is 30 seconds.
 	Patience time.Duration
-	// HTTP, if set, makes the requests.
+	// HTTP, if set, makes the requests. The default uses HTTP/2 with any gateway
+	// that it reaches directly, with TLS or without, and HTTP/1.1 where it must.
 	HTTP *http.Client
 	// Retrying, if set, is told why a call is about to be tried again.
 	Retrying func(error)
@@ -81,13 +82,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	cfg.Gateways, cfg.Patience = gateways, cmp.Or(cfg.Patience, 30*time.Second)
 	if cfg.HTTP == nil {
-		cfg.HTTP = &http.Client{Transport: &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
-			ForceAttemptHTTP2:   true,
-			MaxIdleConnsPerHost: 1024,
-			IdleConnTimeout:     90 * time.Second,
-		}}
+		cfg.HTTP = &http.Client{Transport: newTransport()}
 	}
 	cfg.HTTP = keepingMethods(*cfg.HTTP)
 	c := &Client{cfg: cfg}
