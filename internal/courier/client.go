@@ -2,6 +2,7 @@ package courier
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
@@ -16,16 +17,20 @@ type Client struct {
 	runner  *loop.Runner
 	courier *Courier
 	life    context.Context
+	leaders sync.Map // of group.Node, by group.Number
 }
 
 // NewClient starts a courier that runs until ctx is done.
 func NewClient(ctx context.Context, post mailbox.Post, nodesPerWorker int) *Client {
-	period := 400 * time.Microsecond
+	period, linger := 400*time.Microsecond, defaultLinger
 	if group.Crowded(nodesPerWorker) {
-		period = time.Millisecond
+		// A crowded worker's reads share letters and proofs without waiting for each other.
+		period, linger = time.Millisecond, 0
 	}
 	runner := loop.NewRunner(period)
-	c := &Client{runner, New(runner.Loop, post), ctx}
+	c := &Client{runner: runner, courier: New(runner.Loop, post), life: ctx}
+	c.courier.Linger = linger
+	c.courier.Moved = func(g group.Number, leader group.Node) { c.leaders.Store(g, leader) }
 	stop := post.Listen(c.courier.Address(), func(letter []byte) {
 		runner.Post(func() { c.courier.Deliver(letter) })
 	})
@@ -34,6 +39,15 @@ func NewClient(ctx context.Context, post mailbox.Post, nodesPerWorker int) *Clie
 		runner.Run(ctx)
 	}()
 	return c
+}
+
+// Leader returns the node that a group's calls now go to.
+func (c *Client) Leader(g group.Number) group.Node {
+	leader, moved := c.leaders.Load(g)
+	if !moved {
+		return 1
+	}
+	return leader.(group.Node)
 }
 
 // Dispatch is Courier.Do. done runs on the courier's loop, so it must not wait.

@@ -29,6 +29,7 @@ func TestStory(t *testing.T) {
 		{"unread table is damaged", unreadTableIsDamaged},
 		{"old terms prove a later read", oldTermsProveALaterRead},
 		{"old entry proves a later read", oldEntryProvesALaterRead},
+		{"read repeated while its answer travels", readRepeatedWhileItsAnswerTravels},
 
 		{"read sees an entry that is never committed", readSeesAnUncommittedEntry},
 		{"snapshot of an entry that is never committed", snapshotOfAnUncommittedEntry},
@@ -145,6 +146,21 @@ func oldEntryProvesALaterRead(s *stage) {
 	}
 	old.resume()
 	s.try(read)
+}
+
+// A's answer to a read is slow to reach its gateway. Meanwhile a seat is held through
+// another gateway, and then the first is asked for the same read again.
+func readRepeatedWhileItsAnswerTravels(s *stage) {
+	s.openSailing()
+	s.must("a first read is answered", s.ask(0, "s1", readSeats))
+	answers := s.bar(func(p *packet) bool { return p.to == s.gateways[0].process })
+	s.ask(0, "s1", readSeats)
+	s.must("A answers the second", answers.holds)
+	s.must("a seat is held", s.ask(1, "s1", hold))
+	third := s.ask(0, "s1", readSeats)
+	s.wait(ms)
+	answers.lift()
+	s.try(third)
 }
 
 // B's successor is slow to claim. Meanwhile B acknowledges an entry that only A

@@ -60,6 +60,19 @@ var guards = []guard{
 			"if n < 1 || name == nil && binary.BigEndian.Uint32(sealed[n:]) != checksum(name, sealed[:n]) {"}},
 	},
 	{
+		name: "a read joins only a request that has not been sent",
+		edits: []edit{{"internal/courier/reads.go", "\tfor _, s := range d.unsent {\n\t\tif s.query.Scope", `
+			for k := d.first; k != nil; k = k.next {
+				if first := k.done; k.Verb == mail.Read && k.Scope == query.Scope && bytes.Equal(k.Body, query.Body) {
+					k.done = func(o state.Outcome, err error) { first(o, err); done(o, err) }
+					return
+				}
+			}
+			for _, s := range d.unsent {
+				if s.query.Scope`}},
+		story: "read repeated while its answer travels",
+	},
+	{
 		name:  "a load does not span a restart",
 		edits: []edit{{"internal/wal/read.go", "case l.boot != 0 && l.boot != p.Boot:", "case false:"}},
 		test:  test{"internal/wal", "TestLoadDoesNotSpanARestart"},
