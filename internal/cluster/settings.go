@@ -42,6 +42,12 @@ const (
 	mostMailboxes     = 16
 )
 
+// A gateway costs least while it fits on one core, which a busy day on 500 routes about fills.
+const (
+	routesPerGateway = 500
+	mostGateways     = 8
+)
+
 // Settings are the flags of `up`, which Bind describes.
 type Settings struct {
 	Data, Listen, Admin string
@@ -91,7 +97,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 0, fmt.Sprintf("mailbox servers (default: one for every %d workers, and from 2 to %d)", workersPerMailbox, mostMailboxes))
 	f.IntVar(&s.Roles.Launchers, "launchers", 1, "launchers")
 	f.IntVar(&s.Roles.Keepers, "keepers", 1, "keepers")
-	f.IntVar(&s.Roles.Gateways, "gateways", 1, "gateways; /v1/processes lists the addresses of those after the first")
+	f.IntVar(&s.Roles.Gateways, "gateways", 0, fmt.Sprintf("gateways; /v1/processes lists the addresses of those after the first (default: one for every %d routes, and from 1 to %d)", routesPerGateway, mostGateways))
 
 	f.StringVar(&s.File, "cluster", "", "run this machine's part of the cluster in a TOML `file`")
 	f.StringVar(&s.Machine, "machine", "", "this machine's `host` in the cluster file (default: found by its name or address)")
@@ -161,6 +167,9 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	if len(s.NATS) == 0 && !f.Changed("mailboxes") {
 		workers := s.Routes * s.Replicas / max(s.NodesPerWorker, 1)
 		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, 2), mostMailboxes)
+	}
+	if s.File == "" && !f.Changed("gateways") {
+		s.Roles.Gateways = min(max(s.Routes/routesPerGateway, 1), mostGateways)
 	}
 	if len(s.Functions) > 0 && !f.Changed("launchers") {
 		s.Roles.Launchers = 0

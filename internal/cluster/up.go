@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/cloud/mailserver"
 	"github.com/ferrybook/mayfly/internal/cloud/shard"
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
@@ -222,7 +223,11 @@ func (r *running) apply() error {
 			return err
 		}
 		children = append(children, child)
-		specs = append(specs, supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID()}, Input: input})
+		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID()}, Input: input}
+		if s.Kind == topology.Mailbox {
+			spec.Env = mailserver.Env()
+		}
+		specs = append(specs, spec)
 	}
 	if err := r.folder.WriteCard(r.card()); err != nil {
 		return err

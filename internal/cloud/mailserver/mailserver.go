@@ -67,6 +67,20 @@ func Run(ctx context.Context, cfg Config) error {
 	return httplink.Serve(ctx, cfg.Status, cfg.StatusSecurity, mux)
 }
 
+// Env returns what to add to the environment of a process that will call Run.
+//
+// A server is idle between any two letters. The Go runtime's monitor thread then goes to
+// sleep, and the next system call wakes it, which costs as much as the letter does.
+// While the scheduler is being traced the monitor never sleeps like that, and settles
+// into looking every 10 ms. So this asks for a trace, of one line every 23 days.
+func Env() []string {
+	settings := "schedtrace=2000000000"
+	if theirs := os.Getenv("GODEBUG"); theirs != "" {
+		settings += "," + theirs // the later wins
+	}
+	return []string{"GODEBUG=" + settings}
+}
+
 // fitCores sets GOMAXPROCS, unless the operator has. Passing a letter on is less
 // work than waking a second core to do it, and more mail calls for more servers.
 // But a flood of connections fills one core, and letters would queue behind it.

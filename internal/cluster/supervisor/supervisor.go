@@ -26,6 +26,7 @@ const (
 type Spec struct {
 	ID   string
 	Args []string // the program first
+	Env  []string // added to this process's environment
 	// Input is the child's standard input, where secrets are safe from ps.
 	Input []byte
 }
@@ -75,7 +76,7 @@ func (s *Supervisor) Set(specs []Spec) {
 }
 
 func (a Spec) equal(b Spec) bool {
-	return a.ID == b.ID && slices.Equal(a.Args, b.Args) && bytes.Equal(a.Input, b.Input)
+	return a.ID == b.ID && slices.Equal(a.Args, b.Args) && slices.Equal(a.Env, b.Env) && bytes.Equal(a.Input, b.Input)
 }
 
 func (s *Supervisor) list() []*child {
@@ -167,6 +168,7 @@ func (c *child) launch() (*exec.Cmd, error) {
 		return nil, nil
 	}
 	cmd := exec.Command(c.spec.Args[0], c.spec.Args[1:]...)
+	cmd.Env = append(os.Environ(), c.spec.Env...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(c.spec.Input), os.Stderr, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
