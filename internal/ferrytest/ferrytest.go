@@ -83,7 +83,7 @@ func (c *Cluster) Lookup(_ context.Context, name string) (group.Group, error) {
 	if c.routes[name] == nil {
 		return group.Group{}, catalog.ErrNotFound
 	}
-	return group.Group{Name: name, Machine: ferry.Name, Version: 1}, nil
+	return group.Group{Name: name, Shards: []int{0}, Machine: ferry.Name, Version: 1}, nil
 }
 
 // Do answers a request as a route's leader would.

@@ -83,11 +83,18 @@ type call struct {
 	route, sailing, key string
 	ferry.Command
 
+	to  *route       // nil until it has been looked up
+	via *destination // once it is through the gates
+
 	// Of a log call.
 	from  uint64
 	limit int
 	wait  time.Duration
 }
+
+// direct reports whether the call is a write or read on a known route, as nearly all are.
+// Such a call waits for the courier and for nothing else.
+func (c *call) direct() bool { return c.to != nil && c.Op != 0 }
 
 // find sets the call's endpoint and names from a path that is still escaped.
 //

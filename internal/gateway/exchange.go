@@ -44,6 +44,7 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 			return err
 		}
 	}
+	x.to = g.known(x.route)
 	return x.readArguments(x.query, body)
 }
 

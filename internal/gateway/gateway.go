@@ -5,8 +5,8 @@
 // out from the route's outcome and the request alone, so a retry gets the same
 // bytes from any gateway, and any number of them can run or die.
 //
-// A request passes through server.go (its connection), http1.go or http2.go,
-// exchange.go (its token), call.go (what it asks for), gate.go (whether
+// A request passes through server.go (its connection), plain.go, http1.go or http2.go,
+// exchange.go (its token), call.go (what it asks for), gate.go and governor.go (whether
 // there is room), gateway.go or log.go (the route's outcome) and reply.go.
 package gateway
 
@@ -48,6 +48,10 @@ type Backend struct {
 	// Dispatch is Courier.Do by callback. It never waits, and nor does done.
 	// Without it, each such call takes a goroutine.
 	Dispatch func(g group.Group, r mail.Request, done func(state.Outcome, error))
+
+	// Leader says which node a group's calls go to, so that each worker's overload
+	// can be told apart. Without it, they are all taken to go to node 1.
+	Leader func(group.Number) group.Node
 }
 
 // A Gateway answers the booking API. It is safe for concurrent use.
@@ -60,10 +64,10 @@ type Gateway struct {
 	routes    sync.Map // of *route, by name
 	strangers share    // calls that wait to learn whether their route exists
 
-	calls    *gate // writes and reads that wait on a route
-	governor *governor
-	pages    *gate // log calls that are reading
-	waits    *gate // log calls that wait at the end
+	calls   *governor // writes and reads that wait on a route
+	workers sync.Map  // of *governor, by group.Slot: those of them that wait on one worker
+	pages   *gate     // log calls that are reading
+	waits   *gate     // log calls that wait at the end
 
 	connections *listener.Pool
 }
@@ -73,6 +77,13 @@ type route struct {
 	group.Group
 	calls, pages, waits share
 	tail                tail
+	nodes               []destination
+}
+
+// A destination is the worker of one of a route's nodes, and the route's share of it.
+type destination struct {
+	worker *governor
+	calls  share
 }
 
 // New returns a gateway that admits the bearers of security's token.
@@ -82,15 +93,17 @@ func New(b Backend, security link.Security, limits Limits) *Gateway {
 			go func() { done(b.Courier.Do(context.Background(), g, r)) }()
 		}
 	}
+	if b.Leader == nil {
+		b.Leader = func(group.Number) group.Node { return 1 }
+	}
 	g := &Gateway{
 		backend:     b,
 		security:    security,
-		calls:       newGate(cmp.Or(limits.Calls, defaultCalls)),
+		calls:       newGovernor(cmp.Or(limits.Calls, defaultCalls)),
 		pages:       newGate(maxPages),
 		waits:       newGate(maxWaits),
 		connections: listener.NewPool(limits.ofPort()),
 	}
-	g.governor = newGovernor(g.calls)
 	g.metrics = newMetrics(g)
 	return g
 }
@@ -116,22 +129,21 @@ func (g *Gateway) answer(c *call, gone <-chan struct{}, out *reply) error {
 	// any number of them outstanding. The courier has its own deadline, so only
 	// a call that waits for more than one thing needs a timer here.
 	ctx := context.Background()
-	r := g.known(c.route)
-	if r == nil || c.endpoint == readLog {
+	if c.to == nil || c.endpoint == readLog {
 		var cancel func()
 		ctx, cancel = context.WithDeadline(ctx, c.start.Add(patience))
 		defer cancel()
 	}
-	if r == nil {
+	if c.to == nil {
 		var err error
-		if r, err = g.lookUp(ctx, c.route); err != nil {
+		if c.to, err = g.lookUp(ctx, c.route); err != nil {
 			return err
 		}
 	}
 	if c.endpoint == readLog {
-		return g.readLog(ctx, gone, r, c, out)
+		return g.readLog(ctx, gone, c.to, c, out)
 	}
-	return g.askLedger(ctx, r, c, out)
+	return g.askLedger(ctx, c, out)
 }
 
 // known returns a route that has been looked up, or nil.
@@ -156,16 +168,59 @@ func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
 	if found.Machine != ferry.Name {
 		return nil, &problem{status: http.StatusNotFound, code: "no_such_route", detail: fmt.Sprintf("the group with this name runs the state machine %q, not the seat ledger", found.Machine)}
 	}
-	r, _ := g.routes.LoadOrStore(found.Name, &route{Group: found})
+	r, _ := g.routes.LoadOrStore(found.Name, g.newRoute(found))
 	return r.(*route), nil
 }
 
-func (g *Gateway) askLedger(ctx context.Context, r *route, c *call, out *reply) error {
-	if !g.calls.enter(&r.calls) {
+func (g *Gateway) newRoute(found group.Group) *route {
+	r := &route{Group: found, nodes: make([]destination, found.Size())}
+	for i, n := range found.Nodes() {
+		worker, _ := g.workers.LoadOrStore(found.Slot(n), g.calls.forWorker())
+		r.nodes[i].worker = worker.(*governor)
+	}
+	return r
+}
+
+// enter lets a write or read through the cluster's gate and its worker's, or through
+// neither. One that gets in must be ended by tell.
+func (g *Gateway) enter(c *call) error {
+	r := c.to
+	if !g.calls.admit(&r.calls) {
 		return errOverloaded
 	}
-	o, err := g.backend.Courier.Do(ctx, r.Group, c.ledgerRequest())
-	return g.tell(r, c, o, err, out)
+	c.via = &r.nodes[g.backend.Leader(r.Number)-1]
+	if !c.via.worker.admit(&c.via.calls) {
+		g.calls.leave(&r.calls)
+		return errOverloaded
+	}
+	return nil
+}
+
+func (g *Gateway) leave(c *call) {
+	g.calls.leave(&c.to.calls)
+	c.via.worker.leave(&c.via.calls)
+}
+
+func (g *Gateway) observe(c *call, answered time.Time) {
+	g.calls.observe(c.start, answered)
+	c.via.worker.observe(c.start, answered)
+}
+
+func (g *Gateway) askLedger(ctx context.Context, c *call, out *reply) error {
+	if err := g.enter(c); err != nil {
+		return err
+	}
+	o, err := g.backend.Courier.Do(ctx, c.to.Group, c.ledgerRequest())
+	return g.tell(c, o, err, out)
+}
+
+// dispatch is the first half of askLedger, by callback.
+func (g *Gateway) dispatch(c *call, done func(state.Outcome, error)) error {
+	if err := g.enter(c); err != nil {
+		return err
+	}
+	g.backend.Dispatch(c.to.Group, c.ledgerRequest(), done)
+	return nil
 }
 
 func (c *call) ledgerRequest() mail.Request {
@@ -177,18 +232,18 @@ func (c *call) ledgerRequest() mail.Request {
 }
 
 // tell ends a call that went through the gate, with what the courier brought.
-func (g *Gateway) tell(r *route, c *call, o state.Outcome, err error, out *reply) error {
-	g.calls.leave(&r.calls)
+func (g *Gateway) tell(c *call, o state.Outcome, err error, out *reply) error {
+	g.leave(c)
 	if err != nil {
 		return err
 	}
-	g.governor.observe(c.start, time.Now())
+	g.observe(c, time.Now())
 
 	switch o.Status {
 	case state.Decided:
 		a, err := ferry.DecodeAnswer(c.Command, o.Index, o.At, o.Answer)
 		if err != nil {
-			return broken(r, err)
+			return broken(c.to, err)
 		}
 		out.decided(c.Op, o.Index, o.At, &a)
 		return nil
@@ -199,7 +254,7 @@ func (g *Gateway) tell(r *route, c *call, o state.Outcome, err error, out *reply
 	case state.Failed: // the worker has logged why
 		return errFailed
 	}
-	return broken(r, errUnexpectedStatus)
+	return broken(c.to, errUnexpectedStatus)
 }
 
 // readiness remembers the backend's last word for a moment, since anyone at all

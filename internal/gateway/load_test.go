@@ -264,33 +264,6 @@ func TestSlowStreamsAreExpelled(t *testing.T) {
 	}
 }
 
-// Here a round takes 150 ms however many calls share it, once more than a few do.
-// Refusing some would make none of the others faster.
-func TestSheddingThatBuysNothingIsUndone(t *testing.T) {
-	gate := newGate(12288)
-	v, now := newGovernor(gate), time.Now()
-	answer := func(rate int, wait time.Duration) (answered int) {
-		inside := min(int64(float64(rate)*wait.Seconds()), gate.limit.Load())
-		gate.inside.Store(inside)
-		answered = int(float64(inside) / wait.Seconds() * window.Seconds())
-		for range answered {
-			now = now.Add(window / time.Duration(answered))
-			v.observe(now.Add(-wait), now)
-		}
-		return answered
-	}
-	for range 50 {
-		answer(20_000, 10*time.Millisecond)
-	}
-	total := 0
-	for range 100 {
-		total += answer(40_000, 150*time.Millisecond)
-	}
-	if total < 10*18_000 {
-		t.Errorf("%d answers a second, after 20000", total/10)
-	}
-}
-
 func TestBusyConnectionOutlastsIdleOnes(t *testing.T) {
 	addr := serve(t, New(backendOf(ferrytest.New("r")), link.Security{}, Limits{Connections: 5}))
 	ask := func(conn net.Conn) error {

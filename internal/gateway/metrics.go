@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,11 +16,19 @@ import (
 var buckets = []float64{.002, .005, .01, .0125, .015, .02, .025, .03, .035, .04, .05, .075, .1, .15, .25, .5, 1, 2, 5, 10}
 
 type metrics struct {
-	registry    *prometheus.Registry
-	requests    *prometheus.CounterVec
-	durations   *prometheus.HistogramVec
-	connections prometheus.Gauge
+	registry      *prometheus.Registry
+	requests      *prometheus.CounterVec
+	counters      sync.Map // of prometheus.Counter by answerKind, since finding one by its labels is dear
+	writes, reads prometheus.Observer
+	connections   prometheus.Gauge
 }
+
+type answerKind struct {
+	endpoint *endpoint
+	status   int
+}
+
+var unknownEndpoint = &endpoint{name: "unknown"}
 
 func newMetrics(g *Gateway) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry()}
@@ -28,33 +37,54 @@ func newMetrics(g *Gateway) *metrics {
 	m.requests = add.NewCounterVec(prometheus.CounterOpts{
 		Name: "requests_total", Help: "Requests answered, by op and HTTP status.",
 	}, []string{"op", "status"})
-	m.durations = add.NewHistogramVec(prometheus.HistogramOpts{
+	durations := add.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "request_duration_seconds", Help: "Time to answer the writes and reads that were put to a route.", Buckets: buckets,
 	}, []string{"kind"})
+	m.writes, m.reads = durations.WithLabelValues("write"), durations.WithLabelValues("read")
 	m.connections = add.NewGauge(prometheus.GaugeOpts{Name: "connections", Help: "Open client connections."})
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_in_flight", Help: "Writes and reads that wait on a route."},
 		func() float64 { return float64(g.calls.inside.Load()) })
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_limit", Help: "The bound on calls in flight. It falls under overload."},
 		func() float64 { return float64(g.calls.limit.Load()) })
+	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "overloaded_workers", Help: "Workers to which calls are being rationed."},
+		func() float64 { return float64(g.overloadedWorkers()) })
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "expelled_connections_total", Help: "Idle or slow connections closed to make room."},
 		func() float64 { return float64(g.connections.Expelled()) })
 	return m
 }
 
+func (g *Gateway) overloadedWorkers() (n int) {
+	for _, worker := range g.workers.Range {
+		if v := worker.(*governor); v.limit.Load() < v.widest {
+			n++
+		}
+	}
+	return n
+}
+
 // count records an answer. e is nil if the request matched no endpoint.
 func (m *metrics) count(e *endpoint, status int, took time.Duration) {
 	if e == nil {
-		e = &endpoint{name: "unknown"}
+		e = unknownEndpoint
 	}
-	m.requests.WithLabelValues(e.name, strconv.Itoa(status)).Inc()
+	m.counter(answerKind{e, status}).Inc()
 	switch {
 	case e.op == 0, status == 400, status == 401, status == 413, status == 429:
 		// Instant refusals would flatter the histogram, and waits for the log spoil it.
 	case e.writes():
-		m.durations.WithLabelValues("write").Observe(took.Seconds())
+		m.writes.Observe(took.Seconds())
 	default:
-		m.durations.WithLabelValues("read").Observe(took.Seconds())
+		m.reads.Observe(took.Seconds())
 	}
+}
+
+func (m *metrics) counter(k answerKind) prometheus.Counter {
+	c, ok := m.counters.Load(k)
+	if !ok {
+		c = m.requests.WithLabelValues(k.endpoint.name, strconv.Itoa(k.status))
+		m.counters.Store(k, c)
+	}
+	return c.(prometheus.Counter)
 }
 
 // Metrics returns a handler that serves the gateway's metrics to Prometheus.

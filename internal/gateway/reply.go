@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"strconv"
+	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -16,6 +17,17 @@ type reply struct {
 	status int
 	allow  string
 	json   []byte
+	wire   []byte // all of it, as plain HTTP/1.1
+}
+
+// An answer is written and sent in one go, so a few warm buffers serve all the
+// exchanges that wait.
+var spareReplies = sync.Pool{New: func() any { return new(reply) }}
+
+func (r *reply) release() {
+	if cap(r.json) <= smallBody {
+		spareReplies.Put(r)
+	}
 }
 
 func (r *reply) contentType() string {

@@ -61,7 +61,7 @@ func (l Limits) ofPort() listener.Limits {
 // ballastBytes spaces out garbage collections. A gateway keeps a few megabytes
 // and allocates that many every 50 ms. The ballast counts as live heap but is
 // never touched, so unlike a higher GOGC it adds a fixed amount of memory.
-const ballastBytes = 64 << 20
+const ballastBytes = 24 << 20
 
 // GroupsPath is where Config.Admin serves the shards' copies of the catalog.
 const GroupsPath = "/v1/groups"
@@ -110,7 +110,7 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 		return admin.Get(ctx, cfg.Admin, "/readyz", nil)
 	}
-	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready, Dispatch: carrier.Dispatch}, cfg.Security, cfg.Limits)
+	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready, Dispatch: carrier.Dispatch, Leader: carrier.Leader}, cfg.Security, cfg.Limits)
 
 	servers, ctx := errgroup.WithContext(ctx)
 	servers.Go(func() error { return routes.Watch(ctx) }) // a gateway cannot forget a route, but its successor starts afresh

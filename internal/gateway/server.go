@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"log/slog"
@@ -8,6 +9,8 @@ import (
 	"runtime/debug"
 	"sync"
 	"time"
+
+	"github.com/valyala/fasthttp"
 
 	"github.com/ferrybook/mayfly/internal/link/listener"
 	"github.com/ferrybook/mayfly/internal/link/quiet"
@@ -24,7 +27,7 @@ const (
 // Serve answers HTTP/1.1 and HTTP/2 on l until ctx is done, and closes it.
 //
 // Each version has its own server, fasthttp or h2, since net/http takes much more
-// CPU time than either (journal/gateway.md).
+// CPU time than either. Plain HTTP/1.1 requests need neither (journal/gateway.md).
 func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	http1 := g.newHTTP1()
 	defer g.drain()
@@ -39,15 +42,24 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		c := g.newConn(accepted, ticket)
 		go func() {
 			defer c.survive()
-			switch {
-			case c.greet() != nil:
-				c.Close()
-			case string(c.greeting) == http2Greeting:
-				g.serveHTTP2(ctx, c)
-			default:
-				http1.ServeConn(c)
-			}
+			g.serveConn(ctx, c, http1)
 		}()
+	}
+}
+
+func (g *Gateway) serveConn(ctx context.Context, c *conn, http1 *fasthttp.Server) {
+	defer c.Close()
+	err := c.greet()
+	if err != nil {
+		return
+	}
+	if bytes.HasPrefix(c.ahead, []byte(http2Greeting)) {
+		g.serveHTTP2(ctx, c)
+		return
+	}
+	more := g.servePlain(c)
+	if more {
+		http1.ServeConn(c)
 	}
 }
 
@@ -64,11 +76,11 @@ func (g *Gateway) drain() {
 // A conn is a client's connection, with its standing in the port's limits.
 type conn struct {
 	net.Conn
-	gateway  *Gateway
-	ticket   *listener.Ticket
-	closed   sync.Once
-	greeting []byte // read already, and not yet by the HTTP server
-	turn     *turn  // of HTTP/1.1
+	gateway *Gateway
+	ticket  *listener.Ticket
+	closed  sync.Once
+	ahead   []byte // read already, and not yet by the HTTP server
+	turn    *turn  // once fasthttp has it
 }
 
 func (g *Gateway) newConn(accepted net.Conn, ticket *listener.Ticket) *conn {
@@ -78,8 +90,9 @@ func (g *Gateway) newConn(accepted net.Conn, ticket *listener.Ticket) *conn {
 
 // greet needs no deadline, because a stranger's ticket has one.
 func (c *conn) greet() error {
-	c.greeting = make([]byte, len(http2Greeting))
-	_, err := io.ReadFull(c.Conn, c.greeting)
+	buffer := make([]byte, plainBuffer)
+	n, err := io.ReadAtLeast(c.Conn, buffer, len(http2Greeting))
+	c.ahead = buffer[:n]
 	return err
 }
 
@@ -94,11 +107,11 @@ func (c *conn) authorize(authorization string) bool {
 }
 
 func (c *conn) Read(p []byte) (int, error) {
-	if len(c.greeting) == 0 {
+	if len(c.ahead) == 0 {
 		return c.Conn.Read(p)
 	}
-	n := copy(p, c.greeting)
-	c.greeting = c.greeting[n:]
+	n := copy(p, c.ahead)
+	c.ahead = c.ahead[n:]
 	return n, nil
 }
 
