@@ -19,6 +19,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -49,6 +50,7 @@ func TestEveryPortWantsItsOwnToken(t *testing.T) {
 				"up": {"admin", "control"}, "gateway": {"booking", "control"}, "store": {"control", "store"},
 				"mailbox": {"control", "mail"}, "launcher": {"control"}, "keeper": {"control"}, "worker": nil,
 			}
+			shards := must(folder.ReadCard(c.Dir)).Store
 			var seen strings.Builder // what an onlooker can read
 			var knocks sync.WaitGroup
 			for _, p := range append(c.processes(), admin.Process{ID: "up", Kind: "up", PID: c.PID()}) {
@@ -61,8 +63,8 @@ func TestEveryPortWantsItsOwnToken(t *testing.T) {
 				knocks.Go(func() {
 					var ports []string
 					for _, addr := range listening(p.PID) {
-						ports = append(ports, knocker{p.Kind, addr, withTLS, keys}.admits(tokens))
-						if withTLS && (knocker{p.Kind, addr, false, keys}).admits(tokens) != "" {
+						ports = append(ports, knocker{p.Kind, addr, withTLS, keys, shards}.admits(tokens))
+						if withTLS && (knocker{p.Kind, addr, false, keys, shards}).admits(tokens) != "" {
 							t.Errorf("%s serves in the clear at %s", p.ID, addr)
 						}
 					}
@@ -122,6 +124,7 @@ type knocker struct {
 	kind, addr string
 	tls        bool
 	keys       *keyring.Keyring
+	shards     remote.Config // so that a knock at a shard has all but the token right
 }
 
 // admits names the tokens that open the port.
@@ -185,11 +188,15 @@ func (k knocker) store(token string) bool {
 		security = k.keys.Link("store").Client()
 	}
 	security.Token = token
-	shards := must(remote.Dial(remote.Config{Shards: []string{k.addr}, Security: security}))
+	cfg := k.shards
+	cfg.Security = security
+	number := slices.Index(cfg.Shards, k.addr)
+	if number < 0 {
+		cfg.Shards, number = []string{k.addr}, 0
+	}
+	shards := must(remote.Dial(cfg))
 	defer shards.Close()
 	done := make(chan error, 1)
-	shards.Read(0, store.Query{Partition: "route-1/1"}, func(_ store.Page, err error) { done <- err })
-	// The knock names no cluster, which a shard tells only to a caller with its token.
-	err := <-done
-	return err != nil && strings.Contains(err.Error(), "this shard belongs to cluster")
+	shards.Read(number, store.Query{Partition: "route-1/1"}, func(_ store.Page, err error) { done <- err })
+	return <-done == nil
 }
