@@ -195,6 +195,9 @@ func writes(p *packet) bool { return p.call != nil && p.call.claim != nil }
 // probes are the empty writes by which an idle node learns that it is a zombie.
 func probes(p *packet) bool { return writes(p) && p.call.batch.Size() == 0 }
 
+// tables are the writes without which no snapshot is made or copied.
+func tables(p *packet) bool { return writes(p) && len(p.call.batch.Puts) > 1 }
+
 // loads are the reads of a whole log, and not just of its head.
 func loads(p *packet) bool {
 	return p.call != nil && p.call.query != nil && !p.call.query.Last && p.call.query.From[0] == logPrefix

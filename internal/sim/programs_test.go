@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -69,6 +70,30 @@ func deposedLeaderIsElectedAgain(s *stage) {
 	s.start(D)
 }
 
+// A asks B to take over, while only they have A's last entry. D's term overwrites it, with
+// an entry that has no digest. Then B leads, with the state that it had made ready.
+func heirHasAnEntryThatIsNeverCommitted(s *stage) {
+	a, b := s.openSailing(), s.current[B]
+	s.bar(from(a), not(to(b)), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.ask(0, "s1", hold)
+	s.wait(20 * ms)
+	s.bar(s.through(0))
+	warm := &mail.Peer{Group: s.r.Number, From: A, Signal: mail.SignalWarm}
+	b.receive(letter{a.process, s.r.Slot(B).Address(), mail.Encode(warm)})
+	s.wait(20 * ms)
+	a.kill()
+	read := s.ask(1, "s1", readSeats) // its nudges spare the followers their wait
+	unserved := s.bar(from(s.current[D]), s.through(1))
+	d := s.elect(D)
+	s.must("B follows", func() bool { return s.r.member(B).head.LastTerm == s.term(D) })
+	d.kill()
+	unserved.drop()
+	s.elect(B)
+	s.must("the seats are read", read)
+	s.start(A)
+	s.start(D)
+}
+
 // replace kills workers, and starts others that run the present program.
 func (s *stage) replace(workers ...*instance) {
 	for _, k := range workers {
@@ -102,7 +127,7 @@ func (s *stage) refuses(reason string) (answered func() bool) {
 
 // The new program gives a logged hold another seat, and claims to be the same version.
 func programChangesWithoutAVersion(s *stage) {
-	s.bar(func(p *packet) bool { return writes(p) && len(p.call.batch.Puts) > 1 }) // no snapshot is made
+	s.bar(tables)
 	s.openSailing()
 	s.must("a seat is held", s.ask(0, "s1", hold))
 	s.deploy(sternFirst{name: ferry.Name, from: 1, newest: 1})
@@ -133,26 +158,85 @@ func oldProgramAfterAnUpgrade(s *stage) {
 		s.deploy(m)
 		s.must("a seat is held as by version 1", s.ask(0, "s1", hold))
 	}
-	upgraded := false
-	g := s.gateways[0]
-	g.post(func() {
-		g.courier.Do(s.r.Group, mail.Request{Verb: mail.Upgrade, From: 2}, func(o state.Outcome, err error) {
-			upgraded = err == nil && o.Status == state.Decided
-		})
-	})
-	s.must("the version is raised", func() bool { return upgraded })
-	s.must("snapshots cover every log", func() bool {
-		for _, m := range s.r.members {
-			if m.head.Root.Position < m.head.Last {
-				return false
-			}
-		}
-		return true
-	})
+	s.must("the version is raised", s.order(mail.Upgrade, 2))
+	s.must("snapshots cover every log", s.covered)
 	s.deploy(ferry.Ledger{})
 	held := s.refuses("version 2")
 	s.deploy(newer)
 	s.must("the new program carries on", held)
+}
+
+// order sends an operator's request, and returns whether it has been carried out.
+func (s *stage) order(verb mail.Verb, from uint64) (done func() bool) {
+	decided := false
+	g := s.gateways[0]
+	g.post(func() {
+		g.courier.Do(s.r.Group, mail.Request{Verb: verb, From: from}, func(o state.Outcome, err error) {
+			decided = err == nil && o.Status == state.Decided
+		})
+	})
+	return func() bool { return decided }
+}
+
+// covered reports whether each node's snapshot covers its whole log.
+func (s *stage) covered() bool {
+	return !slices.ContainsFunc(s.r.members, func(m *member) bool { return m.head.Root.Position < m.head.Last })
+}
+
+// B takes over a log that has entries of both versions. After its snapshot, the only
+// entry is one that the old program would replay alike.
+func newLeaderInTheMiddleOfAnUpgrade(s *stage) {
+	newer := sternFirst{name: ferry.Name, from: 2, newest: 2}
+	s.r.models[0].machine = newer
+	s.program = programOf(newer)
+	s.replace(s.current[A:]...)
+	noSnapshot := s.bar(tables)
+	a := s.openSailing()
+	s.must("the version is raised", s.order(mail.Upgrade, 2))
+	s.replace(a)
+	s.elect(B)
+	noSnapshot.lift()
+	s.must("a snapshot is ordered", s.order(mail.Upgrade, 0))
+	s.must("snapshots cover every log", s.covered)
+	s.bar(tables)
+	s.must("another sailing opens", s.ask(0, "s2", open))
+	s.wait(100 * ms)
+	s.deploy(ferry.Ledger{})
+	held := s.refuses("version 2")
+	s.deploy(newer)
+	s.must("the new program carries on", held)
+}
+
+// An operator's word for a shorter log turns up late, when another program has come.
+func waiverForAnEarlierLog(s *stage) {
+	s.bar(tables)
+	s.openSailing()
+	earlier := s.r.member(A).head.Last
+	s.must("a seat is held", s.ask(0, "s1", hold))
+	s.wait(100 * ms)
+	s.deploy(changedLedger)
+	s.order(mail.Waive, earlier)
+	held := s.refuses("other results than were given")
+	s.deploy(ferry.Ledger{})
+	s.must("the right program carries on", held)
+}
+
+// E's program differs, and it has an operator's word. But the right program still leads,
+// and logs more, so the word has lapsed by the time that E stands.
+func waiverLapses(s *stage) {
+	s.bar(tables)
+	a := s.openSailing()
+	s.must("a seat is held", s.ask(0, "s1", hold))
+	s.program = programOf(changedLedger)
+	s.replace(s.current[E])
+	s.wait(100 * ms)
+	s.must("A logs more", s.order(mail.Waive, s.r.member(A).head.Last))
+	s.wait(100 * ms)
+	a.kill()
+	s.ask(1, "s1", readSeats)
+	s.elect(E)
+	s.must("E says why it does not serve", func() bool { return strings.Contains(s.trouble[E], "other results than were given") })
+	s.deploy(ferry.Ledger{})
 }
 
 // Nodes that cannot lead still vote and store, so one that can is enough.

@@ -30,13 +30,18 @@ func TestStory(t *testing.T) {
 		{"old terms prove a later read", oldTermsProveALaterRead},
 		{"old entry proves a later read", oldEntryProvesALaterRead},
 		{"read repeated while its answer travels", readRepeatedWhileItsAnswerTravels},
+		{"one follower relays for two couriers", oneFollowerRelaysForTwoCouriers},
 
 		{"read sees an entry that is never committed", readSeesAnUncommittedEntry},
 		{"snapshot of an entry that is never committed", snapshotOfAnUncommittedEntry},
 		{"deposed leader is elected again", deposedLeaderIsElectedAgain},
+		{"heir has an entry that is never committed", heirHasAnEntryThatIsNeverCommitted},
 		{"program changes without a version", programChangesWithoutAVersion},
 		{"wrong program", wrongProgram},
 		{"old program after an upgrade", oldProgramAfterAnUpgrade},
+		{"new leader in the middle of an upgrade", newLeaderInTheMiddleOfAnUpgrade},
+		{"waiver for an earlier log", waiverForAnEarlierLog},
+		{"waiver lapses", waiverLapses},
 		{"followers lag behind long answers", followersLagBehindLongAnswers},
 		{"one good program among five", oneGoodProgramAmongFive},
 
@@ -161,6 +166,15 @@ func readRepeatedWhileItsAnswerTravels(s *stage) {
 	s.wait(ms)
 	answers.lift()
 	s.try(third)
+}
+
+// Neither gateway reaches A. Their couriers count alike, so their calls have the same
+// serials, and only the courier's name says whose a reply is.
+func oneFollowerRelaysForTwoCouriers(s *stage) {
+	a := s.elect(A)
+	s.bar(either(s.through(0), s.through(1)), either(from(a), to(a)))
+	first, second := s.ask(0, "s1", open), s.ask(1, "s2", open)
+	s.must("both are relayed", func() bool { return first() && second() })
 }
 
 // B's successor is slow to claim. Meanwhile B acknowledges an entry that only A

@@ -1,6 +1,7 @@
 package stamp
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -65,6 +66,33 @@ func TestOneOfManyRivalsStampsAStore(t *testing.T) {
 				t.Fatalf("the store is %v, and rival %d got %v", found.Stamp, i, err)
 			}
 		}
+	}
+}
+
+// An overtaken store lets a rival go first, between a caller's look and its bid.
+type overtaken struct {
+	store.Store
+	rival func()
+}
+
+func (s overtaken) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
+	s.rival()
+	return s.Store.Claim(ctx, b)
+}
+
+// The rival has claimed the store already, so the later bid is the higher, and wins.
+func TestAStampThatLandsJustBeforeARivalsClaimStays(t *testing.T) {
+	st, theirs := memstore.New(), Stamp{Cluster: "theirs"}
+	claim, err := st.Claim(t.Context(), store.Bid{Partition: Partition, Incarnation: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	land := func() {
+		st.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: key, Value: theirs.encodeTwice()}}})
+	}
+	_, err = ours.Apply(t.Context(), overtaken{st, land})
+	if found, _ := Read(t.Context(), st); found.Stamp != theirs || !errors.Is(err, ErrWrong) {
+		t.Errorf("the store is %v, and the latecomer got %v", found.Stamp, err)
 	}
 }
 

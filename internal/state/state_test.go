@@ -236,6 +236,40 @@ func TestADeletedTableIsNotCopiedUnderTheSameClaim(t *testing.T) {
 	}
 }
 
+// unconfirmedDeletes is a store whose deletes land, and are at once reported to have failed.
+type unconfirmedDeletes struct{ *world }
+
+func (u unconfirmedDeletes) Write(shard int, c store.Claim, b store.Batch, done func(error)) {
+	if len(b.Deletes) == 0 {
+		u.world.Write(shard, c, b, done)
+		return
+	}
+	u.world.Write(shard, c, b, func(error) {})
+	u.loop.Defer(func() { done(errUnknown) })
+}
+
+// A delete that has failed may have landed. A later leader's snapshot has a manifest of its
+// own, and names the same tables.
+func TestATableWhoseDeleteFailedIsNotCountedOn(t *testing.T) {
+	t.Parallel()
+	w, n := grown(t, 200)
+	heir, follower := w.nodes[2], w.nodes[1]
+	heir.lead()
+	heir.do("u", "id", "put k v")
+	heir.state.Flush()
+	heir.settle()
+	n.lead()
+	n.grow("t", 200)
+	if err := follower.copy(n); err != nil {
+		t.Fatal(err)
+	}
+	follower.access.Shards = unconfirmedDeletes{w}
+	w.sleep(10 * time.Second)
+	if err := follower.copy(heir); !errors.Is(err, errReclaimed) {
+		t.Fatalf("a copy that needs those tables: %v", err)
+	}
+}
+
 func TestARootThatIsNotYetStoredIsNotCollected(t *testing.T) {
 	t.Parallel()
 	w, n := grown(t, 200)

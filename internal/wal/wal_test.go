@@ -226,7 +226,22 @@ func TestDamageIsRefused(t *testing.T) {
 	}
 }
 
-// The fuzzer's bytes are sealed, so that it gets past the checksum.
+// A vote that was cast between two losses must not be confirmed after the second.
+func TestEachAbandonmentStartsANewEpoch(t *testing.T) {
+	r := filled(t, 1)
+	seen := []Epoch{r.Head().Epoch(1)}
+	for term := range uint64(3) {
+		r.turn(r.Abandon)
+		epoch := r.Head().Epoch(1)
+		if slices.Contains(seen, epoch) {
+			t.Fatalf("epoch %d comes again, after %d", epoch, seen)
+		}
+		seen = append(seen, epoch)
+		r.turn(func() { r.Join(epoch, term+2) })
+		r.settle()
+	}
+}
+
 // restarting is a disk whose pages hold one item, and whose shard restarts after
 // the first page.
 type restarting struct {
@@ -255,6 +270,7 @@ func TestLoadDoesNotSpanARestart(t *testing.T) {
 	}
 }
 
+// The fuzzer's bytes are sealed, so that it gets past the checksum.
 func FuzzValue(f *testing.F) {
 	items := filled(f, 3).disk.list()
 	last := &items[len(items)-1]

@@ -1,9 +1,14 @@
 package shard
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
@@ -32,5 +37,26 @@ func TestDamagedStoresAreKeptWhileTheyMayBeNeeded(t *testing.T) {
 		if got := expendable(stores, c.free, now, func() Redundancy { return c.others }); len(got) != c.deleted {
 			t.Errorf("%+v: %d are deleted", c, len(got))
 		}
+	}
+}
+
+// Two shards that both asked while they served would each count on the other.
+func TestAShardAsksAgainOnceItHasStoppedServing(t *testing.T) {
+	admin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		httplink.Answer(w, Redundancy{Needed: "another shard has stopped meanwhile"})
+	}))
+	defer admin.Close()
+	client, err := httplink.NewClient(link.Security{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	cfg := Config{Cluster: "ours", Dir: t.TempDir(), Admin: admin.Listener.Addr().String()}
+	mustOpen(t, cfg).Close()
+
+	p := &diskShard{cfg: cfg, admin: client, damage: diskstore.ErrDamaged} // as awaitSpare leaves it
+	why := p.setAside(t.Context(), p.damage)
+	if why == nil || !strings.Contains(why.Error(), "meanwhile") || len(diskstore.DamagedStores(cfg.Dir)) > 0 {
+		t.Errorf("its data was not kept for that reason: %v", why)
 	}
 }

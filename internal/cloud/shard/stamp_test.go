@@ -35,7 +35,7 @@ func TestEveryKindOfStoreKnowsItsOwn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			own := place(t)
-			own.Cluster, own.Number, own.Stores = "ours", 2, 2
+			own.Cluster, own.Number, own.Stores, own.Instance = "ours", 2, 2, "first"
 			mustOpen(t, own).Close()
 			mustOpen(t, own).Close()
 
@@ -98,6 +98,12 @@ func TestADatabaseIsCheckedAgainWhenItChangesUnderAShard(t *testing.T) {
 	sql("DROP DATABASE ours WITH (FORCE)", "CREATE DATABASE ours TEMPLATE theirs")
 	if claimed, read := settled(claim), settled(read); !errors.Is(claimed, stamp.ErrWrong) || !errors.Is(read, stamp.ErrWrong) {
 		t.Errorf("in a stranger's database, a bid got %v and a read %v", claimed, read)
+	}
+	multiRead := func() error {
+		return st.(store.MultiStore).MultiRead(t.Context(), []store.Query{{Partition: "p"}})[0].Err
+	}
+	if err := settled(multiRead); !errors.Is(err, stamp.ErrWrong) {
+		t.Errorf("in a stranger's database, a multi-read got %v", err)
 	}
 	theirs := mustOpen(t, at("ours", "theirs"))
 	page, err := theirs.Read(t.Context(), store.Query{Partition: "p"})

@@ -59,8 +59,11 @@ func TestSeedsToDetection(t *testing.T) {
 	fmt.Printf("\nFound within %d seeds: %d of the %d guards that the simulator runs, of %d guards of safety.\n", *seeds, found, sought, len(safety))
 }
 
-// simulated reports whether the simulator runs the code that g protects. It has no real store.
-func (g guard) simulated() bool { return !strings.HasPrefix(g.edits[0].file, "store/diskstore/") }
+// simulated reports whether the simulator runs the code that g protects. It has no real store or shard.
+func (g guard) simulated() bool {
+	within := func(folder string) bool { return strings.HasPrefix(g.edits[0].file, folder) }
+	return !slices.ContainsFunc([]string{"store/diskstore/", "internal/cloud/shard/", "internal/stamp/"}, within)
+}
 
 // seek builds the simulator without g, and runs seeds on every core.
 func (g guard) seek(t *testing.T) detection {

@@ -13,6 +13,7 @@ const (
 	apply    = "internal/node/apply.go"
 	machine  = "internal/node/machine.go"
 	handover = "internal/node/handover.go"
+	relay    = "internal/node/relay.go"
 	reign    = "internal/node/reign.go"
 )
 
@@ -173,6 +174,28 @@ var guards = []guard{
 		test: test{"internal/worker", "TestALaterReadGetsALaterCall"},
 	},
 
+	// A cluster's own disks.
+	{
+		name:  "a stamp is looked for again after the claim",
+		edits: []edit{{"internal/stamp/store.go", "if err != nil || found.Stamp != (Stamp{}) {", "if _ = found; err != nil {"}},
+		test:  test{"internal/stamp", "TestAStampThatLandsJustBeforeARivalsClaimStays"},
+	},
+	{
+		name:  "a folder notes each instance that uses it",
+		edits: []edit{{"internal/stamp/folder.go", "if LastInstance(dir) == instance {", `if LastInstance(dir) != "" {`}},
+		test:  test{"internal/cloud/shard", "TestEveryKindOfStoreKnowsItsOwn/disk"},
+	},
+	{
+		name:  "a multi-read checks the stamp too",
+		edits: []edit{{"internal/cloud/shard/stamp.go", "c.check(ctx, r.Page.Boot)", "ctx.Err()"}},
+		test:  test{"internal/cloud/shard", "TestADatabaseIsCheckedAgainWhenItChangesUnderAShard"},
+	},
+	{
+		name:  "a damaged shard asks again once it has stopped",
+		edits: []edit{{"internal/cloud/shard/damage.go", "if why := p.whyNeeded(ctx); why != nil {", "if why := p.whyNeeded(ctx); why != nil && p.damage == nil {"}},
+		test:  test{"internal/cloud/shard", "TestAShardAsksAgainOnceItHasStoppedServing"},
+	},
+
 	// Raft.
 	{
 		name: "a vote is held until it is stored",
@@ -249,6 +272,17 @@ var guards = []guard{
 		edits: []edit{{read, "need: r.opened", "need: r.replica.Commit"}},
 	},
 
+	// Relayed calls.
+	{
+		name: "a relayed reply names its own courier",
+		edits: []edit{
+			{node, "\tstopped bool\n", "\tstopped bool\nrelayFor string\n"},
+			{relay, "\tm.reached(\"request relayed\")\n", "m.relayFor = r.Courier\n"},
+			{relay, "courier := r.Courier", "courier := n.relayFor"},
+		},
+		story: "one follower relays for two couriers",
+	},
+
 	// A leader's state runs ahead of the commit.
 	{
 		name:  "a write is answered only once it is committed",
@@ -269,6 +303,11 @@ var guards = []guard{
 		edits: []edit{{reign, "\tm.closeApplier()\n", "m.applier.uncommitted, m.applier.roots, m.applier.until = nil, nil, m.now()+10*keepWarm\n"}},
 		story: "deposed leader is elected again",
 	},
+	{
+		name:  "an heir applies only what is committed",
+		edits: []edit{{apply, "end := a.replica.Commit\n", "end := a.log.Head().Last\n"}},
+		story: "heir has an entry that is never committed",
+	},
 
 	// Programs.
 	{
@@ -285,6 +324,24 @@ var guards = []guard{
 		name:  "a snapshot remembers its version",
 		edits: []edit{{machine, "max(head.Root.Version, k.m.cfg.Group.Version)", "k.m.cfg.Group.Version"}},
 		story: "old program after an upgrade",
+	},
+	{
+		name:  "a new leader goes on at the log's highest version",
+		edits: []edit{{reign, "_, r.version = m.machine.versions()", "r.version, _ = m.machine.versions()"}},
+		story: "new leader in the middle of an upgrade",
+	},
+	{
+		name: "a waiver is for one log",
+		edits: []edit{
+			{machine, "position != k.lastStamped() || position == k.waived {", "position > k.lastStamped() || k.lastStamped() == k.waived {"},
+			{machine, "k.waived, k.backoff, k.retryAt = position, 0, 0", "k.waived, k.backoff, k.retryAt = k.lastStamped(), 0, 0"},
+		},
+		story: "waiver for an earlier log",
+	},
+	{
+		name:  "a waiver lapses",
+		edits: []edit{{machine, "if k.waived != k.lastStamped() {", "if false {"}},
+		story: "waiver lapses",
 	},
 
 	// The state.
@@ -347,6 +404,11 @@ var guards = []guard{
 		edits: []edit{{"internal/snapshot/copy.go",
 			"if s.deleted[id] || slices.ContainsFunc(c.lacking, func(t table) bool { return s.deleted[t.id] }) {", "if false {"}},
 		test: test{"internal/state", "TestADeletedTableIsNotCopiedUnderTheSameClaim"},
+	},
+	{
+		name:  "a table whose delete failed is not counted on",
+		edits: []edit{{"internal/snapshot/shelf.go", "st.present = !s.deleted[id]", "st.present = true"}},
+		test:  test{"internal/state", "TestATableWhoseDeleteFailedIsNotCountedOn"},
 	},
 
 	// Rejoining.
@@ -424,6 +486,24 @@ var guards = []guard{
 		name:  "only the disks that were inspected are provisioned",
 		edits: []edit{{"internal/provision/provision.go", "case c.Boot != seen.Boot:", "case false:"}},
 		story: "creation held up until a loss",
+	},
+	{
+		name:  "only a group that is still pending is provisioned",
+		edits: []edit{{"internal/keeper/provision.go", "\t_, pending = c.Known()\n", ""}},
+		test:  test{"internal/keeper", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
+	},
+	{
+		name:  "a new group starts at the catalog's term",
+		edits: []edit{{"internal/keeper/provision.go", "list.Term()", "0"}},
+		test:  test{"internal/keeper", "TestANewGroupStartsAtTheCatalogsTerm"},
+	},
+	{
+		name: "each loss starts a new epoch",
+		edits: []edit{{"internal/wal/log.go", "l.head.Joined, l.head.Repair = 0, l.access.Loop.Rand().Uint64()|1", `fresh := l.access.Loop.Rand().Uint64() | 1
+			if l.head.Joined = 0; l.head.Repair == 0 {
+				l.head.Repair = fresh
+			}`}},
+		test: test{"internal/wal", "TestEachAbandonmentStartsANewEpoch"},
 	},
 	{
 		name:  "damage changes the epoch of a witness",

@@ -1,0 +1,104 @@
+package keeper
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/provision"
+	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+// A listing is the catalog's machine, run in place. It is its own courier and its own Tx.
+type listing struct {
+	state.Tx
+	scope  string
+	values map[string][]byte
+}
+
+func (l *listing) Do(_ context.Context, _ group.Group, r mail.Request) (state.Outcome, error) {
+	machine := catalog.Machine{Carried: state.Program{{Name: "m", Oldest: 1, Newest: 1}}}
+	run := machine.Query
+	if r.Verb == mail.Write {
+		run = machine.Apply
+	}
+	l.scope = r.Scope
+	return state.Outcome{Status: state.Decided, Answer: run(l, r.Body)}, nil
+}
+
+func (l *listing) Scope() string                 { return l.scope }
+func (l *listing) Get(key string) ([]byte, bool) { v, ok := l.values[key]; return v, ok }
+func (l *listing) Put(key string, v []byte)      { l.values[key] = v }
+
+func (l *listing) Scan(from string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for _, key := range slices.Sorted(maps.Keys(l.values)) {
+			if key >= from && !yield(key, l.values[key]) {
+				return
+			}
+		}
+	}
+}
+
+// A birth is a catalog with one pending group, and the disks of both.
+type birth struct {
+	*testing.T
+	listing *listing
+	client  *catalog.Client
+	disks   shardDisks
+	pending []group.Group
+}
+
+const catalogTerm = 7000
+
+func newBirth(t *testing.T) birth {
+	b := birth{T: t, listing: &listing{values: map[string][]byte{}}, disks: shardDisks{memstore.NewShards(5)}}
+	_, err := b.disks.Initialize(t.Context(), catalogTerm, b.inspect(group.Catalog))
+	b.check(err)
+	b.client = catalog.NewClient(b.listing, catalog.Config{ShardHosts: []string{"a", "b", "c", "d", "e"}})
+	b.check(b.client.Create(t.Context(), "", []string{"route"}, 5))
+	_, err = b.client.List(t.Context())
+	b.check(err)
+	_, b.pending = b.client.Known()
+	return b
+}
+
+func (b birth) check(err error) {
+	b.Helper()
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+func (b birth) inspect(g group.Group) provision.Inventory {
+	inventories, err := b.disks.Inspect(b.Context(), g)
+	b.check(err)
+	return inventories[0]
+}
+
+// An old disk of a forgotten group of the same name must not have the later log.
+func TestANewGroupStartsAtTheCatalogsTerm(t *testing.T) {
+	b := newBirth(t)
+	_, err := Provision(t.Context(), b.client, b.disks, b.pending)
+	b.check(err)
+	if inv := b.inspect(b.pending[0]); inv.Count(provision.Intact) != 5 || inv.Term() != catalogTerm {
+		t.Errorf("%d records are intact, at term %d", inv.Count(provision.Intact), inv.Term())
+	}
+}
+
+// While this keeper was held up, another created the group, and its records were lost.
+func TestAGroupThatIsNoLongerPendingIsNotCreated(t *testing.T) {
+	b := newBirth(t)
+	b.check(catalog.NewClient(b.listing, catalog.Config{}).MarkProvisioned(t.Context(), b.pending))
+	_, err := Provision(t.Context(), b.client, b.disks, b.pending)
+	b.check(err)
+	if n := b.inspect(b.pending[0]).Count(provision.Intact); n > 0 {
+		t.Errorf("%d records were born again", n)
+	}
+}
