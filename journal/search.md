@@ -72,6 +72,25 @@ three losses in turn between the reads of one slow rejoin.
 The two guards on store calls that nodes share came after the tuning, and the seeds miss both. The nemesis plays on one
 route, whose workers share nothing. Giving it two routes on one crew is the next thing to try.
 
+## A second planting
+
+Someone who had written none of the code then planted 41 more bugs, one at a time. The package tests, the stories, the first 2,000 seeds or the
+few real-process tests that bear on each caught 30. These eleven got through, and each now has a guard:
+
+- A waiver that comes late, and one that never lapses. No seed gives a waiver.
+- A new leader that stamps the log's lowest version, in the middle of an upgrade.
+- A keeper that trusts its old list of pending groups, and one that starts a group at term 0.
+- A record that is damaged twice under one boot, and keeps its epoch.
+- A table that is counted on after its delete has failed.
+- A stamp that is written with no second look, and a multi-read that does not check the stamp.
+- A damaged shard that does not ask again once it has stopped serving.
+- A checkpoint that lets a commit in before it turns to a new log file.
+
+Three more got guards because only seeds 536 and 1,685 and a real cluster had found them. The table below is from before these fourteen.
+
+The nemesis had taken half of the fixed seeds from the storms, so `make test` now runs twice as many. About one seed in ten ruins its routes on
+purpose, and then checks only safety.
+
 ## Seeds to detection
 
 "Now" is `make detection DETECTION="-first 9000000001"` at `7b1d6d5`, on seeds that were never used before. We ran the same

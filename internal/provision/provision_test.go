@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/record"
@@ -142,11 +143,16 @@ func TestOnlyTheLossOfAMajorityIsAccepted(t *testing.T) {
 				if !b.inspect().Stopped() {
 					t.Fatal("the group has not stopped")
 				}
+				if size == 1 {
+					// No record is left to show the term, so only the clock can pass it. Here the
+					// group's life takes under a millisecond.
+					time.Sleep(time.Until(time.UnixMilli(int64(before) + 2)))
+				}
 				if err := b.accept(); err != nil {
 					t.Fatal(err)
 				}
 				b.expect("iiiii"[:size])
-				if term := b.inspect().Term(); term < 1e12 || size > 1 && term <= before {
+				if term := b.inspect().Term(); term < 1e12 || term <= before {
 					t.Errorf("it goes on from term %d, after %d", term, before)
 				}
 			}

@@ -2,4 +2,5 @@
 
 package sim
 
-const defaultSeeds = 2000
+// Half are storms, and half have a nemesis.
+const defaultSeeds = 4000

@@ -3,4 +3,4 @@
 package sim
 
 // A run is one goroutine, so the race detector has little to find at ten times the cost.
-const defaultSeeds = 160
+const defaultSeeds = 320

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -248,6 +249,16 @@ func (u unconfirmedDeletes) Write(shard int, c store.Claim, b store.Batch, done 
 	u.loop.Defer(func() { done(errUnknown) })
 }
 
+// keysAmong counts the items whose keys the node's partition has.
+func (n *node) keysAmong(items []store.Item) (count int) {
+	for _, own := range n.items() {
+		if slices.ContainsFunc(items, func(it store.Item) bool { return bytes.Equal(it.Key, own.Key) }) {
+			count++
+		}
+	}
+	return count
+}
+
 // A delete that has failed may have landed. A later leader's snapshot has a manifest of its
 // own, and names the same tables.
 func TestATableWhoseDeleteFailedIsNotCountedOn(t *testing.T) {
@@ -258,8 +269,13 @@ func TestATableWhoseDeleteFailedIsNotCountedOn(t *testing.T) {
 	heir.do("u", "id", "put k v")
 	heir.state.Flush()
 	heir.settle()
+	w.sleep(5 * time.Second)
+	shared := follower.keysAmong(heir.items())
 	n.lead()
-	n.grow("t", 200)
+	for i := 0; n.keysAmong(heir.items()) == shared; i++ { // until a merge has replaced some of those
+		n.grow(fmt.Sprint("t", i), 200)
+		w.sleep(5 * time.Second)
+	}
 	if err := follower.copy(n); err != nil {
 		t.Fatal(err)
 	}

@@ -1,11 +1,14 @@
 package diskstore
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/store"
 )
@@ -96,6 +99,39 @@ func TestASurvivorDoesNotKeepItsLogFile(t *testing.T) {
 	page, err := s.Read(t.Context(), store.Query{Partition: "p"})
 	if err != nil || len(page.Items) != 100 {
 		t.Errorf("it has %d items (%v)", len(page.Items), err)
+	}
+}
+
+// A checkpoint replaces the log before it, so it must hold every commit that is in that log.
+func TestACheckpointHoldsTheCommitsThatRaceWithIt(t *testing.T) {
+	d := newDisk()
+	s := mustOpen(t, d)
+	defer s.Close()
+	claim := mustClaim(t, s, "p")
+	queueUp := func() { time.Sleep(3 * time.Millisecond) }
+	for round := range 20 {
+		var racers sync.WaitGroup
+		var failure error
+		s.committing.Lock()
+		racers.Go(s.checkpoint)
+		queueUp()
+		racers.Go(func() { failure = s.Write(t.Context(), claim, put(fmt.Sprint(round))) })
+		queueUp()
+		// A mutex that has passed over its waiters serves them in turn from then on. So the
+		// write gets in at the first moment at which the checkpoint lets go.
+		s.committing.Unlock()
+		s.committing.Lock()
+		queueUp()
+		s.committing.Unlock()
+		racers.Wait()
+		check(t, failure)
+
+		restarted := mustOpen(t, d.cut(nil))
+		page, err := restarted.Read(t.Context(), store.Query{Partition: "p"})
+		check(t, errors.Join(err, restarted.Close()))
+		if len(page.Items) != round+1 {
+			t.Fatalf("%d writes were confirmed, and a restart finds %d", round+1, len(page.Items))
+		}
 	}
 }
 

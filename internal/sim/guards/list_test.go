@@ -114,6 +114,16 @@ var guards = []guard{
 		test:  test{"store/diskstore", "TestRandomCrashes"},
 	},
 	{
+		name: "disk: nothing is committed between a checkpoint and its log",
+		edits: []edit{{"store/diskstore/checkpoint.go", "\ts.rotate()\n\tall, salt, from := s.freeze(), s.log.salt, s.log.id\n", `all := s.freeze()
+			s.committing.Unlock()
+			s.committing.Lock()
+			s.rotate()
+			salt, from := s.log.salt, s.log.id
+			`}},
+		test: test{"store/diskstore", "TestACheckpointHoldsTheCommitsThatRaceWithIt"},
+	},
+	{
 		name:  "disk: a restart writes its last frame again",
 		edits: []edit{{"store/diskstore/recover.go", "last.file.WriteAt(frame, last.offset)", "last.file.size()"}},
 		test:  test{"store/diskstore", "TestRandomCrashes"},
