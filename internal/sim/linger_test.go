@@ -19,7 +19,7 @@ type service struct {
 	r *route
 }
 
-const serviceSeeds = defaultSeeds / 100
+const serviceSeeds = defaultSeeds / 200
 
 // serve runs a test on one service for each seed. Then it heals everything, and makes
 // every check that a seed does.

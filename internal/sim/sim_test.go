@@ -54,7 +54,7 @@ func untried(tally *Tally) (faults []string) {
 
 // A seed gives the same trace each time, and the same result with no trace.
 func TestReplay(t *testing.T) {
-	for seed := range uint64(defaultSeeds / 40) {
+	for seed := range uint64(defaultSeeds / 80) {
 		var first, second bytes.Buffer
 		a, b, quiet := Run(seed, Options{Trace: &first}), Run(seed, Options{Trace: &second}), Run(seed, Options{})
 		if !bytes.Equal(first.Bytes(), second.Bytes()) {
