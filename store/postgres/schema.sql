@@ -202,6 +202,7 @@ CREATE OR REPLACE FUNCTION arrangement() RETURNS text LANGUAGE plpgsql AS $$
 BEGIN
   RETURN (SELECT json_build_object(
       'timeline', ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint,
+      'cluster_name', current_setting('cluster_name'),
       'synchronous_commit', current_setting('synchronous_commit'),
       'synchronous_standby_names', current_setting('synchronous_standby_names'),
       'physical', array_agg(application_name ORDER BY application_name) FILTER (WHERE datid IS NULL),

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -16,7 +17,8 @@ import (
 // commit waits for that standby, attached or not. The note travels in PostgreSQL's
 // log like any other write. A promoted server that finds it therefore has all that
 // was acknowledged: what came earlier is before the note in the log, and what came
-// later waited. A promoted server that does not find it refuses to serve.
+// later waited. A promoted server that does not find it refuses to serve, and so does
+// one that finds another's name in it: it got the note, but nothing waited for it.
 
 // A Failover is what the operator says of a server's standbys, with the URL's
 // parameter "failover".
@@ -36,6 +38,7 @@ const (
 // all of it, which is not so of a standby's sync_state or its place in the log.
 type arrangement struct {
 	Timeline     int64    `json:"timeline"` // rises at each promotion
+	Name         string   `json:"cluster_name"`
 	Commit       string   `json:"synchronous_commit"`
 	StandbyNames string   `json:"synchronous_standby_names"`
 	Physical     []string `json:"physical"` // the names of those who stream the log now
@@ -59,6 +62,10 @@ var notStandby = regexp.MustCompile(`^(pg_basebackup|pg_receivewal|barman|nofail
 // waits reports whether commits wait for some other server.
 func (a arrangement) waits() bool { return a.StandbyNames != "" && a.Commit != "local" }
 
+// standbyName returns the name under which the server streamed the log while it was a
+// standby, unless its primary_conninfo gave another.
+func (a arrangement) standbyName() string { return cmp.Or(a.Name, "walreceiver") }
+
 // judge returns the note that must be stored, and why the shard may not serve.
 func (a arrangement) judge(failover Failover) (note, error) {
 	next := note{Timeline: a.Timeline, Names: []string{}}
@@ -73,6 +80,8 @@ func (a arrangement) judge(failover Failover) (note, error) {
 		return *last, errors.New("this server was promoted or recovered from a copy that commits did not wait for, so it may lack acknowledged writes")
 	case len(last.Names) > 1:
 		return *last, fmt.Errorf("this server was promoted from among the standbys %q, and the others would fall behind unseen", last.Names)
+	case !strings.EqualFold(a.standbyName(), last.Names[0]):
+		return *last, fmt.Errorf("this server was promoted with the cluster_name %q, and commits waited only for %q, so it may lack acknowledged writes", a.Name, last.Names[0])
 	}
 
 	for _, name := range a.Physical {

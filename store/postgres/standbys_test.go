@@ -44,10 +44,11 @@ func TestWhichArrangementsAreSafe(t *testing.T) {
 		{name: "a subscriber may answer for it", rule: "*", physical: "a", logical: "feed", refusal: "only 1 of", note: "a"},
 		{name: "the promoted standby", noted: "a", promoted: true},
 		{name: "a promoted stranger", promoted: true, refusal: "may lack"},
+		{name: "one promoted in the noted standby's place", noted: "b", promoted: true, refusal: `waited only for "b"`, note: "b"},
 		{name: "one promoted of two", noted: "a b", promoted: true, refusal: "the others", note: "a b"},
 	} {
 		a := arrangement{
-			Timeline: 1, Commit: "on", StandbyNames: c.rule, Physical: strings.Fields(c.physical), Logical: strings.Fields(c.logical),
+			Timeline: 1, Name: "a", Commit: "on", StandbyNames: c.rule, Physical: strings.Fields(c.physical), Logical: strings.Fields(c.logical),
 			Note: &note{Timeline: 1, Names: strings.Fields(c.noted)},
 		}
 		if c.commit != "" {
@@ -312,4 +313,18 @@ func BenchmarkCalls(b *testing.B) {
 	primary.Await("EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
 	measure("standby/write", write)
 	measure("standby/read", read)
+}
+
+func TestAStandbyThatWasNotWaitedForIsRefusedThoughItHasTheNote(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	lagging := pgtest.Reserve(t)
+	lagging.CopyFrom(p.primary, "nofailover")
+	p.save("lost")
+	p.primary.Kill()
+	lagging.Start()
+	lagging.Promote()
+	lagging.Set("synchronous_standby_names", "")
+	_, err := Open(t.Context(), lagging.URL+p.options, "shard")
+	p.wantRefusal(err, `commits waited only for "spare"`)
 }
