@@ -289,3 +289,41 @@ func TestAMachineThatHasBeenReplacedLeaves(t *testing.T) {
 	}
 	old.staysOut("does not lead to this machine")
 }
+
+func TestAMachineNeedsAMajorityForAShardThatItHasNotRun(t *testing.T) {
+	p := pollOf(-1, "ours", "ours/x1 ours/x1 - - -")
+	p.unconfirmed = true
+	if got, err := p.instance(State{}); err == nil {
+		t.Errorf("a new machine has joined %+v on the word of two seeds", got)
+	}
+	p.unconfirmed, p.disowned = false, 1
+	if got, err := p.instance(State{}); err == nil {
+		t.Errorf("a machine that may have been replaced has joined %+v on the word of two seeds", got)
+	}
+}
+
+func TestNoTwoMachinesAreGivenOneShard(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	swapped := slices.Concat(boxes[:5], []*box{boxes[6], boxes[5]})
+	for _, b := range boxes {
+		b.cluster = "ours"
+	}
+	startAll(boxes[:3], boxes)
+	startAll(boxes[3:5], swapped)
+
+	t.Log("each of two new machines comes first in its own file")
+	boxes[5].start(boxes)
+	boxes[6].start(swapped)
+	agreed(t, boxes[:6])
+	boxes[6].staysOut("does not give store-5 to m6")
+
+	t.Log("a running machine's file gives it the other's shard")
+	boxes[6].start(boxes)
+	agreed(t, boxes)
+	m := boxes[6].member.Load()
+	m.SetTopology(fileOf(swapped))
+	if err := m.ConfirmShards(t.Context()); err == nil {
+		t.Error("it may run that shard")
+	}
+}

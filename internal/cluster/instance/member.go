@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
@@ -26,6 +28,7 @@ const (
 	statePath    = "/v1/instance"
 	noncePath    = "/v1/instance/nonce"
 	codeStranger = "stranger"
+	codeDisputed = "disputed_shard"
 )
 
 // NewName draws the name of a cluster or an instance, of 80 bits.
@@ -37,6 +40,10 @@ type Config struct {
 	Topology topology.Topology
 	State    State // with no instance
 	Control  *httplink.Client
+	// Unconfirmed says that Topology gives this machine a shard that it has not run before.
+	Unconfirmed bool
+	// Admit, if not nil, returns an error while the machine must stay out of an instance.
+	Admit func(ctx context.Context, instance string) error
 	// Remember stores the cluster's ID, once it has been learned or drawn, or
 	// refuses it. Nobody hears of it from this machine before then.
 	Remember func(ctx context.Context, cluster string) error
@@ -51,25 +58,57 @@ type Member struct {
 	mu       sync.Mutex
 	state    State
 	topology topology.Topology
+	shards   []int             // that this machine runs, or is about to
 	found    map[string]string // the nonce that was last found at each address
+	disputed map[string]string // the last objection that was logged, by host
 }
 
 // A question is what a machine sends to a seed.
 type question struct {
-	Host  string `json:"host"`
-	Nonce string `json:"nonce"`
+	Host   string `json:"host"`
+	Nonce  string `json:"nonce"`
+	Shards []int  `json:"shards"`
 }
 
 // New returns a member that is in no instance.
 func New(cfg Config) *Member {
-	return &Member{cfg: cfg, nonce: rand.Text(), state: cfg.State, topology: cfg.Topology, found: map[string]string{}}
+	return &Member{
+		cfg: cfg, nonce: rand.Text(), state: cfg.State, topology: cfg.Topology, shards: cfg.Topology.ShardsOn(cfg.Self),
+		found: map[string]string{}, disputed: map[string]string{},
+	}
 }
 
-// SetTopology takes up a change to the cluster file.
+// SetTopology takes up a change to the cluster file. Any shards that it adds to this
+// machine wait for ConfirmShards.
 func (m *Member) SetTopology(t topology.Topology) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.topology = t
+}
+
+// ConfirmShards returns an error unless this machine may run all the shards that its
+// latest topology gives it. Other machines' files may have yet to be changed.
+func (m *Member) ConfirmShards(ctx context.Context) error {
+	_, t := m.snapshot()
+	wanted := t.ShardsOn(m.cfg.Self)
+	if slices.Equal(wanted, m.ownShards()) {
+		return nil
+	}
+	p := m.pollFor(ctx, t.Seeds(), wanted)
+	p.unconfirmed = true
+	if err := p.confirmation(); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.shards = wanted
+	return nil
+}
+
+func (m *Member) ownShards() []int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.shards
 }
 
 func (m *Member) snapshot() (State, topology.Topology) {
@@ -91,12 +130,22 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 	for ctx.Err() == nil {
 		own, t := m.snapshot()
 		if own.Instance != "" {
-			return own, nil
+			cause := m.admit(ctx, own.Instance)
+			if cause == nil {
+				m.cfg.Unconfirmed = false
+				return own, nil
+			}
+			own.Instance, own.Began = "", 0
+			m.setState(own)
+			waiting(cause)
+			sleep(ctx, watchEvery)
+			continue
 		}
 		p := m.poll(ctx, t.Seeds())
 		if p.answered() < p.majority() {
 			quorateSince = time.Now()
 		}
+		p.unconfirmed = m.cfg.Unconfirmed
 		p.impatient = time.Since(quorateSince) > drawAfter
 
 		var cause error
@@ -114,6 +163,13 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 		}
 	}
 	return State{}, ctx.Err()
+}
+
+func (m *Member) admit(ctx context.Context, instance string) error {
+	if m.cfg.Admit == nil {
+		return nil
+	}
+	return m.cfg.Admit(ctx, instance)
 }
 
 // findCluster returns the cluster of a machine that knows of none, given a poll of
@@ -156,7 +212,7 @@ func (m *Member) Watch(ctx context.Context) {
 		// As a rule one seed is enough to ask, which spares them in a large cluster.
 		_, t := m.snapshot()
 		seeds := t.Seeds()
-		answer, err := m.ask(ctx, seeds[turn%len(seeds)])
+		answer, err := m.ask(ctx, seeds[turn%len(seeds)], m.ownShards())
 		if err == nil && answer.Instance == joined.Instance {
 			continue
 		}
@@ -179,9 +235,13 @@ func (m *Member) settle(p poll) (cause error) {
 	return cause
 }
 
-// poll asks all the seeds at once. A machine that is starting takes the first
-// offer, so that a seed that hangs does not hold it up.
 func (m *Member) poll(ctx context.Context, seeds []topology.Machine) poll {
+	return m.pollFor(ctx, seeds, m.ownShards())
+}
+
+// pollFor asks all the seeds at once, as a machine with some shards. One that is starting
+// stops at a majority with an offer, so that a seed that hangs does not hold it up.
+func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards []int) poll {
 	own, _ := m.snapshot()
 	type reply struct {
 		rank  int
@@ -193,36 +253,40 @@ func (m *Member) poll(ctx context.Context, seeds []topology.Machine) poll {
 	for rank, seed := range seeds {
 		p.seeds = append(p.seeds, seed.Host)
 		go func() {
-			state, err := m.ask(ctx, seed)
+			state, err := m.ask(ctx, seed, shards)
 			replies <- reply{rank, state, err}
 		}()
 	}
 	p.rank = slices.Index(p.seeds, m.cfg.Self)
 
+	var offered bool
 	for range seeds {
 		r := <-replies
-		if problem, ok := errors.AsType[*httplink.Problem](r.err); ok && problem.Code == codeStranger {
+		problem, refused := errors.AsType[*httplink.Problem](r.err)
+		switch {
+		case r.err == nil:
+			p.answers[r.rank] = &r.state
+			offered = offered || r.state.Instance != "" && r.state.Cluster == own.Cluster
+		case refused && problem.Code == codeStranger:
 			p.disowned++
+		case refused && problem.Code == codeDisputed:
+			p.disputes = append(p.disputes, problem.Detail)
 		}
-		if r.err != nil {
-			continue
-		}
-		p.answers[r.rank] = &r.state
-		if own.Instance == "" && r.state.Instance != "" && r.state.Cluster == own.Cluster {
+		if own.Instance == "" && offered && p.answered() >= p.majority() {
 			break
 		}
 	}
 	return p
 }
 
-func (m *Member) ask(ctx context.Context, seed topology.Machine) (answer State, err error) {
+func (m *Member) ask(ctx context.Context, seed topology.Machine, shards []int) (answer State, err error) {
 	if seed.Host == m.cfg.Self {
 		answer, _ = m.snapshot()
 		return answer, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, question{m.cfg.Self, m.nonce}, &answer)
+	err = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, statePath, question{m.cfg.Self, m.nonce, shards}, &answer)
 	return answer, err
 }
 
@@ -238,14 +302,40 @@ func (m *Member) answer(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	known, err := m.callBack(r.Context(), q)
+	dispute := m.dispute(q)
 	switch {
 	case err != nil:
 		httplink.Refuse(w, http.StatusServiceUnavailable, "unreachable", "cannot call you back: "+err.Error())
 	case !known:
 		httplink.Refuse(w, http.StatusForbidden, codeStranger, "this machine's cluster file does not lead to you")
+	case dispute != "":
+		m.logDispute(q.Host, dispute)
+		httplink.Refuse(w, http.StatusConflict, codeDisputed, dispute)
 	default:
 		state, _ := m.snapshot()
 		httplink.Answer(w, state)
+	}
+}
+
+// dispute returns this machine's objection to the asker's shards, or "" if it has none.
+func (m *Member) dispute(q question) string {
+	_, t := m.snapshot()
+	given := t.ShardsOn(q.Host)
+	for _, n := range q.Shards {
+		if !slices.Contains(given, n) {
+			return fmt.Sprintf("the cluster file on %s does not give %s to %s", m.cfg.Self, topology.ID(topology.Store, n), q.Host)
+		}
+	}
+	return ""
+}
+
+// logDispute logs each objection once. If this seed is outvoted, nobody else says it.
+func (m *Member) logDispute(host, dispute string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.disputed[host] != dispute {
+		m.disputed[host] = dispute
+		slog.Warn("another machine's cluster file differs from this one's", "cause", dispute)
 	}
 }
 

@@ -13,8 +13,13 @@
 // machines only if each one's file leads to the other, and no mistake in a copy's
 // file can let it into the original.
 //
-// Safety does not need the machines to agree. Two instances of one cluster are a
-// partition, which Raft tolerates, and the rule in this file soon ends it.
+// A seed also refuses a machine that would run a shard which the seed's file gives to
+// another. A shard with two live disks would forget writes under one boot, as callers
+// went from one to the other. So a machine takes up a shard only once a majority of the
+// seeds has answered it, and no two machines have that at once.
+//
+// Safety does not need the machines to agree on the instance. Two instances of one
+// cluster are a partition, which Raft tolerates, and the rule in this file soon ends it.
 package instance
 
 import (
@@ -46,6 +51,11 @@ type poll struct {
 	answers []*State // by rank; nil where there is none
 	// disowned counts the seeds whose files do not lead to this machine.
 	disowned int
+	// disputes has the objections of the seeds whose files give one of this machine's
+	// shards to another.
+	disputes []string
+	// unconfirmed says that no majority of the seeds has ever agreed to its shards.
+	unconfirmed bool
 	// impatient says that a seed of lower rank has had time to draw an instance.
 	impatient bool
 }
@@ -59,6 +69,24 @@ func (p poll) answered() (n int) {
 		}
 	}
 	return n
+}
+
+// rejection returns an error if a majority of the seeds has refused this machine.
+func (p poll) rejection() error {
+	if p.disowned+len(p.disputes) < p.majority() {
+		return nil
+	}
+	return p.whyUnanswered()
+}
+
+// confirmation returns an error unless a machine that is starting may run its shards.
+// One that has run them before does without a majority, as long as no seed objects.
+func (p poll) confirmation() error {
+	objected := p.disowned+len(p.disputes) > 0
+	if p.answered() >= p.majority() || !p.unconfirmed && !objected {
+		return nil
+	}
+	return p.whyUnanswered()
 }
 
 // cluster returns the cluster that a machine which knows of none belongs to. That
@@ -85,10 +113,8 @@ func (p poll) cluster(fresh string) (string, error) {
 		}
 	}
 	switch {
-	case p.disowned >= p.majority():
-		return "", p.errDisowned()
 	case p.answered() < p.majority():
-		return "", p.errSilent()
+		return "", p.whyUnanswered()
 	case tied:
 		return "", fmt.Errorf("the machines %v belong to different clusters", p.seeds)
 	case best != "":
@@ -97,7 +123,7 @@ func (p poll) cluster(fresh string) (string, error) {
 		return "", fmt.Errorf("no machine knows the cluster's ID, and the stores of %v are in use: see --cluster-id", stamped)
 	case p.answered() < len(p.seeds):
 		// A silent seed may be the only one that knows.
-		return "", p.errSilent()
+		return "", p.whyUnanswered()
 	case p.rank != 0:
 		return "", fmt.Errorf("%s has yet to name the new cluster", p.seeds[0])
 	}
@@ -108,8 +134,11 @@ func (p poll) cluster(fresh string) (string, error) {
 // that state with an instance that was just drawn. An error says why the machine
 // is in no instance.
 func (p poll) instance(fresh State) (State, error) {
-	if p.disowned >= p.majority() {
-		return State{}, p.errDisowned()
+	if err := p.rejection(); err != nil {
+		return State{}, err
+	}
+	if err := p.confirmation(); err != nil && p.own.Instance == "" {
+		return State{}, err
 	}
 	var offers []State
 	var fellows, strangers []int // by rank: the seeds of this cluster, and of others
@@ -160,8 +189,15 @@ func (p poll) choose(offers []State) (State, error) {
 	return oldest, nil
 }
 
-func (p poll) errDisowned() error {
-	return fmt.Errorf("the cluster file on %v does not lead to this machine: it does not list it, or another machine has its address", p.seeds)
+// whyUnanswered says why seeds have not answered.
+func (p poll) whyUnanswered() error {
+	switch {
+	case len(p.disputes) > 0:
+		return fmt.Errorf("%s: every cluster file must list the machines with shards in the same order", slices.Min(p.disputes))
+	case p.disowned > 0:
+		return fmt.Errorf("the cluster file on %d of %v does not lead to this machine: it does not list it, or another machine has its address", p.disowned, p.seeds)
+	}
+	return p.errSilent()
 }
 
 func (p poll) errSilent() error {

@@ -185,6 +185,16 @@ func (t Topology) On(host string) (servers []Server) {
 	return servers
 }
 
+// ShardsOn returns the numbers of one machine's shards.
+func (t Topology) ShardsOn(host string) (numbers []int) {
+	for _, s := range t.Servers[Store] {
+		if s.Host == host {
+			numbers = append(numbers, s.Number)
+		}
+	}
+	return numbers
+}
+
 // Hosts returns the machine of each server of a kind, by number.
 func (t Topology) Hosts(k Kind) (hosts []string) {
 	for _, s := range t.Servers[k] {
