@@ -16,6 +16,7 @@ import (
 func backupCommand() *cobra.Command {
 	var data string
 	var speed float64
+	var partial bool
 	cmd := &cobra.Command{
 		Use:   "backup FOLDER",
 		Short: "Copy a running cluster's data and shape into a folder",
@@ -23,25 +24,28 @@ func backupCommand() *cobra.Command {
 back. Bookings go on meanwhile. The backup has every write that was saved before
 it began.
 
-Run it once, on any one of the cluster's machines. Every shard must be up.`,
+Run it once, on any one of the cluster's machines. Every shard must be up, and
+every route must have a majority of its records.`,
 		Example: "  mayfly backup --data data backups/monday",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if speed != 0 && !(speed >= 1) {
 				return errors.New("--bandwidth must be at least 1, or 0 for no cap")
 			}
-			m, err := backup.Take(cmd.Context(), data, args[0], speed*1e6)
+			m, err := backup.Take(cmd.Context(), data, args[0], backup.Options{BytesPerSecond: speed * 1e6, Partial: partial})
 			if err != nil {
 				return err
 			}
 			out := cmd.OutOrStdout()
 			fmt.Fprintf(out, "Backed up and checked in %.1f s: %s\n", time.Since(m.Began).Seconds(), describe(m))
+			warnOfLosses(out, m)
 			warnOfOutsideStore(out, m, "Back that up with its own tools")
 			return nil
 		},
 	}
 	cmd.Flags().StringVar(&data, "data", "data", "this machine's data `folder`")
 	cmd.Flags().Float64Var(&speed, "bandwidth", 100, "`MB/s` to read from all the shards together; 0 for no cap")
+	cmd.Flags().BoolVar(&partial, "partial", false, "back up what is left, although some routes have lost most of their records")
 	cmd.MarkFlagDirname("data")
 	return cmd
 }
@@ -82,6 +86,7 @@ the files of its own shards. Without, this machine takes all the shards.`,
 				return err
 			}
 			fmt.Fprintf(out, "Restored and checked: %s\n%s now belongs to cluster %s. Start it with `mayfly up`.\n", describe(m), s.Data, id)
+			warnOfLosses(out, m)
 			warnOfOutsideStore(out, m, "First restore that under a new name, with its own tools, and give it to `up` as --store")
 			return nil
 		},
@@ -95,6 +100,12 @@ the files of its own shards. Without, this machine takes all the shards.`,
 
 func describe(m backup.Manifest) string {
 	return fmt.Sprintf("cluster %s as of %s, %d shards, %.1f MB", m.Cluster, m.Began.Format(time.RFC3339), len(m.Shards), float64(m.Bytes())/1e6)
+}
+
+func warnOfLosses(w io.Writer, m backup.Manifest) {
+	if err := m.Incomplete(); err != nil {
+		fmt.Fprintf(w, "The backup is PARTIAL: %v. Once restored, those wait for `mayfly accept-loss`.\n", err)
+	}
 }
 
 func warnOfOutsideStore(w io.Writer, m backup.Manifest, advice string) {

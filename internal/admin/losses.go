@@ -11,8 +11,11 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/internal/provision"
@@ -135,6 +138,9 @@ func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error
 			return fmt.Errorf("%s: %w; start it, with an empty folder if its disk is gone", inv.Group.Name, provision.ErrUnreachable)
 		}
 	}
+	if err := s.announce(ctx, losses); err != nil {
+		return err
+	}
 	for _, inv := range losses {
 		slog.Warn("an operator accepts a loss", "route", inv.Group.Name, "consequence", consequence(inv))
 	}
@@ -158,6 +164,57 @@ func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error
 			return err
 		}
 	}
+}
+
+// AcceptedPath is where a machine with shards is sent a [folder.AcceptedLoss].
+const AcceptedPath = "/v1/accepted"
+
+// announce has the machines with the groups' shards note that their loss is about to be
+// accepted. The catalog's concerns every shard: any may have the only copy of the list,
+// and the routes that are created without that would strand those which it names.
+func (s *Server) announce(ctx context.Context, losses []provision.Inventory) error {
+	t := s.Topology()
+	hosts, concerned := t.Hosts(topology.Store), map[string][]group.Group{}
+	loss := folder.AcceptedLoss{Term: uint64(time.Now().UnixMilli())}
+	for _, inv := range losses {
+		var own []string
+		for _, shard := range inv.Group.Shards {
+			own = append(own, hosts[shard])
+		}
+		if inv.Group.Name == group.Catalog.Name {
+			listed, err := catalog.NewCopies(s.Shards).LoadAll(ctx)
+			if err != nil {
+				return fmt.Errorf("%s is rebuilt from every shard's copy, and %w (%v); start it, with an empty folder if its disk is gone", inv.Group.Name, provision.ErrUnreachable, err)
+			}
+			known, _ := s.cluster.Load().catalog.Known()
+			loss.CreatedFrom = 1
+			for _, g := range slices.Concat(listed, known) {
+				loss.CreatedFrom = max(loss.CreatedFrom, g.Number+1)
+			}
+			own = slices.Clone(hosts)
+		}
+		slices.Sort(own)
+		for _, host := range slices.Compact(own) {
+			concerned[host] = append(concerned[host], inv.Group)
+		}
+	}
+
+	const groupsPerCall = 10_000
+	calls, ctx := errgroup.WithContext(ctx)
+	for host, groups := range concerned {
+		machine, _ := t.Machine(host)
+		calls.Go(func() error {
+			for part := range slices.Chunk(groups, groupsPerCall) {
+				loss := loss
+				loss.Groups = part
+				if err := s.Control.Do(ctx, http.MethodPost, machine.Control, AcceptedPath, loss, nil); err != nil {
+					return fmt.Errorf("%s cannot note the loss: %w", host, err)
+				}
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
 }
 
 func describeLosses(inventories []provision.Inventory) Losses {

@@ -27,6 +27,7 @@ func TestFormatOfTheManifest(t *testing.T) {
 		},
 	}.Pin(g, "backup.json", Manifest{
 		Cluster: "cluster", Began: time.Date(2027, 1, 4, 20, 30, 0, 0, time.UTC), Replicas: 5, NodesPerWorker: 20,
+		Lost: []string{"route-7"},
 		Shards: []Shard{
 			{Host: "host-1", Store: "disk", Dump: &dump.Summary{Partitions: 2, Items: 30, Bytes: 400, SHA256: "0a0b"}},
 			{Host: "host-2", Store: "postgres"},

@@ -20,16 +20,18 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/dump"
+	"github.com/ferrybook/mayfly/internal/folder"
 )
 
 // ManifestFile is the name of the manifest in a backup.
-const ManifestFile = "backup.json"
+const ManifestFile = folder.BackupFile
 
 const format = 1
 
@@ -41,6 +43,8 @@ type Manifest struct {
 	Replicas       int       `json:"replicas"`
 	NodesPerWorker int       `json:"nodes_per_worker"`
 	Shards         []Shard   `json:"shards"` // by number
+	// Lost names the routes of which a majority of the records were empty or damaged.
+	Lost []string `json:"lost,omitempty"`
 
 	checksum string // set by ReadManifest
 }
@@ -61,6 +65,19 @@ func (m Manifest) Outside() string {
 		}
 	}
 	return ""
+}
+
+// Incomplete returns an error if some routes had lost most of their records.
+func (m Manifest) Incomplete() error {
+	const most = 5
+	if len(m.Lost) == 0 {
+		return nil
+	}
+	names := strings.Join(m.Lost[:min(len(m.Lost), most)], ", ")
+	if len(m.Lost) > most {
+		names += fmt.Sprintf(" and %d more", len(m.Lost)-most)
+	}
+	return fmt.Errorf("most of the records of %s are empty or damaged, so acknowledged writes may be missing", names)
 }
 
 // Bytes returns the size of all the records in the backup.
@@ -120,7 +137,7 @@ func ReadManifest(dir string) (m Manifest, err error) {
 }
 
 func dumpPath(dir string, shard int) string {
-	return filepath.Join(dir, topology.ID(topology.Store, shard)+".dump.zst")
+	return filepath.Join(dir, topology.ID(topology.Store, shard)+folder.DumpSuffix)
 }
 
 // readDump gives a shard's dump to read, and returns an error unless that finds

@@ -24,13 +24,20 @@ import (
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
-// Check reads the whole backup in dir, and returns an error unless it could be restored.
+// Check reads the whole backup in dir, and returns an error unless every route could be
+// restored from it.
 func Check(ctx context.Context, dir string) (Manifest, error) {
 	m, err := ReadManifest(dir)
 	if err != nil {
 		return m, err
 	}
-	return m, m.check(ctx, dir, m.allShards())
+	if err := m.check(ctx, dir, m.allShards()); err != nil {
+		return m, err
+	}
+	if err := m.Incomplete(); err != nil {
+		return m, fmt.Errorf("the backup's files are sound, but it is partial: %w", err)
+	}
+	return m, nil
 }
 
 func (m Manifest) check(ctx context.Context, dir string, shards []int) error {

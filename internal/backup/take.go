@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,7 +24,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/dump"
 	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/provision"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -37,14 +40,25 @@ const (
 	chunk = 64 << 10
 )
 
+// Options say how to take a backup.
+type Options struct {
+	BytesPerSecond float64 // to read from all the shards together; 0 for no limit
+	Partial        bool    // go on although some routes have lost most of their records
+}
+
 // Take backs up the cluster that runs in the data folder of one of its machines, into
-// a folder that is empty or missing. It reads at most so many bytes a second from the
-// shards, or without a limit if that is 0. If it fails, it leaves no files.
-func Take(ctx context.Context, data, into string, bytesPerSecond float64) (m Manifest, err error) {
+// a folder that is empty or missing. If it fails, it leaves no files.
+func Take(ctx context.Context, data, into string, o Options) (m Manifest, err error) {
 	card, err := folder.ReadCard(data)
 	if errors.Is(err, fs.ErrNotExist) {
 		return m, fmt.Errorf("no cluster has run in %s: name its data folder with --data", data)
 	} else if err != nil {
+		return m, err
+	}
+	if len(card.ShardHosts) == 0 {
+		return m, fmt.Errorf("the machine of %s has never joined its cluster", data)
+	}
+	if err := checkOutside(into, data); err != nil {
 		return m, err
 	}
 	target, err := lockEmpty(into)
@@ -62,11 +76,7 @@ func Take(ctx context.Context, data, into string, bytesPerSecond float64) (m Man
 			os.Remove(dumpPath(into, n))
 		}
 	}()
-	limit := rate.NewLimiter(rate.Limit(bytesPerSecond), chunk)
-	if bytesPerSecond == 0 {
-		limit.SetLimit(rate.Inf)
-	}
-	if err := m.download(ctx, card, into, limit); err != nil {
+	if err := m.download(ctx, card, into, o); err != nil {
 		return m, err
 	}
 	if err := m.check(ctx, into, m.allShards()); err != nil {
@@ -89,7 +99,11 @@ type source struct {
 }
 
 // download stores the dumps of the shards on disk, and notes them in the manifest.
-func (m Manifest) download(ctx context.Context, card folder.Card, into string, limit *rate.Limiter) error {
+func (m *Manifest) download(ctx context.Context, card folder.Card, into string, o Options) error {
+	limit := rate.NewLimiter(rate.Limit(o.BytesPerSecond), chunk)
+	if o.BytesPerSecond == 0 {
+		limit.SetLimit(rate.Inf)
+	}
 	secret, err := keyring.ReadSecret(card.SecretFile)
 	if err != nil {
 		return fmt.Errorf("run this on one of the cluster's machines, as the user of `mayfly up`: %w", err)
@@ -131,13 +145,17 @@ func (m Manifest) download(ctx context.Context, card folder.Card, into string, l
 		return err
 	}
 	defer shards.Close()
-	if err := each(func(s *source) error { return s.confirm(ctx, shards) }); err != nil {
-		return err
-	}
 	if len(sources) > 0 {
-		if err := checkCount(ctx, shards); err != nil {
+		m.Lost, err = findLosses(ctx, shards)
+		if err != nil {
 			return err
 		}
+	}
+	if len(m.Lost) > 0 && !o.Partial {
+		return fmt.Errorf("%w. Bring the disks back, or give --partial for a backup of what is left", m.Incomplete())
+	}
+	if err := each(func(s *source) error { return s.confirm(ctx, shards) }); err != nil {
+		return err
 	}
 	return each(func(s *source) error {
 		summary, err := s.save(ctx, dumpPath(into, s.shard), limit)
@@ -146,19 +164,48 @@ func (m Manifest) download(ctx context.Context, card folder.Card, into string, l
 	})
 }
 
-// checkCount returns an error if a route has a record beyond the shards that are
-// being copied. A machine's cluster file may be behind those of the others.
-func checkCount(ctx context.Context, shards *remote.Client) error {
+// findLosses returns the groups of which a majority of the records are lost. It is called
+// once the dumps have begun. Such a loss lasts until a shard restarts, which confirm would
+// notice, so a group that has none now has none in the dumps.
+//
+// It fails if a route has a record beyond the shards that are being copied. A machine's
+// cluster file may be behind those of the others.
+func findLosses(ctx context.Context, shards *remote.Client) (lost []string, _ error) {
 	groups, err := catalog.NewCopies(shards).Load(ctx, 1)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, g := range groups {
 		if last := slices.Max(g.Shards); last >= shards.Count() {
-			return fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
+			return nil, fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
 		}
 	}
-	return nil
+	inventories, err := provision.Inspect(ctx, shards, append([]group.Group{group.Catalog}, groups...)...)
+	for _, inv := range inventories {
+		switch {
+		case inv.Stopped():
+			lost = append(lost, inv.Group.Name)
+		case inv.Count(provision.Intact) < inv.Group.Quorum():
+			return nil, fmt.Errorf("too few of the records of %s could be read: try again", inv.Group.Name)
+		}
+	}
+	return lost, err
+}
+
+// checkOutside returns an error if a backup would be inside the data folder, whose parts
+// the runbook empties and moves.
+func checkOutside(into, data string) error {
+	outer, err := os.Stat(data)
+	if err != nil {
+		return err
+	}
+	dir, err := filepath.Abs(into)
+	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if found, missing := os.Stat(dir); missing == nil && os.SameFile(found, outer) {
+			return fmt.Errorf("%s is inside the data folder, and would be lost with it: name another place", into)
+		}
+	}
+	return err
 }
 
 var errStalled = errors.New("it has stopped answering")

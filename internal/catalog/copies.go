@@ -104,6 +104,21 @@ func (c *Copies) Exist(ctx context.Context) (bool, error) {
 	return false, silence
 }
 
+// LoadAll returns the groups that the copies list, but for those on which they disagree.
+// It fails unless every shard answers.
+func (c *Copies) LoadAll(ctx context.Context) ([]group.Group, error) {
+	var items []store.Item
+	results := c.readAll(ctx, 0)
+	for range cap(results) {
+		r := <-results
+		if r.err != nil {
+			return nil, r.err
+		}
+		items = append(items, r.items...)
+	}
+	return undisputed(items), nil
+}
+
 // Load returns the groups from a number on that the copies list, but for those on
 // which they disagree. It fails only if no shard answers.
 func (c *Copies) Load(ctx context.Context, from group.Number) ([]group.Group, error) {

@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ferrybook/mayfly/internal/cloud/shard"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -32,32 +34,44 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	m.cluster, m.lineage = cmp.Or(card.Cluster, m.ClusterID), card.Lineage
+	m.cluster, m.lineage, m.left = cmp.Or(card.Cluster, m.ClusterID), card.Lineage, card.Left
+	if len(card.Lineage) > 0 {
+		m.confirmed = card.ShardHosts
+	}
 	if m.ClusterID != "" && m.ClusterID != m.cluster {
 		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, m.cluster)
 	}
 	if err := m.checkStamps(ctx); err != nil {
 		return err
 	}
-	return m.checkLease(ctx)
+	return m.checkOutside(ctx, card.Cluster != "" && card.Path != m.Data)
 }
 
-// checkLease refuses to start on an outside store on which the cluster is already
-// running. One shard is enough to try: each looks again when it starts.
-func (m *machine) checkLease(ctx context.Context) error {
-	if m.cluster == "" {
-		return nil
-	}
+// checkOutside refuses to start on an outside store on which the cluster is already
+// running. A folder that has been restored, copied or moved is also refused the store that
+// the cluster last ran on, which it would take from the original. One shard of each store
+// is enough to try.
+func (m *machine) checkOutside(ctx context.Context, copied bool) error {
+	tried := map[string]bool{}
+	checks, ctx := errgroup.WithContext(ctx)
 	for _, s := range m.ownShards() {
-		if storeKind(m.storeURL(s.Number)) == "disk" {
+		cfg := m.configureShard(s)
+		if m.cluster == "" || cfg.Dir != "" || tried[cfg.URL] {
 			continue
 		}
-		if err := shard.CheckLease(ctx, m.configureShard(s)); err != nil {
-			return fmt.Errorf("the --store of %s: %w", s.ID(), err)
-		}
-		break
+		tried[cfg.URL] = true
+		checks.Go(func() error {
+			err := shard.CheckLease(ctx, cfg, copied && m.ClusterID == "")
+			if errors.Is(err, shard.ErrOriginal) {
+				err = fmt.Errorf("%w, while %s has been restored, copied or moved. A trial needs a copy of the store. To take the store over for good, give --cluster-id %s once", err, m.Data, m.cluster)
+			}
+			if err != nil {
+				return fmt.Errorf("the --store of %s: %w", s.ID(), err)
+			}
+			return nil
+		})
 	}
-	return nil
+	return checks.Wait()
 }
 
 // holder names the lock on the data folder: the kernel that keeps it, and the folder's
@@ -86,8 +100,16 @@ func (m *machine) checkStamps(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", cmp.Or(cfg.Dir, "the --store of "+s.ID()), err)
 		}
 	}
+	return m.checkNoDiskIsLeft()
+}
 
-	// A shard's folder that would go unused means that the shape is wrong.
+// checkNoDiskIsLeft returns an error if a shard's folder would go unused, which means
+// that the shape is wrong.
+func (m *machine) checkNoDiskIsLeft() error {
+	own := map[string]bool{}
+	for _, s := range m.ownShards() {
+		own[m.configureShard(s).Dir] = true
+	}
 	dirs, _ := filepath.Glob(filepath.Join(m.Data, string(topology.Store)+"-*"))
 	for _, dir := range dirs {
 		if own[dir] || !topology.IsID(topology.Store, filepath.Base(dir)) {
@@ -138,16 +160,36 @@ func (m *machine) identifyTable(ctx context.Context) error {
 // newMember returns this machine's part in agreeing on the cluster and its instance.
 func (m *machine) newMember(control *httplink.Client) *instance.Member {
 	return instance.New(instance.Config{
-		Self: m.self, Topology: m.topology, Control: control,
+		Self: m.self, Topology: m.topology, Control: control, Unconfirmed: m.hasNewShards(),
+		Admit: func(ctx context.Context, instance string) error { return m.checkFolderPast(ctx, control, instance) },
 		State: instance.State{Cluster: m.cluster, Stamped: m.stamped, NodesPerWorker: m.NodesPerWorker},
 		Remember: func(ctx context.Context, cluster string) error {
 			m.cluster = cluster
 			if err := m.checkStamps(ctx); err != nil {
 				return err
 			}
-			return m.folder.WriteCard(m.card())
+			return m.writeWaitingCard()
 		},
 	})
+}
+
+// hasNewShards reports whether the cluster file gives this machine a shard that it has not run.
+func (m *machine) hasNewShards() bool {
+	return slices.ContainsFunc(m.topology.ShardsOn(m.self), func(n int) bool { return n >= len(m.confirmed) || m.confirmed[n] != m.self })
+}
+
+// writeWaitingCard writes the card of a machine that is in no instance. The seeds may yet
+// refuse its cluster file, so the card keeps the shards that it had.
+func (m *machine) writeWaitingCard() error {
+	card := m.card()
+	if !card.Alone {
+		last, err := folder.ReadCard(m.Data)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		card.ShardHosts, card.Stores = last.ShardHosts, last.Stores
+	}
+	return m.folder.WriteCard(card)
 }
 
 // join waits until the machine is in an instance of its cluster. Meanwhile the log
@@ -160,7 +202,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member, control *ht
 	// The card may be a copy of another machine's, or name an instance that has ended.
 	m.instance = ""
 	if m.cluster != "" {
-		if err := m.folder.WriteCard(m.card()); err != nil {
+		if err := m.writeWaitingCard(); err != nil {
 			return err
 		}
 	}
@@ -192,65 +234,10 @@ func (m *machine) join(ctx context.Context, member *instance.Member, control *ht
 		return err
 	}
 	m.instance, m.links.control.Instance = state.Instance, state.Instance
-	return m.extendLineage(ctx, control)
-}
-
-// maxLineage bounds the card. A shard from before so many stops of the whole cluster
-// is refused, and must be emptied.
-const maxLineage = 1000
-
-// extendLineage adds the machine's instance to those that its shards may have been in.
-// The card has it before any shard starts. A new or restored folder has no past to
-// judge by, and takes over that of its shards. It takes the seeds' too, since its
-// shards' real disks may be mounted only later.
-func (m *machine) extendLineage(ctx context.Context, control *httplink.Client) error {
-	lineage := slices.Clone(m.lineage)
-	add := func(instance string) {
-		if instance != "" && !slices.Contains(lineage, instance) {
-			lineage = append(lineage, instance)
-		}
+	if err := m.extendLineage(ctx, control); err != nil {
+		return err
 	}
-	if len(lineage) == 0 {
-		for _, instance := range m.seedsLineage(ctx, control) {
-			add(instance)
-		}
-		for _, s := range m.ownShards() {
-			last, err := shard.LastInstance(ctx, m.configureShard(s))
-			if err != nil {
-				return fmt.Errorf("%s: %w", s.ID(), err)
-			}
-			add(last)
-		}
-	}
-	add(m.instance)
-	m.lineage = lineage[max(0, len(lineage)-maxLineage):]
-	return nil
-}
-
-const lineagePath = "/v1/lineage"
-
-// serveLineage answers with the lineage in a data folder's card.
-func serveLineage(dir string) http.HandlerFunc {
-	return func(w http.ResponseWriter, _ *http.Request) {
-		card, _ := folder.ReadCard(dir) // a new folder has none
-		httplink.Answer(w, card.Lineage)
-	}
-}
-
-// seedsLineage returns the instances in the lineages of the seeds that answer.
-func (m *machine) seedsLineage(ctx context.Context, control *httplink.Client) []string {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	seeds := m.topology.Seeds()
-	lineages := make([][]string, len(seeds))
-	var asking sync.WaitGroup
-	for i, seed := range seeds {
-		if seed.Host != m.self {
-			asking.Go(func() { control.Get(ctx, seed.Control, lineagePath, &lineages[i]) })
-		}
-	}
-	asking.Wait()
-	return slices.Concat(lineages...)
+	return stamp.BeginUse(m.Data, m.instance)
 }
 
 func (m *machine) ownShards() []topology.Server {

@@ -51,7 +51,7 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	if err := m.mail().Check(); err != nil {
 		return err
 	}
-	if err := m.checkCard(); err != nil {
+	if err := m.checkCard(ctx); err != nil {
 		return err
 	}
 	if err := m.checkMinorities(len(m.topology.Servers[topology.Store])); err != nil {
@@ -149,7 +149,7 @@ func (m *machine) findSecret() (secret []byte, isNew bool, err error) {
 
 func (m *machine) card() folder.Card {
 	card := folder.Card{
-		Cluster: m.cluster, Lineage: m.lineage, Listen: m.booking.address, Admin: m.admin.address,
+		Cluster: m.cluster, Lineage: m.lineage, Left: m.left, Path: m.Data, Listen: m.booking.address, Admin: m.admin.address,
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
 		ShardHosts: m.topology.Hosts(topology.Store), Alone: len(m.topology.Machines) == 1,
 	}
@@ -173,7 +173,7 @@ func storeKind(url string) string {
 
 // checkCard refuses to look for records where they are not: a shard that finds
 // nothing takes itself for wiped, and five of them for a new route.
-func (m *machine) checkCard() error {
+func (m *machine) checkCard(ctx context.Context) error {
 	last, err := folder.ReadCard(m.Data)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -184,10 +184,13 @@ func (m *machine) checkCard() error {
 	if last.Alone && next.Alone { // the records are here, whatever the machine is now called
 		last.ShardHosts = slices.Repeat([]string{m.self}, len(last.ShardHosts))
 	}
-	if err := topology.CheckShards(last.ShardHosts, next.ShardHosts); err != nil {
+	// If the seeds have the shards as the file does, it is the card that is wrong. The
+	// stamps still keep this machine from giving up a disk.
+	err = topology.CheckShards(last.ShardHosts, next.ShardHosts)
+	if err != nil && (next.Alone || !m.seedsAgreeOnShards(ctx)) {
 		return fmt.Errorf("%s has been used with other shards: %w", m.Data, err)
 	}
-	for n, kind := range last.Stores {
+	for n, kind := range last.Stores[:min(len(last.Stores), len(next.Stores))] {
 		if next.Stores[n] != kind {
 			return fmt.Errorf("%s has had %s in %s, and the records would not follow it to %.40s", m.Data, topology.ID(topology.Store, n), kind, next.Stores[n])
 		}

@@ -11,6 +11,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
@@ -35,6 +36,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/stamp"
 	"github.com/ferrybook/mayfly/internal/state"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
@@ -69,11 +71,13 @@ type machine struct {
 	booking, admin door
 	links          links
 
-	cluster  string     // its ID; empty until it is known
-	stamped  bool       // its stores are in use, though the ID is not known
-	instance string     // empty until it has joined one
-	lineage  []string   // see folder.Card
-	table    store.Boot // of the DynamoDB table that its keepers vouch for
+	cluster   string           // its ID; empty until it is known
+	stamped   bool             // its stores are in use, though the ID is not known
+	instance  string           // empty until it has joined one
+	lineage   []string         // see folder.Card
+	left      map[string]int64 // likewise
+	confirmed []string         // each shard's host, as of the machine's last run in an instance
+	table     store.Boot       // of the DynamoDB table that its keepers vouch for
 }
 
 // Up runs this machine's servers until ctx is done. If it fails to start them,
@@ -101,7 +105,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", &api)
 	member.Handle(mux)
-	mux.Handle("GET "+lineagePath, serveLineage(m.Data))
+	mux.Handle("GET "+pastPath, servePast(m.Data))
 
 	tasks, life := errgroup.WithContext(ctx)
 	own, security := m.ports.bind(m.control()), m.links.control
@@ -143,6 +147,7 @@ type running struct {
 	agent      *agent.Agent
 	api        *admin.Server
 	shards     latestShards
+	accepted   acceptances
 }
 
 // run runs the machine's servers until its instance ends, or ctx is done. Nothing
@@ -172,6 +177,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		Control: control, Courier: &lazyCourier{ctx: ctx, post: post}, Shards: &r.shards,
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker,
 	}, m.topology)
+	r.accepted = acceptances{folder: m.folder, file: m.acceptedFile(), shards: &r.shards}
 	defer r.supervisor.Set(nil)
 	if err := r.apply(); err != nil {
 		return err
@@ -182,6 +188,9 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside.Handle("GET /readyz", r.api.Handler(link.Security{})) // for this machine's gateways
 	inside.HandleFunc("GET "+gateway.GroupsPath, r.api.ServeCopies)
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
+	r.accepted.handle(inside)
+	tasks.Go(func() error { return m.settle(ctx, control) })
+	tasks.Go(func() error { stamp.KeepUsing(ctx, m.Data, m.instance); return nil })
 	founding := m.newFounding(r.api.Topology, control, &r.shards)
 	inside.Handle("GET "+foundedPath, founding)
 	tasks.Go(func() error { return founding.run(ctx) })
@@ -216,11 +225,15 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 func (r *running) apply() error {
 	var children []agent.Child
 	var specs []supervisor.Spec
+	var shards []shard.Config
 	for _, s := range r.topology.On(r.self) {
 		child, cfg := r.configure(s)
 		input, err := json.Marshal(cfg)
 		if err != nil {
 			return err
+		}
+		if cfg, ok := cfg.(shard.Config); ok {
+			shards = append(shards, cfg)
 		}
 		children = append(children, child)
 		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID()}, Input: input}
@@ -232,9 +245,9 @@ func (r *running) apply() error {
 	if err := r.folder.WriteCard(r.card()); err != nil {
 		return err
 	}
+	r.accepted.setShards(shards)
 	r.agent.SetChildren(children)
 	r.api.SetTopology(r.topology)
-	r.member.SetTopology(r.topology)
 	r.supervisor.Set(specs)
 	return nil
 }
@@ -267,9 +280,11 @@ func open(ctx context.Context, api *admin.Server, create bool) bool {
 }
 
 // followFile takes up changes to the cluster file's machines. A file with a
-// mistake is reported, and leaves all as it was.
+// mistake is reported, and leaves all as it was. It is tried again, since what
+// is wrong with it may be that other machines do not have it yet.
 func (r *running) followFile(ctx context.Context) {
 	var seen, taken []byte
+	var complaint string
 	for tick := time.Tick(time.Second); ; {
 		select {
 		case <-ctx.Done():
@@ -281,14 +296,17 @@ func (r *running) followFile(ctx context.Context) {
 		if seen = text; err != nil || !steady || slices.Equal(text, taken) {
 			continue
 		}
-		taken = text
-		if err := r.reload(); err != nil {
+		switch err := r.reload(ctx); {
+		case err == nil:
+			taken, complaint = text, ""
+		case err.Error() != complaint:
+			taken, complaint = nil, err.Error()
 			slog.Error("ignoring a change to the cluster file", "err", err)
 		}
 	}
 }
 
-func (r *running) reload() (err error) {
+func (r *running) reload(ctx context.Context) (err error) {
 	next := *r.machine
 	next.Machine = r.self
 	if next.topology, _, err = next.survey(); err != nil {
@@ -300,8 +318,16 @@ func (r *running) reload() (err error) {
 	if err := next.takePorts(); err != nil {
 		return err
 	}
-	if err := next.checkCard(); err != nil {
+	if err := next.checkCard(ctx); err != nil {
 		return err
+	}
+	if err := next.checkNoDiskIsLeft(); err != nil {
+		return err
+	}
+	// The seeds may all be gaining shards, so each gives its word before it has the others'.
+	r.member.SetTopology(next.topology)
+	if err := r.member.ConfirmShards(ctx); err != nil {
+		return fmt.Errorf("this machine's new shards wait for a majority of the seeds: %w", err)
 	}
 	if err := r.shards.set(next.store(0)); err != nil {
 		return err

@@ -170,13 +170,13 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 
 func (m *machine) configureShard(s topology.Server) shard.Config {
 	cfg := shard.Config{
-		Cluster: m.cluster, Instance: m.instance, Lineage: m.lineage,
+		Cluster: m.cluster, Instance: m.instance, Lineage: m.lineage, Left: m.left, Admin: m.control(), Accepted: m.acceptedFile(),
 		Number: s.Number, URL: m.storeURL(s.Number), Stores: len(m.Stores),
 		Listen: m.ports.bind(s.Address), Security: m.links.store, Control: m.ports.bind(s.Control), ControlSecurity: m.links.control,
 		Latency: m.StoreLatency, SlowSpells: m.StoreSpells, SlowTogether: m.StoreTogether, SerialWrites: m.StoreSerial,
 	}
 	if storeKind(cfg.URL) == "disk" {
-		cfg.Dir, cfg.Admin = filepath.Join(m.Data, s.ID()), m.control()
+		cfg.Dir = filepath.Join(m.Data, s.ID())
 	} else {
 		cfg.Holder = m.holder()
 	}

@@ -6,17 +6,24 @@
 //	ca.pem        with --tls, the authority that vouches for its ports
 //	founded       says that the cluster has existed, so that it is never taken for new
 //	restoring     says that `mayfly restore` has begun, and has not finished
+//	INSTANCE      the instance that it was last in, and until when
+//	settled       the last instance that it knew every seed to be in
+//	accepted.json the losses that have been accepted
 //	store-N/      shard N's stamp and records
 package folder
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
+	"github.com/ferrybook/mayfly/internal/codec"
 	"github.com/ferrybook/mayfly/internal/stamp"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -29,6 +36,14 @@ const (
 	CAFile        = "ca.pem"
 	FoundedFile   = "founded"
 	RestoringFile = "restoring"
+	SettledFile   = "settled"
+	AcceptedFile  = "accepted.json"
+)
+
+// The files in a backup.
+const (
+	BackupFile = "backup.json"
+	DumpSuffix = ".dump.zst"
 )
 
 // format is the layout of a data folder. Folders from before there were stamps
@@ -42,6 +57,10 @@ type Card struct {
 	Cluster string `json:"cluster"` // the ID that its shards are stamped with
 	// Lineage lists the instances that the folder's shards have been in, oldest first.
 	Lineage []string `json:"lineage"`
+	// Left says when they left each but the last, in Unix milliseconds.
+	Left map[string]int64 `json:"left"`
+	// Path is where the folder was when `up` last ran in it. A restored one has none.
+	Path string `json:"path"`
 
 	Listen string `json:"listen,omitempty"` // this machine's first gateway
 	Admin  string `json:"admin"`
@@ -68,6 +87,9 @@ func ReadCard(dir string) (Card, error) {
 	}
 	path := filepath.Join(dir, CardFile)
 	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return card, cmp.Or(checkKind(dir), err)
+	}
 	if err != nil {
 		return card, err
 	}
@@ -81,6 +103,21 @@ func ReadCard(dir string) (Card, error) {
 		return Card{}, fmt.Errorf("%s is from a newer version of Mayfly: it has format %d, and this one reads %d", dir, card.Format, format)
 	}
 	return card, nil
+}
+
+// checkKind returns an error if a folder without a card holds a cluster's data in another
+// form. It would be taken for a new cluster's, with an empty ledger.
+func checkKind(dir string) error {
+	entries, _ := os.ReadDir(dir) // a folder that is missing holds nothing
+	for _, e := range entries {
+		switch name := e.Name(); {
+		case name == BackupFile || strings.HasSuffix(name, DumpSuffix):
+			return fmt.Errorf("%s is a backup, and not a data folder: make one from it with `mayfly restore`", dir)
+		case name == stamp.File:
+			return fmt.Errorf("%s is one shard's folder, and not a data folder: name the one that holds it", dir)
+		}
+	}
+	return nil
 }
 
 // ErrInUse means that another process holds the folder.
@@ -123,6 +160,18 @@ func (f *Folder) WriteCard(card Card) error {
 func (f *Folder) MarkFounded() error {
 	const note = "This machine's cluster has been founded. While this file is here, empty shards are taken for lost ones.\n"
 	return f.Write(FoundedFile, []byte(note))
+}
+
+// MarkSettled notes an instance that every seed has been in.
+func (f *Folder) MarkSettled(instance string) error {
+	return f.Write(SettledFile, codec.Seal([]byte(instance), format, []byte(SettledFile)))
+}
+
+// Settled returns the instance that was last so noted, or "" if none can be read.
+func (f *Folder) Settled() string {
+	sealed, _ := os.ReadFile(filepath.Join(f.dir.Name(), SettledFile))
+	instance, _ := codec.Open(sealed, format, []byte(SettledFile))
+	return string(instance)
 }
 
 // Write replaces a file, for its owner's eyes only. A crash leaves the old one

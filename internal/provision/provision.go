@@ -82,6 +82,14 @@ func (inv Inventory) Term() (term uint64) {
 	return term
 }
 
+// WentOnFrom reports whether some record has the log that the group went on with from a
+// term. A node may take up a term before it has that log, unless it was provisioned there.
+func (inv Inventory) WentOnFrom(term uint64) bool {
+	return slices.ContainsFunc(inv.Records, func(r Record) bool {
+		return r.Condition == Intact && (r.LastTerm >= term || r.Term >= term && r.Joined == wal.Provisioned)
+	})
+}
+
 // Best returns the intact record with the most up-to-date log, if there is one.
 func (inv Inventory) Best() (best Record, ok bool) {
 	for _, r := range inv.Records {

@@ -2,6 +2,7 @@ package stamp
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,9 +14,6 @@ import (
 // that it can be read without opening the store, which would write to the folder.
 const File = "STAMP"
 
-// InstanceFile, beside the stamp, names the instance that last used the folder.
-const InstanceFile = "INSTANCE"
-
 const unfinished = File + ".new"
 
 // ReadFolder returns the stamp of a shard's folder, and changes nothing.
@@ -26,6 +24,9 @@ func ReadFolder(dir string) (Stamp, error) {
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return Stamp{}, err
+	}
+	if LastUse(dir) != (Use{}) {
+		return Stamp{}, fmt.Errorf("its stamp is missing: %w", codec.ErrDamaged)
 	}
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -56,20 +57,12 @@ func (s Stamp) ApplyToFolder(dir string) error {
 	return replace(dir, File, s.encodeTwice())
 }
 
-// LastInstance returns the instance that was last noted in a shard's folder, or ""
-// if none can be read.
-func LastInstance(dir string) string {
-	sealed, _ := os.ReadFile(filepath.Join(dir, InstanceFile))
-	instance, _ := codec.Open(sealed, version, []byte(InstanceFile))
-	return string(instance)
-}
-
-// NoteInstance notes in a stamped folder the instance that is about to use it.
-func NoteInstance(dir, instance string) error {
-	if LastInstance(dir) == instance {
-		return nil
+// Replace stamps a folder whose stamp is damaged, and whose records have been removed.
+func (s Stamp) Replace(dir string) error {
+	if err := replace(dir, File, s.encodeTwice()); err != nil {
+		return err
 	}
-	return replace(dir, InstanceFile, codec.Seal([]byte(instance), version, []byte(InstanceFile)))
+	return os.RemoveAll(filepath.Join(dir, InstanceFile))
 }
 
 // replace writes a file durably. A crash leaves the old one or the new.

@@ -1,8 +1,6 @@
 package stamp
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/golden"
@@ -13,12 +11,6 @@ func TestFormatOfStamps(t *testing.T) {
 	golden.Format[Stamp]{Encode: Stamp.encodeTwice, Decode: decode}.Pin(g, "a stamp", Stamp{Cluster: "cluster", Number: 130, Stores: 200})
 	g.Pin("its file, or its partition and key", golden.Table{{File, Partition, string(key)}}.Bytes())
 
-	dir := t.TempDir()
-	if err := NoteInstance(dir, "instance"); err != nil {
-		t.Fatal(err)
-	}
-	sample := g.Pin("the file INSTANCE", golden.Must(os.ReadFile(filepath.Join(dir, "INSTANCE"))))
-	if err := os.WriteFile(filepath.Join(dir, "INSTANCE"), sample, 0o600); err != nil || LastInstance(dir) != "instance" {
-		t.Errorf("it is read as %q (%v)", LastInstance(dir), err)
-	}
+	decodeUse := func(stored []byte) (Use, error) { return DecodeUse(stored), nil }
+	golden.Format[Use]{Encode: Use.Encode, Decode: decodeUse}.Pin(g, "the file "+InstanceFile, Use{Instance: "instance", Began: 1_800_000_000_000, Latest: 1_800_000_060_000})
 }

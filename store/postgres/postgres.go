@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,22 @@ func Describe(url string) (server string, f Failover, err error) {
 		return "", "", err
 	}
 	return net.JoinHostPort(cfg.ConnConfig.Host, fmt.Sprint(cfg.ConnConfig.Port)), f, nil
+}
+
+// Locate returns the servers and the database that a URL names, whoever logs in and
+// however its servers are ordered.
+func Locate(url string) (string, error) {
+	cfg, _, err := parse(url)
+	if err != nil {
+		return "", err
+	}
+	c := cfg.ConnConfig
+	servers := []string{net.JoinHostPort(c.Host, fmt.Sprint(c.Port))}
+	for _, other := range c.Fallbacks {
+		servers = append(servers, net.JoinHostPort(other.Host, fmt.Sprint(other.Port)))
+	}
+	slices.Sort(servers)
+	return strings.Join(slices.Compact(servers), ",") + "/" + c.Database, nil
 }
 
 func parse(url string) (*pgxpool.Config, Failover, error) {

@@ -13,7 +13,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrybook/mayfly/internal/codec"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/stamp"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
@@ -134,11 +136,19 @@ func (p *diskShard) complain(ctx context.Context, message string, damage, why er
 
 // serve serves until the store stops, or is damaged and can be spared.
 func (p *diskShard) serve(ctx context.Context) (opened bool, _ error) {
+	if err := awaitAdmission(ctx, p.cfg); err != nil {
+		return false, err
+	}
 	st, err := openDisk(p.cfg)
 	if err != nil {
 		return false, err
 	}
 	defer st.Close()
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	noting.Go(func() { stamp.KeepUsing(ctx, p.cfg.Dir, p.cfg.Instance) })
 	return true, serve(ctx, p.cfg, st, func(ctx context.Context) error { return p.awaitSpare(ctx, st) })
 }
 
@@ -174,6 +184,11 @@ func (p *diskShard) setAside(ctx context.Context, damage error) error {
 	path, err := diskstore.SetAside(p.cfg.Dir)
 	if err != nil {
 		return err
+	}
+	if _, err := stamp.ReadFolder(p.cfg.Dir); errors.Is(err, codec.ErrDamaged) {
+		if err := p.cfg.shardStamp().Replace(p.cfg.Dir); err != nil {
+			return err
+		}
 	}
 	slog.Error("the shard is damaged: it has set its data aside, and is rebuilding from its peers", "shard", p.cfg.Number, "damage", damage, "folder", path)
 	p.damage, p.wait = nil, firstAsk

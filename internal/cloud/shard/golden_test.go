@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"strconv"
+	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/jackc/pgx/v5"
 
@@ -12,15 +15,19 @@ import (
 )
 
 func TestFormatOfALease(t *testing.T) {
-	st := memstore.New()
-	l := newLease(st, Config{Number: 3, Instance: "instance", Holder: "holder-1"})
-	if err := l.take(t.Context()); err != nil {
-		t.Fatal(err)
-	}
 	var items golden.Table
-	for _, it := range golden.Must(st.Read(t.Context(), store.Query{Partition: l.partition})).Items {
-		items.Add(l.partition, string(it.Key), string(it.Value))
-	}
+	synctest.Test(t, func(t *testing.T) { // for its fixed clock
+		st := memstore.New()
+		l := newLease(st, Config{Number: 3, Instance: "instance", Holder: "holder-1", URL: "postgres://mayfly@db2:5432,db1:5432/mayfly"})
+		if err := l.take(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		page := golden.Must(st.Read(t.Context(), store.Query{Partition: l.partition}))
+		for _, it := range page.Items {
+			value := strings.ReplaceAll(string(it.Value), strconv.FormatUint(uint64(page.Boot), 10), "BOOT")
+			items.Add(l.partition, string(it.Key), strconv.Quote(value))
+		}
+	})
 	golden.Open(t, "lease").Pin("a lease", items.Bytes())
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/stamp"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/postgres"
 )
 
 // A copy of a data folder has the right stamp for the original's database. If both
@@ -18,7 +19,9 @@ import (
 // That gives no wrong answer, but it stalls bookings, and a test's become real.
 //
 // So a shard of an outside store holds a lease there, and does not start while
-// another renews it. Nothing's safety rests on the lease or on its timing.
+// another renews it. The lease also says where the store was, so that a copy of the
+// folder can tell the original's store even while the original is stopped.
+// No answer's being right rests on the lease or on its timing.
 
 const (
 	renewEvery = time.Second
@@ -29,9 +32,15 @@ const (
 // ErrLeased means that a shard's outside store is being served by another process.
 var ErrLeased = errors.New("another cluster is running on it, from a copy of this one's data folder or on another machine")
 
+// ErrOriginal means that an outside store is not a copy, but the very one that a shard
+// last ran on.
+var ErrOriginal = errors.New("it is the very store that the cluster last ran on, and not a copy")
+
 var (
 	leaseKey    = []byte("holder")
-	instanceKey = []byte("instance")
+	useKey      = []byte("use")
+	bootKey     = []byte("boot")
+	locationKey = []byte("location")
 )
 
 // A lease is one shard's hold on its outside store.
@@ -39,25 +48,57 @@ type lease struct {
 	store     store.Store
 	partition string
 	holder    string // see Config.Holder
-	instance  string
+	location  string // see Config.location
+	use       stamp.Use
 	claim     store.Claim
 	renewals  int
 }
 
 func newLease(st store.Store, cfg Config) *lease {
-	return &lease{store: st, partition: stamp.Partition + "/" + strconv.Itoa(cfg.Number), holder: cfg.Holder, instance: cfg.Instance}
+	return &lease{
+		store: st, partition: stamp.Partition + "/" + strconv.Itoa(cfg.Number), holder: cfg.Holder,
+		location: cfg.location(), use: stamp.Use{Instance: cfg.Instance},
+	}
 }
 
 // CheckLease returns an error that wraps ErrLeased if the shard could not take its
-// lease. It opens the store as the shard would.
-func CheckLease(ctx context.Context, cfg Config) error {
+// lease. With wantCopy it also returns ErrOriginal unless the store has been copied since
+// the lease was last taken. It opens the store as the shard would.
+func CheckLease(ctx context.Context, cfg Config, wantCopy bool) error {
 	st, err := Open(ctx, cfg)
 	if err != nil {
 		return err
 	}
 	defer st.Close()
-	_, err = newLease(st, cfg).awaitLapse(ctx)
+	l := newLease(st, cfg)
+	if _, err := l.awaitLapse(ctx); err != nil || !wantCopy {
+		return err
+	}
+	return l.checkCopied(ctx)
+}
+
+// checkCopied returns ErrOriginal if the store has the boot or the location that the lease
+// was last taken under. A copy has neither.
+func (l *lease) checkCopied(ctx context.Context) error {
+	page, err := l.store.Read(ctx, store.Query{Partition: l.partition})
+	for _, it := range page.Items {
+		sameBoot := bytes.Equal(it.Key, bootKey) && string(it.Value) == fmt.Sprint(page.Boot)
+		sameLocation := bytes.Equal(it.Key, locationKey) && l.location != "" && string(it.Value) == l.location
+		if sameBoot || sameLocation {
+			return ErrOriginal
+		}
+	}
 	return err
+}
+
+// location names the shard's PostgreSQL database. It is empty for a DynamoDB table, whose
+// boot lasts as long as the table does.
+func (cfg Config) location() string {
+	if cfg.scheme() != "postgres" {
+		return ""
+	}
+	location, _ := postgres.Locate(cfg.URL) // a malformed URL opens no store
+	return location
 }
 
 // awaitLapse returns the partition's counter, once nobody else holds the lease.
@@ -90,25 +131,30 @@ func (l *lease) take(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.claim = claim
-	return l.renew(ctx)
-}
-
-// lastInstance returns the instance of the lease's last holder, or "" if it has had none.
-func (l *lease) lastInstance(ctx context.Context) (string, error) {
-	page, err := l.store.Read(ctx, store.Key(l.partition, instanceKey))
-	if err != nil || len(page.Items) == 0 {
-		return "", err
+	last, err := l.lastUse(ctx)
+	if err != nil {
+		return err
 	}
-	return string(page.Items[0].Value), nil
+	l.claim, l.use = claim, last.Next(l.use.Instance)
+	return l.renew(ctx, store.Item{Key: bootKey, Value: fmt.Append(nil, claim.Boot)}, store.Item{Key: locationKey, Value: []byte(l.location)})
 }
 
-func (l *lease) renew(ctx context.Context) error {
+// lastUse returns the use of the lease's last holder.
+func (l *lease) lastUse(ctx context.Context) (stamp.Use, error) {
+	page, err := l.store.Read(ctx, store.Key(l.partition, useKey))
+	if err != nil || len(page.Items) == 0 {
+		return stamp.Use{}, err
+	}
+	return stamp.DecodeUse(page.Items[0].Value), nil
+}
+
+func (l *lease) renew(ctx context.Context, also ...store.Item) error {
 	ctx, cancel := context.WithTimeout(ctx, store.Timeout)
 	defer cancel()
 	l.renewals++
 	value := fmt.Appendf(nil, "%s %d %d", l.holder, l.claim.Incarnation, l.renewals)
-	puts := []store.Item{{Key: leaseKey, Value: value}, {Key: instanceKey, Value: []byte(l.instance)}}
+	l.use = l.use.Renewed()
+	puts := append(also, store.Item{Key: leaseKey, Value: value}, store.Item{Key: useKey, Value: l.use.Encode()})
 	return l.store.Write(ctx, l.claim, store.Batch{Puts: puts})
 }
 

@@ -14,23 +14,27 @@ import (
 // older disk would. But once it has run in a copy of the cluster, its logs have
 // entries and terms that this cluster never had, and could win an election here.
 //
-// So a shard notes the instance that it serves, beside its records, and refuses
-// records whose last instance its own machine was never in.
+// So a shard notes the instance that it serves, and until when, beside its records. It
+// refuses records whose last instance its own machine was never in, or had left by then.
+// The second is how the original's disks look to a copy that was taken while it ran.
 
 // ErrDiverged means that a shard's records have been used by a copy of the cluster.
 var ErrDiverged = errors.New("it was last used by another copy of this cluster, whose history is not this one's")
 
-// admitLast returns an error unless the shard may use records that were last used in
-// an instance, or in none if that is empty.
-func (cfg Config) admitLast(instance string) error {
-	if instance == "" || cfg.Lineage == nil || slices.Contains(cfg.Lineage, instance) {
+// admitLast returns an error unless the shard may use records with that last use.
+func (cfg Config) admitLast(last stamp.Use) error {
+	if last.Instance == "" || cfg.Lineage == nil {
 		return nil
 	}
-	return ErrDiverged
+	leftAt, left := cfg.Left[last.Instance]
+	if !slices.Contains(cfg.Lineage, last.Instance) || left && last.Latest > leftAt {
+		return ErrDiverged
+	}
+	return nil
 }
 
 // CheckFolder returns ErrDiverged if a shard would refuse its folder for that.
-func CheckFolder(cfg Config) error { return cfg.admitLast(stamp.LastInstance(cfg.Dir)) }
+func CheckFolder(cfg Config) error { return cfg.admitLast(stamp.LastUse(cfg.Dir)) }
 
 // prepareFolder readies a shard's folder for use, or refuses it.
 func prepareFolder(cfg Config) error {
@@ -40,12 +44,12 @@ func prepareFolder(cfg Config) error {
 	if err := CheckFolder(cfg); err != nil {
 		return err
 	}
-	return stamp.NoteInstance(cfg.Dir, cfg.Instance)
+	return stamp.BeginUse(cfg.Dir, cfg.Instance)
 }
 
 // checkLineage returns ErrDiverged if the lease in an outside store says so.
 func checkLineage(ctx context.Context, st store.Store, cfg Config) error {
-	last, err := newLease(st, cfg).lastInstance(ctx)
+	last, err := newLease(st, cfg).lastUse(ctx)
 	if err == nil {
 		err = cfg.admitLast(last)
 	}
@@ -55,17 +59,16 @@ func checkLineage(ctx context.Context, st store.Store, cfg Config) error {
 	return nil
 }
 
-// LastInstance returns the instance in which a shard's records were last used, or ""
-// if there is none.
-func LastInstance(ctx context.Context, cfg Config) (string, error) {
+// LastUse returns the last use of a shard's records.
+func LastUse(ctx context.Context, cfg Config) (stamp.Use, error) {
 	if cfg.scheme() == "disk" {
-		return stamp.LastInstance(cfg.Dir), nil
+		return stamp.LastUse(cfg.Dir), nil
 	}
 	cfg.Lineage = nil
 	st, err := Open(ctx, cfg)
 	if err != nil {
-		return "", err
+		return stamp.Use{}, err
 	}
 	defer st.Close()
-	return newLease(st, cfg).lastInstance(ctx)
+	return newLease(st, cfg).lastUse(ctx)
 }

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/codec"
 	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/store"
@@ -34,6 +35,9 @@ type Config struct {
 	// Lineage lists the instances in which the shard's records may last have been
 	// used. Nil admits any.
 	Lineage []string `json:"lineage"`
+	// Left says, of those that the machine has left, until when they may have been used
+	// there, in Unix milliseconds.
+	Left map[string]int64 `json:"left"`
 	// URL chooses the store. Empty, or "disk:", means files in Dir; see
 	// docs/stores.md for the others.
 	URL string `json:"url,omitempty"`
@@ -52,6 +56,8 @@ type Config struct {
 	// Admin is the host:port for [RedundancyPath], on the same link as Control. Without
 	// it, a damaged shard never refills.
 	Admin string `json:"admin,omitempty"`
+	// Accepted is a file. While it exists, the shard asks [ReturningPath] before it serves.
+	Accepted string `json:"accepted,omitempty"`
 
 	Latency delay.Latency `json:"latency"`
 	// SlowSpells gives all of a partition's calls within 100 ms the same delay.
@@ -71,6 +77,9 @@ func Run(ctx context.Context, cfg Config) error {
 	runtime.GOMAXPROCS(1 + min(runtime.GOMAXPROCS(0), 4))
 	if cfg.scheme() == "disk" {
 		return runOnDisk(ctx, cfg)
+	}
+	if err := awaitAdmission(ctx, cfg); err != nil {
+		return err
 	}
 	st, err := Open(ctx, cfg)
 	if err != nil {
@@ -157,7 +166,11 @@ func openDisk(cfg Config) (*diskstore.Store, error) {
 	if cfg.Dir == "" {
 		return nil, errors.New("a shard on disk needs a folder")
 	}
-	if err := prepareFolder(cfg); err != nil {
+	err := prepareFolder(cfg)
+	if errors.Is(err, codec.ErrDamaged) { // nobody can say whose records these are
+		err = fmt.Errorf("%w: %w", diskstore.ErrDamaged, err)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
 	}
 	return diskstore.Open(cfg.Dir)

@@ -60,8 +60,19 @@ func TestEveryKindOfStoreKnowsItsOwn(t *testing.T) {
 			if _, err := Open(t.Context(), own); !errors.Is(err, ErrDiverged) {
 				t.Errorf("after a copy has run on it: %v", err)
 			}
-			if last, err := LastInstance(t.Context(), own); last != "trial" || err != nil {
-				t.Errorf("it was last in %q (%v)", last, err)
+			if last, err := LastUse(t.Context(), own); last.Instance != "trial" || err != nil {
+				t.Errorf("it was last in %q (%v)", last.Instance, err)
+			}
+
+			own.Lineage, own.Left = []string{"trial", "second"}, map[string]int64{"trial": time.Now().Add(-time.Hour).UnixMilli()}
+			if _, err := Open(t.Context(), own); !errors.Is(err, ErrDiverged) {
+				t.Errorf("after it has run on in an instance that the machine had left: %v", err)
+			}
+			if own.URL == "" {
+				return
+			}
+			if err := CheckLease(t.Context(), copied, true); !errors.Is(err, ErrOriginal) {
+				t.Errorf("in place of a copy of it: %v", err)
 			}
 		})
 	}

@@ -1,0 +1,260 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/internal/stamp"
+)
+
+// fails checks that a command of mayfly fails, and says why.
+func fails(t *testing.T, want string, args ...string) {
+	t.Helper()
+	out, err := command(t, nil, args...)
+	if err == nil || !strings.Contains(out, want) {
+		t.Errorf("%v: %v; want %q in:\n%s", args, err, want, out)
+	}
+}
+
+func succeeds(t *testing.T, want string, args ...string) {
+	t.Helper()
+	out, err := command(t, nil, args...)
+	if err != nil || !strings.Contains(out, want) {
+		t.Fatalf("%v: %v; want %q in:\n%s", args, err, want, out)
+	}
+}
+
+// copyTo copies the folder of a running machine.
+func (c cluster) copyTo(dir string) {
+	c.Signal(syscall.SIGSTOP)
+	defer c.Signal(syscall.SIGCONT)
+	check(c.t, exec.Command("cp", "-a", c.Dir, dir).Run())
+}
+
+func TestTwoMachinesThatAreAddedNeverRunOneShard(t *testing.T) {
+	t.Parallel()
+	text := fiveMachines(t, "routes = 1", "mailboxes = 1")
+	most := newSite(t, text)
+	few := site{t, most.network, t.TempDir()}
+	list := func(s site, added string) {
+		check(t, os.WriteFile(s.file(), []byte(strings.ReplaceAll(text+added, "NET", s.network)), 0o600))
+	}
+	list(few, "")
+	seeds := []cluster{most.begin(0), few.begin(1), most.begin(2), most.begin(3), few.begin(4)}
+	check(t, seeds[0].WaitReady(deadline(t)))
+	shardHosts := func(c cluster) []string {
+		card, _ := folder.ReadCard(c.Dir) // a new machine has none yet
+		return card.ShardHosts
+	}
+
+	const inOrder, swapped = "[[machines]]\nhosts = ['NET6', 'NET7']\nshards = 1\n", "[[machines]]\nhosts = ['NET7', 'NET6']\nshards = 1\n"
+	list(most, inOrder)
+	list(few, swapped)
+	eventually(t, "the seeds have read their files", func() bool {
+		return !slices.ContainsFunc(seeds, func(c cluster) bool { return len(shardHosts(c)) < 7 })
+	})
+	sixth, seventh := most.begin(5), few.begin(6)
+	seventh.says("does not give store-5 to " + few.host(6))
+	seeds[1].says("cluster file differs")
+	eventually(t, "the sixth runs the shard", func() bool { return seeds[0].process("store-5").Host == most.host(5) })
+	if folders := must(filepath.Glob(filepath.Join(seventh.Dir, "store-*"))); len(folders) > 0 {
+		t.Errorf("the seventh has %v", folders)
+	}
+
+	t.Log("the machines that were outvoted take the mended file")
+	list(few, inOrder)
+	seventh.Kill()
+	check(t, seventh.BeginAgain())
+	eventually(t, "all agree", func() bool {
+		return seeds[1].process("store-6").Host == few.host(6) && slices.Equal(shardHosts(seeds[1]), shardHosts(sixth))
+	})
+
+	t.Log("a running machine is given another shard")
+	const another = "[[machines]]\nhosts = ['NET7']\nshards = 1\n"
+	list(few, inOrder+another)
+	seventh.says("new shards wait for a majority")
+	list(most, inOrder+another)
+	eventually(t, "it runs it", func() bool { return seeds[0].process("store-7").Host == few.host(6) })
+}
+
+func TestATrialIsRefusedEachOfTheOriginalsDatabases(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	db.Exec("CREATE DATABASE one", "CREATE DATABASE two")
+	stores := func(first, second string) []string {
+		return []string{"--store", db.URLOf(first) + "&pool_max_conns=4", "--store", db.URLOf(second) + "&pool_max_conns=4"}
+	}
+	c := start(t, stores("one", "two")...)
+	c.seatIsFree("route-1")
+	dir := t.TempDir()
+	backup, trial, copied := filepath.Join(dir, "backup"), filepath.Join(dir, "trial"), filepath.Join(dir, "copy")
+	succeeds(t, "Backed up", "backup", "--data", c.Dir, backup)
+	succeeds(t, "Restored", "restore", backup, "--data", trial)
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URLOf("one"))
+	db.Exec("CREATE DATABASE trial")
+	db.Run("pg_restore", "--dbname="+db.URLOf("trial"), "dump")
+	refusesToStart(t, trial, "store-1: another cluster is running on it", stores("trial", "two")...)
+
+	t.Log("while the original is stopped")
+	check(t, c.Stop())
+	check(t, exec.Command("cp", "-a", c.Dir, copied).Run())
+	db.Stop()
+	db.Start()
+	refusesToStart(t, trial, "store-1: it is the very store", stores("trial", "two")...)
+	refusesToStart(t, copied, "it is the very store", stores("one", "two")...)
+
+	t.Log("a lost data folder is restored, and takes the stores over")
+	id := must(folder.ReadCard(c.Dir)).Cluster
+	heir := beginIn(t, trial, spawn.Options{Flags: append(stores("one", "two"), "--routes", "2", "--cluster-id", id)})
+	check(t, heir.WaitReady(deadline(t)))
+	heir.seatIsTaken("route-1")
+}
+
+func TestABackupOfMissingDisksIsNotCalledWhole(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	dir := filepath.Join(t.TempDir(), "backup")
+	fails(t, "inside the data folder", "backup", "--data", c.Dir, filepath.Join(c.Dir, "store-1", "backup"))
+	c.unmount("store-0", "store-1", "store-2")
+	c.waitsForDisks("route-1")
+	fails(t, "most of the records of $catalog, route-", "backup", "--data", c.Dir, dir)
+	succeeds(t, "PARTIAL", "backup", "--data", c.Dir, dir, "--partial")
+	fails(t, "it is partial", "restore", dir, "--check")
+
+	t.Log("neither a backup nor a shard's folder is taken for a new cluster's")
+	refusesToStart(t, dir, "is a backup")
+	check(t, os.Remove(filepath.Join(dir, folder.BackupFile)))
+	refusesToStart(t, dir, "is a backup")
+	c.Kill()
+	refusesToStart(t, filepath.Join(c.Dir, "store-4"), "is one shard's folder")
+}
+
+func TestOldDisksDoNotUndoWhatCameAfterAnAcceptedLoss(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.seatIsFree("route-1")
+	old, recent := t.TempDir(), t.TempDir()
+	exchange := func(out, in string, shards ...string) {
+		var revivals []func()
+		for _, id := range shards {
+			revivals = append(revivals, c.keepDead(id))
+			check(t, os.Rename(filepath.Join(c.Dir, id), filepath.Join(out, id)))
+			os.Rename(filepath.Join(in, id), filepath.Join(c.Dir, id)) // at first there is none
+		}
+		for _, revive := range revivals {
+			revive()
+		}
+	}
+	exchange(old, recent, catalogShards...)
+	c.waitsForDisks("route-2")
+	c.mustAcceptLoss("Everything is lost", "--all")
+	c.seatIsFree("route-2")
+
+	exchange(recent, old, catalogShards...)
+	for _, id := range catalogShards {
+		c.says("the disk of " + id + " is from before the loss")
+	}
+
+	t.Log("beside the new disks, old ones are overwritten")
+	exchange(old, recent, catalogShards[2:]...)
+	c.seatIsTaken("route-2")
+}
+
+func TestTheCatalogsLossIsNotAcceptedWhileAShardIsDown(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--shards", "6")
+	revive := c.keepDead("store-5")
+	c.wipe(catalogShards...)
+	c.waitsForDisks("$catalog")
+	fails(t, "store-5", "accept-loss", "--admin", c.Admin, "$catalog", "--yes")
+	c.waitsForDisks("$catalog")
+	revive()
+	eventually(t, "it is accepted", func() bool {
+		_, err := c.acceptLoss("$catalog", "--yes")
+		return err == nil
+	})
+}
+
+func TestAShardWithoutItsStampRefills(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	c.seatIsFree("route-1")
+	c.Kill()
+	check(t, os.Truncate(filepath.Join(c.Dir, "store-1", stamp.File), 0))
+	check(t, os.Remove(filepath.Join(c.Dir, "store-2", stamp.File)))
+	check(t, c.Restart(deadline(t)))
+	c.says("set its data aside")
+	c.seatIsTaken("route-1")
+}
+
+func TestTheOriginalsDiskIsRefusedByACopyThatHasRun(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "0")
+	copied := filepath.Join(t.TempDir(), "copy")
+	c.copyTo(copied)
+	trial := beginIn(t, copied, spawn.Options{Flags: c.Flags})
+	check(t, trial.WaitReady(deadline(t)))
+	trial.Kill()
+	parted := time.Now().Add(3 * stamp.NoteEvery)
+	eventually(t, "the original has run on", func() bool {
+		return stamp.LastUse(filepath.Join(c.Dir, "store-3")).Latest > parted.UnixMilli()
+	})
+	c.Kill()
+	swap(t, filepath.Join(c.Dir, "store-3"), filepath.Join(copied, "store-3"))
+	trial.refuses("store-3: it was last used by another copy")
+}
+
+// Both restores have one ID, since they are of one backup and on the same hosts.
+func TestTwoRestoresOfOneBackupDoNotMix(t *testing.T) {
+	t.Parallel()
+	lone := start(t, "--routes", "1")
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+	backup := filepath.Join(s.dir, "backup")
+	succeeds(t, "Backed up", "backup", "--data", lone.Dir, backup)
+	check(t, lone.Stop())
+	restore := func(i int) {
+		succeeds(t, "Restored", "restore", backup, "--data", s.data(i), "--cluster", s.file(), "--machine", s.host(i))
+	}
+	run := func() []cluster {
+		for i := range 5 {
+			restore(i)
+		}
+		machines := s.beginAll()
+		check(t, machines[0].WaitReady(deadline(t)))
+		return machines
+	}
+
+	first := run()
+	eventually(t, "a machine knows that every seed is in its instance", func() bool {
+		_, err := os.Stat(filepath.Join(s.data(3), folder.SettledFile))
+		return err == nil
+	})
+	for _, m := range first {
+		m.Kill()
+		check(t, os.Rename(m.Dir, m.Dir+".first"))
+	}
+	m := run()[3]
+
+	t.Log("a machine is given its whole folder from the first")
+	m.Kill()
+	swap(t, m.Dir, m.Dir+".first")
+	check(t, m.BeginAgain())
+	m.says("data folder was last used by another copy")
+
+	t.Log("it is restored again, and given only that disk")
+	m.Kill()
+	check(t, os.Rename(m.Dir, m.Dir+".aside"))
+	restore(3)
+	swap(t, filepath.Join(m.Dir, "store-3"), filepath.Join(m.Dir+".aside", "store-3"))
+	check(t, m.BeginAgain())
+	m.says("store-3: it was last used by another copy")
+}
