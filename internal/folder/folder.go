@@ -112,7 +112,7 @@ func checkKind(dir string) error {
 	for _, e := range entries {
 		switch name := e.Name(); {
 		case name == BackupFile || strings.HasSuffix(name, DumpSuffix):
-			return fmt.Errorf("%s is a backup, and not a data folder: make one from it with `mayfly restore`", dir)
+			return fmt.Errorf("%s is not empty, and it is a backup: make a data folder from it, elsewhere, with `mayfly restore`", dir)
 		case name == stamp.File:
 			return fmt.Errorf("%s is one shard's folder, and not a data folder: name the one that holds it", dir)
 		}
