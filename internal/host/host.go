@@ -78,7 +78,7 @@ func Serve(ctx context.Context, machines ...state.Machine) error {
 	if err != nil {
 		return err
 	}
-	tune(len(payload.Orders.Assignments))
+	tune(ctx, len(payload.Orders.Assignments))
 
 	shards, err := dial(payload.Store, remote.Dial)
 	if err != nil {
