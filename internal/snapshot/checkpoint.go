@@ -60,13 +60,13 @@ func (t *Tree) Maintain(now int64) {
 // stepped reports whether a step waits for a checkpoint to install it.
 func (t *Tree) stepped() bool { return t.step != nil && t.step.ready }
 
-// A stride counts the upkeep that is done at a time, about a third of a millisecond's
+// A stride counts the upkeep that is done at a time, about a quarter of a millisecond's
 // worth. The loop serves calls in between.
 type stride struct{ rows, bytes int }
 
 const (
-	strideRows  = 768
-	strideBytes = 128 << 10
+	strideRows  = 384
+	strideBytes = 64 << 10
 )
 
 func (s *stride) add(r row) {

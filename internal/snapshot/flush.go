@@ -49,7 +49,7 @@ func (t *Tree) flushRows(f *flush) {
 		t.yield(func() { t.flushRows(f) })
 		return
 	}
-	*b = builder{limits: t.limits}
+	*b = builder{limits: t.limits.ofHistory()}
 	t.yield(func() { t.flushNotes(f) })
 }
 
@@ -66,7 +66,7 @@ func (t *Tree) flushNotes(f *flush) {
 			d := b.finish(t.shelf)
 			f.volumes = append(f.volumes, volume{d.id, n.index, n.at, d.size>>10 + 1})
 			f.history = append(f.history, d)
-			*b = builder{limits: t.limits}
+			*b = builder{limits: t.limits.ofHistory()}
 		}
 	}
 	if len(f.notes) > 0 {

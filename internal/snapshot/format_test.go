@@ -61,6 +61,32 @@ func TestAFilterKnowsItsKeysAndFewOthers(t *testing.T) {
 	}
 }
 
+func TestACompactBlockIsSmallerAndHasTheSameRows(t *testing.T) {
+	key := func(i int) []byte { return fmt.Appendf(AppendFamily(nil, 's', "morning-sailing"), "b%d", i) }
+	b := builder{limits: scaled(1)}
+	for i := 200; i < 300; i += 2 {
+		b.add(row{key(i), [][]byte{nil, {}, []byte("value")}[i%3]}, false)
+	}
+	whole := &block{plain: b.plain, starts: b.starts}
+	compact := whole.compact()
+	if len(compact.plain) > len(whole.plain)/2 {
+		t.Errorf("%d bytes became %d", len(whole.plain), len(compact.plain))
+	}
+	for i, start := range whole.starts {
+		if got, want := compact.rowAt(compact.starts[i]), whole.rowAt(start); !reflect.DeepEqual(got, want) {
+			t.Errorf("%q became %q", want, got)
+		}
+	}
+	for i := range 400 {
+		for _, k := range [][]byte{key(i), key(i)[:i%len(key(i))], {byte(i)}} {
+			got, found := compact.find(k)
+			if want, there := whole.find(k); got != want || found != there {
+				t.Fatalf("%q is at %d, %v, and was at %d, %v", k, got, found, want, there)
+			}
+		}
+	}
+}
+
 func TestAPieceOpensOnlyIntactAndUnderItsOwnKey(t *testing.T) {
 	d := sampleTable(20)
 	it := d.parcel.pieces[1]

@@ -95,6 +95,7 @@ func (x *Txn) Noted(at uint64) []byte {
 	index, _ := x.piece(&tb, 0, 1).(*index)
 	if index == nil {
 		x.piece(&tb, t.likelyBlock(volumes, at), 1) // as a rule this saves a round trip
+		x.followIndex(tb, key)
 		return nil
 	}
 	n := index.find(key)
@@ -109,7 +110,27 @@ func (x *Txn) Noted(at uint64) []byte {
 	if !found {
 		return nil
 	}
-	return block.rowAt(block.starts[i]).value
+	return block.stored(block.starts[i]).value
+}
+
+// followIndex has the block that holds a key fetched as soon as the table's index is
+// here. A transaction that only prefetches is not tried again then.
+func (x *Txn) followIndex(tb table, key []byte) {
+	t, id, priority := x.tree, pieceID{tb.id, 0}, x.priority
+	f := t.fetches[id]
+	if f == nil || x.refusal != nil {
+		return
+	}
+	f.then = append(f.then, func() {
+		index, _ := t.cache.peek(id).(*index)
+		if index == nil {
+			return
+		}
+		n := 1 + index.find(key)
+		if n <= len(index.lasts) && !t.expected(pieceID{tb.id, n}) {
+			t.fetch(tb.span(n, n+1), priority)
+		}
+	})
 }
 
 func (t *Tree) unflushedNote(index uint64) []byte {
@@ -130,7 +151,7 @@ func (t *Tree) likelyBlock(volumes []volume, index uint64) int {
 		before = m.volumes[earlier-1].last
 	}
 	each := float64(v.kilobytes<<10) / float64(v.last-before)
-	block := float64(t.limits.block) + each/2 // a block ends after the note that fills it
+	block := float64(t.limits.ofHistory().block) + each/2 // a block ends after the note that fills it
 	n := int(float64(index-before-1) * each / block)
 	return min(1+n, int(v.id.Pieces)-1)
 }

@@ -49,6 +49,13 @@ func scaled(scale int) limits {
 	}
 }
 
+// ofHistory returns the limits for a volume. Its blocks are shorter, since most reads
+// of one are for a single note, and the rest of it is not wanted again.
+func (l limits) ofHistory() limits {
+	l.block, l.table = max(l.block/2, 1), max(l.table/2, 1)
+	return l
+}
+
 // promotion returns the size from which the output of a merge of that level
 // belongs to the next. A smaller one is cheap to merge again where it is.
 func (l limits) promotion(level int) int {

@@ -75,7 +75,7 @@ func (t *Tree) salvageStride() {
 		t.cfg.Salvage(x, index, note)
 		done.add(row{value: note})
 		reached = index
-		if index >= s.last || done.rows == strideRows/4 || done.full() {
+		if index >= s.last || done.rows == strideRows/2 || done.full() {
 			break
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 // A block is a stretch of a table's rows, in key order.
 type block struct {
+	prefix []byte // of every key, and left out of plain; see compact
 	plain  []byte
 	starts []uint32
 }
@@ -41,18 +42,62 @@ func decodeBlock(plain []byte) (*block, error) {
 	return b, r.Err()
 }
 
-func (b *block) weight() int { return cap(b.plain) + 4*cap(b.starts) }
+func (b *block) weight() int { return len(b.prefix) + cap(b.plain) + 4*cap(b.starts) }
 
-func (b *block) rowAt(start uint32) row {
+// leastPrefix is how long a common prefix must be to be worth leaving out.
+const leastPrefix = 8
+
+// compact returns the block as the cache should hold it, which is b if that gains little.
+// A short row is half key, and most of that is a family's name, which its neighbours share.
+func (b *block) compact() *block {
+	if len(b.starts) < 2 {
+		return b
+	}
+	first, last := b.stored(b.starts[0]).key, b.stored(b.starts[len(b.starts)-1]).key
+	n := 0
+	for n < min(len(first), len(last)) && first[n] == last[n] {
+		n++
+	}
+	if n < leastPrefix {
+		return b
+	}
+	c := &block{prefix: bytes.Clone(first[:n]), starts: make([]uint32, len(b.starts))}
+	plain := make(codec.Writer, 0, len(b.plain)-n*len(b.starts))
+	for i, start := range b.starts {
+		r := b.stored(start)
+		c.starts[i] = uint32(len(plain))
+		appendRow(&plain, row{r.key[n:], r.value})
+	}
+	c.plain = plain
+	return c
+}
+
+// stored returns a row whose key lacks the block's prefix.
+func (b *block) stored(start uint32) row {
 	r := codec.NewReader(b.plain[start:])
 	return readRow(&r)
 }
 
+func (b *block) rowAt(start uint32) row {
+	r := b.stored(start)
+	if b.prefix != nil {
+		r.key = slices.Concat(b.prefix, r.key)
+	}
+	return r
+}
+
 // find returns the place of the first row at or after key.
 func (b *block) find(key []byte) (i int, found bool) {
-	return slices.BinarySearchFunc(b.starts, key, func(start uint32, key []byte) int {
-		return compareRow(b.rowAt(start), key)
-	})
+	rest, within := bytes.CutPrefix(key, b.prefix)
+	switch {
+	case within:
+		return slices.BinarySearchFunc(b.starts, rest, func(start uint32, rest []byte) int {
+			return compareRow(b.stored(start), rest)
+		})
+	case bytes.Compare(key, b.prefix) < 0:
+		return 0, false
+	}
+	return len(b.starts), false
 }
 
 // An index says where in a table a key would be, and whether it may be there.
@@ -211,7 +256,7 @@ func (b *builder) endBlock() {
 	}
 	var kept *block
 	if b.warm {
-		kept = &block{bytes.Clone(b.plain), slices.Clone(b.starts)}
+		kept = (&block{plain: bytes.Clone(b.plain), starts: slices.Clone(b.starts)}).compact()
 	}
 	b.blocks = append(b.blocks, kept)
 	b.compressed = append(b.compressed, compress(b.plain))

@@ -204,6 +204,9 @@ func (t *Tree) fetch(sp span, priority record.Priority) *fetch {
 				t.shelf.lose(sp.table, err)
 				return
 			}
+			if b, ok := p.(*block); ok {
+				p = b.compact()
+			}
 			t.cache.put(id, p)
 			for _, h := range f.holds {
 				h.keep(id, p)

@@ -174,7 +174,7 @@ func (x *Txn) Get(key []byte) []byte {
 			return nil
 		}
 		if i, ok := block.find(key); ok {
-			return block.rowAt(block.starts[i]).value
+			return block.stored(block.starts[i]).value
 		}
 	}
 	return nil

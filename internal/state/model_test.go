@@ -185,14 +185,14 @@ type trial struct {
 	copying  map[*snapshot.Shelf]func()
 }
 
-func (t *trial) scope() string { return fmt.Sprint("s", t.scopes+t.rand.IntN(6)) }
+func (t *trial) scope() string { return fmt.Sprint("sailing-", t.scopes+t.rand.IntN(6)) }
 func (t *trial) key() string   { return fmt.Sprint("k", t.rand.IntN(40)) }
 
 func (t *trial) reading() string {
 	if t.rand.IntN(3) == 0 { // of any scope, kept or not, and now and then of the future
 		return fmt.Sprint("quote ", max(int(t.model.index)+4-t.rand.IntN(200), 0))
 	}
-	return []string{"get ", "get ", "scan ", "listed s"}[t.rand.IntN(4)] + t.key()[t.rand.IntN(2):]
+	return []string{"get ", "get ", "scan ", "listed sailing-"}[t.rand.IntN(4)] + t.key()[t.rand.IntN(2):]
 }
 
 func (t *trial) command() state.Command {
@@ -398,7 +398,7 @@ func runTrial(t *testing.T, seed uint64) *trial {
 	tr.elect(last)
 	for scope := range tr.scopes + 6 {
 		for _, q := range []string{"scan ", "scan k2", "scan k3", "listed "} {
-			name := fmt.Sprint("s", scope)
+			name := fmt.Sprint("sailing-", scope)
 			tr.same("query", last.query(name, []byte(q)), tr.model.query(name, []byte(q)))
 		}
 	}
