@@ -33,7 +33,7 @@ const (
 	// pace is the time between commands: that of Ferrybook's average route.
 	pace = 50 * time.Millisecond
 	// A command leaves from about this to twice this many bytes in the store.
-	leastBytes = 150
+	leastBytes = 80
 	pastTerm   = 1
 )
 

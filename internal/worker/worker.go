@@ -23,7 +23,7 @@ import (
 const (
 	// A worker's nodes share one cache of snapshot pieces.
 	cacheBytes   = 32 << 20
-	cachePerNode = 256 << 10
+	cachePerNode = 48 << 10
 
 	// An idle cluster's cost is its servers' wake-ups. So workers tick at only so
 	// many moments in a second, and their letters and store calls arrive together.
