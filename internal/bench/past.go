@@ -31,7 +31,8 @@ func (l *Load) growPast(ctx context.Context) error {
 
 	bookings, ctx := errgroup.WithContext(ctx)
 	bookings.SetLimit(growers)
-	err := l.eachRoute(ctx, 256, func(ctx context.Context, r *route) error {
+	// The last bookings outlast eachRoute and its context, and must still be retried.
+	err := l.eachRoute(ctx, 256, func(_ context.Context, r *route) error {
 		if l.PastRoutes > 0 && r.number > l.PastRoutes {
 			return nil
 		}
