@@ -3,6 +3,8 @@
 package group
 
 import (
+	"encoding/binary"
+	"hash/crc32"
 	"strconv"
 
 	"github.com/ferrybook/mayfly/mailbox"
@@ -31,6 +33,20 @@ type Group struct {
 // Catalog is the group that lists all the others. It is found without a lookup,
 // and its name is one that no client can ask for.
 var Catalog = Group{Name: "$catalog", Shards: []int{0, 1, 2, 3, 4}, Machine: "$catalog", Version: 1}
+
+// A Tag tells apart two groups that have had one number. A catalog that has lost its records
+// may give a number out again, while workers of the group that it forgot live on.
+type Tag uint32
+
+// Tag returns the group's tag. Groups that have the same records have the same, and their
+// claims keep them apart.
+func (g Group) Tag() Tag {
+	identity := append([]byte(g.Name), 0)
+	for _, shard := range g.Shards {
+		identity = binary.BigEndian.AppendUint32(identity, uint32(shard))
+	}
+	return Tag(crc32.ChecksumIEEE(identity))
+}
 
 // Size returns the number of nodes.
 func (g Group) Size() int { return len(g.Shards) }

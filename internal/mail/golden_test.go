@@ -36,11 +36,12 @@ func pinnedRaft(t raftpb.MessageType, entries ...*raftpb.Entry) *raftpb.Message 
 func TestFormatOfLetters(t *testing.T) {
 	g := golden.Open(t, "letters")
 	const wall = 1_800_000_000_000
+	pinnedTag := group.Group{Name: "route-300", Shards: []int{7, 0, 300}}.Tag()
 	slot := group.Slot{Crew: 30, Node: 2}
 	table := snapshot.TableID{Maker: 0xa1a2a3a4a5a6a7a8, Serial: 500, Pieces: 3}
 
 	pin(g, "an append", &Peer{
-		Group: 300, From: 2, Incarnation: 9, Signal: SignalRaft, Term: 13, Epoch: 0x0102030405060708,
+		Group: 300, Tag: pinnedTag, From: 2, Incarnation: 9, Signal: SignalRaft, Term: 13, Epoch: 0x0102030405060708,
 		Raft: pinnedRaft(raftpb.MsgApp, NewEntry(901, 11, []byte("entry")), NewEntry(902, 12, nil)),
 		Root: snapshot.Root{Position: 800, Term: 10, Manifest: table, Version: 6},
 		Wall: wall, Sent: 3 * time.Second, Echo: 2 * time.Second, Life: time.Minute, Latency: 15 * time.Millisecond, Stalled: true, Leads: 130,
@@ -53,7 +54,7 @@ func TestFormatOfLetters(t *testing.T) {
 		&Peer{Signal: SignalWarm}, &Peer{Signal: SignalWarmed}, &Peer{Signal: SignalDamaged}, &Peer{Signal: SignalLacking, Table: table})
 
 	pin(g, "a request", &Request{
-		Group: 300, Courier: "courier-1", Serial: 7000, Verb: Write, Wall: wall, Via: 3, From: 400, Limit: 50,
+		Group: 300, Tag: pinnedTag, Courier: "courier-1", Serial: 7000, Verb: Write, Wall: wall, Via: 3, From: 400, Limit: 50,
 		Command: state.Command{Scope: "morning", ID: "order-7", Body: []byte("hold")},
 	})
 	pin(g, "the verbs", &Request{Verb: Read}, &Request{Verb: History}, &Request{Verb: Nudge}, &Request{Verb: Upgrade}, &Request{Verb: Waive})

@@ -124,6 +124,7 @@ func decode(r *codec.Reader) Message {
 
 func (m *Peer) encode(w *codec.Writer) {
 	w.Uint(uint64(m.Group))
+	w.Uint(uint64(m.Tag))
 	w.Byte(byte(m.From))
 	w.Uint(uint64(m.Incarnation))
 	w.Byte(byte(m.Signal))
@@ -147,7 +148,7 @@ func (m *Peer) encode(w *codec.Writer) {
 
 func decodePeer(r *codec.Reader) *Peer {
 	m := &Peer{
-		Group: group.Number(r.Uint()), From: group.Node(r.Byte()), Incarnation: store.Incarnation(r.Uint()),
+		Group: group.Number(r.Uint()), Tag: group.Tag(r.Uint()), From: group.Node(r.Byte()), Incarnation: store.Incarnation(r.Uint()),
 		Signal: Signal(r.Byte()), Term: r.Uint(), Epoch: r.Uint(), Root: snapshot.DecodeRoot(r),
 		Wall: r.Int(), Sent: milliseconds(r), Echo: milliseconds(r), Life: milliseconds(r),
 		Latency: milliseconds(r), Stalled: r.Bool(), Leads: int(uint32(r.Uint())),
@@ -235,6 +236,7 @@ func NewEntry(position, term uint64, data []byte) *raftpb.Entry {
 
 func (m *Request) encode(w *codec.Writer) {
 	w.Uint(uint64(m.Group))
+	w.Uint(uint64(m.Tag))
 	w.String(m.Courier)
 	w.Uint(m.Serial)
 	w.Byte(byte(m.Verb))
@@ -247,7 +249,7 @@ func (m *Request) encode(w *codec.Writer) {
 
 func decodeRequest(r *codec.Reader) *Request {
 	return &Request{
-		Group: group.Number(r.Uint()), Courier: r.String(), Serial: r.Uint(), Verb: Verb(r.Byte()), Wall: r.Int(),
+		Group: group.Number(r.Uint()), Tag: group.Tag(r.Uint()), Courier: r.String(), Serial: r.Uint(), Verb: Verb(r.Byte()), Wall: r.Int(),
 		Via: group.Node(r.Byte()), Command: state.DecodeCommand(r), From: r.Uint(), Limit: int(min(r.Uint(), 1<<20)),
 	}
 }

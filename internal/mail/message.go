@@ -20,6 +20,7 @@ type Message interface{ kind() kind }
 // A Peer message goes from one node of a group to another.
 type Peer struct {
 	Group       group.Number
+	Tag         group.Tag
 	From        group.Node
 	Incarnation store.Incarnation
 	Signal      Signal
@@ -72,6 +73,7 @@ const (
 // A Request goes from a courier to a node.
 type Request struct {
 	Group   group.Number
+	Tag     group.Tag
 	Courier string // the mailbox for the reply; never reused
 	Serial  uint64 // unique to Courier
 	Verb    Verb
@@ -158,6 +160,10 @@ func (r *Report) Abridge() {
 		room -= len(n.Trouble)
 	}
 }
+
+// SnapshotLost is the Trouble of a node whose snapshot is damaged, in a group of one. Only a
+// node finds that out, as it reads.
+const SnapshotLost = "its snapshot is damaged and it has no peer, so restore it from a backup or see `mayfly accept-loss`"
 
 // A NodeReport describes one node. Counters start at zero with each worker.
 type NodeReport struct {

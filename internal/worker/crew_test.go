@@ -203,3 +203,21 @@ func BenchmarkCrew(b *testing.B) {
 	b.ReportMetric(float64(memory.HeapAlloc)/5e6, "live-MB/worker")
 	runtime.KeepAlive(c)
 }
+
+// The catalog has forgotten the group, and given its number to another.
+func TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber(t *testing.T) {
+	c := newCrew(t, 1)
+	heir := c.groups[0]
+	heir.Name = "another"
+	open := mail.Request{Verb: mail.Write, Command: state.Command{Scope: "noon", ID: "open", Body: ferry.Command{Op: ferry.Open, Count: 1}.Encode()}}
+	answered := map[string]bool{}
+	for _, g := range []group.Group{c.groups[0], heir} {
+		c.loop.After(0, func() {
+			c.courier.Do(g, open, func(_ state.Outcome, err error) { answered[g.Name] = err == nil })
+		})
+		c.pass(2 * courier.Deadline)
+	}
+	if answered[heir.Name] || !answered["route-1"] {
+		t.Errorf("answered: %v", answered)
+	}
+}

@@ -86,6 +86,7 @@ type Worker struct {
 type post struct {
 	*node.Node
 	number           group.Number
+	tag              group.Tag
 	started, leaving bool
 }
 
@@ -109,7 +110,7 @@ func Start(cfg Config) *Worker {
 	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
 	leaders := &node.Leaders{}
 	for _, a := range cfg.Assignments {
-		p := &post{number: a.Group.Number}
+		p := &post{number: a.Group.Number, tag: a.Group.Tag()}
 		p.Node = node.New(node.Config{
 			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
 			Program: cfg.Program, Retention: cfg.Retention, Scale: cfg.Scale,
@@ -143,11 +144,11 @@ func (w *Worker) Deliver(letter []byte) {
 func (w *Worker) receive(m mail.Message) {
 	switch m := m.(type) {
 	case *mail.Peer:
-		if p := w.byName[m.Group]; p != nil {
+		if p := w.byName[m.Group]; p != nil && p.tag == m.Tag {
 			p.Receive(m)
 		}
 	case *mail.Request:
-		if p := w.byName[m.Group]; p != nil {
+		if p := w.byName[m.Group]; p != nil && p.tag == m.Tag {
 			p.Serve(m)
 		}
 	case *mail.Reply:
