@@ -221,7 +221,7 @@ func (s site) data(i int) string { return filepath.Join(s.dir, s.host(i)) }
 
 func (s site) begin(i int) cluster {
 	host := s.host(i)
-	return beginIn(s.t, s.data(i), spawn.Options{Listen: host + ":8080", Admin: host + ":8081", Flags: []string{"--cluster", s.file(), "--machine", host}})
+	return beginIn(s.t, s.data(i), spawn.Options{Listen: host + ":8080", Admin: host + ":8081", Flags: []string{"--cluster", s.file(), "--machine", host, "--random-kills", "0"}})
 }
 
 func (s site) beginAll() (machines []cluster) {
@@ -238,7 +238,6 @@ func fiveMachines(t *testing.T, settings, firstTwo string) string {
 	check(t, err)
 	return fmt.Sprintf(`
 [settings]
-random-kills = 0
 secret-file = %q
 %s
 [[machines]]

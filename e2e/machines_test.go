@@ -33,7 +33,7 @@ func startFleet(t *testing.T) *fleet {
 
 func (f *fleet) addMachine() {
 	host := fmt.Sprint(f.network, len(f.machines)+1)
-	flags := []string{"--cluster", f.file, "--machine", host}
+	flags := []string{"--cluster", f.file, "--machine", host, "--random-kills", "0"}
 	f.machines = append(f.machines, begin(f.t, spawn.Options{Listen: host + ":8080", Admin: host + ":8081", Flags: flags}))
 }
 

@@ -78,6 +78,9 @@ func announce(w io.Writer, info cluster.Info) {
 		fmt.Fprintf(w, "  bookings  %s\n", info.Listen)
 	}
 	fmt.Fprintf(w, "  admin     %s (open it in a browser)\n  data      %s\n", info.Admin, info.Data)
+	if len(info.Injected) > 0 {
+		fmt.Fprintf(w, "  injects   %s\n", strings.Join(info.Injected, " "))
+	}
 }
 
 // serveCommand is how `up` starts each of its servers.

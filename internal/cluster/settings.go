@@ -112,16 +112,17 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.StringVar(&s.NATSCredentials, "nats-credentials", "", "a NATS credentials `file` to log in with")
 	f.StringVar(&s.NATSCA, "nats-ca", "", "the `file` of the authority that vouches for those servers")
 
+	const unlessReal = "; off unless given, with --cluster or an outside store"
 	s.StoreLatency = delay.Latency{P50: 10 * time.Millisecond, P99: 80 * time.Millisecond}
 	f.DurationVar(&s.Lifetime, "lifetime", 10*time.Minute, "a worker is killed at this age, whatever it is doing")
 	f.DurationVar(&s.ColdStart, "cold-start", 200*time.Millisecond, "median wait before a requested worker starts")
-	f.Float64Var(&s.RandomKills, "random-kills", 0.1, "`share` of workers killed without warning at a random age")
+	f.Float64Var(&s.RandomKills, "random-kills", 0.1, "`share` of workers killed without warning at a random age"+unlessReal)
 	f.Float64Var(&s.Duplicates, "duplicate-launches", 0, "`share` of requested workers that are started twice")
-	f.Var(&s.StoreLatency, "store-latency", "lognormal delay of every store call; 0,0 turns it off")
+	f.Var(&s.StoreLatency, "store-latency", "lognormal delay of every store call; 0,0 turns it off"+unlessReal)
 	f.BoolVar(&s.StoreSpells, "store-spells", false, "make a node's store calls within 100 ms slow together")
 	f.BoolVar(&s.StoreTogether, "store-together", false, "make all store calls within 100 ms slow together, on every shard")
 	f.BoolVar(&s.StoreSerial, "store-serial", false, "let a node have one store write under way at a time; those that wait share the next")
-	f.Float64Var(&s.Bandwidth, "worker-bandwidth", 75, "`MB/s` that one worker can move to or from the store; 0 for no cap")
+	f.Float64Var(&s.Bandwidth, "worker-bandwidth", 75, "`MB/s` that one worker can move to or from the store; 0 for no cap"+unlessReal)
 	f.Var(&s.MailFaults.Latency, "mailbox-latency", "lognormal delay of every message")
 	f.Func("mail-faults", "`shares` of letters that go wrong, as loss=0.01,duplication=0.01,hold-back=0.01", s.setMailFaults)
 }
@@ -164,6 +165,7 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	if err := s.recallShape(f); err != nil {
 		return err
 	}
+	s.dropImitation(f)
 	if len(s.NATS) == 0 && !f.Changed("mailboxes") {
 		workers := s.Routes * s.Replicas / max(s.NodesPerWorker, 1)
 		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, 2), mostMailboxes)
@@ -175,6 +177,42 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		s.Roles.Launchers = 0
 	}
 	return s.check()
+}
+
+// dropImitation turns off what only imitates a cloud, unless it was asked for, in a
+// cluster that has a real store or real machines.
+func (s *Settings) dropImitation(f *pflag.FlagSet) {
+	isOutside := func(url string) bool { return storeKind(url) != "disk" }
+	if s.File == "" && !isOutside(s.storeURL(0)) && !slices.ContainsFunc(s.Stores, isOutside) {
+		return
+	}
+	if !f.Changed("store-latency") {
+		s.StoreLatency = delay.Latency{}
+	}
+	if !f.Changed("worker-bandwidth") {
+		s.Bandwidth = 0
+	}
+	if !f.Changed("random-kills") {
+		s.RandomKills = 0
+	}
+}
+
+// injected returns the flags by which the cluster is slowed or harmed on purpose.
+func (s *Settings) injected() (flags []string) {
+	add := func(on bool, format string, values ...any) {
+		if on {
+			flags = append(flags, fmt.Sprintf(format, values...))
+		}
+	}
+	launches, mail := len(s.Functions) == 0, s.MailFaults
+	add(s.StoreLatency != delay.Latency{}, "--store-latency %v", &s.StoreLatency)
+	add(s.Bandwidth > 0, "--worker-bandwidth %v", s.Bandwidth)
+	add(launches && s.RandomKills > 0, "--random-kills %v", s.RandomKills)
+	add(launches && s.ColdStart > 0, "--cold-start %v", s.ColdStart)
+	add(launches && s.Duplicates > 0, "--duplicate-launches %v", s.Duplicates)
+	add(mail.Latency != delay.Latency{}, "--mailbox-latency %v", &mail.Latency)
+	add(mail.Loss+mail.Duplication+mail.HoldBack > 0, "--mail-faults loss=%v,duplication=%v,hold-back=%v", mail.Loss, mail.Duplication, mail.HoldBack)
+	return flags
 }
 
 // recallShape gives the flags that shape a cluster, where they are not set, the

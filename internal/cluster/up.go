@@ -56,8 +56,9 @@ type Info struct {
 	Machines      int
 	Servers       []topology.Server // on this machine
 	Data          string
-	CA            string // PEM: the authority that clients must trust, if it is the cluster's own
-	Listen, Admin string // base URLs; Listen is empty without a gateway
+	Injected      []string // the flags by which it is slowed or harmed on purpose
+	CA            string   // PEM: the authority that clients must trust, if it is the cluster's own
+	Listen, Admin string   // base URLs; Listen is empty without a gateway
 }
 
 // A machine is the state of one Up.
@@ -349,7 +350,7 @@ func (m *machine) info() Info {
 	if m.TLS {
 		scheme = "https://"
 	}
-	info := Info{Host: m.self, Machines: len(m.topology.Machines), Servers: m.topology.On(m.self), Data: m.Data, Admin: scheme + m.admin.address}
+	info := Info{Host: m.self, Machines: len(m.topology.Machines), Servers: m.topology.On(m.self), Data: m.Data, Injected: m.injected(), Admin: scheme + m.admin.address}
 	if m.runs(topology.Gateway) {
 		info.Listen = scheme + m.booking.address
 	}

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,6 +21,10 @@ import (
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/internal/port"
 )
+
+// imitation asks for a cloud's delay, bandwidth and kills. With an outside store or a cluster
+// file `up` has none by itself, and a test must not get easier for that. Options.Flags win.
+var imitation = []string{"--store-latency=10ms,80ms", "--worker-bandwidth=75", "--random-kills=0.1"}
 
 // Options say how to start a cluster.
 type Options struct {
@@ -88,7 +93,8 @@ func (c *Cluster) fillDefaults() (err error) {
 }
 
 func (c *Cluster) run() error {
-	cmd := exec.Command(c.Program, append([]string{"up", "--data", c.Dir, "--listen", c.Listen, "--admin", c.Admin}, c.Flags...)...)
+	up := []string{"up", "--data", c.Dir, "--listen", c.Listen, "--admin", c.Admin}
+	cmd := exec.Command(c.Program, slices.Concat(up, imitation, c.Flags)...)
 	cmd.Env = append(os.Environ(), c.Env...)
 	c.output = &tail{also: c.Log}
 	cmd.Stdout, cmd.Stderr = c.output, c.output
