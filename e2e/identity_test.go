@@ -93,6 +93,10 @@ func TestAShardInTheWrongPlaceIsRefused(t *testing.T) {
 	revive1()
 	revive2()
 	eventually(t, "the shard says why it does not start", func() bool { return strings.Contains(c.Output(), "and should be store-1 of cluster") })
+	eventually(t, "the status says so too", func() bool {
+		out, _ := command(t, nil, "status", "--admin", c.Admin)
+		return strings.Contains(out, "store-1 stays down") && strings.Contains(out, "and should be store-1 of cluster")
+	})
 	crowd.progress()
 	if !maps.Equal(before, contents(t, shard(c, "store-1"))) {
 		t.Error("the shard wrote to another's folder")

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"bufio"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,8 +14,14 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster/spawn"
 	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/internal/provision"
 	"github.com/ferrybook/mayfly/internal/stamp"
+	"github.com/ferrybook/mayfly/internal/wal"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // fails checks that a command of mayfly fails, and says why.
@@ -257,4 +265,87 @@ func TestTwoRestoresOfOneBackupDoNotMix(t *testing.T) {
 	swap(t, filepath.Join(m.Dir, "store-3"), filepath.Join(m.Dir+".aside", "store-3"))
 	check(t, m.BeginAgain())
 	m.says("store-3: it was last used by another copy")
+}
+
+func TestARealClusterInjectsOnlyWhatItIsAskedTo(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	file := newSite(t, "[settings]\nrandom-kills = 0.5\n[[machines]]\nhosts = ['NET1']\nshards = 5\nmailboxes = 1\nlaunchers = 1\nkeepers = 1\n")
+	for want, flags := range map[string][]string{
+		"--store-latency 10ms,80ms --worker-bandwidth 75 --random-kills 0.1 --cold-start 200ms": nil,
+		"--cold-start 200ms":                    {"--store", db.URL},
+		"--random-kills 0.5 --cold-start 200ms": {"--cluster", file.file(), "--machine", file.host(0)},
+	} {
+		args := []string{"up", "--data", t.TempDir(), "--routes", "0", "--listen", "127.0.0.1:0", "--admin", "127.0.0.1:0"}
+		up := exec.CommandContext(deadline(t), program("mayfly"), append(args, flags...)...)
+		lines := bufio.NewScanner(must(up.StdoutPipe()))
+		check(t, up.Start())
+		var said string
+		for said == "" && lines.Scan() {
+			_, said, _ = strings.Cut(lines.Text(), "injects   ")
+		}
+		up.Process.Signal(syscall.SIGTERM)
+		up.Wait()
+		if said != want {
+			t.Errorf("with %v it injects %q, and not %q", flags, said, want)
+		}
+	}
+}
+
+// onShard changes a shard's records while it is stopped.
+func (c cluster) onShard(id string, change func(*diskstore.Store)) {
+	revive := c.keepDead(id)
+	defer revive()
+	c.vitals(id)
+	st := must(diskstore.Open(filepath.Join(c.Dir, id)))
+	change(st)
+	check(c.t, st.Close())
+}
+
+// snapshotsOf returns the position of the snapshot in each of a route's records.
+func (c cluster) snapshotsOf(route string) (positions []uint64) {
+	shards := must(remote.Dial(must(folder.ReadCard(c.Dir)).Store))
+	defer shards.Close()
+	g := group.Group{Name: route}
+	for _, id := range shardsOf(c.route(route)) {
+		g.Shards = append(g.Shards, must(strconv.Atoi(strings.TrimPrefix(id, "store-"))))
+	}
+	for _, r := range must(provision.Inspect(deadline(c.t), shards, g))[0].Records {
+		positions = append(positions, r.Root.Position)
+	}
+	return positions
+}
+
+func TestAnUpgradeReturnsOnceItsSnapshotsAreStored(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--store-latency", "60ms,100ms")
+	c.seatIsFree("route-1")
+	c.settled("route-1")
+	succeeds(t, "ferrybook", "upgrade", "--admin", c.Admin, "ferrybook", "1")
+	if positions := c.snapshotsOf("route-1"); slices.Min(positions) == 0 {
+		t.Errorf("the snapshots are at %v", positions)
+	}
+}
+
+func TestTheLossOfALoneNodesSnapshotCanBeAccepted(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--replicas", "1")
+	c.seatIsFree("route-1")
+	succeeds(t, "ferrybook", "upgrade", "--admin", c.Admin, "ferrybook", "1")
+	node := c.settled("route-1").Nodes[0]
+	c.onShard(node.StoreShard, func(st *diskstore.Store) {
+		page := must(st.Read(t.Context(), store.Query{Partition: "route-1/1"}))
+		claim := must(st.Claim(t.Context(), store.Bid{Partition: "route-1/1", Incarnation: page.Incarnation + 1}))
+		for _, it := range page.Items {
+			if _, err := wal.DecodeHead("route-1/1", it); err != nil { // so it is not part of the log
+				check(t, st.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: it.Key, Value: []byte("rot")}}}))
+			}
+		}
+	})
+	c.signal(c.process(node.Worker), syscall.SIGKILL)
+	eventually(t, "the route says so", func() bool { return strings.Contains(c.route("route-1").Trouble, "snapshot is damaged") })
+	c.mustAcceptLoss("Everything is lost", "route-1")
+	c.seatIsFree("route-1")
+	c.mustAcceptLoss("no loss to accept", "route-1")
+	c.seatIsTaken("route-1")
 }

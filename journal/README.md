@@ -18,6 +18,7 @@ why one won, and what we got wrong. Start with the first.
 | [keeper.md](keeper.md) | staffing, staggering and rationing |
 | [catalog.md](catalog.md) | the list of routes, and placement |
 | [losses.md](losses.md) | why empty disks never make a new route; accepting a loss; copies of the catalog; damaged shards |
+| [slips.md](slips.md) | the second round of mistakes: twin shards, copies with one ID, disks that turn up, and numbers that are used twice |
 | [ledger.md](ledger.md) | how seats and answers are laid out |
 | [gateway.md](gateway.md) | HTTP/2 as the fast path; overload |
 | [strangers.md](strangers.md) | the limits of every port; HTTP/2 floods |

@@ -66,3 +66,11 @@
 | A leader whose shard had died handed over to the one node on a slow shard, which took seconds to load the state. | simulator, with faults that stay: 1 seed | `sim.TestLeadershipDoesNotGoToASlowShard` |
 | The move of a worker with a dead link waited behind the back-off of moves that had helped, or behind late launches that could claim nothing. | simulator, with faults that stay: 2 seeds | `sim.TestMovesThatHelpDelayNoOther`, `keeper.TestAStragglerHoldsUpNoMove` |
 | A zombie that lacked an entry which its successor had acknowledged rejected every probe for it, and the leader answered each rejection with another probe. With two zombies the mail doubled with each round trip. | simulator, with the nemesis: 1 seed in 30,000 | `sim.TestBound`, mail for two zombies |
+| Two machines that were listed in different orders both ran one shard, and acknowledged writes were lost ([slips.md](slips.md)). | an independent check | `e2e.TestTwoMachinesThatAreAddedNeverRunOneShard` |
+| A trial took over those of the original's databases whose URLs had not been changed. | that check | `e2e.TestATrialIsRefusedEachOfTheOriginalsDatabases` |
+| A lagging standby was served once promoted, if another was synchronous. | that check | `postgres.TestAStandbyThatWasNotWaitedForIsRefusedThoughItHasTheNote` |
+| Old disks undid all that came after an accepted loss. | that check | `e2e.TestOldDisksDoNotUndoWhatCameAfterAnAcceptedLoss` |
+| Accepting the catalog's loss while other shards were down stranded intact routes. | that check | `e2e.TestTheCatalogsLossIsNotAcceptedWhileAShardIsDown` |
+| A backup of missing disks was called whole, and `up` founded a new cluster in a backup's folder. | that check | `e2e.TestABackupOfMissingDisksIsNotCalledWhole` |
+| `mayfly upgrade` returned before its snapshots were stored. | that check | `e2e.TestAnUpgradeReturnsOnceItsSnapshotsAreStored` |
+| The workers of a forgotten group answered for the group that was given its number. | reading the code | `worker.TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber` |

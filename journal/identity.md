@@ -47,6 +47,8 @@ checksum and the shards' hosts.
 - *A copy of the folder on the same database is harmless.* No answer is wrong, but a trial's bookings are real, and two sets of workers fence each other.
   Hence the shards' lease.
 
+An independent check then found more: see [slips.md](slips.md).
+
 ## Backups
 
 The old loop paused each shard and copied its files. Pebble's checkpoints would have spared the pause, but a backup would then be in Pebble's format, with its

@@ -50,8 +50,8 @@ A copy may add routes, and never denies one: 404 `no_such_route` still comes onl
 more routes than the catalog enters them again, and looks before it creates any, so their numbers do not go to others.
 
 What remains is a route that only an unreachable shard knows of, while the catalog forgets it and reuses its number. A keeper or gateway that
-finds itself contradicted exits, and starts afresh. Workers that it had started for the old name live on, so the log asks for a restart. A group's
-identity in every letter would close that, and was left for when routes can be deleted.
+finds itself contradicted exits, and starts afresh. Workers that it had started for the old name live on, so the log asks for a restart. They
+could also answer for the new group, until [its letters were given a tag](slips.md#a-number-that-is-used-twice).
 
 ## Damaged shards
 

@@ -18,7 +18,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/provision"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // Losses answers GET /v1/losses with the routes that have stopped for want of their
@@ -105,7 +107,7 @@ func (s *Server) inspect(ctx context.Context, names []string) ([]provision.Inven
 	provisioned, pending := list.Known()
 	groups := append([]group.Group{group.Catalog}, provisioned...)
 	if len(names) == 0 {
-		return provision.Inspect(ctx, s.Shards, groups...)
+		return s.inspectGroups(ctx, groups)
 	}
 
 	unknown := map[string]bool{}
@@ -122,7 +124,20 @@ func (s *Server) inspect(ctx context.Context, names []string) ([]provision.Inven
 		}
 		return nil, fmt.Errorf("%w: %.80q", catalog.ErrNotFound, name)
 	}
-	return provision.Inspect(ctx, s.Shards, groups...)
+	return s.inspectGroups(ctx, groups)
+}
+
+// inspectGroups reads the groups' records, and adds what their nodes have found.
+func (s *Server) inspectGroups(ctx context.Context, groups []group.Group) ([]provision.Inventory, error) {
+	routes, _ := s.askKeepers(ctx, "")
+	inventories, err := provision.Inspect(ctx, s.Shards, groups...)
+	for _, inv := range inventories {
+		r := routes[inv.Group.Number]
+		if r.Route == inv.Group.Name && len(r.Nodes) == 1 && r.Nodes[0].Trouble == mail.SnapshotLost {
+			inv.NoteLostSnapshot(1, store.Incarnation(r.Nodes[0].Incarnation))
+		}
+	}
+	return inventories, err
 }
 
 func stopped(inventories []provision.Inventory) []provision.Inventory {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cloud/shard"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/keeper"
@@ -44,11 +45,39 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	if !list.Serving {
 		view.Trouble = "the catalog of routes is not serving: " + list.Trouble
 	}
+	view.ShardTroubles = s.askTroubledShards(ctx, routes)
 	delete(routes, group.Catalog.Number)
 	for _, n := range slices.Sorted(maps.Keys(routes)) {
 		view.Routes = append(view.Routes, routes[n])
 	}
 	return view
+}
+
+// askTroubledShards returns the reasons that the shards of nodes in trouble give for
+// staying down. It hardly waits, since a shard that hangs has none to give.
+func (s *Server) askTroubledShards(ctx context.Context, routes map[group.Number]Route) (troubles []string) {
+	troubled := map[string]bool{}
+	for _, r := range routes {
+		for _, n := range r.Nodes {
+			troubled[n.StoreShard] = troubled[n.StoreShard] || n.Trouble != ""
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	shards := slices.DeleteFunc(s.servers(topology.Store), func(p peer) bool { return !troubled[p.name] })
+	reasons, _ := askAll(ctx, shards, func(ctx context.Context, addr string) (string, error) {
+		err := s.Control.Get(ctx, addr, shard.CountersPath, nil)
+		if problem, ok := errors.AsType[*httplink.Problem](err); ok && problem.Code == shard.CodeStaysDown {
+			return problem.Detail, nil
+		}
+		return "", err
+	})
+	for _, reason := range reasons {
+		if reason.value != "" {
+			troubles = append(troubles, reason.from+" stays down: "+reason.value)
+		}
+	}
+	return troubles
 }
 
 // askKeepers describes the group with a name, or all if it is empty.

@@ -88,6 +88,7 @@ func (v Routes) troubles() (down, warnings []string) {
 	if v.Trouble != "" {
 		down = append(down, v.Trouble)
 	}
+	warnings = slices.Clone(v.ShardTroubles)
 	for _, r := range v.Routes {
 		switch line := r.troubleLine(); {
 		case line == "":

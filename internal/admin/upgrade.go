@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"text/tabwriter"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/provision"
 	"github.com/ferrybook/mayfly/internal/state"
 )
 
@@ -159,14 +161,64 @@ func (s *Server) upgrade(ctx context.Context, d catalog.Deployment) error {
 	if err != nil {
 		return err
 	}
+	groups = slices.DeleteFunc(slices.Clone(groups), func(g group.Group) bool { return g.Machine != d.Name })
+	before, err := provision.Inspect(ctx, s.Shards, groups...)
+	if err != nil {
+		return err
+	}
+	request := mail.Request{Verb: mail.Upgrade, From: uint64(d.Version)}
+	if err := s.orderAll(ctx, groups, request); err != nil {
+		return err
+	}
+	return s.awaitSnapshots(ctx, before, request)
+}
+
+func (s *Server) orderAll(ctx context.Context, groups []group.Group, r mail.Request) error {
 	var all errgroup.Group // a route that fails does not keep the others back
 	all.SetLimit(upgradesAtOnce)
 	for _, g := range groups {
-		if g.Machine == d.Name {
-			all.Go(func() error { return s.order(ctx, g, mail.Request{Verb: mail.Upgrade, From: uint64(d.Version)}) })
-		}
+		all.Go(func() error { return s.order(ctx, g, r) })
 	}
 	return all.Wait()
+}
+
+// awaitSnapshots waits until snapshots cover all that the groups had logged before a request,
+// so that the next program has none of it to run again. A new leader knows nothing of the
+// request, which is therefore repeated.
+func (s *Server) awaitSnapshots(ctx context.Context, before []provision.Inventory, request mail.Request) error {
+	const repeatEvery, limit = 3 * time.Second, time.Minute
+	logged := map[group.Number]uint64{}
+	var waiting []group.Group
+	for _, inv := range before {
+		best, _ := inv.Best()
+		logged[inv.Group.Number] = best.Last
+		waiting = append(waiting, inv.Group)
+	}
+	began, ordered := time.Now(), time.Now()
+	for {
+		inventories, err := provision.Inspect(ctx, s.Shards, waiting...)
+		if err != nil {
+			return err
+		}
+		waiting = nil
+		for _, inv := range inventories {
+			if !inv.Covers(logged[inv.Group.Number]) {
+				waiting = append(waiting, inv.Group)
+			}
+		}
+		switch {
+		case len(waiting) == 0:
+			return nil
+		case time.Since(began) > limit:
+			return fmt.Errorf("%d routes, such as %s, have yet to store a snapshot on all their records", len(waiting), waiting[0].Name)
+		case time.Since(ordered) > repeatEvery:
+			if err := s.orderAll(ctx, waiting, request); err != nil {
+				return err
+			}
+			ordered = time.Now()
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
 }
 
 // order has a group carry out a request that has no answer.

@@ -96,7 +96,8 @@ func (n *Node) load(again bool) {
 // abandon gives up a record that cannot be used, and has it rebuilt from peers.
 func (n *Node) abandon(cause error) {
 	if n.cfg.Group.Size() == 1 {
-		n.access.Log.Error("the snapshot is damaged and has no peer: restore from a backup", "error", cause)
+		n.access.Log.Error("the snapshot is damaged and has no peer", "error", cause)
+		n.setTrouble(mail.SnapshotLost)
 		return
 	}
 	n.access.Log.Error("the record is damaged: rebuilding it from peers", "error", cause)

@@ -43,6 +43,8 @@ type Record struct {
 	wal.View
 	Node      group.Node
 	Condition Condition
+
+	snapshotLost bool
 }
 
 func (r Record) lost() bool { return r.Condition == Empty || r.Condition == Damaged }
@@ -61,6 +63,14 @@ func (inv Inventory) Count(conditions ...Condition) (n int) {
 		}
 	}
 	return n
+}
+
+// NoteLostSnapshot takes a node's word that the snapshot is damaged, which the head of a
+// record does not show. It counts only while that incarnation still has the record.
+func (inv Inventory) NoteLostSnapshot(n group.Node, by store.Incarnation) {
+	if r := &inv.Records[n-1]; r.Condition == Intact && r.Incarnation == by {
+		r.Condition, r.snapshotLost = Damaged, true
+	}
 }
 
 // Stopped reports whether so many records are lost that the group waits for them.
@@ -88,6 +98,13 @@ func (inv Inventory) WentOnFrom(term uint64) bool {
 	return slices.ContainsFunc(inv.Records, func(r Record) bool {
 		return r.Condition == Intact && (r.LastTerm >= term || r.Term >= term && r.Joined == wal.Provisioned)
 	})
+}
+
+// Covers reports whether a majority of the records are intact, and the snapshot of each
+// intact one reaches a position.
+func (inv Inventory) Covers(position uint64) bool {
+	isBehind := func(r Record) bool { return r.Condition == Intact && r.Root.Position < position }
+	return inv.Count(Intact) >= inv.Group.Quorum() && !slices.ContainsFunc(inv.Records, isBehind)
 }
 
 // Best returns the intact record with the most up-to-date log, if there is one.
@@ -224,14 +241,17 @@ func (p Provisioner) initializeRecord(g group.Group, seen Record, term uint64, d
 			end(store.ErrRestarted) // this may be another disk than the one inspected
 		default:
 			a.Claim = c
-			markProvisioned(a, term, end)
+			markProvisioned(a, term, seen.snapshotLost, end)
 		}
 	})
 }
 
-func markProvisioned(a *record.Access, term uint64, end func(error)) {
+func markProvisioned(a *record.Access, term uint64, snapshotLost bool, end func(error)) {
 	wal.Load(a, a.Self, func(r wal.Record, err error) {
 		found := condition(r.View, err)
+		if found == Intact && snapshotLost {
+			found = Damaged
+		}
 		switch {
 		case a.Loop.Closed():
 			return

@@ -87,12 +87,16 @@ func runOnDisk(ctx context.Context, cfg Config) error {
 
 	for ctx.Err() == nil {
 		opened, err := p.serve(ctx)
+		if isRefusal(err) {
+			p.awaitAnotherDisk(ctx, err)
+			continue
+		}
 		if !errors.Is(err, diskstore.ErrDamaged) {
 			p.sweep(ctx) // in case it has failed for want of room
 			return err
 		}
 		if !opened {
-			p.stayDown(ctx, err)
+			explainWhile(ctx, cfg, "it is damaged, and it is not yet safe to refill it: "+err.Error(), func() { p.stayDown(ctx, err) })
 		} else if p.setAside(ctx, err) != nil {
 			p.damage = err
 		}
@@ -111,6 +115,18 @@ func (p *diskShard) stayDown(ctx context.Context, damage error) {
 		}
 		p.complain(ctx, "the shard is damaged and stays down, because it is not safe to refill it", damage, why)
 	}
+}
+
+// awaitAnotherDisk waits until the files of a folder that has been refused have changed.
+func (p *diskShard) awaitAnotherDisk(ctx context.Context, refusal error) {
+	slog.Error("the shard stays down", "shard", p.cfg.Number, "cause", refusal)
+	explainWhile(ctx, p.cfg, refusal.Error(), func() {
+		// The folder may have changed since it was refused, so it is tried again now and then.
+		until := time.Now().Add(10 * time.Second)
+		for files := listFiles(p.cfg.Dir); ctx.Err() == nil && listFiles(p.cfg.Dir) == files && time.Now().Before(until); {
+			sleep(ctx, 100*time.Millisecond)
+		}
+	})
 }
 
 // listFiles returns a text that changes when a file in dir does.

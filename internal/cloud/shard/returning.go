@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,8 @@ func awaitAdmission(ctx context.Context, cfg Config) error {
 			slog.Error("the shard stays down", "shard", cfg.Number, "cause", objection, "err", err)
 			complained = time.Now()
 		}
-		if !sleep(ctx, wait) {
+		explainWhile(ctx, cfg, cmp.Or(objection, "it is asking whether its disk may serve"), func() { sleep(ctx, wait) })
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
