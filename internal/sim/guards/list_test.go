@@ -192,8 +192,28 @@ var guards = []guard{
 	},
 	{
 		name:  "a folder notes each instance that uses it",
-		edits: []edit{{"internal/stamp/folder.go", "if LastInstance(dir) == instance {", `if LastInstance(dir) != "" {`}},
+		edits: []edit{{"internal/stamp/use.go", "return replace(dir, InstanceFile,", "if LastUse(dir).Instance != \"\" {\nreturn nil\n}\nreturn replace(dir, InstanceFile,"}},
 		test:  test{"internal/cloud/shard", "TestEveryKindOfStoreKnowsItsOwn/disk"},
+	},
+	{
+		name:  "a disk that ran on in an instance is refused",
+		edits: []edit{{"internal/cloud/shard/lineage.go", "left && last.Latest > leftAt", "left && leftAt < 0"}},
+		test:  test{"internal/cloud/shard", "TestEveryKindOfStoreKnowsItsOwn/disk"},
+	},
+	{
+		name:  "a new shard needs most of the seeds",
+		edits: []edit{{"internal/cluster/instance/rule.go", "!p.unconfirmed && !objected", "!objected"}},
+		test:  test{"internal/cluster/instance", "TestAMachineNeedsAMajorityForAShardThatItHasNotRun"},
+	},
+	{
+		name:  "a promoted standby is the one that was waited for",
+		edits: []edit{{"store/postgres/standbys.go", "case !strings.EqualFold(a.standbyName(), last.Names[0]):", "case false:"}},
+		test:  test{"store/postgres", "TestWhichArrangementsAreSafe"},
+	},
+	{
+		name:  "a request is for the group and not its number",
+		edits: []edit{{"internal/worker/worker.go", "p.tag == m.Tag {\n\t\t\tp.Serve(m)", "true {\n\t\t\tp.Serve(m)"}},
+		test:  test{"internal/worker", "TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber"},
 	},
 	{
 		name:  "a multi-read checks the stamp too",
