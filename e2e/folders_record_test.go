@@ -158,7 +158,7 @@ func (r *recorder) save(into string) {
 	check(r.t, os.CopyFS(data, os.DirFS(r.Dir)))
 	check(r.t, os.Remove(filepath.Join(data, folder.SecretFile)))
 	card := must(os.ReadFile(filepath.Join(data, folder.CardFile)))
-	card = regexp.MustCompile(`("(?:token|secret_file)": )".*"`).ReplaceAll(card, []byte(`$1"removed"`))
+	card = regexp.MustCompile(`("(?:token|secret_file|path)": )".*"`).ReplaceAll(card, []byte(`$1"removed"`))
 	check(r.t, os.WriteFile(filepath.Join(data, folder.CardFile), card, 0o644))
 
 	var lines []byte
