@@ -17,8 +17,8 @@ const (
 	quantum = 256 << 10
 	// maxUnsent is how far a peer may fall behind in reading its answers.
 	maxUnsent = 32 << 20
-	// maxKept is the largest write buffer that a connection keeps for reuse.
-	maxKept = 4 << 10
+	// The loop keeps maxBuffers write buffers for reuse, of up to maxKept bytes each.
+	maxBuffers, maxKept = 32, 256 << 10
 )
 
 // A socket never blocks: when it can move nothing, it returns 0 and no error.
@@ -43,6 +43,7 @@ type conn struct {
 	heardAt time.Duration
 
 	unsent  []byte // held against the budget
+	cut     bool   // unsent is the end of a buffer that may be far larger
 	movedAt time.Duration
 }
 
@@ -142,6 +143,7 @@ func (l *loop) answer(c *conn, a *storewire.Answer) {
 	}
 	if before == 0 {
 		l.unsent, c.movedAt = append(l.unsent, c), l.now()
+		c.unsent = l.takeBuffer()
 	}
 	c.unsent = a.Append(c.unsent)
 	l.budget.force(len(c.unsent) - before)
@@ -161,16 +163,28 @@ func (l *loop) flush() {
 		l.budget.give(n)
 		l.meter.bytesOut.Add(uint64(n))
 		switch {
-		case n == len(c.unsent) && cap(c.unsent) <= maxKept:
-			c.unsent = c.unsent[:0]
 		case n == len(c.unsent):
-			c.unsent = nil
+			l.keepBuffer(c)
 		case n > 0:
-			c.unsent, c.movedAt = c.unsent[n:], l.now()
-			if cap(c.unsent) <= maxKept { // or its reuse would pin the whole buffer
-				c.unsent = slices.Clone(c.unsent)
-			}
+			c.unsent, c.cut, c.movedAt = c.unsent[n:], true, l.now()
 		}
 		return len(c.unsent) == 0
 	})
+}
+
+// takeBuffer returns an empty write buffer. Connections share them, since there may be
+// thousands, and few have an answer in any one tick.
+func (l *loop) takeBuffer() (buffer []byte) {
+	if last := len(l.buffers) - 1; last >= 0 {
+		buffer, l.buffers = l.buffers[last], l.buffers[:last]
+	}
+	return buffer
+}
+
+// keepBuffer takes back a connection's buffer, all of which has been written.
+func (l *loop) keepBuffer(c *conn) {
+	if !c.cut && cap(c.unsent) <= maxKept && len(l.buffers) < maxBuffers {
+		l.buffers = append(l.buffers, c.unsent[:0])
+	}
+	c.unsent, c.cut = nil, false
 }

@@ -23,6 +23,7 @@ type loop struct {
 	agenda   agenda        // calls waiting out a delay
 	inStore  int           // calls started and not yet collected
 	spare    []*call
+	buffers  [][]byte      // for answers
 	nextScan time.Duration // for stalled connections
 
 	mu       sync.Mutex

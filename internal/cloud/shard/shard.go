@@ -68,6 +68,10 @@ type Config struct {
 	SerialWrites bool `json:"serial_writes,omitempty"`
 }
 
+// ballastBytes spaces out garbage collections, since a shard allocates all that it keeps
+// several times a second. It counts as live heap, and is never touched.
+const ballastBytes = 32 << 20
+
 // Run is the whole of a shard's process. It serves until ctx is done or the store
 // fails. It listens only once the store is open, so that until then callers are
 // refused at once.
@@ -75,6 +79,7 @@ func Run(ctx context.Context, cfg Config) error {
 	// One processor is the loop's, even while it sleeps. More than a few others
 	// would only be more threads to wake.
 	runtime.GOMAXPROCS(1 + min(runtime.GOMAXPROCS(0), 4))
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	if cfg.scheme() == "disk" {
 		return runOnDisk(ctx, cfg)
 	}
