@@ -1,1 +1,95 @@
 # A shard that writes each byte once
+
+**Problem.** On Pebble a booking of light traffic cost 6,400 to 7,500 bytes of disk writes, over twice what the shards were sent, and at the
+peak the disk set the tail. Routes grown to hundreds of megabytes took 45 times their size, half of it garbage in blob files. Each shard
+kept 300 to 400 MB of memory.
+
+A shard gets two kinds of value. Log values are a few hundred bytes, are wanted on disk at once, and die within a minute or two. Pieces of tables
+come many at a time, are never changed, and die together, after seconds or after months. Neither gains from being sorted on disk, which is what a
+log-structured tree writes everything again for.
+
+All figures are from a 32-core VM with ext4, while other jobs kept 20 to 32 of its cores busy. Bytes can be trusted, cores roughly, and waits hardly.
+
+## Could a library do it?
+
+An engine of our own is a liability, so a library would have won if it had come within a fifth. We recorded every call to one of five shards in two
+runs, and replayed them at their own pace on each candidate. 8e9073c has the recorder and all four, in `trial/`.
+
+    mayfly bench --profile light --routes 667 --nodes-per-worker 667 --shards 5 --rate 13000 --lifetime 2m --duration 160s
+    mayfly bench --profile light --routes 3 --shards 5 --rate 30 --random-kills 0 --past 100MB --details 1000
+
+| a third of the peak: 1,331 MB sent, 486 alive at the end | written, for each byte sent | room, for each live byte: at most | a minute after | cores | memory, MB |
+|---|--:|--:|--:|--:|--:|
+| Pebble, as it was | 2.28 | 2.07 | 2.07 | 0.26 | 341 |
+| two Pebbles, the tables' with prompt collection of blobs | 1.99 | 2.77 | 2.77 | 0.30 | 598 |
+| Badger, with all values in its value log | 3.56 | 1.57 | 1.58 | 0.37 | 897 |
+| **diskstore** | **1.24** | **1.44** | **1.16** | **0.20** | **98** |
+
+| growing routes: 3,055 MB sent, 1,246 alive | | | | | |
+|---|--:|--:|--:|--:|--:|
+| Pebble, as it was (a fifth of the recorded run itself) | 2.04 | 2.17 | | | 401 |
+| two Pebbles | 1.94 | 2.24 | 1.95 | 0.80 | 517 |
+| Badger | 1.39 | 1.83 | 1.70 | 0.33 | 2,328 |
+| **diskstore** | **1.03** | **1.35** | **1.13** | **0.17** | **62** |
+
+Each is one replay, and its cores and memory include the replaying. Badger's memory includes the files that it maps. The two challengers were
+flattered: the Pebbles were told our keys' names and shared no fence, and Badger had no fences and answered no reads. Each had one set of options,
+chosen by reading and not by search. Tuning might have found them some room, but not the writes: whatever Pebble keeps goes through its log and then a flush.
+Badger does write a value once, and came nearest on tables. On small commits it did worst, and its small writes took twice as long.
+
+We did not try a write-ahead-log library. One gives appending and cutting off the front, which is the easy part. The index, the checkpoint, the
+survivors and the fence across two stores would all still have been ours.
+
+## The design
+
+[The package's comment](../store/diskstore/diskstore.go) has the files and five rules. These were the choices.
+
+**A checkpoint, and no tombstones.** The plan was to rebuild the index from all the segments, as Bitcask and raft-engine do. Then a delete must be kept
+as long as the put that it hides, fences must be copied forward, and a restart reads everything. With a checkpoint of the whole index, old files are only
+places where values lie, and those three problems do not arise. It costs about 15 bytes a key every 30 s.
+
+**Gaps are filled, and not closed by copying.** Tables die at all ages, so their files empty slowly. Keeping a file 85% full by copying writes
+nearly six bytes for each that it frees (arithmetic). Punching holes would avoid that, but needs the file system's help, and a copy of the folder or a
+sum of its files' sizes would get the holes back. So each page of a blob file has a count of the values on it, and new values go where that is zero. Files
+are drained only when gaps stay. The price is that blob files are not immutable, so a bug could overwrite a live value. Its checksum would then fail, and the
+shard would refill.
+
+**Bulky is several values at once,** of 4 KB together. Size alone would have sent a busy route's log values the slow way, through two syncs.
+
+**Whole pages.** A commit is padded to 4 KB. That wastes 2 KB on average, where writing the last page again would waste 4, and could tear it.
+
+**Log files are used again.** For 600 writes of 8 to 24 KB, twice each:
+
+| write and `fdatasync` | median, ms | bytes that the kernel counts |
+|---|--:|--:|
+| at the end of a file | 0.73, 0.59 | 1.0 |
+| after `fallocate` | 0.66, 0.48 | 1.0 |
+| over an old file | 0.34, 0.31 | 1.3 |
+| **the same, after dropping it from the cache** | 0.41, 0.41 | 1.0 |
+| the same, with `O_DIRECT` | 0.36, 0.48 | 1.0 |
+
+**The index is packed bytes,** about 36 for a key. `go test ./store/diskstore -run - -bench Restart` opens a store with the 5 million keys of 40 GB of
+tables and 256 MB of log to replay: 1.3 s and 211 MB, with the files in the cache. From a cold disk it must also read about 330 MB.
+
+**Not built: compressing the log.** S2 over each commit of the recorded light traffic saves 38% of the log, for almost no CPU. But a new worker
+reads hundreds of values for each node, each from another commit, and would have to expand all of those. That is on the path of a failover.
+
+## In the cluster
+
+CLUSTER
+
+## Can the tests fail?
+
+`TestRandomCrashes` makes random calls against a model, among checkpoints, moves, slow reads and slow walks, with files of a few pages. Before every
+change to its disk it cuts the power on a copy: each unsynced sector and name lands or not, and a sector may be garbage. It also has calls fail and the
+process die, and a failed sync leaves its bytes in the cache and marks them clean, as Linux does. `make test` runs 6 seeds; `-crash-seeds 600` passed.
+It found no bug, so twelve [guards](../internal/sim/guards/list_test.go) each remove a sync or a check, and each is caught.
+
+`TestDamageToEveryFile` flips bits in every page, cuts files short and removes them. Pebble's log let a flipped bit pass for a crash. Here that can
+happen only in the last commit, and an idle or closing store puts an empty one after it.
+
+## What remains
+
+- The index grows with the keys: about 5 MB for each GB of tables. Past 100 GB or so a restart will take several seconds (extrapolated). Add shards before that.
+- A shard with a full disk opens and stops again at its first commit, as it did before. Deletes need room too, so someone must make some.
+- The last log file, cut short at a page, looks like an older disk. Groups bear that as they do any rollback.

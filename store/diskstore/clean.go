@@ -26,8 +26,8 @@ const (
 	checkpointAge = 30
 
 	// A log file is drained once its garbage, times its age, is logPatience times its survivors.
-	// One that is 1% alive goes after 6 s, and one that is half alive after ten minutes.
-	logPatience = 600
+	// One that is 1% alive goes after 12 s, and one that is half alive after twenty minutes.
+	logPatience = 1200
 	// drainLogsEvery lets log files wait for each other, since each draining reads every index.
 	drainLogsEvery = 5
 	maxSpares      = 4
@@ -285,6 +285,10 @@ func (s *Store) move(survivors []survivor) {
 	}
 	defer s.release(staged[0])
 	s.commitMoves(survivors, staged[0])
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.space.copied += int64(store.Batch{Puts: items}.Size())
 }
 
 // readSurvivors returns those that can be read, and their values. The others stay where they are.

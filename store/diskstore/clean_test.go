@@ -38,7 +38,7 @@ func TestRoomFollowsTheItemsWithFewCopies(t *testing.T) {
 	defer s.Close()
 	claim := mustClaim(t, s, "p")
 	var tables []store.Batch
-	live, sent, staged := 0, 0, 0
+	live, sent := 0, 0
 	add := func(name string) {
 		b := table(name, 5+dice.IntN(30), 6000+dice.IntN(4000))
 		check(t, s.Write(t.Context(), claim, b))
@@ -50,11 +50,6 @@ func TestRoomFollowsTheItemsWithFewCopies(t *testing.T) {
 		live -= tables[i].Size()
 		tables[i], tables = tables[len(tables)-1], tables[:len(tables)-1]
 	}
-	tick := func() {
-		staged += int(s.space.staged)
-		s.space.staged, s.cleaner.staged = 0, s.cleaner.staged+s.space.staged
-		s.clean()
-	}
 
 	for i := range 600 {
 		add(fmt.Sprint(i, "/"))
@@ -62,18 +57,19 @@ func TestRoomFollowsTheItemsWithFewCopies(t *testing.T) {
 			drop()
 		}
 		if i%10 == 0 {
-			tick()
+			s.clean()
 		}
 	}
-	if staged > sent*21/20 || d.used() > live*3/2 {
-		t.Errorf("while tables come and go, %d bytes were written for %d, and %d take up %d", staged, sent, live, d.used())
+	copied := int(s.Usage().CopiedBytes)
+	if copied > sent/20 || d.used() > live*3/2 {
+		t.Errorf("while tables come and go, %d bytes were copied for %d, and %d take up %d", copied, sent, live, d.used())
 	}
 
 	for range 50 {
 		drop()
 	}
 	for range 60 {
-		tick()
+		s.clean()
 	}
 	if d.used() > live*6/5 {
 		t.Errorf("a minute after half have gone, %d bytes take up %d", live, d.used())

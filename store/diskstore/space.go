@@ -30,6 +30,29 @@ type space struct {
 
 	// The bytes written since the cleaner's last tick.
 	logged, staged int64
+	copied         int64 // by the cleaner, since the store was opened
+}
+
+// Usage says how a store uses its disk.
+type Usage struct {
+	FileBytes   int64 // in log files and blob files
+	LiveBytes   int64 // of the values in them
+	CopiedBytes int64 // to drain files, since the store was opened
+}
+
+// Usage returns the store's usage as it stands.
+func (s *Store) Usage() Usage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	u := Usage{CopiedBytes: s.space.copied}
+	for _, seg := range s.space.segments {
+		u.FileBytes += seg.size
+		u.LiveBytes += seg.held
+	}
+	for _, seg := range s.space.spares {
+		u.FileBytes += seg.size
+	}
+	return u
 }
 
 // hold keeps a value from being overwritten or removed until it is released.

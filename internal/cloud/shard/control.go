@@ -169,5 +169,12 @@ func (s *Server) metrics() *prometheus.Registry {
 	gauge("mayfly_store_connections", "Open connections.", func() float64 { return float64(m.connections.Load()) })
 	gauge("mayfly_store_held_bytes", "Memory reserved for calls in progress.", func() float64 { return float64(s.budget.used.Load()) })
 	gauge("mayfly_store_slowdown_ratio", "The factor on the injected delay.", s.delays.getSlowdown)
+	if s.disk != nil {
+		gauge("mayfly_store_file_bytes", "The size of the shard's log files and blob files.", func() float64 { return float64(s.disk.Usage().FileBytes) })
+		gauge("mayfly_store_live_bytes", "The values in those files that are still needed.", func() float64 { return float64(s.disk.Usage().LiveBytes) })
+		reg.MustRegister(prometheus.NewCounterFunc(
+			prometheus.CounterOpts{Name: "mayfly_store_copied_bytes_total", Help: "Values written again, to free the files that they were in."},
+			func() float64 { return float64(s.disk.Usage().CopiedBytes) }))
+	}
 	return reg
 }

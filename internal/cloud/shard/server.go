@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/link/listener"
 	"github.com/ferrybook/mayfly/internal/storewire"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
 // A Server answers store calls.
@@ -23,6 +24,7 @@ type Server struct {
 	store    starter
 	multi    store.MultiStore // nil if the store is none
 	walker   store.Walker     // nil if the store is none
+	disk     *diskstore.Store // likewise
 	security link.Security
 	identity storewire.Hello // what a caller must name
 	limits   listener.Limits
@@ -38,6 +40,7 @@ func NewServer(st store.Store, cfg Config) *Server {
 	s.identity = storewire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
 	s.multi, _ = st.(store.MultiStore)
 	s.walker, _ = st.(store.Walker)
+	s.disk, _ = st.(*diskstore.Store)
 	s.limits = listener.Data()
 	s.budget.limit = int64(s.limits.Bytes)
 	if st, ok := st.(starter); ok {
