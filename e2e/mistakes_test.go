@@ -48,7 +48,7 @@ func TestABadStartIsExplainedAndChangesNothing(t *testing.T) {
 		"surplus":                           "surplus",
 
 		"--store postgres://db?failover=never":    "failover must be",
-		"--store postgres://db?failover=minority": "db:5432 has 8 shards",
+		"--store postgres://db?failover=minority": "db:5432 has 5 shards",
 
 		"--cluster /no/such/file":                                            "no such file",
 		"--cluster " + file("1", "[[machines]\n"):                            "line",

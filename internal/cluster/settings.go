@@ -42,6 +42,14 @@ const (
 	mostMailboxes     = 16
 )
 
+// Most of a shard's cost is its ticks and its fsyncs, however few calls share them. So a machine
+// should have no more than a route's nodes need, until one thread cannot serve its workers.
+const (
+	workersPerShard = 600
+	fewestShards    = 5
+	mostShards      = 8
+)
+
 // A gateway costs least while it fits on one core, which a busy day on 500 routes about fills.
 const (
 	routesPerGateway = 500
@@ -93,7 +101,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.DurationVar(&s.Retention, "log-retention", 168*time.Hour, "how long entries stay readable through the log call")
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
 
-	f.IntVar(&s.Roles.Shards, "shards", 8, "store shards, which can be added but never removed; the data folder remembers it")
+	f.IntVar(&s.Roles.Shards, "shards", 0, fmt.Sprintf("store shards, which can be added but never removed; the data folder remembers it (default: one for every %d workers, and from %d to %d)", workersPerShard, fewestShards, mostShards))
 	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 0, fmt.Sprintf("mailbox servers (default: one for every %d workers, and from 2 to %d)", workersPerMailbox, mostMailboxes))
 	f.IntVar(&s.Roles.Launchers, "launchers", 1, "launchers")
 	f.IntVar(&s.Roles.Keepers, "keepers", 1, "keepers")
@@ -166,8 +174,11 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		return err
 	}
 	s.dropImitation(f)
+	workers := s.Routes * s.Replicas / max(s.NodesPerWorker, 1)
+	if s.File == "" && !f.Changed("shards") && s.Roles.Shards == 0 {
+		s.Roles.Shards = max(min(workers/workersPerShard, mostShards), fewestShards, len(s.Stores))
+	}
 	if len(s.NATS) == 0 && !f.Changed("mailboxes") {
-		workers := s.Routes * s.Replicas / max(s.NodesPerWorker, 1)
 		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, 2), mostMailboxes)
 	}
 	if s.File == "" && !f.Changed("gateways") {
