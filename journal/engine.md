@@ -32,7 +32,7 @@ runs, and replayed them at their own pace on each candidate. 8e9073c has the rec
 | Badger | 1.39 | 1.83 | 1.70 | 0.33 | 2,328 |
 | **diskstore** | **1.03** | **1.35** | **1.13** | **0.17** | **62** |
 
-Each is one replay, and its cores and memory include the replaying. Badger's memory includes the files that it maps. The two challengers were
+Each is one replay, with the cleaner half as patient with log files as it is now, and its cores and memory include the replaying. Badger's memory includes the files that it maps. The two challengers were
 flattered: the Pebbles were told our keys' names and shared no fence, and Badger had no fences and answered no reads. Each had one set of options,
 chosen by reading and not by search. Tuning might have found them some room, but not the writes: whatever Pebble keeps goes through its log and then a flush.
 Badger does write a value once, and came nearest on tables. On small commits it did worst, and its small writes took twice as long.
@@ -76,7 +76,31 @@ reads hundreds of values for each node, each from another commit, and would have
 
 ## In the cluster
 
-CLUSTER
+One run each. The new build also has the smaller tables and log values of 1973768 and 905da6b, so the gains are not the engine's alone.
+
+| a third of the peak, light traffic, 160 s | Pebble | diskstore |
+|---|--:|--:|
+| bytes sent to the shards for each booking | 3,381 | 2,364 |
+| bytes written to the disk | 7,467 | **2,717** |
+| the five shards' memory, MB | 1,484 | 454 |
+| their cores | 1.73 | 1.50 |
+
+The second had 334 nodes a worker and not 667, and so twice the store calls. Heavy traffic wrote 3,390 bytes a booking, in runs of 50 s.
+Three more runs collapsed while the host's load average was near 100; in one that we looked at, a shard had waited for a core three times as long as it ran.
+So nothing here says what the waits are at the peak.
+
+| routes grown through the API, with 1 KB bookings | times their size: at most | a minute after |
+|---|--:|--:|
+| Pebble, three of 100 MB | 45.1 | 45.7 after 10 s |
+| three of 200 MB, on five shards | 7.2 | 6.1 |
+| **ten of 200 MB, on eight** | **6.3** | **5.8** |
+
+    mayfly bench --profile light --routes 10 --shards 8 --rate 30 --old 0 --random-kills 0 --past 200MB --details 1000 --duration 55s
+
+**CPU gained least.** The profile of a shard is now flat: the fsync 15%, sockets 12%, applying commits 11%, the scheduler 10%, the loop's naps 9%. Most of
+that is paid for each tick and each commit, and not for each byte. So the loop starts all the calls that are due before it wakes the committer, and `up` starts five
+shards and not eight. Side by side at 500 writes a second, five took 0.61 cores and 244 MB, and eight 0.80 and 356. With five, every route has a
+record on every shard, and there is none to spare.
 
 ## Can the tests fail?
 
