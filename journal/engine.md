@@ -86,7 +86,7 @@ One run each. The new build also has the smaller tables and log values of 197376
 | their cores | 1.73 | 1.50 |
 
 The second had 334 nodes a worker and not 667, and so twice the store calls. Heavy traffic wrote 3,390 bytes a booking, in runs of 50 s.
-Three more runs collapsed while the host's load average was near 100; in one that we looked at, a shard had waited for a core three times as long as it ran.
+Four runs at this rate collapsed, and in another the generator fell behind, while other jobs held the load average at 60 to 130; in one that we looked at, a shard had waited for a core three times as long as it ran.
 So nothing here says what the waits are at the peak.
 
 | routes grown through the API, with 1 KB bookings | times their size: at most | a minute after |
