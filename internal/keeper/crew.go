@@ -86,7 +86,7 @@ func (k *Keeper) review(c *crew) {
 		if l := s.launch; l != nil && a.reached(max(l.at, k.watch.since)+k.launchPatience(c)) {
 			k.opt.Log.Warn("a launch was never heard from", "slot", s.Slot, "invocation", l.invocation)
 			k.totals.Unheard++
-			s.unheard(l.site, a.now)
+			s.unheard(l.site.machine, a.now)
 			s.endLaunch()
 			s.fail()
 		}
@@ -163,8 +163,7 @@ func (k *Keeper) vacant(s *slot, hurry bool, a *agenda) bool {
 	if s.vouched {
 		return true
 	}
-	listening := a.now - max(s.crew.beat.taken, k.watch.since)
-	if !s.rollCall.open && len(s.workers) == 0 && listening > silence {
+	if !s.rollCall.open && len(s.workers) == 0 && k.listening(s, a.now) > silence {
 		s.vouched = true // a new group
 		return true
 	}
@@ -176,6 +175,11 @@ func (k *Keeper) vacant(s *slot, hurry bool, a *agenda) bool {
 	// While a crowd's answers are still coming in, this slot's may be among them.
 	s.vouched = a.reached(min(max(asked+wait, k.watch.lastMustered+recall), asked+silence))
 	return s.vouched
+}
+
+// listening returns for how long the keeper has been able to hear a slot's workers.
+func (k *Keeper) listening(s *slot, now time.Duration) time.Duration {
+	return now - max(s.crew.beat.taken, k.watch.since)
 }
 
 // renew finds the slots whose workers should hand over. Each handover takes its

@@ -99,3 +99,88 @@ func TestAStragglerHoldsUpNoMove(t *testing.T) {
 	old.report()
 	w.afterLaunch()
 }
+
+// With its worker gone, that machine would be the least loaded.
+func TestAWorkerOfNoKnownLauncherIsMovedToAnotherMachine(t *testing.T) {
+	w := newWorld(t, 1, 1, 5)
+	w.steady()
+	old := w.worker(1, 1)
+	old.exit(true)
+	w.spawn(old.launcher, invocation.Orders{
+		Invocation: "foreign", Slot: old.Slot, Assignments: []invocation.Assignment{{Group: w.groups[0], Incarnation: 2}},
+	})
+	w.wantMoved(w.worker(1, 1))
+}
+
+// wantMoved has a worker's link to its shard die, and demands a launch on another machine.
+func (w *world) wantMoved(f *fakeWorker) {
+	f.links = []mail.Link{{Shard: 0, Silent: 600 * ms}}
+	f.report()
+	w.run(time.Second)
+	f.links = []mail.Link{{Shard: 0, Silent: 1600 * ms, Dead: true}}
+	f.report()
+	w.afterLaunch()
+	if l := w.launches[len(w.launches)-1]; l.launcher == f.launcher {
+		w.Errorf("launched %v on %s again", l.Slot, l.launcher)
+	}
+}
+
+// lastWords ends a worker unseen, and returns a report that it might have sent just before.
+func (f *fakeWorker) lastWords() *mail.Report {
+	r := f.describe()
+	f.world.noExits = true
+	f.exit(false)
+	return r
+}
+
+func TestALateReportKeepsNoDeadWorkerAlive(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.steady()
+	dead := w.worker(1, 1)
+	dead.report()
+	w.run(10 * ms)
+	late := dead.lastWords()
+	w.run(silence - 200*ms)
+	w.tell(dead.Slot.Crew.Keeper(), late)
+	w.afterLaunch()
+}
+
+func TestALateReportOfAnUnknownWorkerHoldsNoSlotForLong(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.steady()
+	w.run(silence)
+	dead := w.worker(1, 1)
+	dead.report()
+	w.run(10 * ms)
+	late := dead.lastWords()
+	late.Worker, late.Invocation = "unknown", "unknown"
+	w.run(silence - 200*ms)
+	w.tell(dead.Slot.Crew.Keeper(), late)
+	launches := len(w.launches)
+	w.until("a launch", silence-overdue+300*ms, func() bool { return len(w.launches) > launches })
+}
+
+// Its next report seems to have been long on its way.
+func TestAWorkerWhoseClockStoodStillIsKept(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.steady()
+	w.run(10 * time.Second)
+	launches, frozen := len(w.launches), w.worker(1, 1)
+	frozen.report()
+	frozen.paused = true
+	w.run(2 * time.Second)
+	frozen.paused, frozen.born = false, frozen.born+2*time.Second
+	w.run(10 * time.Second)
+	if len(w.launches) > launches {
+		t.Error("it was replaced")
+	}
+}
+
+func TestAWorkerIsMovedThoughEveryMachineHasHadADeadLink(t *testing.T) {
+	w := newWorld(t, 1, 1, 5)
+	k := w.steady()
+	for _, m := range k.fleet.machines {
+		m.cutOffUntil = w.now() + shunFor
+	}
+	w.wantMoved(w.worker(1, 1))
+}

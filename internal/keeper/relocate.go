@@ -49,9 +49,9 @@ type machine struct {
 	muteUntil   time.Duration // one fell silent or was never heard, and none has spoken since
 }
 
-// unheard notes that the slot's worker at a site has fallen silent, or never spoke.
-func (s *slot) unheard(at *site, now time.Duration) {
-	s.lostOn, at.machine.muteUntil = at.machine, now+shunFor
+// unheard notes that the slot's worker on a machine has fallen silent, or never spoke.
+func (s *slot) unheard(on *machine, now time.Duration) {
+	s.lostOn, on.muteUntil = on, now+shunFor
 }
 
 // checkLinks follows each report.
@@ -72,13 +72,23 @@ func (k *Keeper) checkLinks(w *worker) {
 	if s := w.slot; w == s.holder && w.runs >= s.size && len(w.Links) == 0 {
 		s.moves = moveBackoff{}
 	}
-	if w.site == nil {
+	m := k.machineOf(w)
+	if m == nil {
 		return
 	}
-	w.site.machine.muteUntil = 0
+	m.muteUntil = 0
 	if len(w.cutOff) > 0 {
-		w.site.machine.cutOffUntil = k.loop.Now() + shunFor
+		w.slot.lostOn, m.cutOffUntil = m, k.loop.Now()+shunFor
 	}
+}
+
+// machineOf returns where a worker runs, or nil if no launcher is there. One that no
+// known launcher started still names its host.
+func (k *Keeper) machineOf(w *worker) *machine {
+	if w.site != nil {
+		return w.site.machine
+	}
+	return k.fleet.machines[w.Host]
 }
 
 // onlyLinkIsDead reports whether a link that has just been reported is dead, while its

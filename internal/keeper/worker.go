@@ -33,6 +33,7 @@ type worker struct {
 	forgotten  time.Duration // when the keeper will forget it, unless it is alive
 	rollCall   rollCall
 	suspect    bool  // its launcher does not answer
+	stale      bool  // its latest report may have been long on its way
 	missed     bool  // it has been silent, and may be a zombie
 	cutOff     []int // the shards that answer the keeper, and not it
 
@@ -69,12 +70,18 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	case w.state == ended || r.Age < w.Age:
 		return // overtaken
 	default:
+		w.stale = w.age(now)-r.Age > mail.ReportEvery
 		k.totals.count(&w.Report, r)
+	}
+	// A stale report may have outlived its worker, so it answers no roll call. If it only
+	// seems stale, because the worker's clock stood still, the next one will not.
+	if !w.stale || w.state != alive {
+		w.rollCall = rollCall{}
 	}
 	had := w.has
 	// A report can only be late, so the earliest deadline is the truest.
 	w.Report, w.heard, w.deadline = *r, now, min(w.deadline, now+r.Life)
-	w.state, w.rollCall, w.suspect = alive, rollCall{}, false
+	w.state, w.suspect = alive, false
 	s.settle()
 	if w.has > 0 {
 		s.vouched, s.rollCall = false, rollCall{}
@@ -98,8 +105,12 @@ func (k *Keeper) meet(s *slot, r *mail.Report) *worker {
 		w.stopgap, w.successor = !l.relieve, l.relieve
 		k.queue.lastStart = now - l.at
 		s.endLaunch()
-	} else if s.rollCall.open {
-		k.watch.lastMustered = now
+	} else {
+		// By then every worker has been heard, so this may be the last word of a dead one.
+		w.stale = k.listening(s, now) > overdue
+		if s.rollCall.open {
+			k.watch.lastMustered = now
+		}
 	}
 	// What a worker did before this keeper had the beat was another's to count.
 	if r.Age <= now-s.crew.beat.taken {
@@ -140,7 +151,7 @@ func (k *Keeper) examine(w *worker, a *agenda) {
 		k.mourn(w, ended, "ran out of time", &k.totals.Died)
 		return
 	}
-	if !w.suspect && !a.reached(w.heard+overdue) {
+	if !w.suspect && !w.stale && !a.reached(w.heard+overdue) {
 		return
 	}
 	asked := k.call(w.slot, &w.rollCall, a)
@@ -152,8 +163,8 @@ func (k *Keeper) examine(w *worker, a *agenda) {
 		wait = muster
 	}
 	if a.reached(asked + wait) {
-		if w.site != nil {
-			w.slot.unheard(w.site, a.now)
+		if m := k.machineOf(w); m != nil {
+			w.slot.unheard(m, a.now)
 		}
 		k.mourn(w, silent, "fell silent", &k.totals.Silent)
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -378,14 +379,17 @@ func (f *fakeWorker) tick() {
 }
 
 func (f *fakeWorker) report() {
-	if f.paused {
-		return
+	if !f.paused {
+		f.world.tell(f.Slot.Crew.Keeper(), f.describe())
 	}
-	age := f.world.now() - f.born
-	f.world.tell(f.Slot.Crew.Keeper(), &mail.Report{
+}
+
+func (f *fakeWorker) describe() *mail.Report {
+	age, host := f.world.now()-f.born, strings.Replace(f.launcher, "launcher", "host", 1)
+	return &mail.Report{
 		Slot: f.Slot, Worker: f.name, Invocation: f.Invocation, Age: age, Life: f.world.lifetime - age,
-		Letters: uint64(age / ms), Nodes: slices.Clone(f.nodes), Host: f.launcher, Links: f.links,
-	})
+		Letters: uint64(age / ms), Nodes: slices.Clone(f.nodes), Host: host, Links: f.links,
+	}
 }
 
 func (f *fakeWorker) exit(clean bool) {
