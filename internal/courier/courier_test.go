@@ -164,9 +164,11 @@ func TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach(t *testing.T) {
 	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 6, From: 1}) // elected again
 	r.asked = nil
 	r.add(1)
-	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 6, From: 2})
+	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 6, From: 2}) // unasked, so it may still be deaf
 	r.add(1)
-	if want := []string{"slot-1-3", "slot-1-2"}; !slices.Equal(r.asked, want) {
+	r.hear(mail.Reply{Serial: 2, Verdict: mail.Elsewhere, Leader: 2, Term: 6, From: 2}) // to a nudge
+	r.add(1)
+	if want := []string{"slot-1-3", "slot-1-3", "slot-1-2"}; !slices.Equal(r.asked, want) {
 		t.Fatalf("asked %v, want %v", r.asked, want)
 	}
 }
