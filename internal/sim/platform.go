@@ -87,10 +87,12 @@ func (w *world) reportExit(k *instance, clean bool) {
 func (w *world) startKeeper(i int, h *host) {
 	p := w.spawn(fmt.Sprintf("keeper%d", i+1), h)
 	w.keepers[i] = p
-	if w.catalog != nil {
-		w.catalog.staffed[i] = 0
+	p.ended = func() {
+		if w.catalog != nil {
+			w.catalog.staffed[i] = 0 // its successor must read the list afresh
+		}
+		w.after(w.span(10*ms, time.Second), func() { w.startKeeper(i, h) })
 	}
-	p.ended = func() { w.after(w.span(10*ms, time.Second), func() { w.startKeeper(i, h) }) }
 	p.post(func() {
 		k := keeper.Start(keeper.Options{
 			Name: p.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth,
