@@ -74,3 +74,9 @@
 | A backup of missing disks was called whole, and `up` founded a new cluster in a backup's folder. | that check | `e2e.TestABackupOfMissingDisksIsNotCalledWhole` |
 | `mayfly upgrade` returned before its snapshots were stored. | that check | `e2e.TestAnUpgradeReturnsOnceItsSnapshotsAreStored` |
 | The workers of a forgotten group answered for the group that was given its number. | reading the code | `worker.TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber` |
+| A leader whose disk filled while its state was full had nothing to log, so it saw no stall and stayed for good. | simulator, with faults that stay: 2 seeds in 326,000 | `sim.TestALeaderWhoseDiskIsTooFullToFlushHandsOver` |
+| A leader on a slow shard took over 5 s to replay the log, beside followers ten times as fast. A shard that kept restarting had it elected again and again, to begin again each time. | simulator, with faults that stay: 3 seeds in a million | `sim.TestALongReplayIsNotLeftToASlowShard`, `TestABusyLeaderOnASlowShardIsNotElectedAgain` |
+| A leader that had a majority only with a shard that kept restarting was elected again after each rejoin. Its announcement then made the courier give up its relay. | simulator, with faults that stay: 1 seed in 326,000 | `sim.TestALeaderThatGetsNowhereIsNotElectedAgain`, `courier.TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach` |
+| A candidate that could not read its voters' records stood again before they did, for ever. | simulator, with faults that stay: 1 seed in 326,000 | `sim.TestACandidateThatCannotConfirmItsVotesHoldsUpNobody` |
+| A worker with a dead link was moved to the same machine, if no known launcher had started it, or if an earlier outage had marked every machine. | simulator, with faults that stay: 4 seeds in a million | `keeper.TestAWorkerOfNoKnownLauncherIsMovedToAnotherMachine`, `TestAWorkerIsMovedThoughEveryMachineHasHadADeadLink` |
+| A report that came seconds after its worker's death held the slot for 2.5 s more. | simulator: 2 seeds in 326,000 | `keeper.TestALateReportKeepsNoDeadWorkerAlive`, `TestALateReportOfAnUnknownWorkerHoldsNoSlotForLong` |

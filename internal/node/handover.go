@@ -95,7 +95,7 @@ func (h *handover) candidates() (candidates []group.Node) {
 	for _, n := range candidates {
 		fastest = min(fastest, r.peers[n].latency)
 	}
-	return slices.DeleteFunc(candidates, func(n group.Node) bool { return r.peers[n].latency > max(slowShard, 3*fastest) })
+	return slices.DeleteFunc(candidates, func(n group.Node) bool { return slower(r.peers[n].latency, fastest) })
 }
 
 // best returns the candidate whose worker leads the fewest groups, so that no one core does

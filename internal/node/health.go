@@ -9,7 +9,8 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// What is noted here only goes into reports. No decision of a node rests on it.
+// What is noted here goes into reports, and may make a leader hand over. None of it
+// bears on safety.
 
 const (
 	// shardSilence is how long a node's shard may leave its claims and writes
@@ -59,7 +60,15 @@ func (s *shardMonitor) ended(err error) {
 	}
 }
 
-func (s *shardMonitor) silent() bool { return s.waiting && s.loop.Now()-s.since >= shardSilence }
+// silence returns for how long the shard has confirmed nothing that it was asked to.
+func (s *shardMonitor) silence() time.Duration {
+	if !s.waiting {
+		return 0
+	}
+	return s.loop.Now() - s.since
+}
+
+func (s *shardMonitor) silent() bool { return s.silence() >= shardSilence }
 
 // countStuckTick counts a tick at which calls wait. Any answer resets the count.
 // So a leader that commits and yet serves nobody is noticed, whatever the cause.

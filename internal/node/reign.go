@@ -77,6 +77,7 @@ func (m *member) beginReign() {
 	r.pacer = r.job.Loop.NewTimer(r.propose)
 	_, r.version = m.machine.versions()
 	r.resend = r.job.Loop.After(resendAfter, r.nag)
+	r.job.Loop.After(replayWait, r.checkReplay)
 	r.reader.start(r)
 	m.reign = r
 	m.cfg.Leaders[m.cfg.Self]++
@@ -95,6 +96,7 @@ func (m *member) endReign() {
 	if r == nil {
 		return
 	}
+	m.watch.yielding = r.poorlyPlaced()
 	r.job.Loop.Close()
 	m.reign, m.handover = nil, nil
 	m.cfg.Leaders[m.cfg.Self]--
@@ -389,10 +391,7 @@ func (r *reign) tick() {
 	}
 	r.replica.Heartbeat()
 	r.maintain()
-	// Followers can commit without their leader's store, but it could take no
-	// snapshot, and would in the end refuse every write. Nor can it read the tables
-	// that they have not yet copied.
-	if (r.log.Stalled() > r.commitLimit() || r.cutOff()) && r.handover == nil {
+	if r.shardFailing() && r.handover == nil {
 		r.reached("leader stalled")
 		r.handOver()
 	}

@@ -597,7 +597,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a stalled leader hands over",
-		edits: []edit{{reign, "if (r.log.Stalled() > r.commitLimit() || r.cutOff()) && r.handover == nil {", "if false {"}},
+		edits: []edit{{reign, "if r.shardFailing() && r.handover == nil {", "if false {"}},
 		bound: "failover from a hung disk",
 	},
 	{
