@@ -28,8 +28,8 @@ worker's memory. Rows that say *new* were unbounded, or could pass their limit.
 | retired scopes in the manifest | *new:* none are listed | `state.TestTheManifestDoesNotGrowWithRetirements` |
 | the manifest, against one write and one piece | *new:* above 1 MB it is stored in parts | `snapshot.TestAManifestOfAnySizeIsStoredAndReadBack`, `state.TestALargeManifestIsStoredInPartsAndCopiedAndRepaired` |
 | its list of tables, in memory | *new:* at 8 MB the group takes only retirements, and says so. By arithmetic that is 100 GB of Ferrybook's rows, or 3 GB with the longest keys | `state.TestAnOutgrownStateTakesOnlyRetirementsUntilItHasShrunk` |
-| its list of the history's tables | 150,000, and then the oldest are trimmed before their time | `snapshot.TestTheHistoryIsTrimmedBeforeItsListOutgrowsMemory` |
-| a table's pieces and bytes | a table ends at 1 MB, so it has some 65 pieces of the 95 allowed | `snapshot.TestATableOfAnyRowsFitsOneWrite` |
+| its list of the history's tables | 150,000, and then the oldest are salvaged and trimmed before their time | `snapshot.TestTheHistoryIsTrimmedBeforeItsListOutgrowsMemory` |
+| a table's pieces and bytes | a table ends at 1 MB or 10,000 keys, so it has some 65 pieces of the 95 allowed | `snapshot.TestATableOfAnyRowsFitsOneWrite` |
 | scopes in a table's index | *new:* only those of 8 KB or more are listed | the same |
 | what a follower copies at once | *new:* about 2 MB. It was a count of pieces, or 24 MB with large values | none of its own |
 | what one call fetches and keeps | *new:* at 32 MiB the call fails | `state.TestACallCannotFetchMoreThanAWorkerHolds` |

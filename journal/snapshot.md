@@ -42,6 +42,8 @@ has the later figures.
 
 ## The shape
 
+The figures here are from before a booking was stored only once: see [table-bytes.md](table-bytes.md).
+
 One ordered key space in a size-tiered tree, eight runs to a merge, in immutable tables of 1 MB.
 
 - **Tiered, not levelled.** A row is written once a level. Growing a route to 200 MB writes 5.2 bytes of
