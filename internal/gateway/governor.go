@@ -216,8 +216,10 @@ func (v *governor) steer(t tally) {
 		v.base, v.baseFound, s.futileSince = t.wait, t.end, time.Time{} // the wait is not a queue of our making
 	}
 
-	// A change shows only a wait later, so each window corrects a quarter of the error.
-	factor := min(max(math.Pow(v.aim()/t.wait, 0.25), 0.8), 1.2)
+	// A change shows only a wait later, so each window corrects a part of the error. The
+	// slower its answers, the more windows will report the same error, and the less each may do.
+	ratio := v.aim() / t.wait
+	factor := min(math.Pow(ratio, min(ratio, 1)/4), 1.2)
 	backlog := t.end.Sub(s.since) < time.Duration(t.wait) // these were admitted before shedding began
 	if !backlog && (slow || t.refused > 0) {
 		v.resize(float64(limit) * factor)
