@@ -3,6 +3,7 @@ package courier
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/group"
@@ -17,7 +18,7 @@ type Client struct {
 	runner  *loop.Runner
 	courier *Courier
 	life    context.Context
-	leaders sync.Map // of group.Node, by group.Number
+	leaders sync.Map // of *atomic.Uint32, by group.Number
 }
 
 // NewClient starts a courier that runs until ctx is done.
@@ -30,7 +31,7 @@ func NewClient(ctx context.Context, post mailbox.Post, nodesPerWorker int) *Clie
 	runner := loop.NewRunner(period)
 	c := &Client{runner: runner, courier: New(runner.Loop, post), life: ctx}
 	c.courier.Linger = linger
-	c.courier.Moved = func(g group.Number, leader group.Node) { c.leaders.Store(g, leader) }
+	c.courier.Moved = func(g group.Number, leader group.Node) { c.leader(g).Store(uint32(leader)) }
 	stop := post.Listen(c.courier.Address(), func(letter []byte) {
 		runner.Post(func() { c.courier.Deliver(letter) })
 	})
@@ -41,13 +42,15 @@ func NewClient(ctx context.Context, post mailbox.Post, nodesPerWorker int) *Clie
 	return c
 }
 
-// Leader returns the node that a group's calls now go to.
-func (c *Client) Leader(g group.Number) group.Node {
-	leader, moved := c.leaders.Load(g)
-	if !moved {
-		return 1
-	}
-	return leader.(group.Node)
+// Leader returns a function that says which node a group's calls now go to.
+func (c *Client) Leader(g group.Number) func() group.Node {
+	leader := c.leader(g)
+	return func() group.Node { return group.Node(max(leader.Load(), 1)) }
+}
+
+func (c *Client) leader(g group.Number) *atomic.Uint32 {
+	leader, _ := c.leaders.LoadOrStore(g, new(atomic.Uint32))
+	return leader.(*atomic.Uint32)
 }
 
 // Dispatch is Courier.Do. done runs on the courier's loop, so it must not wait.

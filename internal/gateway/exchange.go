@@ -45,6 +45,11 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 		}
 	}
 	x.to = g.known(x.route)
+	if x.direct() {
+		if err := g.screen(x.to); err != nil {
+			return err
+		}
+	}
 	return x.readArguments(x.query, body)
 }
 

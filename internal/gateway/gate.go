@@ -31,6 +31,9 @@ func (g *gate) enter(s *share) bool {
 	return true
 }
 
+// shut reports whether enter would fail just now.
+func (g *gate) shut(s *share) bool { return s.inside.Load() >= 2*(g.limit.Load()-g.inside.Load()) }
+
 func (g *gate) leave(s *share) {
 	s.inside.Add(-1)
 	g.inside.Add(-1)

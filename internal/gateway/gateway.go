@@ -49,9 +49,9 @@ type Backend struct {
 	// Without it, each such call takes a goroutine.
 	Dispatch func(g group.Group, r mail.Request, done func(state.Outcome, error))
 
-	// Leader says which node a group's calls go to, so that each worker's overload
-	// can be told apart. Without it, they are all taken to go to node 1.
-	Leader func(group.Number) group.Node
+	// Leader returns what says which node a group's calls go to, so that each worker's
+	// overload can be told apart. Without it, they are all taken to go to node 1.
+	Leader func(group.Number) func() group.Node
 }
 
 // A Gateway answers the booking API. It is safe for concurrent use.
@@ -78,6 +78,7 @@ type route struct {
 	calls, pages, waits share
 	tail                tail
 	nodes               []destination
+	leader              func() group.Node
 }
 
 // A destination is the worker of one of a route's nodes, and the route's share of it.
@@ -94,7 +95,9 @@ func New(b Backend, security link.Security, limits Limits) *Gateway {
 		}
 	}
 	if b.Leader == nil {
-		b.Leader = func(group.Number) group.Node { return 1 }
+		b.Leader = func(group.Number) func() group.Node {
+			return func() group.Node { return 1 }
+		}
 	}
 	g := &Gateway{
 		backend:     b,
@@ -173,7 +176,7 @@ func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
 }
 
 func (g *Gateway) newRoute(found group.Group) *route {
-	r := &route{Group: found, nodes: make([]destination, found.Size())}
+	r := &route{Group: found, nodes: make([]destination, found.Size()), leader: g.backend.Leader(found.Number)}
 	for i, n := range found.Nodes() {
 		worker, _ := g.workers.LoadOrStore(found.Slot(n), g.calls.forWorker())
 		r.nodes[i].worker = worker.(*governor)
@@ -188,12 +191,28 @@ func (g *Gateway) enter(c *call) error {
 	if !g.calls.admit(&r.calls) {
 		return errOverloaded
 	}
-	c.via = &r.nodes[g.backend.Leader(r.Number)-1]
+	c.via = &r.nodes[r.leader()-1]
 	if !c.via.worker.admit(&c.via.calls) {
 		g.calls.leave(&r.calls)
 		return errOverloaded
 	}
 	return nil
+}
+
+// screen refuses a call that enter would. Under overload that is most calls, and
+// they are not worth parsing first.
+func (g *Gateway) screen(r *route) error {
+	via := &r.nodes[r.leader()-1]
+	switch {
+	case g.calls.shut(&r.calls):
+		g.calls.count(false)
+	case via.worker.shut(&via.calls):
+		g.calls.count(true)
+		via.worker.count(false)
+	default:
+		return nil
+	}
+	return errOverloaded
 }
 
 func (g *Gateway) leave(c *call) {

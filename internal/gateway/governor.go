@@ -104,12 +104,17 @@ func (v *governor) forWorker() *governor {
 
 // admit is enter, for a call whose answer will be observed.
 func (v *governor) admit(s *share) bool {
-	v.offered.Add(1)
 	admitted := v.enter(s)
+	v.count(admitted)
+	return admitted
+}
+
+// count takes note of a call that was offered.
+func (v *governor) count(admitted bool) {
+	v.offered.Add(1)
 	if !admitted {
 		v.refused.Add(1)
 	}
-	return admitted
 }
 
 // observe takes note of an answered call.

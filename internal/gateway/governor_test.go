@@ -63,7 +63,11 @@ func newModel(seed uint64, capacity ...float64) *model {
 
 func (m *model) try(r *route, tries int) {
 	c, worker := &call{to: r}, int(r.Crew)
-	if m.enter(c) != nil {
+	err := m.screen(r)
+	if err == nil {
+		err = m.enter(c)
+	}
+	if err != nil {
 		m.refusals[worker]++
 		if tries < 3 {
 			heap.Push(&m.events, event{m.now + time.Duration(tries-1)*75*time.Millisecond, func() { m.try(r, tries+1) }})
