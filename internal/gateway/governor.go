@@ -32,7 +32,7 @@ const (
 	worsening = 1.5
 
 	baseMemory = 10 * time.Second
-	calmAfter  = time.Second // with no refusal, the overload is over
+	calmAfter  = 3 * time.Second // with no refusal, the overload is over
 )
 
 // A governor sheds load by queue delay. It leaves its gate wide open until it sees
