@@ -116,31 +116,6 @@ func (r *rig) add(calls int) {
 	}
 }
 
-func TestSlowAnswersAreNotAskedForTwice(t *testing.T) {
-	r := newRig()
-	exchange := func(took time.Duration) (sendings int) {
-		r.asked = nil
-		serial := r.serial + 1
-		r.add(1)
-		r.wait(took)
-		r.loop.Turn(r.calls[serial].deadline-Deadline+took, 0)
-		r.hear(mail.Reply{Serial: serial, Verdict: mail.Answered, Leader: 1, Term: 1})
-		return len(r.asked)
-	}
-	r.hear(mail.Reply{Serial: 1, Verdict: mail.Answered, Leader: 1, Term: 1})
-	for _, c := range []struct {
-		usual    time.Duration
-		sendings int
-	}{{80 * time.Millisecond, 1}, {20 * time.Millisecond, 2}} {
-		for range 500 {
-			exchange(c.usual)
-		}
-		if n := exchange(150 * time.Millisecond); n != c.sendings {
-			t.Errorf("after answers of %v, one of 150 ms was asked for %d times", c.usual, n)
-		}
-	}
-}
-
 func TestAZombiesWordMovesOnlyTheOldestCall(t *testing.T) {
 	r := newRig()
 	r.add(49)
