@@ -32,7 +32,11 @@ const (
 	worsening = 1.5
 
 	baseMemory = 10 * time.Second
-	calmAfter  = 3 * time.Second // with no refusal, the overload is over
+
+	// The overload is over when a whole period has had less than this share of its calls
+	// refused. Waiting for none would keep the gate narrow through every burst after it.
+	calmPeriod = time.Second
+	calmShare  = 0.2
 )
 
 // A governor sheds load by queue delay. It leaves its gate wide open until it sees
@@ -75,8 +79,11 @@ type slowSpell struct {
 
 // shedding is zero while the gate is wide open.
 type shedding struct {
-	since, refusedAt time.Time
-	futileSince      time.Time // since when answers are slow even at the narrowest
+	since       time.Time
+	futileSince time.Time // since when answers are slow even at the narrowest
+
+	period           time.Time // when the present one began
+	offered, refused int64     // in it
 }
 
 // A tally is what happened in one window.
@@ -154,7 +161,7 @@ func (v *governor) judge(t tally) {
 	if v.overloaded(t) {
 		// By Little's law, so many calls inside wait for as long as is aimed at.
 		v.resize(max(v.usual, t.rate(t.answers)) * time.Duration(v.aim()).Seconds())
-		v.slow, v.shed = slowSpell{}, shedding{since: t.end, refusedAt: t.end}
+		v.slow, v.shed = slowSpell{}, shedding{since: t.end, period: t.end}
 	}
 }
 
@@ -199,17 +206,19 @@ func (v *governor) overloaded(t tally) bool {
 // steer moves the gate's width toward that at which answers take the time aimed at.
 func (v *governor) steer(t tally) {
 	s := &v.shed
-	if t.refused > 0 {
-		s.refusedAt = t.end
-	}
+	s.offered += t.offered
+	s.refused += t.refused
 	if t.refused > 0 && t.end.Sub(v.baseFound) > baseMemory {
 		v.base = 0 // the queue would hide it, if the store had recovered
 	}
 	slow := t.wait > v.aim()
-	if !slow && t.end.Sub(s.refusedAt) > calmAfter {
-		*s = shedding{}
-		v.limit.Store(v.widest)
-		return
+	if !slow && t.end.Sub(s.period) >= calmPeriod {
+		if float64(s.refused) <= calmShare*float64(s.offered) {
+			*s = shedding{}
+			v.limit.Store(v.widest)
+			return
+		}
+		s.period, s.offered, s.refused = t.end, 0, 0
 	}
 	limit := v.limit.Load()
 	switch {

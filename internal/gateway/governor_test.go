@@ -152,6 +152,20 @@ func TestBurstsAndStallsAreNotRefused(t *testing.T) {
 	}
 }
 
+// A pause every second would find the gate narrow, and so keep it narrow, if any
+// refusal at all were a sign of overload.
+func TestPausesAfterAnOverloadAreNotRefused(t *testing.T) {
+	m := newModel(1, 1400, 1400, 1400, 1400)
+	m.offer(4000, 10*time.Second)
+	m.offer(12_000, 5*time.Second)
+	for second := range 8 {
+		m.free[0] = max(m.free[0], m.now+120*time.Millisecond)
+		if r := m.offer(4000, time.Second); second >= 3 && r.refused() {
+			t.Errorf("refusals %v, %d s after the overload", r.refusals, second)
+		}
+	}
+}
+
 func TestOnlyAnOverloadedWorkersCallsAreRefused(t *testing.T) {
 	m := newModel(1, 1400, 1400, 1400, 1400)
 	m.offer(4000, 10*time.Second)
