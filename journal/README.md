@@ -21,6 +21,8 @@ why one won, and what we got wrong. Start with the first.
 | [slips.md](slips.md) | the second round of mistakes: twin shards, copies with one ID, disks that turn up, and numbers that are used twice |
 | [ledger.md](ledger.md) | how seats and answers are laid out |
 | [gateway.md](gateway.md) | HTTP/2 as the fast path; overload |
+| [overload.md](overload.md) | shedding by queue delay, for each worker |
+| [shared-reads.md](shared-reads.md) | identical reads go as one, and what they wait for |
 | [strangers.md](strangers.md) | the limits of every port; HTTP/2 floods |
 | [table-bytes.md](table-bytes.md) | one copy of a booking: receipts that point into the history, and answers that quote it |
 | [health.md](health.md) | knowing that a route is dead, and why |

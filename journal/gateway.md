@@ -55,7 +55,35 @@ keeps that thread waiting, which explained some of the spikes and not all.
 h2spec passes 145 of its 146 cases, with TLS and without. In the other, a bad preface gets an HTTP/1.1 400, since the versions
 share a port. curl, nghttp (with tiny windows and no header table) and h2load were tried by hand; the tests use net/http's client.
 
+## Plain HTTP/1.1 needs no server
+
+On a heavy day half the calls come by HTTP/1.1, and they were over half of a gateway's time. A quarter is the kernel's, and stays. About a fifth went on what fasthttp
+does for each request (three deadlines, general headers, copies) in buffers of 12 KB a connection, which are cold by their next use.
+
+[plain.go](../internal/gateway/plain.go) takes a request that bears the token, arrives with its head whole, and can be read in only one way. It refuses nothing. At the
+first request that it is unsure of, the connection passes to fasthttp for good, with every byte unread. So strangers, chunks and malformed
+requests are still fasthttp's business, under the same limits. A test gives both the same bytes, cut in many places, and a fuzzer compares their reading of a head.
+
+`bench --routes 60 --nodes-per-worker 60 --shards 5 --rate 5000 --reads-per-write 3 --past 0 --old 0 --duration 8s` is 20,000 requests a second through one gateway. One run
+each, with 14 of the host's cores busy:
+
+| | gateway cores | its memory | mailbox cores | write p50, p99 |
+|---|--:|--:|--:|--:|
+| before (053cccb) | 0.64 | 129 MB | 0.35 | 24.3, 39.2 ms |
+| after | 0.50 | 74 MB | 0.25 | 24.7, 39.2 ms |
+
+Of the memory, 40 MB is a smaller ballast. An event loop of our own on epoll would save a wake-up and an empty read for each request, perhaps a twentieth more
+(a guess from the profile), and would not serve TLS. It was not built.
+
+`up` starts a gateway for each 500 routes, so that each fits on one core. Only the first is at `--listen`. Sharing that port with `SO_REUSEPORT` was
+turned down: a second cluster could then bind it too, without an error, and a paused gateway would keep its share of new connections.
+
+**The Go client** probes a host for cleartext HTTP/2 in the background, once it has had an answer from it. Trying HTTP/2 on a real call would be
+simpler, but behind a proxy that call would fail after being sent, and a write would be in doubt for nothing.
+
 ## Who is refused
+
+The governor described from here on has been replaced ([overload.md](overload.md)).
 
 - A fixed bound for each route is too low for a sale, or lets a few dead routes fill the gateway. Dynamic thresholds (a
   route may have twice the room that is left) do neither, and need no tuning.

@@ -50,6 +50,15 @@ Two thirds of it is the kernel's, and half of that is switching and waking threa
 60,000 the server's one core is nearly full, and letters get cheaper only because they
 queue. So a server has one core, and more mail calls for more servers.
 
+## The runtime's monitor
+
+A fifth of a server's time was Go's monitor thread, and waking it was more: it sleeps whenever the server is idle, and each
+system call after that wakes it. Our own sockets avoid this ([wake-ups.md](wake-ups.md)), but NATS accepts its own. The monitor never sleeps like that while the
+scheduler is being traced, so `up` starts a mailbox server with a trace of one line in 23 days. Two servers went from 0.35 cores to 0.25 at
+20,000 calls a second ([gateway.md](gateway.md#plain-http11-needs-no-server)), with no change in the wait. If a later Go drops this behaviour, only the saving goes.
+
+A nap in the server would save more, and a booking would wait for it four times. A small server of our own would too, and is not our idea to own. Neither was built.
+
 ## What was wrong at first
 
 - **The client library looked like the thing to replace.** The probe with a bare socket in
