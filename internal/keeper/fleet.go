@@ -129,17 +129,18 @@ func (k *Keeper) choose(s *slot) (best *site) {
 type rank [4]int
 
 // rank weighs a launcher for a slot whose peers run on the used hosts. A machine that
-// will probably fail the slot is worse than sharing one; a mere doubt is not. The one
-// that failed it last is worst, since an outage that is over may have marked all the rest.
+// will probably fail the slot is worse than sharing one; a mere doubt is not. An outage
+// that is over may have marked every machine, so those that have failed this slot are
+// worst, and the more so the later. It then tries each in turn.
 func (k *Keeper) rank(s *slot, at *site, used []string) rank {
 	var useless, shared, doubtful int
 	now, m := k.loop.Now(), at.machine
 	if now < m.muteUntil {
 		doubtful = 1
 	}
-	switch {
-	case m == s.lostOn && now < max(m.cutOffUntil, m.muteUntil):
-		useless = 2
+	switch lost := slices.Index(s.lostOn, m); {
+	case lost >= 0 && now < max(m.cutOffUntil, m.muteUntil):
+		useless = 2 + lost
 	case now < m.cutOffUntil:
 		useless = 1
 	}

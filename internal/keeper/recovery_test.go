@@ -184,3 +184,54 @@ func TestAWorkerIsMovedThoughEveryMachineHasHadADeadLink(t *testing.T) {
 	}
 	w.wantMoved(w.worker(1, 1))
 }
+
+// Every machine is marked, so nothing else tells those that have just failed from the rest.
+func TestASlotTriesEachMachineInTurn(t *testing.T) {
+	w := newWorld(t, 1, 1, 16)
+	k := w.steady()
+	for _, m := range k.fleet.machines {
+		m.cutOffUntil, m.muteUntil = w.now()+shunFor, w.now()+shunFor
+	}
+	w.swallow = 100
+	dead := w.worker(1, 1)
+	dead.exit(false)
+	s, tried := &k.crews[1].slots[0], map[*site]bool{}
+	for range 4 {
+		last := s.launch
+		w.until("a launch", 5*time.Second, func() bool { return s.launch != nil && s.launch != last })
+		tried[s.launch.site] = true
+	}
+	if len(tried) < 4 {
+		t.Errorf("four launches went to %d machines", len(tried))
+	}
+}
+
+func TestAReportThatEndsASilenceIsNotTrustedForLong(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.steady()
+	w.swallow = 1
+	dead := w.worker(1, 1)
+	late := dead.lastWords()
+	late.Nodes[0].Serving = false
+	w.tell(dead.Slot.Crew.Keeper(), late)
+	w.run(2 * time.Second)
+	later := *late
+	later.Age += 2 * time.Second
+	w.tell(dead.Slot.Crew.Keeper(), &later)
+	w.until("a launch", silence-overdue+300*ms, func() bool { return w.swallow == 0 })
+}
+
+// One has claimed a node, and neither will be handed the other.
+func TestSuccessorsDoNotWaitForEachOthersLastNode(t *testing.T) {
+	w := newWorld(t, 2, 2, 1)
+	w.steady()
+	w.swallow = 100
+	slot := w.worker(1, 1).Slot
+	w.worker(1, 1).exit(false)
+	waiting := mail.NodeReport{Group: 2, Role: mail.Recovering}
+	for _, nodes := range [][]mail.NodeReport{{{Group: 1, Incarnation: 2}, waiting}, {waiting}} {
+		w.spawn("launcher-0", invocation.Orders{Slot: slot, Relieve: true})
+		w.workers[slot][len(w.workers[slot])-1].nodes = nodes
+	}
+	w.until("they are told", 1100*ms, func() bool { return w.released > 0 })
+}

@@ -51,7 +51,15 @@ type machine struct {
 
 // unheard notes that the slot's worker on a machine has fallen silent, or never spoke.
 func (s *slot) unheard(on *machine, now time.Duration) {
-	s.lostOn, on.muteUntil = on, now+shunFor
+	s.lose(on)
+	on.muteUntil = now + shunFor
+}
+
+// lose notes that a machine has failed the slot.
+func (s *slot) lose(on *machine) {
+	const remembered = 16
+	earlier := slices.DeleteFunc(s.lostOn, func(m *machine) bool { return m == on })
+	s.lostOn = append(earlier[max(len(earlier)+1-remembered, 0):], on)
 }
 
 // checkLinks follows each report.
@@ -78,7 +86,8 @@ func (k *Keeper) checkLinks(w *worker) {
 	}
 	m.muteUntil = 0
 	if len(w.cutOff) > 0 {
-		w.slot.lostOn, m.cutOffUntil = m, k.loop.Now()+shunFor
+		w.slot.lose(m)
+		m.cutOffUntil = k.loop.Now() + shunFor
 	}
 }
 

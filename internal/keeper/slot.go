@@ -59,7 +59,7 @@ type slot struct {
 	failures    int           // launches in a row that came to nothing
 	notBefore   time.Duration // the back-off for those
 	moves       moveBackoff
-	lostOn      *machine // where it last had a worker that was not heard, or was cut off
+	lostOn      []*machine // where its workers were not heard, or were cut off; the latest last
 }
 
 // settle works out who has which node. It is called whenever a worker's report

@@ -70,13 +70,8 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	case w.state == ended || r.Age < w.Age:
 		return // overtaken
 	default:
-		w.stale = w.age(now)-r.Age > mail.ReportEvery
+		w.weigh(r, now)
 		k.totals.count(&w.Report, r)
-	}
-	// A stale report may have outlived its worker, so it answers no roll call. If it only
-	// seems stale, because the worker's clock stood still, the next one will not.
-	if !w.stale || w.state != alive {
-		w.rollCall = rollCall{}
 	}
 	had := w.has
 	// A report can only be late, so the earliest deadline is the truest.
@@ -93,6 +88,18 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	}
 	if had > 0 && s.staff == 0 && w.Age < infancy {
 		s.fail()
+	}
+}
+
+// weigh decides how far a known worker's report shows that it still lives. A late one may
+// have outlived it, so it answers no roll call. If it only seems late, because the worker's
+// clock stood still, the next one will not. And one that ends a silence may be as late as
+// the one before it, so a group that is down has the worker asked again at once.
+func (w *worker) weigh(r *mail.Report, now time.Duration) {
+	late := w.age(now)-r.Age > mail.ReportEvery
+	w.stale = late || now-w.heard > overdue && w.slot.crew.down()
+	if !late || w.state != alive {
+		w.rollCall = rollCall{}
 	}
 }
 
@@ -199,16 +206,26 @@ func (k *Keeper) mourn(w *worker, state workerState, how string, count *uint64) 
 // release tells a successor that is waiting for a handover, if its predecessor
 // is no longer there to make one.
 func (k *Keeper) release(s *slot) {
-	unrun := !slices.ContainsFunc(s.workers, func(w *worker) bool { return w.runs > 0 })
 	for _, w := range s.workers {
+		if w.runs >= w.has {
+			continue
+		}
 		alone := w.successor && s.staff == 1 && k.loop.Now() < s.busyUntil
 		// Successors that came late, or from another keeper, may be waiting for each other.
-		forlorn := unrun && w.Age > coalesce && s.crew.down()
-		if w.runs < w.has && (alone || forlorn) {
+		if alone || w.Age > coalesce && s.crew.down() && !s.handingOver() {
 			k.out.Send(s.Address(), &mail.Gone{Node: s.Node})
 			return
 		}
 	}
+}
+
+// handingOver reports whether one of the slot's workers runs a node that another waits for.
+func (s *slot) handingOver() bool {
+	awaited := func(r mail.NodeReport) bool {
+		n := s.node(r.Group)
+		return r.Incarnation == 0 && n != nil && n.report != nil && n.report.Incarnation != 0
+	}
+	return slices.ContainsFunc(s.workers, func(w *worker) bool { return w.runs < w.has && slices.ContainsFunc(w.Nodes, awaited) })
 }
 
 func (k *Keeper) bury(w *worker, state workerState) {
