@@ -49,6 +49,10 @@ func thenSucceed(hit func(*world, target) bool) func(*world, target) bool {
 	return func(w *world, t target) bool { return hit(w, t) && succeed(w, t) }
 }
 
+// maxWorkers bounds the successors of split brains. Zombies get successors too, so each
+// split could double them, until the run had no events left for anything else.
+const maxWorkers = 200
+
 // splitBrain cuts a worker, mostly the leader, and some of its crew off from the
 // mail of the rest. Any of them may be given a successor on the other side. The
 // worker may lose some records from sight too.
@@ -73,7 +77,7 @@ func splitBrain(w *world, t target) bool {
 			worker: k.process, out: peerMail, in: peerMail, far: everyEnd &^ endOf(0),
 			spared: together, fate: mailFate, room: math.MaxInt,
 		})
-		if w.chance(replaced) {
+		if w.chance(replaced) && len(w.workers) < maxWorkers {
 			blocks = append(blocks, unfenceable(k))
 			w.startSuccessor(k)
 		}
