@@ -80,3 +80,8 @@
 | A candidate that could not read its voters' records stood again before they did, for ever. | simulator, with faults that stay: 1 seed in 326,000 | `sim.TestACandidateThatCannotConfirmItsVotesHoldsUpNobody` |
 | A worker with a dead link was moved to the same machine, if no known launcher had started it, or if an earlier outage had marked every machine. | simulator, with faults that stay: 4 seeds in a million | `keeper.TestAWorkerOfNoKnownLauncherIsMovedToAnotherMachine`, `TestAWorkerIsMovedThoughEveryMachineHasHadADeadLink` |
 | A report that came seconds after its worker's death held the slot for 2.5 s more. | simulator: 2 seeds in 326,000 | `keeper.TestALateReportKeepsNoDeadWorkerAlive`, `TestALateReportOfAnUnknownWorkerHoldsNoSlotForLong` |
+| Two slots swapped two machines without mail for ever, since each remembered only the last that had failed it. | simulator, with faults that stay: 2 seeds in a million | `keeper.TestASlotTriesEachMachineInTurn` |
+| A dead worker's report was believed for 2.5 s if the one before it had been late too. | simulator: 2 seeds in a million | `keeper.TestAReportThatEndsASilenceIsNotTrustedForLong` |
+| Duplicate successors waited for each other to hand over a node that neither had, if one of them ran some other node. | simulator: 2 seeds in a million | `keeper.TestSuccessorsDoNotWaitForEachOthersLastNode` |
+| A leader whose shard only it could reach stayed, though the followers that it needed could not copy its snapshot. | simulator, with faults that stay: 1 seed in a million | `sim.TestALeaderWhoseSnapshotNobodyCanCopyResigns` |
+| The followers of a leader that had resigned spent 350 ms testing it, which took a route with three faults past 5 s. | simulator, with faults that stay: 1 seed in a million | `sim.TestFollowersOfALeaderThatResignsDoNotTestIt` |

@@ -52,6 +52,7 @@ func TestFormatOfLetters(t *testing.T) {
 	pin(g, "the signals",
 		&Peer{Signal: SignalRaise}, &Peer{Signal: SignalHello}, &Peer{Signal: SignalPing}, &Peer{Signal: SignalPong},
 		&Peer{Signal: SignalWarm}, &Peer{Signal: SignalWarmed}, &Peer{Signal: SignalDamaged}, &Peer{Signal: SignalLacking, Table: table})
+	pin(g, "a resignation", &Peer{Signal: SignalResigned, Term: 13})
 
 	pin(g, "a request", &Request{
 		Group: 300, Tag: pinnedTag, Courier: "courier-1", Serial: 7000, Verb: Write, Wall: wall, Via: 3, From: 400, Limit: 50,

@@ -25,7 +25,7 @@ type Peer struct {
 	Incarnation store.Incarnation
 	Signal      Signal
 	Raft        *raftpb.Message  // with SignalRaft
-	Term        uint64           // with SignalRaise
+	Term        uint64           // with SignalRaise and SignalResigned
 	Epoch       uint64           // with a vote: the voter's epoch
 	Root        snapshot.Root    // from a leader: its snapshot
 	Table       snapshot.TableID // with SignalLacking
@@ -45,15 +45,16 @@ type Peer struct {
 type Signal uint8
 
 const (
-	SignalRaft    Signal = iota
-	SignalRaise          // store Term: the sender is rejoining
-	SignalHello          // the sender has just started
-	SignalPing           // to a leader: are you there?
-	SignalPong           // yes, and leading
-	SignalWarm           // from a leader: load the state, you are next
-	SignalWarmed         // loaded
-	SignalDamaged        // your record does not read back
-	SignalLacking        // nobody has a good copy of Table, which your snapshot names
+	SignalRaft     Signal = iota
+	SignalRaise           // store Term: the sender is rejoining
+	SignalHello           // the sender has just started
+	SignalPing            // to a leader: are you there?
+	SignalPong            // yes, and leading
+	SignalWarm            // from a leader: load the state, you are next
+	SignalWarmed          // loaded
+	SignalDamaged         // your record does not read back
+	SignalLacking         // nobody has a good copy of Table, which your snapshot names
+	SignalResigned        // the sender has stopped leading in Term
 )
 
 // A Verb says what a Request asks for.

@@ -92,6 +92,10 @@ func (m *member) receive(p *mail.Peer, reborn bool) {
 		}
 	case mail.SignalPong:
 		m.watch.pong(p.From)
+	case mail.SignalResigned:
+		if p.From == m.replica.Leader && p.Term == m.replica.Term {
+			m.watch.doubt()
+		}
 	case mail.SignalWarm:
 		m.warm(p.From)
 	case mail.SignalWarmed:

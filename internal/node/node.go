@@ -96,6 +96,7 @@ type peer struct {
 	deadline    time.Duration
 	gone        bool          // a keeper has said so, and it has not been heard since
 	responded   time.Duration // when it last showed that it hears this node
+	lacked      time.Duration // when it last could not copy a table of this node's snapshot
 	latency     time.Duration // of its shard
 	stalled     bool
 }
@@ -154,6 +155,7 @@ func (n *Node) Receive(m *mail.Peer) {
 		n.reached("record rewritten")
 		n.log.Rewrite()
 	case m.Signal == mail.SignalLacking && n.shelf != nil:
+		p.lacked = now
 		n.shelf.Check(m.Table)
 	case n.member != nil:
 		n.member.receive(m, reborn)

@@ -67,9 +67,16 @@ func (r *reign) poorlyPlaced() bool {
 	if busy && r.latency.Typical() > slowShard {
 		return true
 	}
-	unreached := func(n group.Node) bool { return n != r.cfg.Self && r.now()-r.peers[n].responded > silence }
 	stuck := r.resend.Active() && r.now()-r.moved >= resendAfter
-	return stuck && slices.ContainsFunc(r.cfg.Group.Nodes(), unreached)
+	return stuck && slices.ContainsFunc(r.cfg.Group.Nodes(), r.beyondReach)
+}
+
+// beyondReach reports whether a follower is of no use to this leader, though it might be
+// to another. Either it does not hear this one, or it has failed to copy its snapshot
+// since the last commit, perhaps because only this worker reaches that shard.
+func (r *reign) beyondReach(n group.Node) bool {
+	p := &r.peers[n]
+	return n != r.cfg.Self && (r.now()-p.responded > silence || p.lacked > r.moved && !p.stalled)
 }
 
 // slower reports whether one latency exceeds another by enough to matter in a leader.

@@ -352,7 +352,7 @@ func (r *reign) nag() {
 	stuck := r.now() - r.moved
 	if stuck >= r.commitLimit() && r.inTheWay() {
 		r.reached("resigned for want of a majority that can store")
-		r.replica.Resign()
+		r.resign()
 		return
 	}
 	if stuck >= resendAfter {
@@ -360,6 +360,17 @@ func (r *reign) nag() {
 		r.replica.Heartbeat()
 	}
 	r.resend.Reset(min(max(stuck, resendAfter), TickEvery/2))
+}
+
+// resign steps down for a better placed node. The followers that hear of it need not
+// first find that their leader fails its test.
+func (r *reign) resign() {
+	for _, n := range r.cfg.Group.Nodes() {
+		if n != r.cfg.Self {
+			r.send(n, mail.Peer{Signal: mail.SignalResigned, Term: r.term})
+		}
+	}
+	r.replica.Resign()
 }
 
 func (r *reign) serving() bool {
@@ -380,13 +391,13 @@ func (r *reign) inTouch(within time.Duration) bool {
 func (r *reign) tick() {
 	if r.now()-r.began > lonely && !r.inTouch(lonely) {
 		r.reached("resigned for want of a majority")
-		r.replica.Resign()
+		r.resign()
 		return
 	}
 	// Without a majority's clocks nothing is logged, so no commit is seen to stall.
 	if r.timeless && r.now()-r.began > silence && r.inTheWay() {
 		r.reached("resigned for want of a majority's clocks")
-		r.replica.Resign()
+		r.resign()
 		return
 	}
 	r.replica.Heartbeat()

@@ -129,7 +129,7 @@ func (r *reign) inTheWay() bool {
 		case n == r.cfg.Self && r.stalled():
 		case n == r.cfg.Self:
 			able++
-		case r.now()-p.responded > silence:
+		case r.beyondReach(n):
 			unknown++
 		case !p.stalled:
 			able++

@@ -96,7 +96,7 @@ func describeMessage(message mail.Message) string {
 			}
 			return s
 		}
-		return fmt.Sprintf("r%d %s term=%d", m.Group, name(m.Signal, "", "raise", "hello", "ping", "pong", "warm", "warmed", "damaged", "lacking"), m.Term)
+		return fmt.Sprintf("r%d %s term=%d", m.Group, name(m.Signal, "", "raise", "hello", "ping", "pong", "warm", "warmed", "damaged", "lacking", "resigned"), m.Term)
 	case *mail.Request:
 		return fmt.Sprintf("r%d %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "nudge"), m.Serial, m.Scope, m.ID)
 	case *mail.Reply:

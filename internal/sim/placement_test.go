@@ -120,3 +120,37 @@ func TestACandidateThatCannotConfirmItsVotesHoldsUpNobody(t *testing.T) {
 		s.call(hold, recovery)
 	})
 }
+
+// Two followers must copy the leader's snapshot before it can commit, and only the leader
+// reaches its shard. A third has the whole log, and tables of its own.
+func TestALeaderWhoseSnapshotNobodyCanCopyResigns(t *testing.T) {
+	serve(t, 10*time.Minute, func(s *service) {
+		s.leaveLongReplay(0)
+		s.keepCalling(hold, recovery, 2*time.Second)
+		leader, followers := s.roles()
+		for _, m := range followers[:2] {
+			s.mailCuts = append(s.mailCuts, &cut{s.machineOf(leader).place, s.machineOf(m).place})
+		}
+		s.cuts = append(s.cuts, &cut{^s.machineOf(leader).place, leader.shard.host.place})
+		s.keepCalling(hold, recovery, 2*recovery)
+		s.mailCuts = nil
+		s.stopShards(followers[2])
+		s.call(hold, recovery)
+	})
+}
+
+func TestFollowersOfALeaderThatResignsDoNotTestIt(t *testing.T) {
+	serve(t, 10*time.Minute, func(s *service) {
+		leader, followers := s.roles()
+		s.stopShards(followers[0])
+		for _, m := range followers[2:] {
+			s.cutBothWays(s.machineOf(leader), s.machineOf(m))
+		}
+		s.begin(s.r.operation("s1", hold), s.gateways[0], func() {})
+		s.runFor(recovery, func() bool { return s.result.Paths["resigned for want of a majority that can store"] > 0 })
+		term := s.r.term
+		if !s.runFor(340*ms, func() bool { return followers[1].head.Term > term }) {
+			t.Error("the follower that heard it was slow to stand or vote")
+		}
+	})
+}
