@@ -138,6 +138,10 @@ func (k *Keeper) rank(s *slot, at *site, used []string) rank {
 	if now < m.muteUntil {
 		doubtful = 1
 	}
+	// The keeper may not know yet whether the link or the shard is at fault.
+	if slices.ContainsFunc(s.workers, func(w *worker) bool { return w.has > 0 && len(w.Links) > 0 && w.Host == at.Host }) {
+		doubtful = 2
+	}
 	switch lost := slices.Index(s.lostOn, m); {
 	case lost >= 0 && now < max(m.cutOffUntil, m.muteUntil):
 		useless = 2 + lost

@@ -235,3 +235,20 @@ func TestSuccessorsDoNotWaitForEachOthersLastNode(t *testing.T) {
 	}
 	w.until("they are told", 1100*ms, func() bool { return w.released > 0 })
 }
+
+func TestASuccessorAvoidsALinkThatIsStillInDoubt(t *testing.T) {
+	w := newWorld(t, 1, 1, 10)
+	k := w.steady()
+	old := w.worker(1, 1)
+	old.links = []mail.Link{{Shard: 0, Silent: 600 * ms}}
+	old.report()
+	w.run(10 * ms)
+	for _, at := range k.fleet.byName {
+		if at.Name != old.launcher {
+			at.starting += 10 // so that load alone would choose the same machine
+		}
+	}
+	if at := k.choose(&k.crews[1].slots[0]); at.Name == old.launcher {
+		t.Errorf("chose %s again", at.Name)
+	}
+}
