@@ -85,3 +85,5 @@
 | Duplicate successors waited for each other to hand over a node that neither had, if one of them ran some other node. | simulator: 2 seeds in a million | `keeper.TestSuccessorsDoNotWaitForEachOthersLastNode` |
 | A leader whose shard only it could reach stayed, though the followers that it needed could not copy its snapshot. | simulator, with faults that stay: 1 seed in a million | `sim.TestALeaderWhoseSnapshotNobodyCanCopyResigns` |
 | The followers of a leader that had resigned spent 350 ms testing it, which took a route with three faults past 5 s. | simulator, with faults that stay: 1 seed in a million | `sim.TestFollowersOfALeaderThatResignsDoNotTestIt` |
+| A leader that reached no majority stayed, because delayed answers to an earlier term kept arriving from the nodes that it lacked. | simulator, with faults that stay: 1 seed in 1.2 million | `sim.TestAnswersFromAnEarlierTermKeepNoLeader` |
+| A worker that retired while its dead link was still in doubt had its successor started on the same machine. | simulator, with faults that stay: 2 seeds in 1.2 million | `keeper.TestASuccessorAvoidsALinkThatIsStillInDoubt` |

@@ -143,7 +143,7 @@ func (n *Node) Receive(m *mail.Peer) {
 	reborn := m.Incarnation > p.incarnation
 	p.incarnation, p.heard, p.sent, p.deadline = m.Incarnation, now, m.Sent, now+m.Life
 	p.gone, p.latency, p.stalled = false, m.Latency, m.Stalled
-	if responds(m) {
+	if n.log != nil && responds(m, n.log.Head().Term) {
 		p.responded = now
 	}
 	n.cfg.Leaders[m.From] = m.Leads

@@ -140,8 +140,8 @@ func (r *reign) inTheWay() bool {
 }
 
 // responds reports whether a message shows that its sender hears this node's appends
-// or heartbeats. Other mail shows only that the way back is open.
-func responds(m *mail.Peer) bool {
+// or heartbeats in a term. Other mail shows only that the way back is open, or once was.
+func responds(m *mail.Peer, term uint64) bool {
 	kind := m.Raft.GetType()
-	return m.Raft != nil && (kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgVoteResp)
+	return m.Raft != nil && m.Raft.GetTerm() == term && (kind == raftpb.MsgAppResp || kind == raftpb.MsgHeartbeatResp || kind == raftpb.MsgVoteResp)
 }

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/mail"
 )
 
 // In each of these the wrong node leads or stands, beside a majority that would do better.
@@ -152,5 +155,24 @@ func TestFollowersOfALeaderThatResignsDoNotTestIt(t *testing.T) {
 		if !s.runFor(340*ms, func() bool { return followers[1].head.Term > term }) {
 			t.Error("the follower that heard it was slow to stand or vote")
 		}
+	})
+}
+
+// The followers that a leader no longer reaches seem to answer, in letters that were long delayed.
+func TestAnswersFromAnEarlierTermKeepNoLeader(t *testing.T) {
+	serve(t, 10*time.Minute, func(s *service) {
+		leader, followers := s.roles()
+		old, term := s.r.leader, s.r.term-1
+		s.stopShards(followers[0])
+		for _, m := range followers[2:] {
+			s.cutBothWays(s.machineOf(leader), s.machineOf(m))
+			late := mail.Encode(&mail.Peer{Group: s.r.Number, Tag: s.r.Tag(), From: m.node, Raft: &raftpb.Message{
+				Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(m.node)), To: new(uint64(leader.node)), Term: &term,
+			}})
+			for at := time.Duration(0); at < recovery; at += time.Second {
+				s.after(at, func() { old.receive(letter{s.launchers[0], old.Slot.Address(), late}) })
+			}
+		}
+		s.call(hold, recovery)
 	})
 }
