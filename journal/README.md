@@ -37,5 +37,6 @@ why one won, and what we got wrong. Start with the first.
 | [scale.md](scale.md) | what broke at each size |
 | [simulator.md](simulator.md) | what the simulator can and cannot show |
 | [search.md](search.md) | making the seeds find subtle bugs; seeds to detection for every guard |
+| [soak.md](soak.md) | what millions of seeds found with faults that stay |
 | [load-generator.md](load-generator.md) | open-loop load and the checker; how they flattered, and a heavier day |
 | [bugs.md](bugs.md) | every bug that a test found, and the test that now guards it |

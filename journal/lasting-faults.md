@@ -86,7 +86,7 @@ replaced; now it stays, out of reach of a gateway that has only the secondary. H
 
 `go run ./internal/sim/soak -for 10m` at `dcb65a8`, on 6 cores of a busy 32-core VM: 45,988 fresh seeds, and none failed. Of 304,000 calls made with faults in place,
 77 waited 3 to 4 s and 11 waited longer. Each of the four fresh soaks before it, of 13,000 to 33,000 seeds, had one miss, each with a cause of its own
-([bugs.md](bugs.md)). So a soak of millions will probably find more.
+([bugs.md](bugs.md)). Soaks of millions then [found more](soak.md).
 
 ## Left as it is
 

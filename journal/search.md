@@ -62,7 +62,7 @@ came in meanwhile too. So by CPU the gain is smaller than by seeds.
 
 One real bug, of liveness: two zombies of a node made the leader's mail double with each round trip ([bugs.md](bugs.md)).
 50,000 fresh seeds at `7b1d6d5` broke no check of safety. Two of them missed the 5 s while faults stayed
-(9100012674 and 9100015022).
+(9100012674 and 9100015022); both causes are [fixed](soak.md).
 
 ## What it still misses
 

@@ -1,0 +1,54 @@
+# Soaking the faults that stay
+
+## The problem
+
+One soak of 46,000 seeds with [faults that stay](lasting-faults.md) was clean, but those before it had each missed the 5 s about once
+in 20,000. That says little about a million. So we ran `make soak` on 18 to 32 machines of 8 cores, fixed what it found, and began again on new seeds.
+
+| code | seeds | missed the 5 s | ran out of events | broke safety |
+|---|--:|--:|--:|--:|
+| `053cccb` | 326,004 | 9 | 0 | 0 |
+| with the first fixes | about 665,000 | 3 | 1 | 0 |
+| as at `278fdf7` | about 1,015,000 | 8 | 0 | 0 |
+| as at `1f4b04e` | about 1,150,000 | 3 | 0 | 0 |
+| as at `2e6921b` | 559,854 | 0 | 0 | 0 |
+
+The middle three were stopped before every machine had saved its tally, so their counts are partly from the lines of progress, and a seed that
+was under way then was not judged. [soak.txt](../docs/soak.txt) has the latest soak. Each cause has a line and a test in [bugs.md](bugs.md).
+
+## What the causes have in common
+
+**Raft elects whoever has the log, and that node may be a poor leader** ([placement.go](../internal/node/placement.go)). Its disk is full,
+its shard is slow, or it reaches a majority only now and then. The former leader used to stand first, for its warm cache, so every rise of the term put it back.
+It now stands last if work was waiting for such a reason. A leader that resigns says so, which saves its followers a test of 350 ms.
+
+A leader on a slow shard should hand a long replay over, but one that is merely busy [must not](cold-leader.md), and the writes of both are slow.
+
+| how to tell them apart | |
+|---|---|
+| by the latency of its writes | Not built. Each heir would be as busy, and hand over in turn. |
+| by that latency at its election, before it was busy | Built first. An election is two or three writes, and in 1 of the test's first 6 seeds they were fast by luck. |
+| **by the same read of its own shard and of a follower's** | A busy worker delays both alike. |
+
+**A keeper's evidence may be old.** A report can arrive seconds after its worker has died, and counted as 2.5 s of life. We could not simply date reports by the
+worker's own clock, since after a freeze all of them would seem late for ever. So a report that seems late, or that ends a silence while its group is down, brings a
+roll call at once. A live worker answers it, and a dead one is given up after 1.2 s.
+
+**After an outage every machine is marked,** for five minutes, and marks that all share choose nothing. A slot now remembers which machines failed it, and tries the others first.
+
+## Two faults of the simulator
+
+- It counted a keeper that had just died as knowing the routes, and then paused the gateways through which its successor had to read the catalog. The wait for a leader now begins
+  when a living keeper knows them, as it did in every other seed.
+- A split brain gave zombies successors too, so their number grew with each. One seed started 8,910 workers for three nodes, of which the keeper had asked for four. It now stops at 200 alive.
+
+## Two earlier seeds
+
+[The search](search.md) left two misses at `7b1d6d5`. In 9100015022 a leader that one follower heard could not tell the time, and stayed. With the change to `reign.go` from `bdc27a4`
+that seed passes. In 9100012674 a leader on a slow shard was elected again after each restart of another shard, and never finished its replay. That was still so at `053cccb`, and is among the fixes above.
+
+## Left as it is
+
+- About one seed in 100,000 takes over 15 s, and the slowest that passed took 2 min 38 s on a busy VM. Those that we profiled have the smallest tables, and spend half their time in the check that a record
+  holds every piece of its snapshot. Walking both lists in order, in place of a search for each piece, was no faster. On a slower machine such a seed could pass the soak's limit of five minutes.
+- A few calls in a million still wait between 4 and 5 s. The misses that we read mostly had two or three faults, which were found one after another.
