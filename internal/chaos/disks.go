@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
 // disks returns the shards, if their records are in folders within reach.
@@ -109,8 +110,27 @@ func damageShard(t *trial) {
 	t.recovers(0)
 }
 
-// damage flips a few bits in each of about half of the large files.
+// damage flips a bit in each live value that a restart does not read, or else in the
+// checkpoint, so that it never hits only garbage. Then it flips some more at random.
 func (t *trial) damage(dir string) error {
+	vitals, err := diskstore.Inspect(dir)
+	if err != nil {
+		return err
+	}
+	extents := vitals.Values
+	if len(extents) == 0 {
+		extents = vitals.Frames[:1]
+	}
+	for _, extent := range extents {
+		if err := t.flipBitIn(extent); err != nil {
+			return err
+		}
+	}
+	return t.damageAtRandom(dir)
+}
+
+// damageAtRandom flips a few bits in each of about half of the large files.
+func (t *trial) damageAtRandom(dir string) error {
 	return filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
 		if err != nil || d.IsDir() || t.rng.IntN(2) == 0 {
 			return err

@@ -115,13 +115,22 @@ func (t *trial) flipVitalBit(dir string) (size int64, _ error) {
 		size += e.Size
 	}
 	choices := slices.Concat(vitals.Frames, vitals.Values[:min(1, len(vitals.Values))])
-	extent := choices[t.rng.IntN(len(choices))]
-	data, err := os.ReadFile(extent.Path)
+	return size, t.flipBitIn(choices[t.rng.IntN(len(choices))])
+}
+
+func (t *trial) flipBitIn(extent diskstore.Extent) error {
+	f, err := os.OpenFile(extent.Path, os.O_RDWR, 0)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	data[extent.Offset+t.rng.Int64N(extent.Size)] ^= 1 << t.rng.IntN(8)
-	return size, os.WriteFile(extent.Path, data, 0o600)
+	defer f.Close()
+	b, at := make([]byte, 1), extent.Offset+t.rng.Int64N(extent.Size)
+	if _, err := f.ReadAt(b, at); err != nil {
+		return err
+	}
+	b[0] ^= 1 << t.rng.IntN(8)
+	_, err = f.WriteAt(b, at)
+	return err
 }
 
 // until waits for something, and reports whether it came about within a limit.
