@@ -84,3 +84,12 @@ func TestTalliesAddUp(t *testing.T) {
 		t.Error("a seed was counted twice")
 	}
 }
+
+// The check of a confirmed leader rests on the straggler, whose requests are made by hand.
+// If workers took them for strays, it would pass whatever a leader did.
+func TestTheStragglerIsHeard(t *testing.T) {
+	tally := Sweep(t.Context(), Range{1, 40}, runtime.GOMAXPROCS(0), options(), func(uint64, Result) {})
+	if tally.Paths["a deposed leader replies to a call"].Times == 0 {
+		t.Error("no deposed leader replied to the straggler")
+	}
+}

@@ -44,7 +44,8 @@ func (s *straggler) ask(k *instance, op *operation) {
 	w := s.w
 	w.open(op, s.name, func() {})
 	request := op.Request
-	request.Group, request.Courier, request.Serial = op.route.Number, s.name, uint64(len(s.calls))
+	request.Group, request.Tag = op.route.Number, op.route.Tag()
+	request.Courier, request.Serial = s.name, uint64(len(s.calls))
 	request.Wall = s.clock.wall(w.now)
 	s.calls = append(s.calls, op)
 	w.passLetter(letter{s.process, k.Slot.Address(), mail.Encode(&request)}, k.process)
@@ -55,7 +56,11 @@ func (s *straggler) hear(letter []byte) {
 	messages, _ := mail.Decode(letter) // a damaged letter is a lost letter
 	for _, m := range messages {
 		reply, ok := m.(*mail.Reply)
-		if !ok || reply.Verdict != mail.Answered {
+		if !ok {
+			continue
+		}
+		s.w.reach("a deposed leader replies to a call")
+		if reply.Verdict != mail.Answered {
 			continue
 		}
 		op := s.calls[reply.Serial]
