@@ -1,6 +1,7 @@
 package storetest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"reflect"
@@ -9,12 +10,35 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
+// multi returns the store, or one that splits its multi-calls as a shard would.
 func (t *tester) multi() store.MultiStore {
-	multi, ok := t.Store.(store.MultiStore)
-	if !ok {
-		t.Skip("a shard splits this store's multi-calls")
+	if multi, ok := t.Store.(store.MultiStore); ok {
+		return multi
 	}
-	return multi
+	return splitter{t.Store}
+}
+
+// A splitter makes a call of each part, all at once.
+type splitter struct{ store.Store }
+
+func (s splitter) MultiWrite(ctx context.Context, writes []store.Write) []error {
+	errs := make([]error, len(writes))
+	var parts sync.WaitGroup
+	for i, w := range writes {
+		parts.Go(func() { errs[i] = s.Write(ctx, w.Claim, w.Batch) })
+	}
+	parts.Wait()
+	return errs
+}
+
+func (s splitter) MultiRead(ctx context.Context, queries []store.Query) []store.Result {
+	results := make([]store.Result, len(queries))
+	var parts sync.WaitGroup
+	for i, q := range queries {
+		parts.Go(func() { results[i].Page, results[i].Err = s.Read(ctx, q) })
+	}
+	parts.Wait()
+	return results
 }
 
 func putOf(key, value string) store.Batch {
