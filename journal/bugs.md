@@ -87,3 +87,4 @@
 | The followers of a leader that had resigned spent 350 ms testing it, which took a route with three faults past 5 s. | simulator, with faults that stay: 1 seed in a million | `sim.TestFollowersOfALeaderThatResignsDoNotTestIt` |
 | A leader that reached no majority stayed, because delayed answers to an earlier term kept arriving from the nodes that it lacked. | simulator, with faults that stay: 1 seed in 1.2 million | `sim.TestAnswersFromAnEarlierTermKeepNoLeader` |
 | A worker that retired while its dead link was still in doubt had its successor started on the same machine. | simulator, with faults that stay: 2 seeds in 1.2 million | `keeper.TestASuccessorAvoidsALinkThatIsStillInDoubt` |
+| A worker with a dead link was never moved if a younger one had won some of its nodes. | simulator, with faults that stay: 1 seed in 1.6 million | `keeper.TestAWorkerIsMovedThoughAYoungerHasSomeOfItsNodes` |

@@ -252,3 +252,15 @@ func TestASuccessorAvoidsALinkThatIsStillInDoubt(t *testing.T) {
 		t.Errorf("chose %s again", at.Name)
 	}
 }
+
+// The younger worker won only one of the bids, so the older is not on its way out.
+func TestAWorkerIsMovedThoughAYoungerHasSomeOfItsNodes(t *testing.T) {
+	w := newWorld(t, 2, 2, 10)
+	w.steady()
+	old := w.worker(1, 1)
+	w.spawn("elsewhere", invocation.Orders{Invocation: "rival", Slot: old.Slot})
+	w.workers[old.Slot][1].nodes = []mail.NodeReport{{Group: 2, Incarnation: old.nodes[1].Incarnation + 1}}
+	old.nodes[1] = mail.NodeReport{Group: 2, Role: mail.Recovering} // its own bid goes unanswered
+	old.nodes[0].Serving = false
+	w.wantMoved(old)
+}

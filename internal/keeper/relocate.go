@@ -150,10 +150,10 @@ func (k *Keeper) misplaced(s *slot, a *agenda) bool {
 }
 
 // reasonToMove returns the back-off that a move of the slot's worker falls under, or nil
-// if there is no reason for one. Of several workers the youngest counts, since the others
-// are on their way out. But if it has started beside one that is cut off, it need not
-// find that out for itself. A straggler, which this keeper did not expect and which has
-// claimed nothing, probably never will.
+// if there is no reason for one. If the youngest of several workers has every node it alone
+// counts, since the others are on their way out. But if it has started beside one that is
+// cut off, it need not find that out for itself. A straggler, which this keeper did not
+// expect and which has claimed nothing, probably never will.
 func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	var youngest *worker
 	for _, w := range s.workers {
@@ -165,7 +165,7 @@ func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	for _, w := range s.workers {
 		switch {
 		case len(w.cutOff) == 0 || w.has == 0:
-		case w != youngest && (!k.fleet.spread || w.Host != youngest.Host):
+		case w != youngest && youngest.has >= s.size && (!k.fleet.spread || w.Host != youngest.Host):
 		case slices.ContainsFunc(w.cutOff, s.storesOn):
 			return &s.moves
 		default:
