@@ -12,9 +12,10 @@ in 20,000. That says little about a million. So we ran `make soak` on 18 to 32 m
 | as at `278fdf7` | about 1,015,000 | 8 | 0 | 0 |
 | as at `1f4b04e` | about 1,150,000 | 3 | 0 | 0 |
 | as at `2e6921b` | 559,854 | 0 | 0 | 0 |
+| `10cbcad` | 1,554,772 | 2 | 0 | 0 |
 
-The middle three were stopped before every machine had saved its tally, so their counts are partly from the lines of progress, and a seed that
-was under way then was not judged. [soak.txt](../docs/soak.txt) has the latest soak. Each cause has a line and a test in [bugs.md](bugs.md).
+The three with "about" were stopped before every machine had saved its tally, so their counts are partly from the lines of progress, and a seed that
+was under way then was not judged. [soak.txt](../docs/soak.txt) has the latest soak. Each cause that is fixed has a line and a test in [bugs.md](bugs.md).
 
 ## What the causes have in common
 
@@ -49,6 +50,9 @@ that seed passes. In 9100012674 a leader on a slow shard was elected again after
 
 ## Left as it is
 
+- **Seed 16030600256 at `10cbcad` misses the 5 s.** Two workers of one slot were dead, and the reports of the second came 2.1 s after the faults had ended, two of them 120 ms apart. The later one
+  passed for the answer to the roll call that the earlier one brought, and so earned 2.5 s. No guess from timing closes this. A roll call should carry a number that its answer repeats.
+- The last soak's other miss is fixed, but only 4,061 seeds have run on that fix.
 - About one seed in 100,000 takes over 15 s, and the slowest that passed took 2 min 38 s on a busy VM. Those that we profiled have the smallest tables, and spend half their time in the check that a record
   holds every piece of its snapshot. Walking both lists in order, in place of a search for each piece, was no faster. On a slower machine such a seed could pass the soak's limit of five minutes.
 - A few calls in a million still wait between 4 and 5 s. The misses that we read mostly had two or three faults, which were found one after another.
