@@ -110,15 +110,16 @@ func damageShard(t *trial) {
 	t.recovers(0)
 }
 
-// damage flips a bit in each live value that a restart does not read, or else in the
-// checkpoint, so that it never hits only garbage. Then it flips some more at random.
+// damage flips a bit in each live value that a restart does not read, and then some more at
+// random. If there is no such value it may damage the checkpoint, but not always: the shard
+// then does not start, which hides what damage to the log alone would do.
 func (t *trial) damage(dir string) error {
 	vitals, err := diskstore.Inspect(dir)
 	if err != nil {
 		return err
 	}
 	extents := vitals.Values
-	if len(extents) == 0 {
+	if len(extents) == 0 && t.rng.IntN(2) == 0 {
 		extents = vitals.Frames[:1]
 	}
 	for _, extent := range extents {
