@@ -12,11 +12,12 @@ The goal was nine in ten within 10,000 seeds.
 | | guards that the simulator runs | found within 10,000 seeds |
 |---|--:|--:|
 | before, at `d9ef232` | 43 | 25 (58%) |
-| now, at `7b1d6d5`, those same guards | 43 | 40 (93%) |
-| now, with the guards added since | 55 | **50 (91%)** |
+| at `7b1d6d5`, those same guards | 43 | 40 (93%) |
+| the same, with the guards added meanwhile | 55 | 50 (91%) |
+| now, at `7a85ad6`, after [a second planting](#a-second-planting) | 70 | **55 (79%): missed** |
 
-Two more guards of safety are in Pebble, which the simulator does not run. Counting those as missed makes it 50 of 57,
-or 88%. Four of the 50 were found only once, so another 10,000 seeds may well find one or two fewer, and miss the goal. Unit tests or stories catch all the rest, and `make guards` demands that.
+So the goal held for the guards that we tuned on, and not for bugs chosen because they got through. Two of the 70 are in code that the simulator does not run, and 18 more guards, in the
+shard and its engine, are not tried at all. Unit tests or stories catch all that the seeds miss, and `make guards` demands that.
 
 ## What we built
 
@@ -72,6 +73,14 @@ three losses in turn between the reads of one slow rejoin.
 The two guards on store calls that nodes share came after the tuning, and the seeds miss both. The nemesis plays on one
 route, whose workers share nothing. Giving it two routes on one crew is the next thing to try.
 
+Most of the newer misses need an act that seeds seldom or never perform: a waiver, a group number used twice, a second keeper that provisions late. Those acts come next.
+
+## A check that went blind
+
+Requests gained a tag of their group (`4e969cc`), and the gateway that is behind with the news made its own without one. Workers dropped them, so *confirmed leader* could no longer fail.
+Every test passed, as did `make guards`, whose stories do not use that gateway, and millions of seeds. Only this measurement showed it: a guard that had taken 70 seeds was missed in 10,000.
+`TestTheStragglerIsHeard` now demands that a deposed leader replies (`2c94465`). Run `make detection` after a change to the mail, and count what comes back, not what is sent.
+
 ## A second planting
 
 Someone who had written none of the code then planted 41 more bugs, one at a time. The package tests, the stories, the first 2,000 seeds or the
@@ -86,71 +95,86 @@ few real-process tests that bear on each caught 30. These eleven got through, an
 - A damaged shard that does not ask again once it has stopped serving.
 - A checkpoint that lets a commit in before it turns to a new log file.
 
-Three more got guards because only seeds 536 and 1,685 and a real cluster had found them. The table below is from before these fourteen.
+Three more got guards because only seeds 536 and 1,685 and a real cluster had found them.
 
 The nemesis had taken half of the fixed seeds from the storms, so `make test` now runs twice as many. About one seed in ten ruins its routes on
 purpose, and then checks only safety.
 
 ## Seeds to detection
 
-"Now" is `make detection DETECTION="-first 9000000001"` at `7b1d6d5`, on seeds that were never used before. We ran the same
-programs on 20 machines, 500 seeds each, and each stopped at its second find; so the first find is what that command
-gives, and the count of finds is larger. "Before" is from seed 7000000001. A seed means the same run only at the same commit.
+"Now" is `make detection DETECTION="-first 7100000001"` at `7a85ad6`, on seeds that were never used before. We ran the same
+programs on 50 machines, 200 seeds each, and each stopped at its first find; so the first find is what that command
+gives, and the count of finds is larger. `d9ef232` is from seed 7000000001, and `7b1d6d5` from 9000000001. A seed means the same run only at the same commit.
 
-| guard | first find, before | first find, now | finds | check that objected first |
-|---|--:|--:|--:|---|
-| the fence | 5 | 2 | 116 in 197 | survival |
-| a restart fences every claim | 37 | 7 | 74 in 231 | whole record |
-| two bids never win one incarnation | 5 | 2 | 105 in 211 | whole record |
-| claim before read | 193 | 7 | 62 in 330 | kept promise |
-| checksums | 38 | 11 | 44 in 841 | whole record |
-| a load does not span a restart | missed | **missed** | 0 in 10,000 | |
-| each part of a call has its own verdict | new | **missed** | 0 in 10,000 | |
-| a read shares only a call that is not yet sent | new | **missed** | 0 in 10,000 | |
-| a vote is held until it is stored | 52 | 4 | 97 in 212 | final election |
-| an acknowledgment is held until it is stored | 2 | 1 | 168 in 185 | survival |
-| a leader's own copy counts only once it is stored | 3 | 1 | 130 in 186 | survival |
-| a new worker remembers its vote | 276 | 25 | 49 in 989 | one vote a term |
-| a value carries all that is unconfirmed | 1 | 2 | 151 in 187 | whole record |
-| the read proof, against a majority of heartbeats | 19 | 275 | 41 in 2,355 | confirmed leader |
-| a suspect record proves no read | missed | 1,957 | 1 in 10,000 | confirmed leader |
-| a rolled-back record proves no read | missed | 6,495 | 1 in 10,000 | confirmed leader |
-| stored terms prove only earlier reads | missed | 70 | 31 in 6,533 | confirmed leader |
-| an entry proves only earlier reads | missed | 75 | 39 in 2,878 | confirmed leader |
-| a leader counts once towards a read | 1,333 | 106 | 34 in 6,686 | confirmed leader |
-| a new leader applies before it reads | 2 | 2 | 79 in 452 | linearizability |
-| a write is answered only once it is committed | new | 1 | 177 in 177 | survival |
-| a read shows only what is committed | new | 4 | 147 in 196 | right answer |
-| a snapshot holds only what is committed | new | 2 | 100 in 179 | equal logs |
-| a deposed leader drops its state | new | 4 | 101 in 211 | equal logs |
-| a replay must match the digest | new | 579 | 11 in 9,466 | equal state |
-| a group is led only by its own machine | new | 5 | 43 in 420 | right answer |
-| a snapshot remembers its version | new | 62 | 12 in 9,798 | equal state |
-| refusals are remembered | 1 | 2 | 162 in 188 | at most once |
-| request IDs outlive a snapshot | 1 | 1 | 111 in 185 | at most once |
-| logged time is the majority's | 21 | 82 | 40 in 3,363 | logged time |
-| a paused worker's deletes are fenced | 31 | 22 | 51 in 704 | whole record |
-| tables are kept until a newer root is stored | 1 | 3 | 64 in 314 | whole record |
-| the log is trimmed only behind a stored root | 1 | 2 | 77 in 234 | whole record |
-| a deleted table is not copied again | missed | 7,781 | 1 in 10,000 | whole record |
-| a restarted record is suspect | 37 | 4 | 86 in 194 | kept promise |
-| witnesses are trusted, or all | 71 | 6 | 68 in 263 | kept promise |
-| a rolled-back record is no witness | 348 | 7 | 52 in 455 | final election |
-| a rejoin raises the term | 2,850 | 4 | 126 in 185 | final election |
-| a rejoin waits for that term | missed | 168 | 34 in 5,925 | kept promise |
-| a rejoin reads the logs after that | missed | 92 | 25 in 7,390 | kept promise |
-| a rejoin copies the best log | 45 | 2 | 142 in 184 | kept promise |
-| the best log is the latest, not the longest | missed | 29 | 28 in 7,118 | survival |
-| the loaded log is judged again | missed | 178 | 28 in 7,801 | kept promise |
-| a damaged majority stays down | missed | 112 | 41 in 3,611 | final election |
-| an empty majority stays down | new | 8 | 43 in 940 | kept promise |
-| storing a term does not make an empty record whole | new | 334 | 7 in 9,552 | kept promise |
-| only the disks that were inspected are provisioned | new | 8,183 | 1 in 10,000 | survival |
-| damage changes the epoch of a witness | missed | **missed** | 0 in 10,000 | |
-| suspects witness only in unchanged epochs | missed | **missed** | 0 in 10,000 | |
-| votes are confirmed | missed | 9 | 27 in 7,155 | final election |
-| votes are confirmed, whatever led to the term | missed | 9 | 27 in 7,168 | final election |
-| votes are confirmed only once a majority is in | missed | 2,150 | 7 in 9,909 | final election |
-| a rolled-back record confirms no vote | missed | 2,074 | 11 in 9,343 | final election |
-| a failed read confirms no vote | missed | 510 | 7 in 9,599 | final election |
-| the winner's own vote is among them | 102 | 4 | 52 in 522 | one leader a term |
+| guard | first find at `d9ef232` | at `7b1d6d5` | now | finds | check that objected first |
+|---|--:|--:|--:|--:|---|
+| the fence | 5 | 2 | 1 | 247 in 452 | one leader a term |
+| a restart fences every claim | 37 | 7 | 9 | 150 in 500 | whole record |
+| two bids never win one incarnation | 5 | 2 | 1 | 224 in 463 | survival |
+| claim before read | 193 | 7 | 1 | 99 in 676 | kept promise |
+| checksums | 38 | 11 | 59 | 57 in 2,017 | whole record |
+| a read joins only a request that has not been sent | new | new | 63 | 45 in 4,177 | linearizability |
+| a load does not span a restart | missed | missed | **missed** | 0 in 10,000 |  |
+| each part of a call has its own verdict | new | missed | **missed** | 0 in 10,000 |  |
+| a read shares only a call that is not yet sent | new | missed | **missed** | 0 in 10,000 |  |
+| a new shard needs most of the seeds | new | new | **missed** | 0 in 10,000 |  |
+| a promoted standby is the one that was waited for | new | new | **missed** | 0 in 10,000 |  |
+| a request is for the group and not its number | new | new | **missed** | 0 in 10,000 |  |
+| a vote is held until it is stored | 52 | 4 | 1 | 232 in 450 | one vote a term |
+| an acknowledgment is held until it is stored | 2 | 1 | 1 | 408 in 432 | survival |
+| a leader's own copy counts only once it is stored | 3 | 1 | 2 | 295 in 446 | survival |
+| a new worker remembers its vote | 276 | 25 | 1 | 71 in 1,218 | one vote a term |
+| a value carries all that is unconfirmed | 1 | 2 | 1 | 362 in 450 | survival |
+| the read proof, against a majority of heartbeats | 19 | 275 | 78 | 54 in 2,508 | confirmed leader |
+| a suspect record proves no read | missed | 1,957 | 2,015 | 3 in 9,555 | confirmed leader |
+| a rolled-back record proves no read | missed | 6,495 | 5,863 | 1 in 9,870 | confirmed leader |
+| stored terms prove only earlier reads | missed | 70 | 106 | 30 in 6,455 | confirmed leader |
+| an entry proves only earlier reads | missed | 75 | 80 | 52 in 2,382 | confirmed leader |
+| a leader counts once towards a read | 1,333 | 106 | 8 | 33 in 7,038 | confirmed leader |
+| a new leader applies before it reads | 2 | 2 | 5 | 120 in 860 | linearizability |
+| a relayed reply names its own courier | new | new | 633 | 12 in 8,807 | right answer |
+| a write is answered only once it is committed | new | 1 | 1 | 440 in 440 | survival |
+| a read shows only what is committed | new | 4 | 1 | 336 in 452 | right answer |
+| a snapshot holds only what is committed | new | 2 | 2 | 223 in 432 | equal logs |
+| a deposed leader drops its state | new | 4 | 1 | 202 in 467 | equal logs |
+| an heir applies only what is committed | new | new | 7,664 | 2 in 9,697 | equal logs |
+| a replay must match the digest | new | 579 | 310 | 8 in 9,614 | equal state |
+| a group is led only by its own machine | new | 5 | 6 | 67 in 749 | right answer |
+| a snapshot remembers its version | new | 62 | 800 | 18 in 8,528 | equal state |
+| a new leader goes on at the log's highest version | new | new | **missed** | 0 in 10,000 |  |
+| a waiver is for one log | new | new | **missed** | 0 in 10,000 |  |
+| a waiver lapses | new | new | **missed** | 0 in 10,000 |  |
+| refusals are remembered | 1 | 2 | 1 | 362 in 434 | at most once |
+| request IDs outlive a snapshot | 1 | 1 | 2 | 231 in 440 | at most once |
+| receipts outlive the history | new | new | 2 | 94 in 567 | at most once |
+| kept commands outlive the history | new | new | 2 | 96 in 606 | right answer |
+| logged time is the majority's | 21 | 82 | 65 | 48 in 3,599 | logged time |
+| a paused worker's deletes are fenced | 31 | 22 | 26 | 78 in 1,187 | whole record |
+| tables are kept until a newer root is stored | 1 | 3 | 3 | 97 in 659 | whole record |
+| the log is trimmed only behind a stored root | 1 | 2 | 2 | 145 in 479 | whole record |
+| a deleted table is not copied again | missed | 7,781 | 1,747 | 3 in 9,842 | whole record |
+| a table whose delete failed is not counted on | new | new | 703 | 4 in 9,571 | whole record |
+| a restarted record is suspect | 37 | 4 | 10 | 203 in 454 | kept promise |
+| witnesses are trusted, or all | 71 | 6 | 1 | 125 in 523 | final election |
+| a rolled-back record is no witness | 348 | 7 | 43 | 84 in 862 | survival |
+| a rejoin raises the term | 2,850 | 4 | 1 | 303 in 450 | final election |
+| a rejoin waits for that term | missed | 168 | 54 | 33 in 6,500 | kept promise |
+| a rejoin reads the logs after that | missed | 92 | 621 | 12 in 8,623 | kept promise |
+| a rejoin copies the best log | 45 | 2 | 1 | 353 in 451 | kept promise |
+| the best log is the latest, not the longest | missed | 29 | 44 | 28 in 6,854 | survival |
+| the loaded log is judged again | missed | 178 | 317 | 27 in 7,400 | kept promise |
+| a damaged majority stays down | missed | 112 | 48 | 47 in 3,858 | kept promise |
+| an empty majority stays down | new | 8 | 19 | 64 in 1,735 | final election |
+| storing a term does not make an empty record whole | new | 334 | 1,687 | 3 in 9,760 | kept promise |
+| only the disks that were inspected are provisioned | new | 8,183 | **missed** | 0 in 10,000 |  |
+| only a group that is still pending is provisioned | new | new | **missed** | 0 in 10,000 |  |
+| a new group starts at the catalog's term | new | new | **missed** | 0 in 10,000 |  |
+| each loss starts a new epoch | new | new | **missed** | 0 in 10,000 |  |
+| damage changes the epoch of a witness | missed | missed | **missed** | 0 in 10,000 |  |
+| suspects witness only in unchanged epochs | missed | missed | **missed** | 0 in 10,000 |  |
+| votes are confirmed | missed | 9 | 195 | 26 in 7,372 | final election |
+| votes are confirmed, whatever led to the term | missed | 9 | 195 | 26 in 7,360 | final election |
+| votes are confirmed only once a majority is in | missed | 2,150 | 4,128 | 9 in 9,469 | final election |
+| a rolled-back record confirms no vote | missed | 2,074 | 1,200 | 15 in 8,615 | final election |
+| a failed read confirms no vote | missed | 510 | 1,401 | 6 in 9,154 | final election |
+| the winner's own vote is among them | 102 | 4 | 9 | 75 in 717 | one leader a term |

@@ -13,6 +13,9 @@ in 20,000. That says little about a million. So we ran `make soak` on 18 to 32 m
 | as at `1f4b04e` | about 1,150,000 | 3 | 0 | 0 |
 | as at `2e6921b` | 559,854 | 0 | 0 | 0 |
 | `10cbcad` | 1,554,772 | 2 | 0 | 0 |
+| `56d7713` | 1,061,209 | 1 | 0 | 0 |
+
+From `4e969cc` until `2c94465`, which takes in the four rows from `278fdf7` to `10cbcad`, [one check of safety was blind](search.md#a-check-that-went-blind). The last row has it back.
 
 The three with "about" were stopped before every machine had saved its tally, so their counts are partly from the lines of progress, and a seed that
 was under way then was not judged. [soak.txt](../docs/soak.txt) has the latest soak. Each cause that is fixed has a line and a test in [bugs.md](bugs.md).
@@ -52,7 +55,7 @@ that seed passes. In 9100012674 a leader on a slow shard was elected again after
 
 - **Seed 16030600256 at `10cbcad` misses the 5 s.** Two workers of one slot were dead, and the reports of the second came 2.1 s after the faults had ended, two of them 120 ms apart. The later one
   passed for the answer to the roll call that the earlier one brought, and so earned 2.5 s. No guess from timing closes this. A roll call should carry a number that its answer repeats.
-- The last soak's other miss is fixed, but only 4,061 seeds have run on that fix.
+- **Seed 17019018147 at `56d7713` misses it too.** The keeper gives up two workers only 4.6 s after the faults end. That looks like the same cause, but we have not traced it.
 - About one seed in 100,000 takes over 15 s, and the slowest that passed took 2 min 38 s on a busy VM. Those that we profiled have the smallest tables, and spend half their time in the check that a record
   holds every piece of its snapshot. Walking both lists in order, in place of a search for each piece, was no faster. On a slower machine such a seed could pass the soak's limit of five minutes.
 - A few calls in a million still wait between 4 and 5 s. The misses that we read mostly had two or three faults, which were found one after another.
