@@ -23,14 +23,14 @@ test: ## run every test, and list those that had to be skipped
 	go tool gotestsum --format pkgname --format-hide-empty-pkg -- -count=1 $(RACE) ./...
 
 soak: ## simulate fresh seeds on every core; SOAK="-seeds 1000000", or SOAK="-for 10m -json tally.json"
-	CGO_ENABLED=0 go build -o bin/soak ./internal/sim/soak
+	CGO_ENABLED=0 go build -o bin/soak ./internal/verify/sim/soak
 	bin/soak $(SOAK)
 
 guards: ## remove each guard in turn, and demand that the simulator catches it
-	go test -count=1 -v ./internal/sim/guards -remove
+	go test -count=1 -v ./internal/verify/sim/guards -remove
 
 detection: ## count the seeds that find each removed guard, with no story; DETECTION="-first 1 -seeds 10000"
-	go test -count=1 -timeout 0 -v ./internal/sim/guards -run TestSeedsToDetection -detect $(DETECTION)
+	go test -count=1 -timeout 0 -v ./internal/verify/sim/guards -run TestSeedsToDetection -detect $(DETECTION)
 
 golden: ## add the samples of formats that are missing, and change none: see docs/formats.md
 	MAYFLY_GOLDEN=add go test -count=1 -run '^TestFormat' ./...

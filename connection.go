@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/folder"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -23,7 +23,7 @@ type connection struct {
 	close    func() error
 }
 
-func connect(card folder.Card, instance string) (*connection, error) {
+func connect(card datadir.Card, instance string) (*connection, error) {
 	card.Store.Instance = instance
 	shards, err := remote.Dial(card.Store) // only for their copies of the catalog
 	if err != nil {
@@ -49,7 +49,7 @@ const lookEvery = 500 * time.Millisecond
 // in its card. A cluster that was stopped and started again is a new instance. One
 // that was restored is another cluster, whose shards tell the dialer nothing.
 type dialer struct {
-	card    folder.Card
+	card    datadir.Card
 	current atomic.Pointer[connection]
 	stop    context.CancelFunc
 	stopped chan struct{}
@@ -59,7 +59,7 @@ type dialer struct {
 	answered, failed atomic.Bool
 }
 
-func newDialer(card folder.Card) (*dialer, error) {
+func newDialer(card datadir.Card) (*dialer, error) {
 	first, err := connect(card, card.Store.Instance)
 	if err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package mayfly_test
 
 import (
-	"maps"
 	"os"
 	"os/exec"
 	"path"
@@ -13,23 +12,30 @@ import (
 
 const module = "github.com/ferrybook/mayfly"
 
-// layout returns each package's row in ARCHITECTURE.md's table, from the top.
+// layout returns each folder's row in ARCHITECTURE.md's table, from the top.
 func layout(t *testing.T) map[string]int {
 	text, err := os.ReadFile("ARCHITECTURE.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	_, table, _ := strings.Cut(string(text), "## Layout")
-	names := regexp.MustCompile("`([^`{]*)(?:{(.*?)})?`") // `a`, or `a/{b,c}`
 	rows := map[string]int{}
 	for row, cell := range regexp.MustCompile(`(?m)^\|.*?\|`).FindAllString(table, -1) {
-		for _, name := range names.FindAllStringSubmatch(cell, -1) {
-			for last := range strings.SplitSeq(name[2], ",") {
-				rows[name[1]+last] = row
-			}
+		for _, name := range regexp.MustCompile("`(.*?)`").FindAllStringSubmatch(cell, -1) {
+			rows[name[1]] = row
 		}
 	}
 	return rows
+}
+
+// top returns the folder that stands for a package in that table.
+func top(pkg string) string {
+	first, rest, _ := strings.Cut(path.Clean(pkg), "/")
+	if first != "internal" {
+		return first
+	}
+	second, _, _ := strings.Cut(rest, "/")
+	return first + "/" + second
 }
 
 func within(pkg, name string) bool { return pkg == name || strings.HasPrefix(pkg, name+"/") }
@@ -52,28 +58,37 @@ func list(t *testing.T, field string, patterns ...string) map[string][]string {
 
 func TestImportsPointOneWay(t *testing.T) {
 	rows := layout(t)
-	unseen := maps.Clone(rows)
 	for pkg, imports := range list(t, "Imports", "./...") {
-		pkg = path.Clean(pkg)
-		row, named := rows[pkg]
-		if delete(unseen, pkg); !named {
-			t.Errorf("ARCHITECTURE.md does not name %s", pkg)
+		row, named := rows[top(pkg)]
+		if !named {
+			t.Errorf("ARCHITECTURE.md does not name %s", top(pkg))
 		}
 		for _, imported := range imports {
-			if other, named := rows[path.Clean(imported)]; within(imported, ".") && named && other < row {
+			if within(imported, ".") && rows[top(imported)] < row {
 				t.Errorf("%s imports %s, which is above it", pkg, imported)
 			}
 		}
 	}
-	for pkg := range unseen {
-		t.Errorf("ARCHITECTURE.md names %s, which is no package", pkg)
+}
+
+// Others may create a node's record, but only a worker runs one.
+func TestOnlyWorkersRunNodes(t *testing.T) {
+	for pkg, imports := range list(t, "Imports", "./...") {
+		if slices.Contains([]string{"internal/node", "internal/worker", "internal/verify"}, top(pkg)) {
+			continue
+		}
+		for _, imported := range imports {
+			if within(imported, "./internal/node") && imported != "./internal/node/provision" {
+				t.Errorf("%s imports %s", pkg, imported)
+			}
+		}
 	}
 }
 
 // The simulator replays these from a seed, so they may not reach the world.
 func TestCoresHaveNoWayOut(t *testing.T) {
-	cores := strings.Fields(`./internal/node ./internal/worker ./internal/replica ./internal/rejoin ./internal/wal
-		./internal/state ./internal/snapshot ./internal/record ./internal/mail ./ferry`)
+	cores := strings.Fields(`./internal/node ./internal/worker ./internal/node/replica ./internal/node/rejoin ./internal/node/wal
+		./internal/node/rsm ./internal/proto/state ./internal/node/lsm ./internal/node/record ./internal/proto/mail ./ferrybook/ledger`)
 	for pkg, imports := range list(t, "Imports", cores...) {
 		for _, imported := range imports {
 			if slices.Contains([]string{"net", "net/http", "os", "syscall", "crypto/rand"}, imported) {
@@ -86,12 +101,15 @@ func TestCoresHaveNoWayOut(t *testing.T) {
 // There are ten thousand workers, and each is started again every few minutes.
 func TestTheWorkerLinksNoServer(t *testing.T) {
 	servers := strings.Fields(`
-		./internal/gateway ./internal/keeper ./internal/admin ./internal/cluster ./internal/link/httplink
-		./internal/cloud/launch ./internal/cloud/launcher ./internal/cloud/mailserver ./internal/cloud/shard
+		./ferrybook/gateway ./internal/keeper ./internal/cluster/admin ./internal/cluster ./internal/base/httpjson
+		./internal/platform ./internal/platform/launcher ./mailbox/mailserver ./internal/shard
 		./store/diskstore ./store/postgres
 		github.com/nats-io/nats-server github.com/jackc github.com/aws
 		github.com/prometheus github.com/spf13 net/http/pprof testing`)
 	for _, dep := range list(t, "Deps", "./cmd/mayfly-worker")["./cmd/mayfly-worker"] {
+		if dep == "./internal/cluster/datadir" || dep == "./internal/shard/stamp" {
+			continue // how the library's client finds a cluster
+		}
 		if slices.ContainsFunc(servers, func(server string) bool { return within(dep, server) }) {
 			t.Errorf("the worker links %s", dep)
 		}

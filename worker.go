@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/ferrybook/mayfly/internal/host"
+	"github.com/ferrybook/mayfly/internal/worker/process"
 )
 
 // Main is the whole of a worker program: it runs the nodes that the platform's
@@ -14,7 +14,7 @@ import (
 //
 // A program may carry several machines, which differ by name: see [Client.CreateFor].
 func Main(machines ...Machine) {
-	if err := host.Serve(context.Background(), machines...); err != nil {
+	if err := process.Serve(context.Background(), machines...); err != nil {
 		fmt.Fprintln(os.Stderr, "mayfly worker:", err)
 		os.Exit(1)
 	}

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrybook/mayfly/client"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // An alert on a metric that has been renamed never fires, and nobody notices.

@@ -14,10 +14,10 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v4"
 
-	"github.com/ferrybook/mayfly/internal/aws/lambda"
 	"github.com/ferrybook/mayfly/internal/cluster"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/platform/lambda"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 // A template is what the tests need of aws/template.yaml. "!Ref X" reads as "X".

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/ferrybook/mayfly"
-	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 )
 
 func TestARouteIsCreatedWhileTheClusterRuns(t *testing.T) {

@@ -17,11 +17,11 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly"
-	"github.com/ferrybook/mayfly/client"
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // A rehearsal runs the commands of docs/runbook.md as they are written.
@@ -98,7 +98,7 @@ func TestABackupHasTheShapeAndAllThatWasSavedBeforeItBegan(t *testing.T) {
 	placement := c.placement()
 	sameShape := func(c cluster) {
 		t.Helper()
-		card := must(folder.ReadCard(c.Dir))
+		card := must(datadir.ReadCard(c.Dir))
 		if len(card.ShardHosts) != 12 || card.Replicas != 3 || card.NodesPerWorker != 2 {
 			t.Errorf("%d shards, %d replicas, %d nodes a worker", len(card.ShardHosts), card.Replicas, card.NodesPerWorker)
 		}
@@ -197,7 +197,7 @@ func TestABadBackupOrRestoreIsRefused(t *testing.T) {
 
 	t.Log("a restore that was cut short is not started")
 	c.Kill()
-	check(t, os.WriteFile(filepath.Join(c.Dir, folder.RestoringFile), nil, 0o600))
+	check(t, os.WriteFile(filepath.Join(c.Dir, datadir.RestoringFile), nil, 0o600))
 	c.refuses("has not finished")
 }
 
@@ -280,7 +280,7 @@ func TestTheRunbookOnFiveMachines(t *testing.T) {
 			}
 		}
 	}
-	instance := func(i int) string { return must(folder.ReadCard(s.data(i))).Store.Instance }
+	instance := func(i int) string { return must(datadir.ReadCard(s.data(i))).Store.Instance }
 
 	t.Log("a rolling restart keeps the instance")
 	first := instance(0)

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/client"
+	"github.com/ferrybook/mayfly/ferrybook/client"
 )
 
 const seats = 5000

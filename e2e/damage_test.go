@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 )
 
 func TestAPausedLeaderIsReplacedAndWakesFenced(t *testing.T) {

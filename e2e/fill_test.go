@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrybook/mayfly/client"
+	"github.com/ferrybook/mayfly/ferrybook/client"
 )
 
 func TestAFilledRouteReadsBackLikeAnyOther(t *testing.T) {

@@ -11,8 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/wal"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
@@ -156,10 +157,10 @@ func unplaced(e exchange) exchange {
 func (r *recorder) save(into string) {
 	data := filepath.Join(into, "data")
 	check(r.t, os.CopyFS(data, os.DirFS(r.Dir)))
-	check(r.t, os.Remove(filepath.Join(data, folder.SecretFile)))
-	card := must(os.ReadFile(filepath.Join(data, folder.CardFile)))
+	check(r.t, os.Remove(filepath.Join(data, datadir.SecretFile)))
+	card := must(os.ReadFile(filepath.Join(data, datadir.CardFile)))
 	card = regexp.MustCompile(`("(?:token|secret_file|path)": )".*"`).ReplaceAll(card, []byte(`$1"removed"`))
-	check(r.t, os.WriteFile(filepath.Join(data, folder.CardFile), card, 0o644))
+	check(r.t, os.WriteFile(filepath.Join(data, datadir.CardFile), card, 0o644))
 
 	var lines []byte
 	for _, e := range r.exchanges {
@@ -180,7 +181,7 @@ func checkRecord(t *testing.T, dir string, snapshots int) {
 			continue
 		}
 		record := must(wal.Assemble(partition, values))
-		pieces := must(record.Root.Keys(func(key []byte) []byte {
+		pieces := must(lsm.Keys(record.Root, func(key []byte) []byte {
 			return must(shard.Read(t.Context(), store.Key(partition, key))).Items[0].Value
 		}))
 		tables := len(slices.DeleteFunc(pieces, func(key []byte) bool { return key[len(key)-1] != 0 }))

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/ferrybook/mayfly/client"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // Each of the old folders holds a data folder, and what its cluster answered.

@@ -17,12 +17,12 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/ferrybook/mayfly/client"
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/cloud/mailserver"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+	"github.com/ferrybook/mayfly/mailbox/mailserver"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
@@ -108,7 +108,7 @@ func TestAShardInTheWrongPlaceIsRefused(t *testing.T) {
 	swap(t, shard(c, "store-1"), shard(c, "store-2"))
 
 	swap(t, shard(c, "store-3"), shard(other, "store-3"))
-	c.refuses("it is store-3 of cluster " + must(folder.ReadCard(other.Dir)).Cluster)
+	c.refuses("it is store-3 of cluster " + must(datadir.ReadCard(other.Dir)).Cluster)
 	swap(t, shard(c, "store-3"), shard(other, "store-3"))
 
 	t.Log("a copy's shard is an older disk until the copy has run")
@@ -123,14 +123,14 @@ func TestAShardInTheWrongPlaceIsRefused(t *testing.T) {
 	swap(t, shard(c, "store-4"), shard(trial, "store-4"))
 
 	t.Log("without the card, which has the shape")
-	id := must(folder.ReadCard(c.Dir)).Cluster
-	check(t, os.Remove(filepath.Join(c.Dir, folder.CardFile)))
+	id := must(datadir.ReadCard(c.Dir)).Cluster
+	check(t, os.Remove(filepath.Join(c.Dir, datadir.CardFile)))
 	c.refuses("give --cluster-id " + id)
 	c.refuses("and should be store-0 of cluster another", "--cluster-id", "another")
 	c.refuses("this machine would not run it", "--cluster-id", id, "--shards", "5")
 
 	t.Log("the cluster's ID outlasts its secret")
-	check(t, os.Remove(filepath.Join(c.Dir, folder.SecretFile)))
+	check(t, os.Remove(filepath.Join(c.Dir, datadir.SecretFile)))
 	c.Flags = append(c.Flags, "--cluster-id", id)
 	check(t, c.Restart(deadline(t)))
 	crowd.audit()
@@ -158,7 +158,7 @@ func TestDataFromBeforeStampsIsRefusedAndLeftAlone(t *testing.T) {
 	dir := t.TempDir()
 	check(t, must(diskstore.Open(filepath.Join(dir, "store-0"))).Close())
 	refusesToStart(t, dir, want)
-	check(t, os.WriteFile(filepath.Join(dir, folder.CardFile), []byte(`{"admin":"127.0.0.1:8081","replicas":5}`), 0o600))
+	check(t, os.WriteFile(filepath.Join(dir, datadir.CardFile), []byte(`{"admin":"127.0.0.1:8081","replicas":5}`), 0o600))
 	refusesToStart(t, dir, want)
 
 	db := pgtest.New(t)
@@ -249,7 +249,7 @@ func TestACopyOfFiveMachinesIsNotLetIn(t *testing.T) {
 		check(t, exec.Command("cp", "-a", m.Dir, theirs.data(i)).Run())
 		m.Signal(syscall.SIGCONT)
 		// The copy's machines are to think that they always had their names.
-		card := filepath.Join(theirs.data(i), folder.CardFile)
+		card := filepath.Join(theirs.data(i), datadir.CardFile)
 		renamed := strings.ReplaceAll(string(must(os.ReadFile(card))), ours.network, theirs.network)
 		check(t, os.WriteFile(card, []byte(renamed), 0o600))
 	}
@@ -257,7 +257,7 @@ func TestACopyOfFiveMachinesIsNotLetIn(t *testing.T) {
 	for i := range 4 {
 		copies = append(copies, theirs.begin(i))
 	}
-	instance := func(c cluster) string { return must(folder.ReadCard(c.Dir)).Store.Instance }
+	instance := func(c cluster) string { return must(datadir.ReadCard(c.Dir)).Store.Instance }
 	eventually(t, "the copy has an instance of its own", func() bool {
 		return !slices.ContainsFunc(copies, func(c cluster) bool { return instance(c) == "" || instance(c) == instance(original) })
 	})
@@ -312,10 +312,10 @@ func TestAMachineThatRunsOnFollowsTheSeedsIntoANewInstance(t *testing.T) {
 		check(t, sixth.admin("PUT", "/v1/routes/"+name, nil, nil))
 		return slices.ContainsFunc(sixth.settled(name).Nodes, func(n admin.Node) bool { return n.StoreShard == "store-5" })
 	})
-	card := must(folder.ReadCard(sixth.Dir))
+	card := must(datadir.ReadCard(sixth.Dir))
 	card.ShardHosts, card.Store.Shards = card.ShardHosts[:5], card.Store.Shards[:5]
 	behind := t.TempDir()
-	check(t, os.WriteFile(filepath.Join(behind, folder.CardFile), must(json.Marshal(card)), 0o600))
+	check(t, os.WriteFile(filepath.Join(behind, datadir.CardFile), must(json.Marshal(card)), 0o600))
 	eventually(t, "it says why", func() bool {
 		out, err := command(t, nil, "backup", "--data", behind, t.TempDir())
 		return err != nil && strings.Contains(out, "has a record on store-5")

@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/client"
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/folder"
+	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 var catalogShards = []string{"store-0", "store-1", "store-2", "store-3", "store-4"}
@@ -134,7 +134,7 @@ func TestAClusterWithoutItsDisksWaitsForThem(t *testing.T) {
 	t.Log("three are not, and the data folder has forgotten that the cluster was founded")
 	c.Kill()
 	mount = c.unmount("store-0", "store-2", "store-4")
-	check(t, os.Remove(filepath.Join(c.Dir, folder.FoundedFile)))
+	check(t, os.Remove(filepath.Join(c.Dir, datadir.FoundedFile)))
 	check(t, c.BeginAgain())
 	c.waitsForDisks("$catalog")
 	c.waitsForDisks("route-1")
@@ -225,7 +225,7 @@ func TestRoutesDoWithoutTheCatalogsShards(t *testing.T) {
 	before := get[admin.Routes](c, "/v1/routes").Routes
 	c.Kill()
 	c.unmount(catalogShards...)
-	check(t, os.Remove(filepath.Join(c.Dir, folder.FoundedFile)))
+	check(t, os.Remove(filepath.Join(c.Dir, datadir.FoundedFile)))
 	check(t, c.BeginAgain())
 	c.waitsForDisks("$catalog")
 	c.seatIsTaken(route)
@@ -317,7 +317,7 @@ func TestNewMachinesDoNotFoundTheirClusterAgain(t *testing.T) {
 	var mounts []func()
 	for _, m := range machines {
 		eventually(t, "every machine knows of the founding", func() bool {
-			_, err := os.Stat(filepath.Join(m.Dir, folder.FoundedFile))
+			_, err := os.Stat(filepath.Join(m.Dir, datadir.FoundedFile))
 			return err == nil
 		})
 	}

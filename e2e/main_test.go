@@ -16,11 +16,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/client"
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/link"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // patience is how long anything may take. It is generous, because the machine
@@ -135,7 +135,7 @@ func (c cluster) env(name string) string {
 
 // admin calls the admin API.
 func (c cluster) admin(method, path string, in, out any) error {
-	api, err := httplink.NewClient(link.Security{Token: c.env("MAYFLY_ADMIN_TOKEN"), CA: c.CA()})
+	api, err := httpjson.NewClient(auth.Security{Token: c.env("MAYFLY_ADMIN_TOKEN"), CA: c.CA()})
 	if err != nil {
 		return err
 	}
@@ -208,7 +208,7 @@ func (c cluster) refilled(name string, was admin.Route, shard string) {
 }
 
 func (c cluster) http() *http.Client {
-	tls, err := link.Security{CA: c.CA()}.ClientTLS()
+	tls, err := auth.Security{CA: c.CA()}.ClientTLS()
 	check(c.t, err)
 	h := &http.Client{Transport: &http.Transport{TLSClientConfig: tls}, Timeout: patience}
 	c.t.Cleanup(h.CloseIdleConnections)

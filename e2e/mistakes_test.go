@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 )
 
 func TestABadStartIsExplainedAndChangesNothing(t *testing.T) {

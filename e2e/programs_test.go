@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly"
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // A deployment is a cluster whose worker program is replaced as the runbook says.

@@ -9,11 +9,11 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/cloud/mailserver"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/link"
-	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+	"github.com/ferrybook/mayfly/mailbox/mailserver"
 )
 
 func TestWorkersAreUpgradedByRecycling(t *testing.T) {
@@ -42,7 +42,7 @@ func TestOutsideNATSServersCarryTheMail(t *testing.T) {
 	var servers []*mailserver.Server
 	o := spawn.Options{Env: []string{"MAYFLY_NATS_TOKEN=theirs"}}
 	for range 2 {
-		s := must(mailserver.Start(mailserver.Config{Listen: "127.0.0.1:0", Security: link.Security{Token: "theirs"}}))
+		s := must(mailserver.Start(mailserver.Config{Listen: "127.0.0.1:0", Security: auth.Security{Token: "theirs"}}))
 		t.Cleanup(s.Close)
 		servers, o.Flags = append(servers, s), append(o.Flags, "--nats", "nats://"+s.Addr())
 	}

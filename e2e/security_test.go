@@ -16,11 +16,11 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -50,7 +50,7 @@ func TestEveryPortWantsItsOwnToken(t *testing.T) {
 				"up": {"admin", "control"}, "gateway": {"booking", "control"}, "store": {"control", "store"},
 				"mailbox": {"control", "mail"}, "launcher": {"control"}, "keeper": {"control"}, "worker": nil,
 			}
-			shards := must(folder.ReadCard(c.Dir)).Store
+			shards := must(datadir.ReadCard(c.Dir)).Store
 			var seen strings.Builder // what an onlooker can read
 			var knocks sync.WaitGroup
 			for _, p := range append(c.processes(), admin.Process{ID: "up", Kind: "up", PID: c.PID()}) {
@@ -183,7 +183,7 @@ func (k knocker) nats(token string) bool {
 }
 
 func (k knocker) store(token string) bool {
-	security := link.Security{}
+	security := auth.Security{}
 	if k.tls {
 		security = k.keys.Link("store").Client()
 	}

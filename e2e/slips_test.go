@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/pgtest"
-	"github.com/ferrybook/mayfly/internal/provision"
-	"github.com/ferrybook/mayfly/internal/stamp"
-	"github.com/ferrybook/mayfly/internal/wal"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -60,7 +60,7 @@ func TestTwoMachinesThatAreAddedNeverRunOneShard(t *testing.T) {
 	seeds := []cluster{most.begin(0), few.begin(1), most.begin(2), most.begin(3), few.begin(4)}
 	check(t, seeds[0].WaitReady(deadline(t)))
 	shardHosts := func(c cluster) []string {
-		card, _ := folder.ReadCard(c.Dir) // a new machine has none yet
+		card, _ := datadir.ReadCard(c.Dir) // a new machine has none yet
 		return card.ShardHosts
 	}
 
@@ -121,7 +121,7 @@ func TestATrialIsRefusedEachOfTheOriginalsDatabases(t *testing.T) {
 	refusesToStart(t, copied, "it is the very store", stores("one", "two")...)
 
 	t.Log("a lost data folder is restored, and takes the stores over")
-	id := must(folder.ReadCard(c.Dir)).Cluster
+	id := must(datadir.ReadCard(c.Dir)).Cluster
 	heir := beginIn(t, trial, spawn.Options{Flags: append(stores("one", "two"), "--routes", "2", "--cluster-id", id)})
 	check(t, heir.WaitReady(deadline(t)))
 	heir.seatIsTaken("route-1")
@@ -140,7 +140,7 @@ func TestABackupOfMissingDisksIsNotCalledWhole(t *testing.T) {
 
 	t.Log("neither a backup nor a shard's folder is taken for a new cluster's")
 	refusesToStart(t, dir, "is a backup")
-	check(t, os.Remove(filepath.Join(dir, folder.BackupFile)))
+	check(t, os.Remove(filepath.Join(dir, datadir.BackupFile)))
 	refusesToStart(t, dir, "is a backup")
 	c.Kill()
 	refusesToStart(t, filepath.Join(c.Dir, "store-4"), "is one shard's folder")
@@ -243,7 +243,7 @@ func TestTwoRestoresOfOneBackupDoNotMix(t *testing.T) {
 
 	first := run()
 	eventually(t, "a machine knows that every seed is in its instance", func() bool {
-		_, err := os.Stat(filepath.Join(s.data(3), folder.SettledFile))
+		_, err := os.Stat(filepath.Join(s.data(3), datadir.SettledFile))
 		return err == nil
 	})
 	for _, m := range first {
@@ -304,7 +304,7 @@ func (c cluster) onShard(id string, change func(*diskstore.Store)) {
 
 // snapshotsOf returns the position of the snapshot in each of a route's records.
 func (c cluster) snapshotsOf(route string) (positions []uint64) {
-	shards := must(remote.Dial(must(folder.ReadCard(c.Dir)).Store))
+	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
 	defer shards.Close()
 	g := group.Group{Name: route}
 	for _, id := range shardsOf(c.route(route)) {

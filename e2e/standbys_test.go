@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 const streaming = "EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming')"

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/link/listener"
+	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // The ports are found by asking the kernel, so a server that listens past

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/ferrybook/mayfly/client"
-	"github.com/ferrybook/mayfly/internal/aws/awstest"
+	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
 )
 
 // In the table, the burst's bytes would cost a node some 20,000 write units at the

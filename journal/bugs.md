@@ -23,10 +23,10 @@
 | A keeper stayed away for 3 s after a partition had healed, and routes with dead workers missed the 5 s. | simulator, 6 seeds in 8,000 | `keeper.TestKeeperIsSoonBackAfterAPartition` |
 | A long log in short pages took over 3 s to load, and a crowd of large writes then kept a small one out. | simulator, 1 seed in 8,000, once both outlasted the healing again | simulator: *liveness* |
 | Appends that had come early could carry a follower's log just past what one store write holds, and a rewrite or a rejoin from it would have panicked. | review; by arithmetic, never seen | `replica.TestEarlyAppendsAreLetInWithinBounds` |
-| On a store that gives one item a page, listing a partition took longer than a worker lived. Each successor began again, so a follower never caught up. | simulator, 1 seed in 19,427 | `state.TestShortPagesDoNotMakeAListingLong` |
+| On a store that gives one item a page, listing a partition took longer than a worker lived. Each successor began again, so a follower never caught up. | simulator, 1 seed in 19,427 | `rsm.TestShortPagesDoNotMakeAListingLong` |
 | On a busy machine a DynamoDB call could fail with its answer half read. The AWS SDK closed the request's body before net/http had looked for its end, and net/http hung up. No answer was wrong. | `dynamo.TestReadsAreWholeWhileChangesMoveToRows`, once, under load | `dynamo.TestAnAnswerMayBeginBeforeItsRequestIsKnownToBeSent` |
 | A shared worker that had lost one of its bids did not answer its own late duplicates, taking their letters for its own. Each then waited 2.25 s to make the same lost bid, and meanwhile the keeper counted the node as about to be claimed. Two or three in a row kept a group that needed the node down for over 5 s. | simulator, 2 seeds in 2 million | `worker.TestALateDuplicateDoesNotWaitForANodeThatItsTwinLost` |
-| In a long backlog, each command's fetches evicted those of the commands before it, so a new leader applied one command a store round trip and took over 5 s to answer. | the simulator: 20 of 2.1 million seeds, with a crowd of large writes and a tiny cache | `state.TestABacklogIsNotAppliedOneFetchAtATime` |
+| In a long backlog, each command's fetches evicted those of the commands before it, so a new leader applied one command a store round trip and took over 5 s to answer. | the simulator: 20 of 2.1 million seeds, with a crowd of large writes and a tiny cache | `rsm.TestABacklogIsNotAppliedOneFetchAtATime` |
 | A keeper that was cut off together with a mailbox server took every worker for dead, and started 3,400 for a fleet of 1,000 ([scale.md](scale.md)). | a partition of 18 machines under load | `keeper.TestKeeperInTroubleEvictsNobody` |
 | The generator queued calls behind its dials to a destroyed gateway, and gave 391 up. | a gateway's machine destroyed under load | `TestQueuedCallsLeaveAServerThatWentDown` (the hung dials are simulated), `TestOnlyADeadPortIsLeftOut` |
 | A failover to an asynchronous PostgreSQL standby lost 329 acknowledged holds, in silence ([standbys.md](standbys.md)). | an outside review | `e2e.TestAnAsynchronousStandbyStopsBookingsAndItsFailoverLosesNone` |
@@ -58,10 +58,10 @@
 | A courier began its search for a relay anew at each term, and beside a shard that kept restarting it never finished. | simulator, with faults that stay: about 1 seed in 10,000 | `courier.TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach` |
 | A successor that started beside a worker with a dead link had to find that link for itself, which took the route past 5 s. | simulator, with faults that stay: 1 seed | `keeper.TestASuccessorBesideADeadLinkIsMovedToo` |
 | A cold leader repeated every slow read at every peer, which filled its bandwidth and stalled its log. It handed over to a colder one, and the route stayed down ([cold-leader.md](cold-leader.md)). | an outside review | `sim.TestAColdLeaderKeepsSelling` |
-| With a small cache, a replay fetched the same blocks over and over. | that story | `state.TestAReplayFetchesNothingOverAndOver` |
-| Flushes pushed indexes out of the cache, so new holds were refused with the old calls. Never on the main branch. | that story | `snapshot.TestNoBlockPushesOutAnIndex` |
-| A long read of the history was refused for its own fetches, for ever. Never on the main branch. | the simulator, within 150 seeds | `state.TestACallThatIsAloneIsNeverRefused` |
-| About 100,000 retired scopes outgrew the manifest, and every leader panicked ([growth.md](growth.md)). | an outside review | `state.TestTheManifestDoesNotGrowWithRetirements` |
+| With a small cache, a replay fetched the same blocks over and over. | that story | `rsm.TestAReplayFetchesNothingOverAndOver` |
+| Flushes pushed indexes out of the cache, so new holds were refused with the old calls. Never on the main branch. | that story | `lsm.TestNoBlockPushesOutAnIndex` |
+| A long read of the history was refused for its own fetches, for ever. Never on the main branch. | the simulator, within 150 seeds | `rsm.TestACallThatIsAloneIsNeverRefused` |
+| About 100,000 retired scopes outgrew the manifest, and every leader panicked ([growth.md](growth.md)). | an outside review | `rsm.TestTheManifestDoesNotGrowWithRetirements` |
 | A leader that only one follower heard could not tell the time, so it logged nothing, saw no commit stall, and stayed. | simulator, with faults that stay: 1 seed in 35,000 | `sim.TestFaultsThatStay` |
 | A leader whose shard had died handed over to the one node on a slow shard, which took seconds to load the state. | simulator, with faults that stay: 1 seed | `sim.TestLeadershipDoesNotGoToASlowShard` |
 | The move of a worker with a dead link waited behind the back-off of moves that had helped, or behind late launches that could claim nothing. | simulator, with faults that stay: 2 seeds | `sim.TestMovesThatHelpDelayNoOther`, `keeper.TestAStragglerHoldsUpNoMove` |

@@ -26,7 +26,7 @@ its store for hung, and handed over to a colder node with a longer log to replay
 
 ## What we built
 
-- **The worker rations its own reads** ([record/scheduler.go](../internal/record/scheduler.go)). Log writes, votes and
+- **The worker rations its own reads** ([record/scheduler.go](../internal/node/record/scheduler.go)). Log writes, votes and
   claims go at once. Reads of tables get what those leave of 80% of the bandwidth. A replay's go first, and calls and
   background work share the rest equally. The cap itself is as it was, since it stands for a network that we do not control.
 - **A slow read is repeated only with bandwidth to spare**, or once it has waited 16 times as long as usual.

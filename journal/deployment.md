@@ -15,7 +15,7 @@ each machine refuses a map that disagrees with the last one that it ran.
 
 **Views are gathered when asked for**, by whichever machine is asked, from each machine's `up` and each keeper. With 1,000 machines, 10 keepers
 and 100,000 nodes, all mocked with canned answers on loopback ports of their own (4 cores of a busy 32-core AMD EPYC VM,
-`go test ./internal/admin -run - -bench Views -cpu 4 -benchtime 5x`):
+`go test ./internal/cluster/admin -run - -bench Views -cpu 4 -benchtime 5x`):
 
 | view | time | size |
 |---|---|---|

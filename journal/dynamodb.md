@@ -11,7 +11,7 @@ successor claim and read, and the item appear afterwards, with the predecessor t
 it succeeded. That is an acknowledged vote or entry which the node does not remember.
 
 The emulator applies a transaction in one step, and so cannot show this.
-`internal/aws/awstest` makes it commit item by item, with one pause of up to 30 ms.
+`internal/verify/awstest` makes it commit item by item, with one pause of up to 30 ms.
 
 | design | takeovers that missed a write | calls to write | calls to read |
 |---|---|---|---|

@@ -107,7 +107,7 @@ record on every shard, and there is none to spare.
 `TestRandomCrashes` makes random calls against a model, among checkpoints, moves, slow reads and slow walks, with files of a few pages. Before every
 change to its disk it cuts the power on a copy: each unsynced sector and name lands or not, and a sector may be garbage. It also has calls fail and the
 process die, and a failed sync leaves its bytes in the cache and marks them clean, as Linux does. `make test` runs 6 seeds; `-crash-seeds 600` passed.
-It found no bug, so twelve [guards](../internal/sim/guards/list_test.go) each remove a sync or a check, and each is caught.
+It found no bug, so twelve [guards](../internal/verify/sim/guards/list_test.go) each remove a sync or a check, and each is caught.
 
 `TestDamageToEveryFile` flips bits in every page, cuts files short and removes them. Pebble's log let a flipped bit pass for a crash. Here that can
 happen only in the last commit, and an idle or closing store puts an empty one after it.

@@ -31,7 +31,7 @@ dependency goes. Ours mixes the hash with one multiplication, and does not sort 
 | 5,000 | 178 µs | 145 µs | 4.1 ns | 3.4 ns |
 | 20,000 | 1,063 µs | 565 µs | 4.3 ns | 3.5 ns |
 
-That is one run on an idle 32-core EPYC VM: ours by `go test ./internal/snapshot -run - -bench Filter`, and the
+That is one run on an idle 32-core EPYC VM: ours by `go test ./internal/node/lsm -run - -bench Filter`, and the
 library's by the same loops. Over some 600 sizes up to 30,000 keys, ours was never larger, and in all 0.06% smaller. It admitted one
 stranger in 64,400, and the library one in 67,100; theory says 65,536 for both.
 

@@ -7,7 +7,7 @@ options. They are not results to quote.
 
 ## What an HTTP/1.1 request costs
 
-`go test ./internal/gateway -run none -bench Serve -benchtime 60000x -cpu 1,2,4` offers 20,000 requests a second from
+`go test ./ferrybook/gateway -run none -bench Serve -benchtime 60000x -cpu 1,2,4` offers 20,000 requests a second from
 another process, to a gateway whose routes are canned. CPU time a request over HTTP/1.1, median of three alternate runs:
 
 | `GOMAXPROCS` | net/http (a2a8fce) | fasthttp (531c62b) |
@@ -29,7 +29,7 @@ In a real cluster, mail included, one gateway took 1.43 cores for 20,000 request
 ## HTTP/2 is the fast path
 
 What is left of HTTP/1.1's cost is its shape: a socket write for each request, on one of thousands of cold sockets. A booking
-site's back end would multiplex. But net/http's HTTP/2 server was dearer still, so [h2](../internal/gateway/h2) is a small server
+site's back end would multiplex. But net/http's HTTP/2 server was dearer still, so [h2](../internal/base/h2) is a small server
 and client on x/net's framer and hpack. It has whole messages only, two goroutines and one timer a connection, and no goroutine for
 a write or read: the connection's reader parses it, and the courier's loop writes the answer. The generator's first try of a
 call is a callback too.
@@ -60,7 +60,7 @@ share a port. curl, nghttp (with tiny windows and no header table) and h2load we
 On a heavy day half the calls come by HTTP/1.1, and they were over half of a gateway's time. A quarter is the kernel's, and stays. About a fifth went on what fasthttp
 does for each request (three deadlines, general headers, copies) in buffers of 12 KB a connection, which are cold by their next use.
 
-[plain.go](../internal/gateway/plain.go) takes a request that bears the token, arrives with its head whole, and can be read in only one way. It refuses nothing. At the
+[plain.go](../ferrybook/gateway/plain.go) takes a request that bears the token, arrives with its head whole, and can be read in only one way. It refuses nothing. At the
 first request that it is unsure of, the connection passes to fasthttp for good, with every byte unread. So strangers, chunks and malformed
 requests are still fasthttp's business, under the same limits. A test gives both the same bytes, cut in many places, and a fuzzer compares their reading of a head.
 

@@ -9,7 +9,7 @@ the 8 MB that a reader unpacks, and counted as damage. Either way the group neve
 ## The cure
 
 The manifest now keeps one number for each table: about how much of it is dead. A merge finds out which rows those are by
-reading the tombstones beside them ([reaper.go](../internal/snapshot/reaper.go)). For that, tombstones have moved to a
+reading the tombstones beside them ([reaper.go](../internal/node/lsm/reaper.go)). For that, tombstones have moved to a
 family of their own, where they lie together and in the same order as the rows.
 
 With 300,000 live scopes named by UUIDs, and 300,000 more retired, the manifest is now 7 KB at most.
@@ -25,17 +25,17 @@ worker's memory. Rows that say *new* were unbounded, or could pass their limit.
 
 | what | its bound | test |
 |---|---|---|
-| retired scopes in the manifest | *new:* none are listed | `state.TestTheManifestDoesNotGrowWithRetirements` |
-| the manifest, against one write and one piece | *new:* above 1 MB it is stored in parts | `snapshot.TestAManifestOfAnySizeIsStoredAndReadBack`, `state.TestALargeManifestIsStoredInPartsAndCopiedAndRepaired` |
-| its list of tables, in memory | *new:* at 8 MB the group takes only retirements, and says so. By arithmetic that is 100 GB of Ferrybook's rows, or 3 GB with the longest keys | `state.TestAnOutgrownStateTakesOnlyRetirementsUntilItHasShrunk` |
-| its list of the history's tables | 150,000, and then the oldest are salvaged and trimmed before their time | `snapshot.TestTheHistoryIsTrimmedBeforeItsListOutgrowsMemory` |
-| a table's pieces and bytes | a table ends at 1 MB or 10,000 keys, so it has some 65 pieces of the 95 allowed | `snapshot.TestATableOfAnyRowsFitsOneWrite` |
+| retired scopes in the manifest | *new:* none are listed | `rsm.TestTheManifestDoesNotGrowWithRetirements` |
+| the manifest, against one write and one piece | *new:* above 1 MB it is stored in parts | `lsm.TestAManifestOfAnySizeIsStoredAndReadBack`, `rsm.TestALargeManifestIsStoredInPartsAndCopiedAndRepaired` |
+| its list of tables, in memory | *new:* at 8 MB the group takes only retirements, and says so. By arithmetic that is 100 GB of Ferrybook's rows, or 3 GB with the longest keys | `rsm.TestAnOutgrownStateTakesOnlyRetirementsUntilItHasShrunk` |
+| its list of the history's tables | 150,000, and then the oldest are salvaged and trimmed before their time | `lsm.TestTheHistoryIsTrimmedBeforeItsListOutgrowsMemory` |
+| a table's pieces and bytes | a table ends at 1 MB or 10,000 keys, so it has some 65 pieces of the 95 allowed | `lsm.TestATableOfAnyRowsFitsOneWrite` |
 | scopes in a table's index | *new:* only those of 8 KB or more are listed | the same |
 | what a follower copies at once | *new:* about 2 MB. It was a count of pieces, or 24 MB with large values | none of its own |
-| what one call fetches and keeps | *new:* at 32 MiB the call fails | `state.TestACallCannotFetchMoreThanAWorkerHolds` |
-| what all calls wait for | *new:* 70 ms of bandwidth a node ([cold-leader.md](cold-leader.md)) | `state.TestCallsBeyondTheBandwidthAreRefusedAndHoldUpNoOthers` |
-| the tables that a shelf has deleted | *new:* at 100,000 the node claims again, which costs a leader an election | `snapshot.TestAShelfDoesNotRememberDeletedTablesForEver` |
-| tables' serial numbers | *new:* after 2³² the shelf draws another maker | `snapshot.TestNamesDoNotRepeatWhenSerialsRunOut` |
+| what one call fetches and keeps | *new:* at 32 MiB the call fails | `rsm.TestACallCannotFetchMoreThanAWorkerHolds` |
+| what all calls wait for | *new:* 70 ms of bandwidth a node ([cold-leader.md](cold-leader.md)) | `rsm.TestCallsBeyondTheBandwidthAreRefusedAndHoldUpNoOthers` |
+| the tables that a shelf has deleted | *new:* at 100,000 the node claims again, which costs a leader an election | `lsm.TestAShelfDoesNotRememberDeletedTablesForEver` |
+| tables' serial numbers | *new:* after 2³² the shelf draws another maker | `lsm.TestNamesDoNotRepeatWhenSerialsRunOut` |
 | one value of the log | the tail: 2 MB on a leader, a little over 3 on a follower | `replica.TestEarlyAppendsAreLetInWithinBounds`; the simulator's crowds |
 | the number of values in a record | *new:* at 8,192 the record is written afresh. Elections add values and no snapshot | `wal.TestElectionsDoNotPileUpValues` |
 | a worker's report | *new:* 2,000 nodes, not 3,000, and 24 KB of their sentences | `mail.TestTheLargestMessagesFitALetter` |

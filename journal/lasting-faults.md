@@ -7,7 +7,7 @@ review found two ways in which one dead link stopped a route for five minutes, u
 
 ## What is demanded
 
-Half the seeds now end with an act in which faults do not heal ([linger.go](../internal/sim/linger.go)). It comes after
+Half the seeds now end with an act in which faults do not heal ([linger.go](../internal/verify/sim/linger.go)). It comes after
 the audit, so the acts before it are as strict as they were. Shards die, fill up, slow down, lose links or keep restarting.
 Workers' machines lose their shards, their mail, or some of each. Calls go on for 5 to 15 s, and in some runs they are all reads,
 because a write's commit would prove them. In some a leader dies or shards restart on top.
@@ -21,7 +21,7 @@ Before any fix, at least 26 of the first 1,115 seeds failed.
 
 ## What it found
 
-Waits are the longest of 20 seeds of `go test ./internal/sim -run FaultsThatStay -v`, in simulated time.
+Waits are the longest of 20 seeds of `go test ./internal/verify/sim -run FaultsThatStay -v`, in simulated time.
 
 | fault | why the route stopped | now | wait |
 |---|---|---|--:|
@@ -84,7 +84,7 @@ replaced; now it stays, out of reach of a gateway that has only the secondary. H
 
 ## The soak
 
-`go run ./internal/sim/soak -for 10m` at `dcb65a8`, on 6 cores of a busy 32-core VM: 45,988 fresh seeds, and none failed. Of 304,000 calls made with faults in place,
+`go run ./internal/verify/sim/soak -for 10m` at `dcb65a8`, on 6 cores of a busy 32-core VM: 45,988 fresh seeds, and none failed. Of 304,000 calls made with faults in place,
 77 waited 3 to 4 s and 11 waited longer. Each of the four fresh soaks before it, of 13,000 to 33,000 seeds, had one miss, each with a cause of its own
 ([bugs.md](bugs.md)). Soaks of millions then [found more](soak.md).
 

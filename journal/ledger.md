@@ -13,7 +13,7 @@ The losers were ruled out by that count, and not built. The winner's value is tw
 Expiry is a search of that list when the value is read, so it needs no timer and no entry. A refusal copies nothing.
 
 Its worst case is 5,000 seats with 4,990 of them held singly, a value of 41 kB. On a busy 32-core AMD EPYC VM,
-`go test ./ferry -run none -bench OnSale -cpu 1` gave 0.28 µs for a refused hold, and 12 µs for a hold or a sale (26 to
+`go test ./ferrybook/ledger -run none -bench OnSale -cpu 1` gave 0.28 µs for a refused hold, and 12 µs for a hold or a sale (26 to
 28 µs with `-cpu 32`). A sale is mostly refusals, but even 20,000 successes a second would be a quarter of a core.
 
 Answers are kept for as long as their sailing, and again in the log. A hold's is one byte, or that and its seats, since

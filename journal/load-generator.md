@@ -20,7 +20,7 @@ These runs were over HTTP/1.1, with a client of our own; [gateway.md](gateway.md
 
 ## The checker
 
-Porcupine searches for an order. Mayfly's answers name theirs, so the checker only verifies one: `go test ./internal/check -run - -bench . -cpu 4` checked 796,000 calls a second, with their log entries.
+Porcupine searches for an order. Mayfly's answers name theirs, so the checker only verifies one: `go test ./internal/verify/check -run - -bench . -cpu 4` checked 796,000 calls a second, with their log entries.
 
 For several machines, each generator takes whole routes instead of a share of every route. Then a route's history is on one clock, real-time order is checked exactly, and no history crosses the network. The price is that the busiest route cannot be split.
 

@@ -38,7 +38,7 @@ requests before the vote is stored, proves reads with heartbeats that zombies an
 election timeouts, announces every commit, mails snapshots, waits for the leader's own disk before
 applying, and trusts a heartbeat's commit index. A Raft of our own would have needed none. But log
 matching and flow control are where home-made Rafts go wrong, and the wrapper
-([replica](../internal/replica)) is about 550 lines. At the peak the library is about a ninth of the
+([replica](../internal/node/replica)) is about 550 lines. At the peak the library is about a ninth of the
 workers' CPU time, so a rewrite would buy under one core of fifteen. It was not built. The last of the
 seven we did not foresee; the simulator found it ([bugs.md](bugs.md)).
 
@@ -61,5 +61,5 @@ exactly such a thing already ([catalog.md](catalog.md)).
 must replay the real code from a seed, and a worker with one thread turned out to be the cheapest too.
 
 **Varints by hand, not Protocol Buffers.** Three kinds of message and a few stored formats are on a
-booking's path. Each is a dozen lines over [`codec`](../internal/codec), decodes without copying, needs
+booking's path. Each is a dozen lines over [`codec`](../internal/base/codec), decodes without copying, needs
 no generator in the build, and is fuzzed. Everything off that path is JSON.

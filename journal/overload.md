@@ -7,7 +7,7 @@ A fixed gate is no cure: 1,500 calls refused 23% of a load that fits.
 
 ## The design
 
-[governor.go](../internal/gateway/governor.go) runs once for each worker that leads, and once for the cluster. The courier says
+[governor.go](../ferrybook/gateway/governor.go) runs once for each worker that leads, and once for the cluster. The courier says
 who leads. With one node a worker no single worker has enough calls to judge by, and the cluster's governor does the work.
 
 - **A gate stays wide open until a queue grows while it is served.** After an election answers outnumber calls. With a slow store

@@ -30,7 +30,7 @@ worker, with one value for all its nodes. It would save the shard's work for eac
 a node could no longer move alone. We did not build it. With a claim and a verdict for each part, a node cannot tell the batcher from a slightly
 slower store, so no safety argument changed. There was one trap: a node repeats a slow write to get the faster of two delays, so a repeat must never share a call with its original.
 
-**The collector** ([tune.go](../internal/host/tune.go)). A worker is cheapest on one core ([wake-ups.md](wake-ups.md)), but there the collector takes turns
+**The collector** ([tune.go](../internal/worker/process/tune.go)). A worker is cheapest on one core ([wake-ups.md](wake-ups.md)), but there the collector takes turns
 with the loop for as long as it marks the heap of hundreds of nodes. The worker now starts each collection itself, and has four cores until it ends.
 
 ## Sizes and periods

@@ -21,7 +21,7 @@ shard and its engine, are not tried at all. Unit tests or stories catch all that
 
 ## What we built
 
-**A nemesis that follows the protocol** ([nemesis.go](../internal/sim/nemesis.go)), in half of the seeds. The deep bugs
+**A nemesis that follows the protocol** ([nemesis.go](../internal/verify/sim/nemesis.go)), in half of the seeds. The deep bugs
 are races: something is on its way, the world changes, and then it arrives. So a round holds something up at one step of
 a node, does harm at a later one, and lets go at a third. Each seed draws its own few steps, hindrances and harms.
 Links are blocked by worker, kind of traffic and peer, and zombies are kept from finding out.
@@ -36,7 +36,7 @@ The difference is the confirmation of votes, which takes a second election in
 the same term to do visible harm.
 
 **The catalog**, in a tenth of the seeds. Its client is blocking code, so it runs on a goroutine in lockstep with the
-seed ([task.go](../internal/sim/task.go)). Rewriting it as callbacks would have been a large change to code that had just
+seed ([task.go](../internal/verify/sim/task.go)). Rewriting it as callbacks would have been a large change to code that had just
 been reviewed, and a copy of its logic in the simulator would have tested the copy. Other seeds change the workers'
 program, or destroy a majority of a route's records and then demand only safety.
 

@@ -2,7 +2,7 @@
 
 A seat sold twice ends the product, and the bugs that could do it need three or four faults within
 milliseconds of each other. Real processes meet such a schedule too seldom, and cannot repeat it.
-[internal/sim](../internal/sim) runs the real workers, nodes, snapshots, ledger, keepers and couriers on
+[internal/verify/sim](../internal/verify/sim) runs the real workers, nodes, snapshots, ledger, keepers and couriers on
 simulated time, store servers, mail and function platform. What it checks is in
 [docs/promises.md](../docs/promises.md), and what it found is in [bugs.md](bugs.md).
 

@@ -14,7 +14,7 @@ and at 400 ms there was none. A leader that lived went on serving, but workers l
 | scale one wait by the node's last write | The reviewer's trial. It leaves out the wait after a pre-vote, handovers and the keeper, and a candidate on a fast shard still gives up on slow voters. |
 | **measure, and tell the peers** | Every wait is the longer of its usual time and a number of calls. |
 
-A node keeps the times of its last four writes ([latency.go](../internal/record/latency.go)), and names the result in all its mail.
+A node keeps the times of its last four writes ([latency.go](../internal/node/record/latency.go)), and names the result in all its mail.
 
 - **Waits go by the second longest.** An election's writes are sent twice, so the first of them is enough to raise it, and one outlier is not.
 - **Hedges go by the shortest,** so on a usual store they are as they were. On a 400 ms store a booking had cost each shard over four writes, and now costs under three.
@@ -39,7 +39,7 @@ The clock, the test of a leader and the leader's check of its majority need only
 
 ## Figures
 
-In the simulator, with medians from 100 ms to 1.3 s and 20 seeds each (`go test ./internal/sim -run Slow -v`), counted in median calls:
+In the simulator, with medians from 100 ms to 1.3 s and 20 seeds each (`go test ./internal/verify/sim -run Slow -v`), counted in median calls:
 
 | | median | worst |
 |---|--:|--:|

@@ -13,7 +13,7 @@ All figures are from a 32-core AMD EPYC VM with 128 GB that was busy with other 
 
 A new leader, up to its first write on a random old sailing. The tables are the real ledger's; time
 is simulated, with the default store delay and bandwidth, 300 draws each:
-`go test ./internal/fill -run - -bench FirstAnswer -benchtime 300x`.
+`go test ./internal/verify/bench/prefill -run - -bench FirstAnswer -benchtime 300x`.
 
 | route | way | read, p50 / p99 | wait, p50 / p99 |
 |---|---|---|---|

@@ -8,7 +8,7 @@ All figures are from a 32-core AMD EPYC VM that other jobs were using, so compar
 measured together. `BenchmarkPeak` gives one shard process an eighth of the peak, with 5 MB/s
 of tables, from 25 or from 1,250 connections:
 
-    CGO_ENABLED=0 go test ./internal/cloud/shard -run - -bench Peak -benchtime 20000x
+    CGO_ENABLED=0 go test ./internal/shard -run - -bench Peak -benchtime 20000x
 
 ## A goroutine for each connection, or one loop
 

@@ -86,7 +86,7 @@ On a calm host, 99% of every kind of step of a flush or merge took at most 1.1 m
 
 - **History that is trimmed while its scopes live is read once and written again**, and merged from then on. Such a booking then takes one copy, in the tree. With
   `--log-retention 5s` and no retirement, the worst case, tables took 2,240 bytes a write.
-- **CPU did not fall.** `go test ./internal/fill -run - -bench Command -benchtime 500000x` gave 19, 28 and 23 µs against 16, 24 and 23 before, in pairs. Merges cost less, but a
+- **CPU did not fall.** `go test ./internal/verify/bench/prefill -run - -bench Command -benchtime 500000x` gave 19, 28 and 23 µs against 16, 24 and 23 before, in pairs. Merges cost less, but a
   new ID now meets more filters. A small run's one table spans both of a scope's families, so its range of keys no longer rules it out.
 - On simulated time a wholly cold leader's first write takes 6 ms more (`-bench FirstAnswer`: p50 43 and 58 ms on 2 and 200 MB, against 37 and 52).
   Those routes hold 2.2 times as many commands as before, and so does `--fill`, which takes that much longer.

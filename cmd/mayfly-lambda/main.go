@@ -8,11 +8,11 @@ import (
 	runtime "github.com/aws/aws-lambda-go/lambda"
 	"github.com/aws/aws-lambda-go/lambdacontext"
 
-	"github.com/ferrybook/mayfly/ferry"
-	"github.com/ferrybook/mayfly/internal/aws/lambda"
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/platform/lambda"
 )
 
 func main() {
 	slog.SetDefault(lambdacontext.NewLogger()) // in the function's own format and level
-	runtime.Start(lambda.Handler(ferry.Ledger{}))
+	runtime.Start(lambda.Handler(ledger.Ledger{}))
 }

@@ -4,7 +4,7 @@ package main
 
 import (
 	"github.com/ferrybook/mayfly"
-	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
 )
 
-func main() { mayfly.Main(ferry.Ledger{}) }
+func main() { mayfly.Main(ledger.Ledger{}) }

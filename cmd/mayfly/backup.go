@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/ferrybook/mayfly/internal/backup"
 	"github.com/ferrybook/mayfly/internal/cluster"
+	"github.com/ferrybook/mayfly/internal/cluster/backup"
 )
 
 func backupCommand() *cobra.Command {

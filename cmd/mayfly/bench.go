@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ferrybook/mayfly/internal/bench"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/verify/bench"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 func benchCommand() *cobra.Command {

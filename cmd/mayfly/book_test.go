@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/ferrytest"
-	"github.com/ferrybook/mayfly/internal/gateway"
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/ferrybook/gateway"
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 )
 
 func TestBookingCommands(t *testing.T) {
@@ -15,9 +15,9 @@ func TestBookingCommands(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	routes := ferrytest.New("r")
+	routes := ledgertest.New("r")
 	backend := gateway.Backend{Courier: routes, Catalog: routes, Ready: routes.Ready}
-	go gateway.New(backend, link.Security{Token: "secret"}, gateway.Limits{}).Serve(t.Context(), l)
+	go gateway.New(backend, auth.Security{Token: "secret"}, gateway.Limits{}).Serve(t.Context(), l)
 	t.Setenv("MAYFLY_GATEWAY", l.Addr().String())
 	t.Setenv("MAYFLY_TOKEN", "secret")
 

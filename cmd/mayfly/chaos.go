@@ -11,9 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly"
-	"github.com/ferrybook/mayfly/internal/bench"
-	"github.com/ferrybook/mayfly/internal/chaos"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
+	"github.com/ferrybook/mayfly/internal/verify/bench"
+	"github.com/ferrybook/mayfly/internal/verify/chaos"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 func chaosCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ferrybook/mayfly/internal/check"
+	"github.com/ferrybook/mayfly/internal/verify/check"
 )
 
 func checkCommand() *cobra.Command {

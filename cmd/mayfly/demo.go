@@ -11,10 +11,10 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/ferrybook/mayfly/client"
+	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/cluster"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 )
 
 // bookFirstSeat is `up --demo`: it sells one seat, and says how to book the next.
@@ -25,8 +25,8 @@ func bookFirstSeat(ctx context.Context, w io.Writer, info cluster.Info) error {
 		curl += ` -H "Authorization: Bearer $` + cluster.EnvToken + `"`
 	}
 	if info.CA != "" {
-		curl += " --cacert " + filepath.Join(info.Data, folder.CAFile)
-		trust, err := link.Security{CA: info.CA}.ClientTLS()
+		curl += " --cacert " + filepath.Join(info.Data, datadir.CAFile)
+		trust, err := auth.Security{CA: info.CA}.ClientTLS()
 		if err != nil {
 			return err
 		}

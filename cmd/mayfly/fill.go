@@ -7,7 +7,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/ferrybook/mayfly/internal/fill"
+	"github.com/ferrybook/mayfly/internal/verify/bench/prefill"
 )
 
 func fillCommand() *cobra.Command {
@@ -30,7 +30,7 @@ A route that has ever been written to is refused.`,
 			if size == 0 {
 				return errors.New("--size must be above zero")
 			}
-			return fill.Cluster(cmd.Context(), data, routes, int(size), cmd.ErrOrStderr())
+			return prefill.Cluster(cmd.Context(), data, routes, int(size), cmd.ErrOrStderr())
 		},
 	}
 	cmd.Flags().StringVar(&data, "data", "data", "the running cluster's `folder`")

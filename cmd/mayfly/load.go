@@ -18,9 +18,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/ferrybook/mayfly/internal/bench"
-	"github.com/ferrybook/mayfly/internal/cluster/spawn"
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/verify/bench"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // loadFlags are what bench and chaos share: which cluster to load, with what,
@@ -236,8 +236,8 @@ func (f *loadFlags) connect(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	f.target.AdminSecurity = link.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN"), CA: string(ca)}
-	f.target.BookingSecurity = link.Security{Token: os.Getenv("MAYFLY_TOKEN"), CA: string(ca)}
+	f.target.AdminSecurity = auth.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN"), CA: string(ca)}
+	f.target.BookingSecurity = auth.Security{Token: os.Getenv("MAYFLY_TOKEN"), CA: string(ca)}
 	return f.target.Connect(ctx)
 }
 

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/ferrybook/cli"
 )
 
 func main() {
@@ -40,7 +42,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(upCommand(), statusCommand(), upgradeCommand(), acceptDivergenceCommand(), backupCommand(), restoreCommand(), acceptLossCommand(), secretCommand(), serveCommand())
 
 	// Booking seats.
-	root.AddCommand(bookingCommands()...)
+	root.AddCommand(cli.Commands()...)
 
 	// Loading and testing.
 	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), fillCommand(), mistakenWorkerCommand())

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/link"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 )
 
 func statusCommand() *cobra.Command {
@@ -59,7 +59,7 @@ func (p *adminPort) addFlags(cmd *cobra.Command) {
 }
 
 func (p *adminPort) call(ctx context.Context, method, path string, in, out any) error {
-	security := link.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN")}
+	security := auth.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN")}
 	if p.caFile != "" {
 		pem, err := os.ReadFile(p.caFile)
 		if err != nil {
@@ -67,7 +67,7 @@ func (p *adminPort) call(ctx context.Context, method, path string, in, out any) 
 		}
 		security.CA = string(pem)
 	}
-	client, err := httplink.NewClient(security)
+	client, err := httpjson.NewClient(security)
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (p *adminPort) call(ctx context.Context, method, path string, in, out any) 
 
 // statusHint says what to try after the admin port has refused a call.
 func statusHint(err error) string {
-	p, refused := errors.AsType[*httplink.Problem](err)
+	p, refused := errors.AsType[*httpjson.Problem](err)
 	switch {
 	case refused && p.Status == http.StatusUnauthorized:
 		return "\nSet MAYFLY_ADMIN_TOKEN to the cluster's."

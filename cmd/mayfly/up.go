@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,10 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrybook/mayfly/ferrybook/gateway"
 	"github.com/ferrybook/mayfly/internal/cluster"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
 
 func upCommand() *cobra.Command {
@@ -92,12 +94,19 @@ func serveCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			logAs(args[0])
 			kind, _, _ := strings.Cut(args[0], "-")
-			if err := cluster.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin()); err != nil {
+			if err := cluster.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin(), runGateway); err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			return nil
 		},
 	}
+}
+
+func runGateway(ctx context.Context, c cluster.GatewayConfig) error {
+	return gateway.Run(ctx, gateway.Config{
+		Listen: c.Listen, Security: c.Security, Internal: c.Internal, InternalSecurity: c.InternalSecurity,
+		Admin: c.Admin, AdminSecurity: c.AdminSecurity, Mail: c.Mail, Catalog: c.Catalog,
+	})
 }
 
 func logAs(process string) {

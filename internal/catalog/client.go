@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/mail"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // ErrNotFound means that no group had the name when the lookup began.

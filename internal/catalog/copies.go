@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/codec"
-	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -27,6 +27,9 @@ const (
 	// stragglerWait is how long Load waits for the rest once most shards have answered.
 	stragglerWait = 200 * time.Millisecond
 )
+
+// GroupsPath is where the admin port serves the shards' copies of the catalog.
+const GroupsPath = "/v1/groups"
 
 // Copies are the copies of the catalog's provisioned groups that every shard holds.
 // A group whose own shards are up can thus always be found. The copies are on the

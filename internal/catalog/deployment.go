@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/codec"
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/mail"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // A Deployment is a state machine that the cluster's groups run, and the version at

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ferrybook/mayfly/internal/codec"
-	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 // ErrInvalid means that a group cannot be created as asked. Nothing changed.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/golden"
-	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
 )
 

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/codec"
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/mail"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // This file keeps a Client's list and the catalog's the same. As a rule the client

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )

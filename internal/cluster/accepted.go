@@ -10,14 +10,14 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/ferrybook/mayfly/internal/admin"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cloud/shard"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
-	"github.com/ferrybook/mayfly/internal/provision"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/shard"
 )
 
 // After a loss has been accepted, the disks that were missing may turn up. A group's new
@@ -30,7 +30,7 @@ import (
 
 // acceptances is one machine's memory of the losses that have been accepted.
 type acceptances struct {
-	folder *folder.Folder
+	folder *datadir.Folder
 	file   string // in folder
 	shards catalog.Shards
 
@@ -38,7 +38,7 @@ type acceptances struct {
 	own []shard.Config
 }
 
-func (m *machine) acceptedFile() string { return filepath.Join(m.Data, folder.AcceptedFile) }
+func (m *machine) acceptedFile() string { return filepath.Join(m.Data, datadir.AcceptedFile) }
 
 func (a *acceptances) setShards(own []shard.Config) {
 	a.mu.Lock()
@@ -48,18 +48,18 @@ func (a *acceptances) setShards(own []shard.Config) {
 
 // note answers [admin.AcceptedPath].
 func (a *acceptances) note(w http.ResponseWriter, r *http.Request) {
-	var loss folder.AcceptedLoss
-	if !httplink.Decode(w, r, &loss) {
+	var loss datadir.AcceptedLoss
+	if !httpjson.Decode(w, r, &loss) {
 		return
 	}
 	if err := a.add(r.Context(), loss); err != nil {
-		httplink.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		return
 	}
-	httplink.Answer(w, struct{}{})
+	httpjson.Answer(w, struct{}{})
 }
 
-func (a *acceptances) add(ctx context.Context, loss folder.AcceptedLoss) error {
+func (a *acceptances) add(ctx context.Context, loss datadir.AcceptedLoss) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	loss.Began = map[int]int64{}
@@ -78,15 +78,15 @@ func (a *acceptances) judge(w http.ResponseWriter, r *http.Request) {
 	number, badNumber := strconv.Atoi(r.PathValue("shard"))
 	began, badTime := strconv.ParseInt(r.FormValue("began"), 10, 64)
 	if badNumber != nil || badTime != nil {
-		httplink.Refuse(w, http.StatusBadRequest, "bad_request", "the call needs a shard's number and a time")
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "the call needs a shard's number and a time")
 		return
 	}
 	objection, err := a.objection(r.Context(), number, began)
 	if err != nil {
-		httplink.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		return
 	}
-	httplink.Answer(w, objection)
+	httpjson.Answer(w, objection)
 }
 
 // objection says why a disk that was last started at began may not serve as a shard, or
@@ -117,7 +117,7 @@ func (a *acceptances) objection(ctx context.Context, number int, began int64) (s
 }
 
 // inspect reads the records of those groups on a shard that have gone on from a loss.
-func (a *acceptances) inspect(ctx context.Context, loss folder.AcceptedLoss, number int) ([]provision.Inventory, error) {
+func (a *acceptances) inspect(ctx context.Context, loss datadir.AcceptedLoss, number int) ([]provision.Inventory, error) {
 	groups := loss.Groups
 	if loss.CreatedFrom > 0 {
 		// If no shard answers, the one that asks may be the first that could.

@@ -13,12 +13,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
-	"github.com/ferrybook/mayfly/internal/provision"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -37,16 +37,16 @@ const foundedPath = "/v1/founded"
 // A founding is one machine's wait for its cluster to have been founded.
 type founding struct {
 	self     string
-	folder   *folder.Folder
+	folder   *datadir.Folder
 	file     string // in folder
 	topology func() topology.Topology
-	control  *httplink.Client
+	control  *httpjson.Client
 	shards   catalog.Shards
 }
 
-func (m *machine) foundedFile() string { return filepath.Join(m.Data, folder.FoundedFile) }
+func (m *machine) foundedFile() string { return filepath.Join(m.Data, datadir.FoundedFile) }
 
-func (m *machine) newFounding(latest func() topology.Topology, control *httplink.Client, shards catalog.Shards) *founding {
+func (m *machine) newFounding(latest func() topology.Topology, control *httpjson.Client, shards catalog.Shards) *founding {
 	return &founding{self: m.self, folder: m.folder, file: m.foundedFile(), topology: latest, control: control, shards: shards}
 }
 
@@ -57,7 +57,7 @@ func exists(file string) bool {
 
 // ServeHTTP tells another machine whether this one knows the cluster to be founded.
 func (f *founding) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	httplink.Answer(w, exists(f.file))
+	httpjson.Answer(w, exists(f.file))
 }
 
 // run returns when the machine has the file, or ctx is done.

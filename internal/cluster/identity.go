@@ -19,18 +19,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ferrybook/mayfly/internal/cloud/shard"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
-	"github.com/ferrybook/mayfly/internal/stamp"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // recallCluster finds out which cluster the folder belongs to, if it says, and
 // checks that the shards' stores belong there too.
 func (m *machine) recallCluster(ctx context.Context) error {
-	card, err := folder.ReadCard(m.Data)
+	card, err := datadir.ReadCard(m.Data)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -135,7 +135,7 @@ func (m *machine) checkStamp(ctx context.Context, cfg shard.Config) error {
 		return err
 	case m.cluster == "" && len(m.topology.Machines) == 1:
 		return fmt.Errorf("it is %v, and %s has no %s to say that it is that cluster's folder. If the cluster is stopped and this is meant, give --cluster-id %s and the flags that it ran with",
-			found.Stamp, m.Data, folder.CardFile, found.Cluster)
+			found.Stamp, m.Data, datadir.CardFile, found.Cluster)
 	case m.cluster == "": // the other machines will say
 		m.stamped = true
 		wanted.Cluster = found.Cluster
@@ -158,7 +158,7 @@ func (m *machine) identifyTable(ctx context.Context) error {
 }
 
 // newMember returns this machine's part in agreeing on the cluster and its instance.
-func (m *machine) newMember(control *httplink.Client) *instance.Member {
+func (m *machine) newMember(control *httpjson.Client) *instance.Member {
 	return instance.New(instance.Config{
 		Self: m.self, Topology: m.topology, Control: control, Unconfirmed: m.hasNewShards(),
 		Admit: func(ctx context.Context, instance string) error { return m.checkFolderPast(ctx, control, instance) },
@@ -183,7 +183,7 @@ func (m *machine) hasNewShards() bool {
 func (m *machine) writeWaitingCard() error {
 	card := m.card()
 	if !card.Alone {
-		last, err := folder.ReadCard(m.Data)
+		last, err := datadir.ReadCard(m.Data)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -194,7 +194,7 @@ func (m *machine) writeWaitingCard() error {
 
 // join waits until the machine is in an instance of its cluster. Meanwhile the log
 // and the admin port say what it is waiting for.
-func (m *machine) join(ctx context.Context, member *instance.Member, control *httplink.Client) error {
+func (m *machine) join(ctx context.Context, member *instance.Member, control *httpjson.Client) error {
 	const (
 		complainAfter = 3 * time.Second
 		complainEvery = 30 * time.Second
@@ -210,10 +210,10 @@ func (m *machine) join(ctx context.Context, member *instance.Member, control *ht
 	var cause atomic.Value
 	explain := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		detail := "this machine has not joined its cluster"
-		if httplink.Authorized(m.links.admin, r) {
+		if httpjson.Authorized(m.links.admin, r) {
 			detail += ": " + cause.Load().(string)
 		}
-		httplink.Refuse(w, http.StatusServiceUnavailable, "not_joined", detail)
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", detail)
 	})
 	var serving sync.WaitGroup
 	defer serving.Wait()
@@ -223,7 +223,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member, control *ht
 	complain := time.Now().Add(complainAfter)
 	state, err := member.Join(ctx, func(why error) {
 		if earlier := cause.Swap(why.Error()); earlier == nil {
-			serving.Go(func() { httplink.ServeUnguarded(ctx, m.admin.bind, m.links.admin, explain) })
+			serving.Go(func() { httpjson.ServeUnguarded(ctx, m.admin.bind, m.links.admin, explain) })
 		}
 		if time.Now().After(complain) {
 			slog.Warn("this machine has not joined its cluster, and runs nothing", "cause", why)

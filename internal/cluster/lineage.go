@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cloud/shard"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
-	"github.com/ferrybook/mayfly/internal/stamp"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // A plain copy of a cluster has the original's ID, so only their pasts tell their disks
@@ -34,7 +34,7 @@ const (
 // A new or restored folder takes over the seeds' past, since its shards' real disks may
 // be mounted only later. It takes over that of an outside store too, which checkOutside
 // has let through, but that of a disk only with --cluster-id.
-func (m *machine) extendLineage(ctx context.Context, control *httplink.Client) error {
+func (m *machine) extendLineage(ctx context.Context, control *httpjson.Client) error {
 	lineage := slices.Clone(m.lineage)
 	add := func(instance string) {
 		if instance != "" && !slices.Contains(lineage, instance) {
@@ -110,14 +110,14 @@ type past struct {
 
 func servePast(dir string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
-		card, _ := folder.ReadCard(dir) // a new folder has none
-		httplink.Answer(w, past{card.Cluster, card.Lineage, card.ShardHosts})
+		card, _ := datadir.ReadCard(dir) // a new folder has none
+		httpjson.Answer(w, past{card.Cluster, card.Lineage, card.ShardHosts})
 	}
 }
 
 // clustersPast returns the pasts of the seeds in this machine's cluster. If they are all
 // new too, it asks the other machines.
-func (m *machine) clustersPast(ctx context.Context, control *httplink.Client) []past {
+func (m *machine) clustersPast(ctx context.Context, control *httpjson.Client) []past {
 	isForeign := func(p past) bool { return p.Cluster != m.cluster }
 	isOld := func(p past) bool { return p.Lineage[0] != m.instance }
 	pasts := slices.DeleteFunc(m.askSeeds(ctx, control), isForeign)
@@ -130,12 +130,12 @@ func (m *machine) clustersPast(ctx context.Context, control *httplink.Client) []
 	return slices.DeleteFunc(askPasts(ctx, control, others), isForeign)
 }
 
-func (m *machine) askSeeds(ctx context.Context, control *httplink.Client) []past {
+func (m *machine) askSeeds(ctx context.Context, control *httpjson.Client) []past {
 	return askPasts(ctx, control, m.otherSeeds())
 }
 
 // askPasts returns the pasts of those of the machines that answer, and have one.
-func askPasts(ctx context.Context, control *httplink.Client, machines []topology.Machine) []past {
+func askPasts(ctx context.Context, control *httpjson.Client, machines []topology.Machine) []past {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	pasts := make([]past, len(machines))
@@ -156,7 +156,7 @@ func (m *machine) isSeedMajority(n int) bool { return n > len(m.topology.Seeds()
 
 // settle notes the machine's instance in its folder, once every seed has that in its
 // lineage. From then on, a majority of the seeds that lacks it is not this folder's cluster.
-func (m *machine) settle(ctx context.Context, control *httplink.Client) error {
+func (m *machine) settle(ctx context.Context, control *httpjson.Client) error {
 	others := len(m.otherSeeds())
 	for wait := 100 * time.Millisecond; others > 0; wait = min(2*wait, 5*time.Second) {
 		pasts := m.askSeeds(ctx, control)
@@ -177,7 +177,7 @@ var errForeignFolder = errors.New("this machine's data folder was last used by a
 
 // checkFolderPast returns an error if the whole data folder has run in another copy of
 // the cluster. Instance is the one that the machine is about to join.
-func (m *machine) checkFolderPast(ctx context.Context, control *httplink.Client, instance string) error {
+func (m *machine) checkFolderPast(ctx context.Context, control *httpjson.Client, instance string) error {
 	settled := m.folder.Settled()
 	if settled == "" || settled == instance {
 		return nil
@@ -193,7 +193,7 @@ func (m *machine) checkFolderPast(ctx context.Context, control *httplink.Client,
 // seedsAgreeOnShards reports whether a majority of the seeds has taken up the shards
 // as this machine's cluster file lists them.
 func (m *machine) seedsAgreeOnShards(ctx context.Context) bool {
-	control, err := httplink.NewClient(m.links.control)
+	control, err := httpjson.NewClient(m.links.control)
 	if err != nil {
 		return false
 	}

@@ -13,11 +13,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/aws/lambda"
+	"github.com/ferrybook/mayfly/internal/base/port"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/port"
+	"github.com/ferrybook/mayfly/internal/platform/lambda"
 )
 
 // prepare finds every mistake that can be found beforehand, and only then
@@ -68,19 +68,19 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 		if err := os.MkdirAll(m.Data, 0o700); err != nil {
 			return fmt.Errorf("--data: %w", err)
 		}
-		if m.folder, err = folder.Lock(m.Data); err != nil {
+		if m.folder, err = datadir.Lock(m.Data); err != nil {
 			return err
 		}
 	}
 	if isNew {
-		if err := m.folder.Write(folder.SecretFile, secret); err != nil {
+		if err := m.folder.Write(datadir.SecretFile, secret); err != nil {
 			return err
 		}
 	}
 	if m.TLS {
-		return m.folder.Write(folder.CAFile, []byte(keys.CA()))
+		return m.folder.Write(datadir.CAFile, []byte(keys.CA()))
 	}
-	os.Remove(filepath.Join(m.Data, folder.CAFile)) // from an earlier run, if at all
+	os.Remove(filepath.Join(m.Data, datadir.CAFile)) // from an earlier run, if at all
 	return nil
 }
 
@@ -107,7 +107,7 @@ func (m *machine) findWorker() (err error) {
 func patiently(take func() error) error {
 	for deadline := time.Now().Add(time.Second); ; time.Sleep(50 * time.Millisecond) {
 		err := take()
-		if !errors.Is(err, folder.ErrInUse) && !errors.Is(err, port.ErrInUse) || time.Now().After(deadline) {
+		if !errors.Is(err, datadir.ErrInUse) && !errors.Is(err, port.ErrInUse) || time.Now().After(deadline) {
 			return err
 		}
 	}
@@ -115,7 +115,7 @@ func patiently(take func() error) error {
 
 func (m *machine) takeFolderAndPorts() (err error) {
 	if m.folder == nil {
-		if m.folder, err = folder.Lock(m.Data); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if m.folder, err = datadir.Lock(m.Data); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("--data %w", err)
 		}
 	}
@@ -140,20 +140,20 @@ func (m *machine) findSecret() (secret []byte, isNew bool, err error) {
 		secret, err = keyring.ReadSecret(m.SecretFile)
 		return secret, false, err
 	}
-	secret, err = keyring.ReadSecret(filepath.Join(m.Data, folder.SecretFile))
+	secret, err = keyring.ReadSecret(filepath.Join(m.Data, datadir.SecretFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return keyring.NewSecret(), true, nil
 	}
 	return secret, false, err
 }
 
-func (m *machine) card() folder.Card {
-	card := folder.Card{
+func (m *machine) card() datadir.Card {
+	card := datadir.Card{
 		Cluster: m.cluster, Lineage: m.lineage, Left: m.left, Path: m.Data, Listen: m.booking.address, Admin: m.admin.address,
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
 		ShardHosts: m.topology.Hosts(topology.Store), Alone: len(m.topology.Machines) == 1,
 	}
-	card.SecretFile, _ = filepath.Abs(cmp.Or(m.SecretFile, filepath.Join(m.Data, folder.SecretFile)))
+	card.SecretFile, _ = filepath.Abs(cmp.Or(m.SecretFile, filepath.Join(m.Data, datadir.SecretFile)))
 	for n, s := range m.topology.Servers[topology.Store] {
 		card.ShardControls = append(card.ShardControls, s.Control)
 		name := storeKind(m.storeURL(n))
@@ -174,7 +174,7 @@ func storeKind(url string) string {
 // checkCard refuses to look for records where they are not: a shard that finds
 // nothing takes itself for wiped, and five of them for a new route.
 func (m *machine) checkCard(ctx context.Context) error {
-	last, err := folder.ReadCard(m.Data)
+	last, err := datadir.ReadCard(m.Data)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -205,12 +205,12 @@ func (m *machine) checkFunctions(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
-	platform, err := lambda.NewPlatform(ctx)
+	invoker, err := lambda.NewPlatform(ctx)
 	if err != nil {
 		return err
 	}
 	for _, name := range m.Functions {
-		if err := platform.Check(ctx, name); err != nil {
+		if err := invoker.Check(ctx, name); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/ferrybook/mayfly/internal/backup"
+	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
 

@@ -15,10 +15,10 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
@@ -229,7 +229,7 @@ func (s *Settings) injected() (flags []string) {
 // recallShape gives the flags that shape a cluster, where they are not set, the
 // values that they last had in the data folder.
 func (s *Settings) recallShape(f *pflag.FlagSet) error {
-	card, err := folder.ReadCard(s.Data)
+	card, err := datadir.ReadCard(s.Data)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {

@@ -11,9 +11,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/port"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/link"
-	"github.com/ferrybook/mayfly/internal/port"
 )
 
 func readFile(path string) (topology.File, error) {
@@ -138,7 +138,7 @@ func (p *ports) release() {
 // to an interface: on its own machine it often stands for a loopback address.
 func (p *ports) bind(addr string) string {
 	host, number, _ := net.SplitHostPort(addr)
-	if _, err := netip.ParseAddr(host); err == nil || link.Loopback(host) {
+	if _, err := netip.ParseAddr(host); err == nil || auth.Loopback(host) {
 		return addr
 	}
 	return ":" + number
@@ -152,9 +152,9 @@ type door struct {
 // open reserves the door that a flag names. In a cluster file, an address with
 // no host is this machine's own if the door has a token, and loopback if not.
 func (p *ports) open(flag, addr, tokenVariable string) (door, error) {
-	security := link.Security{Token: os.Getenv(tokenVariable)}
+	security := auth.Security{Token: os.Getenv(tokenVariable)}
 	if strings.HasPrefix(addr, ":") && p.basePort != 0 {
-		if security.Token != "" || link.Loopback(p.self) {
+		if security.Token != "" || auth.Loopback(p.self) {
 			addr = p.bind(net.JoinHostPort(p.self, addr[1:]))
 		} else {
 			addr = "127.0.0.1" + addr

@@ -22,22 +22,22 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/cloud/mailserver"
-	"github.com/ferrybook/mayfly/internal/cloud/shard"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/folder"
-	"github.com/ferrybook/mayfly/internal/gateway"
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/link"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
-	"github.com/ferrybook/mayfly/internal/mail"
-	"github.com/ferrybook/mayfly/internal/stamp"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/mailbox/mailserver"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -67,7 +67,7 @@ type machine struct {
 	program        string // this one
 	self           string
 	topology       topology.Topology
-	folder         *folder.Folder
+	folder         *datadir.Folder
 	ports          ports
 	booking, admin door
 	links          links
@@ -75,7 +75,7 @@ type machine struct {
 	cluster   string           // its ID; empty until it is known
 	stamped   bool             // its stores are in use, though the ID is not known
 	instance  string           // empty until it has joined one
-	lineage   []string         // see folder.Card
+	lineage   []string         // see datadir.Card
 	left      map[string]int64 // likewise
 	confirmed []string         // each shard's host, as of the machine's last run in an instance
 	table     store.Boot       // of the DynamoDB table that its keepers vouch for
@@ -93,7 +93,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	if err := m.prepare(ctx); err != nil {
 		return err
 	}
-	control, err := httplink.NewClient(m.links.control)
+	control, err := httpjson.NewClient(m.links.control)
 	if err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 
 	tasks, life := errgroup.WithContext(ctx)
 	own, security := m.ports.bind(m.control()), m.links.control
-	tasks.Go(func() error { return httplink.Serve(life, own, security, mux) })
+	tasks.Go(func() error { return httpjson.Serve(life, own, security, mux) })
 	tasks.Go(func() error {
 		for {
 			if err := m.join(life, member, control); err != nil {
@@ -137,7 +137,7 @@ func (s *switchable) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		(*h).ServeHTTP(w, r)
 		return
 	}
-	httplink.Refuse(w, http.StatusServiceUnavailable, "not_joined", "this machine has not joined its cluster")
+	httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", "this machine has not joined its cluster")
 }
 
 // running is a machine in an instance of its cluster.
@@ -155,7 +155,7 @@ type running struct {
 // that they have learned is carried into the next.
 func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) error {
 	m := r.machine
-	control, err := httplink.NewClient(m.links.control)
+	control, err := httpjson.NewClient(m.links.control)
 	if err != nil {
 		return err
 	}
@@ -186,8 +186,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	info := m.info()
 
 	inside := r.agent.API()
-	inside.Handle("GET /readyz", r.api.Handler(link.Security{})) // for this machine's gateways
-	inside.HandleFunc("GET "+gateway.GroupsPath, r.api.ServeCopies)
+	inside.Handle("GET /readyz", r.api.Handler(auth.Security{})) // for this machine's gateways
+	inside.HandleFunc("GET "+catalog.GroupsPath, r.api.ServeCopies)
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
 	r.accepted.handle(inside)
 	tasks.Go(func() error { return m.settle(ctx, control) })
@@ -195,7 +195,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	founding := m.newFounding(r.api.Topology, control, &r.shards)
 	inside.Handle("GET "+foundedPath, founding)
 	tasks.Go(func() error { return founding.run(ctx) })
-	controlAPI.Store(new(httplink.Guard(m.links.control, inside)))
+	controlAPI.Store(new(httpjson.Guard(m.links.control, inside)))
 	defer controlAPI.Store(nil)
 	tasks.Go(func() error {
 		r.member.Watch(ctx)
@@ -206,7 +206,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		return nil
 	})
 	links, door := m.links, m.admin
-	tasks.Go(func() error { return httplink.ServeUnguarded(ctx, door.bind, links.admin, r.api.Handler(links.admin)) })
+	tasks.Go(func() error { return httpjson.ServeUnguarded(ctx, door.bind, links.admin, r.api.Handler(links.admin)) })
 	tasks.Go(func() error { r.agent.Sample(ctx); return nil })
 	if creates := m.runs(topology.Keeper); creates || m.runs(topology.Gateway) {
 		tasks.Go(func() error {

@@ -11,19 +11,18 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/admin/live"
-	"github.com/ferrybook/mayfly/internal/aws/lambda"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cloud/launch"
-	"github.com/ferrybook/mayfly/internal/cloud/launcher"
-	"github.com/ferrybook/mayfly/internal/cloud/mailserver"
-	"github.com/ferrybook/mayfly/internal/cloud/shard"
+	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/keeper"
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/platform/lambda"
+	"github.com/ferrybook/mayfly/internal/platform/launcher"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/mailbox/mailserver"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -31,9 +30,9 @@ import (
 // links are the credentials of every kind of connection. A worker is given the
 // clients' side of store and mail, and nothing else.
 type links struct {
-	store, mail    link.Security
-	control        link.Security // launchers, keepers, agents and every server's figures
-	booking, admin link.Security
+	store, mail    auth.Security
+	control        auth.Security // launchers, keepers, agents and every server's figures
+	booking, admin auth.Security
 	nats           natsbox.Config // how to log in to outside mailboxes
 }
 
@@ -46,7 +45,7 @@ func (m *machine) makeLinks(k *keyring.Keyring) (l links, err error) {
 		data, err = os.ReadFile(path)
 		return string(data)
 	}
-	public := func(tokenVariable string, d door) link.Security {
+	public := func(tokenVariable string, d door) auth.Security {
 		host, _, _ := net.SplitHostPort(d.address)
 		s := k.Public(os.Getenv(tokenVariable), slices.Compact([]string{host, m.self, "localhost", "127.0.0.1"})...)
 		if m.CertFile != "" {
@@ -58,7 +57,7 @@ func (m *machine) makeLinks(k *keyring.Keyring) (l links, err error) {
 		store: k.Link("store"), mail: k.Link("mail"), control: k.Link("control"),
 		booking: public(EnvToken, m.booking), admin: public(EnvAdminToken, m.admin),
 		nats: natsbox.Config{
-			Security: link.Security{Token: os.Getenv(envNATSToken), CA: read(m.NATSCA)},
+			Security: auth.Security{Token: os.Getenv(envNATSToken), CA: read(m.NATSCA)},
 			User:     os.Getenv(envNATSUser), Password: os.Getenv(envNATSPassword), Credentials: read(m.NATSCredentials),
 		},
 	}
@@ -136,7 +135,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		return child, launcher.Config{
 			Listen: listen, Security: l.control, Host: s.Host, Mail: m.mail(),
 			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart,
-			Weather: launch.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
+			Weather: platform.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
 		}
 
 	case topology.Keeper:
@@ -159,7 +158,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 			d = d.at(s.Address)
 		}
 		child.Public = d.address
-		return child, gateway.Config{
+		return child, GatewayConfig{
 			Listen: d.bind, Security: l.booking, Internal: control, InternalSecurity: l.control,
 			Admin: m.control(), AdminSecurity: l.control.Client(),
 			Mail: m.mail(), Catalog: catalog.Config{NodesPerWorker: m.NodesPerWorker},
@@ -185,7 +184,7 @@ func (m *machine) configureShard(s topology.Server) shard.Config {
 
 // Serve runs one server, whose Config it reads from input, until ctx is done.
 // It is what `up` starts each of its children to do.
-func Serve(ctx context.Context, kind topology.Kind, input io.Reader) error {
+func Serve(ctx context.Context, kind topology.Kind, input io.Reader, runGateway func(context.Context, GatewayConfig) error) error {
 	switch kind {
 	case topology.Store:
 		return serve(ctx, input, shard.Run)
@@ -196,9 +195,21 @@ func Serve(ctx context.Context, kind topology.Kind, input io.Reader) error {
 	case topology.Keeper:
 		return serve(ctx, input, runKeeper)
 	case topology.Gateway:
-		return serve(ctx, input, gateway.Run)
+		return serve(ctx, input, runGateway)
 	}
 	return fmt.Errorf("unknown kind of server %q", kind)
+}
+
+// GatewayConfig is what `up` tells an application's front end.
+type GatewayConfig struct {
+	Listen           string         `json:"listen"`
+	Security         auth.Security  `json:"security"`
+	Internal         string         `json:"internal,omitempty"`
+	InternalSecurity auth.Security  `json:"internal_security"`
+	Admin            string         `json:"admin,omitempty"`
+	AdminSecurity    auth.Security  `json:"admin_security"`
+	Mail             natsbox.Config `json:"mail"`
+	Catalog          catalog.Config `json:"catalog"`
 }
 
 type keeperConfig struct {
@@ -214,11 +225,11 @@ func runKeeper(ctx context.Context, cfg keeperConfig) error {
 	if !cfg.Lambda {
 		return keeper.Run(ctx, cfg.Config)
 	}
-	platform, err := lambda.NewPlatform(ctx)
+	invoker, err := lambda.NewPlatform(ctx)
 	if err != nil {
 		return err
 	}
-	return keeper.RunOn(ctx, cfg.Config, platform)
+	return keeper.RunOn(ctx, cfg.Config, invoker)
 }
 
 func serve[Config any](ctx context.Context, input io.Reader, run func(context.Context, Config) error) error {

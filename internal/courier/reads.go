@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/mail"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 const (

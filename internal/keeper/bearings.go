@@ -3,7 +3,7 @@ package keeper
 import (
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
 

@@ -5,14 +5,14 @@ import (
 	"net/http"
 	"net/url"
 
-	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 )
 
 // A Client calls keepers, by their addresses. It is safe for concurrent use.
-type Client struct{ http *httplink.Client }
+type Client struct{ http *httpjson.Client }
 
 // NewClient returns a client of the keepers that c reaches.
-func NewClient(c *httplink.Client) Client { return Client{c} }
+func NewClient(c *httpjson.Client) Client { return Client{c} }
 
 // Summary returns [Keeper.Summary].
 func (c Client) Summary(ctx context.Context, addr string) (s Summary, err error) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/group"
 	"github.com/ferrybook/mayfly/internal/loop"
-	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // A want is why a slot needs a new worker. The more pressing come first.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cloud/launch"
-	"github.com/ferrybook/mayfly/internal/invocation"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
 
 const (
@@ -165,7 +165,7 @@ func (k *Keeper) ask(s *site, o invocation.Orders, done func(error)) {
 		switch {
 		case err == nil:
 			s.wary = max(s.wary-1, 0)
-		case !errors.Is(err, launch.ErrThrottled):
+		case !errors.Is(err, platform.ErrThrottled):
 			k.distrust(s, err)
 		case !s.resting:
 			s.resting, s.wary = true, probation

@@ -3,7 +3,7 @@ package keeper
 import (
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // A Cause is a kind of reason why a node or a group does not serve. There are

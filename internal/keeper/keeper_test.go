@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // steady starts a keeper, and returns once all is staffed and has calmed down.

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cloud/launch"
-	"github.com/ferrybook/mayfly/internal/invocation"
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
 
 // An Invoker is a [Platform] for goroutines: its methods wait for the answer.
@@ -23,15 +23,15 @@ const (
 	censusTimeout = 500 * time.Millisecond
 )
 
-// A platform puts an Invoker on a loop.
-type platform struct {
+// A loopPlatform puts an Invoker on a loop.
+type loopPlatform struct {
 	ctx     context.Context
 	runner  *loop.Runner
 	invoker Invoker
 	payload invocation.Payload // all but the orders
 }
 
-func (p platform) Launch(launcher string, o invocation.Orders, done func(error)) {
+func (p loopPlatform) Launch(launcher string, o invocation.Orders, done func(error)) {
 	p.payload.Orders = o
 	go func() {
 		ctx, cancel := context.WithTimeout(p.ctx, launchTimeout)
@@ -41,7 +41,7 @@ func (p platform) Launch(launcher string, o invocation.Orders, done func(error))
 	}()
 }
 
-func (p platform) Census(launcher string, done func([]string, error)) {
+func (p loopPlatform) Census(launcher string, done func([]string, error)) {
 	go func() {
 		ctx, cancel := context.WithTimeout(p.ctx, censusTimeout)
 		defer cancel()
@@ -52,20 +52,20 @@ func (p platform) Census(launcher string, done func([]string, error)) {
 
 // standIn is the Invoker for package launcher's servers.
 type standIn struct {
-	security link.Security
+	security auth.Security
 	mu       sync.Mutex
 	lines    map[string]line // by address
 }
 
 // A line keeps a storm's launches to a few connections.
 type line struct {
-	*launch.Client
+	*platform.Client
 	turns chan struct{}
 }
 
 const connections = 16
 
-func newStandIn(s link.Security) *standIn { return &standIn{security: s, lines: map[string]line{}} }
+func newStandIn(s auth.Security) *standIn { return &standIn{security: s, lines: map[string]line{}} }
 
 func (s *standIn) line(addr string) (line, error) {
 	s.mu.Lock()
@@ -73,7 +73,7 @@ func (s *standIn) line(addr string) (line, error) {
 	if l, ok := s.lines[addr]; ok {
 		return l, nil
 	}
-	c, err := launch.NewClient(addr, s.security)
+	c, err := platform.NewClient(addr, s.security)
 	if err != nil {
 		return line{}, err
 	}

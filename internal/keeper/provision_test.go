@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/mail"
-	"github.com/ferrybook/mayfly/internal/provision"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 

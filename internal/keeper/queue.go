@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cloud/launch"
-	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -230,7 +230,7 @@ func (k *Keeper) launch(s *slot, at *site) {
 			}
 			k.opt.Log.Debug("launched", "slot", s.Slot, "for", why, "invocation", o.Invocation)
 			return
-		case errors.Is(err, launch.ErrThrottled):
+		case errors.Is(err, platform.ErrThrottled):
 			k.totals.Throttled++
 		default:
 			k.totals.LaunchErrors++

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/invocation"
-	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // The simulator found each of these delays, in groups that were down. Here node 1

@@ -11,12 +11,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/invocation"
-	"github.com/ferrybook/mayfly/internal/link"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
 	"github.com/ferrybook/mayfly/internal/loop"
-	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
@@ -27,7 +27,7 @@ import (
 type Config struct {
 	Name     string        `json:"name"`     // unique among the keepers
 	Listen   string        `json:"listen"`   // host:port, for [Client]
-	Security link.Security `json:"security"` // of that port
+	Security auth.Security `json:"security"` // of that port
 
 	// Store and Mail serve the keeper, and are passed on to every worker.
 	Store remote.Config  `json:"store"`
@@ -35,7 +35,7 @@ type Config struct {
 	Table store.Boot     `json:"table,omitempty"` // see invocation.Payload
 
 	Launchers        []Launcher    `json:"launchers"`
-	LauncherSecurity link.Security `json:"launcher_security"`
+	LauncherSecurity auth.Security `json:"launcher_security"`
 
 	NodesPerWorker int           `json:"nodes_per_worker"`
 	ColdStart      time.Duration `json:"cold_start"` // the launchers' median
@@ -78,7 +78,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		p.keeper = Start(Options{
 			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
-			Platform: platform{ctx, p.runner, invoker, payload},
+			Platform: loopPlatform{ctx, p.runner, invoker, payload},
 			Log:      slog.With("keeper", cfg.Name),
 		})
 		p.keeper.AddLaunchers(cfg.Launchers...)
@@ -87,7 +87,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	tasks.Go(func() error {
 		return p.runCatalogJobs(ctx, courier.NewClient(ctx, post, 1), shards, cfg.NodesPerWorker)
 	})
-	tasks.Go(func() error { return httplink.Serve(ctx, cfg.Listen, cfg.Security, p.routes()) })
+	tasks.Go(func() error { return httpjson.Serve(ctx, cfg.Listen, cfg.Security, p.routes()) })
 	return tasks.Wait()
 }
 
@@ -128,7 +128,7 @@ func (p *process) answer(w http.ResponseWriter, r *http.Request, f func() any) {
 	p.runner.Post(func() { result <- f() })
 	select {
 	case v := <-result:
-		httplink.Answer(w, v)
+		httpjson.Answer(w, v)
 	case <-r.Context().Done():
 	}
 }

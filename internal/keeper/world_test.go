@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cloud/launch"
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/loop"
-	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -262,7 +262,7 @@ func (k *fakeKeeper) Launch(launcher string, o invocation.Orders, done func(erro
 		case !k.reaches(launcher):
 			err = errDown
 		case w.rationed && w.ration == 0:
-			err = launch.ErrThrottled
+			err = platform.ErrThrottled
 		case w.swallow > 0:
 			w.swallow--
 		default:

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/mail"
-	"github.com/ferrybook/mayfly/internal/snapshot"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/node/rsm"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 const (
@@ -29,10 +29,10 @@ const (
 // long as it leads. When it stops leading, the state is thrown away.
 type applier struct {
 	*member
-	state *state.State
+	state *rsm.State
 
 	uncommitted []*execution    // applied and not known to be committed, oldest first
-	roots       []snapshot.Root // snapshots of such entries, oldest first
+	roots       []state.Root    // snapshots of such entries, oldest first
 	replayed    []state.Outcome // of the entry that is being replayed, for the Trace
 	broken      bool            // replay has failed, and the applier is about to be closed
 
@@ -58,7 +58,7 @@ func (m *member) openApplier() *applier {
 	if m.applier == nil {
 		m.copier.stop()
 		a := &applier{member: m, bytesRead: m.report.BytesRead}
-		a.state = state.Open(state.Config{
+		a.state = rsm.Open(rsm.Config{
 			Shelf: m.shelf, Release: m.machine.release, Version: m.cfg.Group.Version, Retention: m.cfg.Retention,
 			Wake: a.wake, Checkpointed: a.checkpointed, Panicked: m.machine.panicked,
 		}, m.log.Head().Root)
@@ -94,7 +94,7 @@ func (a *applier) wake() {
 	})
 }
 
-func (a *applier) checkpointed(root snapshot.Root) {
+func (a *applier) checkpointed(root state.Root) {
 	a.roots = append(a.roots, root)
 	a.wake()
 }

@@ -3,13 +3,14 @@ package node
 import (
 	"errors"
 
-	"github.com/ferrybook/mayfly/internal/codec"
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/mail"
-	"github.com/ferrybook/mayfly/internal/record"
-	"github.com/ferrybook/mayfly/internal/rejoin"
-	"github.com/ferrybook/mayfly/internal/snapshot"
-	"github.com/ferrybook/mayfly/internal/wal"
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/rejoin"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -81,7 +82,7 @@ func (n *Node) load(again bool) {
 		default:
 			n.setTrouble("")
 			if damaged {
-				r.Root, r.Entries = snapshot.Root{}, nil
+				r.Root, r.Entries = state.Root{}, nil
 			}
 			n.log = wal.Open(a, r, n.stored)
 			if damaged {
@@ -110,9 +111,9 @@ func (n *Node) abandon(cause error) {
 func (n *Node) resume() {
 	head := n.log.Head()
 	n.stint = n.access.Job()
-	n.shelf = snapshot.NewShelf(snapshot.Config{
+	n.shelf = lsm.NewShelf(lsm.Config{
 		Record: n.stint, Cache: n.cfg.Cache, Scale: n.cfg.Scale, Lost: n.abandon, Reclaim: n.reclaim,
-		Lacking: func(to group.Node, id snapshot.TableID) {
+		Lacking: func(to group.Node, id state.TableID) {
 			n.send(to, mail.Peer{Signal: mail.SignalLacking, Table: id})
 		},
 	}, head.Root)

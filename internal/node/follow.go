@@ -3,10 +3,9 @@ package node
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ferrybook/mayfly/internal/mail"
-	"github.com/ferrybook/mayfly/internal/snapshot"
-	"github.com/ferrybook/mayfly/internal/state"
-	"github.com/ferrybook/mayfly/internal/wal"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // These bound the log of a follower whose copies lag. A majority that is so far behind
@@ -22,13 +21,13 @@ const (
 // how its log is trimmed and how it catches up from far behind.
 type copier struct {
 	member *member
-	leader snapshot.Root // as last announced
-	cancel func()        // while copying
-	failed snapshot.Root // not tried again until a heartbeat brings it
+	leader state.Root // as last announced
+	cancel func()     // while copying
+	failed state.Root // not tried again until a heartbeat brings it
 	tail   scale
 }
 
-func (c *copier) behind(root snapshot.Root) bool {
+func (c *copier) behind(root state.Root) bool {
 	own := c.member.log.Head().Root
 	return root != own && root.Position >= own.Position
 }
@@ -40,7 +39,7 @@ func (c *copier) caughtUp() bool {
 }
 
 // swamped reports whether the node should take no more entries for now.
-func (c *copier) swamped(leader snapshot.Root) bool {
+func (c *copier) swamped(leader state.Root) bool {
 	m := c.member
 	if m.logStalled() {
 		return true
@@ -74,7 +73,7 @@ func (c *copier) follow(p *mail.Peer) {
 	m := c.member
 	c.leader = p.Root
 	if p.Raft.GetType() == raftpb.MsgHeartbeat {
-		c.failed = snapshot.Root{}
+		c.failed = state.Root{}
 		if own := m.log.Head().Root; p.Raft.GetCommit() < p.Root.Position && p.Root.Position <= own.Position {
 			// The leader may have trimmed all that it could probe with. Say again
 			// how far this node has come.
@@ -108,5 +107,5 @@ func (c *copier) stop() {
 	if c.cancel != nil {
 		c.cancel()
 	}
-	c.cancel, c.leader = nil, snapshot.Root{}
+	c.cancel, c.leader = nil, state.Root{}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -84,7 +84,7 @@ func (m *member) countStuckTick() {
 func (m *member) whyStuck() string {
 	switch {
 	case m.reign != nil && m.applier.state.Outgrown():
-		return state.OutgrownReason
+		return rsm.OutgrownReason
 	case m.reign == nil || m.stuck <= stuckTicks:
 		return ""
 	case m.reign.timeless:

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/wal"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 // Raft elects whoever has the log, but a leader also needs its own shard, and a way to

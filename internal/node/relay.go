@@ -1,7 +1,7 @@
 package node
 
 import (
-	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 

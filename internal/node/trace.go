@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 

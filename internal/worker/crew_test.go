@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/ferry"
-	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/loop"
-	"github.com/ferrybook/mayfly/internal/mail"
-	"github.com/ferrybook/mayfly/internal/provision"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/worker"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/store"
@@ -42,14 +42,14 @@ type crew struct {
 
 func newCrew(tb testing.TB, groups int) *crew {
 	c := &crew{loop: loop.New(1), rand: rand.New(rand.NewPCG(1, 1)), disk: memstore.New(), listeners: map[string]func([]byte){}}
-	program, err := state.NewProgram(ferry.Ledger{})
+	program, err := state.NewProgram(ledger.Ledger{})
 	if err != nil {
 		tb.Fatal(err)
 	}
 	var assignments []invocation.Assignment
 	p := provision.Provisioner{Loop: c.loop, Shards: c}
 	for n := range group.Number(groups) {
-		g := group.Group{Name: fmt.Sprint("route-", n+1), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Crew: 1, Machine: ferry.Name, Version: 1}
+		g := group.Group{Name: fmt.Sprint("route-", n+1), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Crew: 1, Machine: ledger.Name, Version: 1}
 		c.groups = append(c.groups, g)
 		assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: 10})
 		p.Inspect(g, func(inv provision.Inventory) { p.Create(inv, 0, func(error) {}) })
@@ -126,7 +126,7 @@ func (c *crew) MultiRead(_ int, queries []store.Query, done func([]store.Result)
 func (c *crew) trade(tb testing.TB, bookings int) {
 	const perSailing = 400
 	sold, waiting := make([]int, len(c.groups)), 0
-	ask := func(route int, verb mail.Verb, command ferry.Command) {
+	ask := func(route int, verb mail.Verb, command ledger.Command) {
 		sailing := fmt.Sprint("sailing-", sold[route]/perSailing)
 		r := mail.Request{Verb: verb, Command: state.Command{Scope: sailing, Body: command.Encode()}}
 		if verb == mail.Write {
@@ -146,16 +146,16 @@ func (c *crew) trade(tb testing.TB, bookings int) {
 	}
 	for i := range bookings {
 		route := popular()
-		command := ferry.Command{Op: ferry.Hold, Count: 1, Customer: "customer", TTL: 5000}
+		command := ledger.Command{Op: ledger.Hold, Count: 1, Customer: "customer", TTL: 5000}
 		for range c.rand.IntN(16) {
 			command.Details += fmt.Sprintf("%016x", c.rand.Uint64())
 		}
 		if sold[route]%perSailing == 0 {
-			command = ferry.Command{Op: ferry.Open, Capacity: perSailing}
+			command = ledger.Command{Op: ledger.Open, Capacity: perSailing}
 		}
 		ask(route, mail.Write, command)
 		sold[route]++
-		ask(popular(), mail.Read, ferry.Command{Op: ferry.ReadSeats})
+		ask(popular(), mail.Read, ledger.Command{Op: ledger.ReadSeats})
 		if i%13 == 0 {
 			c.pass(time.Millisecond)
 		}
@@ -209,7 +209,7 @@ func TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber(t *testing.T) {
 	c := newCrew(t, 1)
 	heir := c.groups[0]
 	heir.Name = "another"
-	open := mail.Request{Verb: mail.Write, Command: state.Command{Scope: "noon", ID: "open", Body: ferry.Command{Op: ferry.Open, Count: 1}.Encode()}}
+	open := mail.Request{Verb: mail.Write, Command: state.Command{Scope: "noon", ID: "open", Body: ledger.Command{Op: ledger.Open, Count: 1}.Encode()}}
 	answered := map[string]bool{}
 	for _, g := range []group.Group{c.groups[0], heir} {
 		c.loop.After(0, func() {

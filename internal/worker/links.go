@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
-	"github.com/ferrybook/mayfly/internal/mail"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
 )
 

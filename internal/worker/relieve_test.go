@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/store"
 )

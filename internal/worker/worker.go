@@ -8,14 +8,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/group"
-	"github.com/ferrybook/mayfly/internal/invocation"
 	"github.com/ferrybook/mayfly/internal/loop"
-	"github.com/ferrybook/mayfly/internal/mail"
 	"github.com/ferrybook/mayfly/internal/node"
-	"github.com/ferrybook/mayfly/internal/record"
-	"github.com/ferrybook/mayfly/internal/snapshot"
-	"github.com/ferrybook/mayfly/internal/state"
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -55,7 +55,7 @@ type Config struct {
 	Mail    mailbox.Sender
 	Log     *slog.Logger
 	Program state.Program
-	Scale   int        // see snapshot.Config
+	Scale   int        // see lsm.Config
 	Cache   int        // bytes in the cache; 0 suits the number of nodes
 	Trace   node.Trace // may be nil
 	Done    func()     // told when no node is left to run
@@ -106,7 +106,7 @@ func Start(cfg Config) *Worker {
 		shards = newBatcher(w.loop, shards, cfg.Multi)
 	}
 	w.links = &links{shards: shards, loop: w.loop, changed: w.changed}
-	cache := snapshot.NewCache(cmp.Or(cfg.Cache, (cacheBytes+cachePerNode*len(cfg.Assignments))/max(cfg.Scale, 1)))
+	cache := lsm.NewCache(cmp.Or(cfg.Cache, (cacheBytes+cachePerNode*len(cfg.Assignments))/max(cfg.Scale, 1)))
 	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
 	leaders := &node.Leaders{}
 	for _, a := range cfg.Assignments {

@@ -14,7 +14,7 @@ import (
 
 	"github.com/nats-io/nats.go"
 
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
@@ -28,7 +28,7 @@ type Config struct {
 
 	// Security holds the token and the CA. An existing cluster may want a user
 	// and password instead, or the contents of a NATS credentials file.
-	Security    link.Security `json:"security,omitzero"`
+	Security    auth.Security `json:"security,omitzero"`
 	User        string        `json:"user,omitempty"`
 	Password    string        `json:"password,omitempty"`
 	Credentials string        `json:"credentials,omitempty"`

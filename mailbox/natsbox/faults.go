@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 

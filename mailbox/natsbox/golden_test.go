@@ -7,15 +7,15 @@ import (
 
 	"github.com/nats-io/nats.go"
 
-	"github.com/ferrybook/mayfly/internal/golden"
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
 // Programs of two versions hear each other only if they agree on all of this.
 func TestFormatOfSubjects(t *testing.T) {
 	g := golden.Open(t, "subjects")
-	cfg, _ := servers(t, 1, link.Security{})
+	cfg, _ := servers(t, 1, auth.Security{})
 	cfg = cfg.In("instance")
 	stranger := golden.Must(nats.Connect(cfg.Servers[0].URL))
 	defer stranger.Close()

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cloud/delay"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
-	"github.com/ferrybook/mayfly/internal/link"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
@@ -19,7 +19,7 @@ var alice, bob, carol = mailbox.Address{Name: "alice"}, mailbox.Address{Name: "b
 func TestConformance(t *testing.T) {
 	for name, arrange := range map[string]func(*testing.T) Config{
 		"OneServer": func(t *testing.T) Config {
-			cfg, _ := servers(t, 1, link.Security{})
+			cfg, _ := servers(t, 1, auth.Security{})
 			return cfg
 		},
 		"ThreeWithTLS": func(t *testing.T) Config {
@@ -27,12 +27,12 @@ func TestConformance(t *testing.T) {
 			return cfg
 		},
 		"OneOfThreeDead": func(t *testing.T) Config {
-			cfg, started := servers(t, 3, link.Security{Token: "secret"})
+			cfg, started := servers(t, 3, auth.Security{Token: "secret"})
 			started[1].Close()
 			return cfg
 		},
 		"Faulty": func(t *testing.T) Config {
-			cfg, _ := servers(t, 2, link.Security{})
+			cfg, _ := servers(t, 2, auth.Security{})
 			cfg.Faults = Faults{
 				Latency: delay.Latency{P50: time.Millisecond, P99: 20 * time.Millisecond},
 				Loss:    0.3, Duplication: 0.3, HoldBack: 0.3, HoldFor: 100 * time.Millisecond,
@@ -79,7 +79,7 @@ func TestLosingThePrimaryClosesNoLane(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cfg, started := servers(t, 2, link.Security{})
+			cfg, started := servers(t, 2, auth.Security{})
 			cfg, primary := behindValve(t, cfg, 0)
 			from, to := dial(t, cfg), dial(t, cfg)
 			in := listen(t, to, bob)
@@ -105,7 +105,7 @@ func TestLosingThePrimaryClosesNoLane(t *testing.T) {
 // a gateway, to whom Alice says nothing unasked.
 func TestDetourReachesWhoeverIsCutOff(t *testing.T) {
 	t.Parallel()
-	cfg, _ := servers(t, 2, link.Security{})
+	cfg, _ := servers(t, 2, auth.Security{})
 	alices, primary := behindValve(t, cfg, 0)
 	a, b, c := dial(t, alices), dial(t, cfg), dial(t, cfg)
 	in := listen(t, a, alice)
@@ -140,7 +140,7 @@ func TestDetourReachesWhoeverIsCutOff(t *testing.T) {
 // Alice has lost the primary, and Carol the secondary. Bob reaches both servers.
 func TestDetourLeavesNobodyDeaf(t *testing.T) {
 	t.Parallel()
-	cfg, _ := servers(t, 2, link.Security{})
+	cfg, _ := servers(t, 2, auth.Security{})
 	alices, primary := behindValve(t, cfg, 0)
 	carols, secondary := behindValve(t, cfg, 1)
 	a, b, c := dial(t, alices), dial(t, cfg), dial(t, carols)
@@ -163,7 +163,7 @@ func TestDetourLeavesNobodyDeaf(t *testing.T) {
 
 func TestSendNeitherWaitsNorHoardsForAStoppedServer(t *testing.T) {
 	t.Parallel()
-	cfg, _ := servers(t, 1, link.Security{})
+	cfg, _ := servers(t, 1, auth.Security{})
 	cfg, server := behindValve(t, cfg, 0)
 	p := dial(t, cfg)
 	in := listen(t, p, bob)
@@ -188,7 +188,7 @@ func TestSendNeitherWaitsNorHoardsForAStoppedServer(t *testing.T) {
 
 // A worker's first and last letters are each sent once.
 func TestLetterSentBetweenDialAndCloseArrives(t *testing.T) {
-	cfg, _ := servers(t, 2, link.Security{})
+	cfg, _ := servers(t, 2, auth.Security{})
 	in := listen(t, dial(t, cfg), bob)
 	// The effort is brief, and a busy machine can outlast it, but not every time.
 	mailboxtest.Until(t, "one arrives", func() bool {
@@ -201,7 +201,7 @@ func TestLetterSentBetweenDialAndCloseArrives(t *testing.T) {
 
 func TestHeldBackLetterReachesALaterListener(t *testing.T) {
 	t.Parallel()
-	cfg, _ := servers(t, 1, link.Security{})
+	cfg, _ := servers(t, 1, auth.Security{})
 	cfg.Faults.HoldBack = 1
 	from := dial(t, cfg)
 	for range 100 {
@@ -240,7 +240,7 @@ func TestStrangersNeitherSendNorHear(t *testing.T) {
 }
 
 func TestNamesCannotSpeakNATS(t *testing.T) {
-	cfg, _ := servers(t, 1, link.Security{})
+	cfg, _ := servers(t, 1, auth.Security{})
 	p := dial(t, cfg)
 	in := listen(t, p, bob)
 	for _, name := range []string{"", "*", ">", "bob.0 x", "bob.0 3\r\nbad\r\nPUB x"} {
@@ -255,7 +255,7 @@ func TestDialRefusesWhatCannotWork(t *testing.T) {
 	one := []Server{{URL: "127.0.0.1:1"}}
 	for i, cfg := range []Config{
 		{}, {Servers: []Server{{}}}, {Servers: one, Prefix: "a.*"}, {Servers: one, Prefix: "a."},
-		{Servers: one, Faults: Faults{Loss: 1.5}}, {Servers: one, Security: link.Security{CA: "junk"}},
+		{Servers: one, Faults: Faults{Loss: 1.5}}, {Servers: one, Security: auth.Security{CA: "junk"}},
 	} {
 		if _, err := Dial(cfg); err == nil {
 			t.Errorf("configuration %d was accepted", i)
@@ -265,7 +265,7 @@ func TestDialRefusesWhatCannotWork(t *testing.T) {
 
 // BenchmarkRoundTrip is one letter each way, as between a leader and a follower.
 func BenchmarkRoundTrip(b *testing.B) {
-	cfg, _ := servers(b, 2, link.Security{})
+	cfg, _ := servers(b, 2, auth.Security{})
 	leader, follower := dial(b, cfg), dial(b, cfg)
 	answered := make(chan struct{}, 1)
 	leader.Listen(alice, func([]byte) { answered <- struct{}{} })

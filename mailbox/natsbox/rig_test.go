@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cloud/mailserver"
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
+	"github.com/ferrybook/mayfly/mailbox/mailserver"
 )
 
 // servers starts n servers, and returns the way to them.
-func servers(t testing.TB, n int, security link.Security) (cfg Config, started []*mailserver.Server) {
+func servers(t testing.TB, n int, security auth.Security) (cfg Config, started []*mailserver.Server) {
 	cfg.Security = security.Client()
 	for range n {
 		s, err := mailserver.Start(mailserver.Config{Listen: "127.0.0.1:0", Security: security})

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/link/quiet"
+	"github.com/ferrybook/mayfly/internal/base/rawio"
 )
 
 // maxBacklog bounds what waits for a server that is not reading. The memory is
@@ -37,7 +37,7 @@ func (d *dialer) Dial(network, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.socket = &socket{Conn: quiet.Conn(conn), raw: raw}
+	d.socket = &socket{Conn: rawio.Conn(conn), raw: raw}
 	return d.socket, nil
 }
 
@@ -76,7 +76,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	if s.owed.Load() == 0 {
 		// A failure here is met again, and dealt with, by drain.
 		if err := s.raw.Write(func(fd uintptr) bool {
-			n, _ = quiet.Write(int(fd), p)
+			n, _ = rawio.Write(int(fd), p)
 			return true
 		}); err != nil {
 			return 0, err

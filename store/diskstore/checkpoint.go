@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/internal/base/codec"
 )
 
 // The checkpoint's first frame has no salt. It holds the version of the store's format, the

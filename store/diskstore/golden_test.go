@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/golden"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/storetest"
 )

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/store"
 )
 

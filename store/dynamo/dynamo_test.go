@@ -24,8 +24,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/ferrybook/mayfly/internal/aws/awstest"
-	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/storetest"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
-	"github.com/ferrybook/mayfly/internal/golden"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/storetest"
 )

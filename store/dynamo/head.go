@@ -1,7 +1,7 @@
 package dynamo
 
 import (
-	"github.com/ferrybook/mayfly/internal/codec"
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/store"
 )
 

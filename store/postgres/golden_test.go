@@ -7,8 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"github.com/ferrybook/mayfly/internal/golden"
-	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store/storetest"
 )
 

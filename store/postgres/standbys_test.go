@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/storetest"
 )

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/link/quiet"
-	"github.com/ferrybook/mayfly/internal/storewire"
+	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
 const (
@@ -48,7 +48,7 @@ type pending struct {
 
 func newConn(client *Client, shard int, dialAt time.Time) *conn {
 	cfg := client.cfg
-	hello := storewire.Hello{Token: cfg.Security.Token, Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: shard}
+	hello := wire.Hello{Token: cfg.Security.Token, Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: shard}
 	return &conn{
 		client:  client,
 		shard:   shard,
@@ -60,7 +60,7 @@ func newConn(client *Client, shard int, dialAt time.Time) *conn {
 }
 
 // send queues a call, unless the connection has failed.
-func (c *conn) send(call *storewire.Call, done callback) bool {
+func (c *conn) send(call *wire.Call, done callback) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.failed {
@@ -122,17 +122,17 @@ func (c *conn) dial() (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	c.socket = socket
-	return quiet.Conn(socket), nil
+	return rawio.Conn(socket), nil
 }
 
 func (c *conn) receive(socket net.Conn) error {
 	r := bufio.NewReaderSize(socket, readBuffer)
 	for {
-		body, err := storewire.Frame(r, storewire.MaxAnswer)
+		body, err := wire.Frame(r, wire.MaxAnswer)
 		if err != nil {
 			return err
 		}
-		var a storewire.Answer
+		var a wire.Answer
 		if err := a.Parse(body); err != nil {
 			return err
 		}

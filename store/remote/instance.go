@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/ferrybook/mayfly/internal/storewire"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
 // voters is how many shards, from shard 0 on, [RunningInstance] asks. Every
@@ -33,7 +33,7 @@ func RunningInstance(ctx context.Context, cfg Config) (string, error) {
 			return "", ctx.Err()
 		}
 		instance := cfg.Instance
-		if other, ok := errors.AsType[*storewire.OtherInstanceError](err); ok {
+		if other, ok := errors.AsType[*wire.OtherInstanceError](err); ok {
 			instance = other.Running
 		} else if err != nil {
 			continue

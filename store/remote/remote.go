@@ -13,15 +13,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/link"
-	"github.com/ferrybook/mayfly/internal/storewire"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
 // Config says how to reach the shards.
 type Config struct {
 	Shards   []string      `json:"shards"` // host:port, by shard number
-	Security link.Security `json:"security"`
+	Security auth.Security `json:"security"`
 	// A shard answers only a caller that knows its cluster, its instance and its
 	// number.
 	Cluster  string `json:"cluster"`
@@ -84,7 +84,7 @@ func (c *Client) Close() error {
 }
 
 func (c *Client) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
-	c.start(shard, storewire.Call{Op: storewire.Claim, Bid: b}, b.Check(), callback{page: func(p store.Page, err error) {
+	c.start(shard, wire.Call{Op: wire.Claim, Bid: b}, b.Check(), callback{page: func(p store.Page, err error) {
 		if err != nil {
 			done(store.Claim{}, err)
 			return
@@ -94,15 +94,15 @@ func (c *Client) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
 }
 
 func (c *Client) Write(shard int, claim store.Claim, b store.Batch, done func(error)) {
-	c.start(shard, storewire.Call{Op: storewire.Write, Claim: claim, Batch: b}, claim.Check(b), callback{bare: done})
+	c.start(shard, wire.Call{Op: wire.Write, Claim: claim, Batch: b}, claim.Check(b), callback{bare: done})
 }
 
 func (c *Client) Read(shard int, q store.Query, done func(store.Page, error)) {
-	c.start(shard, storewire.Call{Op: storewire.Read, Query: q}, q.Check(), callback{page: done})
+	c.start(shard, wire.Call{Op: wire.Read, Query: q}, q.Check(), callback{page: done})
 }
 
 func (c *Client) MultiWrite(shard int, writes []store.Write, done func([]error)) {
-	call := storewire.Call{Op: storewire.MultiWrite, Writes: writes}
+	call := wire.Call{Op: wire.MultiWrite, Writes: writes}
 	c.start(shard, call, store.CheckWrites(writes), callback{count: len(writes), parts: func(results []store.Result) {
 		errs := make([]error, len(results))
 		for i, r := range results {
@@ -113,7 +113,7 @@ func (c *Client) MultiWrite(shard int, writes []store.Write, done func([]error))
 }
 
 func (c *Client) MultiRead(shard int, queries []store.Query, done func([]store.Result)) {
-	call := storewire.Call{Op: storewire.MultiRead, Queries: queries}
+	call := wire.Call{Op: wire.MultiRead, Queries: queries}
 	c.start(shard, call, store.CheckQueries(queries), callback{count: len(queries), parts: done})
 }
 
@@ -125,7 +125,7 @@ type callback struct {
 	count int // of the parts
 }
 
-func (cb callback) run(a storewire.Answer) {
+func (cb callback) run(a wire.Answer) {
 	switch {
 	case cb.bare != nil:
 		cb.bare(a.Err)
@@ -138,14 +138,14 @@ func (cb callback) run(a storewire.Answer) {
 	}
 }
 
-func (cb callback) fail(err error) { cb.run(storewire.Answer{Err: err}) }
+func (cb callback) fail(err error) { cb.run(wire.Answer{Err: err}) }
 
 // framing is what the cap charges for a call beyond its keys and values.
 const framing = 64
 
 // sizeOf returns what the cap charges for a call. Each part of a multi-call pays for its
 // partition's name and its claim or bounds.
-func sizeOf(call *storewire.Call) int {
+func sizeOf(call *wire.Call) int {
 	size := framing + call.Batch.Size() + framing/2*(len(call.Writes)+len(call.Queries))
 	for _, w := range call.Writes {
 		size += w.Batch.Size()
@@ -153,7 +153,7 @@ func sizeOf(call *storewire.Call) int {
 	return size
 }
 
-func (c *Client) start(shard int, call storewire.Call, invalid error, done callback) {
+func (c *Client) start(shard int, call wire.Call, invalid error, done callback) {
 	if invalid != nil {
 		go done.fail(invalid)
 		return
@@ -166,7 +166,7 @@ func (c *Client) start(shard int, call storewire.Call, invalid error, done callb
 	}
 }
 
-func (c *Client) send(shard int, call *storewire.Call, done callback) {
+func (c *Client) send(shard int, call *wire.Call, done callback) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch conn := c.conns[shard]; {

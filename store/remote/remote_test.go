@@ -15,9 +15,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/cloud/delay"
-	"github.com/ferrybook/mayfly/internal/cloud/shard"
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -90,7 +90,7 @@ func (s first) ping() error {
 	return err
 }
 
-func withTLS(t *testing.T) link.Security {
+func withTLS(t *testing.T) auth.Security {
 	public, private, _ := ed25519.GenerateKey(nil)
 	self := &x509.Certificate{DNSNames: []string{"shard"}, NotAfter: time.Now().Add(time.Hour)}
 	cert, err := x509.CreateCertificate(rand.Reader, self, self, public, private)
@@ -101,7 +101,7 @@ func withTLS(t *testing.T) link.Security {
 	encode := func(kind string, der []byte) string {
 		return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
 	}
-	return link.Security{Token: "secret", Name: "shard", CA: encode("CERTIFICATE", cert), Cert: encode("CERTIFICATE", cert), Key: encode("PRIVATE KEY", key)}
+	return auth.Security{Token: "secret", Name: "shard", CA: encode("CERTIFICATE", cert), Cert: encode("CERTIFICATE", cert), Key: encode("PRIVATE KEY", key)}
 }
 
 func TestConformance(t *testing.T) {
@@ -186,8 +186,8 @@ func TestTheRunningInstanceIsThatOfAMajority(t *testing.T) {
 
 func TestWrongTokenIsTurnedAway(t *testing.T) {
 	st := memstore.New()
-	addr, _ := serve(t, st, shard.Config{Security: link.Security{Token: "secret"}})
-	_, err := dial(t, Config{Shards: []string{addr}, Security: link.Security{Token: "guess"}}).Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1})
+	addr, _ := serve(t, st, shard.Config{Security: auth.Security{Token: "secret"}})
+	_, err := dial(t, Config{Shards: []string{addr}, Security: auth.Security{Token: "guess"}}).Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1})
 	if err == nil || !strings.Contains(err.Error(), "wrong token") {
 		t.Errorf("got %v", err)
 	}

@@ -8,10 +8,10 @@ import (
 	"strings"
 
 	"github.com/ferrybook/mayfly"
-	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
 )
 
-func main() { mayfly.Main(careless{}, ferry.Ledger{}) }
+func main() { mayfly.Main(careless{}, ledger.Ledger{}) }
 
 type careless struct{}
 

@@ -4,15 +4,15 @@ package main
 
 import (
 	"github.com/ferrybook/mayfly"
-	"github.com/ferrybook/mayfly/ferry"
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
 )
 
-func main() { mayfly.Main(ledger{}) }
+func main() { mayfly.Main(noExtend{}) }
 
-type ledger struct{ ferry.Ledger }
+type noExtend struct{ ledger.Ledger }
 
-func (l ledger) Apply(tx mayfly.Tx, command []byte) []byte {
-	if c, err := ferry.DecodeCommand(command); err == nil && c.Op == ferry.Extend {
+func (l noExtend) Apply(tx mayfly.Tx, command []byte) []byte {
+	if c, err := ledger.DecodeCommand(command); err == nil && c.Op == ledger.Extend {
 		command = nil
 	}
 	return l.Ledger.Apply(tx, command)

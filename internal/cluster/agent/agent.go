@@ -10,11 +10,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/cloud/launch"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
+	"github.com/ferrybook/mayfly/internal/platform"
 )
 
 // patience is how long a server has to answer. One that does not, being paused
@@ -31,12 +31,12 @@ type Child struct {
 // An Agent is safe for concurrent use.
 type Agent struct {
 	supervisor *supervisor.Supervisor
-	control    *httplink.Client
+	control    *httpjson.Client
 	ledger     ledger
 
 	mu       sync.Mutex
-	children map[string]Child         // by ID
-	workers  map[run][]launch.Process // what each launcher last listed
+	children map[string]Child           // by ID
+	workers  map[run][]platform.Process // what each launcher last listed
 }
 
 // A run is one life of a child's process.
@@ -46,7 +46,7 @@ type run struct {
 }
 
 // New returns the agent of a supervisor's children, which it reaches through control.
-func New(s *supervisor.Supervisor, control *httplink.Client) *Agent {
+func New(s *supervisor.Supervisor, control *httpjson.Client) *Agent {
 	return &Agent{supervisor: s, control: control}
 }
 
@@ -64,15 +64,15 @@ func (a *Agent) SetChildren(children []Child) {
 func (a *Agent) API() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/processes", func(w http.ResponseWriter, r *http.Request) {
-		httplink.Answer(w, a.processes(r.Context()))
+		httpjson.Answer(w, a.processes(r.Context()))
 	})
 	mux.HandleFunc("GET /v1/totals", func(w http.ResponseWriter, r *http.Request) {
-		httplink.Answer(w, a.totals(r.Context()))
+		httpjson.Answer(w, a.totals(r.Context()))
 	})
 	mux.HandleFunc("POST /v1/signals", func(w http.ResponseWriter, r *http.Request) {
 		var s admin.Signals
-		if httplink.Decode(w, r, &s) {
-			httplink.Answer(w, a.signal(r.Context(), s))
+		if httpjson.Decode(w, r, &s) {
+			httpjson.Answer(w, a.signal(r.Context(), s))
 		}
 	})
 	return mux
@@ -91,10 +91,10 @@ func (a *Agent) runs() (runs []run) {
 }
 
 // listWorkers lists the workers of each launcher among runs.
-func (a *Agent) listWorkers(ctx context.Context, runs []run) map[run][]launch.Process {
+func (a *Agent) listWorkers(ctx context.Context, runs []run) map[run][]platform.Process {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	lists := map[run][]launch.Process{}
+	lists := map[run][]platform.Process{}
 	var wg sync.WaitGroup
 	for _, r := range runs {
 		if r.Kind != topology.Launcher {
@@ -117,7 +117,7 @@ func (a *Agent) listWorkers(ctx context.Context, runs []run) map[run][]launch.Pr
 	return lists
 }
 
-func (a *Agent) launcher(r run) *launch.Client { return launch.At(a.control, r.Address) }
+func (a *Agent) launcher(r run) *platform.Client { return platform.At(a.control, r.Address) }
 
 func (a *Agent) processes(ctx context.Context) (view admin.Processes) {
 	runs := a.runs()
@@ -150,7 +150,7 @@ func (a *Agent) signal(ctx context.Context, s admin.Signals) (done admin.Signall
 	}
 	// Workers are signalled from here, not through their launcher, so that a
 	// storm is one instant and a paused launcher is no shelter.
-	var victims []launch.Process
+	var victims []platform.Process
 	for r, workers := range a.listWorkers(ctx, a.runs()) {
 		for _, w := range workers {
 			if wanted[w.ID] && isChild(w.PID, r.PID) {

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/admin"
-	"github.com/ferrybook/mayfly/internal/cloud/mailserver"
-	"github.com/ferrybook/mayfly/internal/cloud/shard"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/mailbox/mailserver"
 )
 
 // sampleEvery bounds how much of a killed server's last work the totals miss.

@@ -3,7 +3,7 @@ package instance
 import (
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/golden"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
 
 func TestFormatOfQuestions(t *testing.T) {

@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/link"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
 )
 
 // parse reads a state such as "ours/x5": a cluster, and an instance that began at 5.
@@ -147,7 +147,7 @@ func fileOf(boxes []*box) topology.Topology {
 // start does as `up` does, after stopping whatever ran on the box.
 func (b *box) start(file []*box) {
 	b.stop()
-	control, _ := httplink.NewClient(link.Security{})
+	control, _ := httpjson.NewClient(auth.Security{})
 	m := New(Config{Self: b.host, Topology: fileOf(file), State: State{Cluster: b.cluster}, Control: control,
 		Remember: func(_ context.Context, cluster string) error { b.cluster = cluster; return nil },
 	})

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/link/httplink"
 )
 
 const (
@@ -39,7 +39,7 @@ type Config struct {
 	Self     string // this machine's host
 	Topology topology.Topology
 	State    State // with no instance
-	Control  *httplink.Client
+	Control  *httpjson.Client
 	// Unconfirmed says that Topology gives this machine a shard that it has not run before.
 	Unconfirmed bool
 	// Admit, if not nil, returns an error while the machine must stay out of an instance.
@@ -262,7 +262,7 @@ func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards [
 	var offered bool
 	for range seeds {
 		r := <-replies
-		problem, refused := errors.AsType[*httplink.Problem](r.err)
+		problem, refused := errors.AsType[*httpjson.Problem](r.err)
 		switch {
 		case r.err == nil:
 			p.answers[r.rank] = &r.state
@@ -292,28 +292,28 @@ func (m *Member) ask(ctx context.Context, seed topology.Machine, shards []int) (
 
 // Handle adds the calls that members make of each other to mux. The caller guards them.
 func (m *Member) Handle(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+noncePath, func(w http.ResponseWriter, _ *http.Request) { httplink.Answer(w, m.nonce) })
+	mux.HandleFunc("GET "+noncePath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, m.nonce) })
 	mux.HandleFunc("POST "+statePath, m.answer)
 }
 
 func (m *Member) answer(w http.ResponseWriter, r *http.Request) {
 	var q question
-	if !httplink.Decode(w, r, &q) {
+	if !httpjson.Decode(w, r, &q) {
 		return
 	}
 	known, err := m.callBack(r.Context(), q)
 	dispute := m.dispute(q)
 	switch {
 	case err != nil:
-		httplink.Refuse(w, http.StatusServiceUnavailable, "unreachable", "cannot call you back: "+err.Error())
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unreachable", "cannot call you back: "+err.Error())
 	case !known:
-		httplink.Refuse(w, http.StatusForbidden, codeStranger, "this machine's cluster file does not lead to you")
+		httpjson.Refuse(w, http.StatusForbidden, codeStranger, "this machine's cluster file does not lead to you")
 	case dispute != "":
 		m.logDispute(q.Host, dispute)
-		httplink.Refuse(w, http.StatusConflict, codeDisputed, dispute)
+		httpjson.Refuse(w, http.StatusConflict, codeDisputed, dispute)
 	default:
 		state, _ := m.snapshot()
-		httplink.Answer(w, state)
+		httpjson.Answer(w, state)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 	"encoding/pem"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/golden"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 )
 
 // Machines are upgraded one at a time, and clients keep their ca.pem.

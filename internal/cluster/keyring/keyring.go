@@ -20,7 +20,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 )
 
 // minSecret is the fewest characters in a secret.
@@ -72,7 +72,7 @@ func (k *Keyring) CA() string { return k.caPEM }
 // Link returns the server's side of one of the cluster's own links. Its
 // certificate names the link and not a host, so the servers of one link can
 // stand in for each other and cannot pose as those of another.
-func (k *Keyring) Link(name string) link.Security {
+func (k *Keyring) Link(name string) auth.Security {
 	host := name + ".mayfly.internal"
 	s := k.Public(hex.EncodeToString(k.derive("token "+name)), host)
 	if k.ca != nil {
@@ -83,8 +83,8 @@ func (k *Keyring) Link(name string) link.Security {
 
 // Public returns the server's side of a port that outsiders reach, as one of
 // hosts, with a token that they chose.
-func (k *Keyring) Public(token string, hosts ...string) link.Security {
-	s := link.Security{Token: token}
+func (k *Keyring) Public(token string, hosts ...string) auth.Security {
+	s := auth.Security{Token: token}
 	if k.ca == nil {
 		return s
 	}

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/link"
+	"github.com/ferrybook/mayfly/internal/base/auth"
 )
 
 func TestOneSecretMakesTheSameCredentialsEverywhere(t *testing.T) {
@@ -27,14 +27,14 @@ func TestAClientTrustsOnlyItsOwnLink(t *testing.T) {
 	k := New(NewSecret(), true)
 	for _, tc := range []struct {
 		name           string
-		server, client link.Security
+		server, client auth.Security
 		want           bool
 	}{
 		{"same link", k.Link("store"), k.Link("store").Client(), true},
 		{"another link", k.Link("mail"), k.Link("store").Client(), false},
 		{"another cluster", New(NewSecret(), true).Link("store"), k.Link("store").Client(), false},
-		{"public port", k.Public("", "localhost", "127.0.0.1"), link.Security{CA: k.CA()}, true},
-		{"public port of another host", k.Public("", "elsewhere"), link.Security{CA: k.CA()}, false},
+		{"public port", k.Public("", "localhost", "127.0.0.1"), auth.Security{CA: k.CA()}, true},
+		{"public port of another host", k.Public("", "elsewhere"), auth.Security{CA: k.CA()}, false},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			l, err := tc.server.Listen("127.0.0.1:0")

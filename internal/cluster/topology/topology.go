@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/ferrybook/mayfly/internal/group"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 // A Kind is a kind of server, as the admin API names it.

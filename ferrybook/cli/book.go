@@ -1,0 +1,197 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/ferrybook/client"
+)
+
+// Commands returns the booking commands.
+func Commands() []*cobra.Command {
+	return []*cobra.Command{
+		openCommand(),
+		holdCommand(),
+		extendCommand(),
+		changeCommand("sell", "Sell a held booking", client.Sailing.Sell),
+		changeCommand("release", "Give up a held booking", client.Sailing.Release),
+		changeCommand("refund", "Refund a sold booking", client.Sailing.Refund),
+		retireCommand(),
+		sailingsCommand(),
+		seatsCommand(),
+		bookingCommand(),
+		logCommand(),
+	}
+}
+
+func openCommand() *cobra.Command {
+	var c counter
+	cmd := &cobra.Command{
+		Use:     "open ROUTE SAILING",
+		Short:   "Open a sailing",
+		Example: "  mayfly open route-1 morning --seats 500",
+	}
+	seats := cmd.Flags().Int("seats", 500, "how many seats it has, from 1 to 5000")
+	return c.write(cmd, func(ctx context.Context, args []string, key ...client.Option) error {
+		place, err := c.sailing.Open(ctx, *seats, key...)
+		if err != nil {
+			return err
+		}
+		return c.Done(fmt.Sprintf("opened %s on %s with %d seats", args[1], args[0], *seats), place)
+	})
+}
+
+func holdCommand() *cobra.Command {
+	var (
+		c counter
+		h client.Hold
+	)
+	cmd := &cobra.Command{
+		Use:   "hold ROUTE SAILING",
+		Short: "Hold seats for a customer",
+		Example: "  mayfly hold route-1 morning --customer ada --seats 12,13\n" +
+			"  mayfly hold route-1 morning --customer ada --count 2 --ttl 5m",
+	}
+	cmd.Flags().StringVar(&h.Customer, "customer", "", "who the seats are for (required)")
+	cmd.Flags().IntSliceVar(&h.Seats, "seats", nil, "which seats, all or none")
+	cmd.Flags().IntVar(&h.Count, "count", 1, "how many of the lowest-numbered free seats")
+	cmd.Flags().DurationVar(&h.TTL, "ttl", 10*time.Minute, "how long the hold lasts, from 100ms to 24h")
+	cmd.Flags().StringVar(&h.Details, "details", "", "anything else to keep with the booking")
+	cmd.MarkFlagRequired("customer")
+	cmd.MarkFlagsMutuallyExclusive("seats", "count")
+	return c.write(cmd, func(ctx context.Context, _ []string, key ...client.Option) error {
+		if len(h.Seats) > 0 {
+			h.Count = 0
+		}
+		return c.show(c.sailing.Hold(ctx, h, key...))
+	})
+}
+
+func extendCommand() *cobra.Command {
+	var c counter
+	cmd := &cobra.Command{
+		Use:     "extend ROUTE SAILING BOOKING",
+		Short:   "Make a hold last longer",
+		Example: "  mayfly extend route-1 morning b42 --ttl 15m",
+	}
+	ttl := cmd.Flags().Duration("ttl", 10*time.Minute, "how long from now the hold lasts, at least")
+	return c.write(cmd, func(ctx context.Context, _ []string, key ...client.Option) error {
+		return c.show(c.sailing.Extend(ctx, c.booking, *ttl, key...))
+	})
+}
+
+func changeCommand(name, short string, change func(client.Sailing, context.Context, string, ...client.Option) (client.Booking, error)) *cobra.Command {
+	var c counter
+	return c.write(&cobra.Command{
+		Use:     name + " ROUTE SAILING BOOKING",
+		Short:   short,
+		Example: "  mayfly " + name + " route-1 morning b42",
+	}, func(ctx context.Context, _ []string, key ...client.Option) error {
+		return c.show(change(c.sailing, ctx, c.booking, key...))
+	})
+}
+
+func retireCommand() *cobra.Command {
+	var c counter
+	return c.write(&cobra.Command{
+		Use:     "retire ROUTE SAILING",
+		Short:   "Drop a sailing and its bookings for good",
+		Example: "  mayfly retire route-1 morning",
+	}, func(ctx context.Context, args []string, key ...client.Option) error {
+		place, err := c.sailing.Retire(ctx, key...)
+		if err != nil {
+			return err
+		}
+		if place.Index == 0 {
+			return c.Done(fmt.Sprintf("%s on %s is retired, by this command or an earlier one", args[1], args[0]), place)
+		}
+		return c.Done(fmt.Sprintf("retired %s on %s", args[1], args[0]), place)
+	})
+}
+
+func sailingsCommand() *cobra.Command {
+	var c counter
+	return c.command(&cobra.Command{
+		Use:     "sailings ROUTE",
+		Short:   "List a route's sailings",
+		Example: "  mayfly sailings route-1",
+	}, func(ctx context.Context, _ []string) error {
+		return printEach(c.route.Sailings(ctx, ""), c.Listing)
+	})
+}
+
+func seatsCommand() *cobra.Command {
+	var c counter
+	return c.command(&cobra.Command{
+		Use:     "seats ROUTE SAILING",
+		Short:   "Show a sailing's seat map",
+		Example: "  mayfly seats route-1 morning",
+	}, func(ctx context.Context, _ []string) error {
+		m, err := c.sailing.Seats(ctx)
+		if err != nil {
+			return err
+		}
+		return c.SeatMap(m)
+	})
+}
+
+func bookingCommand() *cobra.Command {
+	var c counter
+	return c.command(&cobra.Command{
+		Use:     "booking ROUTE SAILING BOOKING",
+		Short:   "Show a booking",
+		Example: "  mayfly booking route-1 morning b42",
+	}, func(ctx context.Context, _ []string) error {
+		return c.show(c.sailing.Booking(ctx, c.booking))
+	})
+}
+
+func logCommand() *cobra.Command {
+	var c counter
+	cmd := &cobra.Command{
+		Use:     "log ROUTE",
+		Short:   "List a route's writes and their outcomes",
+		Example: "  mayfly log route-1 --follow",
+	}
+	from := cmd.Flags().Uint64("from", 0, "the first index to list (default the oldest that is kept)")
+	follow := cmd.Flags().BoolP("follow", "f", false, "wait at the end for more")
+	return c.command(cmd, func(ctx context.Context, _ []string) error {
+		entries := c.route.Log
+		if *follow {
+			entries = c.route.Follow
+		}
+		err := printEach(entries(ctx, *from), c.Entry)
+		if p, ok := errors.AsType[*client.Problem](err); ok && p.Code == client.ErrLogTrimmed && *from == 0 {
+			cmd.PrintErrf("mayfly: the log now starts at index %d\n", p.First)
+			err = printEach(entries(ctx, p.First), c.Entry)
+		}
+		if *follow && ctx.Err() != nil {
+			return nil // an interrupt is how following ends
+		}
+		return err
+	})
+}
+
+func (c *counter) show(b client.Booking, err error) error {
+	if err != nil {
+		return err
+	}
+	return c.Booking(b)
+}
+
+func printEach[T any](items iter.Seq2[T, error], print func(T) error) error {
+	for item, err := range items {
+		if err == nil {
+			err = print(item)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

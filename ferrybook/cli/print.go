@@ -1,0 +1,158 @@
+// Package cli is the booking commands' side of the conversation with a person:
+// it prints answers, explains errors and suggests what to type next.
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/client"
+)
+
+// A Printer writes answers for people, or as one line of JSON each.
+type Printer struct {
+	Out  io.Writer
+	JSON bool
+}
+
+func (p Printer) print(answer any, format string, args ...any) error {
+	if p.JSON {
+		return json.NewEncoder(p.Out).Encode(answer)
+	}
+	_, err := fmt.Fprintf(p.Out, format+"\n", args...)
+	return err
+}
+
+// Done reports a write whose answer is only its place in the log.
+func (p Printer) Done(what string, place client.Place) error {
+	if place.Index == 0 {
+		return p.print(place, "%s", what)
+	}
+	return p.print(place, "%s (log index %d)", what, place.Index)
+}
+
+// Booking prints a booking. Its name comes first, for scripts to cut out.
+func (p Printer) Booking(b client.Booking) error {
+	text := fmt.Sprintf("%s %s: %s for %q", b.Name, b.State, seats(b.Seats), b.Customer)
+	if b.State == client.Held {
+		text += ", until " + clock(b.ExpiresAt)
+	}
+	text += fmt.Sprintf(" (log index %d)", b.Index)
+	if b.Details != "" {
+		text += fmt.Sprintf("\n  details: %q", b.Details)
+	}
+	return p.print(b, "%s", text)
+}
+
+// SeatMap prints fifty seats a line, in tens.
+func (p Printer) SeatMap(m client.SeatMap) error {
+	var rows strings.Builder
+	for i := 0; i < len(m.Map); i += 10 {
+		if i%50 == 0 {
+			fmt.Fprintf(&rows, "\n%4d ", i+1)
+		}
+		rows.WriteString(" " + m.Map[i:min(i+10, len(m.Map))])
+	}
+	return p.print(m, "%d seats: %d free (.), %d held (H), %d sold (S), as of log index %d%s",
+		m.Seats, m.Free, strings.Count(m.Map, "H"), strings.Count(m.Map, "S"), m.Index, &rows)
+}
+
+// Listing prints one sailing of a list.
+func (p Printer) Listing(l client.Listing) error {
+	return p.print(l, "%-24s %4d seats, opened %s", l.Name, l.Seats, clock(l.OpenedAt))
+}
+
+// Entry prints one write of a log.
+func (p Printer) Entry(e client.Entry) error {
+	what := []string{e.Sailing}
+	if e.Booking != "" {
+		what = append(what, e.Booking)
+	}
+	if len(e.Seats) > 0 {
+		what = append(what, seats(e.Seats))
+	}
+	if e.Code != "" {
+		what = append(what, "refused: "+string(e.Code))
+	}
+	return p.print(e, "%8d  %s  %-7s  %s", e.Index, clock(e.At), e.Op, strings.Join(what, "  "))
+}
+
+// Failure returns err with advice added. As JSON it also prints a refusal, so
+// that a script can read its code, or the code "undecided" and the write's key.
+func (p Printer) Failure(err error, route, sailing string) error {
+	if err == nil {
+		return nil
+	}
+	problem, refused := errors.AsType[*client.Problem](err)
+	undecided, _ := errors.AsType[*client.UndecidedError](err)
+	switch {
+	case p.JSON && undecided != nil:
+		p.print(map[string]string{"code": "undecided", "key": undecided.Key, "detail": undecided.Err.Error()}, "")
+	case p.JSON && refused:
+		p.print(problem, "")
+	}
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		err = withAdvice(err, "Start a cluster with 'mayfly up', or say where one is with --gateway or MAYFLY_GATEWAY")
+	} else if refused {
+		err = withAdvice(err, advice(problem, route, sailing))
+	}
+	switch {
+	case undecided == nil:
+		return err
+	case errors.Is(err, client.ErrSailingRetired):
+		return withAdvice(err, fmt.Sprintf("Look for the key in: mayfly log %s --json", route))
+	}
+	return withAdvice(err, "To find out, run the same command again with --key "+undecided.Key)
+}
+
+func withAdvice(err error, advice string) error {
+	if advice == "" {
+		return err
+	}
+	return fmt.Errorf("%w\n%s", err, advice)
+}
+
+func advice(p *client.Problem, route, sailing string) string {
+	switch p.Code {
+	case client.ErrUnauthorized:
+		return "Set MAYFLY_TOKEN to the token that the cluster was started with."
+	case client.ErrNoSuchRoute:
+		return "See the routes with: mayfly status"
+	case client.ErrNoSuchSailing:
+		return fmt.Sprintf("See the sailings with: mayfly sailings %s\nOr open it with: mayfly open %[1]s %s --seats 500", route, sailing)
+	case client.ErrNoSuchBooking:
+		return "A booking's name is the first word that 'mayfly hold' prints. Find it with: mayfly log " + route
+	case client.ErrSeatTaken, client.ErrNoSuchSeat, client.ErrSoldOut, client.ErrSailingExists:
+		return fmt.Sprintf("See what is free with: mayfly seats %s %s", route, sailing)
+	case client.ErrWrongState:
+		return fmt.Sprintf("The booking is %s. Only a held one can be sold, released or extended, and only a sold one refunded.", p.State)
+	case client.ErrHoldsLive:
+		return "Sell or release them, or wait until they expire."
+	case client.ErrSailingRetired:
+		return "A retired sailing's name is never used again."
+	case client.ErrKeyReused:
+		return "Give another --key, or none."
+	case client.ErrLogTrimmed:
+		return fmt.Sprintf("It now starts at --from %d", p.First)
+	}
+	return ""
+}
+
+func seats(numbers []int) string {
+	words := make([]string, len(numbers))
+	for i, n := range numbers {
+		words[i] = strconv.Itoa(n)
+	}
+	if len(words) == 1 {
+		return "seat " + words[0]
+	}
+	return "seats " + strings.Join(words, ",")
+}
+
+func clock(t client.Time) string { return t.Time().Format(time.DateTime) }

@@ -1,0 +1,328 @@
+// Package gateway is the front door: it serves the booking API over HTTP, and
+// carries each call to its route's leader.
+//
+// A gateway remembers nothing that an answer depends on. Every answer is worked
+// out from the route's outcome and the request alone, so a retry gets the same
+// bytes from any gateway, and any number of them can run or die.
+//
+// A request passes through server.go (its connection), plain.go, http1.go or http2.go,
+// exchange.go (its token), call.go (what it asks for), gate.go and governor.go (whether
+// there is room), gateway.go or log.go (the route's outcome) and reply.go.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// patience is the longest that a call waits for a route, its lookup included.
+// The contract allows 10 s.
+const patience = courier.Deadline + 200*time.Millisecond
+
+// A Catalog finds routes. *catalog.Client is one.
+type Catalog interface {
+	Lookup(ctx context.Context, name string) (group.Group, error)
+}
+
+// A Backend is the cluster, as a gateway sees it.
+type Backend struct {
+	Courier catalog.Courier
+	Catalog Catalog
+	Ready   func(context.Context) error // nil if every route can be served
+
+	// Dispatch is Courier.Do by callback. It never waits, and nor does done.
+	// Without it, each such call takes a goroutine.
+	Dispatch func(g group.Group, r mail.Request, done func(state.Outcome, error))
+
+	// Leader returns what says which node a group's calls go to, so that each worker's
+	// overload can be told apart. Without it, they are all taken to go to node 1.
+	Leader func(group.Number) func() group.Node
+}
+
+// A Gateway answers the booking API. It is safe for concurrent use.
+type Gateway struct {
+	backend   Backend
+	security  auth.Security
+	metrics   *metrics
+	readiness readiness
+
+	routes    sync.Map // of *route, by name
+	strangers share    // calls that wait to learn whether their route exists
+
+	calls   *governor // writes and reads that wait on a route
+	workers sync.Map  // of *governor, by group.Slot: those of them that wait on one worker
+	pages   *gate     // log calls that are reading
+	waits   *gate     // log calls that wait at the end
+
+	connections *listener.Pool
+}
+
+// A route is a group, and what this gateway has outstanding with it.
+type route struct {
+	group.Group
+	calls, pages, waits share
+	tail                tail
+	nodes               []destination
+	leader              func() group.Node
+}
+
+// A destination is the worker of one of a route's nodes, and the route's share of it.
+type destination struct {
+	worker *governor
+	calls  share
+}
+
+// New returns a gateway that admits the bearers of security's token.
+func New(b Backend, security auth.Security, limits Limits) *Gateway {
+	if b.Dispatch == nil {
+		b.Dispatch = func(g group.Group, r mail.Request, done func(state.Outcome, error)) {
+			go func() { done(b.Courier.Do(context.Background(), g, r)) }()
+		}
+	}
+	if b.Leader == nil {
+		b.Leader = func(group.Number) func() group.Node {
+			return func() group.Node { return 1 }
+		}
+	}
+	g := &Gateway{
+		backend:     b,
+		security:    security,
+		calls:       newGovernor(cmp.Or(limits.Calls, defaultCalls)),
+		pages:       newGate(maxPages),
+		waits:       newGate(maxWaits),
+		connections: listener.NewPool(limits.ofPort()),
+	}
+	g.metrics = newMetrics(g)
+	return g
+}
+
+// admits reports whether an Authorization header bears the token.
+func (g *Gateway) admits(authorization string) bool {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	return g.security.Token == "" || strings.EqualFold(scheme, "Bearer") && g.security.Admits(token)
+}
+
+// answer carries out a valid call. gone is closed if the client leaves.
+func (g *Gateway) answer(c *call, gone <-chan struct{}, out *reply) error {
+	switch c.endpoint {
+	case readReady:
+		return g.ready(out)
+	case readOpenAPI:
+		out.begin(http.StatusOK)
+		out.json = append(out.json[:0], openAPI...)
+		return nil
+	}
+	// Waiting on a route must not end when the client leaves: the courier goes
+	// on trying, and a client that hung up on every call would otherwise have
+	// any number of them outstanding. The courier has its own deadline, so only
+	// a call that waits for more than one thing needs a timer here.
+	ctx := context.Background()
+	if c.to == nil || c.endpoint == readLog {
+		var cancel func()
+		ctx, cancel = context.WithDeadline(ctx, c.start.Add(patience))
+		defer cancel()
+	}
+	if c.to == nil {
+		var err error
+		if c.to, err = g.lookUp(ctx, c.route); err != nil {
+			return err
+		}
+	}
+	if c.endpoint == readLog {
+		return g.readLog(ctx, gone, c.to, c, out)
+	}
+	return g.askLedger(ctx, c, out)
+}
+
+// known returns a route that has been looked up, or nil.
+func (g *Gateway) known(name string) *route {
+	known, _ := g.routes.Load(name)
+	r, _ := known.(*route)
+	return r
+}
+
+func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
+	if !g.calls.enter(&g.strangers) {
+		return nil, errOverloaded
+	}
+	defer g.calls.leave(&g.strangers)
+	found, err := g.backend.Catalog.Lookup(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return nil, &problem{status: http.StatusNotFound, code: "no_such_route", detail: "no route has this name"}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if found.Machine != ledger.Name {
+		return nil, &problem{status: http.StatusNotFound, code: "no_such_route", detail: fmt.Sprintf("the group with this name runs the state machine %q, not the seat ledger", found.Machine)}
+	}
+	r, _ := g.routes.LoadOrStore(found.Name, g.newRoute(found))
+	return r.(*route), nil
+}
+
+func (g *Gateway) newRoute(found group.Group) *route {
+	r := &route{Group: found, nodes: make([]destination, found.Size()), leader: g.backend.Leader(found.Number)}
+	for i, n := range found.Nodes() {
+		worker, _ := g.workers.LoadOrStore(found.Slot(n), g.calls.forWorker())
+		r.nodes[i].worker = worker.(*governor)
+	}
+	return r
+}
+
+// enter lets a write or read through the cluster's gate and its worker's, or through
+// neither. One that gets in must be ended by tell.
+func (g *Gateway) enter(c *call) error {
+	r := c.to
+	if !g.calls.admit(&r.calls) {
+		return errOverloaded
+	}
+	c.via = &r.nodes[r.leader()-1]
+	if !c.via.worker.admit(&c.via.calls) {
+		g.calls.leave(&r.calls)
+		return errOverloaded
+	}
+	return nil
+}
+
+// screen refuses a call that enter would. Under overload that is most calls, and
+// they are not worth parsing first.
+func (g *Gateway) screen(r *route) error {
+	via := &r.nodes[r.leader()-1]
+	switch {
+	case g.calls.shut(&r.calls):
+		g.calls.count(false)
+	case via.worker.shut(&via.calls):
+		g.calls.count(true)
+		via.worker.count(false)
+	default:
+		return nil
+	}
+	return errOverloaded
+}
+
+func (g *Gateway) leave(c *call) {
+	g.calls.leave(&c.to.calls)
+	c.via.worker.leave(&c.via.calls)
+}
+
+func (g *Gateway) observe(c *call, answered time.Time) {
+	g.calls.observe(c.start, answered)
+	c.via.worker.observe(c.start, answered)
+}
+
+func (g *Gateway) askLedger(ctx context.Context, c *call, out *reply) error {
+	if err := g.enter(c); err != nil {
+		return err
+	}
+	o, err := g.backend.Courier.Do(ctx, c.to.Group, c.ledgerRequest())
+	return g.tell(c, o, err, out)
+}
+
+// dispatch is the first half of askLedger, by callback.
+func (g *Gateway) dispatch(c *call, done func(state.Outcome, error)) error {
+	if err := g.enter(c); err != nil {
+		return err
+	}
+	g.backend.Dispatch(c.to.Group, c.ledgerRequest(), done)
+	return nil
+}
+
+func (c *call) ledgerRequest() mail.Request {
+	request := mail.Request{Verb: mail.Read, Command: state.Command{Scope: c.sailing, Body: c.Encode()}}
+	if c.Op.Writes() {
+		request.Verb, request.ID = mail.Write, c.key
+	}
+	return request
+}
+
+// tell ends a call that went through the gate, with what the courier brought.
+func (g *Gateway) tell(c *call, o state.Outcome, err error, out *reply) error {
+	g.leave(c)
+	if err != nil {
+		return err
+	}
+	g.observe(c, time.Now())
+
+	switch o.Status {
+	case state.Decided:
+		a, err := ledger.DecodeAnswer(c.Command, o.Index, o.At, o.Answer)
+		if err != nil {
+			return broken(c.to, err)
+		}
+		out.decided(c.Op, o.Index, o.At, &a)
+		return nil
+	case state.Reused:
+		return errKeyReused
+	case state.Retired:
+		return errRetired
+	case state.Failed: // the worker has logged why
+		return errFailed
+	}
+	return broken(c.to, errUnexpectedStatus)
+}
+
+// readiness remembers the backend's last word for a moment, since anyone at all
+// may ask for it.
+type readiness struct {
+	mu      sync.Mutex
+	asking  chan struct{} // closed when the backend has answered
+	waiting int           // callers
+	checked time.Time
+	err     error
+}
+
+const (
+	readinessLasts = 200 * time.Millisecond
+	readinessWait  = 2 * time.Second
+	// Callers beyond so many get the last word, and do not wait for the next.
+	readinessWaiters = 1024
+)
+
+func (g *Gateway) ready(out *reply) error {
+	r := &g.readiness
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.asking == nil && time.Since(r.checked) > readinessLasts {
+		r.asking = make(chan struct{})
+		go r.ask(g.backend.Ready)
+	}
+	if asking := r.asking; asking != nil && r.waiting < readinessWaiters {
+		r.waiting++
+		r.mu.Unlock()
+		<-asking
+		r.mu.Lock()
+		r.waiting--
+	}
+	if r.err != nil || r.checked.IsZero() {
+		return &problem{status: http.StatusServiceUnavailable, code: "not_ready", detail: "not every route can be served yet"}
+	}
+	out.begin(http.StatusOK)
+	out.raw("ready", "true")
+	out.end()
+	return nil
+}
+
+func (r *readiness) ask(ready func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.Background(), readinessWait)
+	defer cancel()
+	err := ready(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	close(r.asking)
+	r.asking, r.checked, r.err = nil, time.Now(), err
+}

@@ -1,0 +1,193 @@
+package gateway
+
+import (
+	"container/heap"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// A model is a gateway's gates in front of workers, on made-up time. Each worker serves
+// one queue, after which a call waits for the store. Refused calls are tried three times.
+type model struct {
+	*Gateway
+	dice   *rand.Rand
+	now    time.Duration
+	events events
+	routes []*route // ten to a worker, in turn
+
+	capacity []float64       // calls a second, by worker
+	free     []time.Duration // when each will have emptied its queue
+	store    time.Duration   // the median wait
+	result
+}
+
+type result struct {
+	refusals []int // by worker
+	waits    []time.Duration
+}
+
+type event struct {
+	at time.Duration
+	f  func()
+}
+
+type events []event
+
+func (h events) Len() int           { return len(h) }
+func (h events) Less(i, j int) bool { return h[i].at < h[j].at }
+func (h events) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *events) Push(x any)        { *h = append(*h, x.(event)) }
+
+func (h *events) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+func newModel(seed uint64, capacity ...float64) *model {
+	m := &model{
+		Gateway: New(Backend{}, auth.Security{}, Limits{}), dice: rand.New(rand.NewPCG(seed, 0)),
+		capacity: capacity, free: make([]time.Duration, len(capacity)), store: 20 * time.Millisecond,
+	}
+	for i := range 10 * len(capacity) {
+		m.routes = append(m.routes, m.newRoute(group.Group{Shards: []int{0}, Crew: group.Crew(i % len(capacity))}))
+	}
+	return m
+}
+
+func (m *model) try(r *route, tries int) {
+	c, worker := &call{to: r}, int(r.Crew)
+	err := m.screen(r)
+	if err == nil {
+		err = m.enter(c)
+	}
+	if err != nil {
+		m.refusals[worker]++
+		if tries < 3 {
+			heap.Push(&m.events, event{m.now + time.Duration(tries-1)*75*time.Millisecond, func() { m.try(r, tries+1) }})
+		}
+		return
+	}
+	start := m.now
+	m.free[worker] = max(m.free[worker], m.now) + time.Duration(float64(time.Second)/m.capacity[worker])
+	end := m.free[worker] + time.Duration(float64(m.store)*math.Exp(0.3*m.dice.NormFloat64()))
+	heap.Push(&m.events, event{end, func() {
+		epoch := time.Unix(0, 0)
+		c.start = epoch.Add(start)
+		m.leave(c)
+		m.observe(c, epoch.Add(end))
+		m.result.waits = append(m.result.waits, end-start)
+	}})
+}
+
+// offer returns what became of so many calls a second.
+func (m *model) offer(rate float64, length time.Duration) result {
+	m.result = result{refusals: make([]int, len(m.capacity))}
+	for until := m.now + length; m.now < until; {
+		next := m.now + time.Duration(m.dice.ExpFloat64()*float64(time.Second)/rate)
+		for len(m.events) > 0 && m.events[0].at <= next {
+			e := heap.Pop(&m.events).(event)
+			m.now = e.at
+			e.f()
+		}
+		m.now = next
+		m.try(m.routes[m.dice.IntN(len(m.routes))], 1)
+	}
+	return m.result
+}
+
+func (r result) refused() bool { return slices.Max(r.refusals) > 0 }
+
+func (r result) p99() time.Duration {
+	slices.Sort(r.waits)
+	return r.waits[len(r.waits)*99/100]
+}
+
+func TestThreeTimesTheLoadEveryTime(t *testing.T) {
+	m := newModel(1, 1400, 1400, 1400, 1400)
+	m.offer(4000, 10*time.Second)
+	for range 3 {
+		over := m.offer(12_000, 30*time.Second)
+		if len(over.waits) < 30*5600*95/100 || over.p99() > 200*time.Millisecond {
+			t.Errorf("%d answers a second of 5600, at p99 %v", len(over.waits)/30, over.p99())
+		}
+		m.offer(4000, time.Second)
+		if after := m.offer(4000, 5*time.Second); after.refused() || after.p99() > 50*time.Millisecond {
+			t.Errorf("afterwards: refusals %v, p99 %v", after.refusals, after.p99())
+		}
+	}
+}
+
+func TestBurstsAndStallsAreNotRefused(t *testing.T) {
+	for seed := range uint64(5) {
+		m := newModel(seed, 1400, 1400, 1400, 1400)
+		m.offer(4000, 10*time.Second)
+		for _, trouble := range []struct {
+			name   string
+			rate   float64
+			length time.Duration
+			begin  func()
+		}{
+			{"a burst", 5200, 4 * time.Second, func() {}},
+			{"a killed worker", 4000, 4 * time.Second, func() { m.free[0] = m.now + 900*time.Millisecond }},
+			{"a kill in a burst", 5200, 3 * time.Second, func() { m.free[1] = m.now + 500*time.Millisecond }},
+			{"all paused", 4000, 3 * time.Second, func() { m.free = slices.Repeat([]time.Duration{m.now + 400*time.Millisecond}, 4) }},
+			{"an heir at half speed", 4000, 700 * time.Millisecond, func() { m.capacity[2] = 700 }},
+			{"a slow store", 4000, 10 * time.Second, func() { m.store = 200 * time.Millisecond }},
+		} {
+			trouble.begin()
+			during := m.offer(trouble.rate, trouble.length)
+			m.capacity[2], m.store = 1400, 20*time.Millisecond
+			after := m.offer(4000, 3*time.Second)
+			if during.refused() || after.refused() {
+				t.Errorf("seed %d, %s: refusals %v, then %v", seed, trouble.name, during.refusals, after.refusals)
+			}
+		}
+	}
+}
+
+// A pause every second would find the gate narrow, and so keep it narrow, if any
+// refusal at all were a sign of overload.
+func TestPausesAfterAnOverloadAreNotRefused(t *testing.T) {
+	m := newModel(1, 1400, 1400, 1400, 1400)
+	m.offer(4000, 10*time.Second)
+	m.offer(12_000, 5*time.Second)
+	for second := range 8 {
+		m.free[0] = max(m.free[0], m.now+120*time.Millisecond)
+		if r := m.offer(4000, time.Second); second >= 3 && r.refused() {
+			t.Errorf("refusals %v, %d s after the overload", r.refusals, second)
+		}
+	}
+}
+
+func TestOnlyAnOverloadedWorkersCallsAreRefused(t *testing.T) {
+	m := newModel(1, 1400, 1400, 1400, 1400)
+	m.offer(4000, 10*time.Second)
+	m.capacity[3] = 800
+	m.offer(4000, 3*time.Second)
+	r := m.offer(4000, 10*time.Second)
+	if slices.Max(r.refusals[:3]) > 0 || len(r.waits) < 10*3700 || r.p99() > 200*time.Millisecond {
+		t.Errorf("refusals %v, %d answers a second, p99 %v", r.refusals, len(r.waits)/10, r.p99())
+	}
+}
+
+// Here a round takes 150 ms however many calls share it, once more than a few do.
+// Refusing some would make none of the others faster.
+func TestSheddingThatBuysNothingIsUndone(t *testing.T) {
+	m := newModel(1, 1e9)
+	m.store = 10 * time.Millisecond
+	m.offer(20_000, 5*time.Second)
+	m.store = 150 * time.Millisecond
+	if r := m.offer(40_000, 10*time.Second); len(r.waits) < 10*18_000 {
+		t.Errorf("%d answers a second, after 20000", len(r.waits)/10)
+	}
+	if r := m.offer(40_000, 2*time.Second); r.refused() {
+		t.Errorf("still %v refusals", r.refusals)
+	}
+}

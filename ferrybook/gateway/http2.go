@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/h2"
+	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const maxStreams = 1000 // on one connection
+
+func (g *Gateway) serveHTTP2(ctx context.Context, c *conn) {
+	defer c.Close()
+	// A stranger is asked to leave in good time, so that no request is cut short.
+	ctx, dismiss := context.WithCancel(ctx)
+	defer dismiss()
+	defer time.AfterFunc(listener.AuthTimeout/2, func() {
+		if !c.ticket.Trusted() {
+			dismiss()
+		}
+	}).Stop()
+	h2.Server{
+		Limits:   h2.Limits{Header: listener.MaxHeader, Body: maxBody, Timeout: listener.ReadTimeout},
+		Streams:  maxStreams,
+		Idle:     listener.IdleTimeout,
+		Handle:   func(s *h2.Stream) { g.takeStream(c, s) },
+		Hold:     c.ticket.Hold,
+		Wants:    c.wants,
+		Throttle: c.ticket.Throttle,
+	}.Serve(ctx, c)
+}
+
+// wants reports whether a request bears the token and is for the booking API.
+// What anyone may ask for is served at the asker's cost, token or not.
+func (c *conn) wants(s *h2.Stream) bool {
+	authorized := c.authorize(s.Get("authorization"))
+	return authorized && strings.HasPrefix(s.Get(":path"), "/v1/")
+}
+
+// A streamed exchange came by HTTP/2.
+type streamed struct {
+	exchange
+	gateway *Gateway
+	stream  *h2.Stream
+	decide  func(state.Outcome, error) // the method, bound once
+}
+
+var spareStreamed sync.Pool
+
+// takeStream never waits. A write or read on a known route, which is nearly every
+// request, goes on by callback; only the others get a goroutine.
+func (g *Gateway) takeStream(c *conn, s *h2.Stream) {
+	x, _ := spareStreamed.Get().(*streamed)
+	if x == nil {
+		x = new(streamed)
+		x.decide = x.decided
+	}
+	x.gateway, x.stream = g, s
+	if err := x.read(); err != nil {
+		x.finish(func(*reply) error { return err })
+		return
+	}
+	if cap(s.Body) > smallBody {
+		s.Body = nil // a call that waits must not keep it
+	}
+	if x.endpoint == readOpenAPI { // at once, so that it is paid for before the next is read
+		x.finish(func(out *reply) error { return g.answer(&x.call, nil, out) })
+		return
+	}
+	if !x.direct() {
+		go func() {
+			defer c.survive()
+			x.finish(func(out *reply) error { return g.answer(&x.call, s.Gone(), out) })
+		}()
+		return
+	}
+	refusal := g.dispatch(&x.call, x.decide)
+	if refusal != nil {
+		x.finish(func(*reply) error { return refusal })
+	}
+}
+
+func (x *streamed) read() error {
+	s := x.stream
+	x.call, x.request = call{start: time.Now()}, request{keys: x.keys[:0]}
+	for _, f := range s.Header {
+		switch f.Name {
+		case ":method":
+			x.method = f.Value
+		case ":path":
+			x.path, x.query, _ = strings.Cut(f.Value, "?")
+		case "idempotency-key":
+			x.keys = append(x.keys, f.Value)
+		}
+	}
+	x.authorized = s.Wanted || x.gateway.admits(s.Get("authorization"))
+	switch s.Err {
+	case h2.ErrHeaderTooLarge:
+		return errLongHeader
+	case h2.ErrBodyTooLarge:
+		return x.gateway.understand(&x.exchange, nil, errTooLarge)
+	}
+	return x.gateway.understand(&x.exchange, s.Body, nil)
+}
+
+func (x *streamed) decided(o state.Outcome, err error) {
+	x.finish(func(out *reply) error { return x.gateway.tell(&x.call, o, err, out) })
+}
+
+// finish sends what answer writes, or else its refusal.
+func (x *streamed) finish(answer func(*reply) error) {
+	out := spareReplies.Get().(*reply)
+	x.gateway.conclude(&x.call, answer(out), out)
+	header := append(make([]h2.Field, 0, 2), h2.Field{Name: "content-type", Value: out.contentType()})
+	if name, value := out.header(); name != "" {
+		header = append(header, h2.Field{Name: name, Value: value})
+	}
+	x.stream.Respond(out.status, header, out.json)
+	out.release()
+	spareStreamed.Put(x)
+}

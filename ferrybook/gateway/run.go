@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+)
+
+// Config is what a gateway process needs.
+type Config struct {
+	// Listen is the address of the booking API. Security.Token is what clients
+	// must bear.
+	Listen   string        `json:"listen"`
+	Security auth.Security `json:"security"`
+
+	// Internal, if set, is where /metrics and /debug/pprof/ are served.
+	Internal         string        `json:"internal,omitempty"`
+	InternalSecurity auth.Security `json:"internal_security"`
+
+	// Admin, if set, is the admin port whose /readyz this gateway's repeats, and
+	// that knows the routes when the catalog is silent. Without it,
+	// a gateway is ready when the catalog answers.
+	Admin         string        `json:"admin,omitempty"`
+	AdminSecurity auth.Security `json:"admin_security"`
+
+	Mail    natsbox.Config `json:"mail"`
+	Catalog catalog.Config `json:"catalog"`
+	Limits  Limits         `json:"limits,omitzero"`
+}
+
+// Limits bound a gateway's memory. Zero means the default.
+type Limits struct {
+	Calls         int `json:"calls,omitempty"`          // writes and reads that wait on routes
+	Connections   int `json:"connections,omitempty"`    // that have shown the token; it can only be lowered
+	TransferBytes int `json:"transfer_bytes,omitempty"` // bodies on their way in or out
+}
+
+const defaultCalls = 12288
+
+// ofPort returns the limits of the booking port.
+func (l Limits) ofPort() listener.Limits {
+	port := listener.Data()
+	port.Trusted = min(port.Trusted, cmp.Or(l.Connections, port.Trusted))
+	port.Strangers = min(port.Strangers, port.Trusted)
+	port.Bytes = cmp.Or(l.TransferBytes, port.Bytes)
+	return port
+}
+
+// ballastBytes spaces out garbage collections. A gateway keeps a few megabytes
+// and allocates that many every 50 ms. The ballast counts as live heap but is
+// never touched, so unlike a higher GOGC it adds a fixed amount of memory.
+const ballastBytes = 24 << 20
+
+// copies is a gateway's [catalog.Source].
+type copies struct {
+	client *httpjson.Client
+	admin  string
+}
+
+func (c copies) Load(ctx context.Context, from group.Number) (groups []group.Group, err error) {
+	err = c.client.Get(ctx, c.admin, fmt.Sprint(catalog.GroupsPath, "?from=", from), &groups)
+	return groups, err
+}
+
+// Run serves until ctx is done.
+func Run(ctx context.Context, cfg Config) error {
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	admin, err := httpjson.NewClient(cfg.AdminSecurity)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	l, err := cfg.Security.Listen(cfg.Listen, "h2", "http/1.1")
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	post, err := natsbox.Dial(cfg.Mail)
+	if err != nil {
+		return err
+	}
+	defer post.Close()
+
+	// The courier outlives ctx, to answer the calls that are draining.
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	carrier := courier.NewClient(life, post, cfg.Catalog.NodesPerWorker)
+	if cfg.Admin != "" {
+		cfg.Catalog.Fallback = copies{admin, cfg.Admin}
+	}
+	routes := catalog.NewClient(carrier, cfg.Catalog)
+	ready := func(ctx context.Context) error {
+		if _, err := routes.List(ctx); err != nil || cfg.Admin == "" {
+			return err
+		}
+		return admin.Get(ctx, cfg.Admin, "/readyz", nil)
+	}
+	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready, Dispatch: carrier.Dispatch, Leader: carrier.Leader}, cfg.Security, cfg.Limits)
+
+	servers, ctx := errgroup.WithContext(ctx)
+	servers.Go(func() error { return routes.Watch(ctx) }) // a gateway cannot forget a route, but its successor starts afresh
+	servers.Go(func() error { return fitCores(ctx) })
+	servers.Go(func() error { return g.Serve(ctx, l) })
+	if cfg.Internal != "" {
+		mux := http.NewServeMux()
+		mux.Handle("GET /metrics", g.Metrics())
+		servers.Go(func() error { return httpjson.Serve(ctx, cfg.Internal, cfg.InternalSecurity, mux) })
+	}
+	return servers.Wait()
+}

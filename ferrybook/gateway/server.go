@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/base/rawio"
+)
+
+const (
+	drainTimeout = time.Second
+	drainPause   = 20 * time.Millisecond
+
+	// http2Greeting is how HTTP/2 begins, with TLS or without.
+	http2Greeting = "PRI "
+)
+
+// Serve answers HTTP/1.1 and HTTP/2 on l until ctx is done, and closes it.
+//
+// Each version has its own server, fasthttp or h2, since net/http takes much more
+// CPU time than either. Plain HTTP/1.1 requests need neither (journal/gateway.md).
+func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
+	http1 := g.newHTTP1()
+	defer g.drain()
+	defer context.AfterFunc(ctx, func() { l.Close() })()
+	for {
+		accepted, ticket, err := g.connections.Accept(l)
+		if err != nil && ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		c := g.newConn(accepted, ticket)
+		go func() {
+			defer c.survive()
+			g.serveConn(ctx, c, http1)
+		}()
+	}
+}
+
+func (g *Gateway) serveConn(ctx context.Context, c *conn, http1 *fasthttp.Server) {
+	defer c.Close()
+	err := c.greet()
+	if err != nil {
+		return
+	}
+	if bytes.HasPrefix(c.ahead, []byte(http2Greeting)) {
+		g.serveHTTP2(ctx, c)
+		return
+	}
+	more := g.servePlain(c)
+	if more {
+		http1.ServeConn(c)
+	}
+}
+
+// drain gives the calls in flight a moment to end, and hangs up on everyone.
+// Whoever was still waiting will retry.
+func (g *Gateway) drain() {
+	for until := time.Now().Add(drainTimeout); g.calls.inside.Load() > 0 && time.Now().Before(until); {
+		time.Sleep(drainPause)
+	}
+	time.Sleep(drainPause) // for the last answers to be written
+	g.connections.Close()
+}
+
+// A conn is a client's connection, with its standing in the port's limits.
+type conn struct {
+	net.Conn
+	gateway *Gateway
+	ticket  *listener.Ticket
+	closed  sync.Once
+	ahead   []byte // read already, and not yet by the HTTP server
+	turn    *turn  // once fasthttp has it
+}
+
+func (g *Gateway) newConn(accepted net.Conn, ticket *listener.Ticket) *conn {
+	g.metrics.connections.Inc()
+	return &conn{Conn: rawio.Conn(accepted), gateway: g, ticket: ticket}
+}
+
+// greet needs no deadline, because a stranger's ticket has one.
+func (c *conn) greet() error {
+	buffer := make([]byte, plainBuffer)
+	n, err := io.ReadAtLeast(c.Conn, buffer, len(http2Greeting))
+	c.ahead = buffer[:n]
+	return err
+}
+
+// authorize reports whether an Authorization header bears the token, and if so
+// trusts the connection.
+func (c *conn) authorize(authorization string) bool {
+	if !c.gateway.admits(authorization) {
+		return false
+	}
+	c.ticket.Trust()
+	return true
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	if len(c.ahead) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.ahead)
+	c.ahead = c.ahead[n:]
+	return n, nil
+}
+
+// Write counts a large HTTP/1.1 answer against its connection until its client has
+// taken it.
+func (c *conn) Write(p []byte) (int, error) {
+	if c.turn != nil && len(p) > 4*smallBody {
+		c.ticket.Hold(len(p))
+		defer c.ticket.Hold(0)
+	}
+	return c.Conn.Write(p)
+}
+
+func (c *conn) Close() error {
+	defer c.closed.Do(func() {
+		c.ticket.Leave()
+		c.gateway.metrics.connections.Dec()
+	})
+	return c.Conn.Close()
+}
+
+// survive makes a panic cost one connection, as net/http does.
+func (c *conn) survive() {
+	if v := recover(); v != nil {
+		slog.Error("panic while serving a client", "panic", v, "stack", string(debug.Stack()))
+		c.Close()
+	}
+}

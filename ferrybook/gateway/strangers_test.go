@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/listener"
+)
+
+// A caller's connection and its half-sent body outlast any number of strangers'.
+func TestStrangersCannotPushOutACaller(t *testing.T) {
+	g := New(backendOf(ledgertest.New("r")), auth.Security{Token: "secret"}, Limits{Connections: 5, TransferBytes: 100_000})
+	addr := serve(t, g)
+	send := func(text string) net.Conn {
+		conn, err := net.Dial("tcp", addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		io.WriteString(conn, text)
+		return conn
+	}
+	const bearer = "Authorization: Bearer secret\r\n"
+	half := strings.Repeat(" ", 20_000)
+	caller := send("GET /readyz HTTP/1.1\r\nHost: h\r\n" + bearer + "\r\n")
+	answers := bufio.NewReader(caller)
+	expect := func(status int) {
+		resp, err := http.ReadResponse(answers, nil)
+		if err != nil || resp.StatusCode != status {
+			t.Fatal(resp, err)
+		}
+		io.Copy(io.Discard, resp.Body)
+	}
+	expect(200)
+	io.WriteString(caller, put+bearer+"Content-Length: 20011\r\n\r\n"+half)
+
+	var strangers []net.Conn
+	for range 50 {
+		strangers = append(strangers, send(put+"Content-Length: 60000\r\n\r\n"+half))
+	}
+	for _, conn := range strangers[:45] {
+		io.Copy(io.Discard, conn)
+	}
+	io.WriteString(caller, `{"seats":5}`)
+	expect(201)
+}
+
+// openHTTP2 connects to g on fake time, and returns the two ways of the connection.
+func openHTTP2(t *testing.T, g *Gateway) *http2.Framer {
+	ours, theirs := net.Pipe()
+	t.Cleanup(func() { ours.Close() })
+	go g.serveHTTP2(t.Context(), g.newConn(theirs, g.connections.Admit(theirs)))
+	io.WriteString(ours, http2.ClientPreface)
+	frames := http2.NewFramer(ours, ours)
+	frames.WriteSettings()
+	return frames
+}
+
+func getBlock(path string) []byte {
+	var block bytes.Buffer
+	for _, f := range [][2]string{{":method", "GET"}, {":scheme", "http"}, {":path", path}} {
+		hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
+	}
+	return block.Bytes()
+}
+
+// Unthrottled, the connections would never stop, since fake time stands still
+// while they run.
+func TestRapidResetGetsAFixedShareOfTheGateway(t *testing.T) {
+	for _, token := range []string{"", "secret"} {
+		for _, path := range []string{"/openapi.json", "/readyz", "/v1/routes/r/sailings/s", "/v1/nothing"} {
+			synctest.Test(t, func(t *testing.T) {
+				g := New(backendOf(ledgertest.New("r")), auth.Security{Token: token}, Limits{})
+				const most = 5000
+				sent := make(chan int)
+				for range 64 {
+					frames, block := openHTTP2(t, g), getBlock(path)
+					go func() {
+						n := 0
+						for id := uint32(1); n < most; id, n = id+2, n+1 {
+							frames.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block, EndHeaders: true, EndStream: true})
+							if frames.WriteRSTStream(id, http2.ErrCodeCancel) != nil {
+								break
+							}
+						}
+						sent <- n
+					}()
+				}
+				time.Sleep(time.Second)
+				g.connections.Close()
+				total := 0
+				for range 64 {
+					total += <-sent
+				}
+				if total > most {
+					t.Errorf("with the token %q, %d requests for %s were read in a second", token, total, path)
+				}
+			})
+		}
+	}
+}
+
+func TestAStrangerIsAskedToLeaveBeforeItIsPutOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frames, start := openHTTP2(t, New(backendOf(ledgertest.New("r")), auth.Security{Token: "secret"}, Limits{})), time.Now()
+		frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: getBlock("/readyz"), EndHeaders: true, EndStream: true})
+		for {
+			f, err := frames.ReadFrame()
+			if err != nil {
+				t.Fatalf("after %v: %v", time.Since(start), err)
+			}
+			if _, ok := f.(*http2.GoAwayFrame); ok && time.Since(start) < listener.AuthTimeout {
+				return
+			}
+		}
+	})
+}

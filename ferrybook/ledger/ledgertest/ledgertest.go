@@ -1,0 +1,178 @@
+// Package ledgertest runs the seat ledger in memory, with no replication and a
+// clock that moves only when told, for the tests of what is built on it.
+package ledgertest
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// Epoch is the logged time at which a Cluster starts.
+const Epoch = 1_800_000_000_000
+
+// PageSize is the most decisions in a page of history. It is small, so that
+// tests meet the ends of pages.
+const PageSize = 7
+
+// A Cluster is a catalog and a courier in one. It is safe for concurrent use.
+type Cluster struct {
+	mu     sync.Mutex
+	routes map[string]*route
+}
+
+type route struct {
+	index, first uint64
+	now          int64
+	scopes       map[string]*scope
+	listed       map[string][]byte
+	history      []state.Decision
+}
+
+type scope struct {
+	values  map[string][]byte
+	decided map[string]state.Decision
+	kept    map[uint64][]byte
+	retired bool
+}
+
+// New returns a cluster with empty routes.
+func New(routes ...string) *Cluster {
+	c := &Cluster{routes: map[string]*route{}}
+	for _, name := range routes {
+		c.routes[name] = &route{now: Epoch, scopes: map[string]*scope{}, listed: map[string][]byte{}}
+	}
+	return c
+}
+
+// Pass logs a tick on every route, ms later than its last entry.
+func (c *Cluster) Pass(ms int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.routes {
+		r.index, r.now = r.index+1, r.now+ms
+	}
+}
+
+// Trim makes a route's history unreadable below an index.
+func (c *Cluster) Trim(route string, first uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.routes[route].first = first
+}
+
+// Values returns a sailing's stored values, for a test to inspect or damage.
+func (c *Cluster) Values(route, sailing string) map[string][]byte {
+	return c.routes[route].scope(sailing).values
+}
+
+// Ready reports that every route can be served.
+func (c *Cluster) Ready(context.Context) error { return nil }
+
+// Lookup finds a route.
+func (c *Cluster) Lookup(_ context.Context, name string) (group.Group, error) {
+	if c.routes[name] == nil {
+		return group.Group{}, catalog.ErrNotFound
+	}
+	return group.Group{Name: name, Shards: []int{0}, Machine: ledger.Name, Version: 1}, nil
+}
+
+// Do answers a request as a route's leader would.
+func (c *Cluster) Do(_ context.Context, g group.Group, req mail.Request) (state.Outcome, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := c.routes[g.Name]
+	if req.Verb == mail.History {
+		return r.page(req.From, min(req.Limit, PageSize)), nil
+	}
+	t := &tx{route: r, scope: r.scope(req.Scope), name: req.Scope, body: req.Body}
+	if t.scope.retired {
+		return state.Outcome{Status: state.Retired}, nil
+	}
+	if req.Verb == mail.Read {
+		answer := ledger.Ledger{}.Query(t, req.Body)
+		return state.Outcome{Status: state.Decided, Index: r.index, At: r.now, Answer: slices.Concat(answer, t.scope.kept[t.quote])}, nil
+	}
+	r.index++
+	d, seen := t.scope.decided[req.ID]
+	if !seen {
+		answer := ledger.Ledger{}.Apply(t, req.Body)
+		d = state.Decision{Index: r.index, At: r.now, Command: req.Command, Status: state.Decided, Answer: answer, Quote: t.quote}
+		t.scope.decided[req.ID], r.history = d, append(r.history, d)
+	}
+	if !bytes.Equal(d.Body, req.Body) {
+		return state.Outcome{Status: state.Reused}, nil
+	}
+	return state.Outcome{Status: state.Decided, Index: d.Index, At: d.At, Answer: slices.Concat(d.Answer, t.scope.kept[d.Quote])}, nil
+}
+
+func (r *route) scope(name string) *scope {
+	if r.scopes[name] == nil {
+		r.scopes[name] = &scope{values: map[string][]byte{}, decided: map[string]state.Decision{}, kept: map[uint64][]byte{}}
+	}
+	return r.scopes[name]
+}
+
+func (r *route) page(from uint64, limit int) state.Outcome {
+	if from < r.first {
+		return state.Outcome{Status: state.Trimmed, Index: r.first}
+	}
+	p := state.Page{Next: max(from, r.index+1)}
+	for _, d := range r.history {
+		if d.Index >= from && len(p.Decisions) < limit {
+			p.Decisions, p.Next = append(p.Decisions, d), d.Index+1
+		}
+	}
+	return state.Outcome{Status: state.Decided, Index: r.index, At: r.now, Answer: p.Encode()}
+}
+
+type tx struct {
+	route *route
+	scope *scope
+	name  string
+	body  []byte
+	quote uint64
+}
+
+func (t *tx) Scope() string                { return t.name }
+func (t *tx) Index() uint64                { return t.route.index }
+func (t *tx) Version() int                 { return 1 }
+func (t *tx) Now() int64                   { return t.route.now }
+func (t *tx) Reached(at int64) bool        { return t.route.now >= at }
+func (t *tx) Put(key string, value []byte) { t.scope.values[key] = value }
+func (t *tx) Delete(key string)            { delete(t.scope.values, key) }
+func (t *tx) Keep()                        { t.scope.kept[t.route.index] = t.body }
+func (t *tx) Quote(index uint64)           { t.quote = index }
+func (t *tx) List(label []byte)            { t.route.listed[t.name] = label }
+
+func (t *tx) Get(key string) ([]byte, bool) {
+	value, ok := t.scope.values[key]
+	return value, ok
+}
+
+func (t *tx) Scan(from string) iter.Seq2[string, []byte]   { return ascend(t.scope.values, from) }
+func (t *tx) Listed(from string) iter.Seq2[string, []byte] { return ascend(t.route.listed, from) }
+
+func (t *tx) Retire() {
+	t.scope.retired = true
+	delete(t.route.listed, t.name)
+}
+
+func ascend(m map[string][]byte, from string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for _, key := range slices.Sorted(maps.Keys(m)) {
+			if key >= from && !yield(key, m[key]) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,135 @@
+// Package auth holds the credentials of one kind of connection: to the shards,
+// to the mailbox servers, to a launcher, and so on. Each kind has its own, so
+// whoever learns one cannot open the others.
+//
+// The worker imports this package, so it stays clear of net/http; see httpjson.
+package auth
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+)
+
+// Security is what one end of a link needs. The zero value is an open link in
+// the clear, which a server accepts on loopback only.
+type Security struct {
+	Token string `json:"token,omitempty"` // what a client must present
+
+	// TLS is on for a client that has CA and a server that has Cert. All PEM.
+	CA   string `json:"ca,omitempty"`
+	Cert string `json:"cert,omitempty"`
+	Key  string `json:"key,omitempty"`
+	// Name is what the server's certificate must name. Empty means the host
+	// that is dialled.
+	Name string `json:"name,omitempty"`
+
+	// Instance is the running cluster that this end belongs to. A copy of a cluster
+	// has its token too, so an HTTP server turns away a client that names another.
+	Instance string `json:"instance,omitempty"`
+}
+
+// Client returns the part that a client needs: everything but the server's key.
+func (s Security) Client() Security {
+	s.Cert, s.Key = "", ""
+	return s
+}
+
+// String keeps secrets out of anything formatted.
+func (s Security) String() string {
+	return fmt.Sprintf("auth.Security{token: %t, tls: %t}", s.Token != "", s.CA != "" || s.Cert != "")
+}
+
+// Admits reports whether a client that presents token may come in. Its running
+// time reveals nothing about the right token, not even its length.
+func (s Security) Admits(token string) bool {
+	if s.Token == "" {
+		return true
+	}
+	want, got := sha256.Sum256([]byte(s.Token)), sha256.Sum256([]byte(token))
+	return subtle.ConstantTimeCompare(want[:], got[:]) == 1
+}
+
+// ClientTLS returns a client's configuration, or nil if the link is in the clear.
+func (s Security) ClientTLS() (*tls.Config, error) {
+	if s.CA == "" {
+		return nil, nil
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(s.CA)) {
+		return nil, errors.New("link: the CA holds no certificate")
+	}
+	return &tls.Config{RootCAs: roots, ServerName: s.Name, MinVersion: tls.VersionTLS12}, nil
+}
+
+// ServerTLS returns a server's configuration, or nil if the link is in the clear.
+func (s Security) ServerTLS() (*tls.Config, error) {
+	if s.Cert == "" {
+		return nil, nil
+	}
+	pair, err := tls.X509KeyPair([]byte(s.Cert), []byte(s.Key))
+	if err != nil {
+		return nil, fmt.Errorf("link: %w", err)
+	}
+	return &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}, nil
+}
+
+// ErrExposed means that a server without a token was to listen beyond loopback.
+var ErrExposed = errors.New("refusing to listen beyond loopback without a token")
+
+// CheckListen returns an error unless a server may listen at addr (host:port).
+func (s Security) CheckListen(addr string) error {
+	host, _, err := net.SplitHostPort(addr)
+	if err != nil {
+		return err
+	}
+	if s.Token == "" && !Loopback(host) {
+		return fmt.Errorf("%s: %w", addr, ErrExposed)
+	}
+	return nil
+}
+
+// Loopback reports whether only this machine can reach host.
+func Loopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+// Listen listens at addr, if CheckListen allows it, with TLS if that is on.
+// protocols are offered in the TLS handshake. Checking the token is left to the
+// protocol above.
+func (s Security) Listen(addr string, protocols ...string) (net.Listener, error) {
+	if err := s.CheckListen(addr); err != nil {
+		return nil, err
+	}
+	cfg, err := s.ServerTLS()
+	if err != nil {
+		return nil, err
+	}
+	l, err := net.Listen("tcp", addr)
+	if err != nil || cfg == nil {
+		return l, err
+	}
+	cfg.NextProtos = protocols
+	return tls.NewListener(l, cfg), nil
+}
+
+// Dial connects to addr, with TLS if that is on. protocols are offered in the
+// TLS handshake. Presenting the token is left to the protocol above.
+func (s Security) Dial(ctx context.Context, addr string, protocols ...string) (net.Conn, error) {
+	cfg, err := s.ClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	if cfg == nil {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}
+	cfg.NextProtos = protocols
+	return (&tls.Dialer{Config: cfg}).DialContext(ctx, "tcp", addr)
+}

@@ -1,0 +1,180 @@
+// Package httpjson is JSON over HTTP on a [auth.Security]: how the servers of a
+// cluster are asked for their views and told what to do.
+package httpjson
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/strict"
+)
+
+// Bounds on the JSON that either side reads.
+const (
+	maxRequest = 16 << 20
+	maxNoBody  = 1 << 10
+	maxAnswer  = 256 << 20
+)
+
+// A Problem is an RFC 9457 problem document, and the error that a [Client]
+// returns for one.
+type Problem struct {
+	Title  string `json:"title"`
+	Status int    `json:"status"`
+	Code   string `json:"code"`
+	Detail string `json:"detail,omitempty"`
+}
+
+func (p *Problem) Error() string {
+	if p.Detail == "" {
+		return fmt.Sprintf("%d %s", p.Status, p.Title)
+	}
+	return fmt.Sprintf("%s (%d %s)", p.Detail, p.Status, p.Code)
+}
+
+// Refuse answers with a problem document.
+func Refuse(w http.ResponseWriter, status int, code, detail string) {
+	w.Header().Set("Content-Type", "application/problem+json")
+	switch status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		w.Header().Set("Retry-After", "1")
+	}
+	w.WriteHeader(status)
+	json.NewEncoder(w).Encode(Problem{http.StatusText(status), status, code, detail})
+}
+
+// Answer answers with v as JSON.
+func Answer(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(v)
+}
+
+// Decode reads the request's JSON into v, as [strict.Unmarshal] does. If it
+// cannot, it refuses the request and returns false.
+func Decode(w http.ResponseWriter, r *http.Request, v any) bool {
+	return readBody(w, r, maxRequest, func(body []byte) error { return strict.Unmarshal(body, v) })
+}
+
+// NoBody is Decode for a call that takes no body.
+func NoBody(w http.ResponseWriter, r *http.Request) bool {
+	return readBody(w, r, maxNoBody, strict.NoBody)
+}
+
+func readBody(w http.ResponseWriter, r *http.Request, limit int64, parse func([]byte) error) bool {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, limit))
+	if err != nil {
+		err = fmt.Errorf("the body is over %d bytes, or did not arrive whole and in time", limit)
+	} else {
+		err = parse(body)
+	}
+	if err != nil {
+		Refuse(w, http.StatusBadRequest, "bad_request", err.Error())
+	}
+	return err == nil
+}
+
+// Authorized reports whether a request bears the link's token, if it has one.
+func Authorized(s auth.Security, r *http.Request) bool {
+	token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	return s.Admits(token)
+}
+
+const instanceHeader = "Mayfly-Instance"
+
+// Guard lets through only the requests that bear the link's token, and name no
+// other instance.
+func Guard(s auth.Security, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !Authorized(s, r) {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			Refuse(w, http.StatusUnauthorized, "unauthorized", "the bearer token is missing or wrong")
+			return
+		}
+		if theirs := r.Header.Get(instanceHeader); theirs != "" && s.Instance != "" && theirs != s.Instance {
+			Refuse(w, http.StatusMisdirectedRequest, "other_instance", "this server belongs to another instance of the cluster")
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// A Client calls any server on one link. It is safe for concurrent use.
+type Client struct {
+	http     *http.Client
+	scheme   string
+	token    string
+	instance string
+}
+
+// NewClient returns a client that presents the link's token.
+func NewClient(s auth.Security) (*Client, error) {
+	cfg, err := s.ClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	scheme := "http://"
+	if cfg != nil {
+		scheme = "https://"
+	}
+	transport := &http.Transport{TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute}
+	return &Client{&http.Client{Transport: transport}, scheme, s.Token, s.Instance}, nil
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Get is Do without a request body.
+func (c *Client) Get(ctx context.Context, addr, path string, out any) error {
+	return c.Do(ctx, http.MethodGet, addr, path, nil, out)
+}
+
+// Do sends in to the server at addr (host:port) and decodes its answer into out.
+// Either may be nil. A refusal is a [*Problem].
+func (c *Client) Do(ctx context.Context, method, addr, path string, in, out any) error {
+	var body io.Reader
+	if in != nil {
+		data, err := json.Marshal(in)
+		if err != nil {
+			return err
+		}
+		body = bytes.NewReader(data)
+	}
+	resp, err := c.Open(ctx, method, addr, path, body)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	answer := io.LimitReader(resp.Body, maxAnswer)
+	defer io.Copy(io.Discard, answer) // so that the connection is used again
+	if resp.StatusCode/100 != 2 {
+		p := &Problem{Title: http.StatusText(resp.StatusCode), Status: resp.StatusCode}
+		json.NewDecoder(answer).Decode(p) // the status says enough if this fails
+		return p
+	}
+	if out == nil {
+		return nil
+	}
+	return json.NewDecoder(answer).Decode(out)
+}
+
+// Open makes a call whose answer need not be JSON. The caller closes its body.
+func (c *Client) Open(ctx context.Context, method, addr, path string, body io.Reader) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, c.scheme+addr+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if c.token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	if c.instance != "" {
+		req.Header.Set(instanceHeader, c.instance)
+	}
+	return c.http.Do(req)
+}

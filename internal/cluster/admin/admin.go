@@ -1,0 +1,217 @@
+// Package admin serves the admin API: views of the whole cluster, and the means
+// to disturb it.
+//
+// Every machine serves it, and none is special. A view is gathered from the
+// keepers or the machines when someone asks, so an unwatched cluster does no
+// work for it, and whoever does not answer in time is left out and named.
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/strict"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/keeper"
+)
+
+// Config is what a Server needs.
+type Config struct {
+	Control *httpjson.Client // reaches every machine's agent and every server's control port
+	Courier catalog.Courier
+	Shards  catalog.Shards // nil to do without
+	Gateway live.Gateway   // for the live page's seat map
+
+	// Routes must exist before the cluster counts as ready.
+	Routes         []string
+	Replicas       int // of a new route
+	NodesPerWorker int
+}
+
+// A Server is safe for concurrent use.
+type Server struct {
+	Config
+	keepers keeper.Client
+	cluster atomic.Pointer[cluster]
+
+	routes    view[Routes]
+	processes view[Processes]
+	totals    view[Totals]
+	summaries view[[]reply[keeper.Summary]]
+	pulse     view[live.Pulse]
+	ready     view[error]
+	healthy   view[error]
+
+	mu         sync.Mutex
+	lastTotals map[string]Totals // by machine
+}
+
+// cluster is what changes when machines are added.
+type cluster struct {
+	topology.Topology
+	catalog *catalog.Client
+}
+
+// New returns the admin server of a cluster.
+func New(cfg Config, t topology.Topology) *Server {
+	s := &Server{Config: cfg, keepers: keeper.NewClient(cfg.Control), lastTotals: map[string]Totals{}}
+	s.routes.gather, s.processes.gather, s.totals.gather = s.gatherRoutes, s.gatherProcesses, s.gatherTotals
+	s.summaries.gather, s.ready.gather, s.healthy.gather = s.gatherSummaries, s.checkReady, s.checkHealth
+	s.pulse.gather = s.gatherPulse
+	s.SetTopology(t)
+	return s
+}
+
+// SetTopology tells the server that the cluster has changed.
+func (s *Server) SetTopology(t topology.Topology) {
+	cfg := catalog.Config{NodesPerWorker: s.NodesPerWorker, ShardHosts: t.Hosts(topology.Store)}
+	if s.Shards != nil {
+		cfg.Fallback = catalog.NewCopies(s.Shards)
+	}
+	s.cluster.Store(&cluster{t, catalog.NewClient(s.Courier, cfg)})
+}
+
+// Topology returns the cluster as it was last set.
+func (s *Server) Topology() topology.Topology { return s.cluster.Load().Topology }
+
+// Handler returns the API. Only /readyz, /healthz and the live page's files do
+// without security's token.
+func (s *Server) Handler(security auth.Security) http.Handler {
+	api := http.NewServeMux()
+	api.Handle("GET /v1/routes", &s.routes)
+	api.HandleFunc("GET /v1/routes/{route}", s.getRoute)
+	api.HandleFunc("PUT /v1/routes/{route}", s.putRoute)
+	api.HandleFunc("POST /v1/routes/{route}/accept-divergence", s.acceptDivergence)
+	api.HandleFunc("GET /v1/state-machines", s.getStateMachines)
+	api.HandleFunc("POST /v1/state-machines/upgrade", s.postUpgrade)
+	api.HandleFunc("GET /v1/losses", s.getLosses)
+	api.HandleFunc("POST /v1/losses/accept", s.acceptLosses)
+	api.Handle("GET /v1/processes", &s.processes)
+	api.Handle("GET /v1/totals", &s.totals)
+	api.Handle("GET /metrics", s.metrics())
+
+	api.HandleFunc("POST /v1/signals", s.postSignals)
+	api.HandleFunc("POST /v1/processes/{id}/signal", s.postSignal)
+	api.HandleFunc("PUT /v1/processes/{id}/slowdown", s.putSlowdown)
+	api.HandleFunc("GET /v1/processes/{id}/debug/pprof/{profile...}", s.getProfile)
+	api.HandleFunc("GET /v1/weather", s.getWeather)
+	api.HandleFunc("PUT /v1/weather", s.putWeather)
+
+	api.Handle("GET /v1/live/pulse", &s.pulse)
+	live.AddBooking(api, s.Gateway)
+
+	mux := http.NewServeMux()
+	live.AddPage(mux)
+	mux.Handle("GET /readyz", strictly(verdict(&s.ready, "ready", nil)))
+	mux.Handle("GET /healthz", strictly(verdict(&s.healthy, "healthy", s.reasonsFor(security))))
+	if security.Token == "" {
+		mux.Handle("/", localOnly(withProblems(api)))
+	} else {
+		mux.Handle("/", httpjson.Guard(security, withProblems(api)))
+	}
+	return mux
+}
+
+// Ready returns nil if every route can be served.
+func (s *Server) Ready(ctx context.Context) error {
+	verdict, err := s.ready.get(ctx)
+	if err != nil {
+		return err
+	}
+	return verdict
+}
+
+// verdict answers a check. more, if not nil, adds to the detail of a failure.
+func verdict(v *view[error], word string, more func(*http.Request) string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		switch why, err := v.get(r.Context()); {
+		case err != nil: // the caller has gone
+		case why != nil && more != nil:
+			httpjson.Refuse(w, http.StatusServiceUnavailable, "not_"+word, why.Error()+more(r))
+		case why != nil:
+			httpjson.Refuse(w, http.StatusServiceUnavailable, "not_"+word, why.Error())
+		default:
+			httpjson.Answer(w, map[string]bool{word: true})
+		}
+	}
+}
+
+// withProblems refuses unknown paths and methods with problem documents.
+func withProblems(mux *http.ServeMux) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var allowed []string
+		for _, method := range []string{r.Method, "GET", "PUT", "POST"} {
+			probe := *r
+			probe.Method = method
+			if _, pattern := mux.Handler(&probe); pattern != "" && method == r.Method {
+				strictly(mux, writeParameters[pattern]...).ServeHTTP(w, r)
+				return
+			} else if pattern != "" {
+				allowed = append(allowed, method)
+			}
+		}
+		if allowed == nil {
+			httpjson.Refuse(w, http.StatusNotFound, "not_found", "the admin API has no such path")
+			return
+		}
+		w.Header().Set("Allow", strings.Join(allowed, ", "))
+		httpjson.Refuse(w, http.StatusMethodNotAllowed, "method_not_allowed", "this path takes "+strings.Join(allowed, " or "))
+	}
+}
+
+// writeParameters lists the query parameters of the calls that change something.
+var writeParameters = map[string][]string{"PUT /v1/routes/{route}": {"machine"}}
+
+// strictly refuses a malformed query, a body on a call that only reads, and on any
+// other call a parameter that is not among those given. Those other calls read
+// their own bodies, with httpjson.Decode or httpjson.NoBody.
+func strictly(next http.Handler, parameters ...string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+		query := strict.ParseQuery(r.URL.RawQuery)
+		if !reads {
+			query.Only(parameters...)
+		}
+		if query.Err != nil {
+			httpjson.Refuse(w, http.StatusBadRequest, "bad_request", query.Err.Error())
+			return
+		}
+		if reads {
+			if !httpjson.NoBody(w, r) {
+				return
+			}
+			r = r.Clone(r.Context())
+			r.Body, r.ContentLength = http.NoBody, 0 // in case it is passed on
+		}
+		next.ServeHTTP(w, r)
+	}
+}
+
+// localOnly guards a port that has no token, and is thus on loopback, against
+// the one stranger that can still reach it: a web page in the operator's browser.
+func localOnly(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := checkLocal(r); err != nil {
+			httpjson.Refuse(w, http.StatusForbidden, "forbidden", err.Error())
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func checkLocal(r *http.Request) error {
+	// A site that points its own name at loopback is of the same origin.
+	if !auth.Loopback((&url.URL{Host: r.Host}).Hostname()) {
+		return errors.New("without a token, the admin API answers only to localhost and loopback addresses")
+	}
+	return http.NewCrossOriginProtection().Check(r)
+}

@@ -1,0 +1,127 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+)
+
+const (
+	// freshFor is how long after it was begun a view is handed out again.
+	freshFor = 200 * time.Millisecond
+	// patience is how long a view waits for anyone.
+	patience = 2 * time.Second
+)
+
+// A view is gathered once for all who ask for it at about the same time.
+type view[T any] struct {
+	gather func(context.Context) T
+
+	mu     sync.Mutex
+	latest *gathering[T]
+}
+
+type gathering[T any] struct {
+	began time.Time
+	done  chan struct{}
+	value T
+}
+
+// get returns a value that the caller must not change.
+func (v *view[T]) get(ctx context.Context) (value T, err error) {
+	g := v.join()
+	select {
+	case <-g.done:
+		return g.value, nil
+	case <-ctx.Done():
+		return value, ctx.Err()
+	}
+}
+
+// join starts a new gathering even if an older one still waits for a paused
+// machine, so that no caller is given what was true long before it asked.
+func (v *view[T]) join() *gathering[T] {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.latest == nil || time.Since(v.latest.began) > freshFor {
+		g := &gathering[T]{began: time.Now(), done: make(chan struct{})}
+		v.latest = g
+		go func() {
+			defer close(g.done)
+			ctx, cancel := context.WithTimeout(context.Background(), patience)
+			defer cancel()
+			g.value = v.gather(ctx)
+		}()
+	}
+	return v.latest
+}
+
+// forget makes the next caller see what has just been changed.
+func (v *view[T]) forget() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.latest = nil
+}
+
+func (v *view[T]) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if value, err := v.get(r.Context()); err == nil {
+		httpjson.Answer(w, value)
+	}
+}
+
+// A peer is a machine's agent, or a server's control port.
+type peer struct{ name, addr string }
+
+func (s *Server) machines() (peers []peer) {
+	for _, m := range s.cluster.Load().Machines {
+		peers = append(peers, peer{m.Host, m.Control})
+	}
+	return peers
+}
+
+func (s *Server) servers(kinds ...topology.Kind) (peers []peer) {
+	for _, k := range kinds {
+		for _, server := range s.cluster.Load().Servers[k] {
+			peers = append(peers, peer{server.ID(), server.Control})
+		}
+	}
+	return peers
+}
+
+type reply[T any] struct {
+	from  string
+	value T
+}
+
+// askAll asks every peer at once. It returns the replies, and the names of the
+// peers that gave none, both in the order of peers.
+func askAll[T any](ctx context.Context, peers []peer, ask func(ctx context.Context, addr string) (T, error)) (replies []reply[T], silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	values, errs := make([]T, len(peers)), make([]error, len(peers))
+	var wg sync.WaitGroup
+	for i, p := range peers {
+		wg.Go(func() { values[i], errs[i] = ask(ctx, p.addr) })
+	}
+	wg.Wait()
+	for i, p := range peers {
+		if errs[i] == nil {
+			replies = append(replies, reply[T]{p.name, values[i]})
+		} else {
+			silent = append(silent, p.name)
+		}
+	}
+	return replies, silent
+}
+
+// call returns the question for askAll that makes one call with a JSON answer.
+func call[T any](c *httpjson.Client, method, path string, body any) func(context.Context, string) (T, error) {
+	return func(ctx context.Context, addr string) (answer T, err error) {
+		err = c.Do(ctx, method, addr, path, body, &answer)
+		return answer, err
+	}
+}

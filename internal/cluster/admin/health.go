@@ -1,0 +1,100 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+func (s *Server) gatherSummaries(ctx context.Context) []reply[keeper.Summary] {
+	// A paused keeper must not use up the patience of a view built on this one.
+	ctx, cancel := context.WithTimeout(ctx, patience/2)
+	defer cancel()
+	summaries, _ := askAll(ctx, s.servers(topology.Keeper), s.keepers.Summary)
+	return summaries
+}
+
+// checkReady returns nil if every route has a leader that serves. A keeper that
+// does not answer matters only until the others have taken over its routes.
+func (s *Server) checkReady(ctx context.Context) error {
+	c := s.cluster.Load().catalog
+	for _, name := range s.Routes {
+		switch _, err := c.Lookup(ctx, name); {
+		case errors.Is(err, catalog.ErrNotFound):
+			return errors.New("the routes are being created")
+		case err != nil:
+			return errors.New("the list of routes cannot be read")
+		}
+	}
+	// Listed after the lookups, so that the list holds what they found.
+	groups, err := c.List(ctx)
+	if err != nil {
+		return errors.New("the list of routes cannot be read")
+	}
+	summaries, err := s.summaries.get(ctx)
+	beats, serving, ready := 0, 0, err == nil
+	for _, r := range summaries {
+		beats, serving, ready = beats+r.value.Beats, serving+r.value.Serving, ready && r.value.Ready
+	}
+	if !ready || beats < group.Beats || serving < len(groups) {
+		return fmt.Errorf("%d of %d routes are known to be serving", min(serving, len(groups)), len(groups))
+	}
+	return nil
+}
+
+// probe is a command that the catalog refuses. Like any other, it is answered
+// only once a majority has stored it, the first time and every time; and having
+// one ID, it leaves one answer behind however often it is sent.
+var probe = mail.Request{Verb: mail.Write, Command: state.Command{Scope: "health", ID: "probe"}}
+
+// checkHealth returns nil if a write commits now, and every route's leader says
+// that its own do. A command that makes a state machine panic stops no route, but it
+// is a fault that no retry will mend, so it counts too.
+func (s *Server) checkHealth(ctx context.Context) error {
+	if _, err := s.Courier.Do(ctx, group.Catalog, probe); err != nil {
+		return errors.New("a test write did not commit")
+	}
+	if err := s.Ready(ctx); err != nil {
+		return err
+	}
+	summaries, err := s.summaries.get(ctx)
+	for _, r := range summaries {
+		if r.value.Panicking > 0 {
+			return errors.New("a command has lately made a state machine panic")
+		}
+	}
+	return err
+}
+
+// maxReasons is for how many routes /healthz says why they do not serve.
+const maxReasons = 3
+
+// reasonsFor returns what /healthz adds to a failure. Reasons name routes and
+// may quote a request's ID, so only a caller who could read /v1/routes gets them.
+func (s *Server) reasonsFor(security auth.Security) func(*http.Request) string {
+	return func(r *http.Request) string {
+		if !httpjson.Authorized(security, r) || security.Token == "" && checkLocal(r) != nil {
+			return ""
+		}
+		routes, _ := s.routes.get(r.Context())
+		down, warnings := routes.troubles()
+		if len(down) == 0 {
+			down = warnings
+		}
+		if len(down) > maxReasons {
+			down = append(down[:maxReasons], "`mayfly status` has the rest")
+		}
+		return strings.Join(append([]string{""}, down...), ". ")
+	}
+}

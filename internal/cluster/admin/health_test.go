@@ -1,0 +1,92 @@
+package admin
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A lateCatalog is a courier that runs the catalog itself, and the Tx that it
+// uses. It holds its writes back until it has answered so many reads.
+type lateCatalog struct {
+	state.Tx
+	values map[string][]byte
+	writes [][]byte
+	reads  int
+	scope  string
+}
+
+func (c *lateCatalog) Do(_ context.Context, _ group.Group, r mail.Request) (state.Outcome, error) {
+	o := state.Outcome{Status: state.Decided}
+	if r.Verb == mail.Write {
+		c.writes = append(c.writes, r.Body)
+		return o, nil
+	}
+	if len(r.Body) == 0 { // which machines there are
+		o.Answer = catalog.Machine{Carried: state.Program{{Name: "m", Newest: 1}}}.Query(c.in(r.Scope), nil)
+		return o, nil
+	}
+	if c.reads--; c.reads == -1 {
+		for _, command := range c.writes {
+			catalog.Machine{}.Apply(c, command)
+		}
+	}
+	o.Answer = catalog.Machine{}.Query(c.in(r.Scope), r.Body)
+	return o, nil
+}
+
+func (c *lateCatalog) in(scope string) state.Tx {
+	c.scope = scope
+	return c
+}
+
+func (c *lateCatalog) Scope() string                 { return c.scope }
+func (c *lateCatalog) Get(key string) ([]byte, bool) { v, ok := c.values[key]; return v, ok }
+func (c *lateCatalog) Put(key string, v []byte)      { c.values[key] = v }
+
+func (c *lateCatalog) Scan(from string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for _, key := range slices.Sorted(maps.Keys(c.values)) {
+			if key >= from && !yield(key, c.values[key]) {
+				return
+			}
+		}
+	}
+}
+
+func TestRoutesCreatedDuringTheCheckMustServeToo(t *testing.T) {
+	routes := []string{"a", "b"}
+	readyz := func(readsBeforeCreation, serving int) int {
+		c := &lateCatalog{values: map[string][]byte{}, reads: 1 + readsBeforeCreation} // Create reads once
+		s := New(Config{Courier: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
+			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Beats: group.Beats, Serving: serving}}}
+		}
+		if err := s.cluster.Load().catalog.Create(t.Context(), "", routes, 5); err != nil {
+			t.Fatal(err)
+		}
+		w := httptest.NewRecorder()
+		s.Handler(auth.Security{}).ServeHTTP(w, httptest.NewRequest("GET", "http://localhost/readyz", nil))
+		return w.Code
+	}
+	for reads := range 3 {
+		if code := readyz(reads, 0); code != http.StatusServiceUnavailable {
+			t.Errorf("%d with no route serving, when they were created after %d reads", code, reads)
+		}
+	}
+	if code := readyz(0, len(routes)); code != http.StatusOK {
+		t.Errorf("%d with every route serving", code)
+	}
+}

@@ -1,0 +1,44 @@
+package live_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
+)
+
+func TestTheAdminTokenReachesNoCustomer(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, "passed ", r.Method, " ", r.URL.Path, " ", r.Header.Get("Authorization"))
+	}))
+	defer gateway.Close()
+	mux := http.NewServeMux()
+	live.AddBooking(mux, live.Gateway{Address: gateway.Listener.Addr().String(), Security: auth.Security{Token: "booking"}})
+
+	for call, allowed := range map[string]bool{
+		"GET /r/sailings":                                           true,
+		"GET /r/sailings/morning":                                   true,
+		"PUT /r/sailings/live-demo-1":                               true,
+		"POST /r/sailings/live-demo-1/bookings/b/sell":              true,
+		"GET /r/log":                                                false,
+		"GET /r/sailings/morning/bookings/b":                        false,
+		"GET /r/sailings/morning%2Fbookings%2Fb":                    false,
+		"PUT /r/sailings/morning":                                   false,
+		"DELETE /r/sailings/morning":                                false,
+		"POST /r/sailings/morning/bookings":                         false,
+		"POST /r/sailings/morning/bookings/b/refund":                false,
+		"POST /r%2Fsailings%2Fmorning/sailings/live-demo-/bookings": false,
+	} {
+		method, path, _ := strings.Cut(call, " ")
+		w := httptest.NewRecorder()
+		mux.ServeHTTP(w, httptest.NewRequest(method, "/v1/live/routes"+path, nil))
+		got := w.Body.String()
+		if allowed && got != "passed "+method+" /v1/routes"+path+" Bearer booking" || !allowed && strings.HasPrefix(got, "passed") {
+			t.Errorf("%s: %s", call, got)
+		}
+	}
+}

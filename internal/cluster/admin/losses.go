@@ -1,0 +1,282 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// Losses answers GET /v1/losses with the routes that have stopped for want of their
+// records, and POST /v1/losses/accept with those that it has let go on. Both read the
+// shards themselves. The list of routes is among them as "$catalog".
+type Losses struct {
+	Losses []Loss `json:"losses"`
+	// Unreachable names the shards that did not answer. There may be more losses there.
+	Unreachable []string `json:"unreachable,omitempty"`
+}
+
+// A Loss is a route of which a majority of the records are empty or damaged.
+type Loss struct {
+	Route   string       `json:"route"`
+	Records []LossRecord `json:"records"`
+	// Consequence says what accepting the loss gives up, in a sentence.
+	Consequence string `json:"consequence"`
+}
+
+// A LossRecord is one node's record.
+type LossRecord struct {
+	Node       int                 `json:"node"`
+	StoreShard string              `json:"store_shard"`
+	Condition  provision.Condition `json:"condition"`
+}
+
+// An Acceptance is the body of POST /v1/losses/accept. It has one of its members.
+type Acceptance struct {
+	Routes []string `json:"routes,omitempty"`
+	All    bool     `json:"all,omitempty"`
+}
+
+// lossTimeout is how long either call may take.
+const lossTimeout = time.Minute
+
+func (s *Server) getLosses(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), lossTimeout)
+	defer cancel()
+	inventories, err := s.inspect(ctx, r.URL.Query()["route"])
+	answerLosses(w, describeLosses(inventories), err)
+}
+
+func (s *Server) acceptLosses(w http.ResponseWriter, r *http.Request) {
+	var a Acceptance
+	if !httpjson.Decode(w, r, &a) {
+		return
+	}
+	if a.All == (len(a.Routes) > 0) {
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", `the body must have either "routes" or "all"`)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), lossTimeout)
+	defer cancel()
+	inventories, err := s.inspect(ctx, a.Routes)
+	losses := describeLosses(inventories)
+	if err == nil {
+		err = s.accept(ctx, stopped(inventories))
+	}
+	answerLosses(w, losses, err)
+}
+
+func answerLosses(w http.ResponseWriter, losses Losses, err error) {
+	switch {
+	case errors.Is(err, catalog.ErrNotFound):
+		httpjson.Refuse(w, http.StatusNotFound, "no_such_route", err.Error())
+	case errors.Is(err, provision.ErrUnreachable):
+		httpjson.Refuse(w, http.StatusConflict, "shard_unreachable", err.Error())
+	case err != nil:
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+	default:
+		httpjson.Answer(w, losses)
+	}
+}
+
+// inspect reads the records of the named groups, or of all.
+func (s *Server) inspect(ctx context.Context, names []string) ([]provision.Inventory, error) {
+	list := s.cluster.Load().catalog
+	if err := list.Recall(ctx); err != nil {
+		return nil, err
+	}
+	listing, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, silence := list.List(listing) // the catalog may be among the losses
+	provisioned, pending := list.Known()
+	groups := append([]group.Group{group.Catalog}, provisioned...)
+	if len(names) == 0 {
+		return s.inspectGroups(ctx, groups)
+	}
+
+	unknown := map[string]bool{}
+	for _, name := range names {
+		unknown[name] = true
+	}
+	groups = slices.DeleteFunc(groups, func(g group.Group) bool { return !unknown[g.Name] })
+	for _, g := range slices.Concat(groups, pending) {
+		delete(unknown, g.Name)
+	}
+	for name := range unknown {
+		if silence != nil {
+			return nil, fmt.Errorf("no shard knows a route %.80q, and the catalog does not answer", name)
+		}
+		return nil, fmt.Errorf("%w: %.80q", catalog.ErrNotFound, name)
+	}
+	return s.inspectGroups(ctx, groups)
+}
+
+// inspectGroups reads the groups' records, and adds what their nodes have found.
+func (s *Server) inspectGroups(ctx context.Context, groups []group.Group) ([]provision.Inventory, error) {
+	routes, _ := s.askKeepers(ctx, "")
+	inventories, err := provision.Inspect(ctx, s.Shards, groups...)
+	for _, inv := range inventories {
+		r := routes[inv.Group.Number]
+		if r.Route == inv.Group.Name && len(r.Nodes) == 1 && r.Nodes[0].Trouble == mail.SnapshotLost {
+			inv.NoteLostSnapshot(1, store.Incarnation(r.Nodes[0].Incarnation))
+		}
+	}
+	return inventories, err
+}
+
+func stopped(inventories []provision.Inventory) []provision.Inventory {
+	return slices.DeleteFunc(slices.Clone(inventories), func(inv provision.Inventory) bool { return !inv.Stopped() })
+}
+
+// accept lets stopped groups go on. It changes none unless all their shards answer,
+// since a shard that does not may hold the best log.
+func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error {
+	defer s.routes.forget()
+	for _, inv := range losses {
+		if inv.Count(provision.Unreachable) > 0 {
+			return fmt.Errorf("%s: %w; start it, with an empty folder if its disk is gone", inv.Group.Name, provision.ErrUnreachable)
+		}
+	}
+	if err := s.announce(ctx, losses); err != nil {
+		return err
+	}
+	for _, inv := range losses {
+		slog.Warn("an operator accepts a loss", "route", inv.Group.Name, "consequence", consequence(inv))
+	}
+	// A claim can lose to a worker that is just starting, so it may take several tries.
+	const tries = 5
+	for try := 1; ; try++ {
+		errs, err := provision.AcceptLoss(ctx, s.Shards, losses...)
+		if err != nil {
+			return err
+		}
+		var failed []group.Group
+		for i, inv := range losses {
+			if errs[i] != nil {
+				failed, err = append(failed, inv.Group), fmt.Errorf("%s: %w; the call can be repeated", inv.Group.Name, errs[i])
+			}
+		}
+		if len(failed) == 0 || try == tries {
+			return err
+		}
+		if losses, err = provision.Inspect(ctx, s.Shards, failed...); err != nil {
+			return err
+		}
+	}
+}
+
+// AcceptedPath is where a machine with shards is sent a [datadir.AcceptedLoss].
+const AcceptedPath = "/v1/accepted"
+
+// announce has the machines with the groups' shards note that their loss is about to be
+// accepted. The catalog's concerns every shard: any may have the only copy of the list,
+// and the routes that are created without that would strand those which it names.
+func (s *Server) announce(ctx context.Context, losses []provision.Inventory) error {
+	t := s.Topology()
+	hosts, concerned := t.Hosts(topology.Store), map[string][]group.Group{}
+	loss := datadir.AcceptedLoss{Term: uint64(time.Now().UnixMilli())}
+	for _, inv := range losses {
+		var own []string
+		for _, shard := range inv.Group.Shards {
+			own = append(own, hosts[shard])
+		}
+		if inv.Group.Name == group.Catalog.Name {
+			listed, err := catalog.NewCopies(s.Shards).LoadAll(ctx)
+			if err != nil {
+				return fmt.Errorf("%s is rebuilt from every shard's copy, and %w (%v); start it, with an empty folder if its disk is gone", inv.Group.Name, provision.ErrUnreachable, err)
+			}
+			known, _ := s.cluster.Load().catalog.Known()
+			loss.CreatedFrom = 1
+			for _, g := range slices.Concat(listed, known) {
+				loss.CreatedFrom = max(loss.CreatedFrom, g.Number+1)
+			}
+			own = slices.Clone(hosts)
+		}
+		slices.Sort(own)
+		for _, host := range slices.Compact(own) {
+			concerned[host] = append(concerned[host], inv.Group)
+		}
+	}
+
+	const groupsPerCall = 10_000
+	calls, ctx := errgroup.WithContext(ctx)
+	for host, groups := range concerned {
+		machine, _ := t.Machine(host)
+		calls.Go(func() error {
+			for part := range slices.Chunk(groups, groupsPerCall) {
+				loss := loss
+				loss.Groups = part
+				if err := s.Control.Do(ctx, http.MethodPost, machine.Control, AcceptedPath, loss, nil); err != nil {
+					return fmt.Errorf("%s cannot note the loss: %w", host, err)
+				}
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+func describeLosses(inventories []provision.Inventory) Losses {
+	view := Losses{Losses: []Loss{}}
+	for _, inv := range inventories {
+		loss := Loss{Route: inv.Group.Name}
+		for _, r := range inv.Records {
+			shard := topology.ID(topology.Store, inv.Group.Shard(r.Node))
+			loss.Records = append(loss.Records, LossRecord{Node: int(r.Node), StoreShard: shard, Condition: r.Condition})
+			if r.Condition == provision.Unreachable && !slices.Contains(view.Unreachable, shard) {
+				view.Unreachable = append(view.Unreachable, shard)
+			}
+		}
+		if inv.Stopped() {
+			loss.Consequence = consequence(inv)
+			view.Losses = append(view.Losses, loss)
+		}
+	}
+	return view
+}
+
+func consequence(inv provision.Inventory) string {
+	best, survives := inv.Best()
+	switch {
+	case inv.Group.Name == group.Catalog.Name:
+		return "The list of routes is rebuilt from what is left of it, the shards' copies and the servers' memory. " +
+			"A route that is in none of those is forgotten."
+	case !survives:
+		return "Everything is lost. It starts again empty, and whatever was sold can be sold again."
+	}
+	return fmt.Sprintf("It goes on from the log on %s, which ends at entry %d of term %d. Any acknowledged write that had not reached that log is lost.",
+		topology.ID(topology.Store, inv.Group.Shard(best.Node)), best.Last, best.LastTerm)
+}
+
+// WriteTable writes the losses for people.
+func (l Losses) WriteTable(w io.Writer) error {
+	var b strings.Builder
+	for _, loss := range l.Losses {
+		var records []string
+		for _, r := range loss.Records {
+			records = append(records, fmt.Sprint(r.StoreShard, " ", r.Condition))
+		}
+		fmt.Fprintf(&b, "%s: %s\n    %s\n", loss.Route, strings.Join(records, ", "), loss.Consequence)
+	}
+	if len(l.Unreachable) > 0 {
+		fmt.Fprintf(&b, "No answer from %s, so there may be more.\n", strings.Join(l.Unreachable, ", "))
+	}
+	_, err := io.WriteString(w, b.String())
+	return err
+}

@@ -1,0 +1,172 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// metrics returns the handler of /metrics. Gateways and shards have series of
+// their own. Routes, nodes and workers are only counted, so that a scrape does
+// not grow with them.
+func (s *Server) metrics() http.HandlerFunc {
+	relayed := &view[relay]{gather: s.gatherRelay}
+	return func(w http.ResponseWriter, r *http.Request) {
+		var (
+			totals    Totals
+			summaries []reply[keeper.Summary]
+			others    relay
+			wg        sync.WaitGroup
+		)
+		wg.Go(func() { totals, _ = s.totals.get(r.Context()) })
+		wg.Go(func() { summaries, _ = s.summaries.get(r.Context()) })
+		wg.Go(func() { others, _ = relayed.get(r.Context()) })
+		wg.Wait()
+
+		own := prometheus.NewRegistry()
+		own.MustRegister(prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) {
+			series(ch).totals(totals)
+			for id, up := range others.up {
+				series(ch).add("server_up", "Whether a shard or gateway answered.", up, "process", id)
+			}
+			series(ch).keepers(summaries, len(s.servers(topology.Keeper)))
+		}))
+		all := prometheus.Gatherers{own, prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) { return others.families, nil })}
+		promhttp.HandlerFor(all, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}).ServeHTTP(w, r)
+	}
+}
+
+// counterHelp describes the Counters that /metrics shows as mayfly_NAME_total.
+// The store's are not among them, because each shard shows its own.
+var counterHelp = map[string]string{
+	MailLetters:       "Letters carried by the mailbox servers.",
+	MailBytes:         "Bytes in those letters.",
+	MailMessages:      "Messages sent by workers. A letter holds one or more.",
+	LoggedBytes:       "Bytes added to logs, summed over nodes.",
+	StoreWriteParts:   "Writes of single nodes. One store call may carry many.",
+	StoreReadParts:    "Reads of single records. One store call may carry many.",
+	MachinePanics:     "Commands and queries in which a state machine panicked.",
+	Elections:         "Elections won.",
+	WorkersStarted:    "Workers started.",
+	WorkersKilled:     "Workers killed by the hard timeout, at random or by a signal.",
+	WorkersCrashed:    "Workers that exited with an error.",
+	WorkersSilent:     "Workers replaced for their silence.",
+	WorkersMoved:      "Workers replaced because they could not reach a healthy shard.",
+	Zombies:           "Silent workers that woke, were fenced and left.",
+	LaunchesThrottled: "Launches that the platform refused.",
+	ServerRestarts:    "Restarts of shards, mailbox servers, launchers, keepers and gateways.",
+}
+
+type series chan<- prometheus.Metric
+
+// add adds a counter if name ends as a counter's must, and otherwise a gauge.
+// label is nothing, or a name and its value.
+func (ch series) add(name, help string, value float64, label ...string) {
+	kind := prometheus.GaugeValue
+	if strings.HasSuffix(name, "_total") {
+		kind = prometheus.CounterValue
+	}
+	n := len(label) / 2
+	ch <- prometheus.MustNewConstMetric(prometheus.NewDesc("mayfly_"+name, help, label[:n], nil), kind, value, label[n:]...)
+}
+
+func (ch series) totals(t Totals) {
+	ch.add("machines", "Machines in the cluster.", float64(t.Machines))
+	ch.add("machines_unreachable", "Machines that did not answer.", float64(len(t.Unreachable)))
+	for kind, u := range t.Kinds {
+		ch.add("processes", "Running processes.", float64(u.Processes), "kind", kind)
+		ch.add("cpu_seconds_total", "CPU time, that of ended processes included.", u.CPUSeconds, "kind", kind)
+		ch.add("memory_bytes", "Resident memory, with shared pages counted once a machine.", float64(u.MemoryBytes), "kind", kind)
+	}
+	for name, help := range counterHelp {
+		ch.add(name+"_total", help, float64(t.Counters[name]))
+	}
+}
+
+func (ch series) keepers(summaries []reply[keeper.Summary], keepers int) {
+	var sum keeper.Summary
+	nodes, down, troubled := map[mail.Role]int{}, map[keeper.Cause]int{}, map[keeper.Cause]int{}
+	for _, r := range summaries {
+		k := r.value
+		sum.Listed, sum.FailingLaunchers = max(sum.Listed, k.Listed), max(sum.FailingLaunchers, k.FailingLaunchers)
+		sum.Serving, sum.Starting, sum.Queued = sum.Serving+k.Serving, sum.Starting+k.Starting, sum.Queued+k.Queued
+		for role, n := range k.Nodes {
+			nodes[role] += n
+		}
+		for _, cause := range keeper.Causes {
+			down[cause] += k.Down[cause]
+			troubled[cause] += k.Troubled[cause]
+		}
+	}
+	ch.add("keepers_unreachable", "Keepers that did not answer.", float64(keepers-len(summaries)))
+	ch.add("launchers_failing", "Launchers that a keeper cannot use.", float64(sum.FailingLaunchers))
+	ch.add("routes", "Routes in the catalog.", float64(sum.Listed))
+	ch.add("routes_serving", "Routes with a leader whose writes commit.", float64(min(sum.Serving, sum.Listed)))
+	ch.add("workers_starting", "Workers launched and not yet heard from.", float64(sum.Starting))
+	ch.add("workers_queued", "Workers wanted and not yet launched.", float64(sum.Queued))
+	for role, n := range nodes {
+		ch.add("nodes", "Nodes of routes.", float64(n), "role", string(role))
+	}
+	for _, cause := range keeper.Causes {
+		ch.add("routes_down", "Routes that a keeper knows not to be serving, by the chief reason.", float64(down[cause]), "cause", string(cause))
+		if cause.Abnormal() {
+			ch.add("nodes_troubled", "Nodes with something wrong, whether or not their routes serve.", float64(troubled[cause]), "cause", string(cause))
+		}
+	}
+}
+
+// A relay is Mayfly's metrics from every gateway and shard, labelled with the
+// process that they came from.
+type relay struct {
+	families []*dto.MetricFamily
+	up       map[string]float64 // 1 or 0, by process
+}
+
+func (s *Server) gatherRelay(ctx context.Context) relay {
+	replies, silent := askAll(ctx, s.servers(topology.Gateway, topology.Store), s.scrape)
+	all := relay{up: map[string]float64{}}
+	for _, id := range silent {
+		all.up[id] = 0
+	}
+	for _, r := range replies {
+		all.up[r.from] = 1
+		for _, name := range slices.Sorted(maps.Keys(r.value)) {
+			if !strings.HasPrefix(name, "mayfly_") {
+				continue
+			}
+			for _, m := range r.value[name].Metric {
+				m.Label = append(m.Label, &dto.LabelPair{Name: new("process"), Value: &r.from})
+				slices.SortFunc(m.Label, func(a, b *dto.LabelPair) int { return strings.Compare(a.GetName(), b.GetName()) })
+			}
+			all.families = append(all.families, r.value[name])
+		}
+	}
+	return all
+}
+
+func (s *Server) scrape(ctx context.Context, addr string) (map[string]*dto.MetricFamily, error) {
+	resp, err := s.Control.Open(ctx, http.MethodGet, addr, "/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("scrape %s: %s", addr, resp.Status)
+	}
+	parser := expfmt.NewTextParser(model.LegacyValidation)
+	return parser.TextToMetricFamilies(resp.Body)
+}

@@ -1,0 +1,70 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/shard"
+)
+
+// ServeRedundancy answers a damaged shard, whose number is the path's {shard}, with its
+// [shard.Redundancy]. It reads the records anew for each call.
+func (s *Server) ServeRedundancy(w http.ResponseWriter, r *http.Request) {
+	number, err := strconv.Atoi(r.PathValue("shard"))
+	if err != nil {
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "the path must end in a shard's number")
+		return
+	}
+	inventories, err := s.inspectShard(r.Context(), number)
+	if err != nil {
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+		return
+	}
+	httpjson.Answer(w, redundancy(number, inventories))
+}
+
+// inspectShard reads the records of the groups that have one on a shard.
+func (s *Server) inspectShard(ctx context.Context, number int) ([]provision.Inventory, error) {
+	list := s.cluster.Load().catalog
+	listing, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	if _, err := list.List(listing); err != nil {
+		if copied, _ := catalog.NewCopies(s.Shards).Exist(ctx); !copied {
+			return nil, errors.New("neither the catalog nor any shard says which routes there are")
+		}
+		if err := list.Recall(ctx); err != nil {
+			return nil, err
+		}
+	}
+	provisioned, _ := list.Known()
+	groups := append([]group.Group{group.Catalog}, provisioned...)
+	groups = slices.DeleteFunc(groups, func(g group.Group) bool { return !slices.Contains(g.Shards, number) })
+	return provision.Inspect(ctx, s.Shards, groups...)
+}
+
+func redundancy(number int, inventories []provision.Inventory) shard.Redundancy {
+	r := shard.Redundancy{OthersIntact: true, Refilled: true}
+	for _, inv := range inventories {
+		g, elsewhere := inv.Group, inv.Count(provision.Intact)
+		if inv.Records[slices.Index(g.Shards, number)].Condition == provision.Intact {
+			elsewhere--
+		} else {
+			r.Refilled = false
+		}
+		if elsewhere < g.Quorum() {
+			r.Needed = fmt.Sprintf("%s needs %d of its %d records, and has %d intact on other shards that answer", g.Name, g.Quorum(), g.Size(), elsewhere)
+		}
+		if elsewhere < max(g.Size()-1, g.Quorum()) {
+			r.OthersIntact = false
+		}
+	}
+	return r
+}

@@ -1,0 +1,204 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/shard"
+)
+
+// catalogPatience is how long the list of routes waits for the catalog. The
+// list matters most when nothing works, so it does without if it must.
+const catalogPatience = 150 * time.Millisecond
+
+func (s *Server) gatherRoutes(ctx context.Context) Routes {
+	listed := make(chan []group.Group)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+		defer cancel()
+		groups, _ := s.cluster.Load().catalog.List(ctx)
+		listed <- groups
+	}()
+	routes, silent := s.askKeepers(ctx, "")
+	for _, g := range <-listed {
+		if _, ok := routes[g.Number]; !ok {
+			routes[g.Number] = s.describeListed(g)
+		}
+	}
+	view := Routes{Routes: []Route{}, Unreachable: silent}
+	list, ok := routes[group.Catalog.Number]
+	if !ok {
+		list = unstaffed(group.Catalog)
+	}
+	if !list.Serving {
+		view.Trouble = "the catalog of routes is not serving: " + list.Trouble
+	}
+	view.ShardTroubles = s.askTroubledShards(ctx, routes)
+	delete(routes, group.Catalog.Number)
+	for _, n := range slices.Sorted(maps.Keys(routes)) {
+		view.Routes = append(view.Routes, routes[n])
+	}
+	return view
+}
+
+// askTroubledShards returns the reasons that the shards of nodes in trouble give for
+// staying down. It hardly waits, since a shard that hangs has none to give.
+func (s *Server) askTroubledShards(ctx context.Context, routes map[group.Number]Route) (troubles []string) {
+	troubled := map[string]bool{}
+	for _, r := range routes {
+		for _, n := range r.Nodes {
+			troubled[n.StoreShard] = troubled[n.StoreShard] || n.Trouble != ""
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	shards := slices.DeleteFunc(s.servers(topology.Store), func(p peer) bool { return !troubled[p.name] })
+	reasons, _ := askAll(ctx, shards, func(ctx context.Context, addr string) (string, error) {
+		err := s.Control.Get(ctx, addr, shard.CountersPath, nil)
+		if problem, ok := errors.AsType[*httpjson.Problem](err); ok && problem.Code == shard.CodeStaysDown {
+			return problem.Detail, nil
+		}
+		return "", err
+	})
+	for _, reason := range reasons {
+		if reason.value != "" {
+			troubles = append(troubles, reason.from+" stays down: "+reason.value)
+		}
+	}
+	return troubles
+}
+
+// askKeepers describes the group with a name, or all if it is empty.
+func (s *Server) askKeepers(ctx context.Context, name string) (routes map[group.Number]Route, silent []string) {
+	views, silent := askAll(ctx, s.servers(topology.Keeper), func(ctx context.Context, addr string) (keeper.View, error) {
+		return s.keepers.View(ctx, addr, name)
+	})
+	routes = map[group.Number]Route{}
+	for _, v := range views {
+		hosts := map[string]string{}
+		for _, w := range v.value.Workers {
+			hosts[w.Name] = w.Host
+		}
+		for _, g := range v.value.Groups {
+			// Two keepers may both watch a group while one hands it to the other.
+			if other, ok := routes[g.Number]; !ok || g.Term > other.Term || g.Term == other.Term && g.Serving {
+				routes[g.Number] = describe(g, hosts)
+			}
+		}
+	}
+	return routes, silent
+}
+
+func describe(g keeper.GroupView, hosts map[string]string) Route {
+	r := Route{Route: g.Name, Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g)}
+	for _, n := range g.Nodes {
+		var trouble string
+		if !g.Serving || n.Cause.Abnormal() {
+			trouble = nodeTrouble(n)
+		}
+		r.Version = max(r.Version, n.Version)
+		r.Nodes = append(r.Nodes, Node{
+			Node: int(n.Node), Incarnation: uint64(n.Incarnation), Term: n.Term, Role: string(n.Role),
+			Worker: n.Worker, StoreShard: topology.ID(topology.Store, n.Shard), Trouble: cmp.Or(trouble, n.LastPanic), Newest: n.Newest,
+			Host: hosts[n.Worker], AgeMS: n.Age.Milliseconds(), LifeMS: n.Life.Milliseconds(), Commit: n.Commit, Overdue: n.Overdue,
+			BytesWritten: n.BytesWritten, BytesLogged: n.BytesLogged, BytesToVote: n.BytesToVote, BytesToAnswer: n.BytesToAnswer,
+		})
+	}
+	return r
+}
+
+// describeListed describes a group that only the catalog knows of.
+func (s *Server) describeListed(g group.Group) Route {
+	r := unstaffed(g)
+	if s.cluster.Load().catalog.Pending(g.Number) {
+		r.Trouble = "it is new, and its records are being created, which takes a keeper and all its shards"
+	}
+	return r
+}
+
+// unstaffed describes a group that no keeper has spoken for.
+func unstaffed(g group.Group) Route {
+	r := Route{Route: g.Name, Machine: g.Machine, Version: g.Version, Trouble: unreported}
+	for _, n := range g.Nodes() {
+		r.Nodes = append(r.Nodes, Node{Node: int(n), Role: Absent, StoreShard: topology.ID(topology.Store, g.Shard(n))})
+	}
+	return r
+}
+
+// getRoute describes the catalog too, under its name.
+func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
+	name := r.PathValue("route")
+	routes, _ := s.askKeepers(r.Context(), name)
+	for _, route := range routes {
+		httpjson.Answer(w, route)
+		return
+	}
+	switch g, err := s.cluster.Load().catalog.Lookup(r.Context(), name); {
+	case errors.Is(err, catalog.ErrNotFound):
+		httpjson.Refuse(w, http.StatusNotFound, "no_such_route", fmt.Sprintf("there is no route %.80q", name))
+	case err != nil:
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+	default:
+		httpjson.Answer(w, s.describeListed(g))
+	}
+}
+
+// ServeCopies answers with the groups in the shards' copies of the catalog, from a
+// number on. It is for gateways, which have no right to the shards.
+func (s *Server) ServeCopies(w http.ResponseWriter, r *http.Request) {
+	from, err := strconv.ParseUint(r.FormValue("from"), 10, 32)
+	if err != nil {
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "from must be a group's number")
+		return
+	}
+	groups, err := catalog.NewCopies(s.Shards).Load(r.Context(), group.Number(from))
+	if err != nil {
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+		return
+	}
+	httpjson.Answer(w, groups)
+}
+
+func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
+	if !httpjson.NoBody(w, r) {
+		return
+	}
+	switch err := s.Create(r.Context(), r.URL.Query().Get("machine"), r.PathValue("route")); {
+	case errors.Is(err, catalog.ErrInvalid):
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", err.Error())
+	case err != nil:
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+	default:
+		s.getRoute(w, r)
+	}
+}
+
+// Create creates those of the routes that are missing, for a state machine or else for
+// the cluster's first. It does not wait for their workers. After an error, call it again.
+func (s *Server) Create(ctx context.Context, machine string, routes ...string) error {
+	if err := s.cluster.Load().catalog.Create(ctx, machine, routes, s.Replicas); err != nil {
+		return err
+	}
+	s.routes.forget()
+	s.ready.forget()
+	for _, k := range s.servers(topology.Keeper) {
+		go func() { // a keeper that misses this looks for itself within a second
+			ctx, cancel := context.WithTimeout(context.Background(), patience)
+			defer cancel()
+			s.keepers.Poke(ctx, k.addr)
+		}()
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// A Table is a view that can be printed for a person.
+type Table interface {
+	WriteTable(io.Writer) error
+}
+
+// WriteTable prints a line for each route, and then all that is wrong.
+func (v Routes) WriteTable(w io.Writer) error {
+	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(t, "ROUTE\tTERM\tLEADER\tNODES (incarnation, worker's age)")
+	serving := 0
+	for _, r := range v.Routes {
+		leader := "none"
+		if r.Leader != 0 {
+			leader = strconv.Itoa(r.Leader)
+		}
+		if r.Serving {
+			serving++
+		}
+		fmt.Fprintf(t, "%s\t%d\t%s", r.Route, r.Term, leader)
+		for _, n := range r.Nodes {
+			fmt.Fprint(t, "\t", n.cell())
+		}
+		fmt.Fprintln(t)
+	}
+	fmt.Fprintf(t, "\n%d of %d routes are serving.\n", serving, len(v.Routes))
+	if err := t.Flush(); err != nil {
+		return err
+	}
+	down, warnings := v.troubles()
+	if len(v.Unreachable) > 0 {
+		warnings = append(warnings, "no answer from "+strings.Join(v.Unreachable, ", "))
+	}
+	return writeLines(w, append(down, warnings...))
+}
+
+// writeLines prints a paragraph of lines, if there are any. A node's words may
+// quote a client's, so control characters are kept from the terminal.
+func writeLines(w io.Writer, lines []string) error {
+	if len(lines) == 0 {
+		return nil
+	}
+	var text strings.Builder
+	for _, line := range lines {
+		text.WriteString("\n" + strings.Map(printable, line))
+	}
+	_, err := fmt.Fprintln(w, text.String())
+	return err
+}
+
+func printable(r rune) rune {
+	if unicode.IsControl(r) {
+		return ' '
+	}
+	return r
+}
+
+func (n Node) cell() string {
+	cell := fmt.Sprintf("#%d %s", n.Incarnation, seconds(n.AgeMS))
+	switch n.Role {
+	case Absent:
+		return Absent
+	case string(mail.Follower):
+		return cell
+	}
+	return cell + " " + n.Role
+}
+
+// WriteTable prints a line for each node, and then what is wrong.
+func (r Route) WriteTable(w io.Writer) error {
+	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(t, "NODE\tROLE\tTERM\tINCARNATION\tCOMMIT\tWORKER\tAGE\tLIFE LEFT\tSHARD")
+	for _, n := range r.Nodes {
+		fmt.Fprintf(t, "%d\t%s\t%d\t%d\t%d\t%s\t%s\t%s\t%s\n", n.Node, n.Role, n.Term, n.Incarnation, n.Commit,
+			cmp.Or(n.Worker, "-"), seconds(n.AgeMS), seconds(n.LifeMS), n.StoreShard)
+	}
+	if err := t.Flush(); err != nil {
+		return err
+	}
+	if line := r.troubleLine(); line != "" {
+		return writeLines(w, []string{line})
+	}
+	return nil
+}
+
+func seconds(ms int64) time.Duration {
+	return (time.Duration(ms) * time.Millisecond).Round(time.Second)
+}

@@ -1,0 +1,36 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/shard/dump"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+)
+
+func TestFormatOfTheManifest(t *testing.T) {
+	g := golden.Open(t, "manifest")
+	g.Unwritten("backup.Manifest.checksum")
+	g.Pin("the files", golden.Table{{ManifestFile, dumpPath("", 3)}}.Bytes())
+	golden.Format[Manifest]{
+		Encode: func(m Manifest) []byte { return golden.Must(m.encode()) },
+		Decode: func(sample []byte) (Manifest, error) {
+			dir := t.TempDir()
+			if err := os.WriteFile(filepath.Join(dir, ManifestFile), sample, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			m, err := ReadManifest(dir)
+			m.checksum = ""
+			return m, err
+		},
+	}.Pin(g, "backup.json", Manifest{
+		Cluster: "cluster", Began: time.Date(2027, 1, 4, 20, 30, 0, 0, time.UTC), Replicas: 5, NodesPerWorker: 20,
+		Lost: []string{"route-7"},
+		Shards: []Shard{
+			{Host: "host-1", Store: "disk", Dump: &dump.Summary{Partitions: 2, Items: 30, Bytes: 400, SHA256: "0a0b"}},
+			{Host: "host-2", Store: "postgres"},
+		},
+	})
+}

@@ -1,0 +1,167 @@
+// Package backup copies a running cluster's shards into one folder, and makes data
+// folders from such a copy.
+//
+//	backup.json       the Manifest, written last
+//	store-N.dump.zst  shard N's dump
+//
+// The dumps are taken within moments of each other, and need not be from one
+// instant. A write that was saved before the backup began is in a majority of its
+// route's records, and a restored route takes the most advanced of all its logs.
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/shard/dump"
+)
+
+// ManifestFile is the name of the manifest in a backup.
+const ManifestFile = datadir.BackupFile
+
+const format = 1
+
+// A Manifest describes a backup, and the shape of the cluster that it is of. The
+// placement of each route is in the catalog, among the shards' records.
+type Manifest struct {
+	Cluster        string    `json:"cluster"`
+	Began          time.Time `json:"began"`
+	Replicas       int       `json:"replicas"`
+	NodesPerWorker int       `json:"nodes_per_worker"`
+	Shards         []Shard   `json:"shards"` // by number
+	// Lost names the routes of which a majority of the records were empty or damaged.
+	Lost []string `json:"lost,omitempty"`
+
+	checksum string // set by ReadManifest
+}
+
+// A Shard is one shard's part of a manifest.
+type Shard struct {
+	Host  string        `json:"host"`
+	Store string        `json:"store"`          // as in datadir.Card
+	Dump  *dump.Summary `json:"dump,omitempty"` // nil for an outside store
+}
+
+// Outside returns the kind of outside store that the cluster has, or "" if all its
+// data is in the backup.
+func (m Manifest) Outside() string {
+	for _, s := range m.Shards {
+		if s.Dump == nil {
+			return s.Store
+		}
+	}
+	return ""
+}
+
+// Incomplete returns an error if some routes had lost most of their records.
+func (m Manifest) Incomplete() error {
+	const most = 5
+	if len(m.Lost) == 0 {
+		return nil
+	}
+	names := strings.Join(m.Lost[:min(len(m.Lost), most)], ", ")
+	if len(m.Lost) > most {
+		names += fmt.Sprintf(" and %d more", len(m.Lost)-most)
+	}
+	return fmt.Errorf("most of the records of %s are empty or damaged, so acknowledged writes may be missing", names)
+}
+
+// Bytes returns the size of all the records in the backup.
+func (m Manifest) Bytes() (n int64) {
+	for _, s := range m.Shards {
+		if s.Dump != nil {
+			n += s.Dump.Bytes
+		}
+	}
+	return n
+}
+
+// An envelope is the manifest's file.
+type envelope struct {
+	Format   int             `json:"format"`
+	SHA256   string          `json:"sha256"` // of Manifest, without its white space
+	Manifest json.RawMessage `json:"manifest"`
+}
+
+func checksum(manifest []byte) string {
+	var compact bytes.Buffer
+	json.Compact(&compact, manifest) // both callers have valid JSON
+	sum := sha256.Sum256(compact.Bytes())
+	return hex.EncodeToString(sum[:])
+}
+
+func (m Manifest) encode() ([]byte, error) {
+	body, err := json.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	file, err := json.MarshalIndent(envelope{format, checksum(body), body}, "", "  ")
+	return append(file, '\n'), err
+}
+
+// ReadManifest reads the manifest of the backup in dir.
+func ReadManifest(dir string) (m Manifest, err error) {
+	path := filepath.Join(dir, ManifestFile)
+	file, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, fmt.Errorf("%s has no %s: it is not a backup, or one that was never finished", dir, ManifestFile)
+	} else if err != nil {
+		return m, err
+	}
+	var e envelope
+	if err := json.Unmarshal(file, &e); err != nil {
+		return m, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	switch {
+	case e.Format != format:
+		return m, fmt.Errorf("%s has format %d, and this program reads %d", path, e.Format, format)
+	case e.SHA256 != checksum(e.Manifest):
+		return m, fmt.Errorf("%s is damaged, or has been edited", path)
+	}
+	m.checksum = e.SHA256
+	return m, json.Unmarshal(e.Manifest, &m)
+}
+
+func dumpPath(dir string, shard int) string {
+	return filepath.Join(dir, topology.ID(topology.Store, shard)+datadir.DumpSuffix)
+}
+
+// readDump gives a shard's dump to read, and returns an error unless that finds
+// what the manifest says.
+func (m Manifest) readDump(dir string, shard int, read func(io.Reader) (dump.Summary, error)) error {
+	path := dumpPath(dir, shard)
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the backup is incomplete: %s is missing", path)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	stream, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	found, err := read(stream)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s: %w", path, err)
+	case found != *m.Shards[shard].Dump:
+		return fmt.Errorf("%s is not the dump that %s lists: it is from another backup, or of another shard", path, ManifestFile)
+	}
+	return nil
+}

@@ -1,0 +1,194 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/base32"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/instance"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/shard/dump"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
+)
+
+// Check reads the whole backup in dir, and returns an error unless every route could be
+// restored from it.
+func Check(ctx context.Context, dir string) (Manifest, error) {
+	m, err := ReadManifest(dir)
+	if err != nil {
+		return m, err
+	}
+	if err := m.check(ctx, dir, m.allShards()); err != nil {
+		return m, err
+	}
+	if err := m.Incomplete(); err != nil {
+		return m, fmt.Errorf("the backup's files are sound, but it is partial: %w", err)
+	}
+	return m, nil
+}
+
+func (m Manifest) check(ctx context.Context, dir string, shards []int) error {
+	return eachShard(ctx, shards, func(ctx context.Context, n int) error {
+		return m.readDump(dir, n, func(r io.Reader) (dump.Summary, error) { return dump.Check(untilDone{ctx, r}) })
+	})
+}
+
+// allShards returns the numbers of the shards that have a dump.
+func (m Manifest) allShards() (numbers []int) {
+	for n, s := range m.Shards {
+		if s.Dump != nil {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers
+}
+
+func eachShard(ctx context.Context, shards []int, step func(context.Context, int) error) error {
+	steps, ctx := errgroup.WithContext(ctx)
+	steps.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	for _, n := range shards {
+		steps.Go(func() error { return step(ctx, n) })
+	}
+	return steps.Wait()
+}
+
+// untilDone is a reader that fails once its context is done.
+type untilDone struct {
+	ctx context.Context
+	io.Reader
+}
+
+func (r untilDone) Read(p []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.Reader.Read(p)
+}
+
+// A Target is a machine to restore onto.
+type Target struct {
+	Data string // its data folder
+	Self string // its host
+	// ShardHosts names the machine of each shard of the restored cluster. It is nil
+	// for a machine on its own, which takes them all.
+	ShardHosts []string
+}
+
+// Restore makes a machine's data folder from the backup in dir, of which it needs the
+// manifest and the dumps of the machine's own shards. The folder must be empty or
+// missing. Restore returns the card that it leaves there.
+func Restore(ctx context.Context, dir string, m Manifest, t Target) (card datadir.Card, err error) {
+	card, err = m.card(t)
+	if err != nil {
+		return card, err
+	}
+	own := slices.DeleteFunc(m.allShards(), func(n int) bool { return card.ShardHosts[n] != t.Self })
+	if err := m.check(ctx, dir, own); err != nil {
+		return card, err
+	}
+	data, err := lockEmpty(t.Data)
+	if err != nil {
+		return card, err
+	}
+	defer data.Unlock()
+
+	if err := data.Write(datadir.RestoringFile, nil); err != nil {
+		return card, err
+	}
+	err = eachShard(ctx, own, func(ctx context.Context, n int) error {
+		return m.restoreShard(ctx, dir, t.Data, stamp.Stamp{Cluster: card.Cluster, Number: n})
+	})
+	if err != nil {
+		return card, err
+	}
+	if err := errors.Join(data.MarkFounded(), data.WriteCard(card)); err != nil {
+		return card, err
+	}
+	return card, os.Remove(filepath.Join(t.Data, datadir.RestoringFile))
+}
+
+// card returns the card of the restored cluster.
+func (m Manifest) card(t Target) (datadir.Card, error) {
+	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil}
+	for _, s := range m.Shards {
+		card.Stores = append(card.Stores, s.Store)
+	}
+	if card.Alone {
+		card.ShardHosts = slices.Repeat([]string{t.Self}, len(m.Shards))
+	} else if err := m.checkHosts(t.ShardHosts); err != nil {
+		return card, err
+	} else {
+		card.ShardHosts = t.ShardHosts[:len(m.Shards)]
+	}
+
+	// The restored cluster's history parts from the original's, so their disks must
+	// never mix: it is a cluster of its own.
+	switch {
+	case m.Outside() != "": // that store's own tools restore its stamp too
+		card.Cluster = m.Cluster
+	case card.Alone:
+		card.Cluster = instance.NewName()
+	default: // each machine works out the same name, and one with another backup does not
+		sum := sha256.Sum256(fmt.Append(nil, m.checksum, card.ShardHosts))
+		card.Cluster = strings.ToLower(base32.StdEncoding.EncodeToString(sum[:10]))
+	}
+	return card, nil
+}
+
+// checkHosts returns an error unless the shards can be put on hosts, by number. The
+// routes' records were placed so as to be on different machines, and never move.
+func (m Manifest) checkHosts(hosts []string) error {
+	if len(hosts) < len(m.Shards) {
+		return fmt.Errorf("the backup has %d shards, and the cluster file only %d", len(m.Shards), len(hosts))
+	}
+	for n, s := range m.Shards {
+		first := slices.Index(hosts, hosts[n])
+		if m.Shards[first].Host != s.Host {
+			return fmt.Errorf("%s and %s were on different machines, and would both be on %s: give the machines the counts of shards that they had",
+				topology.ID(topology.Store, first), topology.ID(topology.Store, n), hosts[n])
+		}
+	}
+	return nil
+}
+
+// restoreShard fills a shard's folder, and then opens it afresh and reads it back.
+func (m Manifest) restoreShard(ctx context.Context, dir, data string, own stamp.Stamp) error {
+	into := filepath.Join(data, topology.ID(topology.Store, own.Number))
+	if err := own.ApplyToFolder(into); err != nil {
+		return err
+	}
+	err := withStore(into, func(st *diskstore.Store) error {
+		return m.readDump(dir, own.Number, func(r io.Reader) (dump.Summary, error) { return dump.Load(ctx, r, st) })
+	})
+	if err != nil {
+		return err
+	}
+	return withStore(into, func(st *diskstore.Store) error {
+		found, err := dump.Write(io.Discard, st, func(store.Boot) error { return ctx.Err() })
+		if err == nil && found != *m.Shards[own.Number].Dump {
+			err = fmt.Errorf("%s does not read back as it was written", into)
+		}
+		return err
+	})
+}
+
+func withStore(dir string, use func(*diskstore.Store) error) error {
+	st, err := diskstore.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(st), st.Close())
+}

@@ -1,0 +1,321 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/time/rate"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/shard/dump"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+const (
+	// openTimeout is how long a shard may take to begin its dump, and stallTimeout
+	// how long it may then send nothing.
+	openTimeout  = 10 * time.Second
+	stallTimeout = time.Minute
+	// chunk is the most that is read from a shard in one turn at the rate limit.
+	chunk = 64 << 10
+)
+
+// Options say how to take a backup.
+type Options struct {
+	BytesPerSecond float64 // to read from all the shards together; 0 for no limit
+	Partial        bool    // go on although some routes have lost most of their records
+}
+
+// Take backs up the cluster that runs in the data folder of one of its machines, into
+// a folder that is empty or missing. If it fails, it leaves no files.
+func Take(ctx context.Context, data, into string, o Options) (m Manifest, err error) {
+	card, err := datadir.ReadCard(data)
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, fmt.Errorf("no cluster has run in %s: name its data folder with --data", data)
+	} else if err != nil {
+		return m, err
+	}
+	if len(card.ShardHosts) == 0 {
+		return m, fmt.Errorf("the machine of %s has never joined its cluster", data)
+	}
+	if err := checkOutside(into, data); err != nil {
+		return m, err
+	}
+	target, err := lockEmpty(into)
+	if err != nil {
+		return m, err
+	}
+	defer target.Unlock()
+
+	m = Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker}
+	for n, host := range card.ShardHosts {
+		m.Shards = append(m.Shards, Shard{Host: host, Store: card.Stores[n]})
+	}
+	defer func() {
+		for n := 0; err != nil && n < len(m.Shards); n++ {
+			os.Remove(dumpPath(into, n))
+		}
+	}()
+	if err := m.download(ctx, card, into, o); err != nil {
+		return m, err
+	}
+	if err := m.check(ctx, into, m.allShards()); err != nil {
+		return m, fmt.Errorf("the backup does not read back: %w", err)
+	}
+	file, err := m.encode()
+	if err != nil {
+		return m, err
+	}
+	return m, target.Write(ManifestFile, file)
+}
+
+// A source is a dump that a shard has begun.
+type source struct {
+	shard int
+	boot  store.Boot
+	body  io.ReadCloser
+	// watchdog breaks the connection when it fires.
+	watchdog *time.Timer
+}
+
+// download stores the dumps of the shards on disk, and notes them in the manifest.
+func (m *Manifest) download(ctx context.Context, card datadir.Card, into string, o Options) error {
+	limit := rate.NewLimiter(rate.Limit(o.BytesPerSecond), chunk)
+	if o.BytesPerSecond == 0 {
+		limit.SetLimit(rate.Inf)
+	}
+	secret, err := keyring.ReadSecret(card.SecretFile)
+	if err != nil {
+		return fmt.Errorf("run this on one of the cluster's machines, as the user of `mayfly up`: %w", err)
+	}
+	control, err := httpjson.NewClient(keyring.New(secret, card.Store.Security.CA != "").Link("control").Client())
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	ctx, hangUp := context.WithCancelCause(ctx)
+	defer hangUp(nil)
+
+	var sources []*source
+	for n, s := range m.Shards {
+		if strings.HasPrefix(s.Store, "disk") {
+			sources = append(sources, &source{shard: n})
+		}
+	}
+	// each takes a step with all the sources at once. The first failure ends them all.
+	each := func(step func(*source) error) error {
+		var steps sync.WaitGroup
+		for _, s := range sources {
+			steps.Go(func() {
+				if err := step(s); err != nil {
+					hangUp(fmt.Errorf("%s on %s: %w", topology.ID(topology.Store, s.shard), m.Shards[s.shard].Host, err))
+				}
+			})
+		}
+		steps.Wait()
+		return context.Cause(ctx)
+	}
+
+	err = each(func(s *source) error { return s.open(ctx, control, card.ShardControls[s.shard]) })
+	if err != nil {
+		return fmt.Errorf("a backup needs every shard to be up: %w", err)
+	}
+	shards, err := remote.Dial(card.Store)
+	if err != nil {
+		return err
+	}
+	defer shards.Close()
+	if len(sources) > 0 {
+		m.Lost, err = findLosses(ctx, shards)
+		if err != nil {
+			return err
+		}
+	}
+	if len(m.Lost) > 0 && !o.Partial {
+		return fmt.Errorf("%w. Bring the disks back, or give --partial for a backup of what is left", m.Incomplete())
+	}
+	if err := each(func(s *source) error { return s.confirm(ctx, shards) }); err != nil {
+		return err
+	}
+	return each(func(s *source) error {
+		summary, err := s.save(ctx, dumpPath(into, s.shard), limit)
+		m.Shards[s.shard].Dump = &summary
+		return err
+	})
+}
+
+// findLosses returns the groups of which a majority of the records are lost. It is called
+// once the dumps have begun. Such a loss lasts until a shard restarts, which confirm would
+// notice, so a group that has none now has none in the dumps.
+//
+// It fails if a route has a record beyond the shards that are being copied. A machine's
+// cluster file may be behind those of the others.
+func findLosses(ctx context.Context, shards *remote.Client) (lost []string, _ error) {
+	groups, err := catalog.NewCopies(shards).Load(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	for _, g := range groups {
+		if last := slices.Max(g.Shards); last >= shards.Count() {
+			return nil, fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
+		}
+	}
+	inventories, err := provision.Inspect(ctx, shards, append([]group.Group{group.Catalog}, groups...)...)
+	for _, inv := range inventories {
+		switch {
+		case inv.Stopped():
+			lost = append(lost, inv.Group.Name)
+		case inv.Count(provision.Intact) < inv.Group.Quorum():
+			return nil, fmt.Errorf("too few of the records of %s could be read: try again", inv.Group.Name)
+		}
+	}
+	return lost, err
+}
+
+// checkOutside returns an error if a backup would be inside the data folder, whose parts
+// the runbook empties and moves.
+func checkOutside(into, data string) error {
+	outer, err := os.Stat(data)
+	if err != nil {
+		return err
+	}
+	dir, err := filepath.Abs(into)
+	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if found, missing := os.Stat(dir); missing == nil && os.SameFile(found, outer) {
+			return fmt.Errorf("%s is inside the data folder, and would be lost with it: name another place", into)
+		}
+	}
+	return err
+}
+
+var errStalled = errors.New("it has stopped answering")
+
+// open has the shard fix the moment that its dump shows. The dump ends with ctx.
+func (s *source) open(ctx context.Context, control *httpjson.Client, addr string) error {
+	ctx, hangUp := context.WithCancelCause(ctx)
+	s.watchdog = time.AfterFunc(openTimeout, func() { hangUp(errStalled) })
+	defer s.watchdog.Stop()
+	resp, err := control.Open(ctx, http.MethodGet, addr, shard.DumpPath, nil)
+	if err != nil {
+		return err
+	}
+	boot, err := strconv.ParseUint(resp.Header.Get(shard.BootHeader), 10, 64)
+	if err != nil {
+		return fmt.Errorf("it answers %s", resp.Status)
+	}
+	s.boot, s.body = store.Boot(boot), resp.Body
+	return nil
+}
+
+// confirm returns an error unless the dump is from the cluster's shard of that
+// number, which has not restarted since. If that holds for all, once all have begun,
+// then no record lacks more in the backup than it did at one moment in the cluster.
+// Without it, three shards could each be caught empty, at three different times.
+func (s *source) confirm(ctx context.Context, shards store.Shards) error {
+	page, err := store.Await(ctx, func(done func(store.Page, error)) {
+		shards.Read(s.shard, store.Query{Partition: "$", KeysOnly: true}, done)
+	})
+	if err == nil && page.Boot != s.boot {
+		return errors.New("it restarted as the backup began: try again")
+	}
+	return err
+}
+
+// save checks the dump as it arrives, and stores it at path.
+func (s *source) save(ctx context.Context, path string, limit *rate.Limiter) (dump.Summary, error) {
+	defer s.body.Close()
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return dump.Summary{}, err
+	}
+	defer file.Close()
+	packed, err := zstd.NewWriter(&syncingWriter{file: file}, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))
+	if err != nil {
+		return dump.Summary{}, err
+	}
+	summary, err := dump.Check(io.TeeReader(pacedReader{ctx, s, limit}, packed))
+	return summary, errors.Join(err, packed.Close(), file.Sync())
+}
+
+// A syncingWriter never leaves much for the disk to do at once. The shards may share
+// that disk, and their own syncs would wait.
+type syncingWriter struct {
+	file     *os.File
+	unsynced int
+}
+
+func (w *syncingWriter) Write(p []byte) (int, error) {
+	const syncEvery = 1 << 20
+	n, err := w.file.Write(p)
+	w.unsynced += n
+	if err != nil || w.unsynced < syncEvery {
+		return n, err
+	}
+	w.unsynced = 0
+	return n, w.file.Sync()
+}
+
+// A pacedReader reads a source within the rate limit, and gives up if it stalls.
+type pacedReader struct {
+	ctx    context.Context
+	source *source
+	limit  *rate.Limiter
+}
+
+func (r pacedReader) Read(p []byte) (int, error) {
+	r.source.watchdog.Reset(stallTimeout)
+	n, err := r.source.body.Read(p[:min(len(p), chunk)])
+	r.source.watchdog.Stop()
+	if err := r.limit.WaitN(r.ctx, n); err != nil {
+		return n, err
+	}
+	return n, err
+}
+
+// lockEmpty takes a folder that has no files, and makes it if need be. It may have
+// empty folders, which is what unused volumes look like.
+func lockEmpty(dir string) (*datadir.Folder, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	locked, err := datadir.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	err = fs.WalkDir(os.DirFS(dir), ".", func(path string, d fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return err
+		case d.Name() == "lost+found":
+			return fs.SkipDir
+		case !d.IsDir():
+			return fmt.Errorf("%s is not empty, it has %s: move it aside, or name another folder", dir, path)
+		}
+		return nil
+	})
+	if err != nil {
+		locked.Unlock()
+		return nil, err
+	}
+	return locked, nil
+}

@@ -1,0 +1,193 @@
+// Package datadir is a machine's data folder: who may use it, and what `up`
+// leaves there.
+//
+//	secret        the root of all credentials, unless --secret-file names another
+//	cluster.json  the Card: which cluster this is, its shape, and how to reach it
+//	ca.pem        with --tls, the authority that vouches for its ports
+//	founded       says that the cluster has existed, so that it is never taken for new
+//	restoring     says that `mayfly restore` has begun, and has not finished
+//	INSTANCE      the instance that it was last in, and until when
+//	settled       the last instance that it knew every seed to be in
+//	accepted.json the losses that have been accepted
+//	store-N/      shard N's stamp and records
+package datadir
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+// The files in a folder.
+const (
+	SecretFile    = "secret"
+	CardFile      = "cluster.json"
+	CAFile        = "ca.pem"
+	FoundedFile   = "founded"
+	RestoringFile = "restoring"
+	SettledFile   = "settled"
+	AcceptedFile  = "accepted.json"
+)
+
+// The files in a backup.
+const (
+	BackupFile = "backup.json"
+	DumpSuffix = ".dump.zst"
+)
+
+// format is the layout of a data folder. Folders from before there were stamps
+// have none.
+const format = 2
+
+// A Card says how to reach the cluster that last ran in a folder, and how it was
+// laid out. It holds the tokens of the mailboxes and the store.
+type Card struct {
+	Format  int    `json:"format"`  // of the whole folder; set by WriteCard
+	Cluster string `json:"cluster"` // the ID that its shards are stamped with
+	// Lineage lists the instances that the folder's shards have been in, oldest first.
+	Lineage []string `json:"lineage"`
+	// Left says when they left each but the last, in Unix milliseconds.
+	Left map[string]int64 `json:"left"`
+	// Path is where the folder was when `up` last ran in it. A restored one has none.
+	Path string `json:"path"`
+
+	Listen string `json:"listen,omitempty"` // this machine's first gateway
+	Admin  string `json:"admin"`
+
+	Mail           natsbox.Config `json:"mail"`
+	Store          remote.Config  `json:"store"`
+	NodesPerWorker int            `json:"nodes_per_worker"`
+	Replicas       int            `json:"replicas"`
+	ShardHosts     []string       `json:"shard_hosts"` // each shard's machine, by number
+	Stores         []string       `json:"stores"`      // each shard's kind of store
+	Alone          bool           `json:"alone"`       // the cluster has one machine
+
+	// What a backup needs in order to reach the shards' control ports.
+	ShardControls []string `json:"shard_controls"`
+	SecretFile    string   `json:"secret_file"`
+}
+
+// ReadCard reads the card in dir. If no cluster has run there, the error wraps
+// fs.ErrNotExist.
+func ReadCard(dir string) (Card, error) {
+	var card Card
+	if _, err := os.Stat(filepath.Join(dir, RestoringFile)); err == nil {
+		return card, fmt.Errorf("a restore into %s has not finished: if it was cut short, empty the folder and restore again", dir)
+	}
+	path := filepath.Join(dir, CardFile)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return card, cmp.Or(checkKind(dir), err)
+	}
+	if err != nil {
+		return card, err
+	}
+	if err := json.Unmarshal(data, &card); err != nil {
+		return card, fmt.Errorf("%s: %w", path, err)
+	}
+	switch {
+	case card.Format < format:
+		return Card{}, fmt.Errorf("%s: %w", dir, stamp.ErrOlder)
+	case card.Format > format:
+		return Card{}, fmt.Errorf("%s is from a newer version of Mayfly: it has format %d, and this one reads %d", dir, card.Format, format)
+	}
+	return card, nil
+}
+
+// checkKind returns an error if a folder without a card holds a cluster's data in another
+// form. It would be taken for a new cluster's, with an empty ledger.
+func checkKind(dir string) error {
+	entries, _ := os.ReadDir(dir) // a folder that is missing holds nothing
+	for _, e := range entries {
+		switch name := e.Name(); {
+		case name == BackupFile || strings.HasSuffix(name, DumpSuffix):
+			return fmt.Errorf("%s is not empty, and it is a backup: make a data folder from it, elsewhere, with `mayfly restore`", dir)
+		case name == stamp.File:
+			return fmt.Errorf("%s is one shard's folder, and not a data folder: name the one that holds it", dir)
+		}
+	}
+	return nil
+}
+
+// ErrInUse means that another process holds the folder.
+var ErrInUse = errors.New("the data folder is in use by another `mayfly up`")
+
+// A Folder is a data folder that this process holds.
+type Folder struct{ dir *os.File }
+
+// Lock takes an existing folder, and changes nothing in it. The kernel lets go
+// when the process ends, so no lock is ever stale.
+func Lock(path string) (*Folder, error) {
+	dir, err := os.OpenFile(path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		dir.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			err = ErrInUse
+		}
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &Folder{dir}, nil
+}
+
+// Unlock lets go of the folder.
+func (f *Folder) Unlock() { f.dir.Close() }
+
+// WriteCard replaces the card.
+func (f *Folder) WriteCard(card Card) error {
+	card.Format = format
+	data, err := json.MarshalIndent(card, "", "  ")
+	if err != nil {
+		return err
+	}
+	return f.Write(CardFile, append(data, '\n'))
+}
+
+// MarkFounded notes that the folder's cluster has existed.
+func (f *Folder) MarkFounded() error {
+	const note = "This machine's cluster has been founded. While this file is here, empty shards are taken for lost ones.\n"
+	return f.Write(FoundedFile, []byte(note))
+}
+
+// MarkSettled notes an instance that every seed has been in.
+func (f *Folder) MarkSettled(instance string) error {
+	return f.Write(SettledFile, codec.Seal([]byte(instance), format, []byte(SettledFile)))
+}
+
+// Settled returns the instance that was last so noted, or "" if none can be read.
+func (f *Folder) Settled() string {
+	sealed, _ := os.ReadFile(filepath.Join(f.dir.Name(), SettledFile))
+	instance, _ := codec.Open(sealed, format, []byte(SettledFile))
+	return string(instance)
+}
+
+// Write replaces a file, for its owner's eyes only. A crash leaves the old one
+// or the new.
+func (f *Folder) Write(name string, data []byte) error {
+	path := filepath.Join(f.dir.Name(), name)
+	tmp, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = tmp.Write(data)
+	if err := errors.Join(err, tmp.Sync(), tmp.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(tmp.Name(), path); err != nil {
+		return err
+	}
+	return f.dir.Sync()
+}

@@ -1,0 +1,78 @@
+package datadir
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+// The members "mail" and "store" are also those of a worker's payload.
+func TestFormatOfTheCard(t *testing.T) {
+	g := golden.Open(t, "card")
+	g.Pin("the files", golden.Table{{SecretFile, CardFile, CAFile, FoundedFile, RestoringFile, SettledFile, AcceptedFile}}.Bytes())
+
+	dir := t.TempDir()
+	path := filepath.Join(dir, CardFile)
+	f := golden.Must(Lock(dir))
+	defer f.Unlock()
+	golden.Format[Card]{
+		Encode: func(card Card) []byte {
+			if err := f.WriteCard(card); err != nil {
+				t.Fatal(err)
+			}
+			return golden.Must(os.ReadFile(path))
+		},
+		Decode: func(sample []byte) (Card, error) {
+			if err := os.WriteFile(path, sample, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			return ReadCard(dir)
+		},
+	}.Pin(g, "cluster.json", Card{
+		Format: 2, Cluster: "cluster", Lineage: []string{"earlier", "instance"}, Left: map[string]int64{"earlier": 1_800_000_000_000},
+		Path: "/var/lib/mayfly", Listen: "host-1:8080", Admin: "host-1:8081",
+		Mail: natsbox.Config{
+			Servers: []natsbox.Server{{URL: "host-1:12400", Host: "host-1"}}, Prefix: "mayfly.iinstance",
+			Security: auth.Security{Token: "mail token", CA: "authority", Cert: "certificate", Key: "key", Name: "mail.mayfly.internal"},
+			User:     "user", Password: "password", Credentials: "credentials",
+			Faults: natsbox.Faults{
+				Latency: delay.Latency{P50: time.Millisecond, P99: time.Second},
+				Loss:    0.1, Duplication: 0.2, HoldBack: 0.3, HoldFor: time.Minute,
+			},
+		},
+		Store: remote.Config{
+			Shards: []string{"host-1:12200"}, Security: auth.Security{Token: "store token", Instance: "instance"},
+			Cluster: "cluster", Instance: "instance", Bandwidth: 75,
+		},
+		NodesPerWorker: 20, Replicas: 5, ShardHosts: []string{"host-1"}, Stores: []string{"disk"}, Alone: true,
+		ShardControls: []string{"host-1:12300"}, SecretFile: "/etc/mayfly/secret",
+	})
+}
+
+func TestFormatOfTheNotes(t *testing.T) {
+	g := golden.Open(t, "notes")
+	golden.JSON[[]AcceptedLoss]().Pin(g, AcceptedFile, []AcceptedLoss{{
+		Groups: []group.Group{{Name: "route-1", Number: 1, Shards: []int{0, 1, 2}, Crew: 1, Machine: "ferrybook", Version: 2}},
+		Term:   1_800_000_000_000, CreatedFrom: 2, Began: map[int]int64{1: 1_799_999_000_000},
+	}})
+
+	dir := t.TempDir()
+	path := filepath.Join(dir, SettledFile)
+	f := golden.Must(Lock(dir))
+	defer f.Unlock()
+	if err := f.MarkSettled("instance"); err != nil {
+		t.Fatal(err)
+	}
+	sample := g.Pin(SettledFile, golden.Must(os.ReadFile(path)))
+	if err := os.WriteFile(path, sample, 0o600); err != nil || f.Settled() != "instance" {
+		t.Errorf("it is read as %q (%v)", f.Settled(), err)
+	}
+}

@@ -1,0 +1,159 @@
+package lsm
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// Copy brings what the shelf lacks of a snapshot from the partitions of peers,
+// trying from first. Tables copied by earlier workers count. It fails only if
+// some table is not to be had, in which case the caller tries a newer root.
+// One copy runs at a time; after cancel, done is not called.
+//
+// After success the snapshot is safe from Tidy until a root that was copied or
+// made later has been Stored.
+func (s *Shelf) Copy(root state.Root, from group.Node, done func(error)) (cancel func()) {
+	c := &copier{shelf: s, job: s.access.Job(), root: root, edition: s.begin(root), done: done}
+	c.sources = s.peers()
+	if i := slices.Index(c.sources, from); i >= 0 {
+		c.sources[0], c.sources[i] = from, c.sources[0]
+	}
+	switch {
+	case root.Position == 0:
+		c.job.Loop.Defer(func() { c.end(nil) })
+	case s.listed:
+		c.start()
+	default:
+		s.list(c.start)
+	}
+	return c.job.Loop.Close
+}
+
+// A copier is one Copy. It works in rounds of about two tables, which bounds its memory.
+type copier struct {
+	shelf   *Shelf
+	job     *record.Access
+	root    state.Root
+	edition uint64
+	sources []group.Node
+	done    func(error)
+
+	lacking []table
+	parcels []parcel // read and not yet written
+}
+
+func (c *copier) end(err error) {
+	c.job.Loop.Close()
+	c.done(err)
+}
+
+func (c *copier) start() {
+	s, id := c.shelf, c.root.Manifest
+	if !validID(id) {
+		c.job.Loop.Defer(func() { c.end(fmt.Errorf("snapshot: no such manifest as %v", id)) })
+		return
+	}
+	read := func(id state.TableID, found func(store.Item)) {
+		sources := c.sources
+		if s.stock[id].present {
+			sources = slices.Concat([]group.Node{s.access.Self}, sources)
+		}
+		c.read(s.whole(id), sources, func(pieces []store.Item) { found(pieces[0]) })
+	}
+	read(id, func(head store.Item) {
+		readManifest(head, read, func(m *manifest, err error) {
+			if err != nil {
+				c.end(fmt.Errorf("snapshot: manifest %v: %w", id, err))
+				return
+			}
+			c.plan(head, m)
+		})
+	})
+}
+
+// plan works out what the shelf lacks of the snapshot, and starts on it.
+func (c *copier) plan(head store.Item, m *manifest) {
+	s, id := c.shelf, c.root.Manifest
+	s.stamp(c.edition, id, m)
+	if !s.stock[id].present {
+		c.parcels = []parcel{{id, []store.Item{head}}}
+	}
+	for t := range m.tables() {
+		if !s.stock[t.id].present {
+			c.lacking = append(c.lacking, t)
+		}
+	}
+	if s.deleted[id] || slices.ContainsFunc(c.lacking, func(t table) bool { return s.deleted[t.id] }) {
+		c.job.Loop.Close()
+		s.cfg.Reclaim()
+		return
+	}
+	c.round()
+}
+
+func (c *copier) read(sp span, sources []group.Node, found func([]store.Item)) {
+	id := sp.table
+	var cause error = errMissing
+	(&search{
+		access: c.job, span: sp, sources: sources, priority: record.Background, found: found,
+		refused: func(n group.Node, err error) {
+			if n == c.shelf.access.Self && lacks(err) {
+				st := c.shelf.stock[id]
+				st.present = false // so it is written again
+				c.shelf.stock[id] = st
+			}
+			if err != errMissing {
+				cause = err
+				c.job.Log.Debug("cannot copy a table", "table", id, "from", n, "error", err)
+			}
+		},
+		exhausted: func() {
+			if tell := c.shelf.cfg.Lacking; tell != nil && len(c.sources) > 0 {
+				tell(c.sources[0], id)
+			}
+			c.end(fmt.Errorf("snapshot: copy table %v: %w", id, cause))
+		},
+	}).start()
+}
+
+// A round takes no more tables once it has so many plain bytes, or so many tables.
+const (
+	roundBytes  = 2 << 20
+	roundTables = 32
+)
+
+func (c *copier) round() {
+	n := 0
+	for size := 0; n < min(len(c.lacking), roundTables) && size < roundBytes; n++ {
+		size += c.lacking[n].size
+	}
+	tables, pending := c.lacking[:n], n
+	c.lacking = c.lacking[n:]
+	if n == 0 {
+		c.write()
+	}
+	for _, t := range tables {
+		c.read(t.whole(), c.sources, func(pieces []store.Item) {
+			c.parcels = append(c.parcels, parcel{t.id, pieces})
+			pending--
+			if pending == 0 {
+				c.write()
+			}
+		})
+	}
+}
+
+func (c *copier) write() {
+	parcels := c.parcels
+	if len(parcels) == 0 {
+		c.end(nil)
+		return
+	}
+	c.parcels = nil
+	c.shelf.put(c.job, parcels, c.round)
+}

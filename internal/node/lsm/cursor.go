@@ -1,0 +1,107 @@
+package lsm
+
+import "bytes"
+
+// A source returns piece n of a table, or starts to fetch it and returns nil.
+type source func(tb *table, n int) piece
+
+// A cursor walks the rows of a series of tables. It can stop for want of a
+// piece, and carry on later.
+type cursor struct {
+	tables []table
+	from   []byte
+	family []byte // if set, tables that lack it are passed over
+
+	index *index
+	n     int // the block's piece number
+	block *block
+	i     int
+
+	row  row // the present one, after a load that succeeded
+	done bool
+}
+
+func newCursor(r *run, from, family []byte) *cursor {
+	if bytes.Compare(from, r.floor) < 0 {
+		from = r.floor
+	}
+	return &cursor{tables: r.from(from), from: from, family: family}
+}
+
+// load sets row or done. It returns false if that needs a piece that src lacks.
+func (c *cursor) load(src source) bool {
+	for {
+		switch {
+		case c.block != nil && c.i < len(c.block.starts):
+			c.row = c.block.rowAt(c.block.starts[c.i])
+			return true
+		case c.block != nil:
+			c.block, c.n = nil, c.n+1
+		case len(c.tables) == 0, c.family != nil && bytes.Compare(familyOf(c.tables[0].first), c.family) > 0:
+			c.done = true
+			return true
+		case c.index == nil:
+			if c.index, _ = src(&c.tables[0], 0).(*index); c.index == nil {
+				return false
+			}
+			c.n = 1 + c.index.find(c.from)
+		case c.n > len(c.index.lasts), c.family != nil && c.index.share(c.family) == 0:
+			c.tables, c.index = c.tables[1:], nil
+		default:
+			if c.block, _ = src(&c.tables[0], c.n).(*block); c.block == nil {
+				return false
+			}
+			c.i, _ = c.block.find(c.from)
+		}
+	}
+}
+
+func (c *cursor) piece() pieceID { return pieceID{c.tables[0].id, c.n} }
+
+// cursors walk several runs as one. They are listed newest first.
+type cursors []*cursor
+
+// load loads them all, so that their fetches overlap.
+func (cs cursors) load(src source) bool {
+	ok := true
+	for _, c := range cs {
+		ok = c.load(src) && ok
+	}
+	return ok
+}
+
+// least returns the loaded cursor with the newest row of the least key, or nil.
+func (cs cursors) least() (least *cursor) {
+	for _, c := range cs {
+		if !c.done && (least == nil || compareRow(c.row, least.row.key) < 0) {
+			least = c
+		}
+	}
+	return least
+}
+
+// pass moves loaded cursors past key, and loads them again.
+func (cs cursors) pass(key []byte, src source) bool {
+	ok := true
+	for _, c := range cs {
+		if !c.done && bytes.Equal(c.row.key, key) {
+			c.i++
+			ok = c.load(src) && ok
+		}
+	}
+	return ok
+}
+
+// seek moves the cursors on to the first row at or after key, and loads them.
+func (cs cursors) seek(key []byte, src source) bool {
+	ok := true
+	for _, c := range cs {
+		loaded := c.load(src)
+		for loaded && !c.done && compareRow(c.row, key) < 0 {
+			c.i++
+			loaded = c.load(src)
+		}
+		ok = ok && loaded
+	}
+	return ok
+}

@@ -1,0 +1,91 @@
+package lsm
+
+// A flush turns frozen changes into tables: a run of their rows, and volumes of their
+// notes. Like a merge, it works a stride at a time.
+type flush struct {
+	changes *changes
+	dead    families
+	keys    []string // that are still to be added, in order
+	notes   []note   // likewise
+	builder builder
+
+	tables  []*draft
+	volumes []volume
+	history []*draft // one for each volume
+}
+
+// startFlush freezes the changes so far, and ends in a checkpoint.
+func (t *Tree) startFlush() {
+	c := t.active
+	t.frozen, t.active = c, &changes{progress: c.progress, salvaged: c.salvaged}
+	t.active.values = make(map[string][]byte, min(len(c.keys), 1024))
+	t.writing, t.nextFlush = true, t.job.Loop.Now()+t.limits.pause
+	if t.step != nil {
+		t.step.retired = append(t.step.retired, c.retired...)
+	}
+	t.yield(func() {
+		f := &flush{changes: c, dead: setOf(c.retired), keys: c.sort(), notes: c.history}
+		f.builder = builder{limits: t.limits, filtered: true}
+		t.yield(func() { t.flushRows(f) })
+	})
+}
+
+func (t *Tree) flushRows(f *flush) {
+	b := &f.builder
+	var done stride
+	for len(f.keys) > 0 && !done.full() && !b.full() {
+		r := row{[]byte(f.keys[0]), f.changes.values[f.keys[0]]}
+		f.keys = f.keys[1:]
+		if !f.dead.covers(r.key) {
+			b.add(r, true)
+		}
+		done.add(r)
+	}
+	if b.full() || len(f.keys) == 0 && !b.empty() {
+		f.tables = append(f.tables, b.finish(t.shelf))
+		*b = builder{limits: t.limits, filtered: true}
+	}
+	if len(f.keys) > 0 {
+		t.yield(func() { t.flushRows(f) })
+		return
+	}
+	*b = builder{limits: t.limits.ofHistory()}
+	t.yield(func() { t.flushNotes(f) })
+}
+
+func (t *Tree) flushNotes(f *flush) {
+	b := &f.builder
+	var done stride
+	for len(f.notes) > 0 && !done.full() {
+		n := f.notes[0]
+		f.notes = f.notes[1:]
+		r := row{indexKey(n.index), n.data}
+		b.add(r, true)
+		done.add(r)
+		if b.full() || len(f.notes) == 0 {
+			d := b.finish(t.shelf)
+			f.volumes = append(f.volumes, volume{d.id, n.index, n.at, d.size>>10 + 1})
+			f.history = append(f.history, d)
+			*b = builder{limits: t.limits.ofHistory()}
+		}
+	}
+	if len(f.notes) > 0 {
+		t.yield(func() { t.flushNotes(f) })
+		return
+	}
+	t.checkpoint(f)
+}
+
+// install applies the flush to m.
+func (f *flush) install(m *manifest) {
+	m.Progress = f.changes.progress
+	var r run
+	for _, d := range f.tables {
+		r.tables = append(r.tables, d.table)
+	}
+	if len(r.tables) > 0 {
+		m.runs = append(m.runs, r)
+	}
+	m.volumes = append(m.volumes, f.volumes...)
+	m.trim(f.changes.salvaged)
+}

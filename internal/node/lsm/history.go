@@ -1,0 +1,157 @@
+package lsm
+
+import (
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"slices"
+)
+
+// A note is one item of the history that is in no volume yet.
+type note struct {
+	index uint64
+	at    int64
+	data  []byte
+}
+
+func indexKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
+
+// Note appends to the history. Indexes ascend, and times never descend.
+func (t *Tree) Note(index uint64, at int64, data []byte) {
+	t.active.history = append(t.active.history, note{index, at, data})
+	t.active.size += len(data) + rowOverhead
+	t.active.midway = true
+}
+
+// Trimmed returns the last index that the history has given up, or 0.
+func (t *Tree) Trimmed() uint64 { return t.manifest.trimmed }
+
+// History yields the history from an index on. A miss ends it early, and leaves
+// what it has yielded good.
+func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		t := x.tree
+		src := func(tb *table, n int) piece { return x.piece(tb, n, readAhead) }
+		for volumes := t.manifest.from(from); len(volumes) > 0; volumes = volumes[1:] {
+			for c := (cursor{tables: []table{volumes[0].table()}, from: indexKey(from)}); ; c.i++ {
+				if !c.load(src) {
+					return
+				}
+				if c.done || len(c.row.key) != 8 {
+					break
+				}
+				if !yield(binary.BigEndian.Uint64(c.row.key), c.row.value) {
+					return
+				}
+			}
+		}
+		for _, notes := range [][]note{t.frozen.history, t.active.history} {
+			for _, n := range notesFrom(notes, from) {
+				if !yield(n.index, n.data) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Anticipate starts to fetch about size bytes of the history, from an index on.
+func (x *Txn) Anticipate(from uint64, size int) {
+	for _, v := range x.tree.manifest.from(from) {
+		if size <= 0 {
+			return
+		}
+		tb := v.table()
+		x.piece(&tb, 0, readAhead)
+		size -= tb.size
+	}
+}
+
+// from returns the volumes that end at or after an index.
+func (m *manifest) from(index uint64) []volume { return endingFrom(m.volumes, index) }
+
+func endingFrom(volumes []volume, index uint64) []volume {
+	i, _ := slices.BinarySearchFunc(volumes, index, func(v volume, index uint64) int { return cmp.Compare(v.last, index) })
+	return volumes[i:]
+}
+
+// notesFrom returns the notes at or after an index.
+func notesFrom(notes []note, index uint64) []note {
+	i, _ := slices.BinarySearchFunc(notes, index, func(n note, index uint64) int { return cmp.Compare(n.index, index) })
+	return notes[i:]
+}
+
+// Noted returns the history's item at an index, or nil if there is none or it has been trimmed.
+func (x *Txn) Noted(at uint64) []byte {
+	t := x.tree
+	volumes := t.manifest.from(at)
+	switch {
+	case at <= t.manifest.trimmed:
+		return nil
+	case len(volumes) == 0:
+		return t.unflushedNote(at)
+	}
+	tb, key := volumes[0].table(), indexKey(at)
+	index, _ := x.piece(&tb, 0, 1).(*index)
+	if index == nil {
+		x.piece(&tb, t.likelyBlock(volumes, at), 1) // as a rule this saves a round trip
+		x.followIndex(tb, key)
+		return nil
+	}
+	n := index.find(key)
+	if n == len(index.lasts) {
+		return nil
+	}
+	block, _ := x.piece(&tb, 1+n, 1).(*block)
+	if block == nil {
+		return nil
+	}
+	i, found := block.find(key)
+	if !found {
+		return nil
+	}
+	return block.stored(block.starts[i]).value
+}
+
+// followIndex has the block that holds a key fetched as soon as the table's index is
+// here. A transaction that only prefetches is not tried again then.
+func (x *Txn) followIndex(tb table, key []byte) {
+	t, id, priority := x.tree, pieceID{tb.id, 0}, x.priority
+	f := t.fetches[id]
+	if f == nil || x.refusal != nil {
+		return
+	}
+	f.then = append(f.then, func() {
+		index, _ := t.cache.peek(id).(*index)
+		if index == nil {
+			return
+		}
+		n := 1 + index.find(key)
+		if n <= len(index.lasts) && !t.expected(pieceID{tb.id, n}) {
+			t.fetch(tb.span(n, n+1), priority)
+		}
+	})
+}
+
+func (t *Tree) unflushedNote(index uint64) []byte {
+	for _, notes := range [...][]note{t.frozen.history, t.active.history} {
+		if rest := notesFrom(notes, index); len(rest) > 0 && rest[0].index == index {
+			return rest[0].data
+		}
+	}
+	return nil
+}
+
+// likelyBlock returns the piece of volumes[0] that would hold an index if all its notes
+// were of one size. The volumes are the manifest's last.
+func (t *Tree) likelyBlock(volumes []volume, index uint64) int {
+	m, v := t.manifest, volumes[0]
+	before := m.trimmed
+	if earlier := len(m.volumes) - len(volumes); earlier > 0 {
+		before = m.volumes[earlier-1].last
+	}
+	each := float64(v.kilobytes<<10) / float64(v.last-before)
+	block := float64(t.limits.ofHistory().block) + each/2 // a block ends after the note that fills it
+	n := int(float64(index-before-1) * each / block)
+	return min(1+n, int(v.id.Pieces)-1)
+}

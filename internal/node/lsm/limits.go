@@ -1,0 +1,67 @@
+package lsm
+
+import "time"
+
+const (
+	maxLevels = 12
+	// maxVolumes keeps a manifest within a worker's memory. A history that needs
+	// more volumes, some 50 GB, is trimmed before its time.
+	maxVolumes = 150_000
+	// A new leader applies the log after the snapshot again, and must fetch every
+	// block that it read. A log that has read so many is flushed without a pause.
+	replayBlocks = 64
+
+	// tableKeys is the keys at which a table ends, so that its filter takes under a
+	// millisecond to build, and no more to fetch than two blocks.
+	tableKeys = 10_000
+
+	// A flush is due when the changes in memory are this many times the size of
+	// the log that would make one due. Ferrybook's stay below that.
+	amplification = 8
+	// maxUnflushed bounds the bytes of changes in memory, give or take one entry.
+	maxUnflushed = 12 << 20
+)
+
+// limits are the sizes and times that shape a snapshot. None bears on safety.
+type limits struct {
+	scale  int
+	block  int           // plain bytes at which a block ends
+	table  int           // plain bytes at which a table ends
+	part   int           // plain bytes in one part of a manifest
+	listed int           // bytes of manifest, for tables of state, at which the tree is outgrown
+	fanIn  int           // runs of one level that make a merge due
+	flush  int           // bytes of log that make a flush due
+	pause  time.Duration // between flushes, unless the log has grown a lot
+	grace  time.Duration // that peers have to read a table that nothing needs
+}
+
+func scaled(scale int) limits {
+	if scale <= 1 {
+		return limits{
+			scale: 1, block: 16 << 10, table: 1 << 20, part: 1 << 20, listed: 8 << 20,
+			fanIn: 8, flush: 64 << 10, pause: 15 * time.Second, grace: 10 * time.Second,
+		}
+	}
+	block := max(32<<10/scale, 1)
+	return limits{
+		scale: scale, block: block, table: 4 * block, part: max(4*block, 512), listed: 256 << 10,
+		fanIn: 3, flush: 2 * block, grace: max(10*time.Second/time.Duration(scale), 500*time.Millisecond),
+	}
+}
+
+// ofHistory returns the limits for a volume. Its blocks are shorter, since most reads
+// of one are for a single note, and the rest of it is not wanted again.
+func (l limits) ofHistory() limits {
+	l.block, l.table = max(l.block/2, 1), max(l.table/2, 1)
+	return l
+}
+
+// promotion returns the size from which the output of a merge of that level
+// belongs to the next. A smaller one is cheap to merge again where it is.
+func (l limits) promotion(level int) int {
+	size := 2 * l.flush
+	for range level {
+		size *= l.fanIn
+	}
+	return size
+}

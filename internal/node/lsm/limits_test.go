@@ -1,0 +1,103 @@
+package lsm
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+func TestATableOfAnyRowsFitsOneWrite(t *testing.T) {
+	noise := make([]byte, 4<<20)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	numbered := func(i int) []byte { return binary.BigEndian.AppendUint32([]byte{4}, uint32(i)) }
+	for name, rowAt := range map[string]func(i int) row{
+		"tiny families": func(i int) row { return row{append(numbered(i), 0), nil} },
+		"longest keys":  func(i int) row { return row{append(numbered(i), noise[i*MaxKey:][:MaxKey-5]...), nil} },
+		"largest values": func(i int) row {
+			return row{append(numbered(i), 0), noise[i*MaxValue:][:MaxValue]}
+		},
+	} {
+		b := builder{limits: scaled(1), filtered: true}
+		for i := 0; !b.full(); i++ {
+			b.add(rowAt(i), false)
+		}
+		d := b.finish(&Shelf{})
+		if !validID(d.id) || d.parcel.size() > store.MaxBatch/2 {
+			t.Errorf("%s: %d pieces of %d bytes", name, d.id.Pieces, d.parcel.size())
+		}
+		if weight := d.index.weight(); weight > d.size {
+			t.Errorf("%s: the index takes %d bytes of memory, and the table has %d", name, weight, d.size)
+		}
+		for n, it := range d.parcel.pieces {
+			if _, err := decodePiece(n, it, d.id); err != nil {
+				t.Errorf("%s: piece %d: %v", name, n, err)
+			}
+		}
+	}
+}
+
+// This manifest is too large for one write, and for one piece to unpack to.
+func TestAManifestOfAnySizeIsStoredAndReadBack(t *testing.T) {
+	s, random := &Shelf{limits: scaled(1)}, rand.NewChaCha8([32]byte{})
+	m := &manifest{runs: make([]run, 1)}
+	for range 2 * maxPlain / MaxKey / 3 {
+		key := make([]byte, MaxKey)
+		random.Read(key)
+		m.runs[0].tables = append(m.runs[0].tables, table{id: s.name(2), first: key, last: key})
+	}
+	for i := range maxVolumes {
+		m.volumes = append(m.volumes, volume{id: s.name(2), last: uint64(i)})
+	}
+	root, items := state.Root{Position: 1, Manifest: s.name(1)}, map[string][]byte{}
+	for _, p := range m.pack(root.Manifest, s) {
+		if p.size() > store.MaxBatch/2 {
+			t.Errorf("a part takes %d bytes", p.size())
+		}
+		items[string(p.pieces[0].Key)] = p.pieces[0].Value
+	}
+	keys, err := Keys(root, func(key []byte) []byte { return items[string(key)] })
+	if want := len(items) + 2*len(m.runs[0].tables) + 2*maxVolumes; err != nil || len(keys) != want {
+		t.Errorf("it names %d pieces of %d: %v", len(keys), want, err)
+	}
+}
+
+func TestTheHistoryIsTrimmedBeforeItsListOutgrowsMemory(t *testing.T) {
+	m := &manifest{}
+	for i := range maxVolumes + 3 {
+		m.volumes = append(m.volumes, volume{last: uint64(i + 1), at: 1})
+	}
+	expired := m.expired(0)
+	m.trim(expired[len(expired)-1].last)
+	if len(m.volumes) != maxVolumes || m.trimmed != 3 {
+		t.Errorf("%d volumes are left, from index %d", len(m.volumes), m.trimmed+1)
+	}
+}
+
+func TestNamesDoNotRepeatWhenSerialsRunOut(t *testing.T) {
+	s := NewShelf(Config{Record: &record.Access{Loop: loop.New(1)}}, state.Root{})
+	first := s.name(1)
+	s.serial = math.MaxUint32
+	for range 2 {
+		if s.name(1) == first {
+			t.Error("the first name was given again")
+		}
+	}
+}
+
+func TestAShelfDoesNotRememberDeletedTablesForEver(t *testing.T) {
+	reclaimed := false
+	s := NewShelf(Config{Record: &record.Access{Loop: loop.New(1)}, Reclaim: func() { reclaimed = true }}, state.Root{})
+	for range maxDeleted {
+		s.deleted[s.name(1)] = true
+	}
+	s.Tidy()
+	if !reclaimed {
+		t.Error("the node was not told to claim again")
+	}
+}

@@ -1,0 +1,330 @@
+package lsm
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// Progress says how much of the log has been applied.
+type Progress struct {
+	Position, Term uint64
+	Index          uint64 // of the last command
+	At             int64  // logged time
+	Version        uint32 // of the state machine
+}
+
+// A manifest lists the tables of a snapshot. It never changes once stored.
+type manifest struct {
+	Progress
+	runs    []run    // oldest first, so levels never rise along the list
+	volumes []volume // the history, oldest first
+	trimmed uint64   // the last index that the history has given up
+
+	// These are known once it has been packed or read.
+	parts  []state.TableID // that hold it, if it is too large for one piece
+	stored int             // bytes, compressed
+}
+
+// A run is a series of tables with ascending keys. Where two runs have a key,
+// the newer one counts.
+//
+// A merge replaces neighbouring runs of one level, its inputs, with one output
+// run that lies just before them. It moves a table at a time: keys below the
+// inputs' floor are now in the output, and the rest are still in the inputs.
+type run struct {
+	level  int
+	role   role
+	floor  []byte
+	tables []table
+}
+
+type role uint8
+
+const (
+	settled role = iota
+	input
+	output
+)
+
+// A table is what the manifest knows of a table of state.
+type table struct {
+	id          state.TableID
+	first, last []byte
+	size        int  // plain bytes
+	largest     int  // how many of those its largest family takes
+	dead        int  // about how many belong to retired families; never 0 if any do
+	history     bool // it stands for a volume
+}
+
+// A volume is a table of history, whose keys are indexes.
+type volume struct {
+	id        state.TableID
+	last      uint64
+	at        int64 // the logged time of last
+	kilobytes int   // plain, rounded up
+}
+
+func (v volume) table() table { return table{id: v.id, size: v.kilobytes << 10, history: true} }
+
+// from returns the run's tables that end at or after key.
+func (r *run) from(key []byte) []table {
+	i, _ := slices.BinarySearchFunc(r.tables, key, func(t table, key []byte) int {
+		return bytes.Compare(t.last, key)
+	})
+	return r.tables[i:]
+}
+
+func (r *run) size() (n int) {
+	for _, t := range r.tables {
+		n += t.size
+	}
+	return n
+}
+
+// clone returns a manifest whose lists can be changed or appended to.
+func (m *manifest) clone() *manifest {
+	c := *m
+	c.parts, c.stored = nil, 0
+	c.volumes = slices.Clip(m.volumes)
+	c.runs = slices.Clone(m.runs)
+	for i := range c.runs {
+		c.runs[i].tables = slices.Clone(c.runs[i].tables)
+	}
+	return &c
+}
+
+// tables yields every table that the manifest needs, the shortest-lived first.
+func (m *manifest) tables() iter.Seq[table] {
+	return func(yield func(table) bool) {
+		for _, id := range m.parts {
+			if !yield(table{id: id, size: m.stored / len(m.parts)}) {
+				return
+			}
+		}
+		for _, r := range slices.Backward(m.runs) {
+			for _, t := range r.tables {
+				if !yield(t) {
+					return
+				}
+			}
+		}
+		for _, v := range m.volumes {
+			if !yield(v.table()) {
+				return
+			}
+		}
+	}
+}
+
+// listed returns about how many bytes the manifest spends on the tables of state.
+func (m *manifest) listed() (n int) {
+	for _, r := range m.runs {
+		for _, t := range r.tables {
+			n += len(t.first) + len(t.last) + 16
+		}
+	}
+	return n
+}
+
+// writeID writes id by its difference from prev, which it then replaces.
+func writeID(w *codec.Writer, id state.TableID, prev *state.TableID) {
+	if id.Maker != prev.Maker {
+		w.Byte(0)
+		w.Fixed(id.Maker)
+	}
+	w.Byte(byte(id.Pieces))
+	w.Int(int64(id.Serial) - int64(prev.Serial))
+	*prev = id
+}
+
+func readID(r *codec.Reader, prev *state.TableID) state.TableID {
+	if prev.Pieces = uint16(r.Byte()); prev.Pieces == 0 {
+		prev.Maker, prev.Pieces = r.Fixed(), uint16(r.Byte())
+	}
+	prev.Serial += uint32(r.Int())
+	if !validID(*prev) {
+		r.Fail()
+	}
+	return *prev
+}
+
+func (m *manifest) encode() []byte {
+	w := make(codec.Writer, 0, 1024+8*len(m.volumes))
+	w.Uint(m.Position)
+	w.Uint(m.Term)
+	w.Uint(m.Index)
+	w.Int(m.At)
+	w.Uint(uint64(m.Version))
+	w.Uint(m.trimmed)
+	var id state.TableID
+	w.Uint(uint64(len(m.runs)))
+	for _, r := range m.runs {
+		w.Byte(byte(r.level))
+		w.Byte(byte(r.role))
+		w.Bytes(r.floor)
+		w.Uint(uint64(len(r.tables)))
+		for _, t := range r.tables {
+			writeID(&w, t.id, &id)
+			w.Bytes(t.first)
+			w.Bytes(t.last)
+			w.Uint(uint64(t.size))
+			w.Uint(uint64(t.largest))
+			w.Uint(uint64(t.dead))
+		}
+	}
+	var prev volume
+	for _, v := range m.volumes {
+		writeID(&w, v.id, &id)
+		w.Uint(v.last - prev.last)
+		w.Int(v.at - prev.at)
+		w.Uint(uint64(v.kilobytes))
+		prev = v
+	}
+	return w
+}
+
+func decodeManifest(plain []byte) (*manifest, error) {
+	r := codec.NewReader(plain)
+	m := &manifest{Progress: Progress{r.Uint(), r.Uint(), r.Uint(), r.Int(), uint32(r.Uint())}, trimmed: r.Uint()}
+	var id state.TableID
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		run := run{level: int(r.Byte()), role: role(r.Byte()), floor: r.Bytes()}
+		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+			t := table{id: readID(&r, &id), first: r.Bytes(), last: r.Bytes()}
+			t.size, t.largest, t.dead = readSize(&r), readSize(&r), readSize(&r)
+			run.tables = append(run.tables, t)
+		}
+		if run.level >= maxLevels || run.role > output {
+			r.Fail()
+		}
+		m.runs = append(m.runs, run)
+	}
+	var v volume
+	for r.Len() > 0 {
+		v = volume{readID(&r, &id), v.last + r.Uint(), v.at + r.Int(), readSize(&r)}
+		m.volumes = append(m.volumes, v)
+	}
+	return m, r.Err()
+}
+
+func readSize(r *codec.Reader) int { return int(uint32(r.Uint())) }
+
+// pack returns the manifest as it is stored under a name. That one piece starts with a
+// count of parts. If the count is 0 the manifest follows. Otherwise the names of the
+// parts do, each a table of one piece, so that no manifest outgrows a store call.
+func (m *manifest) pack(id state.TableID, s *Shelf) (parcels []parcel) {
+	plain := m.encode()
+	var head codec.Writer
+	if len(plain) <= s.limits.part {
+		head.Uint(0)
+		head = append(head, plain...)
+	} else {
+		for part := range slices.Chunk(plain, s.limits.part) {
+			name := s.name(1)
+			m.parts = append(m.parts, name)
+			parcels = append(parcels, pack(name, [][]byte{compress(part)}))
+		}
+		head.Uint(uint64(len(m.parts)))
+		for _, name := range m.parts {
+			name.Encode(&head)
+		}
+	}
+	parcels = append(parcels, pack(id, [][]byte{compress(head)}))
+	for _, p := range parcels {
+		m.stored += len(p.pieces[0].Value)
+	}
+	return parcels
+}
+
+// readManifest undoes pack, given the piece under the manifest's name. It asks read for
+// all the parts at once, and calls done when it has them.
+func readManifest(head store.Item, read func(state.TableID, func(store.Item)), done func(*manifest, error)) {
+	parts, plain, err := openHead(head)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	items, pending := make([]store.Item, len(parts)), len(parts)
+	finish := func() {
+		m, err := assemble(plain, items)
+		if err == nil {
+			m.parts = parts
+			m.stored += len(head.Value)
+		}
+		done(m, err)
+	}
+	if pending == 0 {
+		finish()
+	}
+	for i, id := range parts {
+		read(id, func(it store.Item) {
+			items[i] = it
+			pending--
+			if pending == 0 {
+				finish()
+			}
+		})
+	}
+}
+
+// openHead returns the names of a manifest's parts, or if it has none its plain bytes.
+func openHead(head store.Item) (parts []state.TableID, plain []byte, err error) {
+	plain, err = unpack(head)
+	if err != nil {
+		return nil, nil, err
+	}
+	r := codec.NewReader(plain)
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		id := state.DecodeTableID(&r)
+		if id.Pieces != 1 {
+			r.Fail()
+		}
+		parts = append(parts, id)
+	}
+	return parts, plain[len(plain)-r.Len():], r.Err()
+}
+
+// assemble decodes the manifest that is plain followed by the parts.
+func assemble(plain []byte, parts []store.Item) (*manifest, error) {
+	stored := 0
+	for _, it := range parts {
+		part, err := unpack(it)
+		if err != nil {
+			return nil, err
+		}
+		plain = append(plain, part...)
+		stored += len(it.Value)
+	}
+	m, err := decodeManifest(plain)
+	m.stored = stored
+	return m, err
+}
+
+// Keys returns the key of every piece that a snapshot needs, for whoever audits a
+// partition from outside. get returns the value under a key, or nil.
+func Keys(r state.Root, get func(key []byte) []byte) (keys [][]byte, err error) {
+	if r.Position == 0 {
+		return nil, nil
+	}
+	item := func(id state.TableID) store.Item {
+		return store.Item{Key: pieceKey(id, 0), Value: get(pieceKey(id, 0))}
+	}
+	read := func(id state.TableID, found func(store.Item)) { found(item(id)) }
+	var m *manifest
+	readManifest(item(r.Manifest), read, func(found *manifest, cause error) { m, err = found, cause })
+	if err != nil {
+		return nil, err
+	}
+	keys = [][]byte{pieceKey(r.Manifest, 0)}
+	for t := range m.tables() {
+		for n := range int(t.id.Pieces) {
+			keys = append(keys, pieceKey(t.id, n))
+		}
+	}
+	return keys, nil
+}

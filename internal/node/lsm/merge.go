@@ -1,0 +1,266 @@
+package lsm
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A step makes at most one table, which a checkpoint then installs. It is either
+// the next stretch of a merge, or a sweep, which rewrites one table without its
+// retired families.
+//
+// Runs are named by their place in the manifest. That holds from planning to
+// installing, since all that can come between is a flush, which appends.
+type step struct {
+	merge    *merge
+	from, to int  // the input runs
+	swept    int  // the table's place in run from, or -1 in a merge
+	oldest   bool // no older run has rows for a deletion to hide
+
+	reaper  reaper
+	retired []string // families that flushes have retired since it was planned
+
+	builder builder
+	waiting bool // for a piece
+
+	ready bool
+	draft *draft // nil if no row was left
+	floor []byte // where the next step starts; nil after the last
+}
+
+// A merge is the cursors over a step's inputs, and what they have read ahead.
+// It bypasses the cache, which would otherwise lose what calls need.
+type merge struct {
+	cursors cursors
+	ahead   map[pieceID]store.Item // with no key while on its way
+	batch   int                    // how many pieces of a table it reads at once
+}
+
+// plan starts the most pressing step, if any is due.
+func (t *Tree) plan() {
+	if s := t.planMerge(); s != nil {
+		t.start(s)
+	} else if s := t.planSweep(); s != nil {
+		t.start(s)
+	}
+}
+
+// planMerge picks the lowest level that is full or half merged.
+func (t *Tree) planMerge() *step {
+	runs := t.manifest.runs
+	for from, to := len(runs), len(runs); from > 0; to = from {
+		level := runs[to-1].level
+		for from > 0 && runs[from-1].level == level {
+			from--
+		}
+		s := &step{from: from, to: min(to, from+2*t.limits.fanIn), swept: -1, oldest: from == 0}
+		if runs[from].role == output {
+			for s.from, s.to = from+1, from+1; s.to < to && runs[s.to].role == input; {
+				s.to++
+			}
+		} else if to-from < t.limits.fanIn {
+			continue
+		}
+		if t.merges[level] == nil {
+			t.merges[level] = newMerge(runs[s.from:s.to])
+		}
+		s.merge = t.merges[level]
+		return s
+	}
+	return nil
+}
+
+// planSweep picks a table that is at least half dead. The tables of a merge's
+// inputs are about to go anyway.
+func (t *Tree) planSweep() *step {
+	for i, r := range t.manifest.runs {
+		for j := range r.tables {
+			tb := &r.tables[j]
+			if r.role != settled || tb.dead == 0 || tb.dead < tb.size/2 {
+				continue
+			}
+			s := &step{from: i, to: i + 1, swept: j, oldest: i == 0}
+			if bytes.HasPrefix(tb.last, familyOf(tb.first)) {
+				// Only a retired family in the table's range counts as dead, and this
+				// range has just one. So there is no need to read it.
+				s.merge = newMerge(nil)
+			} else {
+				s.merge = newMerge([]run{{tables: r.tables[j : j+1]}})
+			}
+			return s
+		}
+	}
+	return nil
+}
+
+func newMerge(inputs []run) *merge {
+	m := &merge{ahead: map[pieceID]store.Item{}, batch: readAhead}
+	for _, r := range slices.Backward(inputs) {
+		m.cursors = append(m.cursors, newCursor(&r, nil, nil))
+	}
+	return m
+}
+
+func (t *Tree) start(s *step) {
+	s.builder = builder{limits: t.limits, filtered: true}
+	s.reaper = newReaper(t.manifest.runs, s.from, s.to)
+	s.retired = slices.Clone(t.frozen.retired)
+	t.step = s
+	t.yield(t.work)
+}
+
+func (t *Tree) work() {
+	s := t.step
+	cs := s.merge.cursors
+	src := func(tb *table, n int) piece { return t.feed(s.merge, tb, n) }
+	var (
+		last *block
+		warm bool // last is protected in the cache, so its rows should stay there
+		done stride
+	)
+	for loaded := cs.load(src); loaded; {
+		c := cs.least()
+		if c == nil || s.swept < 0 && s.builder.full() {
+			t.yield(func() { t.finish(c) })
+			return
+		}
+		if done.full() {
+			t.yield(t.work)
+			return
+		}
+		r := c.row
+		if c.block != last {
+			last, warm = c.block, t.cache.protects(c.piece())
+		}
+		dead, known := s.reaper.judge(t, c)
+		if !known {
+			break
+		}
+		if !dead && (r.value != nil || !s.oldest) {
+			s.builder.add(r, warm && !t.cfg.Rare(r.key))
+		}
+		done.add(r)
+		loaded = cs.pass(r.key, src)
+	}
+	s.waiting = true
+	for _, c := range cs { // all that will soon run dry wait the same round trip
+		if c.block != nil {
+			t.readAhead(s.merge, &c.tables[0], c.n+1)
+		}
+	}
+}
+
+func (t *Tree) finish(next *cursor) {
+	s := t.step
+	if !s.builder.empty() {
+		s.draft = s.builder.finish(t.shelf)
+	}
+	if next != nil {
+		s.floor = bytes.Clone(next.row.key)
+	} else if s.swept < 0 {
+		t.merges[t.manifest.runs[s.from].level] = nil
+	}
+	s.ready, s.builder = true, builder{}
+	t.Maintain(t.now)
+}
+
+// feed is the source of a merge's cursors.
+func (t *Tree) feed(m *merge, tb *table, n int) piece {
+	id := pieceID{tb.id, n}
+	p := t.cache.peek(id)
+	if it := m.ahead[id]; p == nil && it.Key != nil {
+		var err error
+		if p, err = decodePiece(id.n, it, id.table); err != nil {
+			t.shelf.lose(id.table, err)
+			return nil
+		}
+	}
+	if p == nil {
+		t.readAhead(m, tb, n)
+		return nil
+	}
+	delete(m.ahead, id)
+	return p
+}
+
+func (t *Tree) readAhead(m *merge, tb *table, first int) {
+	sp := tb.span(first, first)
+	for ; sp.to < min(first+m.batch, int(sp.table.Pieces)); sp.to++ {
+		id := pieceID{sp.table, sp.to}
+		if _, asked := m.ahead[id]; asked || sp.to == first && t.cache.peek(id) != nil {
+			break
+		}
+		m.ahead[id] = store.Item{}
+	}
+	if sp.to <= sp.from {
+		return
+	}
+	t.shelf.load(t.job, sp, record.Background, func(items []store.Item) {
+		for i, it := range items {
+			id := pieceID{sp.table, sp.from + i}
+			if _, wanted := m.ahead[id]; wanted {
+				m.ahead[id] = it
+			}
+		}
+		if s := t.step; s != nil && s.waiting && (s.merge == m || s.reaper.merge == m) {
+			s.waiting = false
+			t.work()
+		}
+	})
+}
+
+// install applies the step to m, and returns the tables that it replaces.
+func (s *step) install(m *manifest, l limits) (replaced []state.TableID) {
+	inputs := m.runs[s.from:s.to]
+	var made []table
+	if d := s.draft; d != nil {
+		// A flush may have retired more since the step began.
+		for _, name := range s.retired {
+			family := []byte(name)
+			d.bury(family, d.index.share(family))
+		}
+		made = []table{d.table}
+	}
+	if s.swept >= 0 {
+		r := &inputs[0]
+		replaced = []state.TableID{r.tables[s.swept].id}
+		if r.tables = slices.Replace(r.tables, s.swept, s.swept+1, made...); len(r.tables) == 0 {
+			m.runs = slices.Delete(m.runs, s.from, s.to)
+		}
+		return replaced
+	}
+
+	fresh, level := inputs[0].role == settled, inputs[0].level
+	for i := range inputs {
+		r := &inputs[i]
+		var rest []table
+		if s.floor != nil {
+			rest = r.from(s.floor)
+		}
+		for _, t := range r.tables[:len(r.tables)-len(rest)] {
+			replaced = append(replaced, t.id)
+		}
+		r.role, r.floor, r.tables = input, s.floor, rest
+	}
+	at, end := s.from-1, s.to
+	if fresh {
+		at, end = s.from, s.to+1
+		m.runs = slices.Insert(m.runs, at, run{level: level, role: output})
+	}
+	out := &m.runs[at]
+	if out.tables = append(out.tables, made...); s.floor != nil {
+		return replaced
+	}
+	if out.role = settled; out.size() >= l.promotion(level) && level+1 < maxLevels {
+		out.level++
+	}
+	if len(out.tables) > 0 {
+		at++
+	}
+	m.runs = slices.Delete(m.runs, at, end)
+	return replaced
+}

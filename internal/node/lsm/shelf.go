@@ -1,0 +1,325 @@
+// Package lsm keeps a group's state as a manifest over immutable tables
+// that are read on demand, so that nobody ever loads it whole.
+//
+// A [Shelf] is the tables in one node's partition: it copies, repairs and
+// collects them. A [Tree] is the leader's view of them as a size-tiered
+// log-structured merge tree: it reads them, and makes the next snapshot.
+package lsm
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// Config is what a Shelf needs.
+type Config struct {
+	Record *record.Access
+	Cache  *Cache
+	// Scale divides every size threshold, so that tests reach deep merges with
+	// little data. Zero means 1.
+	Scale int
+	// Lost is told, once, that a table of the node's own snapshot is damaged or
+	// missing and that no peer has it. The node must rebuild its record.
+	Lost func(error)
+	// Reclaim is told that the shelf needs a table that it has deleted under
+	// this claim. A late copy of that delete could hit the new copy, so the
+	// node must first claim again. It is also told when the shelf has deleted
+	// more tables than it should have to remember.
+	Reclaim func()
+	// Lacking, if set, is told that a copy from a peer has failed for want of a
+	// table. The peer may never read that table itself: it must be told to Check.
+	Lacking func(peer group.Node, id state.TableID)
+}
+
+// A Shelf is the tables in one node's partition. It uses keys below "w".
+//
+// What may be deleted follows from editions. Each root that the shelf starts
+// to copy or make is the next edition, and stamps its tables with that number
+// before it counts on any of them. The record never goes back to an edition
+// below the stored one, so a table whose stamp is lower is garbage.
+type Shelf struct {
+	cfg    Config
+	access *record.Access
+	limits limits
+	maker  uint64
+	serial uint32
+
+	stock    map[state.TableID]stock
+	editions []edition     // from the stored one on
+	latest   uint64        // the last edition's number
+	unread   state.TableID // the first edition's manifest, until its tables are stamped
+
+	// deleted is every table whose delete was sent under this claim. The
+	// delete may land again at any time, so the table is never counted on again.
+	deleted   map[state.TableID]bool
+	repairing map[state.TableID]bool
+	checking  bool
+	lost      bool
+
+	listed   bool
+	listers  []func()      // waiting for the listing under way
+	listing  int           // its reads
+	nextList time.Duration // when Tidy lists the partition
+	nextScan time.Duration // when Tidy looks for garbage, or never
+	reading  bool          // the unread manifest
+}
+
+// stock is what the shelf knows of a table that is needed or may be present.
+type stock struct {
+	stamp   uint64 // the last edition that needs it
+	present bool
+	doom    time.Duration // when it will be deleted, once it is garbage
+}
+
+type edition struct {
+	number uint64
+	root   state.Root
+}
+
+const (
+	never      = time.Duration(1<<63 - 1)
+	relist     = 60 // grace periods between listings, which find writes that landed late
+	tidyRuns   = 32 // store calls that one Tidy may start
+	listStride = 32 // see listRange
+	// maxDeleted bounds the memory of deleted tables, at a few megabytes. A hot group
+	// takes most of an hour to delete so many, and few workers live that long.
+	maxDeleted = 100_000
+)
+
+// NewShelf returns the shelf of a node whose record points at root. It makes no
+// store call until it is used, and deletes nothing until Tidy.
+func NewShelf(cfg Config, root state.Root) *Shelf {
+	loop := cfg.Record.Loop
+	s := &Shelf{
+		cfg:       cfg,
+		access:    cfg.Record,
+		limits:    scaled(cfg.Scale),
+		maker:     loop.Rand().Uint64(),
+		stock:     map[state.TableID]stock{},
+		deleted:   map[state.TableID]bool{},
+		repairing: map[state.TableID]bool{},
+		unread:    root.Manifest,
+		nextScan:  never,
+	}
+	s.nextList = loop.Now() + loop.Jitter(s.limits.grace/2)
+	s.begin(root)
+	return s
+}
+
+// name returns a name that no table has had.
+func (s *Shelf) name(pieces int) state.TableID {
+	if s.serial == math.MaxUint32 {
+		s.maker, s.serial = s.access.Loop.Rand().Uint64(), 0
+	}
+	s.serial++
+	return state.TableID{Maker: s.maker, Serial: s.serial, Pieces: uint16(pieces)}
+}
+
+// begin starts the next edition.
+func (s *Shelf) begin(root state.Root) uint64 {
+	s.latest++
+	s.editions = append(s.editions, edition{s.latest, root})
+	return s.latest
+}
+
+// stamp records that an edition needs manifest m, which is named id, and its tables.
+func (s *Shelf) stamp(edition uint64, id state.TableID, m *manifest) {
+	mark := func(id state.TableID) {
+		st := s.stock[id]
+		s.stock[id] = stock{stamp: max(st.stamp, edition), present: st.present}
+	}
+	mark(id)
+	for t := range m.tables() {
+		mark(t.id)
+	}
+}
+
+// needs reports whether a table may belong to the stored root or a later one.
+func (s *Shelf) needs(id state.TableID) bool {
+	return !s.deleted[id] && (validID(s.unread) || s.stock[id].stamp >= s.editions[0].number)
+}
+
+func (s *Shelf) arrived(id state.TableID) {
+	st := s.stock[id]
+	st.present = !s.deleted[id]
+	s.stock[id] = st
+}
+
+// put writes stamped tables, each in one atomic step, in as few calls as fit.
+func (s *Shelf) put(job *record.Access, parcels []parcel, done func()) {
+	pending := 0
+	for len(parcels) > 0 {
+		var batch store.Batch
+		n := 0
+		for ; n < len(parcels); n++ {
+			p := parcels[n]
+			if n > 0 && (len(batch.Puts)+tableOps(p.id) > store.MaxOps || batch.Size()+p.size() > store.MaxBatch/2) {
+				break
+			}
+			batch.Puts = append(append(batch.Puts, store.Item{Key: nameKey(p.id)}), p.pieces...)
+		}
+		sent := parcels[:n]
+		parcels = parcels[n:]
+		pending++
+		job.Write(batch, func() {
+			for _, p := range sent {
+				s.arrived(p.id)
+			}
+			if pending--; pending == 0 {
+				done()
+			}
+		})
+	}
+}
+
+// list takes stock of the partition.
+func (s *Shelf) list(done func()) {
+	if s.listers = append(s.listers, done); len(s.listers) == 1 {
+		s.nextList = s.access.Loop.Now() + relist*s.limits.grace
+		s.listRange([]byte{namePrefix}, nil)
+	}
+}
+
+// listRange lists the names from one key up to another, or to the end if that is nil.
+//
+// A listing does not survive its worker, so it must be quick even where pages are
+// short. After a short one, the next few names are read beside the rest.
+func (s *Shelf) listRange(from, to []byte) {
+	q := store.Query{From: from, To: to, KeysOnly: true}
+	if to == nil {
+		q.To = []byte{namePrefix + 1}
+	}
+	s.listing++
+	s.access.Read(s.access.Self, q, func(p store.Page) {
+		var last state.TableID
+		for _, it := range p.Items {
+			if id, ok := parseName(it.Key); ok {
+				s.arrived(id)
+				last = id
+			}
+		}
+		if p.More && len(p.Items) > 0 {
+			next, end := store.After(p.Items[len(p.Items)-1].Key), to
+			if ahead := nameKey(state.TableID{Maker: last.Maker, Serial: last.Serial + listStride, Pieces: 0}); to == nil && bytes.Compare(next, ahead) < 0 {
+				s.listRange(ahead, nil)
+				end = ahead
+			}
+			s.listRange(next, end)
+		}
+		if s.listing--; s.listing > 0 {
+			return
+		}
+		listers := s.listers
+		s.listed, s.listers, s.nextScan = true, nil, 0
+		for _, done := range listers {
+			done()
+		}
+	})
+}
+
+// Stored says that the node's record now points at root for certain, and will
+// never again point at a root that was copied or made before it.
+func (s *Shelf) Stored(root state.Root) {
+	if i := slices.IndexFunc(s.editions, func(e edition) bool { return e.root == root }); i > 0 {
+		s.editions = slices.Delete(s.editions, 0, i)
+		s.unread, s.nextScan = state.TableID{}, 0
+	}
+}
+
+// Tidy deletes, after a grace period, tables that nothing needs, those left by
+// killed workers included. The node calls it about once a second, but only
+// while it is trusted and not far behind, so a long copy survives its worker.
+// It is cheap, and makes no store call, when there is nothing to do.
+func (s *Shelf) Tidy() {
+	now := s.access.Loop.Now()
+	if now >= s.nextList {
+		s.list(func() {})
+	}
+	switch {
+	case len(s.deleted) >= maxDeleted && s.cfg.Reclaim != nil:
+		s.cfg.Reclaim()
+	case now < s.nextScan:
+	case validID(s.unread):
+		s.readFirst()
+	default:
+		s.delete(s.garbage(now))
+	}
+}
+
+// readFirst stamps the tables of the root that the shelf was made with.
+func (s *Shelf) readFirst() {
+	if s.reading {
+		return
+	}
+	s.reading = true
+	id := s.unread
+	s.loadManifest(s.access, id, func(m *manifest) {
+		if s.unread == id {
+			s.stamp(1, id, m)
+			s.unread = state.TableID{}
+		}
+	})
+}
+
+// garbage starts the grace period of tables that nothing needs, and returns
+// those for which it has ended. It lets them gather, to fill its store calls.
+func (s *Shelf) garbage(now time.Duration) (due []state.TableID) {
+	s.nextScan = never
+	stored, ripe := s.editions[0].number, false
+	for id, st := range s.stock {
+		if st.stamp >= stored {
+			continue
+		}
+		if st.doom == 0 {
+			st.doom = now + s.limits.grace
+			s.stock[id] = st
+		}
+		if st.doom <= now {
+			due = append(due, id)
+		}
+		ripe = ripe || st.doom+s.limits.grace/4 <= now
+		s.nextScan = min(s.nextScan, st.doom+s.limits.grace/4)
+	}
+	if !ripe {
+		return nil
+	}
+	slices.SortFunc(due, func(a, b state.TableID) int {
+		return cmp.Or(cmp.Compare(a.Maker, b.Maker), cmp.Compare(a.Serial, b.Serial))
+	})
+	return due
+}
+
+func (s *Shelf) delete(ids []state.TableID) {
+	for calls := 0; len(ids) > 0 && calls < tidyRuns; calls++ {
+		var batch store.Batch
+		var sent []state.TableID
+		for ; len(ids) > 0 && len(batch.Deletes)+tableOps(ids[0]) <= store.MaxOps; ids = ids[1:] {
+			id := ids[0]
+			sent = append(sent, id)
+			s.deleted[id] = true
+			delete(s.stock, id)
+			s.cfg.Cache.evict(id)
+			batch.Deletes = append(batch.Deletes, nameKey(id))
+			for n := range int(id.Pieces) {
+				batch.Deletes = append(batch.Deletes, pieceKey(id, n))
+			}
+		}
+		s.access.TryWrite(batch, func(err error) {
+			if err == nil {
+				return
+			}
+			for _, id := range sent {
+				s.arrived(id) // as garbage again
+			}
+			s.nextScan = 0
+		})
+	}
+}

@@ -1,0 +1,287 @@
+package lsm
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/node/record"
+)
+
+// A Txn is one try of one call. It sees its own writes, and the tree sees them
+// only after Commit. Where it needs a piece that is not here, it starts the
+// fetch, carries on as if the keys were absent, and counts as missed.
+type Txn struct {
+	tree    *Tree
+	hold    *Hold
+	missed  bool
+	writes  memtable
+	retired []string
+	blocks  []pieceID // that it has read
+
+	// These decide whether it may fetch. See objection.
+	priority record.Priority
+	admitted bool
+	backlog  int // bytes that others were waiting for when it began
+	fetched  int // bytes that its call has asked for, in this try and earlier ones
+	refusal  error
+}
+
+// A client's call is refused for one of these reasons. Their text is for that client.
+var (
+	ErrNoBandwidth = errors.New("there is no bandwidth to fetch what the call needs")
+	ErrTooMuch     = errors.New("the call reads more than 32 MiB that is not in memory")
+)
+
+// maxFetched bounds what one call fetches, all of which it keeps in memory until it ends.
+const maxFetched = 32 << 20
+
+// Begin starts a transaction for a command that is in the log, and abandons the last
+// transaction. Its fetches go first, and are never refused. h may be nil.
+func (t *Tree) Begin(h *Hold) *Txn { return t.begin(h, record.Recovery) }
+
+// BeginCall is Begin for a client's call, which may be refused.
+func (t *Tree) BeginCall(h *Hold) *Txn { return t.begin(h, record.Call) }
+
+func (t *Tree) begin(h *Hold, p record.Priority) *Txn {
+	x := &t.txn
+	*x = Txn{tree: t, hold: h, writes: x.writes, blocks: x.blocks[:0], priority: p, backlog: t.awaited}
+	if h != nil {
+		x.admitted, x.fetched = h.admitted, h.fetched
+	}
+	x.writes.reset()
+	return x
+}
+
+// Missed reports whether anything that the transaction has read may be wrong.
+func (x *Txn) Missed() bool { return x.missed }
+
+// Refusal returns why the transaction was not let fetch a piece that it missed, or nil.
+// No Wake is owed for that piece, so the call must be refused.
+func (x *Txn) Refusal() error { return x.refusal }
+
+// NewHold returns a hold for the later tries of a call that has missed without one.
+func (x *Txn) NewHold() *Hold { return &Hold{admitted: x.admitted} }
+
+// Prefetch runs read for the fetches that it starts. Unless one of them is refused, its
+// misses do not count as the transaction's.
+func (x *Txn) Prefetch(read func()) {
+	missed, blocks := x.missed, len(x.blocks)
+	read()
+	if x.refusal == nil {
+		x.missed, x.blocks = missed, x.blocks[:blocks]
+	}
+}
+
+// piece returns piece n of a table, or nil after starting to fetch it together with
+// those that follow, up to a count.
+func (x *Txn) piece(tb *table, n, count int) piece {
+	t, id := x.tree, pieceID{tb.id, n}
+	if n > 0 {
+		x.blocks = append(x.blocks, id)
+	}
+	if p := t.lookUp(tb, n, x.hold); p != nil {
+		return p
+	}
+	x.missed = true
+	f := t.fetches[id]
+	if f == nil {
+		indexOnly := n == 0 && count <= smallTable
+		if err := x.objection(indexOnly); err != nil {
+			x.refusal = err
+			return nil
+		}
+		f = t.fetch(t.absent(tb.span(n, n+count)), x.priority)
+		x.fetched += f.span.size()
+		if !indexOnly {
+			x.admit()
+		}
+	}
+	f.await(x.hold)
+	return nil
+}
+
+// objection returns why the transaction may not start a fetch, or nil if it may.
+//
+// A call is judged by what others were waiting for when this try began, so one that is
+// alone always has bandwidth. One that has been given a block is let finish, or that
+// bandwidth would be wasted. Indexes get twice the room, since one of them serves many
+// calls, and most need nothing more.
+func (x *Txn) objection(indexOnly bool) error {
+	allowance := x.tree.job.Scheduler.Allowance()
+	if indexOnly {
+		allowance *= 2
+	}
+	switch {
+	case x.priority != record.Call:
+		return nil
+	case x.fetched >= maxFetched:
+		return ErrTooMuch
+	case !x.admitted && x.backlog > allowance:
+		return ErrNoBandwidth
+	}
+	return nil
+}
+
+func (x *Txn) admit() {
+	x.admitted = true
+	if x.hold != nil {
+		x.hold.admitted = true
+	}
+}
+
+func (x *Txn) memtables() [3]*memtable {
+	return [...]*memtable{&x.writes, &x.tree.active.memtable, &x.tree.frozen.memtable}
+}
+
+// smallTable is how many pieces a table may have to be fetched whole, which
+// saves the round trip between its index and its block.
+const smallTable = 4
+
+// Get returns the value of a key, or nil.
+func (x *Txn) Get(key []byte) []byte {
+	for _, m := range x.memtables() {
+		if value, ok := m.values[string(key)]; ok {
+			return value
+		}
+	}
+	hash, runs, sure := hashKey(key), x.tree.manifest.runs, true
+	for i := len(runs) - 1; i >= 0; i-- {
+		tables := runs[i].from(key)
+		if len(tables) == 0 || bytes.Compare(key, tables[0].first) < 0 || bytes.Compare(key, runs[i].floor) < 0 {
+			continue
+		}
+		tb, count := &tables[0], 1
+		if tb.id.Pieces <= smallTable {
+			count = smallTable
+		}
+		index, _ := x.piece(tb, 0, count).(*index)
+		if index == nil {
+			sure = false // but go on, to fetch the older indexes in the same round
+			continue
+		}
+		if !index.mayHold(hash) {
+			continue
+		}
+		n := index.find(key)
+		if n == len(index.lasts) {
+			continue
+		}
+		block, _ := x.piece(tb, 1+n, 1).(*block)
+		if block == nil || !sure {
+			return nil
+		}
+		if i, ok := block.find(key); ok {
+			return block.stored(block.starts[i]).value
+		}
+	}
+	return nil
+}
+
+// Put sets the value of a key, or deletes the key if value is nil. It keeps value.
+func (x *Txn) Put(key, value []byte) {
+	if len(key) > MaxKey || len(value) > MaxValue {
+		panic(fmt.Sprintf("snapshot: a key of %d bytes with a value of %d is too large", len(key), len(value)))
+	}
+	x.writes.put(string(key), value)
+}
+
+// Size returns about how many bytes of memory the transaction's writes take.
+func (x *Txn) Size() int { return x.writes.size }
+
+// Writes yields each key that the transaction has written, in no fixed order, with
+// its last value. That is nil for a deletion.
+func (x *Txn) Writes() iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for _, key := range x.writes.keys {
+			if !yield(key, x.writes.values[key]) {
+				return
+			}
+		}
+	}
+}
+
+// Discard drops the transaction's writes so far.
+func (x *Txn) Discard() {
+	x.writes.reset()
+	x.retired = nil
+}
+
+// Retire gives up a family for good. Its rows linger until merges drop them, so
+// the caller must ask Retired before it reads or writes any family.
+func (x *Txn) Retire(family []byte) {
+	delete(x.tree.living, string(family))
+	x.retired = append(x.retired, string(family))
+	x.Put(appendTombstone(nil, family), []byte{})
+}
+
+// Retired reports whether a family has been given up.
+func (x *Txn) Retired(family []byte) bool {
+	living := x.tree.living
+	if living[string(family)] {
+		return false
+	}
+	if x.Get(appendTombstone(nil, family)) != nil {
+		return true
+	}
+	if !x.missed {
+		if len(living) == maxLiving {
+			clear(living)
+		}
+		living[string(family)] = true
+	}
+	return false
+}
+
+const maxLiving = 1024
+
+// Scan yields the keys of from's family, and their values, starting at from.
+func (x *Txn) Scan(from []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		family := familyOf(from)
+		var cs cursors
+		for _, r := range slices.Backward(x.tree.manifest.runs) {
+			cs = append(cs, newCursor(&r, from, family))
+		}
+		src := func(tb *table, n int) piece { return x.piece(tb, n, readAhead/2) }
+		for next, ok := string(from), cs.load(src); ok; {
+			var least row
+			for _, m := range x.memtables() {
+				if r, ok := m.seek(next); ok && (least.key == nil || compareRow(r, least.key) < 0) {
+					least = r
+				}
+			}
+			if c := cs.least(); c != nil && (least.key == nil || compareRow(c.row, least.key) < 0) {
+				least = c.row
+			}
+			if !bytes.HasPrefix(least.key, family) || least.value != nil && !yield(least.key, least.value) {
+				return
+			}
+			next, ok = string(least.key)+"\x00", cs.pass(least.key, src)
+		}
+	}
+}
+
+// Commit makes the writes of a transaction that has not missed part of the tree.
+func (x *Txn) Commit() {
+	if x.missed {
+		panic("snapshot: commit after a miss")
+	}
+	x.apply()
+	active := x.tree.active
+	for _, id := range x.blocks {
+		if len(active.blocks) < replayBlocks && !slices.Contains(active.blocks, id) {
+			active.blocks = append(active.blocks, id)
+		}
+	}
+	active.retired = append(active.retired, x.retired...)
+	active.midway = true
+}
+
+func (x *Txn) apply() {
+	for _, key := range x.writes.keys {
+		x.tree.active.put(key, x.writes.values[key])
+	}
+}

@@ -1,0 +1,275 @@
+// Package provision gives a group's records their first value.
+//
+// An empty record cannot say whether its group is new or its disk is gone. So a
+// node never takes one for new: while a majority of its group's records are lost,
+// it waits (see package rejoin). Only this package ends that wait, on two
+// occasions: when a group is created, and when an operator accepts a loss.
+//
+// Both go in three steps. The caller inspects the records, then makes sure that it
+// may initialize them, and then does. Only disks that have stayed in place since
+// the first step are written to, so a caller that is held up for hours after the
+// second cannot cover up a loss that came meanwhile. Nothing is left behind but
+// the records themselves, so there is nothing to excuse a later loss either.
+package provision
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Condition is what one read has shown of a record.
+type Condition string
+
+const (
+	Intact      Condition = "intact" // though it may have been rolled back, which cannot be seen
+	Empty       Condition = "empty"
+	Damaged     Condition = "damaged"
+	Unreachable Condition = "unreachable"
+)
+
+// A Record is one node's part of an Inventory.
+type Record struct {
+	wal.View
+	Node      group.Node
+	Condition Condition
+
+	snapshotLost bool
+}
+
+func (r Record) lost() bool { return r.Condition == Empty || r.Condition == Damaged }
+
+// An Inventory describes each record of a group.
+type Inventory struct {
+	Group   group.Group
+	Records []Record // in order of node
+}
+
+// Count returns how many records are in any of the conditions.
+func (inv Inventory) Count(conditions ...Condition) (n int) {
+	for _, r := range inv.Records {
+		if slices.Contains(conditions, r.Condition) {
+			n++
+		}
+	}
+	return n
+}
+
+// NoteLostSnapshot takes a node's word that the snapshot is damaged, which the head of a
+// record does not show. It counts only while that incarnation still has the record.
+func (inv Inventory) NoteLostSnapshot(n group.Node, by store.Incarnation) {
+	if r := &inv.Records[n-1]; r.Condition == Intact && r.Incarnation == by {
+		r.Condition, r.snapshotLost = Damaged, true
+	}
+}
+
+// Stopped reports whether so many records are lost that the group waits for them.
+func (inv Inventory) Stopped() bool { return inv.Count(Empty, Damaged) >= inv.Group.Quorum() }
+
+// Used reports whether some record shows that the group has run. It is then not
+// new, whatever else says so.
+func (inv Inventory) Used() bool {
+	return slices.ContainsFunc(inv.Records, func(r Record) bool {
+		return r.Condition == Damaged || r.Last > 0 || r.Condition == Intact && r.Joined != wal.Provisioned
+	})
+}
+
+// Term returns the highest term in any record.
+func (inv Inventory) Term() (term uint64) {
+	for _, r := range inv.Records {
+		term = max(term, r.Term)
+	}
+	return term
+}
+
+// WentOnFrom reports whether some record has the log that the group went on with from a
+// term. A node may take up a term before it has that log, unless it was provisioned there.
+func (inv Inventory) WentOnFrom(term uint64) bool {
+	return slices.ContainsFunc(inv.Records, func(r Record) bool {
+		return r.Condition == Intact && (r.LastTerm >= term || r.Term >= term && r.Joined == wal.Provisioned)
+	})
+}
+
+// Covers reports whether a majority of the records are intact, and the snapshot of each
+// intact one reaches a position.
+func (inv Inventory) Covers(position uint64) bool {
+	isBehind := func(r Record) bool { return r.Condition == Intact && r.Root.Position < position }
+	return inv.Count(Intact) >= inv.Group.Quorum() && !slices.ContainsFunc(inv.Records, isBehind)
+}
+
+// Best returns the intact record with the most up-to-date log, if there is one.
+func (inv Inventory) Best() (best Record, ok bool) {
+	for _, r := range inv.Records {
+		if r.Condition == Intact && (!ok || !best.Reaches(r.Head)) {
+			best, ok = r, true
+		}
+	}
+	return best, ok
+}
+
+// A Provisioner is a pure core. Its methods must be called within a turn of Loop.
+type Provisioner struct {
+	Loop   *loop.Loop
+	Shards store.Shards // answers on Loop
+}
+
+func (p Provisioner) access(g group.Group, self group.Node) *record.Access {
+	return &record.Access{Loop: p.Loop.Child(), Shards: p.Shards, Log: slog.Default(), Group: g, Self: self, Meter: &mail.Meter{}}
+}
+
+// Inspect reads each of a group's records once, and changes nothing.
+func (p Provisioner) Inspect(g group.Group, done func(Inventory)) {
+	inv := Inventory{Group: g, Records: make([]Record, g.Size())}
+	waiting := g.Size()
+	for _, n := range g.Nodes() {
+		found := func(v wal.View, err error) {
+			inv.Records[n-1] = Record{View: v, Node: n, Condition: condition(v, err)}
+			waiting--
+			if waiting == 0 {
+				done(inv)
+			}
+		}
+		if g.Size() > 1 {
+			wal.Peek(p.access(g, n), n, found)
+			continue
+		}
+		// A node marks its damaged log in the head, unless it has no peer to rebuild it from.
+		wal.Load(p.access(g, n), n, func(r wal.Record, err error) { found(r.View, err) })
+	}
+}
+
+func condition(v wal.View, err error) Condition {
+	switch {
+	case errors.Is(err, codec.ErrDamaged):
+		return Damaged
+	case err != nil:
+		return Unreachable
+	case v.Abandoned():
+		return Damaged
+	case v.Lost():
+		return Empty
+	}
+	return Intact
+}
+
+// Create initializes the records of a new group, at a term. The caller has made
+// sure, since inv was taken, that the group had not yet been allowed to run. After
+// an error it starts again from Inspect.
+func (p Provisioner) Create(inv Inventory, term uint64, done func(error)) {
+	if inv.Used() {
+		// The caller's list is older than the records. The nodes will judge them.
+		p.Loop.Defer(func() { done(nil) })
+		return
+	}
+	p.initialize(inv, term, done)
+}
+
+// AcceptLoss lets a group that has stopped go on from the best log that is left, or
+// from nothing. It does nothing to any other group. After an error the caller
+// starts again from Inspect.
+//
+// The lost records may have held any term, and a zombie or a disk that turns up
+// later may still show it. So the group goes on from a term that none of them can
+// have reached, and the new log beats the old one. That term is the time in
+// milliseconds, or well above the terms that are left if the clock has not passed those.
+func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
+	if !inv.Stopped() {
+		p.Loop.Defer(func() { done(nil) })
+		return
+	}
+	p.initialize(inv, max(inv.Term()+termMargin, uint64(p.Loop.Wall())), done)
+}
+
+// termMargin allows for the lost records having been ahead of those that are left.
+const termMargin = 1000
+
+// ErrUnreachable means that nothing was written, because a shard did not answer.
+var ErrUnreachable = errors.New("one of its shards does not answer")
+
+func (p Provisioner) initialize(inv Inventory, term uint64, done func(error)) {
+	lost := slices.DeleteFunc(slices.Clone(inv.Records), func(r Record) bool { return !r.lost() })
+	switch {
+	case inv.Count(Unreachable) > 0:
+		p.Loop.Defer(func() { done(ErrUnreachable) })
+		return
+	case len(lost) == 0:
+		p.Loop.Defer(func() { done(nil) })
+		return
+	}
+	var first error
+	waiting := len(lost)
+	for _, r := range lost {
+		p.initializeRecord(inv.Group, r, term, func(err error) {
+			if err != nil {
+				first = cmp.Or(first, fmt.Errorf("node %d: %w", r.Node, err))
+			}
+			waiting--
+			if waiting == 0 {
+				done(first)
+			}
+		})
+	}
+}
+
+var errTimeout = errors.New("the store does not confirm the write")
+
+// initializeRecord claims a record as a worker would, and stores it as not lost.
+func (p Provisioner) initializeRecord(g group.Group, seen Record, term uint64, done func(error)) {
+	a := p.access(g, seen.Node)
+	end := func(err error) {
+		a.Loop.Close()
+		done(err)
+	}
+	a.Fenced = end
+	bid := store.Bid{Partition: g.Partition(a.Self), Incarnation: seen.Incarnation + 1, Token: a.Loop.Rand().Uint64()}
+	p.Shards.Claim(g.Shard(a.Self), bid, func(c store.Claim, err error) {
+		switch {
+		case a.Loop.Closed():
+		case err != nil:
+			end(err)
+		case c.Boot != seen.Boot:
+			end(store.ErrRestarted) // this may be another disk than the one inspected
+		default:
+			a.Claim = c
+			markProvisioned(a, term, seen.snapshotLost, end)
+		}
+	})
+}
+
+func markProvisioned(a *record.Access, term uint64, snapshotLost bool, end func(error)) {
+	wal.Load(a, a.Self, func(r wal.Record, err error) {
+		found := condition(r.View, err)
+		if found == Intact && snapshotLost {
+			found = Damaged
+		}
+		switch {
+		case a.Loop.Closed():
+			return
+		case found == Unreachable:
+			end(err)
+			return
+		case found == Intact: // since it was inspected
+			end(nil)
+			return
+		case found == Damaged:
+			r.Root, r.Entries = state.Root{}, nil
+		}
+		log := wal.Open(a, r, func() { end(nil) })
+		if found == Damaged {
+			log.Abandon()
+		}
+		log.Join(wal.Provisioned, max(term, r.Term))
+		a.Loop.After(store.Timeout, func() { end(errTimeout) })
+	})
+}

@@ -1,0 +1,174 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+// A bed is one group on shards of its own.
+type bed struct {
+	*testing.T
+	group  group.Group
+	shards memstore.Shards
+}
+
+func newBed(t *testing.T, size int) bed {
+	return bed{t, group.Group{Name: "g", Shards: []int{0, 1, 2, 3, 4}[:size]}, memstore.NewShards(size)}
+}
+
+func (b bed) inspect() Inventory {
+	inventories, err := Inspect(b.Context(), b.shards, b.group)
+	if err != nil {
+		b.Fatal(err)
+	}
+	return inventories[0]
+}
+
+func (b bed) create(inv Inventory) error {
+	errs, _ := Create(b.Context(), b.shards, 0, inv)
+	return errs[0]
+}
+
+func (b bed) accept() error {
+	errs, _ := AcceptLoss(b.Context(), b.shards, b.inspect())
+	return errs[0]
+}
+
+// expect checks the first letter of each record's condition.
+func (b bed) expect(want string) {
+	b.Helper()
+	var got string
+	for _, r := range b.inspect().Records {
+		got += string(r.Condition[0])
+	}
+	if got != want {
+		b.Fatalf("the records are %s, and not %s", got, want)
+	}
+}
+
+func (b bed) claim(n group.Node) store.Claim {
+	bid := store.Bid{Partition: b.group.Partition(n), Incarnation: b.inspect().Records[n-1].Incarnation + 1}
+	claim, _ := b.shards[n-1].Load().Claim(b.Context(), bid)
+	return claim
+}
+
+// run has every node join above the highest term, as a rejoin does, and store an entry.
+func (b bed) run() {
+	term := b.inspect().Term() + 1
+	for _, n := range b.group.Nodes() {
+		each(b.Context(), b.shards, []store.Claim{b.claim(n)}, func(p Provisioner, c store.Claim, done func(any)) {
+			a := &record.Access{Loop: p.Loop, Shards: p.Shards, Group: b.group, Self: n, Claim: c, Meter: &mail.Meter{}}
+			wal.Load(a, n, func(r wal.Record, _ error) {
+				log := wal.Open(a, r, func() { done(nil) })
+				log.Join(r.Epoch(), term)
+				log.Append(r.Last+1, wal.Entry{Term: term})
+			})
+		})
+	}
+}
+
+func (b bed) wipe(nodes ...group.Node) {
+	for _, n := range nodes {
+		b.shards[n-1].Store(memstore.New())
+	}
+}
+
+func (b bed) damage(n group.Node) {
+	disk := b.shards[n-1].Load()
+	page, _ := disk.Read(b.Context(), store.Query{Partition: b.group.Partition(n), Last: true})
+	disk.Write(b.Context(), b.claim(n), store.Batch{Puts: []store.Item{{Key: page.Items[0].Key, Value: []byte("rot")}}})
+}
+
+func TestACreationThatIsCutShortCanBeRepeated(t *testing.T) {
+	b := newBed(t, 5)
+	inv := b.inspect()
+	for shard := 2; shard < 5; shard++ {
+		b.shards[shard].Store(nil)
+	}
+	if b.create(inv) == nil {
+		t.Fatal("it was created on shards that are down")
+	}
+	if err := b.create(b.inspect()); !errors.Is(err, ErrUnreachable) {
+		t.Fatal(err)
+	}
+	b.wipe(3, 4, 5)
+	b.expect("iieee")
+	if err := b.create(b.inspect()); err != nil {
+		t.Fatal(err)
+	}
+	b.expect("iiiii")
+	if b.inspect().Used() {
+		t.Error("a group that has never run counts as used")
+	}
+}
+
+func TestAGroupThatHasRunIsNotCreatedAgain(t *testing.T) {
+	b := newBed(t, 5)
+	early := b.inspect()
+	b.create(early)
+	b.run()
+	b.wipe(1, 2, 3, 4)
+	b.create(b.inspect())
+	b.expect("eeeei")
+	b.damage(5)
+	b.create(b.inspect())
+	b.expect("eeeed")
+	b.wipe(5)
+	b.create(early)
+	b.expect("eeeee")
+}
+
+func TestOnlyTheLossOfAMajorityIsAccepted(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			b := newBed(t, size)
+			b.create(b.inspect())
+			for range 2 {
+				b.run()
+				before := b.inspect().Term()
+				minority := b.group.Nodes()[:size/2]
+				b.wipe(minority...)
+				b.accept()
+				b.expect("ee"[:size/2] + "iii"[:size/2+1])
+
+				b.damage(group.Node(size))
+				if !b.inspect().Stopped() {
+					t.Fatal("the group has not stopped")
+				}
+				if size == 1 {
+					// No record is left to show the term, so only the clock can pass it. Here the
+					// group's life takes under a millisecond.
+					time.Sleep(time.Until(time.UnixMilli(int64(before) + 2)))
+				}
+				if err := b.accept(); err != nil {
+					t.Fatal(err)
+				}
+				b.expect("iiiii"[:size])
+				if term := b.inspect().Term(); term < 1e12 || term <= before {
+					t.Errorf("it goes on from term %d, after %d", term, before)
+				}
+			}
+		})
+	}
+}
+
+func TestALossIsNotAcceptedWhileAShardIsDown(t *testing.T) {
+	b := newBed(t, 5)
+	b.create(b.inspect())
+	b.run()
+	b.wipe(1, 2, 3)
+	b.shards[4].Store(nil)
+	if err := b.accept(); !errors.Is(err, ErrUnreachable) {
+		t.Fatal(err)
+	}
+	b.expect("eeeiu")
+}

@@ -1,0 +1,71 @@
+package provision
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// This file drives a Provisioner from the real world, for many groups at once.
+// Each function returns one result for each group, or fails because ctx is done.
+
+// window is how many groups are worked on at a time.
+const window = 512
+
+// Inspect is [Provisioner.Inspect].
+func Inspect(ctx context.Context, shards store.Shards, groups ...group.Group) ([]Inventory, error) {
+	return each(ctx, shards, groups, Provisioner.Inspect)
+}
+
+// Create is [Provisioner.Create].
+func Create(ctx context.Context, shards store.Shards, term uint64, groups ...Inventory) ([]error, error) {
+	return each(ctx, shards, groups, func(p Provisioner, inv Inventory, done func(error)) { p.Create(inv, term, done) })
+}
+
+// AcceptLoss is [Provisioner.AcceptLoss].
+func AcceptLoss(ctx context.Context, shards store.Shards, groups ...Inventory) ([]error, error) {
+	return each(ctx, shards, groups, Provisioner.AcceptLoss)
+}
+
+func each[In, Out any](ctx context.Context, shards store.Shards, inputs []In, do func(Provisioner, In, func(Out))) ([]Out, error) {
+	if len(inputs) == 0 {
+		return nil, nil
+	}
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	var (
+		runner         = loop.NewRunner(time.Millisecond)
+		p              = Provisioner{Loop: runner.Loop, Shards: runner.Shards(shards)}
+		outputs        = make([]Out, len(inputs))
+		started, ended int
+		startNext      func()
+	)
+	startNext = func() {
+		i := started
+		started++
+		do(p, inputs[i], func(out Out) {
+			outputs[i] = out
+			ended++
+			if started < len(inputs) {
+				startNext()
+			} else if ended == len(inputs) {
+				stop()
+			}
+		})
+	}
+	for range min(window, len(inputs)) {
+		runner.Post(func() {
+			if started < len(inputs) {
+				startNext()
+			}
+		})
+	}
+	runner.Run(running)
+	if ended < len(inputs) {
+		return nil, ctx.Err()
+	}
+	return outputs, nil
+}

@@ -1,0 +1,118 @@
+// Package record is a node's only way to the store: it writes its own record
+// under its claim, and reads anyone's.
+package record
+
+import (
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	// Patience is how long a call may take before it is worth making another.
+	Patience = 15 * time.Millisecond
+	// Backoff is the wait before repeating a call that failed.
+	Backoff = 100 * time.Millisecond
+)
+
+// An Access is one incarnation's access to its group's records. No callback
+// runs once Loop is closed.
+type Access struct {
+	Loop   *loop.Loop
+	Shards store.Shards
+	Log    *slog.Logger
+	Group  group.Group
+	Self   group.Node
+	Claim  store.Claim
+	// Fenced is told when a write meets store.ErrFenced or store.ErrRestarted,
+	// in place of that write's own callback. It closes Loop.
+	Fenced    func(error)
+	Meter     *mail.Meter
+	Scheduler *Scheduler // of the worker
+	Latency   *Latency   // of its own shard; may be nil
+}
+
+// Job returns a copy whose calls and timers can be cancelled on their own, by
+// closing its Loop.
+func (a *Access) Job() *Access {
+	job := *a
+	job.Loop = a.Loop.Child()
+	return &job
+}
+
+// TryWrite makes one fenced write. An error means that the outcome is unknown:
+// the batch may land at any time until the claim is superseded.
+func (a *Access) TryWrite(b store.Batch, done func(error)) {
+	if a.Loop.Closed() {
+		return
+	}
+	a.Meter.Writes++
+	a.Meter.BytesWritten += uint64(b.Size())
+	a.Scheduler.charge(b.Size())
+	began := a.Loop.Now()
+	a.Shards.Write(a.Group.Shard(a.Self), a.Claim, b, func(err error) {
+		if err == nil {
+			a.Latency.Observe(a.Loop.Now() - began)
+		}
+		switch {
+		case a.Loop.Closed():
+		case errors.Is(err, store.ErrFenced), errors.Is(err, store.ErrRestarted):
+			a.Fenced(err)
+		case errors.Is(err, store.ErrInvalid):
+			panic(err) // callers keep within the limits
+		default:
+			done(err)
+		}
+	})
+}
+
+// Write repeats a fenced write until it lands. Earlier tries may land again
+// after done, so the batch must be harmless to repeat.
+func (a *Access) Write(b store.Batch, done func()) {
+	a.TryWrite(b, func(err error) {
+		if err != nil {
+			a.Loop.After(a.Loop.Jitter(Backoff), func() { a.Write(b, done) })
+			return
+		}
+		done()
+	})
+}
+
+// TryRead makes one read of n's record. It fills in q.Partition.
+func (a *Access) TryRead(n group.Node, q store.Query, done func(store.Page, error)) {
+	if a.Loop.Closed() {
+		return
+	}
+	a.read(n, q, func(p store.Page, err error) {
+		a.Scheduler.charge(p.Size())
+		if !a.Loop.Closed() {
+			done(p, err)
+		}
+	})
+}
+
+// read calls done even if Loop has been closed.
+func (a *Access) read(n group.Node, q store.Query, done func(store.Page, error)) {
+	q.Partition = a.Group.Partition(n)
+	a.Meter.Reads++
+	a.Shards.Read(a.Group.Shard(n), q, func(p store.Page, err error) {
+		a.Meter.BytesRead += uint64(p.Size())
+		done(p, err)
+	})
+}
+
+// Read repeats a read of n's record until it is answered.
+func (a *Access) Read(n group.Node, q store.Query, done func(store.Page)) {
+	a.TryRead(n, q, func(p store.Page, err error) {
+		if err != nil {
+			a.Loop.After(a.Loop.Jitter(Backoff), func() { a.Read(n, q, done) })
+			return
+		}
+		done(p)
+	})
+}

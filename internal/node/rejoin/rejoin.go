@@ -1,0 +1,275 @@
+// Package rejoin restores a record that may have lost promises.
+//
+// A disk that was rolled back looks like a healthy one, so every record is
+// suspect after its shard restarts, as is a missing or damaged one. Its node
+// neither votes, campaigns, acknowledges nor counts towards a read until it has
+// done this:
+//
+//  1. Read a witness set: a majority of trusted records, or every record.
+//  2. Ask every node to store a term above any that it saw. That ends each term
+//     in which the node may have acknowledged something that it has forgotten.
+//  3. Read a witness set again, all of whose members show that term. No entry of
+//     an earlier term can be committed from here on without being in one of them.
+//     A set that needs suspects counts only if no epoch has changed since step 1:
+//     otherwise a slow reader could see more losses than ever stood at one time.
+//  4. Take the most up-to-date log of that set, with its snapshot, and store it in
+//     one write that also marks the record as trusted.
+//
+// A set of every record holds each committed entry only if at most a minority has
+// lost anything. So it does not count while a majority is known to be lost, being
+// empty or damaged. Nothing that a node writes changes that: the group waits until
+// the disks are back, or until package provision says otherwise.
+//
+// A forgotten vote is dealt with elsewhere: see the ballot in package replica.
+package rejoin
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	firstPoll = 30 * time.Millisecond
+	lastPoll  = 300 * time.Millisecond
+	// stoppedPoll is for a wait that may last for hours, in every group at once.
+	stoppedPoll = time.Second
+)
+
+// Config is what a rejoin needs.
+type Config struct {
+	Record *record.Access
+	Log    *wal.Log
+	Shelf  *lsm.Shelf
+	// Raise asks a node, which may be this one, to store at least a term.
+	Raise func(n group.Node, term uint64)
+	// Damaged tells a node that its record does not read back.
+	Damaged func(n group.Node)
+	// Trouble is told why the group waits for its disks, or "" when it does not.
+	Trouble func(reason string)
+	// Reached is told of rare paths.
+	Reached func(path string)
+	// Done is told once the log in memory is trusted.
+	Done func()
+}
+
+// views holds the latest read of each record, by node. Boot is 0 where there is none.
+type views [group.MaxNodes + 1]wal.View
+
+type rejoin struct {
+	Config
+	first  views  // step 1's
+	target uint64 // the term asked for
+}
+
+// Start begins to rejoin. Closing cfg.Record.Loop cancels it.
+func Start(cfg Config) { (&rejoin{Config: cfg}).begin() }
+
+func (r *rejoin) begin() {
+	r.target = 0
+	r.gather(func(vs views) {
+		// Raising the term costs the group an election, and a worker may die
+		// long before a large snapshot is copied. So the bulk is copied first.
+		best, term := r.best(vs)
+		r.copy(best, vs[best].Root, r.begin, func() {
+			r.first, r.target = vs, term+1
+			for _, n := range r.Record.Group.Nodes() {
+				r.Raise(n, r.target)
+			}
+			r.witness()
+		})
+	})
+}
+
+func (r *rejoin) witness() {
+	r.gather(func(vs views) { r.choose(vs, 0, wal.Record{}) })
+}
+
+// choose finishes from the second witness set. loaded is the whole record of the
+// node from, whose view is in vs, if from is not 0.
+func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
+	if !r.suffice(vs) {
+		r.later(r.witness)
+		return
+	}
+	if !r.trustedMajority(vs) && !r.sameEpochs(vs) {
+		r.Reached("rejoin starts again")
+		r.begin()
+		return
+	}
+	best, term := r.best(vs)
+	switch {
+	case best == 0:
+		r.finish(term)
+	case from != 0 && r.counts(vs, from) && loaded.Reaches(vs[best].Head):
+		r.copy(from, loaded.Root, r.witness, func() {
+			r.Reached("rejoin copies a log")
+			r.Log.Reset(loaded.Root, loaded.Entries)
+			r.finish(term)
+		})
+	default:
+		// The whole record is a newer view of it, and takes the older one's place.
+		wal.Load(r.Record, best, func(rec wal.Record, err error) {
+			if !r.usable(best, rec.View, err) {
+				r.later(r.witness)
+				return
+			}
+			vs[best] = rec.View
+			r.choose(vs, best, rec)
+		})
+	}
+}
+
+func (r *rejoin) finish(term uint64) {
+	head := r.Log.Head()
+	r.Log.Join(head.Epoch(r.Record.Claim.Boot), max(term, r.target, head.Term))
+	r.Done()
+}
+
+// gather reads records until it has a witness set whose members show the target.
+func (r *rejoin) gather(done func(views)) {
+	var (
+		job  = r.Record.Job()
+		vs   views
+		poll func(n group.Node, wait time.Duration)
+	)
+	poll = func(n group.Node, wait time.Duration) {
+		wal.Peek(job, n, func(v wal.View, err error) {
+			if r.usable(n, v, err) {
+				vs[n] = v
+			}
+			r.Trouble(r.explain(vs))
+			switch {
+			case r.suffice(vs):
+				job.Loop.Close()
+				done(vs)
+			case r.majorityLost(vs):
+				job.Loop.After(stoppedPoll, func() { poll(n, wait) })
+			case vs[n].Boot == 0 || !vs[n].Trusted():
+				job.Loop.After(wait, func() { poll(n, min(wait*3/2, lastPoll)) })
+			}
+		})
+	}
+	for _, n := range r.Record.Group.Nodes() {
+		poll(n, firstPoll)
+	}
+}
+
+// usable reports whether a read can be a witness, and asks for the cure if not.
+func (r *rejoin) usable(n group.Node, v wal.View, err error) bool {
+	switch {
+	case errors.Is(err, codec.ErrDamaged):
+		r.Damaged(n)
+	case err != nil:
+	case v.Term < r.target:
+		r.Raise(n, r.target)
+	default:
+		return true
+	}
+	return false
+}
+
+func (r *rejoin) suffice(vs views) bool { return r.trustedMajority(vs) || r.everyRecord(vs) }
+
+func (r *rejoin) trustedMajority(vs views) bool {
+	trusted := 0
+	for _, v := range vs {
+		if v.Boot != 0 && v.Trusted() {
+			trusted++
+		}
+	}
+	return trusted >= r.Record.Group.Quorum()
+}
+
+// everyRecord reports whether all were read, and few enough are lost for some
+// record to hold each committed entry.
+func (r *rejoin) everyRecord(vs views) bool {
+	for _, n := range r.Record.Group.Nodes() {
+		if vs[n].Boot == 0 {
+			return false
+		}
+	}
+	return !r.majorityLost(vs)
+}
+
+func (r *rejoin) majorityLost(vs views) bool { return len(r.lost(vs)) >= r.Record.Group.Quorum() }
+
+// lost lists the nodes whose records were found empty or damaged.
+func (r *rejoin) lost(vs views) (nodes []group.Node) {
+	for _, n := range r.Record.Group.Nodes() {
+		if vs[n].Boot != 0 && vs[n].Lost() {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// explain tells an operator why the group waits for its disks, if it does.
+func (r *rejoin) explain(vs views) string {
+	if !r.majorityLost(vs) {
+		return ""
+	}
+	g := r.Record.Group
+	var shards []string
+	for _, n := range r.lost(vs) {
+		shards = append(shards, fmt.Sprint("store-", g.Shard(n)))
+	}
+	return fmt.Sprintf("%d of its %d records are empty or damaged (on %s), so acknowledged writes may be missing: "+
+		"bring the disks back, or see `mayfly accept-loss`", len(shards), g.Size(), strings.Join(shards, ", "))
+}
+
+func (r *rejoin) sameEpochs(vs views) bool {
+	for n, v := range vs {
+		if v.Epoch() != r.first[n].Epoch() {
+			return false
+		}
+	}
+	return true
+}
+
+// counts reports whether n is a member of the witness set in vs.
+func (r *rejoin) counts(vs views, n group.Node) bool {
+	return vs[n].Boot != 0 && (vs[n].Trusted() || !r.trustedMajority(vs))
+}
+
+// best returns the witness with the most up-to-date log, or 0 if none beats this
+// node's own, and the highest term.
+func (r *rejoin) best(vs views) (best group.Node, term uint64) {
+	head := r.Log.Head()
+	term = head.Term
+	for _, n := range r.Record.Group.Nodes() {
+		if !r.counts(vs, n) {
+			continue
+		}
+		term = max(term, vs[n].Term)
+		if n != r.Record.Self && !head.Reaches(vs[n].Head) {
+			best, head = n, vs[n].Head
+		}
+	}
+	return best, term
+}
+
+func (r *rejoin) copy(from group.Node, root state.Root, failed, done func()) {
+	if root.Position == 0 {
+		done()
+		return
+	}
+	r.Shelf.Copy(root, from, func(err error) {
+		if err != nil {
+			r.Record.Log.Warn("cannot copy a snapshot yet", "from", from, "error", err)
+			r.later(failed)
+			return
+		}
+		done()
+	})
+}
+
+func (r *rejoin) later(f func()) { r.Record.Loop.After(r.Record.Loop.Jitter(record.Backoff), f) }

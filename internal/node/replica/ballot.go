@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// A ballot keeps a candidate's votes away from Raft until they are confirmed.
+//
+// A voter whose record is rolled back forgets its vote, and after rejoining may
+// vote again in the same term. So each vote carries its voter's epoch, and once
+// a majority has arrived the candidate reads those epochs again. If a majority,
+// itself among them, is unchanged, then there was a moment at which all those
+// votes stood in the store together. Any later rejoin has a witness that shows
+// this term, and so ends above it.
+//
+// Checking each vote as it comes is not enough, nor is leaving out the
+// candidate's own, which is what tells it from a successor in the same term.
+type ballot struct {
+	term  uint64
+	votes [group.MaxNodes + 1]wal.Epoch // by node; 0 where there is no vote
+}
+
+func (r *Replica) standing(term uint64) bool { return r.Role == raft.StateCandidate && r.Term == term }
+
+func (r *Replica) count(vote *raftpb.Message, epoch wal.Epoch) {
+	if !r.standing(vote.GetTerm()) {
+		return
+	}
+	if r.ballot.term != r.Term {
+		r.ballot = ballot{term: r.Term}
+	}
+	if r.ballot.votes[vote.GetFrom()] == epoch {
+		return
+	}
+	r.ballot.votes[vote.GetFrom()] = epoch
+	if r.carries(r.ballot) {
+		r.confirm(r.ballot)
+	}
+}
+
+// carries reports whether b holds a majority that includes the candidate.
+func (r *Replica) carries(b ballot) bool {
+	votes := 0
+	for _, epoch := range b.votes {
+		if epoch != 0 {
+			votes++
+		}
+	}
+	return votes >= r.cfg.Record.Group.Quorum() && b.votes[r.cfg.Record.Self] != 0
+}
+
+// confirm reads the epochs of b's voters. Each further vote starts a round of its
+// own, and the first round to succeed wins.
+func (r *Replica) confirm(b ballot) {
+	confirmed := ballot{term: b.term}
+	for _, n := range r.cfg.Record.Group.Nodes() {
+		if b.votes[n] == 0 {
+			continue
+		}
+		check := func(v wal.View, err error) {
+			if err != nil || v.Epoch() != b.votes[n] || !r.standing(b.term) {
+				return
+			}
+			if confirmed.votes[n] = b.votes[n]; r.carries(confirmed) {
+				r.win(confirmed)
+			}
+		}
+		wal.Peek(r.cfg.Record, n, check)
+		wal.Peek(r.cfg.Record, n, check) // the faster of two, since writes are waiting
+	}
+}
+
+func (r *Replica) win(b ballot) {
+	defer r.tell()
+	for n, epoch := range b.votes {
+		if epoch != 0 {
+			r.step(r.message(raftpb.MsgVoteResp, group.Node(n), r.cfg.Record.Self, b.term))
+		}
+	}
+}

@@ -1,0 +1,409 @@
+// Package replica runs etcd's Raft over a fenced store.
+//
+// The library assumes that a node is one process with one disk. Here a node is a
+// succession of workers, some of which live on as zombies, and its disk may come
+// back older than it was. This package adds the two rules that close the gap:
+//
+//   - Nothing is sent at a term until that term is stored, and nothing is voted
+//     or acknowledged until all before it is stored. The store's fence then
+//     silences a zombie: it can repeat what its node has promised, and no more.
+//   - Votes count only after their voters' epochs are read again: see ballot.
+//
+// It has no election timer. Its owner decides when to campaign.
+package replica
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	// MaxAppend is about the most entry bytes in one message.
+	MaxAppend = 128 << 10
+
+	// Mail can overtake mail. Rejecting an append that comes early would send
+	// the leader back to probing, a store round trip at a time, so it waits a
+	// little for the ones before it.
+	// Those that wait are let in together, whatever the log's size by then, so
+	// their bytes are bounded too: the whole log must fit one store write.
+	maxEarly      = 64
+	maxEarlyBytes = 2 * MaxAppend
+	earlyWait     = 60 * time.Millisecond
+)
+
+// Config is what a Replica needs.
+type Config struct {
+	Record *record.Access
+	Log    *wal.Log // of a trusted record
+	Send   func(*raftpb.Message)
+	// Changed is told, at the end of any method, that Status is not what it was.
+	Changed func(was Status)
+}
+
+// Status is a replica's view of its group.
+type Status struct {
+	Role   raft.StateType
+	Term   uint64
+	Leader group.Node // 0 if unknown
+	Commit uint64
+}
+
+// A Replica is one incarnation's part in Raft.
+type Replica struct {
+	Status
+	cfg Config
+	raw *raft.RawNode
+
+	held       []held
+	ballot     ballot
+	installing state.Root // the root behind a snapshot that Raft may ask to store
+	told       Status
+
+	early      []*raftpb.Message
+	earlyTimer *loop.Timer
+}
+
+// A held message waits for a version of the log to be stored.
+type held struct {
+	*raftpb.Message
+	version wal.Version
+}
+
+// New returns a follower.
+func New(cfg Config) *Replica {
+	r := &Replica{cfg: cfg}
+	r.earlyTimer = cfg.Record.Loop.NewTimer(func() { r.stepEarly(math.MaxUint64); r.tell() })
+	r.Commit = cfg.Log.Head().Root.Position
+	r.boot()
+	r.told = r.Status
+	return r
+}
+
+// boot starts Raft from the log, as after a crash that lost nothing.
+func (r *Replica) boot() {
+	raw, err := raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.cfg.Record.Self),
+		Storage:                   storage{r},
+		Applied:                   r.Commit,
+		AsyncStorageWrites:        true,
+		HeartbeatTick:             1,
+		ElectionTick:              1 << 30, // only leaders tick, so Raft's own dice never matter
+		PreVote:                   true,
+		MaxSizePerMsg:             MaxAppend,
+		MaxCommittedSizePerReady:  1, // see markApplied
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          1 << 20,
+		DisableProposalForwarding: true,
+		Logger:                    quiet{},
+	})
+	if err != nil {
+		panic(err)
+	}
+	r.raw, r.held, r.early, r.ballot = raw, nil, nil, ballot{}
+	r.Role, r.Term, r.Leader = raft.StateFollower, r.cfg.Log.Head().Term, 0
+}
+
+// Step takes a message from a peer. epoch is the sender's, if it is a vote.
+func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
+	defer r.tell()
+	switch m.GetType() {
+	case raftpb.MsgVoteResp:
+		if !m.GetReject() {
+			r.count(m, epoch)
+			return
+		}
+	case raftpb.MsgApp:
+		if r.isEarly(m) {
+			r.early = append(r.early, m)
+			r.earlyTimer.Within(earlyWait)
+			return
+		}
+		r.step(m)
+		r.stepEarly(0)
+		return
+	case raftpb.MsgHeartbeat:
+		m = r.believable(m)
+	case raftpb.MsgAppResp:
+		// Only a zombie can lack what its node has acknowledged. Raft would send the
+		// same probe again at once, to every worker of that node, and so on without end.
+		if m.GetReject() && m.GetTerm() == r.Term && m.GetIndex() <= r.matched(m.GetFrom()) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		r.markApplied()
+	case raftpb.MsgHeartbeatResp, raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote:
+	default:
+		return // nothing else is ever mailed
+	}
+	r.step(m)
+}
+
+// matched returns how far a node has acknowledged this leader's log, in this term.
+func (r *Replica) matched(node uint64) (match uint64) {
+	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == node {
+			match = p.Match
+		}
+	})
+	return match
+}
+
+// believable cuts a heartbeat's commit index down to what this log is known to
+// share with the leader's. Raft takes it on trust, since the leader sends no more
+// than the node has acknowledged. But that may have been another incarnation,
+// and a zombie's log can be shorter than its successor's, or differ from it.
+func (r *Replica) believable(m *raftpb.Message) *raftpb.Message {
+	shared := r.Commit
+	if head := r.cfg.Log.Head(); head.LastTerm == m.GetTerm() {
+		shared = head.Last
+	}
+	if m.GetCommit() <= shared {
+		return m
+	}
+	m = r.message(raftpb.MsgHeartbeat, group.Node(m.GetFrom()), r.cfg.Record.Self, m.GetTerm())
+	m.Commit = &shared
+	return m
+}
+
+func (r *Replica) isEarly(m *raftpb.Message) bool {
+	head := r.cfg.Log.Head()
+	return m.GetTerm() == r.Term && head.LastTerm == r.Term && m.GetIndex() > head.Last &&
+		len(m.Entries) > 0 && len(r.early) < maxEarly && r.earlyBytes() < maxEarlyBytes
+}
+
+func (r *Replica) earlyBytes() (n int) {
+	for _, m := range r.early {
+		for _, e := range m.Entries {
+			n += len(e.Data)
+		}
+	}
+	return n
+}
+
+// stepEarly steps the waiting appends that now fit, or that start up to force.
+func (r *Replica) stepEarly(force uint64) {
+	for i := 0; i < len(r.early); i++ {
+		if m := r.early[i]; m.GetIndex() <= max(r.cfg.Log.Head().Last, force) {
+			r.early = append(r.early[:i], r.early[i+1:]...)
+			r.step(m)
+			i = -1
+		}
+	}
+	if len(r.early) == 0 {
+		r.earlyTimer.Stop()
+	}
+}
+
+// Campaign asks for pre-votes, and stands for election if it gets them.
+func (r *Replica) Campaign() {
+	defer r.tell()
+	r.markApplied()
+	_ = r.raw.Campaign()
+	r.drain(false)
+}
+
+// markApplied tells Raft that all committed entries are applied, which it wants to know only
+// before a campaign. The owner reads entries from the log by itself. So Raft's requests to
+// apply them go unanswered, and after the first it saves itself the work of making more.
+func (r *Replica) markApplied() {
+	_ = r.raw.Step(&raftpb.Message{
+		Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(uint64(r.cfg.Record.Self)),
+		Entries: []*raftpb.Entry{{Index: new(r.Commit)}},
+	})
+}
+
+// Propose appends an entry to a leader's log, at the position after its last.
+func (r *Replica) Propose(data []byte) {
+	defer r.tell()
+	if err := r.raw.Propose(data); err != nil {
+		panic(err)
+	}
+	r.drain(false)
+}
+
+// Heartbeat sends a leader's heartbeats. Their answers make it resend what was lost.
+func (r *Replica) Heartbeat() {
+	r.raw.Tick()
+	r.drain(false)
+}
+
+// Restarted tells a leader that what it had in flight to n is lost.
+func (r *Replica) Restarted(n group.Node) {
+	r.raw.ReportUnreachable(uint64(n))
+	r.Heartbeat()
+}
+
+// Raise moves to a term, if it is higher.
+func (r *Replica) Raise(term uint64) {
+	defer r.tell()
+	if term > r.Term {
+		r.step(r.message(raftpb.MsgHeartbeatResp, r.cfg.Record.Self, r.cfg.Record.Self, term))
+	}
+}
+
+// Resign makes a leader a follower. It needs no write, so it works when the
+// store does not.
+func (r *Replica) Resign() {
+	defer r.tell()
+	r.boot()
+}
+
+// HandTo tells a follower to stand for election at once. Its log need only be
+// complete in memory, since the write of its own vote carries the rest.
+func (r *Replica) HandTo(n group.Node) {
+	r.cfg.Send(r.message(raftpb.MsgTimeoutNow, r.cfg.Record.Self, n, r.Term))
+}
+
+// Keeping reports whether a leader is sending n its entries as they come.
+func (r *Replica) Keeping(n group.Node) (ok bool) {
+	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(n) {
+			ok = p.State == tracker.StateReplicate && p.Next > r.cfg.Log.Head().Last
+		}
+	})
+	return ok
+}
+
+// Install points a follower's record at a snapshot that is on its shelf, and
+// tells the leader how far that brings it. A snapshot holds only committed
+// entries, which every leader from then on has too; so it is sound to treat it
+// as sent by the present leader, whichever node it was copied from.
+func (r *Replica) Install(root state.Root) {
+	defer r.tell()
+	if r.Role != raft.StateFollower || r.Leader == 0 {
+		return
+	}
+	m := r.message(raftpb.MsgSnap, r.Leader, r.cfg.Record.Self, r.Term)
+	m.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index: &root.Position, Term: &root.Term, ConfState: r.voters(),
+	}}
+	r.installing = root
+	r.step(m)
+	if have := r.cfg.Log.Head().Root; root != have && root.Position >= have.Position {
+		r.cfg.Log.SetRoot(root)
+	}
+}
+
+// Stored releases what was waiting for the store. The log's owner calls it.
+func (r *Replica) Stored() {
+	defer r.tell()
+	stored, _ := r.cfg.Log.Stored()
+	for len(r.held) > 0 && r.held[0].version <= stored {
+		m := r.held[0].Message
+		r.held = r.held[:copy(r.held, r.held[1:])]
+		switch {
+		case m.GetTerm() < r.Term:
+		case len(r.held) > 0 && r.held[0].version <= stored && supersedes(r.held[0].Message, m):
+		default:
+			r.release(m)
+			r.drain(false)
+		}
+	}
+}
+
+func supersedes(later, m *raftpb.Message) bool {
+	return accepts(later) && accepts(m) &&
+		later.GetTo() == m.GetTo() && later.GetTerm() == m.GetTerm() && later.GetIndex() >= m.GetIndex()
+}
+
+func accepts(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgAppResp && !m.GetReject() }
+
+func (r *Replica) step(m *raftpb.Message) {
+	_ = r.raw.Step(m) // it fails only for senders outside the group
+	r.drain(m.GetType() == raftpb.MsgHeartbeatResp || m.GetReject())
+}
+
+// drain does what Raft asks for. Empty appends are sent only when probing: the
+// rest merely announce the commit index, and would double the mail.
+func (r *Replica) drain(probing bool) {
+	for r.raw.HasReady() {
+		rd := r.raw.Ready()
+		r.save(&rd)
+		for _, m := range rd.Messages {
+			switch {
+			case m.GetTo() == raft.LocalApplyThread: // see markApplied
+			case m.GetTo() == raft.LocalAppendThread:
+				for _, response := range m.Responses {
+					r.route(response)
+				}
+			case m.GetType() != raftpb.MsgApp || len(m.Entries) > 0 || probing:
+				r.route(m)
+			}
+		}
+	}
+}
+
+func (r *Replica) save(rd *raft.Ready) {
+	log := r.cfg.Log
+	if rd.SoftState != nil {
+		r.Role, r.Leader = rd.RaftState, group.Node(rd.Lead)
+	}
+	if !raft.IsEmptyHardState(rd.HardState) {
+		// The commit index is not stored: a new incarnation learns it again.
+		r.Term, r.Commit = rd.GetTerm(), rd.GetCommit()
+		log.SetVote(r.Term, group.Node(rd.GetVote()))
+	}
+	if !raft.IsEmptySnap(rd.Snapshot) {
+		log.Reset(r.installing, nil)
+	}
+	for _, e := range rd.Entries {
+		log.Append(e.GetIndex(), wal.Entry{Term: e.GetTerm(), Data: e.Data})
+	}
+}
+
+// route releases a message now, or holds it until the log as it is now is stored.
+func (r *Replica) route(m *raftpb.Message) {
+	stored, head := r.cfg.Log.Stored()
+	version := r.cfg.Log.Version()
+	var wait bool
+	switch m.GetType() {
+	case raftpb.MsgStorageAppendResp:
+		// This only moves entries from Raft's memory to the log's. A leader's own
+		// copy counts towards a commit through its own acknowledgment, which waits.
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		// A pre-vote promises nothing.
+	case raftpb.MsgVote, raftpb.MsgVoteResp:
+		// Raft would send a vote request at once. Then a candidate could win a
+		// term that its record never shows, and its successor could win it again.
+		wait = true
+	default:
+		wait = accepts(m) || head.Term < m.GetTerm()
+	}
+	if wait && stored < version {
+		r.held = append(r.held, held{m, version})
+		return
+	}
+	r.release(m)
+}
+
+func (r *Replica) release(m *raftpb.Message) {
+	switch {
+	case m.GetTo() != uint64(r.cfg.Record.Self):
+		r.cfg.Send(m)
+	case m.GetType() == raftpb.MsgVoteResp:
+		r.count(m, r.cfg.Log.Head().Joined)
+	default:
+		_ = r.raw.Step(m)
+	}
+}
+
+func (r *Replica) tell() {
+	if was := r.told; was != r.Status {
+		r.told = r.Status
+		r.cfg.Changed(was)
+	}
+}
+
+func (r *Replica) message(kind raftpb.MessageType, from, to group.Node, term uint64) *raftpb.Message {
+	return &raftpb.Message{Type: &kind, From: new(uint64(from)), To: new(uint64(to)), Term: &term}
+}

@@ -1,0 +1,92 @@
+package rsm
+
+import (
+	"errors"
+
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A waiter keeps what has been fetched for a read until it is tried again.
+type waiter struct {
+	hold  *lsm.Hold
+	tried int64
+}
+
+// abandoned is how many milliseconds after its last try a read is forgotten.
+const abandoned = 5000
+
+// attempt makes one try of a client's call, under the hold of its earlier tries if it
+// has had any. If the call must wait for a fetch, attempt returns the hold for its next
+// try. Otherwise the call has either run to its end or been refused.
+//
+// Such a call is not in the log, so nothing waits for it but its client. That is why it
+// can be refused, and why it is left alone until all that it has asked for is here.
+func (s *State) attempt(hold *lsm.Hold, run func(*lsm.Txn)) (next *lsm.Hold, refusal error) {
+	if hold != nil && hold.Waiting() {
+		return hold, nil
+	}
+	txn := s.tree.BeginCall(hold)
+	run(txn)
+	if !txn.Missed() || txn.Refusal() != nil {
+		return nil, txn.Refusal()
+	}
+	if hold == nil {
+		hold = txn.NewHold()
+		run(s.tree.BeginCall(hold)) // so that it keeps what the first run has asked for
+	}
+	return hold, nil
+}
+
+// refused returns the outcome of a call that was not let fetch. It depends on what is in
+// memory, which another leader would not find the same, so it is never remembered.
+func refused(refusal error) state.Outcome {
+	if errors.Is(refusal, lsm.ErrNoBandwidth) {
+		return state.Outcome{Status: state.Overloaded}
+	}
+	return state.Outcome{Status: state.Failed, Answer: []byte(refusal.Error())}
+}
+
+// read makes one try of a read. Reads of one name share their fetches.
+func (s *State) read(name func() string, run func(*lsm.Txn) state.Outcome) (o state.Outcome, ok bool) {
+	if !s.tree.Ready() {
+		return state.Outcome{}, false
+	}
+	var earlier waiter
+	if len(s.waiting) > 0 {
+		earlier = s.waiting[name()]
+	}
+	hold, refusal := s.attempt(earlier.hold, func(txn *lsm.Txn) { o = run(txn) })
+	if hold != nil {
+		s.waiting[name()] = waiter{hold, s.now}
+		return state.Outcome{}, false
+	}
+	if earlier.hold != nil {
+		delete(s.waiting, name())
+	}
+	if refusal != nil {
+		return refused(refusal), true
+	}
+	if o.Status == state.Failed {
+		s.failed()
+	}
+	return o, true
+}
+
+// Prefetch starts to fetch what c will need, if there is bandwidth for it, and reports
+// whether it is all here. It finds that out by a dry run, which may need several rounds
+// of fetches.
+func (s *State) Prefetch(c state.Command) (ok bool) {
+	if !s.tree.Ready() {
+		return false
+	}
+	s.decide(s.tree.BeginCall(nil), c, s.applied)
+	return !s.tx.txn.Missed()
+}
+
+// PrefetchQuery is Prefetch for a query.
+func (s *State) PrefetchQuery(scope string, query []byte) {
+	if s.tree.Ready() {
+		s.query(s.tree.BeginCall(nil), scope, query)
+	}
+}

@@ -1,0 +1,78 @@
+package rsm
+
+import (
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// maxDraftMemory is the bytes of changes and answers at which an entry takes no more
+// commands. A checkpoint can fall only between entries.
+const maxDraftMemory = 1 << 20
+
+// A Draft is the entry that a leader is making. Each command is run as it is added,
+// so the state runs ahead of what is committed. Its owner must give no outcome, no
+// query's answer and no snapshot to anyone until the entry is committed, and must
+// close the State if it never is.
+type Draft struct {
+	state.Batch
+	state    *State
+	answered int // bytes
+}
+
+// Draft begins the entry at Position()+1, under a version of the machine. The State
+// must answer no query until the draft is closed. A draft with no commands may instead be dropped.
+func (s *State) Draft(stamp int64, version uint32) Draft {
+	return Draft{Batch: state.Batch{Stamp: stamp, Version: version}, state: s}
+}
+
+// OutgrownReason is why an outgrown state fails a write.
+const OutgrownReason = "the group holds as much as one can, and takes only commands that retire a scope"
+
+// Add runs c and adds it to the entry. A command that misses, or whose outcome is
+// Failed or Overloaded, changes nothing and stays out, so the log holds only commands
+// that a machine has been seen to get through. The outcome has yet to be made Complete.
+func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
+	s, name := d.state, commandName{c.Scope, c.ID}
+	if !s.tree.Ready() {
+		return state.Outcome{}, false
+	}
+	first := false
+	hold, refusal := s.attempt(s.holds[name], func(txn *lsm.Txn) {
+		o, first = s.decide(txn, c, s.under(d.Batch))
+		s.prefetchQuotation(o)
+	})
+	if hold != nil {
+		s.holds[name] = hold
+		return state.Outcome{}, false
+	}
+	s.forget(c)
+	switch {
+	case refusal != nil:
+		return refused(refusal), true
+	case o.Status == state.Failed:
+		s.failed()
+		return o, true
+	case first && s.Outgrown() && !s.tx.retiring:
+		return state.Outcome{Status: state.Failed, Answer: []byte(OutgrownReason)}, true
+	}
+	before := s.tree.Unflushed()
+	o = s.take(d.Batch, c, o, first)
+	d.Commands = append(d.Commands, c)
+	d.Weight += max(s.tree.Unflushed()-before, 0)
+	d.answered += len(o.Answer)
+	return o, true
+}
+
+// Full reports whether the entry should take no more commands.
+func (d *Draft) Full() bool { return d.Weight+d.answered >= maxDraftMemory }
+
+// Close ends the entry, and returns it. The State must have loaded its snapshot, as it
+// has once any command has been added or any entry replayed.
+func (d *Draft) Close(term uint64) state.Batch {
+	d.Digest = uint64(d.state.digest)
+	d.state.finish(term, d.Batch)
+	return d.Batch
+}
+
+// forget lets go of what has been fetched for a command that missed.
+func (s *State) forget(c state.Command) { delete(s.holds, commandName{c.Scope, c.ID}) }

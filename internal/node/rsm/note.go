@@ -1,0 +1,124 @@
+package rsm
+
+import (
+	"encoding/hex"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A note is a decision as the history stores it.
+type note struct {
+	scope   []byte
+	id      storedID
+	body    []byte
+	kept    bool // see Tx.Keep
+	outcome state.Outcome
+}
+
+// A note's first byte is its status and these flags.
+const (
+	keptFlag = 0x80 >> iota
+	uuidFlag
+	quoteFlag
+
+	statusMask = quoteFlag - 1
+)
+
+func encodeNote(c state.Command, o state.Outcome, kept bool) []byte {
+	head := byte(o.Status)
+	uuid, isUUID := parseUUID(c.ID)
+	if kept {
+		head |= keptFlag
+	}
+	if isUUID {
+		head |= uuidFlag
+	}
+	if o.Quote != 0 {
+		head |= quoteFlag
+	}
+	w := make(codec.Writer, 0, 16+c.Size()+len(o.Answer))
+	w.Byte(head)
+	w.String(c.Scope)
+	w.Int(o.At)
+	if isUUID {
+		w.Bytes(uuid[:])
+	} else {
+		w.String(c.ID)
+	}
+	w.Bytes(c.Body)
+	if o.Quote != 0 {
+		w.Uint(o.Index - o.Quote)
+	}
+	return append(w, o.Answer...)
+}
+
+// decodeNote undoes encodeNote. The note shares data's bytes.
+func decodeNote(index uint64, data []byte) note {
+	r := codec.NewReader(data)
+	head := r.Byte()
+	n := note{kept: head&keptFlag != 0, scope: r.Bytes()}
+	n.outcome = state.Outcome{Status: state.Status(head & statusMask), Index: index, At: r.Int()}
+	n.id, n.body = storedID{r.Bytes(), head&uuidFlag != 0}, r.Bytes()
+	if head&quoteFlag != 0 {
+		n.outcome.Quote = index - r.Uint()
+	}
+	n.outcome.Answer = rest(data, &r)
+	return n
+}
+
+func (n note) decision() state.Decision {
+	o := n.outcome
+	c := state.Command{Scope: string(n.scope), ID: n.id.String(), Body: n.body}
+	return state.Decision{Index: o.Index, At: o.At, Command: c, Status: o.Status, Answer: o.Answer, Quote: o.Quote}
+}
+
+// A storedID is a request ID. Most are UUIDs, which take 16 bytes in place of 36.
+type storedID struct {
+	bytes []byte
+	uuid  bool
+}
+
+// uuidGroups is how many bytes lie between a UUID's hyphens.
+var uuidGroups = [...]int{4, 2, 2, 2, 6}
+
+func (id storedID) String() string {
+	if !id.uuid || len(id.bytes) != 16 {
+		return string(id.bytes)
+	}
+	text, left := make([]byte, 0, 37), id.bytes
+	for _, size := range uuidGroups {
+		text = append(hex.AppendEncode(text, left[:size]), '-')
+		left = left[size:]
+	}
+	return string(text[:36])
+}
+
+// parseUUID accepts only what String gives back exactly: hyphens, and lower case.
+func parseUUID(id string) (uuid [16]byte, ok bool) {
+	if len(id) != 36 || id[8] != '-' || id[13] != '-' || id[18] != '-' || id[23] != '-' {
+		return uuid, false
+	}
+	var seen byte // the bits of all the digits' values
+	n := 0
+	for _, size := range uuidGroups {
+		for i := range size {
+			high, low := digitValues[id[2*i]], digitValues[id[2*i+1]]
+			uuid[n], seen = high<<4|low, seen|high|low
+			n++
+		}
+		id = id[min(2*size+1, len(id)):]
+	}
+	return uuid, seen < 16
+}
+
+// digitValues holds the value of each lower-case hexadecimal digit, and otherwise 255.
+var digitValues = func() (values [256]byte) {
+	for c := range values {
+		values[c] = 255
+	}
+	for value, digit := range "0123456789abcdef" {
+		values[digit] = byte(value)
+	}
+	return values
+}()

@@ -1,0 +1,109 @@
+package rsm
+
+import (
+	"bytes"
+	"crypto/sha256"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A receipt is what a scope remembers under a request ID, until it is retired: which
+// body the ID came with, and the first outcome.
+//
+// The history has both, in tables that are written once and never merged. So at first a
+// receipt is only the index of its note. Before the history gives that note up, salvage
+// replaces the receipt with a full one, and stores the command if it is to be kept.
+
+const digestSize = 16
+
+// appendDigest appends a stand-in for data that nothing else shares: data
+// itself if it is short, and otherwise, one byte longer than any of those, 128
+// bits of its SHA-256 hash.
+func appendDigest[T string | []byte](b []byte, data T) []byte {
+	if len(data) <= digestSize {
+		return append(b, data...)
+	}
+	sum := sha256.Sum256([]byte(data))
+	return append(append(b, 0), sum[:digestSize]...)
+}
+
+func encodeShortReceipt(index uint64) []byte {
+	var w codec.Writer
+	w.Uint(index)
+	return w
+}
+
+func encodeFullReceipt(body []byte, o state.Outcome) []byte {
+	var buf [digestSize + 1]byte
+	w := make(codec.Writer, 0, 40+len(o.Answer))
+	w.Uint(o.Index)
+	w.Byte(byte(o.Status))
+	w.Int(o.At)
+	w.Uint(o.Quote)
+	w.Bytes(appendDigest(buf[:0], body))
+	return append(w, o.Answer...)
+}
+
+// decodeReceipt returns the digest of a full receipt's body, and its outcome. That of a
+// short receipt has only an index, and no status.
+func decodeReceipt(b []byte) (digest []byte, o state.Outcome) {
+	r := codec.NewReader(b)
+	o.Index = r.Uint()
+	if r.Len() == 0 {
+		return nil, o
+	}
+	o.Status, o.At, o.Quote = state.Status(r.Byte()), r.Int(), r.Uint()
+	digest = r.Bytes()
+	o.Answer = rest(b, &r)
+	return digest, o
+}
+
+// rest returns what r has yet to read of b.
+func rest(b []byte, r *codec.Reader) []byte { return b[len(b)-r.Len() : len(b) : len(b)] }
+
+// recall returns the first outcome under c's ID, or Reused if that was another
+// command's. It returns false if the ID is new.
+func (t *tx) recall(c state.Command) (o state.Outcome, found bool) {
+	stored := t.txn.Get(t.receiptKey(c.ID))
+	if stored == nil {
+		return state.Outcome{}, false
+	}
+	digest, first := decodeReceipt(stored)
+	var same bool
+	if first.Status != 0 {
+		var buf [digestSize + 1]byte
+		same = bytes.Equal(digest, appendDigest(buf[:0], c.Body))
+	} else {
+		n := t.note(first.Index)
+		same, first = bytes.Equal(n.body, c.Body), n.outcome
+	}
+	if !same {
+		return t.outcome(state.Reused, nil), true
+	}
+	return first, true
+}
+
+// note returns the note that a receipt points at. Only after a miss can there be none.
+func (t *tx) note(index uint64) note {
+	data := t.txn.Noted(index)
+	if data == nil && !t.txn.Missed() {
+		panic("state: a receipt points at a note that the history lacks")
+	}
+	return decodeNote(index, data)
+}
+
+// salvage writes what a living scope still needs of a note. A retired one needs nothing,
+// and must be given no row, since no merge would know to drop it.
+func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
+	n, tx := decodeNote(index, data), &s.tx
+	tx.begin(txn, string(n.scope), s.applied, false)
+	if tx.retired() {
+		return
+	}
+	txn.Put(tx.receiptKey(n.id.String()), encodeFullReceipt(n.body, n.outcome))
+	if n.kept {
+		txn.Put(tx.keptKey(index), notNil(bytes.Clone(n.body)))
+	}
+}

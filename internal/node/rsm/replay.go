@@ -1,0 +1,75 @@
+package rsm
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// ErrDiverged means that a machine did not do with an entry what the leader that
+// logged it did.
+var ErrDiverged = errors.New("the state machine works out other results than were given")
+
+// Replay runs the entry at Position()+1 again, calling decided with the outcome of
+// each command in turn. After a miss it returns false, is called again with the same
+// entry, and resumes at the command that missed.
+//
+// The outcomes hold only once it has returned true. After an error the State is no
+// longer the group's, and must be closed.
+func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) (done bool, err error) {
+	if !s.tree.Ready() {
+		return false, nil
+	}
+	if b.Stamp != 0 {
+		if err := s.cfg.Release.Supports(b.Version); err != nil {
+			return false, err
+		}
+	}
+	waived := s.applied.Position < s.waived
+	for s.next < len(b.Commands) {
+		c := b.Commands[s.next]
+		o, first := s.try(c, s.under(b))
+		if s.tx.txn.Missed() {
+			return false, nil
+		}
+		s.forget(c)
+		if o.Status == state.Failed {
+			s.failed()
+			if !waived {
+				return false, fmt.Errorf("%w: %s", ErrDiverged, o.Answer)
+			}
+			first = false // it takes its index, and leaves nothing
+		}
+		decided(s.take(b, c, o, first))
+	}
+	if uint64(s.digest) != b.Digest && !waived {
+		return false, s.divergence(b)
+	}
+	if b.Stamp == 0 {
+		clear(s.holds) // a new term may have overwritten what was anticipated
+	}
+	s.finish(term, b)
+	return true, nil
+}
+
+// divergence describes the entry b, all of whose commands have been run.
+func (s *State) divergence(b state.Batch) error {
+	n := len(b.Commands)
+	if n == 0 {
+		return fmt.Errorf("%w, after index %d", ErrDiverged, s.applied.Index)
+	}
+	first := fmt.Sprintf("the command with ID %q in scope %q, at index %d", b.Commands[0].ID, b.Commands[0].Scope, s.applied.Index+1-uint64(n))
+	if n == 1 {
+		return fmt.Errorf("%w, for %s", ErrDiverged, first)
+	}
+	return fmt.Errorf("%w, for %s, or for one of the %d after it", ErrDiverged, first, n-1)
+}
+
+// Waive has Replay take the entries up to a position as this machine works them out,
+// whatever was answered before. That breaks the promises, so only an operator may ask
+// for it.
+func (s *State) Waive(position uint64) {
+	s.waived = position
+	s.Cover(position)
+}

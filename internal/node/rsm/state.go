@@ -1,0 +1,293 @@
+// Package rsm applies a group's log to a Machine: once for each request ID,
+// in one order, at logged time, over data that is fetched only when touched.
+//
+// A leader runs commands before it logs them (draft.go), and the entry carries a
+// digest of what they did. Every later leader runs them again and compares
+// (replay.go). So no answer is ever given that the log cannot vouch for.
+package rsm
+
+import (
+	"bytes"
+	"strconv"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// Config is what a State needs.
+type Config struct {
+	Shelf     *lsm.Shelf
+	Release   state.Release
+	Version   uint32        // of the machine, until the log says otherwise
+	Retention time.Duration // how long the history stays readable; 0 means for ever
+	// Wake is told that a fetch has ended, so a call that reported a miss may
+	// now succeed. It is never called from within a method of State.
+	Wake func()
+	// Checkpointed is given each new snapshot, once all of it is on the shelf.
+	Checkpointed func(state.Root)
+	// Panicked, if set, is told of each call that fails because the machine panicked.
+	Panicked func(*state.Panic)
+}
+
+// A State is a snapshot and the entries applied since. Methods that return
+// ok == false have missed: they changed nothing, and have started the fetches.
+type State struct {
+	cfg     Config
+	tree    *lsm.Tree
+	applied lsm.Progress // all but Position and Term may be partway into the next entry
+	next    int          // the first command of that entry that is not applied
+	digest  digest       // of the commands before that one
+	tx      tx
+
+	// These are positions.
+	saved    uint64 // of the newest snapshot
+	obsolete uint64 // see Cover
+	waived   uint64 // see Waive
+
+	holds   map[commandName]*lsm.Hold // of commands that have missed, until they are applied
+	quoting map[uint64]*lsm.Hold      // of outcomes that wait for their quotations, by index
+	waiting map[string]waiter         // reads that missed, by what they ask
+	now     int64                     // as of the last Maintain
+}
+
+type commandName struct{ scope, id string }
+
+// entryOverhead is about what a log entry takes beyond its commands.
+const entryOverhead = 64
+
+// Open starts to load root's manifest, and then, in the background and within a
+// few megabytes, the filters and newest pieces that first calls are likely to need.
+func Open(cfg Config, root state.Root) *State {
+	s := &State{
+		cfg:     cfg,
+		applied: lsm.Progress{Position: root.Position, Term: root.Term, Version: max(root.Version, cfg.Version)},
+		saved:   root.Position,
+		holds:   map[commandName]*lsm.Hold{},
+		quoting: map[uint64]*lsm.Hold{},
+		waiting: map[string]waiter{},
+	}
+	s.tree = lsm.Open(lsm.TreeConfig{
+		Shelf:        cfg.Shelf,
+		Retention:    cfg.Retention,
+		Salvage:      s.salvage,
+		Rare:         archived,
+		Opened:       func(p lsm.Progress) { s.applied.Index, s.applied.At = p.Index, p.At },
+		Wake:         cfg.Wake,
+		Checkpointed: s.checkpointed,
+	}, root)
+	return s
+}
+
+func (s *State) checkpointed(root state.Root) {
+	s.saved = root.Position
+	s.cfg.Checkpointed(root)
+}
+
+// Full reports whether the next entry must wait for a checkpoint to free memory.
+func (s *State) Full() bool { return s.next == 0 && s.tree.Full() }
+
+// Outgrown reports whether the state is so large that it takes no write but a retirement.
+func (s *State) Outgrown() bool { return s.tree.Outgrown() }
+
+// Close cancels every fetch and job. No callback runs afterwards.
+func (s *State) Close() { s.tree.Close() }
+
+// Warm reports whether what Open started has been loaded.
+func (s *State) Warm() bool { return s.tree.Warm() }
+
+// Next returns how many commands of the entry after Position are applied.
+func (s *State) Next() int { return s.next }
+
+// Position returns the position of the last log entry that is wholly applied.
+func (s *State) Position() uint64 { return s.applied.Position }
+
+// maxHolds bounds looking ahead: so many commands may be keeping what they fetch.
+const maxHolds = 128
+
+// Anticipate is Prefetch for the commands that Replay will soon meet, in their
+// order. It reports whether looking further is worthwhile.
+//
+// It fetches only what it keeps. Otherwise, in a long backlog, each command's fetches
+// would evict those of the ones before it, and the next look would fetch them all again.
+func (s *State) Anticipate(c state.Command) (more bool) {
+	hold := s.holds[commandName{c.Scope, c.ID}]
+	if !s.tree.Ready() || hold == nil && len(s.holds) >= maxHolds {
+		return false
+	}
+	if hold == nil || !hold.Waiting() {
+		s.try(c, s.applied)
+	}
+	return true
+}
+
+// try is decide for a command that is in the log. After a miss, c has a hold.
+func (s *State) try(c state.Command, before lsm.Progress) (o state.Outcome, first bool) {
+	key := commandName{c.Scope, c.ID}
+	hold := s.holds[key]
+	o, first = s.decide(s.tree.Begin(hold), c, before)
+	if s.tx.txn.Missed() && hold == nil {
+		s.holds[key] = new(lsm.Hold)
+		return s.decide(s.tree.Begin(s.holds[key]), c, before)
+	}
+	return o, first
+}
+
+// decide runs c as the command after before.Index, without committing. first is
+// true if the machine was asked. Both results are void if the transaction has missed.
+func (s *State) decide(txn *lsm.Txn, c state.Command, before lsm.Progress) (o state.Outcome, first bool) {
+	tx, at := &s.tx, before
+	at.Index++
+	tx.begin(txn, c.Scope, at, true)
+	if tx.retired() {
+		return tx.outcome(state.Retired, nil), false
+	}
+	if earlier, found := tx.recall(c); found {
+		return earlier, false
+	}
+	tx.id = c.ID
+	return tx.run(s.cfg.Release.Apply, c.Body), true
+}
+
+// under returns the progress with the time and version at which b's commands run.
+func (s *State) under(b state.Batch) lsm.Progress {
+	p := s.applied
+	p.At, p.Version = max(p.At, b.Stamp), max(p.Version, b.Version)
+	return p
+}
+
+// take makes the command that was last decided the next of the entry b.
+func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool) state.Outcome {
+	s.digest.addOutcome(o)
+	if first {
+		s.digest.addWrites(s.tx.txn, s.tx.retiring, s.tx.keeping)
+		s.tx.commit(c)
+		note := encodeNote(c, o, s.tx.keeping)
+		s.tree.Note(o.Index, o.At, note)
+		o.Answer = note[len(note)-len(o.Answer):] // the machine may reuse its buffer
+	}
+	s.step(b)
+	s.next++
+	return o
+}
+
+// step gives the next index to a command of the entry b, or to b itself.
+func (s *State) step(b state.Batch) {
+	if b.Version > s.applied.Version {
+		s.Cover(s.applied.Position)
+	}
+	s.applied = s.under(b)
+	s.applied.Index++
+}
+
+// finish ends the entry b, whose commands have all been taken. Every command takes
+// one index, and so does a batch with a Stamp and no commands. The zero Batch takes none.
+func (s *State) finish(term uint64, b state.Batch) {
+	if len(b.Commands) == 0 && b.Stamp != 0 {
+		s.step(b)
+	}
+	size := entryOverhead
+	for _, c := range b.Commands {
+		size += c.Size()
+	}
+	s.applied.Position, s.applied.Term = s.applied.Position+1, term
+	s.next, s.digest = 0, 0
+	s.tree.Advance(s.applied, size)
+}
+
+// failed tells the owner of the panic that has just failed a call.
+func (s *State) failed() {
+	if s.cfg.Panicked != nil {
+		s.cfg.Panicked(s.tx.panicked)
+	}
+}
+
+// Query answers a read from the state as it is. If the answer would differ at a
+// later logged time, until is the earliest such time; otherwise it is 0.
+func (s *State) Query(scope string, query []byte) (o state.Outcome, until int64, ok bool) {
+	name := func() string { return strconv.Itoa(len(scope)) + " " + scope + string(query) }
+	o, ok = s.read(name, func(txn *lsm.Txn) state.Outcome { return s.query(txn, scope, query) })
+	if !ok || o.Status == state.Overloaded || o.Status == state.Failed {
+		return o, 0, ok
+	}
+	return o, s.tx.until, true
+}
+
+func (s *State) query(txn *lsm.Txn, scope string, query []byte) state.Outcome {
+	s.tx.begin(txn, scope, s.applied, false)
+	if s.tx.retired() {
+		return s.tx.outcome(state.Retired, nil)
+	}
+	o := s.tx.run(s.cfg.Release.Query, query)
+	if o.Quote == 0 || txn.Missed() {
+		o.Answer = bytes.Clone(o.Answer) // it is kept for a while, and the machine may reuse its buffer
+		return o
+	}
+	return quoted(o, s.tx.kept(o.Quote, s.tree.Trimmed()))
+}
+
+// History answers with an encoded Page of the decided commands from an index on.
+func (s *State) History(from uint64, limit int) (o state.Outcome, ok bool) {
+	from, limit = max(from, 1), max(limit, 1)
+	name := func() string { return "history " + strconv.FormatUint(from, 10) }
+	return s.read(name, func(txn *lsm.Txn) state.Outcome { return s.history(txn, from, limit) })
+}
+
+func (s *State) history(txn *lsm.Txn, from uint64, limit int) state.Outcome {
+	o := state.Outcome{Status: state.Decided, Index: s.applied.Index, At: s.applied.At}
+	if trimmed := s.tree.Trimmed(); from <= trimmed {
+		o.Status, o.Index = state.Trimmed, trimmed+1
+		return o
+	}
+	var body codec.Writer
+	next, reached, count := max(from, o.Index+1), from, 0
+	for index, note := range txn.History(from) {
+		decodeNote(index, note).decision().Encode(&body)
+		if count++; count == limit || len(body) >= state.MaxHistory {
+			next = index + 1
+			break
+		}
+		reached = index + 1
+	}
+	if txn.Missed() {
+		txn.Anticipate(reached, min(state.MaxHistory-len(body), (limit-count)*typicalNote))
+		return state.Outcome{}
+	}
+	page := make(codec.Writer, 0, len(body)+10)
+	page.Uint(next)
+	o.Answer = append(page, body...)
+	return o
+}
+
+// typicalNote is a guess at the bytes of one decision, for reading ahead.
+const typicalNote = 128
+
+// Maintain starts a checkpoint, a merge step or a trim of the history if one is
+// due and none is running, and carries on while more are due. Only a leader
+// calls it: after applying, and about once a second. now is the group's time.
+func (s *State) Maintain(now int64) {
+	if now/1000 != s.now/1000 {
+		for key, w := range s.waiting {
+			if now-w.tried > abandoned {
+				delete(s.waiting, key)
+			}
+		}
+	}
+	s.now = now
+	s.tree.Maintain(now)
+	if s.saved < s.obsolete {
+		s.tree.Flush()
+	}
+}
+
+// Cover has Maintain see to it that a snapshot covers the entries up to a position, so
+// that no later leader has to run them again.
+func (s *State) Cover(position uint64) { s.obsolete = max(s.obsolete, position) }
+
+// Flush starts a checkpoint of all that has been applied, due or not, unless one
+// is being written or an entry is half applied.
+func (s *State) Flush() { s.tree.Flush() }
+
+// Busy reports whether a checkpoint or a merge is under way.
+func (s *State) Busy() bool { return s.tree.Busy() }

@@ -1,0 +1,217 @@
+package rsm
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"runtime/debug"
+
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// The key space. A scope is two families, which are retired together: its data, and its
+// archive. Nearly every look into an archive is for a new ID, and ends at a filter. Kept
+// apart, the data fills a third as many blocks, and only those need be in memory. The
+// directory is one more family.
+const (
+	scopeFamily     = 's'
+	archiveFamily   = 'a'
+	directoryFamily = 'd'
+
+	dataKey    = 'k' // then the machine's key, or in the directory a scope
+	receiptKey = 'r' // in an archive, and then the digest of a request ID
+	keptKey    = 'c' // in an archive, and then the index of a command that the history has given up
+)
+
+// archived reports whether a key is in some scope's archive.
+func archived(key []byte) bool { return lsm.KindOf(key) == archiveFamily }
+
+var directory = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey)
+
+// tx is the Tx of the call in progress. A State reuses one.
+type tx struct {
+	txn      *lsm.Txn
+	scope    string
+	id       string // of a command
+	index    uint64
+	now      int64
+	version  uint32
+	until    int64 // the earliest time that Reached has denied
+	writable bool
+	retiring bool
+	keeping  bool
+	quote    uint64
+	breached state.Limit  // the first that the machine broke
+	panicked *state.Panic // if the machine did
+
+	buf        []byte // the scope's family, then the key last asked for
+	family     int    // its length
+	archiveBuf []byte // the key last asked for in its archive
+}
+
+// begin starts a call that sees the index, time and version in p.
+func (t *tx) begin(txn *lsm.Txn, scope string, p lsm.Progress, writable bool) {
+	buf := lsm.AppendFamily(t.buf[:0], scopeFamily, scope)
+	*t = tx{
+		txn: txn, scope: scope, index: p.Index, now: p.At, version: p.Version,
+		writable: writable, buf: buf, family: len(buf), archiveBuf: t.archiveBuf,
+	}
+}
+
+func (t *tx) key(key string) []byte {
+	t.buf = append(append(t.buf[:t.family], dataKey), key...)
+	return t.buf
+}
+
+func (t *tx) archive() []byte { return lsm.AppendFamily(t.archiveBuf[:0], archiveFamily, t.scope) }
+
+func (t *tx) receiptKey(id string) []byte {
+	t.archiveBuf = appendDigest(append(t.archive(), receiptKey), id)
+	return t.archiveBuf
+}
+
+func (t *tx) keptKey(index uint64) []byte {
+	t.archiveBuf = binary.BigEndian.AppendUint64(append(t.archive(), keptKey), index)
+	return t.archiveBuf
+}
+
+func listingKey(scope string) []byte { return append(bytes.Clone(directory), scope...) }
+
+func (t *tx) retired() bool { return t.txn.Retired(t.buf[:t.family]) }
+
+// outcome returns an outcome at the call's index and time.
+func (t *tx) outcome(status state.Status, answer []byte) state.Outcome {
+	return state.Outcome{Status: status, Index: t.index, At: t.now, Answer: answer}
+}
+
+// run calls the machine, and returns a Decided, OverLimit or Failed outcome. Only
+// with the first are the machine's writes left in the transaction.
+func (t *tx) run(method func(state.Tx, []byte) []byte, input []byte) state.Outcome {
+	answer := t.call(method, input)
+	if len(answer) > state.MaxAnswer && t.breached == 0 {
+		t.breached = state.AnswerLimit
+	}
+	if t.breached == 0 && t.panicked == nil {
+		o := t.outcome(state.Decided, answer)
+		o.Quote = t.quote
+		return o
+	}
+	t.txn.Discard()
+	t.retiring, t.keeping = false, false
+	if t.breached != 0 {
+		return t.outcome(state.OverLimit, []byte{byte(t.breached)})
+	}
+	return t.outcome(state.Failed, []byte(t.panicked.Error()))
+}
+
+// call keeps a panic of the machine from ending the worker. After a miss the
+// machine sees a state that never was, so it may well panic, and that run is thrown
+// away like any other that missed.
+func (t *tx) call(method func(state.Tx, []byte) []byte, input []byte) []byte {
+	defer func() {
+		cause := recover()
+		if cause != nil && !t.txn.Missed() && t.breached == 0 {
+			t.panicked = &state.Panic{Scope: t.scope, ID: t.id, Index: t.index, Cause: fmt.Sprintf("%.200v", cause), Stack: debug.Stack()}
+		}
+	}()
+	return method(t, input)
+}
+
+// breach ends the machine's run. The flag counts even if the machine recovers.
+func (t *tx) breach(l state.Limit) {
+	if t.breached == 0 {
+		t.breached = l
+	}
+	panic(l)
+}
+
+// commit makes the machine's writes, and the receipt of c, part of the state.
+func (t *tx) commit(c state.Command) {
+	if t.retiring {
+		t.txn.Retire(t.buf[:t.family])
+		t.txn.Retire(t.archive())
+		t.txn.Put(listingKey(t.scope), nil)
+	} else {
+		t.txn.Put(t.receiptKey(c.ID), encodeShortReceipt(t.index))
+	}
+	t.txn.Commit()
+}
+
+func (t *tx) Scope() string { return t.scope }
+func (t *tx) Index() uint64 { return t.index }
+func (t *tx) Version() int  { return int(t.version) }
+func (t *tx) Now() int64    { return t.now }
+
+func (t *tx) Reached(at int64) bool {
+	if at > t.now && (t.until == 0 || at < t.until) {
+		t.until = at
+	}
+	return at <= t.now
+}
+
+func (t *tx) Get(key string) ([]byte, bool) {
+	value := t.txn.Get(t.key(key))
+	return value, value != nil
+}
+
+func (t *tx) mustWrite() {
+	if !t.writable {
+		panic("state: a query must not write")
+	}
+}
+
+// write sets a key of the tree, or deletes it if value is nil.
+func (t *tx) write(key, value []byte) {
+	t.mustWrite()
+	if len(value) > state.MaxValue {
+		t.breach(state.ValueLimit)
+	}
+	t.txn.Put(key, value)
+	if t.txn.Size() > state.MaxWritten {
+		t.breach(state.WrittenLimit)
+	}
+}
+
+func (t *tx) writableKey(key string) []byte {
+	if len(key) > state.MaxKey {
+		t.breach(state.KeyLimit)
+	}
+	return t.key(key)
+}
+
+func notNil(value []byte) []byte {
+	if value == nil {
+		return []byte{}
+	}
+	return value
+}
+
+func (t *tx) Put(key string, value []byte) { t.write(t.writableKey(key), notNil(value)) }
+func (t *tx) Delete(key string)            { t.write(t.writableKey(key), nil) }
+func (t *tx) List(label []byte)            { t.write(listingKey(t.scope), notNil(label)) }
+
+func (t *tx) Retire() {
+	t.mustWrite()
+	t.retiring = true
+}
+
+func (t *tx) Scan(from string) iter.Seq2[string, []byte] {
+	return t.scan(bytes.Clone(t.key(from)), t.family+1)
+}
+
+func (t *tx) Listed(from string) iter.Seq2[string, []byte] {
+	return t.scan(listingKey(from), len(directory))
+}
+
+// scan yields the keys that share the first n bytes of from, without those.
+func (t *tx) scan(from []byte, n int) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for key, value := range t.txn.Scan(from) {
+			if !bytes.HasPrefix(key, from[:n]) || !yield(string(key[n:]), value) {
+				return
+			}
+		}
+	}
+}

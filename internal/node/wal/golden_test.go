@@ -1,0 +1,45 @@
+package wal
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A keyed value is one with the name that it is stored under.
+type keyed struct {
+	id
+	value
+}
+
+var items = golden.Format[keyed]{
+	Encode: func(k keyed) []byte {
+		it := k.item("route-1/2", k.id)
+		return golden.Table{{string(it.Key), string(it.Value)}}.Bytes()
+	},
+	Decode: func(sample []byte) (keyed, error) {
+		row := golden.ParseTable(sample)[0]
+		it := store.Item{Key: []byte(row[0]), Value: []byte(row[1])}
+		at, badKey := parseKey(it.Key)
+		v, badValue := decode("route-1/2", it)
+		return keyed{at, v}, errors.Join(badKey, badValue)
+	},
+}
+
+func TestFormatOfValues(t *testing.T) {
+	g := golden.Open(t, "values")
+	standing := Standing{Term: 300, Vote: 4, Joined: 0x0102030405060708, Repair: 0x1111}
+	root := state.Root{Position: 1000, Term: 290, Manifest: state.TableID{Maker: 0xa1a2a3a4a5a6a7a8, Serial: 500, Pieces: 1}, Version: 6}
+	items.Pin(g, "a value with entries", keyed{id{9, 700}, value{
+		Head: Head{Standing: standing, Root: root, Last: 1012, LastTerm: 299},
+		base: id{8, 650}, from: 1011, entries: []Entry{{Term: 298, Data: []byte("entry")}, {Term: 299}},
+	}})
+	items.Pin(g, "a provisioned record", keyed{id{1, 2}, value{Head: Head{Standing: Standing{Joined: Provisioned}}, from: 1}})
+
+	var epoch golden.Table
+	epoch.Add("under the boot 0xf00f", standing.Epoch(0xf00f))
+	g.Pin("an epoch", epoch.Bytes())
+}

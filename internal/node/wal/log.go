@@ -1,0 +1,149 @@
+// Package wal keeps a node's term, vote, snapshot pointer and log in its
+// partition, in one store round trip for each change, however slow earlier
+// calls are.
+//
+// Each call puts one immutable value under (incarnation, sequence). The value is
+// cumulative: it carries everything that has changed since the newest value
+// known to have landed, its base. So whichever call lands, it stands on
+// confirmed ones alone. Calls commute, a retry is the same bytes, and the store
+// need not order anything: the record is simply what its newest value says.
+package wal
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A Version counts the changes made to a Log.
+type Version uint64
+
+// A Log is a node's record in memory. Changes take effect there at once, and
+// reach the store in the background: whatever relies on one must wait until
+// Stored has caught up with the Version that it had.
+type Log struct {
+	head Head
+	// entries[i] is at position start+1+i. They may reach back behind the root,
+	// for the sake of followers that lag.
+	start, startTerm uint64
+	entries          []Entry
+	tail             int // bytes in the entries after the root
+
+	writer
+}
+
+// Open takes over a record that was loaded after a's claim was won. It calls
+// stored each time more of it is confirmed.
+func Open(a *record.Access, r Record, stored func()) *Log {
+	l := &Log{head: r.Head}
+	l.replace(r.Root, r.Entries)
+	l.writer.open(l, a, r, stored)
+	return l
+}
+
+// Head returns the head as it is in memory.
+func (l *Log) Head() Head { return l.head }
+
+// First returns the position of the oldest entry in memory.
+func (l *Log) First() uint64 { return l.start + 1 }
+
+// Entry returns the entry at a position from First to Head().Last.
+func (l *Log) Entry(position uint64) Entry { return l.entries[position-l.First()] }
+
+// Term returns the term at a position from First()-1 to Head().Last.
+func (l *Log) Term(position uint64) uint64 {
+	if position == l.start {
+		return l.startTerm
+	}
+	return l.Entry(position).Term
+}
+
+// Tail returns the size in bytes of the entries that no snapshot covers.
+func (l *Log) Tail() int { return l.tail }
+
+// SetVote records a term and the vote cast in it.
+func (l *Log) SetVote(term uint64, vote group.Node) {
+	if term == l.head.Term && vote == l.head.Vote {
+		return
+	}
+	if term < l.head.Term || term == l.head.Term && l.head.Vote != 0 {
+		panic(fmt.Sprintf("wal: vote (%d, %d) after (%d, %d)", term, vote, l.head.Term, l.head.Vote))
+	}
+	l.head.Term, l.head.Vote = term, vote
+	l.urgent = true
+	l.changed(untouched)
+}
+
+// Append puts e at a position, in place of that entry and all after it. It copies e's data,
+// which may be a sliver of a letter: a quiet group would keep that alive for minutes.
+func (l *Log) Append(position uint64, e Entry) {
+	if position <= l.head.Root.Position || position > l.head.Last+1 {
+		panic(fmt.Sprintf("wal: append at %d to a log of (%d, %d]", position, l.head.Root.Position, l.head.Last))
+	}
+	keep := position - l.First()
+	l.tail += weigh(e) - weigh(l.entries[keep:]...)
+	l.entries = append(l.entries[:keep], Entry{e.Term, bytes.Clone(e.Data)})
+	l.head.Last, l.head.LastTerm = position, e.Term
+	l.access.Meter.BytesLogged += uint64(len(e.Data))
+	l.changed(position)
+}
+
+// SetRoot points the record at a snapshot of a prefix of its log.
+func (l *Log) SetRoot(root state.Root) {
+	if root.Position < l.head.Root.Position || l.Term(root.Position) != root.Term {
+		panic(fmt.Sprintf("wal: root %v does not follow %v in this log", root, l.head.Root))
+	}
+	l.tail -= weigh(l.entries[l.head.Root.Position-l.start : root.Position-l.start]...)
+	l.head.Root = root
+	l.changed(untouched)
+}
+
+// Reset replaces the snapshot and the whole log.
+func (l *Log) Reset(root state.Root, entries []Entry) {
+	l.replace(root, entries)
+	l.Rewrite()
+}
+
+func (l *Log) replace(root state.Root, entries []Entry) {
+	l.start, l.startTerm, l.entries, l.tail = root.Position, root.Term, entries, weigh(entries...)
+	l.head.Root, l.head.Last = root, root.Position+uint64(len(entries))
+	l.head.LastTerm = l.Term(l.head.Last)
+}
+
+// Rewrite stores the record afresh, in a value that needs no other.
+func (l *Log) Rewrite() { l.changed(0) }
+
+// Join marks the record as rejoined in an epoch, at a term, with no vote cast.
+// Changes made in the same turn reach the store in the same write.
+func (l *Log) Join(epoch Epoch, term uint64) {
+	l.head.Joined, l.head.Term, l.head.Vote = epoch, term, 0
+	l.urgent = true
+	l.changed(untouched)
+}
+
+// Abandon empties a damaged record and starts a new epoch, so that nobody relies
+// on what it may have forgotten. The old values stay until it has rejoined.
+func (l *Log) Abandon() {
+	l.head.Joined, l.head.Repair = 0, l.access.Loop.Rand().Uint64()|1
+	l.Reset(state.Root{}, nil)
+}
+
+// Forget frees the memory of the entries up to a position that the root covers.
+func (l *Log) Forget(position uint64) {
+	if position = min(position, l.head.Root.Position); position > l.start {
+		term := l.Term(position)
+		l.entries = slices.Clone(l.entries[position-l.start:])
+		l.start, l.startTerm = position, term
+	}
+}
+
+func weigh(entries ...Entry) (size int) {
+	for _, e := range entries {
+		size += len(e.Data) + 8
+	}
+	return size
+}

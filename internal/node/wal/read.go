@@ -1,0 +1,197 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A View is the head of a record as one linearizable read found it. A missing
+// record has the zero Head.
+type View struct {
+	Head
+	Boot        store.Boot
+	Incarnation store.Incarnation // the partition's counter
+}
+
+// Epoch returns the record's present epoch.
+func (v View) Epoch() Epoch { return v.Standing.Epoch(v.Boot) }
+
+// Trusted reports whether the record holds all that its node ever promised: it
+// rejoined in this epoch, and within an epoch nothing is lost.
+func (v View) Trusted() bool { return v.Joined == v.Epoch() }
+
+var everyValue = []byte(prefix)
+
+// Peek reads the head of n's record, once.
+func Peek(a *record.Access, n group.Node, done func(View, error)) {
+	a.TryRead(n, store.Query{From: everyValue, Last: true}, func(p store.Page, err error) {
+		v := View{Boot: p.Boot, Incarnation: p.Incarnation}
+		if err == nil && len(p.Items) > 0 {
+			v.Head, err = DecodeHead(a.Group.Partition(n), p.Items[0])
+		}
+		done(v, err)
+	})
+}
+
+// PeekStanding is Peek for the Standing alone, which spares the store the newest entries.
+func PeekStanding(a *record.Access, n group.Node, done func(View, error)) {
+	a.TryRead(n, store.Query{From: everyValue, Last: true, Prefix: maxStanding}, func(p store.Page, err error) {
+		v := View{Boot: p.Boot, Incarnation: p.Incarnation}
+		if err == nil && len(p.Items) > 0 {
+			r := codec.NewReader(p.Items[0].Value)
+			v.Standing, err = openStanding(&r, sealName(a.Group.Partition(n), p.Items[0].Key))
+		}
+		done(v, err)
+	})
+}
+
+// A Record is a node's head and the entries after its snapshot.
+type Record struct {
+	View
+	Entries []Entry
+
+	values []kept // all that are in the store, oldest first
+}
+
+var errRestarted = errors.New("shard restarted during the read")
+
+// Load reads n's record, once. An error that wraps codec.ErrDamaged comes with
+// what could be read of the head; but a record that its node is writing
+// meanwhile can look damaged too, if it takes more than one page.
+func Load(a *record.Access, n group.Node, done func(Record, error)) {
+	(&loader{job: a.Job(), node: n, done: done}).onwards(everyValue)
+}
+
+// abreast is how many pages are read at once, when one does not hold the record.
+const abreast = 32
+
+// A loader is one Load. It always ends on a read of everything after the highest
+// key that it has, so the newest value that it has was the record at that moment.
+type loader struct {
+	job   *record.Access
+	node  group.Node
+	done  func(Record, error)
+	boot  store.Boot
+	items []store.Item
+}
+
+func (l *loader) end(r Record, err error) {
+	l.job.Loop.Close()
+	l.done(r, err)
+}
+
+func (l *loader) read(q store.Query, done func(store.Page)) {
+	l.job.TryRead(l.node, q, func(p store.Page, err error) {
+		switch {
+		case err != nil:
+			l.end(Record{}, err)
+		case l.boot != 0 && l.boot != p.Boot:
+			l.end(Record{}, errRestarted)
+		default:
+			l.boot = p.Boot
+			done(p)
+		}
+	})
+}
+
+func (l *loader) onwards(from []byte) {
+	l.read(store.Query{From: from}, func(p store.Page) {
+		if l.items = append(l.items, p.Items...); p.More {
+			l.fan(uint64(len(p.Items)))
+			return
+		}
+		r, err := Assemble(l.job.Group.Partition(l.node), l.items)
+		r.Boot, r.Incarnation = p.Boot, p.Incarnation
+		l.end(r, err)
+	})
+}
+
+// fan reads the next pages side by side, guessing that each holds so many values.
+// A store may end its pages early, and a recovery cannot wait for them in turn.
+func (l *loader) fan(width uint64) {
+	highest := func() []byte { return store.After(l.items[len(l.items)-1].Key) }
+	last, err := parseKey(l.items[len(l.items)-1].Key)
+	if err != nil {
+		l.onwards(highest())
+		return
+	}
+	var (
+		parts   [abreast][]store.Item
+		pending = abreast
+		fill    func(i int, q store.Query)
+	)
+	fill = func(i int, q store.Query) {
+		l.read(q, func(p store.Page) {
+			if parts[i] = append(parts[i], p.Items...); p.More {
+				q.From = store.After(p.Items[len(p.Items)-1].Key)
+				fill(i, q)
+			} else if pending--; pending == 0 {
+				l.items = append(l.items, slices.Concat(parts[:]...)...)
+				l.onwards(highest())
+			}
+		})
+	}
+	for i := range abreast {
+		from := id{last.incarnation, last.sequence + 1 + uint64(i)*width}
+		fill(i, store.Query{From: from.key(), To: id{from.incarnation, from.sequence + width}.key()})
+	}
+}
+
+// Assemble rebuilds a record from its values, given in key order. It starts at
+// the newest and follows bases until it has every entry after the snapshot.
+// Values off that chain are garbage, and need not even be intact.
+func Assemble(partition string, items []store.Item) (Record, error) {
+	var r Record
+	if len(items) == 0 {
+		return r, nil
+	}
+	for _, it := range items {
+		at, err := parseKey(it.Key)
+		if err != nil {
+			return r, err
+		}
+		r.values = append(r.values, kept{id: at})
+	}
+
+	i := len(items) - 1
+	v, err := decode(partition, items[i])
+	if err != nil {
+		return r, err
+	}
+	r.Head, r.values[i].last = v.Head, v.Last
+	var (
+		backward []Entry
+		want     = v.Last // the highest position still missing
+	)
+	for want > r.Root.Position {
+		if want > v.Last {
+			return r, fmt.Errorf("no entry at position %d: %w", want, codec.ErrDamaged)
+		}
+		if want >= v.from {
+			e := v.entries[want-v.from]
+			backward = append(backward, Entry{e.Term, bytes.Clone(e.Data)}) // let the page go
+			want--
+			continue
+		}
+		base, found := slices.BinarySearchFunc(items[:i], v.base.key(), func(it store.Item, key []byte) int {
+			return bytes.Compare(it.Key, key)
+		})
+		if !found {
+			return r, fmt.Errorf("value %x has lost its base: %w", items[i].Key, codec.ErrDamaged)
+		}
+		if v, err = decode(partition, items[base]); err != nil {
+			return r, err
+		}
+		i, r.values[base].last = base, v.Last
+	}
+	slices.Reverse(backward)
+	r.Entries = backward
+	return r, nil
+}

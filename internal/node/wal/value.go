@@ -1,0 +1,186 @@
+package wal
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const version = 1
+
+// An Entry is one place in a Raft log.
+type Entry struct {
+	Term uint64
+	Data []byte
+}
+
+// An Epoch names a stretch of a record's life in which it can have lost nothing.
+// It changes when the shard restarts, and when the record is found damaged.
+type Epoch uint64
+
+// Provisioned stands in for the epoch of a record that has been created and has yet
+// to rejoin. Such a record is suspect, but it is not lost.
+const Provisioned Epoch = 1
+
+// A Standing is what a node has promised, and whether it may be believed.
+type Standing struct {
+	Term   uint64
+	Vote   group.Node
+	Joined Epoch  // in which the node last rejoined, or Provisioned; 0 if the record is lost
+	Repair uint64 // drawn anew each time the record is abandoned as damaged
+}
+
+// Epoch returns the record's epoch under a boot of its shard.
+func (s Standing) Epoch(boot store.Boot) Epoch { return Epoch(uint64(boot) ^ s.Repair) }
+
+// Lost reports whether the record is known to have lost what it held: it was found
+// empty or damaged, and is not yet rebuilt. Storing a term does not change that.
+func (s Standing) Lost() bool { return s.Joined == 0 }
+
+// Abandoned reports whether the record was found damaged and is not yet rebuilt.
+func (s Standing) Abandoned() bool { return s.Repair != 0 && s.Joined == 0 }
+
+// A Head is all of a record but its entries. Every value carries the whole head:
+// a part kept under a key of its own could be set back by a write that lands late.
+type Head struct {
+	Standing
+	Root           state.Root
+	Last, LastTerm uint64 // of the last entry, or of Root if there is none
+}
+
+// Reaches reports whether h's log is at least as up to date as other's.
+func (h Head) Reaches(other Head) bool {
+	return h.LastTerm > other.LastTerm || h.LastTerm == other.LastTerm && h.Last >= other.Last
+}
+
+// An id names a value. Ids sort in the order in which values were issued.
+type id struct {
+	incarnation store.Incarnation
+	sequence    uint64
+}
+
+const (
+	prefix = "w" // after every key of the snapshot, so the newest value is the partition's last
+	keyLen = len(prefix) + 16
+)
+
+func (i id) key() []byte {
+	w := append(make(codec.Writer, 0, keyLen), prefix...)
+	w.Fixed(uint64(i.incarnation))
+	w.Fixed(i.sequence)
+	return w
+}
+
+func parseKey(key []byte) (id, error) {
+	if len(key) != keyLen || string(key[:len(prefix)]) != prefix {
+		return id{}, fmt.Errorf("key %q: %w", key, codec.ErrDamaged)
+	}
+	key = key[len(prefix):]
+	return id{store.Incarnation(binary.BigEndian.Uint64(key)), binary.BigEndian.Uint64(key[8:])}, nil
+}
+
+// A value is one store item: the head, and the log from position from to its
+// end. Below from, the log is as it was in the value base.
+type value struct {
+	Head
+	base    id
+	from    uint64
+	entries []Entry
+}
+
+func sealName(partition string, key []byte) []byte {
+	return append(append(make([]byte, 0, len(partition)+len(key)), partition...), key...)
+}
+
+// A value starts with its standing, under a checksum of its own, so that the proof of a read
+// can fetch just that. maxStanding is the most bytes that this takes.
+const maxStanding = 1 + 2*binary.MaxVarintLen64 + 1 + 8 + codec.SealSize
+
+func (s Standing) seal(w codec.Writer, name []byte) codec.Writer {
+	body := make(codec.Writer, 0, maxStanding)
+	body.Uint(s.Term)
+	body.Byte(byte(s.Vote))
+	body.Fixed(uint64(s.Joined))
+	body.Uint(s.Repair)
+	w.Bytes(codec.Seal(body, version, name))
+	return w
+}
+
+func openStanding(r *codec.Reader, name []byte) (Standing, error) {
+	body, err := codec.Open(r.Bytes(), version, name)
+	if err != nil {
+		return Standing{}, err
+	}
+	inner := codec.NewReader(body)
+	return Standing{inner.Uint(), group.Node(inner.Byte()), Epoch(inner.Fixed()), inner.Uint()}, inner.Err()
+}
+
+func (v *value) item(partition string, at id) store.Item {
+	size := 112
+	for _, e := range v.entries {
+		size += len(e.Data) + 8
+	}
+	key := at.key()
+	name := sealName(partition, key)
+	w := v.Standing.seal(make(codec.Writer, 0, size), name)
+	v.Root.Encode(&w)
+	w.Uint(v.Last)
+	w.Uint(v.LastTerm)
+	w.Uint(uint64(v.base.incarnation))
+	w.Uint(v.base.sequence)
+	w.Uint(uint64(len(v.entries)))
+	for _, e := range v.entries {
+		w.Uint(e.Term)
+		w.Bytes(e.Data)
+	}
+	return store.Item{Key: key, Value: codec.Seal(w, version, name)}
+}
+
+// open checks an item, and decodes it up to its entries.
+func open(partition string, it store.Item) (value, codec.Reader, error) {
+	name := sealName(partition, it.Key)
+	body, err := codec.Open(it.Value, version, name)
+	if err != nil {
+		return value{}, codec.Reader{}, fmt.Errorf("value %x: %w", it.Key, err)
+	}
+	r := codec.NewReader(body)
+	standing, err := openStanding(&r, name)
+	if err != nil {
+		return value{}, codec.Reader{}, fmt.Errorf("value %x: %w", it.Key, err)
+	}
+	v := value{
+		Head: Head{standing, state.DecodeRoot(&r), r.Uint(), r.Uint()},
+		base: id{store.Incarnation(r.Uint()), r.Uint()},
+	}
+	return v, r, r.Err()
+}
+
+// DecodeHead returns the head in an item of a partition. Items that are not
+// values of the log yield an error.
+func DecodeHead(partition string, it store.Item) (Head, error) {
+	if _, err := parseKey(it.Key); err != nil {
+		return Head{}, err
+	}
+	v, _, err := open(partition, it)
+	return v.Head, err
+}
+
+func decode(partition string, it store.Item) (value, error) {
+	v, r, err := open(partition, it)
+	if err != nil {
+		return v, err
+	}
+	n := uint64(r.Count())
+	if v.Last < v.Root.Position || n > v.Last-v.Root.Position {
+		return v, fmt.Errorf("value %x overlaps its snapshot: %w", it.Key, codec.ErrDamaged)
+	}
+	v.from = v.Last + 1 - n
+	for range n {
+		v.entries = append(v.entries, Entry{r.Uint(), r.Bytes()})
+	}
+	return v, r.Err()
+}

@@ -1,0 +1,292 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+const partition = "g/1"
+
+// A disk holds writes until the test lands them, in any order, any number of times.
+type disk struct {
+	store.Shards
+	items  map[string][]byte
+	flight []*write
+}
+
+type write struct {
+	store.Batch
+	done func(error) // nil once answered
+}
+
+func (d *disk) Write(_ int, _ store.Claim, b store.Batch, done func(error)) {
+	d.flight = append(d.flight, &write{b, done})
+}
+
+func (d *disk) land(w *write) {
+	for _, it := range w.Puts {
+		d.items[string(it.Key)] = it.Value
+	}
+	for _, key := range w.Deletes {
+		delete(d.items, string(key))
+	}
+}
+
+func (d *disk) list() (items []store.Item) {
+	for _, key := range slices.Sorted(maps.Keys(d.items)) {
+		items = append(items, store.Item{Key: []byte(key), Value: d.items[key]})
+	}
+	return items
+}
+
+// A rig is one incarnation on a disk.
+type rig struct {
+	*Log
+	disk *disk
+	loop *loop.Loop
+}
+
+func newRig(t testing.TB, d *disk, incarnation store.Incarnation) *rig {
+	r, err := Assemble(partition, d.list())
+	if err != nil {
+		t.Fatal(err)
+	}
+	d.flight = nil // fenced
+	l := loop.New(1)
+	a := &record.Access{
+		Loop: l, Shards: d, Group: group.Group{Name: "g", Shards: []int{0}}, Self: 1,
+		Claim: store.Claim{Partition: partition, Boot: 1, Incarnation: incarnation}, Meter: new(mail.Meter),
+	}
+	return &rig{Open(a, r, func() {}), d, l}
+}
+
+func (r *rig) turn(f func()) { r.loop.Turn(r.loop.Now()+time.Millisecond, 0, f) }
+
+func (r *rig) state() string {
+	head := r.Head()
+	return fmt.Sprint(head, r.entries[head.Root.Position-r.start:])
+}
+
+// Whatever lands, in whatever order, recovery yields a state that the log really
+// had, and none older than what was reported as stored.
+func TestRecoveryAtEveryStep(t *testing.T) {
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		d := &disk{items: map[string][]byte{}}
+		incarnation := store.Incarnation(1)
+		r := newRig(t, d, incarnation)
+		had := map[string]Version{r.state(): 0}
+		for step := range 400 {
+			if rng.IntN(100) == 0 {
+				incarnation++
+				r = newRig(t, d, incarnation)
+				had = map[string]Version{r.state(): 0}
+			}
+			r.turn(func() { r.act(rng, step) })
+			had[r.state()] = r.Version()
+
+			got, err := Assemble(partition, d.list())
+			if err != nil {
+				t.Fatalf("seed %d, step %d: %v", seed, step, err)
+			}
+			version, ok := had[fmt.Sprint(got.Head, got.Entries)]
+			if stored, _ := r.Stored(); !ok || version < stored {
+				t.Fatalf("seed %d, step %d: recovered version %d (known: %v), after %d was stored", seed, step, version, ok, stored)
+			}
+		}
+	}
+}
+
+func (r *rig) act(rng *rand.Rand, step int) {
+	head := r.Head()
+	entry := Entry{head.Term, fmt.Append(nil, step)}
+	within := head.Root.Position + rng.Uint64N(head.Last-head.Root.Position+1)
+	switch n := rng.IntN(40); {
+	case n < 10:
+		r.Append(head.Last+1, entry)
+	case n < 12: // a new leader overwrites a suffix
+		r.SetVote(head.Term+1, 2)
+		r.Append(within+1, Entry{head.Term + 1, entry.Data})
+	case n < 14 && within > 0:
+		r.SetRoot(state.Root{Position: within, Term: r.Term(within), Manifest: state.TableID{Maker: uint64(step)}})
+		r.Forget(within - rng.Uint64N(2))
+	case n < 15: // a rejoin may go back to an older snapshot
+		r.Reset(state.Root{Position: 1 + rng.Uint64N(head.Last+5), Term: head.Term}, []Entry{entry})
+	case len(r.disk.flight) > 0:
+		i := rng.IntN(len(r.disk.flight))
+		w := r.disk.flight[i]
+		var err error
+		if rng.IntN(8) > 0 {
+			r.disk.land(w)
+		} else {
+			err = errors.New("not yet")
+		}
+		if err == nil && rng.IntN(20) == 0 {
+			err = errors.New("reply lost")
+		}
+		if done := w.done; done != nil {
+			w.done = nil
+			done(err)
+		}
+		if rng.IntN(4) > 0 { // otherwise it lands again later
+			r.disk.flight = slices.Delete(r.disk.flight, i, i+1)
+		}
+	}
+}
+
+func (r *rig) settle() {
+	for len(r.disk.flight) > 0 {
+		w := r.disk.flight[0]
+		r.disk.flight = r.disk.flight[1:]
+		r.turn(func() { r.disk.land(w); w.done(nil) })
+	}
+}
+
+func filled(t testing.TB, entries uint64) *rig {
+	r := newRig(t, &disk{items: map[string][]byte{}}, 1)
+	for position := range entries {
+		r.turn(func() { r.Append(position+1, Entry{1, []byte("entry")}) })
+		r.settle()
+	}
+	return r
+}
+
+func TestSlowCallHoldsUpNothing(t *testing.T) {
+	r := filled(t, 0)
+	r.turn(func() { r.Append(1, Entry{1, []byte("slow")}) })
+	r.turn(func() { r.Append(2, Entry{1, []byte("fast")}) })
+	r.disk.flight = r.disk.flight[1:] // the first never lands
+	r.settle()
+	if stored, head := r.Stored(); stored != r.Version() || head.Last != 2 {
+		t.Fatalf("stored version %d of %d, up to position %d", stored, r.Version(), head.Last)
+	}
+}
+
+func TestCallsInFlightAreBounded(t *testing.T) {
+	r := filled(t, 0)
+	for position := range uint64(1000) {
+		r.turn(func() { r.Append(position+1, Entry{Term: 1}) })
+	}
+	if n := len(r.disk.flight); n != maxCalls {
+		t.Fatalf("%d calls in flight, want %d", n, maxCalls)
+	}
+}
+
+func TestSnapshotTrimsValues(t *testing.T) {
+	r := filled(t, 500)
+	r.turn(func() { r.SetRoot(state.Root{Position: 498, Term: 1}) })
+	r.settle()
+	if n := len(r.disk.items); n != 3 {
+		t.Fatalf("%d values left, want two entries and the root's", n)
+	}
+}
+
+func TestElectionsDoNotPileUpValues(t *testing.T) {
+	r := filled(t, 3)
+	for term := range uint64(maxValues) {
+		r.turn(func() { r.SetVote(term+2, 1) })
+		r.settle()
+	}
+	if n := len(r.disk.items); n > 10 || newRig(t, r.disk, 2).state() != r.state() {
+		t.Fatalf("%d values are left, or they do not read back", n)
+	}
+}
+
+func TestDamageIsRefused(t *testing.T) {
+	items := filled(t, 5).disk.list()
+	for i, it := range items {
+		flipped := slices.Clone(items)
+		flipped[i].Value = slices.Clone(it.Value)
+		flipped[i].Value[len(it.Value)/2] ^= 1
+		if _, err := Assemble(partition, flipped); !errors.Is(err, codec.ErrDamaged) {
+			t.Errorf("a bit flipped in value %d: %v", i, err)
+		}
+		if i < len(items)-1 {
+			if _, err := Assemble(partition, slices.Delete(slices.Clone(items), i, i+1)); !errors.Is(err, codec.ErrDamaged) {
+				t.Errorf("value %d missing: %v", i, err)
+			}
+		}
+	}
+	if _, err := Assemble("g/2", items); !errors.Is(err, codec.ErrDamaged) {
+		t.Errorf("another node's values: %v", err)
+	}
+}
+
+// A vote that was cast between two losses must not be confirmed after the second.
+func TestEachAbandonmentStartsANewEpoch(t *testing.T) {
+	r := filled(t, 1)
+	seen := []Epoch{r.Head().Epoch(1)}
+	for term := range uint64(3) {
+		r.turn(r.Abandon)
+		epoch := r.Head().Epoch(1)
+		if slices.Contains(seen, epoch) {
+			t.Fatalf("epoch %d comes again, after %d", epoch, seen)
+		}
+		seen = append(seen, epoch)
+		r.turn(func() { r.Join(epoch, term+2) })
+		r.settle()
+	}
+}
+
+// restarting is a disk whose pages hold one item, and whose shard restarts after
+// the first page.
+type restarting struct {
+	*disk
+	pages int
+}
+
+func (d *restarting) Read(_ int, q store.Query, done func(store.Page, error)) {
+	q.MaxBytes = 1
+	page := memstore.Items(d.list()).Page(q)
+	page.Boot = store.Boot(1 + min(d.pages, 1))
+	d.pages++
+	done(page, nil)
+}
+
+// A rollback lets one key name two values, so pages from before a restart and
+// after it could add up to a log that never was.
+func TestLoadDoesNotSpanARestart(t *testing.T) {
+	r := filled(t, 5)
+	access := *r.access
+	access.Shards = &restarting{disk: r.disk}
+	var got error
+	Load(&access, 1, func(_ Record, err error) { got = err })
+	if !errors.Is(got, errRestarted) {
+		t.Fatalf("the load ended with %v", got)
+	}
+}
+
+// The fuzzer's bytes are sealed, so that it gets past the checksum.
+func FuzzValue(f *testing.F) {
+	items := filled(f, 3).disk.list()
+	last := &items[len(items)-1]
+	f.Add(last.Value[:len(last.Value)-5])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		last.Value = codec.Seal(slices.Clip(body), version, sealName(partition, last.Key))
+		r, err := Assemble(partition, items)
+		if err != nil {
+			return
+		}
+		if head, err := DecodeHead(partition, *last); err != nil || !reflect.DeepEqual(head, r.Head) {
+			t.Fatalf("heads differ: %v and %v (%v)", head, r.Head, err)
+		}
+		if uint64(len(r.Entries)) != r.Last-r.Root.Position {
+			t.Fatalf("%d entries in (%d, %d]", len(r.Entries), r.Root.Position, r.Last)
+		}
+	})
+}

@@ -1,0 +1,219 @@
+package wal
+
+import (
+	"math"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	// Cumulative values grow while the store is slow, which makes it slower.
+	// These bounds break that circle: further changes wait, and share a value.
+	maxCalls = 6
+	maxBytes = 1 << 20
+
+	// The newest value has no later one to carry its changes, so it is sent
+	// again when it is slow, at growing intervals.
+	firstRepeat = 18 * time.Millisecond
+	lastRepeat  = 400 * time.Millisecond
+
+	// Only a snapshot trims values, and elections add them without bringing one much
+	// nearer. A recovery reads them all, so at this many the record is written afresh.
+	maxValues = 8192
+
+	untouched = math.MaxUint64
+)
+
+// A kept value is, or may come to be, in the store.
+type kept struct {
+	id
+	last uint64 // recovery can need it only while the root is below this
+}
+
+// An issue is a value that is not yet confirmed.
+type issue struct {
+	id
+	head    Head
+	version Version
+	touched uint64        // the lowest position changed since the value before
+	since   time.Duration // when the oldest of those changes was made
+}
+
+// A writer brings the store up to date with a Log.
+type writer struct {
+	log    *Log
+	access *record.Access
+	notify func()
+
+	version   Version // of the log
+	confirmed issue
+	issued    []issue // after confirmed, oldest first
+	values    []kept  // not yet deleted, oldest first
+	sequence  uint64
+
+	// Changes that no value carries yet.
+	dirty   bool
+	urgent  bool // an election waits for them
+	touched uint64
+	since   time.Duration
+
+	newest       store.Batch // the last of issued
+	calls, bytes int         // in flight
+	resume       time.Duration
+	patience     time.Duration
+	repeat       *loop.Timer
+	flush        func()
+}
+
+func (w *writer) open(l *Log, a *record.Access, r Record, stored func()) {
+	*w = writer{log: l, access: a, notify: stored, values: r.values, touched: untouched}
+	w.confirmed.head = r.Head
+	if n := len(r.values); n > 0 {
+		w.confirmed.id = r.values[n-1].id
+	}
+	w.repeat = a.Loop.NewTimer(w.again)
+	w.flush = w.issue
+}
+
+// Version returns the version of the log in memory.
+func (w *writer) Version() Version { return w.version }
+
+// Stored returns the newest version that is certainly in the store, and its head.
+func (w *writer) Stored() (Version, Head) { return w.confirmed.version, w.confirmed.head }
+
+// Stalled returns how long the oldest change that is not stored has waited.
+func (w *writer) Stalled() time.Duration {
+	switch {
+	case len(w.issued) > 0:
+		return w.access.Loop.Now() - w.issued[0].since
+	case w.dirty:
+		return w.access.Loop.Now() - w.since
+	}
+	return 0
+}
+
+func (w *writer) changed(position uint64) {
+	w.version++
+	w.touched = min(w.touched, position)
+	if !w.dirty {
+		w.dirty, w.since = true, w.access.Loop.Now()
+		w.access.Loop.Defer(w.flush)
+	}
+}
+
+func (w *writer) mayCall() bool {
+	return w.calls < maxCalls && w.bytes < maxBytes && w.access.Loop.Now() >= w.resume
+}
+
+// issue sends a value that carries every change since the confirmed one.
+func (w *writer) issue() {
+	if !w.dirty {
+		return
+	}
+	if !w.mayCall() {
+		w.repeat.Within(record.Backoff)
+		return
+	}
+	if len(w.values) >= maxValues {
+		w.touched = 0
+	}
+	l := w.log
+	w.sequence++
+	at := id{w.access.Claim.Incarnation, w.sequence}
+	w.issued = append(w.issued, issue{at, l.head, w.version, w.touched, w.since})
+	w.values = append(w.values, kept{at, l.head.Last})
+
+	from := l.head.Last + 1
+	for _, earlier := range w.issued {
+		from = min(from, earlier.touched)
+	}
+	from = max(from, l.head.Root.Position+1)
+	v := value{Head: l.head, base: w.confirmed.id, entries: l.entries[from-l.First():]}
+	w.newest = store.Batch{Puts: []store.Item{v.item(w.access.Claim.Partition, at)}}
+
+	w.send()
+	if w.urgent && w.mayCall() {
+		w.send() // the faster of two cuts the store's tail out of an election
+	}
+	w.dirty, w.urgent, w.touched = false, false, untouched
+	w.patience = w.access.Latency.HedgeAfter(firstRepeat)
+	w.repeat.Reset(w.patience)
+}
+
+func (w *writer) again() {
+	switch {
+	case w.dirty:
+		w.issue()
+	case len(w.issued) > 0:
+		if w.mayCall() {
+			w.send()
+		}
+		w.patience = min(2*w.patience, w.access.Latency.HedgeAfter(lastRepeat))
+		w.repeat.Reset(w.patience)
+	}
+}
+
+func (w *writer) send() {
+	sequence, size := w.sequence, w.newest.Size()
+	w.calls++
+	w.bytes += size
+	w.access.TryWrite(w.newest, func(err error) {
+		w.calls--
+		w.bytes -= size
+		if err != nil {
+			w.resume = w.access.Loop.Now() + record.Backoff
+			return
+		}
+		w.confirm(sequence)
+		if w.dirty {
+			w.access.Loop.Defer(w.flush)
+		}
+	})
+}
+
+func (w *writer) confirm(sequence uint64) {
+	if len(w.issued) == 0 || sequence < w.issued[0].sequence {
+		return // a later value landed first
+	}
+	i := int(sequence - w.issued[0].sequence)
+	whole := false
+	for _, v := range w.issued[:i+1] {
+		whole = whole || v.touched == 0
+	}
+	w.confirmed = w.issued[i]
+	w.issued = w.issued[:copy(w.issued, w.issued[i+1:])]
+	if len(w.issued) == 0 {
+		w.newest = store.Batch{}
+		if !w.dirty {
+			w.repeat.Stop()
+		}
+	}
+	w.trim(whole)
+	w.notify()
+}
+
+// trim deletes the values that no recovery can need.
+//
+// Recovery starts from the confirmed value or a later one, and steps to a base
+// only for an entry after its root, so never to a value that ends at or before
+// the confirmed root, and never past a value that holds the whole log.
+// A key is never put again with other bytes, so a late delete does no harm, and
+// a put that lands after its delete is garbage for the next incarnation.
+func (w *writer) trim(whole bool) {
+	head := w.confirmed.head
+	if head.Abandoned() {
+		return
+	}
+	var keys [][]byte
+	for v := w.values[0]; v.id != w.confirmed.id && (whole || v.last <= head.Root.Position); v = w.values[0] {
+		keys, w.values = append(keys, v.key()), w.values[1:]
+	}
+	for len(keys) > 0 {
+		n := min(len(keys), store.MaxOps)
+		w.access.Write(store.Batch{Deletes: keys[:n]}, func() {})
+		keys = keys[n:]
+	}
+}

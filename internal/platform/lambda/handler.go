@@ -1,0 +1,127 @@
+package lambda
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/aws/aws-lambda-go/lambdacontext"
+
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/internal/worker/process"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/dynamo"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+// EnvStore, in a function's environment, is the URL of the DynamoDB store that
+// the cluster's shards serve. The function then goes there directly. Without it
+// the function calls the shards, like any worker.
+const EnvStore = "MAYFLY_STORE"
+
+// margin is how long before its invocation's deadline a worker stops. One that
+// ran into it could not tell its keeper, and would cost the next a cold start.
+const margin = 500 * time.Millisecond
+
+// Handler returns the function that runs one worker for each invocation.
+//
+// Lambda freezes a process between invocations, and whatever it had left running
+// would wake in the next as a zombie. So the function leaves nothing: it makes
+// its own connections, and ends them before it returns.
+func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) error {
+	return func(ctx context.Context, event json.RawMessage) error {
+		program, err := state.NewProgram(machines...)
+		if err != nil {
+			return err
+		}
+		deadline, timed := ctx.Deadline()
+		request, known := lambdacontext.FromContext(ctx)
+		if !timed || !known {
+			return errors.New("not an invocation of Lambda")
+		}
+		payload, err := invocation.Decode(event)
+		if err != nil {
+			return err
+		}
+		var mailConfig natsbox.Config
+		if err := json.Unmarshal(payload.Mail, &mailConfig); err != nil {
+			return fmt.Errorf("mail: %w", err)
+		}
+		post, err := natsbox.Dial(mailConfig)
+		if err != nil {
+			return fmt.Errorf("mail: %w", err)
+		}
+		defer post.Close()
+
+		// An event that is delivered twice keeps its request's ID.
+		name, orders := request.AwsRequestID+"-"+rand.Text()[:6], payload.Orders
+		// There is no launcher to bring the keeper the news.
+		exit := mail.Exit{Slot: orders.Slot, Worker: name, Invocation: orders.Invocation}
+		defer func() { post.Send(orders.Slot.Crew.Keeper(), mail.Encode(&exit)) }()
+
+		deadline = deadline.Add(-margin)
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		shards, err := openShards(ctx, payload)
+		if err != nil {
+			return fmt.Errorf("store: %w", err)
+		}
+		defer shards.Close()
+
+		process.Run(ctx, process.Config{
+			Orders: orders, Name: name, Host: lambdacontext.FunctionName, Deadline: deadline,
+			Program: program, Shards: shards, Post: post, Log: slog.With("worker", name),
+		})
+		exit.Clean = ctx.Err() == nil
+		return nil
+	}
+}
+
+type shards interface {
+	store.Shards
+	Close() error
+}
+
+func openShards(ctx context.Context, payload invocation.Payload) (shards, error) {
+	var cfg remote.Config
+	if err := json.Unmarshal(payload.Store, &cfg); err != nil {
+		return nil, err
+	}
+	url := os.Getenv(EnvStore)
+	if url == "" {
+		return remote.Dial(cfg)
+	}
+	table, err := dynamo.Open(ctx, url)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkTable(ctx, table, cfg.Cluster, payload.Table); err != nil {
+		table.Close()
+		return nil, fmt.Errorf("the table in the function's %s: %w", EnvStore, err)
+	}
+	return newEveryShard(table), nil
+}
+
+// checkTable returns an error unless a table is the very one that the invoking
+// cluster's shards serve. A restored copy has the same stamp, but another boot.
+func checkTable(ctx context.Context, table store.Store, cluster string, boot store.Boot) error {
+	found, err := stamp.Read(ctx, table)
+	switch {
+	case err != nil:
+		return err
+	case found.Boot != boot:
+		return errors.New("it is not the one in the cluster's --store")
+	case found.Stamp == stamp.Stamp{}:
+		return errors.New("no shard has stamped it yet")
+	}
+	return stamp.Stamp{Cluster: cluster, Stores: 1}.Admit(found.Stamp)
+}

@@ -1,0 +1,70 @@
+// Package launcher is the stand-in for a function platform, on one Linux
+// machine. It starts workers when asked, slowly, and kills them when it likes.
+// Package platform has its API.
+//
+// It knows nothing of claims, so it never kills a worker for having been
+// replaced. Its workers die with it.
+package launcher
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+)
+
+// Config describes one launcher.
+type Config struct {
+	Listen   string         `json:"listen"` // host:port
+	Security auth.Security  `json:"security"`
+	Host     string         `json:"host"` // the machine's name; the default is the kernel's
+	Mail     natsbox.Config `json:"mail"` // for the news of exits
+
+	// Worker is the path of the only program that the launcher starts.
+	Worker   string        `json:"worker"`
+	Lifetime time.Duration `json:"lifetime"`
+	// ColdStart is the median wait before a worker's process starts. It is
+	// lognormal, and one wait in a hundred is over two and a half times as long.
+	ColdStart time.Duration `json:"cold_start"`
+	// Capacity, if not zero, is the most workers that may run or be starting.
+	// Beyond it invocations are throttled.
+	Capacity int `json:"capacity,omitempty"`
+
+	Weather platform.Weather `json:"weather,omitzero"` // at the start
+}
+
+func (c Config) check() error {
+	switch {
+	case c.Lifetime <= 0:
+		return errors.New("the lifetime must be above zero")
+	case c.ColdStart < 0:
+		return errors.New("the cold start is negative")
+	case c.Capacity < 0:
+		return errors.New("the limit on workers is negative")
+	}
+	return c.Weather.Check()
+}
+
+func (c Config) coldStart() delay.Latency {
+	return delay.Latency{P50: c.ColdStart, P99: c.ColdStart * 5 / 2}
+}
+
+// inherited returns the environment that workers get: the launcher's, less
+// Mayfly's secrets and what the launcher sets for each worker.
+func inherited() []string {
+	return slices.Clip(slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		if slices.Contains(setForEach, name) {
+			return true
+		}
+		secret := func(word string) bool { return strings.Contains(name, word) }
+		return strings.HasPrefix(name, "MAYFLY_") &&
+			slices.ContainsFunc([]string{"TOKEN", "SECRET", "PASSWORD", "KEY", "CRED", "STORE"}, secret)
+	}))
+}

@@ -1,0 +1,263 @@
+package launcher
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/mailbox"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+)
+
+// Run serves until ctx is done, and then kills every worker.
+func Run(ctx context.Context, cfg Config) error {
+	post, err := natsbox.Dial(cfg.Mail)
+	if err != nil {
+		return fmt.Errorf("launcher: %w", err)
+	}
+	defer post.Close()
+	l, err := newLauncher(cfg, post)
+	if err != nil {
+		return fmt.Errorf("launcher: %w", err)
+	}
+	defer l.close()
+	return httpjson.Serve(ctx, cfg.Listen, cfg.Security, l.api())
+}
+
+type launcher struct {
+	cfg     Config
+	mail    mailbox.Sender
+	env     []string
+	prefix  string // of its workers' IDs; differs in each run
+	nursery *nursery
+	life    context.Context
+	end     context.CancelFunc
+	lives   sync.WaitGroup
+
+	mu      sync.Mutex
+	dice    *rand.Rand
+	weather platform.Weather
+	ration  *rate.Limiter // nil if there is none
+	serial  int
+	workers map[string]*worker
+	stats   platform.Stats
+}
+
+// A worker is one launch of an invocation.
+type worker struct {
+	platform.Process
+	process *process
+
+	payload   []byte // until it has started
+	coldStart time.Duration
+	told      time.Duration // the lifetime that it is told of
+	allotted  time.Duration // the age at which it is killed
+}
+
+func newLauncher(cfg Config, sender mailbox.Sender) (*launcher, error) {
+	err := cfg.check()
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Worker, err = exec.LookPath(cfg.Worker); err != nil {
+		return nil, fmt.Errorf("the worker program: %w", err)
+	}
+	if cfg.Host == "" {
+		if cfg.Host, err = os.Hostname(); err != nil {
+			return nil, err
+		}
+	}
+	l := &launcher{
+		cfg: cfg, mail: sender, env: inherited(), nursery: newNursery(),
+		prefix:  fmt.Sprintf("worker-%s-%08x-", cfg.Host, rand.Uint32()),
+		dice:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		workers: map[string]*worker{},
+	}
+	l.life, l.end = context.WithCancel(context.Background())
+	l.stats = platform.Stats{Host: cfg.Host, PID: os.Getpid(), StartedAt: time.Now().UnixMilli(), Sandbox: l.nursery.enforced.String()}
+	l.setWeather(cfg.Weather)
+	if !l.nursery.enforced.Seccomp {
+		slog.Warn("this kernel cannot keep workers from listening", "sandbox", l.stats.Sandbox)
+	}
+	return l, nil
+}
+
+func (l *launcher) close() {
+	l.mu.Lock()
+	l.end() // under the lock, so that no life begins after this
+	l.mu.Unlock()
+	l.lives.Wait()
+	l.nursery.close()
+}
+
+// invoke accepts an invocation, or returns ErrThrottled. payload is passed on
+// as it came, since it may be newer than the launcher.
+func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	full := l.cfg.Capacity > 0 && l.stats.Starting+len(l.workers) >= l.cfg.Capacity
+	if full || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
+		l.stats.Throttled++
+		return platform.ErrThrottled
+	}
+	l.stats.Invoked++
+	l.launch(orders, payload)
+	if l.dice.Float64() < l.weather.Duplicates {
+		l.stats.Duplicated++
+		l.launch(orders, payload)
+	}
+	return nil
+}
+
+// launch draws a worker's fate, and sets it going.
+func (l *launcher) launch(orders invocation.Orders, payload []byte) {
+	l.serial++
+	w := &worker{
+		Process: platform.Process{ID: l.prefix + strconv.Itoa(l.serial), Host: l.cfg.Host, Slot: orders.Slot, Invocation: orders.Invocation},
+		payload: payload, coldStart: l.cfg.coldStart().Draw(l.dice), told: l.cfg.Lifetime, allotted: l.cfg.Lifetime,
+	}
+	if l.weather.Abrupt {
+		w.told += 24 * time.Hour
+	}
+	if l.dice.Float64() < l.weather.RandomKills {
+		w.allotted = time.Duration(l.dice.Int64N(int64(l.cfg.Lifetime)))
+	}
+	l.stats.Starting++
+	l.lives.Go(func() { l.live(w) })
+}
+
+// live sees a worker through from its cold start to the news of its exit.
+func (l *launcher) live(w *worker) {
+	select {
+	case <-time.After(w.coldStart):
+	case <-l.life.Done():
+		return
+	}
+	born, err := l.start(w)
+	if err != nil {
+		slog.Error("cannot start a worker", "slot", w.Slot.String(), "err", err)
+		l.announce(w, false)
+		return
+	}
+	kill := func() { w.process.signal(syscall.SIGKILL) }
+	defer context.AfterFunc(l.life, kill)()
+	axe := time.AfterFunc(w.allotted-time.Since(born), kill)
+	status, cpu := w.process.wait()
+	axed := !axe.Stop()
+	clean := status.Exited() && status.ExitStatus() == 0
+
+	l.mu.Lock()
+	delete(l.workers, w.ID)
+	l.stats.ExitedCPU += cpu
+	switch {
+	case clean:
+		l.stats.Clean++
+	case status.Signal() != syscall.SIGKILL:
+		l.stats.Crashed++
+	case !axed:
+		l.stats.Killed++
+	case w.allotted < l.cfg.Lifetime:
+		l.stats.RandomKilled++
+	default:
+		l.stats.TimedOut++
+	}
+	l.mu.Unlock()
+	l.announce(w, clean)
+}
+
+var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvDeadline, "GOMAXPROCS"}
+
+func (l *launcher) start(w *worker) (born time.Time, err error) {
+	w.process, err = l.nursery.start(l.cfg.Worker, w.payload, func() []string {
+		born = time.Now()
+		return append(l.env,
+			invocation.EnvWorker+"="+w.ID,
+			invocation.EnvHost+"="+w.Host,
+			invocation.EnvDeadline+"="+strconv.FormatInt(born.Add(w.told).UnixMilli(), 10),
+			"GOMAXPROCS=1") // however many nodes it has, a worker is one loop
+	})
+	w.payload = nil
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stats.Starting--
+	if err != nil {
+		l.stats.Unstarted++
+		return born, err
+	}
+	l.stats.Started++
+	w.PID, w.StartedAt, w.Deadline = w.process.pid, born.UnixMilli(), born.Add(l.cfg.Lifetime).UnixMilli()
+	l.workers[w.ID] = w
+	return born, nil
+}
+
+// announce tells a worker's keeper that it has ended.
+func (l *launcher) announce(w *worker, clean bool) {
+	if !l.getWeather().Mute {
+		l.mail.Send(w.Slot.Crew.Keeper(), mail.Encode(&mail.Exit{Slot: w.Slot, Worker: w.ID, Invocation: w.Invocation, Clean: clean}))
+	}
+}
+
+func (l *launcher) signal(id string, s syscall.Signal) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w := l.workers[id]
+	if w == nil || !w.process.signal(s) {
+		return platform.ErrNoWorker
+	}
+	w.Paused = s == syscall.SIGSTOP
+	return nil
+}
+
+func (l *launcher) processes() []platform.Process {
+	l.mu.Lock()
+	list := make([]platform.Process, 0, len(l.workers))
+	for _, w := range l.workers {
+		list = append(list, w.Process)
+	}
+	l.mu.Unlock()
+	slices.SortFunc(list, func(a, b platform.Process) int {
+		return cmp.Or(cmp.Compare(a.StartedAt, b.StartedAt), cmp.Compare(a.ID, b.ID))
+	})
+	return list
+}
+
+func (l *launcher) getStats() platform.Stats {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stats.Running = len(l.workers)
+	return l.stats
+}
+
+func (l *launcher) getWeather() platform.Weather {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.weather
+}
+
+func (l *launcher) setWeather(w platform.Weather) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case w.Burst == 0:
+		l.ration = nil
+	case w.Burst != l.weather.Burst || w.Rate != l.weather.Rate:
+		l.ration = rate.NewLimiter(rate.Limit(w.Rate), w.Burst)
+	}
+	l.weather = w
+}

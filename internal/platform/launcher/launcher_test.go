@@ -1,0 +1,343 @@
+package launcher
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/mailbox"
+	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+)
+
+// The test program doubles as a worker, which does what its invocation is
+// named, and as a launcher.
+func TestMain(m *testing.M) {
+	switch {
+	case os.Getenv(invocation.EnvWorker) != "":
+		var p invocation.Payload
+		json.NewDecoder(os.Stdin).Decode(&p)
+		switch p.Orders.Invocation {
+		case "stay":
+			time.Sleep(time.Hour)
+		case "leave":
+			os.Exit(0)
+		case "try the walls":
+			_, listen := net.Listen("tcp", "127.0.0.1:0")
+			_, create := os.CreateTemp("", "escaped")
+			if errors.Is(listen, os.ErrPermission) && errors.Is(create, os.ErrPermission) {
+				os.Exit(0)
+			}
+		}
+		os.Exit(1)
+	case os.Getenv("LAUNCHER_CONFIG") != "":
+		var cfg Config
+		json.Unmarshal([]byte(os.Getenv("LAUNCHER_CONFIG")), &cfg)
+		panic(Run(context.Background(), cfg))
+	}
+	m.Run()
+}
+
+var (
+	slot     = group.Slot{Crew: 300, Node: 2}
+	security = auth.Security{Token: "secret"}
+	until    = mailboxtest.Until
+)
+
+func payload(name string, nodes int) invocation.Payload {
+	return invocation.Payload{Orders: invocation.Orders{Invocation: name, Slot: slot, Assignments: make([]invocation.Assignment, nodes)}}
+}
+
+// A rig is a launcher, its client, and the keeper's mailbox.
+type rig struct {
+	*platform.Client
+	t     testing.TB
+	l     *launcher
+	exits chan *mail.Exit
+}
+
+func newRig(t testing.TB, cfg Config) *rig {
+	if cfg.Worker == "" {
+		cfg.Worker = os.Args[0]
+	}
+	if cfg.Lifetime == 0 {
+		cfg.Lifetime = time.Hour
+	}
+	r := &rig{t: t, exits: make(chan *mail.Exit, 1000)}
+	var err error
+	if r.l, err = newLauncher(cfg, r); err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewServer(httpjson.Guard(security, r.l.api()))
+	t.Cleanup(func() { server.Close(); r.l.close() })
+	r.Client, _ = platform.NewClient(server.Listener.Addr().String(), security)
+	return r
+}
+
+func (r *rig) Send(to mailbox.Address, letter []byte) {
+	messages, err := mail.Decode(letter)
+	if err != nil || to != slot.Crew.Keeper() {
+		r.t.Errorf("a letter to %v: %v", to, err)
+	}
+	r.exits <- messages[0].(*mail.Exit)
+}
+
+func (r *rig) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) invoke(name string) { r.t.Helper(); r.must(r.Invoke(r.t.Context(), payload(name, 1))) }
+
+func (r *rig) exit() *mail.Exit {
+	r.t.Helper()
+	until(r.t, "a worker exits", func() bool { return len(r.exits) > 0 })
+	return <-r.exits
+}
+
+func running(t testing.TB, c *platform.Client, n int) (list []platform.Process) {
+	t.Helper()
+	until(t, fmt.Sprint(n, " workers run"), func() bool {
+		list, _ = c.Processes(t.Context())
+		return len(list) == n
+	})
+	return list
+}
+
+// status returns one line of /proc/PID/status, or "" if there is no such process.
+func status(pid int, name string) string {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	_, rest, _ := strings.Cut(string(text), "\n"+name+":\t")
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+func TestWorkerIsToldWhoItIsAndNoSecrets(t *testing.T) {
+	for _, name := range []string{"MAYFLY_TOKEN", "MAYFLY_ADMIN_TOKEN", "MAYFLY_SECRET"} {
+		t.Setenv(name, "hush")
+	}
+	t.Setenv("GOMAXPROCS", "7")
+	t.Setenv("MARKER", "kept")
+	r := newRig(t, Config{Host: "here"})
+	for i, nodes := range []int{1, 5000} {
+		r.must(r.Invoke(t.Context(), payload("stay", nodes)))
+		w := running(t, r.Client, i+1)[i]
+		if w.Slot != slot || w.Invocation != "stay" || w.Deadline-w.StartedAt != time.Hour.Milliseconds() {
+			t.Errorf("listed as %+v", w)
+		}
+		var environ []byte
+		until(t, "exec is through", func() bool {
+			environ, _ = os.ReadFile(fmt.Sprintf("/proc/%d/environ", w.PID))
+			return strings.Contains(string(environ), invocation.EnvWorker)
+		})
+		env := strings.Split(string(environ), "\x00")
+		for _, want := range []string{
+			"MARKER=kept", "MAYFLY_WORKER=" + w.ID, "MAYFLY_HOST=here",
+			fmt.Sprint("MAYFLY_DEADLINE=", w.Deadline), "GOMAXPROCS=1",
+		} {
+			if !slices.Contains(env, want) {
+				t.Errorf("the environment lacks %s", want)
+			}
+		}
+		if strings.Contains(string(environ), "=hush") || slices.Contains(env, "GOMAXPROCS=7") {
+			t.Error("the environment holds what it should not")
+		}
+	}
+}
+
+func TestKeeperHearsOfEveryEnd(t *testing.T) {
+	for name, c := range map[string]struct {
+		cfg   Config
+		does  string
+		count func(platform.Stats) uint64
+	}{
+		"Clean":    {Config{}, "leave", func(s platform.Stats) uint64 { return s.Clean }},
+		"Crashed":  {Config{}, "crash", func(s platform.Stats) uint64 { return s.Crashed }},
+		"TimedOut": {Config{Lifetime: 100 * time.Millisecond}, "stay", func(s platform.Stats) uint64 { return s.TimedOut }},
+		"Abrupt": {Config{Lifetime: 100 * time.Millisecond, Weather: platform.Weather{Abrupt: true}}, "stay",
+			func(s platform.Stats) uint64 { return s.TimedOut }},
+		"RandomKilled": {Config{Lifetime: 100 * time.Millisecond, Weather: platform.Weather{RandomKills: 1}}, "stay",
+			func(s platform.Stats) uint64 { return s.RandomKilled }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, c.cfg)
+			r.invoke(c.does)
+			if e := r.exit(); e.Slot != slot || e.Invocation != c.does || e.Worker == "" || e.Clean != (name == "Clean") {
+				t.Errorf("got %+v", e)
+			}
+			if s, err := r.Stats(t.Context()); c.count(s) != 1 || s.Running+s.Starting != 0 || s.ExitedCPU <= 0 {
+				t.Errorf("got %+v, %v", s, err)
+			}
+		})
+	}
+	t.Run("Unstarted", func(t *testing.T) {
+		junk := t.TempDir() + "/junk"
+		os.WriteFile(junk, []byte("not a program"), 0o700)
+		r := newRig(t, Config{Worker: junk})
+		r.invoke("stay")
+		if e := r.exit(); e.Clean || r.l.getStats().Unstarted != 1 {
+			t.Errorf("got %+v and %+v", e, r.l.getStats())
+		}
+	})
+}
+
+func TestWorkerCanNeitherListenNorCreateAFile(t *testing.T) {
+	r := newRig(t, Config{})
+	if !r.l.nursery.enforced.Seccomp {
+		t.Skip("this kernel has no seccomp")
+	}
+	if r.invoke("try the walls"); !r.exit().Clean {
+		t.Error("it got out")
+	}
+}
+
+func TestPausedWorkerOutlivesItsReplacement(t *testing.T) {
+	r := newRig(t, Config{})
+	r.invoke("stay")
+	zombie := running(t, r.Client, 1)[0]
+	r.must(r.Signal(t.Context(), zombie.ID, platform.Pause))
+	until(t, "it stops", func() bool { return strings.HasPrefix(status(zombie.PID, "State"), "T") })
+
+	r.invoke("stay")
+	if w := running(t, r.Client, 2)[0]; w.ID != zombie.ID || !w.Paused {
+		t.Errorf("listed as %+v", w)
+	}
+	r.must(r.Signal(t.Context(), zombie.ID, platform.Resume))
+	until(t, "it wakes", func() bool { return strings.HasPrefix(status(zombie.PID, "State"), "S") })
+	r.must(r.Signal(t.Context(), zombie.ID, platform.Kill))
+	if e := r.exit(); e.Worker != zombie.ID || e.Clean {
+		t.Errorf("got %+v", e)
+	}
+	if err := r.Signal(t.Context(), zombie.ID, platform.Kill); !errors.Is(err, platform.ErrNoWorker) {
+		t.Errorf("signalling the dead: %v", err)
+	}
+}
+
+func TestWeather(t *testing.T) {
+	r := newRig(t, Config{Capacity: 4})
+	throttled := func(why string) {
+		t.Helper()
+		if err := r.Invoke(t.Context(), payload("stay", 1)); !errors.Is(err, platform.ErrThrottled) {
+			t.Errorf("%s: %v", why, err)
+		}
+	}
+	r.must(r.SetWeather(t.Context(), platform.Weather{Duplicates: 1, Burst: 1}))
+	r.invoke("stay")
+	throttled("beyond the ration")
+	twins := running(t, r.Client, 2)
+
+	r.must(r.SetWeather(t.Context(), platform.Weather{Mute: true}))
+	r.invoke("stay")
+	r.invoke("stay")
+	throttled("beyond capacity")
+	r.must(r.Signal(t.Context(), twins[0].ID, platform.Kill))
+	until(t, "it dies", func() bool { return r.l.getStats().Killed == 1 })
+	if running(t, r.Client, 3); len(r.exits) > 0 {
+		t.Error("the keeper was told")
+	}
+	if r.SetWeather(t.Context(), platform.Weather{RandomKills: 2}) == nil {
+		t.Error("impossible weather was accepted")
+	}
+}
+
+// sleeper returns a worker program that is far cheaper than the test's own.
+func sleeper(t testing.TB) string {
+	path := t.TempDir() + "/sleeper"
+	if err := os.WriteFile(path, []byte("#!/bin/sh\nexec sleep 3600\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func (r *rig) burst(n int) {
+	var calls sync.WaitGroup
+	for range n {
+		calls.Go(func() { r.l.invoke(payload("stay", 1).Orders, nil) })
+	}
+	calls.Wait()
+	for s := r.l.getStats(); s.Starting > 0; s = r.l.getStats() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestWorkersCostTheLauncherNoThreads(t *testing.T) {
+	const workers = 300
+	r := newRig(t, Config{Worker: sleeper(t)})
+	threads := func() int { n, _ := strconv.Atoi(status(os.Getpid(), "Threads")); return n }
+	before := threads()
+	r.burst(workers)
+	running(t, r.Client, workers)
+	if more := threads() - before; more > workers/2 {
+		t.Errorf("%d workers took %d threads", workers, more)
+	}
+}
+
+func TestWorkersDieWithTheLauncher(t *testing.T) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	free.Close()
+	addr := free.Addr().String()
+	cfg, _ := json.Marshal(Config{
+		Listen: addr, Security: security, Worker: os.Args[0], Lifetime: time.Hour,
+		Mail: natsbox.Config{Servers: []natsbox.Server{{URL: "127.0.0.1:1"}}},
+	})
+	child := exec.CommandContext(t.Context(), os.Args[0])
+	child.Env = append(os.Environ(), "LAUNCHER_CONFIG="+string(cfg))
+	if err := child.Start(); err != nil {
+		t.Fatal(err)
+	}
+	c, _ := platform.NewClient(addr, security)
+	running := func(n int) []platform.Process {
+		until(t, "it is invoked", func() bool { return c.Invoke(t.Context(), payload("stay", 1)) == nil })
+		return running(t, c, n)
+	}
+	running(1)
+	workers := running(2)
+	c.Signal(t.Context(), workers[0].ID, platform.Pause)
+
+	stranger, _ := platform.NewClient(addr, auth.Security{Token: "guess"})
+	if p, ok := errors.AsType[*httpjson.Problem](stranger.Invoke(t.Context(), payload("stay", 1))); !ok || p.Status != 401 {
+		t.Errorf("with a wrong token: %v", p)
+	}
+
+	child.Process.Kill()
+	child.Wait()
+	for _, w := range workers {
+		until(t, "the worker dies", func() bool { s := status(w.PID, "State"); return s == "" || s[0] == 'Z' })
+	}
+}
+
+// BenchmarkStorm is the time to start 300 workers that are asked for at once.
+func BenchmarkStorm(b *testing.B) {
+	r := newRig(b, Config{Worker: sleeper(b), Weather: platform.Weather{Mute: true}})
+	for b.Loop() {
+		r.burst(300)
+		b.StopTimer()
+		for _, w := range r.l.processes() {
+			r.must(r.Signal(b.Context(), w.ID, platform.Kill))
+		}
+		running(b, r.Client, 0)
+		b.StartTimer()
+	}
+}

@@ -1,0 +1,107 @@
+package launcher
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ferrybook/mayfly/internal/platform/launcher/sandbox"
+)
+
+// A nursery is the threads that all workers are forked from. A worker inherits
+// its sandbox from its thread, and gets SIGKILL when that thread ends, so they
+// last as long as the launcher. There are several because a fork holds its
+// thread until the child has called exec.
+type nursery struct {
+	forks    chan func()
+	enforced sandbox.Enforced
+}
+
+func newNursery() *nursery {
+	n := &nursery{forks: make(chan func())}
+	for range min(runtime.GOMAXPROCS(0), 8) {
+		n.enforced = sandbox.Go(func() {
+			for fork := range n.forks {
+				fork()
+			}
+		})
+	}
+	return n
+}
+
+func (n *nursery) close() { close(n.forks) }
+
+// start starts a program. Its standard input is a file in memory, so nothing
+// has to stay and feed it, and its output is the launcher's own standard error,
+// so nothing has to stay and copy that. env is called just before the fork.
+func (n *nursery) start(program string, stdin []byte, env func() []string) (*process, error) {
+	p := &process{pidfd: -1}
+	done := make(chan error)
+	n.forks <- func() { done <- p.fork(program, stdin, env()) }
+	return p, <-done
+}
+
+// A process is a child. Unlike os.Process it is waited for without a thread.
+type process struct {
+	pid, pidfd int
+
+	mu     sync.Mutex
+	reaped bool // from then on, pid may be someone else's
+}
+
+func (p *process) fork(program string, stdin []byte, env []string) error {
+	fd, err := unix.MemfdCreate("payload", unix.MFD_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("memfd_create", err)
+	}
+	input := os.NewFile(uintptr(fd), "payload")
+	defer input.Close()
+	if _, err := input.WriteAt(stdin, 0); err != nil {
+		return err
+	}
+	p.pid, err = syscall.ForkExec(program, []string{program}, &syscall.ProcAttr{
+		Env:   env,
+		Files: []uintptr{uintptr(fd), uintptr(syscall.Stderr), uintptr(syscall.Stderr)},
+		Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, PidFD: &p.pidfd},
+	})
+	return os.NewSyscallError("fork/exec "+program, err)
+}
+
+// signal reports whether the process was still there.
+func (p *process) signal(s syscall.Signal) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.reaped && syscall.Kill(p.pid, s) == nil
+}
+
+// wait returns how the process ended, and the CPU time that it used.
+func (p *process) wait() (status syscall.WaitStatus, cpu time.Duration) {
+	ended := func(options int) bool {
+		var info unix.Siginfo
+		err := unix.Waitid(unix.P_PID, p.pid, &info, unix.WEXITED|unix.WNOWAIT|options, nil)
+		return !errors.Is(err, unix.EINTR) && (err != nil || info.Signo != 0)
+	}
+	// A pidfd becomes readable when its process ends, so Go's poller can wait.
+	if p.pidfd >= 0 {
+		syscall.SetNonblock(p.pidfd, true)
+		f := os.NewFile(uintptr(p.pidfd), "pidfd")
+		defer f.Close()
+		if raw, err := f.SyscallConn(); err == nil {
+			raw.Read(func(uintptr) bool { return ended(unix.WNOHANG) })
+		}
+	}
+	for !ended(0) { // this blocks only on a kernel without pidfds
+	}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var usage syscall.Rusage
+	syscall.Wait4(p.pid, &status, syscall.WNOHANG, &usage)
+	p.reaped = true
+	return status, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,21 @@
+package group
+
+import (
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+)
+
+func TestFormatOfNames(t *testing.T) {
+	g := golden.Open(t, "names")
+	golden.JSON[Group]().Pin(g, "a group", Group{Name: "route-1", Number: 300, Shards: []int{7, 0, 4}, Crew: 30, Machine: "ferrybook", Version: 6})
+
+	route := Group{Name: "route-1", Crew: CrewOf(6001, 20)}
+	slot, keeper := route.Slot(2).Address(), route.Crew.Keeper()
+	var names golden.Table
+	names.Add("a partition", route.Partition(2))
+	names.Add("the catalog", Catalog.Partition(2), Catalog.Number, Catalog.Crew, Catalog.Shards, Catalog.Machine)
+	names.Add("a slot's mailbox", slot.Lane, slot.Name)
+	names.Add("its keeper's", keeper.Lane, keeper.Name)
+	g.Pin("names", names.Bytes())
+}

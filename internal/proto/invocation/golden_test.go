@@ -1,0 +1,24 @@
+package invocation
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+)
+
+// What Store and Mail hold is pinned with the card, in package datadir.
+func TestFormatOfThePayload(t *testing.T) {
+	g := golden.Open(t, "payload")
+	route := group.Group{Name: "route-1", Number: 300, Shards: []int{7, 0, 4}, Crew: 30, Machine: "ferrybook", Version: 6}
+	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload", Payload{
+		Version: 1, Store: json.RawMessage(`"the shards"`), Mail: json.RawMessage(`"the mailboxes"`), Table: 1<<63 + 1,
+		Orders: Orders{
+			Invocation: "launch-1", Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}},
+			Relieve: true, Retention: time.Hour, Bandwidth: 75e6, StoreLatency: 15 * time.Millisecond,
+		},
+	})
+	g.Pin("the environment", golden.Table{{EnvWorker, EnvHost, EnvDeadline, EnvLogLevel}}.Bytes())
+}

@@ -1,0 +1,80 @@
+// Package invocation is all that a worker is told when it is started.
+package invocation
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// Version is the version of Payload's format.
+const Version = 1
+
+// A Payload is the JSON that a keeper gives the platform for a worker. It holds
+// secrets, so it travels on standard input and never in a log.
+type Payload struct {
+	Version int             `json:"version"`
+	Orders  Orders          `json:"orders"`
+	Store   json.RawMessage `json:"store"` // how to reach the shards
+	Mail    json.RawMessage `json:"mail"`  // how to reach the mailbox servers
+	// Table is the boot of the DynamoDB table that all the shards serve, if there is
+	// one. A worker may go directly to that table, and to no other.
+	Table store.Boot `json:"table,omitempty,string"`
+}
+
+// Orders say which nodes to run.
+type Orders struct {
+	Invocation  string       `json:"invocation"` // unique; duplicate launches share it
+	Slot        group.Slot   `json:"slot"`
+	Assignments []Assignment `json:"assignments"`
+	// Relieve says that the slot's worker is believed alive, and should be
+	// asked to hand each node over before that node is claimed.
+	Relieve   bool          `json:"relieve,omitempty"`
+	Retention time.Duration `json:"retention"` // of each group's history
+	// Bandwidth is the bytes a second that the worker can move to and from the store,
+	// or 0 if that is not known.
+	Bandwidth float64 `json:"bandwidth,omitempty"`
+	// StoreLatency is what that worker last reported. A handover takes longer by it.
+	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
+}
+
+// An Assignment is one node to run. The keeper fixes the bid, so that a launch
+// that is repeated or late loses instead of evicting a healthy worker.
+type Assignment struct {
+	Group       group.Group       `json:"group"`
+	Incarnation store.Incarnation `json:"incarnation"`
+}
+
+// The stand-in platform tells a worker about itself through its environment.
+const (
+	EnvWorker   = "MAYFLY_WORKER"   // the process's name
+	EnvHost     = "MAYFLY_HOST"     // its machine's name
+	EnvDeadline = "MAYFLY_DEADLINE" // when it will be killed, in Unix milliseconds
+)
+
+// EnvLogLevel sets how much a worker logs: debug, info, warn (the default) or error.
+const EnvLogLevel = "MAYFLY_LOG"
+
+// Decode returns the payload in data, if it is one that a worker can carry out.
+func Decode(data []byte) (Payload, error) {
+	var p Payload
+	if err := json.Unmarshal(data, &p); err != nil {
+		return p, fmt.Errorf("payload: %w", err)
+	}
+	if p.Version != Version {
+		return p, fmt.Errorf("payload has version %d, and this worker reads %d", p.Version, Version)
+	}
+	if len(p.Orders.Assignments) == 0 {
+		return p, errors.New("payload assigns no node")
+	}
+	for _, a := range p.Orders.Assignments {
+		if g := a.Group; g.Size() > group.MaxNodes || !g.Has(p.Orders.Slot.Node) || g.Crew != p.Orders.Slot.Crew {
+			return p, fmt.Errorf("payload assigns %q, which has no node in %v", g.Name, p.Orders.Slot)
+		}
+	}
+	return p, nil
+}

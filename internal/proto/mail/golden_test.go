@@ -1,0 +1,85 @@
+package mail
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/store"
+)
+
+var letters = golden.Format[[]Message]{
+	Encode: func(messages []Message) []byte { return golden.Table{{string(Encode(messages...))}}.Bytes() },
+	Decode: func(sample []byte) ([]Message, error) { return Decode([]byte(golden.ParseTable(sample)[0][0])) },
+}
+
+func pin(g *golden.File, name string, messages ...Message) {
+	for _, m := range messages {
+		g.Cover(m.kind())
+	}
+	letters.Pin(g, name, messages)
+}
+
+func pinnedRaft(t raftpb.MessageType, entries ...*raftpb.Entry) *raftpb.Message {
+	return &raftpb.Message{
+		Type: &t, From: new(uint64(2)), To: new(uint64(5)), Term: new(uint64(12)), LogTerm: new(uint64(11)), Index: new(uint64(900)),
+		Commit: new(uint64(890)), RejectHint: new(uint64(880)), Reject: new(t == raftpb.MsgAppResp), Entries: entries,
+	}
+}
+
+func TestFormatOfLetters(t *testing.T) {
+	g := golden.Open(t, "letters")
+	const wall = 1_800_000_000_000
+	pinnedTag := group.Group{Name: "route-300", Shards: []int{7, 0, 300}}.Tag()
+	slot := group.Slot{Crew: 30, Node: 2}
+	table := state.TableID{Maker: 0xa1a2a3a4a5a6a7a8, Serial: 500, Pieces: 3}
+
+	pin(g, "an append", &Peer{
+		Group: 300, Tag: pinnedTag, From: 2, Incarnation: 9, Signal: SignalRaft, Term: 13, Epoch: 0x0102030405060708,
+		Raft: pinnedRaft(raftpb.MsgApp, NewEntry(901, 11, []byte("entry")), NewEntry(902, 12, nil)),
+		Root: state.Root{Position: 800, Term: 10, Manifest: table, Version: 6},
+		Wall: wall, Sent: 3 * time.Second, Echo: 2 * time.Second, Life: time.Minute, Latency: 15 * time.Millisecond, Stalled: true, Leads: 130,
+	})
+	for _, t := range raftTypes {
+		pin(g, "Raft's "+t.String(), &Peer{From: 2, Raft: pinnedRaft(t)})
+	}
+	pin(g, "the signals",
+		&Peer{Signal: SignalRaise}, &Peer{Signal: SignalHello}, &Peer{Signal: SignalPing}, &Peer{Signal: SignalPong},
+		&Peer{Signal: SignalWarm}, &Peer{Signal: SignalWarmed}, &Peer{Signal: SignalDamaged}, &Peer{Signal: SignalLacking, Table: table})
+	pin(g, "a resignation", &Peer{Signal: SignalResigned, Term: 13})
+
+	pin(g, "a request", &Request{
+		Group: 300, Tag: pinnedTag, Courier: "courier-1", Serial: 7000, Verb: Write, Wall: wall, Via: 3, From: 400, Limit: 50,
+		Command: state.Command{Scope: "morning", ID: "order-7", Body: []byte("hold")},
+	})
+	pin(g, "the verbs", &Request{Verb: Read}, &Request{Verb: History}, &Request{Verb: Nudge}, &Request{Verb: Upgrade}, &Request{Verb: Waive})
+	g.Unwritten("state.Outcome.Quote")
+	pin(g, "a reply", &Reply{
+		Group: 300, Serial: 7000, Verdict: Answered, Leader: 4, Term: 12, From: 3, Courier: "courier-1",
+		Outcome: state.Outcome{Status: state.Reused, Index: 3000, At: wall, Answer: []byte("held")},
+	})
+	pin(g, "the verdicts", &Reply{Verdict: Elsewhere}, &Reply{Verdict: Busy})
+
+	pin(g, "a report", &Report{
+		Slot: slot, Worker: "worker-1", Invocation: "launch-1", Host: "host-1", Age: time.Second, Life: time.Minute, Letters: 40, Messages: 41,
+		StoreLatency: 15 * time.Millisecond, Links: []Link{{Shard: 3, Silent: 2 * time.Second, Dead: true}},
+		Nodes: []NodeReport{
+			{
+				Group: 300, Incarnation: 9, Role: Leader, Term: 12, Commit: 890, Serving: true, Trouble: "none to speak of",
+				Meter:       Meter{Reads: 21, Writes: 22, BytesRead: 23, BytesWritten: 24, BytesLogged: 25},
+				BytesToVote: 26, BytesToAnswer: 27, Version: 6, Newest: 7, Panics: 28, LastPanic: "at index 5",
+			},
+			{Role: Follower, ShardSilent: true}, {Role: Recovering, Suspect: true}, {Role: Candidate},
+		},
+	})
+	pin(g, "an exit", &Exit{Slot: slot, Worker: "worker-1", Invocation: "launch-1", Clean: true})
+	pin(g, "gone", &Gone{Node: 2})
+	pin(g, "a roll call", &RollCall{})
+	pin(g, "relieve", &Relieve{Invocation: "launch-2", Upto: map[group.Number]store.Incarnation{300: 10}})
+	pin(g, "relieved", &Relieved{Group: 300})
+	pin(g, "alive", &Alive{Keeper: "keeper-1"})
+}

@@ -1,0 +1,233 @@
+// Package mail defines every message that travels through a mailbox, and packs
+// messages into letters.
+package mail
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Message is a pointer to one of this package's message types.
+type Message interface{ kind() kind }
+
+// A Peer message goes from one node of a group to another.
+type Peer struct {
+	Group       group.Number
+	Tag         group.Tag
+	From        group.Node
+	Incarnation store.Incarnation
+	Signal      Signal
+	Raft        *raftpb.Message // with SignalRaft
+	Term        uint64          // with SignalRaise and SignalResigned
+	Epoch       uint64          // with a vote: the voter's epoch
+	Root        state.Root      // from a leader: its snapshot
+	Table       state.TableID   // with SignalLacking
+	// Wall is the sender's clock, Sent its monotonic time, and Echo the latest
+	// Sent that it has had from the receiver. Echo bounds how stale Wall is.
+	Wall       int64
+	Sent, Echo time.Duration
+	Life       time.Duration // left to the sender's worker
+	// Latency is that of the sender's shard. Stalled says that it has hung.
+	Latency time.Duration
+	Stalled bool
+	Leads   int // how many groups the sender's worker leads
+}
+
+// A Signal says what a Peer message is for. Only SignalRaft and SignalRaise
+// bear on safety: the rest are hints, which can cost an election at worst.
+type Signal uint8
+
+const (
+	SignalRaft     Signal = iota
+	SignalRaise           // store Term: the sender is rejoining
+	SignalHello           // the sender has just started
+	SignalPing            // to a leader: are you there?
+	SignalPong            // yes, and leading
+	SignalWarm            // from a leader: load the state, you are next
+	SignalWarmed          // loaded
+	SignalDamaged         // your record does not read back
+	SignalLacking         // nobody has a good copy of Table, which your snapshot names
+	SignalResigned        // the sender has stopped leading in Term
+)
+
+// A Verb says what a Request asks for.
+type Verb uint8
+
+const (
+	Write   Verb = iota + 1 // apply Command
+	Read                    // query Command.Scope with Command.Body
+	History                 // list Limit decisions from index From
+	Nudge                   // the leader is not answering: test it, and say who leads
+	Upgrade                 // run the state machine as version From, from now on
+	// Waive goes to every node: the log that ends at position From may be given other
+	// results than it had. It is answered once the group has gone on.
+	Waive
+)
+
+// A Request goes from a courier to a node.
+type Request struct {
+	Group   group.Number
+	Tag     group.Tag
+	Courier string // the mailbox for the reply; never reused
+	Serial  uint64 // unique to Courier
+	Verb    Verb
+	Wall    int64      // the courier's clock, when it sent this copy
+	Via     group.Node // the follower that is to relay it and its reply, if any
+	state.Command
+	From  uint64
+	Limit int
+}
+
+// A Verdict says whether a Reply carries an outcome.
+type Verdict uint8
+
+const (
+	Answered  Verdict = iota + 1
+	Elsewhere         // ask Leader; a write may or may not have taken effect
+	Busy              // refused for overload
+)
+
+// A Reply goes from a node to a courier.
+type Reply struct {
+	Group   group.Number
+	Serial  uint64
+	Verdict Verdict
+	Leader  group.Node // who leads Term, as far as the sender knows
+	Term    uint64
+	From    group.Node // the sender, or the follower that relayed it
+	Courier string     // whom to relay it to, on its way to that follower
+	state.Outcome
+}
+
+// A Role is what a node is doing, as the admin API names it.
+type Role string
+
+const (
+	Recovering Role = "recovering" // claiming, reading its record or rejoining
+	Follower   Role = "follower"
+	Candidate  Role = "candidate"
+	Leader     Role = "leader"
+)
+
+// ReportEvery is how often a worker reports when nothing has changed.
+const ReportEvery = time.Second
+
+// A Report goes from a worker to its keeper: when it starts, soon after a node
+// changes role, on a RollCall, and every ReportEvery.
+type Report struct {
+	Slot       group.Slot    `json:"slot"`
+	Worker     string        `json:"worker"`     // the platform's name for the process
+	Invocation string        `json:"invocation"` // the keeper's name for the launch; duplicates share it
+	Host       string        `json:"host"`
+	Age        time.Duration `json:"age_ns"`   // since the process began
+	Life       time.Duration `json:"life_ns"`  // until it is killed
+	Letters    uint64        `json:"letters"`  // sent so far
+	Messages   uint64        `json:"messages"` // in those letters
+	// Nodes lists what the worker runs or is about to claim. A node that has
+	// been fenced or handed over is left out, and a worker with none exits.
+	Nodes []NodeReport `json:"nodes"`
+	// StoreLatency is the longest that a handover of any of them would meet.
+	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
+	Links        []Link        `json:"links,omitempty"` // only those in trouble
+}
+
+// A Link is a worker's way to a shard that has stopped answering it.
+type Link struct {
+	Shard  int           `json:"shard"`
+	Silent time.Duration `json:"silent_ns"`      // for how long it has left calls unanswered
+	Dead   bool          `json:"dead,omitempty"` // even the smallest read fails
+}
+
+// maxTroubles bounds the bytes of a report's sentences. JSON may take six for each.
+const maxTroubles = 24 << 10
+
+// Abridge keeps the report within a letter, however many nodes are in trouble. Too
+// large a letter is dropped, and its worker is then taken for dead.
+func (r *Report) Abridge() {
+	room := maxTroubles
+	for i := range r.Nodes {
+		n := &r.Nodes[i]
+		if len(n.Trouble) > room {
+			n.Trouble = "see its worker's log"
+			continue
+		}
+		room -= len(n.Trouble)
+	}
+}
+
+// SnapshotLost is the Trouble of a node whose snapshot is damaged, in a group of one. Only a
+// node finds that out, as it reads.
+const SnapshotLost = "its snapshot is damaged and it has no peer, so restore it from a backup or see `mayfly accept-loss`"
+
+// A NodeReport describes one node. Counters start at zero with each worker.
+type NodeReport struct {
+	Group       group.Number      `json:"group"`
+	Incarnation store.Incarnation `json:"incarnation"` // 0 until it has claimed
+	Role        Role              `json:"role"`
+	Term        uint64            `json:"term"`
+	Commit      uint64            `json:"commit"`                 // log position
+	Serving     bool              `json:"serving"`                // it leads, has committed in its term, and its writes are not stuck
+	Trouble     string            `json:"trouble"`                // why the node cannot serve, in a sentence for an operator; empty if it can
+	ShardSilent bool              `json:"shard_silent,omitempty"` // its shard has stopped confirming its claims and writes
+	Suspect     bool              `json:"suspect,omitempty"`      // it has read its record, which has yet to rejoin
+	// Version is the version of the state machine at the end of the node's log, and Newest
+	// the highest that the worker's program has. Both are 0 until the record is trusted.
+	Version   uint32 `json:"version,omitempty"`
+	Newest    uint32 `json:"newest,omitempty"`
+	Panics    uint64 `json:"panics,omitempty"`     // calls in which the state machine panicked
+	LastPanic string `json:"last_panic,omitempty"` // the latest command that did, while that is recent
+	Meter
+	BytesToVote   uint64 `json:"bytes_to_vote"`   // read from the store before it could vote
+	BytesToAnswer uint64 `json:"bytes_to_answer"` // read between its latest loading of the state and its first answer
+}
+
+// A Meter counts a node's store calls.
+type Meter struct {
+	Reads        uint64 `json:"reads"`
+	Writes       uint64 `json:"writes"`
+	BytesRead    uint64 `json:"bytes_read"`
+	BytesWritten uint64 `json:"bytes_written"`
+	BytesLogged  uint64 `json:"bytes_logged"` // of the entries appended, however often each is written
+}
+
+// An Exit goes from a launcher to a keeper when a worker's process has ended.
+type Exit struct {
+	Slot       group.Slot `json:"slot"`
+	Worker     string     `json:"worker"`
+	Invocation string     `json:"invocation"`
+	Clean      bool       `json:"clean"` // it left by itself, with no node to run
+}
+
+// A Gone goes from a keeper to a crew's slots: the worker that ran Node is
+// dead. To that worker's own slot it says that a successor need not wait for a
+// handover. It is a hint.
+type Gone struct {
+	Node group.Node `json:"node"`
+}
+
+// A RollCall goes from a keeper to a slot, and asks for a Report at once.
+type RollCall struct{}
+
+// A Relieve goes from a successor to its own slot, and asks whoever else is
+// there to hand over. It is repeated until the successor has every node.
+type Relieve struct {
+	Invocation string `json:"invocation"`
+	// Upto is the incarnation that the successor will bid for, by group. Only
+	// holders of a lower one hand over, so a late letter evicts nobody.
+	Upto map[group.Number]store.Incarnation `json:"upto"`
+}
+
+// A Relieved answers a Relieve: the node has stopped, and may be claimed.
+type Relieved struct {
+	Group group.Number `json:"group"`
+}
+
+// An Alive goes from a keeper to the other keepers.
+type Alive struct {
+	Keeper string `json:"keeper"`
+}

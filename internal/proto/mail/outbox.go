@@ -1,0 +1,87 @@
+package mail
+
+import (
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// fullLetter is the size at which a letter leaves without waiting for more. No
+// single message is so large that the two together pass mailbox.MaxLetter.
+const fullLetter = 64 << 10
+
+// An Outbox packs all that one turn sends to an address into one letter.
+type Outbox struct {
+	Letters, Messages uint64 // sent so far
+
+	loop   *loop.Loop
+	sender mailbox.Sender
+	drafts []draft // in order of first use, so that runs replay
+	index  map[mailbox.Address]int
+}
+
+type draft struct {
+	to   mailbox.Address
+	body codec.Writer
+}
+
+// NewOutbox returns an outbox that sends at the end of l's turns.
+func NewOutbox(l *loop.Loop, s mailbox.Sender) *Outbox {
+	return &Outbox{loop: l, sender: s, index: map[mailbox.Address]int{}}
+}
+
+// Send adds m to the letter for an address. It does not keep m.
+func (o *Outbox) Send(to mailbox.Address, m Message) {
+	d := o.draftFor(to)
+	encode(&d.body, m)
+	o.added(d)
+}
+
+// SendPeer is Send for the commonest message. It lets m stay on the caller's stack.
+func (o *Outbox) SendPeer(to mailbox.Address, m *Peer) {
+	d := o.draftFor(to)
+	d.body.Byte(byte(kindPeer))
+	m.encode(&d.body)
+	o.added(d)
+}
+
+func (o *Outbox) draftFor(to mailbox.Address) *draft {
+	i, ok := o.index[to]
+	if !ok {
+		if i = len(o.drafts); i == 0 {
+			o.loop.Defer(o.flush)
+		}
+		if i < cap(o.drafts) {
+			o.drafts = o.drafts[:i+1] // with the buffer that was there
+		} else {
+			o.drafts = append(o.drafts, draft{})
+		}
+		o.index[to], o.drafts[i].to = i, to
+	}
+	return &o.drafts[i]
+}
+
+func (o *Outbox) added(d *draft) {
+	o.Messages++
+	if len(d.body) >= fullLetter {
+		o.post(d)
+		d.body = nil
+	}
+}
+
+func (o *Outbox) flush() {
+	for i := range o.drafts {
+		if d := &o.drafts[i]; len(d.body) > 0 {
+			o.post(d)
+		}
+	}
+	o.drafts = o.drafts[:0]
+	clear(o.index)
+}
+
+func (o *Outbox) post(d *draft) {
+	letter := codec.Seal(d.body, version, nil)
+	o.sender.Send(d.to, letter)
+	o.Letters++
+	d.body = letter[:0]
+}

@@ -1,0 +1,173 @@
+// Package state is the words in which a state machine is spoken to: commands, outcomes
+// and the roots of snapshots. Package rsm runs one.
+package state
+
+import "github.com/ferrybook/mayfly/internal/base/codec"
+
+// Limits on what a client may ask.
+const (
+	MaxScope   = 128
+	MaxID      = 128
+	MaxBody    = 32 << 10
+	MaxHistory = 512 << 10 // bytes in a Page, give or take one Decision
+)
+
+// A Command is one write. A scope is an independent part of the group's state,
+// and ID is unique within it: the same ID takes effect at most once.
+type Command struct {
+	Scope, ID string
+	Body      []byte
+}
+
+// A Batch is the content of one log entry.
+type Batch struct {
+	// Stamp is the leader's time in Unix milliseconds. Logged time is the
+	// highest stamp so far, so it never runs backwards.
+	Stamp int64
+	// Version is the version of the machine under which the commands run. It never
+	// falls along the log.
+	Version uint32
+	// Digest sums up what the commands answered and wrote when the leader that
+	// logged them ran them. Whoever runs them again must arrive at the same.
+	Digest uint64
+	// Weight is about how many bytes they added to the state and its history, which whoever
+	// runs them again must hold and store. It decides no outcome.
+	Weight   int
+	Commands []Command
+}
+
+// A Status says what became of a call.
+type Status uint8
+
+const (
+	Decided Status = iota + 1 // the machine answered, now or for an earlier try
+	Reused                    // the ID was first used for another command
+	Retired                   // the scope is gone for good
+	Trimmed                   // the history now starts at Outcome.Index
+	// OverLimit means that the machine broke the Limit in Outcome.Answer, so none of
+	// its writes count. For a command this is remembered, like any other answer.
+	OverLimit
+	// Failed means that the leader could not carry out the call, for the reason in
+	// Outcome.Answer. It decides nothing: another try of the same write may succeed.
+	Failed
+	// Overloaded means that the call needs data which there is no bandwidth to fetch. It
+	// decides nothing, and never leaves the leader, which says that it is busy.
+	Overloaded
+)
+
+// An Outcome is what a client learns.
+type Outcome struct {
+	Status Status
+	Index  uint64 // a command's own place in the order; for a read, the last it reflects
+	At     int64  // the logged time at Index
+	Answer []byte
+	// Quote, unless it is 0, is the index of a command whose body the answer still lacks.
+	// Such an outcome never leaves the leader: see State.Complete.
+	Quote uint64
+}
+
+// A Decision is one command in the history, with its first outcome.
+type Decision struct {
+	Index uint64
+	At    int64
+	Command
+	Status Status // Decided or OverLimit
+	Answer []byte // without its quotation
+	Quote  uint64 // the index of the command that it quoted, or 0
+}
+
+// A Page is a stretch of the history. It is empty only at the history's end.
+type Page struct {
+	Decisions []Decision
+	Next      uint64 // the index to ask for next
+}
+
+// Size returns about how many bytes the command takes in a batch.
+func (c Command) Size() int { return len(c.Scope) + len(c.ID) + len(c.Body) + 4 }
+
+// Encode appends the command to w.
+func (c Command) Encode(w *codec.Writer) {
+	w.String(c.Scope)
+	w.String(c.ID)
+	w.Bytes(c.Body)
+}
+
+// DecodeCommand undoes Command.Encode.
+func DecodeCommand(r *codec.Reader) Command {
+	c := Command{r.String(), r.String(), r.Bytes()}
+	if len(c.Scope) > MaxScope || len(c.ID) > MaxID || len(c.Body) > MaxBody {
+		r.Fail()
+	}
+	return c
+}
+
+// Encode returns the batch as the data of a log entry.
+func (b Batch) Encode() []byte {
+	size := 28
+	for _, c := range b.Commands {
+		size += c.Size()
+	}
+	w := make(codec.Writer, 0, size)
+	w.Int(b.Stamp)
+	w.Uint(uint64(b.Version))
+	w.Fixed(b.Digest)
+	w.Uint(uint64(b.Weight))
+	for _, c := range b.Commands {
+		c.Encode(&w)
+	}
+	return w
+}
+
+// DecodeBatch undoes Batch.Encode. The empty entry with which Raft opens a term
+// is the zero Batch.
+func DecodeBatch(data []byte) (Batch, error) {
+	if len(data) == 0 {
+		return Batch{}, nil
+	}
+	r := codec.NewReader(data)
+	b := decodeHeader(&r)
+	for r.Len() > 0 {
+		b.Commands = append(b.Commands, DecodeCommand(&r))
+	}
+	return b, r.Err()
+}
+
+func decodeHeader(r *codec.Reader) Batch {
+	return Batch{Stamp: r.Int(), Version: uint32(r.Uint()), Digest: r.Fixed(), Weight: int(uint32(r.Uint()))}
+}
+
+// PeekBatch is DecodeBatch without the commands, for data that is known to be a batch.
+func PeekBatch(data []byte) Batch {
+	r := codec.NewReader(data)
+	return decodeHeader(&r)
+}
+
+// Encode returns the page as an Outcome's Answer.
+func (p Page) Encode() []byte {
+	var w codec.Writer
+	w.Uint(p.Next)
+	for _, d := range p.Decisions {
+		d.Encode(&w)
+	}
+	return w
+}
+
+// Encode appends the decision to w.
+func (d Decision) Encode(w *codec.Writer) {
+	w.Uint(d.Index)
+	w.Int(d.At)
+	d.Command.Encode(w)
+	w.Byte(byte(d.Status))
+	w.Bytes(d.Answer)
+	w.Uint(d.Quote)
+}
+
+// DecodePage undoes Page.Encode.
+func DecodePage(data []byte) (Page, error) {
+	r := codec.NewReader(data)
+	p := Page{Next: r.Uint()}
+	for r.Len() > 0 {
+		p.Decisions = append(p.Decisions, Decision{r.Uint(), r.Int(), DecodeCommand(&r), Status(r.Byte()), r.Bytes(), r.Uint()})
+	}
+	return p, r.Err()
+}

@@ -1,0 +1,48 @@
+package state
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+)
+
+func TestFormatOfEntries(t *testing.T) {
+	g := golden.Open(t, "entries")
+	const at = 1_800_000_000_000
+	first := Command{Scope: "morning", ID: "order-7", Body: []byte("hold")}
+	second := Command{Scope: "evening", ID: "order-8"}
+	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.
+		Pin(g, "a log entry", Batch{Stamp: at, Version: 6, Digest: 0x0102030405060708, Weight: 400, Commands: []Command{first, second}})
+	golden.Format[Page]{Encode: Page.Encode, Decode: DecodePage}.Pin(g, "a page of history", Page{Next: 303, Decisions: []Decision{
+		{Index: 300, At: at, Command: first, Status: Decided, Answer: []byte("held"), Quote: 200},
+		{Index: 302, At: at + 1, Command: second, Status: OverLimit, Answer: []byte{byte(KeyLimit)}},
+	}})
+
+	roots := golden.Format[Root]{
+		Encode: func(r Root) []byte {
+			var w codec.Writer
+			r.Encode(&w)
+			return w
+		},
+		Decode: func(sample []byte) (Root, error) {
+			r := codec.NewReader(sample)
+			root := DecodeRoot(&r)
+			return root, r.Err()
+		},
+	}
+	roots.Pin(g, "a root", Root{Position: 900, Term: 12, Manifest: TableID{Maker: 0xa1a2a3a4a5a6a7a8, Serial: 500, Pieces: 3}, Version: 6})
+	roots.Pin(g, "the empty root", Root{})
+
+	statuses, limits := []Status{Decided, Reused, Retired, Trimmed, OverLimit, Failed, Overloaded}, []Limit{KeyLimit, ValueLimit, AnswerLimit, WrittenLimit}
+	g.Cover(statuses, limits)
+	var numbers golden.Table
+	for i, name := range strings.Fields("decided reused retired trimmed over-limit failed overloaded") {
+		numbers.Add(name, uint8(statuses[i]))
+	}
+	for i, name := range strings.Fields("key value answer written") {
+		numbers.Add(name+" limit", uint8(limits[i]), []int{MaxKey, MaxValue, MaxAnswer, MaxWritten}[i])
+	}
+	g.Pin("statuses and limits", numbers.Bytes())
+}

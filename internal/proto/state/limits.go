@@ -1,0 +1,61 @@
+package state
+
+import "fmt"
+
+// Limits on what a machine may do in one call, in bytes. They decide outcomes, so
+// they are part of the log's format.
+const (
+	MaxKey     = 1 << 10
+	MaxValue   = 512 << 10
+	MaxAnswer  = 256 << 10
+	MaxWritten = 2 << 20 // of keys and values, each key with its scope and 35 bytes more
+)
+
+// A Limit names one of them. It is the one byte of an OverLimit outcome's answer.
+type Limit uint8
+
+const (
+	KeyLimit Limit = iota + 1
+	ValueLimit
+	AnswerLimit
+	WrittenLimit
+)
+
+// Breached returns the limit that an OverLimit outcome's answer names.
+func Breached(answer []byte) Limit {
+	if len(answer) != 1 {
+		return 0
+	}
+	return Limit(answer[0])
+}
+
+func (l Limit) String() string {
+	switch l {
+	case KeyLimit:
+		return "a key is over 1 KiB"
+	case ValueLimit:
+		return "a value is over 512 KiB"
+	case AnswerLimit:
+		return "the answer is over 256 KiB"
+	case WrittenLimit:
+		return "the writes are over 2 MiB together"
+	}
+	return fmt.Sprintf("limit %d is broken", uint8(l))
+}
+
+// A Panic describes a call in which the machine panicked.
+type Panic struct {
+	Scope string
+	ID    string // empty for a query
+	Index uint64 // that the command would have taken, or that the query saw
+	Cause string
+	Stack []byte
+}
+
+func (p *Panic) Error() string {
+	call := "a query"
+	if p.ID != "" {
+		call = fmt.Sprintf("the command with ID %q", p.ID)
+	}
+	return fmt.Sprintf("the state machine panicked on %s in scope %q, at index %d: %s", call, p.Scope, p.Index, p.Cause)
+}

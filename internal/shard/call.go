@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/wire"
+)
+
+// overhead is what the budget charges for a call beyond its bytes. It covers the
+// goroutine that a blocking store needs.
+const overhead = 8 << 10
+
+// A call is one store call on its way through the shard. It is the store's from
+// start to finish, and otherwise the loop's, which reuses it.
+type call struct {
+	loop *loop
+	// The store's callbacks, bound once so that a call allocates none.
+	claimed func(store.Claim, error)
+	written func(error)
+	read    func(store.Page, error)
+	parted  func([]store.Result)
+
+	progress
+}
+
+type progress struct {
+	conn     *conn
+	request  wire.Call
+	answer   wire.Answer
+	held     int           // bytes of the budget
+	due      time.Duration // when to answer
+	started  time.Duration
+	finished bool
+}
+
+// admit returns a call with room for n bytes, or nil if the budget has none.
+func (l *loop) admit(from *conn, n int) (c *call) {
+	if !l.budget.take(overhead + n) {
+		return nil
+	}
+	if last := len(l.spare) - 1; last >= 0 {
+		c, l.spare = l.spare[last], l.spare[:last]
+	} else {
+		c = &call{loop: l}
+		c.claimed = func(claim store.Claim, err error) {
+			c.finish(wire.Answer{Page: store.Page{Boot: claim.Boot}, Err: err})
+		}
+		c.written = func(err error) { c.finish(wire.Answer{Err: err}) }
+		c.read = func(page store.Page, err error) { c.finish(wire.Answer{Page: page, Err: err}) }
+		c.parted = func(results []store.Result) { c.finish(wire.Answer{Parts: results}) }
+	}
+	c.conn, c.held = from, overhead+n
+	return c
+}
+
+// arrive draws the delay of a call that has been read in full. A multi-call gets one
+// draw, like any other.
+func (l *loop) arrive(c *call) {
+	var effect time.Duration
+	effect, c.due = l.delays.draw(c.request.Partition(), c.request.Op == wire.Write, l.now())
+	l.agenda.add(effect, c)
+}
+
+// start hands the call to the store.
+func (c *call) start() {
+	c.started = c.loop.now()
+	switch st, r := c.loop.store, &c.request; r.Op {
+	case wire.Claim:
+		st.StartClaim(r.Bid, c.claimed)
+	case wire.Write:
+		st.StartWrite(r.Claim, r.Batch, c.written)
+	case wire.Read:
+		st.StartRead(r.Query, c.read)
+	case wire.MultiWrite:
+		c.loop.startMultiWrite(r.Writes, c.parted)
+	case wire.MultiRead:
+		c.loop.startMultiRead(r.Queries, c.parted)
+	}
+}
+
+// finish takes the store's answer, on any goroutine. The time that the store
+// really took, fsync included, is added to the delay and not hidden in it.
+func (c *call) finish(a wire.Answer) {
+	l := c.loop
+	took := l.now() - c.started
+	a.Page = c.request.Query.Cut(a.Page)
+	for i, q := range c.request.Queries {
+		a.Parts[i].Page = q.Cut(a.Parts[i].Page)
+	}
+	size := a.Page.Size() + store.LeaveOut(a.Parts)
+	if size == 0 || l.budget.take(size) {
+		c.held += size
+	} else {
+		a = wire.Answer{Err: errBusy}
+	}
+	l.meter.count(&c.request, &a, took)
+	c.answer = a
+	c.answer.Number = c.request.Number
+	c.due, c.finished = c.due+took, true
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.finished = append(l.finished, c)
+}
+
+func (l *loop) release(c *call) {
+	l.budget.give(c.held)
+	c.progress = progress{}
+	l.spare = append(l.spare, c)
+}

@@ -1,0 +1,180 @@
+package shard
+
+import (
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/wire"
+)
+
+// What the control port serves, besides /metrics.
+const (
+	CountersPath = "/v1/counters" // GET a [Counters]
+	SlowdownPath = "/v1/slowdown" // GET or PUT a [Slowdown]
+)
+
+// Counters count what a shard has done since it started. Calls are counted
+// whatever their outcome.
+type Counters struct {
+	Claims uint64 `json:"claims"`
+	Writes uint64 `json:"writes"` // with puts or deletes
+	Polls  uint64 `json:"polls"`  // empty writes, which only test a claim
+	Reads  uint64 `json:"reads"`
+	Items  uint64 `json:"items"` // that writes put or deleted
+	// A multi-call counts as one of the above. These count each of its parts, and every
+	// other call that is a write or a read.
+	WriteParts uint64 `json:"write_parts"`
+	ReadParts  uint64 `json:"read_parts"`
+
+	Fenced    uint64 `json:"fenced"`    // writes and polls rejected with store.ErrFenced
+	Restarted uint64 `json:"restarted"` // and with store.ErrRestarted
+	Failed    uint64 `json:"failed"`    // calls whose outcome is unknown
+	Shed      uint64 `json:"shed"`      // calls refused unread for want of memory
+
+	BytesIn  uint64 `json:"bytes_in"`
+	BytesOut uint64 `json:"bytes_out"`
+	// Service is the time that calls spent in the store itself, without the delay.
+	Service time.Duration `json:"service_ns"`
+
+	Connections int64 `json:"connections"` // open now
+}
+
+// A Slowdown multiplies the delay of every later call. 1 is normal.
+type Slowdown struct {
+	Factor float64 `json:"factor"`
+}
+
+type meter struct {
+	claims, writes, polls, reads    atomic.Uint64
+	fenced, restarted, failed, shed atomic.Uint64
+	bytesIn, bytesOut, service      atomic.Uint64
+	items, writeParts, readParts    atomic.Uint64
+	connections                     atomic.Int64
+}
+
+func (m *meter) count(c *wire.Call, a *wire.Answer, took time.Duration) {
+	m.service.Add(uint64(took))
+	switch c.Op {
+	case wire.Claim:
+		m.claims.Add(1)
+	case wire.Read, wire.MultiRead:
+		m.reads.Add(1)
+		m.readParts.Add(uint64(max(len(c.Queries), 1)))
+	case wire.Write:
+		m.countWrites(store.Write{Batch: c.Batch})
+	case wire.MultiWrite:
+		m.countWrites(c.Writes...)
+	}
+	m.countOutcome(c.Op, a.Err)
+	for _, part := range a.Parts {
+		m.countOutcome(c.Op, part.Err)
+	}
+}
+
+// countWrites counts one call. It is a poll if none of its parts changes anything.
+func (m *meter) countWrites(parts ...store.Write) {
+	var changing, items uint64
+	for _, w := range parts {
+		n := uint64(len(w.Batch.Puts) + len(w.Batch.Deletes))
+		changing, items = changing+min(n, 1), items+n
+	}
+	if changing == 0 {
+		m.polls.Add(1)
+		return
+	}
+	m.writes.Add(1)
+	m.writeParts.Add(changing)
+	m.items.Add(items)
+}
+
+func (m *meter) countOutcome(op wire.Op, err error) {
+	switch {
+	case err == nil, errors.Is(err, store.ErrInvalid), errors.Is(err, store.ErrLeftOut):
+	case errors.Is(err, store.ErrRestarted):
+		m.restarted.Add(1)
+	case !errors.Is(err, store.ErrFenced):
+		m.failed.Add(1)
+	case op != wire.Claim:
+		m.fenced.Add(1)
+	}
+}
+
+// Counters returns the counters as they stand.
+func (s *Server) Counters() Counters {
+	m := &s.meter
+	return Counters{
+		Claims: m.claims.Load(), Writes: m.writes.Load(), Polls: m.polls.Load(), Reads: m.reads.Load(),
+		Fenced: m.fenced.Load(), Restarted: m.restarted.Load(), Failed: m.failed.Load(), Shed: m.shed.Load(),
+		BytesIn: m.bytesIn.Load(), BytesOut: m.bytesOut.Load(), Service: time.Duration(m.service.Load()),
+		Items: m.items.Load(), WriteParts: m.writeParts.Load(), ReadParts: m.readParts.Load(), Connections: m.connections.Load(),
+	}
+}
+
+// Control returns the control port's handlers. The caller guards them.
+func (s *Server) Control() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.metrics(), promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET "+DumpPath, s.serveDump)
+	mux.HandleFunc("GET "+CountersPath, func(w http.ResponseWriter, _ *http.Request) {
+		httpjson.Answer(w, s.Counters())
+	})
+	mux.HandleFunc("GET "+SlowdownPath, func(w http.ResponseWriter, _ *http.Request) {
+		httpjson.Answer(w, Slowdown{s.delays.getSlowdown()})
+	})
+	mux.HandleFunc("PUT "+SlowdownPath, func(w http.ResponseWriter, r *http.Request) {
+		var slow Slowdown
+		if !httpjson.Decode(w, r, &slow) {
+			return
+		}
+		if slow.Factor < 1 || slow.Factor > 1000 {
+			httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "factor must be from 1 to 1000")
+			return
+		}
+		s.delays.setSlowdown(slow.Factor)
+		httpjson.Answer(w, slow)
+	})
+	return mux
+}
+
+func (s *Server) metrics() *prometheus.Registry {
+	reg, m := prometheus.NewRegistry(), &s.meter
+	counters := func(name, help, label string, values map[string]*atomic.Uint64) {
+		for value, n := range values {
+			reg.MustRegister(prometheus.NewCounterFunc(
+				prometheus.CounterOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{label: value}},
+				func() float64 { return float64(n.Load()) }))
+		}
+	}
+	gauge := func(name, help string, value func() float64) {
+		reg.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value))
+	}
+	counters("mayfly_store_calls_total", "Store calls. A poll is an empty write.", "op",
+		map[string]*atomic.Uint64{"claim": &m.claims, "write": &m.writes, "poll": &m.polls, "read": &m.reads})
+	counters("mayfly_store_rejected_writes_total", "Writes and polls under a claim that no longer holds.", "reason",
+		map[string]*atomic.Uint64{"fenced": &m.fenced, "restarted": &m.restarted})
+	counters("mayfly_store_errors_total", "Calls that got no verdict.", "reason",
+		map[string]*atomic.Uint64{"failed": &m.failed, "shed": &m.shed})
+	counters("mayfly_store_bytes_total", "Bytes of calls and answers.", "direction",
+		map[string]*atomic.Uint64{"in": &m.bytesIn, "out": &m.bytesOut})
+	reg.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "mayfly_store_service_seconds_total", Help: "Time that calls spent in the store, without the injected delay."},
+		func() float64 { return time.Duration(m.service.Load()).Seconds() }))
+	gauge("mayfly_store_connections", "Open connections.", func() float64 { return float64(m.connections.Load()) })
+	gauge("mayfly_store_held_bytes", "Memory reserved for calls in progress.", func() float64 { return float64(s.budget.used.Load()) })
+	gauge("mayfly_store_slowdown_ratio", "The factor on the injected delay.", s.delays.getSlowdown)
+	if s.disk != nil {
+		gauge("mayfly_store_file_bytes", "The size of the shard's log files and blob files.", func() float64 { return float64(s.disk.Usage().FileBytes) })
+		gauge("mayfly_store_live_bytes", "The values in those files that are still needed.", func() float64 { return float64(s.disk.Usage().LiveBytes) })
+		reg.MustRegister(prometheus.NewCounterFunc(
+			prometheus.CounterOpts{Name: "mayfly_store_copied_bytes_total", Help: "Values written again, to free the files that they were in."},
+			func() float64 { return float64(s.disk.Usage().CopiedBytes) }))
+	}
+	return reg
+}

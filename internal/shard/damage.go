@@ -1,0 +1,277 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
+)
+
+// A shard that finds its files damaged sets them aside and starts empty, and
+// its nodes refill it. That loses every record on the shard for the sake of a few, so
+// it is done only if each of their groups has a majority of intact records elsewhere.
+//
+// The shard asks that while it is not serving, and does not serve again before it is
+// empty. So of several that are damaged at once, the last to stop counts none of the
+// others as intact, and a majority never goes.
+//
+// While it is not safe, the shard serves what it can read, or stays down if its store
+// does not open. It may hold the only copy of something.
+
+// RedundancyPath, followed by a shard's number, is where Config.Admin answers with its
+// [Redundancy].
+const RedundancyPath = "/v1/redundancy/"
+
+// Redundancy says how far the groups with a record on a shard could do without it.
+type Redundancy struct {
+	// Needed says why the shard's records cannot be spared. It is empty if they can:
+	// each group has a majority of intact records on other shards.
+	Needed string `json:"needed,omitempty"`
+	// OthersIntact says that they can be spared, and that all the others are intact.
+	OthersIntact bool `json:"others_intact"`
+	// Refilled says that all the records on the shard itself are intact.
+	Refilled bool `json:"refilled"`
+}
+
+const (
+	// A shard that may not be set aside asks again at growing intervals. Each answer
+	// costs a read of every record in the shard's groups.
+	firstAsk, lastAsk = 250 * time.Millisecond, 3 * time.Second
+	// keepDamaged is how long a store that was set aside is kept, if there is room.
+	keepDamaged   = 7 * 24 * time.Hour
+	complainEvery = 30 * time.Second
+	sweepEvery    = 10 * time.Second
+)
+
+// A diskShard is one Run over a folder.
+type diskShard struct {
+	cfg    Config
+	admin  *httpjson.Client
+	damage error         // known from before the store was last opened
+	wait   time.Duration // before the next question
+
+	complaint  string
+	complained time.Time
+}
+
+func runOnDisk(ctx context.Context, cfg Config) error {
+	admin, err := httpjson.NewClient(cfg.ControlSecurity.Client())
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	p := &diskShard{cfg: cfg, admin: admin, wait: firstAsk}
+
+	var sweeper sync.WaitGroup
+	defer sweeper.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sweeper.Go(func() {
+		for sleep(ctx, sweepEvery) {
+			p.sweep(ctx)
+		}
+	})
+
+	for ctx.Err() == nil {
+		opened, err := p.serve(ctx)
+		if isRefusal(err) {
+			p.awaitAnotherDisk(ctx, err)
+			continue
+		}
+		if !errors.Is(err, diskstore.ErrDamaged) {
+			p.sweep(ctx) // in case it has failed for want of room
+			return err
+		}
+		if !opened {
+			explainWhile(ctx, cfg, "it is damaged, and it is not yet safe to refill it: "+err.Error(), func() { p.stayDown(ctx, err) })
+		} else if p.setAside(ctx, err) != nil {
+			p.damage = err
+		}
+	}
+	return nil
+}
+
+// stayDown waits until a store that does not open has been set aside, or until someone
+// has changed its files.
+func (p *diskShard) stayDown(ctx context.Context, damage error) {
+	p.damage = nil
+	for files := listFiles(p.cfg.Dir); ctx.Err() == nil && listFiles(p.cfg.Dir) == files; p.pause(ctx) {
+		why := p.setAside(ctx, damage)
+		if why == nil {
+			return
+		}
+		p.complain(ctx, "the shard is damaged and stays down, because it is not safe to refill it", damage, why)
+	}
+}
+
+// awaitAnotherDisk waits until the files of a folder that has been refused have changed.
+func (p *diskShard) awaitAnotherDisk(ctx context.Context, refusal error) {
+	slog.Error("the shard stays down", "shard", p.cfg.Number, "cause", refusal)
+	explainWhile(ctx, p.cfg, refusal.Error(), func() {
+		// The folder may have changed since it was refused, so it is tried again now and then.
+		until := time.Now().Add(10 * time.Second)
+		for files := listFiles(p.cfg.Dir); ctx.Err() == nil && listFiles(p.cfg.Dir) == files && time.Now().Before(until); {
+			sleep(ctx, 100*time.Millisecond)
+		}
+	})
+}
+
+// listFiles returns a text that changes when a file in dir does.
+func listFiles(dir string) string {
+	var list strings.Builder
+	entries, _ := os.ReadDir(dir)
+	for _, e := range entries {
+		if info, err := e.Info(); err == nil {
+			fmt.Fprintln(&list, e.Name(), info.Size(), info.ModTime())
+		}
+	}
+	return list.String()
+}
+
+// complain logs why the shard is not refilled, when that changes and now and then.
+func (p *diskShard) complain(ctx context.Context, message string, damage, why error) {
+	if ctx.Err() != nil || why.Error() == p.complaint && time.Since(p.complained) < complainEvery {
+		return
+	}
+	p.complaint, p.complained = why.Error(), time.Now()
+	slog.Error(message, "shard", p.cfg.Number, "damage", damage, "cause", why)
+}
+
+// serve serves until the store stops, or is damaged and can be spared.
+func (p *diskShard) serve(ctx context.Context) (opened bool, _ error) {
+	if err := awaitAdmission(ctx, p.cfg); err != nil {
+		return false, err
+	}
+	st, err := openDisk(p.cfg)
+	if err != nil {
+		return false, err
+	}
+	defer st.Close()
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	noting.Go(func() { stamp.KeepUsing(ctx, p.cfg.Dir, p.cfg.Instance) })
+	return true, serve(ctx, p.cfg, st, func(ctx context.Context) error { return p.awaitSpare(ctx, st) })
+}
+
+// awaitSpare returns the store's damage once there is some and the shard can be spared.
+// To stop costs each of its groups an election, so it first asks while it serves.
+func (p *diskShard) awaitSpare(ctx context.Context, st *diskstore.Store) error {
+	if p.damage == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-st.Damaged():
+			p.damage = st.Damage()
+		}
+	} else {
+		p.pause(ctx)
+	}
+	for ctx.Err() == nil {
+		why := p.whyNeeded(ctx)
+		if why == nil {
+			return p.damage
+		}
+		p.complain(ctx, "the shard is damaged and serves what it can, because it is not safe to refill it", p.damage, why)
+		p.pause(ctx)
+	}
+	return nil
+}
+
+// setAside empties the shard, which is not serving, or says why not.
+func (p *diskShard) setAside(ctx context.Context, damage error) error {
+	if why := p.whyNeeded(ctx); why != nil {
+		return why
+	}
+	path, err := diskstore.SetAside(p.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	if _, err := stamp.ReadFolder(p.cfg.Dir); errors.Is(err, codec.ErrDamaged) {
+		if err := p.cfg.shardStamp().Replace(p.cfg.Dir); err != nil {
+			return err
+		}
+	}
+	slog.Error("the shard is damaged: it has set its data aside, and is rebuilding from its peers", "shard", p.cfg.Number, "damage", damage, "folder", path)
+	p.damage, p.wait = nil, firstAsk
+	p.sweep(ctx)
+	return nil
+}
+
+func (p *diskShard) redundancy(ctx context.Context) (r Redundancy, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 40*store.Timeout)
+	defer cancel()
+	err = p.admin.Get(ctx, p.cfg.Admin, fmt.Sprint(RedundancyPath, p.cfg.Number), &r)
+	return r, err
+}
+
+func (p *diskShard) whyNeeded(ctx context.Context) error {
+	r, err := p.redundancy(ctx)
+	if err == nil && r.Needed != "" {
+		err = errors.New(r.Needed)
+	}
+	return err
+}
+
+// pause waits before the next question. Chance keeps two shards from asking in step.
+func (p *diskShard) pause(ctx context.Context) {
+	sleep(ctx, p.wait/2+rand.N(p.wait))
+	p.wait = min(p.wait*3/2, lastAsk)
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// sweep deletes the stores that were set aside and may go.
+func (p *diskShard) sweep(ctx context.Context) {
+	stores := diskstore.DamagedStores(p.cfg.Dir)
+	var disk unix.Statfs_t
+	if len(stores) == 0 || unix.Statfs(p.cfg.Dir, &disk) != nil {
+		return
+	}
+	ask := sync.OnceValue(func() Redundancy {
+		r, _ := p.redundancy(ctx) // no answer allows nothing
+		return r
+	})
+	for _, s := range expendable(stores, int64(disk.Bavail)*int64(disk.Bsize), time.Now(), ask) {
+		err := os.RemoveAll(s.Path)
+		slog.Warn("deleted a damaged store that is no longer needed", "folder", s.Path, "bytes", s.Bytes, "err", err)
+	}
+}
+
+// expendable returns those of the stores, oldest first, that should be deleted. The
+// latest is kept for a while, in case someone wants to look at it. None goes before the
+// shard has been refilled, unless the refill needs its room and no other record of any
+// group is lost.
+func expendable(stores []diskstore.DamagedStore, freeBytes int64, now time.Time, ask func() Redundancy) []diskstore.DamagedStore {
+	latest := stores[len(stores)-1]
+	switch {
+	case freeBytes < latest.Bytes && (ask().Refilled || ask().OthersIntact):
+		return stores
+	case now.Sub(latest.Since) > keepDamaged && ask().Refilled:
+		return stores
+	case len(stores) > 1 && ask().Refilled:
+		return stores[:len(stores)-1]
+	}
+	return nil
+}

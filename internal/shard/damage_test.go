@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/store/diskstore"
+)
+
+func TestDamagedStoresAreKeptWhileTheyMayBeNeeded(t *testing.T) {
+	const roomy, cramped = 1000, 10
+	for _, c := range []struct {
+		stores  int
+		free    int64
+		age     time.Duration
+		others  Redundancy
+		deleted int
+	}{
+		{1, roomy, 0, Redundancy{Refilled: true, OthersIntact: true}, 0},
+		{1, roomy, 2 * keepDamaged, Redundancy{Refilled: true}, 1},
+		{1, roomy, 2 * keepDamaged, Redundancy{OthersIntact: true}, 0},
+		{3, roomy, 0, Redundancy{Refilled: true}, 2},
+		{3, roomy, 0, Redundancy{OthersIntact: true}, 0},
+		{2, cramped, 0, Redundancy{OthersIntact: true}, 2},
+		{2, cramped, 0, Redundancy{Refilled: true}, 2},
+		{2, cramped, 2 * keepDamaged, Redundancy{}, 0},
+	} {
+		now, stores := time.Now(), make([]diskstore.DamagedStore, c.stores)
+		for i := range stores {
+			stores[i] = diskstore.DamagedStore{Since: now.Add(-c.age), Bytes: 100}
+		}
+		if got := expendable(stores, c.free, now, func() Redundancy { return c.others }); len(got) != c.deleted {
+			t.Errorf("%+v: %d are deleted", c, len(got))
+		}
+	}
+}
+
+// Two shards that both asked while they served would each count on the other.
+func TestAShardAsksAgainOnceItHasStoppedServing(t *testing.T) {
+	admin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		httpjson.Answer(w, Redundancy{Needed: "another shard has stopped meanwhile"})
+	}))
+	defer admin.Close()
+	client, err := httpjson.NewClient(auth.Security{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	cfg := Config{Cluster: "ours", Dir: t.TempDir(), Admin: admin.Listener.Addr().String()}
+	mustOpen(t, cfg).Close()
+
+	p := &diskShard{cfg: cfg, admin: client, damage: diskstore.ErrDamaged} // as awaitSpare leaves it
+	why := p.setAside(t.Context(), p.damage)
+	if why == nil || !strings.Contains(why.Error(), "meanwhile") || len(diskstore.DamagedStores(cfg.Dir)) > 0 {
+		t.Errorf("its data was not kept for that reason: %v", why)
+	}
+}

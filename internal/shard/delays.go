@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"hash/maphash"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/delay"
+)
+
+const (
+	// spell is how long one delay is kept under Config.SlowSpells and Config.SlowTogether.
+	spell = 100 * time.Millisecond
+	// stride is the spacing of the moments at which calls take effect, when
+	// their delays allow it. Where in its delay a call takes effect costs its
+	// caller nothing, and calls that do so together share an fsync.
+	stride = 4 * time.Millisecond
+)
+
+// delays draws each call's delay.
+type delays struct {
+	latency                  delay.Latency
+	spells, together, serial bool
+	wall                     func() time.Time
+	seed                     maphash.Seed
+
+	mu       sync.Mutex
+	slowdown float64
+	fresh    *rand.Rand
+	state    rand.PCG // of replay
+	replay   *rand.Rand
+	syncs    map[string]span // each partition's latest, under Config.SerialWrites
+}
+
+// A span is the time that a call's delay takes up.
+type span struct{ start, end time.Duration }
+
+func newDelays(cfg Config) *delays {
+	d := &delays{latency: cfg.Latency, spells: cfg.SlowSpells, together: cfg.SlowTogether, serial: cfg.SerialWrites,
+		wall: time.Now, seed: maphash.MakeSeed(), slowdown: 1, syncs: map[string]span{}}
+	d.fresh, d.replay = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), rand.New(&d.state)
+	return d
+}
+
+// draw returns when a call that arrives now takes effect, and when its delay ends.
+func (d *delays) draw(partition string, write bool, now time.Duration) (effect, end time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s := span{now, now + d.length(partition, now)}
+	if d.serial && write {
+		s = d.queue(partition, s)
+	}
+	effect = s.start + time.Duration(float64(s.end-s.start)*d.fresh.Float64())
+	if down := effect.Truncate(stride); down > s.start {
+		effect = down
+	} else if down+stride < s.end {
+		effect = down + stride
+	}
+	return effect, s.end
+}
+
+func (d *delays) length(partition string, now time.Duration) time.Duration {
+	r := d.fresh
+	switch {
+	case d.together:
+		// Shards share nothing but the wall clock, so that alone decides the draw.
+		nth := uint64(d.wall().UnixNano() / int64(spell))
+		d.state.Seed(nth, nth)
+		r = d.replay
+	case d.spells:
+		// The same partition and spell give the same draw. Partitions begin their
+		// spells at different moments.
+		name := maphash.String(d.seed, partition)
+		nth := (now + time.Duration(name%uint64(spell))) / spell
+		d.state.Seed(name, maphash.Comparable(d.seed, nth))
+		r = d.replay
+	}
+	return time.Duration(float64(d.latency.Draw(r)) * d.slowdown)
+}
+
+// queue makes a write wait for its partition's last one. All that wait together share
+// the next delay, as they would share the next sync of a log with group commit.
+func (d *delays) queue(partition string, alone span) span {
+	last := d.syncs[partition]
+	if last.start > alone.start {
+		return last
+	}
+	start := max(alone.start, last.end)
+	next := span{start, start + alone.end - alone.start}
+	d.syncs[partition] = next
+	return next
+}
+
+func (d *delays) setSlowdown(factor float64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.slowdown = factor
+}
+
+func (d *delays) getSlowdown() float64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.slowdown
+}

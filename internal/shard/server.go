@@ -1,0 +1,216 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
+	"github.com/ferrybook/mayfly/store/wire"
+)
+
+// A Server answers store calls.
+type Server struct {
+	store    starter
+	multi    store.MultiStore // nil if the store is none
+	walker   store.Walker     // nil if the store is none
+	disk     *diskstore.Store // likewise
+	security auth.Security
+	identity wire.Hello // what a caller must name
+	limits   listener.Limits
+	delays   *delays
+	budget   budget
+	meter    meter
+}
+
+// NewServer returns a server of st. It uses cfg's Cluster, Instance, Number,
+// Security, and the fields about delays.
+func NewServer(st store.Store, cfg Config) *Server {
+	s := &Server{store: blocking{st}, security: cfg.Security, delays: newDelays(cfg)}
+	s.identity = wire.Hello{Cluster: cfg.Cluster, Instance: cfg.Instance, Shard: cfg.Number}
+	s.multi, _ = st.(store.MultiStore)
+	s.walker, _ = st.(store.Walker)
+	s.disk, _ = st.(*diskstore.Store)
+	s.limits = listener.Data()
+	s.budget.limit = int64(s.limits.Bytes)
+	if st, ok := st.(starter); ok {
+		s.store = st
+	}
+	return s
+}
+
+// Serve accepts connections until ctx is done, and then closes them and l.
+func (s *Server) Serve(ctx context.Context, l net.Listener) error {
+	defer l.Close()
+	pair, err := socketPair()
+	if err != nil {
+		return err
+	}
+	door := &door{bell: pair, arrivals: make(chan int, 256)}
+	defer door.close()
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	running.Go(func() { <-ctx.Done(); l.Close(); door.ring() })
+	running.Go(func() {
+		pool := listener.NewPool(s.limits)
+		for {
+			c, ticket, err := pool.Accept(l)
+			if err != nil {
+				cancel()
+				return
+			}
+			running.Go(func() {
+				err := s.greet(ctx, c)
+				ticket.Leave() // the loop counts the connections that it is given
+				if err == nil {
+					err = door.enter(ctx, c)
+				}
+				if err != nil {
+					c.Close()
+				}
+			})
+		}
+	})
+	start := time.Now()
+	return newLoop(s, func() time.Duration { return time.Since(start) }).run(ctx, door)
+}
+
+// greet reads a connection's hello, and not a byte more.
+func (s *Server) greet(ctx context.Context, c net.Conn) error {
+	defer context.AfterFunc(ctx, func() { c.Close() })()
+	c.SetDeadline(time.Now().Add(patience))
+	hello, err := wire.Frame(c, wire.MaxHello)
+	if err == nil {
+		err = s.admitHello(hello)
+	}
+	if err == nil && s.meter.connections.Load() >= int64(s.limits.Trusted) {
+		err = errBusy
+	}
+	if err != nil {
+		c.Write((&wire.Answer{Err: err}).Append(nil))
+		// Closing with calls unread would reset the connection, and could lose the
+		// reason.
+		io.CopyN(io.Discard, c, wire.MaxCall)
+		return err
+	}
+	return c.SetDeadline(time.Time{})
+}
+
+// admitHello returns an error unless a hello has the token and is meant for this shard.
+func (s *Server) admitHello(body []byte) error {
+	hello, err := wire.ParseHello(body)
+	switch own := s.identity; {
+	case err != nil:
+		return err
+	case !s.security.Admits(hello.Token):
+		return errors.New("wrong token")
+	case hello.Cluster != own.Cluster:
+		return fmt.Errorf("this shard belongs to cluster %s", own.Cluster)
+	case hello.Shard != own.Shard:
+		return fmt.Errorf("this is shard %d", own.Shard)
+	case hello.Instance != own.Instance:
+		return &wire.OtherInstanceError{Running: own.Instance}
+	}
+	return nil
+}
+
+// A door passes greeted connections to the loop.
+type door struct {
+	bell
+	arrivals chan int
+}
+
+func (d *door) enter(ctx context.Context, c net.Conn) error {
+	fd, err := detach(ctx, c)
+	if err != nil {
+		return err
+	}
+	select {
+	case d.arrivals <- fd:
+		d.ring()
+		return nil
+	case <-ctx.Done():
+		return errors.Join(ctx.Err(), unix.Close(fd))
+	}
+}
+
+func (d *door) close() {
+	for len(d.arrivals) > 0 {
+		unix.Close(<-d.arrivals)
+	}
+	d.bell.close()
+}
+
+// A starter is a store that needs no goroutine to wait in.
+type starter interface {
+	StartClaim(store.Bid, func(store.Claim, error))
+	StartWrite(store.Claim, store.Batch, func(error))
+	StartRead(store.Query, func(store.Page, error))
+	// Together lets the calls that start starts share an fsync.
+	Together(start func())
+}
+
+// blocking makes a starter of any store.
+type blocking struct{ store.Store }
+
+// start gives a call until well after its caller has stopped waiting.
+func (blocking) start(call func(context.Context)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*store.Timeout)
+		defer cancel()
+		call(ctx)
+	}()
+}
+
+func (blocking) Together(start func()) { start() }
+
+func (s blocking) StartClaim(b store.Bid, done func(store.Claim, error)) {
+	s.start(func(ctx context.Context) { done(s.Claim(ctx, b)) })
+}
+
+func (s blocking) StartWrite(c store.Claim, b store.Batch, done func(error)) {
+	s.start(func(ctx context.Context) { done(s.Write(ctx, c, b)) })
+}
+
+func (s blocking) StartRead(q store.Query, done func(store.Page, error)) {
+	s.start(func(ctx context.Context) { done(s.Read(ctx, q)) })
+}
+
+var errBusy = errors.New("shard is overloaded")
+
+// A budget bounds the bytes that calls and unsent answers hold. What does not
+// fit is refused with errBusy, and callers try again.
+type budget struct {
+	limit int64
+	used  atomic.Int64
+}
+
+// take reserves n bytes if they fit. Large transfers leave a quarter of the
+// budget alone, so that a flood of tables cannot shut out votes and appends.
+func (b *budget) take(n int) bool {
+	limit := b.limit
+	if n > 64<<10 {
+		limit -= limit / 4
+	}
+	if b.used.Add(int64(n)) > limit {
+		b.give(n)
+		return false
+	}
+	return true
+}
+
+func (b *budget) force(n int) { b.used.Add(int64(n)) }
+func (b *budget) give(n int)  { b.used.Add(-int64(n)) }

@@ -1,0 +1,182 @@
+// Package shard serves one [store.Store] to workers, as slowly as a cloud store
+// would.
+//
+// A call is read off its connection, waits part of its delay, takes effect,
+// waits the rest, and is answered. Once read it owes nothing to its connection:
+// it lands even if its caller has died, as a request in flight to a real store
+// does. No call has a goroutine or a timer of its own; see [loop].
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
+	"github.com/ferrybook/mayfly/store/dynamo"
+	"github.com/ferrybook/mayfly/store/postgres"
+)
+
+// Config is what one shard needs.
+type Config struct {
+	// Cluster and Number are stamped on the shard's data. Callers must name them,
+	// and Instance too.
+	Cluster  string `json:"cluster"`
+	Instance string `json:"instance"`
+	Number   int    `json:"number"`
+	// Lineage lists the instances in which the shard's records may last have been
+	// used. Nil admits any.
+	Lineage []string `json:"lineage"`
+	// Left says, of those that the machine has left, until when they may have been used
+	// there, in Unix milliseconds.
+	Left map[string]int64 `json:"left"`
+	// URL chooses the store. Empty, or "disk:", means files in Dir; see
+	// docs/stores.md for the others.
+	URL string `json:"url,omitempty"`
+	Dir string `json:"dir,omitempty"`
+	// Stores is how many URLs the cluster's shards are dealt over. 0 means 1.
+	Stores int `json:"stores,omitempty"`
+	// Holder names the shard in its lease on an outside store. The caller sees to it
+	// that no two running shards of one number have the same.
+	Holder string `json:"holder,omitempty"`
+
+	Listen   string        `json:"listen"` // host:port for store calls
+	Security auth.Security `json:"security"`
+	// Control is the host:port for [CountersPath], [SlowdownPath], [DumpPath] and /metrics.
+	Control         string        `json:"control"`
+	ControlSecurity auth.Security `json:"control_security"`
+	// Admin is the host:port for [RedundancyPath], on the same link as Control. Without
+	// it, a damaged shard never refills.
+	Admin string `json:"admin,omitempty"`
+	// Accepted is a file. While it exists, the shard asks [ReturningPath] before it serves.
+	Accepted string `json:"accepted,omitempty"`
+
+	Latency delay.Latency `json:"latency"`
+	// SlowSpells gives all of a partition's calls within 100 ms the same delay.
+	SlowSpells bool `json:"slow_spells,omitempty"`
+	// SlowTogether gives all calls within 100 ms the same delay, on every shard.
+	SlowTogether bool `json:"slow_together,omitempty"`
+	// SerialWrites keeps the delays of a partition's writes from overlapping.
+	SerialWrites bool `json:"serial_writes,omitempty"`
+}
+
+// ballastBytes spaces out garbage collections, since a shard allocates all that it keeps
+// several times a second. It counts as live heap, and is never touched.
+const ballastBytes = 32 << 20
+
+// Run is the whole of a shard's process. It serves until ctx is done or the store
+// fails. It listens only once the store is open, so that until then callers are
+// refused at once.
+func Run(ctx context.Context, cfg Config) error {
+	// One processor is the loop's, even while it sleeps. More than a few others
+	// would only be more threads to wake.
+	runtime.GOMAXPROCS(1 + min(runtime.GOMAXPROCS(0), 4))
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	if cfg.scheme() == "disk" {
+		return runOnDisk(ctx, cfg)
+	}
+	if err := awaitAdmission(ctx, cfg); err != nil {
+		return err
+	}
+	st, err := Open(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	defer st.Close()
+	held := newLease(st, cfg)
+	if err := held.take(ctx); err != nil {
+		return fmt.Errorf("its --store: %w", err)
+	}
+	return serve(ctx, cfg, st, held.keep)
+}
+
+// serve serves an open store until ctx is done, the store stops, or watch fails.
+func serve(ctx context.Context, cfg Config, st store.Store, watch func(context.Context) error) error {
+	l, err := cfg.Security.Listen(cfg.Listen)
+	if err != nil {
+		return err
+	}
+	s := NewServer(st, cfg)
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return s.Serve(ctx, l) })
+	g.Go(func() error { return httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
+	g.Go(func() error { return watch(ctx) })
+	if st, ok := st.(mortal); ok {
+		g.Go(func() error {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-st.Stopped():
+				return st.Err()
+			}
+		})
+	}
+	return g.Wait()
+}
+
+// A mortal store can stop for good, and is cured by starting the shard again.
+type mortal interface {
+	Stopped() <-chan struct{}
+	Err() error
+}
+
+// Open opens the store that cfg names. It stamps one that is empty, and refuses
+// one that is another shard's, a copy's or an older version's.
+func Open(ctx context.Context, cfg Config) (store.Store, error) {
+	switch cfg.scheme() {
+	case "disk":
+		st, err := openDisk(cfg)
+		if err != nil {
+			return nil, err
+		}
+		return st, nil
+
+	case "postgres":
+		// The database's stamp comes first, so that no schema is made in a wrong one.
+		if err := stampShared(ctx, cfg); err != nil {
+			return nil, err
+		}
+		st, err := postgres.Open(ctx, cfg.URL, fmt.Sprint("mayfly_shard_", cfg.Number))
+		if err != nil {
+			return nil, err
+		}
+		return newChecked(ctx, st, cfg)
+
+	case "dynamodb":
+		if err := stampShared(ctx, cfg); err != nil {
+			return nil, err
+		}
+		st, err := dynamo.Open(ctx, cfg.URL)
+		if err != nil {
+			return nil, err
+		}
+		if err := checkLineage(ctx, st, cfg); err != nil {
+			st.Close()
+			return nil, err
+		}
+		return st, nil
+	}
+	return nil, cfg.errUnknownStore()
+}
+
+func openDisk(cfg Config) (*diskstore.Store, error) {
+	if cfg.Dir == "" {
+		return nil, errors.New("a shard on disk needs a folder")
+	}
+	err := prepareFolder(cfg)
+	if errors.Is(err, codec.ErrDamaged) { // nobody can say whose records these are
+		err = fmt.Errorf("%w: %w", diskstore.ErrDamaged, err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", cfg.Dir, err)
+	}
+	return diskstore.Open(cfg.Dir)
+}

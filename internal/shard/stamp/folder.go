@@ -1,0 +1,86 @@
+package stamp
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+)
+
+// File is the name of the stamp in a shard's folder. It is a file of its own so
+// that it can be read without opening the store, which would write to the folder.
+const File = "STAMP"
+
+const unfinished = File + ".new"
+
+// ReadFolder returns the stamp of a shard's folder, and changes nothing.
+func ReadFolder(dir string) (Stamp, error) {
+	stored, err := os.ReadFile(filepath.Join(dir, File))
+	if err == nil {
+		return decode(stored)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return Stamp{}, err
+	}
+	if LastUse(dir) != (Use{}) {
+		return Stamp{}, fmt.Errorf("its stamp is missing: %w", codec.ErrDamaged)
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Stamp{}, err
+	}
+	for _, e := range entries {
+		// A store keeps nothing in folders, and a new volume has lost+found.
+		if !e.IsDir() && e.Name() != unfinished {
+			return Stamp{}, ErrOlder
+		}
+	}
+	return Stamp{}, nil
+}
+
+// ApplyToFolder stamps a folder that is empty or missing, and returns an error
+// unless the folder then has this stamp.
+func (s Stamp) ApplyToFolder(dir string) error {
+	found, err := ReadFolder(dir)
+	if err != nil {
+		return err
+	}
+	if found != (Stamp{}) {
+		return s.Admit(found)
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return replace(dir, File, s.encodeTwice())
+}
+
+// Replace stamps a folder whose stamp is damaged, and whose records have been removed.
+func (s Stamp) Replace(dir string) error {
+	if err := replace(dir, File, s.encodeTwice()); err != nil {
+		return err
+	}
+	return os.RemoveAll(filepath.Join(dir, InstanceFile))
+}
+
+// replace writes a file durably. A crash leaves the old one or the new.
+func replace(dir, name string, data []byte) error {
+	file, err := os.OpenFile(filepath.Join(dir, unfinished), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), filepath.Join(dir, name)); err != nil {
+		return err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}

@@ -1,0 +1,258 @@
+// Package httpclient spreads a load generator's requests over gateways and versions of
+// HTTP. It shares a machine with what it measures, and so must cost far less than
+// net/http does. It never repeats a request unasked, so every try is on record, and
+// never makes one wait for another, so the load stays open-loop.
+package httpclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+)
+
+const (
+	// timeout is just beyond the longest that a gateway waits.
+	timeout     = 12 * time.Second
+	dialTimeout = 2 * time.Second
+	lookEvery   = 200 * time.Millisecond // for a server that is down
+	maxBody     = 64 << 20
+)
+
+// Lanes is how many sets of HTTP/2 connections a server can have. One goroutine
+// reads each connection, so a fast generator needs several.
+const Lanes = 16
+
+// A Version of HTTP is 1, 2 or Either.
+type Version int
+
+// Either draws the version afresh for each request.
+const Either Version = 0
+
+// A Request is what is sent, less what is the same for all.
+type Request struct {
+	Method, Path string
+	Key          string // the Idempotency-Key of a write
+	Body         []byte // JSON
+}
+
+// An Answer is told how an exchange ended, and is lent the body. It must not wait.
+type Answer func(status int, body []byte, err error)
+
+// ErrUnsent means that there was no connection, and nothing was sent.
+var ErrUnsent = errors.New("not sent")
+
+func unsent(err error) error { return fmt.Errorf("%w: %w", ErrUnsent, err) }
+
+// A Pool spreads requests over servers that can each answer any of them.
+type Pool struct {
+	security      auth.Security
+	authorization string
+	version       Version
+	connections   int
+	servers       atomic.Pointer[[]*server]
+	exchanges     chan exchange // to goroutines that are idle
+
+	mu     sync.Mutex
+	former []*server
+}
+
+type server struct {
+	address  string
+	busy     atomic.Int64
+	down     atomic.Bool  // a dial has failed, and no look has found it since
+	lookedAt atomic.Int64 // Unix nanoseconds
+
+	tries, failed, outages atomic.Int64
+
+	http1       *fasthttp.HostClient
+	open, inUse atomic.Int64 // its connections, and the exchanges that need one
+	http2       [Lanes]shared
+}
+
+// New returns a pool that has at most so many HTTP/1.1 connections.
+func New(addresses []string, security auth.Security, version Version, connections int) *Pool {
+	p := &Pool{security: security, version: version, connections: connections, exchanges: make(chan exchange)}
+	if security.Token != "" {
+		p.authorization = "Bearer " + security.Token
+	}
+	reserveDescriptors(connections)
+	p.Point(addresses)
+	return p
+}
+
+// Point sends later requests to other servers.
+func (p *Pool) Point(addresses []string) {
+	var servers []*server
+	for _, a := range addresses {
+		s := &server{address: a}
+		s.http1 = p.newHTTP1(s, max(1, p.connections/len(addresses)))
+		servers = append(servers, s)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	old := p.servers.Swap(&servers)
+	if old == nil {
+		return
+	}
+	for _, s := range *old {
+		s.retire()
+	}
+	p.former = append(p.former, *old...)
+}
+
+// Close closes the idle connections. No exchange may start afterwards.
+func (p *Pool) Close() {
+	close(p.exchanges)
+	for _, s := range *p.servers.Load() {
+		s.retire()
+	}
+}
+
+func (s *server) retire() {
+	s.http1.CloseIdleConnections()
+	for i := range s.http2 {
+		s.http2[i].retire()
+	}
+}
+
+// Do makes one exchange, and returns when answer has.
+func (p *Pool) Do(ctx context.Context, request func() Request, answer Answer) {
+	if err := ctx.Err(); err != nil {
+		answer(0, nil, unsent(err))
+		return
+	}
+	done := make(chan struct{})
+	p.Start(rand.IntN(Lanes), request, func(status int, body []byte, err error) {
+		answer(status, body, err)
+		close(done)
+	})
+	<-done
+}
+
+// A Transport is how a request travelled.
+type Transport uint8
+
+const (
+	HTTP1 Transport = iota
+	HTTP2
+	// Spilled is HTTP/2 in place of HTTP/1.1, which had no connection free.
+	Spilled
+)
+
+// Start begins an exchange, and never waits. It calls request once, when only the
+// network is left to wait for, and later answer, on another goroutine.
+func (p *Pool) Start(lane int, request func() Request, answer Answer) Transport {
+	s := p.choose(time.Now())
+	s.tries.Add(1)
+	s.busy.Add(1)
+	counted := func(status int, body []byte, err error) {
+		s.busy.Add(-1)
+		if err != nil {
+			s.failed.Add(1)
+		}
+		answer(status, body, err)
+	}
+	transport := HTTP2
+	if p.version == 1 || p.version == Either && rand.IntN(2) == 0 {
+		transport = Spilled
+		started := p.startHTTP1(exchange{s, request, counted})
+		if started {
+			return HTTP1
+		}
+	}
+	p.startHTTP2(s, &s.http2[lane%Lanes], request(), counted)
+	return transport
+}
+
+// choose takes the less busy of two servers, and so steers round one that hangs.
+// Like a load balancer, it leaves out those whose port does not answer.
+func (p *Pool) choose(now time.Time) *server {
+	servers := *p.servers.Load()
+	up := make([]*server, 0, 64)
+	for _, s := range servers {
+		if s.down.Load() {
+			p.lookAgain(s, now)
+		} else {
+			up = append(up, s)
+		}
+	}
+	n := len(up)
+	switch n {
+	case 0:
+		return servers[rand.IntN(len(servers))]
+	case 1:
+		return up[0]
+	}
+	i := rand.IntN(n)
+	a, b := up[i], up[(i+1+rand.IntN(n-1))%n]
+	if b.busy.Load() < a.busy.Load() {
+		return b
+	}
+	return a
+}
+
+func (s *server) leaveOut() {
+	wasDown := s.down.Swap(true)
+	if !wasDown {
+		s.outages.Add(1)
+	}
+}
+
+// lookAgain takes a server back if its port answers. It dials only now and then.
+func (p *Pool) lookAgain(s *server, now time.Time) {
+	last := s.lookedAt.Load()
+	if now.UnixNano()-last <= int64(lookEvery) {
+		return
+	}
+	mine := s.lookedAt.CompareAndSwap(last, now.UnixNano())
+	if !mine {
+		return
+	}
+	go func() {
+		c, err := p.dialHTTP1(s)
+		if err == nil {
+			c.Close()
+			s.down.Store(false)
+		}
+	}()
+}
+
+// Use says how one server was used. The pool spares its callers a dead or hanging
+// server, which a customer with one address would not be spared, so reports show it.
+type Use struct {
+	Address string `json:"address"`
+	Tries   int64  `json:"tries"`
+	Failed  int64  `json:"failed"`   // tries that got no answer of any kind
+	LeftOut int64  `json:"left_out"` // times that it was found dead
+}
+
+// Uses describes every server that the pool has had.
+func (p *Pool) Uses() (uses []Use) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range slices.Concat(p.former, *p.servers.Load()) {
+		uses = AddUse(uses, Use{s.address, s.tries.Load(), s.failed.Load(), s.outages.Load()})
+	}
+	return uses
+}
+
+// AddUse adds u to the list's entry for its address.
+func AddUse(uses []Use, u Use) []Use {
+	i := slices.IndexFunc(uses, func(other Use) bool { return other.Address == u.Address })
+	if i < 0 {
+		return append(uses, u)
+	}
+	uses[i].Tries += u.Tries
+	uses[i].Failed += u.Failed
+	uses[i].LeftOut += u.LeftOut
+	return uses
+}

@@ -1,0 +1,336 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
+	"github.com/ferrybook/mayfly/internal/verify/bench/series"
+	"github.com/ferrybook/mayfly/internal/verify/check"
+)
+
+// The scenarios.
+const (
+	Steady     = "steady"
+	Sale       = "sale"        // everybody wants one sailing of the quietest route
+	Overload   = "overload"    // a multiple of the rate, and then the rate again
+	SlowShard  = "slow-shard"  // one store shard's delay is ten times as long
+	DeadShard  = "dead-shard"  // one store shard is down
+	KillLeader = "kill-leader" // the worker that leads route-1 is killed
+	Storm      = "storm"       // 30% of the workers are killed together
+)
+
+// Scenarios lists them.
+var Scenarios = []string{Steady, Sale, Overload, SlowShard, DeadShard, KillLeader, Storm}
+
+// Config describes a benchmark.
+type Config struct {
+	Workload
+	Scenario string
+	Warmup   time.Duration // load that is checked but not measured
+	Duration time.Duration // of each phase
+	SaleRate float64
+	Multiple float64         // of the overload
+	Repeat   int             // how many kills or storms, each with a phase; one, if zero
+	StartAt  time.Time       // as soon as may be, if zero
+	Sweeps   []time.Duration // when to write to every route at once
+	Cores    int             // that the generator may use while it makes load; zero leaves the runtime alone
+	History  string          // where to save it
+	Check    check.Options
+	Progress io.Writer
+}
+
+// giveUp returns after how many refusals a customer gives up. In an overload they must:
+// if all the excess waited its turn, no cluster could be back to normal in seconds.
+func (c Config) giveUp() int {
+	switch {
+	case c.GiveUp > 0 || c.Scenario != Overload:
+		return c.GiveUp
+	case c.Profile == Heavy:
+		return 3 // so a call is retried at once, and again after backing off
+	}
+	return 1
+}
+
+// mostTries returns about how many tries a second this generator must make at the peak.
+func (c Config) mostTries() float64 {
+	tries := c.Rate * (1 + c.ReadsPerWrite) / float64(max(c.Part.Of, 1))
+	switch c.Scenario {
+	case Sale:
+		tries += c.SaleRate
+	case Overload:
+		tries *= c.Multiple * float64(1+c.giveUp()) / 2
+	}
+	return tries + c.OldRate
+}
+
+// EnoughCores returns how many cores the generator needs. Given more, Go's
+// scheduler spends them on looking for work, at the cluster's expense.
+func (c Config) EnoughCores() int {
+	perCore := map[httpclient.Version]float64{1: 12_000, httpclient.Either: 18_000, 2: 40_000}[c.HTTP]
+	return min(runtime.GOMAXPROCS(0), 2+int(c.mostTries()/perCore))
+}
+
+// A step is one phase of a scenario.
+type step struct {
+	name  string
+	pace  float64
+	enter func(context.Context) error // may be nil
+}
+
+// Run runs a benchmark. It returns a result even with an error, if there was
+// load. The first part alone injects faults and measures the cluster.
+func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
+	if cfg.Duration < time.Second {
+		return nil, errors.New("the duration must be a second or more")
+	}
+	cfg.Warmup, cfg.Duration = cfg.Warmup.Round(time.Second), cfg.Duration.Round(time.Second)
+	cfg.GiveUp = cfg.giveUp()
+	fmt.Fprintf(cfg.Progress, "seed %d: preparing %d routes and their past, through %d gateways\n", cfg.Seed, t.Routes, len(t.Gateways))
+	l, err := NewLoad(ctx, t, cfg.Workload, cfg.History)
+	if err != nil {
+		return nil, err
+	}
+	steps, undo, err := l.plan(ctx, cfg)
+	if err == nil && !cfg.StartAt.IsZero() && time.Until(cfg.StartAt) < 0 {
+		err = fmt.Errorf("the start time passed %v before the sailings were open", time.Since(cfg.StartAt).Round(time.Second))
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.abandon())
+	}
+	l.schedule(cfg, steps)
+	untune := cfg.tune()
+	l.Begin(cmp.Or(cfg.StartAt, time.Now()))
+	l.flows.Go(func() { l.showProgress(cfg.Progress) })
+	l.flows.Go(l.watchLeaders)
+	sweeps := l.sweepAt(cfg.Sweeps)
+	phases, err := l.play(ctx, cfg, steps)
+	l.SetPace(0)
+	l.stopArriving()
+	untune()
+	err = errors.Join(err, undo())
+
+	result, finishErr := l.Finish(ctx, cfg.Check, cfg.Progress)
+	result.Scenario, result.Phases, result.Sweeps = cfg.Scenario, phases, sweeps
+	result.Summarize()
+	result.judgeSilences()
+	err = cmp.Or(err, finishErr)
+	result.CutShort(err)
+	return result, err
+}
+
+// plan returns the scenario's steps, and what undoes any fault among them.
+func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() error, err error) {
+	undo = func() error { return nil }
+	before := step{"before", 1, nil}
+	switch cfg.Scenario {
+	case Steady:
+		return []step{{Steady, 1, nil}}, undo, nil
+	case Sale:
+		start, err := l.prepareSale(ctx, cfg.SaleRate)
+		return []step{before, {Sale, 1, start}}, undo, err
+	case Overload:
+		return []step{before, {Overload, cfg.Multiple, nil}, {"after", 1, nil}}, undo, nil
+	case SlowShard, DeadShard:
+		if !l.Part.first() {
+			return []step{before, {cfg.Scenario, 1, nil}}, undo, nil
+		}
+		harm, undo, err := l.prepareShardFault(ctx, cfg)
+		return []step{before, {cfg.Scenario, 1, harm}}, undo, err
+	case KillLeader, Storm:
+		kills := slices.Repeat([]step{{cfg.Scenario, 1, l.killer(cfg.Scenario)}}, max(cfg.Repeat, 1))
+		return append([]step{before}, kills...), undo, nil
+	}
+	return nil, nil, fmt.Errorf("unknown scenario %q: there are %v", cfg.Scenario, Scenarios)
+}
+
+func (l *Load) prepareSale(ctx context.Context, rate float64) (start func(context.Context) error, err error) {
+	r := l.routes[len(l.routes)-1]
+	if r.number != l.target.Routes {
+		return nil, nil // it is another part's
+	}
+	// The route's ordinary traffic goes to its neighbour, so that the other
+	// streams describe the other routes alone.
+	l.popularity.dropLast()
+	sale, open := r.shop.Sale()
+	r.sale = sale
+	_, err = l.insist(ctx, r, open)
+	return func(context.Context) error {
+		l.flow(l.dice(diceOfSale), l.Elapsed(), func(time.Duration) float64 { return rate }, func(due time.Duration) {
+			l.arrive(arrival{due, r, series.Sale, 0})
+		})
+		return nil
+	}, err
+}
+
+// prepareShardFault picks the shard under the leader of the first route.
+func (l *Load) prepareShardFault(ctx context.Context, cfg Config) (harm func(context.Context) error, undo func() error, err error) {
+	leader, err := l.firstLeader(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	shard, always := leader.StoreShard, context.WithoutCancel(ctx)
+	if cfg.Scenario == SlowShard {
+		return func(ctx context.Context) error { return l.target.SlowDown(ctx, shard, 10) },
+			func() error { return l.target.SlowDown(always, shard, 1) }, nil
+	}
+	down := admin.Signal{Signal: "KILL", DownMS: (cfg.Duration + time.Minute).Milliseconds()}
+	return func(ctx context.Context) error { return l.strike(ctx, down, shard) },
+		func() error {
+			_, err := l.target.Signal(always, admin.Signal{Signal: "CONT"}, shard)
+			return err
+		}, nil
+}
+
+// firstLeader waits until the admin port shows a leader of the first route.
+func (l *Load) firstLeader(ctx context.Context) (admin.Node, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		var r admin.Route
+		err := l.target.Ask(ctx, "GET", "/v1/routes/"+routeName(1), nil, &r)
+		switch {
+		case err != nil:
+			return admin.Node{}, fmt.Errorf("waiting for a leader of %s: %w", routeName(1), err)
+		case r.Leader > 0:
+			return r.Nodes[r.Leader-1], nil
+		}
+		time.Sleep(firstBackoff)
+	}
+}
+
+// strike signals processes. A fault that reached none must not pass for one that was survived.
+func (l *Load) strike(ctx context.Context, s admin.Signal, ids ...string) error {
+	reached, err := l.target.Signal(ctx, s, ids...)
+	if err == nil && len(reached) == 0 {
+		err = fmt.Errorf("the signal reached none of %v", ids)
+	}
+	return err
+}
+
+// killer returns the step that kills workers, and then asks every route for a new hold.
+func (l *Load) killer(scenario string) func(context.Context) error {
+	rng := l.dice(diceOfFaults)
+	choose := func(ctx context.Context) (ids []string, err error) {
+		if scenario == KillLeader {
+			leader, err := l.firstLeader(ctx)
+			return []string{leader.Worker}, err
+		}
+		workers, err := l.target.Processes(ctx, admin.KindWorker)
+		for _, i := range rng.Perm(len(workers))[:(3*len(workers)+9)/10] {
+			ids = append(ids, workers[i].ID)
+		}
+		return ids, err
+	}
+	return func(ctx context.Context) error {
+		if !l.Part.first() {
+			return nil
+		}
+		ids, err := choose(ctx)
+		if err != nil {
+			return err
+		}
+		struck := l.Elapsed()
+		if err := l.strike(ctx, admin.Signal{Signal: "KILL"}, ids...); err != nil {
+			return err
+		}
+		l.Mark(scenario, struck)
+		l.HoldEverywhere(struck)
+		return nil
+	}
+}
+
+// schedule sets the pace of the whole run beforehand, so that it changes on time
+// however busy the generator is.
+func (l *Load) schedule(cfg Config, steps []step) {
+	// Customers do not all arrive in one instant, at processes that have yet to
+	// touch their memory. The first half of the warm-up is a ramp.
+	const rungs = 20
+	for i := range time.Duration(rungs) {
+		l.pace.set(cfg.Warmup/2*i/rungs, float64(i+1)/rungs)
+	}
+	at := cfg.Warmup
+	for _, s := range steps {
+		l.pace.set(at, s.pace)
+		at += cfg.Duration
+	}
+	l.pace.set(at, 0)
+}
+
+// play runs the steps, each for a whole number of seconds.
+func (l *Load) play(ctx context.Context, cfg Config, steps []step) (phases []Phase, err error) {
+	stop := l.meter.watch(ctx)
+	defer stop()
+	from := cfg.Warmup
+	if err := Sleep(ctx, from-l.Elapsed()); err != nil {
+		return nil, err
+	}
+	then, terms := l.read(ctx), l.look(ctx)
+	for _, s := range steps {
+		if s.enter != nil {
+			if err := s.enter(ctx); err != nil {
+				return phases, err
+			}
+		}
+		to := from + cfg.Duration
+		if err := Sleep(ctx, to-l.Elapsed()); err != nil {
+			return phases, err
+		}
+		now, termsNow := l.read(ctx), l.look(ctx)
+		phases = append(phases, Phase{Name: s.name, From: int(from.Seconds()), To: int(to.Seconds()),
+			Cost: now.since(then), Elections: termsNow.Since(terms)})
+		from, then, terms = to, now, termsNow
+	}
+	return phases, nil
+}
+
+// showProgress prints a line for every few seconds, once their calls have had
+// a second to be answered.
+func (l *Load) showProgress(w io.Writer) {
+	const every = 5 * time.Second
+	for to := every; Sleep(l.arriving, to+time.Second-l.Elapsed()) == nil; to += every {
+		p := l.Between(to-every, to)
+		rate := func(a, b series.Stream) int { return (p.Streams[a].Done + p.Streams[b].Done) / int(every.Seconds()) }
+		writes, reads := &p.Streams[series.Writes], &p.Streams[series.Reads]
+		fmt.Fprintf(w, "%5.0fs  %6d writes/s  p50 %8v  p99 %9v   %6d reads/s  p99 %9v   %5d old/s   hold gap %9v  lag %8v  waiting %d  refusals %d\n",
+			to.Seconds(), rate(series.Writes, series.Sale), writes.Quantile(0.5), writes.Quantile(0.99),
+			reads.Done/int(every.Seconds()), reads.Quantile(0.99), rate(series.OldWrites, series.OldReads),
+			p.HoldGap.Length, p.Lag.Quantile(0.99), l.waiting.Load(), p.Refusals.Count())
+	}
+}
+
+// Finish stops the load, reads back what it wrote, and checks the history, even
+// if ctx is done. It always returns a result, which lacks a verdict if there is no history.
+func (l *Load) Finish(ctx context.Context, opts check.Options, progress io.Writer) (*Result, error) {
+	defer l.pool.Close()
+	l.stop()
+	result := &Result{Workload: l.Workload, Routes: l.target.Routes, Parts: 1, Past: l.past,
+		Start: int64(l.start) / 1000, Marks: l.marks, Seconds: l.series.Close(), Gateways: l.pool.Uses()}
+	fmt.Fprintln(progress, "reading back the sailings and the logs")
+	auditErr := l.audit(ctx)
+	if err := l.history.Close(); err != nil {
+		return result, err
+	}
+	fmt.Fprintln(progress, "checking the history")
+	report, err := check.Files([]string{l.path}, opts)
+	if err != nil {
+		return result, err
+	}
+	if auditErr != nil && ctx.Err() == nil {
+		report.Fail(check.Saved, "what was written could not be read back: %v", auditErr)
+	}
+	// The history cannot tell a read that was retried from one that was never answered.
+	whole := series.Sum(result.Seconds, 0, len(result.Seconds))
+	if all := whole.Total(); all.Unanswered() > 0 {
+		report.Doubt(check.NeverWrong, "%d calls were never answered, reads included", all.Unanswered())
+	}
+	result.Check = report
+	return result, ctx.Err()
+}

@@ -1,0 +1,97 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
+	"github.com/ferrybook/mayfly/internal/verify/bench/workload"
+)
+
+// A Profile is a kind of day.
+type Profile string
+
+const (
+	// Heavy has details of every size, a few large parties, popularity that shifts,
+	// bursts, and customers who retry a refusal at once.
+	Heavy Profile = "heavy"
+	// Light has small and even bookings, a steady rate, and customers who heed Retry-After.
+	Light Profile = "light"
+)
+
+// Defaults returns the profile's values for the settings that can also be chosen one by one.
+func (p Profile) Defaults() Workload {
+	if p == Heavy {
+		return Workload{Profile: Heavy, Zipf: 0.8, HTTP: httpclient.Either, Past: 100_000}
+	}
+	return Workload{Profile: Light, Zipf: 1, HTTP: 2}
+}
+
+// A Workload says what customers do, and how well the generator must play them.
+type Workload struct {
+	Profile       Profile       `json:"profile"` // light, if it is empty
+	Seed          uint64        `json:"seed"`
+	Rate          float64       `json:"rate"` // writes a second, over all parts
+	ReadsPerWrite float64       `json:"reads_per_write"`
+	Zipf          float64       `json:"zipf"`
+	Details       int           `json:"details,omitempty"` // the size of every booking's, in place of the profile's
+	RetireAfter   time.Duration `json:"retire_after,omitempty"`
+	// Echoes is the share of writes that are sent again although nothing went
+	// wrong, to test at-most-once. The copies are checked but not timed.
+	Echoes float64 `json:"echoes"`
+	// GiveUp is how many refusals in a row make a customer give up. Zero is never.
+	GiveUp int `json:"give_up,omitempty"`
+
+	// Past is how many bytes of bookings each of the first PastRoutes routes is given,
+	// through the API, before the load begins. If PastRoutes is zero, all are.
+	Past       int  `json:"past"`
+	PastRoutes int  `json:"past_routes,omitempty"`
+	Revisit    bool `json:"revisit,omitempty"` // the sailings of earlier runs count as old ones
+	// OldShare is the share of a route's reads, and of its new customers, that turn to its past.
+	OldShare float64 `json:"old_share"`
+	// OldRate is how many more calls a second go to each route that has a past, and
+	// OldWrites the share of those that are writes.
+	OldRate   float64 `json:"old_rate,omitempty"`
+	OldWrites float64 `json:"old_writes,omitempty"`
+
+	Connections int                `json:"connections"` // of HTTP/1.1
+	HTTP        httpclient.Version `json:"http"`
+	Part        Part               `json:"part"`
+	// MaxLag is how late the generator may be with one try in a hundred. By default it
+	// is a second, which will do for a run that tests promises and not speed.
+	MaxLag time.Duration `json:"max_lag"`
+	// Drain is how long waiting calls are still retried once the load has ended: 30 s by default.
+	Drain time.Duration `json:"drain"`
+}
+
+func (w Workload) withDefaults() Workload {
+	w.Profile = cmp.Or(w.Profile, Light)
+	w.MaxLag = cmp.Or(w.MaxLag, time.Second)
+	w.Drain = cmp.Or(w.Drain, patience)
+	return w
+}
+
+// Check returns an error if a value is out of range.
+func (w Workload) Check() error {
+	switch {
+	case w.Profile != "" && w.Profile != Heavy && w.Profile != Light:
+		return fmt.Errorf("the profile must be %s or %s", Heavy, Light)
+	case !(w.Rate >= 0 && w.OldRate >= 0 && w.Rate+w.OldRate > 0):
+		return errors.New("the rate or the rate of old calls must be positive, and neither negative")
+	case !(w.ReadsPerWrite >= 0 && w.Zipf >= 0) || min(w.GiveUp, w.Past, w.PastRoutes) < 0 || w.MaxLag < 0:
+		return errors.New("no count or exponent may be negative")
+	case !isShare(w.OldShare) || !isShare(w.OldWrites) || !isShare(w.Echoes):
+		return errors.New("a share must be between 0 and 1")
+	case w.Details < 0 || w.Details > workload.MaxDetails:
+		return fmt.Errorf("details take at most %d bytes", workload.MaxDetails)
+	case w.HTTP < 0 || w.HTTP > 2:
+		return errors.New("the HTTP version must be 1 or 2, or 0 for both")
+	case w.Connections < 4:
+		return errors.New("there must be at least 4 connections")
+	}
+	return nil
+}
+
+func isShare(f float64) bool { return 0 <= f && f <= 1 }

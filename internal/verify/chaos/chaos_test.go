@@ -1,0 +1,72 @@
+package chaos
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/bench"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+)
+
+// TestPromisesHoldOnRealProcesses is `mayfly chaos` in brief. The full run takes
+// ten minutes, so the faults are shared among small clusters that run together.
+func TestPromisesHoldOnRealProcesses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it starts clusters")
+	}
+	program, err := spawn.Build(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ name, flags, faults string }{
+		{"workers", "", "kill-leaders pause-leaders storm kill-majorities kill-everything"},
+		{"stale reads", "", "stale-leaders"},
+		{"servers", "", "kill-store kill-mailboxes kill-gateways kill-keepers kill-launchers"},
+		{"disks", "", "wipe-shards roll-back-shards full-disk"},
+		{"shared workers", "--nodes-per-worker=2", "storm pause-leaders wipe-shards"},
+		{"the operator", "", "swap-shards run-a-copy back-up"},
+		{"lost disks", "", "unmount-shards flip-bit"},
+		{"programs", "", "wrong-worker changed-worker"},
+		{"everything at once", "", "mayhem"},
+		{"postgres", "", "kill-leaders crash-database storm"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			flags := append(strings.Fields(c.flags), "--routes=4", "--shards=5")
+			var crash func(context.Context) error
+			if c.name == "postgres" {
+				db := pgtest.New(t)
+				flags, crash = append(flags, "--store="+db.URL), func(context.Context) error { db.Crash(); return nil }
+			}
+			own, err := spawn.Start(t.Context(), spawn.Options{Program: program, Dir: t.TempDir(), Flags: flags})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer own.Stop()
+			target, err := bench.Own(t.Context(), own)
+			if err != nil {
+				t.Fatal(err)
+			}
+			result, err := Run(t.Context(), target, own, Config{
+				Workload: bench.Workload{Seed: uint64(time.Now().UnixNano()), Rate: 40, ReadsPerWrite: 1, Zipf: 1, Echoes: 0.2, Connections: 1000},
+				Faults:   strings.Fields(c.faults), Pause: 6 * time.Second, Outage: 2 * time.Second, Watch: time.Second,
+				CrashDatabase: crash, History: filepath.Join(t.TempDir(), "history"), Progress: t.Output(),
+			})
+			if err != nil {
+				t.Fatal(err, own.Output())
+			}
+			if result.Print(t.Output()); result.Err() != nil {
+				t.Error(result.Err(), own.Output())
+			}
+			for _, trial := range result.Trials {
+				if trial.Skipped != "" {
+					t.Errorf("%s was skipped: %s", trial.Fault, trial.Skipped)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,258 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// Most runs hand the keepers a list of routes. A run with a catalog starts with no route.
+// The catalog is then a real group, under all the faults and checks that a route is.
+// Operators create routes in the storm, others look them up, and the keepers learn of
+// them and create their records, all through the real client.
+
+// A directory is the catalog's group, and what its clients have been told.
+type directory struct {
+	*route
+	names     []string        // that operators mean to create
+	known     map[string]bool // that some client has been told exist
+	creations int             // that are under way
+	staffed   []int           // how many routes each keeper's core has been told of
+}
+
+func (w *world) foundCatalog() {
+	w.catalog = &directory{
+		route: w.newRoute(group.Catalog, catalog.Machine{Carried: w.program}),
+		known: map[string]bool{}, staffed: make([]int, len(w.keepers)),
+	}
+	w.provision(w.catalog.route)
+	for i := range w.plan.sizes {
+		w.catalog.names = append(w.catalog.names, fmt.Sprintf("route%c", 'A'+i))
+	}
+}
+
+// A catalogClient is the real client, in one process. It makes one call at a time.
+type catalogClient struct {
+	*catalog.Client
+	*task
+}
+
+func (w *world) newCatalogClient(p *process) *catalogClient {
+	c := &catalogClient{task: newTask(p)}
+	cfg := catalog.Config{NodesPerWorker: w.plan.nodesPerWorker}
+	for _, s := range w.shards {
+		cfg.ShardHosts = append(cfg.ShardHosts, s.host.name)
+	}
+	c.Client = catalog.NewClient(c, cfg)
+	return c
+}
+
+// Do makes a client its own catalog.Courier. A call that times out may still take effect.
+func (c *catalogClient) Do(_ context.Context, _ group.Group, request mail.Request) (state.Outcome, error) {
+	return await(c.task, func(done func(state.Outcome, error)) {
+		w := c.p.w
+		op := &operation{route: w.catalog.route, Request: request}
+		if op.Verb == mail.Write {
+			op.ID = fmt.Sprintf("k%d", len(op.route.operations)) // the client's own is random
+		}
+		told := false
+		tell := func(err error) {
+			if !told {
+				told = true
+				done(op.outcome, err)
+			}
+		}
+		w.begin(op, pick(w.dice, w.gateways...), func() { tell(nil) })
+		w.after(courier.Deadline, func() { tell(courier.ErrTimeout) })
+	})
+}
+
+// call runs a method of the client, and then checks all that the client believes.
+func (c *catalogClient) call(method func(context.Context) error, then func(error)) {
+	var err error
+	c.run(func() { err = method(context.Background()) }, func() {
+		c.check()
+		then(err)
+	})
+}
+
+// Inspect and Initialize make a client a keeper.Disks, with the real provisioner.
+func (c *catalogClient) Inspect(_ context.Context, groups ...group.Group) ([]provision.Inventory, error) {
+	return provisionEach(c, groups, provision.Provisioner.Inspect)
+}
+
+func (c *catalogClient) Initialize(_ context.Context, term uint64, inventories ...provision.Inventory) ([]error, error) {
+	return provisionEach(c, inventories, func(p provision.Provisioner, inv provision.Inventory, done func(error)) {
+		p.Create(inv, term, done)
+	})
+}
+
+func provisionEach[In, Out any](c *catalogClient, inputs []In, do func(provision.Provisioner, In, func(Out))) ([]Out, error) {
+	if len(inputs) == 0 {
+		return nil, nil
+	}
+	return await(c.task, func(done func([]Out, error)) {
+		outputs, waiting := make([]Out, len(inputs)), len(inputs)
+		for i, input := range inputs {
+			do(provision.Provisioner{Loop: c.p.loop, Shards: c.p}, input, func(output Out) {
+				outputs[i] = output
+				waiting--
+				if waiting == 0 {
+					done(outputs, nil)
+				}
+			})
+		}
+	})
+}
+
+// check demands that all clients know one list, and adds to the world the routes that
+// this client is the first to hear of.
+func (c *catalogClient) check() {
+	w := c.p.w
+	provisioned, pending := c.Known()
+	listed := slices.Concat(provisioned, pending)
+	slices.SortFunc(listed, func(a, b group.Group) int { return int(a.Number) - int(b.Number) })
+	for i, g := range listed {
+		if i == len(w.routes) && int(g.Number) == i+1 && !w.catalog.known[g.Name] {
+			r := w.newRoute(g, w.ledger())
+			r.ruined = w.catalog.ruined // no keeper may ever hear of it
+			w.routes = append(w.routes, r)
+			w.catalog.known[g.Name] = true
+			w.reach("catalog: a route is created")
+		}
+		if i >= len(w.routes) || !reflect.DeepEqual(g, w.routes[i].Group) {
+			w.fail(OneList, "%s lists %+v in place %d, and another client has been told otherwise", c.p, g, i+1)
+			return
+		}
+	}
+	if err := c.Err(); err != nil {
+		w.fail(OneList, "%s: %v", c.p, err)
+	}
+}
+
+// useCatalog has operators create each route, some of them twice at once, and has
+// others look the names up meanwhile.
+func (w *world) useCatalog() {
+	for i, name := range w.catalog.names {
+		at := w.upto(w.plan.stormy / 2)
+		for range pick(w.dice, 1, 1, 2) {
+			w.catalog.creations++
+			c := w.newCatalogClient(w.spawn("operator", w.gateways[0].host))
+			w.after(at+w.upto(20*ms), func() { w.create(c, name, w.plan.sizes[i]) })
+		}
+	}
+	for range 2 {
+		w.lookUp(w.newCatalogClient(w.spawn("visitor", w.gateways[0].host)))
+	}
+}
+
+// create tries until it succeeds, as the admin API tells its callers to.
+func (w *world) create(c *catalogClient, name string, replicas int) {
+	w.say(c.p.name, "creates %s", name)
+	c.call(func(ctx context.Context) error { return c.Create(ctx, ledger.Name, []string{name}, replicas) }, func(err error) {
+		if err != nil {
+			w.reach("catalog: a creation is tried again")
+			w.after(100*ms, func() { w.create(c, name, replicas) })
+			return
+		}
+		w.find(c, name, true, func() { w.catalog.creations-- })
+	})
+}
+
+func (w *world) lookUp(c *catalogClient) {
+	w.after(w.span(10*ms, 2*time.Second), func() {
+		if w.stormy {
+			name := pick(w.dice, w.catalog.names...)
+			w.find(c, name, w.catalog.known[name], func() { w.lookUp(c) })
+		}
+	})
+}
+
+// find looks a name up until the catalog answers, which must not deny a route that exists.
+func (w *world) find(c *catalogClient, name string, exists bool, then func()) {
+	var found group.Group
+	lookup := func(ctx context.Context) (err error) {
+		found, err = c.Lookup(ctx, name)
+		return err
+	}
+	c.call(lookup, func(err error) {
+		denied := errors.Is(err, catalog.ErrNotFound)
+		switch {
+		case denied && exists:
+			w.fail(OneList, "%s is told that %s does not exist, after its creation", c.p, name)
+		case denied:
+			w.reach("catalog: a lookup finds nothing")
+		case err != nil:
+			w.find(c, name, exists, then)
+			return
+		case found.Name != name:
+			w.fail(OneList, "%s looks up %s, and is given %s", c.p, name, found.Name)
+		}
+		then()
+	})
+}
+
+// followCatalog does for a keeper's core what its process does, once a second: it reads
+// the list, passes on the routes that may run, and provisions the rest. Here every keeper
+// provisions every route, which the real ones do only while they disagree on their beats.
+func (w *world) followCatalog(i int, k *keeper.Keeper, c *catalogClient) {
+	later := func() { c.p.loop.After(time.Second, func() { w.followCatalog(i, k, c) }) }
+	list := func(ctx context.Context) error {
+		_, err := c.List(ctx)
+		return err
+	}
+	c.call(list, func(err error) {
+		if err != nil {
+			later()
+			return
+		}
+		provisioned, pending := c.Known()
+		k.SetGroups(provisioned)
+		w.catalog.staffed[i] = len(provisioned)
+		if len(pending) == 0 {
+			later()
+			return
+		}
+		created := 0
+		create := func(ctx context.Context) (err error) {
+			created, err = keeper.Provision(ctx, c.Client, c, pending)
+			return err
+		}
+		c.call(create, func(error) {
+			if created == 0 {
+				w.reach("catalog: a keeper creates no records")
+				later()
+				return
+			}
+			w.followCatalog(i, k, c)
+		})
+	})
+}
+
+// recoverCatalog demands that the catalog answers in time, and that every creation then
+// ends with a route that the keepers know.
+func (w *world) recoverCatalog() {
+	d := w.catalog
+	if d == nil || d.ruined {
+		return
+	}
+	probe := &operation{route: d.route, Request: mail.Request{Verb: mail.History, Limit: 1}}
+	w.begin(probe, w.gateways[0], func() {})
+	w.await(recovery, []*operation{probe})
+	staffed := func() bool { return d.creations == 0 && slices.Min(d.staffed) == len(d.names) }
+	if !w.runFor(patience, staffed) {
+		w.fail(Liveness, "%d routes were to be created, and after %v without faults the keepers know of %v", len(d.names), patience, d.staffed)
+	}
+}

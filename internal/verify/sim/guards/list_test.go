@@ -1,0 +1,623 @@
+package guards
+
+import "github.com/ferrybook/mayfly/internal/verify/sim"
+
+const (
+	fence    = "store/rules.go"
+	replica  = "internal/node/replica/replica.go"
+	ballot   = "internal/node/replica/ballot.go"
+	rejoin   = "internal/node/rejoin/rejoin.go"
+	node     = "internal/node/node.go"
+	claim    = "internal/node/claim.go"
+	read     = "internal/node/read.go"
+	apply    = "internal/node/apply.go"
+	machine  = "internal/node/machine.go"
+	handover = "internal/node/handover.go"
+	relay    = "internal/node/relay.go"
+	reign    = "internal/node/reign.go"
+)
+
+var guards = []guard{
+	// The store.
+	{
+		name:    "the fence",
+		edits:   []edit{{fence, "case c.Incarnation != f.Incarnation || c.Incarnation == 0:", "case false:"}},
+		despite: []sim.Check{sim.NewestWriter},
+	},
+	{
+		name:    "a restart fences every claim",
+		edits:   []edit{{fence, "case c.Boot != boot:", "case false:"}},
+		despite: []sim.Check{sim.NewestWriter},
+	},
+	{
+		name:    "two bids never win one incarnation",
+		edits:   []edit{{fence, "(next == f && b.Incarnation > 0)", "b.Incarnation == f.Incarnation"}},
+		despite: []sim.Check{sim.NewestWriter},
+	},
+	{
+		name: "claim before read",
+		edits: []edit{
+			{node, "\tstopped bool\n", "\tstopped bool\nearly *wal.Record\n"},
+			{claim, "\ttry()\n\tn.cfg.Changed()", `
+				early := &record.Access{Loop: life, Shards: n.cfg.Shards, Group: n.cfg.Group, Meter: &n.report.Meter}
+				wal.Load(early, n.cfg.Self, func(r wal.Record, err error) {
+					if n.early = nil; err == nil {
+						n.early = &r
+					}
+					try()
+				})`},
+			{claim, "wal.Load(a, a.Self, func(r wal.Record, err error) {", `wal.Load(a, a.Self, func(r wal.Record, err error) {
+				if n.early != nil && n.early.Boot == r.Boot {
+					n.early.Incarnation = r.Incarnation
+					r = *n.early
+				}`},
+		},
+		story: "acknowledged between read and claim",
+	},
+	{
+		name: "checksums",
+		edits: []edit{{"internal/base/codec/codec.go",
+			"if n < 1 || binary.BigEndian.Uint32(sealed[n:]) != checksum(name, sealed[:n]) {",
+			"if n < 1 || name == nil && binary.BigEndian.Uint32(sealed[n:]) != checksum(name, sealed[:n]) {"}},
+	},
+	{
+		name: "a read joins only a request that has not been sent",
+		edits: []edit{{"internal/courier/reads.go", "\tfor _, s := range d.unsent {\n\t\tif s.query.Scope", `
+			for k := d.first; k != nil; k = k.next {
+				if first := k.done; k.Verb == mail.Read && k.Scope == query.Scope && bytes.Equal(k.Body, query.Body) {
+					k.done = func(o state.Outcome, err error) { first(o, err); done(o, err) }
+					return
+				}
+			}
+			for _, s := range d.unsent {
+				if s.query.Scope`}},
+		story: "read repeated while its answer travels",
+	},
+	{
+		name:  "a load does not span a restart",
+		edits: []edit{{"internal/node/wal/read.go", "case l.boot != 0 && l.boot != p.Boot:", "case false:"}},
+		test:  test{"internal/node/wal", "TestLoadDoesNotSpanARestart"},
+	},
+	{
+		name:  "disk: a slow scan keeps what is newer",
+		edits: []edit{{"store/diskstore/read.go", "if p.version == l.version {", "if true {"}},
+		test:  test{"store/diskstore", "TestSlowScanKeepsWhatIsNewer"},
+	},
+	{
+		name:  "disk: a claim fences the rest of its commit",
+		edits: []edit{{"store/diskstore/commit.go", "raised[c.bid.Partition] = fence", ""}},
+		test:  test{"store/diskstore", "TestAClaimFencesTheRestOfItsCommit"},
+	},
+	{
+		name:  "disk: a frame is synced",
+		edits: []edit{{"store/diskstore/frame.go", "return f.file.sync()", "return nil"}},
+		test:  test{"store/diskstore", "TestAnswersSurviveAPowerCut"},
+	},
+	{
+		name:  "disk: values are synced before a frame names them",
+		edits: []edit{{"store/diskstore/blob.go", "for _, f := range written {", "for _, f := range written[:0] {"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a blob file's name is synced",
+		edits: []edit{{"store/diskstore/blob.go", "if err := s.folder.sync(); err != nil {", "if false {"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a log file's name is synced",
+		edits: []edit{{"store/diskstore/commit.go", "err = s.folder.sync()", ""}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a checkpoint's name is synced before the log goes",
+		edits: []edit{{"store/diskstore/checkpoint.go", "if err := s.folder.sync(); err != nil {", "if false {"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name: "disk: nothing is committed between a checkpoint and its log",
+		edits: []edit{{"store/diskstore/checkpoint.go", "\ts.rotate()\n\tall, salt, from := s.freeze(), s.log.salt, s.log.id\n", `all := s.freeze()
+			s.committing.Unlock()
+			s.committing.Lock()
+			s.rotate()
+			salt, from := s.log.salt, s.log.id
+			`}},
+		test: test{"store/diskstore", "TestACheckpointHoldsTheCommitsThatRaceWithIt"},
+	},
+	{
+		name:  "disk: a restart writes its last frame again",
+		edits: []edit{{"store/diskstore/recover.go", "last.file.WriteAt(frame, last.offset)", "last.file.size()"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a move does not undo a write",
+		edits: []edit{{"store/diskstore/clean.go", "if s.find(v.partition).index.has(v.key, v.at) {", "if true {"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: a walk keeps its files as they are",
+		edits: []edit{{"store/diskstore/space.go", " && seg.walks == 0", ""}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+	},
+	{
+		name:  "disk: damage is not taken for a torn write",
+		edits: []edit{{"store/diskstore/recover.go", "if begun {", "if begun && false {"}},
+		test:  test{"store/diskstore", "TestDamageToEveryFile"},
+	},
+	{
+		name:  "disk: every value that is read is checked",
+		edits: []edit{{"store/diskstore/read.go", "if checksum(value) != at.sum {", "if false {"}},
+		test:  test{"store/diskstore", "TestDamageToEveryFile"},
+	},
+
+	{
+		name: "each part of a call has its own verdict",
+		edits: []edit{{"internal/worker/batcher.go", "b.multi.MultiWrite(shard, writes, done)", `b.multi.MultiWrite(shard, writes, func(errs []error) {
+			for i := range errs {
+				errs[i] = errs[0]
+			}
+			done(errs)
+		})`}},
+		test: test{"internal/worker", "TestOneTurnsWritesShareACall"},
+	},
+	{
+		name: "a read shares only a call that is not yet sent",
+		edits: []edit{
+			{"internal/worker/batcher.go", "\tmulti store.MultiShards\n", "multi store.MultiShards\nflying map[string][]func(store.Page, error)\n"},
+			{"internal/worker/batcher.go", "\tq := b.reads[shard]\n", `if b.flying == nil {
+				b.flying = map[string][]func(store.Page, error){}
+			}
+			if !query.KeysOnly {
+				if b.flying[query.Partition] = append(b.flying[query.Partition], done); len(b.flying[query.Partition]) > 1 {
+					return
+				}
+				done = func(p store.Page, err error) {
+					all := b.flying[query.Partition]
+					delete(b.flying, query.Partition)
+					for _, each := range all {
+						each(p, err)
+					}
+				}
+			}
+			q := b.reads[shard]
+			`},
+		},
+		test: test{"internal/worker", "TestALaterReadGetsALaterCall"},
+	},
+
+	// A cluster's own disks.
+	{
+		name:  "a stamp is looked for again after the claim",
+		edits: []edit{{"internal/shard/stamp/store.go", "if err != nil || found.Stamp != (Stamp{}) {", "if _ = found; err != nil {"}},
+		test:  test{"internal/shard/stamp", "TestAStampThatLandsJustBeforeARivalsClaimStays"},
+	},
+	{
+		name:  "a folder notes each instance that uses it",
+		edits: []edit{{"internal/shard/stamp/use.go", "return replace(dir, InstanceFile,", "if LastUse(dir).Instance != \"\" {\nreturn nil\n}\nreturn replace(dir, InstanceFile,"}},
+		test:  test{"internal/shard", "TestEveryKindOfStoreKnowsItsOwn/disk"},
+	},
+	{
+		name:  "a disk that ran on in an instance is refused",
+		edits: []edit{{"internal/shard/lineage.go", "left && last.Latest > leftAt", "left && leftAt < 0"}},
+		test:  test{"internal/shard", "TestEveryKindOfStoreKnowsItsOwn/disk"},
+	},
+	{
+		name:  "a new shard needs most of the seeds",
+		edits: []edit{{"internal/cluster/instance/rule.go", "!p.unconfirmed && !objected", "!objected"}},
+		test:  test{"internal/cluster/instance", "TestAMachineNeedsAMajorityForAShardThatItHasNotRun"},
+	},
+	{
+		name:  "a promoted standby is the one that was waited for",
+		edits: []edit{{"store/postgres/standbys.go", "case !strings.EqualFold(a.standbyName(), last.Names[0]):", "case false:"}},
+		test:  test{"store/postgres", "TestWhichArrangementsAreSafe"},
+	},
+	{
+		name:  "a request is for the group and not its number",
+		edits: []edit{{"internal/worker/worker.go", "p.tag == m.Tag {\n\t\t\tp.Serve(m)", "true {\n\t\t\tp.Serve(m)"}},
+		test:  test{"internal/worker", "TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber"},
+	},
+	{
+		name:  "a multi-read checks the stamp too",
+		edits: []edit{{"internal/shard/stamp.go", "c.check(ctx, r.Page.Boot)", "ctx.Err()"}},
+		test:  test{"internal/shard", "TestADatabaseIsCheckedAgainWhenItChangesUnderAShard"},
+	},
+	{
+		name:  "a damaged shard asks again once it has stopped",
+		edits: []edit{{"internal/shard/damage.go", "if why := p.whyNeeded(ctx); why != nil {", "if why := p.whyNeeded(ctx); why != nil && p.damage == nil {"}},
+		test:  test{"internal/shard", "TestAShardAsksAgainOnceItHasStoppedServing"},
+	},
+
+	// Raft.
+	{
+		name: "a vote is held until it is stored",
+		edits: []edit{
+			{replica, "\t\twait = true\n", ""},
+			{replica, "wait = accepts(m) || head.Term < m.GetTerm()", "wait, _ = accepts(m), head"},
+		},
+		despite: []sim.Check{sim.StoredFirst},
+		story:   "term never stored",
+	},
+	{
+		name:  "an acknowledgment is held until it is stored",
+		edits: []edit{{replica, "wait = accepts(m) || head.Term < m.GetTerm()", "wait = head.Term < m.GetTerm()"}},
+	},
+	{
+		name: "a leader's own copy counts only once it is stored",
+		edits: []edit{{replica, "wait = accepts(m) || head.Term < m.GetTerm()",
+			"wait = accepts(m) && m.GetTo() != m.GetFrom() || head.Term < m.GetTerm()"}},
+	},
+	{
+		name:  "a new worker remembers its vote",
+		edits: []edit{{"internal/node/wal/log.go", "l := &Log{head: r.Head}", "r.Vote = 0\nl := &Log{head: r.Head}"}},
+	},
+	{
+		name:  "a value carries all that is unconfirmed",
+		edits: []edit{{"internal/node/wal/writer.go", "for _, earlier := range w.issued {", "for _, earlier := range w.issued[len(w.issued)-1:] {"}},
+	},
+
+	// Reads.
+	{
+		name: "the read proof, against a majority of heartbeats",
+		edits: []edit{{read, "\tupto := rd.cover()\n", `upto := rd.cover()
+			began := r.now()
+			r.replica.Heartbeat()
+			r.job.Loop.After(4*time.Millisecond, func() {
+				if r.inTouch(r.now() - began) {
+					rd.prove(upto)
+					rd.answer()
+				}
+			})
+			if rd.timer.Reset(proofRepeat); upto > 0 {
+				return
+			}
+			`}},
+		story: "zombies confirm a read",
+	},
+	{
+		name:  "a suspect record proves no read",
+		edits: []edit{{read, "case err != nil || !v.Trusted():", "case err != nil:"}},
+		story: "wiped record confirms a read",
+	},
+	{
+		name:  "a rolled-back record proves no read",
+		edits: []edit{{read, "case err != nil || !v.Trusted():", "case err != nil || v.Joined == 0:"}},
+		story: "rolled-back record confirms a read",
+	},
+	{
+		name:  "stored terms prove only earlier reads",
+		edits: []edit{{read, "rd.prove(upto)\n", "rd.prove(max(upto, rd.arrived))\n"}},
+		story: "old terms prove a later read",
+	},
+	{
+		name:  "an entry proves only earlier reads",
+		edits: []edit{{reign, "r.reader.prove(e.reads)", "r.reader.prove(r.reader.arrived)"}},
+		story: "old entry proves a later read",
+	},
+	{
+		name:  "a leader counts once towards a read",
+		edits: []edit{{read, "waiting, agreed := g.Size(), 0", "waiting, agreed := g.Size(), min(1, g.Size()-1)"}},
+		story: "wiped record confirms a read",
+	},
+	{
+		name:  "a new leader applies before it reads",
+		edits: []edit{{read, "need: r.opened", "need: r.replica.Commit"}},
+	},
+
+	// Relayed calls.
+	{
+		name: "a relayed reply names its own courier",
+		edits: []edit{
+			{node, "\tstopped bool\n", "\tstopped bool\nrelayFor string\n"},
+			{relay, "\tm.reached(\"request relayed\")\n", "m.relayFor = r.Courier\n"},
+			{relay, "courier := r.Courier", "courier := n.relayFor"},
+		},
+		story: "one follower relays for two couriers",
+	},
+
+	// A leader's state runs ahead of the commit.
+	{
+		name:  "a write is answered only once it is committed",
+		edits: []edit{{apply, "a.uncommitted[0].position <= commit {", "a.uncommitted[0].position <= commit+1 {"}},
+	},
+	{
+		name:  "a read shows only what is committed",
+		edits: []edit{{read, " || q.position > r.replica.Commit {", " {"}},
+		story: "read sees an entry that is never committed",
+	},
+	{
+		name:  "a snapshot holds only what is committed",
+		edits: []edit{{apply, " && a.roots[0].Position <= commit {", " {"}},
+		story: "snapshot of an entry that is never committed",
+	},
+	{
+		name:  "a deposed leader drops its state",
+		edits: []edit{{reign, "\tm.closeApplier()\n", "m.applier.uncommitted, m.applier.roots, m.applier.until = nil, nil, m.now()+10*keepWarm\n"}},
+		story: "deposed leader is elected again",
+	},
+	{
+		name:  "an heir applies only what is committed",
+		edits: []edit{{apply, "end := a.replica.Commit\n", "end := a.log.Head().Last\n"}},
+		story: "heir has an entry that is never committed",
+	},
+
+	// Programs.
+	{
+		name:  "a replay must match the digest",
+		edits: []edit{{"internal/node/rsm/replay.go", "if uint64(s.digest) != b.Digest && !waived {", "if false {"}},
+		story: "program changes without a version",
+	},
+	{
+		name:  "a group is led only by its own machine",
+		edits: []edit{{"internal/proto/state/release.go", "if r.Name == name {", "if true {"}},
+		story: "wrong program",
+	},
+	{
+		name:  "a snapshot remembers its version",
+		edits: []edit{{machine, "max(head.Root.Version, k.m.cfg.Group.Version)", "k.m.cfg.Group.Version"}},
+		story: "old program after an upgrade",
+	},
+	{
+		name:  "a new leader goes on at the log's highest version",
+		edits: []edit{{reign, "_, r.version = m.machine.versions()", "r.version, _ = m.machine.versions()"}},
+		story: "new leader in the middle of an upgrade",
+	},
+	{
+		name: "a waiver is for one log",
+		edits: []edit{
+			{machine, "position != k.lastStamped() || position == k.waived {", "position > k.lastStamped() || k.lastStamped() == k.waived {"},
+			{machine, "k.waived, k.backoff, k.retryAt = position, 0, 0", "k.waived, k.backoff, k.retryAt = k.lastStamped(), 0, 0"},
+		},
+		story: "waiver for an earlier log",
+	},
+	{
+		name:  "a waiver lapses",
+		edits: []edit{{machine, "if k.waived != k.lastStamped() {", "if false {"}},
+		story: "waiver lapses",
+	},
+
+	// The state.
+	{
+		name: "refusals are remembered",
+		edits: []edit{
+			{"internal/node/rsm/tx.go", "\tretiring bool\n", "\tretiring bool\nwrote bool\n"},
+			{"internal/node/rsm/tx.go", "func (t *tx) mustWrite() {", "func (t *tx) mustWrite() {\nt.wrote = true"},
+			{"internal/node/rsm/tx.go", "\t} else {\n\t\tt.txn.Put(t.receiptKey(", "} else if t.wrote {\nt.txn.Put(t.receiptKey("},
+		},
+	},
+	{
+		name:  "request IDs outlive a snapshot",
+		edits: []edit{{"internal/node/lsm/flush.go", "if !f.dead.covers(r.key) {", "if !f.dead.covers(r.key) && KindOf(r.key) != 'a' {"}},
+	},
+	{
+		name:  "receipts outlive the history",
+		edits: []edit{{"internal/node/rsm/receipt.go", "txn.Put(tx.receiptKey(n.id.String()), encodeFullReceipt(n.body, n.outcome))", "txn.Put(tx.receiptKey(n.id.String()), nil)"}},
+	},
+	{
+		name:  "kept commands outlive the history",
+		edits: []edit{{"internal/node/rsm/receipt.go", "if n.kept {", "if false {"}},
+	},
+	{
+		name:  "logged time is the majority's",
+		edits: []edit{{"internal/node/clock.go", "return t, true", "return c.loop.Wall(), true"}},
+	},
+
+	// Bandwidth. These guard the promise of a leader within five seconds.
+	{
+		name:  "reads of tables are rationed",
+		edits: []edit{{"internal/node/claim.go", "Scheduler: n.cfg.Scheduler,", ""}},
+		test:  test{"internal/verify/sim", "TestAColdLeaderKeepsSelling"},
+		speed: true,
+	},
+	{
+		name:  "calls beyond the bandwidth are refused",
+		edits: []edit{{"internal/node/lsm/txn.go", "case !x.admitted && x.backlog > allowance:", "case allowance < 0:"}},
+		test:  test{"internal/verify/sim", "TestAColdLeaderKeepsSelling"},
+		speed: true,
+	},
+
+	// Garbage.
+	{
+		name:    "a paused worker's deletes are fenced",
+		edits:   []edit{{"internal/verify/sim/shard.go", "\tif err == nil {\n\t\terr = fence.Admit(", "if err == nil && len(c.batch.Deletes) == 0 {\nerr = fence.Admit("}},
+		despite: []sim.Check{sim.NewestWriter},
+		story:   "zombie collects garbage",
+	},
+	{
+		name:  "tables are kept until a newer root is stored",
+		edits: []edit{{"internal/node/lsm/shelf.go", "stored, ripe := s.editions[0].number, false", "stored, ripe := s.latest, false"}},
+	},
+	{
+		name:  "the log is trimmed only behind a stored root",
+		edits: []edit{{"internal/node/wal/writer.go", "head := w.confirmed.head\n", "head := w.log.head\n"}},
+	},
+	{
+		name: "a deleted table is not copied again",
+		edits: []edit{{"internal/node/lsm/copy.go",
+			"if s.deleted[id] || slices.ContainsFunc(c.lacking, func(t table) bool { return s.deleted[t.id] }) {", "if false {"}},
+		test: test{"internal/node/rsm", "TestADeletedTableIsNotCopiedUnderTheSameClaim"},
+	},
+	{
+		name:  "a table whose delete failed is not counted on",
+		edits: []edit{{"internal/node/lsm/shelf.go", "st.present = !s.deleted[id]", "st.present = true"}},
+		test:  test{"internal/node/rsm", "TestATableWhoseDeleteFailedIsNotCountedOn"},
+	},
+
+	// Rejoining.
+	{
+		name:    "a restarted record is suspect",
+		edits:   []edit{{"internal/node/wal/value.go", "Epoch(uint64(boot) ^ s.Repair)", "Epoch(2 ^ s.Repair)"}},
+		despite: []sim.Check{sim.OneVote},
+	},
+	{
+		name:  "witnesses are trusted, or all",
+		edits: []edit{{rejoin, "if v.Boot != 0 && v.Trusted() {", "if v.Boot != 0 {"}, {rejoin, "(vs[n].Trusted() || !r.trustedMajority(vs))", "true"}},
+		story: "suspects as witnesses",
+	},
+	{
+		name: "a rolled-back record is no witness",
+		edits: []edit{
+			{rejoin, "if v.Boot != 0 && v.Trusted() {", "if v.Boot != 0 && v.Joined != 0 {"},
+			{rejoin, "(vs[n].Trusted() || !r.trustedMajority(vs))", "(vs[n].Joined != 0 || !r.trustedMajority(vs))"},
+		},
+		story: "rolled-back witnesses",
+	},
+	{
+		name:  "a rejoin raises the term",
+		edits: []edit{{rejoin, "r.first, r.target = vs, term+1", "r.first, r.target = vs, term"}},
+		story: "acknowledgment forgotten",
+	},
+	{
+		name:  "a rejoin waits for that term",
+		edits: []edit{{rejoin, "case v.Term < r.target:", "case false:"}},
+		story: "acknowledgment forgotten",
+	},
+	{
+		name: "a rejoin reads the logs after that",
+		edits: []edit{{rejoin, "\tbest, term := r.best(vs)\n\tswitch {", `_, term := r.best(vs)
+			best, _ := r.best(r.first)
+			switch {`}},
+		story: "acknowledgment forgotten",
+	},
+	{
+		name:  "a rejoin copies the best log",
+		edits: []edit{{rejoin, "r.Log.Reset(loaded.Root, loaded.Entries)", ""}},
+	},
+	{
+		name: "the best log is the latest, not the longest",
+		edits: []edit{
+			{rejoin, "!head.Reaches(vs[n].Head)", "head.Last < vs[n].Last"},
+			{rejoin, "loaded.Reaches(vs[best].Head)", "loaded.Last >= vs[best].Last"},
+		},
+		story: "longer log of an older term",
+	},
+	{
+		name: "the loaded log is judged again",
+		edits: []edit{
+			{rejoin, "from != 0 && r.counts(vs, from) && loaded.Reaches(vs[best].Head):", "from != 0:"},
+			{rejoin, "\t\t\tvs[best] = rec.View\n", ""},
+		},
+		story: "best witness wiped before its load",
+	},
+	{
+		name:  "a damaged majority stays down",
+		edits: []edit{{rejoin, "vs[n].Boot != 0 && vs[n].Lost()", "vs[n].Boot != 0 && vs[n].Lost() && !vs[n].Abandoned()"}},
+		story: "majority damaged",
+	},
+	{
+		name:  "an empty majority stays down",
+		edits: []edit{{rejoin, "vs[n].Boot != 0 && vs[n].Lost()", "vs[n].Boot != 0 && vs[n].Abandoned()"}},
+		story: "majority unmounted",
+	},
+	{
+		name:  "storing a term does not make an empty record whole",
+		edits: []edit{{"internal/node/wal/value.go", "{ return s.Joined == 0 }", "{ return s.Joined == 0 && (s.Term == 0 || s.Repair != 0) }"}},
+		story: "majority unmounted",
+	},
+	{
+		name:  "only the disks that were inspected are provisioned",
+		edits: []edit{{"internal/node/provision/provision.go", "case c.Boot != seen.Boot:", "case false:"}},
+		story: "creation held up until a loss",
+	},
+	{
+		name:  "only a group that is still pending is provisioned",
+		edits: []edit{{"internal/keeper/provision.go", "\t_, pending = c.Known()\n", ""}},
+		test:  test{"internal/keeper", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
+	},
+	{
+		name:  "a new group starts at the catalog's term",
+		edits: []edit{{"internal/keeper/provision.go", "list.Term()", "0"}},
+		test:  test{"internal/keeper", "TestANewGroupStartsAtTheCatalogsTerm"},
+	},
+	{
+		name: "each loss starts a new epoch",
+		edits: []edit{{"internal/node/wal/log.go", "l.head.Joined, l.head.Repair = 0, l.access.Loop.Rand().Uint64()|1", `fresh := l.access.Loop.Rand().Uint64() | 1
+			if l.head.Joined = 0; l.head.Repair == 0 {
+				l.head.Repair = fresh
+			}`}},
+		test: test{"internal/node/wal", "TestEachAbandonmentStartsANewEpoch"},
+	},
+	{
+		name:  "damage changes the epoch of a witness",
+		edits: []edit{{rejoin, "v.Epoch() != r.first[n].Epoch()", "v.Boot != r.first[n].Boot"}},
+		story: "two rollbacks and then damage",
+	},
+	{
+		name:  "suspects witness only in unchanged epochs",
+		edits: []edit{{rejoin, "if !r.trustedMajority(vs) && !r.sameEpochs(vs) {", "if false {"}},
+		story: "three rollbacks in turn",
+	},
+	{
+		name:  "votes are confirmed",
+		edits: []edit{{ballot, "r.confirm(r.ballot)", "r.win(r.ballot)"}},
+		story: "term reused",
+	},
+	{
+		name:  "votes are confirmed, whatever led to the term",
+		edits: []edit{{ballot, "r.confirm(r.ballot)", "r.win(r.ballot)"}},
+		story: "leapfrog",
+	},
+	{
+		name: "votes are confirmed only once a majority is in",
+		edits: []edit{{ballot, "\tr.ballot.votes[vote.GetFrom()] = epoch\n", `
+			wal.Peek(r.cfg.Record, group.Node(vote.GetFrom()), func(v wal.View, err error) {
+				if err == nil && v.Epoch() == epoch && r.standing(vote.GetTerm()) {
+					if r.ballot.votes[vote.GetFrom()] = epoch; r.carries(r.ballot) {
+						r.win(r.ballot)
+					}
+				}
+			})
+			`}},
+		story: "vote checked too soon",
+	},
+	{
+		name:  "a rolled-back record confirms no vote",
+		edits: []edit{{ballot, "v.Epoch() != b.votes[n]", "v.Joined != b.votes[n]"}},
+		story: "rolled-back voter",
+	},
+	{
+		name:  "a failed read confirms no vote",
+		edits: []edit{{ballot, "if err != nil || v.Epoch() != b.votes[n] ||", "if err == nil && v.Epoch() != b.votes[n] ||"}},
+		story: "epoch cannot be read",
+	},
+	{
+		name:  "the winner's own vote is among them",
+		edits: []edit{{ballot, " && b.votes[r.cfg.Record.Self] != 0", ""}},
+		story: "winner is a zombie",
+	},
+
+	// Speed.
+	{
+		name:  "followers act on the keeper's word",
+		edits: []edit{{node, "n.member.watch.gone(other)", ""}},
+		bound: "failover after a kill",
+	},
+	{
+		name:  "followers test their leader on a nudge",
+		edits: []edit{{"internal/node/member.go", "\t\t\tm.watch.test()\n", ""}},
+		bound: "failover after a pause",
+	},
+	{
+		name:  "a stalled leader hands over",
+		edits: []edit{{reign, "if r.shardFailing() && r.handover == nil {", "if false {"}},
+		bound: "failover from a hung disk",
+	},
+	{
+		name:  "a retiring leader hands over",
+		edits: []edit{{handover, "if m.reign == nil || m.cfg.Group.Size() == 1 || m.cutOff() {", "if true {"}},
+		bound: "handover",
+	},
+	{
+		name:  "a retiring leader does not wait long for an heir",
+		edits: []edit{{handover, "retireWait = 2 * time.Second", "retireWait = 20 * time.Second"}},
+		bound: "retirement with no heir",
+	},
+	{
+		name:  "entries are paced",
+		edits: []edit{{reign, "r.pace = min(leastPace+time.Duration(len(e.requests))*pacePerCommand, mostPace)", "r.pace = 0"}},
+		bound: "store calls for a crowd",
+	},
+	{
+		name:  "a zombie's rejections are not answered",
+		edits: []edit{{replica, "if m.GetReject() && m.GetTerm() == r.Term && m.GetIndex() <= r.matched(m.GetFrom()) {", "if false {"}},
+		bound: "mail for two zombies",
+	},
+}

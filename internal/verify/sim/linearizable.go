@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A witness is an operation as Porcupine sees it.
+type witness struct {
+	operation
+	place uint64 // the earliest index at which it can have happened
+	turn  int
+}
+
+// checkLinearizable asks Porcupine whether one machine in one place could have
+// given a route's clients the answers that they got, at the times they got them.
+func (w *world) checkLinearizable(r *route) {
+	var history []porcupine.Operation
+	for turn, op := range inTurn(r.witnesses()) {
+		op.turn = turn
+		history = append(history, porcupine.Operation{Input: op, Output: op.outcome, Call: op.began, Return: op.ended})
+	}
+	if !porcupine.CheckOperations(specification(r.models), history) {
+		w.fail(Linearizability, "no one order explains what the clients of %s saw", r.Name)
+	}
+}
+
+func (r *route) witnesses() (all []*witness) {
+	for _, op := range r.operations {
+		op := &witness{operation: *op}
+		if !op.answered {
+			op.ended = math.MaxInt64
+		}
+		// A write may have taken effect though its client was never told, or
+		// was told only that the sailing has since been retired. The log knows.
+		if op.changes() && (!op.answered || op.outcome.Status == state.Retired) {
+			if first, ok := r.firstOutcome(op.Command); ok {
+				op.outcome = first
+			}
+		}
+		if op.outcome.Status != 0 && op.Verb != mail.History {
+			all = append(all, op)
+		}
+	}
+	return all
+}
+
+func (op *witness) changes() bool { return op.Verb == mail.Write && !op.repeat }
+
+// indexed reports whether the answer names the operation's own place in the order.
+func (op *witness) indexed() bool { return op.outcome.Status == state.Decided && !op.repeat }
+
+// inTurn sorts operations, which are given in order of call, into the one order
+// that is worth trying. A search among all orders takes minutes when fifty calls
+// wait out one fault together.
+//
+// Most answers name their place. The rest change nothing, so each can go as early
+// as real time and its answer allow. The choice can only make the check stricter.
+func inTurn(ops []*witness) []*witness {
+	for i, op := range ops {
+		if op.indexed() {
+			op.place = op.outcome.Index
+			continue
+		}
+		for j, other := range ops {
+			switch {
+			case j < i && other.ended < op.began:
+				op.place = max(op.place, other.place)
+			case op.outcome.Status == state.Retired && other.Scope == op.Scope && other.changes() && other.indexed():
+				op.place = max(op.place, other.outcome.Index)
+			}
+		}
+	}
+	rank := func(op *witness) int64 {
+		if op.changes() && op.indexed() {
+			return 0
+		}
+		return op.ended
+	}
+	slices.SortFunc(ops, func(a, b *witness) int {
+		return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(rank(a), rank(b)))
+	})
+	return ops
+}
+
+// specification wraps the model for Porcupine. Of the log's models, by index, it takes
+// only the first, and the machine and the version that an operator had set at each.
+func specification(logged []*model) porcupine.Model {
+	type progress struct {
+		*model
+		turn int
+	}
+	return porcupine.Model{
+		Init:  func() any { return progress{logged[0], 0} },
+		Equal: func(a, b any) bool { return a.(progress).turn == b.(progress).turn },
+		Step: func(before, input, output any) (bool, any) {
+			m, op, got := before.(progress).model, input.(*witness), output.(state.Outcome)
+			if op.turn != before.(progress).turn {
+				return false, before
+			}
+			if op.indexed() {
+				if got.Index < m.index || got.At < m.at || op.changes() && got.Index == m.index {
+					return false, before
+				}
+				m = m.tick(got.Index, got.At)
+				set := logged[min(got.Index, uint64(len(logged)-1))]
+				m.machine, m.version = set.machine, set.version
+			}
+			var want state.Outcome
+			if op.Verb == mail.Read {
+				want = m.query(op.Command)
+			} else {
+				m, want = m.apply(op.Command)
+				want = m.scope(op.Scope).complete(want)
+			}
+			return same(got, want), progress{m, op.turn + 1}
+		},
+	}
+}

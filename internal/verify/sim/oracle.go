@@ -1,0 +1,188 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/node"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// The checks in this file feed the committed log to the model, and compare with
+// it what every node decides and what every client is told.
+
+// clockSlack is how far from real time the contract lets a stamp be.
+const clockSlack = 2 * time.Second
+
+type leadership struct {
+	worker *instance
+	who    node.Who
+}
+
+// Led, Committed, Decided and Reached make an instance a node.Trace.
+func (k *instance) Led(who node.Who, term uint64) {
+	w, r := k.w, k.w.route(who.Group)
+	w.say(k.name, "LEADS %s in term %d", r.Name, term)
+	if l := r.leaders[term]; l != nil && *l != (leadership{k, who}) {
+		w.fail(OneLeader, "%s and %s both lead %s in term %d", l.worker, k, r.Name, term)
+	}
+	r.leaders[term] = &leadership{k, who}
+	if term > r.term {
+		r.leader, r.term = k, term
+	}
+	w.checkElection(r, term, who.Node)
+	w.reach("an election is won")
+	if who.Claim != r.member(who.Node).owner {
+		w.reach("a zombie wins an election")
+	}
+	w.tempt(k.process, atLead)
+}
+
+func (k *instance) Committed(who node.Who, position, term uint64, data []byte) {
+	w, r := k.w, k.w.route(who.Group)
+	switch next := uint64(len(r.log)); {
+	case position == next:
+		w.say(k.name, "COMMITS %s position %d of term %d", r.Name, position, term)
+		w.commit(r, wal.Entry{Term: term, Data: bytes.Clone(data)})
+		if who.Claim != r.member(who.Node).owner {
+			w.reach("a zombie commits")
+		}
+		if term != r.log[position-1].Term {
+			w.tempt(k.process, atFirstCommit)
+		}
+	case position > next:
+		w.fail(EqualLogs, "%s applies position %d of %s, and nobody has applied %d", k, position, r.Name, next)
+	case r.log[position].Term != term || !bytes.Equal(r.log[position].Data, data):
+		w.fail(EqualLogs, "%s commits an entry of term %d at position %d of %s, in place of one of term %d",
+			k, term, position, r.Name, r.log[position].Term)
+	}
+}
+
+func (k *instance) Decided(who node.Who, position uint64, i int, c state.Command, got state.Outcome) {
+	w, r := k.w, k.w.route(who.Group)
+	if position >= uint64(len(r.log)) || i >= len(r.log[position].outcomes) {
+		w.fail(EqualLogs, "%s decides command %d at position %d of %s, which was not committed", k, i, position, r.Name)
+		return
+	}
+	switch want := r.log[position].outcomes[i]; {
+	case same(got, want):
+	case got.Status == state.Decided && (want.Status != state.Decided || got.Index > want.Index):
+		w.fail(AtMostOnce, "%s carries out %s/%s at index %d; the model says %+v", k, c.Scope, c.ID, got.Index, want)
+	default:
+		w.fail(EqualState, "%s decides %s/%s as %+v; the model says %+v", k, c.Scope, c.ID, got, want)
+	}
+}
+
+func (k *instance) Reached(_ node.Who, path string) {
+	k.w.say(k.name, "%s", path)
+	k.w.reach(path)
+	k.w.tempt(k.process, atRarePath)
+}
+
+// commit takes the model through the next entry of the log.
+func (w *world) commit(r *route, e wal.Entry) {
+	b, err := state.DecodeBatch(e.Data)
+	if err != nil {
+		w.fail(EqualLogs, "a committed entry of %s does not decode: %v", r.Name, err)
+	}
+	m := r.latest()
+	m = m.tick(m.index, m.at)
+	m.machine, m.version = r.machineIn(e.Term), max(m.version, b.Version)
+	at := max(m.at, b.Stamp)
+	if ahead := time.Duration(at-genesis)*ms - w.now; at > 0 && ahead > clockSlack && w.timely(r) {
+		w.fail(LoggedTime, "the time of %s is dragged %v ahead", r.Name, ahead)
+	}
+	var outcomes []state.Outcome
+	for _, c := range b.Commands {
+		next, o := m.tick(m.index+1, at).apply(c)
+		if next.decided > m.decided {
+			r.decisions = append(r.decisions, *next.recall(c))
+		} else {
+			w.reach("a command is logged again, or too late")
+		}
+		m, outcomes, r.models = next, append(outcomes, o), append(r.models, next)
+	}
+	if len(b.Commands) == 0 && b.Stamp != 0 {
+		w.reach("a tick is logged")
+		m = m.tick(m.index+1, at)
+		r.models = append(r.models, m)
+	}
+	r.log = append(r.log, entry{e, outcomes, m})
+	w.checkSurvival(r)
+}
+
+// checkAnswer is told of each answer that a client gets.
+func (w *world) checkAnswer(op *operation) {
+	r, got := op.route, op.outcome
+	if op.Verb == mail.History {
+		w.checkHistory(op)
+		return
+	}
+	var want state.Outcome
+	switch {
+	case got.Status == state.Retired:
+		want = r.latest().query(op.Command)
+	case op.Verb == mail.Write && got.Status == state.Reused:
+		if d := r.latest().recall(op.Command); d != nil && !bytes.Equal(d.Body, op.Body) {
+			want = got
+		}
+	case op.Verb == mail.Write:
+		want, _ = r.firstOutcome(op.Command)
+	case got.Index < uint64(len(r.models)):
+		want = r.models[got.Index].query(op.Command)
+	}
+	if !same(got, want) {
+		w.fail(Answer, "%v is answered %+v; the model says %+v", op, got, want)
+		return
+	}
+	if got.Status != state.Decided || op.repeat || !w.timely(r) {
+		return
+	}
+	passed := genesis + (op.beganAt - clockSlack).Milliseconds()
+	if op.Verb == mail.Write && got.At < passed {
+		w.fail(LoggedTime, "%v is stamped %v before it began", op, time.Duration(passed-got.At)*ms+clockSlack)
+	}
+	if op.Verb == mail.Read && got.At < passed {
+		if later := r.models[got.Index].tick(got.Index, passed).query(op.Command); !bytes.Equal(later.Answer, got.Answer) {
+			w.fail(LoggedTime, "%v shows a hold that expired over %v before it began", op, clockSlack)
+		}
+	}
+}
+
+func (w *world) checkHistory(op *operation) {
+	r, got := op.route, op.outcome
+	from := func(index uint64) []state.Decision {
+		return r.decisions[sort.Search(len(r.decisions), func(i int) bool { return r.decisions[i].Index >= index }):]
+	}
+	want := from(op.From)
+	if got.Status == state.Trimmed {
+		w.reach("a client asks for trimmed history")
+		gone := r.decisions[:len(r.decisions)-len(from(got.Index))]
+		horizon := genesis + (w.now - w.plan.retention + clockSlack).Milliseconds()
+		if got.Index <= op.From || len(gone) > 0 && gone[len(gone)-1].At > horizon && w.timely(r) {
+			w.fail(Answer, "%v is told too soon that the history starts at %d", op, got.Index)
+		}
+		return
+	}
+	page, err := state.DecodePage(got.Answer)
+	n := len(page.Decisions)
+	equal := func(a, b state.Decision) bool {
+		return a.Index == b.Index && a.At == b.At && a.Scope == b.Scope && a.ID == b.ID &&
+			bytes.Equal(a.Body, b.Body) && bytes.Equal(a.Answer, b.Answer) && a.Quote == b.Quote
+	}
+	if err != nil || n > len(want) || !slices.EqualFunc(page.Decisions, want[:n], equal) || len(from(page.Next)) != len(want)-n {
+		w.fail(Answer, "%v lists %d decisions up to %d, which are not the log's", op, n, page.Next)
+	}
+	if n > 0 {
+		return
+	}
+	for _, earlier := range r.writes {
+		if earlier.ended < op.began && earlier.outcome.Index >= op.From {
+			w.fail(Linearizability, "%v misses %v, which was acknowledged before it began", op, earlier)
+		}
+	}
+}

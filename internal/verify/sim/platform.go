@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/worker"
+)
+
+// An instance is a process that runs the real worker.
+type instance struct {
+	*process
+	invocation.Orders
+	launcher *process
+	machine  state.Machine // the first in its program
+	unseen   bool          // its end is not reported
+	clean    bool          // it left by itself
+}
+
+func programOf(m state.Machine) state.Program {
+	program, err := state.NewProgram(m)
+	if err != nil {
+		panic(err)
+	}
+	return program
+}
+
+// startWorker starts a process at once, and kills it at the end of its lifetime.
+func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
+	w.started++
+	name := fmt.Sprintf("%c%d", 'A'+rune(o.Slot.Node)-1, w.started)
+	k := &instance{process: w.spawn(name, launcher.host), Orders: o, launcher: launcher, machine: w.program[0].Machine}
+	k.node, k.clock, k.stored = o.Slot.Node, &w.clocks[o.Slot.Node], map[*member]uint64{}
+	k.network = network{rate: w.plan.bandwidth, smallFirst: w.plan.smallFirst}
+	w.workers = append(w.workers, k)
+	w.say(name, "starts on %s for %v, to bid %d; relieves: %v", k.host.name, o.Slot, o.Assignments[0].Incarnation, o.Relieve)
+
+	k.listen(o.Slot.Address())
+	program := catalog.Include(w.program)
+	k.post(func() {
+		k.deliver = worker.Start(worker.Config{
+			Orders: o, Name: name, Host: k.host.name, Life: w.plan.lifetime,
+			Loop: k.loop, Shards: k.process, Multi: k.process, Mail: k.process, Log: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
+			Program: program,
+			Done:    func() { k.loop.Defer(k.exit) },
+		}).Deliver
+	})
+	k.ended = func() {
+		w.say(name, "ends")
+		w.workers = slices.DeleteFunc(w.workers, func(other *instance) bool { return other == k })
+		if !k.unseen {
+			w.reportExit(k, k.clean)
+		}
+	}
+	w.after(w.plan.lifetime, func() {
+		if !k.dead {
+			w.result.Faults["worker killed at the end of its lifetime"]++
+			k.kill()
+		}
+	})
+	return k
+}
+
+func (k *instance) exit() {
+	k.act(atSend, func() {
+		k.w.after(0, func() {
+			k.clean = true
+			k.kill()
+		})
+	})
+}
+
+func (w *world) reportExit(k *instance, clean bool) {
+	exit := &mail.Exit{Slot: k.Slot, Worker: k.name, Invocation: k.Invocation, Clean: clean}
+	w.after(ms, func() { w.carry(letter{k.launcher, k.Slot.Crew.Keeper(), mail.Encode(exit)}) })
+}
+
+// startKeeper runs the real keeper, and another when that one dies.
+func (w *world) startKeeper(i int, h *host) {
+	p := w.spawn(fmt.Sprintf("keeper%d", i+1), h)
+	w.keepers[i] = p
+	p.ended = func() {
+		if w.catalog != nil {
+			w.catalog.staffed[i] = 0 // its successor must read the list afresh
+		}
+		w.after(w.span(10*ms, time.Second), func() { w.startKeeper(i, h) })
+	}
+	p.post(func() {
+		k := keeper.Start(keeper.Options{
+			Name: p.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth,
+			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Log: p.log,
+		})
+		p.deliver = k.Deliver
+		for _, l := range w.launchers {
+			k.AddLaunchers(keeper.Launcher{Name: l.name, Host: l.host.name})
+		}
+		if w.catalog != nil {
+			w.followCatalog(i, k, w.newCatalogClient(p))
+			return
+		}
+		var groups []group.Group
+		for _, r := range w.routes {
+			groups = append(groups, r.Group)
+		}
+		k.SetGroups(groups)
+	})
+}
+
+// platform is a keeper's way to the launchers.
+type fakePlatform struct{ *process }
+
+// ask has a launcher do something, and tells the keeper how it went.
+func (p fakePlatform) ask(name string, do func(*process) error, done func(error)) {
+	w := p.w
+	l := w.launchers[slices.IndexFunc(w.launchers, func(l *process) bool { return l.name == name })]
+	p.act(atSend, func() {
+		w.after(ms, func() {
+			err, delay := errTimeout, time.Second
+			if w.reaches(p.host, l.host) {
+				if outcome := do(l); w.reaches(l.host, p.host) {
+					err, delay = outcome, ms
+				}
+			}
+			w.after(delay, func() { p.post(func() { done(err) }) })
+		})
+	})
+}
+
+func (p fakePlatform) Launch(name string, o invocation.Orders, done func(error)) {
+	w := p.w
+	p.ask(name, func(l *process) error {
+		switch {
+		case o.Slot.Crew == group.Catalog.Crew && w.catalog == nil:
+			return nil
+		case w.befalls(launchThrottled):
+			return platform.ErrThrottled
+		case w.befalls(launchLost):
+			return nil
+		}
+		for again := true; again; again = w.befalls(launchRepeated) {
+			delay := w.plan.coldStart/2 + w.upto(w.plan.coldStart)
+			if w.befalls(launchLate) {
+				delay = w.span(100*ms, 10*time.Second)
+			}
+			w.after(delay, func() { w.startWorker(l, o) })
+		}
+		return nil
+	}, done)
+}
+
+func (p fakePlatform) Census(name string, done func([]string, error)) {
+	var names []string
+	p.ask(name, func(l *process) error {
+		for _, k := range p.w.workers {
+			if k.launcher == l {
+				names = append(names, k.name)
+			}
+		}
+		return nil
+	}, func(err error) { done(names, err) })
+}

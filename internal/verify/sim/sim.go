@@ -1,0 +1,301 @@
+// Package sim runs whole clusters from a seed, under every fault that Mayfly
+// claims to survive, and checks its promises.
+//
+// The workers, nodes, logs, snapshots, ledger, keepers and couriers are the real
+// ones, each process on a loop of its own. Time, the store's servers, the mail
+// and the function platform are simulated, and do the worst that their contracts
+// allow. Only one goroutine runs at a time, and it draws every chance from one seed,
+// so a run replays exactly.
+//
+// A run has three acts. In the storm, clients book while faults strike (plan.go,
+// faults.go, strikes.go, losses.go). In half the runs they strike in step with the
+// protocol (nemesis.go, links.go, zombies.go), and in some the routes are created
+// meanwhile (catalog.go) or the workers' program changes (deployments.go).
+// Then everything heals, and each route must
+// answer within five seconds. Then an audit reads it all back. Half the runs have a
+// fourth act, in which a minority's faults stay (linger.go). Checks watch
+// throughout: the disks and the mail (watch.go, promises.go), the nodes and the clients
+// against a model (oracle.go), and at the end the clients' history alone
+// (linearizable.go).
+package sim
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	// recovery is how soon after the last fault each route must answer.
+	recovery = 5 * time.Second
+	// patience is how long anything else may take once there are no faults.
+	patience = 30 * time.Second
+	// maxEvents ends a run that is spinning.
+	maxEvents = 3_000_000
+)
+
+// Options change what a run tells, never what happens in it.
+type Options struct {
+	Trace io.Writer // is told of every event up to the failure, if not nil
+	// Ignore lists checks that do not end the run. It shows what a breach leads to.
+	Ignore []Check
+}
+
+// A world is one run.
+type world struct {
+	agenda
+	dice
+	plan     plan
+	director director // in a story, decides in place of the dice
+	trace    io.Writer
+	ignore   []Check
+	result   Result
+	steps    int
+	over     chan struct{} // closed at the end, for the tasks that still wait
+	messages int           // that workers have sent
+
+	stormy      bool
+	cuts        []*cut
+	mailCuts    []*cut // that only letters meet
+	blocks      []*block
+	hindrances  []*hindrance
+	nemesis     *nemesis                  // nil if the run has a storm instead
+	clocks      [group.MaxNodes + 1]clock // of the workers, by node number; the first is a gateway's
+	wrongClocks uint8                     // those that have gone wrong, as bits
+
+	hosts     int
+	shards    []*shard
+	launchers []*process
+	keepers   []*process
+	gateways  []*gateway
+	straggler *straggler
+	program   state.Program // that new workers run
+	workers   []*instance   // that are alive
+	started   int           // workers, ever
+	processes []*process    // that are alive
+	listeners map[string][]*process
+	held      map[string][]letter
+
+	routes  []*route
+	catalog *directory              // nil if the keepers are handed the routes
+	members map[string]*member      // by partition
+	needs   map[state.Root][][]byte // the keys of each snapshot
+	pieces  map[string][]byte       // every piece that was ever stored
+	ticket  int64                   // orders the clients' calls and answers
+}
+
+// A director plays a story: a schedule that chance would seldom find.
+type director interface {
+	carry(letter)
+	dial(*call)
+}
+
+// Run simulates the cluster and the faults that follow from a seed.
+func Run(seed uint64, opt Options) Result {
+	d := newDice(seed)
+	w := newWorld(d, newPlan(d), opt)
+	w.say("PLAN", "seed %d: %v", seed, w.plan)
+	for i := range w.keepers {
+		w.startKeeper(i, w.newHost("keeper%d", i+1))
+	}
+	for _, act := range []func(){w.weather, w.recover, w.audit, w.linger} {
+		if w.result.Failure == nil {
+			act()
+		}
+	}
+	return w.finish()
+}
+
+func newWorld(d dice, p plan, opt Options) *world {
+	w := &world{
+		dice: d, plan: p, trace: opt.Trace, ignore: opt.Ignore,
+		result:    Result{Faults: map[string]int{}, Paths: map[string]int{}},
+		over:      make(chan struct{}),
+		keepers:   make([]*process, p.keepers),
+		gateways:  make([]*gateway, 2),
+		listeners: map[string][]*process{}, held: map[string][]letter{}, members: map[string]*member{},
+		needs: map[state.Root][][]byte{}, pieces: map[string][]byte{},
+	}
+	for i := range w.clocks {
+		w.clocks[i].rate = 1
+	}
+	for i := range group.MaxNodes {
+		s := &shard{host: w.newHost("shard%d", i)}
+		s.restore(nil)
+		w.reboot(s)
+		w.shards = append(w.shards, s)
+	}
+	for i := range 2 * group.MaxNodes {
+		h := w.newHost("host%d", i)
+		w.launchers = append(w.launchers, &process{w: w, name: h.name, host: h})
+	}
+	for i := range w.gateways {
+		w.startGateway(i, w.newHost("gateway%d", i+1))
+	}
+	w.startStraggler()
+	w.program = programOf(w.ledger())
+	if p.catalog {
+		w.foundCatalog()
+		return w
+	}
+	for _, size := range p.sizes {
+		w.addRoute(size)
+	}
+	return w
+}
+
+func (w *world) weather() {
+	w.runFor(w.plan.calm, nil)
+	w.stormy = true
+	for range w.plan.clients {
+		w.client()
+	}
+	if w.catalog != nil {
+		w.useCatalog()
+	}
+	if len(w.plan.hindrances) > 0 {
+		w.nemesis = &nemesis{world: w}
+		w.nemesis.hunt()
+		w.nemesis = nil
+		return
+	}
+	w.storm()
+	w.runFor(w.plan.stormy, nil)
+}
+
+func (w *world) recover() {
+	w.heal()
+	w.recoverCatalog()
+	if len(w.viable()) < len(w.routes) {
+		w.runFor(recovery, nil) // for a ruined route to show what it will do
+	}
+	if w.plan.quiet {
+		w.awaitLeaders()
+	}
+	var probes []*operation
+	for _, r := range w.viable() {
+		op := r.operation("healed", ledger.Command{Op: ledger.Open, Capacity: 1})
+		w.begin(op, w.gateways[0], func() {})
+		probes = append(probes, op)
+	}
+	healed := w.now
+	w.await(recovery, probes)
+	w.reach(fmt.Sprintf("every route answers within %d s of healing", 1+(w.now-healed)/time.Second))
+}
+
+// awaitLeaders demands leaders in time with no client's call to prompt an election.
+func (w *world) awaitLeaders() {
+	for _, g := range w.gateways {
+		g.pause(false)
+	}
+	waiting := w.viable()
+	if !w.runFor(recovery, func() bool { waiting = slices.DeleteFunc(waiting, (*route).led); return len(waiting) == 0 }) {
+		w.fail(Liveness, "%s has no leader after %v without faults or calls", waiting[0].Name, recovery)
+	}
+	for _, g := range w.gateways {
+		g.resume()
+	}
+}
+
+// audit kills every worker, half the time, so that only the disks can answer.
+func (w *world) audit() {
+	if w.chance(0.5) {
+		w.say("AUDIT", "every worker is killed")
+		for _, k := range slices.Clone(w.workers) {
+			k.kill()
+		}
+	}
+	w.readBack()
+}
+
+// readBack reads everything, repeats some writes, and waits for every record to
+// catch up.
+func (w *world) readBack() {
+	for _, r := range w.viable() {
+		ask := func(op *operation) { w.begin(op, pick(w.dice, w.gateways...), func() {}) }
+		ask(&operation{route: r, Request: mail.Request{Verb: mail.History, Limit: 1000}})
+		for i := range r.opened {
+			ask(r.operation(fmt.Sprintf("s%d", i+1), ledger.Command{Op: ledger.ReadSeats}))
+		}
+		for _, b := range r.bookings {
+			ask(r.operation(b.sailing, ledger.Command{Op: ledger.ReadBooking, Booking: b.name}))
+		}
+		for _, op := range r.writes {
+			if w.chance(0.3) {
+				ask(repeat(op))
+			}
+		}
+	}
+	for _, r := range w.groups() {
+		if r.ruined {
+			continue
+		}
+		w.await(patience, r.operations)
+		commit := uint64(len(r.log) - 1)
+		for _, m := range r.members {
+			if !w.runFor(patience, func() bool { return m.trusted() && m.head.Last >= commit }) {
+				w.fail(Liveness, "%s has not caught up with position %d after %v: %+v", m, commit, patience, m.head)
+			}
+			w.checkRecord(m)
+		}
+	}
+}
+
+// await demands that operations are answered in time.
+func (w *world) await(limit time.Duration, ops []*operation) {
+	answered := func() bool {
+		for len(ops) > 0 && ops[0].answered {
+			ops = ops[1:]
+		}
+		return len(ops) == 0
+	}
+	if !w.runFor(limit, answered) && len(ops) > 0 {
+		w.fail(Liveness, "%v has no answer after %v without faults", ops[0], limit)
+	}
+}
+
+// runFor lets time pass, and reports whether it stopped because done was true.
+func (w *world) runFor(d time.Duration, done func() bool) bool {
+	for limit := w.now + d; done == nil || !done(); w.steps++ {
+		if w.steps == maxEvents {
+			w.fail(Liveness, "still busy after %d events", maxEvents)
+		}
+		if w.result.Failure != nil || w.steps > maxEvents || !w.step(limit) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) finish() Result {
+	close(w.over)
+	// A stale answer that came before a stall is the worse news of the two.
+	if f := w.result.Failure; f == nil || !f.Check.Safety() {
+		w.result.Failure = nil
+		for _, r := range w.groups() {
+			w.checkLinearizable(r)
+		}
+		if w.result.Failure == nil {
+			w.result.Failure = f
+		}
+	}
+	for _, r := range w.groups() {
+		w.result.Operations += len(r.operations)
+	}
+	w.result.Simulated = w.now
+	return w.result
+}
+
+func (w *world) fail(c Check, format string, a ...any) {
+	if w.result.Failure == nil && !slices.Contains(w.ignore, c) {
+		w.result.Failure = &Failure{c, w.now, fmt.Sprintf(format, a...)}
+	}
+}
+
+func (w *world) reach(path string) { w.result.Paths[path]++ }

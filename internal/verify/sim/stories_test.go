@@ -1,0 +1,424 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// Stories are schedules that chance finds seldom or never. Each leads the real
+// code up to a known trap, and leaves it to the checks to say whether it fell in.
+// The guard-removal suite shows that each trap is real. To watch one:
+//
+//	go test ./internal/verify/sim -run Story/term_reused -v -story.trace
+func TestStory(t *testing.T) {
+	for _, story := range []struct {
+		name string
+		tell func(*stage)
+	}{
+		{"term never stored", termNeverStored},
+		{"zombies confirm a read", zombiesConfirmARead},
+		{"wiped record confirms a read", wipedRecordConfirmsARead},
+		{"acknowledged between read and claim", acknowledgedBetweenReadAndClaim},
+		{"zombie collects garbage", zombieCollectsGarbage},
+		{"zombie hears its successor's commit", zombieHearsItsSuccessorsCommit},
+		{"unread table is damaged", unreadTableIsDamaged},
+		{"old terms prove a later read", oldTermsProveALaterRead},
+		{"old entry proves a later read", oldEntryProvesALaterRead},
+		{"read repeated while its answer travels", readRepeatedWhileItsAnswerTravels},
+		{"one follower relays for two couriers", oneFollowerRelaysForTwoCouriers},
+
+		{"read sees an entry that is never committed", readSeesAnUncommittedEntry},
+		{"snapshot of an entry that is never committed", snapshotOfAnUncommittedEntry},
+		{"deposed leader is elected again", deposedLeaderIsElectedAgain},
+		{"heir has an entry that is never committed", heirHasAnEntryThatIsNeverCommitted},
+		{"program changes without a version", programChangesWithoutAVersion},
+		{"wrong program", wrongProgram},
+		{"old program after an upgrade", oldProgramAfterAnUpgrade},
+		{"new leader in the middle of an upgrade", newLeaderInTheMiddleOfAnUpgrade},
+		{"waiver for an earlier log", waiverForAnEarlierLog},
+		{"waiver lapses", waiverLapses},
+		{"followers lag behind long answers", followersLagBehindLongAnswers},
+		{"one good program among five", oneGoodProgramAmongFive},
+
+		{"unreachable floor", unreachableFloor},
+		{"term reused", termReused},
+		{"leapfrog", leapfrog},
+		{"vote checked too soon", voteCheckedTooSoon},
+		{"winner is a zombie", winnerIsAZombie},
+		{"three rollbacks in turn", threeRollbacksInTurn},
+		{"acknowledgment forgotten", acknowledgmentForgotten},
+		{"suspects as witnesses", suspectsAsWitnesses},
+
+		{"rolled-back voter", rolledBackVoter},
+		{"epoch cannot be read", epochCannotBeRead},
+		{"rolled-back record confirms a read", rolledBackRecordConfirmsARead},
+		{"rolled-back witnesses", rolledBackWitnesses},
+		{"best witness wiped before its load", bestWitnessWipedBeforeItsLoad},
+		{"longer log of an older term", longerLogOfAnOlderTerm},
+		{"two rollbacks and then damage", twoRollbacksAndThenDamage},
+		{"majority damaged", majorityDamaged},
+
+		{"majority unmounted", majorityUnmounted},
+		{"all unmounted", allUnmounted},
+		{"two empty and one damaged", twoEmptyAndOneDamaged},
+		{"creation held up until a loss", creationHeldUpUntilALoss},
+		{"accepted loss excuses no later one", acceptedLossExcusesNoLaterOne},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			t.Parallel()
+			play(t, story.tell)
+		})
+	}
+}
+
+// A campaigns, and the write of its term never lands. If it could win all the
+// same, its successor would load the old term and win the new one again.
+func termNeverStored(s *stage) {
+	first := s.haunt(A)
+	s.bar(from(first), raft(raftpb.MsgApp, raftpb.MsgHeartbeat), not(to(s.current[E])))
+	s.campaign(first, s.leads(first))
+	s.bar(from(first), peer)
+	s.bar(from(s.current[E]), to(s.start(A)))
+	s.elect(A)
+}
+
+// A leads, cut off with B and a zombie of C. C's successor, D and E elect a
+// leader and sell a seat. A is then asked for the seats, and a majority of names
+// still answers its heartbeats.
+func zombiesConfirmARead(s *stage) {
+	old := s.openSailing()
+	s.splitOff(old, s.current[B], s.haunt(C))
+	s.start(C)
+	s.elect(D)
+	s.must("a seat is held", s.ask(1, "s1", hold))
+	s.try(s.ask(0, "s1", readSeats))
+}
+
+// The same, but A reads the stored terms, and C's record has come back empty. It
+// shows no later term, though C voted in one.
+func wipedRecordConfirmsARead(s *stage) {
+	old := s.openSailing()
+	s.bar(from(old), s.reads(D, E))
+	s.depose(old)
+	s.bar(from(s.wipe(C)))
+	s.try(s.ask(0, "s1", readSeats))
+}
+
+// A reads the stored terms for one read, and the answers are slow. They come after
+// A has been deposed, and after a second read.
+func oldTermsProveALaterRead(s *stage) {
+	old := s.openSailing()
+	terms := s.bar(from(old), s.reads(A, B, C, D, E))
+	s.ask(0, "s1", readSeats)
+	s.must("A reads the terms", func() bool { return len(terms.kept) >= s.r.Size() })
+	var answers []func()
+	for _, p := range terms.kept {
+		reply := p.call.land()
+		answers = append(answers, func() { p.call.answer(reply, 0) })
+	}
+	old.pause(false) // or it would give up on the terms, and log an entry
+	s.depose(old)
+	second := s.ask(0, "s1", readSeats)
+	s.wait(10 * ms)
+	for _, answer := range answers {
+		answer()
+	}
+	s.wait(ms)
+	old.resume()
+	s.try(second)
+}
+
+// The same, but what is slow is the acknowledgments of an entry that every node
+// has stored.
+func oldEntryProvesALaterRead(s *stage) {
+	old := s.openSailing()
+	s.bar(from(old), s.reads(A, B, C, D, E))
+	acknowledgments := s.bar(to(old), raft(raftpb.MsgAppResp))
+	s.ask(0, "s1", hold)
+	s.wait(20 * ms)
+	late := slices.Clone(acknowledgments.kept)
+	old.pause(false) // or it would give up on the entry, and resign
+	s.depose(old)
+	read := s.ask(0, "s1", readSeats)
+	s.wait(10 * ms)
+	for _, p := range late {
+		p.deliver()
+	}
+	old.resume()
+	s.try(read)
+}
+
+// A's answer to a read is slow to reach its gateway. Meanwhile a seat is held through
+// another gateway, and then the first is asked for the same read again.
+func readRepeatedWhileItsAnswerTravels(s *stage) {
+	s.openSailing()
+	s.must("a first read is answered", s.ask(0, "s1", readSeats))
+	answers := s.bar(func(p *packet) bool { return p.to == s.gateways[0].process })
+	s.ask(0, "s1", readSeats)
+	s.must("A answers the second", answers.holds)
+	s.must("a seat is held", s.ask(1, "s1", hold))
+	third := s.ask(0, "s1", readSeats)
+	s.wait(ms)
+	answers.lift()
+	s.try(third)
+}
+
+// Neither gateway reaches A. Their couriers count alike, so their calls have the same
+// serials, and only the courier's name says whose a reply is.
+func oneFollowerRelaysForTwoCouriers(s *stage) {
+	a := s.elect(A)
+	s.bar(either(s.through(0), s.through(1)), either(from(a), to(a)))
+	first, second := s.ask(0, "s1", open), s.ask(1, "s2", open)
+	s.must("both are relayed", func() bool { return first() && second() })
+}
+
+// B's successor is slow to claim. Meanwhile B acknowledges an entry that only A
+// and C have besides.
+func acknowledgedBetweenReadAndClaim(s *stage) {
+	s.elect(A)
+	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	successor := s.start(B)
+	s.bar(to(successor), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	claims := s.bar(from(successor), func(p *packet) bool { return p.call != nil && p.call.bid != nil })
+	s.must("the successor bids", claims.holds)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	claims.lift()
+	s.wait(20 * ms)
+	s.raise(s.term(B)+1, B) // which makes it write down what it thinks it has
+}
+
+// B is paused for 30 s, and its successor copies newer snapshots. B wakes, finds
+// tables in its partition that it has no use for, and deletes them.
+func zombieCollectsGarbage(s *stage) {
+	s.elect(A)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.wait(100 * ms)
+	zombie := s.current[B]
+	s.bar(from(zombie), probes)
+	s.bar(to(zombie), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	zombie.pause(false)
+	s.start(B)
+	for range 3 {
+		s.must("a seat is held", s.ask(0, "s1", hold))
+	}
+	s.wait(30 * time.Second)
+	zombie.resume()
+	s.wait(5 * time.Second)
+}
+
+// A heartbeat tells B how far its node has acknowledged, and B's zombie, which
+// has none of those entries, hears it too.
+func zombieHearsItsSuccessorsCommit(s *stage) {
+	s.elect(A)
+	s.bar(to(s.haunt(B)), raft(raftpb.MsgApp))
+	s.start(B)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.wait(2 * time.Second)
+}
+
+// Only A has its newest snapshot, and it is damaged. Every shard restarts, so all
+// must copy the best log, A's, while A has no reason to read a table.
+func unreadTableIsDamaged(s *stage) {
+	s.elect(A)
+	for _, n := range []group.Node{B, C, D, E} {
+		s.bar(from(s.current[n]), s.reads(A))
+	}
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.wait(100 * ms)
+	s.bar(raft(raftpb.MsgApp), from(s.current[A]))
+	s.ask(0, "s1", hold)
+	s.wait(100 * ms)
+	a := s.r.member(A)
+	keys := s.needs[a.head.Root]
+	i, _ := a.partition().items.Find(keys[len(keys)-1])
+	s.damage(a, a.partition().items[i:i+1])
+	for _, n := range s.r.Nodes() {
+		s.current[n].kill()
+		s.restart(n)
+	}
+}
+
+// A alone holds an entry. Every shard restarts and all rejoin. Then A is wiped.
+// Had the others only noted how far A's log went, none could ever lead.
+func unreachableFloor(s *stage) {
+	s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+	s.elect(A)
+	for _, n := range s.r.Nodes() {
+		s.current[n].kill()
+		s.restart(n)
+	}
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+	s.current[A].kill()
+	s.wipe(A)
+}
+
+// rejoin waits for a node's worker to rejoin with neither sight of nor word to
+// the node unseen.
+func (s *stage) rejoin(n, unseen group.Node) {
+	s.t.Helper()
+	k := s.current[n]
+	blind := s.bar(from(k), either(s.reads(unseen), every(raises, to(s.current[unseen]))))
+	s.must(k.name+" rejoins", s.trusted(n))
+	blind.drop()
+}
+
+// standTwice has A's successor win the term in which its zombie stood, with the
+// votes of some nodes. The zombie hears those votes too.
+func (s *stage) standTwice(zombie *instance, term uint64, deaf ...group.Node) {
+	s.t.Helper()
+	late := s.bar(to(zombie), peer, not(raft(raftpb.MsgVoteResp)))
+	for _, n := range deaf {
+		s.bar(to(s.current[n]), raft(raftpb.MsgPreVote, raftpb.MsgVote))
+	}
+	s.elect(A)
+	s.must("the term is the zombie's", func() bool { return s.r.term == term })
+	s.wait(100 * ms)
+	late.drop()
+}
+
+// strand has A's worker stand, and keeps it a candidate whose requests nobody has
+// heard, for good. It returns the worker and its term.
+func (s *stage) strand() (*instance, uint64) {
+	s.t.Helper()
+	k := s.current[A]
+	s.bar(from(k), raft(raftpb.MsgVote))
+	s.stand(A)
+	s.bar(to(k), peer, not(raft(raftpb.MsgVoteResp)))
+	return k, s.term(A)
+}
+
+// B's call for a higher term reaches only A, which stands in the term after. A is
+// wiped, rejoins below that term and stands in it again. Its zombie gets the same
+// votes.
+func termReused(s *stage) {
+	s.bar(from(s.restart(B)), raises, not(to(s.current[A])))
+	s.must("A hears B", func() bool { return s.term(A) == 11 })
+	zombie, term := s.strand()
+	s.wipe(A)
+	s.rejoin(A, B)
+	s.standTwice(zombie, term, B, C)
+}
+
+// The same, with no step of more than one term. Three workers of A in turn ask
+// for higher terms, and only B hears. A fourth misses B, and rejoins far below.
+func leapfrog(s *stage) {
+	s.reboot(s.r.member(A).shard)
+	for term := uint64(11); term <= 13; term++ {
+		s.current[A].kill()
+		k := s.start(A)
+		s.bar(from(k), either(writes, either(s.reads(E), every(raises, not(to(s.current[B]))))))
+		s.must("B hears A", func() bool { return s.term(B) == term })
+	}
+	s.current[A].kill()
+	s.start(A)
+	s.rejoin(A, B)
+	s.raise(13, A)
+
+	// B's pre-vote is slow. By the time that C's completes the majority, B has
+	// been wiped and has rejoined at a lower term.
+	k := s.current[A]
+	slow := s.bar(to(k), raft(raftpb.MsgPreVoteResp))
+	others := s.bar(from(k), raft(raftpb.MsgPreVote), not(to(s.current[B])))
+	s.campaign(k, slow.holds)
+	s.wipe(B)
+	s.rejoin(B, A)
+	s.raise(13, C)
+	others.drop()
+	s.bar(from(k), raft(raftpb.MsgPreVote), not(to(s.current[C])))
+	s.bar(from(k), raft(raftpb.MsgVote))
+	s.campaign(k, func() bool { return from(s.current[C])(slow.kept[len(slow.kept)-1]) })
+	slow.lift()
+	zombie, term := s.strand()
+
+	s.wipe(A)
+	s.rejoin(A, C)
+	s.standTwice(zombie, term, B, C)
+}
+
+// B votes for A, is wiped, and votes for E in the same term. C's vote, which
+// gives A its majority, comes only after that wipe.
+func voteCheckedTooSoon(s *stage) {
+	a, lastVote := s.oneVoteShort()
+	s.wipe(B)
+	s.rejoin(B, A)
+	lastVote.lift()
+	s.electRival(a)
+}
+
+// A stands, is wiped, and stands again. Three others' votes reach both workers.
+func winnerIsAZombie(s *stage) {
+	s.raise(11, A)
+	zombie, term := s.strand()
+	s.wipe(A)
+	s.rejoin(A, B)
+	s.standTwice(zombie, term, E)
+}
+
+// A, B and C hold a booking. Never have more than two been rolled back and not yet
+// caught up, but A reads so slowly that it finds each of the three without it. (Three
+// empty records would stop the rejoin by themselves.)
+func threeRollbacksInTurn(s *stage) {
+	backup := s.backup(C)
+	s.threeLossesInTurn(func(n group.Node) *instance { return s.rollBack(n, backup) })
+}
+
+// threeLossesInTurn tells that story, with any kind of loss as the third.
+func (s *stage) threeLossesInTurn(lose func(group.Node) *instance) {
+	oldA, oldB := s.backup(A), s.backup(B)
+	s.openOnBareMajority()
+	a, b := s.rollBack(A, oldA), s.rollBack(B, oldB)
+	waiting := s.bar(from(b), s.reads(A, C, D, E))
+
+	// A's first look sees all five, and the term rises.
+	trusted := s.bar(from(a), s.reads(C, D, E))
+	s.wait(20 * ms)
+	rising := s.bar(from(a), raises)
+	trusted.lift()
+	s.must("A asks for a higher term", rising.holds)
+	unseen := s.bar(from(a), s.reads(C))
+	rising.lift()
+	s.wait(500 * ms)
+
+	// Its second has seen all but C, and B still without the booking.
+	s.bar(from(a), s.reads(B))
+	waiting.lift()
+	s.rejoin(B, A)
+	s.bar(from(lose(C)), s.reads(A, B, D, E))
+	s.wait(40 * ms)
+	s.raise(s.term(D), C)
+	unseen.lift()
+	s.try(s.trusted(A))
+}
+
+// B acknowledges an entry and is wiped. While it rejoins, E's acknowledgment
+// completes the majority. B must end up with the entry all the same.
+func acknowledgmentForgotten(s *stage) {
+	a := s.elect(A)
+	s.wait(100 * ms)
+	s.bar(from(a), to(s.current[C], s.current[D]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	slow := s.bar(from(a), to(s.current[E]), raft(raftpb.MsgApp))
+	opened := s.ask(0, "s1", open)
+	s.wait(50 * ms)
+	b := s.wipe(B)
+	s.bar(from(a), to(b))
+	s.bar(from(b), s.reads(A))
+	rising := s.bar(from(b), raises)
+	s.try(s.trusted(B))
+	slow.lift()
+	s.must("the sailing opens", opened)
+	rising.lift()
+	s.try(s.trusted(B))
+}
+
+// A, B and C hold a booking, and A and B are wiped. With D they are a majority
+// that has never heard of it.
+func suspectsAsWitnesses(s *stage) {
+	s.openOnBareMajority()
+	s.bar(from(s.wipe(A), s.wipe(B)), s.reads(C))
+	s.try(s.trusted(A, B))
+}

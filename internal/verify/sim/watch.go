@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// The checks in this file take nobody's word. They watch the disks and the mail.
+
+// A ballot is one chance to vote. A node that is rolled back forgets its vote, and
+// may cast another in its next epoch: candidates must see to it that the two
+// never both count, and OneLeader checks that they do.
+type ballot struct {
+	epoch wal.Epoch
+	term  uint64
+}
+
+type vote struct {
+	candidate group.Node
+	stored    bool
+}
+
+func (w *world) voted(m *member, b ballot, v vote) {
+	earlier, ok := m.votes[b]
+	switch {
+	case ok && earlier.candidate != v.candidate:
+		w.fail(OneVote, "%s votes for %d and for %d in term %d", m, earlier.candidate, v.candidate, b.term)
+	case !earlier.stored && !v.stored:
+		w.fail(StoredFirst, "%s sends a vote for %d in term %d that it has not stored", m, v.candidate, b.term)
+	}
+	m.votes[b] = vote{v.candidate, v.stored || earlier.stored}
+}
+
+// written is told of each write that lands.
+func (w *world) written(c *call) {
+	m := w.members[c.claim.Partition]
+	if *c.claim != m.owner || c.claim.Boot != m.shard.boot {
+		w.fail(NewestWriter, "%s writes %s as incarnation %d, after a newer claim or a restart", c.from, m, c.claim.Incarnation)
+	}
+	_, values := m.items()
+	root, trusted := m.head.Root, m.trusted()
+	for _, it := range c.batch.Puts {
+		head, err := wal.DecodeHead(m.name, it)
+		if err != nil {
+			w.checkPiece(m, it)
+			continue
+		}
+		c.from.noteTerm(m, head.Term)
+		if head.Vote != 0 && head.Joined != 0 {
+			w.voted(m, ballot{head.Joined, head.Term}, vote{head.Vote, true})
+		}
+		if bytes.Equal(it.Key, values[len(values)-1].Key) {
+			m.head = head
+		}
+	}
+	w.recovered(m, c.batch)
+	w.checkSurvival(m.route)
+	rejoined := !trusted && m.trusted()
+	if rejoined {
+		w.noteRejoined(m)
+	}
+	w.noteStored(m)
+	w.checkPromises(m.route)
+	if len(c.batch.Deletes) > 0 || m.head.Root != root {
+		w.checkRecord(m)
+	}
+	switch deletes := c.batch.Deletes; {
+	case m.head.Root != root && m.head.Root.Position == root.Position:
+		w.reach("a record takes a merged or trimmed snapshot")
+	case m.head.Root != root:
+		w.reach("a record takes a newer snapshot")
+	case len(deletes) > 0 && deletes[0][0] < logPrefix:
+		w.reach("tables are collected")
+	}
+	switch {
+	case rejoined:
+		w.tempt(c.from, atTrusted)
+	case !trusted:
+		w.tempt(c.from, atRejoin)
+	}
+}
+
+// inspect is told of each letter that is sent.
+func (w *world) inspect(l letter) {
+	if l.from.stored == nil {
+		return // not a worker
+	}
+	messages, err := mail.Decode(l.bytes)
+	if err != nil {
+		w.fail(Crash, "%s sends a letter that does not decode: %v", l.from, err)
+	}
+	// A letter may hold any number of messages, so a storm of them can take few events.
+	w.messages += len(messages)
+	if w.messages > maxEvents {
+		w.fail(Liveness, "still busy after %d messages", maxEvents)
+	}
+	for _, message := range messages {
+		p, ok := message.(*mail.Peer)
+		switch {
+		case ok && p.Raft != nil:
+			w.inspectRaft(l.from, w.route(p.Group).member(p.From), p)
+		case ok && p.Signal == mail.SignalRaise:
+			w.tempt(l.from, atRaise)
+		}
+	}
+}
+
+func (w *world) inspectRaft(from *process, m *member, p *mail.Peer) {
+	kind, term := p.Raft.GetType(), p.Raft.GetTerm()
+	if kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp {
+		return
+	}
+	if term > from.stored[m] {
+		w.fail(StoredFirst, "%s sends %v at term %d, and has only had term %d in %s", from, kind, term, from.stored[m], m)
+	}
+	if kind == raftpb.MsgVoteResp && !p.Raft.GetReject() {
+		w.voted(m, ballot{wal.Epoch(p.Epoch), term}, vote{candidate: group.Node(p.Raft.GetTo())})
+	}
+	switch {
+	case kind == raftpb.MsgVote:
+		w.tempt(from, atCampaign)
+	case kind == raftpb.MsgVoteResp:
+		w.tempt(from, atVote)
+	case kind == raftpb.MsgApp && len(p.Raft.Entries) > 0:
+		w.tempt(from, atAppend)
+	case kind == raftpb.MsgAppResp && !p.Raft.GetReject():
+		w.tempt(from, atAcknowledge)
+	}
+}
+
+// checkSurvival demands that a majority of the disks hold the last committed
+// entry, or held it until a fault took it away.
+func (w *world) checkSurvival(r *route) {
+	position := len(r.log) - 1
+	committed := wal.Head{Last: uint64(position), LastTerm: r.log[position].Term}
+	holders := 0
+	for _, m := range r.members {
+		if m.lost || m.head.Reaches(committed) {
+			holders++
+		}
+	}
+	if holders < r.Quorum() {
+		w.fail(Survival, "position %d of %s is committed, and only %d disks can have it", position, r.Name, holders)
+	}
+}
+
+// checkRecord demands that a new worker could recover m from its partition alone.
+func (w *world) checkRecord(m *member) {
+	if len(m.damaged) > 0 {
+		return
+	}
+	_, values := m.items()
+	record, err := wal.Assemble(m.name, values)
+	if err != nil {
+		w.fail(WholeRecord, "%s: %v", m, err)
+		return
+	}
+	log, root := m.route.log, record.Root
+	if root.Position >= uint64(len(log)) || log[root.Position].Term != root.Term {
+		w.fail(EqualLogs, "%s has a snapshot at position %d of term %d, which is not committed", m, root.Position, root.Term)
+		return
+	}
+	// Two logs that share an entry share all before it.
+	shared := false
+	for i, e := range slices.Backward(record.Entries) {
+		position := int(root.Position) + 1 + i
+		shared = shared || position < len(log) && log[position].Term == e.Term
+		if shared && (log[position].Term != e.Term || !bytes.Equal(log[position].Data, e.Data)) {
+			w.fail(EqualLogs, "%s holds another entry at position %d, of term %d", m, position, e.Term)
+		}
+	}
+	w.checkTables(m, root)
+}
+
+// checkTables demands that m's partition holds the whole of a snapshot. Nodes
+// read missing pieces from their peers, so no client would notice until too late.
+func (w *world) checkTables(m *member, root state.Root) {
+	p := m.partition()
+	keys, known := w.needs[root]
+	if !known {
+		var err error
+		if keys, err = lsm.Keys(root, p.get); err != nil {
+			w.fail(WholeRecord, "%s lacks the manifest of its snapshot: %v", m, err)
+			return
+		}
+		w.needs[root] = keys
+	}
+	for _, key := range keys {
+		if p.get(key) == nil {
+			w.fail(WholeRecord, "%s lacks piece %s of its snapshot", m, describeKey(key))
+		}
+	}
+}
+
+// checkPiece demands that a name means the same bytes, on every node and for ever.
+func (w *world) checkPiece(m *member, it store.Item) {
+	if first, ok := w.pieces[string(it.Key)]; !ok {
+		w.pieces[string(it.Key)] = it.Value
+	} else if !bytes.Equal(first, it.Value) {
+		w.fail(EqualState, "%s stores other bytes as piece %s", m, describeKey(it.Key))
+	}
+}

@@ -1,0 +1,260 @@
+// Package spawn runs `mayfly up` as a subprocess, for benchmarks, fault tests
+// and end-to-end tests. It knows the cluster from outside only.
+package spawn
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/port"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+)
+
+// imitation asks for a cloud's delay, bandwidth and kills. With an outside store or a cluster
+// file `up` has none by itself, and a test must not get easier for that. Options.Flags win.
+var imitation = []string{"--store-latency=10ms,80ms", "--worker-bandwidth=75", "--random-kills=0.1"}
+
+// Options say how to start a cluster.
+type Options struct {
+	Program string    // the mayfly program; the running one by default
+	Dir     string    // --data
+	Flags   []string  // the other flags of `up`
+	Env     []string  // added to this process's environment
+	Log     io.Writer // gets all that the cluster prints; may be nil
+	// Listen and Admin are free loopback ports by default.
+	Listen, Admin string
+}
+
+// A Cluster is a running `up`. It dies with the process that started it. Its
+// methods are not safe for concurrent use.
+type Cluster struct {
+	Options
+	ports  []port.Reservation
+	pid    int
+	exited chan struct{}
+	err    error // why it exited
+	output *tail
+}
+
+// Start starts a cluster, and waits until every route can be served.
+func Start(ctx context.Context, o Options) (*Cluster, error) {
+	c, err := Begin(o)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Begin is Start without the wait, for a machine that cannot be ready until
+// others are up.
+func Begin(o Options) (*Cluster, error) {
+	c := &Cluster{Options: o}
+	err := c.fillDefaults()
+	if err == nil {
+		err = c.run()
+	}
+	if err != nil {
+		c.release()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) fillDefaults() (err error) {
+	for _, addr := range []*string{&c.Listen, &c.Admin} {
+		if *addr == "" {
+			r, err := port.Reserve("127.0.0.1:0")
+			if err != nil {
+				return err
+			}
+			c.ports, *addr = append(c.ports, r), r.Address
+		}
+	}
+	if c.Program == "" {
+		c.Program, err = os.Executable()
+	}
+	return err
+}
+
+func (c *Cluster) run() error {
+	up := []string{"up", "--data", c.Dir, "--listen", c.Listen, "--admin", c.Admin}
+	cmd := exec.Command(c.Program, slices.Concat(up, imitation, c.Flags)...)
+	cmd.Env = append(os.Environ(), c.Env...)
+	c.output = &tail{also: c.Log}
+	cmd.Stdout, cmd.Stderr = c.output, c.output
+	cmd.WaitDelay = 5 * time.Second
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+	started := make(chan error)
+	c.exited = make(chan struct{})
+	go func() {
+		runtime.LockOSThread() // Pdeathsig follows the thread
+		defer close(c.exited)
+		err := cmd.Start()
+		if err == nil {
+			c.pid = cmd.Process.Pid
+		}
+		if started <- err; err == nil {
+			c.err = cmd.Wait()
+		}
+	}()
+	return <-started
+}
+
+// WaitReady waits until both ports say that every route can be served.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	for {
+		err := c.ready(ctx)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-c.exited:
+			return fmt.Errorf("mayfly up ended (%v):\n%s", c.err, c.output)
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster is not ready: %w\n%s", err, c.output)
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+func (c *Cluster) ready(ctx context.Context) error {
+	client, err := httpjson.NewClient(auth.Security{CA: c.CA()})
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	if err := client.Get(ctx, c.Admin, "/readyz", nil); err != nil {
+		return err
+	}
+	hasGateway, err := c.hasGateway()
+	if err != nil || !hasGateway {
+		return err
+	}
+	return client.Get(ctx, c.Listen, "/readyz", nil)
+}
+
+// hasGateway reads one field of the card, and not its format, because the program
+// may be of another build.
+func (c *Cluster) hasGateway() (bool, error) {
+	data, err := os.ReadFile(filepath.Join(c.Dir, datadir.CardFile))
+	if err != nil {
+		return false, err
+	}
+	var card struct {
+		Listen string `json:"listen"`
+	}
+	err = json.Unmarshal(data, &card)
+	return card.Listen != "", err
+}
+
+// CA returns the PEM that vouches for the cluster's ports, or "" without --tls.
+func (c *Cluster) CA() string {
+	pem, _ := os.ReadFile(filepath.Join(c.Dir, datadir.CAFile))
+	return string(pem)
+}
+
+// URL returns the base URL of the booking API.
+func (c *Cluster) URL() string { return c.scheme() + c.Listen }
+
+// AdminURL returns the base URL of the admin API.
+func (c *Cluster) AdminURL() string { return c.scheme() + c.Admin }
+
+func (c *Cluster) scheme() string {
+	if c.CA() != "" {
+		return "https://"
+	}
+	return "http://"
+}
+
+// PID returns the process id of `up`.
+func (c *Cluster) PID() int { return c.pid }
+
+// Exited is closed when `up` has ended.
+func (c *Cluster) Exited() <-chan struct{} { return c.exited }
+
+// Output returns the end of what the cluster has printed.
+func (c *Cluster) Output() string { return c.output.String() }
+
+// Signal signals `up` and all that it started, at one instant.
+func (c *Cluster) Signal(sig syscall.Signal) {
+	select {
+	case <-c.exited: // the id may be another's by now
+	default:
+		syscall.Kill(-c.pid, sig)
+	}
+}
+
+// Kill is kill -9 of every process. The ports stay reserved for Restart.
+func (c *Cluster) Kill() {
+	c.Signal(syscall.SIGKILL)
+	<-c.exited
+}
+
+// Restart starts `up` again after Kill, on the same folder and ports, and waits
+// as Start does.
+func (c *Cluster) Restart(ctx context.Context) error {
+	if err := c.run(); err != nil {
+		return err
+	}
+	return c.WaitReady(ctx)
+}
+
+// BeginAgain is Restart without the wait, for a cluster that may not become ready.
+func (c *Cluster) BeginAgain() error { return c.run() }
+
+// Stop ends the cluster as SIGTERM does, and leaves its folder. It may be called
+// more than once.
+func (c *Cluster) Stop() error {
+	defer c.release()
+	select {
+	case <-c.exited:
+		return nil
+	default:
+	}
+	syscall.Kill(c.pid, syscall.SIGTERM)
+	syscall.Kill(c.pid, syscall.SIGCONT)
+	select {
+	case <-c.exited:
+		return c.err
+	case <-time.After(30 * time.Second):
+		c.Kill()
+		return errors.New("mayfly up did not stop when asked")
+	}
+}
+
+func (c *Cluster) release() {
+	for _, r := range c.ports {
+		r.Release()
+	}
+}
+
+// Build builds mayfly, mayfly-worker and any other packages into dir, and
+// returns the path of mayfly. It must run within the module.
+func Build(ctx context.Context, dir string, others ...string) (program string, err error) {
+	const cmds = "github.com/ferrybook/mayfly/cmd/"
+	args := append([]string{"build", "-buildvcs=false", "-o", dir + "/", cmds + "mayfly", cmds + "mayfly-worker"}, others...)
+	cmd := exec.CommandContext(ctx, "go", args...)
+	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, out)
+	}
+	return filepath.Join(dir, "mayfly"), nil
+}

@@ -1,0 +1,114 @@
+// Package process is a worker's edge: it gives the pure worker a clock, a store and
+// a mailbox.
+package process
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/worker"
+	"github.com/ferrybook/mayfly/mailbox"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+// Config is one invocation, as its platform describes it.
+type Config struct {
+	Orders     invocation.Orders
+	Name, Host string
+	Deadline   time.Time
+	Program    state.Program // the machines of every group but the catalog
+	Shards     store.Shards
+	Post       mailbox.Post
+	Log        *slog.Logger
+}
+
+// Run runs a worker until it has no node left, or ctx is done.
+func Run(ctx context.Context, cfg Config) {
+	ctx, done := context.WithCancel(ctx)
+	defer done()
+	period := 750 * time.Microsecond
+	if group.Crowded(len(cfg.Orders.Assignments)) {
+		period = 2 * time.Millisecond // with less, the leaders' worker has no slack (journal/wake-ups.md)
+	}
+	runner := loop.NewRunner(period)
+	var w *worker.Worker
+	runner.Post(func() {
+		w = worker.Start(worker.Config{
+			Orders: cfg.Orders, Name: cfg.Name, Host: cfg.Host, Life: time.Until(cfg.Deadline),
+			Loop: runner.Loop, Shards: runner.Shards(cfg.Shards), Multi: runner.Multi(cfg.Shards), Mail: cfg.Post, Log: cfg.Log, Done: done,
+			Program: catalog.Include(cfg.Program),
+		})
+	})
+	stop := cfg.Post.Listen(cfg.Orders.Slot.Address(), func(letter []byte) {
+		runner.Post(func() { w.Deliver(letter) })
+	})
+	defer stop()
+	runner.Run(ctx)
+}
+
+// Serve runs the invocation of the stand-in platform: its payload is on
+// standard input, and the rest in the environment.
+func Serve(ctx context.Context, machines ...state.Machine) error {
+	program, err := state.NewProgram(machines...)
+	if err != nil {
+		return err
+	}
+	deadline, err := strconv.ParseInt(os.Getenv(invocation.EnvDeadline), 10, 64)
+	if err != nil {
+		return fmt.Errorf("%s is not set: this program is started by `mayfly up`, not by hand", invocation.EnvDeadline)
+	}
+	data, err := io.ReadAll(os.Stdin)
+	if err != nil {
+		return fmt.Errorf("read the payload: %w", err)
+	}
+	payload, err := invocation.Decode(data)
+	if err != nil {
+		return err
+	}
+	tune(ctx, len(payload.Orders.Assignments))
+
+	shards, err := dial(payload.Store, remote.Dial)
+	if err != nil {
+		return fmt.Errorf("store: %w", err)
+	}
+	defer shards.Close()
+	post, err := dial(payload.Mail, natsbox.Dial)
+	if err != nil {
+		return fmt.Errorf("mail: %w", err)
+	}
+	defer post.Close()
+
+	name := os.Getenv(invocation.EnvWorker)
+	Run(ctx, Config{
+		Orders: payload.Orders, Name: name, Host: os.Getenv(invocation.EnvHost), Deadline: time.UnixMilli(deadline),
+		Program: program, Shards: shards, Post: post, Log: newLog().With("worker", name),
+	})
+	return nil
+}
+
+func dial[C, T any](config json.RawMessage, dial func(C) (T, error)) (none T, err error) {
+	var c C
+	if err := json.Unmarshal(config, &c); err != nil {
+		return none, err
+	}
+	return dial(c)
+}
+
+func newLog() *slog.Logger {
+	level := slog.LevelWarn
+	_ = level.UnmarshalText([]byte(os.Getenv(invocation.EnvLogLevel))) // anything else leaves the default
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+}

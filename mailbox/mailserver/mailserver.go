@@ -1,0 +1,202 @@
+// Package mailserver is the stand-in for a cloud queue: one embedded NATS
+// server, on its own, that stores nothing.
+package mailserver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+
+	nats "github.com/nats-io/nats-server/v2/server"
+	"golang.org/x/time/rate"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// Config describes one server.
+type Config struct {
+	Listen   string        `json:"listen"` // host:port for mail
+	Security auth.Security `json:"security"`
+
+	// Status, if set, is the host:port for StatsPath and the profiler.
+	Status         string        `json:"status,omitempty"`
+	StatusSecurity auth.Security `json:"status_security"`
+}
+
+// StatsPath is where the status port answers with [Stats]. It serves as a
+// health check too.
+const StatsPath = "/v1/stats"
+
+// Stats are a server's counts since it started.
+type Stats struct {
+	PID           int   `json:"pid"`
+	StartedAt     int64 `json:"started_at"` // Unix milliseconds
+	Connections   int   `json:"connections"`
+	Listeners     int   `json:"listeners"`
+	LettersIn     int64 `json:"letters_in"`
+	LettersOut    int64 `json:"letters_out"`
+	BytesIn       int64 `json:"bytes_in"`
+	BytesOut      int64 `json:"bytes_out"`
+	SlowListeners int64 `json:"slow_listeners"` // times that one fell too far behind
+}
+
+// Run is the whole of a mailbox server's process. It serves until ctx is done.
+func Run(ctx context.Context, cfg Config) error {
+	fitCores(false)
+	s, err := startWithin(cfg, listener.Data(), fitCores)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if cfg.Status == "" {
+		<-ctx.Done()
+		return nil
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+StatsPath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, s.Stats()) })
+	return httpjson.Serve(ctx, cfg.Status, cfg.StatusSecurity, mux)
+}
+
+// Env returns what to add to the environment of a process that will call Run.
+//
+// A server is idle between any two letters. The Go runtime's monitor thread then goes to
+// sleep, and the next system call wakes it, which costs as much as the letter does.
+// While the scheduler is being traced the monitor never sleeps like that, and settles
+// into looking every 10 ms. So this asks for a trace, of one line every 23 days.
+func Env() []string {
+	settings := "schedtrace=2000000000"
+	if theirs := os.Getenv("GODEBUG"); theirs != "" {
+		settings += "," + theirs // the later wins
+	}
+	return []string{"GODEBUG=" + settings}
+}
+
+// fitCores sets GOMAXPROCS, unless the operator has. Passing a letter on is less
+// work than waking a second core to do it, and more mail calls for more servers.
+// But a flood of connections fills one core, and letters would queue behind it.
+func fitCores(flooded bool) {
+	switch {
+	case os.Getenv("GOMAXPROCS") != "":
+	case flooded:
+		runtime.GOMAXPROCS(min(runtime.NumCPU(), 4))
+	default:
+		runtime.GOMAXPROCS(1)
+	}
+}
+
+// A Server carries mail.
+type Server struct {
+	nats *nats.Server
+	stop func()
+}
+
+// Start starts a server with no status port. Port 0 picks a free one.
+func Start(cfg Config) (*Server, error) { return startWithin(cfg, listener.Data(), func(bool) {}) }
+
+func startWithin(cfg Config, limits listener.Limits, flooded func(bool)) (*Server, error) {
+	options, err := cfg.options(limits)
+	if err != nil {
+		return nil, fmt.Errorf("mailbox server: %w", err)
+	}
+	s, err := nats.NewServer(options)
+	if err != nil {
+		return nil, fmt.Errorf("mailbox server: %w", err)
+	}
+	log := logger{fatal: make(chan error, 1), warnings: rate.NewLimiter(1, 20)}
+	s.SetLogger(log, false, false)
+	s.Start() // returns once it listens, or has logged why it cannot
+	select {
+	case err := <-log.fatal:
+		s.Shutdown()
+		return nil, fmt.Errorf("mailbox server: %w", err)
+	default:
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	server := &Server{nats: s, stop: stop}
+	go server.limitStrangers(ctx, limits.Strangers, flooded)
+	return server, nil
+}
+
+func (cfg Config) options(limits listener.Limits) (*nats.Options, error) {
+	if err := cfg.Security.CheckListen(cfg.Listen); err != nil {
+		return nil, err
+	}
+	host, portName, _ := net.SplitHostPort(cfg.Listen)
+	port, err := strconv.Atoi(portName)
+	if err != nil {
+		return nil, errors.New(cfg.Listen + ": the port is not a number")
+	}
+	if port == 0 {
+		port = nats.RANDOM_PORT
+	}
+	tls, err := cfg.Security.ServerTLS()
+	if err != nil {
+		return nil, err
+	}
+	return &nats.Options{
+		Host: host, Port: port, NoSigs: true, NoSystemAccount: true,
+		Authorization: cfg.Security.Token, TLSConfig: tls,
+		TLSTimeout: listener.AuthTimeout.Seconds() / 2, AuthTimeout: listener.AuthTimeout.Seconds() / 2,
+		MaxConn: limits.Trusted + limits.Strangers, MaxControlLine: listener.MaxHeader,
+		MaxClosedClients: 1, // NATS would otherwise remember thousands, with all that they said
+		MaxPayload:       mailbox.MaxLetter,
+		// A paused worker stops reading. It must cost its senders nothing, and the
+		// server only so much, before it is cut off.
+		NoFastProducerStall: true,
+		MaxPending:          32 << 20,
+		WriteDeadline:       5 * time.Second,
+	}, nil
+}
+
+// Addr returns the host:port that the server listens at.
+func (s *Server) Addr() string { return s.nats.Addr().String() }
+
+// Stats returns the server's counts.
+func (s *Server) Stats() Stats {
+	v, _ := s.nats.Varz(nil) // it has no error to return
+	return Stats{
+		PID: os.Getpid(), StartedAt: v.Start.UnixMilli(), Connections: v.Connections, Listeners: int(v.Subscriptions),
+		LettersIn: v.InMsgs, LettersOut: v.OutMsgs, BytesIn: v.InBytes, BytesOut: v.OutBytes, SlowListeners: v.SlowConsumers,
+	}
+}
+
+// Close ends every connection.
+func (s *Server) Close() {
+	s.stop()
+	s.nats.Shutdown()
+	s.nats.WaitForShutdown()
+}
+
+// logger passes on what the NATS server has to say. Its notices are routine.
+type logger struct {
+	fatal    chan error
+	warnings *rate.Limiter // any stranger can cause one, and must not fill the disk
+}
+
+func (logger) Tracef(string, ...any)       {}
+func (logger) Debugf(string, ...any)       {}
+func (logger) Noticef(f string, a ...any)  { slog.Debug("nats: " + fmt.Sprintf(f, a...)) }
+func (l logger) Errorf(f string, a ...any) { l.Warnf(f, a...) }
+
+func (l logger) Warnf(f string, a ...any) {
+	if l.warnings.Allow() {
+		slog.Warn("nats: " + fmt.Sprintf(f, a...))
+	}
+}
+
+func (l logger) Fatalf(f string, a ...any) {
+	select {
+	case l.fatal <- fmt.Errorf(f, a...):
+	default:
+	}
+}

@@ -1,0 +1,59 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/store"
+)
+
+func framed[T any](appendFrame func(*T, []byte) []byte, parse func(*T, []byte) error) golden.Format[T] {
+	return golden.Format[T]{
+		Encode: func(v T) []byte { return appendFrame(&v, nil) },
+		Decode: func(sample []byte) (v T, err error) {
+			body, err := Frame(bytes.NewReader(sample), MaxAnswer)
+			if err == nil {
+				err = parse(&v, body)
+			}
+			return v, err
+		},
+	}
+}
+
+func TestFormatOfFrames(t *testing.T) {
+	g := golden.Open(t, "frames")
+	framed((*Hello).Append, func(h *Hello, body []byte) (err error) {
+		*h, err = ParseHello(body)
+		return err
+	}).Pin(g, "a hello", Hello{Token: "token", Cluster: "cluster", Instance: "instance", Shard: 130})
+
+	const partition, boot = "route-1/2", 0x0102030405060708
+	items := []store.Item{{Key: []byte("key"), Value: []byte("value")}, {Key: []byte("empty")}}
+	calls := framed((*Call).Append, (*Call).Parse)
+	calls.Pin(g, "a claim", Call{Number: 300, Op: Claim, Bid: store.Bid{Partition: partition, Incarnation: 9, Token: 0xa1a2a3a4a5a6a7a8}})
+	calls.Pin(g, "a write", Call{
+		Number: 301, Op: Write, Claim: store.Claim{Partition: partition, Boot: boot, Incarnation: 9},
+		Batch: store.Batch{Puts: items, Deletes: [][]byte{[]byte("gone")}},
+	})
+	calls.Pin(g, "a read of the last item", Call{Number: 302, Op: Read, Query: store.Query{Partition: partition, From: []byte("a"), To: []byte("z"), Last: true, Prefix: 40}})
+	calls.Pin(g, "a read of keys", Call{Number: 303, Op: Read, Query: store.Query{Partition: partition, KeysOnly: true, MaxBytes: 4000}})
+	calls.Pin(g, "a multi-write", Call{Number: 305, Op: MultiWrite, Writes: []store.Write{
+		{Claim: store.Claim{Partition: partition, Boot: boot, Incarnation: 9}, Batch: store.Batch{Puts: items, Deletes: [][]byte{[]byte("gone")}}},
+		{Claim: store.Claim{Partition: "route-2/2", Boot: boot, Incarnation: 4}},
+	}})
+	calls.Pin(g, "a multi-read", Call{Number: 306, Op: MultiRead, Queries: []store.Query{{Partition: partition, Last: true}, {Partition: "route-2/2"}}})
+
+	answers := framed((*Answer).Append, (*Answer).Parse)
+	answers.Pin(g, "written", Answer{Number: 301})
+	answers.Pin(g, "a page", Answer{Number: 302, Page: store.Page{Boot: boot, Incarnation: 9, Items: items, More: true}})
+	for _, verdict := range verdicts[1:] {
+		answers.Pin(g, verdict.Error(), Answer{Number: 303, Err: verdict})
+	}
+	answers.Pin(g, "an unknown outcome", Answer{Number: 304, Err: errors.New("disk on fire")})
+	answers.Pin(g, "the parts of a multi-call", Answer{Number: 305, Parts: []store.Result{
+		{}, {Page: store.Page{Boot: boot, Incarnation: 9, Items: items}}, {Err: store.ErrFenced}, {Err: store.ErrLeftOut},
+	}})
+	answers.Pin(g, "another instance", Answer{Err: &OtherInstanceError{Running: "instance"}})
+}

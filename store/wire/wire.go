@@ -1,0 +1,407 @@
+// Package wire is the protocol between a shard and its callers.
+//
+// A connection carries frames: a length of four bytes, then a body. The caller
+// sends a hello and then, without waiting, any number of calls. Each call has a
+// number, and answers come back in whatever order they are ready. A shard that
+// dislikes the hello says why in an answer numbered 0, and hangs up.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// Version is the protocol's version. Every hello begins with the magic and this.
+const Version = 2
+
+const magic = "mayfly-store"
+
+// The longest body of each kind of frame. A page may overshoot its limit by one
+// item, and tiny items take up to three times their size.
+const (
+	MaxHello  = 1 << 10
+	MaxCall   = store.MaxBatch + 1<<20 // the rest is for the names and lengths of a multi-call
+	MaxAnswer = 3*store.MaxPage + MaxCall
+)
+
+// Header is the size of a frame without its body.
+const Header = 4
+
+// An Op is a method of [store.Store] or [store.MultiStore].
+type Op byte
+
+const (
+	Claim Op = iota + 1
+	Write
+	Read
+	MultiWrite
+	MultiRead
+)
+
+// A Call holds the arguments of Op. The other fields are zero.
+type Call struct {
+	Number  uint64
+	Op      Op
+	Bid     store.Bid
+	Claim   store.Claim
+	Batch   store.Batch
+	Query   store.Query
+	Writes  []store.Write
+	Queries []store.Query
+}
+
+// An Answer holds the results of a call. That of a claim is Page.Boot.
+type Answer struct {
+	Number uint64
+	Err    error
+	Page   store.Page
+	Parts  []store.Result // of a multi-call, unless Err is the outcome of them all
+}
+
+// Partition returns the partition that the call touches, or the first of them.
+func (c *Call) Partition() string {
+	switch c.Op {
+	case Claim:
+		return c.Bid.Partition
+	case Write:
+		return c.Claim.Partition
+	case MultiWrite:
+		return c.Writes[0].Claim.Partition
+	case MultiRead:
+		return c.Queries[0].Partition
+	}
+	return c.Query.Partition
+}
+
+// Size returns the length of the body that follows a header.
+func Size(header []byte, limit int) (int, error) {
+	n := binary.BigEndian.Uint32(header)
+	if n > uint32(limit) {
+		return 0, fmt.Errorf("%w: frame of %d bytes", codec.ErrDamaged, n)
+	}
+	return int(n), nil
+}
+
+// Frame reads a frame's body into a slice of its own, which decoded values may
+// point into.
+func Frame(r io.Reader, limit int) ([]byte, error) {
+	header := make([]byte, Header)
+	if _, err := io.ReadFull(r, header); err != nil {
+		return nil, err
+	}
+	n, err := Size(header, limit)
+	if err != nil {
+		return nil, err
+	}
+	body := make([]byte, n)
+	_, err = io.ReadFull(r, body)
+	return body, err
+}
+
+func begin(dst []byte) codec.Writer { return append(dst, make([]byte, Header)...) }
+
+func end(w codec.Writer, start int) []byte {
+	binary.BigEndian.PutUint32(w[start:], uint32(len(w)-start-Header))
+	return w
+}
+
+// A Hello opens a connection. It names the shard that the caller means to reach,
+// since an address may be stale or mistaken.
+type Hello struct {
+	Token             string
+	Cluster, Instance string
+	Shard             int
+}
+
+// An OtherInstanceError turns away a caller from another instance of the shard's
+// cluster: one that has ended, or a copy.
+type OtherInstanceError struct {
+	Running string // the shard's own
+}
+
+func (e *OtherInstanceError) Error() string {
+	return "this shard belongs to another instance of the cluster"
+}
+
+// Append appends the hello's frame.
+func (h Hello) Append(dst []byte) []byte {
+	w := begin(dst)
+	w.String(magic)
+	w.Uint(Version)
+	w.String(h.Token)
+	w.String(h.Cluster)
+	w.String(h.Instance)
+	w.Uint(uint64(h.Shard))
+	return end(w, len(dst))
+}
+
+// ParseHello returns the hello in a frame's body.
+func ParseHello(body []byte) (Hello, error) {
+	r := codec.NewReader(body)
+	if r.String() != magic {
+		return Hello{}, errors.New("not the store's protocol")
+	}
+	if v := r.Uint(); v != Version {
+		return Hello{}, fmt.Errorf("%w %d: this shard speaks version %d", codec.ErrVersion, v, Version)
+	}
+	h := Hello{Token: r.String(), Cluster: r.String(), Instance: r.String(), Shard: int(r.Uint())}
+	return h, r.Err()
+}
+
+// Append appends the call's frame.
+func (c *Call) Append(dst []byte) []byte {
+	w := begin(dst)
+	w.Uint(c.Number)
+	w.Byte(byte(c.Op))
+	switch c.Op {
+	case Claim:
+		w.String(c.Bid.Partition)
+		w.Uint(uint64(c.Bid.Incarnation))
+		w.Fixed(c.Bid.Token)
+	case Write:
+		writeWrite(&w, store.Write{Claim: c.Claim, Batch: c.Batch})
+	case Read:
+		writeQuery(&w, c.Query)
+	case MultiWrite:
+		writeParts(&w, c.Writes, writeWrite)
+	case MultiRead:
+		writeParts(&w, c.Queries, writeQuery)
+	}
+	return end(w, len(dst))
+}
+
+func writeWrite(w *codec.Writer, part store.Write) {
+	w.String(part.Claim.Partition)
+	w.Fixed(uint64(part.Claim.Boot))
+	w.Uint(uint64(part.Claim.Incarnation))
+	writeItems(w, part.Batch.Puts)
+	w.Uint(uint64(len(part.Batch.Deletes)))
+	for _, key := range part.Batch.Deletes {
+		w.Bytes(key)
+	}
+}
+
+func readWrite(r *codec.Reader) (part store.Write) {
+	part.Claim = store.Claim{Partition: r.String(), Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint())}
+	part.Batch.Puts = readItems(r, store.MaxOps)
+	if n := count(r, store.MaxOps); n > 0 {
+		part.Batch.Deletes = make([][]byte, n)
+		for i := range n {
+			part.Batch.Deletes[i] = r.Bytes()
+		}
+	}
+	return part
+}
+
+func writeQuery(w *codec.Writer, q store.Query) {
+	w.String(q.Partition)
+	w.Bytes(q.From)
+	w.Bytes(q.To)
+	w.Bool(q.Last)
+	w.Bool(q.KeysOnly)
+	w.Int(int64(q.MaxBytes))
+	w.Int(int64(q.Prefix))
+}
+
+func readQuery(r *codec.Reader) store.Query {
+	return store.Query{
+		Partition: r.String(), From: r.Bytes(), To: r.Bytes(), Last: r.Bool(), KeysOnly: r.Bool(),
+		MaxBytes: int(r.Int()), Prefix: int(r.Int()),
+	}
+}
+
+func writeParts[P any](w *codec.Writer, parts []P, write func(*codec.Writer, P)) {
+	w.Uint(uint64(len(parts)))
+	for _, part := range parts {
+		write(w, part)
+	}
+}
+
+// readParts reads the parts of a multi-call or of its answer. There is at least one.
+func readParts[P any](r *codec.Reader, read func(*codec.Reader) P) []P {
+	parts := make([]P, count(r, store.MaxParts))
+	if len(parts) == 0 {
+		r.Fail()
+	}
+	for i := range parts {
+		parts[i] = read(r)
+	}
+	return parts
+}
+
+// NumberOf returns the number of a call, given the start of its body.
+func NumberOf(start []byte) uint64 {
+	r := codec.NewReader(start)
+	return r.Uint()
+}
+
+// Parse sets c from a frame's body.
+func (c *Call) Parse(body []byte) error {
+	r := codec.NewReader(body)
+	*c = Call{Number: r.Uint(), Op: Op(r.Byte())}
+	switch c.Op {
+	case Claim:
+		c.Bid = store.Bid{Partition: r.String(), Incarnation: store.Incarnation(r.Uint()), Token: r.Fixed()}
+	case Write:
+		part := readWrite(&r)
+		c.Claim, c.Batch = part.Claim, part.Batch
+	case Read:
+		c.Query = readQuery(&r)
+	case MultiWrite:
+		c.Writes = readParts(&r, readWrite)
+	case MultiRead:
+		c.Queries = readParts(&r, readQuery)
+	default:
+		r.Fail()
+	}
+	return r.Err()
+}
+
+// An outcome travels as its place in verdicts. Any other place means unknown.
+var verdicts = []error{nil, store.ErrFenced, store.ErrRestarted, store.ErrInvalid}
+
+// These stand in the place of an outcome.
+const (
+	otherInstance = 0xff // an [OtherInstanceError]
+	inParts       = 0xfe // each part of a multi-call has its own
+	withPage      = 0xfd // a part has succeeded, and has a page
+	leftOut       = 0xfc // store.ErrLeftOut
+)
+
+// Append appends the answer's frame.
+func (a *Answer) Append(dst []byte) []byte {
+	w := begin(dst)
+	w.Uint(a.Number)
+	if a.Err == nil && len(a.Parts) > 0 {
+		w.Byte(inParts)
+		writeParts(&w, a.Parts, writeResult)
+		return end(w, len(dst))
+	}
+	writeOutcome(&w, a.Err)
+	if a.Err == nil && a.Page.Boot != 0 {
+		writePage(&w, a.Page)
+	}
+	return end(w, len(dst))
+}
+
+// Parse sets a from a frame's body.
+func (a *Answer) Parse(body []byte) error {
+	r := codec.NewReader(body)
+	*a = Answer{Number: r.Uint()}
+	outcome := r.Byte()
+	if outcome == inParts {
+		a.Parts = readParts(&r, readResult)
+		return r.Err()
+	}
+	a.Err = readOutcome(&r, outcome)
+	if a.Err == nil && r.Len() > 0 {
+		a.Page = readPage(&r)
+	}
+	return r.Err()
+}
+
+func writeResult(w *codec.Writer, result store.Result) {
+	if result.Err != nil || result.Page.Boot == 0 {
+		writeOutcome(w, result.Err)
+		return
+	}
+	w.Byte(withPage)
+	writePage(w, result.Page)
+}
+
+func readResult(r *codec.Reader) store.Result {
+	outcome := r.Byte()
+	if outcome == withPage {
+		return store.Result{Page: readPage(r)}
+	}
+	return store.Result{Err: readOutcome(r, outcome)}
+}
+
+func writeOutcome(w *codec.Writer, err error) {
+	if err == nil {
+		w.Byte(0)
+		return
+	}
+	if other, ok := errors.AsType[*OtherInstanceError](err); ok {
+		w.Byte(otherInstance)
+		w.String(other.Running)
+		return
+	}
+	if errors.Is(err, store.ErrLeftOut) {
+		w.Byte(leftOut)
+		return
+	}
+	outcome := 1
+	for outcome < len(verdicts) && !errors.Is(err, verdicts[outcome]) {
+		outcome++
+	}
+	w.Byte(byte(outcome))
+	w.String(err.Error())
+}
+
+// readOutcome reads what follows an outcome's first byte.
+func readOutcome(r *codec.Reader, outcome byte) error {
+	switch outcome {
+	case 0:
+		return nil
+	case leftOut:
+		return store.ErrLeftOut
+	case otherInstance:
+		return &OtherInstanceError{r.String()}
+	}
+	reason := r.String()
+	if int(outcome) < len(verdicts) {
+		return verdicts[outcome]
+	}
+	return errors.New(reason)
+}
+
+func writePage(w *codec.Writer, p store.Page) {
+	w.Fixed(uint64(p.Boot))
+	w.Uint(uint64(p.Incarnation))
+	w.Bool(p.More)
+	writeItems(w, p.Items)
+}
+
+func readPage(r *codec.Reader) store.Page {
+	p := store.Page{Boot: store.Boot(r.Fixed()), Incarnation: store.Incarnation(r.Uint()), More: r.Bool()}
+	p.Items = readItems(r, r.Len()/2)
+	if p.Boot == 0 {
+		r.Fail()
+	}
+	return p
+}
+
+func writeItems(w *codec.Writer, items []store.Item) {
+	w.Uint(uint64(len(items)))
+	for _, it := range items {
+		w.Bytes(it.Key)
+		w.Bytes(it.Value)
+	}
+}
+
+func readItems(r *codec.Reader, limit int) []store.Item {
+	n := count(r, limit)
+	if n == 0 {
+		return nil
+	}
+	items := make([]store.Item, n)
+	for i := range items {
+		items[i] = store.Item{Key: r.Bytes(), Value: r.Bytes()}
+	}
+	return items
+}
+
+func count(r *codec.Reader, limit int) int {
+	n := r.Count()
+	if n > limit {
+		r.Fail()
+		return 0
+	}
+	return n
+}
