@@ -311,7 +311,7 @@ func (c cluster) snapshotsOf(route string) (positions []uint64) {
 		g.Shards = append(g.Shards, must(strconv.Atoi(strings.TrimPrefix(id, "store-"))))
 	}
 	for _, r := range must(provision.Inspect(deadline(c.t), shards, g))[0].Records {
-		positions = append(positions, r.Root.Position)
+		positions = append(positions, r.Root.LogIndex)
 	}
 	return positions
 }

@@ -26,7 +26,7 @@ type rig struct {
 func (r *rig) Send(to mailbox.Address, letter []byte) {
 	messages, _ := mail.Decode(letter)
 	for _, m := range messages {
-		if m.(*mail.Request).Verb == mail.Nudge {
+		if m.(*mail.Request).Verb == mail.FindLeader {
 			r.nudges++
 		} else {
 			r.asked = append(r.asked, to.Name)
@@ -50,10 +50,10 @@ func (r *rig) hear(reply mail.Reply) {
 
 func TestFollowsOnlyNewerLeaders(t *testing.T) {
 	r := newRig()
-	r.hear(mail.Reply{Serial: 1, Verdict: mail.Elsewhere, Leader: 2, Term: 5})
-	r.hear(mail.Reply{Serial: 1, Verdict: mail.Elsewhere, Leader: 3, Term: 4}) // stale
-	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 5})            // no news
-	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 6})            // elected again, and has forgotten the call
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.NotLeader, Leader: 2, Term: 5})
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.NotLeader, Leader: 3, Term: 4}) // stale
+	r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 2, Term: 5})            // no news
+	r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 2, Term: 6})            // elected again, and has forgotten the call
 	if want := []string{"slot-1-1", "slot-1-2", "slot-1-2"}; !slices.Equal(r.asked, want) {
 		t.Fatalf("asked %v, want %v", r.asked, want)
 	}
@@ -97,7 +97,7 @@ func TestCallsThatMayBeQueuedAreNotRepeated(t *testing.T) {
 	if n := pass(2 * time.Second); n > 10 {
 		t.Fatalf("%d repeats, with no sign that the mail moves", n)
 	}
-	r.hear(mail.Reply{Serial: r.serial, Verdict: mail.Elsewhere, Leader: 1}) // to the last nudge
+	r.hear(mail.Reply{Serial: r.serial, Verdict: mail.NotLeader, Leader: 1}) // to the last nudge
 	if n := pass(lastRetry); n != calls {
 		t.Fatalf("%d repeats of %d lost calls", n, calls)
 	}
@@ -119,8 +119,8 @@ func (r *rig) add(calls int) {
 func TestAZombiesWordMovesOnlyTheOldestCall(t *testing.T) {
 	r := newRig()
 	r.add(49)
-	leader := mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 5}
-	zombie := mail.Reply{Verdict: mail.Elsewhere, Leader: 3, Term: 4}
+	leader := mail.Reply{Verdict: mail.NotLeader, Leader: 2, Term: 5}
+	zombie := mail.Reply{Verdict: mail.NotLeader, Leader: 3, Term: 4}
 	r.hear(leader)
 	r.wait(2 * time.Second)
 	r.asked = nil
@@ -137,8 +137,8 @@ func TestAZombiesWordMovesOnlyTheOldestCall(t *testing.T) {
 func TestALowerTermIsBelievedOnceItsLeaderAnswers(t *testing.T) {
 	r := newRig()
 	r.add(2)
-	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 9})
-	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 3, Term: 2}) // back from a backup
+	r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 2, Term: 9})
+	r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 3, Term: 2}) // back from a backup
 	r.wait(2 * time.Second)
 	if !slices.Contains(r.asked, "slot-1-3") {
 		t.Fatalf("asked only %v", r.asked)
@@ -153,7 +153,7 @@ func TestALowerTermIsBelievedOnceItsLeaderAnswers(t *testing.T) {
 func TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach(t *testing.T) {
 	r := newRig()
 	for range 20 {
-		r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 5, From: 3})
+		r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 2, Term: 5, From: 3})
 		r.wait(firstRetry)
 		r.loop.Turn(r.loop.Now()+firstRetry/2, 0)
 	}
@@ -161,12 +161,12 @@ func TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach(t *testing.T) {
 		t.Fatalf("the stuck call went to %s", last)
 	}
 	r.hear(mail.Reply{Serial: 1, Verdict: mail.Answered, Leader: 2, Term: 5, From: 3})
-	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 6, From: 1}) // elected again
+	r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 2, Term: 6, From: 1}) // elected again
 	r.asked = nil
 	r.add(1)
-	r.hear(mail.Reply{Verdict: mail.Elsewhere, Leader: 2, Term: 6, From: 2}) // unasked, so it may still be deaf
+	r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 2, Term: 6, From: 2}) // unasked, so it may still be deaf
 	r.add(1)
-	r.hear(mail.Reply{Serial: 2, Verdict: mail.Elsewhere, Leader: 2, Term: 6, From: 2}) // to a nudge
+	r.hear(mail.Reply{Serial: 2, Verdict: mail.NotLeader, Leader: 2, Term: 6, From: 2}) // to a nudge
 	r.add(1)
 	if want := []string{"slot-1-3", "slot-1-3", "slot-1-2"}; !slices.Equal(r.asked, want) {
 		t.Fatalf("asked %v, want %v", r.asked, want)

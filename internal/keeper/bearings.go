@@ -76,7 +76,7 @@ func (k *Keeper) takeBearings() {
 		b.lostAt = now
 	case now-b.lostAt >= strandedAfter:
 		if !k.stranded() {
-			k.opt.Log.Warn("keeper stands back: most launchers and most shards are out of its reach")
+			k.opt.Logger.Warn("keeper stands back: most launchers and most shards are out of its reach")
 			k.resign()
 		}
 		b.back = now + homecoming

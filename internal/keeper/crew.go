@@ -84,7 +84,7 @@ func (k *Keeper) review(c *crew) {
 		s := &c.slots[i]
 		k.sweep(s, &a)
 		if l := s.launch; l != nil && a.reached(max(l.at, k.watch.since)+k.launchPatience(c)) {
-			k.opt.Log.Warn("a launch was never heard from", "slot", s.Slot, "invocation", l.invocation)
+			k.opt.Logger.Warn("a launch was never heard from", "slot", s.Slot, "invocation", l.invocation)
 			k.totals.Unheard++
 			s.unheard(l.site.machine, a.now)
 			s.endLaunch()

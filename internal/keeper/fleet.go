@@ -185,7 +185,7 @@ func (k *Keeper) distrust(s *site, err error) {
 	if s.failing {
 		return
 	}
-	k.opt.Log.Warn("launcher does not answer", "launcher", s.Name, "err", err)
+	k.opt.Logger.Warn("launcher does not answer", "launcher", s.Name, "err", err)
 	s.failing = true
 	k.fleet.failing++
 	k.reconsider(s)

@@ -63,7 +63,7 @@ type Options struct {
 	Mail     mailbox.Sender
 	// Listen has the letters for an address, on any lane, handed to Deliver.
 	Listen func(mailbox.Address) (stop func())
-	Log    *slog.Logger
+	Logger *slog.Logger
 }
 
 // A Keeper staffs the crews on its beats. All its methods must be called within

@@ -228,7 +228,7 @@ func (k *Keeper) launch(s *slot, at *site) {
 			if why == relocation && backoff != nil {
 				backoff.moved(now)
 			}
-			k.opt.Log.Debug("launched", "slot", s.Slot, "for", why, "invocation", o.Invocation)
+			k.opt.Logger.Debug("launched", "slot", s.Slot, "for", why, "invocation", o.Invocation)
 			return
 		case errors.Is(err, platform.ErrThrottled):
 			k.totals.Throttled++

@@ -75,7 +75,7 @@ func (k *Keeper) checkLinks(w *worker) {
 		}
 	}
 	if len(w.cutOff) > 0 && !known {
-		k.opt.Log.Warn("a worker cannot reach a healthy shard", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host, "shards", w.cutOff)
+		k.opt.Logger.Warn("a worker cannot reach a healthy shard", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host, "shards", w.cutOff)
 	}
 	if s := w.slot; w == s.holder && w.runs >= s.size && len(w.Links) == 0 {
 		s.moves = moveBackoff{}

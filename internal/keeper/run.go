@@ -79,7 +79,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload},
-			Log:      slog.With("keeper", cfg.Name),
+			Logger:   slog.With("keeper", cfg.Name),
 		})
 		p.keeper.AddLaunchers(cfg.Launchers...)
 	})

@@ -80,7 +80,7 @@ func (k *Keeper) announce() {
 func (k *Keeper) alert() bool {
 	w := &k.watch
 	if w.alert && k.loop.Now()-min(w.ticked, w.keepers[k.opt.Name]) > aliveFor {
-		k.opt.Log.Warn("keeper stands back: it was paused, or does not hear its own mail")
+		k.opt.Logger.Warn("keeper stands back: it was paused, or does not hear its own mail")
 		w.alert = false
 	}
 	return w.alert
@@ -137,7 +137,7 @@ func (k *Keeper) share() {
 			held++
 		}
 	}
-	k.opt.Log.Info("beats shared", "keepers", names, "beats", held)
+	k.opt.Logger.Info("beats shared", "keepers", names, "beats", held)
 	k.enrol(k.groups)
 }
 

@@ -137,7 +137,7 @@ func (k *Keeper) heardExit(s *slot, e *mail.Exit) {
 	}
 	if w.missed && e.Clean {
 		k.totals.Zombies++
-		k.opt.Log.Info("a silent worker woke, found itself fenced and left", "slot", s.Slot, "worker", w.Worker)
+		k.opt.Logger.Info("a silent worker woke, found itself fenced and left", "slot", s.Slot, "worker", w.Worker)
 	}
 	if l := s.launch; l != nil && l.invocation == e.Invocation {
 		s.endLaunch()
@@ -193,7 +193,7 @@ func (k *Keeper) mourn(w *worker, state workerState, how string, count *uint64) 
 		return // a successor or a duplicate that never got to claim
 	}
 	*count++
-	k.opt.Log.Info("worker "+how, "slot", s.Slot, "worker", w.Worker, "age", w.age(now).Round(time.Millisecond))
+	k.opt.Logger.Info("worker "+how, "slot", s.Slot, "worker", w.Worker, "age", w.age(now).Round(time.Millisecond))
 	s.vouched, k.queue.lastDeath = true, now
 	for i := range s.crew.slots {
 		if peer := &s.crew.slots[i]; peer != s && peer.size > 0 {

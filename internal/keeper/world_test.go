@@ -179,7 +179,7 @@ func (w *world) start(name string) *fakeKeeper {
 	k.alarm = w.loop.NewTimer(func() { k.do(func() {}) })
 	k.do(func() {
 		k.Keeper = Start(Options{
-			Name: name, ColdStart: coldStart, Loop: k.own, Shards: k, Platform: k, Mail: k, Log: slog.New(slog.DiscardHandler),
+			Name: name, ColdStart: coldStart, Loop: k.own, Shards: k, Platform: k, Mail: k, Logger: slog.New(slog.DiscardHandler),
 			Listen: func(at mailbox.Address) func() {
 				w.listeners[at.Name] = append(w.listeners[at.Name], k)
 				return func() {

@@ -46,7 +46,7 @@ type applier struct {
 
 // An execution is an entry that has been applied, and what waits for its commit.
 type execution struct {
-	position uint64
+	logIndex uint64
 	commands []state.Command
 	outcomes []state.Outcome // one for each command
 	requests []*mail.Request // likewise, if this leader proposed the entry
@@ -59,12 +59,12 @@ func (m *member) openApplier() *applier {
 		m.copier.stop()
 		a := &applier{member: m, bytesRead: m.report.BytesRead}
 		a.state = rsm.Open(rsm.Config{
-			Shelf: m.shelf, Release: m.machine.release, Version: m.cfg.Group.Version, Retention: m.cfg.Retention,
-			Wake: a.wake, Checkpointed: a.checkpointed, Panicked: m.machine.panicked,
+			Shelf: m.tables, Release: m.eligibility.release, Version: m.cfg.Group.Version, Retention: m.cfg.Retention,
+			Wake: a.wake, Checkpointed: a.checkpointed, Panicked: m.eligibility.panicked,
 		}, m.log.Head().Root)
 		m.applier = a
 	}
-	m.applier.state.Waive(m.machine.waiver())
+	m.applier.state.AcceptDivergence(m.eligibility.acceptedDivergence())
 	m.applier.until = m.now() + keepWarm
 	return m.applier
 }
@@ -87,8 +87,8 @@ func (a *applier) wake() {
 		if a.applier != a {
 			return
 		}
-		if a.reign != nil {
-			a.reign.retryFetched()
+		if a.leader != nil {
+			a.leader.retryFetched()
 		}
 		a.advance()
 	})
@@ -106,10 +106,10 @@ func (a *applier) advance() {
 		return
 	}
 	a.releaseCommitted()
-	if a.reign != nil {
-		a.reign.progress()
+	if a.leader != nil {
+		a.leader.progress()
 	}
-	caughtUp := a.state.Position() >= a.replica.Commit || a.state.Full()
+	caughtUp := a.state.LogIndex() >= a.replica.Commit || a.state.Full()
 	if a.warmed != nil && a.state.Warm() && caughtUp {
 		a.warmed()
 	}
@@ -119,12 +119,12 @@ func (a *applier) advance() {
 // applies only those that are committed, since the rest may yet be overwritten.
 func (a *applier) replay() {
 	end := a.replica.Commit
-	if a.reign != nil {
-		end = a.reign.opened
+	if a.leader != nil {
+		end = a.leader.termStart
 	}
-	for !a.broken && a.state.Position() < end {
+	for !a.broken && a.state.LogIndex() < end {
 		if a.state.Full() {
-			if a.reign != nil {
+			if a.leader != nil {
 				a.state.Flush()
 			}
 			return
@@ -136,18 +136,18 @@ func (a *applier) replay() {
 }
 
 func (a *applier) replayNext() (done bool) {
-	position := a.state.Position() + 1
-	batch := a.batch(position)
-	done, err := a.state.Replay(a.log.Term(position), batch, a.noteReplayed)
+	logIndex := a.state.LogIndex() + 1
+	batch := a.batch(logIndex)
+	done, err := a.state.Replay(a.log.Term(logIndex), batch, a.noteReplayed)
 	switch {
 	case err != nil:
 		a.broken = true
-		a.machine.fail(position, err)
+		a.eligibility.fail(logIndex, err)
 	case !done:
 		a.reached("apply missed")
-		a.prefetch(position)
+		a.prefetch(logIndex)
 	case a.cfg.Trace != nil:
-		a.uncommitted = append(a.uncommitted, &execution{position: position, commands: batch.Commands, outcomes: a.replayed})
+		a.uncommitted = append(a.uncommitted, &execution{logIndex: logIndex, commands: batch.Commands, outcomes: a.replayed})
 		a.replayed = nil
 	}
 	return done
@@ -164,15 +164,15 @@ func (a *applier) noteReplayed(o state.Outcome) {
 // copy of an entry: a majority has it.
 func (a *applier) releaseCommitted() {
 	commit := a.replica.Commit
-	for len(a.uncommitted) > 0 && a.uncommitted[0].position <= commit {
+	for len(a.uncommitted) > 0 && a.uncommitted[0].logIndex <= commit {
 		e := a.uncommitted[0]
 		a.uncommitted[0], a.uncommitted = nil, a.uncommitted[1:]
 		a.trace(e)
-		if a.reign != nil {
-			a.reign.acknowledge(e)
+		if a.leader != nil {
+			a.leader.acknowledge(e)
 		}
 	}
-	for len(a.roots) > 0 && a.roots[0].Position <= commit {
+	for len(a.roots) > 0 && a.roots[0].LogIndex <= commit {
 		a.log.SetRoot(a.roots[0])
 		a.roots = a.roots[1:]
 	}
@@ -183,17 +183,17 @@ func (a *applier) trace(e *execution) {
 	if trace == nil {
 		return
 	}
-	entry := a.log.Entry(e.position)
-	trace.Committed(a.who(), e.position, entry.Term, entry.Data)
+	entry := a.log.Entry(e.logIndex)
+	trace.Committed(a.who(), e.logIndex, entry.Term, entry.Data)
 	for i, o := range e.outcomes {
-		trace.Decided(a.who(), e.position, i, e.commands[i], o)
+		trace.Decided(a.who(), e.logIndex, i, e.commands[i], o)
 	}
 }
 
-func (a *applier) batch(position uint64) state.Batch {
-	batch, err := state.DecodeBatch(a.log.Entry(position).Data)
+func (a *applier) batch(logIndex uint64) state.Batch {
+	batch, err := state.DecodeBatch(a.log.Entry(logIndex).Data)
 	if err != nil {
-		panic(fmt.Sprintf("entry %d passed its checksum and does not decode", position))
+		panic(fmt.Sprintf("entry %d passed its checksum and does not decode", logIndex))
 	}
 	return batch
 }
@@ -203,9 +203,9 @@ func (a *applier) prefetch(from uint64) {
 		return
 	}
 	a.lookAt = a.now() + lookAheadEvery
-	for position, seen := from, 0; position <= a.log.Head().Last && seen < lookAhead; position++ {
-		batch := a.batch(position)
-		if position == from {
+	for logIndex, seen := from, 0; logIndex <= a.log.Head().Last && seen < lookAhead; logIndex++ {
+		batch := a.batch(logIndex)
+		if logIndex == from {
 			batch.Commands = batch.Commands[a.state.Next():]
 		}
 		for _, c := range batch.Commands {

@@ -14,9 +14,10 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// claim forgets everything and bids. Reading only after the claim is what makes
-// the record whole: an earlier worker's write has either landed by then, and is
-// read, or never will.
+// claim forgets everything and bids for an incarnation. That number is a fencing token:
+// it goes with every write, and the store refuses all but the highest. Reading only after
+// the claim is what makes the record whole: an earlier worker's write has either landed
+// by then, and is read, or never will.
 func (n *Node) claim(incarnation store.Incarnation) {
 	n.drop()
 	life := n.cfg.Loop.Child()
@@ -33,7 +34,7 @@ func (n *Node) claim(incarnation store.Incarnation) {
 			switch {
 			case bidding.Closed():
 			case errors.Is(err, store.ErrFenced):
-				n.cfg.Log.Info("lost the claim to another worker", "incarnation", incarnation)
+				n.cfg.Logger.Info("lost the claim to another worker", "incarnation", incarnation)
 				n.reached("claim lost")
 				n.stop()
 			case err != nil:
@@ -52,7 +53,7 @@ func (n *Node) claim(incarnation store.Incarnation) {
 
 func (n *Node) claimed(c store.Claim) {
 	n.access = &record.Access{
-		Loop: n.life, Shards: n.cfg.Shards, Log: n.cfg.Log.With("incarnation", c.Incarnation),
+		Loop: n.life, Shards: n.cfg.Shards, Logger: n.cfg.Logger.With("incarnation", c.Incarnation),
 		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter,
 		Scheduler: n.cfg.Scheduler, Latency: &n.latency,
 	}
@@ -97,11 +98,11 @@ func (n *Node) load(again bool) {
 // abandon gives up a record that cannot be used, and has it rebuilt from peers.
 func (n *Node) abandon(cause error) {
 	if n.cfg.Group.Size() == 1 {
-		n.access.Log.Error("the snapshot is damaged and has no peer", "error", cause)
+		n.access.Logger.Error("the snapshot is damaged and has no peer", "error", cause)
 		n.setTrouble(mail.SnapshotLost)
 		return
 	}
-	n.access.Log.Error("the record is damaged: rebuilding it from peers", "error", cause)
+	n.access.Logger.Error("the record is damaged: rebuilding it from peers", "error", cause)
 	n.reached("record abandoned")
 	n.leave()
 	n.log.Abandon()
@@ -110,9 +111,9 @@ func (n *Node) abandon(cause error) {
 // resume goes on from a record that is all in the store.
 func (n *Node) resume() {
 	head := n.log.Head()
-	n.stint = n.access.Job()
-	n.shelf = lsm.NewShelf(lsm.Config{
-		Record: n.stint, Cache: n.cfg.Cache, Scale: n.cfg.Scale, Lost: n.abandon, Reclaim: n.reclaim,
+	n.recordAccess = n.access.Job()
+	n.tables = lsm.NewShelf(lsm.Config{
+		Record: n.recordAccess, Cache: n.cfg.Cache, Scale: n.cfg.Scale, Lost: n.abandon, Reclaim: n.reclaim,
 		Lacking: func(to group.Node, id state.TableID) {
 			n.send(to, mail.Peer{Signal: mail.SignalLacking, Table: id})
 		},
@@ -123,12 +124,12 @@ func (n *Node) resume() {
 	}
 	n.reached("rejoin")
 	rejoin.Start(rejoin.Config{
-		Record: n.stint, Log: n.log, Shelf: n.shelf, Trouble: n.setTrouble, Reached: n.reached, Done: n.join,
-		Raise: func(to group.Node, term uint64) {
+		Record: n.recordAccess, Log: n.log, Shelf: n.tables, Trouble: n.setTrouble, Reached: n.reached, Done: n.join,
+		AdvanceTerm: func(to group.Node, term uint64) {
 			if to == n.cfg.Self {
-				n.raise(term)
+				n.advanceTerm(term)
 			} else {
-				n.send(to, mail.Peer{Signal: mail.SignalRaise, Term: term})
+				n.send(to, mail.Peer{Signal: mail.SignalAdvanceTerm, Term: term})
 			}
 		},
 		Damaged: func(to group.Node) {
@@ -153,23 +154,23 @@ func (n *Node) stored() {
 	version, head := n.log.Stored()
 	switch {
 	case n.member != nil:
-		n.shelf.Stored(head.Root)
+		n.tables.Stored(head.Root)
 		n.member.replica.Stored()
 	case n.abandoning() && version == n.log.Version():
-		n.reclaim() // to start from a clean slate, shelf and all
+		n.reclaim() // to start from a clean slate, tables and all
 	}
 }
 
 // abandoning reports whether the node is only waiting for an Abandon to be stored.
-func (n *Node) abandoning() bool { return n.log != nil && n.shelf == nil }
+func (n *Node) abandoning() bool { return n.log != nil && n.tables == nil }
 
 func (n *Node) fenced(err error) {
 	if errors.Is(err, store.ErrRestarted) {
-		n.access.Log.Info("the shard has restarted: claiming again")
+		n.access.Logger.Info("the shard has restarted: claiming again")
 		n.reclaim()
 		return
 	}
-	n.access.Log.Info("fenced by a newer incarnation")
+	n.access.Logger.Info("fenced by a newer incarnation")
 	n.reached("fenced")
 	n.stop()
 }
@@ -186,10 +187,10 @@ func (n *Node) leave() {
 	if n.member != nil {
 		n.member.close()
 	}
-	if n.stint != nil {
-		n.stint.Loop.Close()
+	if n.recordAccess != nil {
+		n.recordAccess.Loop.Close()
 	}
-	n.member, n.stint, n.shelf = nil, nil, nil
+	n.member, n.recordAccess, n.tables = nil, nil, nil
 	n.cfg.Changed()
 }
 

@@ -15,14 +15,14 @@ const (
 	pollWait     = 300 * time.Millisecond // for the other nodes, before couriers have a say
 
 	// These are in milliseconds.
-	maxDoubt = 1800 // by which a stamp may trail the latest that the time can be
+	maxDoubt = 1800 // by which a timestamp may trail the latest that the time can be
 	maxLeap  = 20   // by which the wall clock may part from the monotonic one at a time
 	maxNews  = 200  // by which the couriers' time may leap without being checked
 )
 
 // A clock tells a leader the group's time.
 //
-// Logged time never runs backwards, so one stamp from a clock that is a day ahead
+// Logged time never runs backwards, so one timestamp from a clock that is a day ahead
 // would expire every hold, and freeze time for a day; and a hold that is stamped a
 // day behind expires as soon as the time is right again. But any quorum of clocks
 // has a right one in it. So real time is no earlier than what a quorum has reached,
@@ -55,8 +55,8 @@ func (r reading) fresh(now time.Duration) bool { return r.wall != 0 && now-r.hea
 func (r reading) least(now time.Duration) int64 { return r.wall + (now - r.heard).Milliseconds() }
 func (r reading) most(now time.Duration) int64  { return r.wall + (now-r.asked).Milliseconds()*3/2 }
 
-// look reads this machine's clocks, and returns the monotonic one. That stands
-// still while a machine is frozen, which would make old readings and old letters
+// look reads this host's clocks, and returns the monotonic one. That stands
+// still while a host is frozen, which would make old readings and old letters
 // seem fresh. The wall clock's leap gives it away, even one backwards, since it
 // may have been set meanwhile.
 func (c *clock) look() time.Duration {
@@ -85,7 +85,7 @@ func (c *clock) hear(m *mail.Peer) {
 }
 
 // overhear notes a courier's clock. One that has leapt past the group's time is
-// wrong, or else this machine was frozen and its wall clock does not show it. Asking
+// wrong, or else this host was frozen and its wall clock does not show it. Asking
 // the nodes again settles which.
 func (c *clock) overhear(wall int64) {
 	now := c.look()
@@ -101,7 +101,7 @@ func (c *clock) overhear(wall int64) {
 }
 
 // now returns the time in Unix milliseconds, if it is known to a leader whose
-// reign began at a given moment.
+// term began at a given moment.
 func (c *clock) now(began time.Duration) (int64, bool) {
 	now := c.look()
 	t, ok := c.bracket(now, reading{})
@@ -126,7 +126,7 @@ func (c *clock) bracket(now time.Duration, outside reading) (int64, bool) {
 	}
 	if outside.fresh(now) {
 		most = append(most, outside.most(now))
-		// A courier may share a node's machine, and one machine must never be a
+		// A courier may share a node's host, and one host must never be a
 		// quorum for moving the time on.
 		if quorum > 2 {
 			least = append(least, outside.least(now))

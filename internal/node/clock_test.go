@@ -92,7 +92,7 @@ func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 func TestAnEchoForAnotherWorkerIsNotFresh(t *testing.T) {
 	l := loop.New(1)
 	l.Turn(time.Second, 1_800_000_000_000)
-	cfg := Config{Group: group.Catalog, Self: 1, Loop: l, Log: slog.New(slog.DiscardHandler)}
+	cfg := Config{Group: group.Catalog, Self: 1, Loop: l, Logger: slog.New(slog.DiscardHandler)}
 	zombie, successor := New(cfg), New(cfg)
 	successor.clock.hear(&mail.Peer{From: 2, Wall: 1, Echo: l.Now() + zombie.clock.origin})
 	if got := successor.clock.readings[2]; got.wall != 0 {

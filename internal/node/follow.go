@@ -20,46 +20,46 @@ const (
 // A copier keeps a follower's snapshot the same as its leader's. That is both
 // how its log is trimmed and how it catches up from far behind.
 type copier struct {
-	member *member
-	leader state.Root // as last announced
-	cancel func()     // while copying
-	failed state.Root // not tried again until a heartbeat brings it
-	tail   scale
+	member     *member
+	leaderRoot state.Root // as last announced
+	cancel     func()     // while copying
+	failed     state.Root // not tried again until a heartbeat brings it
+	tail       tailWeight
 }
 
 func (c *copier) behind(root state.Root) bool {
 	own := c.member.log.Head().Root
-	return root != own && root.Position >= own.Position
+	return root != own && root.LogIndex >= own.LogIndex
 }
 
-// caughtUp reports whether no table on the shelf is part of an unfinished copy.
+// caughtUp reports whether none of the node's tables is part of an unfinished copy.
 func (c *copier) caughtUp() bool {
 	m := c.member
-	return m.replica.Leader != 0 && c.leader.Position <= m.replica.Commit
+	return m.replica.Leader != 0 && c.leaderRoot.LogIndex <= m.replica.Commit
 }
 
-// swamped reports whether the node should take no more entries for now.
-func (c *copier) swamped(leader state.Root) bool {
+// tooFarBehind reports whether the node should take no more entries for now.
+func (c *copier) tooFarBehind(leaderRoot state.Root) bool {
 	m := c.member
 	if m.logStalled() {
 		return true
 	}
-	lagging := leader.Position > m.log.Head().Root.Position
+	lagging := leaderRoot.LogIndex > m.log.Head().Root.LogIndex
 	return lagging && (m.log.Tail() > maxFollowerTail || c.tail.weigh(m.log) > maxReplayWeight)
 }
 
-// A scale adds up the weights of the entries that a log's snapshot lacks. It looks at each
+// A tailWeight adds up the weights of the entries that a log's snapshot lacks. It looks at each
 // entry once for each root. One that is overwritten meanwhile keeps its first weight, which
 // is near enough.
-type scale struct {
-	root, last uint64 // positions
+type tailWeight struct {
+	root, last uint64 // log indexes
 	weight     int
 }
 
-func (s *scale) weigh(log *wal.Log) int {
+func (s *tailWeight) weigh(log *wal.Log) int {
 	head := log.Head()
-	if s.root != head.Root.Position {
-		*s = scale{root: head.Root.Position, last: head.Root.Position}
+	if s.root != head.Root.LogIndex {
+		*s = tailWeight{root: head.Root.LogIndex, last: head.Root.LogIndex}
 	}
 	for s.last < head.Last {
 		s.last++
@@ -71,10 +71,10 @@ func (s *scale) weigh(log *wal.Log) int {
 // follow takes note of the root in an append or a heartbeat from the leader.
 func (c *copier) follow(p *mail.Peer) {
 	m := c.member
-	c.leader = p.Root
+	c.leaderRoot = p.Root
 	if p.Raft.GetType() == raftpb.MsgHeartbeat {
 		c.failed = state.Root{}
-		if own := m.log.Head().Root; p.Raft.GetCommit() < p.Root.Position && p.Root.Position <= own.Position {
+		if own := m.log.Head().Root; p.Raft.GetCommit() < p.Root.LogIndex && p.Root.LogIndex <= own.LogIndex {
 			// The leader may have trimmed all that it could probe with. Say again
 			// how far this node has come.
 			m.replica.Install(own)
@@ -84,17 +84,17 @@ func (c *copier) follow(p *mail.Peer) {
 }
 
 func (c *copier) start() {
-	m, root := c.member, c.leader
+	m, root := c.member, c.leaderRoot
 	// An open state rests on the node's own root, and may be about to extend it.
 	if c.cancel != nil || m.applier != nil || m.replica.Leader == 0 || root == c.failed || !c.behind(root) {
 		return
 	}
-	c.cancel = m.shelf.Copy(root, m.replica.Leader, func(err error) {
+	c.cancel = m.tables.Copy(root, m.replica.Leader, func(err error) {
 		c.cancel, c.failed = nil, root
 		if err != nil {
 			m.reached("copy failed")
 		} else {
-			if root.Position > m.log.Head().Last {
+			if root.LogIndex > m.log.Head().Last {
 				m.reached("caught up by snapshot")
 			}
 			m.replica.Install(root)
@@ -107,5 +107,5 @@ func (c *copier) stop() {
 	if c.cancel != nil {
 		c.cancel()
 	}
-	c.cancel, c.leader = nil, state.Root{}
+	c.cancel, c.leaderRoot = nil, state.Root{}
 }

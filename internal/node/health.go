@@ -73,7 +73,7 @@ func (s *shardMonitor) silent() bool { return s.silence() >= shardSilence }
 // countStuckTick counts a tick at which calls wait. Any answer resets the count.
 // So a leader that commits and yet serves nobody is noticed, whatever the cause.
 func (m *member) countStuckTick() {
-	if m.reign == nil || len(m.reign.requests) == 0 {
+	if m.leader == nil || len(m.leader.requests) == 0 {
 		m.stuck = 0
 		return
 	}
@@ -83,11 +83,11 @@ func (m *member) countStuckTick() {
 // whyStuck returns why a leader does not serve, or nothing if it does.
 func (m *member) whyStuck() string {
 	switch {
-	case m.reign != nil && m.applier.state.Outgrown():
+	case m.leader != nil && m.applier.state.Outgrown():
 		return rsm.OutgrownReason
-	case m.reign == nil || m.stuck <= stuckTicks:
+	case m.leader == nil || m.stuck <= stuckTicks:
 		return ""
-	case m.reign.timeless:
+	case m.leader.awaitingClock:
 		return "it leads, but a majority's clocks do not agree on the time"
 	}
 	return "it leads and calls are waiting, but it answers none"

@@ -11,7 +11,7 @@ import (
 // keeps nothing, and to either end it is no different from slow mail.
 
 // asksRelay reports whether a request is for this node to pass on.
-func (m *member) asksRelay(r *mail.Request) bool { return r.Via == m.cfg.Self && m.reign == nil }
+func (m *member) asksRelay(r *mail.Request) bool { return r.Via == m.cfg.Self && m.leader == nil }
 
 func (m *member) relayRequest(r *mail.Request) {
 	m.reached("request relayed")

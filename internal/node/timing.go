@@ -73,12 +73,12 @@ func (n *Node) logStalled() bool {
 // show while there is nothing to write.
 func (n *Node) cutOff() bool { return n.cfg.Unreachable(n.cfg.Group.Shard(n.cfg.Self)) }
 
-// probe makes an empty write. It tests the claim, and measures the shard: several
+// probeShard makes an empty write. It tests the claim, and measures the shard: several
 // times over, if a slow shard seems to have recovered.
-func (n *Node) probe() {
+func (n *Node) probeShard() {
 	n.access.TryWrite(store.Batch{}, func(err error) {
 		if err == nil && n.latency.Falling() {
-			n.probe()
+			n.probeShard()
 		}
 	})
 }
@@ -109,33 +109,33 @@ func (n *Node) StoreLatency() time.Duration {
 }
 
 // commitLimit returns how long the group's writes may take before they count as stalled.
-func (r *reign) commitLimit() time.Duration {
-	return stretch(stallLimit, stallCalls, r.StoreLatency())
+func (l *leader) commitLimit() time.Duration {
+	return stretch(stallLimit, stallCalls, l.StoreLatency())
 }
 
 // commitStalled reports whether entries have waited too long for a commit.
-func (r *reign) commitStalled() bool {
-	return r.resend.Active() && r.now()-r.moved >= r.commitLimit()
+func (l *leader) commitStalled() bool {
+	return l.resend.Active() && l.now()-l.moved >= l.commitLimit()
 }
 
 // inTheWay reports whether the leader lacks a majority that can store entries, while
 // another node might have one. The followers that do hear it would vote for nobody
 // else, so it must step down. If too many shards are out for anyone to commit, it
 // stays, and can go on answering reads.
-func (r *reign) inTheWay() bool {
+func (l *leader) inTheWay() bool {
 	able, unknown := 0, 0
-	for _, n := range r.cfg.Group.Nodes() {
-		switch p := &r.peers[n]; {
-		case n == r.cfg.Self && r.stalled():
-		case n == r.cfg.Self:
+	for _, n := range l.cfg.Group.Nodes() {
+		switch p := &l.peers[n]; {
+		case n == l.cfg.Self && l.stalled():
+		case n == l.cfg.Self:
 			able++
-		case r.beyondReach(n):
+		case l.beyondReach(n):
 			unknown++
 		case !p.stalled:
 			able++
 		}
 	}
-	quorum := r.cfg.Group.Quorum()
+	quorum := l.cfg.Group.Quorum()
 	return able < quorum && able+unknown >= quorum
 }
 

@@ -12,9 +12,9 @@ type Trace interface {
 	// Led is told when an incarnation becomes the leader of a term.
 	Led(who Who, term uint64)
 	// Committed is told of each entry, each time that a node tries to apply it.
-	Committed(who Who, position, term uint64, data []byte)
+	Committed(who Who, logIndex, term uint64, data []byte)
 	// Decided is told of each command that a node applies, with its outcome.
-	Decided(who Who, position uint64, i int, c state.Command, o state.Outcome)
+	Decided(who Who, logIndex uint64, i int, c state.Command, o state.Outcome)
 	// Reached is told when a node takes a rare path.
 	Reached(who Who, path string)
 }

@@ -59,7 +59,7 @@ func newCrew(tb testing.TB, groups int) *crew {
 		slot := c.groups[0].Slot(n)
 		w := worker.Start(worker.Config{
 			Orders: invocation.Orders{Slot: slot, Assignments: assignments, Retention: time.Hour}, Life: 1000 * time.Hour,
-			Loop: c.loop, Shards: c, Multi: c, Mail: c, Log: slog.New(slog.DiscardHandler), Program: program,
+			Loop: c.loop, Shards: c, Multi: c, Mail: c, Logger: slog.New(slog.DiscardHandler), Program: program,
 		})
 		c.listeners[slot.Address().Name] = w.Deliver
 	}

@@ -37,7 +37,7 @@ func (w *Worker) askForRelief() {
 		w.startAll()
 		return
 	}
-	ask := &mail.Relieve{Invocation: w.cfg.Invocation, Upto: map[group.Number]store.Incarnation{}}
+	ask := &mail.HandoverRequest{Invocation: w.cfg.Invocation, Upto: map[group.Number]store.Incarnation{}}
 	for _, a := range w.cfg.Assignments {
 		if p := w.byName[a.Group.Number]; p != nil && !p.started {
 			ask.Upto[p.number] = a.Incarnation
@@ -50,12 +50,12 @@ func (w *Worker) askForRelief() {
 // relieve answers a successor. A worker hands nothing over to itself or to its
 // duplicate, whose bids are its own. But it tells even a duplicate which nodes it
 // lacks: while that one waits to bid for them, the keeper starts nobody who could win.
-func (w *Worker) relieve(ask *mail.Relieve) {
+func (w *Worker) relieve(ask *mail.HandoverRequest) {
 	twin := ask.Invocation == w.cfg.Invocation
 	for _, number := range slices.Sorted(maps.Keys(ask.Upto)) {
 		switch p := w.byName[number]; {
 		case p == nil:
-			w.out.Send(w.cfg.Slot.Address(), &mail.Relieved{Group: number})
+			w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: number})
 		case !twin && p.started && !p.leaving && p.Report().Incarnation < ask.Upto[number]:
 			p.leaving = true
 			w.leaving = append(w.leaving, p)
@@ -76,5 +76,5 @@ func (w *Worker) handOverNext() {
 		}
 		w.handOver.Reset(wait)
 	}
-	p.Relieve()
+	p.HandOver()
 }

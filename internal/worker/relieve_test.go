@@ -44,7 +44,7 @@ func (s *slot) Send(to mailbox.Address, letter []byte) {
 func (s *slot) start(o invocation.Orders) (w *Worker) {
 	s.loop.Turn(s.loop.Now(), 0, func() {
 		w = Start(Config{
-			Orders: o, Life: time.Hour, Loop: s.loop, Shards: s, Mail: s, Log: slog.New(slog.DiscardHandler),
+			Orders: o, Life: time.Hour, Loop: s.loop, Shards: s, Mail: s, Logger: slog.New(slog.DiscardHandler),
 			Done: func() {},
 		})
 	})

@@ -53,7 +53,7 @@ type Config struct {
 	Shards  store.Shards      // answers on Loop
 	Multi   store.MultiShards // likewise; nil if the store has no multi-calls
 	Mail    mailbox.Sender
-	Log     *slog.Logger
+	Logger  *slog.Logger
 	Program state.Program
 	Scale   int        // see lsm.Config
 	Cache   int        // bytes in the cache; 0 suits the number of nodes
@@ -114,7 +114,7 @@ func Start(cfg Config) *Worker {
 		p.Node = node.New(node.Config{
 			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
 			Program: cfg.Program, Retention: cfg.Retention, Scale: cfg.Scale,
-			Loop: w.loop, Shards: w.links, Scheduler: scheduler, Outbox: w.out, Cache: cache, Leaders: leaders, Log: cfg.Log, Trace: cfg.Trace,
+			Loop: w.loop, Shards: w.links, Scheduler: scheduler, Outbox: w.out, Cache: cache, Leaders: leaders, Logger: cfg.Logger, Trace: cfg.Trace,
 			Unreachable: w.links.dead, Changed: w.changed, Stopped: func() { w.stopped(p) },
 		})
 		w.posts, w.byName[p.number] = append(w.posts, p), p
@@ -132,7 +132,7 @@ func Start(cfg Config) *Worker {
 func (w *Worker) Deliver(letter []byte) {
 	messages, err := mail.Decode(letter)
 	if err != nil {
-		w.cfg.Log.Warn("dropped a letter", "error", err)
+		w.cfg.Logger.Warn("dropped a letter", "error", err)
 	}
 	for _, m := range messages {
 		if !w.loop.Closed() {
@@ -165,9 +165,9 @@ func (w *Worker) receive(m mail.Message) {
 		}
 	case *mail.RollCall:
 		w.reporter.Within(0)
-	case *mail.Relieve:
+	case *mail.HandoverRequest:
 		w.relieve(m)
-	case *mail.Relieved:
+	case *mail.HandoverDone:
 		if p := w.byName[m.Group]; p != nil && !p.started {
 			w.progress = w.loop.Now()
 			w.start(p)
@@ -212,7 +212,7 @@ func (w *Worker) stopped(p *post) {
 	delete(w.byName, p.number)
 	w.posts = slices.DeleteFunc(slices.Clone(w.posts), func(other *post) bool { return other == p })
 	if p.leaving {
-		w.out.Send(w.cfg.Slot.Address(), &mail.Relieved{Group: p.number})
+		w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: p.number})
 	}
 	w.changed()
 	if len(w.posts) == 0 {

@@ -250,7 +250,7 @@ func (s *Server) acceptDivergence(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if err == nil {
-		err = s.order(r.Context(), g, mail.Request{Verb: mail.Waive, From: d.Position})
+		err = s.order(r.Context(), g, mail.Request{Verb: mail.AcceptDivergence, From: d.Position})
 	}
 	if err != nil {
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", "the route has not gone on; see that the position is the one in `mayfly status`: "+err.Error())

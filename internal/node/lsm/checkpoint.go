@@ -140,7 +140,7 @@ func (t *Tree) checkpoint(f *flush) {
 	for _, d := range slices.Concat(history, tables) {
 		parcels = append(parcels, d.parcel)
 	}
-	root := state.Root{Position: m.Position, Term: m.Term, Manifest: t.shelf.name(1), Version: m.Version}
+	root := state.Root{LogIndex: m.LogIndex, Term: m.Term, Manifest: t.shelf.name(1), Version: m.Version}
 	parcels = append(parcels, m.pack(root.Manifest, t.shelf)...)
 	t.shelf.stamp(t.shelf.begin(root), root.Manifest, m)
 

@@ -24,7 +24,7 @@ func (s *Shelf) Copy(root state.Root, from group.Node, done func(error)) (cancel
 		c.sources[0], c.sources[i] = from, c.sources[0]
 	}
 	switch {
-	case root.Position == 0:
+	case root.LogIndex == 0:
 		c.job.Loop.Defer(func() { c.end(nil) })
 	case s.listed:
 		c.start()
@@ -109,7 +109,7 @@ func (c *copier) read(sp span, sources []group.Node, found func([]store.Item)) {
 			}
 			if err != errMissing {
 				cause = err
-				c.job.Log.Debug("cannot copy a table", "table", id, "from", n, "error", err)
+				c.job.Logger.Debug("cannot copy a table", "table", id, "from", n, "error", err)
 			}
 		},
 		exhausted: func() {

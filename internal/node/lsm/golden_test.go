@@ -16,7 +16,7 @@ var pinnedID = state.TableID{Maker: 0xa1a2a3a4a5a6a7a8, Serial: 500, Pieces: 3}
 
 func pinnedManifest() *manifest {
 	return &manifest{
-		Progress: Progress{Position: 900, Term: 12, Index: 3000, At: 1_800_000_000_000, Version: 6},
+		Progress: Progress{LogIndex: 900, Term: 12, Index: 3000, At: 1_800_000_000_000, Version: 6},
 		trimmed:  40,
 		runs: []run{
 			{level: 2, role: settled, tables: []table{{id: pinnedID, first: []byte("a"), last: []byte("z"), size: 9000, largest: 700, dead: 50}}},

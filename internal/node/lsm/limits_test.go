@@ -54,7 +54,7 @@ func TestAManifestOfAnySizeIsStoredAndReadBack(t *testing.T) {
 	for i := range maxVolumes {
 		m.volumes = append(m.volumes, volume{id: s.name(2), last: uint64(i)})
 	}
-	root, items := state.Root{Position: 1, Manifest: s.name(1)}, map[string][]byte{}
+	root, items := state.Root{LogIndex: 1, Manifest: s.name(1)}, map[string][]byte{}
 	for _, p := range m.pack(root.Manifest, s) {
 		if p.size() > store.MaxBatch/2 {
 			t.Errorf("a part takes %d bytes", p.size())

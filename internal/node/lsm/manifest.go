@@ -12,7 +12,7 @@ import (
 
 // Progress says how much of the log has been applied.
 type Progress struct {
-	Position, Term uint64
+	LogIndex, Term uint64
 	Index          uint64 // of the last command
 	At             int64  // logged time
 	Version        uint32 // of the state machine
@@ -155,7 +155,7 @@ func readID(r *codec.Reader, prev *state.TableID) state.TableID {
 
 func (m *manifest) encode() []byte {
 	w := make(codec.Writer, 0, 1024+8*len(m.volumes))
-	w.Uint(m.Position)
+	w.Uint(m.LogIndex)
 	w.Uint(m.Term)
 	w.Uint(m.Index)
 	w.Int(m.At)
@@ -308,7 +308,7 @@ func assemble(plain []byte, parts []store.Item) (*manifest, error) {
 // Keys returns the key of every piece that a snapshot needs, for whoever audits a
 // partition from outside. get returns the value under a key, or nil.
 func Keys(r state.Root, get func(key []byte) []byte) (keys [][]byte, err error) {
-	if r.Position == 0 {
+	if r.LogIndex == 0 {
 		return nil, nil
 	}
 	item := func(id state.TableID) store.Item {

@@ -172,7 +172,7 @@ func (s *Shelf) load(job *record.Access, sp span, priority record.Priority, done
 			case n == self && lacks(err):
 				s.repair(sp.table, err)
 			case errors.Is(err, codec.ErrVersion):
-				s.access.Log.Error("cannot read a table", "table", sp.table, "error", err)
+				s.access.Logger.Error("cannot read a table", "table", sp.table, "error", err)
 			}
 		},
 		found: done,
@@ -190,7 +190,7 @@ func (s *Shelf) load(job *record.Access, sp span, priority record.Priority, done
 // damaged. Any other table is none of this node's business.
 func (s *Shelf) Check(id state.TableID) {
 	root := s.editions[0].root
-	if s.checking || root.Position == 0 {
+	if s.checking || root.LogIndex == 0 {
 		return
 	}
 	s.checking = true
@@ -225,7 +225,7 @@ func (s *Shelf) repair(id state.TableID, cause error) {
 	// Tables also go missing under a zombie, whose successor collects them, and
 	// under a node whose shard came back empty. Either is fenced here.
 	s.access.Write(store.Batch{}, func() {
-		s.access.Log.Error("a table of this node's snapshot is unusable", "table", id, "error", cause)
+		s.access.Logger.Error("a table of this node's snapshot is unusable", "table", id, "error", cause)
 		s.refetch(id, cause, 1)
 	})
 }
@@ -252,7 +252,7 @@ func (s *Shelf) refetch(id state.TableID, cause error, round int) {
 			}
 			s.put(s.access, []parcel{{id, pieces}}, func() {
 				delete(s.repairing, id)
-				s.access.Log.Warn("repaired a table from a peer", "table", id)
+				s.access.Logger.Warn("repaired a table from a peer", "table", id)
 			})
 		},
 		exhausted: func() {

@@ -109,7 +109,7 @@ func Open(cfg TreeConfig, root state.Root) *Tree {
 		active: &changes{}, frozen: &changes{}, living: map[string]bool{}, fetches: map[pieceID]*fetch{},
 	}
 	t.txn.tree = t
-	if root.Position == 0 {
+	if root.LogIndex == 0 {
 		t.manifest = &manifest{}
 		return t
 	}

@@ -102,16 +102,16 @@ func (inv Inventory) WentOnFrom(term uint64) bool {
 }
 
 // Covers reports whether a majority of the records are intact, and the snapshot of each
-// intact one reaches a position.
-func (inv Inventory) Covers(position uint64) bool {
-	isBehind := func(r Record) bool { return r.Condition == Intact && r.Root.Position < position }
+// intact one reaches a log index.
+func (inv Inventory) Covers(logIndex uint64) bool {
+	isBehind := func(r Record) bool { return r.Condition == Intact && r.Root.LogIndex < logIndex }
 	return inv.Count(Intact) >= inv.Group.Quorum() && !slices.ContainsFunc(inv.Records, isBehind)
 }
 
 // Best returns the intact record with the most up-to-date log, if there is one.
 func (inv Inventory) Best() (best Record, ok bool) {
 	for _, r := range inv.Records {
-		if r.Condition == Intact && (!ok || !best.Reaches(r.Head)) {
+		if r.Condition == Intact && (!ok || !best.IsUpToDate(r.Head)) {
 			best, ok = r, true
 		}
 	}
@@ -125,7 +125,7 @@ type Provisioner struct {
 }
 
 func (p Provisioner) access(g group.Group, self group.Node) *record.Access {
-	return &record.Access{Loop: p.Loop.Child(), Shards: p.Shards, Log: slog.Default(), Group: g, Self: self, Meter: &mail.Meter{}}
+	return &record.Access{Loop: p.Loop.Child(), Shards: p.Shards, Logger: slog.Default(), Group: g, Self: self, Meter: &mail.Meter{}}
 }
 
 // Inspect reads each of a group's records once, and changes nothing.

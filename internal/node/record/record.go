@@ -25,7 +25,7 @@ const (
 type Access struct {
 	Loop   *loop.Loop
 	Shards store.Shards
-	Log    *slog.Logger
+	Logger *slog.Logger
 	Group  group.Group
 	Self   group.Node
 	Claim  store.Claim

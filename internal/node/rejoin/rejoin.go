@@ -49,8 +49,8 @@ type Config struct {
 	Record *record.Access
 	Log    *wal.Log
 	Shelf  *lsm.Shelf
-	// Raise asks a node, which may be this one, to store at least a term.
-	Raise func(n group.Node, term uint64)
+	// AdvanceTerm asks a node, which may be this one, to store at least a term.
+	AdvanceTerm func(n group.Node, term uint64)
 	// Damaged tells a node that its record does not read back.
 	Damaged func(n group.Node)
 	// Trouble is told why the group waits for its disks, or "" when it does not.
@@ -82,7 +82,7 @@ func (r *rejoin) begin() {
 		r.copy(best, vs[best].Root, r.begin, func() {
 			r.first, r.target = vs, term+1
 			for _, n := range r.Record.Group.Nodes() {
-				r.Raise(n, r.target)
+				r.AdvanceTerm(n, r.target)
 			}
 			r.witness()
 		})
@@ -109,7 +109,7 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 	switch {
 	case best == 0:
 		r.finish(term)
-	case from != 0 && r.counts(vs, from) && loaded.Reaches(vs[best].Head):
+	case from != 0 && r.counts(vs, from) && loaded.IsUpToDate(vs[best].Head):
 		r.copy(from, loaded.Root, r.witness, func() {
 			r.Reached("rejoin copies a log")
 			r.Log.Reset(loaded.Root, loaded.Entries)
@@ -170,7 +170,7 @@ func (r *rejoin) usable(n group.Node, v wal.View, err error) bool {
 		r.Damaged(n)
 	case err != nil:
 	case v.Term < r.target:
-		r.Raise(n, r.target)
+		r.AdvanceTerm(n, r.target)
 	default:
 		return true
 	}
@@ -250,7 +250,7 @@ func (r *rejoin) best(vs views) (best group.Node, term uint64) {
 			continue
 		}
 		term = max(term, vs[n].Term)
-		if n != r.Record.Self && !head.Reaches(vs[n].Head) {
+		if n != r.Record.Self && !head.IsUpToDate(vs[n].Head) {
 			best, head = n, vs[n].Head
 		}
 	}
@@ -258,13 +258,13 @@ func (r *rejoin) best(vs views) (best group.Node, term uint64) {
 }
 
 func (r *rejoin) copy(from group.Node, root state.Root, failed, done func()) {
-	if root.Position == 0 {
+	if root.LogIndex == 0 {
 		done()
 		return
 	}
 	r.Shelf.Copy(root, from, func(err error) {
 		if err != nil {
-			r.Record.Log.Warn("cannot copy a snapshot yet", "from", from, "error", err)
+			r.Record.Logger.Warn("cannot copy a snapshot yet", "from", from, "error", err)
 			r.later(failed)
 			return
 		}

@@ -75,7 +75,7 @@ func (r *Replica) confirm(b ballot) {
 }
 
 func (r *Replica) win(b ballot) {
-	defer r.tell()
+	defer r.notify()
 	for n, epoch := range b.votes {
 		if epoch != 0 {
 			r.step(r.message(raftpb.MsgVoteResp, group.Node(n), r.cfg.Record.Self, b.term))

@@ -67,7 +67,7 @@ type Replica struct {
 	held       []held
 	ballot     ballot
 	installing state.Root // the root behind a snapshot that Raft may ask to store
-	told       Status
+	notified   Status
 
 	early      []*raftpb.Message
 	earlyTimer *loop.Timer
@@ -82,10 +82,10 @@ type held struct {
 // New returns a follower.
 func New(cfg Config) *Replica {
 	r := &Replica{cfg: cfg}
-	r.earlyTimer = cfg.Record.Loop.NewTimer(func() { r.stepEarly(math.MaxUint64); r.tell() })
-	r.Commit = cfg.Log.Head().Root.Position
+	r.earlyTimer = cfg.Record.Loop.NewTimer(func() { r.stepEarly(math.MaxUint64); r.notify() })
+	r.Commit = cfg.Log.Head().Root.LogIndex
 	r.boot()
-	r.told = r.Status
+	r.notified = r.Status
 	return r
 }
 
@@ -115,7 +115,7 @@ func (r *Replica) boot() {
 
 // Step takes a message from a peer. epoch is the sender's, if it is a vote.
 func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
-	defer r.tell()
+	defer r.notify()
 	switch m.GetType() {
 	case raftpb.MsgVoteResp:
 		if !m.GetReject() {
@@ -132,7 +132,7 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 		r.stepEarly(0)
 		return
 	case raftpb.MsgHeartbeat:
-		m = r.believable(m)
+		m = r.clampCommit(m)
 	case raftpb.MsgAppResp:
 		// Only a zombie can lack what its node has acknowledged. Raft would send the
 		// same probe again at once, to every worker of that node, and so on without end.
@@ -158,11 +158,11 @@ func (r *Replica) matched(node uint64) (match uint64) {
 	return match
 }
 
-// believable cuts a heartbeat's commit index down to what this log is known to
+// clampCommit cuts a heartbeat's commit index down to what this log is known to
 // share with the leader's. Raft takes it on trust, since the leader sends no more
 // than the node has acknowledged. But that may have been another incarnation,
 // and a zombie's log can be shorter than its successor's, or differ from it.
-func (r *Replica) believable(m *raftpb.Message) *raftpb.Message {
+func (r *Replica) clampCommit(m *raftpb.Message) *raftpb.Message {
 	shared := r.Commit
 	if head := r.cfg.Log.Head(); head.LastTerm == m.GetTerm() {
 		shared = head.Last
@@ -206,7 +206,7 @@ func (r *Replica) stepEarly(force uint64) {
 
 // Campaign asks for pre-votes, and stands for election if it gets them.
 func (r *Replica) Campaign() {
-	defer r.tell()
+	defer r.notify()
 	r.markApplied()
 	_ = r.raw.Campaign()
 	r.drain(false)
@@ -222,9 +222,9 @@ func (r *Replica) markApplied() {
 	})
 }
 
-// Propose appends an entry to a leader's log, at the position after its last.
+// Propose appends an entry to a leader's log, at the log index after its last.
 func (r *Replica) Propose(data []byte) {
-	defer r.tell()
+	defer r.notify()
 	if err := r.raw.Propose(data); err != nil {
 		panic(err)
 	}
@@ -243,9 +243,9 @@ func (r *Replica) Restarted(n group.Node) {
 	r.Heartbeat()
 }
 
-// Raise moves to a term, if it is higher.
-func (r *Replica) Raise(term uint64) {
-	defer r.tell()
+// AdvanceTerm moves to a term, if it is higher.
+func (r *Replica) AdvanceTerm(term uint64) {
+	defer r.notify()
 	if term > r.Term {
 		r.step(r.message(raftpb.MsgHeartbeatResp, r.cfg.Record.Self, r.cfg.Record.Self, term))
 	}
@@ -254,18 +254,19 @@ func (r *Replica) Raise(term uint64) {
 // Resign makes a leader a follower. It needs no write, so it works when the
 // store does not.
 func (r *Replica) Resign() {
-	defer r.tell()
+	defer r.notify()
 	r.boot()
 }
 
-// HandTo tells a follower to stand for election at once. Its log need only be
-// complete in memory, since the write of its own vote carries the rest.
-func (r *Replica) HandTo(n group.Node) {
+// TransferLeader ends a leadership transfer: it tells a follower to stand for election at
+// once. Raft's own TransferLeader would first wait for the follower to store the whole log.
+// Here it need only have it in memory, since the write of its own vote carries the rest.
+func (r *Replica) TransferLeader(n group.Node) {
 	r.cfg.Send(r.message(raftpb.MsgTimeoutNow, r.cfg.Record.Self, n, r.Term))
 }
 
-// Keeping reports whether a leader is sending n its entries as they come.
-func (r *Replica) Keeping(n group.Node) (ok bool) {
+// Replicating reports whether a leader is sending n its entries as they come.
+func (r *Replica) Replicating(n group.Node) (ok bool) {
 	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == uint64(n) {
 			ok = p.State == tracker.StateReplicate && p.Next > r.cfg.Log.Head().Last
@@ -274,29 +275,29 @@ func (r *Replica) Keeping(n group.Node) (ok bool) {
 	return ok
 }
 
-// Install points a follower's record at a snapshot that is on its shelf, and
+// Install points a follower's record at a snapshot whose tables it has, and
 // tells the leader how far that brings it. A snapshot holds only committed
 // entries, which every leader from then on has too; so it is sound to treat it
 // as sent by the present leader, whichever node it was copied from.
 func (r *Replica) Install(root state.Root) {
-	defer r.tell()
+	defer r.notify()
 	if r.Role != raft.StateFollower || r.Leader == 0 {
 		return
 	}
 	m := r.message(raftpb.MsgSnap, r.Leader, r.cfg.Record.Self, r.Term)
 	m.Snapshot = &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index: &root.Position, Term: &root.Term, ConfState: r.voters(),
+		Index: &root.LogIndex, Term: &root.Term, ConfState: r.voters(),
 	}}
 	r.installing = root
 	r.step(m)
-	if have := r.cfg.Log.Head().Root; root != have && root.Position >= have.Position {
+	if have := r.cfg.Log.Head().Root; root != have && root.LogIndex >= have.LogIndex {
 		r.cfg.Log.SetRoot(root)
 	}
 }
 
 // Stored releases what was waiting for the store. The log's owner calls it.
 func (r *Replica) Stored() {
-	defer r.tell()
+	defer r.notify()
 	stored, _ := r.cfg.Log.Stored()
 	for len(r.held) > 0 && r.held[0].version <= stored {
 		m := r.held[0].Message
@@ -397,9 +398,9 @@ func (r *Replica) release(m *raftpb.Message) {
 	}
 }
 
-func (r *Replica) tell() {
-	if was := r.told; was != r.Status {
-		r.told = r.Status
+func (r *Replica) notify() {
+	if was := r.notified; was != r.Status {
+		r.notified = r.Status
 		r.cfg.Changed(was)
 	}
 }

@@ -19,15 +19,15 @@ import (
 func TestEarlyAppendsAreLetInWithinBounds(t *testing.T) {
 	const margin = 1 << 20
 	access := &record.Access{
-		Loop: loop.New(1), Log: slog.New(slog.DiscardHandler), Group: group.Catalog, Self: 2,
+		Loop: loop.New(1), Logger: slog.New(slog.DiscardHandler), Group: group.Catalog, Self: 2,
 		Claim: store.Claim{Incarnation: 1}, Meter: new(mail.Meter),
 	}
 	log := wal.Open(access, wal.Record{}, func() {})
 	r := New(Config{Record: access, Log: log, Send: func(*raftpb.Message) {}, Changed: func(Status) {}})
-	arrive := func(position uint64) {
+	arrive := func(logIndex uint64) {
 		m := r.message(raftpb.MsgApp, 1, 2, 1)
-		m.Index, m.LogTerm = new(position-1), new(min(position-1, 1))
-		m.Entries = []*raftpb.Entry{{Index: &position, Term: m.Term, Data: make([]byte, MaxAppend)}}
+		m.Index, m.LogTerm = new(logIndex-1), new(min(logIndex-1, 1))
+		m.Entries = []*raftpb.Entry{{Index: &logIndex, Term: m.Term, Data: make([]byte, MaxAppend)}}
 		r.Step(m, 0)
 	}
 

@@ -20,14 +20,14 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 func (s storage) FirstIndex() (uint64, error) { return s.cfg.Log.First(), nil }
 func (s storage) LastIndex() (uint64, error)  { return s.cfg.Log.Head().Last, nil }
 
-func (s storage) Term(position uint64) (uint64, error) {
+func (s storage) Term(logIndex uint64) (uint64, error) {
 	switch log := s.cfg.Log; {
-	case position < log.First()-1:
+	case logIndex < log.First()-1:
 		return 0, raft.ErrCompacted
-	case position > log.Head().Last:
+	case logIndex > log.Head().Last:
 		return 0, raft.ErrUnavailable
 	default:
-		return log.Term(position), nil
+		return log.Term(logIndex), nil
 	}
 }
 
@@ -39,12 +39,12 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		entries []*raftpb.Entry
 		size    uint64
 	)
-	for position := lo; position < hi; position++ {
-		e := s.cfg.Log.Entry(position)
-		if size += uint64(len(e.Data)) + 16; size > maxSize && position > lo {
+	for logIndex := lo; logIndex < hi; logIndex++ {
+		e := s.cfg.Log.Entry(logIndex)
+		if size += uint64(len(e.Data)) + 16; size > maxSize && logIndex > lo {
 			break
 		}
-		entries = append(entries, mail.NewEntry(position, e.Term, e.Data))
+		entries = append(entries, mail.NewEntry(logIndex, e.Term, e.Data))
 	}
 	return entries, nil
 }

@@ -72,11 +72,11 @@ func TestAWaiverCoversOnlyItsEntries(t *testing.T) {
 	second, _ := n.propose(state.Batch{Stamp: epoch, Commands: []state.Command{{Scope: "s", ID: "next"}}})
 
 	n = running(t, function(func(tx state.Tx) []byte { panic("no") }))
-	n.state.Waive(1)
+	n.state.AcceptDivergence(1)
 	if _, err := n.replay(first); err != nil {
 		t.Fatal(err)
 	}
-	n.await("a snapshot of what was waived", func() bool { return n.stored.Position == 1 })
+	n.await("a snapshot of what was waived", func() bool { return n.stored.LogIndex == 1 })
 	if _, err := n.replay(second); !errors.Is(err, rsm.ErrDiverged) {
 		t.Errorf("past the waiver: %v", err)
 	}
@@ -203,7 +203,7 @@ func TestSnapshotsFollowMemoryNotTheLog(t *testing.T) {
 	for i := range 10 {
 		n.do("s", fmt.Sprint(i), "")
 	}
-	n.await("a snapshot of a few hundred bytes of log", func() bool { return n.stored.Position > 0 })
+	n.await("a snapshot of a few hundred bytes of log", func() bool { return n.stored.LogIndex > 0 })
 
 	n.settle()
 	n.hung[0] = true

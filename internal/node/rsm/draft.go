@@ -19,7 +19,7 @@ type Draft struct {
 	answered int // bytes
 }
 
-// Draft begins the entry at Position()+1, under a version of the machine. The State
+// Draft begins the entry at LogIndex()+1, under a version of the machine. The State
 // must answer no query until the draft is closed. A draft with no commands may instead be dropped.
 func (s *State) Draft(stamp int64, version uint32) Draft {
 	return Draft{Batch: state.Batch{Stamp: stamp, Version: version}, state: s}

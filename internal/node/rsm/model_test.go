@@ -267,7 +267,7 @@ func (t *trial) write() {
 }
 
 func (t *trial) catchUp() {
-	for p := t.leader.state.Position(); p < uint64(len(t.log)); p++ {
+	for p := t.leader.state.LogIndex(); p < uint64(len(t.log)); p++ {
 		got, err := t.leader.replay(t.log[p])
 		t.same(fmt.Sprint("the replay of entry ", p+1), err, nil)
 		t.same(fmt.Sprint("entry ", p+1), got, t.outcomes[p])

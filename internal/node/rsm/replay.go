@@ -11,7 +11,7 @@ import (
 // logged it did.
 var ErrDiverged = errors.New("the state machine works out other results than were given")
 
-// Replay runs the entry at Position()+1 again, calling decided with the outcome of
+// Replay runs the entry at LogIndex()+1 again, calling decided with the outcome of
 // each command in turn. After a miss it returns false, is called again with the same
 // entry, and resumes at the command that missed.
 //
@@ -26,7 +26,7 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 			return false, err
 		}
 	}
-	waived := s.applied.Position < s.waived
+	mayDiverge := s.applied.LogIndex < s.mayDiverge
 	for s.next < len(b.Commands) {
 		c := b.Commands[s.next]
 		o, first := s.try(c, s.under(b))
@@ -36,14 +36,14 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 		s.forget(c)
 		if o.Status == state.Failed {
 			s.failed()
-			if !waived {
+			if !mayDiverge {
 				return false, fmt.Errorf("%w: %s", ErrDiverged, o.Answer)
 			}
 			first = false // it takes its index, and leaves nothing
 		}
 		decided(s.take(b, c, o, first))
 	}
-	if uint64(s.digest) != b.Digest && !waived {
+	if uint64(s.digest) != b.Digest && !mayDiverge {
 		return false, s.divergence(b)
 	}
 	if b.Stamp == 0 {
@@ -66,10 +66,10 @@ func (s *State) divergence(b state.Batch) error {
 	return fmt.Errorf("%w, for %s, or for one of the %d after it", ErrDiverged, first, n-1)
 }
 
-// Waive has Replay take the entries up to a position as this machine works them out,
+// AcceptDivergence has Replay take the entries up to a log index as this machine works them out,
 // whatever was answered before. That breaks the promises, so only an operator may ask
 // for it.
-func (s *State) Waive(position uint64) {
-	s.waived = position
-	s.Cover(position)
+func (s *State) AcceptDivergence(logIndex uint64) {
+	s.mayDiverge = logIndex
+	s.Cover(logIndex)
 }

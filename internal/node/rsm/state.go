@@ -36,15 +36,15 @@ type Config struct {
 type State struct {
 	cfg     Config
 	tree    *lsm.Tree
-	applied lsm.Progress // all but Position and Term may be partway into the next entry
+	applied lsm.Progress // all but LogIndex and Term may be partway into the next entry
 	next    int          // the first command of that entry that is not applied
 	digest  digest       // of the commands before that one
 	tx      tx
 
-	// These are positions.
-	saved    uint64 // of the newest snapshot
-	obsolete uint64 // see Cover
-	waived   uint64 // see Waive
+	// These are log indexes.
+	saved      uint64 // of the newest snapshot
+	obsolete   uint64 // see Cover
+	mayDiverge uint64 // see Waive
 
 	holds   map[commandName]*lsm.Hold // of commands that have missed, until they are applied
 	quoting map[uint64]*lsm.Hold      // of outcomes that wait for their quotations, by index
@@ -62,8 +62,8 @@ const entryOverhead = 64
 func Open(cfg Config, root state.Root) *State {
 	s := &State{
 		cfg:     cfg,
-		applied: lsm.Progress{Position: root.Position, Term: root.Term, Version: max(root.Version, cfg.Version)},
-		saved:   root.Position,
+		applied: lsm.Progress{LogIndex: root.LogIndex, Term: root.Term, Version: max(root.Version, cfg.Version)},
+		saved:   root.LogIndex,
 		holds:   map[commandName]*lsm.Hold{},
 		quoting: map[uint64]*lsm.Hold{},
 		waiting: map[string]waiter{},
@@ -81,7 +81,7 @@ func Open(cfg Config, root state.Root) *State {
 }
 
 func (s *State) checkpointed(root state.Root) {
-	s.saved = root.Position
+	s.saved = root.LogIndex
 	s.cfg.Checkpointed(root)
 }
 
@@ -97,11 +97,11 @@ func (s *State) Close() { s.tree.Close() }
 // Warm reports whether what Open started has been loaded.
 func (s *State) Warm() bool { return s.tree.Warm() }
 
-// Next returns how many commands of the entry after Position are applied.
+// Next returns how many commands of the entry after LogIndex are applied.
 func (s *State) Next() int { return s.next }
 
-// Position returns the position of the last log entry that is wholly applied.
-func (s *State) Position() uint64 { return s.applied.Position }
+// LogIndex returns the log index of the last log entry that is wholly applied.
+func (s *State) LogIndex() uint64 { return s.applied.LogIndex }
 
 // maxHolds bounds looking ahead: so many commands may be keeping what they fetch.
 const maxHolds = 128
@@ -175,7 +175,7 @@ func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool
 // step gives the next index to a command of the entry b, or to b itself.
 func (s *State) step(b state.Batch) {
 	if b.Version > s.applied.Version {
-		s.Cover(s.applied.Position)
+		s.Cover(s.applied.LogIndex)
 	}
 	s.applied = s.under(b)
 	s.applied.Index++
@@ -191,7 +191,7 @@ func (s *State) finish(term uint64, b state.Batch) {
 	for _, c := range b.Commands {
 		size += c.Size()
 	}
-	s.applied.Position, s.applied.Term = s.applied.Position+1, term
+	s.applied.LogIndex, s.applied.Term = s.applied.LogIndex+1, term
 	s.next, s.digest = 0, 0
 	s.tree.Advance(s.applied, size)
 }
@@ -281,9 +281,9 @@ func (s *State) Maintain(now int64) {
 	}
 }
 
-// Cover has Maintain see to it that a snapshot covers the entries up to a position, so
+// Cover has Maintain see to it that a snapshot covers the entries up to a log index, so
 // that no later leader has to run them again.
-func (s *State) Cover(position uint64) { s.obsolete = max(s.obsolete, position) }
+func (s *State) Cover(logIndex uint64) { s.obsolete = max(s.obsolete, logIndex) }
 
 // Flush starts a checkpoint of all that has been applied, due or not, unless one
 // is being written or an entry is half applied.

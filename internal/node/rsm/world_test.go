@@ -171,7 +171,7 @@ func (n *node) restart() {
 		n.Fatal(err)
 	}
 	n.access = &record.Access{
-		Loop: n.loop.Child(), Shards: n.world, Log: slog.New(slog.DiscardHandler), Group: n.group,
+		Loop: n.loop.Child(), Shards: n.world, Logger: slog.New(slog.DiscardHandler), Group: n.group,
 		Self: n.self, Claim: claim, Meter: &n.meter, Fenced: func(err error) { n.Fatal(err) },
 	}
 	n.state, n.lost = nil, nil

@@ -31,15 +31,15 @@ var items = golden.Format[keyed]{
 
 func TestFormatOfValues(t *testing.T) {
 	g := golden.Open(t, "values")
-	standing := Standing{Term: 300, Vote: 4, Joined: 0x0102030405060708, Repair: 0x1111}
-	root := state.Root{Position: 1000, Term: 290, Manifest: state.TableID{Maker: 0xa1a2a3a4a5a6a7a8, Serial: 500, Pieces: 1}, Version: 6}
+	hardState := HardState{Term: 300, Vote: 4, Joined: 0x0102030405060708, Repair: 0x1111}
+	root := state.Root{LogIndex: 1000, Term: 290, Manifest: state.TableID{Maker: 0xa1a2a3a4a5a6a7a8, Serial: 500, Pieces: 1}, Version: 6}
 	items.Pin(g, "a value with entries", keyed{id{9, 700}, value{
-		Head: Head{Standing: standing, Root: root, Last: 1012, LastTerm: 299},
+		Head: Head{HardState: hardState, Root: root, Last: 1012, LastTerm: 299},
 		base: id{8, 650}, from: 1011, entries: []Entry{{Term: 298, Data: []byte("entry")}, {Term: 299}},
 	}})
-	items.Pin(g, "a provisioned record", keyed{id{1, 2}, value{Head: Head{Standing: Standing{Joined: Provisioned}}, from: 1}})
+	items.Pin(g, "a provisioned record", keyed{id{1, 2}, value{Head: Head{HardState: HardState{Joined: Provisioned}}, from: 1}})
 
 	var epoch golden.Table
-	epoch.Add("under the boot 0xf00f", standing.Epoch(0xf00f))
+	epoch.Add("under the boot 0xf00f", hardState.Epoch(0xf00f))
 	g.Pin("an epoch", epoch.Bytes())
 }

@@ -27,7 +27,7 @@ type Version uint64
 // Stored has caught up with the Version that it had.
 type Log struct {
 	head Head
-	// entries[i] is at position start+1+i. They may reach back behind the root,
+	// entries[i] is at log index start+1+i. They may reach back behind the root,
 	// for the sake of followers that lag.
 	start, startTerm uint64
 	entries          []Entry
@@ -48,18 +48,18 @@ func Open(a *record.Access, r Record, stored func()) *Log {
 // Head returns the head as it is in memory.
 func (l *Log) Head() Head { return l.head }
 
-// First returns the position of the oldest entry in memory.
+// First returns the log index of the oldest entry in memory.
 func (l *Log) First() uint64 { return l.start + 1 }
 
-// Entry returns the entry at a position from First to Head().Last.
-func (l *Log) Entry(position uint64) Entry { return l.entries[position-l.First()] }
+// Entry returns the entry at a log index from First to Head().Last.
+func (l *Log) Entry(logIndex uint64) Entry { return l.entries[logIndex-l.First()] }
 
-// Term returns the term at a position from First()-1 to Head().Last.
-func (l *Log) Term(position uint64) uint64 {
-	if position == l.start {
+// Term returns the term at a log index from First()-1 to Head().Last.
+func (l *Log) Term(logIndex uint64) uint64 {
+	if logIndex == l.start {
 		return l.startTerm
 	}
-	return l.Entry(position).Term
+	return l.Entry(logIndex).Term
 }
 
 // Tail returns the size in bytes of the entries that no snapshot covers.
@@ -78,26 +78,26 @@ func (l *Log) SetVote(term uint64, vote group.Node) {
 	l.changed(untouched)
 }
 
-// Append puts e at a position, in place of that entry and all after it. It copies e's data,
+// Append puts e at a log index, in place of that entry and all after it. It copies e's data,
 // which may be a sliver of a letter: a quiet group would keep that alive for minutes.
-func (l *Log) Append(position uint64, e Entry) {
-	if position <= l.head.Root.Position || position > l.head.Last+1 {
-		panic(fmt.Sprintf("wal: append at %d to a log of (%d, %d]", position, l.head.Root.Position, l.head.Last))
+func (l *Log) Append(logIndex uint64, e Entry) {
+	if logIndex <= l.head.Root.LogIndex || logIndex > l.head.Last+1 {
+		panic(fmt.Sprintf("wal: append at %d to a log of (%d, %d]", logIndex, l.head.Root.LogIndex, l.head.Last))
 	}
-	keep := position - l.First()
+	keep := logIndex - l.First()
 	l.tail += weigh(e) - weigh(l.entries[keep:]...)
 	l.entries = append(l.entries[:keep], Entry{e.Term, bytes.Clone(e.Data)})
-	l.head.Last, l.head.LastTerm = position, e.Term
+	l.head.Last, l.head.LastTerm = logIndex, e.Term
 	l.access.Meter.BytesLogged += uint64(len(e.Data))
-	l.changed(position)
+	l.changed(logIndex)
 }
 
 // SetRoot points the record at a snapshot of a prefix of its log.
 func (l *Log) SetRoot(root state.Root) {
-	if root.Position < l.head.Root.Position || l.Term(root.Position) != root.Term {
+	if root.LogIndex < l.head.Root.LogIndex || l.Term(root.LogIndex) != root.Term {
 		panic(fmt.Sprintf("wal: root %v does not follow %v in this log", root, l.head.Root))
 	}
-	l.tail -= weigh(l.entries[l.head.Root.Position-l.start : root.Position-l.start]...)
+	l.tail -= weigh(l.entries[l.head.Root.LogIndex-l.start : root.LogIndex-l.start]...)
 	l.head.Root = root
 	l.changed(untouched)
 }
@@ -109,8 +109,8 @@ func (l *Log) Reset(root state.Root, entries []Entry) {
 }
 
 func (l *Log) replace(root state.Root, entries []Entry) {
-	l.start, l.startTerm, l.entries, l.tail = root.Position, root.Term, entries, weigh(entries...)
-	l.head.Root, l.head.Last = root, root.Position+uint64(len(entries))
+	l.start, l.startTerm, l.entries, l.tail = root.LogIndex, root.Term, entries, weigh(entries...)
+	l.head.Root, l.head.Last = root, root.LogIndex+uint64(len(entries))
 	l.head.LastTerm = l.Term(l.head.Last)
 }
 
@@ -132,12 +132,12 @@ func (l *Log) Abandon() {
 	l.Reset(state.Root{}, nil)
 }
 
-// Forget frees the memory of the entries up to a position that the root covers.
-func (l *Log) Forget(position uint64) {
-	if position = min(position, l.head.Root.Position); position > l.start {
-		term := l.Term(position)
-		l.entries = slices.Clone(l.entries[position-l.start:])
-		l.start, l.startTerm = position, term
+// Forget frees the memory of the entries up to a log index that the root covers.
+func (l *Log) Forget(logIndex uint64) {
+	if logIndex = min(logIndex, l.head.Root.LogIndex); logIndex > l.start {
+		term := l.Term(logIndex)
+		l.entries = slices.Clone(l.entries[logIndex-l.start:])
+		l.start, l.startTerm = logIndex, term
 	}
 }
 

@@ -21,7 +21,7 @@ type View struct {
 }
 
 // Epoch returns the record's present epoch.
-func (v View) Epoch() Epoch { return v.Standing.Epoch(v.Boot) }
+func (v View) Epoch() Epoch { return v.HardState.Epoch(v.Boot) }
 
 // Trusted reports whether the record holds all that its node ever promised: it
 // rejoined in this epoch, and within an epoch nothing is lost.
@@ -40,13 +40,13 @@ func Peek(a *record.Access, n group.Node, done func(View, error)) {
 	})
 }
 
-// PeekStanding is Peek for the Standing alone, which spares the store the newest entries.
-func PeekStanding(a *record.Access, n group.Node, done func(View, error)) {
-	a.TryRead(n, store.Query{From: everyValue, Last: true, Prefix: maxStanding}, func(p store.Page, err error) {
+// PeekHardState is Peek for the HardState alone, which spares the store the newest entries.
+func PeekHardState(a *record.Access, n group.Node, done func(View, error)) {
+	a.TryRead(n, store.Query{From: everyValue, Last: true, Prefix: maxHardState}, func(p store.Page, err error) {
 		v := View{Boot: p.Boot, Incarnation: p.Incarnation}
 		if err == nil && len(p.Items) > 0 {
 			r := codec.NewReader(p.Items[0].Value)
-			v.Standing, err = openStanding(&r, sealName(a.Group.Partition(n), p.Items[0].Key))
+			v.HardState, err = openHardState(&r, sealName(a.Group.Partition(n), p.Items[0].Key))
 		}
 		done(v, err)
 	})
@@ -168,9 +168,9 @@ func Assemble(partition string, items []store.Item) (Record, error) {
 	r.Head, r.values[i].last = v.Head, v.Last
 	var (
 		backward []Entry
-		want     = v.Last // the highest position still missing
+		want     = v.Last // the highest log index still missing
 	)
-	for want > r.Root.Position {
+	for want > r.Root.LogIndex {
 		if want > v.Last {
 			return r, fmt.Errorf("no entry at position %d: %w", want, codec.ErrDamaged)
 		}

@@ -26,8 +26,8 @@ type Epoch uint64
 // to rejoin. Such a record is suspect, but it is not lost.
 const Provisioned Epoch = 1
 
-// A Standing is what a node has promised, and whether it may be believed.
-type Standing struct {
+// A HardState is what a node has promised, and whether it may be believed.
+type HardState struct {
 	Term   uint64
 	Vote   group.Node
 	Joined Epoch  // in which the node last rejoined, or Provisioned; 0 if the record is lost
@@ -35,25 +35,25 @@ type Standing struct {
 }
 
 // Epoch returns the record's epoch under a boot of its shard.
-func (s Standing) Epoch(boot store.Boot) Epoch { return Epoch(uint64(boot) ^ s.Repair) }
+func (s HardState) Epoch(boot store.Boot) Epoch { return Epoch(uint64(boot) ^ s.Repair) }
 
 // Lost reports whether the record is known to have lost what it held: it was found
 // empty or damaged, and is not yet rebuilt. Storing a term does not change that.
-func (s Standing) Lost() bool { return s.Joined == 0 }
+func (s HardState) Lost() bool { return s.Joined == 0 }
 
 // Abandoned reports whether the record was found damaged and is not yet rebuilt.
-func (s Standing) Abandoned() bool { return s.Repair != 0 && s.Joined == 0 }
+func (s HardState) Abandoned() bool { return s.Repair != 0 && s.Joined == 0 }
 
 // A Head is all of a record but its entries. Every value carries the whole head:
 // a part kept under a key of its own could be set back by a write that lands late.
 type Head struct {
-	Standing
+	HardState
 	Root           state.Root
 	Last, LastTerm uint64 // of the last entry, or of Root if there is none
 }
 
-// Reaches reports whether h's log is at least as up to date as other's.
-func (h Head) Reaches(other Head) bool {
+// IsUpToDate reports whether h's log is at least as up to date as other's.
+func (h Head) IsUpToDate(other Head) bool {
 	return h.LastTerm > other.LastTerm || h.LastTerm == other.LastTerm && h.Last >= other.Last
 }
 
@@ -83,7 +83,7 @@ func parseKey(key []byte) (id, error) {
 	return id{store.Incarnation(binary.BigEndian.Uint64(key)), binary.BigEndian.Uint64(key[8:])}, nil
 }
 
-// A value is one store item: the head, and the log from position from to its
+// A value is one store item: the head, and the log from log index from to its
 // end. Below from, the log is as it was in the value base.
 type value struct {
 	Head
@@ -97,11 +97,11 @@ func sealName(partition string, key []byte) []byte {
 }
 
 // A value starts with its standing, under a checksum of its own, so that the proof of a read
-// can fetch just that. maxStanding is the most bytes that this takes.
-const maxStanding = 1 + 2*binary.MaxVarintLen64 + 1 + 8 + codec.SealSize
+// can fetch just that. maxHardState is the most bytes that this takes.
+const maxHardState = 1 + 2*binary.MaxVarintLen64 + 1 + 8 + codec.SealSize
 
-func (s Standing) seal(w codec.Writer, name []byte) codec.Writer {
-	body := make(codec.Writer, 0, maxStanding)
+func (s HardState) seal(w codec.Writer, name []byte) codec.Writer {
+	body := make(codec.Writer, 0, maxHardState)
 	body.Uint(s.Term)
 	body.Byte(byte(s.Vote))
 	body.Fixed(uint64(s.Joined))
@@ -110,13 +110,13 @@ func (s Standing) seal(w codec.Writer, name []byte) codec.Writer {
 	return w
 }
 
-func openStanding(r *codec.Reader, name []byte) (Standing, error) {
+func openHardState(r *codec.Reader, name []byte) (HardState, error) {
 	body, err := codec.Open(r.Bytes(), version, name)
 	if err != nil {
-		return Standing{}, err
+		return HardState{}, err
 	}
 	inner := codec.NewReader(body)
-	return Standing{inner.Uint(), group.Node(inner.Byte()), Epoch(inner.Fixed()), inner.Uint()}, inner.Err()
+	return HardState{inner.Uint(), group.Node(inner.Byte()), Epoch(inner.Fixed()), inner.Uint()}, inner.Err()
 }
 
 func (v *value) item(partition string, at id) store.Item {
@@ -126,7 +126,7 @@ func (v *value) item(partition string, at id) store.Item {
 	}
 	key := at.key()
 	name := sealName(partition, key)
-	w := v.Standing.seal(make(codec.Writer, 0, size), name)
+	w := v.HardState.seal(make(codec.Writer, 0, size), name)
 	v.Root.Encode(&w)
 	w.Uint(v.Last)
 	w.Uint(v.LastTerm)
@@ -148,12 +148,12 @@ func open(partition string, it store.Item) (value, codec.Reader, error) {
 		return value{}, codec.Reader{}, fmt.Errorf("value %x: %w", it.Key, err)
 	}
 	r := codec.NewReader(body)
-	standing, err := openStanding(&r, name)
+	hardState, err := openHardState(&r, name)
 	if err != nil {
 		return value{}, codec.Reader{}, fmt.Errorf("value %x: %w", it.Key, err)
 	}
 	v := value{
-		Head: Head{standing, state.DecodeRoot(&r), r.Uint(), r.Uint()},
+		Head: Head{hardState, state.DecodeRoot(&r), r.Uint(), r.Uint()},
 		base: id{store.Incarnation(r.Uint()), r.Uint()},
 	}
 	return v, r, r.Err()
@@ -175,7 +175,7 @@ func decode(partition string, it store.Item) (value, error) {
 		return v, err
 	}
 	n := uint64(r.Count())
-	if v.Last < v.Root.Position || n > v.Last-v.Root.Position {
+	if v.Last < v.Root.LogIndex || n > v.Last-v.Root.LogIndex {
 		return v, fmt.Errorf("value %x overlaps its snapshot: %w", it.Key, codec.ErrDamaged)
 	}
 	v.from = v.Last + 1 - n

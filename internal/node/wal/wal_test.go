@@ -79,7 +79,7 @@ func (r *rig) turn(f func()) { r.loop.Turn(r.loop.Now()+time.Millisecond, 0, f) 
 
 func (r *rig) state() string {
 	head := r.Head()
-	return fmt.Sprint(head, r.entries[head.Root.Position-r.start:])
+	return fmt.Sprint(head, r.entries[head.Root.LogIndex-r.start:])
 }
 
 // Whatever lands, in whatever order, recovery yields a state that the log really
@@ -115,7 +115,7 @@ func TestRecoveryAtEveryStep(t *testing.T) {
 func (r *rig) act(rng *rand.Rand, step int) {
 	head := r.Head()
 	entry := Entry{head.Term, fmt.Append(nil, step)}
-	within := head.Root.Position + rng.Uint64N(head.Last-head.Root.Position+1)
+	within := head.Root.LogIndex + rng.Uint64N(head.Last-head.Root.LogIndex+1)
 	switch n := rng.IntN(40); {
 	case n < 10:
 		r.Append(head.Last+1, entry)
@@ -123,10 +123,10 @@ func (r *rig) act(rng *rand.Rand, step int) {
 		r.SetVote(head.Term+1, 2)
 		r.Append(within+1, Entry{head.Term + 1, entry.Data})
 	case n < 14 && within > 0:
-		r.SetRoot(state.Root{Position: within, Term: r.Term(within), Manifest: state.TableID{Maker: uint64(step)}})
+		r.SetRoot(state.Root{LogIndex: within, Term: r.Term(within), Manifest: state.TableID{Maker: uint64(step)}})
 		r.Forget(within - rng.Uint64N(2))
 	case n < 15: // a rejoin may go back to an older snapshot
-		r.Reset(state.Root{Position: 1 + rng.Uint64N(head.Last+5), Term: head.Term}, []Entry{entry})
+		r.Reset(state.Root{LogIndex: 1 + rng.Uint64N(head.Last+5), Term: head.Term}, []Entry{entry})
 	case len(r.disk.flight) > 0:
 		i := rng.IntN(len(r.disk.flight))
 		w := r.disk.flight[i]
@@ -159,8 +159,8 @@ func (r *rig) settle() {
 
 func filled(t testing.TB, entries uint64) *rig {
 	r := newRig(t, &disk{items: map[string][]byte{}}, 1)
-	for position := range entries {
-		r.turn(func() { r.Append(position+1, Entry{1, []byte("entry")}) })
+	for logIndex := range entries {
+		r.turn(func() { r.Append(logIndex+1, Entry{1, []byte("entry")}) })
 		r.settle()
 	}
 	return r
@@ -179,8 +179,8 @@ func TestSlowCallHoldsUpNothing(t *testing.T) {
 
 func TestCallsInFlightAreBounded(t *testing.T) {
 	r := filled(t, 0)
-	for position := range uint64(1000) {
-		r.turn(func() { r.Append(position+1, Entry{Term: 1}) })
+	for logIndex := range uint64(1000) {
+		r.turn(func() { r.Append(logIndex+1, Entry{Term: 1}) })
 	}
 	if n := len(r.disk.flight); n != maxCalls {
 		t.Fatalf("%d calls in flight, want %d", n, maxCalls)
@@ -189,7 +189,7 @@ func TestCallsInFlightAreBounded(t *testing.T) {
 
 func TestSnapshotTrimsValues(t *testing.T) {
 	r := filled(t, 500)
-	r.turn(func() { r.SetRoot(state.Root{Position: 498, Term: 1}) })
+	r.turn(func() { r.SetRoot(state.Root{LogIndex: 498, Term: 1}) })
 	r.settle()
 	if n := len(r.disk.items); n != 3 {
 		t.Fatalf("%d values left, want two entries and the root's", n)
@@ -285,8 +285,8 @@ func FuzzValue(f *testing.F) {
 		if head, err := DecodeHead(partition, *last); err != nil || !reflect.DeepEqual(head, r.Head) {
 			t.Fatalf("heads differ: %v and %v (%v)", head, r.Head, err)
 		}
-		if uint64(len(r.Entries)) != r.Last-r.Root.Position {
-			t.Fatalf("%d entries in (%d, %d]", len(r.Entries), r.Root.Position, r.Last)
+		if uint64(len(r.Entries)) != r.Last-r.Root.LogIndex {
+			t.Fatalf("%d entries in (%d, %d]", len(r.Entries), r.Root.LogIndex, r.Last)
 		}
 	})
 }

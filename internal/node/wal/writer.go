@@ -38,7 +38,7 @@ type issue struct {
 	id
 	head    Head
 	version Version
-	touched uint64        // the lowest position changed since the value before
+	touched uint64        // the lowest log index changed since the value before
 	since   time.Duration // when the oldest of those changes was made
 }
 
@@ -95,9 +95,9 @@ func (w *writer) Stalled() time.Duration {
 	return 0
 }
 
-func (w *writer) changed(position uint64) {
+func (w *writer) changed(logIndex uint64) {
 	w.version++
-	w.touched = min(w.touched, position)
+	w.touched = min(w.touched, logIndex)
 	if !w.dirty {
 		w.dirty, w.since = true, w.access.Loop.Now()
 		w.access.Loop.Defer(w.flush)
@@ -130,7 +130,7 @@ func (w *writer) issue() {
 	for _, earlier := range w.issued {
 		from = min(from, earlier.touched)
 	}
-	from = max(from, l.head.Root.Position+1)
+	from = max(from, l.head.Root.LogIndex+1)
 	v := value{Head: l.head, base: w.confirmed.id, entries: l.entries[from-l.First():]}
 	w.newest = store.Batch{Puts: []store.Item{v.item(w.access.Claim.Partition, at)}}
 
@@ -208,7 +208,7 @@ func (w *writer) trim(whole bool) {
 		return
 	}
 	var keys [][]byte
-	for v := w.values[0]; v.id != w.confirmed.id && (whole || v.last <= head.Root.Position); v = w.values[0] {
+	for v := w.values[0]; v.id != w.confirmed.id && (whole || v.last <= head.Root.LogIndex); v = w.values[0] {
 		keys, w.values = append(keys, v.key()), w.values[1:]
 	}
 	for len(keys) > 0 {

@@ -41,14 +41,14 @@ func TestFormatOfLetters(t *testing.T) {
 	pin(g, "an append", &Peer{
 		Group: 300, Tag: pinnedTag, From: 2, Incarnation: 9, Signal: SignalRaft, Term: 13, Epoch: 0x0102030405060708,
 		Raft: pinnedRaft(raftpb.MsgApp, NewEntry(901, 11, []byte("entry")), NewEntry(902, 12, nil)),
-		Root: state.Root{Position: 800, Term: 10, Manifest: table, Version: 6},
+		Root: state.Root{LogIndex: 800, Term: 10, Manifest: table, Version: 6},
 		Wall: wall, Sent: 3 * time.Second, Echo: 2 * time.Second, Life: time.Minute, Latency: 15 * time.Millisecond, Stalled: true, Leads: 130,
 	})
 	for _, t := range raftTypes {
 		pin(g, "Raft's "+t.String(), &Peer{From: 2, Raft: pinnedRaft(t)})
 	}
 	pin(g, "the signals",
-		&Peer{Signal: SignalRaise}, &Peer{Signal: SignalHello}, &Peer{Signal: SignalPing}, &Peer{Signal: SignalPong},
+		&Peer{Signal: SignalAdvanceTerm}, &Peer{Signal: SignalHello}, &Peer{Signal: SignalPing}, &Peer{Signal: SignalPong},
 		&Peer{Signal: SignalWarm}, &Peer{Signal: SignalWarmed}, &Peer{Signal: SignalDamaged}, &Peer{Signal: SignalLacking, Table: table})
 	pin(g, "a resignation", &Peer{Signal: SignalResigned, Term: 13})
 
@@ -56,13 +56,13 @@ func TestFormatOfLetters(t *testing.T) {
 		Group: 300, Tag: pinnedTag, Courier: "courier-1", Serial: 7000, Verb: Write, Wall: wall, Via: 3, From: 400, Limit: 50,
 		Command: state.Command{Scope: "morning", ID: "order-7", Body: []byte("hold")},
 	})
-	pin(g, "the verbs", &Request{Verb: Read}, &Request{Verb: History}, &Request{Verb: Nudge}, &Request{Verb: Upgrade}, &Request{Verb: Waive})
+	pin(g, "the verbs", &Request{Verb: Read}, &Request{Verb: History}, &Request{Verb: FindLeader}, &Request{Verb: Upgrade}, &Request{Verb: AcceptDivergence})
 	g.Unwritten("state.Outcome.Quote")
 	pin(g, "a reply", &Reply{
 		Group: 300, Serial: 7000, Verdict: Answered, Leader: 4, Term: 12, From: 3, Courier: "courier-1",
 		Outcome: state.Outcome{Status: state.Reused, Index: 3000, At: wall, Answer: []byte("held")},
 	})
-	pin(g, "the verdicts", &Reply{Verdict: Elsewhere}, &Reply{Verdict: Busy})
+	pin(g, "the verdicts", &Reply{Verdict: NotLeader}, &Reply{Verdict: Busy})
 
 	pin(g, "a report", &Report{
 		Slot: slot, Worker: "worker-1", Invocation: "launch-1", Host: "host-1", Age: time.Second, Life: time.Minute, Letters: 40, Messages: 41,
@@ -79,7 +79,7 @@ func TestFormatOfLetters(t *testing.T) {
 	pin(g, "an exit", &Exit{Slot: slot, Worker: "worker-1", Invocation: "launch-1", Clean: true})
 	pin(g, "gone", &Gone{Node: 2})
 	pin(g, "a roll call", &RollCall{})
-	pin(g, "relieve", &Relieve{Invocation: "launch-2", Upto: map[group.Number]store.Incarnation{300: 10}})
-	pin(g, "relieved", &Relieved{Group: 300})
+	pin(g, "relieve", &HandoverRequest{Invocation: "launch-2", Upto: map[group.Number]store.Incarnation{300: 10}})
+	pin(g, "relieved", &HandoverDone{Group: 300})
 	pin(g, "alive", &Alive{Keeper: "keeper-1"})
 }

@@ -28,21 +28,21 @@ const (
 	kindExit
 	kindGone
 	kindRollCall
-	kindRelieve
-	kindRelieved
+	kindHandoverRequest
+	kindHandoverDone
 	kindAlive
 )
 
-func (*Peer) kind() kind     { return kindPeer }
-func (*Request) kind() kind  { return kindRequest }
-func (*Reply) kind() kind    { return kindReply }
-func (*Report) kind() kind   { return kindReport }
-func (*Exit) kind() kind     { return kindExit }
-func (*Gone) kind() kind     { return kindGone }
-func (*RollCall) kind() kind { return kindRollCall }
-func (*Relieve) kind() kind  { return kindRelieve }
-func (*Relieved) kind() kind { return kindRelieved }
-func (*Alive) kind() kind    { return kindAlive }
+func (*Peer) kind() kind            { return kindPeer }
+func (*Request) kind() kind         { return kindRequest }
+func (*Reply) kind() kind           { return kindReply }
+func (*Report) kind() kind          { return kindReport }
+func (*Exit) kind() kind            { return kindExit }
+func (*Gone) kind() kind            { return kindGone }
+func (*RollCall) kind() kind        { return kindRollCall }
+func (*HandoverRequest) kind() kind { return kindHandoverRequest }
+func (*HandoverDone) kind() kind    { return kindHandoverDone }
+func (*Alive) kind() kind           { return kindAlive }
 
 // Encode returns a letter that holds the messages.
 func Encode(messages ...Message) []byte {
@@ -108,10 +108,10 @@ func decode(r *codec.Reader) Message {
 		m = new(Gone)
 	case kindRollCall:
 		m = new(RollCall)
-	case kindRelieve:
-		m = new(Relieve)
-	case kindRelieved:
-		m = new(Relieved)
+	case kindHandoverRequest:
+		m = new(HandoverRequest)
+	case kindHandoverDone:
+		m = new(HandoverDone)
 	case kindAlive:
 		m = new(Alive)
 	}
@@ -224,12 +224,12 @@ func decodeRaft(r *codec.Reader, from uint64) *raftpb.Message {
 }
 
 // NewEntry returns a Raft entry, in one allocation.
-func NewEntry(position, term uint64, data []byte) *raftpb.Entry {
+func NewEntry(logIndex, term uint64, data []byte) *raftpb.Entry {
 	b := &struct {
 		raftpb.Entry
-		position, term uint64
-	}{position: position, term: term}
-	b.Index, b.Term, b.Data = &b.position, &b.term, data
+		logIndex, term uint64
+	}{logIndex: logIndex, term: term}
+	b.Index, b.Term, b.Data = &b.logIndex, &b.term, data
 	return &b.Entry
 }
 

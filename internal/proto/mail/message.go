@@ -23,7 +23,7 @@ type Peer struct {
 	Incarnation store.Incarnation
 	Signal      Signal
 	Raft        *raftpb.Message // with SignalRaft
-	Term        uint64          // with SignalRaise and SignalResigned
+	Term        uint64          // with SignalAdvanceTerm and SignalResigned
 	Epoch       uint64          // with a vote: the voter's epoch
 	Root        state.Root      // from a leader: its snapshot
 	Table       state.TableID   // with SignalLacking
@@ -38,35 +38,35 @@ type Peer struct {
 	Leads   int // how many groups the sender's worker leads
 }
 
-// A Signal says what a Peer message is for. Only SignalRaft and SignalRaise
+// A Signal says what a Peer message is for. Only SignalRaft and SignalAdvanceTerm
 // bear on safety: the rest are hints, which can cost an election at worst.
 type Signal uint8
 
 const (
-	SignalRaft     Signal = iota
-	SignalRaise           // store Term: the sender is rejoining
-	SignalHello           // the sender has just started
-	SignalPing            // to a leader: are you there?
-	SignalPong            // yes, and leading
-	SignalWarm            // from a leader: load the state, you are next
-	SignalWarmed          // loaded
-	SignalDamaged         // your record does not read back
-	SignalLacking         // nobody has a good copy of Table, which your snapshot names
-	SignalResigned        // the sender has stopped leading in Term
+	SignalRaft        Signal = iota
+	SignalAdvanceTerm        // store Term: the sender is rejoining
+	SignalHello              // the sender has just started
+	SignalPing               // to a leader: are you there?
+	SignalPong               // yes, and leading
+	SignalWarm               // from a leader: load the state, you are next
+	SignalWarmed             // loaded
+	SignalDamaged            // your record does not read back
+	SignalLacking            // nobody has a good copy of Table, which your snapshot names
+	SignalResigned           // the sender has stopped leading in Term
 )
 
 // A Verb says what a Request asks for.
 type Verb uint8
 
 const (
-	Write   Verb = iota + 1 // apply Command
-	Read                    // query Command.Scope with Command.Body
-	History                 // list Limit decisions from index From
-	Nudge                   // the leader is not answering: test it, and say who leads
-	Upgrade                 // run the state machine as version From, from now on
-	// Waive goes to every node: the log that ends at position From may be given other
+	Write      Verb = iota + 1 // apply Command
+	Read                       // query Command.Scope with Command.Body
+	History                    // list Limit decisions from index From
+	FindLeader                 // the leader is not answering: probe it, and say who leads
+	Upgrade                    // run the state machine as version From, from now on
+	// AcceptDivergence goes to every node: the log that ends at log index From may be given other
 	// results than it had. It is answered once the group has gone on.
-	Waive
+	AcceptDivergence
 )
 
 // A Request goes from a courier to a node.
@@ -88,7 +88,7 @@ type Verdict uint8
 
 const (
 	Answered  Verdict = iota + 1
-	Elsewhere         // ask Leader; a write may or may not have taken effect
+	NotLeader         // ask Leader; a write may or may not have taken effect
 	Busy              // refused for overload
 )
 
@@ -170,7 +170,7 @@ type NodeReport struct {
 	Incarnation store.Incarnation `json:"incarnation"` // 0 until it has claimed
 	Role        Role              `json:"role"`
 	Term        uint64            `json:"term"`
-	Commit      uint64            `json:"commit"`                 // log position
+	Commit      uint64            `json:"commit"`                 // log index
 	Serving     bool              `json:"serving"`                // it leads, has committed in its term, and its writes are not stuck
 	Trouble     string            `json:"trouble"`                // why the node cannot serve, in a sentence for an operator; empty if it can
 	ShardSilent bool              `json:"shard_silent,omitempty"` // its shard has stopped confirming its claims and writes
@@ -213,17 +213,17 @@ type Gone struct {
 // A RollCall goes from a keeper to a slot, and asks for a Report at once.
 type RollCall struct{}
 
-// A Relieve goes from a successor to its own slot, and asks whoever else is
+// A HandoverRequest goes from a successor to its own slot, and asks whoever else is
 // there to hand over. It is repeated until the successor has every node.
-type Relieve struct {
+type HandoverRequest struct {
 	Invocation string `json:"invocation"`
 	// Upto is the incarnation that the successor will bid for, by group. Only
 	// holders of a lower one hand over, so a late letter evicts nobody.
 	Upto map[group.Number]store.Incarnation `json:"upto"`
 }
 
-// A Relieved answers a Relieve: the node has stopped, and may be claimed.
-type Relieved struct {
+// A HandoverDone answers a HandoverRequest: the node has stopped, and may be claimed.
+type HandoverDone struct {
 	Group group.Number `json:"group"`
 }
 

@@ -26,7 +26,7 @@ func TestTheLargestMessagesFitALetter(t *testing.T) {
 		t.Errorf("the abridged report says %q and %q", first.Trouble, last.Trouble)
 	}
 
-	relieve := &Relieve{Upto: map[group.Number]store.Incarnation{}}
+	relieve := &HandoverRequest{Upto: map[group.Number]store.Incarnation{}}
 	for n := range group.Number(group.MaxNodesPerWorker) {
 		relieve.Upto[1e9+n] = 1e9
 	}

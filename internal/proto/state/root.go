@@ -29,20 +29,20 @@ func DecodeTableID(r *codec.Reader) TableID {
 	return TableID{r.Fixed(), uint32(r.Uint()), uint16(r.Uint())}
 }
 
-// A Root points at a snapshot: the state after the log entry at Position, whose
+// A Root points at a snapshot: the state after the log entry at LogIndex, whose
 // term is Term. The zero Root is the empty state.
 type Root struct {
-	Position, Term uint64
+	LogIndex, Term uint64
 	Manifest       TableID
-	// Version is that of the state machine at Position. It is here so that a
+	// Version is that of the state machine at LogIndex. It is here so that a
 	// node knows whether it may lead without reading the snapshot.
 	Version uint32
 }
 
 // Encode appends the root to w.
 func (r Root) Encode(w *codec.Writer) {
-	w.Uint(r.Position)
-	if r.Position == 0 {
+	w.Uint(r.LogIndex)
+	if r.LogIndex == 0 {
 		return
 	}
 	w.Uint(r.Term)
@@ -52,9 +52,9 @@ func (r Root) Encode(w *codec.Writer) {
 
 // DecodeRoot undoes Root.Encode.
 func DecodeRoot(r *codec.Reader) Root {
-	position := r.Uint()
-	if position == 0 {
+	logIndex := r.Uint()
+	if logIndex == 0 {
 		return Root{}
 	}
-	return Root{position, r.Uint(), DecodeTableID(r), uint32(r.Uint())}
+	return Root{logIndex, r.Uint(), DecodeTableID(r), uint32(r.Uint())}
 }

@@ -88,8 +88,8 @@ func describeMessage(message mail.Message) string {
 			if len(r.Entries) > 0 {
 				s += fmt.Sprintf(" +%d", len(r.Entries))
 			}
-			if m.Root.Position > 0 {
-				s += fmt.Sprintf(" root=%d", m.Root.Position)
+			if m.Root.LogIndex > 0 {
+				s += fmt.Sprintf(" root=%d", m.Root.LogIndex)
 			}
 			if r.GetReject() {
 				s += " REJECT"
@@ -137,7 +137,7 @@ func describeItem(partition string, it store.Item) string {
 		return describeKey(it.Key)
 	}
 	return fmt.Sprintf("%s{term=%d vote=%d root=%d last=%d/t%d joined=%04x}",
-		describeKey(it.Key), h.Term, h.Vote, h.Root.Position, h.Last, h.LastTerm, uint16(h.Joined))
+		describeKey(it.Key), h.Term, h.Vote, h.Root.LogIndex, h.Last, h.LastTerm, uint16(h.Joined))
 }
 
 func describeWrite(c store.Claim, b store.Batch) string {

@@ -42,33 +42,33 @@ func (k *instance) Led(who node.Who, term uint64) {
 	w.tempt(k.process, atLead)
 }
 
-func (k *instance) Committed(who node.Who, position, term uint64, data []byte) {
+func (k *instance) Committed(who node.Who, logIndex, term uint64, data []byte) {
 	w, r := k.w, k.w.route(who.Group)
 	switch next := uint64(len(r.log)); {
-	case position == next:
-		w.say(k.name, "COMMITS %s position %d of term %d", r.Name, position, term)
+	case logIndex == next:
+		w.say(k.name, "COMMITS %s position %d of term %d", r.Name, logIndex, term)
 		w.commit(r, wal.Entry{Term: term, Data: bytes.Clone(data)})
 		if who.Claim != r.member(who.Node).owner {
 			w.reach("a zombie commits")
 		}
-		if term != r.log[position-1].Term {
+		if term != r.log[logIndex-1].Term {
 			w.tempt(k.process, atFirstCommit)
 		}
-	case position > next:
-		w.fail(EqualLogs, "%s applies position %d of %s, and nobody has applied %d", k, position, r.Name, next)
-	case r.log[position].Term != term || !bytes.Equal(r.log[position].Data, data):
+	case logIndex > next:
+		w.fail(EqualLogs, "%s applies position %d of %s, and nobody has applied %d", k, logIndex, r.Name, next)
+	case r.log[logIndex].Term != term || !bytes.Equal(r.log[logIndex].Data, data):
 		w.fail(EqualLogs, "%s commits an entry of term %d at position %d of %s, in place of one of term %d",
-			k, term, position, r.Name, r.log[position].Term)
+			k, term, logIndex, r.Name, r.log[logIndex].Term)
 	}
 }
 
-func (k *instance) Decided(who node.Who, position uint64, i int, c state.Command, got state.Outcome) {
+func (k *instance) Decided(who node.Who, logIndex uint64, i int, c state.Command, got state.Outcome) {
 	w, r := k.w, k.w.route(who.Group)
-	if position >= uint64(len(r.log)) || i >= len(r.log[position].outcomes) {
-		w.fail(EqualLogs, "%s decides command %d at position %d of %s, which was not committed", k, i, position, r.Name)
+	if logIndex >= uint64(len(r.log)) || i >= len(r.log[logIndex].outcomes) {
+		w.fail(EqualLogs, "%s decides command %d at position %d of %s, which was not committed", k, i, logIndex, r.Name)
 		return
 	}
-	switch want := r.log[position].outcomes[i]; {
+	switch want := r.log[logIndex].outcomes[i]; {
 	case same(got, want):
 	case got.Status == state.Decided && (want.Status != state.Decided || got.Index > want.Index):
 		w.fail(AtMostOnce, "%s carries out %s/%s at index %d; the model says %+v", k, c.Scope, c.ID, got.Index, want)

@@ -48,7 +48,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	k.post(func() {
 		k.deliver = worker.Start(worker.Config{
 			Orders: o, Name: name, Host: k.host.name, Life: w.plan.lifetime,
-			Loop: k.loop, Shards: k.process, Multi: k.process, Mail: k.process, Log: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
+			Loop: k.loop, Shards: k.process, Multi: k.process, Mail: k.process, Logger: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
 			Program: program,
 			Done:    func() { k.loop.Defer(k.exit) },
 		}).Deliver
@@ -96,7 +96,7 @@ func (w *world) startKeeper(i int, h *host) {
 	p.post(func() {
 		k := keeper.Start(keeper.Options{
 			Name: p.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth,
-			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Log: p.log,
+			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log,
 		})
 		p.deliver = k.Deliver
 		for _, l := range w.launchers {

@@ -180,7 +180,7 @@ func (s *stage) order(verb mail.Verb, from uint64) (done func() bool) {
 
 // covered reports whether each node's snapshot covers its whole log.
 func (s *stage) covered() bool {
-	return !slices.ContainsFunc(s.r.members, func(m *member) bool { return m.head.Root.Position < m.head.Last })
+	return !slices.ContainsFunc(s.r.members, func(m *member) bool { return m.head.Root.LogIndex < m.head.Last })
 }
 
 // B takes over a log that has entries of both versions. After its snapshot, the only
@@ -215,7 +215,7 @@ func waiverForAnEarlierLog(s *stage) {
 	s.must("a seat is held", s.ask(0, "s1", hold))
 	s.wait(100 * ms)
 	s.deploy(changedLedger)
-	s.order(mail.Waive, earlier)
+	s.order(mail.AcceptDivergence, earlier)
 	held := s.refuses("other results than were given")
 	s.deploy(ledger.Ledger{})
 	s.must("the right program carries on", held)
@@ -230,7 +230,7 @@ func waiverLapses(s *stage) {
 	s.program = programOf(changedLedger)
 	s.replace(s.current[E])
 	s.wait(100 * ms)
-	s.must("A logs more", s.order(mail.Waive, s.r.member(A).head.Last))
+	s.must("A logs more", s.order(mail.AcceptDivergence, s.r.member(A).head.Last))
 	s.wait(100 * ms)
 	a.kill()
 	s.ask(1, "s1", readSeats)

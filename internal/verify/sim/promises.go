@@ -44,7 +44,7 @@ func (r *route) holdersOf(entry wal.Head) (holders []*member) {
 }
 
 func later(a, b wal.Head) wal.Head {
-	if a.Reaches(b) {
+	if a.IsUpToDate(b) {
 		return a
 	}
 	return b
@@ -62,7 +62,7 @@ func (w *world) noteRejoined(m *member) {
 // checkPromises demands that each trusted record holds what it owes.
 func (w *world) checkPromises(r *route) {
 	for _, m := range r.members {
-		if m.trusted() && !m.head.Reaches(m.owes) {
+		if m.trusted() && !m.head.IsUpToDate(m.owes) {
 			w.fail(KeptPromise, "%s is trusted, and lacks position %d of term %d", m, m.owes.Last, m.owes.LastTerm)
 		}
 	}

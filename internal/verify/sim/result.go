@@ -17,7 +17,7 @@ const (
 	OneVote         Check = "one vote a term"
 	StoredFirst     Check = "stored before sent" // no term, vote or acknowledgment outruns its record
 	NewestWriter    Check = "newest incarnation" // nobody else's write lands
-	EqualLogs       Check = "equal logs"         // one entry is committed at each position
+	EqualLogs       Check = "equal logs"         // one entry is committed at each log index
 	EqualState      Check = "equal state"        // at equal index, in memory and in snapshots
 	AtMostOnce      Check = "at most once"
 	Survival        Check = "survival"           // a majority of the disks holds all that is committed

@@ -27,7 +27,7 @@ type route struct {
 	leaders    map[uint64]*leadership // by term
 
 	chosen    wal.Head         // the last entry that a majority has stored in its own term
-	log       []entry          // committed, by position; log[0] is the empty state
+	log       []entry          // committed, by log index; log[0] is the empty state
 	models    []*model         // by index
 	decisions []state.Decision // in order
 }
@@ -50,7 +50,7 @@ type member struct {
 	head  wal.Head    // of the newest value that was written
 	votes map[ballot]vote
 
-	longest       map[uint64]uint64 // by term: the last position of that term that it stored in it
+	longest       map[uint64]uint64 // by term: the last log index of that term that it stored in it
 	owes          wal.Head          // the last entry that it must hold whenever it is trusted
 	chosenAtClaim wal.Head
 

@@ -74,7 +74,7 @@ func (w *world) written(c *call) {
 		w.checkRecord(m)
 	}
 	switch deletes := c.batch.Deletes; {
-	case m.head.Root != root && m.head.Root.Position == root.Position:
+	case m.head.Root != root && m.head.Root.LogIndex == root.LogIndex:
 		w.reach("a record takes a merged or trimmed snapshot")
 	case m.head.Root != root:
 		w.reach("a record takes a newer snapshot")
@@ -108,7 +108,7 @@ func (w *world) inspect(l letter) {
 		switch {
 		case ok && p.Raft != nil:
 			w.inspectRaft(l.from, w.route(p.Group).member(p.From), p)
-		case ok && p.Signal == mail.SignalRaise:
+		case ok && p.Signal == mail.SignalAdvanceTerm:
 			w.tempt(l.from, atRaise)
 		}
 	}
@@ -140,16 +140,16 @@ func (w *world) inspectRaft(from *process, m *member, p *mail.Peer) {
 // checkSurvival demands that a majority of the disks hold the last committed
 // entry, or held it until a fault took it away.
 func (w *world) checkSurvival(r *route) {
-	position := len(r.log) - 1
-	committed := wal.Head{Last: uint64(position), LastTerm: r.log[position].Term}
+	logIndex := len(r.log) - 1
+	committed := wal.Head{Last: uint64(logIndex), LastTerm: r.log[logIndex].Term}
 	holders := 0
 	for _, m := range r.members {
-		if m.lost || m.head.Reaches(committed) {
+		if m.lost || m.head.IsUpToDate(committed) {
 			holders++
 		}
 	}
 	if holders < r.Quorum() {
-		w.fail(Survival, "position %d of %s is committed, and only %d disks can have it", position, r.Name, holders)
+		w.fail(Survival, "position %d of %s is committed, and only %d disks can have it", logIndex, r.Name, holders)
 	}
 }
 
@@ -165,17 +165,17 @@ func (w *world) checkRecord(m *member) {
 		return
 	}
 	log, root := m.route.log, record.Root
-	if root.Position >= uint64(len(log)) || log[root.Position].Term != root.Term {
-		w.fail(EqualLogs, "%s has a snapshot at position %d of term %d, which is not committed", m, root.Position, root.Term)
+	if root.LogIndex >= uint64(len(log)) || log[root.LogIndex].Term != root.Term {
+		w.fail(EqualLogs, "%s has a snapshot at position %d of term %d, which is not committed", m, root.LogIndex, root.Term)
 		return
 	}
 	// Two logs that share an entry share all before it.
 	shared := false
 	for i, e := range slices.Backward(record.Entries) {
-		position := int(root.Position) + 1 + i
-		shared = shared || position < len(log) && log[position].Term == e.Term
-		if shared && (log[position].Term != e.Term || !bytes.Equal(log[position].Data, e.Data)) {
-			w.fail(EqualLogs, "%s holds another entry at position %d, of term %d", m, position, e.Term)
+		logIndex := int(root.LogIndex) + 1 + i
+		shared = shared || logIndex < len(log) && log[logIndex].Term == e.Term
+		if shared && (log[logIndex].Term != e.Term || !bytes.Equal(log[logIndex].Data, e.Data)) {
+			w.fail(EqualLogs, "%s holds another entry at position %d, of term %d", m, logIndex, e.Term)
 		}
 	}
 	w.checkTables(m, root)

@@ -48,7 +48,7 @@ func Run(ctx context.Context, cfg Config) {
 	runner.Post(func() {
 		w = worker.Start(worker.Config{
 			Orders: cfg.Orders, Name: cfg.Name, Host: cfg.Host, Life: time.Until(cfg.Deadline),
-			Loop: runner.Loop, Shards: runner.Shards(cfg.Shards), Multi: runner.Multi(cfg.Shards), Mail: cfg.Post, Log: cfg.Log, Done: done,
+			Loop: runner.Loop, Shards: runner.Shards(cfg.Shards), Multi: runner.Multi(cfg.Shards), Mail: cfg.Post, Logger: cfg.Log, Done: done,
 			Program: catalog.Include(cfg.Program),
 		})
 	})

@@ -42,7 +42,7 @@ func newPartition(ctx context.Context, shards store.Shards, g group.Group, n gro
 	// To its shelf, the node is one of five whose peers all hold the past.
 	g.Shards = slices.Repeat([]int{g.Shard(n)}, group.MaxNodes)
 	p.access = &record.Access{
-		Loop: p.runner.Loop.Child(), Log: slog.Default(), Group: g, Self: n, Meter: &mail.Meter{},
+		Loop: p.runner.Loop.Child(), Logger: slog.Default(), Group: g, Self: n, Meter: &mail.Meter{},
 		Shards: imagined{p.runner.Shards(shards), g.Partition(n), instant{p.runner.Loop, past.disk}},
 		Fenced: func(error) {
 			p.access.Loop.Close()

@@ -88,7 +88,7 @@ func newMaker(ctx context.Context, seed uint64, began, end time.Time) (*maker, e
 	}
 	m.shelf = lsm.NewShelf(lsm.Config{
 		Record: &record.Access{
-			Loop: m.loop, Shards: instant{m.loop, m.disk}, Log: slog.Default(),
+			Loop: m.loop, Shards: instant{m.loop, m.disk}, Logger: slog.Default(),
 			Group: scratch, Self: 1, Claim: claim, Meter: &m.written,
 		},
 		Cache: lsm.NewCache(32 << 20),
@@ -137,7 +137,7 @@ func (m *maker) apply(e errand, c state.Command) {
 
 // measure checkpoints all, collects the garbage and weighs what is left.
 func (m *maker) measure(ctx context.Context) error {
-	for m.root.Position < m.state.Position() || m.state.Busy() {
+	for m.root.LogIndex < m.state.LogIndex() || m.state.Busy() {
 		m.state.Flush()
 		m.pass(time.Millisecond)
 	}

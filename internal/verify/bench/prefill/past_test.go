@@ -47,7 +47,7 @@ type reader struct {
 
 func newReader(seed uint64, disk store.Store, partition string) *reader {
 	r := &reader{instant: instant{loop.New(seed), disk}, partition: partition}
-	r.access = &record.Access{Loop: r.loop, Shards: r, Log: slog.Default(), Group: group.Catalog, Self: 1, Meter: &mail.Meter{}}
+	r.access = &record.Access{Loop: r.loop, Shards: r, Logger: slog.Default(), Group: group.Catalog, Self: 1, Meter: &mail.Meter{}}
 	return r
 }
 

@@ -127,7 +127,7 @@ func (parts partitions) insist(steps ...func(*partition) error) error {
 
 // used reports whether a record may hold a command.
 func used(r wal.Record) bool {
-	return r.Root.Position > 0 || slices.ContainsFunc(r.Entries, func(e wal.Entry) bool {
+	return r.Root.LogIndex > 0 || slices.ContainsFunc(r.Entries, func(e wal.Entry) bool {
 		b, err := state.DecodeBatch(e.Data)
 		return err != nil || len(b.Commands) > 0
 	})

@@ -50,7 +50,7 @@ func (s contested) Read(_ int, q store.Query, done func(store.Page, error)) {
 func (s contested) withLog(n group.Node, use func(*wal.Log, wal.Record)) {
 	l := loop.New(1)
 	a := &record.Access{
-		Loop: l, Shards: instant{l, s.disk}, Log: slog.Default(), Group: testRoute, Self: n,
+		Loop: l, Shards: instant{l, s.disk}, Logger: slog.Default(), Group: testRoute, Self: n,
 		Claim: s.seize(testRoute.Partition(n)), Meter: &mail.Meter{},
 	}
 	wal.Load(a, n, func(r wal.Record, _ error) { use(wal.Open(a, r, func() {}), r) })
@@ -86,7 +86,7 @@ func TestAFillLeavesARouteThatCanOnlyRejoinToThePast(t *testing.T) {
 				if r.Trusted() || r.Term < 8 {
 					t.Errorf("node %d could go on without the past: %+v", n, r.Head)
 				}
-				if !best.Reaches(r.Head) {
+				if !best.IsUpToDate(r.Head) {
 					best, holder = r, n
 				}
 			})

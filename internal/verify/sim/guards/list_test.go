@@ -3,18 +3,18 @@ package guards
 import "github.com/ferrybook/mayfly/internal/verify/sim"
 
 const (
-	fence    = "store/rules.go"
-	replica  = "internal/node/replica/replica.go"
-	ballot   = "internal/node/replica/ballot.go"
-	rejoin   = "internal/node/rejoin/rejoin.go"
-	node     = "internal/node/node.go"
-	claim    = "internal/node/claim.go"
-	read     = "internal/node/read.go"
-	apply    = "internal/node/apply.go"
-	machine  = "internal/node/machine.go"
-	handover = "internal/node/handover.go"
-	relay    = "internal/node/relay.go"
-	reign    = "internal/node/reign.go"
+	fence       = "store/rules.go"
+	replica     = "internal/node/replica/replica.go"
+	ballot      = "internal/node/replica/ballot.go"
+	rejoin      = "internal/node/rejoin/rejoin.go"
+	node        = "internal/node/node.go"
+	claim       = "internal/node/claim.go"
+	read        = "internal/node/readindex.go"
+	apply       = "internal/node/apply.go"
+	eligibility = "internal/node/eligibility.go"
+	handover    = "internal/node/handover.go"
+	relay       = "internal/node/relay.go"
+	leader      = "internal/node/leader.go"
 )
 
 var guards = []guard{
@@ -257,16 +257,16 @@ var guards = []guard{
 	// Reads.
 	{
 		name: "the read proof, against a majority of heartbeats",
-		edits: []edit{{read, "\tupto := rd.cover()\n", `upto := rd.cover()
-			began := r.now()
-			r.replica.Heartbeat()
-			r.job.Loop.After(4*time.Millisecond, func() {
-				if r.inTouch(r.now() - began) {
-					rd.prove(upto)
-					rd.answer()
+		edits: []edit{{read, "\tupto := ri.cover()\n", `upto := ri.cover()
+			began := l.now()
+			l.replica.Heartbeat()
+			l.job.Loop.After(4*time.Millisecond, func() {
+				if l.quorumActive(l.now() - began) {
+					ri.confirm(upto)
+					ri.answer()
 				}
 			})
-			if rd.timer.Reset(proofRepeat); upto > 0 {
+			if ri.timer.Reset(confirmRepeat); upto > 0 {
 				return
 			}
 			`}},
@@ -284,12 +284,12 @@ var guards = []guard{
 	},
 	{
 		name:  "stored terms prove only earlier reads",
-		edits: []edit{{read, "rd.prove(upto)\n", "rd.prove(max(upto, rd.arrived))\n"}},
+		edits: []edit{{read, "ri.confirm(upto)\n", "ri.confirm(max(upto, ri.arrived))\n"}},
 		story: "old terms prove a later read",
 	},
 	{
 		name:  "an entry proves only earlier reads",
-		edits: []edit{{reign, "r.reader.prove(e.reads)", "r.reader.prove(r.reader.arrived)"}},
+		edits: []edit{{leader, "l.readIndex.confirm(e.reads)", "l.readIndex.confirm(l.readIndex.arrived)"}},
 		story: "old entry proves a later read",
 	},
 	{
@@ -299,7 +299,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a new leader applies before it reads",
-		edits: []edit{{read, "need: r.opened", "need: r.replica.Commit"}},
+		edits: []edit{{read, "need: l.termStart", "need: l.replica.Commit"}},
 	},
 
 	// Relayed calls.
@@ -316,21 +316,21 @@ var guards = []guard{
 	// A leader's state runs ahead of the commit.
 	{
 		name:  "a write is answered only once it is committed",
-		edits: []edit{{apply, "a.uncommitted[0].position <= commit {", "a.uncommitted[0].position <= commit+1 {"}},
+		edits: []edit{{apply, "a.uncommitted[0].logIndex <= commit {", "a.uncommitted[0].logIndex <= commit+1 {"}},
 	},
 	{
 		name:  "a read shows only what is committed",
-		edits: []edit{{read, " || q.position > r.replica.Commit {", " {"}},
+		edits: []edit{{read, " || q.logIndex > l.replica.Commit {", " {"}},
 		story: "read sees an entry that is never committed",
 	},
 	{
 		name:  "a snapshot holds only what is committed",
-		edits: []edit{{apply, " && a.roots[0].Position <= commit {", " {"}},
+		edits: []edit{{apply, " && a.roots[0].LogIndex <= commit {", " {"}},
 		story: "snapshot of an entry that is never committed",
 	},
 	{
 		name:  "a deposed leader drops its state",
-		edits: []edit{{reign, "\tm.closeApplier()\n", "m.applier.uncommitted, m.applier.roots, m.applier.until = nil, nil, m.now()+10*keepWarm\n"}},
+		edits: []edit{{leader, "\tm.closeApplier()\n", "m.applier.uncommitted, m.applier.roots, m.applier.until = nil, nil, m.now()+10*keepWarm\n"}},
 		story: "deposed leader is elected again",
 	},
 	{
@@ -342,7 +342,7 @@ var guards = []guard{
 	// Programs.
 	{
 		name:  "a replay must match the digest",
-		edits: []edit{{"internal/node/rsm/replay.go", "if uint64(s.digest) != b.Digest && !waived {", "if false {"}},
+		edits: []edit{{"internal/node/rsm/replay.go", "if uint64(s.digest) != b.Digest && !mayDiverge {", "if false {"}},
 		story: "program changes without a version",
 	},
 	{
@@ -352,25 +352,25 @@ var guards = []guard{
 	},
 	{
 		name:  "a snapshot remembers its version",
-		edits: []edit{{machine, "max(head.Root.Version, k.m.cfg.Group.Version)", "k.m.cfg.Group.Version"}},
+		edits: []edit{{eligibility, "max(head.Root.Version, e.m.cfg.Group.Version)", "e.m.cfg.Group.Version"}},
 		story: "old program after an upgrade",
 	},
 	{
 		name:  "a new leader goes on at the log's highest version",
-		edits: []edit{{reign, "_, r.version = m.machine.versions()", "r.version, _ = m.machine.versions()"}},
+		edits: []edit{{leader, "_, l.version = m.eligibility.versions()", "l.version, _ = m.eligibility.versions()"}},
 		story: "new leader in the middle of an upgrade",
 	},
 	{
 		name: "a waiver is for one log",
 		edits: []edit{
-			{machine, "position != k.lastStamped() || position == k.waived {", "position > k.lastStamped() || k.lastStamped() == k.waived {"},
-			{machine, "k.waived, k.backoff, k.retryAt = position, 0, 0", "k.waived, k.backoff, k.retryAt = k.lastStamped(), 0, 0"},
+			{eligibility, "logIndex != e.lastStamped() || logIndex == e.accepted {", "logIndex > e.lastStamped() || e.lastStamped() == e.accepted {"},
+			{eligibility, "e.accepted, e.backoff, e.retryAt = logIndex, 0, 0", "e.accepted, e.backoff, e.retryAt = e.lastStamped(), 0, 0"},
 		},
 		story: "waiver for an earlier log",
 	},
 	{
 		name:  "a waiver lapses",
-		edits: []edit{{machine, "if k.waived != k.lastStamped() {", "if false {"}},
+		edits: []edit{{eligibility, "if e.accepted != e.lastStamped() {", "if false {"}},
 		story: "waiver lapses",
 	},
 
@@ -484,15 +484,15 @@ var guards = []guard{
 	{
 		name: "the best log is the latest, not the longest",
 		edits: []edit{
-			{rejoin, "!head.Reaches(vs[n].Head)", "head.Last < vs[n].Last"},
-			{rejoin, "loaded.Reaches(vs[best].Head)", "loaded.Last >= vs[best].Last"},
+			{rejoin, "!head.IsUpToDate(vs[n].Head)", "head.Last < vs[n].Last"},
+			{rejoin, "loaded.IsUpToDate(vs[best].Head)", "loaded.Last >= vs[best].Last"},
 		},
 		story: "longer log of an older term",
 	},
 	{
 		name: "the loaded log is judged again",
 		edits: []edit{
-			{rejoin, "from != 0 && r.counts(vs, from) && loaded.Reaches(vs[best].Head):", "from != 0:"},
+			{rejoin, "from != 0 && r.counts(vs, from) && loaded.IsUpToDate(vs[best].Head):", "from != 0:"},
 			{rejoin, "\t\t\tvs[best] = rec.View\n", ""},
 		},
 		story: "best witness wiped before its load",
@@ -587,22 +587,22 @@ var guards = []guard{
 	// Speed.
 	{
 		name:  "followers act on the keeper's word",
-		edits: []edit{{node, "n.member.watch.gone(other)", ""}},
+		edits: []edit{{node, "n.member.election.gone(other)", ""}},
 		bound: "failover after a kill",
 	},
 	{
 		name:  "followers test their leader on a nudge",
-		edits: []edit{{"internal/node/member.go", "\t\t\tm.watch.test()\n", ""}},
+		edits: []edit{{"internal/node/member.go", "\t\t\tm.election.probeLeader()\n", ""}},
 		bound: "failover after a pause",
 	},
 	{
 		name:  "a stalled leader hands over",
-		edits: []edit{{reign, "if r.shardFailing() && r.handover == nil {", "if false {"}},
+		edits: []edit{{leader, "if l.shardFailing() && l.handover == nil {", "if false {"}},
 		bound: "failover from a hung disk",
 	},
 	{
 		name:  "a retiring leader hands over",
-		edits: []edit{{handover, "if m.reign == nil || m.cfg.Group.Size() == 1 || m.cutOff() {", "if true {"}},
+		edits: []edit{{handover, "if m.leader == nil || m.cfg.Group.Size() == 1 || m.cutOff() {", "if true {"}},
 		bound: "handover",
 	},
 	{
@@ -612,7 +612,7 @@ var guards = []guard{
 	},
 	{
 		name:  "entries are paced",
-		edits: []edit{{reign, "r.pace = min(leastPace+time.Duration(len(e.requests))*pacePerCommand, mostPace)", "r.pace = 0"}},
+		edits: []edit{{leader, "l.pace = min(leastPace+time.Duration(len(e.requests))*pacePerCommand, mostPace)", "l.pace = 0"}},
 		bound: "store calls for a crowd",
 	},
 	{

@@ -1,0 +1,284 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/replica"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+const (
+	silence      = 3 * TickEvery / 2      // from a leader, before it is probed
+	probeTimeout = 350 * time.Millisecond // for its answer, which needs no store call
+
+	stagger        = 40 * time.Millisecond  // between one follower's campaign and the next's
+	helloWait      = 150 * time.Millisecond // for a leader to greet a new worker
+	preVoteRetry   = 120 * time.Millisecond
+	preVoteBacking = 100 * time.Millisecond
+	preVoteCalls   = 2 // a candidate stores its own vote before it asks for others
+	// An election is three store calls, one after another. The rest is slack.
+	electionWait  = 400 * time.Millisecond
+	electionCalls = 5
+	longestWait   = time.Second
+)
+
+// An election decides when to campaign, in place of Raft's randomized election timeout
+// (thesis 3.4). It acts on evidence that the leader is gone:
+// a keeper's word, a successor's greeting, or a probe that the leader does not answer.
+// Silence is only a reason to probe. Nothing here bears on safety.
+type election struct {
+	m          *member
+	heard      time.Duration // from the leader
+	leaderGone bool
+	former     group.Node // the last leader known
+	tries      int        // campaigns since then
+	voted      group.Node // who last had this node's vote since then
+	standsLast bool       // this node was that leader, and another may do better
+
+	// One candidate at a time gets this node's pre-vote, or two that start
+	// together would split the real vote and waste a term.
+	backed  backing
+	stood   time.Duration            // when this node last asked for pre-votes
+	granted [group.MaxNodes + 1]bool // who has had its pre-vote, since anything changed
+
+	probing  *loop.Timer
+	campaign *loop.Timer
+}
+
+// A backing lasts for a time, or for a number of store calls if that is longer.
+// The zero value is over.
+type backing struct {
+	candidate    group.Node
+	since, usual time.Duration
+	calls        int
+}
+
+func (e *election) start(m *member) {
+	e.m = m
+	e.probing = m.job.Loop.NewTimer(func() { m.reached("leader failed its test"); e.leaderLost() })
+	e.campaign = m.job.Loop.NewTimer(e.startCampaign)
+	if m.cfg.Group.Size() == 1 {
+		e.campaign.Reset(0)
+	} else {
+		e.campaign.Reset(helloWait + e.campaignDelay())
+	}
+}
+
+func (e *election) leaderless() bool { return e.m.replica.Leader == 0 || e.leaderGone }
+
+// campaignDelay returns how long to leave to the nodes that go before this one: the former
+// leader if it still lives, whose cache is warm, and then the rest in a ring.
+//
+// Groups enter the ring at different nodes, and go round it in different strides. So a crew's
+// first leaders, and those that follow a dead worker's, are spread over its workers. Every
+// stride visits every node, since a group's size is prime.
+//
+// A former leader that was getting nowhere goes last. Otherwise a shard that keeps
+// restarting, and so raising the term, would have it elected again each time.
+func (e *election) campaignDelay() (wait time.Duration) {
+	m := e.m
+	size, ordinal := m.cfg.Group.Size(), max(int(m.cfg.Group.Number)-1, 0)
+	if e.standsLast {
+		return time.Duration(size)*stagger + preVoteBacking
+	}
+	stride := 1 + ordinal%max(size-1, 1)
+	next := func(n group.Node) group.Node { return group.Node((int(n)-1+stride)%size + 1) }
+	n := cmp.Or(e.former, group.Node(1+ordinal%size))
+	if e.leaderGone {
+		n = next(n)
+	}
+	for ; n != m.cfg.Self; n = next(n) {
+		if p := m.peers[n]; p.heard != 0 || e.former != n && !p.gone {
+			wait += stagger
+		}
+	}
+	return wait
+}
+
+func (e *election) tick() {
+	if e.m.now()-e.heard > silence {
+		e.probeLeader()
+	}
+}
+
+func (e *election) probeLeader() {
+	if !e.leaderless() && !e.probing.Active() {
+		e.m.signal(e.m.replica.Leader, mail.SignalPing)
+		e.probing.Reset(probeTimeout)
+	}
+}
+
+// pong ends a probe. Other mail from the leader does not: it may be able to send
+// and not to receive.
+func (e *election) pong(from group.Node) {
+	if from == e.m.replica.Leader {
+		e.probing.Stop()
+		e.heardLeader()
+	}
+}
+
+func (e *election) heardLeader() {
+	e.heard, e.leaderGone, e.tries = e.m.now(), false, 0
+	e.campaign.Stop()
+}
+
+func (e *election) gone(n group.Node) {
+	if n == e.m.replica.Leader {
+		e.leaderLost()
+	} else if e.leaderless() && (n == e.backed.candidate || !e.backing()) {
+		e.backed = backing{}
+		e.campaign.Within(e.campaignDelay())
+	}
+}
+
+func (e *election) hello(from group.Node, reborn bool) {
+	clear(e.granted[:]) // the newcomer may give a candidate its majority
+	switch {
+	case from == e.m.replica.Leader && reborn:
+		e.leaderLost()
+	case e.leaderless() && from == e.backed.candidate && reborn:
+		e.gone(from)
+	case e.leaderless() && !e.backing():
+		e.campaign.Within(e.campaignDelay()) // the newcomer may complete a quorum
+	}
+}
+
+func (e *election) leaderLost() {
+	e.leaderGone = true
+	e.probing.Stop()
+	e.campaign.Within(e.campaignDelay())
+}
+
+func (e *election) backing() bool {
+	return e.m.now() < e.backed.since+e.backed.usual || e.storeWait() > 0
+}
+
+// storeWait returns how much longer the backed candidate's store calls may take, by
+// the latency as it is now. A voter goes by its own shard, or by its write if that is
+// still under way. The candidate needs a majority's too. So if the slow nodes are
+// needed they hold everyone back, and if not the fast ones elect without them.
+func (e *election) storeWait() time.Duration {
+	m, b := e.m, e.backed
+	latency := max(m.latency.Typical(), m.log.Stalled())
+	if b.candidate == m.cfg.Self {
+		latency = max(latency, m.quorumLatency(e.stood))
+	}
+	return b.since + time.Duration(b.calls)*latency - m.now()
+}
+
+func (e *election) back(candidate group.Node, usual time.Duration, calls int) {
+	e.backed = backing{candidate, e.m.now(), usual, calls}
+	e.campaign.Reset(e.m.job.Loop.Jitter(e.timeout(electionWait)))
+}
+
+// grant notes that a candidate has been given this node's pre-vote, and backs it once.
+// One that keeps asking has no majority, perhaps because it hears nobody. Standing
+// back for it each time would keep out the nodes that could win.
+func (e *election) grant(candidate group.Node) {
+	if !e.granted[candidate] {
+		e.granted[candidate] = true
+		e.back(candidate, preVoteBacking, preVoteCalls)
+	}
+}
+
+// vote backs the candidate that has this node's vote. One that had it in the last term
+// too, and did not win, may be unable to confirm its votes. It gets no more than the
+// usual time, so that it does not always stand again before this node can.
+func (e *election) vote(candidate group.Node) {
+	e.back(candidate, electionWait, electionCalls)
+	if candidate == e.voted && candidate != e.m.cfg.Self {
+		e.campaign.Within(electionWait + e.campaignDelay())
+	}
+	e.voted = candidate
+}
+
+// timeout lengthens a wait as campaigns fail, in case the mail is slow.
+func (e *election) timeout(d time.Duration) time.Duration {
+	return min(d+d*time.Duration(e.tries)/4, longestWait)
+}
+
+func (e *election) startCampaign() {
+	m := e.m
+	if m.leader != nil || !e.leaderless() {
+		return
+	}
+	if wait := e.storeWait(); wait > 0 {
+		if wait > remeasureEvery && !m.stalled() {
+			m.reached("election waits for a slow store")
+			m.probeShard()
+		}
+		e.campaign.Reset(m.job.Loop.Jitter(min(wait, remeasureEvery)))
+		return
+	}
+	e.campaign.Reset(m.job.Loop.Jitter(e.timeout(preVoteRetry)))
+	if m.cutOff() {
+		m.probeShard() // to learn at once when the shard is back
+	}
+	if m.electable() {
+		e.tries++
+		e.backed, e.stood = backing{m.cfg.Self, m.now(), preVoteBacking, 0}, m.now()
+		m.replica.Campaign()
+	}
+}
+
+func (e *election) changed(was replica.Status) {
+	m := e.m
+	is := m.replica.Status
+	e.leaderGone = e.leaderGone && is.Leader == 0
+	e.probing.Stop()
+	if is.Term != was.Term || is.Leader != 0 {
+		clear(e.granted[:])
+	}
+	switch vote := m.log.Head().Vote; {
+	case is.Leader != 0:
+		e.former, e.backed, e.voted, e.standsLast = is.Leader, backing{}, 0, false
+		e.heardLeader()
+	case is.Term > was.Term && vote != 0:
+		e.vote(vote)
+	case is.Term > was.Term:
+		e.backed = backing{}
+		e.campaign.Reset(e.campaignDelay())
+	default:
+		e.campaign.Within(m.job.Loop.Jitter(longestWait))
+	}
+}
+
+// admit reports whether Raft should see a message.
+func (e *election) admit(from group.Node, msg *raftpb.Message) bool {
+	m := e.m
+	switch msg.GetType() {
+	case raftpb.MsgPreVoteResp:
+		return msg.GetReject() || !e.backing() || e.backed.candidate == m.cfg.Self
+	case raftpb.MsgTimeoutNow:
+		return m.electable()
+	case raftpb.MsgPreVote:
+	default:
+		return true
+	}
+	switch {
+	case m.stalled():
+		return false // its vote would never arrive
+	case msg.GetTerm() <= m.replica.Term:
+		return true // to be told of the newer term
+	case m.leader != nil:
+		m.replica.Restarted(from) // it has lost sight of its leader
+		return false
+	case !e.leaderless() && from != m.replica.Leader:
+		e.probeLeader()
+		return false
+	case !e.backing() || e.backed.candidate == from:
+		return true
+	case m.replica.Role == raft.StatePreCandidate && e.backed.candidate == m.cfg.Self:
+		// Two rivals: the better log goes on, or else the lower number.
+		theirs := wal.Head{Last: msg.GetIndex(), LastTerm: msg.GetLogTerm()}
+		return from < m.cfg.Self || !m.log.Head().IsUpToDate(theirs)
+	}
+	return false
+}

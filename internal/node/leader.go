@@ -1,0 +1,412 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/replica"
+	"github.com/ferrybook/mayfly/internal/node/rsm"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	// A quiet group's commands go at once. A busy group's share entries, since each
+	// costs a store call on every node: the more commands the last one held, the
+	// longer the next waits. That costs the tail nothing, because a stream of
+	// cumulative values has a shorter tail than a single one.
+	leastPace      = 4 * time.Millisecond
+	pacePerCommand = 500 * time.Microsecond
+	mostPace       = 10 * time.Millisecond
+
+	// resendAfter is how long the commit index may stand still, with entries
+	// waiting, before the leader suspects that mail was lost.
+	resendAfter = 80 * time.Millisecond
+	// checkQuorumTimeout is how long a leader goes on without hearing from a majority.
+	// Raft's own CheckQuorum (thesis 6.2) is off, because it also has followers refuse their
+	// votes for an election timeout, even when they know that the leader is dead.
+	checkQuorumTimeout = 3 * TickEvery
+
+	// Beyond these a leader refuses work at once instead of queueing it.
+	maxRequests = 8192
+	maxBacklog  = 1 << 20 // bytes of commands that are not yet answered
+	maxTail     = 2 << 20 // bytes of log that no snapshot covers
+)
+
+// A leader is what a node keeps for one term of leadership.
+type leader struct {
+	*member
+	job       *record.Access // closed when it steps down
+	term      uint64
+	termStart uint64 // the log index of the term's first entry
+	began     time.Duration
+
+	version  uint32 // of the state machine, for the next entry
+	replayed bool   // it has applied and committed all that earlier leaders logged
+
+	requests      map[requestID]bool // all that wait, so that a repeat adds nothing
+	next          []*mail.Request    // writes for the next entry
+	awaitingFetch []*mail.Request    // writes that have missed
+	awaitingQuote []savedWrite       // committed writes whose answers wait for a fetch
+	tickDue       bool               // an entry is wanted even if there is no write
+	awaitingClock bool               // the next entry waits for the time to be known
+	awaitingState bool               // or for the state to catch up, or to make room
+	backlog       int
+	last          time.Duration // when the last entry was proposed
+	pace          time.Duration // from then until the next may be
+	pacer         *loop.Timer
+
+	commit uint64
+	moved  time.Duration // when commit last rose, or entries began to wait
+	resend *loop.Timer
+
+	readIndex readIndex
+}
+
+type requestID struct {
+	courier string
+	serial  uint64
+}
+
+func (m *member) becomeLeader() {
+	l := &leader{
+		member: m, job: m.job.Job(), term: m.replica.Term, termStart: m.log.Head().Last,
+		began: m.now(), moved: m.now(), requests: map[requestID]bool{},
+	}
+	l.pacer = l.job.Loop.NewTimer(l.propose)
+	_, l.version = m.eligibility.versions()
+	l.resend = l.job.Loop.After(resendAfter, l.retransmit)
+	l.job.Loop.After(replayWait, l.checkReplay)
+	l.readIndex.start(l)
+	m.leader = l
+	m.cfg.Leaders[m.cfg.Self]++
+	m.openApplier()
+	m.job.Logger.Debug("leading", "term", l.term)
+	if m.cfg.Trace != nil {
+		m.cfg.Trace.Led(m.who(), l.term)
+	}
+}
+
+// stepDown leaves what waits unanswered: a write's fate is now up to the next
+// leader, and its courier asks that one. The state goes too, since it may hold
+// entries that will never be committed.
+func (m *member) stepDown() {
+	l := m.leader
+	if l == nil {
+		return
+	}
+	m.election.standsLast = l.poorlyPlaced()
+	l.job.Loop.Close()
+	m.leader, m.handover = nil, nil
+	m.cfg.Leaders[m.cfg.Self]--
+	for _, request := range slices.Concat(l.next, l.awaitingFetch) {
+		m.notifyWhenLeaderKnown(request.Courier)
+	}
+	for _, w := range l.awaitingQuote {
+		m.notifyWhenLeaderKnown(w.request.Courier)
+	}
+	for _, e := range m.applier.uncommitted {
+		for _, request := range e.requests {
+			m.notifyWhenLeaderKnown(request.Courier)
+		}
+	}
+	for _, read := range slices.Concat(l.readIndex.waiting, l.readIndex.evaluated) {
+		m.notifyWhenLeaderKnown(read.Courier)
+	}
+	m.closeApplier()
+}
+
+func (l *leader) serve(request *mail.Request) {
+	id := requestID{request.Courier, request.Serial}
+	write := request.Verb == mail.Write
+	switch {
+	case l.requests[id]:
+	case len(l.requests) >= maxRequests, write && l.full(request):
+		l.reached("busy")
+		l.reply(request, mail.Reply{Verdict: mail.Busy})
+	case write:
+		l.requests[id] = true
+		l.backlog += request.Size()
+		l.admit(request)
+	case request.Verb == mail.Read, request.Verb == mail.History:
+		l.requests[id] = true
+		l.readIndex.add(request)
+	case request.Verb == mail.Upgrade:
+		l.upgrade(request)
+	case request.Verb == mail.AcceptDivergence:
+		l.requests[id] = true
+		l.readIndex.addAfterTick(request)
+	}
+}
+
+// upgrade raises the version of the state machine, by logging an entry under the new one.
+// Even if the version stays, a snapshot follows, so the next program has nothing to replay.
+func (l *leader) upgrade(request *mail.Request) {
+	version := max(l.version, uint32(min(request.From, math.MaxUint32)))
+	if err := l.eligibility.release.Supports(version); err != nil {
+		l.answer(request, state.Outcome{Status: state.Failed, Answer: []byte(err.Error())})
+		return
+	}
+	l.version = version
+	l.applier.state.Cover(l.log.Head().Last + 1)
+	l.requests[requestID{request.Courier, request.Serial}] = true
+	l.readIndex.addAfterTick(request)
+}
+
+// full reports whether there is no room for a write. Large ones are refused sooner,
+// so that a crowd of them cannot shut out the rest.
+func (l *leader) full(request *mail.Request) bool {
+	room := min(maxBacklog-l.backlog, maxTail-l.log.Tail())
+	return room < 16*request.Size()
+}
+
+// admit queues a write for the next entry. While the leader is still replaying, it
+// starts the write's fetches, which then overlap those of the replay.
+func (l *leader) admit(request *mail.Request) {
+	if s := l.applier.state; s.LogIndex() < l.termStart {
+		s.Prefetch(request.Command)
+	}
+	l.next = append(l.next, request)
+	l.schedule()
+}
+
+// retryFetched gives the writes that missed another try, after a fetch.
+func (l *leader) retryFetched() {
+	saved := l.awaitingQuote
+	l.awaitingQuote = nil
+	for _, w := range saved {
+		l.complete(w)
+	}
+	if len(l.awaitingFetch) == 0 {
+		return
+	}
+	l.next = append(l.awaitingFetch, l.next...)
+	l.awaitingFetch = nil
+	l.schedule()
+}
+
+// logTick asks for an entry that only moves the time on and confirms the leadership.
+func (l *leader) logTick() {
+	l.tickDue = true
+	l.schedule()
+}
+
+func (l *leader) schedule() { l.pacer.Within(max(l.last+l.pace-l.now(), 0)) }
+
+// stateReady reports whether the state can run the commands of the next entry.
+func (l *leader) stateReady() bool {
+	s := l.applier.state
+	return s.LogIndex() >= l.termStart && !s.Full()
+}
+
+// propose runs the writes that wait, and logs those that got through as one entry.
+func (l *leader) propose() {
+	if len(l.next) == 0 && !l.tickDue || l.handover != nil && l.handover.transferred {
+		return
+	}
+	l.awaitingState = !l.stateReady()
+	if l.awaitingState {
+		return
+	}
+	timestamp, known := l.clock.now(l.began)
+	l.awaitingClock = !known
+	if l.awaitingClock {
+		l.reached("waiting for clocks")
+		l.replica.Heartbeat()
+		l.pacer.Reset(resendAfter)
+		return
+	}
+	draft := l.applier.state.Draft(timestamp, l.version)
+	e := l.execute(&draft)
+	if len(e.requests) == 0 && !l.tickDue {
+		return
+	}
+	batch := draft.Close(l.term)
+	e.logIndex, e.commands, e.reads = l.log.Head().Last+1, batch.Commands, l.readIndex.cover()
+	if e.logIndex != l.applier.state.LogIndex() {
+		panic(fmt.Sprintf("the state is at position %d, and its entry would be logged at %d", l.applier.state.LogIndex(), e.logIndex))
+	}
+	l.applier.uncommitted = append(l.applier.uncommitted, e)
+
+	l.tickDue, l.last = false, l.now()
+	l.pace = min(leastPace+time.Duration(len(e.requests))*pacePerCommand, mostPace)
+	if len(l.next) > 0 {
+		l.pacer.Reset(0)
+	}
+	if !l.resend.Active() {
+		l.moved = l.now()
+		l.resend.Reset(resendAfter)
+	}
+	l.replica.Propose(batch.Encode())
+	l.readIndex.evaluateWaiting()
+}
+
+// execute moves writes from the queue into the draft, until either is exhausted. A
+// write that misses waits for its fetches outside the log, where it holds up nobody.
+func (l *leader) execute(draft *rsm.Draft) *execution {
+	e := &execution{requests: make([]*mail.Request, 0, len(l.next)), outcomes: make([]state.Outcome, 0, len(l.next))}
+	taken, size := 0, 0
+	for taken < len(l.next) && size < replica.MaxAppend && !draft.Full() {
+		request := l.next[taken]
+		taken++
+		o, ok := draft.Add(request.Command)
+		switch {
+		case !ok:
+			l.reached("write waits for a fetch")
+			l.awaitingFetch = append(l.awaitingFetch, request)
+		case o.Status == state.Failed, o.Status == state.Overloaded:
+			l.answer(request, o)
+		default:
+			e.requests = append(e.requests, request)
+			e.outcomes = append(e.outcomes, o)
+			size += request.Size()
+		}
+	}
+	l.next = slices.Delete(l.next, 0, taken)
+	return e
+}
+
+// heardClock lets an entry go that waited only for the time.
+func (l *leader) heardClock() {
+	if !l.awaitingClock {
+		return
+	}
+	if _, ok := l.clock.now(l.began); ok {
+		l.schedule()
+	}
+}
+
+func (l *leader) answer(request *mail.Request, o state.Outcome) {
+	if request.Verb == mail.Write {
+		l.backlog -= request.Size()
+	}
+	delete(l.requests, requestID{request.Courier, request.Serial})
+	if o.Status == state.Overloaded {
+		l.reached("no bandwidth for a call's fetches")
+		l.reply(request, mail.Reply{Verdict: mail.Busy})
+		return
+	}
+	if a := l.applier; !a.answered {
+		a.answered, l.report.BytesToAnswer = true, l.report.BytesRead-a.bytesRead
+	}
+	l.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o})
+}
+
+// acknowledge answers the writes of an entry that is committed. This is the moment at
+// which a write is saved. The commit also proves that this node led when it proposed
+// the entry, which is all that the reads before it wait for.
+func (l *leader) acknowledge(e *execution) {
+	for i, request := range e.requests {
+		l.complete(savedWrite{request, e.outcomes[i]})
+	}
+	l.readIndex.confirm(e.reads)
+}
+
+// A savedWrite is one that is committed, and not yet answered.
+type savedWrite struct {
+	request *mail.Request
+	outcome state.Outcome
+}
+
+// complete answers a write, unless the command that its answer quotes is still being fetched.
+func (l *leader) complete(w savedWrite) {
+	o, ok := l.applier.state.Complete(w.request.Scope, w.outcome)
+	if !ok {
+		l.reached("answer waits for its quotation")
+		l.awaitingQuote = append(l.awaitingQuote, w)
+		return
+	}
+	l.answer(w.request, o)
+}
+
+// progress follows each commit, and each round of applying.
+func (l *leader) progress() {
+	if commit := l.replica.Commit; commit != l.commit {
+		l.commit, l.moved = commit, l.now()
+		if commit == l.log.Head().Last {
+			l.resend.Stop()
+		}
+	}
+	if !l.replayed && min(l.commit, l.applier.state.LogIndex()) >= l.termStart {
+		l.replayed = true
+		l.eligibility.report()
+		l.cfg.Changed()
+	}
+	if l.awaitingState && l.stateReady() {
+		l.awaitingState = false
+		l.schedule()
+	}
+	l.readIndex.answer()
+	l.readIndex.evaluateWaiting()
+	l.maintain()
+}
+
+func (l *leader) maintain() {
+	if now, ok := l.clock.now(l.began); ok && l.applier.state.LogIndex() >= l.termStart {
+		l.applier.state.Maintain(now)
+	}
+}
+
+func (l *leader) retransmit() {
+	stuck := l.now() - l.moved
+	if stuck >= l.commitLimit() && l.inTheWay() {
+		l.reached("resigned for want of a majority that can store")
+		l.resign()
+		return
+	}
+	if stuck >= resendAfter {
+		l.reached("resend")
+		l.replica.Heartbeat()
+	}
+	l.resend.Reset(min(max(stuck, resendAfter), TickEvery/2))
+}
+
+// resign steps down for a better placed node. The followers that hear of it need not
+// first find that their leader does not answer a probe.
+func (l *leader) resign() {
+	for _, n := range l.cfg.Group.Nodes() {
+		if n != l.cfg.Self {
+			l.send(n, mail.Peer{Signal: mail.SignalResigned, Term: l.term})
+		}
+	}
+	l.replica.Resign()
+}
+
+func (l *leader) serving() bool {
+	return l.replayed && !l.commitStalled() && l.quorumActive(silence)
+}
+
+// quorumActive reports whether a majority has been heard from lately.
+func (l *leader) quorumActive(within time.Duration) bool {
+	heard := 1
+	for _, p := range l.peers {
+		if p.heard != 0 && l.now()-p.heard < within {
+			heard++
+		}
+	}
+	return heard >= l.cfg.Group.Quorum()
+}
+
+func (l *leader) tick() {
+	if l.now()-l.began > checkQuorumTimeout && !l.quorumActive(checkQuorumTimeout) {
+		l.reached("resigned for want of a majority")
+		l.resign()
+		return
+	}
+	// Without a majority's clocks nothing is logged, so no commit is seen to stall.
+	if l.awaitingClock && l.now()-l.began > silence && l.inTheWay() {
+		l.reached("resigned for want of a majority's clocks")
+		l.resign()
+		return
+	}
+	l.replica.Heartbeat()
+	l.maintain()
+	if l.shardFailing() && l.handover == nil {
+		l.reached("leader stalled")
+		l.handOver()
+	}
+}

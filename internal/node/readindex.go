@@ -1,0 +1,235 @@
+package node
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	// confirmRepeat is how long reads wait for a confirmation before another is started.
+	confirmRepeat = 35 * time.Millisecond
+	confirmPace   = 5 * time.Millisecond // the least time between two
+	maxHeld       = 4 << 20              // bytes of answers that wait, beyond which no read is evaluated
+	maxRounds     = 8                    // under way at once
+	// Reads that the stored terms have not confirmed after this get an entry of their own.
+	confirmWait  = 200 * time.Millisecond
+	confirmCalls = 3
+)
+
+// A readIndex answers reads, once the leader has confirmed that it still led at some
+// moment after they arrived. It replaces Raft's ReadIndex (thesis 6.4).
+//
+// ReadIndex confirms leadership with a round of heartbeats, which is wrong here: zombies
+// answer heartbeats without touching the store, so a deposed leader can find a majority
+// of them. A leader lease would be worse, since a worker can be paused after it has looked
+// at the clock. Both of our ways to confirm leadership pass through the store instead:
+//
+//   - An entry that was proposed after the read arrived is committed.
+//   - A majority of trusted records, read after the read arrived, show no later
+//     term. A later leader needs one of them to have stored its term first.
+//
+// The first is free while writes flow. The second wakes no follower, but needs this
+// worker to reach their shards, so the first is also what it falls back on.
+//
+// A read is evaluated as soon as it can be, while its confirmation is under way. The state
+// then holds all that was committed when the read arrived, and perhaps entries that
+// are not committed yet. So the answer also waits for the commit of the last of those.
+type readIndex struct {
+	leader    *leader
+	waiting   []read // not yet evaluated, in order of arrival
+	evaluated []read // not yet answered
+	held      int    // bytes in their answers
+
+	// Reads are numbered from 1 as they arrive, and each confirmation is for a prefix.
+	arrived, covered, confirmed uint64
+
+	rounds int // under way
+	last   time.Duration
+	moved  time.Duration // when confirmed last rose, or reads began to wait
+	timer  *loop.Timer
+}
+
+type read struct {
+	*mail.Request
+	number uint64
+	need   uint64 // the log index to apply before it is evaluated
+	ticked bool   // it has had the time brought up to date
+
+	outcome  state.Outcome
+	logIndex uint64 // of the last entry that the outcome reflects
+}
+
+func (ri *readIndex) start(l *leader) {
+	ri.leader, ri.last = l, -confirmPace
+	ri.timer = l.job.Loop.NewTimer(ri.readTerms)
+}
+
+func (ri *readIndex) add(request *mail.Request) {
+	l := ri.leader
+	if s := l.applier.state; request.Verb == mail.Read && s.LogIndex() < l.termStart {
+		s.PrefetchQuery(request.Scope, request.Body) // to overlap the fetches of the replay
+	}
+	// Whatever an earlier leader acknowledged lies before this term's first entry.
+	ri.enqueue(read{Request: request, need: l.termStart})
+}
+
+// addAfterTick takes a request that is answered once one more entry is committed.
+func (ri *readIndex) addAfterTick(request *mail.Request) {
+	ri.leader.logTick()
+	ri.enqueue(read{Request: request, need: ri.leader.log.Head().Last + 1})
+}
+
+func (ri *readIndex) enqueue(q read) {
+	l := ri.leader
+	if ri.confirmed == ri.arrived {
+		ri.moved = l.now()
+	}
+	ri.arrived++
+	q.number = ri.arrived
+	if !ri.evaluate(&q) {
+		ri.waiting = append(ri.waiting, q)
+	}
+	if l.pacer.Active() || l.now()-l.last < l.pace {
+		ri.timer.Within(l.pace + time.Millisecond) // the next entry will probably do
+	} else {
+		ri.timer.Within(max(ri.last+confirmPace-l.now(), 0))
+	}
+}
+
+// cover returns the reads that a confirmation begun now is for.
+func (ri *readIndex) cover() uint64 {
+	if ri.covered < ri.arrived {
+		ri.covered = ri.arrived
+		ri.timer.Reset(ri.leader.latency.HedgeAfter(confirmRepeat))
+	}
+	return ri.arrived
+}
+
+func (ri *readIndex) readTerms() {
+	l := ri.leader
+	if ri.confirmed == ri.arrived {
+		return
+	}
+	upto := ri.cover()
+	ri.timer.Reset(l.latency.HedgeAfter(confirmRepeat) * time.Duration(1+ri.rounds))
+	if l.replica.Commit == l.log.Head().Last && l.now()-ri.moved >= stretch(confirmWait, confirmCalls, l.StoreLatency()) {
+		l.reached("read proved by an entry")
+		l.logTick()
+	}
+	if ri.rounds == maxRounds {
+		return
+	}
+	ri.rounds++
+	ri.last = l.now()
+	g := l.cfg.Group
+	waiting, agreed := g.Size(), 0
+	witness := func(v wal.View, err error) {
+		switch waiting--; {
+		case err != nil || !v.Trusted():
+		case v.Term > l.term:
+			l.replica.AdvanceTerm(v.Term)
+			return
+		default:
+			if agreed++; agreed == g.Quorum() {
+				ri.rounds--
+				ri.confirm(upto)
+				ri.answer()
+				ri.evaluateWaiting()
+			}
+		}
+		if waiting == 0 && agreed < g.Quorum() {
+			ri.rounds--
+			l.reached("read proof failed")
+		}
+	}
+	for _, n := range g.Nodes() {
+		wal.PeekHardState(l.job, n, witness)
+	}
+}
+
+func (ri *readIndex) confirm(upto uint64) {
+	if upto > ri.confirmed {
+		ri.confirmed, ri.moved = upto, ri.leader.now()
+	}
+	if ri.confirmed == ri.arrived {
+		ri.timer.Stop()
+	}
+}
+
+// answer sends the outcomes that are confirmed, and that reflect only committed entries.
+func (ri *readIndex) answer() {
+	l := ri.leader
+	left := ri.evaluated[:0]
+	for _, q := range ri.evaluated {
+		if q.number > ri.confirmed || q.logIndex > l.replica.Commit {
+			left = append(left, q)
+			continue
+		}
+		ri.held -= len(q.outcome.Answer)
+		l.answer(q.Request, q.outcome)
+	}
+	clear(ri.evaluated[len(left):])
+	ri.evaluated = left
+}
+
+// evaluateWaiting tries again the reads that could not be evaluated. Some may have
+// had their confirmation meanwhile, and the room that their answers free may let in more.
+func (ri *readIndex) evaluateWaiting() {
+	for len(ri.waiting) > 0 {
+		left := ri.waiting[:0]
+		for _, q := range ri.waiting {
+			if !ri.evaluate(&q) {
+				left = append(left, q)
+			}
+		}
+		clear(ri.waiting[len(left):])
+		ri.waiting = left
+
+		wasFull := ri.held >= maxHeld
+		ri.answer()
+		if !wasFull || ri.held >= maxHeld {
+			return
+		}
+	}
+}
+
+// evaluate works out a read's outcome and moves it on, if the state allows.
+func (ri *readIndex) evaluate(q *read) bool {
+	l := ri.leader
+	s := l.applier.state
+	if s.LogIndex() < q.need || ri.held >= maxHeld {
+		return false
+	}
+	o, until, ok := state.Outcome{Status: state.Decided}, int64(0), true
+	switch q.Verb {
+	case mail.Read:
+		o, until, ok = s.Query(q.Scope, q.Body)
+	case mail.History:
+		o, ok = s.History(q.From, q.Limit)
+	}
+	if !ok {
+		return false
+	}
+	if o.Status == state.Overloaded {
+		l.answer(q.Request, o) // a refusal tells nothing of the state, so it needs no confirmation
+		return true
+	}
+	if until != 0 && !q.ticked {
+		// Time passes only in the log. If it has passed on the clock, log it.
+		now, known := l.clock.now(l.began)
+		if !known || now >= until {
+			l.reached("read logs a tick")
+			q.ticked, q.need = true, l.log.Head().Last+1
+			l.logTick()
+			return false
+		}
+	}
+	q.outcome, q.logIndex = o, s.LogIndex()
+	ri.held += len(o.Answer)
+	ri.evaluated = append(ri.evaluated, *q)
+	return true
+}
