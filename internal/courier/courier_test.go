@@ -97,7 +97,7 @@ func TestCallsThatMayBeQueuedAreNotRepeated(t *testing.T) {
 	if n := pass(2 * time.Second); n > 10 {
 		t.Fatalf("%d repeats, with no sign that the mail moves", n)
 	}
-	r.hear(mail.Reply{Serial: r.serial, Verdict: mail.NotLeader, Leader: 1}) // to the last nudge
+	r.hear(mail.Reply{Serial: r.serial, Verdict: mail.NotLeader, Leader: 1}) // to the last FindLeader
 	if n := pass(lastRetry); n != calls {
 		t.Fatalf("%d repeats of %d lost calls", n, calls)
 	}
@@ -166,7 +166,7 @@ func TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach(t *testing.T) {
 	r.add(1)
 	r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 2, Term: 6, From: 2}) // unasked, so it may still be deaf
 	r.add(1)
-	r.hear(mail.Reply{Serial: 2, Verdict: mail.NotLeader, Leader: 2, Term: 6, From: 2}) // to a nudge
+	r.hear(mail.Reply{Serial: 2, Verdict: mail.NotLeader, Leader: 2, Term: 6, From: 2}) // to a FindLeader
 	r.add(1)
 	if want := []string{"slot-1-3", "slot-1-3", "slot-1-2"}; !slices.Equal(r.asked, want) {
 		t.Fatalf("asked %v, want %v", r.asked, want)

@@ -29,13 +29,13 @@ func (s *sharedRead) finish(o state.Outcome, err error) {
 
 // read has a query sent, together with any like it.
 //
-// A read may join only a request that has NOT YET BEEN SENT. The leader proves that it
+// A read may join only a request that has NOT YET BEEN SENT. The leader confirms that it
 // led at some moment after a request arrived, and answers from its state as of then.
 // That moment is within the call of everyone who joined before the sending. Someone who
 // joined later might have seen a write acknowledged since, which the answer lacks.
 //
 // So that there is something to join, reads wait while earlier ones to their group are
-// under way, until those are as old as Linger. They then share a letter and a proof,
+// under way, until those are as old as Linger. They then share a letter and a confirmation,
 // even if they differ.
 func (c *Courier) read(d *destination, query state.Command, done func(state.Outcome, error)) {
 	for _, s := range d.unsent {

@@ -74,7 +74,7 @@ func TestDeathIsToldAndMadeGood(t *testing.T) {
 	}
 	w.until("replaced", 500*ms, w.staffed)
 	w.run(5 * time.Second)
-	if w.wantLaunches(1); w.launches[0].Relieve || w.launches[0].Assignments[0].Incarnation != 2 {
+	if w.wantLaunches(1); w.launches[0].Handover || w.launches[0].Assignments[0].Incarnation != 2 {
 		t.Errorf("orders: %+v", w.launches[0])
 	}
 }
@@ -97,7 +97,7 @@ func TestZombieIsReplacedAndItsExitIgnored(t *testing.T) {
 	}
 	zombie.checkFence()
 	w.run(5 * time.Second)
-	if w.wantLaunches(1); w.launches[0].Relieve || len(w.gone) > 0 || k.totals.Zombies != 1 {
+	if w.wantLaunches(1); w.launches[0].Handover || len(w.gone) > 0 || k.totals.Zombies != 1 {
 		t.Errorf("orders %+v, Gone %v, totals %+v", w.launches[0], w.gone, k.totals)
 	}
 }
@@ -176,8 +176,8 @@ func TestRetirementsAreStaggered(t *testing.T) {
 			}
 			last, crowd := map[group.Crew]time.Duration{}, map[time.Duration]int{}
 			for _, l := range w.launches {
-				if at, ok := last[l.Slot.Crew]; !l.Relieve || ok && l.at-at < c.lifetime/12 {
-					t.Fatalf("%v: launched at %v, after %v; relieve %t", l.Slot, l.at, at, l.Relieve)
+				if at, ok := last[l.Slot.Crew]; !l.Handover || ok && l.at-at < c.lifetime/12 {
+					t.Fatalf("%v: launched at %v, after %v; relieve %t", l.Slot, l.at, at, l.Handover)
 				}
 				last[l.Slot.Crew] = l.at
 				crowd[l.at/(c.lifetime/50)]++
@@ -252,7 +252,7 @@ func TestNewGroupsAreMendedIntoASharedCrew(t *testing.T) {
 
 	w.worker(1, 3).lose(7)
 	w.until("the fenced node", 2*time.Second, w.staffed)
-	if w.wantLaunches(6); !w.launches[5].Relieve {
+	if w.wantLaunches(6); !w.launches[5].Handover {
 		t.Error("the other nodes were not handed over")
 	}
 }

@@ -195,7 +195,7 @@ func (k *Keeper) endSurvey(v *survey) {
 func (k *Keeper) orders(s *slot, at *site) invocation.Orders {
 	o := invocation.Orders{
 		Invocation: strconv.FormatUint(k.loop.Rand().Uint64(), 36) + launcherMark + at.Name,
-		Slot:       s.Slot, Relieve: s.want.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
+		Slot:       s.Slot, Handover: s.want.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
 		StoreLatency: s.storeLatency(),
 	}
 	for _, m := range s.crew.members {
@@ -210,7 +210,7 @@ func (k *Keeper) launch(s *slot, at *site) {
 	q, now := &k.queue, k.loop.Now()
 	o, why, since, survey, launched := k.orders(s, at), s.want, s.wantedSince, s.survey, s.launched
 	backoff := k.reasonToMove(s)
-	l := &launching{invocation: o.Invocation, relieve: o.Relieve, at: now, site: at}
+	l := &launching{invocation: o.Invocation, relieve: o.Handover, at: now, site: at}
 	s.launch, s.launched, s.busyUntil = l, now, now+k.lead(s)
 	at.starting++
 	if why == quorum {

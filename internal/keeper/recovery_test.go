@@ -55,7 +55,7 @@ func TestSuccessorsDoNotWaitForEachOther(t *testing.T) {
 	w.worker(1, 1).exit(false)
 	for range 2 {
 		w.spawn("launcher-0", invocation.Orders{
-			Slot: group.Slot{Crew: 1, Node: 1}, Relieve: true, Assignments: []invocation.Assignment{{Group: w.groups[0], Incarnation: 2}},
+			Slot: group.Slot{Crew: 1, Node: 1}, Handover: true, Assignments: []invocation.Assignment{{Group: w.groups[0], Incarnation: 2}},
 		})
 	}
 	w.until("they are told", 1100*ms, func() bool { return w.released > 0 })
@@ -70,7 +70,7 @@ func TestASuccessorBesideADeadLinkIsMovedToo(t *testing.T) {
 	old.report()
 	w.run(time.Second)
 
-	w.spawn(old.launcher, invocation.Orders{Invocation: "successor", Slot: old.Slot, Relieve: true})
+	w.spawn(old.launcher, invocation.Orders{Invocation: "successor", Slot: old.Slot, Handover: true})
 	successor := w.workers[old.Slot][1]
 	successor.nodes = []mail.NodeReport{{Group: 1, Role: mail.Recovering}}
 	successor.report()
@@ -91,7 +91,7 @@ func TestAStragglerHoldsUpNoMove(t *testing.T) {
 	old.report()
 	w.run(time.Second)
 
-	w.spawn("elsewhere", invocation.Orders{Invocation: "late", Slot: old.Slot, Relieve: true})
+	w.spawn("elsewhere", invocation.Orders{Invocation: "late", Slot: old.Slot, Handover: true})
 	straggler := w.workers[old.Slot][1]
 	straggler.nodes = []mail.NodeReport{{Group: 1, Role: mail.Recovering}}
 	straggler.report()
@@ -230,7 +230,7 @@ func TestSuccessorsDoNotWaitForEachOthersLastNode(t *testing.T) {
 	w.worker(1, 1).exit(false)
 	waiting := mail.NodeReport{Group: 2, Role: mail.Recovering}
 	for _, nodes := range [][]mail.NodeReport{{{Group: 1, Incarnation: 2}, waiting}, {waiting}} {
-		w.spawn("launcher-0", invocation.Orders{Slot: slot, Relieve: true})
+		w.spawn("launcher-0", invocation.Orders{Slot: slot, Handover: true})
 		w.workers[slot][len(w.workers[slot])-1].nodes = nodes
 	}
 	w.until("they are told", 1100*ms, func() bool { return w.released > 0 })

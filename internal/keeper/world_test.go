@@ -321,7 +321,7 @@ func (w *world) spawn(launcher string, o invocation.Orders) {
 	for i, a := range o.Assignments {
 		f.nodes = append(f.nodes, mail.NodeReport{Group: a.Group.Number, Role: mail.Recovering})
 		wait := 30*ms + time.Duration(i) // so that no two reports are of one age
-		if o.Relieve {
+		if o.Handover {
 			wait += 100*ms + time.Duration(i)*handoverNode
 		}
 		f.loop.After(wait, func() { f.claim(a) })

@@ -21,7 +21,7 @@ const (
 
 // links passes a worker's store calls on, and finds the shards that it cannot reach.
 //
-// A call can fail for reasons that no other machine would escape, such as a full disk.
+// A call can fail for reasons that no other host would escape, such as a full disk.
 // So a link is judged by a probe: the smallest read, which the keeper can make too.
 // If the keeper's is answered and the worker's is not, the keeper moves the worker.
 // Only a probe's failure counts, since one that is late may be waiting for bandwidth.

@@ -33,12 +33,12 @@ const (
 	reportDelay = 5 * time.Millisecond
 
 	// A successor asks its predecessor to hand over, and claims the nodes anyway
-	// when that has made no progress for relievePatience.
-	relieveEvery    = 250 * time.Millisecond
-	relievePatience = 2250 * time.Millisecond
+	// when that has made no progress for handoverTimeout.
+	requestHandoverEvery = 250 * time.Millisecond
+	handoverTimeout      = 2250 * time.Millisecond
 	// A shared worker hands over one node at a time, so that its successor's
 	// reads never queue for bandwidth. Leaders go slower, if life allows: their
-	// heir must load and apply each one's tail while it serves those before.
+	// transferee must load and apply each one's tail while it serves those before.
 	handOverEvery       = 5 * time.Millisecond
 	handOverLeaderEvery = 25 * time.Millisecond
 )
@@ -46,7 +46,7 @@ const (
 // Config is what a Worker needs.
 type Config struct {
 	invocation.Orders
-	Name, Host string        // the platform's names for the process and its machine
+	Name, Host string        // the platform's names for the process and its host
 	Life       time.Duration // until the platform kills the process
 
 	Loop    *loop.Loop
@@ -63,27 +63,27 @@ type Config struct {
 
 // A Worker runs the nodes of one slot.
 type Worker struct {
-	cfg    Config
-	loop   *loop.Loop
-	out    *mail.Outbox
-	links  *links
-	born   time.Duration
-	posts  []*post // in the order assigned, until they stop
-	byName map[group.Number]*post
+	cfg      Config
+	loop     *loop.Loop
+	out      *mail.Outbox
+	links    *links
+	born     time.Duration
+	nodes    []*hostedNode // in the order assigned, until they stop
+	byNumber map[group.Number]*hostedNode
 
 	ticker, reporter *loop.Timer
 	phase            time.Duration // of its ticks, against the loop's clock
 
 	// As a successor.
-	waiting  int // posts not yet started
+	waiting  int // nodes not yet started
 	progress time.Duration
 	// As a predecessor.
-	leaving  []*post
+	leaving  []*hostedNode
 	handOver *loop.Timer
 }
 
-// A post is one assignment, and the node that fills it.
-type post struct {
+// A hostedNode is one assignment, and the node that fills it.
+type hostedNode struct {
 	*node.Node
 	number           group.Number
 	tag              group.Tag
@@ -95,7 +95,7 @@ type post struct {
 func Start(cfg Config) *Worker {
 	w := &Worker{
 		cfg: cfg, loop: cfg.Loop.Child(), out: mail.NewOutbox(cfg.Loop, cfg.Mail),
-		born: cfg.Loop.Now(), progress: cfg.Loop.Now(), byName: map[group.Number]*post{},
+		born: cfg.Loop.Now(), progress: cfg.Loop.Now(), byNumber: map[group.Number]*hostedNode{},
 	}
 	w.phase = time.Duration(w.loop.Wall())*time.Millisecond - w.born + time.Duration(cfg.Slot.Crew%phases)*node.TickEvery/phases
 	w.ticker = w.loop.After(w.untilTick(), w.tick)
@@ -110,18 +110,18 @@ func Start(cfg Config) *Worker {
 	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
 	leaders := &node.Leaders{}
 	for _, a := range cfg.Assignments {
-		p := &post{number: a.Group.Number, tag: a.Group.Tag()}
-		p.Node = node.New(node.Config{
+		n := &hostedNode{number: a.Group.Number, tag: a.Group.Tag()}
+		n.Node = node.New(node.Config{
 			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
 			Program: cfg.Program, Retention: cfg.Retention, Scale: cfg.Scale,
 			Loop: w.loop, Shards: w.links, Scheduler: scheduler, Outbox: w.out, Cache: cache, Leaders: leaders, Logger: cfg.Logger, Trace: cfg.Trace,
-			Unreachable: w.links.dead, Changed: w.changed, Stopped: func() { w.stopped(p) },
+			Unreachable: w.links.dead, Changed: w.changed, Stopped: func() { w.stopped(n) },
 		})
-		w.posts, w.byName[p.number] = append(w.posts, p), p
+		w.nodes, w.byNumber[n.number] = append(w.nodes, n), n
 	}
-	w.waiting = len(w.posts)
-	if cfg.Relieve {
-		w.askForRelief()
+	w.waiting = len(w.nodes)
+	if cfg.Handover {
+		w.requestHandover()
 	} else {
 		w.startAll()
 	}
@@ -144,33 +144,33 @@ func (w *Worker) Deliver(letter []byte) {
 func (w *Worker) receive(m mail.Message) {
 	switch m := m.(type) {
 	case *mail.Peer:
-		if p := w.byName[m.Group]; p != nil && p.tag == m.Tag {
-			p.Receive(m)
+		if n := w.byNumber[m.Group]; n != nil && n.tag == m.Tag {
+			n.Receive(m)
 		}
 	case *mail.Request:
-		if p := w.byName[m.Group]; p != nil && p.tag == m.Tag {
-			p.Serve(m)
+		if n := w.byNumber[m.Group]; n != nil && n.tag == m.Tag {
+			n.Serve(m)
 		}
 	case *mail.Reply:
-		if p := w.byName[m.Group]; p != nil {
-			p.RelayReply(m)
+		if n := w.byNumber[m.Group]; n != nil {
+			n.RelayReply(m)
 		}
 	case *mail.Gone:
 		if m.Node == w.cfg.Slot.Node {
 			w.startAll() // nobody is left to hand over
 			return
 		}
-		for _, p := range w.posts {
-			p.Gone(m.Node)
+		for _, n := range w.nodes {
+			n.Gone(m.Node)
 		}
 	case *mail.RollCall:
 		w.reporter.Within(0)
 	case *mail.HandoverRequest:
-		w.relieve(m)
+		w.handoverRequested(m)
 	case *mail.HandoverDone:
-		if p := w.byName[m.Group]; p != nil && !p.started {
+		if n := w.byNumber[m.Group]; n != nil && !n.started {
 			w.progress = w.loop.Now()
-			w.start(p)
+			w.start(n)
 		}
 	}
 }
@@ -183,14 +183,14 @@ func (w *Worker) untilTick() time.Duration {
 
 func (w *Worker) tick() {
 	w.ticker.Reset(w.untilTick())
-	for _, p := range w.posts {
-		p.Tick()
+	for _, n := range w.nodes {
+		n.Tick()
 	}
 	w.report()
 }
 
 // changed has a report sent soon: the more nodes it lists, the less soon.
-func (w *Worker) changed() { w.reporter.Within(reportDelay * time.Duration(1+len(w.posts)/8)) }
+func (w *Worker) changed() { w.reporter.Within(reportDelay * time.Duration(1+len(w.nodes)/8)) }
 
 func (w *Worker) report() {
 	w.reporter.Stop()
@@ -200,22 +200,22 @@ func (w *Worker) report() {
 		Age: age, Life: w.cfg.Life - age, Letters: w.out.Letters, Messages: w.out.Messages,
 		Links: w.links.report(),
 	}
-	for _, p := range w.posts {
-		r.Nodes = append(r.Nodes, p.Report())
-		r.StoreLatency = max(r.StoreLatency, p.StoreLatency())
+	for _, n := range w.nodes {
+		r.Nodes = append(r.Nodes, n.Report())
+		r.StoreLatency = max(r.StoreLatency, n.StoreLatency())
 	}
 	r.Abridge()
 	w.out.Send(w.cfg.Slot.Crew.Keeper(), r)
 }
 
-func (w *Worker) stopped(p *post) {
-	delete(w.byName, p.number)
-	w.posts = slices.DeleteFunc(slices.Clone(w.posts), func(other *post) bool { return other == p })
-	if p.leaving {
-		w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: p.number})
+func (w *Worker) stopped(n *hostedNode) {
+	delete(w.byNumber, n.number)
+	w.nodes = slices.DeleteFunc(slices.Clone(w.nodes), func(other *hostedNode) bool { return other == n })
+	if n.leaving {
+		w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: n.number})
 	}
 	w.changed()
-	if len(w.posts) == 0 {
+	if len(w.nodes) == 0 {
 		w.report()
 		w.loop.Close()
 		w.cfg.Loop.Defer(w.cfg.Done) // after the outbox has been emptied

@@ -17,7 +17,7 @@ func TestFormatOfThePayload(t *testing.T) {
 		Version: 1, Store: json.RawMessage(`"the shards"`), Mail: json.RawMessage(`"the mailboxes"`), Table: 1<<63 + 1,
 		Orders: Orders{
 			Invocation: "launch-1", Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}},
-			Relieve: true, Retention: time.Hour, Bandwidth: 75e6, StoreLatency: 15 * time.Millisecond,
+			Handover: true, Retention: time.Hour, Bandwidth: 75e6, StoreLatency: 15 * time.Millisecond,
 		},
 	})
 	g.Pin("the environment", golden.Table{{EnvWorker, EnvHost, EnvDeadline, EnvLogLevel}}.Bytes())

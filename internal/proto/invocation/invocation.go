@@ -31,9 +31,9 @@ type Orders struct {
 	Invocation  string       `json:"invocation"` // unique; duplicate launches share it
 	Slot        group.Slot   `json:"slot"`
 	Assignments []Assignment `json:"assignments"`
-	// Relieve says that the slot's worker is believed alive, and should be
+	// Handover says that the slot's worker is believed alive, and should be
 	// asked to hand each node over before that node is claimed.
-	Relieve   bool          `json:"relieve,omitempty"`
+	Handover  bool          `json:"relieve,omitempty"`
 	Retention time.Duration `json:"retention"` // of each group's history
 	// Bandwidth is the bytes a second that the worker can move to and from the store,
 	// or 0 if that is not known.
@@ -52,7 +52,7 @@ type Assignment struct {
 // The stand-in platform tells a worker about itself through its environment.
 const (
 	EnvWorker   = "MAYFLY_WORKER"   // the process's name
-	EnvHost     = "MAYFLY_HOST"     // its machine's name
+	EnvHost     = "MAYFLY_HOST"     // its host's name
 	EnvDeadline = "MAYFLY_DEADLINE" // when it will be killed, in Unix milliseconds
 )
 

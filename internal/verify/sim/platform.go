@@ -41,7 +41,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	k.node, k.clock, k.stored = o.Slot.Node, &w.clocks[o.Slot.Node], map[*member]uint64{}
 	k.network = network{rate: w.plan.bandwidth, smallFirst: w.plan.smallFirst}
 	w.workers = append(w.workers, k)
-	w.say(name, "starts on %s for %v, to bid %d; relieves: %v", k.host.name, o.Slot, o.Assignments[0].Incarnation, o.Relieve)
+	w.say(name, "starts on %s for %v, to bid %d; relieves: %v", k.host.name, o.Slot, o.Assignments[0].Incarnation, o.Handover)
 
 	k.listen(o.Slot.Address())
 	program := catalog.Include(w.program)

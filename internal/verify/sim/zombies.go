@@ -14,7 +14,7 @@ import (
 // startSuccessor starts another worker for k's slot at once, as a second keeper might.
 func (w *world) startSuccessor(k *instance) {
 	o := k.Orders
-	o.Invocation, o.Relieve, o.Assignments = fmt.Sprintf("successor%d", w.started), false, nil
+	o.Invocation, o.Handover, o.Assignments = fmt.Sprintf("successor%d", w.started), false, nil
 	for _, a := range k.Assignments {
 		a.Incarnation = w.memberOf(a, k).partition().fence.Incarnation + 1
 		o.Assignments = append(o.Assignments, a)

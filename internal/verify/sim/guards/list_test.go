@@ -212,7 +212,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a request is for the group and not its number",
-		edits: []edit{{"internal/worker/worker.go", "p.tag == m.Tag {\n\t\t\tp.Serve(m)", "true {\n\t\t\tp.Serve(m)"}},
+		edits: []edit{{"internal/worker/worker.go", "n.tag == m.Tag {\n\t\t\tn.Serve(m)", "true {\n\t\t\tn.Serve(m)"}},
 		test:  test{"internal/worker", "TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber"},
 	},
 	{
@@ -607,7 +607,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a retiring leader does not wait long for an heir",
-		edits: []edit{{handover, "retireWait = 2 * time.Second", "retireWait = 20 * time.Second"}},
+		edits: []edit{{handover, "= 2 * time.Second ", "= 20 * time.Second "}},
 		bound: "retirement with no heir",
 	},
 	{

@@ -66,21 +66,21 @@ func TestALateDuplicateDoesNotWaitForANodeThatItsTwinLost(t *testing.T) {
 	lost := group.Group{Name: "lost", Number: 2, Shards: []int{0, 1, 2}, Crew: 1}
 	s := &slot{Slot: kept.Slot(1), loop: loop.New(1), taken: lost.Partition(1)}
 	o := invocation.Orders{
-		Invocation: "twins", Slot: s.Slot, Relieve: true,
+		Invocation: "twins", Slot: s.Slot, Handover: true,
 		Assignments: []invocation.Assignment{{Group: kept, Incarnation: 2}, {Group: lost, Incarnation: 2}},
 	}
 	first := s.start(o)
-	s.run(relievePatience + relieveEvery)
-	if first.byName[lost.Number] != nil {
+	s.run(handoverTimeout + requestHandoverEvery)
+	if first.byNumber[lost.Number] != nil {
 		t.Fatal("the first worker has not lost its bid")
 	}
 
 	late := s.start(o)
-	s.run(relieveEvery)
-	if late.byName[lost.Number] != nil {
+	s.run(requestHandoverEvery)
+	if late.byNumber[lost.Number] != nil {
 		t.Error("the duplicate still lists a node that nobody runs")
 	}
-	if p := first.byName[kept.Number]; p == nil || p.leaving {
+	if n := first.byNumber[kept.Number]; n == nil || n.leaving {
 		t.Error("the first worker gave up a node to its own duplicate")
 	}
 }

@@ -15,50 +15,50 @@ import (
 // once its predecessor has let go of it. Safety rests on the claim alone. This
 // exchange only spares the group a leader that vanishes mid-sentence.
 
-func (w *Worker) start(p *post) {
-	p.started = true
+func (w *Worker) start(n *hostedNode) {
+	n.started = true
 	w.waiting--
-	p.Start()
+	n.Start()
 }
 
 func (w *Worker) startAll() {
-	for _, p := range w.posts {
-		if !p.started {
-			w.start(p)
+	for _, n := range w.nodes {
+		if !n.started {
+			w.start(n)
 		}
 	}
 }
 
-func (w *Worker) askForRelief() {
+func (w *Worker) requestHandover() {
 	if w.waiting == 0 {
 		return
 	}
-	if w.loop.Now()-w.progress >= relievePatience+node.HandoverCalls*w.cfg.StoreLatency {
+	if w.loop.Now()-w.progress >= handoverTimeout+node.HandoverCalls*w.cfg.StoreLatency {
 		w.startAll()
 		return
 	}
 	ask := &mail.HandoverRequest{Invocation: w.cfg.Invocation, Upto: map[group.Number]store.Incarnation{}}
 	for _, a := range w.cfg.Assignments {
-		if p := w.byName[a.Group.Number]; p != nil && !p.started {
-			ask.Upto[p.number] = a.Incarnation
+		if n := w.byNumber[a.Group.Number]; n != nil && !n.started {
+			ask.Upto[n.number] = a.Incarnation
 		}
 	}
 	w.out.Send(w.cfg.Slot.Address(), ask)
-	w.loop.After(relieveEvery, w.askForRelief)
+	w.loop.After(requestHandoverEvery, w.requestHandover)
 }
 
-// relieve answers a successor. A worker hands nothing over to itself or to its
+// handoverRequested answers a successor. A worker hands nothing over to itself or to its
 // duplicate, whose bids are its own. But it tells even a duplicate which nodes it
 // lacks: while that one waits to bid for them, the keeper starts nobody who could win.
-func (w *Worker) relieve(ask *mail.HandoverRequest) {
+func (w *Worker) handoverRequested(ask *mail.HandoverRequest) {
 	twin := ask.Invocation == w.cfg.Invocation
 	for _, number := range slices.Sorted(maps.Keys(ask.Upto)) {
-		switch p := w.byName[number]; {
-		case p == nil:
+		switch n := w.byNumber[number]; {
+		case n == nil:
 			w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: number})
-		case !twin && p.started && !p.leaving && p.Report().Incarnation < ask.Upto[number]:
-			p.leaving = true
-			w.leaving = append(w.leaving, p)
+		case !twin && n.started && !n.leaving && n.Report().Incarnation < ask.Upto[number]:
+			n.leaving = true
+			w.leaving = append(w.leaving, n)
 			if !w.handOver.Active() {
 				w.handOver.Reset(handOverEvery)
 			}
@@ -67,14 +67,14 @@ func (w *Worker) relieve(ask *mail.HandoverRequest) {
 }
 
 func (w *Worker) handOverNext() {
-	p := w.leaving[0]
+	n := w.leaving[0]
 	if w.leaving = w.leaving[1:]; len(w.leaving) > 0 {
 		wait := handOverEvery
-		if p.Report().Role == mail.Leader {
-			spare := w.born + w.cfg.Life - w.loop.Now() - relievePatience
+		if n.Report().Role == mail.Leader {
+			spare := w.born + w.cfg.Life - w.loop.Now() - handoverTimeout
 			wait = min(max(spare/time.Duration(len(w.leaving)), wait), handOverLeaderEvery)
 		}
 		w.handOver.Reset(wait)
 	}
-	p.HandOver()
+	n.HandOver()
 }
