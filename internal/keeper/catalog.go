@@ -15,7 +15,7 @@ import (
 
 // A keeper's process has three jobs beside its core, and a shard that hangs in one
 // of them holds up neither of the others. It follows the catalog, it provisions the
-// new groups on its beats, and, if it staffs the catalog, it keeps the shards' copies
+// new groups in its buckets, and, if it staffs the catalog, it keeps the shards' copies
 // of that up to date.
 
 // followEvery is how often each job is done when nothing prompts it.
@@ -103,16 +103,16 @@ func (j *catalogJobs) follow(ctx context.Context) error {
 	return err
 }
 
-// own returns those of the groups that are on the keeper's beats.
+// own returns those of the groups that are in the keeper's buckets.
 func (j *catalogJobs) own(ctx context.Context, groups ...group.Group) ([]group.Group, error) {
 	return store.Await(ctx, func(done func([]group.Group, error)) {
 		j.runner.Post(func() {
-			done(slices.DeleteFunc(groups, func(g group.Group) bool { return j.keeper.watch.beats[g.Crew.Beat()].loop == nil }), nil)
+			done(slices.DeleteFunc(groups, func(g group.Group) bool { return j.keeper.membership.buckets[g.Crew.Bucket()].loop == nil }), nil)
 		})
 	})
 }
 
-// provision creates the records of the pending groups on the keeper's beats.
+// provision creates the records of the pending groups in the keeper's buckets.
 func (j *catalogJobs) provision(ctx context.Context) error {
 	_, pending := j.catalog.Known()
 	pending, err := j.own(ctx, pending...)

@@ -11,82 +11,82 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
-// A want is why a slot needs a new worker. The more pressing come first.
-type want uint8
+// A launchReason is why a slot needs a new worker. The more pressing come first.
+type launchReason uint8
 
 const (
-	nothing    want = iota
-	quorum          // it has no worker, and its groups cannot do without
-	vacancy         // it has no worker
-	mending         // its worker lacks a node
-	relocation      // its worker cannot reach a shard that others can
-	retirement      // its worker is near its deadline
-	wants
+	nothing    launchReason = iota
+	quorum                  // it has no worker, and its groups cannot do without
+	vacancy                 // it has no worker
+	repair                  // its worker lacks a node
+	relocation              // its worker cannot reach a shard that others can
+	retirement              // its worker is near its deadline
+	launchReasons
 )
 
-func (w want) String() string {
-	return [wants]string{"nothing", "quorum", "vacancy", "mending", "relocation", "retirement"}[w]
+func (w launchReason) String() string {
+	return [launchReasons]string{"nothing", "quorum", "vacancy", "mending", "relocation", "retirement"}[w]
 }
 
 // relieves reports whether the new worker will find an old one to take over from.
-func (w want) relieves() bool { return w >= mending }
+func (w launchReason) relieves() bool { return w >= repair }
 
 const (
 	handover      = 2 * time.Second       // to allow for one, however few its nodes
 	handoverNode  = 25 * time.Millisecond // and for each node
 	handoverCalls = 12                    // and store calls: the old leader's handover, then a claim and a read
-	// coalesce is how long a lack must last, so that one launch mends many.
+	// coalesce is how long a lack must last, so that one launch repairs many.
 	coalesce = 250 * time.Millisecond
 )
 
 // A crew is what the keeper knows of five slots and the groups that they run.
 type crew struct {
 	id       group.Crew
-	beat     *beat
-	timer    *loop.Timer // the next review that no event will cause
-	members  []*member
-	byNumber map[group.Number]*member
-	sizes    [group.MaxNodes + 1]bool // of the members
+	bucket   *crewBucket
+	timer    *loop.Timer // the next reconciliation that no event will cause
+	groups   []*crewGroup
+	byNumber map[group.Number]*crewGroup
+	sizes    [group.MaxNodes + 1]bool // of the groups
 	slots    [group.MaxNodes]slot
 	moves    moveBackoff
 	// Crews that start together, at first or after a storm, must not retire in
-	// step. So a stopgap's life is cut by this share of the time between two
+	// step. So the life of a worker that fills a vacancy is cut by this share of the time between two
 	// retirements. Multiples of the golden ratio spread the crews evenly.
 	phase float64
 }
 
-func newCrew(id group.Crew, b *beat) *crew {
+func newCrew(id group.Crew, b *crewBucket) *crew {
 	_, turn := math.Modf(float64(id) * math.Phi)
-	c := &crew{id: id, beat: b, phase: 0.75 * turn, byNumber: map[group.Number]*member{}}
+	c := &crew{id: id, bucket: b, phase: 0.75 * turn, byNumber: map[group.Number]*crewGroup{}}
 	for i := range c.slots {
 		c.slots[i] = slot{Slot: group.Slot{Crew: id, Node: group.Node(i + 1)}, crew: c, launched: -time.Hour}
 	}
 	return c
 }
 
-func (c *crew) add(g group.Group) {
-	m := &member{Group: g}
-	c.members = append(c.members, m)
-	c.byNumber[g.Number], c.sizes[g.Size()] = m, true
+func (c *crew) add(listed group.Group) {
+	g := &crewGroup{Group: listed}
+	c.groups = append(c.groups, g)
+	c.byNumber[g.Number], c.sizes[g.Size()] = g, true
 	for i := range g.Size() {
 		c.slots[i].size++
 		c.slots[i].unproven++
 	}
 }
 
-// review brings a crew's wants up to date with what is known and what time it is.
-func (k *Keeper) review(c *crew) {
-	if !k.alert() {
-		return // every crew is reviewed when it is alert again
+// reconcile brings a crew's launch reasons up to date with what is known and what time it is.
+func (k *Keeper) reconcile(c *crew) {
+	if !k.active() {
+		return // every crew is reconciled when it is active again
 	}
 	a := k.agenda()
 	for i := range c.slots {
 		s := &c.slots[i]
 		k.sweep(s, &a)
-		if l := s.launch; l != nil && a.reached(max(l.at, k.watch.since)+k.launchPatience(c)) {
+		if l := s.launch; l != nil && a.reached(max(l.at, k.membership.since)+k.launchTimeout(c)) {
 			k.opt.Logger.Warn("a launch was never heard from", "slot", s.Slot, "invocation", l.invocation)
 			k.totals.Unheard++
-			s.unheard(l.site.machine, a.now)
+			s.unheard(l.launcher.host, a.now)
 			s.endLaunch()
 			s.fail()
 		}
@@ -98,19 +98,19 @@ func (k *Keeper) review(c *crew) {
 			s.busyUntil = 0
 		}
 	}
-	var next [group.MaxNodes]want
+	var next [group.MaxNodes]launchReason
 	k.fill(c, &next, &a)
 	k.renew(c, &next, &a)
 	for i := range c.slots {
-		k.setWant(&c.slots[i], next[i])
+		k.setLaunchReason(&c.slots[i], next[i])
 	}
 	a.set(c.timer)
 }
 
-// launchPatience is how long a launch may take to report. A second launch made
+// launchTimeout is how long a launch may take to report. A second launch made
 // too soon does little harm: it carries the same bids. So a group that is down
 // waits less, unless the platform is slow for everyone and would only get slower.
-func (k *Keeper) launchPatience(c *crew) time.Duration {
+func (k *Keeper) launchTimeout(c *crew) time.Duration {
 	wait := 2 * time.Second
 	if c.down() {
 		wait = min(wait, time.Second/2+k.queue.lastStart)
@@ -118,11 +118,11 @@ func (k *Keeper) launchPatience(c *crew) time.Duration {
 	return wait + 3*k.opt.ColdStart
 }
 
-func (c *crew) down() bool { return slices.ContainsFunc(c.members, (*member).down) }
+func (c *crew) down() bool { return slices.ContainsFunc(c.groups, (*crewGroup).down) }
 
 // fill finds the slots that have no worker, and marks as many of them as it
 // takes to bring every group back to a quorum.
-func (k *Keeper) fill(c *crew, next *[group.MaxNodes]want, a *agenda) {
+func (k *Keeper) fill(c *crew, next *[group.MaxNodes]launchReason, a *agenda) {
 	var needed [group.MaxNodes]bool
 	for size, present := range c.sizes {
 		if !present {
@@ -160,32 +160,32 @@ func (k *Keeper) fill(c *crew, next *[group.MaxNodes]want, a *agenda) {
 // the keeper is in a hurry it waits for a regular report too, in case the roll
 // call was lost.
 func (k *Keeper) vacant(s *slot, hurry bool, a *agenda) bool {
-	if s.vouched {
+	if s.knownVacant {
 		return true
 	}
 	if !s.rollCall.open && len(s.workers) == 0 && k.listening(s, a.now) > silence {
-		s.vouched = true // a new group
+		s.knownVacant = true // a new group
 		return true
 	}
 	asked := k.call(s, &s.rollCall, a)
-	wait := muster
+	wait := rollCallTimeout
 	if !hurry {
-		wait = mail.ReportEvery + muster
+		wait = mail.ReportEvery + rollCallTimeout
 	}
 	// While a crowd's answers are still coming in, this slot's may be among them.
-	s.vouched = a.reached(min(max(asked+wait, k.watch.lastMustered+recall), asked+silence))
-	return s.vouched
+	s.knownVacant = a.reached(min(max(asked+wait, k.membership.lastFound+rollCallRetry), asked+silence))
+	return s.knownVacant
 }
 
 // listening returns for how long the keeper has been able to hear a slot's workers.
 func (k *Keeper) listening(s *slot, now time.Duration) time.Duration {
-	return now - max(s.crew.beat.taken, k.watch.since)
+	return now - max(s.crew.bucket.taken, k.membership.since)
 }
 
 // renew finds the slots whose workers should hand over. Each handover takes its
 // nodes out for a moment, so they take turns: retirements one at a time, and
-// mendings, which a new group is waiting for, two.
-func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
+// repairs, which a new group is waiting for, two.
+func (k *Keeper) renew(c *crew, next *[group.MaxNodes]launchReason, a *agenda) {
 	retires := k.plan(c)
 	due := make([]*slot, 0, group.MaxNodes)
 	busy := 0
@@ -193,7 +193,7 @@ func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
 		s := &c.slots[i]
 		switch {
 		case s.stranded() && s.launch == nil && a.reached(max(s.lacksSince+coalesce, s.notBefore)):
-			next[i] = mending // it has nothing to wait its turn for
+			next[i] = repair // it has nothing to wait its turn for
 			busy++
 		case s.launch == nil && k.misplaced(s, a) && (c.down() || a.reached(s.busyUntil)):
 			due = append(due, s)
@@ -214,7 +214,7 @@ func (k *Keeper) renew(c *crew, next *[group.MaxNodes]want, a *agenda) {
 		case k.misplaced(s, a) && (busy < 2 || c.down()):
 			next[s.Node-1] = relocation
 		case s.lacking && busy < 2:
-			next[s.Node-1] = mending
+			next[s.Node-1] = repair
 		case !s.lacking && busy < 1:
 			next[s.Node-1] = retirement
 		}
@@ -254,7 +254,7 @@ func (k *Keeper) plan(c *crew) (retires [group.MaxNodes]time.Duration) {
 		lead := min(k.lead(w.slot), lifetime*2/5)
 		share := (lifetime - lead) / time.Duration(slots)
 		held, step, retires[i] = append(held, i), min(step, share), w.deadline-lead
-		if w.stopgap {
+		if w.filledVacancy {
 			retires[i] -= time.Duration(c.phase * float64(share))
 		}
 	}

@@ -22,63 +22,63 @@ const (
 	// start, until it has accepted probation in a row.
 	rest      = 40 * time.Millisecond
 	probation = 4
-	// censusEvery is the least time between two questions to one launcher.
-	censusEvery = 250 * time.Millisecond
+	// listWorkersEvery is the least time between two questions to one launcher.
+	listWorkersEvery = 250 * time.Millisecond
 )
 
 // The fleet is the launchers.
 type fleet struct {
-	byName   map[string]*site
-	machines map[string]*machine // by Launcher.Host
-	open     []*site             // those that can be asked for a worker now
-	failing  int
-	host     string // of the first
-	spread   bool   // over more than that one
+	byName    map[string]*launcherState
+	hosts     map[string]*hostState // by Launcher.Host
+	open      []*launcherState      // those that can be asked for a worker now
+	failing   int
+	firstHost string // of the first
+	spread    bool   // over more than that one
 }
 
 // mostlyFailing reports whether the keeper may be cut off from the fleet.
 func (f *fleet) mostlyFailing() bool { return f.spread && 2*f.failing > len(f.byName) }
 
-// A site is what the keeper knows of one launcher.
-type site struct {
+// A launcherState is what the keeper knows of one launcher.
+type launcherState struct {
 	Launcher
-	machine  *machine
+	host     *hostState
 	workers  []*worker
 	starting int // launches that have not reported
 	asking   int // launches that it has not answered
 	index    int // in fleet.open, or -1
 
-	failing  bool // until it answers a census
-	resting  bool
-	wary     int  // launches left of its probation
-	counting bool // a census is under way, or just over
+	failing bool // until it lists its workers
+	resting bool
+	wary    int  // launches left of its probation
+	listing bool // a listing is under way, or just over
 }
 
-func (s *site) load() int { return len(s.workers) + s.starting }
+func (s *launcherState) load() int { return len(s.workers) + s.starting }
 
 // AddLaunchers lets the keeper use more launchers. Known ones are ignored.
 func (k *Keeper) AddLaunchers(launchers ...Launcher) {
 	for _, l := range launchers {
 		if k.fleet.byName[l.Name] == nil {
-			if k.fleet.machines[l.Host] == nil {
-				k.fleet.machines[l.Host] = new(machine)
+			if k.fleet.hosts[l.Host] == nil {
+				k.fleet.hosts[l.Host] = new(hostState)
 			}
-			s := &site{Launcher: l, machine: k.fleet.machines[l.Host], index: -1}
+			s := &launcherState{Launcher: l, host: k.fleet.hosts[l.Host], index: -1}
 			k.fleet.byName[l.Name] = s
-			k.fleet.host = cmp.Or(k.fleet.host, l.Host)
-			k.fleet.spread = k.fleet.spread || l.Host != k.fleet.host
+			k.fleet.firstHost = cmp.Or(k.fleet.firstHost, l.Host)
+			k.fleet.spread = k.fleet.spread || l.Host != k.fleet.firstHost
 			k.reconsider(s)
 		}
 	}
 }
 
-func (f *fleet) launcherOf(invocation string) *site {
+func (f *fleet) launcherOf(invocation string) *launcherState {
 	_, name, _ := strings.Cut(invocation, launcherMark)
 	return f.byName[name]
 }
 
 // reconsider opens or closes a launcher.
-func (k *Keeper) reconsider(s *site) {
+func (k *Keeper) reconsider(s *launcherState) {
 	f := &k.fleet
 	open := !s.failing && !s.resting && (s.wary == 0 || s.asking == 0)
 	switch {
@@ -93,9 +93,9 @@ func (k *Keeper) reconsider(s *site) {
 }
 
 // choose returns the launcher for a slot's next worker, or nil if none is open:
-// of a shortlist, the least loaded on a machine that the crew uses least, and that
+// of a shortlist, the least loaded on a host that the crew uses least, and that
 // has given the least trouble.
-func (k *Keeper) choose(s *slot) (best *site) {
+func (k *Keeper) choose(s *slot) (best *launcherState) {
 	var used []string
 	for i := range s.crew.slots {
 		peer := &s.crew.slots[i]
@@ -103,11 +103,11 @@ func (k *Keeper) choose(s *slot) (best *site) {
 			continue
 		}
 		if peer.launch != nil {
-			used = append(used, peer.launch.site.Host)
+			used = append(used, peer.launch.launcher.Host)
 		}
 		for _, w := range peer.workers {
-			if w.has > 0 && w.site != nil && (peer.launch == nil || w.site.Host != peer.launch.site.Host) {
-				used = append(used, w.site.Host)
+			if w.has > 0 && w.launcher != nil && (peer.launch == nil || w.launcher.Host != peer.launch.launcher.Host) {
+				used = append(used, w.launcher.Host)
 			}
 		}
 	}
@@ -128,13 +128,13 @@ func (k *Keeper) choose(s *slot) (best *site) {
 // A rank is what counts against a launcher, the weightiest first.
 type rank [4]int
 
-// rank weighs a launcher for a slot whose peers run on the used hosts. A machine that
+// rank weighs a launcher for a slot whose peers run on the used hosts. A host that
 // will probably fail the slot is worse than sharing one; a mere doubt is not. An outage
-// that is over may have marked every machine, so those that have failed this slot are
+// that is over may have marked every host, so those that have failed this slot are
 // worst, and the more so the later. It then tries each in turn.
-func (k *Keeper) rank(s *slot, at *site, used []string) rank {
+func (k *Keeper) rank(s *slot, at *launcherState, used []string) rank {
 	var useless, shared, doubtful int
-	now, m := k.loop.Now(), at.machine
+	now, m := k.loop.Now(), at.host
 	if now < m.muteUntil {
 		doubtful = 1
 	}
@@ -157,7 +157,7 @@ func (k *Keeper) rank(s *slot, at *site, used []string) rank {
 }
 
 // ask passes a launch to a launcher, and learns from its answer.
-func (k *Keeper) ask(s *site, o invocation.Orders, done func(error)) {
+func (k *Keeper) ask(s *launcherState, o invocation.Orders, done func(error)) {
 	s.asking++
 	k.reconsider(s)
 	k.opt.Platform.Launch(s.Name, o, func(err error) {
@@ -181,7 +181,7 @@ func (k *Keeper) ask(s *site, o invocation.Orders, done func(error)) {
 
 // distrust closes a launcher until it answers again. Its workers have probably
 // gone with it, and it cannot say so: they get one roll call.
-func (k *Keeper) distrust(s *site, err error) {
+func (k *Keeper) distrust(s *launcherState, err error) {
 	if s.failing {
 		return
 	}
@@ -189,28 +189,28 @@ func (k *Keeper) distrust(s *site, err error) {
 	s.failing = true
 	k.fleet.failing++
 	k.reconsider(s)
-	k.census(s)
+	k.listWorkers(s)
 	for _, w := range slices.Clone(s.workers) {
 		if w.state == alive {
-			w.suspect = true
-			k.review(w.slot.crew)
+			w.launcherDown = true
+			k.reconcile(w.slot.crew)
 		}
 	}
 }
 
-// census asks a launcher which workers it runs. It is asked only when there is
+// listWorkers asks a launcher which workers it runs. It is asked only when there is
 // a doubt, so a healthy cluster has no traffic from every keeper to every
 // launcher; and one overdue report uncovers all that a restart has cost.
-func (k *Keeper) census(s *site) {
-	if s.counting {
+func (k *Keeper) listWorkers(s *launcherState) {
+	if s.listing {
 		return
 	}
-	s.counting = true
+	s.listing = true
 	asked := k.loop.Now()
-	k.opt.Platform.Census(s.Name, func(names []string, err error) {
-		k.loop.After(censusEvery, func() {
-			if s.counting = false; s.failing {
-				k.census(s)
+	k.opt.Platform.ListWorkers(s.Name, func(names []string, err error) {
+		k.loop.After(listWorkersEvery, func() {
+			if s.listing = false; s.failing {
+				k.listWorkers(s)
 			}
 		})
 		if err != nil && !errors.Is(err, errors.ErrUnsupported) {
@@ -232,24 +232,24 @@ func (k *Keeper) census(s *site) {
 		}
 		for _, w := range slices.Clone(s.workers) {
 			// One that was heard after the question may have started after the answer.
-			if w.site == s && w.heard < asked && !running[w.Worker] {
-				k.mourn(w, ended, "vanished", &k.totals.Died)
-				k.review(w.slot.crew)
+			if w.launcher == s && w.heard < asked && !running[w.Worker] {
+				k.markFailed(w, ended, "vanished", &k.totals.Died)
+				k.reconcile(w.slot.crew)
 			}
 		}
 	})
 }
 
-func (w *worker) joinSite(s *site) {
+func (w *worker) joinLauncher(s *launcherState) {
 	if s != nil {
-		w.site, w.index, s.workers = s, len(s.workers), append(s.workers, w)
+		w.launcher, w.index, s.workers = s, len(s.workers), append(s.workers, w)
 	}
 }
 
-func (w *worker) leaveSite() {
-	if s := w.site; s != nil {
+func (w *worker) leaveLauncher() {
+	if s := w.launcher; s != nil {
 		n := len(s.workers) - 1
 		s.workers[w.index], s.workers[n].index = s.workers[n], w.index
-		s.workers[n], s.workers, w.site = nil, s.workers[:n], nil
+		s.workers[n], s.workers, w.launcher = nil, s.workers[:n], nil
 	}
 }

@@ -65,14 +65,14 @@ func (k *Keeper) nodeCause(n *node, s *slot) Cause {
 
 // groupCause returns the chief reason why a group that does not serve does not.
 // While a majority can vote, only a node's own word or a crash loop explains it.
-func (k *Keeper) groupCause(m *member, c *crew) Cause {
+func (k *Keeper) groupCause(g *crewGroup, c *crew) Cause {
 	chief := NoCommit
-	if _, leader, _ := m.lead(); leader == 0 {
+	if _, leader, _ := g.lead(); leader == 0 {
 		chief = NoLeader
 	}
-	quorate := m.voters() >= m.Quorum()
-	for i := range m.Size() {
-		cause := k.nodeCause(&m.nodes[i], &c.slots[i])
+	quorate := g.voters() >= g.Quorum()
+	for i := range g.Size() {
+		cause := k.nodeCause(&g.nodes[i], &c.slots[i])
 		explains := cause == Trouble || cause == Crashing || cause != "" && !quorate
 		if explains && slices.Index(Causes, cause) < slices.Index(Causes, chief) {
 			chief = cause
@@ -81,9 +81,9 @@ func (k *Keeper) groupCause(m *member, c *crew) Cause {
 	return chief
 }
 
-func (m *member) voters() (count int) {
-	for i := range m.Size() {
-		if m.nodes[i].canVote() {
+func (g *crewGroup) voters() (count int) {
+	for i := range g.Size() {
+		if g.nodes[i].canVote() {
 			count++
 		}
 	}

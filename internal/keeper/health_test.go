@@ -50,12 +50,12 @@ func TestTheViewSaysWhyAGroupDoesNotServe(t *testing.T) {
 			w.run(3 * time.Second)
 
 			serving := test.cause == ""
-			g := k.View("route-1").Groups[0]
-			if g.Serving != serving || g.Cause != test.cause {
-				t.Errorf("view: %+v", g)
+			view := k.View("route-1").Groups[0]
+			if view.Serving != serving || view.Cause != test.cause {
+				t.Errorf("view: %+v", view)
 			}
-			if slices.ContainsFunc(g.Nodes, func(n NodeView) bool { return (n.Cause == Trouble) != (n.Trouble == "it is unwell") }) {
-				t.Errorf("nodes: %+v", g.Nodes)
+			if slices.ContainsFunc(view.Nodes, func(n NodeView) bool { return (n.Cause == Trouble) != (n.Trouble == "it is unwell") }) {
+				t.Errorf("nodes: %+v", view.Nodes)
 			}
 			s, troubled := k.Summary(), 0
 			for _, n := range s.Troubled {

@@ -14,8 +14,8 @@
 //   - It believes a worker's report whoever launched the worker.
 //
 // [Keeper] is a pure core, and [Run] connects one to the world. Every event
-// ends in review, which looks at one crew and decides what its slots want; see
-// crew.go. Wants then queue for the platform in order of need; see queue.go.
+// ends in reconcile, which looks at one crew and decides what its slots want; see
+// crew.go. Those that want a worker queue for the platform in order of need; see queue.go.
 package keeper
 
 import (
@@ -39,15 +39,15 @@ type Platform interface {
 	// launch.ErrThrottled that it has not. After any other error the worker
 	// may or may not start.
 	Launch(launcher string, o invocation.Orders, done func(error))
-	// Census asks a launcher for the names of the workers that it is running.
+	// ListWorkers asks a launcher for the names of the workers that it is running.
 	// A platform that cannot tell answers errors.ErrUnsupported.
-	Census(launcher string, done func(workers []string, err error))
+	ListWorkers(launcher string, done func(workers []string, err error))
 }
 
 // A Launcher is one place where workers can be started.
 type Launcher struct {
 	Name string `json:"name"` // unique; Run takes it for the launcher's address
-	Host string `json:"host"` // its machine
+	Host string `json:"host"` // its host
 }
 
 // Options are what a Keeper needs.
@@ -66,7 +66,7 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// A Keeper staffs the crews on its beats. All its methods must be called within
+// A Keeper staffs the crews in its buckets. All its methods must be called within
 // a turn of its loop.
 type Keeper struct {
 	opt  Options
@@ -77,12 +77,12 @@ type Keeper struct {
 	listed bool          // the catalog has been read
 	crews  map[group.Crew]*crew
 
-	watch    watch
-	bearings bearings
-	queue    queue
-	fleet    fleet
-	shards   map[int]*shardHealth // those that some worker has complained of
-	totals   Totals
+	membership membership
+	isolation  isolation
+	queue      queue
+	fleet      fleet
+	shards     map[int]*shardHealth // those that some worker has complained of
+	totals     Totals
 }
 
 // Start starts a keeper. It staffs the catalog as soon as it has a launcher.
@@ -91,12 +91,12 @@ func Start(opt Options) *Keeper {
 		opt: opt, loop: opt.Loop, out: mail.NewOutbox(opt.Loop, opt.Mail),
 		groups: []group.Group{group.Catalog},
 		crews:  map[group.Crew]*crew{},
-		fleet:  fleet{byName: map[string]*site{}, machines: map[string]*machine{}},
+		fleet:  fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}},
 		shards: map[int]*shardHealth{},
 	}
-	k.bearings.chart(group.Catalog)
+	k.isolation.addShards(group.Catalog)
 	k.queue.timer = k.loop.NewTimer(k.dispatch)
-	k.startWatch()
+	k.startMembership()
 	return k
 }
 
@@ -120,12 +120,12 @@ func (k *Keeper) SetGroups(groups []group.Group) {
 	k.groups = append(k.groups, fresh...)
 	slices.SortFunc(k.groups, func(a, b group.Group) int { return cmp.Compare(a.Number, b.Number) })
 	for _, g := range fresh {
-		k.bearings.chart(g)
+		k.isolation.addShards(g)
 	}
 	k.enrol(fresh)
 }
 
-// enrol adds those of the groups that are on the keeper's beats to their crews.
+// enrol adds those of the groups that are in the keeper's buckets to their crews.
 func (k *Keeper) enrol(groups []group.Group) {
 	var grown []*crew
 	for _, g := range groups {
@@ -142,7 +142,7 @@ func (k *Keeper) enrol(groups []group.Group) {
 		for i := range c.slots {
 			c.slots[i].settle()
 		}
-		k.review(c)
+		k.reconcile(c)
 	}
 }
 
@@ -160,28 +160,28 @@ func (k *Keeper) receive(messages []mail.Message) {
 		case *mail.Report:
 			if s := k.slot(m.Slot); s != nil {
 				k.heardReport(s, m)
-				k.review(s.crew)
+				k.reconcile(s.crew)
 			}
 		case *mail.Exit:
 			if s := k.slot(m.Slot); s != nil {
 				k.heardExit(s, m)
-				k.review(s.crew)
+				k.reconcile(s.crew)
 			}
 		}
 	}
 }
 
-// crew returns nil for a crew that is on another keeper's beat. Workers may be
+// crew returns nil for a crew that is in another keeper's bucket. Workers may be
 // heard before their groups are listed, so a crew can be empty.
 func (k *Keeper) crew(id group.Crew) *crew {
-	b := &k.watch.beats[id.Beat()]
+	b := &k.membership.buckets[id.Bucket()]
 	if b.loop == nil {
 		return nil
 	}
 	c := k.crews[id]
 	if c == nil {
 		c = newCrew(id, b)
-		c.timer = b.loop.NewTimer(func() { k.review(c) })
+		c.timer = b.loop.NewTimer(func() { k.reconcile(c) })
 		k.crews[id] = c
 		b.crews = append(b.crews, c)
 	}

@@ -361,19 +361,19 @@ func TestKeepersStandInForEachOther(t *testing.T) {
 	w.wantLaunches(301 * 5)
 	beats := func() (n int) {
 		for _, k := range keepers {
-			n += k.Summary().Beats
+			n += k.Summary().Buckets
 		}
 		return n
 	}
-	if beats() != group.Beats || keepers[0].Summary().Beats < 60 {
+	if beats() != group.Buckets || keepers[0].Summary().Buckets < 60 {
 		t.Fatalf("%d beats held", beats())
 	}
 
 	keepers[0].dead, keepers, w.launches = true, keepers[1:], nil
-	w.until("its beats taken", 1300*ms, func() bool { return beats() == group.Beats })
+	w.until("its beats taken", 1300*ms, func() bool { return beats() == group.Buckets })
 	keepers = append(keepers, w.start("a"))
 	w.run(5 * time.Second)
-	if w.wantLaunches(0); beats() != group.Beats {
+	if w.wantLaunches(0); beats() != group.Buckets {
 		t.Fatalf("%d beats held", beats())
 	}
 }
@@ -445,7 +445,7 @@ func turmoil(t *testing.T, seed int) []launchRecord {
 		k.dead = true
 		for _, c := range k.crews {
 			for i := range c.slots {
-				k.setWant(&c.slots[i], nothing)
+				k.setLaunchReason(&c.slots[i], nothing)
 			}
 		}
 		if q := &k.queue; q.reading != 0 || q.pressing != 0 {
@@ -507,7 +507,7 @@ func TestAKeeperListensDuringItsHomecoming(t *testing.T) {
 	k.islanded = true
 	w.run(30 * time.Second)
 	k.islanded = false
-	w.until("it knows of every worker", homecoming, func() bool {
+	w.until("it knows of every worker", resumeDelay, func() bool {
 		for slot := range w.workers {
 			if s := k.slot(slot); s == nil || s.staff == 0 {
 				return false
@@ -515,7 +515,7 @@ func TestAKeeperListensDuringItsHomecoming(t *testing.T) {
 		}
 		return true
 	})
-	if k.alert() {
+	if k.active() {
 		t.Error("it began to judge the workers before it knew of them")
 	}
 }

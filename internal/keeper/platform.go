@@ -15,12 +15,12 @@ import (
 // It is safe for concurrent use.
 type Invoker interface {
 	Launch(ctx context.Context, launcher string, p invocation.Payload) error
-	Census(ctx context.Context, launcher string) (workers []string, err error)
+	ListWorkers(ctx context.Context, launcher string) (workers []string, err error)
 }
 
 const (
-	launchTimeout = 1500 * time.Millisecond
-	censusTimeout = 500 * time.Millisecond
+	launchTimeout      = 1500 * time.Millisecond
+	listWorkersTimeout = 500 * time.Millisecond
 )
 
 // A loopPlatform puts an Invoker on a loop.
@@ -41,11 +41,11 @@ func (p loopPlatform) Launch(launcher string, o invocation.Orders, done func(err
 	}()
 }
 
-func (p loopPlatform) Census(launcher string, done func([]string, error)) {
+func (p loopPlatform) ListWorkers(launcher string, done func([]string, error)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(p.ctx, censusTimeout)
+		ctx, cancel := context.WithTimeout(p.ctx, listWorkersTimeout)
 		defer cancel()
-		workers, err := p.invoker.Census(ctx, launcher)
+		workers, err := p.invoker.ListWorkers(ctx, launcher)
 		p.runner.Post(func() { done(workers, err) })
 	}()
 }
@@ -95,7 +95,7 @@ func (s *standIn) Launch(ctx context.Context, addr string, p invocation.Payload)
 	}
 }
 
-func (s *standIn) Census(ctx context.Context, addr string) ([]string, error) {
+func (s *standIn) ListWorkers(ctx context.Context, addr string) ([]string, error) {
 	l, err := s.line(addr)
 	if err != nil {
 		return nil, err

@@ -40,7 +40,7 @@ func Provision(ctx context.Context, c *catalog.Client, disks Disks, pending []gr
 		return 0, err
 	}
 	// A group starts at the catalog's term. If it takes the name of one that was
-	// lost with an earlier catalog, its log then beats any that is left of that.
+	// lost with an earlier catalog, its log then buckets any that is left of that.
 	list, inventories := inventories[len(pending)], inventories[:len(pending)]
 	if list.Count(provision.Intact) < group.Catalog.Quorum() {
 		return 0, errors.New("too few of the catalog's records can be read")

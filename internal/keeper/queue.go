@@ -21,29 +21,29 @@ const (
 )
 
 const (
-	// A survey repeats its unanswered reads after firstRepeat, and then at twice
+	// A counterRead repeats its unanswered reads after firstRepeat, and then at twice
 	// the wait each time. After the last wait, 300 ms in all, it bids blind.
 	firstRepeat, lastRepeat = 20 * time.Millisecond, 160 * time.Millisecond
-	// surveyWindow is how many partitions are being read at once.
-	surveyWindow = 2048
+	// counterReadWindow is how many partitions are being read at once.
+	counterReadWindow = 2048
 )
 
 // The queue holds the slots that want a worker. Each first has its partitions'
-// counters read, and then waits for a launcher. Both steps go in order of want.
+// counters read, and then waits for a launcher. Both steps go in order of launchReason.
 type queue struct {
-	unread, ready [wants]list.List // of *slot
-	reading       int              // partitions in running surveys
-	pressing      int              // launches for a quorum that are not yet accepted
-	lastStart     time.Duration    // how long the launch that was heard from last had taken
+	unread, ready [launchReasons]list.List // of *slot
+	reading       int                      // partitions in running counterReads
+	pressing      int                      // launches for a quorum that are not yet accepted
+	lastStart     time.Duration            // how long the launch that was heard from last had taken
 	lastDeath     time.Duration
 	timer         *loop.Timer
 	kicked        bool
 }
 
-// A survey reads the counters of a slot's partitions.
-type survey struct {
+// A counterRead reads the counters of a slot's partitions.
+type counterRead struct {
 	loop     *loop.Loop // closed when it ends
-	answered []bool     // by member
+	answered []bool     // by group
 	left     int
 	size     int
 }
@@ -53,12 +53,12 @@ type launching struct {
 	invocation string
 	relieve    bool
 	at         time.Duration
-	site       *site
+	launcher   *launcherState
 }
 
 func (s *slot) endLaunch() {
 	if s.launch != nil {
-		s.launch.site.starting--
+		s.launch.launcher.starting--
 		s.launch = nil
 	}
 }
@@ -75,33 +75,33 @@ func (s *slot) joinLine(line *list.List) {
 	s.line, s.place = line, line.PushBack(s)
 }
 
-// setWant moves a slot to its place in the queue. A survey stays good for as
+// setLaunchReason moves a slot to its place in the queue. A counterRead stays good for as
 // long as the slot wants a worker: a bid that has gone stale can only lose.
-func (k *Keeper) setWant(s *slot, w want) {
+func (k *Keeper) setLaunchReason(s *slot, w launchReason) {
 	q := &k.queue
-	outgrown := s.survey != nil && s.survey.size != s.size
-	if w == s.want && !outgrown {
+	outgrown := s.counterRead != nil && s.counterRead.size != s.size
+	if w == s.reason && !outgrown {
 		return
 	}
-	if s.want == quorum {
+	if s.reason == quorum {
 		q.pressing--
 	}
 	if w == quorum {
 		q.pressing++
 	}
-	if s.want == nothing {
+	if s.reason == nothing {
 		s.wantedSince = k.loop.Now()
 	}
-	if s.want = w; w == nothing || outgrown {
-		k.endSurvey(s.survey)
-		s.survey = nil
+	if s.reason = w; w == nothing || outgrown {
+		k.endCounterRead(s.counterRead)
+		s.counterRead = nil
 	}
 	switch {
 	case w == nothing:
 		s.leaveLine()
-	case s.survey == nil:
+	case s.counterRead == nil:
 		s.joinLine(&q.unread[w])
-	case s.survey.loop.Closed():
+	case s.counterRead.loop.Closed():
 		s.joinLine(&q.ready[w])
 	}
 	k.kick()
@@ -119,59 +119,59 @@ func (k *Keeper) kick() {
 }
 
 func (k *Keeper) dispatch() {
-	if !k.alert() || k.lost() {
+	if !k.active() || k.isolated() {
 		return
 	}
 	q, a := &k.queue, k.agenda()
 	defer a.set(q.timer)
-	for w := quorum; w < wants; w++ {
-		for q.unread[w].Len() > 0 && q.reading < surveyWindow {
-			k.beginSurvey(q.unread[w].Front().Value.(*slot))
+	for w := quorum; w < launchReasons; w++ {
+		for q.unread[w].Len() > 0 && q.reading < counterReadWindow {
+			k.beginCounterRead(q.unread[w].Front().Value.(*slot))
 		}
 	}
-	for w := quorum; w < wants; w++ {
+	for w := quorum; w < launchReasons; w++ {
 		for q.ready[w].Len() > 0 {
 			s := q.ready[w].Front().Value.(*slot)
 			if w != quorum && !a.reached(s.wantedSince+longestHold) && (q.pressing > 0 || !a.reached(q.lastDeath+calm)) {
 				return
 			}
-			site := k.choose(s)
-			if site == nil {
+			launcher := k.choose(s)
+			if launcher == nil {
 				return // whatever opens a launcher kicks the queue
 			}
-			k.launch(s, site)
+			k.launch(s, launcher)
 		}
 	}
 }
 
-func (k *Keeper) beginSurvey(s *slot) {
+func (k *Keeper) beginCounterRead(s *slot) {
 	s.leaveLine()
-	v := &survey{loop: k.loop.Child(), answered: make([]bool, len(s.crew.members)), left: s.size, size: s.size}
-	s.survey = v
+	v := &counterRead{loop: k.loop.Child(), answered: make([]bool, len(s.crew.groups)), left: s.size, size: s.size}
+	s.counterRead = v
 	k.queue.reading += v.size
 	k.read(s, v, firstRepeat)
 }
 
-func (k *Keeper) read(s *slot, v *survey, wait time.Duration) {
+func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 	finish := func() {
-		k.endSurvey(v)
-		s.joinLine(&k.queue.ready[s.want])
+		k.endCounterRead(v)
+		s.joinLine(&k.queue.ready[s.reason])
 		k.kick()
 	}
 	if wait > lastRepeat {
 		finish()
 		return
 	}
-	for i, m := range s.crew.members[:len(v.answered)] {
-		if v.answered[i] || !m.Has(s.Node) {
+	for i, g := range s.crew.groups[:len(v.answered)] {
+		if v.answered[i] || !g.Has(s.Node) {
 			continue
 		}
-		k.opt.Shards.Read(m.Shard(s.Node), store.Counter(m.Partition(s.Node)), func(p store.Page, err error) {
+		k.opt.Shards.Read(g.Shard(s.Node), store.Counter(g.Partition(s.Node)), func(p store.Page, err error) {
 			if err != nil {
 				return
 			}
-			// On a slow store every answer is too late for its own survey, but serves the next.
-			n := &m.nodes[s.Node-1]
+			// On a slow store every answer is too late for its own counterRead, but serves the next.
+			n := &g.nodes[s.Node-1]
 			n.counter = max(n.counter, p.Incarnation)
 			if v.loop.Closed() || v.answered[i] {
 				return
@@ -185,38 +185,38 @@ func (k *Keeper) read(s *slot, v *survey, wait time.Duration) {
 	v.loop.After(wait, func() { k.read(s, v, 2*wait) })
 }
 
-func (k *Keeper) endSurvey(v *survey) {
+func (k *Keeper) endCounterRead(v *counterRead) {
 	if v != nil && !v.loop.Closed() {
 		v.loop.Close()
 		k.queue.reading -= v.size
 	}
 }
 
-func (k *Keeper) orders(s *slot, at *site) invocation.Orders {
+func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 	o := invocation.Orders{
 		Invocation: strconv.FormatUint(k.loop.Rand().Uint64(), 36) + launcherMark + at.Name,
-		Slot:       s.Slot, Handover: s.want.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
+		Slot:       s.Slot, Handover: s.reason.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
 		StoreLatency: s.storeLatency(),
 	}
-	for _, m := range s.crew.members {
-		if n := &m.nodes[s.Node-1]; m.Has(s.Node) {
-			o.Assignments = append(o.Assignments, invocation.Assignment{Group: m.Group, Incarnation: max(n.counter, n.reported) + 1})
+	for _, g := range s.crew.groups {
+		if n := &g.nodes[s.Node-1]; g.Has(s.Node) {
+			o.Assignments = append(o.Assignments, invocation.Assignment{Group: g.Group, Incarnation: max(n.counter, n.reported) + 1})
 		}
 	}
 	return o
 }
 
-func (k *Keeper) launch(s *slot, at *site) {
+func (k *Keeper) launch(s *slot, at *launcherState) {
 	q, now := &k.queue, k.loop.Now()
-	o, why, since, survey, launched := k.orders(s, at), s.want, s.wantedSince, s.survey, s.launched
+	o, why, since, counters, launched := k.orders(s, at), s.reason, s.wantedSince, s.counterRead, s.launched
 	backoff := k.reasonToMove(s)
-	l := &launching{invocation: o.Invocation, relieve: o.Handover, at: now, site: at}
+	l := &launching{invocation: o.Invocation, relieve: o.Handover, at: now, launcher: at}
 	s.launch, s.launched, s.busyUntil = l, now, now+k.lead(s)
 	at.starting++
 	if why == quorum {
 		q.pressing++
 	}
-	k.review(s.crew)
+	k.reconcile(s.crew)
 	k.ask(at, o, func(err error) {
 		if why == quorum {
 			q.pressing--
@@ -240,10 +240,10 @@ func (k *Keeper) launch(s *slot, at *site) {
 		}
 		// Back to the head of the line, with the same bids in case it did start.
 		s.endLaunch()
-		s.launched, s.busyUntil, s.survey = launched, 0, survey
-		k.review(s.crew)
-		if s.want == nothing {
-			s.survey = nil
+		s.launched, s.busyUntil, s.counterRead = launched, 0, counters
+		k.reconcile(s.crew)
+		if s.reason == nothing {
+			s.counterRead = nil
 		} else if s.wantedSince = since; s.line != nil {
 			s.line.MoveToFront(s.place)
 		}

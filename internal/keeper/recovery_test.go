@@ -100,7 +100,7 @@ func TestAStragglerHoldsUpNoMove(t *testing.T) {
 	w.afterLaunch()
 }
 
-// With its worker gone, that machine would be the least loaded.
+// With its worker gone, that host would be the least loaded.
 func TestAWorkerOfNoKnownLauncherIsMovedToAnotherMachine(t *testing.T) {
 	w := newWorld(t, 1, 1, 5)
 	w.steady()
@@ -112,7 +112,7 @@ func TestAWorkerOfNoKnownLauncherIsMovedToAnotherMachine(t *testing.T) {
 	w.wantMoved(w.worker(1, 1))
 }
 
-// wantMoved has a worker's link to its shard die, and demands a launch on another machine.
+// wantMoved has a worker's link to its shard die, and demands a launch on another host.
 func (w *world) wantMoved(f *fakeWorker) {
 	f.links = []mail.Link{{Shard: 0, Silent: 600 * ms}}
 	f.report()
@@ -179,27 +179,27 @@ func TestAWorkerWhoseClockStoodStillIsKept(t *testing.T) {
 func TestAWorkerIsMovedThoughEveryMachineHasHadADeadLink(t *testing.T) {
 	w := newWorld(t, 1, 1, 5)
 	k := w.steady()
-	for _, m := range k.fleet.machines {
+	for _, m := range k.fleet.hosts {
 		m.cutOffUntil = w.now() + shunFor
 	}
 	w.wantMoved(w.worker(1, 1))
 }
 
-// Every machine is marked, so nothing else tells those that have just failed from the rest.
+// Every host is marked, so nothing else tells those that have just failed from the rest.
 func TestASlotTriesEachMachineInTurn(t *testing.T) {
 	w := newWorld(t, 1, 1, 16)
 	k := w.steady()
-	for _, m := range k.fleet.machines {
+	for _, m := range k.fleet.hosts {
 		m.cutOffUntil, m.muteUntil = w.now()+shunFor, w.now()+shunFor
 	}
 	w.swallow = 100
 	dead := w.worker(1, 1)
 	dead.exit(false)
-	s, tried := &k.crews[1].slots[0], map[*site]bool{}
+	s, tried := &k.crews[1].slots[0], map[*launcherState]bool{}
 	for range 4 {
 		last := s.launch
 		w.until("a launch", 5*time.Second, func() bool { return s.launch != nil && s.launch != last })
-		tried[s.launch.site] = true
+		tried[s.launch.launcher] = true
 	}
 	if len(tried) < 4 {
 		t.Errorf("four launches went to %d machines", len(tried))
@@ -245,7 +245,7 @@ func TestASuccessorAvoidsALinkThatIsStillInDoubt(t *testing.T) {
 	w.run(10 * ms)
 	for _, at := range k.fleet.byName {
 		if at.Name != old.launcher {
-			at.starting += 10 // so that load alone would choose the same machine
+			at.starting += 10 // so that load alone would choose the same host
 		}
 	}
 	if at := k.choose(&k.crews[1].slots[0]); at.Name == old.launcher {

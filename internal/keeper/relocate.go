@@ -12,7 +12,7 @@ import (
 
 // A worker that cannot reach a shard says so. If the shard is down, no other worker
 // would do better, and replacing all that use it would be a storm of our own making.
-// So the keeper reads the shard too. It moves the worker to another machine only if
+// So the keeper reads the shard too. It moves the worker to another host only if
 // its own reads were answered all through the time in which the worker's were not.
 
 const (
@@ -30,7 +30,7 @@ const (
 	// settlingTime without a reason to move ends such a row.
 	settlingTime = 30 * time.Second
 
-	// shunFor is how long a machine is passed over after the last sign of a dead link.
+	// shunFor is how long a host is passed over after the last sign of a dead link.
 	shunFor = 5 * time.Minute
 )
 
@@ -42,23 +42,23 @@ type shardHealth struct {
 	answered   time.Duration // when the latest probe to be answered was sent
 }
 
-// A machine is what the keeper holds against a host. Its launcher may answer well
+// A hostState is what the keeper holds against a host. Its launcher may answer well
 // enough, and with its workers gone it would have the lowest load of all.
-type machine struct {
+type hostState struct {
 	cutOffUntil time.Duration // a worker there could not reach a healthy shard
 	muteUntil   time.Duration // one fell silent or was never heard, and none has spoken since
 }
 
-// unheard notes that the slot's worker on a machine has fallen silent, or never spoke.
-func (s *slot) unheard(on *machine, now time.Duration) {
+// unheard notes that the slot's worker on a host has fallen silent, or never spoke.
+func (s *slot) unheard(on *hostState, now time.Duration) {
 	s.lose(on)
 	on.muteUntil = now + shunFor
 }
 
-// lose notes that a machine has failed the slot.
-func (s *slot) lose(on *machine) {
+// lose notes that a host has failed the slot.
+func (s *slot) lose(on *hostState) {
 	const remembered = 16
-	earlier := slices.DeleteFunc(s.lostOn, func(m *machine) bool { return m == on })
+	earlier := slices.DeleteFunc(s.lostOn, func(m *hostState) bool { return m == on })
 	s.lostOn = append(earlier[max(len(earlier)+1-remembered, 0):], on)
 }
 
@@ -80,7 +80,7 @@ func (k *Keeper) checkLinks(w *worker) {
 	if s := w.slot; w == s.holder && w.runs >= s.size && len(w.Links) == 0 {
 		s.moves = moveBackoff{}
 	}
-	m := k.machineOf(w)
+	m := k.hostOf(w)
 	if m == nil {
 		return
 	}
@@ -91,13 +91,13 @@ func (k *Keeper) checkLinks(w *worker) {
 	}
 }
 
-// machineOf returns where a worker runs, or nil if no launcher is there. One that no
+// hostOf returns where a worker runs, or nil if no launcher is there. One that no
 // known launcher started still names its host.
-func (k *Keeper) machineOf(w *worker) *machine {
-	if w.site != nil {
-		return w.site.machine
+func (k *Keeper) hostOf(w *worker) *hostState {
+	if w.launcher != nil {
+		return w.launcher.host
 	}
-	return k.fleet.machines[w.Host]
+	return k.fleet.hosts[w.Host]
 }
 
 // onlyLinkIsDead reports whether a link that has just been reported is dead, while its
@@ -157,7 +157,7 @@ func (k *Keeper) misplaced(s *slot, a *agenda) bool {
 func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	var youngest *worker
 	for _, w := range s.workers {
-		straggler := w.runs == 0 && !w.successor && !w.stopgap && len(w.cutOff) == 0
+		straggler := w.runs == 0 && !w.successor && !w.filledVacancy && len(w.cutOff) == 0
 		if w.has > 0 && !straggler && (youngest == nil || w.deadline > youngest.deadline) {
 			youngest = w
 		}
@@ -177,10 +177,10 @@ func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 
 // storesOn reports whether a shard holds the record of one of the slot's nodes.
 func (s *slot) storesOn(shard int) bool {
-	return slices.ContainsFunc(s.crew.members, func(m *member) bool { return m.Has(s.Node) && m.Shard(s.Node) == shard })
+	return slices.ContainsFunc(s.crew.groups, func(g *crewGroup) bool { return g.Has(s.Node) && g.Shard(s.Node) == shard })
 }
 
-// A moveBackoff spaces out moves, in case the fault lies with every machine but the
+// A moveBackoff spaces out moves, in case the fault lies with every host but the
 // keeper's. A slot has one for its own shards, which ends when a worker has claimed its
 // nodes. A crew has one for its peers' shards, since it is whoever leads that needs them.
 type moveBackoff struct {

@@ -10,16 +10,16 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// A member is one of a crew's groups, with what is known of its nodes.
-type member struct {
+// A crewGroup is one of a crew's groups, with what is known of its nodes.
+type crewGroup struct {
 	group.Group
 	nodes [group.MaxNodes]node
 }
 
 // down reports whether no node is known to serve the group. It may then need
 // every one of them, as it does after its shards have restarted.
-func (m *member) down() bool {
-	return !slices.ContainsFunc(m.nodes[:], func(n node) bool { return n.report != nil && n.report.Serving })
+func (g *crewGroup) down() bool {
+	return !slices.ContainsFunc(g.nodes[:], func(n node) bool { return n.report != nil && n.report.Serving })
 }
 
 type node struct {
@@ -44,13 +44,13 @@ type slot struct {
 	unproven int     // nodes that have never been
 	lacking  bool    // there is staff, but no holder
 
-	vouched    bool     // if it has no staff, the keeper saw them die
-	rollCall   rollCall // asks whether it has staff after all
-	lacksSince time.Duration
+	knownVacant bool     // if it has no staff, the keeper saw them die
+	rollCall    rollCall // asks whether it has staff after all
+	lacksSince  time.Duration
 
-	want        want
+	reason      launchReason
 	wantedSince time.Duration
-	survey      *survey       // reads the counters for that want
+	counterRead *counterRead  // reads the counters for that launch
 	place       *list.Element // in the queue
 	line        *list.List
 	launch      *launching    // asked for, and not yet heard from
@@ -59,7 +59,7 @@ type slot struct {
 	failures    int           // launches in a row that came to nothing
 	notBefore   time.Duration // the back-off for those
 	moves       moveBackoff
-	lostOn      []*machine // where its workers were not heard, or were cut off; the latest last
+	lostOn      []*hostState // where its workers were not heard, or were cut off; the latest last
 }
 
 // settle works out who has which node. It is called whenever a worker's report
@@ -69,8 +69,8 @@ type slot struct {
 // or lists it with none because it is about to claim it. A zombie, a duplicate
 // that lost and a predecessor that has handed over all have nothing.
 func (s *slot) settle() {
-	for _, m := range s.crew.members {
-		n := &m.nodes[s.Node-1]
+	for _, g := range s.crew.groups {
+		n := &g.nodes[s.Node-1]
 		n.worker, n.report = nil, nil
 	}
 	for _, w := range s.workers {
@@ -120,8 +120,8 @@ func (s *slot) credit(w *worker, r *mail.NodeReport) {
 
 // node returns nil unless the slot has a node of the group.
 func (s *slot) node(number group.Number) *node {
-	if m := s.crew.byNumber[number]; m != nil && m.Has(s.Node) {
-		return &m.nodes[s.Node-1]
+	if g := s.crew.byNumber[number]; g != nil && g.Has(s.Node) {
+		return &g.nodes[s.Node-1]
 	}
 	return nil
 }
@@ -129,8 +129,8 @@ func (s *slot) node(number group.Number) *node {
 // stranded reports whether the slot has staff, but nobody to run the node of some
 // group that is down. That happens when a bid loses to a dead worker's late one.
 func (s *slot) stranded() bool {
-	return s.lacking && slices.ContainsFunc(s.crew.members, func(m *member) bool {
-		return m.Has(s.Node) && m.nodes[s.Node-1].worker == nil && m.down()
+	return s.lacking && slices.ContainsFunc(s.crew.groups, func(g *crewGroup) bool {
+		return g.Has(s.Node) && g.nodes[s.Node-1].worker == nil && g.down()
 	})
 }
 
@@ -145,16 +145,16 @@ func (s *slot) storeLatency() (longest time.Duration) {
 }
 
 // settled reports whether one worker runs all the slot's nodes, and they vote.
-// A new group's cannot until every slot is mended, so they are not waited for.
+// A new group's cannot until every slot is repaired, so they are not waited for.
 func (s *slot) settled() bool {
 	return s.launch == nil && s.holder != nil && s.staff == 1 && s.holder.runs >= s.size && s.voting >= s.size-s.unproven
 }
 
 const (
-	// muster is how long the workers have to answer a roll call.
-	muster = 400 * time.Millisecond
-	// recall is when an unanswered roll call is repeated.
-	recall = muster / 2
+	// rollCallTimeout is how long the workers have to answer a roll call.
+	rollCallTimeout = 400 * time.Millisecond
+	// rollCallRetry is when an unanswered roll call is repeated.
+	rollCallRetry = rollCallTimeout / 2
 )
 
 // A rollCall is a question that has been put to a slot. The zero value has not.
@@ -167,16 +167,16 @@ type rollCall struct {
 // when it first asked.
 func (k *Keeper) call(s *slot, r *rollCall, a *agenda) time.Duration {
 	// What was asked before a spell of deafness may have been answered in it.
-	fresh := !r.open || r.first < k.watch.since
+	fresh := !r.open || r.first < k.membership.since
 	if fresh {
 		r.open, r.first = true, a.now
 	}
-	if fresh || a.now-r.first < silence && a.now >= r.last+recall {
+	if fresh || a.now-r.first < silence && a.now >= r.last+rollCallRetry {
 		r.last = a.now
 		k.out.Send(s.Address(), &mail.RollCall{})
 	}
 	if a.now-r.first < silence {
-		a.reached(r.last + recall)
+		a.reached(r.last + rollCallRetry)
 	}
 	return r.first
 }

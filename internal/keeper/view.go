@@ -14,14 +14,14 @@ const Absent mail.Role = "absent"
 // A Summary is one keeper's share of the cluster, in a few numbers. Its counts
 // of groups and nodes leave the catalog out.
 type Summary struct {
-	Keeper string `json:"keeper"`
-	Beats  int    `json:"beats"` // of group.Beats
+	Keeper  string `json:"keeper"`
+	Buckets int    `json:"beats"` // of group.Buckets
 	// Ready says that the keeper has read the catalog, and that every group on
-	// its beats is serving. The cluster is ready when all its keepers are, and
+	// its buckets is serving. The cluster is ready when all its keepers are, and
 	// their Groups add up to Listed.
 	Ready   bool `json:"ready"`
 	Listed  int  `json:"listed"`  // groups in the catalog
-	Groups  int  `json:"groups"`  // those on this keeper's beats
+	Groups  int  `json:"groups"`  // those in this keeper's buckets
 	Serving int  `json:"serving"` // those whose leader commits writes
 
 	Down     map[Cause]int `json:"down"`     // the other groups, by their chief cause
@@ -44,7 +44,7 @@ type Totals struct {
 	// Launches that the platform accepted, by reason.
 	ForQuorum     uint64 `json:"for_quorum"`
 	ForVacancy    uint64 `json:"for_vacancy"`
-	ForMending    uint64 `json:"for_mending"`
+	ForRepair     uint64 `json:"for_mending"`
 	ForRelocation uint64 `json:"for_relocation"`
 	ForRetirement uint64 `json:"for_retirement"`
 
@@ -70,9 +70,9 @@ type Totals struct {
 	MostBytesToAnswer uint64 `json:"most_bytes_to_answer"`
 }
 
-func (t *Totals) launched(why want) {
-	counts := [wants]*uint64{
-		quorum: &t.ForQuorum, vacancy: &t.ForVacancy, mending: &t.ForMending,
+func (t *Totals) launched(why launchReason) {
+	counts := [launchReasons]*uint64{
+		quorum: &t.ForQuorum, vacancy: &t.ForVacancy, repair: &t.ForRepair,
 		relocation: &t.ForRelocation, retirement: &t.ForRetirement,
 	}
 	*counts[why]++
@@ -137,18 +137,18 @@ type WorkerView struct {
 func (k *Keeper) Summary() Summary {
 	s := Summary{
 		Keeper: k.opt.Name, Listed: len(k.groups) - 1, Launchers: len(k.fleet.byName), Totals: k.totals,
-		Ready: k.listed && k.alert() && k.watch.shared != nil,
+		Ready: k.listed && k.active() && k.membership.shared != nil,
 		Nodes: map[mail.Role]int{Absent: 0, mail.Recovering: 0, mail.Follower: 0, mail.Candidate: 0, mail.Leader: 0},
 		Down:  map[Cause]int{}, Troubled: map[Cause]int{},
 	}
-	for i := range k.watch.beats {
-		if k.watch.beats[i].loop != nil {
-			s.Beats++
+	for i := range k.membership.buckets {
+		if k.membership.buckets[i].loop != nil {
+			s.Buckets++
 		}
 	}
-	for _, site := range k.fleet.byName {
-		s.Starting += site.starting
-		if site.failing {
+	for _, launcher := range k.fleet.byName {
+		s.Starting += launcher.starting
+		if launcher.failing {
 			s.FailingLaunchers++
 		}
 	}
@@ -156,28 +156,28 @@ func (k *Keeper) Summary() Summary {
 	for _, c := range k.crews {
 		for i := range c.slots {
 			s.Workers += c.slots[i].staff
-			if c.slots[i].want != nothing {
+			if c.slots[i].reason != nothing {
 				s.Queued++
 			}
 		}
-		for _, m := range c.members {
-			_, _, serving := m.lead()
-			if s.Ready = s.Ready && serving; m.Number == group.Catalog.Number {
+		for _, g := range c.groups {
+			_, _, serving := g.lead()
+			if s.Ready = s.Ready && serving; g.Number == group.Catalog.Number {
 				continue
 			}
 			if s.Groups++; serving {
 				s.Serving++
 			} else {
-				s.Down[k.groupCause(m, c)]++
+				s.Down[k.groupCause(g, c)]++
 			}
-			for i := range m.Size() {
-				if cause := k.nodeCause(&m.nodes[i], &c.slots[i]); cause.Abnormal() {
+			for i := range g.Size() {
+				if cause := k.nodeCause(&g.nodes[i], &c.slots[i]); cause.Abnormal() {
 					s.Troubled[cause]++
 				}
-				if r := m.nodes[i].report; r != nil && r.LastPanic != "" {
+				if r := g.nodes[i].report; r != nil && r.LastPanic != "" {
 					s.Panicking++
 				}
-				if role := m.nodes[i].role(); role == mail.Follower {
+				if role := g.nodes[i].role(); role == mail.Follower {
 					followers++
 				} else {
 					s.Nodes[role]++
@@ -199,9 +199,9 @@ func (n *node) role() mail.Role {
 // lead returns the group's highest term, and who leads it. A leader's word that
 // it serves is not enough, since an idle one does not notice that it has lost the
 // means to commit.
-func (m *member) lead() (term uint64, leader group.Node, serving bool) {
-	for i := range m.Size() {
-		n := &m.nodes[i]
+func (g *crewGroup) lead() (term uint64, leader group.Node, serving bool) {
+	for i := range g.Size() {
+		n := &g.nodes[i]
 		if n.report == nil {
 			continue
 		}
@@ -212,10 +212,10 @@ func (m *member) lead() (term uint64, leader group.Node, serving bool) {
 			leader, serving = group.Node(i+1), n.report.Serving && n.report.Trouble == ""
 		}
 	}
-	return term, leader, serving && m.voters() >= m.Quorum()
+	return term, leader, serving && g.voters() >= g.Quorum()
 }
 
-// View describes the groups on the keeper's beats and their workers: all of
+// View describes the groups in the keeper's buckets and their workers: all of
 // them if name is empty, or else the one with that name.
 func (k *Keeper) View(name string) View {
 	v := View{Summary: k.Summary(), Groups: []GroupView{}, Workers: []WorkerView{}}
@@ -242,15 +242,15 @@ func (k *Keeper) View(name string) View {
 	return v
 }
 
-func (k *Keeper) groupView(m *member, c *crew, now time.Duration) GroupView {
-	g := GroupView{Group: m.Group, Voters: m.voters(), Nodes: make([]NodeView, m.Size())}
-	g.Term, g.Leader, g.Serving = m.lead()
-	if !g.Serving {
-		g.Cause = k.groupCause(m, c)
+func (k *Keeper) groupView(g *crewGroup, c *crew, now time.Duration) GroupView {
+	view := GroupView{Group: g.Group, Voters: g.voters(), Nodes: make([]NodeView, g.Size())}
+	view.Term, view.Leader, view.Serving = g.lead()
+	if !view.Serving {
+		view.Cause = k.groupCause(g, c)
 	}
-	for i := range g.Nodes {
-		n, v := &m.nodes[i], &g.Nodes[i]
-		*v = NodeView{Node: group.Node(i + 1), Shard: m.Shards[i], Incarnation: n.reported, Role: n.role(), Cause: k.nodeCause(n, &c.slots[i])}
+	for i := range view.Nodes {
+		n, v := &g.nodes[i], &view.Nodes[i]
+		*v = NodeView{Node: group.Node(i + 1), Shard: g.Shards[i], Incarnation: n.reported, Role: n.role(), Cause: k.nodeCause(n, &c.slots[i])}
 		if w, r := n.worker, n.report; w != nil {
 			v.Term, v.Commit, v.Trouble = r.Term, r.Commit, r.Trouble
 			v.LastPanic, v.Version, v.Newest = r.LastPanic, r.Version, r.Newest
@@ -258,13 +258,13 @@ func (k *Keeper) groupView(m *member, c *crew, now time.Duration) GroupView {
 			v.BytesWritten, v.BytesLogged, v.BytesToVote, v.BytesToAnswer = r.BytesWritten, r.BytesLogged, r.BytesToVote, r.BytesToAnswer
 		}
 	}
-	return g
+	return view
 }
 
 func (w *worker) view(now time.Duration) WorkerView {
 	v := WorkerView{Name: w.Worker, Slot: w.Slot, Host: w.Host, Age: w.age(now), Life: w.deadline - now, Nodes: w.has, Silent: w.state == silent}
-	if w.site != nil {
-		v.Launcher = w.site.Name
+	if w.launcher != nil {
+		v.Launcher = w.launcher.Name
 	}
 	return v
 }

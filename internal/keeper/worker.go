@@ -13,33 +13,33 @@ const (
 	// when its worker is given up.
 	overdue = mail.ReportEvery * 13 / 10
 	silence = mail.ReportEvery * 25 / 10
-	// infancy is the age below which a death counts against the launch.
-	infancy = 1500 * time.Millisecond
-	// mourning is how long a dead worker is remembered, so that its last reports,
+	// crashLoopAge is the age below which a death counts against the launch.
+	crashLoopAge = 1500 * time.Millisecond
+	// rememberDeadFor is how long a dead worker is remembered, so that its last reports,
 	// overtaken by the news of its exit, do not bring it back.
-	mourning = 10 * time.Second
+	rememberDeadFor = 10 * time.Second
 )
 
 // A worker is one process, as it last described itself.
 type worker struct {
 	mail.Report
-	slot  *slot
-	site  *site // nil once it has ended, or if no known launcher started it
-	index int   // in site.workers
-	state workerState
+	slot     *slot
+	launcher *launcherState // nil once it has ended, or if no known launcher started it
+	index    int            // in launcher.workers
+	state    workerState
 
-	met, heard time.Duration // its first report, and its latest
-	deadline   time.Duration // when the platform will kill it
-	forgotten  time.Duration // when the keeper will forget it, unless it is alive
-	rollCall   rollCall
-	suspect    bool  // its launcher does not answer
-	stale      bool  // its latest report may have been long on its way
-	missed     bool  // it has been silent, and may be a zombie
-	cutOff     []int // the shards that answer the keeper, and not it
+	met, heard   time.Duration // its first report, and its latest
+	deadline     time.Duration // when the platform will kill it
+	forgotten    time.Duration // when the keeper will forget it, unless it is alive
+	rollCall     rollCall
+	launcherDown bool  // its launcher does not answer
+	stale        bool  // its latest report may have been long on its way
+	missed       bool  // it has been silent, and may be a zombie
+	cutOff       []int // the shards that answer the keeper, and not it
 
-	has, runs int  // nodes; see slot.settle
-	stopgap   bool // this keeper launched it into a vacancy
-	successor bool // this keeper launched it to relieve another
+	has, runs     int  // nodes; see slot.settle
+	filledVacancy bool // this keeper launched it into a vacancy
+	successor     bool // this keeper launched it to relieve another
 }
 
 type workerState uint8
@@ -76,17 +76,17 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	had := w.has
 	// A report can only be late, so the earliest deadline is the truest.
 	w.Report, w.heard, w.deadline = *r, now, min(w.deadline, now+r.Life)
-	w.state, w.suspect = alive, false
+	w.state, w.launcherDown = alive, false
 	s.settle()
 	if w.has > 0 {
-		s.vouched, s.rollCall = false, rollCall{}
+		s.knownVacant, s.rollCall = false, rollCall{}
 	}
 	k.release(s)
 	k.checkLinks(w)
-	if w == s.holder && w.Age > infancy {
+	if w == s.holder && w.Age > crashLoopAge {
 		s.failures, s.notBefore, w.missed = 0, 0, false
 	}
-	if had > 0 && s.staff == 0 && w.Age < infancy {
+	if had > 0 && s.staff == 0 && w.Age < crashLoopAge {
 		s.fail()
 	}
 }
@@ -107,20 +107,20 @@ func (k *Keeper) meet(s *slot, r *mail.Report) *worker {
 	now := k.loop.Now()
 	w := &worker{slot: s, met: now, deadline: never}
 	s.workers = append(s.workers, w)
-	w.joinSite(k.fleet.launcherOf(r.Invocation))
+	w.joinLauncher(k.fleet.launcherOf(r.Invocation))
 	if l := s.launch; l != nil && l.invocation == r.Invocation {
-		w.stopgap, w.successor = !l.relieve, l.relieve
+		w.filledVacancy, w.successor = !l.relieve, l.relieve
 		k.queue.lastStart = now - l.at
 		s.endLaunch()
 	} else {
 		// By then every worker has been heard, so this may be the last word of a dead one.
 		w.stale = k.listening(s, now) > overdue
 		if s.rollCall.open {
-			k.watch.lastMustered = now
+			k.membership.lastFound = now
 		}
 	}
-	// What a worker did before this keeper had the beat was another's to count.
-	if r.Age <= now-s.crew.beat.taken {
+	// What a worker did before this keeper had the bucket was another's to count.
+	if r.Age <= now-s.crew.bucket.taken {
 		k.totals.count(&mail.Report{}, r)
 	}
 	return w
@@ -142,51 +142,51 @@ func (k *Keeper) heardExit(s *slot, e *mail.Exit) {
 	if l := s.launch; l != nil && l.invocation == e.Invocation {
 		s.endLaunch()
 		s.fail()
-		s.vouched = s.vouched && !e.Clean
+		s.knownVacant = s.knownVacant && !e.Clean
 	}
 	if e.Clean {
 		// It was relieved or outbid, by a worker that may not have been heard yet.
-		k.bury(w, ended)
+		k.markGone(w, ended)
 	} else {
-		k.mourn(w, ended, "exited", &k.totals.Died)
+		k.markFailed(w, ended, "exited", &k.totals.Died)
 	}
 }
 
 // examine gives up a worker that has outlived its deadline or stopped reporting.
 func (k *Keeper) examine(w *worker, a *agenda) {
 	if a.reached(w.deadline) {
-		k.mourn(w, ended, "ran out of time", &k.totals.Died)
+		k.markFailed(w, ended, "ran out of time", &k.totals.Died)
 		return
 	}
-	if !w.suspect && !w.stale && !a.reached(w.heard+overdue) {
+	if !w.launcherDown && !w.stale && !a.reached(w.heard+overdue) {
 		return
 	}
 	asked := k.call(w.slot, &w.rollCall, a)
-	if w.site != nil && w.has > 0 {
-		k.census(w.site)
+	if w.launcher != nil && w.has > 0 {
+		k.listWorkers(w.launcher)
 	}
 	wait := silence - overdue
-	if w.suspect {
-		wait = muster
+	if w.launcherDown {
+		wait = rollCallTimeout
 	}
 	if a.reached(asked + wait) {
-		if m := k.machineOf(w); m != nil {
+		if m := k.hostOf(w); m != nil {
 			w.slot.unheard(m, a.now)
 		}
-		k.mourn(w, silent, "fell silent", &k.totals.Silent)
+		k.markFailed(w, silent, "fell silent", &k.totals.Silent)
 	}
 }
 
-// mourn buries a worker that did not leave of its own accord. If it was running
+// markFailed gives up a worker that did not leave of its own accord. If it was running
 // nodes, their peers are told, so that they need not wait to miss a leader.
-func (k *Keeper) mourn(w *worker, state workerState, how string, count *uint64) {
+func (k *Keeper) markFailed(w *worker, state workerState, how string, count *uint64) {
 	s, now := w.slot, k.loop.Now()
 	had, ran := w.has, w.runs
-	k.bury(w, state)
+	k.markGone(w, state)
 	if had == 0 {
 		return
 	}
-	if w.age(now) < infancy {
+	if w.age(now) < crashLoopAge {
 		s.fail()
 	}
 	if ran == 0 && s.staff > 0 {
@@ -194,7 +194,7 @@ func (k *Keeper) mourn(w *worker, state workerState, how string, count *uint64) 
 	}
 	*count++
 	k.opt.Logger.Info("worker "+how, "slot", s.Slot, "worker", w.Worker, "age", w.age(now).Round(time.Millisecond))
-	s.vouched, k.queue.lastDeath = true, now
+	s.knownVacant, k.queue.lastDeath = true, now
 	for i := range s.crew.slots {
 		if peer := &s.crew.slots[i]; peer != s && peer.size > 0 {
 			k.out.Send(peer.Address(), &mail.Gone{Node: s.Node})
@@ -228,14 +228,14 @@ func (s *slot) handingOver() bool {
 	return slices.ContainsFunc(s.workers, func(w *worker) bool { return w.runs < w.has && slices.ContainsFunc(w.Nodes, awaited) })
 }
 
-func (k *Keeper) bury(w *worker, state workerState) {
+func (k *Keeper) markGone(w *worker, state workerState) {
 	now := k.loop.Now()
-	w.state, w.forgotten = state, now+mourning
+	w.state, w.forgotten = state, now+rememberDeadFor
 	if state == silent {
 		w.missed = true
-		w.forgotten = max(now, min(w.deadline, now+time.Hour)) + mourning
+		w.forgotten = max(now, min(w.deadline, now+time.Hour)) + rememberDeadFor
 	} else {
-		w.leaveSite()
+		w.leaveLauncher()
 	}
 	w.slot.settle()
 }
@@ -250,7 +250,7 @@ func (k *Keeper) sweep(s *slot, a *agenda) {
 	s.workers = slices.DeleteFunc(s.workers, func(w *worker) bool {
 		forget := w.state != alive && a.reached(w.forgotten)
 		if forget {
-			w.leaveSite()
+			w.leaveLauncher()
 		}
 		return forget
 	})

@@ -277,7 +277,7 @@ func (k *fakeKeeper) Launch(launcher string, o invocation.Orders, done func(erro
 	})
 }
 
-func (k *fakeKeeper) Census(launcher string, done func([]string, error)) {
+func (k *fakeKeeper) ListWorkers(launcher string, done func([]string, error)) {
 	w := k.world
 	w.censuses++
 	w.later(ms, func() {

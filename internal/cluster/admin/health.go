@@ -45,9 +45,9 @@ func (s *Server) checkReady(ctx context.Context) error {
 	summaries, err := s.summaries.get(ctx)
 	beats, serving, ready := 0, 0, err == nil
 	for _, r := range summaries {
-		beats, serving, ready = beats+r.value.Beats, serving+r.value.Serving, ready && r.value.Ready
+		beats, serving, ready = beats+r.value.Buckets, serving+r.value.Serving, ready && r.value.Ready
 	}
-	if !ready || beats < group.Beats || serving < len(groups) {
+	if !ready || beats < group.Buckets || serving < len(groups) {
 		return fmt.Errorf("%d of %d routes are known to be serving", min(serving, len(groups)), len(groups))
 	}
 	return nil

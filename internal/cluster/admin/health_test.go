@@ -72,7 +72,7 @@ func TestRoutesCreatedDuringTheCheckMustServeToo(t *testing.T) {
 		c := &lateCatalog{values: map[string][]byte{}, reads: 1 + readsBeforeCreation} // Create reads once
 		s := New(Config{Courier: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
-			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Beats: group.Beats, Serving: serving}}}
+			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Buckets: group.Buckets, Serving: serving}}}
 		}
 		if err := s.cluster.Load().catalog.Create(t.Context(), "", routes, 5); err != nil {
 			t.Fatal(err)

@@ -57,7 +57,7 @@ func (p *Platform) Launch(ctx context.Context, function string, payload invocati
 	return err
 }
 
-// Census is not supported: Lambda does not say which invocations are running.
-func (p *Platform) Census(context.Context, string) ([]string, error) {
+// ListWorkers is not supported: Lambda does not say which invocations are running.
+func (p *Platform) ListWorkers(context.Context, string) ([]string, error) {
 	return nil, errors.ErrUnsupported
 }

@@ -27,7 +27,7 @@ type Group struct {
 	Crew   Crew   `json:"crew"`   // see CrewOf
 
 	Machine string `json:"machine"` // the name of its state machine
-	Version uint32 `json:"version"` // of that machine when the group was made; its log may raise it
+	Version uint32 `json:"version"` // of that host when the group was made; its log may raise it
 }
 
 // Catalog is the group that lists all the others. It is found without a lookup,
@@ -91,15 +91,15 @@ func Crowded(nodesPerWorker int) bool { return nodesPerWorker >= 32 }
 // Lane returns the lane of all mail to, from and within the crew.
 func (c Crew) Lane() mailbox.Lane { return mailbox.Lane(c) }
 
-// Beats is how many shares the crews are divided into among the keepers.
-const Beats = 256
+// Buckets is how many shares the crews are divided into among the keepers.
+const Buckets = 256
 
-// Beat returns the share that the crew belongs to.
-func (c Crew) Beat() int { return int(c % Beats) }
+// Bucket returns the share that the crew belongs to.
+func (c Crew) Bucket() int { return int(c % Buckets) }
 
 // Keeper returns the address of whichever keeper staffs the crew.
 func (c Crew) Keeper() mailbox.Address {
-	return mailbox.Address{Lane: c.Lane(), Name: "keeper-" + strconv.Itoa(c.Beat())}
+	return mailbox.Address{Lane: c.Lane(), Name: "keeper-" + strconv.Itoa(c.Bucket())}
 }
 
 // A Slot is one worker's job: node Node of every group in Crew. Workers come

@@ -156,7 +156,7 @@ func (p fakePlatform) Launch(name string, o invocation.Orders, done func(error))
 	}, done)
 }
 
-func (p fakePlatform) Census(name string, done func([]string, error)) {
+func (p fakePlatform) ListWorkers(name string, done func([]string, error)) {
 	var names []string
 	p.ask(name, func(l *process) error {
 		for _, k := range p.w.workers {

@@ -8,30 +8,30 @@ import (
 )
 
 const (
-	// strandedAfter is how long a keeper may be lost before it gives up its beats.
-	strandedAfter = 2 * aliveEvery
-	// homecoming is how long it then stays away once it is found: connections
+	// standBackAfter is how long a keeper may be isolated before it gives up its buckets.
+	standBackAfter = 2 * aliveEvery
+	// resumeDelay is how long it then stays away once it is no longer isolated: connections
 	// come back one by one, and until they have, living workers seem silent.
 	// With the roll call that follows, this outlasts a mailbox line's redial. It
 	// all comes out of the five seconds in which a group must be back.
-	homecoming = time.Second
+	resumeDelay = time.Second
 )
 
-// Bearings tell a keeper on the small side of a partition that it is there.
+// An isolation tells a keeper on the small side of a partition that it is there.
 //
 // It may have a mailbox server with it, and so hear itself while nearly every
 // worker seems dead. Left to judge, it would start the whole fleet on the few
 // launchers in its reach, and evict the real one when the partition heals. That
 // most launchers are out of reach is only a hint, as they may really have died.
 // If most shards are out of reach too, no worker of its own could be of use.
-type bearings struct {
+type isolation struct {
 	answered []time.Duration // by shard: until when its last answer counts
-	lostAt   time.Duration   // the first of an unbroken run of ticks; zero if the last found it
+	since    time.Duration   // the first of an unbroken run of ticks; zero if the last did not find it isolated
 	back     time.Duration   // when it may judge again
 }
 
-// chart notes the shards that a group uses.
-func (b *bearings) chart(g group.Group) {
+// addShards notes the shards that a group uses.
+func (b *isolation) addShards(g group.Group) {
 	for _, shard := range g.Shards {
 		for len(b.answered) <= shard {
 			b.answered = append(b.answered, 0)
@@ -39,26 +39,26 @@ func (b *bearings) chart(g group.Group) {
 	}
 }
 
-// lost reports whether most launchers and most shards are out of reach.
-func (k *Keeper) lost() bool {
+// isolated reports whether most launchers and most shards are out of reach.
+func (k *Keeper) isolated() bool {
 	if !k.fleet.mostlyFailing() {
 		return false
 	}
 	near := 0
-	for _, until := range k.bearings.answered {
+	for _, until := range k.isolation.answered {
 		if k.loop.Now() < until {
 			near++
 		}
 	}
-	return 2*near <= len(k.bearings.answered)
+	return 2*near <= len(k.isolation.answered)
 }
 
-// stranded reports whether the keeper has left its beats to the others.
-func (k *Keeper) stranded() bool { return k.loop.Now() < k.bearings.back }
+// standingBack reports whether the keeper has left its buckets to the others.
+func (k *Keeper) standingBack() bool { return k.loop.Now() < k.isolation.back }
 
-// takeBearings is called at each tick. It asks nothing while most launchers answer.
-func (k *Keeper) takeBearings() {
-	b, now := &k.bearings, k.loop.Now()
+// checkIsolation is called at each tick. It asks nothing while most launchers answer.
+func (k *Keeper) checkIsolation() {
+	b, now := &k.isolation, k.loop.Now()
 	if k.fleet.mostlyFailing() {
 		for shard := range b.answered {
 			k.opt.Shards.Read(shard, store.Counter(group.Catalog.Partition(1)), func(_ store.Page, err error) {
@@ -70,15 +70,15 @@ func (k *Keeper) takeBearings() {
 		}
 	}
 	switch {
-	case !k.lost():
-		b.lostAt = 0
-	case b.lostAt == 0:
-		b.lostAt = now
-	case now-b.lostAt >= strandedAfter:
-		if !k.stranded() {
+	case !k.isolated():
+		b.since = 0
+	case b.since == 0:
+		b.since = now
+	case now-b.since >= standBackAfter:
+		if !k.standingBack() {
 			k.opt.Logger.Warn("keeper stands back: most launchers and most shards are out of its reach")
 			k.resign()
 		}
-		b.back = now + homecoming
+		b.back = now + resumeDelay
 	}
 }

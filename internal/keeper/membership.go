@@ -1,0 +1,187 @@
+package keeper
+
+import (
+	"hash/fnv"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+const (
+	aliveEvery = 200 * time.Millisecond
+	// aliveFor is how long an Alive vouches for a keeper, this one included.
+	aliveFor = 900 * time.Millisecond
+	// aliveMailbox is where every keeper listens.
+	aliveMailbox = "keepers"
+	// maxKeepers bounds what stray letters can make a keeper remember.
+	maxKeepers = group.Buckets
+)
+
+// A membership is a keeper's share of the cluster, and its standing to judge it.
+type membership struct {
+	keepers map[string]time.Duration // when each was last heard
+	shared  []string                 // those that the buckets were last shared among
+	buckets [group.Buckets]crewBucket
+
+	lane      mailbox.Lane  // of the last Alive
+	ticked    time.Duration // when that was sent
+	active    bool          // it has been running, and hearing itself
+	since     time.Duration // when it last became active
+	lastFound time.Duration // when a roll call last turned up a worker
+}
+
+// A crewBucket is one share of the crews. Its loop is nil unless this keeper has it.
+type crewBucket struct {
+	loop  *loop.Loop
+	stop  func()
+	taken time.Duration
+	crews []*crew
+}
+
+func (k *Keeper) startMembership() {
+	k.membership.keepers = map[string]time.Duration{}
+	k.membership.ticked = k.loop.Now()
+	k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: aliveMailbox})
+	k.tick()
+}
+
+func (k *Keeper) tick() {
+	m := &k.membership
+	k.checkIsolation()
+	if k.active() {
+		maps.DeleteFunc(m.keepers, func(name string, heard time.Duration) bool {
+			return name != k.opt.Name && k.loop.Now()-max(heard, m.since) > aliveFor
+		})
+		k.share()
+	} else if k.standingBack() && !k.isolated() {
+		k.share() // only to listen, so that its resumeDelay ends with the news already in
+	}
+	m.ticked = k.loop.Now()
+	if !k.standingBack() {
+		k.announce()
+	}
+	k.loop.After(aliveEvery, k.tick)
+}
+
+// announce moves on a lane each time, so that no one server carries them all.
+func (k *Keeper) announce() {
+	k.membership.lane = (k.membership.lane + 1) % group.Buckets
+	k.out.Send(mailbox.Address{Lane: k.membership.lane, Name: aliveMailbox}, &mail.Alive{Keeper: k.opt.Name})
+}
+
+// active reports whether the keeper is fit to judge. One that has been paused,
+// or cut off from the mail, would take every worker for dead; and it has no
+// need to try, because the other keepers have taken its buckets.
+func (k *Keeper) active() bool {
+	m := &k.membership
+	if m.active && k.loop.Now()-min(m.ticked, m.keepers[k.opt.Name]) > aliveFor {
+		k.opt.Logger.Warn("keeper stands back: it was paused, or does not hear its own mail")
+		m.active = false
+	}
+	return m.active
+}
+
+func (k *Keeper) heardAlive(name string) {
+	m := &k.membership
+	active := k.active()
+	_, known := m.keepers[name]
+	if !known && len(m.keepers) >= maxKeepers && name != k.opt.Name {
+		return
+	}
+	m.keepers[name] = k.loop.Now()
+	switch {
+	case name != k.opt.Name:
+		if !known && active {
+			k.announce() // a newcomer must soon learn that it is not alone
+			k.share()
+		}
+	case !active && !k.standingBack():
+		m.active, m.since, m.ticked = true, k.loop.Now(), k.loop.Now()
+		// The first share waits for the next tick, by when the others have answered.
+		for i := range m.buckets {
+			for _, c := range m.buckets[i].crews {
+				k.reconcile(c)
+			}
+		}
+		k.kick()
+	}
+}
+
+// share takes the buckets that fall to this keeper, and drops the rest. Keepers
+// that disagree on who is alive leave some buckets with two, never with none,
+// except buckets of one that has died in the last aliveFor.
+func (k *Keeper) share() {
+	m := &k.membership
+	names := slices.Sorted(maps.Keys(m.keepers))
+	if slices.Equal(names, m.shared) {
+		return
+	}
+	m.shared = names
+	held := 0
+	for i := range m.buckets {
+		b, mine := &m.buckets[i], owner(i, names) == k.opt.Name
+		switch {
+		case mine && b.loop == nil:
+			at := group.Crew(i).Keeper()
+			at.Lane = mailbox.AnyLane
+			*b = crewBucket{loop: k.loop.Child(), stop: k.opt.Listen(at), taken: k.loop.Now()}
+		case !mine && b.loop != nil:
+			k.drop(b)
+		}
+		if mine {
+			held++
+		}
+	}
+	k.opt.Logger.Info("beats shared", "keepers", names, "beats", held)
+	k.enrol(k.groups)
+}
+
+// resign drops every bucket, and with them all that the keeper had concluded.
+func (k *Keeper) resign() {
+	m := &k.membership
+	m.active, m.shared = false, nil
+	for i := range m.buckets {
+		if b := &m.buckets[i]; b.loop != nil {
+			k.drop(b)
+		}
+	}
+}
+
+func (k *Keeper) drop(b *crewBucket) {
+	b.stop()
+	b.loop.Close()
+	for _, c := range b.crews {
+		c.timer.Stop()
+		delete(k.crews, c.id)
+		for i := range c.slots {
+			s := &c.slots[i]
+			k.setLaunchReason(s, nothing)
+			s.endLaunch()
+			for _, w := range s.workers {
+				w.leaveLauncher()
+			}
+		}
+	}
+	*b = crewBucket{}
+}
+
+// owner hashes by rendezvous, so a keeper that comes or goes moves only its own
+// share of the buckets.
+func owner(bucket int, keepers []string) (best string) {
+	var highest uint64
+	for _, name := range keepers {
+		h := fnv.New64a()
+		h.Write([]byte(name))
+		x := h.Sum64() + uint64(bucket)*0x9e3779b97f4a7c15
+		x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+		if x = (x ^ x>>27) * 0x94d049bb133111eb; x >= highest {
+			best, highest = name, x
+		}
+	}
+	return best
+}
