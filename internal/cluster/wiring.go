@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/platform/lambda"
 	"github.com/ferrybook/mayfly/internal/platform/launcher"
@@ -139,7 +140,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		}
 
 	case topology.Keeper:
-		cfg := keeper.Config{
+		cfg := keeperserver.Config{
 			Name: s.ID(), Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
 			Store: m.store(m.Bandwidth), Table: m.table, Mail: m.mail(),
 			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
@@ -213,7 +214,7 @@ type GatewayConfig struct {
 }
 
 type keeperConfig struct {
-	keeper.Config
+	keeperserver.Config
 	Lambda  bool   `json:"lambda,omitempty"` // the launchers are functions
 	Founded string `json:"founded"`          // the file to wait for
 }
@@ -223,13 +224,13 @@ func runKeeper(ctx context.Context, cfg keeperConfig) error {
 		return nil
 	}
 	if !cfg.Lambda {
-		return keeper.Run(ctx, cfg.Config)
+		return keeperserver.Run(ctx, cfg.Config)
 	}
 	invoker, err := lambda.NewPlatform(ctx)
 	if err != nil {
 		return err
 	}
-	return keeper.RunOn(ctx, cfg.Config, invoker)
+	return keeperserver.RunOn(ctx, cfg.Config, invoker)
 }
 
 func serve[Config any](ctx context.Context, input io.Reader, run func(context.Context, Config) error) error {

@@ -13,7 +13,7 @@
 //     but one lose.
 //   - It believes a worker's report whoever launched the worker.
 //
-// [Keeper] is a pure core, and [Run] connects one to the world. Every event
+// [Keeper] is a pure core, and package server connects one to the world. Every event
 // ends in reconcile, which looks at one crew and decides what its slots want; see
 // crew.go. Those that want a worker queue for the platform in order of need; see queue.go.
 package keeper
@@ -46,7 +46,7 @@ type Platform interface {
 
 // A Launcher is one place where workers can be started.
 type Launcher struct {
-	Name string `json:"name"` // unique; Run takes it for the launcher's address
+	Name string `json:"name"` // unique; package server takes it for the launcher's address
 	Host string `json:"host"` // its host
 }
 
@@ -149,10 +149,11 @@ func (k *Keeper) enrol(groups []group.Group) {
 // Deliver hands the keeper a letter from one of its mailboxes.
 func (k *Keeper) Deliver(letter []byte) {
 	messages, _ := mail.Decode(letter) // a damaged letter is a lost letter
-	k.receive(messages)
+	k.Receive(messages)
 }
 
-func (k *Keeper) receive(messages []mail.Message) {
+// Receive is Deliver for a letter that is already decoded.
+func (k *Keeper) Receive(messages []mail.Message) {
 	for _, m := range messages {
 		switch m := m.(type) {
 		case *mail.Alive:
@@ -170,6 +171,9 @@ func (k *Keeper) receive(messages []mail.Message) {
 		}
 	}
 }
+
+// Staffs reports whether a crew is in one of this keeper's buckets.
+func (k *Keeper) Staffs(id group.Crew) bool { return k.membership.buckets[id.Bucket()].loop != nil }
 
 // crew returns nil for a crew that is in another keeper's bucket. Workers may be
 // heard before their groups are listed, so a crew can be empty.

@@ -155,7 +155,7 @@ func (w *world) tell(to mailbox.Address, m mail.Message) {
 	w.post(func() {
 		for _, k := range w.listeners[to.Name] {
 			if alive, _ := m.(*mail.Alive); !k.cutOff && (!k.islanded || alive != nil && alive.Keeper == k.opt.Name) {
-				k.do(func() { k.receive([]mail.Message{m}) })
+				k.do(func() { k.Receive([]mail.Message{m}) })
 			}
 		}
 	})

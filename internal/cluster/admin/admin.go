@@ -22,6 +22,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 )
 
 // Config is what a Server needs.
@@ -40,7 +41,7 @@ type Config struct {
 // A Server is safe for concurrent use.
 type Server struct {
 	Config
-	keepers keeper.Client
+	keepers keeperserver.Client
 	cluster atomic.Pointer[cluster]
 
 	routes    view[Routes]
@@ -63,7 +64,7 @@ type cluster struct {
 
 // New returns the admin server of a cluster.
 func New(cfg Config, t topology.Topology) *Server {
-	s := &Server{Config: cfg, keepers: keeper.NewClient(cfg.Control), lastTotals: map[string]Totals{}}
+	s := &Server{Config: cfg, keepers: keeperserver.NewClient(cfg.Control), lastTotals: map[string]Totals{}}
 	s.routes.gather, s.processes.gather, s.totals.gather = s.gatherRoutes, s.gatherProcesses, s.gatherTotals
 	s.summaries.gather, s.ready.gather, s.healthy.gather = s.gatherSummaries, s.checkReady, s.checkHealth
 	s.pulse.gather = s.gatherPulse

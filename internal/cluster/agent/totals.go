@@ -9,7 +9,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/keeper"
+	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
 )
@@ -139,7 +139,7 @@ func (a *Agent) count(ctx context.Context, r run) (admin.Counters, error) {
 			admin.WorkersCrashed: s.Crashed, admin.LaunchesThrottled: s.Throttled,
 		}, err
 	case topology.Keeper:
-		s, err := keeper.NewClient(a.control).Summary(ctx, r.Control)
+		s, err := keeperserver.NewClient(a.control).Summary(ctx, r.Control)
 		t := s.Totals
 		return admin.Counters{
 			admin.MailMessages: t.Messages, admin.LoggedBytes: t.BytesLogged, admin.Elections: t.Elections, admin.MachinePanics: t.Panics,

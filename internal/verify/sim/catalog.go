@@ -12,6 +12,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -88,7 +89,7 @@ func (c *catalogClient) call(method func(context.Context) error, then func(error
 	})
 }
 
-// Inspect and Initialize make a client a keeper.Disks, with the real provisioner.
+// Inspect and Initialize make a client a keeperserver.Disks, with the real provisioner.
 func (c *catalogClient) Inspect(_ context.Context, groups ...group.Group) ([]provision.Inventory, error) {
 	return provisionEach(c, groups, provision.Provisioner.Inspect)
 }
@@ -227,7 +228,7 @@ func (w *world) followCatalog(i int, k *keeper.Keeper, c *catalogClient) {
 		}
 		created := 0
 		create := func(ctx context.Context) (err error) {
-			created, err = keeper.Provision(ctx, c.Client, c, pending)
+			created, err = keeperserver.Provision(ctx, c.Client, c, pending)
 			return err
 		}
 		c.call(create, func(error) {

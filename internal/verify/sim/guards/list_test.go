@@ -519,13 +519,13 @@ var guards = []guard{
 	},
 	{
 		name:  "only a group that is still pending is provisioned",
-		edits: []edit{{"internal/keeper/provision.go", "\t_, pending = c.Known()\n", ""}},
-		test:  test{"internal/keeper", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
+		edits: []edit{{"internal/keeper/server/provision.go", "\t_, pending = c.Known()\n", ""}},
+		test:  test{"internal/keeper/server", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
 	},
 	{
 		name:  "a new group starts at the catalog's term",
-		edits: []edit{{"internal/keeper/provision.go", "list.Term()", "0"}},
-		test:  test{"internal/keeper", "TestANewGroupStartsAtTheCatalogsTerm"},
+		edits: []edit{{"internal/keeper/server/provision.go", "list.Term()", "0"}},
+		test:  test{"internal/keeper/server", "TestANewGroupStartsAtTheCatalogsTerm"},
 	},
 	{
 		name: "each loss starts a new epoch",

@@ -1,4 +1,4 @@
-package keeper
+package server
 
 import (
 	"context"
@@ -107,7 +107,7 @@ func (j *catalogJobs) follow(ctx context.Context) error {
 func (j *catalogJobs) own(ctx context.Context, groups ...group.Group) ([]group.Group, error) {
 	return store.Await(ctx, func(done func([]group.Group, error)) {
 		j.runner.Post(func() {
-			done(slices.DeleteFunc(groups, func(g group.Group) bool { return j.keeper.membership.buckets[g.Crew.Bucket()].loop == nil }), nil)
+			done(slices.DeleteFunc(groups, func(g group.Group) bool { return !j.keeper.Staffs(g.Crew) }), nil)
 		})
 	})
 }

@@ -1,4 +1,4 @@
-package keeper
+package server
 
 import (
 	"context"
@@ -15,7 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
-// A listing is the catalog's host, run in place. It is its own courier and its own Tx.
+// A listing is the catalog's state machine, run in place. It is its own courier and its own Tx.
 type listing struct {
 	state.Tx
 	scope  string

@@ -1,4 +1,4 @@
-package keeper
+package server
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"net/url"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/keeper"
 )
 
 // A Client calls keepers, by their addresses. It is safe for concurrent use.
@@ -14,14 +15,14 @@ type Client struct{ http *httpjson.Client }
 // NewClient returns a client of the keepers that c reaches.
 func NewClient(c *httpjson.Client) Client { return Client{c} }
 
-// Summary returns [Keeper.Summary].
-func (c Client) Summary(ctx context.Context, addr string) (s Summary, err error) {
+// Summary returns [keeper.Keeper.Summary].
+func (c Client) Summary(ctx context.Context, addr string) (s keeper.Summary, err error) {
 	err = c.http.Get(ctx, addr, "/v1/summary", &s)
 	return s, err
 }
 
-// View returns [Keeper.View]: of one group, or of all if name is empty.
-func (c Client) View(ctx context.Context, addr, name string) (v View, err error) {
+// View returns [keeper.Keeper.View]: of one group, or of all if name is empty.
+func (c Client) View(ctx context.Context, addr, name string) (v keeper.View, err error) {
 	err = c.http.Get(ctx, addr, "/v1/view?group="+url.QueryEscape(name), &v)
 	return v, err
 }

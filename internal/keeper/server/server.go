@@ -1,4 +1,6 @@
-package keeper
+// Package server connects a keeper to the world: it gives the core a clock, mail, the store
+// and a platform, follows the catalog for it, and serves its views over HTTP.
+package server
 
 import (
 	"context"
@@ -14,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -34,8 +37,8 @@ type Config struct {
 	Mail  natsbox.Config `json:"mail"`
 	Table store.Boot     `json:"table,omitempty"` // see invocation.Payload
 
-	Launchers        []Launcher    `json:"launchers"`
-	LauncherSecurity auth.Security `json:"launcher_security"`
+	Launchers        []keeper.Launcher `json:"launchers"`
+	LauncherSecurity auth.Security     `json:"launcher_security"`
 
 	NodesPerWorker int           `json:"nodes_per_worker"`
 	ColdStart      time.Duration `json:"cold_start"` // the launchers' median
@@ -75,7 +78,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt()}
 	p.runner.Post(func() {
-		p.keeper = Start(Options{
+		p.keeper = keeper.Start(keeper.Options{
 			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload},
@@ -94,7 +97,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 // A process is the edge around one Keeper.
 type process struct {
 	runner *loop.Runner
-	keeper *Keeper // only on the runner's loop
+	keeper *keeper.Keeper // only on the runner's loop
 	post   mailbox.Post
 	poked  prompt // to read the catalog
 }
@@ -102,7 +105,7 @@ type process struct {
 func (p *process) listen(at mailbox.Address) (stop func()) {
 	return p.post.Listen(at, func(letter []byte) {
 		messages, _ := mail.Decode(letter) // most of a report's cost, kept off the loop
-		p.runner.Post(func() { p.keeper.receive(messages) })
+		p.runner.Post(func() { p.keeper.Receive(messages) })
 	})
 }
 

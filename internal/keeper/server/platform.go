@@ -1,4 +1,4 @@
-package keeper
+package server
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
 
-// An Invoker is a [Platform] for goroutines: its methods wait for the answer.
+// An Invoker is a [keeper.Platform] for goroutines: its methods wait for the answer.
 // It is safe for concurrent use.
 type Invoker interface {
 	Launch(ctx context.Context, launcher string, p invocation.Payload) error
