@@ -12,23 +12,23 @@ import (
 
 const module = "github.com/ferrybook/mayfly"
 
-// layout returns each folder's row in ARCHITECTURE.md's table, from the top.
+// layout returns each folder's row in ARCHITECTURE.md's tree, from the top.
 func layout(t *testing.T) map[string]int {
 	text, err := os.ReadFile("ARCHITECTURE.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, table, _ := strings.Cut(string(text), "## Layout")
+	_, tree, _ := strings.Cut(string(text), "## Layout")
 	rows := map[string]int{}
-	for row, cell := range regexp.MustCompile(`(?m)^\|.*?\|`).FindAllString(table, -1) {
-		for _, name := range regexp.MustCompile("`(.*?)`").FindAllStringSubmatch(cell, -1) {
-			rows[name[1]] = row
+	for row, folders := range regexp.MustCompile(`(?m)^    (\S+/ )+`).FindAllString(tree, -1) {
+		for folder := range strings.FieldsSeq(folders) {
+			rows[path.Clean(folder)] = row
 		}
 	}
 	return rows
 }
 
-// top returns the folder that stands for a package in that table.
+// top returns the folder that stands for a package in that tree.
 func top(pkg string) string {
 	first, rest, _ := strings.Cut(path.Clean(pkg), "/")
 	if first != "internal" {
@@ -87,7 +87,7 @@ func TestOnlyWorkersRunNodes(t *testing.T) {
 
 // The simulator replays these from a seed, so they may not reach the world.
 func TestCoresHaveNoWayOut(t *testing.T) {
-	cores := strings.Fields(`./internal/node ./internal/worker ./internal/node/replica ./internal/node/rejoin ./internal/node/wal
+	cores := strings.Fields(`./internal/node ./internal/worker ./internal/keeper ./internal/node/replica ./internal/node/rejoin ./internal/node/wal
 		./internal/node/rsm ./internal/proto/state ./internal/node/lsm ./internal/node/record ./internal/proto/mail ./ferrybook/ledger`)
 	for pkg, imports := range list(t, "Imports", cores...) {
 		for _, imported := range imports {
