@@ -126,8 +126,11 @@ table, so each of these would mean copying 200 MB.
 
 ## Filling routes
 
-`mayfly fill` runs the real ledger and tree on simulated time, once (11 s for 200 MB: 445 sailings,
-826,363 writes), and copies the result to every partition (9 s for four routes). All filled routes
-therefore have the same past. Writing five records on a live route looked simple and is not: if the keeper's
+`mayfly fill` ran the real ledger and tree on simulated time, once (11 s for 200 MB: 445 sailings,
+826,363 writes), and copied the result to every partition (9 s for four routes). All filled routes
+therefore had the same past. Writing five records on a live route looked simple and is not: if the keeper's
 workers take three back first, they elect a leader whose log the other two contradict. So the filler first
-marks all five as suspect, and lets the rejoin protocol choose. Package `fill` gives the argument.
+marked all five as suspect, and let the rejoin protocol choose.
+
+It was removed, with its 700 lines, because it had to follow every change to the records, and `bench --past` grows the same routes through the API,
+where the checker sees every write. Large runs take longer to set up. `51ff07e` has it, with the benchmarks that this journal quotes from package `prefill`.

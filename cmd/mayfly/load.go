@@ -9,12 +9,12 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -33,8 +33,6 @@ type loadFlags struct {
 	log      string
 	upFlags  []string
 	history  string
-	fill     byteSize
-	filled   int
 	past     byteSize
 	program  string
 	output
@@ -70,8 +68,6 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.StringVar(&f.ca, "ca", "", "with --admin: use TLS, and trust this `file`")
 	flags.StringVar(&f.program, "program", "", "start the cluster with this mayfly `program`, which may be of another build (default: this one)")
 	flags.StringVar(&f.data, "data", "", "the started cluster's `folder`, which is kept (default: a temporary one)")
-	flags.Var(&f.fill, "fill", "first give the started cluster's busiest routes a past of this size, as 'mayfly fill' does")
-	flags.IntVar(&f.filled, "filled-routes", 20, "with --fill: how many routes")
 	flags.StringVar(&f.log, "log", "", "save the started cluster's output in this `file`")
 
 	upCommand().Flags().VisitAll(func(up *pflag.Flag) {
@@ -209,26 +205,12 @@ func (f *loadFlags) cluster(ctx context.Context, dir string, progress io.Writer)
 		return nil, nil, err
 	}
 	target, err := bench.Own(ctx, own)
-	if err == nil && f.fill > 0 {
-		err = f.fillRoutes(ctx, own, min(f.filled, target.Routes), progress)
-	}
 	return target, own, err
 }
 
-// fillRoutes leaves the work to the cluster's own program, which alone knows its stored formats.
-func (f *loadFlags) fillRoutes(ctx context.Context, own *spawn.Cluster, routes int, progress io.Writer) error {
-	args := append([]string{"fill", "--data", own.Dir, "--size", strconv.Itoa(int(f.fill))}, firstRoutes(routes)...)
-	cmd := exec.CommandContext(ctx, own.Program, args...)
-	cmd.Stdout, cmd.Stderr = progress, progress
-	if err := cmd.Run(); err != nil {
-		return fmt.Errorf("mayfly fill: %w", err)
-	}
-	return nil
-}
-
 func (f *loadFlags) connect(ctx context.Context) (err error) {
-	if len(f.upFlags) > 0 || f.data != "" || f.program != "" || f.fill > 0 {
-		return errors.New("--data, --program, --fill and the flags of `up` do not apply to the running cluster at --admin")
+	if len(f.upFlags) > 0 || f.data != "" || f.program != "" {
+		return errors.New("--data, --program and the flags of `up` do not apply to the running cluster at --admin")
 	}
 	var ca []byte
 	if f.ca != "" {
@@ -264,4 +246,25 @@ func (o *output) give(w io.Writer, result interface{ Print(io.Writer) }) error {
 		err = os.WriteFile(o.file, data, 0o644)
 	}
 	return err
+}
+
+// A byteSize is a flag such as 200MB.
+type byteSize int
+
+func (s *byteSize) Type() string { return "size" }
+
+func (s *byteSize) String() string {
+	if *s == 0 {
+		return "0"
+	}
+	return humanize.Bytes(uint64(*s))
+}
+
+func (s *byteSize) Set(text string) error {
+	n, err := humanize.ParseBytes(text)
+	if err != nil || n > 8e9 {
+		return errors.New("want a size such as 200MB, and at most 8GB")
+	}
+	*s = byteSize(n)
+	return nil
 }

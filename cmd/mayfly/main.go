@@ -45,7 +45,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(cli.Commands()...)
 
 	// Loading and testing.
-	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), fillCommand(), mistakenWorkerCommand())
+	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), mistakenWorkerCommand())
 
 	return root
 }
