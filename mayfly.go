@@ -39,7 +39,8 @@ import "iter"
 // deterministic: no clock, no chance, no I/O, and no order taken from a map.
 //
 // A method may be run several times for one call, with all but the last run thrown
-// away. Those runs may find keys absent that are only not yet fetched.
+// away. Those runs may find keys absent that are only not yet fetched. Each run gets
+// its own copy of the command or query, which it may change.
 //
 // A call that breaks one of the limits of [Tx], or whose answer is over 256 KiB, is
 // refused with [ErrOverLimit]. A call that panics fails with [ErrPanicked]. Neither
@@ -76,8 +77,8 @@ type Versioned interface {
 	Versions() (oldest, newest int)
 }
 
-// A Tx is one call's view of one scope. It is valid only during the call. Values
-// that it returns must not be changed, nor those given to it. A key is at most
+// A Tx is one call's view of one scope. It is valid only during the call. It copies
+// the values that it takes and returns, so the machine may change them. A key is at most
 // 1 KiB and a value 512 KiB, and one command may write about 2 MiB in all.
 type Tx = interface {
 	// Scope returns the name of the scope.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/rsm"
-	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -49,7 +48,7 @@ type execution struct {
 	logIndex uint64
 	commands []state.Command
 	outcomes []state.Outcome // one for each command
-	requests []*mail.Request // likewise, if this leader proposed the entry
+	writes   []heldWrite     // those commands and the failed ones, if this leader proposed the entry
 	reads    uint64          // how many had arrived before it did
 }
 

@@ -51,7 +51,7 @@ type leader struct {
 	requests      map[requestID]bool // all that wait, so that a repeat adds nothing
 	next          []*mail.Request    // writes for the next entry
 	awaitingFetch []*mail.Request    // writes that have missed
-	awaitingQuote []savedWrite       // committed writes whose answers wait for a fetch
+	awaitingQuote []heldWrite        // committed writes whose answers wait for a fetch
 	tickDue       bool               // an entry is wanted even if there is no write
 	awaitingClock bool               // the next entry waits for the time to be known
 	awaitingState bool               // or for the state to catch up, or to make room
@@ -110,8 +110,8 @@ func (m *member) stepDown() {
 		m.notifyWhenLeaderKnown(w.request.Courier)
 	}
 	for _, e := range m.applier.uncommitted {
-		for _, request := range e.requests {
-			m.notifyWhenLeaderKnown(request.Courier)
+		for _, w := range e.writes {
+			m.notifyWhenLeaderKnown(w.request.Courier)
 		}
 	}
 	for _, read := range slices.Concat(l.readIndex.waiting, l.readIndex.evaluated) {
@@ -222,7 +222,7 @@ func (l *leader) propose() {
 	}
 	draft := l.applier.state.Draft(timestamp, l.version)
 	e := l.execute(&draft)
-	if len(e.requests) == 0 && !l.tickDue {
+	if len(e.writes) == 0 && !l.tickDue {
 		return
 	}
 	batch := draft.Close(l.term)
@@ -233,7 +233,7 @@ func (l *leader) propose() {
 	l.applier.uncommitted = append(l.applier.uncommitted, e)
 
 	l.tickDue, l.last = false, l.now()
-	l.pace = min(leastPace+time.Duration(len(e.requests))*pacePerCommand, mostPace)
+	l.pace = min(leastPace+time.Duration(len(e.writes))*pacePerCommand, mostPace)
 	if len(l.next) > 0 {
 		l.pacer.Reset(0)
 	}
@@ -247,8 +247,12 @@ func (l *leader) propose() {
 
 // execute moves writes from the queue into the draft, until either is exhausted. A
 // write that misses waits for its fetches outside the log, where it holds up nobody.
+//
+// A write that fails stays out of the entry, but its answer waits for the commit like any
+// other. A failure rests on the state, which is stale if this leader has been deposed: its
+// successor may have acknowledged the same write.
 func (l *leader) execute(draft *rsm.Draft) *execution {
-	e := &execution{requests: make([]*mail.Request, 0, len(l.next)), outcomes: make([]state.Outcome, 0, len(l.next))}
+	e := &execution{writes: make([]heldWrite, 0, len(l.next)), outcomes: make([]state.Outcome, 0, len(l.next))}
 	taken, size := 0, 0
 	for taken < len(l.next) && size < replica.MaxAppend && !draft.Full() {
 		request := l.next[taken]
@@ -258,10 +262,12 @@ func (l *leader) execute(draft *rsm.Draft) *execution {
 		case !ok:
 			l.reached("write waits for a fetch")
 			l.awaitingFetch = append(l.awaitingFetch, request)
-		case o.Status == state.Failed, o.Status == state.Overloaded:
+		case o.Status == state.Overloaded:
 			l.answer(request, o)
+		case o.Status == state.Failed:
+			e.writes = append(e.writes, heldWrite{request, o})
 		default:
-			e.requests = append(e.requests, request)
+			e.writes = append(e.writes, heldWrite{request, o})
 			e.outcomes = append(e.outcomes, o)
 			size += request.Size()
 		}
@@ -300,20 +306,20 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 // which a write is saved. The commit also proves that this node led when it proposed
 // the entry, which is all that the reads before it wait for.
 func (l *leader) acknowledge(e *execution) {
-	for i, request := range e.requests {
-		l.complete(savedWrite{request, e.outcomes[i]})
+	for _, w := range e.writes {
+		l.complete(w)
 	}
 	l.readIndex.confirm(e.reads)
 }
 
-// A savedWrite is one that is committed, and not yet answered.
-type savedWrite struct {
+// A heldWrite is one that has been run, and not yet answered.
+type heldWrite struct {
 	request *mail.Request
 	outcome state.Outcome
 }
 
 // complete answers a write, unless the command that its answer quotes is still being fetched.
-func (l *leader) complete(w savedWrite) {
+func (l *leader) complete(w heldWrite) {
 	o, ok := l.applier.state.Complete(w.request.Scope, w.outcome)
 	if !ok {
 		l.reached("answer waits for its quotation")

@@ -196,6 +196,61 @@ func TestAMachineMayReuseItsBuffer(t *testing.T) {
 	}
 }
 
+// An unmasker decodes its input in place, and answers with it.
+type unmasker struct{}
+
+func (m unmasker) Apply(tx state.Tx, command []byte) []byte { return m.Query(tx, command) }
+
+func (unmasker) Query(_ state.Tx, query []byte) []byte {
+	for i := range query {
+		query[i] ^= ' '
+	}
+	return query
+}
+
+func TestAMachineMayChangeItsInput(t *testing.T) {
+	t.Parallel()
+	n := running(t, unmasker{})
+	entry, first := n.propose(state.Batch{Stamp: epoch, Commands: []state.Command{{Scope: "s", ID: "id", Body: []byte("sell")}}})
+	retry := n.do("s", "id", "sell")
+	if !reflect.DeepEqual(retry, first[0]) {
+		t.Errorf("a retry got %+v after %+v", retry, first[0])
+	}
+	if _, err := running(t, unmasker{}).replay(entry); err != nil {
+		t.Errorf("the next leader stops: %v", err)
+	}
+
+	query := []byte("seats")
+	n.state.PrefetchQuery("s", query)
+	o := n.query("s", query)
+	if string(o.Answer) != "SEATS" {
+		t.Errorf("a query that is run twice got %q", o.Answer)
+	}
+}
+
+func TestAMachineMayChangeItsValues(t *testing.T) {
+	t.Parallel()
+	n := running(t, function(func(tx state.Tx) []byte {
+		if tx.Index() == 1 {
+			put := []byte("sold")
+			tx.Put("seat", put)
+			clear(put)
+			got, _ := tx.Get("seat")
+			clear(got)
+			for _, scanned := range tx.Scan("") {
+				clear(scanned)
+			}
+		}
+		value, _ := tx.Get("seat")
+		return value
+	}))
+	n.do("s", "1", "")
+	o := n.do("s", "2", "")
+	if string(o.Answer) != "sold" {
+		t.Errorf("the value has become %q", o.Answer)
+	}
+}
+
 func TestSnapshotsFollowMemoryNotTheLog(t *testing.T) {
 	t.Parallel()
 	const answer = 100 << 10

@@ -31,6 +31,9 @@ func archived(key []byte) bool { return lsm.KindOf(key) == archiveFamily }
 var directory = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey)
 
 // tx is the Tx of the call in progress. A State reuses one.
+//
+// All bytes are copied on their way to and from the machine, so that it shares no memory
+// with the log or the state. It may change what it is given, and reuse what it has put.
 type tx struct {
 	txn      *lsm.Txn
 	scope    string
@@ -116,7 +119,7 @@ func (t *tx) call(method func(state.Tx, []byte) []byte, input []byte) []byte {
 			t.panicked = &state.Panic{Scope: t.scope, ID: t.id, Index: t.index, Cause: fmt.Sprintf("%.200v", cause), Stack: debug.Stack()}
 		}
 	}()
-	return method(t, input)
+	return method(t, bytes.Clone(input))
 }
 
 // breach ends the machine's run. The flag counts even if the machine recovers.
@@ -153,7 +156,7 @@ func (t *tx) Reached(at int64) bool {
 
 func (t *tx) Get(key string) ([]byte, bool) {
 	value := t.txn.Get(t.key(key))
-	return value, value != nil
+	return bytes.Clone(value), value != nil
 }
 
 func (t *tx) mustWrite() {
@@ -168,7 +171,7 @@ func (t *tx) write(key, value []byte) {
 	if len(value) > state.MaxValue {
 		t.breach(state.ValueLimit)
 	}
-	t.txn.Put(key, value)
+	t.txn.Put(key, bytes.Clone(value))
 	if t.txn.Size() > state.MaxWritten {
 		t.breach(state.WrittenLimit)
 	}
@@ -209,7 +212,7 @@ func (t *tx) Listed(from string) iter.Seq2[string, []byte] {
 func (t *tx) scan(from []byte, n int) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for key, value := range t.txn.Scan(from) {
-			if !bytes.HasPrefix(key, from[:n]) || !yield(string(key[n:]), value) {
+			if !bytes.HasPrefix(key, from[:n]) || !yield(string(key[n:]), bytes.Clone(value)) {
 				return
 			}
 		}

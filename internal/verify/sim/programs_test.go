@@ -70,6 +70,30 @@ func deposedLeaderIsElectedAgain(s *stage) {
 	s.start(D)
 }
 
+// An assertive ledger panics at a command for a booking that it does not have.
+type assertive struct{ ledger.Ledger }
+
+func (m assertive) Apply(tx state.Tx, command []byte) []byte {
+	answer := m.Ledger.Apply(tx, command)
+	if ledger.Code(answer[0]) == ledger.NoSuchBooking {
+		panic("no such booking")
+	}
+	return answer
+}
+
+// D acknowledges a hold and its sale. The sale's retry reaches A, which has been deposed
+// and has never heard of the booking, so its machine panics.
+func deposedLeaderFailsAnAcknowledgedWrite(s *stage) {
+	s.r.models[0].machine = assertive{}
+	s.program = programOf(assertive{})
+	s.replace(s.current[A:]...)
+	s.depose(s.openSailing())
+	s.must("the booking is sold", s.ask(1, "s1", ledger.Command{Op: ledger.Sell, Booking: s.r.bookings[0].name}))
+	retry := repeat(s.r.writes[len(s.r.writes)-1])
+	s.begin(retry, s.gateways[0], func() {})
+	s.try(func() bool { return retry.answered })
+}
+
 // A asks B to take over, while only they have A's last entry. D's term overwrites it, with
 // an entry that has no digest. Then B leads, with the state that it had made ready.
 func heirHasAnEntryThatIsNeverCommitted(s *stage) {

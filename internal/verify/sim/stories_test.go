@@ -35,6 +35,7 @@ func TestStory(t *testing.T) {
 		{"read sees an entry that is never committed", readSeesAnUncommittedEntry},
 		{"snapshot of an entry that is never committed", snapshotOfAnUncommittedEntry},
 		{"deposed leader is elected again", deposedLeaderIsElectedAgain},
+		{"deposed leader fails an acknowledged write", deposedLeaderFailsAnAcknowledgedWrite},
 		{"heir has an entry that is never committed", heirHasAnEntryThatIsNeverCommitted},
 		{"program changes without a version", programChangesWithoutAVersion},
 		{"wrong program", wrongProgram},

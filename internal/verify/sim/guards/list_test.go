@@ -15,6 +15,7 @@ const (
 	handover    = "internal/node/handover.go"
 	relay       = "internal/node/relay.go"
 	leader      = "internal/node/leader.go"
+	tx          = "internal/node/rsm/tx.go"
 )
 
 var guards = []guard{
@@ -324,6 +325,11 @@ var guards = []guard{
 		story: "read sees an entry that is never committed",
 	},
 	{
+		name:  "a failure is answered only after a commit",
+		edits: []edit{{leader, "case o.Status == state.Overloaded:", "case o.Status == state.Overloaded, o.Status == state.Failed:"}},
+		story: "deposed leader fails an acknowledged write",
+	},
+	{
 		name:  "a snapshot holds only what is committed",
 		edits: []edit{{apply, " && a.roots[0].LogIndex <= commit {", " {"}},
 		story: "snapshot of an entry that is never committed",
@@ -376,11 +382,36 @@ var guards = []guard{
 
 	// The state.
 	{
+		name:  "a machine gets a copy of its input",
+		edits: []edit{{tx, "method(t, bytes.Clone(input))", "method(t, input)"}},
+		test:  test{"internal/node/rsm", "TestAMachineMayChangeItsInput"},
+	},
+	{
+		name:  "a machine gets a copy of a value",
+		edits: []edit{{tx, "return bytes.Clone(value), value != nil", "return value, value != nil"}},
+		test:  test{"internal/node/rsm", "TestAMachineMayChangeItsValues"},
+	},
+	{
+		name:  "a machine gets copies from a scan",
+		edits: []edit{{tx, "yield(string(key[n:]), bytes.Clone(value))", "yield(string(key[n:]), value)"}},
+		test:  test{"internal/node/rsm", "TestAMachineMayChangeItsValues"},
+	},
+	{
+		name:  "the state keeps a copy of a value",
+		edits: []edit{{tx, "t.txn.Put(key, bytes.Clone(value))", "t.txn.Put(key, value)"}},
+		test:  test{"internal/node/rsm", "TestAMachineMayChangeItsValues"},
+	},
+	{
+		name:  "a caller gets a copy of an answer",
+		edits: []edit{{"client.go", "bytes.Clone(o.Answer)", "o.Answer"}},
+		test:  test{".", "TestCallersThatShareAReadDoNotShareItsAnswer"},
+	},
+	{
 		name: "refusals are remembered",
 		edits: []edit{
-			{"internal/node/rsm/tx.go", "\tretiring bool\n", "\tretiring bool\nwrote bool\n"},
-			{"internal/node/rsm/tx.go", "func (t *tx) mustWrite() {", "func (t *tx) mustWrite() {\nt.wrote = true"},
-			{"internal/node/rsm/tx.go", "\t} else {\n\t\tt.txn.Put(t.receiptKey(", "} else if t.wrote {\nt.txn.Put(t.receiptKey("},
+			{tx, "\tretiring bool\n", "\tretiring bool\nwrote bool\n"},
+			{tx, "func (t *tx) mustWrite() {", "func (t *tx) mustWrite() {\nt.wrote = true"},
+			{tx, "\t} else {\n\t\tt.txn.Put(t.receiptKey(", "} else if t.wrote {\nt.txn.Put(t.receiptKey("},
 		},
 	},
 	{
@@ -612,7 +643,7 @@ var guards = []guard{
 	},
 	{
 		name:  "entries are paced",
-		edits: []edit{{leader, "l.pace = min(leastPace+time.Duration(len(e.requests))*pacePerCommand, mostPace)", "l.pace = 0"}},
+		edits: []edit{{leader, "l.pace = min(leastPace+time.Duration(len(e.writes))*pacePerCommand, mostPace)", "l.pace = 0"}},
 		bound: "store calls for a crowd",
 	},
 	{
