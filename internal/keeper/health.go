@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
@@ -12,6 +13,7 @@ type Cause string
 
 // The causes. All but the last two are nodes', which a group then shares.
 const (
+	Unheard     Cause = "unheard"      // all that is known of it is out of date
 	Trouble     Cause = "trouble"      // the node gives a reason of its own
 	ShardSilent Cause = "shard_silent" // its shard confirms none of its writes
 	Crashing    Cause = "crashing"     // launch after launch comes to nothing
@@ -24,7 +26,7 @@ const (
 )
 
 // Causes lists every cause, the most telling first.
-var Causes = []Cause{Trouble, ShardSilent, Crashing, NoLauncher, NoWorker, Suspect, Starting, NoLeader, NoCommit}
+var Causes = []Cause{Unheard, Trouble, ShardSilent, Crashing, NoLauncher, NoWorker, Suspect, Starting, NoLeader, NoCommit}
 
 // Abnormal reports whether the cause is worth a word even while the group
 // serves. The others come and go each time that a worker is replaced.
@@ -41,10 +43,18 @@ func (n *node) canVote() bool {
 	return n.report != nil && n.report.Role != mail.Recovering && !n.report.ShardSilent
 }
 
+// unheard reports whether the node's last report is too old to go by. A keeper that
+// hears no mail gives up no worker, so it would otherwise repeat their last words for ever.
+func (n *node) unheard(now time.Duration) bool {
+	return n.report != nil && now-n.worker.heard > silence
+}
+
 // nodeCause returns what is wrong with a node, which runs in the slot s.
 func (k *Keeper) nodeCause(n *node, s *slot) Cause {
 	r := n.report
 	switch {
+	case n.unheard(k.loop.Now()):
+		return Unheard
 	case r != nil && r.Trouble != "":
 		return Trouble
 	case r != nil && r.ShardSilent:
@@ -64,16 +74,16 @@ func (k *Keeper) nodeCause(n *node, s *slot) Cause {
 }
 
 // groupCause returns the chief reason why a group that does not serve does not.
-// While a majority can vote, only a node's own word or a crash loop explains it.
+// While a majority can vote, only a node's own word, the want of it or a crash loop explains it.
 func (k *Keeper) groupCause(g *crewGroup, c *crew) Cause {
 	chief := NoCommit
-	if _, leader, _ := g.lead(); leader == 0 {
+	if _, leader, _ := g.lead(k.loop.Now()); leader == 0 {
 		chief = NoLeader
 	}
 	quorate := g.voters() >= g.Quorum()
 	for i := range g.Size() {
 		cause := k.nodeCause(&g.nodes[i], &c.slots[i])
-		explains := cause == Trouble || cause == Crashing || cause != "" && !quorate
+		explains := cause == Unheard || cause == Trouble || cause == Crashing || cause != "" && !quorate
 		if explains && slices.Index(Causes, cause) < slices.Index(Causes, chief) {
 			chief = cause
 		}

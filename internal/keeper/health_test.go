@@ -67,3 +67,20 @@ func TestTheViewSaysWhyAGroupDoesNotServe(t *testing.T) {
 		})
 	}
 }
+
+func TestNoGroupIsSaidToServeOnOldNews(t *testing.T) {
+	w := newWorld(t, 2, 1, 1)
+	k := w.steady()
+	w.loss = 1
+	for _, wait := range []time.Duration{3 * time.Second, time.Minute} {
+		w.run(wait)
+		if view := k.View("route-1").Groups[0]; view.Serving || view.Cause != Unheard {
+			t.Errorf("view: %+v", view)
+		}
+		if s := k.Summary(); s.Ready || s.Serving != 0 || s.Down[Unheard] != 2 {
+			t.Errorf("summary: %+v", s)
+		}
+	}
+	w.loss = 0
+	w.until("every group serves again", 2*time.Second, func() bool { return k.Summary().Ready })
+}

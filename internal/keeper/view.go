@@ -161,7 +161,7 @@ func (k *Keeper) Summary() Summary {
 			}
 		}
 		for _, g := range c.groups {
-			_, _, serving := g.lead()
+			_, _, serving := g.lead(k.loop.Now())
 			if s.Ready = s.Ready && serving; g.Number == group.Catalog.Number {
 				continue
 			}
@@ -198,8 +198,8 @@ func (n *node) role() mail.Role {
 
 // lead returns the group's highest term, and who leads it. A leader's word that
 // it serves is not enough, since an idle one does not notice that it has lost the
-// means to commit.
-func (g *crewGroup) lead() (term uint64, leader group.Node, serving bool) {
+// means to commit. Nor is an old word.
+func (g *crewGroup) lead(now time.Duration) (term uint64, leader group.Node, serving bool) {
 	for i := range g.Size() {
 		n := &g.nodes[i]
 		if n.report == nil {
@@ -209,7 +209,7 @@ func (g *crewGroup) lead() (term uint64, leader group.Node, serving bool) {
 			term, leader, serving = n.report.Term, 0, false
 		}
 		if n.report.Term == term && n.report.Role == mail.Leader {
-			leader, serving = group.Node(i+1), n.report.Serving && n.report.Trouble == ""
+			leader, serving = group.Node(i+1), n.report.Serving && n.report.Trouble == "" && !n.unheard(now)
 		}
 	}
 	return term, leader, serving && g.voters() >= g.Quorum()
@@ -244,7 +244,7 @@ func (k *Keeper) View(name string) View {
 
 func (k *Keeper) groupView(g *crewGroup, c *crew, now time.Duration) GroupView {
 	view := GroupView{Group: g.Group, Voters: g.voters(), Nodes: make([]NodeView, g.Size())}
-	view.Term, view.Leader, view.Serving = g.lead()
+	view.Term, view.Leader, view.Serving = g.lead(now)
 	if !view.Serving {
 		view.Cause = k.groupCause(g, c)
 	}

@@ -17,6 +17,8 @@ const unreported = "no keeper has reported on it"
 func nodeTrouble(n keeper.NodeView) string {
 	shard := topology.ID(topology.Store, n.Shard)
 	switch n.Cause {
+	case keeper.Unheard:
+		return "its reports no longer reach the keeper"
 	case keeper.Trouble:
 		return n.Trouble
 	case keeper.ShardSilent:
@@ -42,6 +44,8 @@ func routeTrouble(g keeper.GroupView) string {
 	switch {
 	case g.Serving:
 		return ""
+	case g.Cause == keeper.Unheard:
+		whole = "no recent news (look at the mailbox servers, or NATS)"
 	case g.Voters < g.Quorum():
 		whole = fmt.Sprintf("no quorum: %d of %d nodes can vote", g.Voters, g.Size())
 	case g.Cause == keeper.NoLeader:
