@@ -163,10 +163,13 @@ func (p *Pool) Start(lane int, request func() Request, answer Answer) Transport 
 	}
 	transport := HTTP2
 	if p.version == 1 || p.version == Either && rand.IntN(2) == 0 {
-		transport = Spilled
 		started := p.startHTTP1(exchange{s, request, counted})
 		if started {
 			return HTTP1
+		}
+		// A dead port has no connections to give, which is no fault of the generator's.
+		if !s.down.Load() {
+			transport = Spilled
 		}
 	}
 	p.startHTTP2(s, &s.http2[lane%Lanes], request(), counted)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/port"
 )
 
 func get(t *testing.T, p *Pool, path string) (status int, body string, err error) {
@@ -126,5 +127,28 @@ func TestNoRequestWaitsForAnother(t *testing.T) {
 	answered.Wait()
 	if transports[HTTP1] != 4 || transports[Spilled] != 6 {
 		t.Errorf("the transports were %v", transports)
+	}
+}
+
+func TestTriesAtADeadPortDoNotCountAsSpilled(t *testing.T) {
+	dead, err := port.Reserve("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dead.Release()
+	p := New([]string{dead.Address}, auth.Security{}, 1, 1)
+	defer p.Close()
+	get(t, p, "/") // finds the port dead
+
+	var answered sync.WaitGroup
+	defer answered.Wait()
+	answered.Add(2)
+	answer := func(int, []byte, error) { answered.Done() }
+	request := func() Request { return Request{Method: "GET", Path: "/"} }
+	proceed := make(chan struct{})
+	defer close(proceed)
+	p.Start(0, func() Request { <-proceed; return request() }, answer) // takes the only place
+	if transport := p.Start(0, request, answer); transport != HTTP2 {
+		t.Errorf("the transport was %v", transport)
 	}
 }
