@@ -9,6 +9,10 @@ FLAGS  ?=
 # The race detector needs cgo, and so a C compiler. `make test RACE=` turns it off.
 RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),$(if $(shell command -v $(firstword $(shell go env CC))),-race))
 
+# Go runs as many packages at once as there are cores, and as many tests in each. Several
+# packages' tests each start a whole cluster, so on a small machine the packages take turns.
+PACKAGES_AT_ONCE ?= $(shell cores=$$(nproc); [ $$cores -ge 16 ] && echo $$cores || echo 1)
+
 .PHONY: emulators build run test soak guards golden data-folder detection lint clean
 
 build: ## put the programs in bin/
@@ -20,7 +24,7 @@ run: build ## start a cluster and book a first seat
 
 test: ## run every test, and list those that had to be skipped
 	$(if $(RACE),,@echo "Testing without the race detector.")
-	go tool gotestsum --format pkgname --format-hide-empty-pkg -- -count=1 $(RACE) ./...
+	go tool gotestsum --format pkgname --format-hide-empty-pkg -- -count=1 -p $(PACKAGES_AT_ONCE) $(RACE) ./...
 
 soak: ## simulate fresh seeds on every core; SOAK="-seeds 1000000", or SOAK="-for 10m -json tally.json"
 	CGO_ENABLED=0 go build -o bin/soak ./internal/verify/sim/soak
