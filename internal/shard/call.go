@@ -54,11 +54,10 @@ func (l *loop) admit(from *conn, n int) (c *call) {
 	return c
 }
 
-// arrive draws the delay of a call that has been read in full. A multi-call gets one
-// draw, like any other.
+// arrive draws the delay of a call that has been read in full.
 func (l *loop) arrive(c *call) {
 	var effect time.Duration
-	effect, c.due = l.delays.draw(c.request.Partition(), c.request.Op == wire.Write, l.now())
+	effect, c.due = l.delays.draw(&c.request, l.now())
 	l.agenda.add(effect, c)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
 const (
@@ -44,12 +45,12 @@ func newDelays(cfg Config) *delays {
 }
 
 // draw returns when a call that arrives now takes effect, and when its delay ends.
-func (d *delays) draw(partition string, write bool, now time.Duration) (effect, end time.Duration) {
+func (d *delays) draw(call *wire.Call, now time.Duration) (effect, end time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	s := span{now, now + d.length(partition, now)}
-	if d.serial && write {
-		s = d.queue(partition, s)
+	s := span{now, now + d.length(call, now)}
+	if d.serial && (call.Op == wire.Write || call.Op == wire.MultiWrite) {
+		s = d.queueParts(call, s)
 	}
 	effect = s.start + time.Duration(float64(s.end-s.start)*d.fresh.Float64())
 	if down := effect.Truncate(stride); down > s.start {
@@ -60,30 +61,50 @@ func (d *delays) draw(partition string, write bool, now time.Duration) (effect, 
 	return effect, s.end
 }
 
-func (d *delays) length(partition string, now time.Duration) time.Duration {
-	r := d.fresh
+// length draws once for a call, however many parts it has. But a spell is a
+// partition's own, and a multi-call is answered whole, so it waits for the slowest.
+func (d *delays) length(call *wire.Call, now time.Duration) (length time.Duration) {
 	switch {
 	case d.together:
 		// Shards share nothing but the wall clock, so that alone decides the draw.
 		nth := uint64(d.wall().UnixNano() / int64(spell))
 		d.state.Seed(nth, nth)
-		r = d.replay
+		length = d.latency.Draw(d.replay)
 	case d.spells:
-		// The same partition and spell give the same draw. Partitions begin their
-		// spells at different moments.
-		name := maphash.String(d.seed, partition)
-		nth := (now + time.Duration(name%uint64(spell))) / spell
-		d.state.Seed(name, maphash.Comparable(d.seed, nth))
-		r = d.replay
+		for part := range call.Parts() {
+			length = max(length, d.spellOf(call.Partition(part), now))
+		}
+	default:
+		length = d.latency.Draw(d.fresh)
 	}
-	return time.Duration(float64(d.latency.Draw(r)) * d.slowdown)
+	return time.Duration(float64(length) * d.slowdown)
+}
+
+// spellOf gives the same delay for the same partition and spell. Partitions begin
+// their spells at different moments.
+func (d *delays) spellOf(partition string, now time.Duration) time.Duration {
+	name := maphash.String(d.seed, partition)
+	nth := (now + time.Duration(name%uint64(spell))) / spell
+	d.state.Seed(name, maphash.Comparable(d.seed, nth))
+	return d.latency.Draw(d.replay)
+}
+
+// queueParts puts each part of a write in its own partition's queue. The call takes
+// effect once the last part has had its turn, and ends when all have ended.
+func (d *delays) queueParts(call *wire.Call, alone span) (all span) {
+	for part := range call.Parts() {
+		s := d.queue(call.Partition(part), alone)
+		all = span{max(all.start, s.start), max(all.end, s.end)}
+	}
+	return all
 }
 
 // queue makes a write wait for its partition's last one. All that wait together share
-// the next delay, as they would share the next sync of a log with group commit.
+// the next delay, as they would share the next sync of a log with group commit. So do
+// those that arrive together, such as two parts of one call.
 func (d *delays) queue(partition string, alone span) span {
-	last := d.syncs[partition]
-	if last.start > alone.start {
+	last, ok := d.syncs[partition]
+	if ok && last.start >= alone.start {
 		return last
 	}
 	start := max(alone.start, last.end)

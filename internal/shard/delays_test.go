@@ -2,10 +2,13 @@ package shard
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
 func TestTheWholeStoreCanBeSlowTogether(t *testing.T) {
@@ -16,8 +19,8 @@ func TestTheWholeStoreCanBeSlowTogether(t *testing.T) {
 	other.wall = func() time.Time { return wall.Add(spell - ms) }
 	var waits []time.Duration
 	for range 50_000 {
-		_, mine := one.draw("a", true, 0)
-		_, theirs := other.draw("b", false, 0)
+		_, mine := one.draw(callOn(wire.Write, "a"), 0)
+		_, theirs := other.draw(callOn(wire.Read, "b"), 0)
 		if mine != theirs {
 			t.Fatalf("in one spell, two shards drew %v and %v", mine, theirs)
 		}
@@ -33,21 +36,51 @@ func TestSerialWritesWaitAndShareTheNextDelay(t *testing.T) {
 	const ms = time.Millisecond
 	d := newDelays(Config{Latency: delay.Latency{P50: 10 * ms, P99: 10 * ms}, SerialWrites: true})
 	for _, c := range []struct {
-		partition       string
-		write           bool
+		partitions      string
+		op              wire.Op
 		now, start, end time.Duration
 	}{
-		{"a", true, 1, 1, 11},
-		{"a", true, 3, 11, 21},
-		{"a", false, 4, 4, 14},
-		{"b", true, 5, 5, 15},
-		{"a", true, 9, 11, 21},
-		{"a", true, 12, 21, 31},
-		{"a", true, 40, 40, 50},
+		{"a", wire.Write, 1, 1, 11},
+		{"a", wire.Write, 3, 11, 21},
+		{"a", wire.Read, 4, 4, 14},
+		{"b", wire.Write, 5, 5, 15},
+		{"a", wire.Write, 9, 11, 21},
+		{"a", wire.Write, 12, 21, 31},
+		{"a", wire.Write, 40, 40, 50},
+		{"c a", wire.MultiWrite, 42, 50, 60},
+		{"a c", wire.MultiRead, 43, 43, 53},
+		{"c", wire.Write, 44, 52, 62},
+		{"d d", wire.MultiWrite, 45, 45, 55},
+		{"e d", wire.MultiWrite, 46, 55, 65},
 	} {
-		effect, end := d.draw(c.partition, c.write, c.now*ms)
+		effect, end := d.draw(callOn(c.op, c.partitions), c.now*ms)
 		if effect < c.start*ms || effect > end || end != c.end*ms {
 			t.Errorf("%+v takes effect at %v, and ends at %v", c, effect, end)
 		}
 	}
+}
+
+func TestAMultiCallWaitsForTheSlowestOfItsSpells(t *testing.T) {
+	d := newDelays(Config{Latency: delay.Latency{P50: 10 * ms, P99: 80 * ms}, SlowSpells: true})
+	for now := time.Duration(0); now < 100*spell; now += spell {
+		_, a := d.draw(callOn(wire.Read, "a"), now)
+		_, b := d.draw(callOn(wire.Write, "b"), now)
+		for _, op := range []wire.Op{wire.MultiRead, wire.MultiWrite} {
+			_, both := d.draw(callOn(op, "a b"), now)
+			if both != max(a, b) {
+				t.Fatalf("calls that end at %v and %v alone end at %v together", a, b, both)
+			}
+		}
+	}
+}
+
+// callOn returns a call with a part for each of the partitions, which spaces separate.
+func callOn(op wire.Op, partitions string) *wire.Call {
+	call := &wire.Call{Op: op}
+	for p := range strings.FieldsSeq(partitions) {
+		call.Claim, call.Query = store.Claim{Partition: p}, store.Query{Partition: p}
+		call.Writes = append(call.Writes, store.Write{Claim: call.Claim})
+		call.Queries = append(call.Queries, call.Query)
+	}
+	return call
 }

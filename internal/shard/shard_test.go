@@ -165,7 +165,7 @@ func TestDelaysKeepTheirPercentiles(t *testing.T) {
 		var waits []time.Duration
 		var repeats, early int
 		for now := time.Duration(0); len(waits) < 400_000; now += spell/4 + 1 {
-			effect, end := d.draw("p", true, now)
+			effect, end := d.draw(callOn(wire.Write, "p"), now)
 			if effect < now || effect > end {
 				t.Fatalf("a call from %v to %v takes effect at %v", now, end, effect)
 			}

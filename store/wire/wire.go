@@ -63,17 +63,28 @@ type Answer struct {
 	Parts  []store.Result // of a multi-call, unless Err is the outcome of them all
 }
 
-// Partition returns the partition that the call touches, or the first of them.
-func (c *Call) Partition() string {
+// Parts returns how many parts the call has: one, unless it is a multi-call.
+func (c *Call) Parts() int {
+	switch c.Op {
+	case MultiWrite:
+		return len(c.Writes)
+	case MultiRead:
+		return len(c.Queries)
+	}
+	return 1
+}
+
+// Partition returns the partition that one of the call's parts touches.
+func (c *Call) Partition(part int) string {
 	switch c.Op {
 	case Claim:
 		return c.Bid.Partition
 	case Write:
 		return c.Claim.Partition
 	case MultiWrite:
-		return c.Writes[0].Claim.Partition
+		return c.Writes[part].Claim.Partition
 	case MultiRead:
-		return c.Queries[0].Partition
+		return c.Queries[part].Partition
 	}
 	return c.Query.Partition
 }
