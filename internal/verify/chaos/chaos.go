@@ -73,6 +73,7 @@ func Run(ctx context.Context, t *bench.Target, own *spawn.Cluster, cfg Config) (
 
 	result := &Result{}
 	result.Trials, err = r.tryAll(ctx, repeated(faults, max(cfg.Repeat, 1)))
+	result.Trials = append(result.Trials, unreached(faults, result.Trials)...)
 	r.watcher.stop()
 	end := int(math.Ceil(load.Elapsed().Seconds()))
 
@@ -94,6 +95,17 @@ func repeated(faults []fault, times int) (all []fault) {
 		all = append(all, slices.Repeat([]fault{f}, times)...)
 	}
 	return all
+}
+
+// unreached lists as skipped the faults whose turn never came.
+func unreached(faults []fault, outcomes []Outcome) (skipped []Outcome) {
+	for _, f := range faults {
+		isOfFault := func(o Outcome) bool { return o.Fault == f.name }
+		if !slices.ContainsFunc(outcomes, isOfFault) && !slices.ContainsFunc(skipped, isOfFault) {
+			skipped = append(skipped, Outcome{Fault: f.name, Skipped: "the run ended before its turn"})
+		}
+	}
+	return skipped
 }
 
 // doubtSkipped keeps a run from passing if it did no harm, or not all that was asked

@@ -35,6 +35,14 @@ func TestTheVerdictClaimsOnlyWhatWasTested(t *testing.T) {
 	}
 }
 
+func TestAFaultWhoseTurnNeverCameIsSkipped(t *testing.T) {
+	asked := []fault{{name: "storm"}, {name: "mayhem"}, {name: "mayhem"}}
+	got := unreached(asked, []Outcome{{Fault: "storm"}})
+	if len(got) != 1 || got[0].Fault != "mayhem" || got[0].Skipped == "" {
+		t.Errorf("the faults that were not reached are %+v", got)
+	}
+}
+
 func TestAFaultThatReachedNoProcessIsSkipped(t *testing.T) {
 	emptyAdmin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "{}") }))
 	defer emptyAdmin.Close()
