@@ -181,6 +181,7 @@ func (w *world) heal() {
 	w.say("HEAL", "all faults end")
 	w.stormy, w.cuts, w.mailCuts = false, nil, nil
 	w.redeploy()
+	w.speedUp()
 	for len(w.hindrances) > 0 {
 		w.release(w.hindrances[0])
 	}

@@ -122,7 +122,9 @@ func (w *world) linger() {
 	ill, usual := new(illness), w.plan.storeDelay
 	r := pick(w.dice, w.routes...)
 	w.runFor(recovery, r.led)
+	slow := w.chance(slowShare)
 	switch draw := w.Float64(); {
+	case slow && w.chance(0.5): // the slow parts are all
 	case draw < 0.1:
 		w.brownOut(ill)
 	case draw < 0.3:
@@ -130,6 +132,9 @@ func (w *world) linger() {
 		w.sicken(ill, r, r.Size()/2)
 	default:
 		w.sicken(ill, r, w.IntN(r.Size()/2+1)+w.IntN(2))
+	}
+	if slow {
+		w.slowSomeParts(r)
 	}
 	length := recovery + w.upto(2*recovery)
 	if length > 2*recovery {
@@ -199,10 +204,8 @@ func (w *world) sicken(ill *illness, r *route, count int) {
 
 // machineOf returns where a node's newest worker runs, or any machine if it has none.
 func (w *world) machineOf(m *member) *host {
-	for _, k := range slices.Backward(w.workers) {
-		if k.Slot == m.route.Slot(m.node) {
-			return k.host
-		}
+	if k := w.workerOf(m); k != nil {
+		return k.host
 	}
 	return pick(w.dice, w.launchers...).host
 }
@@ -312,6 +315,9 @@ func lastingFaultNames() []string {
 		names = append(names, f.name)
 	}
 	for _, f := range slices.Concat(machineFaults, mailFaults) {
+		names = append(names, f.name)
+	}
+	for _, f := range slowFaults {
 		names = append(names, f.name)
 	}
 	return names

@@ -11,34 +11,51 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
-// A service is a world of one five-node route at the default settings, with the real
-// keeper, no chance faults, and a sailing open.
+// A service is a world of five-node routes at the default settings, with the real
+// keeper, no chance faults, and a sailing open on each.
 type service struct {
 	*world
 	t *testing.T
-	r *route
+	r *route // the first
 }
 
 const serviceSeeds = defaultSeeds / 200
 
-// serve runs a test on one service for each seed. Then it heals everything, and makes
-// every check that a seed does.
+// A fleet is the shape of a service, and how many seeds to try it with.
+type fleet struct {
+	routes, nodesPerWorker int
+	lifetime               time.Duration
+	seeds                  uint64
+}
+
+// serve runs a test on services of one route.
 func serve(t *testing.T, lifetime time.Duration, test func(*service)) {
 	t.Helper()
-	for seed := range uint64(max(serviceSeeds, 3)) {
+	fleet{routes: 1, nodesPerWorker: 1, lifetime: lifetime, seeds: max(serviceSeeds, 3)}.serve(t, test)
+}
+
+// serve runs a test on one service for each seed. Then it heals everything, and makes
+// every check that a seed does.
+func (f fleet) serve(t *testing.T, test func(*service)) {
+	t.Helper()
+	for seed := range f.seeds {
 		opt := options()
 		if *traced {
 			opt.Trace = os.Stdout
 		}
 		usual := delay.Latency{P50: 10 * ms, P99: 80 * ms}
 		w := newWorld(newDice(seed), plan{
-			sizes: []int{5}, nodesPerWorker: 1, keepers: 1, scale: 1, retention: time.Hour, lifetime: lifetime,
-			coldStart: 200 * ms, storeDelay: usual, mailDelay: ms,
+			sizes: slices.Repeat([]int{5}, f.routes), nodesPerWorker: f.nodesPerWorker, keepers: 1, scale: 1,
+			retention: time.Hour, lifetime: f.lifetime, coldStart: 200 * ms, storeDelay: usual, mailDelay: ms,
 		}, opt)
 		w.startKeeper(0, w.newHost("keeper1"))
 		s := &service{w, t, w.routes[0]}
-		s.r.opened++
-		s.call(open, 2*recovery)
+		for _, r := range w.routes {
+			r.opened++
+			op := r.operation("s1", open)
+			w.begin(op, w.gateways[0], func() {})
+			w.await(2*recovery, []*operation{op})
+		}
 		w.runFor(2*time.Second+w.upto(time.Second), nil)
 
 		test(s)

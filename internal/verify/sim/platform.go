@@ -129,7 +129,9 @@ func (p fakePlatform) ask(name string, do func(*process) error, done func(error)
 					err, delay = outcome, ms
 				}
 			}
-			w.after(delay, func() { p.post(func() { done(err) }) })
+			w.emit(l.host, p.host, func() {
+				w.after(delay, func() { p.post(func() { done(err) }) })
+			})
 		})
 	})
 }

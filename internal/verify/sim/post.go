@@ -21,13 +21,18 @@ func (p *process) Send(to mailbox.Address, body []byte) {
 	p.act(atSend, func() { p.w.carry(l) })
 }
 
-// carry is the mailbox service: it does all that its contract allows.
+// carry takes a letter to the mailbox service.
 func (w *world) carry(l letter) {
 	w.inspect(l)
 	if w.director != nil {
 		w.director.carry(l)
 		return
 	}
+	w.emit(l.from.host, nil, func() { w.forward(l) })
+}
+
+// forward is the mailbox service: it does all that its contract allows.
+func (w *world) forward(l letter) {
 	if w.befalls(mailLost) {
 		return
 	}

@@ -23,7 +23,8 @@ type process struct {
 	loop  *loop.Loop
 	log   *slog.Logger
 
-	network network
+	network  network
+	slowness slowness // of which only a stutter counts
 
 	// The monotonic clock read elapsed at the world's time since.
 	elapsed, since time.Duration
@@ -64,6 +65,10 @@ func (p *process) post(f func()) {
 
 func (p *process) turn() {
 	if p.dead || p.paused {
+		return
+	}
+	if stopped := p.stoppedFor(); stopped > 0 {
+		p.w.move(&p.alarm, p.w.now+stopped)
 		return
 	}
 	defer func() {
@@ -169,11 +174,15 @@ func (c *clock) wall(now time.Duration) int64 { return genesis + (now + c.ahead(
 type host struct {
 	name  string
 	place places
+
+	slowness    slowness
+	connections map[*host]*connection // by far end, once it is slow
 }
 
 func (w *world) newHost(format string, a ...any) *host {
-	w.hosts++
-	return &host{name: fmt.Sprintf(format, a...), place: 1 << w.hosts}
+	h := &host{name: fmt.Sprintf(format, a...), place: 2 << len(w.hosts), connections: map[*host]*connection{}}
+	w.hosts = append(w.hosts, h)
+	return h
 }
 
 // places is a set of hosts.

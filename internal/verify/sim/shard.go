@@ -244,12 +244,14 @@ func (w *world) dial(c *call) {
 		c.answer(c.failure(errTimeout), store.Timeout)
 	}
 	w.after(there, func() {
-		w.passCall(c, false, timeout, func() { w.serve(c, back, timeout) })
+		w.emitCall(c, c.from.host, c.shard.host, timeout, func() {
+			w.passCall(c, false, timeout, func() { w.serve(c, back, timeout) })
+		})
 	})
 }
 
 func (w *world) serve(c *call, back, timeout time.Duration) {
-	s := c.shard
+	s, stopped := c.shard, c.shard.host.slowness.stoppedFor(w.now)
 	giveUp := func() { c.answer(c.failure(errTimeout), timeout-w.now) }
 	switch {
 	case s.down > w.now:
@@ -259,6 +261,8 @@ func (w *world) serve(c *call, back, timeout time.Duration) {
 			giveUp()
 		}
 		w.after(s.hung-w.now+w.upto(5*ms), func() { w.serve(c, back, timeout) })
+	case stopped > 0:
+		w.after(stopped, func() { w.serve(c, back, timeout) })
 	default:
 		reply := c.land()
 		switch {
@@ -268,7 +272,9 @@ func (w *world) serve(c *call, back, timeout time.Duration) {
 			c.answer(c.failure(errRefused), back+w.span(ms, time.Second))
 		default:
 			w.after(back, func() {
-				w.passCall(c, true, timeout, func() { c.answer(reply, 0) })
+				w.emitCall(c, s.host, c.from.host, timeout, func() {
+					w.passCall(c, true, timeout, func() { c.answer(reply, 0) })
+				})
 			})
 		}
 	}

@@ -13,7 +13,8 @@
 // meanwhile (catalog.go) or the workers' program changes (deployments.go).
 // Then everything heals, and each route must
 // answer within five seconds. Then an audit reads it all back. Half the runs have a
-// fourth act, in which a minority's faults stay (linger.go). Checks watch
+// fourth act, in which a minority's faults stay (linger.go). Either act with faults may have
+// slow parts too (slow.go). Checks watch
 // throughout: the disks and the mail (watch.go, promises.go), the nodes and the clients
 // against a model (oracle.go), and at the end the clients' history alone
 // (linearizable.go).
@@ -69,7 +70,7 @@ type world struct {
 	clocks      [group.MaxNodes + 1]clock // of the workers, by node number; the first is a gateway's
 	wrongClocks uint8                     // those that have gone wrong, as bits
 
-	hosts     int
+	hosts     []*host
 	shards    []*shard
 	launchers []*process
 	keepers   []*process
@@ -158,6 +159,9 @@ func (w *world) weather() {
 	}
 	if w.catalog != nil {
 		w.useCatalog()
+	}
+	if w.chance(slowShare) {
+		w.slowSomeParts(pick(w.dice, w.groups()...))
 	}
 	if len(w.plan.hindrances) > 0 {
 		w.nemesis = &nemesis{world: w}
