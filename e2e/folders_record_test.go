@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
@@ -119,10 +120,11 @@ func recordFolder(t *testing.T, into string) {
 		}
 	}
 	r.read(fmt.Sprint("route-1/log?from=", r.read("route-1/log")["first"]))
+	first := r.group("route-1")
 	r.Kill()
 	r.compact("store-[^0]") // one keeps its log as the kill left it
 	r.save(into)
-	checkRecord(t, filepath.Join(r.Dir, "store-0"), rounds)
+	checkRecord(t, filepath.Join(r.Dir, "store-0"), first, rounds)
 }
 
 // compact keeps the sample small: each of a shard's commits takes a page.
@@ -169,13 +171,13 @@ func (r *recorder) save(into string) {
 	check(r.t, os.WriteFile(filepath.Join(into, answersFile), lines, 0o644))
 }
 
-// checkRecord demands that route-1's record on a shard has a log after its snapshot,
+// checkRecord demands that a group's record on a shard has a log after its snapshot,
 // and fewer tables than snapshots were taken, which only a merge explains.
-func checkRecord(t *testing.T, dir string, snapshots int) {
+func checkRecord(t *testing.T, dir string, g group.Group, snapshots int) {
 	shard := must(diskstore.Open(dir))
 	defer shard.Close()
-	for node := 1; node <= 5; node++ {
-		partition := fmt.Sprint("route-1/", node)
+	for _, node := range g.Nodes() {
+		partition := g.Partition(node)
 		values := must(shard.Read(t.Context(), store.Query{Partition: partition, From: []byte("w")})).Items
 		if len(values) == 0 {
 			continue
@@ -190,5 +192,5 @@ func checkRecord(t *testing.T, dir string, snapshots int) {
 		}
 		return
 	}
-	t.Fatal("the shard has no record of route-1")
+	t.Fatalf("the shard has no record of %s", g.Name)
 }

@@ -6,12 +6,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -302,15 +302,26 @@ func (c cluster) onShard(id string, change func(*diskstore.Store)) {
 	check(c.t, st.Close())
 }
 
+// group returns a route as the shards' copies of the catalog list it.
+func (c cluster) group(route string) (found group.Group) {
+	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	defer shards.Close()
+	eventually(c.t, "a shard lists "+route, func() bool {
+		groups, _ := catalog.NewCopies(shards).Load(deadline(c.t), 0)
+		i := slices.IndexFunc(groups, func(g group.Group) bool { return g.Name == route })
+		if i >= 0 {
+			found = groups[i]
+		}
+		return i >= 0
+	})
+	return found
+}
+
 // snapshotsOf returns the position of the snapshot in each of a route's records.
 func (c cluster) snapshotsOf(route string) (positions []uint64) {
 	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
 	defer shards.Close()
-	g := group.Group{Name: route}
-	for _, id := range shardsOf(c.route(route)) {
-		g.Shards = append(g.Shards, must(strconv.Atoi(strings.TrimPrefix(id, "store-"))))
-	}
-	for _, r := range must(provision.Inspect(deadline(c.t), shards, g))[0].Records {
+	for _, r := range must(provision.Inspect(deadline(c.t), shards, c.group(route)))[0].Records {
 		positions = append(positions, r.Root.LogIndex)
 	}
 	return positions
@@ -332,12 +343,12 @@ func TestTheLossOfALoneNodesSnapshotCanBeAccepted(t *testing.T) {
 	c := start(t, "--routes", "1", "--replicas", "1")
 	c.seatIsFree("route-1")
 	succeeds(t, "ferrybook", "upgrade", "--admin", c.Admin, "ferrybook", "1")
-	node := c.settled("route-1").Nodes[0]
+	node, partition := c.settled("route-1").Nodes[0], c.group("route-1").Partition(1)
 	c.onShard(node.StoreShard, func(st *diskstore.Store) {
-		page := must(st.Read(t.Context(), store.Query{Partition: "route-1/1"}))
-		claim := must(st.Claim(t.Context(), store.Bid{Partition: "route-1/1", Incarnation: page.Incarnation + 1}))
+		page := must(st.Read(t.Context(), store.Query{Partition: partition}))
+		claim := must(st.Claim(t.Context(), store.Bid{Partition: partition, Incarnation: page.Incarnation + 1}))
 		for _, it := range page.Items {
-			if _, err := wal.DecodeHead("route-1/1", it); err != nil { // so it is not part of the log
+			if _, err := wal.DecodeHead(partition, it); err != nil { // so it is not part of the log
 				check(t, st.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: it.Key, Value: []byte("rot")}}}))
 			}
 		}

@@ -51,7 +51,7 @@ type Backend struct {
 
 	// Leader returns what says which node a group's calls go to, so that each worker's
 	// overload can be told apart. Without it, they are all taken to go to node 1.
-	Leader func(group.Number) func() group.Node
+	Leader func(group.ID) func() group.Node
 }
 
 // A Gateway answers the booking API. It is safe for concurrent use.
@@ -95,7 +95,7 @@ func New(b Backend, security auth.Security, limits Limits) *Gateway {
 		}
 	}
 	if b.Leader == nil {
-		b.Leader = func(group.Number) func() group.Node {
+		b.Leader = func(group.ID) func() group.Node {
 			return func() group.Node { return 1 }
 		}
 	}
@@ -176,7 +176,7 @@ func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
 }
 
 func (g *Gateway) newRoute(found group.Group) *route {
-	r := &route{Group: found, nodes: make([]destination, found.Size()), leader: g.backend.Leader(found.Number)}
+	r := &route{Group: found, nodes: make([]destination, found.Size()), leader: g.backend.Leader(found.ID)}
 	for i, n := range found.Nodes() {
 		worker, _ := g.workers.LoadOrStore(found.Slot(n), g.calls.forWorker())
 		r.nodes[i].worker = worker.(*governor)

@@ -3,10 +3,11 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -44,6 +45,8 @@ type Config struct {
 	ShardHosts []string `json:"shard_hosts,omitempty"`
 	// Fallback, if set, is asked when the catalog is slow, and before a creation.
 	Fallback Source `json:"-"`
+	// Random, if set, replaces the usual source of IDs.
+	Random func() uint64 `json:"-"`
 }
 
 // A Client reads and extends the catalog. It keeps a copy of the list, and has
@@ -74,6 +77,9 @@ type refresh struct {
 // NewClient returns a client. It reads nothing until it is asked.
 func NewClient(c Courier, cfg Config) *Client {
 	cfg.NodesPerWorker = max(cfg.NodesPerWorker, 1)
+	if cfg.Random == nil {
+		cfg.Random = rand.Uint64
+	}
 	return &Client{courier: c, cfg: cfg, pending: map[group.Number]bool{}, grown: make(chan struct{})}
 }
 
@@ -226,6 +232,7 @@ func (c *Client) Create(ctx context.Context, machine string, names []string, rep
 		return err
 	}
 	for cr.names = range slices.Chunk(deal(c.missing(names), lastNumber(groups)+1, cr.nodesPerWorker), batchSize) {
+		cr.seed = c.cfg.Random()
 		if err := c.write(ctx, cr.encode()); err != nil {
 			return err
 		}
@@ -266,7 +273,8 @@ func (c *Client) writeEntries(ctx context.Context, op op, groups []group.Group) 
 
 func (c *Client) write(ctx context.Context, command []byte) error {
 	// Every command is harmless to repeat, so its ID need only be unused.
-	refusal, err := c.call(ctx, mail.Write, state.Command{Scope: scope, ID: rand.Text(), Body: command})
+	id := strconv.FormatUint(c.cfg.Random(), 36)
+	refusal, err := c.call(ctx, mail.Write, state.Command{Scope: scope, ID: id, Body: command})
 	if err != nil {
 		return fmt.Errorf("write to the catalog: %w", err)
 	}

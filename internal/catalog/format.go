@@ -27,6 +27,7 @@ type creation struct {
 	replicas, nodesPerWorker int
 	hosts                    []int      // a number for each shard's machine
 	machine                  Deployment // its version counts only if the catalog has not met its name
+	seed                     uint64     // random; the groups' IDs come from it
 	names                    []string
 }
 
@@ -64,6 +65,7 @@ func (c creation) encode() []byte {
 	w.Uint(uint64(c.nodesPerWorker))
 	writeInts(&w, c.hosts)
 	c.machine.write(&w)
+	w.Fixed(c.seed)
 	for _, name := range c.names {
 		w.String(name)
 	}
@@ -75,7 +77,7 @@ func decodeCreation(command []byte) (creation, error) {
 	if op(r.Byte()) != opCreate {
 		r.Fail()
 	}
-	c := creation{replicas: readInt(&r), nodesPerWorker: readInt(&r), hosts: readInts(&r), machine: readDeployment(&r)}
+	c := creation{replicas: readInt(&r), nodesPerWorker: readInt(&r), hosts: readInts(&r), machine: readDeployment(&r), seed: r.Fixed()}
 	for r.Len() > 0 {
 		c.names = append(c.names, r.String())
 	}
@@ -112,6 +114,7 @@ type entry struct {
 func (e entry) encode() []byte {
 	var w codec.Writer
 	w.Bool(e.pending)
+	w.Fixed(uint64(e.ID))
 	w.String(e.Name)
 	w.Uint(uint64(e.Number))
 	writeInts(&w, e.Shards)
@@ -142,8 +145,8 @@ func decodeEntries(list []byte, first group.Number) ([]entry, error) {
 	r := codec.NewReader(list)
 	for next := first; r.Len() > 0; {
 		e := entry{pending: r.Bool()}
-		e.Group = group.Group{Name: r.String(), Number: group.Number(r.Uint()), Shards: readInts(&r), Machine: r.String(), Version: uint32(r.Uint())}
-		if e.Number < next || !ValidName(e.Name) || e.Size() < 1 || e.Size() > group.MaxNodes || slices.Max(e.Shards) > maxShard {
+		e.Group = group.Group{ID: group.ID(r.Fixed()), Name: r.String(), Number: group.Number(r.Uint()), Shards: readInts(&r), Machine: r.String(), Version: uint32(r.Uint())}
+		if e.ID == 0 || e.Number < next || !ValidName(e.Name) || e.Size() < 1 || e.Size() > group.MaxNodes || slices.Max(e.Shards) > maxShard {
 			r.Fail()
 		}
 		entries, next = append(entries, e), e.Number+1

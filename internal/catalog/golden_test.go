@@ -10,14 +10,14 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-var pinnedGroup = group.Group{Name: "route-1", Number: 300, Shards: []int{7, 0, 130}, Machine: "ferrybook", Version: 6}
+var pinnedGroup = group.Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Number: 300, Shards: []int{7, 0, 130}, Machine: "ferrybook", Version: 6}
 
 func TestFormatOfEntries(t *testing.T) {
 	g := golden.Open(t, "entries")
 	g.Unwritten("group.Group.Crew")
 	machine := Deployment{Name: "ferrybook", Version: 6}
 	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.
-		Pin(g, "a creation", creation{replicas: 3, nodesPerWorker: 20, hosts: []int{0, 1, 2, 1}, machine: machine, names: []string{"a", "b"}})
+		Pin(g, "a creation", creation{replicas: 3, nodesPerWorker: 20, hosts: []int{0, 1, 2, 1}, machine: machine, seed: 77, names: []string{"a", "b"}})
 	golden.Format[head]{Encode: head.encode, Decode: decodeHead}.Pin(g, "the head", head{last: 300, crew: 15, shards: []int{2, 0, 1}, load: []int{200, 9, 8}})
 	golden.Format[[]Deployment]{Encode: encodeDeployments, Decode: decodeDeployments}.Pin(g, "deployments", []Deployment{machine, {Name: "locks", Version: 1}})
 	golden.Format[[]entry]{
@@ -48,7 +48,7 @@ func TestFormatOfEntries(t *testing.T) {
 func TestFormatOfWhatCommandsDo(t *testing.T) {
 	g := golden.Open(t, "machine")
 	machine := Deployment{Name: "ferrybook", Version: 6}
-	first := group.Group{Name: "a", Number: 1, Shards: []int{1, 5, 3}, Machine: machine.Name, Version: machine.Version}
+	first := group.Group{ID: newID(0, 1), Name: "a", Number: 1, Shards: []int{1, 5, 3}, Machine: machine.Name, Version: machine.Version}
 	commands := []struct {
 		op   op
 		body []byte

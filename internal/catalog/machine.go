@@ -91,11 +91,16 @@ func applyCreation(tx state.Tx, command []byte) error {
 		}
 		h.last++
 		shards := h.place(group.CrewOf(h.last, c.nodesPerWorker), c.replicas, c.hosts)
-		g := group.Group{Name: name, Number: h.last, Shards: shards, Machine: machine.Name, Version: machine.Version}
+		g := group.Group{ID: newID(c.seed, h.last), Name: name, Number: h.last, Shards: shards, Machine: machine.Name, Version: machine.Version}
 		enter(tx, entry{Group: g, pending: true})
 	}
 	tx.Put(keyHead, h.encode())
 	return nil
+}
+
+// newID returns the ID of a group that a creation makes.
+func newID(seed uint64, n group.Number) group.ID {
+	return group.ID(max(scramble(seed+uint64(n)), 1))
 }
 
 func enter(tx state.Tx, e entry) {

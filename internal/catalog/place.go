@@ -72,9 +72,10 @@ func (h *head) pick(hosts []int) int {
 	return best
 }
 
-// lot is a fixed scrambling of its arguments (the finalizer of SplitMix64).
-func lot(crew group.Crew, shard int) uint64 {
-	x := uint64(crew)<<32 | uint64(shard)
+func lot(crew group.Crew, shard int) uint64 { return scramble(uint64(crew)<<32 | uint64(shard)) }
+
+// scramble is the finalizer of SplitMix64. No two numbers give the same result.
+func scramble(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31

@@ -21,7 +21,7 @@ func check(t *testing.T, err error) {
 }
 
 func clientWithCopies(d *direct, shards memstore.Shards) *Client {
-	return NewClient(d, Config{ShardHosts: names("host-%d", 7), Fallback: NewCopies(shards)})
+	return NewClient(d, Config{ShardHosts: names("host-%d", 7), Fallback: NewCopies(shards), Random: func() uint64 { return 7 }})
 }
 
 // established returns a catalog of provisioned groups, and shards that hold copies.

@@ -13,7 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
-var three = group.Group{Name: "g", Number: 1, Shards: []int{0, 1, 2}, Crew: 1}
+var three = group.Group{ID: 7, Name: "g", Number: 1, Shards: []int{0, 1, 2}, Crew: 1}
 
 // A rig is a courier with one call under way.
 type rig struct {
@@ -44,7 +44,7 @@ func newRig() *rig {
 }
 
 func (r *rig) hear(reply mail.Reply) {
-	reply.Group = three.Number
+	reply.Group = three.ID
 	r.loop.Turn(r.loop.Now(), 0, func() { r.Deliver(mail.Encode(&reply)) })
 }
 

@@ -281,7 +281,7 @@ func TestWorkerOnADeadShardIsLeftAlone(t *testing.T) {
 
 func TestBlindBidThatLosesIsRaised(t *testing.T) {
 	w := newWorld(t, 1, 1, 1)
-	w.counters["route-1/3"], w.deadShard = 41, 2
+	w.counters[w.groups[0].Partition(3)], w.deadShard = 41, 2
 	w.start("keeper")
 	w.run(5 * time.Second)
 	w.deadShard = -1

@@ -23,7 +23,7 @@ func TestNodeLostToADeadWorkersBidIsMendedAtOnce(t *testing.T) {
 	w.steady()
 	w.worker(1, 1).exit(false)
 	w.afterLaunch()
-	w.counters["route-2/1"]++
+	w.counters[w.groups[1].Partition(1)]++
 	w.until("all staffed", 1500*ms, w.staffed)
 }
 

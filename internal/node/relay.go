@@ -30,7 +30,7 @@ func (m *member) reply(request *mail.Request, r mail.Reply) {
 	if r.Verdict == mail.Answered {
 		m.stuck = 0
 	}
-	r.Group, r.Serial, r.From = m.cfg.Group.Number, request.Serial, m.cfg.Self
+	r.Group, r.Serial, r.From = m.cfg.Group.ID, request.Serial, m.cfg.Self
 	r.Leader, r.Term = m.replica.Leader, m.replica.Term
 	to := m.courierAddress(request.Courier)
 	if request.Via != m.cfg.Self && m.cfg.Group.Has(request.Via) {

@@ -49,7 +49,7 @@ func newCrew(tb testing.TB, groups int) *crew {
 	var assignments []invocation.Assignment
 	p := provision.Provisioner{Loop: c.loop, Shards: c}
 	for n := range group.Number(groups) {
-		g := group.Group{Name: fmt.Sprint("route-", n+1), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Crew: 1, Machine: ledger.Name, Version: 1}
+		g := group.Group{ID: group.ID(n + 1), Name: fmt.Sprint("route-", n+1), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Crew: 1, Machine: ledger.Name, Version: 1}
 		c.groups = append(c.groups, g)
 		assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: 10})
 		p.Inspect(g, func(inv provision.Inventory) { p.Create(inv, 0, func(error) {}) })
@@ -208,7 +208,7 @@ func BenchmarkCrew(b *testing.B) {
 func TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber(t *testing.T) {
 	c := newCrew(t, 1)
 	heir := c.groups[0]
-	heir.Name = "another"
+	heir.ID, heir.Name = 77, "another"
 	open := mail.Request{Verb: mail.Write, Command: state.Command{Scope: "noon", ID: "open", Body: ledger.Command{Op: ledger.Open, Count: 1}.Encode()}}
 	answered := map[string]bool{}
 	for _, g := range []group.Group{c.groups[0], heir} {

@@ -37,10 +37,10 @@ func (w *Worker) requestHandover() {
 		w.startAll()
 		return
 	}
-	ask := &mail.HandoverRequest{Invocation: w.cfg.Invocation, Upto: map[group.Number]store.Incarnation{}}
+	ask := &mail.HandoverRequest{Invocation: w.cfg.Invocation, Upto: map[group.ID]store.Incarnation{}}
 	for _, a := range w.cfg.Assignments {
-		if n := w.byNumber[a.Group.Number]; n != nil && !n.started {
-			ask.Upto[n.number] = a.Incarnation
+		if n := w.byID[a.Group.ID]; n != nil && !n.started {
+			ask.Upto[n.id] = a.Incarnation
 		}
 	}
 	w.out.Send(w.cfg.Slot.Address(), ask)
@@ -52,11 +52,11 @@ func (w *Worker) requestHandover() {
 // lacks: while that one waits to bid for them, the keeper starts nobody who could win.
 func (w *Worker) handoverRequested(ask *mail.HandoverRequest) {
 	twin := ask.Invocation == w.cfg.Invocation
-	for _, number := range slices.Sorted(maps.Keys(ask.Upto)) {
-		switch n := w.byNumber[number]; {
+	for _, id := range slices.Sorted(maps.Keys(ask.Upto)) {
+		switch n := w.byID[id]; {
 		case n == nil:
-			w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: number})
-		case !twin && n.started && !n.leaving && n.Report().Incarnation < ask.Upto[number]:
+			w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: id})
+		case !twin && n.started && !n.leaving && n.Report().Incarnation < ask.Upto[id]:
 			n.leaving = true
 			w.leaving = append(w.leaving, n)
 			if !w.handOver.Active() {

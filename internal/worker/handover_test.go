@@ -62,8 +62,8 @@ func (s *slot) run(d time.Duration) {
 // A keeper does not replace a node that some worker is about to claim. So a
 // duplicate must not sit out its patience for one that its twin has already lost.
 func TestALateDuplicateDoesNotWaitForANodeThatItsTwinLost(t *testing.T) {
-	kept := group.Group{Name: "kept", Number: 1, Shards: []int{0, 1, 2}, Crew: 1}
-	lost := group.Group{Name: "lost", Number: 2, Shards: []int{0, 1, 2}, Crew: 1}
+	kept := group.Group{ID: 11, Name: "kept", Number: 1, Shards: []int{0, 1, 2}, Crew: 1}
+	lost := group.Group{ID: 12, Name: "lost", Number: 2, Shards: []int{0, 1, 2}, Crew: 1}
 	s := &slot{Slot: kept.Slot(1), loop: loop.New(1), taken: lost.Partition(1)}
 	o := invocation.Orders{
 		Invocation: "twins", Slot: s.Slot, Handover: true,
@@ -71,16 +71,16 @@ func TestALateDuplicateDoesNotWaitForANodeThatItsTwinLost(t *testing.T) {
 	}
 	first := s.start(o)
 	s.run(handoverTimeout + requestHandoverEvery)
-	if first.byNumber[lost.Number] != nil {
+	if first.byID[lost.ID] != nil {
 		t.Fatal("the first worker has not lost its bid")
 	}
 
 	late := s.start(o)
 	s.run(requestHandoverEvery)
-	if late.byNumber[lost.Number] != nil {
+	if late.byID[lost.ID] != nil {
 		t.Error("the duplicate still lists a node that nobody runs")
 	}
-	if n := first.byNumber[kept.Number]; n == nil || n.leaving {
+	if n := first.byID[kept.ID]; n == nil || n.leaving {
 		t.Error("the first worker gave up a node to its own duplicate")
 	}
 }

@@ -63,13 +63,13 @@ type Config struct {
 
 // A Worker runs the nodes of one slot.
 type Worker struct {
-	cfg      Config
-	loop     *loop.Loop
-	out      *mail.Outbox
-	links    *links
-	born     time.Duration
-	nodes    []*hostedNode // in the order assigned, until they stop
-	byNumber map[group.Number]*hostedNode
+	cfg   Config
+	loop  *loop.Loop
+	out   *mail.Outbox
+	links *links
+	born  time.Duration
+	nodes []*hostedNode // in the order assigned, until they stop
+	byID  map[group.ID]*hostedNode
 
 	ticker, reporter *loop.Timer
 	phase            time.Duration // of its ticks, against the loop's clock
@@ -85,8 +85,7 @@ type Worker struct {
 // A hostedNode is one assignment, and the node that fills it.
 type hostedNode struct {
 	*node.Node
-	number           group.Number
-	tag              group.Tag
+	id               group.ID
 	started, leaving bool
 }
 
@@ -95,7 +94,7 @@ type hostedNode struct {
 func Start(cfg Config) *Worker {
 	w := &Worker{
 		cfg: cfg, loop: cfg.Loop.Child(), out: mail.NewOutbox(cfg.Loop, cfg.Mail),
-		born: cfg.Loop.Now(), progress: cfg.Loop.Now(), byNumber: map[group.Number]*hostedNode{},
+		born: cfg.Loop.Now(), progress: cfg.Loop.Now(), byID: map[group.ID]*hostedNode{},
 	}
 	w.phase = time.Duration(w.loop.Wall())*time.Millisecond - w.born + time.Duration(cfg.Slot.Crew%phases)*node.TickEvery/phases
 	w.ticker = w.loop.After(w.untilTick(), w.tick)
@@ -110,14 +109,14 @@ func Start(cfg Config) *Worker {
 	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
 	leaders := &node.Leaders{}
 	for _, a := range cfg.Assignments {
-		n := &hostedNode{number: a.Group.Number, tag: a.Group.Tag()}
+		n := &hostedNode{id: a.Group.ID}
 		n.Node = node.New(node.Config{
 			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
 			Program: cfg.Program, Retention: cfg.Retention, Scale: cfg.Scale,
 			Loop: w.loop, Shards: w.links, Scheduler: scheduler, Outbox: w.out, Cache: cache, Leaders: leaders, Logger: cfg.Logger, Trace: cfg.Trace,
 			Unreachable: w.links.dead, Changed: w.changed, Stopped: func() { w.stopped(n) },
 		})
-		w.nodes, w.byNumber[n.number] = append(w.nodes, n), n
+		w.nodes, w.byID[n.id] = append(w.nodes, n), n
 	}
 	w.waiting = len(w.nodes)
 	if cfg.Handover {
@@ -144,15 +143,15 @@ func (w *Worker) Deliver(letter []byte) {
 func (w *Worker) receive(m mail.Message) {
 	switch m := m.(type) {
 	case *mail.Peer:
-		if n := w.byNumber[m.Group]; n != nil && n.tag == m.Tag {
+		if n := w.byID[m.Group]; n != nil {
 			n.Receive(m)
 		}
 	case *mail.Request:
-		if n := w.byNumber[m.Group]; n != nil && n.tag == m.Tag {
+		if n := w.byID[m.Group]; n != nil {
 			n.Serve(m)
 		}
 	case *mail.Reply:
-		if n := w.byNumber[m.Group]; n != nil {
+		if n := w.byID[m.Group]; n != nil {
 			n.RelayReply(m)
 		}
 	case *mail.Gone:
@@ -168,7 +167,7 @@ func (w *Worker) receive(m mail.Message) {
 	case *mail.HandoverRequest:
 		w.handoverRequested(m)
 	case *mail.HandoverDone:
-		if n := w.byNumber[m.Group]; n != nil && !n.started {
+		if n := w.byID[m.Group]; n != nil && !n.started {
 			w.progress = w.loop.Now()
 			w.start(n)
 		}
@@ -209,10 +208,10 @@ func (w *Worker) report() {
 }
 
 func (w *Worker) stopped(n *hostedNode) {
-	delete(w.byNumber, n.number)
+	delete(w.byID, n.id)
 	w.nodes = slices.DeleteFunc(slices.Clone(w.nodes), func(other *hostedNode) bool { return other == n })
 	if n.leaving {
-		w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: n.number})
+		w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: n.id})
 	}
 	w.changed()
 	if len(w.nodes) == 0 {

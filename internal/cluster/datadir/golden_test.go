@@ -60,7 +60,7 @@ func TestFormatOfTheCard(t *testing.T) {
 func TestFormatOfTheNotes(t *testing.T) {
 	g := golden.Open(t, "notes")
 	golden.JSON[[]AcceptedLoss]().Pin(g, AcceptedFile, []AcceptedLoss{{
-		Groups: []group.Group{{Name: "route-1", Number: 1, Shards: []int{0, 1, 2}, Crew: 1, Machine: "ferrybook", Version: 2}},
+		Groups: []group.Group{{ID: 77, Name: "route-1", Number: 1, Shards: []int{0, 1, 2}, Crew: 1, Machine: "ferrybook", Version: 2}},
 		Term:   1_800_000_000_000, CreatedFrom: 2, Began: map[int]int64{1: 1_799_999_000_000},
 	}})
 

@@ -20,7 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
-const partition = "g/1"
+const partition = "g.0/1"
 
 // A disk holds writes until the test lands them, in any order, any number of times.
 type disk struct {

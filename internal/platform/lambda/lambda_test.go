@@ -135,7 +135,7 @@ func TestHandlerStopsBeforeItsDeadlineAndLeavesNothingRunning(t *testing.T) {
 	keeper, _ := natsbox.Dial(mailConfig)
 	defer keeper.Close()
 
-	route := group.Group{Name: "route-1", Number: 1, Shards: []int{0}, Crew: 1, Machine: ledger.Name, Version: 1}
+	route := group.Group{ID: 77, Name: "route-1", Number: 1, Shards: []int{0}, Crew: 1, Machine: ledger.Name, Version: 1}
 	var life atomic.Int64
 	var exited atomic.Bool
 	keeper.Listen(route.Crew.Keeper(), func(letter []byte) {
@@ -203,7 +203,7 @@ func TestHandlerRefusesATableThatIsNotItsClusters(t *testing.T) {
 	_, restored := storage.NewStore(t)
 	t.Setenv(lambda.EnvStore, original)
 	originalBoot, restoredBoot := stampTable(t, original, "ours"), stampTable(t, restored, "ours")
-	route := group.Group{Name: "route-1", Number: 1, Shards: []int{0}, Crew: 1}
+	route := group.Group{ID: 77, Name: "route-1", Number: 1, Shards: []int{0}, Crew: 1}
 
 	for want, invoker := range map[string]struct {
 		cluster string

@@ -8,9 +8,9 @@ import (
 
 func TestFormatOfNames(t *testing.T) {
 	g := golden.Open(t, "names")
-	golden.JSON[Group]().Pin(g, "a group", Group{Name: "route-1", Number: 300, Shards: []int{7, 0, 4}, Crew: 30, Machine: "ferrybook", Version: 6})
+	golden.JSON[Group]().Pin(g, "a group", Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Number: 300, Shards: []int{7, 0, 4}, Crew: 30, Machine: "ferrybook", Version: 6})
 
-	route := Group{Name: "route-1", Crew: CrewOf(6001, 20)}
+	route := Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Crew: CrewOf(6001, 20)}
 	slot, keeper := route.Slot(2).Address(), route.Crew.Keeper()
 	var names golden.Table
 	names.Add("a partition", route.Partition(2))

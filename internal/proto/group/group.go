@@ -3,14 +3,19 @@
 package group
 
 import (
-	"encoding/binary"
-	"hash/crc32"
 	"strconv"
 
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
-// A Number names a group in mail. The catalog hands them out from 1.
+// An ID names a group in mail and in the store. It is random and never zero. A name or a
+// number can go to a second group while workers of the first are awake, but an ID cannot,
+// so the two share no letter and no record.
+type ID uint64
+
+func (id ID) String() string { return strconv.FormatUint(uint64(id), 36) }
+
+// A Number is a group's place in the catalog, from 1. It decides the group's crew.
 type Number uint32
 
 // A Node is one of a group's durable identities, numbered from 1.
@@ -21,32 +26,19 @@ const MaxNodes = 5
 
 // A Group is one Raft group. Only Crew ever changes.
 type Group struct {
+	ID     ID     `json:"id,string"`
 	Name   string `json:"name"`
 	Number Number `json:"number"`
 	Shards []int  `json:"shards"` // Shards[i] holds the record of node i+1
 	Crew   Crew   `json:"crew"`   // see CrewOf
 
 	Machine string `json:"machine"` // the name of its state machine
-	Version uint32 `json:"version"` // of that host when the group was made; its log may raise it
+	Version uint32 `json:"version"` // of that machine when the group was made; its log may raise it
 }
 
 // Catalog is the group that lists all the others. It is found without a lookup,
 // and its name is one that no client can ask for.
-var Catalog = Group{Name: "$catalog", Shards: []int{0, 1, 2, 3, 4}, Machine: "$catalog", Version: 1}
-
-// A Tag tells apart two groups that have had one number. A catalog that has lost its records
-// may give a number out again, while workers of the group that it forgot live on.
-type Tag uint32
-
-// Tag returns the group's tag. Groups that have the same records have the same, and their
-// claims keep them apart.
-func (g Group) Tag() Tag {
-	identity := append([]byte(g.Name), 0)
-	for _, shard := range g.Shards {
-		identity = binary.BigEndian.AppendUint32(identity, uint32(shard))
-	}
-	return Tag(crc32.ChecksumIEEE(identity))
-}
+var Catalog = Group{ID: 1<<64 - 1, Name: "$catalog", Shards: []int{0, 1, 2, 3, 4}, Machine: "$catalog", Version: 1}
 
 // Size returns the number of nodes.
 func (g Group) Size() int { return len(g.Shards) }
@@ -65,8 +57,11 @@ func (g Group) Nodes() []Node { return nodes[:len(g.Shards)] }
 // Shard returns the shard that holds n's record.
 func (g Group) Shard(n Node) int { return g.Shards[n-1] }
 
-// Partition returns the name of n's partition in its shard.
-func (g Group) Partition(n Node) string { return g.Name + "/" + strconv.Itoa(int(n)) }
+// Partition returns the name of n's partition in its shard. The ID makes it unique, and
+// the group's name is there for people.
+func (g Group) Partition(n Node) string {
+	return g.Name + "." + g.ID.String() + "/" + strconv.Itoa(int(n))
+}
 
 // Slot returns where n runs.
 func (g Group) Slot(n Node) Slot { return Slot{g.Crew, n} }

@@ -12,7 +12,7 @@ import (
 // What Store and Mail hold is pinned with the card, in package datadir.
 func TestFormatOfThePayload(t *testing.T) {
 	g := golden.Open(t, "payload")
-	route := group.Group{Name: "route-1", Number: 300, Shards: []int{7, 0, 4}, Crew: 30, Machine: "ferrybook", Version: 6}
+	route := group.Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Number: 300, Shards: []int{7, 0, 4}, Crew: 30, Machine: "ferrybook", Version: 6}
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload", Payload{
 		Version: 1, Store: json.RawMessage(`"the shards"`), Mail: json.RawMessage(`"the mailboxes"`), Table: 1<<63 + 1,
 		Orders: Orders{

@@ -72,7 +72,7 @@ func Decode(data []byte) (Payload, error) {
 		return p, errors.New("payload assigns no node")
 	}
 	for _, a := range p.Orders.Assignments {
-		if g := a.Group; g.Size() > group.MaxNodes || !g.Has(p.Orders.Slot.Node) || g.Crew != p.Orders.Slot.Crew {
+		if g := a.Group; g.ID == 0 || g.Size() > group.MaxNodes || !g.Has(p.Orders.Slot.Node) || g.Crew != p.Orders.Slot.Crew {
 			return p, fmt.Errorf("payload assigns %q, which has no node in %v", g.Name, p.Orders.Slot)
 		}
 	}

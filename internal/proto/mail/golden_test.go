@@ -34,35 +34,35 @@ func pinnedRaft(t raftpb.MessageType, entries ...*raftpb.Entry) *raftpb.Message 
 func TestFormatOfLetters(t *testing.T) {
 	g := golden.Open(t, "letters")
 	const wall = 1_800_000_000_000
-	pinnedTag := group.Group{Name: "route-300", Shards: []int{7, 0, 300}}.Tag()
+	const id = 0xb1b2b3b4b5b6b7b8
 	slot := group.Slot{Crew: 30, Node: 2}
 	table := state.TableID{Maker: 0xa1a2a3a4a5a6a7a8, Serial: 500, Pieces: 3}
 
 	pin(g, "an append", &Peer{
-		Group: 300, Tag: pinnedTag, From: 2, Incarnation: 9, Signal: SignalRaft, Term: 13, Epoch: 0x0102030405060708,
+		Group: id, From: 2, Incarnation: 9, Signal: SignalRaft, Term: 13, Epoch: 0x0102030405060708,
 		Raft: pinnedRaft(raftpb.MsgApp, NewEntry(901, 11, []byte("entry")), NewEntry(902, 12, nil)),
 		Root: state.Root{LogIndex: 800, Term: 10, Manifest: table, Version: 6},
 		Wall: wall, Sent: 3 * time.Second, Echo: 2 * time.Second, Life: time.Minute, Latency: 15 * time.Millisecond, Stalled: true, Leads: 130,
 	})
 	for _, t := range raftTypes {
-		pin(g, "Raft's "+t.String(), &Peer{From: 2, Raft: pinnedRaft(t)})
+		pin(g, "Raft's "+t.String(), &Peer{Group: id, From: 2, Raft: pinnedRaft(t)})
 	}
 	pin(g, "the signals",
-		&Peer{Signal: SignalAdvanceTerm}, &Peer{Signal: SignalHello}, &Peer{Signal: SignalPing}, &Peer{Signal: SignalPong},
-		&Peer{Signal: SignalWarm}, &Peer{Signal: SignalWarmed}, &Peer{Signal: SignalDamaged}, &Peer{Signal: SignalLacking, Table: table})
-	pin(g, "a resignation", &Peer{Signal: SignalResigned, Term: 13})
+		&Peer{Group: id, Signal: SignalAdvanceTerm}, &Peer{Group: id, Signal: SignalHello}, &Peer{Group: id, Signal: SignalPing}, &Peer{Group: id, Signal: SignalPong},
+		&Peer{Group: id, Signal: SignalWarm}, &Peer{Group: id, Signal: SignalWarmed}, &Peer{Group: id, Signal: SignalDamaged}, &Peer{Group: id, Signal: SignalLacking, Table: table})
+	pin(g, "a resignation", &Peer{Group: id, Signal: SignalResigned, Term: 13})
 
 	pin(g, "a request", &Request{
-		Group: 300, Tag: pinnedTag, Courier: "courier-1", Serial: 7000, Verb: Write, Wall: wall, Via: 3, From: 400, Limit: 50,
+		Group: id, Courier: "courier-1", Serial: 7000, Verb: Write, Wall: wall, Via: 3, From: 400, Limit: 50,
 		Command: state.Command{Scope: "morning", ID: "order-7", Body: []byte("hold")},
 	})
-	pin(g, "the verbs", &Request{Verb: Read}, &Request{Verb: History}, &Request{Verb: FindLeader}, &Request{Verb: Upgrade}, &Request{Verb: AcceptDivergence})
+	pin(g, "the verbs", &Request{Group: id, Verb: Read}, &Request{Group: id, Verb: History}, &Request{Group: id, Verb: FindLeader}, &Request{Group: id, Verb: Upgrade}, &Request{Group: id, Verb: AcceptDivergence})
 	g.Unwritten("state.Outcome.Quote")
 	pin(g, "a reply", &Reply{
-		Group: 300, Serial: 7000, Verdict: Answered, Leader: 4, Term: 12, From: 3, Courier: "courier-1",
+		Group: id, Serial: 7000, Verdict: Answered, Leader: 4, Term: 12, From: 3, Courier: "courier-1",
 		Outcome: state.Outcome{Status: state.Reused, Index: 3000, At: wall, Answer: []byte("held")},
 	})
-	pin(g, "the verdicts", &Reply{Verdict: NotLeader}, &Reply{Verdict: Busy})
+	pin(g, "the verdicts", &Reply{Group: id, Verdict: NotLeader}, &Reply{Group: id, Verdict: Busy})
 
 	pin(g, "a report", &Report{
 		Slot: slot, Worker: "worker-1", Invocation: "launch-1", Host: "host-1", Age: time.Second, Life: time.Minute, Letters: 40, Messages: 41,
@@ -79,7 +79,7 @@ func TestFormatOfLetters(t *testing.T) {
 	pin(g, "an exit", &Exit{Slot: slot, Worker: "worker-1", Invocation: "launch-1", Clean: true})
 	pin(g, "gone", &Gone{Node: 2})
 	pin(g, "a roll call", &RollCall{})
-	pin(g, "relieve", &HandoverRequest{Invocation: "launch-2", Upto: map[group.Number]store.Incarnation{300: 10}})
-	pin(g, "relieved", &HandoverDone{Group: 300})
+	pin(g, "relieve", &HandoverRequest{Invocation: "launch-2", Upto: map[group.ID]store.Incarnation{id: 10}})
+	pin(g, "relieved", &HandoverDone{Group: id})
 	pin(g, "alive", &Alive{Keeper: "keeper-1"})
 }

@@ -121,9 +121,25 @@ func decode(r *codec.Reader) Message {
 	return m
 }
 
+// encodeGroup refuses a message that names no group. Every worker would drop it in
+// silence, and its sender would take that for a lost letter.
+func encodeGroup(w *codec.Writer, id group.ID) {
+	if id == 0 {
+		panic("mail: a message names no group")
+	}
+	w.Fixed(uint64(id))
+}
+
+func decodeGroup(r *codec.Reader) group.ID {
+	id := group.ID(r.Fixed())
+	if id == 0 {
+		r.Fail()
+	}
+	return id
+}
+
 func (m *Peer) encode(w *codec.Writer) {
-	w.Uint(uint64(m.Group))
-	w.Uint(uint64(m.Tag))
+	encodeGroup(w, m.Group)
 	w.Byte(byte(m.From))
 	w.Uint(uint64(m.Incarnation))
 	w.Byte(byte(m.Signal))
@@ -147,7 +163,7 @@ func (m *Peer) encode(w *codec.Writer) {
 
 func decodePeer(r *codec.Reader) *Peer {
 	m := &Peer{
-		Group: group.Number(r.Uint()), Tag: group.Tag(r.Uint()), From: group.Node(r.Byte()), Incarnation: store.Incarnation(r.Uint()),
+		Group: decodeGroup(r), From: group.Node(r.Byte()), Incarnation: store.Incarnation(r.Uint()),
 		Signal: Signal(r.Byte()), Term: r.Uint(), Epoch: r.Uint(), Root: state.DecodeRoot(r),
 		Wall: r.Int(), Sent: milliseconds(r), Echo: milliseconds(r), Life: milliseconds(r),
 		Latency: milliseconds(r), Stalled: r.Bool(), Leads: int(uint32(r.Uint())),
@@ -234,8 +250,7 @@ func NewEntry(logIndex, term uint64, data []byte) *raftpb.Entry {
 }
 
 func (m *Request) encode(w *codec.Writer) {
-	w.Uint(uint64(m.Group))
-	w.Uint(uint64(m.Tag))
+	encodeGroup(w, m.Group)
 	w.String(m.Courier)
 	w.Uint(m.Serial)
 	w.Byte(byte(m.Verb))
@@ -248,13 +263,13 @@ func (m *Request) encode(w *codec.Writer) {
 
 func decodeRequest(r *codec.Reader) *Request {
 	return &Request{
-		Group: group.Number(r.Uint()), Tag: group.Tag(r.Uint()), Courier: r.String(), Serial: r.Uint(), Verb: Verb(r.Byte()), Wall: r.Int(),
+		Group: decodeGroup(r), Courier: r.String(), Serial: r.Uint(), Verb: Verb(r.Byte()), Wall: r.Int(),
 		Via: group.Node(r.Byte()), Command: state.DecodeCommand(r), From: r.Uint(), Limit: int(min(r.Uint(), 1<<20)),
 	}
 }
 
 func (m *Reply) encode(w *codec.Writer) {
-	w.Uint(uint64(m.Group))
+	encodeGroup(w, m.Group)
 	w.Uint(m.Serial)
 	w.Byte(byte(m.Verdict))
 	w.Byte(byte(m.Leader))
@@ -269,7 +284,7 @@ func (m *Reply) encode(w *codec.Writer) {
 
 func decodeReply(r *codec.Reader) *Reply {
 	return &Reply{
-		Group: group.Number(r.Uint()), Serial: r.Uint(), Verdict: Verdict(r.Byte()), Leader: group.Node(r.Byte()), Term: r.Uint(),
+		Group: decodeGroup(r), Serial: r.Uint(), Verdict: Verdict(r.Byte()), Leader: group.Node(r.Byte()), Term: r.Uint(),
 		From: group.Node(r.Byte()), Courier: r.String(),
 		Outcome: state.Outcome{Status: state.Status(r.Byte()), Index: r.Uint(), At: r.Int(), Answer: r.Bytes()},
 	}

@@ -27,7 +27,7 @@ func samples() []Message {
 		&Reply{Group: 7, Serial: 8, Verdict: Answered, Outcome: state.Outcome{Status: state.Decided, Index: 3, At: 4, Answer: []byte("a")}},
 		&Report{Worker: "w", Nodes: []NodeReport{{Group: 7, Role: Leader}}},
 		&Exit{Worker: "w"}, &Gone{Node: 2}, &RollCall{}, &HandoverDone{Group: 7}, &Alive{Keeper: "k"},
-		&HandoverRequest{Upto: map[group.Number]store.Incarnation{7: 4}},
+		&HandoverRequest{Upto: map[group.ID]store.Incarnation{7: 4}},
 	}
 }
 
@@ -46,6 +46,16 @@ func TestRoundTrip(t *testing.T) {
 		if _, err := Decode(damaged); err == nil {
 			t.Fatalf("a letter damaged at byte %d was accepted", i)
 		}
+	}
+}
+
+func TestAMessageMustNameItsGroup(t *testing.T) {
+	for _, m := range []Message{&Peer{Signal: SignalHello}, &Request{}, &Reply{}} {
+		func() {
+			defer func() { recover() }()
+			Encode(m)
+			t.Errorf("a %T was sent to no group", m)
+		}()
 	}
 }
 

@@ -17,8 +17,7 @@ type Message interface{ kind() kind }
 
 // A Peer message goes from one node of a group to another.
 type Peer struct {
-	Group       group.Number
-	Tag         group.Tag
+	Group       group.ID
 	From        group.Node
 	Incarnation store.Incarnation
 	Signal      Signal
@@ -71,8 +70,7 @@ const (
 
 // A Request goes from a courier to a node.
 type Request struct {
-	Group   group.Number
-	Tag     group.Tag
+	Group   group.ID
 	Courier string // the mailbox for the reply; never reused
 	Serial  uint64 // unique to Courier
 	Verb    Verb
@@ -94,7 +92,7 @@ const (
 
 // A Reply goes from a node to a courier.
 type Reply struct {
-	Group   group.Number
+	Group   group.ID
 	Serial  uint64
 	Verdict Verdict
 	Leader  group.Node // who leads Term, as far as the sender knows
@@ -219,12 +217,12 @@ type HandoverRequest struct {
 	Invocation string `json:"invocation"`
 	// Upto is the incarnation that the successor will bid for, by group. Only
 	// holders of a lower one hand over, so a late letter evicts nobody.
-	Upto map[group.Number]store.Incarnation `json:"upto"`
+	Upto map[group.ID]store.Incarnation `json:"upto"`
 }
 
 // A HandoverDone answers a HandoverRequest: the node has stopped, and may be claimed.
 type HandoverDone struct {
-	Group group.Number `json:"group"`
+	Group group.ID `json:"group,string"`
 }
 
 // An Alive goes from a keeper to the other keepers.

@@ -26,12 +26,12 @@ func TestTheLargestMessagesFitALetter(t *testing.T) {
 		t.Errorf("the abridged report says %q and %q", first.Trouble, last.Trouble)
 	}
 
-	relieve := &HandoverRequest{Upto: map[group.Number]store.Incarnation{}}
-	for n := range group.Number(group.MaxNodesPerWorker) {
-		relieve.Upto[1e9+n] = 1e9
+	relieve := &HandoverRequest{Upto: map[group.ID]store.Incarnation{}}
+	for n := range group.ID(group.MaxNodesPerWorker) {
+		relieve.Upto[1e19+n] = 1e9
 	}
 	decision := state.MaxScope + state.MaxID + state.MaxBody + state.MaxAnswer + 64
-	page := &Reply{Outcome: state.Outcome{Answer: make([]byte, state.MaxHistory+decision)}}
+	page := &Reply{Group: 1, Outcome: state.Outcome{Answer: make([]byte, state.MaxHistory+decision)}}
 	for _, m := range []Message{report, relieve, page} {
 		if size := len(Encode(m)); size+fullLetter > mailbox.MaxLetter {
 			t.Errorf("a %T can take %d bytes", m, size)

@@ -70,7 +70,7 @@ func failoverFromAHungDisk(s *service) {
 // relief is a successor's request that a worker give up its node.
 func (w *world) relief(k *instance) letter {
 	g := k.Assignments[0].Group
-	ask := &mail.HandoverRequest{Invocation: "successor", Upto: map[group.Number]store.Incarnation{g.Number: 1000}}
+	ask := &mail.HandoverRequest{Invocation: "successor", Upto: map[group.ID]store.Incarnation{g.ID: 1000}}
 	return letter{k.launcher, k.Slot.Address(), mail.Encode(ask)}
 }
 

@@ -52,7 +52,7 @@ type catalogClient struct {
 
 func (w *world) newCatalogClient(p *process) *catalogClient {
 	c := &catalogClient{task: newTask(p)}
-	cfg := catalog.Config{NodesPerWorker: w.plan.nodesPerWorker}
+	cfg := catalog.Config{NodesPerWorker: w.plan.nodesPerWorker, Random: newDice(w.Uint64()).Uint64}
 	for _, s := range w.shards {
 		cfg.ShardHosts = append(cfg.ShardHosts, s.host.name)
 	}
@@ -65,9 +65,6 @@ func (c *catalogClient) Do(_ context.Context, _ group.Group, request mail.Reques
 	return await(c.task, func(done func(state.Outcome, error)) {
 		w := c.p.w
 		op := &operation{route: w.catalog.route, Request: request}
-		if op.Verb == mail.Write {
-			op.ID = fmt.Sprintf("k%d", len(op.route.operations)) // the client's own is random
-		}
 		told := false
 		tell := func(err error) {
 			if !told {

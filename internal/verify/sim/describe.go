@@ -84,7 +84,7 @@ func describeMessage(message mail.Message) string {
 	switch m := message.(type) {
 	case *mail.Peer:
 		if r := m.Raft; r != nil {
-			s := fmt.Sprintf("r%d %v term=%d at=%d/t%d", m.Group, r.GetType(), r.GetTerm(), r.GetIndex(), r.GetLogTerm())
+			s := fmt.Sprintf("r%v %v term=%d at=%d/t%d", m.Group, r.GetType(), r.GetTerm(), r.GetIndex(), r.GetLogTerm())
 			if len(r.Entries) > 0 {
 				s += fmt.Sprintf(" +%d", len(r.Entries))
 			}
@@ -96,11 +96,11 @@ func describeMessage(message mail.Message) string {
 			}
 			return s
 		}
-		return fmt.Sprintf("r%d %s term=%d", m.Group, name(m.Signal, "", "raise", "hello", "ping", "pong", "warm", "warmed", "damaged", "lacking", "resigned"), m.Term)
+		return fmt.Sprintf("r%v %s term=%d", m.Group, name(m.Signal, "", "raise", "hello", "ping", "pong", "warm", "warmed", "damaged", "lacking", "resigned"), m.Term)
 	case *mail.Request:
-		return fmt.Sprintf("r%d %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "nudge"), m.Serial, m.Scope, m.ID)
+		return fmt.Sprintf("r%v %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "nudge"), m.Serial, m.Scope, m.ID)
 	case *mail.Reply:
-		return fmt.Sprintf("r%d %s #%d leader=%d term=%d", m.Group, name(m.Verdict, "", "answered", "elsewhere", "busy"), m.Serial, m.Leader, m.Term)
+		return fmt.Sprintf("r%v %s #%d leader=%d term=%d", m.Group, name(m.Verdict, "", "answered", "elsewhere", "busy"), m.Serial, m.Leader, m.Term)
 	case *mail.Report:
 		s := "report"
 		for _, n := range m.Nodes {

@@ -265,7 +265,7 @@ func (s *stage) restart(n group.Node) *instance {
 // raise moves nodes to a term, as a late letter from a rejoin could.
 func (s *stage) raise(term uint64, nodes ...group.Node) {
 	for _, n := range nodes {
-		m := &mail.Peer{Group: s.r.Number, Tag: s.r.Tag(), From: n%5 + 1, Signal: mail.SignalAdvanceTerm, Term: term}
+		m := &mail.Peer{Group: s.r.ID, From: n%5 + 1, Signal: mail.SignalAdvanceTerm, Term: term}
 		s.current[n].receive(letter{s.launchers[0], s.r.Slot(n).Address(), mail.Encode(m)})
 	}
 	s.wait(10 * ms)

@@ -166,7 +166,7 @@ func TestAnswersFromAnEarlierTermKeepNoLeader(t *testing.T) {
 		s.stopShards(followers[0])
 		for _, m := range followers[2:] {
 			s.cutBothWays(s.machineOf(leader), s.machineOf(m))
-			late := mail.Encode(&mail.Peer{Group: s.r.Number, Tag: s.r.Tag(), From: m.node, Raft: &raftpb.Message{
+			late := mail.Encode(&mail.Peer{Group: s.r.ID, From: m.node, Raft: &raftpb.Message{
 				Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(m.node)), To: new(uint64(leader.node)), Term: &term,
 			}})
 			for at := time.Duration(0); at < recovery; at += time.Second {

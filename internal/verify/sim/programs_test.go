@@ -102,7 +102,7 @@ func heirHasAnEntryThatIsNeverCommitted(s *stage) {
 	s.ask(0, "s1", hold)
 	s.wait(20 * ms)
 	s.bar(s.through(0))
-	warm := &mail.Peer{Group: s.r.Number, Tag: s.r.Tag(), From: A, Signal: mail.SignalWarm}
+	warm := &mail.Peer{Group: s.r.ID, From: A, Signal: mail.SignalWarm}
 	b.receive(letter{a.process, s.r.Slot(B).Address(), mail.Encode(warm)})
 	s.wait(20 * ms)
 	a.kill()

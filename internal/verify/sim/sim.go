@@ -84,8 +84,9 @@ type world struct {
 	held      map[string][]letter
 
 	routes  []*route
-	catalog *directory              // nil if the keepers are handed the routes
-	members map[string]*member      // by partition
+	catalog *directory         // nil if the keepers are handed the routes
+	members map[string]*member // by partition
+	byID    map[group.ID]*route
 	needs   map[state.Root][][]byte // the keys of each snapshot
 	pieces  map[string][]byte       // every piece that was ever stored
 	ticket  int64                   // orders the clients' calls and answers
@@ -120,7 +121,7 @@ func newWorld(d dice, p plan, opt Options) *world {
 		over:      make(chan struct{}),
 		keepers:   make([]*process, p.keepers),
 		gateways:  make([]*gateway, 2),
-		listeners: map[string][]*process{}, held: map[string][]letter{}, members: map[string]*member{},
+		listeners: map[string][]*process{}, held: map[string][]letter{}, members: map[string]*member{}, byID: map[group.ID]*route{},
 		needs: map[state.Root][][]byte{}, pieces: map[string][]byte{},
 	}
 	for i := range w.clocks {

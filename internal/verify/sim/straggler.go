@@ -44,7 +44,7 @@ func (s *straggler) ask(k *instance, op *operation) {
 	w := s.w
 	w.open(op, s.name, func() {})
 	request := op.Request
-	request.Group, request.Tag = op.route.Number, op.route.Tag()
+	request.Group = op.route.ID
 	request.Courier, request.Serial = s.name, uint64(len(s.calls))
 	request.Wall = s.clock.wall(w.now)
 	s.calls = append(s.calls, op)

@@ -107,7 +107,7 @@ func (w *world) inspect(l letter) {
 		p, ok := message.(*mail.Peer)
 		switch {
 		case ok && p.Raft != nil:
-			w.inspectRaft(l.from, w.route(p.Group).member(p.From), p)
+			w.inspectRaft(l.from, w.byID[p.Group].member(p.From), p)
 		case ok && p.Signal == mail.SignalAdvanceTerm:
 			w.tempt(l.from, atRaise)
 		}

@@ -212,9 +212,12 @@ var guards = []guard{
 		test:  test{"store/postgres", "TestWhichArrangementsAreSafe"},
 	},
 	{
-		name:  "a request is for the group and not its number",
-		edits: []edit{{"internal/worker/worker.go", "n.tag == m.Tag {\n\t\t\tn.Serve(m)", "true {\n\t\t\tn.Serve(m)"}},
-		test:  test{"internal/worker", "TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber"},
+		name: "a request is for the group and not its number",
+		edits: []edit{
+			{"internal/worker/worker.go", "w.byID[m.Group]; n != nil {\n\t\t\tn.Serve(m)", "w.nodes[0]; n != nil {\n\t\t\tn.Serve(m)"},
+			{"internal/node/relay.go", "= m.cfg.Group.ID, request.Serial", "= request.Group, request.Serial"},
+		},
+		test: test{"internal/worker", "TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber"},
 	},
 	{
 		name:  "a multi-read checks the stamp too",
