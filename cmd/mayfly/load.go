@@ -49,6 +49,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.Float64Var(&w.Zipf, "zipf", 0, "skew of the traffic over the routes; 0 is none (default: 0.8, or 1 on a light day)")
 	flags.IntVar(&w.Details, "details", 0, "give every booking this many `bytes` of random details (default: as the profile has it)")
 	flags.IntVar(&w.GiveUp, "give-up", 0, "customers give up after `N` refusals in a row (default: never, but in an overload 3, or 1 on a light day)")
+	flags.BoolVar(&w.Follow, "follow", false, "follow every route's log with long polls; --follow=false does not (default: on a heavy day)")
 	flags.Var(&f.past, "past", "first grow each route to this size, through the API (default: 100kB, or 0 on a light day)")
 	flags.IntVar(&w.PastRoutes, "past-routes", 0, "grow only route-1 to route-`N` (default: all)")
 	flags.Float64Var(&w.OldShare, "old", 0.05, "`share` of reads and of new customers that turn to a past booking, where a route has any")
@@ -86,6 +87,9 @@ func (f *loadFlags) applyProfile(flags *pflag.FlagSet) {
 	}
 	if !flags.Changed("http") {
 		w.HTTP = defaults.HTTP
+	}
+	if !flags.Changed("follow") {
+		w.Follow = defaults.Follow
 	}
 	w.Past = int(f.past)
 	if !flags.Changed("past") {

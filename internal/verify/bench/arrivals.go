@@ -26,6 +26,9 @@ const callsPerLane = 30_000
 func (l *Load) Begin(at time.Time) {
 	l.start = l.clock.Now().Add(time.Until(at))
 	l.series = series.NewRecorder()
+	if l.Follow {
+		l.follow()
+	}
 	calls := l.Rate * (1 + l.ReadsPerWrite) * l.popularity.total()
 	// Poisson processes add up to one, so each lane can draw its share alone.
 	lanes := min(httpclient.Lanes, 1+int(calls*l.pace.most()/callsPerLane))

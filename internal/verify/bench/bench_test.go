@@ -76,6 +76,8 @@ func TestAgainstACluster(t *testing.T) {
 
 	t.Run("honesty", func(t *testing.T) { testHonesty(t, target) })
 
+	t.Run("followers", func(t *testing.T) { testFollowers(t, target) })
+
 	t.Run("parts", func(t *testing.T) {
 		var (
 			parts            errgroup.Group

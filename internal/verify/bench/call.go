@@ -128,10 +128,15 @@ func (c *call) answered(status int, body []byte, err error) {
 	if c.onlyRefused() {
 		c.times.Admitted = c.tryDue
 	}
-	if wait == 0 {
-		c.try()
+	after(wait, c.try)
+}
+
+// after calls f when d has passed. If that is now, it spares a timer and a goroutine.
+func after(d time.Duration, f func()) {
+	if d == 0 {
+		f()
 	} else {
-		time.AfterFunc(wait, c.try)
+		time.AfterFunc(d, f)
 	}
 }
 
@@ -204,6 +209,9 @@ func (c *call) end() {
 	}
 	if c.timed {
 		c.count(now, decided)
+	}
+	if c.timed && c.route.follower != nil && c.order.Op.Write() && c.Answer.Placed() {
+		c.route.follower.acknowledged(c.Answer.Index, now)
 	}
 	if c.done != nil {
 		close(c.done)

@@ -59,9 +59,11 @@ type route struct {
 	shop     *workload.Shop
 	sale     *workload.Sale // if it has one
 	recorder *history.Recorder
+	follower *follower       // if it has one
 	first    *workload.Order // a write from before the load, to be repeated after it
 	logFrom  uint64          // the run's writes are from this index on
-	logEnd   uint64          // and up to this one, once it is over
+	prepared uint64          // the last of those that came before the load
+	logEnd   uint64          // the last of all, once the run is over
 
 	writes, reads, holds silence
 }

@@ -22,6 +22,8 @@ type Phase struct {
 	OldWrites Figures `json:"old_writes,omitzero"`
 	OldReads  Figures `json:"old_reads,omitzero"`
 
+	Followers Delays `json:"followers,omitzero"`
+
 	Gap       series.Gap `json:"longest_gap"`
 	HoldGap   series.Gap `json:"longest_hold_gap"`
 	Elections *Elections `json:"elections,omitempty"`
@@ -69,6 +71,21 @@ func FiguresOf(t *series.Tally, seconds int) Figures {
 	}
 }
 
+// Delays run from a write's acknowledgment until its route's follower has seen it.
+type Delays struct {
+	Writes int           `json:"writes"`
+	P50    series.Millis `json:"p50_ms"`
+	P99    series.Millis `json:"p99_ms"`
+	Max    series.Millis `json:"max_ms"`
+}
+
+func (d Delays) String() string {
+	if d.Writes == 0 {
+		return "no follower"
+	}
+	return fmt.Sprintf("follower delay p50 %v, follower delay p99 %v, longest %v", d.P50, d.P99, d.Max)
+}
+
 // PerWrite is all that the cluster did, divided by the writes that it decided.
 type PerWrite struct {
 	StoreWrites   float64 `json:"store_writes"`
@@ -103,6 +120,7 @@ func (p *Phase) summarize(seconds []series.Period, maxLag time.Duration) {
 	figures := func(s series.Stream) Figures { return FiguresOf(&sum.Streams[s], p.To-p.From) }
 	p.Writes, p.Reads, p.Sale = figures(series.Writes), figures(series.Reads), figures(series.Sale)
 	p.OldWrites, p.OldReads = figures(series.OldWrites), figures(series.OldReads)
+	p.Followers = Delays{sum.Followed.Count(), sum.Followed.Quantile(0.5), sum.Followed.Quantile(0.99), sum.Followed.Quantile(1)}
 	p.Gap, p.HoldGap = sum.Gap, sum.HoldGap
 	p.Tries, p.HTTP1, p.Spilled = sum.Tries, ratio(sum.HTTP1, sum.Tries), ratio(sum.Spilled, sum.Tries)
 	p.Refusals, p.RefusalP99 = sum.Refusals.Count(), sum.Refusals.Quantile(0.99)

@@ -95,9 +95,11 @@ func (l *Load) stock(ctx context.Context, r *route) error {
 	orders := r.shop.Stock()
 	r.first = orders[0]
 	for _, o := range orders {
-		if _, err := l.insist(ctx, r, o); err != nil {
+		c, err := l.insist(ctx, r, o)
+		if err != nil {
 			return err
 		}
+		r.prepared = c.Answer.Index
 	}
 	return nil
 }

@@ -105,6 +105,7 @@ func (p *Phase) print(w io.Writer) {
 		fmt.Fprintf(w, "  %d tries got 429, 99%% of them within %v; once admitted, writes took p50 %v and p99 %v\n",
 			p.Refusals, p.RefusalP99, p.Writes.AdmittedP50, p.Writes.AdmittedP99)
 	}
+	fmt.Fprintf(w, "  %v\n", p.Followers)
 	fmt.Fprintf(w, "  longest gap %v; for new holds %v; %v\n", p.Gap, p.HoldGap, p.Elections)
 	fmt.Fprintf(w, "  the generator made %d tries, %.0f%% over HTTP/1.1; it sent 99%% within %v, and all within %v\n", p.Tries, 100*p.HTTP1, p.Lag, p.MostLag)
 	if p.Cost.Generator.Processes > 0 {
@@ -192,6 +193,7 @@ func (r *Result) printSummary(w io.Writer) {
 	fmt.Fprintf(w, "%s cores, %s MB, %s store writes and %s letters a write; generator %.2f cores\n",
 		known("%.2f", p.Cost.Cluster.Cores), known("%.0f", float64(p.Cost.Cluster.MemoryBytes)/1e6),
 		known("%.2f", p.Overall.StoreWrites), known("%.2f", p.Overall.Letters), p.Cost.Generator.Cores)
+	fmt.Fprintf(w, "%v%s\n", p.Followers, flag)
 	waits := func(name string, f Figures) {
 		if f.Calls > 0 {
 			fmt.Fprintf(w, "%[1]s p50 %[2]v, %[1]s p99 %[3]v, %[1]s p99.9 %[4]v%[5]s\n", name, f.P50, f.P99, f.P999, flag)

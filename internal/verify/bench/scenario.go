@@ -68,6 +68,9 @@ func (c Config) mostTries() float64 {
 	case Overload:
 		tries *= c.Multiple * float64(1+c.giveUp()) / 2
 	}
+	if c.Follow {
+		tries += c.Rate / float64(max(c.Part.Of, 1)) / 2 // a poll costs about half as much, and each write may end one
+	}
 	return tries + c.OldRate
 }
 
@@ -311,6 +314,7 @@ func (l *Load) showProgress(w io.Writer) {
 func (l *Load) Finish(ctx context.Context, opts check.Options, progress io.Writer) (*Result, error) {
 	defer l.pool.Close()
 	l.stop()
+	followed := l.stopFollowers(ctx)
 	result := &Result{Workload: l.Workload, Routes: l.target.Routes, Parts: 1, Past: l.past,
 		Start: int64(l.start) / 1000, Marks: l.marks, Seconds: l.series.Close(), Gateways: l.pool.Uses()}
 	fmt.Fprintln(progress, "reading back the sailings and the logs")
@@ -323,6 +327,7 @@ func (l *Load) Finish(ctx context.Context, opts check.Options, progress io.Write
 	if err != nil {
 		return result, err
 	}
+	report.Merge(&followed)
 	if auditErr != nil && ctx.Err() == nil {
 		report.Fail(check.Saved, "what was written could not be read back: %v", auditErr)
 	}

@@ -15,7 +15,7 @@ type Profile string
 
 const (
 	// Heavy has details of every size, a few large parties, popularity that shifts,
-	// bursts, and customers who retry a refusal at once.
+	// bursts, customers who retry a refusal at once, and a follower on every log.
 	Heavy Profile = "heavy"
 	// Light has small and even bookings, a steady rate, and customers who heed Retry-After.
 	Light Profile = "light"
@@ -24,7 +24,7 @@ const (
 // Defaults returns the profile's values for the settings that can also be chosen one by one.
 func (p Profile) Defaults() Workload {
 	if p == Heavy {
-		return Workload{Profile: Heavy, Zipf: 0.8, HTTP: httpclient.Either, Past: 100_000}
+		return Workload{Profile: Heavy, Zipf: 0.8, HTTP: httpclient.Either, Past: 100_000, Follow: true}
 	}
 	return Workload{Profile: Light, Zipf: 1, HTTP: 2}
 }
@@ -41,6 +41,8 @@ type Workload struct {
 	// Echoes is the share of writes that are sent again although nothing went
 	// wrong, to test at-most-once. The copies are checked but not timed.
 	Echoes float64 `json:"echoes"`
+	// Follow gives every route a consumer of its log.
+	Follow bool `json:"follow"`
 	// GiveUp is how many refusals in a row make a customer give up. Zero is never.
 	GiveUp int `json:"give_up,omitempty"`
 

@@ -52,7 +52,7 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 				t.Fatal(err)
 			}
 			result, err := Run(t.Context(), target, own, Config{
-				Workload: bench.Workload{Seed: uint64(time.Now().UnixNano()), Rate: 40, ReadsPerWrite: 1, Zipf: 1, Echoes: 0.2, Connections: 1000},
+				Workload: bench.Workload{Seed: uint64(time.Now().UnixNano()), Rate: 40, ReadsPerWrite: 1, Zipf: 1, Echoes: 0.2, Follow: true, Connections: 1000},
 				Faults:   strings.Fields(c.faults), Pause: 6 * time.Second, Outage: 2 * time.Second, Watch: time.Second,
 				CrashDatabase: crash, History: filepath.Join(t.TempDir(), "history"), Progress: t.Output(),
 			})

@@ -149,6 +149,9 @@ func save(t testing.TB, routes ...*h.Route) (paths []string) {
 			for entries, i := r.Entries, 0; clock == 0 && i < len(r.Pages); entries, i = nil, i+1 {
 				out.Page(r.Pages[i], entries)
 			}
+			for i := 0; clock == 0 && i < len(r.Polls); i++ {
+				out.Poll(r.Polls[i])
+			}
 			for _, s := range r.Sightings {
 				out.Sighting(s)
 			}

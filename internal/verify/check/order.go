@@ -9,13 +9,13 @@ import (
 
 // checkRealTime finds any event that began after one with a later place had
 // ended. Walking backwards, it is enough to remember the first such end on each clock.
-func (c *checker) checkRealTime() {
+func (c *checker) checkRealTime(timeline []event) {
 	var firstEnd []*event // by clock, among the events strictly after the present one
-	noted := len(c.timeline)
-	for i := len(c.timeline) - 1; i >= 0; i-- {
-		e := &c.timeline[i]
-		for ; noted-1 > i && e.before(&c.timeline[noted-1]); noted-- {
-			f := &c.timeline[noted-1]
+	noted := len(timeline)
+	for i := len(timeline) - 1; i >= 0; i-- {
+		e := &timeline[i]
+		for ; noted-1 > i && e.before(&timeline[noted-1]); noted-- {
+			f := &timeline[noted-1]
 			if f.ended == nil {
 				continue
 			}

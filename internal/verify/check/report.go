@@ -42,6 +42,7 @@ type Report struct {
 	Unlogged int `json:"unlogged"` // acknowledged writes whose part of the log was trimmed or not read
 	Repeats  int `json:"repeats"`  // decided answers to a write that had one already
 	Resolved int `json:"resolved"` // writes with no decided answer that the log shows to have happened
+	Followed int `json:"followed"` // entries that followers were shown, and that were held against the log
 	// Unmodelled counts the answers whose order was checked but whose content
 	// could not be, because a write of unknown outcome may have come before.
 	Unmodelled int `json:"unmodelled"`
@@ -155,6 +156,7 @@ func (r *Report) Merge(o *Report) {
 	r.Unlogged += o.Unlogged
 	r.Repeats += o.Repeats
 	r.Resolved += o.Resolved
+	r.Followed += o.Followed
 	r.Unmodelled += o.Unmodelled
 	r.Believed += o.Believed
 	r.Unanswered += o.Unanswered
@@ -200,7 +202,8 @@ func (r *Report) evidence(p Promise) string {
 	case AtMostOnce:
 		return fmt.Sprintf("%d repeated answers, %d lost answers found in the log", r.Repeats, r.Resolved)
 	}
-	return fmt.Sprintf("%d answers replayed, %d writes shed, %d recoveries timed", r.Writes+r.Reads-r.Unmodelled, r.Refused, r.Recoveries)
+	return fmt.Sprintf("%d answers replayed, %d entries followed, %d writes shed, %d recoveries timed",
+		r.Writes+r.Reads-r.Unmodelled, r.Followed, r.Refused, r.Recoveries)
 }
 
 // untested names the half of a promise that only an injected fault can test, if

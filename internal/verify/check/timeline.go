@@ -67,7 +67,11 @@ func (c *checker) buildTimeline() {
 	for _, w := range c.writes {
 		c.place(w)
 	}
-	slices.SortFunc(c.timeline, func(e, f event) int {
+	sortEvents(c.timeline)
+}
+
+func sortEvents(events []event) {
+	slices.SortFunc(events, func(e, f event) int {
 		switch {
 		case e.before(&f):
 			return -1

@@ -76,6 +76,7 @@ type server struct {
 	http1       *fasthttp.HostClient
 	open, inUse atomic.Int64 // its connections, and the exchanges that need one
 	http2       [Lanes]shared
+	polls       shared
 }
 
 // New returns a pool that has at most so many HTTP/1.1 connections.
@@ -119,6 +120,7 @@ func (p *Pool) Close() {
 
 func (s *server) retire() {
 	s.http1.CloseIdleConnections()
+	s.polls.retire()
 	for i := range s.http2 {
 		s.http2[i].retire()
 	}
@@ -174,6 +176,14 @@ func (p *Pool) Start(lane int, request func() Request, answer Answer) Transport 
 	}
 	p.startHTTP2(s, &s.http2[lane%Lanes], request(), counted)
 	return transport
+}
+
+// StartPoll begins an exchange that is meant to wait, with the nth server, counting round.
+// It takes HTTP/2 connections that only polls use, and does not make the server seem busy.
+func (p *Pool) StartPoll(nth int, request Request, answer Answer) {
+	servers := *p.servers.Load()
+	s := servers[nth%len(servers)]
+	p.startHTTP2(s, &s.polls, request, answer)
 }
 
 // choose takes the less busy of two servers, and so steers round one that hangs.

@@ -57,6 +57,7 @@ const (
 	refusal
 	decided
 	refused
+	followed
 	gap
 	holdGap
 )
@@ -109,6 +110,11 @@ func (r *Recorder) Decided(c Call, now time.Duration) {
 // Refused counts a call that was shed, and given up.
 func (r *Recorder) Refused(s Stream, due time.Duration) {
 	r.leave(note{what: refused, Call: Call{Stream: s, Due: due}})
+}
+
+// Followed notes when a follower saw a write.
+func (r *Recorder) Followed(acknowledged, now time.Duration) {
+	r.leave(note{what: followed, Call: Call{Due: acknowledged}, now: now})
 }
 
 // Gap notes that a route was silent from since until now.
@@ -166,6 +172,8 @@ func (r *Recorder) count(n *note) {
 		t.decided(n.Call, n.now)
 	case refused:
 		t.Refused++
+	case followed:
+		p.Followed.Record(wait)
 	case gap:
 		for i := first; i <= last; i++ {
 			r.seconds[i].Gap = r.seconds[i].Gap.Longer(Gap{n.route, In(wait)})

@@ -70,6 +70,10 @@ type Period struct {
 	// HoldGap is the same for new holds alone.
 	HoldGap Gap `json:"hold_gap"`
 
+	// Followed is how long after each write's acknowledgment its route's follower saw it,
+	// or zero if the follower was first.
+	Followed Histogram `json:"followed"`
+
 	// Lag is how late the generator itself was in sending each try. It is part of every wait.
 	Lag Histogram `json:"lag"`
 	// Refusals are how long each 429 took to come.
@@ -115,6 +119,7 @@ func (p *Period) Add(o *Period) {
 	}
 	p.Gap = p.Gap.Longer(o.Gap)
 	p.HoldGap = p.HoldGap.Longer(o.HoldGap)
+	p.Followed.Add(o.Followed)
 	p.Lag.Add(o.Lag)
 	p.Refusals.Add(o.Refusals)
 	p.Tries += o.Tries

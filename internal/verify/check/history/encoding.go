@@ -12,6 +12,7 @@ const (
 	tagEntry
 	tagPage
 	tagSighting
+	tagPoll
 )
 
 type encoder struct{ codec.Writer }
@@ -72,6 +73,17 @@ func (e *encoder) page(p Page) {
 	e.Bool(p.Last)
 }
 
+func (e *encoder) poll(p Poll) {
+	e.Byte(tagPoll)
+	e.Int(int64(p.Start))
+	e.Int(int64(p.End - p.Start))
+	e.Uint(p.From)
+	e.Uint(p.Next)
+	e.Uint(uint64(p.Listing.Count))
+	e.Uint(p.Listing.Last)
+	e.digest(p.Listing.Digest)
+}
+
 func (e *encoder) sighting(s Sighting) {
 	e.Byte(tagSighting)
 	e.Uint(s.Term)
@@ -117,6 +129,9 @@ func (r *Route) decode(block []byte, clock int) error {
 			r.Entries = append(r.Entries, Entry{d.request(), d.answer()})
 		case tagPage:
 			r.Pages = append(r.Pages, Page{Time(d.Int()), d.Uint(), d.Uint(), d.Bool(), clock})
+		case tagPoll:
+			start := Time(d.Int())
+			r.Polls = append(r.Polls, Poll{start, start + Time(d.Int()), d.Uint(), d.Uint(), Listing{int(d.Uint()), d.Uint(), d.digest()}, clock})
 		case tagSighting:
 			r.Sightings = append(r.Sightings, Sighting{d.Uint(), d.Uint(), d.Byte()})
 		default:

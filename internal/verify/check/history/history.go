@@ -83,9 +83,10 @@ const (
 	Retire
 	ReadSailing
 	ReadBooking
+	ReadLog
 )
 
-var ops = []string{"unknown", "open", "hold", "sell", "release", "refund", "retire", "read-sailing", "read-booking"}
+var ops = []string{"unknown", "open", "hold", "sell", "release", "refund", "retire", "read-sailing", "read-booking", "read-log"}
 
 // Write reports whether the op takes a place in the log.
 func (o Op) Write() bool    { return o < ReadSailing }
@@ -240,6 +241,38 @@ type Page struct {
 	Clock      int
 }
 
+// A Poll is one call of the log by a follower, which claims to list every write with
+// From <= index < Next. The entries are recorded in full when the log is read at the end.
+type Poll struct {
+	Start, End Time
+	From, Next uint64
+	Listing    Listing
+	Clock      int
+}
+
+// A Listing stands for a list of entries that is only ever compared.
+type Listing struct {
+	Count  int
+	Last   uint64 // the index of the last
+	Digest Digest // of all that is in them, in order
+}
+
+// ListingOf returns the listing of some entries.
+func ListingOf(entries []Entry) Listing {
+	if len(entries) == 0 {
+		return Listing{}
+	}
+	e := encoder{make([]byte, 0, 128*len(entries))}
+	for i := range entries {
+		e.entry(&entries[i])
+	}
+	return Listing{len(entries), entries[len(entries)-1].Answer.Index, DigestOf(e.Writer)}
+}
+
+func (l Listing) String() string {
+	return fmt.Sprintf("%d entries up to index %d (#%x)", l.Count, l.Last, l.Digest)
+}
+
 // A Sighting is the admin port showing a node as the leader of a term.
 type Sighting struct {
 	Term, Incarnation uint64
@@ -252,5 +285,6 @@ type Route struct {
 	Tries     []Try
 	Entries   []Entry
 	Pages     []Page
+	Polls     []Poll
 	Sightings []Sighting
 }

@@ -112,6 +112,14 @@ func (r *Recorder) Page(p Page, entries []Entry) {
 	}
 }
 
+// Poll records one call of a follower.
+func (r *Recorder) Poll(p Poll) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.open.poll(p)
+	r.flush(blockSize)
+}
+
 // Sighting records a leader.
 func (r *Recorder) Sighting(s Sighting) {
 	r.mu.Lock()
