@@ -95,15 +95,18 @@ type Process struct {
 
 // A Signal is the body of POST /v1/processes/{id}/signal.
 type Signal struct {
-	Signal string `json:"signal"` // KILL, STOP or CONT
+	Signal string `json:"signal"` // KILL, STOP, CONT or STUTTER
 	// DownMS, with KILL, is how long a server stays dead. Its data_dir may be
 	// changed meanwhile; CONT ends the wait early.
 	DownMS int64 `json:"down_ms,omitempty"`
 }
 
-// Number returns the signal's number, if it is one of the three.
+// Stutter stops a process for 60 ms in every 80, until it ends or gets another signal.
+const Stutter = "STUTTER"
+
+// Number returns the signal's number, if it is one of the four. A stutter begins with a stop.
 func (s Signal) Number() (syscall.Signal, bool) {
-	n, ok := map[string]syscall.Signal{"KILL": syscall.SIGKILL, "STOP": syscall.SIGSTOP, "CONT": syscall.SIGCONT}[s.Signal]
+	n, ok := map[string]syscall.Signal{"KILL": syscall.SIGKILL, "STOP": syscall.SIGSTOP, "CONT": syscall.SIGCONT, Stutter: syscall.SIGSTOP}[s.Signal]
 	return n, ok
 }
 

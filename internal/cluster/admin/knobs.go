@@ -39,7 +39,7 @@ func (s *Server) postSignal(w http.ResponseWriter, r *http.Request) {
 
 func checkSignal(w http.ResponseWriter, s Signal) bool {
 	if _, ok := s.Number(); !ok || s.DownMS < 0 || s.DownMS > maxDownMS || s.DownMS > 0 && s.Signal != "KILL" {
-		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "signal is KILL, STOP or CONT, and down_ms, of at most a day, goes with KILL")
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "signal is KILL, STOP, CONT or STUTTER, and down_ms, of at most a day, goes with KILL")
 		return false
 	}
 	return true

@@ -33,6 +33,7 @@ type Agent struct {
 	supervisor *supervisor.Supervisor
 	control    *httpjson.Client
 	ledger     ledger
+	stutter    stutter
 
 	mu       sync.Mutex
 	children map[string]Child           // by ID
@@ -144,6 +145,10 @@ func (a *Agent) signal(ctx context.Context, s admin.Signals) (done admin.Signall
 	if !ok {
 		return done
 	}
+	stutters := s.Signal.Signal == admin.Stutter
+	if !stutters {
+		a.stutter.remove(s.IDs)
+	}
 	wanted := map[string]bool{}
 	for _, id := range s.IDs {
 		wanted[id] = true
@@ -159,12 +164,26 @@ func (a *Agent) signal(ctx context.Context, s admin.Signals) (done admin.Signall
 		}
 	}
 	for _, w := range victims {
-		if syscall.Kill(w.PID, sig) == nil {
+		var reached bool
+		if stutters {
+			reached = a.stutter.add(w.ID, w.PID)
+		} else {
+			reached = syscall.Kill(w.PID, sig) == nil
+		}
+		if reached {
 			done.Signalled = append(done.Signalled, w.ID)
 		}
 	}
 	for _, status := range a.supervisor.Status() {
-		if wanted[status.ID] && a.supervisor.Signal(status.ID, sig, time.Duration(s.DownMS)*time.Millisecond) {
+		var reached bool
+		switch {
+		case !wanted[status.ID]:
+		case stutters:
+			reached = status.PID != 0 && a.stutter.add(status.ID, status.PID)
+		default:
+			reached = a.supervisor.Signal(status.ID, sig, time.Duration(s.DownMS)*time.Millisecond)
+		}
+		if reached {
 			done.Signalled = append(done.Signalled, status.ID)
 		}
 	}
