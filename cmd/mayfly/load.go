@@ -229,18 +229,29 @@ func (f *loadFlags) connect(ctx context.Context) (err error) {
 
 // output says how a result is given.
 type output struct {
-	json bool
-	file string
+	json    bool
+	file    string
+	compact bool
 }
 
 func (o *output) register(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.json, "json", false, "print the result as JSON")
 	flags.StringVar(&o.file, "out", "", "also save the result as JSON in this `file`")
+	flags.BoolVar(&o.compact, "compact", false, "leave each second's histograms out of the JSON")
 }
 
-func (o *output) give(w io.Writer, result interface{ Print(io.Writer) }) error {
+// A report is the result of bench or of chaos.
+type report interface {
+	Print(io.Writer)
+	Compact()
+}
+
+func (o *output) give(w io.Writer, result report) error {
 	if !o.json {
 		result.Print(w)
+	}
+	if o.compact {
+		result.Compact()
 	}
 	data, err := json.Marshal(result)
 	if err == nil && o.json {

@@ -51,6 +51,7 @@ func TestAgainstACluster(t *testing.T) {
 			p := r.Phases[len(r.Phases)-1]
 			if r.Err() != nil || r.Check.Unlogged+r.Check.Unmodelled > 0 || r.Check.Repeats == 0 || p.Writes.Succeeded < 0.8 ||
 				(r.Past.PastBookings > 0) != (i > 0) || (p.Sale.Calls > 0) != (scenario == Sale) ||
+				(r.Slowdown > 0) != (r.Phases[len(r.Phases)/2].Name == "onset") ||
 				!regexp.MustCompile(`write p99 \d+\.\d ms.*\n$`).MatchString(text.String()) {
 				t.Error(&text)
 			}

@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -33,7 +32,7 @@ type follower struct {
 	next     uint64 // it has seen every write before this index
 	unseen   []acknowledgment
 	stopped  bool
-	verdict  check.Report // on an answer that stopped it
+	wrong    error // the answer that stopped it, if one did
 }
 
 // An acknowledgment is a write's decided answer reaching its customer.
@@ -91,15 +90,11 @@ func (f *follower) answered(p history.Poll, status int, body []byte) time.Durati
 		f.gateway++
 		f.failures++
 		return f.load.Profile.backoff(f.failures, status == 429)
-	case status == 410:
+	case status == 410: // the log was trimmed ahead of it, and it stays behind
 		f.stopped = true
-		f.verdict.Doubt(check.NeverWrong, "%s: the log was trimmed ahead of its follower", f.route.name)
 	default:
-		f.failures = 0
-		if err := f.see(p, status, body); err != nil {
-			f.stopped = true
-			f.verdict.Fail(check.NeverWrong, "%s: a follower's call from %d: %v", f.route.name, p.From, err)
-		}
+		f.wrong = f.see(p, status, body)
+		f.failures, f.stopped = 0, f.wrong != nil
 	}
 	return 0
 }
@@ -131,22 +126,22 @@ func (f *follower) see(p history.Poll, status int, body []byte) error {
 	return nil
 }
 
-// behind reports whether the route's follower has yet to see an acknowledged write.
-func (r *route) behind() bool {
-	r.follower.mu.Lock()
-	defer r.follower.mu.Unlock()
-	return !r.follower.stopped && len(r.follower.unseen) > 0
+// catchingUp reports whether the follower may yet see an acknowledged write.
+func (f *follower) catchingUp() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.stopped && len(f.unseen) > 0
 }
 
 // stop ends the following. A write that is still unseen counts at its wait so far.
-func (f *follower) stop() *check.Report {
+func (f *follower) stop() (unseen int, wrong error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.stopped = true
 	for _, a := range f.unseen {
 		f.load.series.Followed(a.at, f.load.Elapsed())
 	}
-	return &f.verdict
+	return len(f.unseen), f.wrong
 }
 
 // stopFollowers lets them catch up for a while, and returns what their history does not show.
@@ -156,15 +151,18 @@ func (l *Load) stopFollowers(ctx context.Context) (verdict check.Report) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.Drain)
 	defer cancel()
-	for slices.ContainsFunc(l.routes, (*route).behind) && ctx.Err() == nil {
-		time.Sleep(restFor)
-	}
 	behind := 0
 	for _, r := range l.routes {
-		if r.behind() {
+		for r.follower.catchingUp() && ctx.Err() == nil {
+			time.Sleep(restFor)
+		}
+		unseen, wrong := r.follower.stop()
+		if wrong != nil {
+			verdict.Fail(check.NeverWrong, "%s: a follower got a wrong answer: %v", r.name, wrong)
+		}
+		if unseen > 0 {
 			behind++
 		}
-		verdict.Merge(r.follower.stop())
 	}
 	if behind > 0 {
 		verdict.Doubt(check.NeverWrong, "the followers of %d routes never saw every acknowledged write", behind)

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -319,5 +320,33 @@ func TestCountsFromASilentServerAreDoubted(t *testing.T) {
 	p.printCost(&text)
 	if !strings.Contains(text.String(), "DOUBTFUL: store-3") {
 		t.Error(&text)
+	}
+}
+
+func TestTheSummaryIsShortAndSurvivesCompacting(t *testing.T) {
+	const slow = "stutter-all"
+	r := Result{Scenario: slow, Parts: 1, Check: new(check.Report), Invalid: []string{strings.Repeat("a long story ", 1000)},
+		Phases:  []Phase{{To: 1}, {From: 1, To: 2}, {Name: slow, From: 2, To: 3}},
+		Seconds: []series.Period{second(100, 40*time.Millisecond, 0), second(100, time.Second, 0), second(100, 80*time.Millisecond, 0)}}
+	r.Summarize()
+	var full, compact strings.Builder
+	r.printSummary(&full)
+	if full.Len() > 1500 || !strings.Contains(full.String(), "ratio 2.00") {
+		t.Error(&full)
+	}
+
+	r.Compact()
+	path := filepath.Join(t.TempDir(), "result.json")
+	data, _ := json.Marshal(r)
+	if err := os.WriteFile(path, data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	saved, err := Merge(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	saved.printSummary(&compact)
+	if compact.String() != full.String() || saved.AddWindow("all:0-3") == nil {
+		t.Error(&compact)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 )
 
@@ -165,6 +166,7 @@ func known(format string, value float64) string {
 }
 
 // printSummary ends with the phase that the scenario is about: of several, the one with the longest gap.
+// It stays under 1,500 characters, for tools that keep only the end of the output.
 func (r *Result) printSummary(w io.Writer) {
 	var p *Phase
 	for i := range r.Phases {
@@ -183,16 +185,18 @@ func (r *Result) printSummary(w io.Writer) {
 		return
 	}
 	r.printScenario(w, p)
-	verdict, flag := "every answer right", ""
+	verdict, flag := "valid, and every answer right", ""
 	if err := r.Err(); err != nil {
-		verdict, flag = "FAILED: "+strings.ReplaceAll(err.Error(), "\n", "; "), " (FAILED: do not quote)"
+		verdict, flag = fmt.Sprintf("FAILED: %.400s", strings.ReplaceAll(err.Error(), "\n", "; ")), " (FAILED: do not quote)"
 	}
+	if r.Check != nil {
+		verdict = fmt.Sprintf("%d wrong answers; %s", r.Check.Violations(), verdict)
+	}
+	fmt.Fprintln(w, verdict)
 	refused, unanswered := p.undecided()
-	fmt.Fprintf(w, "%.0f writes/s, %.0f reads/s, %d unanswered, %d refused, longest gap %v, %s\n",
-		p.Writes.Goodput+p.OldWrites.Goodput, p.Reads.Goodput+p.OldReads.Goodput, unanswered, refused, p.Gap.Length, verdict)
-	fmt.Fprintf(w, "%s cores, %s MB, %s store writes and %s letters a write; generator %.2f cores\n",
-		known("%.2f", p.Cost.Cluster.Cores), known("%.0f", float64(p.Cost.Cluster.MemoryBytes)/1e6),
-		known("%.2f", p.Overall.StoreWrites), known("%.2f", p.Overall.Letters), p.Cost.Generator.Cores)
+	fmt.Fprintf(w, "%.0f writes/s, %.0f reads/s, %d unanswered, %d refused, longest gap %v\n",
+		p.Writes.Goodput+p.OldWrites.Goodput, p.Reads.Goodput+p.OldReads.Goodput, unanswered, refused, p.Gap.Length)
+	p.summarizeCost(w)
 	fmt.Fprintf(w, "%v%s\n", p.Followers, flag)
 	waits := func(name string, f Figures) {
 		if f.Calls > 0 {
@@ -205,12 +209,37 @@ func (r *Result) printSummary(w io.Writer) {
 	waits("write", p.Writes)
 }
 
+func (p *Phase) summarizeCost(w io.Writer) {
+	c := &p.Cost
+	fmt.Fprintf(w, "%s cores, %s MB, %s MB at most", known("%.2f", c.Cluster.Cores),
+		known("%.0f", float64(c.Cluster.MemoryBytes)/1e6), known("%.0f", float64(c.MostMemory)/1e6))
+	for _, kind := range slices.Sorted(maps.Keys(c.Kinds)) {
+		fmt.Fprintf(w, "; %s %.2f", kind, c.Kinds[kind].Cores)
+	}
+	fmt.Fprintf(w, "\n%s store writes (%s parts), %.2f empty ones, %.2f store reads and %s letters a write\n",
+		known("%.2f", p.Overall.StoreWrites), known("%.2f", p.Overall.WriteParts), p.Overall.StorePolls, p.Overall.StoreReads, known("%.2f", p.Overall.Letters))
+	fmt.Fprintf(w, "generator %.2f cores, %d MB, 99%% sent within %v and all within %v; its machine had %.1f cores busy and %.1f stolen\n",
+		c.Generator.Cores, c.Generator.MemoryBytes/1e6, p.Lag, p.MostLag, c.Machine.Busy, c.Machine.Stolen)
+}
+
+// churn says how much moved in a phase. If it grows when everything is slow, the cluster flaps.
+func (p *Phase) churn() string {
+	if p.Cost.Counters == nil {
+		return fmt.Sprintf("%v; launches not counted", p.Elections)
+	}
+	return fmt.Sprintf("%v; %d launches", p.Elections, p.Cost.Counters[admin.WorkersStarted])
+}
+
 func (r *Result) printScenario(w io.Writer, p *Phase) {
 	before := &r.Phases[0]
 	switch {
 	case r.Scenario == Sale:
 		fmt.Fprintf(w, "sale: %.0f writes/s at p99 %v; the other routes went from %v to %v (%+.1f%%)\n",
 			p.Sale.Goodput, p.Sale.P99, before.Writes.P99, p.Writes.P99, 100*(p.Writes.P99/before.Writes.P99-1))
+	case r.Slowdown > 0:
+		fmt.Fprintf(w, "%s: writes had a p99 of %v before, and %v from %v after it began: ratio %.2f\n",
+			p.Name, before.Writes.P99, p.Writes.P99, Onset, float64(r.Slowdown))
+		fmt.Fprintf(w, "before: %s. At the onset: %s. From then on: %s\n", before.churn(), r.Phases[1].churn(), p.churn())
 	case r.Recovery != nil:
 		back := fmt.Sprintf("back to normal (p99 was %v before) after %d s", before.Writes.P99, *r.Recovery)
 		if *r.Recovery < 0 {

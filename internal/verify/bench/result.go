@@ -30,14 +30,16 @@ type Result struct {
 	Phases  []Phase  `json:"phases"`
 	// Recovery is how many seconds after an overload the waits were back to
 	// normal, or -1 if they never were.
-	Recovery *int             `json:"recovery_s,omitempty"`
+	Recovery *int `json:"recovery_s,omitempty"`
+	// Slowdown is write p99 with a slow part, after its onset, over what it was before.
+	Slowdown series.Millis    `json:"slowdown,omitempty"` // it has the type of a wait because it can be for ever
 	Check    *check.Report    `json:"check"`
 	Gateways []httpclient.Use `json:"gateways"`
 	Marks    []Mark           `json:"marks,omitempty"`
 	Sweeps   []Sweep          `json:"sweeps,omitempty"`
 
-	Points  []Point         `json:"series"`  // for plots
-	Seconds []series.Period `json:"seconds"` // what all the figures are computed from
+	Points  []Point         `json:"series"`            // for plots
+	Seconds []series.Period `json:"seconds,omitempty"` // what all the figures are computed from
 }
 
 // A Point is one second.
@@ -68,7 +70,17 @@ func (r *Result) Summarize() {
 	if r.Scenario == Overload && len(r.Phases) >= 3 {
 		r.Recovery = new(r.recovery(r.Phases[0], r.Phases[2]))
 	}
+	_, slow := slowPartNamed(r.Scenario)
+	if slow && len(r.Phases) >= 3 && r.Phases[0].Writes.P99 > 0 && r.Phases[0].Writes.P99 != series.Forever {
+		r.Slowdown = r.Phases[2].Writes.P99 / r.Phases[0].Writes.P99
+	}
 }
+
+// Compact drops each second's histograms, which are most of a result. It can then
+// still be shown and plotted, but neither merged nor given a window.
+func (r *Result) Compact() { r.Seconds = nil }
+
+var errCompact = errors.New("a compact result has no histograms to add up")
 
 // recovery finds the first second from which things are normal: nothing is refused for
 // good, and write p99 is within half as much again as it was before. That must hold in
@@ -96,7 +108,8 @@ const Promised = 5 * time.Second
 
 // judgeSilences holds a benchmark's gaps against the promise that a leader returns.
 // A kill is over in an instant, so a long gap after one breaks it. Any other long gap
-// may have had a fault behind it, or not.
+// may have had a fault behind it, or not. A call that was sent to a gateway which has
+// vanished says nothing of its route, and is the only one waiting if the route is quiet.
 func (r *Result) judgeSilences() {
 	if r.Check == nil {
 		return
@@ -109,6 +122,9 @@ func (r *Result) judgeSilences() {
 		if killed && p.HoldGap.Length > series.In(Promised) {
 			r.Check.Fail(check.NeverWrong, "%s at second %d: no new hold was decided for %v", p.Name, p.From, p.HoldGap)
 		}
+	}
+	if r.Scenario == VanishedGateway {
+		return
 	}
 	whole := series.Sum(r.Seconds, 0, len(r.Seconds))
 	if gap := whole.Gap.Longer(whole.HoldGap); gap.Length > series.In(Promised) {
@@ -155,6 +171,10 @@ func Merge(paths ...string) (*Result, error) {
 		switch {
 		case err != nil:
 			return nil, err
+		case r.Seconds == nil && len(paths) == 1:
+			return r, nil
+		case r.Seconds == nil:
+			return nil, fmt.Errorf("%s: %w", path, errCompact)
 		case sum == nil:
 			sum = r
 			if len(paths) > 1 {
@@ -232,6 +252,9 @@ func (r *Result) Broken() bool { return r.Check != nil && r.Check.Violations() >
 // AddWindow adds a phase and a mark for "name:from-to". The times are seconds
 // from the start, or Unix seconds.
 func (r *Result) AddWindow(spec string) error {
+	if r.Seconds == nil {
+		return errCompact
+	}
 	var p Phase
 	name, times, _ := strings.Cut(spec, ":")
 	if _, err := fmt.Sscanf(times, "%d-%d", &p.From, &p.To); err != nil || p.To <= p.From {

@@ -27,8 +27,14 @@ const (
 	Storm      = "storm"       // 30% of the workers are killed together
 )
 
-// Scenarios lists them.
-var Scenarios = []string{Steady, Sale, Overload, SlowShard, DeadShard, KillLeader, Storm}
+// Scenarios lists them, and the slow parts.
+var Scenarios = func() []string {
+	names := []string{Steady, Sale, Overload, SlowShard, DeadShard, KillLeader, Storm}
+	for _, p := range SlowParts {
+		names = append(names, p.Name)
+	}
+	return names
+}()
 
 // Config describes a benchmark.
 type Config struct {
@@ -83,9 +89,10 @@ func (c Config) EnoughCores() int {
 
 // A step is one phase of a scenario.
 type step struct {
-	name  string
-	pace  float64
-	enter func(context.Context) error // may be nil
+	name   string
+	pace   float64
+	enter  func(context.Context) error // may be nil
+	length time.Duration               // Config.Duration, if zero
 }
 
 // Run runs a benchmark. It returns a result even with an error, if there was
@@ -132,26 +139,31 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 // plan returns the scenario's steps, and what undoes any fault among them.
 func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() error, err error) {
 	undo = func() error { return nil }
-	before := step{"before", 1, nil}
+	before := step{name: "before", pace: 1}
 	switch cfg.Scenario {
 	case Steady:
-		return []step{{Steady, 1, nil}}, undo, nil
+		return []step{{name: Steady, pace: 1}}, undo, nil
 	case Sale:
 		start, err := l.prepareSale(ctx, cfg.SaleRate)
-		return []step{before, {Sale, 1, start}}, undo, err
+		return []step{before, {name: Sale, pace: 1, enter: start}}, undo, err
 	case Overload:
-		return []step{before, {Overload, cfg.Multiple, nil}, {"after", 1, nil}}, undo, nil
+		return []step{before, {name: Overload, pace: cfg.Multiple}, {name: "after", pace: 1}}, undo, nil
 	case SlowShard, DeadShard:
 		if !l.Part.first() {
-			return []step{before, {cfg.Scenario, 1, nil}}, undo, nil
+			return []step{before, {name: cfg.Scenario, pace: 1}}, undo, nil
 		}
 		harm, undo, err := l.prepareShardFault(ctx, cfg)
-		return []step{before, {cfg.Scenario, 1, harm}}, undo, err
+		return []step{before, {name: cfg.Scenario, pace: 1, enter: harm}}, undo, err
 	case KillLeader, Storm:
-		kills := slices.Repeat([]step{{cfg.Scenario, 1, l.killer(cfg.Scenario)}}, max(cfg.Repeat, 1))
+		kills := slices.Repeat([]step{{name: cfg.Scenario, pace: 1, enter: l.killer(cfg.Scenario)}}, max(cfg.Repeat, 1))
 		return append([]step{before}, kills...), undo, nil
 	}
-	return nil, nil, fmt.Errorf("unknown scenario %q: there are %v", cfg.Scenario, Scenarios)
+	part, ok := slowPartNamed(cfg.Scenario)
+	if !ok {
+		return nil, nil, fmt.Errorf("unknown scenario %q: there are %v", cfg.Scenario, Scenarios)
+	}
+	steps, undo = l.planSlowPart(part)
+	return append([]step{before}, steps...), undo, nil
 }
 
 func (l *Load) prepareSale(ctx context.Context, rate float64) (start func(context.Context) error, err error) {
@@ -175,7 +187,7 @@ func (l *Load) prepareSale(ctx context.Context, rate float64) (start func(contex
 
 // prepareShardFault picks the shard under the leader of the first route.
 func (l *Load) prepareShardFault(ctx context.Context, cfg Config) (harm func(context.Context) error, undo func() error, err error) {
-	leader, err := l.firstLeader(ctx)
+	leader, err := l.target.firstLeader(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -193,12 +205,12 @@ func (l *Load) prepareShardFault(ctx context.Context, cfg Config) (harm func(con
 }
 
 // firstLeader waits until the admin port shows a leader of the first route.
-func (l *Load) firstLeader(ctx context.Context) (admin.Node, error) {
+func (t *Target) firstLeader(ctx context.Context) (admin.Node, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
 		var r admin.Route
-		err := l.target.Ask(ctx, "GET", "/v1/routes/"+routeName(1), nil, &r)
+		err := t.Ask(ctx, "GET", "/v1/routes/"+routeName(1), nil, &r)
 		switch {
 		case err != nil:
 			return admin.Node{}, fmt.Errorf("waiting for a leader of %s: %w", routeName(1), err)
@@ -223,7 +235,7 @@ func (l *Load) killer(scenario string) func(context.Context) error {
 	rng := l.dice(diceOfFaults)
 	choose := func(ctx context.Context) (ids []string, err error) {
 		if scenario == KillLeader {
-			leader, err := l.firstLeader(ctx)
+			leader, err := l.target.firstLeader(ctx)
 			return []string{leader.Worker}, err
 		}
 		workers, err := l.target.Processes(ctx, admin.KindWorker)
@@ -262,7 +274,7 @@ func (l *Load) schedule(cfg Config, steps []step) {
 	at := cfg.Warmup
 	for _, s := range steps {
 		l.pace.set(at, s.pace)
-		at += cfg.Duration
+		at += cmp.Or(s.length, cfg.Duration)
 	}
 	l.pace.set(at, 0)
 }
@@ -282,7 +294,7 @@ func (l *Load) play(ctx context.Context, cfg Config, steps []step) (phases []Pha
 				return phases, err
 			}
 		}
-		to := from + cfg.Duration
+		to := from + cmp.Or(s.length, cfg.Duration)
 		if err := Sleep(ctx, to-l.Elapsed()); err != nil {
 			return phases, err
 		}

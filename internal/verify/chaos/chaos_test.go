@@ -31,6 +31,8 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 		{"the operator", "", "swap-shards run-a-copy back-up"},
 		{"lost disks", "", "unmount-shards flip-bit"},
 		{"programs", "", "wrong-worker changed-worker"},
+		{"slow parts", "--gateways=2", "stutter-mailbox stutter-leaders stutter-gateway"},
+		{"slow parts of shared workers", "--nodes-per-worker=2", "stutter-leaders stutter-shard stutter-all"},
 		{"everything at once", "", "mayhem"},
 		{"postgres", "", "kill-leaders crash-database storm"},
 	} {

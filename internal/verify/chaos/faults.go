@@ -17,8 +17,8 @@ type fault struct {
 }
 
 // The set "safety" attacks the promises, "operator" is the part of it that people do,
-// and "goals" measures what recycling costs.
-var faults = []fault{
+// "slow" the part that is slow and not dead, and "goals" measures what recycling costs.
+var faults = append([]fault{
 	{"kill-workers", "safety", "SIGKILL a tenth of the workers, three times", killWorkers},
 	{"kill-leaders", "safety goals", "SIGKILL the leaders of some routes", killLeaders},
 	{"kill-majorities", "safety", "SIGKILL a majority of the nodes of some routes", killMajorities},
@@ -67,7 +67,7 @@ var faults = []fault{
 	{"backstop", "goals", "leaders hang while there is no traffic and no keeper", backstop},
 	{"calm", "goals", "no fault, and no random kills", calm},
 	{"idle", "goals", "no fault, and no traffic", idle},
-}
+}, slowFaults()...)
 
 // Catalog describes the faults and their sets, one a line.
 func Catalog() string {
