@@ -170,3 +170,36 @@ func BenchmarkRestart(b *testing.B) {
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "MB-of-heap")
 	check(b, s.Close())
 }
+
+// The cleaner lets go of the lock between finding a file dead and forgetting it.
+func TestADeadFileThatIsFilledAgainIsKept(t *testing.T) {
+	s := mustOpen(t, newDisk())
+	defer s.Close()
+	claim, b := mustClaim(t, s, "p"), table("t", 2, 5000)
+	check(t, s.Write(t.Context(), claim, b))
+	check(t, s.Write(t.Context(), claim, undo(b)))
+	dead := s.segmentsWhere(s.isDead)
+	check(t, s.Write(t.Context(), claim, b))
+	if len(dead) != 1 || dead[0].held == 0 {
+		t.Fatal("the table was not put in a dead file")
+	}
+	if len(s.retire(dead)) > 0 {
+		t.Error("a file with live values is to be removed")
+	}
+}
+
+func TestAWalkKeepsItsDeadFiles(t *testing.T) {
+	s := mustOpen(t, newDisk())
+	defer s.Close()
+	claim, b := mustClaim(t, s, "p"), table("t", 2, 5000)
+	check(t, s.Write(t.Context(), claim, b))
+	v, ended := &slowVisitor{newContents(), make(chan struct{}), make(chan struct{})}, make(chan error)
+	go func() { ended <- s.Walk(v) }()
+	<-v.begun
+	check(t, s.Write(t.Context(), claim, undo(b)))
+	if dead := s.segmentsWhere(s.isDead); len(dead) > 0 {
+		t.Errorf("%v may be removed, though the walk has yet to read it", dead[0].id)
+	}
+	close(v.resume)
+	check(t, <-ended)
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -303,5 +304,22 @@ func TestCallsStartedTogetherShareASync(t *testing.T) {
 	writes.Wait()
 	if n := syncs.Load(); n != 1 {
 		t.Errorf("they took %d", n)
+	}
+}
+
+// The power cuts of the other tests show when the store must sync, on a folder in memory. This
+// shows that a real folder passes those calls on: the system refuses to sync a pipe.
+func TestSyncsReachTheSystem(t *testing.T) {
+	r, w, err := os.Pipe()
+	check(t, err)
+	defer r.Close()
+	if (osFile{w}).sync() == nil {
+		t.Error("a file is not synced")
+	}
+	if (&osFolder{self: w}).sync() == nil {
+		t.Error("the store's folder is not synced")
+	}
+	if syncOpened(w, nil) == nil {
+		t.Error("the folders around it are not synced")
 	}
 }

@@ -18,6 +18,9 @@ const (
 	tx          = "internal/node/rsm/tx.go"
 )
 
+// manyCrashes has TestRandomCrashes run as many seeds as it does in CI.
+var manyCrashes = []string{"-crash-seeds", "100", "-failfast"}
+
 var guards = []guard{
 	// The store.
 	{
@@ -148,6 +151,38 @@ var guards = []guard{
 		name:  "disk: every value that is read is checked",
 		edits: []edit{{"store/diskstore/read.go", "if checksum(value) != at.sum {", "if false {"}},
 		test:  test{"store/diskstore", "TestDamageToEveryFile"},
+	},
+	{
+		name:  "disk: a real file is synced",
+		edits: []edit{{"store/diskstore/folder_linux.go", "err := unix.Fdatasync(int(f.Fd()))", "var err error"}},
+		test:  test{"store/diskstore", "TestSyncsReachTheSystem"},
+	},
+	{
+		name:  "disk: a real folder is synced",
+		edits: []edit{{"store/diskstore/folder.go", "return f.self.Sync()", "return nil"}},
+		test:  test{"store/diskstore", "TestSyncsReachTheSystem"},
+	},
+	{
+		name:  "disk: a restart cuts off a torn frame",
+		edits: []edit{{"store/diskstore/recover.go", "s.log.file.Truncate(s.log.offset)", "error(nil)"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+		flags: manyCrashes,
+	},
+	{
+		name:  "disk: a restart syncs the names that it found",
+		edits: []edit{{"store/diskstore/recover.go", "s.folder.sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := s.log.file.Truncate", "s.log.file.Truncate"}},
+		test:  test{"store/diskstore", "TestRandomCrashes"},
+		flags: manyCrashes,
+	},
+	{
+		name:  "disk: no file is removed under a walk",
+		edits: []edit{{"store/diskstore/clean.go", "seg.walks == 0 && ", ""}},
+		test:  test{"store/diskstore", "TestAWalkKeepsItsDeadFiles"},
+	},
+	{
+		name:  "disk: a file is removed only if it is still dead",
+		edits: []edit{{"store/diskstore/clean.go", "if !s.isDead(seg) {", "if false {"}},
+		test:  test{"store/diskstore", "TestADeadFileThatIsFilledAgainIsKept"},
 	},
 
 	{
