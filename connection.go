@@ -36,7 +36,7 @@ func connect(card datadir.Card, instance string) (*connection, error) {
 	life, stop := context.WithCancel(context.Background())
 	c := &connection{instance: instance, courier: courier.NewClient(life, post, card.NodesPerWorker)}
 	c.catalog = catalog.NewClient(c.courier, catalog.Config{
-		NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, Fallback: catalog.NewCopies(shards),
+		NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards,
 	})
 	c.close = func() error { stop(); return errors.Join(post.Close(), shards.Close()) }
 	return c, nil

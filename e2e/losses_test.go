@@ -270,20 +270,32 @@ func TestAWholeClustersLossIsAccepted(t *testing.T) {
 	crowd.audit()
 }
 
-func TestANewRouteWaitsOnlyForItsOwnShards(t *testing.T) {
+func TestANewRouteWaitsOnlyIfItCannotDoWithoutAShard(t *testing.T) {
 	t.Parallel()
-	c := start(t, "--shards", "6", "--replicas", "1", "--routes", "0")
-	revive := c.keepDead("store-5")
-	var waiting admin.Route
-	for n := 1; waiting.Nodes == nil || waiting.Nodes[0].StoreShard != "store-5"; n++ {
-		check(t, c.admin("PUT", fmt.Sprint("/v1/routes/route-", n), nil, &waiting))
+	c := start(t, "--shards", "6", "--routes", "0")
+	reviveOne := c.keepDead("store-5")
+	for _, name := range []string{"route-1", "route-2"} { // evenly placed, one of two would be there
+		check(t, c.admin("PUT", "/v1/routes/"+name, nil, nil))
+		c.seatIsFree(name)
 	}
-	check(t, c.admin("PUT", "/v1/routes/later", nil, nil))
-	c.seatIsFree("later")
+
+	c.settled("$catalog")
+	reviveOther := c.keepDead("store-4")
+	var waiting admin.Route
+	check(t, c.admin("PUT", "/v1/routes/waiting", nil, &waiting))
 	if trouble := c.route(waiting.Route).Trouble; !strings.Contains(trouble, "it is new") {
 		t.Errorf("%s says %q", waiting.Route, trouble)
 	}
-	revive()
+
+	t.Log("it holds up no route that comes after it")
+	reviveNeeded, reviveSpare := reviveOne, reviveOther
+	if slices.Contains(shardsOf(waiting), "store-4") {
+		reviveNeeded, reviveSpare = reviveSpare, reviveNeeded
+	}
+	reviveSpare()
+	check(t, c.admin("PUT", "/v1/routes/later", nil, nil))
+	c.seatIsFree("later")
+	reviveNeeded()
 	c.seatIsFree(waiting.Route)
 }
 

@@ -307,7 +307,8 @@ func (c cluster) group(route string) (found group.Group) {
 	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
 	defer shards.Close()
 	eventually(c.t, "a shard lists "+route, func() bool {
-		groups, _ := catalog.NewCopies(shards).Load(deadline(c.t), 0)
+		entries, _ := catalog.NewCopies(shards).Load(deadline(c.t), 0)
+		groups := catalog.Groups(entries, catalog.Live)
 		i := slices.IndexFunc(groups, func(g group.Group) bool { return g.Name == route })
 		if i >= 0 {
 			found = groups[i]

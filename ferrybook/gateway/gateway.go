@@ -37,6 +37,7 @@ const patience = courier.Deadline + 200*time.Millisecond
 // A Catalog finds routes. *catalog.Client is one.
 type Catalog interface {
 	Lookup(ctx context.Context, name string) (group.Group, error)
+	Cached(name string) (group.Group, bool)
 }
 
 // A Backend is the cluster, as a gateway sees it.
@@ -149,10 +150,19 @@ func (g *Gateway) answer(c *call, gone <-chan struct{}, out *reply) error {
 	return g.askLedger(ctx, c, out)
 }
 
-// known returns a route that has been looked up, or nil.
+// known returns a route that has been looked up, or nil. The catalog has the last word,
+// since the name may have been deleted, or have passed to another group.
 func (g *Gateway) known(name string) *route {
-	known, _ := g.routes.Load(name)
-	r, _ := known.(*route)
+	known, ok := g.routes.Load(name)
+	if !ok {
+		return nil
+	}
+	r := known.(*route)
+	listed, ok := g.backend.Catalog.Cached(name)
+	if !ok || listed.ID != r.ID {
+		g.routes.CompareAndDelete(name, r)
+		return nil
+	}
 	return r
 }
 
@@ -171,8 +181,12 @@ func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
 	if found.Machine != ledger.Name {
 		return nil, &problem{status: http.StatusNotFound, code: "no_such_route", detail: fmt.Sprintf("the group with this name runs the state machine %q, not the seat ledger", found.Machine)}
 	}
-	r, _ := g.routes.LoadOrStore(found.Name, g.newRoute(found))
-	return r.(*route), nil
+	fresh := g.newRoute(found)
+	known, _ := g.routes.LoadOrStore(found.Name, fresh)
+	if r := known.(*route); r.ID == found.ID {
+		return r, nil
+	}
+	return fresh, nil // the other is dropped at the next call
 }
 
 func (g *Gateway) newRoute(found group.Group) *route {

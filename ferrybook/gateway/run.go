@@ -14,7 +14,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
@@ -69,9 +68,9 @@ type copies struct {
 	admin  string
 }
 
-func (c copies) Load(ctx context.Context, from group.Number) (groups []group.Group, err error) {
-	err = c.client.Get(ctx, c.admin, fmt.Sprint(catalog.GroupsPath, "?from=", from), &groups)
-	return groups, err
+func (c copies) Load(ctx context.Context, since catalog.Revision) (entries []catalog.Entry, err error) {
+	err = c.client.Get(ctx, c.admin, fmt.Sprint(catalog.GroupsPath, "?since=", since), &entries)
+	return entries, err
 }
 
 // Run serves until ctx is done.
@@ -102,7 +101,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	routes := catalog.NewClient(carrier, cfg.Catalog)
 	ready := func(ctx context.Context) error {
-		if _, err := routes.List(ctx); err != nil || cfg.Admin == "" {
+		if err := routes.Refresh(ctx); err != nil || cfg.Admin == "" {
 			return err
 		}
 		return admin.Get(ctx, cfg.Admin, "/readyz", nil)
@@ -110,7 +109,7 @@ func Run(ctx context.Context, cfg Config) error {
 	g := New(Backend{Courier: carrier, Catalog: routes, Ready: ready, Dispatch: carrier.Dispatch, Leader: carrier.Leader}, cfg.Security, cfg.Limits)
 
 	servers, ctx := errgroup.WithContext(ctx)
-	servers.Go(func() error { return routes.Watch(ctx) }) // a gateway cannot forget a route, but its successor starts afresh
+	go routes.Watch(ctx)
 	servers.Go(func() error { return fitCores(ctx) })
 	servers.Go(func() error { return g.Serve(ctx, l) })
 	if cfg.Internal != "" {

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store/memstore"
 )
 
 // A direct is a courier that runs the Machine itself, and the Tx that it uses.
@@ -30,6 +31,7 @@ type direct struct {
 	err     error
 	scope   string
 	program state.Program
+	now     int64
 }
 
 func newDirect() *direct {
@@ -39,6 +41,9 @@ func newDirect() *direct {
 func (d *direct) Scope() string                 { return d.scope }
 func (d *direct) Get(key string) ([]byte, bool) { v, ok := d.values[key]; return v, ok }
 func (d *direct) Put(key string, v []byte)      { d.keys.ReplaceOrInsert(key); d.values[key] = v }
+
+func (d *direct) Delete(key string) { d.keys.Delete(key); delete(d.values, key) }
+func (d *direct) Now() int64        { return d.now }
 
 func (d *direct) Scan(from string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
@@ -86,7 +91,7 @@ func create(t *testing.T, c *Client, names []string, replicas int) []group.Group
 	return groups
 }
 
-func TestEntriesNeverChange(t *testing.T) {
+func TestCreatingAgainChangesNothing(t *testing.T) {
 	d := newDirect()
 	first := create(t, NewClient(d, Config{ShardHosts: names("host-%d", 5)}), []string{"a", "b", "a"}, 3)
 	again := create(t, NewClient(d, Config{ShardHosts: names("host-%d", 9)}), []string{"c", "b"}, 5)
@@ -157,6 +162,65 @@ func TestPlacement(t *testing.T) {
 	}
 }
 
+// spread returns the most records that a group has in any one place.
+func spread(g group.Group, places []string) (most int) {
+	in := map[string]int{}
+	for _, s := range g.Shards {
+		in[places[s]]++
+		most = max(most, in[places[s]])
+	}
+	return most
+}
+
+func TestNoZoneHasAMajority(t *testing.T) {
+	for _, layout := range []string{"aabbc", "aaaaaaaaaabbc", "aaabbbccc", "aabbccddeeff"} {
+		zones := strings.Split(layout, "")
+		c := NewClient(newDirect(), Config{NodesPerWorker: 4, ShardHosts: names("host-%d", len(zones)), ShardZones: zones})
+		for round, replicas := range []int{5, 3, 5} { // so that some crews have groups of both sizes
+			create(t, c, names(fmt.Sprint(round, "-%d"), 201), replicas)
+		}
+		load := make([]int, len(zones))
+		for _, g := range c.Known(Pending) {
+			if spread(g, zones) >= g.Quorum() {
+				t.Fatalf("%s: %v", layout, g)
+			}
+			for _, s := range g.Shards {
+				load[s]++
+			}
+		}
+		t.Logf("%s: load %v", layout, load)
+	}
+}
+
+func TestNewGroupsAvoidShardsThatAreDown(t *testing.T) {
+	for _, tc := range []struct {
+		hosts, zones string
+		down         []int
+		waits        int // records that each group must have on those
+	}{
+		{"abcdefg", "", []int{0, 5}, 0},
+		{"aabbccddee", "", []int{2, 3}, 0},
+		{"abcdefghi", "xxxyyyzzz", []int{0, 1, 4}, 0},
+		{"abcde", "", []int{3}, 1},
+		{"abcdefghi", "xxxyyyzzz", []int{0, 1, 2}, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			hosts, zones, shards := strings.Split(tc.hosts, ""), strings.Split(tc.zones, ""), memstore.NewShards(len(tc.hosts))
+			c := NewClient(newDirect(), Config{NodesPerWorker: 10, ShardHosts: hosts, ShardZones: zones, Shards: shards})
+			create(t, c, []string{"before"}, 5)
+			for _, s := range tc.down {
+				shards[s].Store(nil)
+			}
+			for _, g := range create(t, c, names("route-%d", 100), 5)[1:] {
+				waits := len(slices.DeleteFunc(slices.Clone(g.Shards), func(s int) bool { return !slices.Contains(tc.down, s) }))
+				if waits != tc.waits || spread(g, hosts) > 2 || len(zones) > 0 && spread(g, zones) > 2 {
+					t.Fatalf("%+v: %v", tc, g)
+				}
+			}
+		})
+	}
+}
+
 func TestCrewsShareShardsAndSplitTheBusiest(t *testing.T) {
 	c := NewClient(newDirect(), Config{NodesPerWorker: 100, ShardHosts: names("host-%d", 10)})
 	create(t, c, []string{"lone"}, 1)
@@ -207,7 +271,7 @@ func TestMissesShareOnlyAFreshRead(t *testing.T) {
 		c := NewClient(d, Config{})
 		go c.List(t.Context())
 		synctest.Wait()
-		Machine{}.Apply(d, creation{replicas: 1, nodesPerWorker: 1, hosts: []int{0}, machine: Deployment{"m", 1}, names: []string{"new"}}.encode())
+		Machine{}.Apply(d, creation{replicas: 1, nodesPerWorker: 1, sites: []site{{}}, machine: Deployment{"m", 1}, names: []string{"new"}}.encode())
 		var lookups sync.WaitGroup
 		for range 100 {
 			lookups.Go(func() {
@@ -225,15 +289,15 @@ func TestMissesShareOnlyAFreshRead(t *testing.T) {
 }
 
 func FuzzMachine(f *testing.F) {
-	seed := creation{replicas: 3, nodesPerWorker: 2, hosts: []int{0, 1, 1, 2}, machine: Deployment{"m", 1}, names: []string{"a", "b", "c"}}.encode()
+	seed := creation{replicas: 3, nodesPerWorker: 2, sites: []site{{host: 0}, {host: 1}, {host: 1, down: true}, {zone: 3, host: 3}}, machine: Deployment{"m", 1}, names: []string{"a", "b", "c"}}.encode()
 	f.Add(seed, head{last: 1, crew: 1, shards: []int{9}, load: []int{1}}.encode())
-	f.Add(append([]byte{byte(opReinstate)}, entry{Group: group.Group{Name: "a", Number: 1, Shards: []int{3}}}.encode()...), []byte{})
+	f.Add(append([]byte{byte(opReinstate)}, encodeEntries(pinnedEntry)...), []byte{})
 	f.Fuzz(func(t *testing.T, input, stored []byte) {
 		d := newDirect()
 		d.Put(keyHead, stored)
 		Machine{}.Apply(d, input)
 		Machine{}.Apply(d, seed)
 		Machine{}.Query(d, input)
-		decodeEntries(input, 1)
+		decodeEntries(input)
 	})
 }

@@ -6,11 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
-	"strconv"
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -19,52 +18,53 @@ import (
 // ErrNotFound means that no group had the name when the lookup began.
 var ErrNotFound = errors.New("no such group")
 
-// batchSize is how many names one command creates. The longest names leave
-// room in state.MaxBody for the hosts of several thousand shards.
-const batchSize = 256
-
-// fallbackAfter is how long a read of the catalog may take before the fallback is asked.
+// fallbackAfter is how long a read of the catalog may take before the copies are asked.
 const fallbackAfter = time.Second
+
+// WatchEvery is how often [Client.Watch] asks what has changed.
+const WatchEvery = time.Second
 
 // A Courier carries requests to groups. *courier.Client is one.
 type Courier interface {
 	Do(context.Context, group.Group, mail.Request) (state.Outcome, error)
 }
 
-// A Source knows of groups without asking the catalog. *Copies is one. It need not
-// know of all, so it can never say that a group does not exist.
+// A Source knows of groups without asking the catalog. It need not know of all, so it
+// can never say that a group does not exist.
 type Source interface {
-	// Load returns provisioned groups from a number on, in order.
-	Load(ctx context.Context, from group.Number) ([]group.Group, error)
+	// Load is [Copies.Load].
+	Load(ctx context.Context, since Revision) ([]Entry, error)
 }
 
 // Config is the shape of the cluster.
 type Config struct {
 	NodesPerWorker int `json:"nodes_per_worker"` // 0 means 1
-	// ShardHosts names the machine of each store shard. Only Create needs it.
-	ShardHosts []string `json:"shard_hosts,omitempty"`
-	// Fallback, if set, is asked when the catalog is slow, and before a creation.
+	// ShardHosts and ShardZones say where each store shard is. Only Create needs them, and
+	// there need be no zones.
+	ShardHosts, ShardZones []string `json:"-"`
+	// Shards, if set, hold the copies of the catalog. A client that has no right to the
+	// shards can have a Fallback in their place.
+	Shards   Shards `json:"-"`
 	Fallback Source `json:"-"`
 	// Random, if set, replaces the usual source of IDs.
 	Random func() uint64 `json:"-"`
 }
 
-// A Client reads and extends the catalog. It keeps a copy of the list, and has
+// A Client reads and changes the catalog. It keeps a copy of the list, and has
 // at most one read on its way however many callers wait, so a flood of unknown
 // names cannot swamp the catalog's group. It is safe for concurrent use.
 type Client struct {
 	courier Courier
 	cfg     Config
-	byName  sync.Map // of group.Group
 
-	mu           sync.Mutex
-	groups       []group.Group // in order of number
-	pending      map[group.Number]bool
-	confirmed    group.Number  // the catalog has listed all of groups up to here
-	grown        chan struct{} // closed, and replaced, when the fallback adds to groups
-	contradicted bool
-	reading      bool
-	next         *refresh // wanted, and not yet begun
+	mu       sync.RWMutex
+	list     list
+	sorted   []Entry       // the list's entries, or nil since it changed
+	listed   Revision      // the list has all the catalog's changes up to here
+	recalled Revision      // the highest that the copies have shown
+	changed  chan struct{} // closed, and replaced, when the list changes
+	reading  bool
+	next     *refresh // wanted, and not yet begun
 }
 
 // A refresh brings the copy up to date, on behalf of all who asked for one
@@ -80,76 +80,123 @@ func NewClient(c Courier, cfg Config) *Client {
 	if cfg.Random == nil {
 		cfg.Random = rand.Uint64
 	}
-	return &Client{courier: c, cfg: cfg, pending: map[group.Number]bool{}, grown: make(chan struct{})}
+	if cfg.Shards != nil {
+		cfg.Fallback = NewCopies(cfg.Shards)
+	}
+	return &Client{courier: c, cfg: cfg, list: newList(), changed: make(chan struct{})}
 }
 
-// Lookup returns the group with a name. It waits only for a name that it has
-// not seen. Any error but ErrNotFound means that the catalog did not answer.
+// Cached returns the group with a name, if the client knows of one. It may have been deleted since.
+func (c *Client) Cached(name string) (group.Group, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	e, ok := c.list.byName[name]
+	return e.Group, ok
+}
+
+// Lookup returns the group with a name. It waits only if that is not Cached. Any error
+// but ErrNotFound means that the catalog did not answer.
 func (c *Client) Lookup(ctx context.Context, name string) (group.Group, error) {
-	if g, ok := c.byName.Load(name); ok {
-		return g.(group.Group), nil
+	if g, ok := c.Cached(name); ok {
+		return g, nil
 	}
 	if !ValidName(name) {
 		return group.Group{}, ErrNotFound
 	}
 	r := c.refresh()
 	for {
-		c.mu.Lock()
-		grown := c.grown
-		c.mu.Unlock()
-		if g, ok := c.byName.Load(name); ok {
-			return g.(group.Group), nil
+		c.mu.RLock()
+		changed := c.changed
+		c.mu.RUnlock()
+		if g, ok := c.Cached(name); ok {
+			return g, nil
 		}
 		select {
-		case <-grown:
+		case <-changed:
 		case <-ctx.Done():
 			return group.Group{}, ctx.Err()
 		case <-r.done:
-			if g, ok := c.byName.Load(name); ok {
-				return g.(group.Group), nil
+			if g, ok := c.Cached(name); ok {
+				return g, nil
 			}
 			return group.Group{}, cmp.Or(r.err, ErrNotFound)
 		}
 	}
 }
 
-// List returns the groups in order of number, with all that were created before
-// the call. It fetches only what is new or pending. With an error it returns those
-// that it knows of. The caller must not change the list.
-func (c *Client) List(ctx context.Context) ([]group.Group, error) {
+// Refresh brings the client up to date with all that had changed before the call.
+func (c *Client) Refresh(ctx context.Context) error {
 	r := c.refresh()
 	select {
 	case <-r.done:
-		return c.known(), r.err
+		return r.err
 	case <-ctx.Done():
-		return c.known(), ctx.Err()
+		return ctx.Err()
 	}
 }
 
-// Known returns the groups that the client knows of, in order of number, without
-// asking anyone. Those that it calls pending were so when the last List that
-// succeeded began, or later.
-func (c *Client) Known() (provisioned, pending []group.Group) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.pending) == 0 {
-		return slices.Clip(c.groups), nil
-	}
-	for _, g := range c.groups {
-		if c.pending[g.Number] {
-			pending = append(pending, g)
-		} else {
-			provisioned = append(provisioned, g)
+// Watch keeps the client up to date until ctx is done.
+func (c *Client) Watch(ctx context.Context) {
+	for {
+		c.Refresh(ctx) // a failure is for those who need an answer to report
+		if !sleep(ctx, WatchEvery) {
+			return
 		}
 	}
-	return provisioned, pending
+}
+
+// sleep reports whether the time passed before ctx was done.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// List refreshes the client, and returns the groups that exist, in order of number. With an
+// error it returns those that it knows of.
+func (c *Client) List(ctx context.Context) ([]group.Group, error) {
+	err := c.Refresh(ctx)
+	return c.Known(Pending, Live), err
+}
+
+// Known returns the groups at any of some stages, in order of number, without asking anyone.
+// Each was at its stage when the last Refresh that succeeded began, or later.
+func (c *Client) Known(stages ...Stage) []group.Group { return Groups(c.Entries(), stages...) }
+
+// Entries returns all that the client knows, in order of number. The caller must not change it.
+func (c *Client) Entries() []Entry {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sorted == nil {
+		c.sorted = c.list.entries()
+	}
+	return c.sorted
 }
 
 // Pending reports whether the catalog last listed a group as pending.
 func (c *Client) Pending(n group.Number) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.list.byNumber[n].Stage == Pending
+}
+
+// merge adds entries to the list, and moves a mark up to the highest of their revisions.
+func (c *Client) merge(entries []Entry, mark *Revision) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.pending[n]
+	*mark = max(*mark, highestRevision(entries))
+	news := false
+	for _, e := range entries {
+		e.Crew = group.CrewOf(e.Number, c.cfg.NodesPerWorker)
+		news = c.list.merge(e) || news
+	}
+	if news {
+		close(c.changed)
+		c.sorted, c.changed = nil, make(chan struct{})
+	}
 }
 
 // refresh returns a refresh that has not yet begun. One that is already under way
@@ -167,17 +214,11 @@ func (c *Client) refresh() *refresh {
 	return c.next
 }
 
-func (c *Client) known() []group.Group {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return slices.Clip(c.groups)
-}
-
 // read runs refreshes for as long as they are wanted.
 func (c *Client) read() {
 	for {
 		c.mu.Lock()
-		r := c.next
+		r, since := c.next, c.listed
 		c.next, c.reading = nil, r != nil
 		c.mu.Unlock()
 		if r == nil {
@@ -187,7 +228,8 @@ func (c *Client) read() {
 		ctx, cancel := context.WithCancel(context.Background())
 		var fallback sync.WaitGroup
 		fallback.Go(func() { c.recallWhileSlow(ctx) })
-		err := c.catchUp(ctx)
+		changes, err := c.readSince(ctx, since)
+		c.merge(changes, &c.listed)
 		cancel()
 		fallback.Wait()
 		if err != nil {
@@ -197,91 +239,51 @@ func (c *Client) read() {
 	}
 }
 
-// Create makes a group of replicas nodes for each name that has none. They run the
-// named state machine, or with an empty name the cluster's first. After an error
-// other than ErrInvalid some may have been made; call it again.
-func (c *Client) Create(ctx context.Context, machine string, names []string, replicas int) error {
-	cr := creation{replicas: replicas, nodesPerWorker: c.cfg.NodesPerWorker, names: names}
-	for _, host := range c.cfg.ShardHosts {
-		cr.hosts = append(cr.hosts, slices.Index(c.cfg.ShardHosts, host))
+// readSince returns the entries that have changed since a revision, oldest change first.
+func (c *Client) readSince(ctx context.Context, since Revision) (changes []Entry, _ error) {
+	for {
+		var query codec.Writer
+		query.Uint(uint64(since))
+		answer, err := c.call(ctx, mail.Read, state.Command{Scope: scope, Body: query})
+		if err != nil {
+			return nil, err
+		}
+		page, err := decodeEntries(answer)
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, page...)
+		if len(page) < pageSize {
+			return changes, nil
+		}
+		since = highestRevision(page)
 	}
-	if err := cr.check(); err != nil {
-		return err
-	}
-	groups, err := c.List(ctx)
-	if err != nil {
-		return err
-	}
-	if err := c.checkMachine(names, machine); err != nil {
-		return err
-	}
-	if len(c.missing(names)) == 0 {
+}
+
+// Recall adds to the client's list what is new in the copies.
+func (c *Client) Recall(ctx context.Context) error {
+	c.mu.RLock()
+	since := c.recalled
+	c.mu.RUnlock()
+	return c.recall(ctx, since)
+}
+
+func (c *Client) recall(ctx context.Context, since Revision) error {
+	if c.cfg.Fallback == nil {
 		return nil
 	}
-	// If the catalog has forgotten groups, it must have them back before their
-	// names or numbers go to others.
-	if err := c.Recall(ctx); err != nil {
-		return err
-	}
-	if len(c.known()) > len(groups) {
-		if groups, err = c.List(ctx); err != nil {
-			return err
-		}
-	}
-	if cr.machine, err = c.resolve(ctx, machine); err != nil {
-		return err
-	}
-	for cr.names = range slices.Chunk(deal(c.missing(names), lastNumber(groups)+1, cr.nodesPerWorker), batchSize) {
-		cr.seed = c.cfg.Random()
-		if err := c.write(ctx, cr.encode()); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Client) missing(names []string) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
-		_, ok := c.byName.Load(name)
-		return ok
-	})
-}
-
-// MarkProvisioned says that the records of some pending groups, given in order of
-// number, have all been created. They are never created again.
-func (c *Client) MarkProvisioned(ctx context.Context, groups []group.Group) error {
-	return c.writeEntries(ctx, opProvisioned, groups)
-}
-
-// writeEntries sends as many commands as it takes to hold the groups.
-func (c *Client) writeEntries(ctx context.Context, op op, groups []group.Group) error {
-	for len(groups) > 0 {
-		command := []byte{byte(op)}
-		for ; len(groups) > 0; groups = groups[1:] {
-			next := entry{Group: groups[0]}.encode()
-			if len(command)+len(next) > state.MaxBody {
-				break
-			}
-			command = append(command, next...)
-		}
-		if err := c.write(ctx, command); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c *Client) write(ctx context.Context, command []byte) error {
-	// Every command is harmless to repeat, so its ID need only be unused.
-	id := strconv.FormatUint(c.cfg.Random(), 36)
-	refusal, err := c.call(ctx, mail.Write, state.Command{Scope: scope, ID: id, Body: command})
+	entries, err := c.cfg.Fallback.Load(ctx, since)
 	if err != nil {
-		return fmt.Errorf("write to the catalog: %w", err)
+		return fmt.Errorf("read the copies of the catalog: %w", err)
 	}
-	if len(refusal) > 0 {
-		return fmt.Errorf("the catalog refused: %s", refusal)
-	}
+	c.merge(entries, &c.recalled)
 	return nil
+}
+
+func (c *Client) recallWhileSlow(ctx context.Context) {
+	for sleep(ctx, fallbackAfter) {
+		c.Recall(ctx) // those who wait are told that the catalog is silent
+	}
 }
 
 func (c *Client) call(ctx context.Context, verb mail.Verb, command state.Command) ([]byte, error) {

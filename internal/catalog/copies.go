@@ -1,12 +1,12 @@
 package catalog
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -26,25 +26,19 @@ const (
 	copyItemSize = 256
 	// stragglerWait is how long Load waits for the rest once most shards have answered.
 	stragglerWait = 200 * time.Millisecond
+	probeEvery    = 100 * time.Millisecond
 )
 
 // GroupsPath is where the admin port serves the shards' copies of the catalog.
 const GroupsPath = "/v1/groups"
 
-// Copies are the copies of the catalog's provisioned groups that every shard holds.
+// Copies are the copies of the catalog that every shard holds.
 // A group whose own shards are up can thus always be found. The copies are on the
 // disks that they describe, so a restore takes both back together.
 //
 // A copy is a hint: it may lag, and it may be missing or damaged.
 type Copies struct {
 	shards Shards
-	saved  map[int]*savedCopy // by shard
-}
-
-// A savedCopy is what Save has written to a shard under one boot.
-type savedCopy struct {
-	boot  store.Boot
-	items map[string][]byte
 }
 
 // Shards reaches all of a cluster's shards. *remote.Client is one.
@@ -55,36 +49,42 @@ type Shards interface {
 
 // NewCopies returns the copies on a cluster's shards.
 func NewCopies(shards Shards) *Copies {
-	return &Copies{shards: shards, saved: map[int]*savedCopy{}}
+	return &Copies{shards: shards}
 }
 
-func copyKey(n group.Number) []byte {
-	return binary.BigEndian.AppendUint32(nil, uint32(n/copyItemSize))
+// An item's key is the highest revision in it, and then a checksum. So one range holds all
+// that has changed since a revision, and a key alone says whether a shard has an item.
+func copyKey(highest Revision, entries []byte) []byte {
+	return binary.BigEndian.AppendUint32(sinceKey(highest), crc32.ChecksumIEEE(entries))
 }
+
+func sinceKey(r Revision) []byte { return binary.BigEndian.AppendUint64(nil, uint64(r)) }
 
 // A shardCopy is what one shard has said.
 type shardCopy struct {
-	items []store.Item
-	err   error
+	items   []store.Item
+	counter store.Incarnation
+	err     error
 }
 
-// readAll reads every shard's copy from a number on. The channel gets one result
-// for each shard.
-func (c *Copies) readAll(ctx context.Context, from group.Number) chan shardCopy {
+// readAll reads every shard's copy, as far as it has changed since a revision. The
+// channel gets one result for each shard.
+func (c *Copies) readAll(ctx context.Context, since Revision) chan shardCopy {
 	results := make(chan shardCopy, c.shards.Count())
 	for shard := range cap(results) {
-		go func() { results <- c.read(ctx, shard, from) }()
+		go func() { results <- c.read(ctx, shard, store.Query{From: sinceKey(since)}) }()
 	}
 	return results
 }
 
-func (c *Copies) read(ctx context.Context, shard int, from group.Number) (found shardCopy) {
-	for q := (store.Query{Partition: CopyPartition, From: copyKey(from)}); ; {
+func (c *Copies) read(ctx context.Context, shard int, q store.Query) (found shardCopy) {
+	q.Partition = CopyPartition
+	for {
 		page, err := store.Await(ctx, func(done func(store.Page, error)) { c.shards.Read(shard, q, done) })
 		if err != nil {
 			return shardCopy{err: fmt.Errorf("store-%d: %w", shard, err)}
 		}
-		found.items = append(found.items, page.Items...)
+		found.items, found.counter = append(found.items, page.Items...), page.Incarnation
 		if !page.More || len(page.Items) == 0 {
 			return found
 		}
@@ -107,24 +107,35 @@ func (c *Copies) Exist(ctx context.Context) (bool, error) {
 	return false, silence
 }
 
-// LoadAll returns the groups that the copies list, but for those on which they disagree.
-// It fails unless every shard answers.
-func (c *Copies) LoadAll(ctx context.Context) ([]group.Group, error) {
-	var items []store.Item
-	results := c.readAll(ctx, 0)
-	for range cap(results) {
-		r := <-results
-		if r.err != nil {
-			return nil, r.err
-		}
-		items = append(items, r.items...)
+// Down returns the shards that do not answer. A shard that refuses a call may be
+// starting, so each is given as long as a silent one.
+func (c *Copies) Down(ctx context.Context) (down []int) {
+	ctx, cancel := context.WithTimeout(ctx, store.Timeout)
+	defer cancel()
+	up := make([]bool, c.shards.Count())
+	var probes sync.WaitGroup
+	for shard := range up {
+		probes.Go(func() {
+			for c.read(ctx, shard, store.Counter(CopyPartition)).err != nil {
+				if !sleep(ctx, probeEvery) {
+					return
+				}
+			}
+			up[shard] = true
+		})
 	}
-	return undisputed(items), nil
+	probes.Wait()
+	for shard := range up {
+		if !up[shard] {
+			down = append(down, shard)
+		}
+	}
+	return down
 }
 
-// Load returns the groups from a number on that the copies list, but for those on
-// which they disagree. It fails only if no shard answers.
-func (c *Copies) Load(ctx context.Context, from group.Number) ([]group.Group, error) {
+// Load returns the newest entries in the copies, in order of number. It may leave out those
+// that have not changed since a revision. It fails only if no shard answers.
+func (c *Copies) Load(ctx context.Context, since Revision) ([]Entry, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -132,7 +143,7 @@ func (c *Copies) Load(ctx context.Context, from group.Number) ([]group.Group, er
 		answered int
 		silence  error
 	)
-	results := c.readAll(ctx, from)
+	results := c.readAll(ctx, since)
 	for range cap(results) {
 		r := <-results
 		if r.err != nil {
@@ -148,100 +159,116 @@ func (c *Copies) Load(ctx context.Context, from group.Number) ([]group.Group, er
 	if answered == 0 {
 		return nil, silence
 	}
-	return onwards(undisputed(items), from), nil
+	return newest(items), nil
 }
 
-// undisputed returns the groups in the items, unless another has the same number.
-func undisputed(items []store.Item) []group.Group {
-	groups, disputed, seen := map[group.Number]group.Group{}, map[group.Number]bool{}, map[string]bool{}
+// newest merges the entries in some items. It passes over an item that is damaged.
+func newest(items []store.Item) []Entry {
+	merged, seen := newList(), map[string]bool{}
 	for _, it := range items {
-		if seen[string(it.Value)] {
+		if seen[string(it.Key)] {
 			continue
 		}
-		seen[string(it.Value)] = true
-		for _, e := range openCopyItem(it) {
-			if other, ok := groups[e.Number]; ok && !sameGroup(other, e.Group) {
-				disputed[e.Number] = true
-			}
-			groups[e.Number] = e.Group
+		entries, err := openCopyItem(it)
+		if err != nil {
+			continue
+		}
+		seen[string(it.Key)] = true
+		for _, e := range entries {
+			merged.merge(e)
 		}
 	}
-	maps.DeleteFunc(groups, func(n group.Number, _ group.Group) bool { return disputed[n] })
-	return slices.SortedFunc(maps.Values(groups), func(a, b group.Group) int { return cmp.Compare(a.Number, b.Number) })
+	return merged.entries()
 }
 
-// openCopyItem returns nothing if the item is damaged.
-func openCopyItem(it store.Item) []entry {
-	list, err := codec.Open(it.Value, copyVersion, it.Key)
+func openCopyItem(it store.Item) ([]Entry, error) {
+	data, err := codec.Open(it.Value, copyVersion, it.Key)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	entries, err := decodeEntries(list, 1)
-	if err != nil {
-		return nil
-	}
-	return entries
+	return decodeEntries(data)
 }
 
-// copyItems returns a copy of a list. Even that of an empty list has an item.
-func copyItems(groups []group.Group) (items []store.Item) {
-	for first := group.Number(0); first == 0 || len(groups) > 0; first += copyItemSize {
-		rest := onwards(groups, first+copyItemSize)
-		key, list := copyKey(first), encodeEntries(groups[:len(groups)-len(rest)])
-		items = append(items, store.Item{Key: key, Value: codec.Seal(list, copyVersion, key)})
-		groups = rest
+// copyItems returns a copy of a list. Even that of an empty list has an item. Pending groups
+// are left out: only the catalog can say that a group's records may still be created.
+func copyItems(entries []Entry) (items []store.Item) {
+	runs := map[group.Number][]Entry{0: nil}
+	for _, e := range entries {
+		if e.Stage != Pending {
+			runs[e.Number/copyItemSize] = append(runs[e.Number/copyItemSize], e)
+		}
+	}
+	for _, n := range slices.Sorted(maps.Keys(runs)) {
+		data := encodeEntries(runs[n]...)
+		key := copyKey(highestRevision(runs[n]), data)
+		items = append(items, store.Item{Key: key, Value: codec.Seal(data, copyVersion, key)})
 	}
 	return items
 }
 
-// Save brings every shard's copy up to date with the catalog's provisioned groups.
-// It writes only what has changed since it last wrote to a shard under its present
-// boot. One Save may run at a time.
-func (c *Copies) Save(ctx context.Context, groups []group.Group) error {
-	items, errs := copyItems(groups), make([]error, c.shards.Count())
+// Save brings every shard's copy up to date with a list, which is in order of number. The
+// caller has merged the copies into it, so that nothing is lost but what it overrules.
+func (c *Copies) Save(ctx context.Context, entries []Entry) error {
+	items, errs := copyItems(entries), make([]error, c.shards.Count())
+	highest := highestRevision(entries)
 	var shards sync.WaitGroup
 	for shard := range errs {
-		if c.saved[shard] == nil {
-			c.saved[shard] = &savedCopy{}
-		}
-		saved := c.saved[shard]
-		shards.Go(func() { errs[shard] = c.save(ctx, shard, saved, items) })
+		shards.Go(func() { errs[shard] = c.save(ctx, shard, items, highest) })
 	}
 	shards.Wait()
 	return errors.Join(errs...)
 }
 
-func (c *Copies) save(ctx context.Context, shard int, saved *savedCopy, items []store.Item) error {
-	q := store.Query{Partition: CopyPartition, Last: true, KeysOnly: true}
-	page, err := store.Await(ctx, func(done func(store.Page, error)) { c.shards.Read(shard, q, done) })
-	if err != nil {
-		return err
+// save gives a shard the items that it lacks, and then removes its others. It leaves those
+// with a revision above highest, which come from a list that is newer than this one.
+func (c *Copies) save(ctx context.Context, shard int, items []store.Item, highest Revision) error {
+	found := c.read(ctx, shard, store.Query{To: sinceKey(highest + 1), KeysOnly: true})
+	if found.err != nil {
+		return found.err
 	}
-	if page.Boot != saved.boot {
-		*saved = savedCopy{boot: page.Boot, items: map[string][]byte{}}
-	}
-	changed := slices.DeleteFunc(slices.Clone(items), func(it store.Item) bool { return bytes.Equal(it.Value, saved.items[string(it.Key)]) })
-	if len(changed) == 0 {
+	batches := difference(found.items, items)
+	if len(batches) == 0 {
 		return nil
 	}
 
 	// A new claim for each change keeps a late write from undoing a later one.
-	bid := store.Bid{Partition: CopyPartition, Incarnation: page.Incarnation + 1, Token: rand.Uint64()}
+	bid := store.Bid{Partition: CopyPartition, Incarnation: found.counter + 1, Token: rand.Uint64()}
 	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { c.shards.Claim(shard, bid, done) })
 	if err != nil {
 		return err
 	}
-	const itemsPerWrite = 32
-	for puts := range slices.Chunk(changed, itemsPerWrite) {
+	for _, batch := range batches {
 		_, err := store.Await(ctx, func(done func(struct{}, error)) {
-			c.shards.Write(shard, claim, store.Batch{Puts: puts}, func(err error) { done(struct{}{}, err) })
+			c.shards.Write(shard, claim, batch, func(err error) { done(struct{}{}, err) })
 		})
 		if err != nil {
 			return err
 		}
-		for _, it := range puts {
-			saved.items[string(it.Key)] = it.Value
-		}
 	}
 	return nil
+}
+
+// difference returns the writes that turn one copy into another, the deletions last.
+func difference(held, wanted []store.Item) (batches []store.Batch) {
+	const itemsPerWrite = 32
+	var deletes [][]byte
+	for _, it := range without(held, wanted) {
+		deletes = append(deletes, it.Key)
+	}
+	for puts := range slices.Chunk(without(wanted, held), itemsPerWrite) {
+		batches = append(batches, store.Batch{Puts: puts})
+	}
+	for keys := range slices.Chunk(deletes, store.MaxOps) {
+		batches = append(batches, store.Batch{Deletes: keys})
+	}
+	return batches
+}
+
+// without returns the items whose keys are not among those of the others.
+func without(items, others []store.Item) []store.Item {
+	keys := map[string]bool{}
+	for _, it := range others {
+		keys[string(it.Key)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(items), func(it store.Item) bool { return keys[string(it.Key)] })
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -141,12 +140,9 @@ func (c *Client) resolve(ctx context.Context, machine string) (Deployment, error
 // checkMachine refuses names that are known to belong to groups of another machine.
 func (c *Client) checkMachine(names []string, machine string) error {
 	for _, name := range names {
-		known, ok := c.byName.Load(name)
-		if !ok || machine == "" {
-			continue
-		}
-		if runs := known.(group.Group).Machine; runs != machine {
-			return fmt.Errorf("%w: %s exists, and runs the state machine %q", ErrInvalid, name, runs)
+		known, ok := c.Cached(name)
+		if ok && machine != "" && known.Machine != machine {
+			return fmt.Errorf("%w: %s exists, and runs the state machine %q", ErrInvalid, name, known.Machine)
 		}
 	}
 	return nil

@@ -25,19 +25,20 @@ func ValidName(name string) bool {
 // because applying it must not depend on any worker's configuration.
 type creation struct {
 	replicas, nodesPerWorker int
-	hosts                    []int      // a number for each shard's machine
-	machine                  Deployment // its version counts only if the catalog has not met its name
-	seed                     uint64     // random; the groups' IDs come from it
+	sites                    []site       // by shard
+	after                    group.Number // the last that the sender knows to have been used
+	machine                  Deployment   // its version counts only if the catalog has not met its name
+	seed                     uint64       // random; the groups' IDs come from it
 	names                    []string
 }
 
-// An op is the first byte of a command. After opProvisioned and opReinstate comes a
+// An op is the first byte of a command. After opAdvance and opReinstate comes a
 // list of entries, and after opUpgrade a Deployment.
 type op byte
 
 const (
 	opCreate op = 1 + iota
-	opProvisioned
+	opAdvance
 	opReinstate
 	opUpgrade
 )
@@ -46,8 +47,8 @@ func (c creation) check() error {
 	switch {
 	case c.replicas != 1 && c.replicas != 3 && c.replicas != 5:
 		return fmt.Errorf("%w: %d replicas, where there must be 1, 3 or 5", ErrInvalid, c.replicas)
-	case c.replicas > len(c.hosts):
-		return fmt.Errorf("%w: %d replicas on %d store shards", ErrInvalid, c.replicas, len(c.hosts))
+	case c.replicas > len(c.sites):
+		return fmt.Errorf("%w: %d replicas on %d store shards", ErrInvalid, c.replicas, len(c.sites))
 	case c.nodesPerWorker < 1:
 		return fmt.Errorf("%w: %d nodes a worker", ErrInvalid, c.nodesPerWorker)
 	}
@@ -63,7 +64,13 @@ func (c creation) encode() []byte {
 	w := codec.Writer{byte(opCreate)}
 	w.Uint(uint64(c.replicas))
 	w.Uint(uint64(c.nodesPerWorker))
-	writeInts(&w, c.hosts)
+	w.Uint(uint64(len(c.sites)))
+	for _, s := range c.sites {
+		w.Uint(uint64(s.zone))
+		w.Uint(uint64(s.host))
+		w.Bool(s.down)
+	}
+	w.Uint(uint64(c.after))
 	c.machine.write(&w)
 	w.Fixed(c.seed)
 	for _, name := range c.names {
@@ -77,7 +84,11 @@ func decodeCreation(command []byte) (creation, error) {
 	if op(r.Byte()) != opCreate {
 		r.Fail()
 	}
-	c := creation{replicas: readInt(&r), nodesPerWorker: readInt(&r), hosts: readInts(&r), machine: readDeployment(&r), seed: r.Fixed()}
+	c := creation{replicas: readInt(&r), nodesPerWorker: readInt(&r)}
+	for range r.Count() {
+		c.sites = append(c.sites, site{zone: readInt(&r), host: readInt(&r), down: r.Bool()})
+	}
+	c.after, c.machine, c.seed = group.Number(r.Uint()), readDeployment(&r), r.Fixed()
 	for r.Len() > 0 {
 		c.names = append(c.names, r.String())
 	}
@@ -89,6 +100,7 @@ func decodeCreation(command []byte) (creation, error) {
 
 func (h head) encode() []byte {
 	var w codec.Writer
+	w.Uint(uint64(h.revision))
 	w.Uint(uint64(h.last))
 	w.Uint(uint64(h.crew))
 	writeInts(&w, h.shards)
@@ -101,55 +113,51 @@ func decodeHead(stored []byte) (head, error) {
 		return head{}, nil
 	}
 	r := codec.NewReader(stored)
-	h := head{last: group.Number(r.Uint()), crew: group.Crew(r.Uint()), shards: readInts(&r), load: readInts(&r)}
+	h := head{revision: Revision(r.Uint()), last: group.Number(r.Uint()), crew: group.Crew(r.Uint()), shards: readInts(&r), load: readInts(&r)}
 	return h, r.Err()
 }
 
-// An entry is a group as the catalog lists it.
-type entry struct {
-	group.Group
-	pending bool // its records have yet to be provisioned
-}
-
-func (e entry) encode() []byte {
-	var w codec.Writer
-	w.Bool(e.pending)
+func (e Entry) write(w *codec.Writer) {
+	w.Uint(uint64(e.Revision))
+	w.Byte(byte(e.Stage))
 	w.Fixed(uint64(e.ID))
 	w.String(e.Name)
 	w.Uint(uint64(e.Number))
-	writeInts(&w, e.Shards)
+	writeInts(w, e.Shards)
 	w.String(e.Machine)
 	w.Uint(uint64(e.Version))
-	return w
-}
-
-// sameGroup reports whether two entries differ in nothing that the catalog fixes.
-func sameGroup(a, b group.Group) bool {
-	return slices.Equal(entry{Group: a}.encode(), entry{Group: b}.encode())
-}
-
-// encodeEntries lists groups, none of them as pending.
-func encodeEntries(groups []group.Group) (list []byte) {
-	for _, g := range groups {
-		list = append(list, entry{Group: g}.encode()...)
-	}
-	return list
 }
 
 // maxShard bounds the shard numbers that an entry may name.
 const maxShard = 1 << 16
 
-// decodeEntries reads entries whose numbers must rise, from first on.
-func decodeEntries(list []byte, first group.Number) ([]entry, error) {
-	var entries []entry
-	r := codec.NewReader(list)
-	for next := first; r.Len() > 0; {
-		e := entry{pending: r.Bool()}
-		e.Group = group.Group{ID: group.ID(r.Fixed()), Name: r.String(), Number: group.Number(r.Uint()), Shards: readInts(&r), Machine: r.String(), Version: uint32(r.Uint())}
-		if e.ID == 0 || e.Number < next || !ValidName(e.Name) || e.Size() < 1 || e.Size() > group.MaxNodes || slices.Max(e.Shards) > maxShard {
-			r.Fail()
-		}
-		entries, next = append(entries, e), e.Number+1
+func readEntry(r *codec.Reader) Entry {
+	e := Entry{Revision: Revision(r.Uint()), Stage: Stage(r.Byte())}
+	e.Group = group.Group{
+		ID: group.ID(r.Fixed()), Name: r.String(), Number: group.Number(r.Uint()),
+		Shards: readInts(r), Machine: r.String(), Version: uint32(r.Uint()),
+	}
+	named := e.ID != 0 && e.Number != 0 && ValidName(e.Name)
+	placed := e.Size() >= 1 && e.Size() <= group.MaxNodes && slices.Max(e.Shards) <= maxShard
+	if !named || !placed || e.Stage < Pending || e.Stage > Erased {
+		r.Fail()
+	}
+	return e
+}
+
+func encodeEntries(entries ...Entry) []byte {
+	var w codec.Writer
+	for _, e := range entries {
+		e.write(&w)
+	}
+	return w
+}
+
+func decodeEntries(data []byte) ([]Entry, error) {
+	var entries []Entry
+	r := codec.NewReader(data)
+	for r.Len() > 0 {
+		entries = append(entries, readEntry(&r))
 	}
 	return entries, r.Err()
 }

@@ -10,37 +10,45 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-var pinnedGroup = group.Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Number: 300, Shards: []int{7, 0, 130}, Machine: "ferrybook", Version: 6}
+var pinnedEntry = Entry{
+	Group: group.Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Number: 300, Shards: []int{7, 0, 130}, Machine: "ferrybook", Version: 6},
+	Stage: Live, Revision: 1_800_000_000_000_005,
+}
 
 func TestFormatOfEntries(t *testing.T) {
 	g := golden.Open(t, "entries")
 	g.Unwritten("group.Group.Crew")
 	machine := Deployment{Name: "ferrybook", Version: 6}
+	sites := []site{{}, {host: 1}, {zone: 2, host: 2}, {host: 1, down: true}}
 	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.
-		Pin(g, "a creation", creation{replicas: 3, nodesPerWorker: 20, hosts: []int{0, 1, 2, 1}, machine: machine, seed: 77, names: []string{"a", "b"}})
-	golden.Format[head]{Encode: head.encode, Decode: decodeHead}.Pin(g, "the head", head{last: 300, crew: 15, shards: []int{2, 0, 1}, load: []int{200, 9, 8}})
+		Pin(g, "a creation", creation{replicas: 3, nodesPerWorker: 20, sites: sites, after: 9, machine: machine, seed: 77, names: []string{"a", "b"}})
+	golden.Format[head]{Encode: head.encode, Decode: decodeHead}.
+		Pin(g, "the head", head{revision: 4000, last: 300, crew: 15, shards: []int{2, 0, 1}, load: []int{200, 9, 8}})
 	golden.Format[[]Deployment]{Encode: encodeDeployments, Decode: decodeDeployments}.Pin(g, "deployments", []Deployment{machine, {Name: "locks", Version: 1}})
-	golden.Format[[]entry]{
-		Encode: func(entries []entry) []byte { return entries[0].encode() },
-		Decode: func(sample []byte) ([]entry, error) { return decodeEntries(sample, 1) },
-	}.Pin(g, "an entry", []entry{{Group: pinnedGroup, pending: true}})
 
-	golden.Format[[]group.Group]{
-		Encode: func(groups []group.Group) []byte {
+	var stages []Entry
+	for stage := Pending; stage <= Erased; stage++ {
+		stages = append(stages, Entry{pinnedEntry.Group, stage, pinnedEntry.Revision})
+	}
+	golden.Format[[]Entry]{Encode: func(entries []Entry) []byte { return encodeEntries(entries...) }, Decode: decodeEntries}.
+		Pin(g, "an entry at each stage", stages)
+
+	golden.Format[[]Entry]{
+		Encode: func(entries []Entry) []byte {
 			var items golden.Table
-			for _, it := range copyItems(groups) {
+			for _, it := range copyItems(entries) {
 				items.Add(CopyPartition, it.Key, it.Value)
 			}
 			return items.Bytes()
 		},
-		Decode: func(sample []byte) ([]group.Group, error) {
+		Decode: func(sample []byte) ([]Entry, error) {
 			var items []store.Item
 			for _, row := range golden.ParseTable(sample) {
 				items = append(items, store.Item{Key: []byte(row[1]), Value: []byte(row[2])})
 			}
-			return undisputed(items), nil
+			return newest(items), nil
 		},
-	}.Pin(g, "a shard's copy", []group.Group{pinnedGroup})
+	}.Pin(g, "a shard's copy", []Entry{pinnedEntry})
 }
 
 // The log has a digest of what each command wrote. So what a command does, down to the
@@ -48,19 +56,24 @@ func TestFormatOfEntries(t *testing.T) {
 func TestFormatOfWhatCommandsDo(t *testing.T) {
 	g := golden.Open(t, "machine")
 	machine := Deployment{Name: "ferrybook", Version: 6}
-	first := group.Group{ID: newID(0, 1), Name: "a", Number: 1, Shards: []int{1, 5, 3}, Machine: machine.Name, Version: machine.Version}
+	first := group.Group{ID: newID(77, 1), Name: "a", Number: 1, Shards: []int{0}}
+	plain := []site{{host: 0}, {host: 0}, {host: 2}, {host: 2}, {host: 4}, {host: 5}, {host: 6}}
+	zoned := []site{{0, 0, false}, {0, 0, false}, {0, 2, true}, {0, 2, true}, {4, 4, false}, {4, 5, false}, {6, 6, false}, {6, 7, true}}
 	commands := []struct {
 		op   op
 		body []byte
 	}{
-		{opCreate, creation{replicas: 3, nodesPerWorker: 2, hosts: []int{0, 0, 1, 1, 2, 3, 4}, machine: machine, names: []string{"a", "b", "c"}}.encode()[1:]},
-		{opProvisioned, encodeEntries([]group.Group{first})},
-		{opReinstate, encodeEntries([]group.Group{pinnedGroup})},
+		{opCreate, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"a", "b", "c"}}.encode()[1:]},
+		{opAdvance, encodeEntries(Entry{Group: first, Stage: Live})},
+		{opReinstate, encodeEntries(pinnedEntry)},
 		{opUpgrade, encodeDeployments([]Deployment{{Name: machine.Name, Version: 7}})},
-		{opCreate, creation{replicas: 5, nodesPerWorker: 2, hosts: []int{0, 0, 1, 1, 2, 3, 4, 5}, machine: machine, names: []string{"a", "d"}}.encode()[1:]},
+		{opAdvance, encodeEntries(Entry{Group: first, Stage: Deleted})},
+		{opCreate, creation{replicas: 5, nodesPerWorker: 2, sites: zoned, after: 400, machine: machine, seed: 78, names: []string{"a", "b", "d"}}.encode()[1:]},
+		{opAdvance, encodeEntries(Entry{Group: first, Stage: Erased})},
 	}
 
 	d := newDirect()
+	d.now = 1_700_000_000_000
 	var run golden.Table
 	for _, c := range commands {
 		g.Cover(c.op)

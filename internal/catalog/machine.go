@@ -1,20 +1,16 @@
-// Package catalog lists a cluster's groups: each one's name, its number, its state
+// Package catalog lists a cluster's groups: each one's ID, name and number, its state
 // machine, and the shards that hold its nodes' records.
 //
-// The list is the state of [group.Catalog], so it is as durable as any booking.
-// It only grows, and a group's entry never changes. That is why a [Client] may keep
-// what it has read for ever, and why every shard can hold a copy ([Copies]) for the
-// times when the catalog does not answer.
-//
-// A new group is pending until its records have been provisioned, and nobody runs
-// it before then. From that moment on, an empty record is a lost one.
+// The list is the state of [group.Catalog], so it is as durable as any booking. Each change
+// gives an [Entry] a higher [Revision], and no entry is ever removed. So a [Client] asks only
+// for what has changed since it last asked, and every shard can hold a copy ([Copies]) for
+// the times when the catalog does not answer. Whoever meets two entries keeps the newer.
 package catalog
 
 import (
-	"bytes"
 	"encoding/binary"
+	"errors"
 	"slices"
-	"strings"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -26,16 +22,21 @@ const (
 	// scopeProgram has no state. A query of it is answered from the leader's program.
 	scopeProgram = "program"
 
-	keyHead      = "head"
-	prefixName   = "name/"    // is the name taken?
-	prefixNumber = "number/"  // the entries, in order
-	keyMachines  = "machines" // the Deployments
+	keyHead        = "head"
+	keyMachines    = "machines"  // the Deployments
+	prefixName     = "name/"     // is the name taken?
+	prefixNumber   = "number/"   // the key of each group's entry
+	prefixRevision = "revision/" // the entries, in the order of their last change, after all other keys
 
 	pageSize = 512 // entries; the longest still fit in state.MaxAnswer
 )
 
 func numberKey(n group.Number) string {
 	return string(binary.BigEndian.AppendUint32([]byte(prefixNumber), uint32(n)))
+}
+
+func revisionKey(r Revision) string {
+	return string(binary.BigEndian.AppendUint64([]byte(prefixRevision), uint64(r)))
 }
 
 // Machine is the state machine of [group.Catalog].
@@ -52,49 +53,63 @@ func Include(p state.Program) state.Program {
 
 // Apply answers with nothing, or with the reason for a refusal.
 func (Machine) Apply(tx state.Tx, command []byte) []byte {
-	var err error
-	switch r := codec.NewReader(command); op(r.Byte()) {
-	case opProvisioned:
-		err = applyProvisioned(tx, command)
-	case opReinstate:
-		err = applyReinstatement(tx, command)
-	case opUpgrade:
-		err = applyUpgrade(tx, command)
-	default:
-		err = applyCreation(tx, command)
-	}
-	if err != nil {
+	if err := apply(tx, command); err != nil {
 		return []byte(err.Error())
 	}
 	return nil
 }
 
-// applyCreation enters those of a creation's names that are new, as pending groups
-// under the next numbers.
-func applyCreation(tx state.Tx, command []byte) error {
-	c, err := decodeCreation(command)
-	if err != nil {
-		return err
-	}
-	machine, err := deploy(tx, c.machine)
-	if err != nil {
-		return err
-	}
+func apply(tx state.Tx, command []byte) error {
 	stored, _ := tx.Get(keyHead)
 	h, err := decodeHead(stored)
 	if err != nil {
 		return err
 	}
-	for _, name := range c.names {
-		if _, taken := tx.Get(prefixName + name); taken {
-			continue
-		}
-		h.last++
-		shards := h.place(group.CrewOf(h.last, c.nodesPerWorker), c.replicas, c.hosts)
-		g := group.Group{ID: newID(c.seed, h.last), Name: name, Number: h.last, Shards: shards, Machine: machine.Name, Version: machine.Version}
-		enter(tx, entry{Group: g, pending: true})
+	c := change{tx, &h}
+	switch r := codec.NewReader(command); op(r.Byte()) {
+	case opCreate:
+		err = c.create(command)
+	case opAdvance:
+		err = c.eachEntry(command, c.advance)
+	case opReinstate:
+		err = c.eachEntry(command, c.reinstate)
+	case opUpgrade:
+		return applyUpgrade(tx, command)
+	default:
+		return errors.New("unknown command")
 	}
 	tx.Put(keyHead, h.encode())
+	return err
+}
+
+// A change is one command's work on the list.
+type change struct {
+	tx   state.Tx
+	head *head
+}
+
+// create enters those of a creation's names that are free, as pending groups under the
+// next numbers.
+func (c change) create(command []byte) error {
+	cr, err := decodeCreation(command)
+	if err != nil {
+		return err
+	}
+	machine, err := deploy(c.tx, cr.machine)
+	if err != nil {
+		return err
+	}
+	c.head.last = max(c.head.last, cr.after)
+	c.head.survey(cr.sites)
+	for _, name := range cr.names {
+		if c.taken(name) {
+			continue
+		}
+		n := c.head.last + 1
+		shards := c.head.place(group.CrewOf(n, cr.nodesPerWorker), cr.replicas, cr.sites)
+		g := group.Group{ID: newID(cr.seed, n), Name: name, Number: n, Shards: shards, Machine: machine.Name, Version: machine.Version}
+		c.replace(Entry{}, Entry{Group: g, Stage: Pending})
+	}
 	return nil
 }
 
@@ -103,54 +118,91 @@ func newID(seed uint64, n group.Number) group.ID {
 	return group.ID(max(scramble(seed+uint64(n)), 1))
 }
 
-func enter(tx state.Tx, e entry) {
-	tx.Put(prefixName+e.Name, []byte{1})
-	tx.Put(numberKey(e.Number), e.encode())
-}
-
-// applyProvisioned ends the time in which some groups' records may be created.
-func applyProvisioned(tx state.Tx, command []byte) error {
-	groups, err := decodeEntries(command[1:], 1)
+// eachEntry calls do for each entry in a command, with the catalog's own of that number.
+func (c change) eachEntry(command []byte, do func(listed, given Entry) error) error {
+	entries, err := decodeEntries(command[1:])
 	if err != nil {
 		return err
 	}
-	for _, g := range groups {
-		pending := entry{Group: g.Group, pending: true}
-		if stored, _ := tx.Get(numberKey(g.Number)); bytes.Equal(stored, pending.encode()) {
-			enter(tx, entry{Group: g.Group})
-		}
-	}
-	return nil
-}
-
-// applyReinstatement enters groups that the catalog has forgotten, in a restore or
-// an accepted loss. They may have run, so they are not pending.
-func applyReinstatement(tx state.Tx, command []byte) error {
-	groups, err := decodeEntries(command[1:], 1)
-	if err != nil {
-		return err
-	}
-	stored, _ := tx.Get(keyHead)
-	h, err := decodeHead(stored)
-	if err != nil {
-		return err
-	}
-	for _, g := range groups {
-		if _, taken := tx.Get(prefixName + g.Name); taken || g.Number <= h.last {
-			continue
-		}
-		if _, err := deploy(tx, Deployment{g.Machine, g.Version}); err != nil {
+	for _, given := range entries {
+		listed, err := c.entry(given.Number)
+		if err != nil {
 			return err
 		}
-		h.reinstate(g.Group)
-		enter(tx, entry{Group: g.Group})
+		if err := do(listed, given); err != nil {
+			return err
+		}
 	}
-	tx.Put(keyHead, h.encode())
 	return nil
 }
 
-// Query answers with a page of entries, from the number in the query on. Only
-// the last page is shorter than pageSize. An empty query asks for the Deployments.
+// advance takes a group on to a later stage.
+func (c change) advance(listed, given Entry) error {
+	if listed.ID == given.ID && listed.Stage < given.Stage {
+		c.replace(listed, Entry{Group: listed.Group, Stage: given.Stage})
+	}
+	return nil
+}
+
+// reinstate enters what the catalog has forgotten, unless it has since said otherwise.
+func (c change) reinstate(listed, given Entry) error {
+	nameIsAnothers := c.taken(given.Name) && !(listed.exists() && listed.Name == given.Name)
+	if listed.Revision >= given.Revision || given.exists() && nameIsAnothers {
+		return nil
+	}
+	if _, err := deploy(c.tx, Deployment{given.Machine, given.Version}); err != nil {
+		return err
+	}
+	given.Stage = max(given.Stage, Live) // it may have run since it was seen pending
+	c.replace(listed, given)
+	return nil
+}
+
+func (c change) taken(name string) bool {
+	_, taken := c.tx.Get(prefixName + name)
+	return taken
+}
+
+// entry returns the entry with a number, or the zero Entry.
+func (c change) entry(n group.Number) (Entry, error) {
+	key, ok := c.tx.Get(numberKey(n))
+	if !ok {
+		return Entry{}, nil
+	}
+	stored, _ := c.tx.Get(string(key))
+	r := codec.NewReader(stored)
+	return readEntry(&r), r.Err()
+}
+
+// replace stores an entry under the next revision, in place of an old one or the zero Entry.
+//
+// A revision is at least the time in microseconds. A catalog that has lost its records has
+// also lost count, and what it says from then on must still overrule what it said before.
+func (c change) replace(old, e Entry) {
+	h := c.head
+	h.revision = max(h.revision+1, e.Revision+1, Revision(c.tx.Now())*1000)
+	h.last = max(h.last, e.Number)
+	e.Revision = h.revision
+
+	if old.Revision != 0 {
+		c.tx.Delete(revisionKey(old.Revision))
+	}
+	if old.exists() {
+		c.tx.Delete(prefixName + old.Name)
+		h.count(old.Shards, -1)
+	}
+	if e.exists() {
+		c.tx.Put(prefixName+e.Name, []byte{1})
+		h.count(e.Shards, +1)
+	}
+	key := revisionKey(e.Revision)
+	c.tx.Put(numberKey(e.Number), []byte(key))
+	c.tx.Put(key, encodeEntries(e))
+}
+
+// Query answers with a page of the entries that have changed since the revision in the query,
+// oldest change first. Only the last page is shorter than pageSize. An empty query asks for
+// the Deployments.
 func (m Machine) Query(tx state.Tx, query []byte) []byte {
 	if tx.Scope() == scopeProgram {
 		return describe(m.Carried)
@@ -162,11 +214,12 @@ func (m Machine) Query(tx state.Tx, query []byte) []byte {
 	r := codec.NewReader(query)
 	var page []byte
 	entries := 0
-	for key, stored := range tx.Scan(numberKey(group.Number(r.Uint()))) {
-		if entries++; entries > pageSize || !strings.HasPrefix(key, prefixNumber) {
+	for _, stored := range tx.Scan(revisionKey(Revision(r.Uint()) + 1)) {
+		page = append(page, stored...)
+		entries++
+		if entries == pageSize {
 			break
 		}
-		page = append(page, stored...)
 	}
 	return page
 }

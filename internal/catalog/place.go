@@ -1,78 +1,100 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// A head is what the catalog remembers in order to place the next group.
+// A head is what the catalog remembers in order to enter the next group.
 type head struct {
-	last   group.Number
-	crew   group.Crew // last's
-	shards []int      // that crew's, by node
-	load   []int      // nodes on each shard
+	revision Revision
+	last     group.Number
+	crew     group.Crew // the last that was placed
+	shards   []int      // that crew's, by node
+	load     []int      // nodes on each shard
 }
 
-// place chooses the shards of a new group. hosts numbers each shard's machine,
-// and holds at least replicas shards.
-//
-// A crew's groups share their shards, so that a shared worker writes to one.
-func (h *head) place(crew group.Crew, replicas int, hosts []int) []int {
-	if grown := len(hosts) - len(h.load); grown > 0 {
-		h.load = append(h.load, make([]int, grown)...)
+// A site says where a shard is. Zones and hosts go by numbers that only tell them apart.
+type site struct {
+	zone, host int
+	down       bool
+}
+
+// count adds to the load of some shards.
+func (h *head) count(shards []int, nodes int) {
+	h.grow(slices.Max(shards) + 1)
+	for _, s := range shards {
+		h.load[s] = max(h.load[s]+nodes, 0)
 	}
-	if crew != h.crew || slices.ContainsFunc(h.shards, func(s int) bool { return s >= len(hosts) }) {
+}
+
+func (h *head) grow(shards int) {
+	h.load = append(h.load, make([]int, max(shards-len(h.load), 0))...)
+}
+
+// survey takes in the cluster as a creation has found it. If the last crew has lost
+// one of its shards, its next groups are placed afresh.
+func (h *head) survey(sites []site) {
+	h.grow(len(sites))
+	if slices.ContainsFunc(h.shards, func(s int) bool { return s >= len(sites) || sites[s].down }) {
+		h.shards = nil
+	}
+}
+
+// place chooses the shards of a new group, among at least replicas sites that have been
+// surveyed. A crew's groups share their shards, so that a shared worker writes to one.
+func (h *head) place(crew group.Crew, replicas int, sites []site) []int {
+	if crew != h.crew {
 		h.crew, h.shards = crew, nil
 	}
 	for len(h.shards) < replicas {
-		h.shards = append(h.shards, h.pick(hosts))
-	}
-	for _, s := range h.shards[:replicas] {
-		h.load[s]++
+		h.shards = append(h.shards, h.pick(replicas, sites))
 	}
 	return h.shards[:replicas]
 }
 
-// reinstate counts a group that was placed before.
-func (h *head) reinstate(g group.Group) {
-	h.last = g.Number
-	for _, s := range g.Shards {
-		if grown := s + 1 - len(h.load); grown > 0 {
-			h.load = append(h.load, make([]int, grown)...)
-		}
-		h.load[s]++
-	}
-}
-
-// pick returns one more shard for the crew: on the machine that it uses least,
-// then with the fewest nodes. Ties fall differently for each crew, so that the
-// peers of a lost shard's nodes, who will refill it, are all over the cluster.
-func (h *head) pick(hosts []int) int {
-	best, bestShared := -1, 0
-	for s, host := range hosts {
+// pick returns one more shard for the crew.
+func (h *head) pick(replicas int, sites []site) int {
+	best, lowest := -1, cost{}
+	for s := range sites {
 		if slices.Contains(h.shards, s) {
 			continue
 		}
-		shared := 0
-		for _, taken := range h.shards {
-			if hosts[taken] == host {
-				shared++
-			}
-		}
-		if best < 0 || cmp.Or(
-			cmp.Compare(shared, bestShared),
-			cmp.Compare(h.load[s], h.load[best]),
-			cmp.Compare(lot(h.crew, s), lot(h.crew, best)),
-		) < 0 {
-			best, bestShared = s, shared
+		c := h.cost(s, replicas, sites)
+		if best < 0 || slices.Compare(c[:], lowest[:]) < 0 {
+			best, lowest = s, c
 		}
 	}
 	return best
 }
 
-func lot(crew group.Crew, shard int) uint64 { return scramble(uint64(crew)<<32 | uint64(shard)) }
+// A cost lists the reasons against a shard, the gravest first.
+type cost [7]int
+
+// cost weighs a shard as the crew's next. Records stay where they are put, so a group would
+// rather wait for a shard that is down than depend on one zone or host for a majority.
+func (h *head) cost(shard, replicas int, sites []site) cost {
+	at := sites[shard]
+	inZone, onHost, down := 1, 1, 0
+	for _, taken := range h.shards {
+		if sites[taken].zone == at.zone {
+			inZone++
+		}
+		if sites[taken].host == at.host {
+			onHost++
+		}
+	}
+	if at.down {
+		down = 1
+	}
+	minority := replicas / 2
+	return cost{max(inZone-minority, 0), max(onHost-minority, 0), down, inZone, onHost, h.load[shard], lot(h.crew, shard)}
+}
+
+// lot breaks ties, differently for each crew, so that the peers of a lost shard's nodes,
+// who will refill it, are all over the cluster.
+func lot(crew group.Crew, shard int) int { return int(scramble(uint64(crew)<<32|uint64(shard)) >> 33) }
 
 // scramble is the finalizer of SplitMix64. No two numbers give the same result.
 func scramble(x uint64) uint64 {

@@ -118,13 +118,7 @@ func (a *acceptances) objection(ctx context.Context, number int, began int64) (s
 
 // inspect reads the records of those groups on a shard that have gone on from a loss.
 func (a *acceptances) inspect(ctx context.Context, loss datadir.AcceptedLoss, number int) ([]provision.Inventory, error) {
-	groups := loss.Groups
-	if loss.CreatedFrom > 0 {
-		// If no shard answers, the one that asks may be the first that could.
-		created, _ := catalog.NewCopies(a.shards).Load(ctx, loss.CreatedFrom)
-		groups = slices.Concat(groups, created)
-	}
-	groups = slices.DeleteFunc(groups, func(g group.Group) bool { return !slices.Contains(g.Shards, number) })
+	groups := slices.DeleteFunc(loss.Groups, func(g group.Group) bool { return !slices.Contains(g.Shards, number) })
 	return provision.Inspect(ctx, a.shards, groups...)
 }
 

@@ -110,7 +110,7 @@ func (f *founding) try(ctx context.Context) error {
 	case f.self != keepers[0]:
 		return fmt.Errorf("it is for %s to found it", keepers[0])
 	}
-	errs, err := provision.Create(ctx, f.shards, 0, inventories[0])
+	errs, err := provision.Create(ctx, f.shards, inventories[0])
 	if err != nil {
 		return err
 	}

@@ -151,7 +151,7 @@ func (m *machine) card() datadir.Card {
 	card := datadir.Card{
 		Cluster: m.cluster, Lineage: m.lineage, Left: m.left, Path: m.Data, Listen: m.booking.address, Admin: m.admin.address,
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
-		ShardHosts: m.topology.Hosts(topology.Store), Alone: len(m.topology.Machines) == 1,
+		ShardHosts: m.topology.Hosts(topology.Store), ShardZones: m.topology.Zones(topology.Store), Alone: len(m.topology.Machines) == 1,
 	}
 	card.SecretFile, _ = filepath.Abs(cmp.Or(m.SecretFile, filepath.Join(m.Data, datadir.SecretFile)))
 	for n, s := range m.topology.Servers[topology.Store] {

@@ -72,7 +72,7 @@ func (m *machine) makeLinks(k *keyring.Keyring) (l links, err error) {
 func (m *machine) mail() natsbox.Config {
 	cfg := natsbox.Config{Security: m.links.mail.Client()}
 	for _, s := range m.topology.Servers[topology.Mailbox] {
-		cfg.Servers = append(cfg.Servers, natsbox.Server{URL: s.Address, Host: s.Host})
+		cfg.Servers = append(cfg.Servers, natsbox.Server{URL: s.Address, Host: s.Host, Zone: s.Zone})
 	}
 	if len(m.NATS) > 0 {
 		cfg = m.links.nats
@@ -146,7 +146,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
 		}
 		for _, s := range m.topology.Servers[topology.Launcher] {
-			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: s.Address, Host: s.Host})
+			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: s.Address, Host: s.Host, Zone: s.Zone})
 		}
 		for _, name := range m.Functions {
 			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: name, Host: name})

@@ -46,8 +46,9 @@ type Platform interface {
 
 // A Launcher is one place where workers can be started.
 type Launcher struct {
-	Name string `json:"name"` // unique; package server takes it for the launcher's address
-	Host string `json:"host"` // its host
+	Name string `json:"name"`           // unique; package server takes it for the launcher's address
+	Host string `json:"host"`           // its host
+	Zone string `json:"zone,omitempty"` // of that host, if the cluster has zones
 }
 
 // Options are what a Keeper needs.

@@ -52,7 +52,7 @@ func newCrew(tb testing.TB, groups int) *crew {
 		g := group.Group{ID: group.ID(n + 1), Name: fmt.Sprint("route-", n+1), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Crew: 1, Machine: ledger.Name, Version: 1}
 		c.groups = append(c.groups, g)
 		assignments = append(assignments, invocation.Assignment{Group: g, Incarnation: 10})
-		p.Inspect(g, func(inv provision.Inventory) { p.Create(inv, 0, func(error) {}) })
+		p.Inspect(g, func(inv provision.Inventory) { p.Create(inv, func(error) {}) })
 	}
 	c.pass(5 * time.Second)
 	for _, n := range c.groups[0].Nodes() {

@@ -42,6 +42,7 @@ type Server struct {
 	// Host names the server's machine. If it is given, a lane's two servers are
 	// on different machines.
 	Host string `json:"host,omitempty"`
+	Zone string `json:"zone,omitempty"` // of that machine, if the cluster has zones
 }
 
 // Check returns an error if the configuration cannot work.

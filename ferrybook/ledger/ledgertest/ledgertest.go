@@ -86,6 +86,12 @@ func (c *Cluster) Lookup(_ context.Context, name string) (group.Group, error) {
 	return group.Group{Name: name, Shards: []int{0}, Machine: ledger.Name, Version: 1}, nil
 }
 
+// Cached is Lookup, which never has to wait here.
+func (c *Cluster) Cached(name string) (group.Group, bool) {
+	g, err := c.Lookup(context.Background(), name)
+	return g, err == nil
+}
+
 // Do answers a request as a route's leader would.
 func (c *Cluster) Do(_ context.Context, g group.Group, req mail.Request) (state.Outcome, error) {
 	c.mu.Lock()

@@ -74,10 +74,7 @@ func New(cfg Config, t topology.Topology) *Server {
 
 // SetTopology tells the server that the cluster has changed.
 func (s *Server) SetTopology(t topology.Topology) {
-	cfg := catalog.Config{NodesPerWorker: s.NodesPerWorker, ShardHosts: t.Hosts(topology.Store)}
-	if s.Shards != nil {
-		cfg.Fallback = catalog.NewCopies(s.Shards)
-	}
+	cfg := catalog.Config{NodesPerWorker: s.NodesPerWorker, ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards}
 	s.cluster.Store(&cluster{t, catalog.NewClient(s.Courier, cfg)})
 }
 

@@ -56,6 +56,8 @@ func (c *lateCatalog) Scope() string                 { return c.scope }
 func (c *lateCatalog) Get(key string) ([]byte, bool) { v, ok := c.values[key]; return v, ok }
 func (c *lateCatalog) Put(key string, v []byte)      { c.values[key] = v }
 
+func (c *lateCatalog) Now() int64 { return 0 }
+
 func (c *lateCatalog) Scan(from string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for _, key := range slices.Sorted(maps.Keys(c.values)) {

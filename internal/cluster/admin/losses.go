@@ -103,9 +103,8 @@ func (s *Server) inspect(ctx context.Context, names []string) ([]provision.Inven
 	}
 	listing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, silence := list.List(listing) // the catalog may be among the losses
-	provisioned, pending := list.Known()
-	groups := append([]group.Group{group.Catalog}, provisioned...)
+	silence := list.Refresh(listing) // the catalog may be among the losses
+	groups := append([]group.Group{group.Catalog}, list.Known(catalog.Live)...)
 	if len(names) == 0 {
 		return s.inspectGroups(ctx, groups)
 	}
@@ -115,7 +114,7 @@ func (s *Server) inspect(ctx context.Context, names []string) ([]provision.Inven
 		unknown[name] = true
 	}
 	groups = slices.DeleteFunc(groups, func(g group.Group) bool { return !unknown[g.Name] })
-	for _, g := range slices.Concat(groups, pending) {
+	for _, g := range slices.Concat(groups, list.Known(catalog.Pending)) {
 		delete(unknown, g.Name)
 	}
 	for name := range unknown {
@@ -153,12 +152,40 @@ func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error
 			return fmt.Errorf("%s: %w; start it, with an empty folder if its disk is gone", inv.Group.Name, provision.ErrUnreachable)
 		}
 	}
+	ofCatalog := slices.ContainsFunc(losses, func(inv provision.Inventory) bool { return inv.Group.ID == group.Catalog.ID })
+	if ofCatalog {
+		if err := s.checkCopies(ctx); err != nil {
+			return err
+		}
+	}
 	if err := s.announce(ctx, losses); err != nil {
 		return err
 	}
 	for _, inv := range losses {
 		slog.Warn("an operator accepts a loss", "route", inv.Group.Name, "consequence", consequence(inv))
 	}
+	if err := s.goOn(ctx, losses); err != nil || !ofCatalog {
+		return err
+	}
+	if err := s.cluster.Load().catalog.Reinstate(ctx); err != nil {
+		return fmt.Errorf("the loss is accepted, and a keeper will rebuild the list of routes once the catalog serves: %w", err)
+	}
+	return nil
+}
+
+// checkCopies returns an error unless every shard answers, since any may have the only
+// copy that lists some route.
+func (s *Server) checkCopies(ctx context.Context) error {
+	down := catalog.NewCopies(s.Shards).Down(ctx)
+	if len(down) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s is rebuilt from every shard's copy, and %w (%s); start it, with an empty folder if its disk is gone",
+		group.Catalog.Name, provision.ErrUnreachable, topology.ID(topology.Store, down[0]))
+}
+
+// goOn provisions the records that the groups have lost.
+func (s *Server) goOn(ctx context.Context, losses []provision.Inventory) error {
 	// A claim can lose to a worker that is just starting, so it may take several tries.
 	const tries = 5
 	for try := 1; ; try++ {
@@ -197,15 +224,6 @@ func (s *Server) announce(ctx context.Context, losses []provision.Inventory) err
 			own = append(own, hosts[shard])
 		}
 		if inv.Group.Name == group.Catalog.Name {
-			listed, err := catalog.NewCopies(s.Shards).LoadAll(ctx)
-			if err != nil {
-				return fmt.Errorf("%s is rebuilt from every shard's copy, and %w (%v); start it, with an empty folder if its disk is gone", inv.Group.Name, provision.ErrUnreachable, err)
-			}
-			known, _ := s.cluster.Load().catalog.Known()
-			loss.CreatedFrom = 1
-			for _, g := range slices.Concat(listed, known) {
-				loss.CreatedFrom = max(loss.CreatedFrom, g.Number+1)
-			}
 			own = slices.Clone(hosts)
 		}
 		slices.Sort(own)

@@ -36,7 +36,7 @@ func (s *Server) inspectShard(ctx context.Context, number int) ([]provision.Inve
 	list := s.cluster.Load().catalog
 	listing, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
-	if _, err := list.List(listing); err != nil {
+	if err := list.Refresh(listing); err != nil {
 		if copied, _ := catalog.NewCopies(s.Shards).Exist(ctx); !copied {
 			return nil, errors.New("neither the catalog nor any shard says which routes there are")
 		}
@@ -44,8 +44,7 @@ func (s *Server) inspectShard(ctx context.Context, number int) ([]provision.Inve
 			return nil, err
 		}
 	}
-	provisioned, _ := list.Known()
-	groups := append([]group.Group{group.Catalog}, provisioned...)
+	groups := append([]group.Group{group.Catalog}, list.Known(catalog.Live)...)
 	groups = slices.DeleteFunc(groups, func(g group.Group) bool { return !slices.Contains(g.Shards, number) })
 	return provision.Inspect(ctx, s.Shards, groups...)
 }

@@ -155,20 +155,20 @@ func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// ServeCopies answers with the groups in the shards' copies of the catalog, from a
-// number on. It is for gateways, which have no right to the shards.
+// ServeCopies answers with the entries in the shards' copies of the catalog, since a
+// revision. It is for gateways, which have no right to the shards.
 func (s *Server) ServeCopies(w http.ResponseWriter, r *http.Request) {
-	from, err := strconv.ParseUint(r.FormValue("from"), 10, 32)
+	since, err := strconv.ParseUint(r.FormValue("since"), 10, 64)
 	if err != nil {
-		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "from must be a group's number")
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "since must be a revision")
 		return
 	}
-	groups, err := catalog.NewCopies(s.Shards).Load(r.Context(), group.Number(from))
+	entries, err := catalog.NewCopies(s.Shards).Load(r.Context(), catalog.Revision(since))
 	if err != nil {
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		return
 	}
-	httpjson.Answer(w, groups)
+	httpjson.Answer(w, entries)
 }
 
 func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {

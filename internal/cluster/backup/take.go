@@ -171,10 +171,11 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 // It fails if a route has a record beyond the shards that are being copied. A machine's
 // cluster file may be behind those of the others.
 func findLosses(ctx context.Context, shards *remote.Client) (lost []string, _ error) {
-	groups, err := catalog.NewCopies(shards).Load(ctx, 1)
+	entries, err := catalog.NewCopies(shards).Load(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
+	groups := catalog.Groups(entries, catalog.Live)
 	for _, g := range groups {
 		if last := slices.Max(g.Shards); last >= shards.Count() {
 			return nil, fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))

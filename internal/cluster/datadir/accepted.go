@@ -16,9 +16,6 @@ type AcceptedLoss struct {
 	Groups []group.Group `json:"groups"`
 	// Term is at most the one that they went on from, and above any that they had before.
 	Term uint64 `json:"term"`
-	// CreatedFrom is not zero if the catalog is among them. It is the first number that the
-	// catalog may give to a group with a forgotten one's name.
-	CreatedFrom group.Number `json:"created_from"`
 	// Began says, by shard, when the disk that was then in place had last been started.
 	Began map[int]int64 `json:"began"`
 }

@@ -70,8 +70,9 @@ type Card struct {
 	NodesPerWorker int            `json:"nodes_per_worker"`
 	Replicas       int            `json:"replicas"`
 	ShardHosts     []string       `json:"shard_hosts"` // each shard's machine, by number
-	Stores         []string       `json:"stores"`      // each shard's kind of store
-	Alone          bool           `json:"alone"`       // the cluster has one machine
+	ShardZones     []string       `json:"shard_zones,omitempty"`
+	Stores         []string       `json:"stores"` // each shard's kind of store
+	Alone          bool           `json:"alone"`  // the cluster has one machine
 
 	// What a backup needs in order to reach the shards' control ports.
 	ShardControls []string `json:"shard_controls"`

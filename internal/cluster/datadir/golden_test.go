@@ -40,7 +40,7 @@ func TestFormatOfTheCard(t *testing.T) {
 		Format: 2, Cluster: "cluster", Lineage: []string{"earlier", "instance"}, Left: map[string]int64{"earlier": 1_800_000_000_000},
 		Path: "/var/lib/mayfly", Listen: "host-1:8080", Admin: "host-1:8081",
 		Mail: natsbox.Config{
-			Servers: []natsbox.Server{{URL: "host-1:12400", Host: "host-1"}}, Prefix: "mayfly.iinstance",
+			Servers: []natsbox.Server{{URL: "host-1:12400", Host: "host-1", Zone: "north"}}, Prefix: "mayfly.iinstance",
 			Security: auth.Security{Token: "mail token", CA: "authority", Cert: "certificate", Key: "key", Name: "mail.mayfly.internal"},
 			User:     "user", Password: "password", Credentials: "credentials",
 			Faults: natsbox.Faults{
@@ -52,7 +52,7 @@ func TestFormatOfTheCard(t *testing.T) {
 			Shards: []string{"host-1:12200"}, Security: auth.Security{Token: "store token", Instance: "instance"},
 			Cluster: "cluster", Instance: "instance", Bandwidth: 75,
 		},
-		NodesPerWorker: 20, Replicas: 5, ShardHosts: []string{"host-1"}, Stores: []string{"disk"}, Alone: true,
+		NodesPerWorker: 20, Replicas: 5, ShardHosts: []string{"host-1"}, ShardZones: []string{"north"}, Stores: []string{"disk"}, Alone: true,
 		ShardControls: []string{"host-1:12300"}, SecretFile: "/etc/mayfly/secret",
 	})
 }
@@ -61,7 +61,7 @@ func TestFormatOfTheNotes(t *testing.T) {
 	g := golden.Open(t, "notes")
 	golden.JSON[[]AcceptedLoss]().Pin(g, AcceptedFile, []AcceptedLoss{{
 		Groups: []group.Group{{ID: 77, Name: "route-1", Number: 1, Shards: []int{0, 1, 2}, Crew: 1, Machine: "ferrybook", Version: 2}},
-		Term:   1_800_000_000_000, CreatedFrom: 2, Began: map[int]int64{1: 1_799_999_000_000},
+		Term:   1_800_000_000_000, Began: map[int]int64{1: 1_799_999_000_000},
 	}})
 
 	dir := t.TempDir()

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -20,12 +21,13 @@ type File struct {
 }
 
 // Parse reads a cluster file. A host that is named in several [[machines]]
-// tables runs what they all give it.
+// tables runs what they all give it, and has the zone that any of them gives it.
 func Parse(text []byte) (File, error) {
 	var doc struct {
 		Settings map[string]any
 		Machines []struct {
 			Hosts []string
+			Zone  string
 			Roles
 		}
 	}
@@ -34,7 +36,7 @@ func Parse(text []byte) (File, error) {
 		return File{}, err
 	}
 	if unknown := meta.Undecoded(); len(unknown) > 0 {
-		return File{}, fmt.Errorf("unknown key %q: the file has [settings], and [[machines]] with hosts, shards, mailboxes, launchers, keepers and gateways", unknown[0])
+		return File{}, fmt.Errorf("unknown key %q: the file has [settings], and [[machines]] with hosts, zone, shards, mailboxes, launchers, keepers and gateways", unknown[0])
 	}
 
 	f := File{Settings: map[string][]string{}}
@@ -44,7 +46,7 @@ func Parse(text []byte) (File, error) {
 	index := map[string]int{}
 	for i, table := range doc.Machines {
 		hosts, err := expandAll(table.Hosts)
-		if err == nil {
+		if err == nil && (table.Zone == "" || table.Roles != Roles{}) { // a table may give only a zone
 			err = table.Roles.Check()
 		}
 		if err != nil {
@@ -55,7 +57,12 @@ func Parse(text []byte) (File, error) {
 				index[host] = len(f.Machines)
 				f.Machines = append(f.Machines, Machine{Host: host})
 			}
-			f.Machines[index[host]].add(table.Roles)
+			m := &f.Machines[index[host]]
+			if m.Zone != "" && table.Zone != "" && m.Zone != table.Zone {
+				return File{}, fmt.Errorf("[[machines]] table %d: %s is already in the zone %q", i+1, host, m.Zone)
+			}
+			m.Zone = cmp.Or(m.Zone, table.Zone)
+			m.add(table.Roles)
 		}
 		if len(f.Machines) > maxMachines {
 			return File{}, errTooMany

@@ -60,6 +60,7 @@ func (r Roles) Check() error {
 // A Machine runs one `up`.
 type Machine struct {
 	Host string
+	Zone string // empty if the cluster has no zones
 	Roles
 	Control string // host:port of its `up`; see Topology.Locate
 }
@@ -69,6 +70,7 @@ type Server struct {
 	Kind   Kind
 	Number int // among the cluster's servers of its kind, from 0
 	Host   string
+	Zone   string
 	Place  int // among its machine's servers of its kind, from 0
 
 	// Address is the host:port for the server's work, and Control the one for
@@ -91,16 +93,17 @@ type Topology struct {
 // New numbers the servers of a list of machines.
 //
 // The catalog's records are on shards 0 to 4, so those are the first shards of
-// the first five machines that have any. All other servers are numbered machine
-// by machine. Hence a machine added at the end changes no number.
+// the first five machines that have any, passing over a zone once it has two. All
+// other servers are numbered machine by machine. Hence a machine added at the end
+// changes no number.
 func New(machines []Machine) Topology {
 	t := Topology{slices.Clone(machines), map[Kind][]Server{}}
 	for _, k := range Kinds {
 		var first, rest []Server
 		for _, m := range machines {
 			for place := range m.Count(k) {
-				s := Server{Kind: k, Host: m.Host, Place: place}
-				if k == Store && place == 0 && len(first) < group.Catalog.Size() {
+				s := Server{Kind: k, Host: m.Host, Zone: m.Zone, Place: place}
+				if k == Store && place == 0 && len(first) < group.Catalog.Size() && hasRoom(first, m.Zone) {
 					first = append(first, s)
 				} else {
 					rest = append(rest, s)
@@ -113,6 +116,17 @@ func New(machines []Machine) Topology {
 		}
 	}
 	return t
+}
+
+// hasRoom reports whether a zone can have one more of a group's five, and still be lost.
+func hasRoom(chosen []Server, zone string) bool {
+	there := 0
+	for _, s := range chosen {
+		if s.Zone == zone {
+			there++
+		}
+	}
+	return zone == "" || there < group.MaxNodes/2
 }
 
 // PortSpan is how many ports, from the base port on, a machine may use.
@@ -203,13 +217,26 @@ func (t Topology) Hosts(k Kind) (hosts []string) {
 	return hosts
 }
 
+// Zones returns the zone of each server of a kind, by number, or nil if there are no zones.
+func (t Topology) Zones(k Kind) (zones []string) {
+	for _, s := range t.Servers[k] {
+		if s.Zone != "" {
+			zones = append(zones, s.Zone)
+		}
+	}
+	return zones
+}
+
 // Check returns an error unless the cluster can keep its promises. On several
-// machines that includes surviving the loss of any one. outside names, for each
-// kind of server that an outside service stands in for, the setting that says so.
+// machines that includes surviving the loss of any one, and with zones the loss of any zone.
+// outside names, for each kind of server that an outside service stands in for, the setting that says so.
 func (t Topology) Check(outside map[Kind]string) error {
 	for _, m := range t.Machines {
 		if err := m.Check(); err != nil {
 			return fmt.Errorf("%s: %w", m.Host, err)
+		}
+		if first := t.Machines[0]; (m.Zone == "") != (first.Zone == "") {
+			return fmt.Errorf("only one of %s and %s has a zone: give one to every machine, or to none", first.Host, m.Host)
 		}
 	}
 	nodes := group.Catalog.Size()
@@ -236,9 +263,24 @@ func (t Topology) Check(outside map[Kind]string) error {
 			errs = append(errs, fmt.Errorf("%s: there are %d and there must be at least %d (%s)", need.what, len(hosts), need.alone, need.why))
 		case len(t.Machines) > 1 && machines < need.spread:
 			errs = append(errs, fmt.Errorf("%s: they are on %d machines and must be on at least %d (%s)", need.what, machines, need.spread, need.why))
+		case len(t.Machines) > 1 && t.spreadOverZones(need.kind, need.spread) < need.spread:
+			errs = append(errs, fmt.Errorf("%s: they must be on %d machines of which no zone has more than %d (%s)", need.what, need.spread, need.spread/2, need.why))
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// spreadOverZones counts the machines with servers of a kind, but in no zone more than
+// half of those that are needed.
+func (t Topology) spreadOverZones(k Kind, needed int) (machines int) {
+	inZone := map[string]int{}
+	for _, m := range t.Machines {
+		if m.Count(k) > 0 && (m.Zone == "" || inZone[m.Zone] < needed/2) {
+			inZone[m.Zone]++
+			machines++
+		}
+	}
+	return machines
 }
 
 // CheckShards returns an error unless the shards can move from the machines in

@@ -94,6 +94,63 @@ func TestMistakesAreNamed(t *testing.T) {
 	}
 }
 
+const zoned = `
+[[machines]]
+hosts = ["a[1-4]", "b[1-4]", "c[1-4]"]
+shards = 2
+launchers = 1
+
+[[machines]]
+hosts = ["a1", "b1"]
+keepers = 1
+mailboxes = 1
+
+[[machines]]
+hosts = ["a[1-4]"]
+zone = "north"
+
+[[machines]]
+hosts = ["b[1-4]"]
+zone = "south"
+
+[[machines]]
+hosts = ["c[1-4]"]
+zone = "west"
+`
+
+func TestTheCatalogIsSpreadOverZones(t *testing.T) {
+	f, err := Parse([]byte(zoned))
+	top := New(f.Machines)
+	if err := errors.Join(err, top.Check(nil)); err != nil {
+		t.Fatal(err)
+	}
+	if got := top.Hosts(Store)[:5]; !slices.Equal(got, []string{"a1", "a2", "b1", "b2", "c1"}) {
+		t.Errorf("the catalog's records are on %v", got)
+	}
+	grown := New(append(f.Machines, Machine{Host: "d1", Zone: "east", Roles: Roles{Shards: 1}}))
+	if err := CheckShards(top.Hosts(Store), grown.Hosts(Store)); err != nil {
+		t.Errorf("with a fourth zone: %v", err)
+	}
+}
+
+func TestZonesThatCannotBeLostAreRefused(t *testing.T) {
+	for _, tc := range []struct{ old, new, want string }{
+		{`"west"`, `"south"`, "shards: they must be on 5 machines of which no zone has more than 2"},
+		{`"a1", "b1"`, `"a1", "a2"`, "keepers: they must be on 2 machines of which no zone has more than 1"},
+		{`["c[1-4]"]`, `["c[1-3]"]`, "only one of a1 and c4 has a zone"},
+		{`["c[1-4]"]`, `["c[1-4]", "a2"]`, `a2 is already in the zone "north"`},
+		{`["c[1-4]"]`, `["c[1-5]"]`, "c5: there is nothing to run"},
+	} {
+		f, err := Parse([]byte(strings.Replace(zoned, tc.old, tc.new, 1)))
+		if err == nil {
+			err = New(f.Machines).Check(nil)
+		}
+		if err == nil || !strings.Contains(err.Error(), tc.want) {
+			t.Errorf("with %q for %q: got %v, want %q", tc.new, tc.old, err, tc.want)
+		}
+	}
+}
+
 func TestShardsKeepTheirNumbers(t *testing.T) {
 	shards := func(hosts string, each int) []string {
 		var machines []Machine

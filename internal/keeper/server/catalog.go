@@ -4,9 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -33,11 +33,10 @@ func (p prompt) send() {
 	}
 }
 
-// repeat does a job until ctx is done or the catalog has contradicted itself. It
-// logs the job's failure once that has lasted a while.
-func (j *catalogJobs) repeat(ctx context.Context, now prompt, failure string, job func(context.Context) error) error {
+// repeat does a job until ctx is done. It logs the job's failure once that has lasted a while.
+func repeat(ctx context.Context, now prompt, failure string, job func(context.Context) error) {
 	const complainEvery = 10 * time.Second
-	for complain := time.Now().Add(complainEvery); j.catalog.Err() == nil; {
+	for complain := time.Now().Add(complainEvery); ; {
 		next := time.After(followEvery)
 		switch err := job(ctx); {
 		case ctx.Err() != nil:
@@ -49,12 +48,11 @@ func (j *catalogJobs) repeat(ctx context.Context, now prompt, failure string, jo
 		}
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-now:
 		case <-next:
 		}
 	}
-	return j.catalog.Err() // a keeper cannot forget a group, but its successor starts afresh
 }
 
 // catalogJobs is what the three jobs share.
@@ -65,21 +63,20 @@ type catalogJobs struct {
 	copies  *catalog.Copies
 
 	provisionNow, copyNow prompt
-	followed              int // how many groups the core has been told of
+	followed              []group.Group // what the core was last told, or nil
+	// reinstated says that the catalog has been given what it may have forgotten, and has
+	// answered ever since. It forgets only in a restore or an accepted loss, and both stop it.
+	reinstated atomic.Bool
 }
 
-func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards, nodesPerWorker int) error {
-	j := &catalogJobs{process: p, shards: shards, copies: catalog.NewCopies(shards), provisionNow: newPrompt(), copyNow: newPrompt(), followed: -1}
-	j.catalog = catalog.NewClient(c, catalog.Config{NodesPerWorker: nodesPerWorker, Fallback: j.copies})
-	jobs, ctx := errgroup.WithContext(ctx)
-	jobs.Go(func() error { return j.repeat(ctx, p.poked, "keeper cannot look for new groups", j.follow) })
-	jobs.Go(func() error {
-		return j.repeat(ctx, j.provisionNow, "keeper cannot create a new group's records", j.provision)
-	})
-	jobs.Go(func() error {
-		return j.repeat(ctx, j.copyNow, "keeper cannot read the shards' copies of the catalog", j.saveCopies)
-	})
-	return jobs.Wait()
+func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards, nodesPerWorker int) {
+	j := &catalogJobs{process: p, shards: shards, copies: catalog.NewCopies(shards), provisionNow: newPrompt(), copyNow: newPrompt()}
+	j.catalog = catalog.NewClient(c, catalog.Config{NodesPerWorker: nodesPerWorker, Shards: shards})
+	var jobs sync.WaitGroup
+	jobs.Go(func() { repeat(ctx, p.poked, "keeper cannot look for new groups", j.follow) })
+	jobs.Go(func() { repeat(ctx, j.provisionNow, "keeper cannot create a new group's records", j.provision) })
+	jobs.Go(func() { repeat(ctx, j.copyNow, "keeper cannot keep the shards' copies of the catalog", j.saveCopies) })
+	jobs.Wait()
 }
 
 // follow tells the core of the groups that may run. While the catalog does not
@@ -87,17 +84,20 @@ func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards 
 func (j *catalogJobs) follow(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*followEvery/2)
 	defer cancel()
-	_, err := j.catalog.List(ctx)
-	provisioned, pending := j.catalog.Known()
-	if err != nil && len(provisioned) == 0 || j.catalog.Err() != nil {
+	err := j.catalog.Refresh(ctx)
+	live := j.catalog.Known(catalog.Live)
+	if err != nil {
+		j.reinstated.Store(false)
+	}
+	if err != nil && len(live) == 0 {
 		return err
 	}
-	if len(provisioned) != j.followed {
-		j.followed = len(provisioned)
-		j.runner.Post(func() { j.keeper.SetGroups(provisioned) })
+	if j.followed == nil || !slices.EqualFunc(live, j.followed, func(a, b group.Group) bool { return a.ID == b.ID }) {
+		j.followed = append([]group.Group{}, live...)
+		j.runner.Post(func() { j.keeper.SetGroups(live) })
 		j.copyNow.send()
 	}
-	if err == nil && len(pending) > 0 {
+	if err == nil && len(j.catalog.Known(catalog.Pending)) > 0 {
 		j.provisionNow.send()
 	}
 	return err
@@ -114,8 +114,7 @@ func (j *catalogJobs) own(ctx context.Context, groups ...group.Group) ([]group.G
 
 // provision creates the records of the pending groups in the keeper's buckets.
 func (j *catalogJobs) provision(ctx context.Context) error {
-	_, pending := j.catalog.Known()
-	pending, err := j.own(ctx, pending...)
+	pending, err := j.own(ctx, j.catalog.Known(catalog.Pending)...)
 	if err != nil || len(pending) == 0 {
 		return err
 	}
@@ -126,20 +125,22 @@ func (j *catalogJobs) provision(ctx context.Context) error {
 	return err
 }
 
-// saveCopies reads the copies before it writes them, in case a disk has come back
-// that knows of groups which the catalog has forgotten.
+// saveCopies brings the copies up to date. First it ends a restore, or an acceptance of the
+// catalog's loss that was cut short, by giving the catalog what only the copies have.
 func (j *catalogJobs) saveCopies(ctx context.Context) error {
 	if own, err := j.own(ctx, group.Catalog); len(own) == 0 {
 		return err
 	}
-	if err := j.catalog.Recall(ctx); err != nil {
-		return err
-	}
-	if _, err := j.catalog.List(ctx); err != nil {
+	if err := j.catalog.Refresh(ctx); err != nil {
 		return nil // which follow reports
 	}
-	provisioned, _ := j.catalog.Known()
-	if err := j.copies.Save(ctx, provisioned); err != nil {
+	if !j.reinstated.Swap(true) {
+		if err := j.catalog.Reinstate(ctx); err != nil {
+			j.reinstated.Store(false)
+			return err
+		}
+	}
+	if err := j.copies.Save(ctx, j.catalog.Entries()); err != nil {
 		slog.Debug("a shard's copy of the catalog is behind", "err", err)
 	}
 	return nil

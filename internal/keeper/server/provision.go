@@ -3,7 +3,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -18,7 +17,7 @@ type Disks interface {
 	// Inspect is [provision.Inspect].
 	Inspect(ctx context.Context, groups ...group.Group) ([]provision.Inventory, error)
 	// Initialize is [provision.Create].
-	Initialize(ctx context.Context, term uint64, groups ...provision.Inventory) ([]error, error)
+	Initialize(ctx context.Context, groups ...provision.Inventory) ([]error, error)
 }
 
 type shardDisks struct{ shards store.Shards }
@@ -27,37 +26,31 @@ func (d shardDisks) Inspect(ctx context.Context, groups ...group.Group) ([]provi
 	return provision.Inspect(ctx, d.shards, groups...)
 }
 
-func (d shardDisks) Initialize(ctx context.Context, term uint64, groups ...provision.Inventory) ([]error, error) {
-	return provision.Create(ctx, d.shards, term, groups...)
+func (d shardDisks) Initialize(ctx context.Context, groups ...provision.Inventory) ([]error, error) {
+	return provision.Create(ctx, d.shards, groups...)
 }
 
 // Provision creates the records of pending groups, and returns for how many groups it
 // has. It can die at any step: a group stays pending until all its records are there,
 // and nobody runs it before then.
 func Provision(ctx context.Context, c *catalog.Client, disks Disks, pending []group.Group) (int, error) {
-	inventories, err := disks.Inspect(ctx, append(slices.Clip(pending), group.Catalog)...)
+	inventories, err := disks.Inspect(ctx, pending...)
 	if err != nil {
 		return 0, err
 	}
-	// A group starts at the catalog's term. If it takes the name of one that was
-	// lost with an earlier catalog, its log then buckets any that is left of that.
-	list, inventories := inventories[len(pending)], inventories[:len(pending)]
-	if list.Count(provision.Intact) < group.Catalog.Quorum() {
-		return 0, errors.New("too few of the catalog's records can be read")
-	}
 
 	// The catalog is asked again now that the disks have been inspected.
-	if _, err := c.List(ctx); err != nil {
+	if err := c.Refresh(ctx); err != nil {
 		return 0, err
 	}
-	_, pending = c.Known()
-	stillPending := map[group.Number]bool{}
+	pending = c.Known(catalog.Pending)
+	stillPending := map[group.ID]bool{}
 	for _, g := range pending {
-		stillPending[g.Number] = true
+		stillPending[g.ID] = true
 	}
-	inventories = slices.DeleteFunc(inventories, func(inv provision.Inventory) bool { return !stillPending[inv.Group.Number] })
+	inventories = slices.DeleteFunc(inventories, func(inv provision.Inventory) bool { return !stillPending[inv.Group.ID] })
 
-	errs, err := disks.Initialize(ctx, list.Term(), inventories...)
+	errs, err := disks.Initialize(ctx, inventories...)
 	if err != nil {
 		return 0, err
 	}
@@ -70,5 +63,5 @@ func Provision(ctx context.Context, c *catalog.Client, disks Disks, pending []gr
 		}
 		created = append(created, inv.Group)
 	}
-	return len(created), cmp.Or(c.MarkProvisioned(ctx, created), failure)
+	return len(created), cmp.Or(c.Advance(ctx, catalog.Live, created...), failure)
 }

@@ -36,6 +36,9 @@ func (l *listing) Scope() string                 { return l.scope }
 func (l *listing) Get(key string) ([]byte, bool) { v, ok := l.values[key]; return v, ok }
 func (l *listing) Put(key string, v []byte)      { l.values[key] = v }
 
+func (l *listing) Delete(key string) { delete(l.values, key) }
+func (l *listing) Now() int64        { return 0 }
+
 func (l *listing) Scan(from string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for _, key := range slices.Sorted(maps.Keys(l.values)) {
@@ -46,7 +49,7 @@ func (l *listing) Scan(from string) iter.Seq2[string, []byte] {
 	}
 }
 
-// A birth is a catalog with one pending group, and the disks of both.
+// A birth is a catalog with one pending group, and the disks for that.
 type birth struct {
 	*testing.T
 	listing *listing
@@ -55,17 +58,12 @@ type birth struct {
 	pending []group.Group
 }
 
-const catalogTerm = 7000
-
 func newBirth(t *testing.T) birth {
 	b := birth{T: t, listing: &listing{values: map[string][]byte{}}, disks: shardDisks{memstore.NewShards(5)}}
-	_, err := b.disks.Initialize(t.Context(), catalogTerm, b.inspect(group.Catalog))
-	b.check(err)
 	b.client = catalog.NewClient(b.listing, catalog.Config{ShardHosts: []string{"a", "b", "c", "d", "e"}})
 	b.check(b.client.Create(t.Context(), "", []string{"route"}, 5))
-	_, err = b.client.List(t.Context())
-	b.check(err)
-	_, b.pending = b.client.Known()
+	b.check(b.client.Refresh(t.Context()))
+	b.pending = b.client.Known(catalog.Pending)
 	return b
 }
 
@@ -82,20 +80,21 @@ func (b birth) inspect(g group.Group) provision.Inventory {
 	return inventories[0]
 }
 
-// An old disk of a forgotten group of the same name must not have the later log.
-func TestANewGroupStartsAtTheCatalogsTerm(t *testing.T) {
-	b := newBirth(t)
-	_, err := Provision(t.Context(), b.client, b.disks, b.pending)
+// A catalog has forgotten a group, and gives its name, number and shards to another.
+func TestANewGroupSharesNoRecordWithAForgottenOne(t *testing.T) {
+	forgotten, b := newBirth(t), newBirth(t)
+	b.disks = forgotten.disks
+	_, err := Provision(t.Context(), forgotten.client, b.disks, forgotten.pending)
 	b.check(err)
-	if inv := b.inspect(b.pending[0]); inv.Count(provision.Intact) != 5 || inv.Term() != catalogTerm {
-		t.Errorf("%d records are intact, at term %d", inv.Count(provision.Intact), inv.Term())
+	if n := b.inspect(b.pending[0]).Count(provision.Empty); n != 5 {
+		t.Errorf("only %d of the new group's records are empty", n)
 	}
 }
 
 // While this keeper was held up, another created the group, and its records were lost.
 func TestAGroupThatIsNoLongerPendingIsNotCreated(t *testing.T) {
 	b := newBirth(t)
-	b.check(catalog.NewClient(b.listing, catalog.Config{}).MarkProvisioned(t.Context(), b.pending))
+	b.check(catalog.NewClient(b.listing, catalog.Config{}).Advance(t.Context(), catalog.Live, b.pending...))
 	_, err := Provision(t.Context(), b.client, b.disks, b.pending)
 	b.check(err)
 	if n := b.inspect(b.pending[0]).Count(provision.Intact); n > 0 {

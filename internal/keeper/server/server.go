@@ -88,7 +88,8 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	})
 	tasks.Go(func() error { p.runner.Run(ctx); return nil })
 	tasks.Go(func() error {
-		return p.runCatalogJobs(ctx, courier.NewClient(ctx, post, 1), shards, cfg.NodesPerWorker)
+		p.runCatalogJobs(ctx, courier.NewClient(ctx, post, 1), shards, cfg.NodesPerWorker)
+		return nil
 	})
 	tasks.Go(func() error { return httpjson.Serve(ctx, cfg.Listen, cfg.Security, p.routes()) })
 	return tasks.Wait()

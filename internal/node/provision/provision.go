@@ -163,16 +163,16 @@ func condition(v wal.View, err error) Condition {
 	return Intact
 }
 
-// Create initializes the records of a new group, at a term. The caller has made
+// Create initializes the records of a new group. The caller has made
 // sure, since inv was taken, that the group had not yet been allowed to run. After
 // an error it starts again from Inspect.
-func (p Provisioner) Create(inv Inventory, term uint64, done func(error)) {
+func (p Provisioner) Create(inv Inventory, done func(error)) {
 	if inv.Used() {
 		// The caller's list is older than the records. The nodes will judge them.
 		p.Loop.Defer(func() { done(nil) })
 		return
 	}
-	p.initialize(inv, term, done)
+	p.initialize(inv, 0, done)
 }
 
 // AcceptLoss lets a group that has stopped go on from the best log that is left, or

@@ -34,7 +34,7 @@ func (b bed) inspect() Inventory {
 }
 
 func (b bed) create(inv Inventory) error {
-	errs, _ := Create(b.Context(), b.shards, 0, inv)
+	errs, _ := Create(b.Context(), b.shards, inv)
 	return errs[0]
 }
 

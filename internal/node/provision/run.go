@@ -21,8 +21,8 @@ func Inspect(ctx context.Context, shards store.Shards, groups ...group.Group) ([
 }
 
 // Create is [Provisioner.Create].
-func Create(ctx context.Context, shards store.Shards, term uint64, groups ...Inventory) ([]error, error) {
-	return each(ctx, shards, groups, func(p Provisioner, inv Inventory, done func(error)) { p.Create(inv, term, done) })
+func Create(ctx context.Context, shards store.Shards, groups ...Inventory) ([]error, error) {
+	return each(ctx, shards, groups, Provisioner.Create)
 }
 
 // AcceptLoss is [Provisioner.AcceptLoss].

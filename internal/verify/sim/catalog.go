@@ -91,10 +91,8 @@ func (c *catalogClient) Inspect(_ context.Context, groups ...group.Group) ([]pro
 	return provisionEach(c, groups, provision.Provisioner.Inspect)
 }
 
-func (c *catalogClient) Initialize(_ context.Context, term uint64, inventories ...provision.Inventory) ([]error, error) {
-	return provisionEach(c, inventories, func(p provision.Provisioner, inv provision.Inventory, done func(error)) {
-		p.Create(inv, term, done)
-	})
+func (c *catalogClient) Initialize(_ context.Context, inventories ...provision.Inventory) ([]error, error) {
+	return provisionEach(c, inventories, provision.Provisioner.Create)
 }
 
 func provisionEach[In, Out any](c *catalogClient, inputs []In, do func(provision.Provisioner, In, func(Out))) ([]Out, error) {
@@ -119,10 +117,7 @@ func provisionEach[In, Out any](c *catalogClient, inputs []In, do func(provision
 // this client is the first to hear of.
 func (c *catalogClient) check() {
 	w := c.p.w
-	provisioned, pending := c.Known()
-	listed := slices.Concat(provisioned, pending)
-	slices.SortFunc(listed, func(a, b group.Group) int { return int(a.Number) - int(b.Number) })
-	for i, g := range listed {
+	for i, g := range c.Known(catalog.Pending, catalog.Live) {
 		if i == len(w.routes) && int(g.Number) == i+1 && !w.catalog.known[g.Name] {
 			r := w.newRoute(g, w.ledger())
 			r.ruined = w.catalog.ruined // no keeper may ever hear of it
@@ -134,9 +129,6 @@ func (c *catalogClient) check() {
 			w.fail(OneList, "%s lists %+v in place %d, and another client has been told otherwise", c.p, g, i+1)
 			return
 		}
-	}
-	if err := c.Err(); err != nil {
-		w.fail(OneList, "%s: %v", c.p, err)
 	}
 }
 
@@ -207,16 +199,12 @@ func (w *world) find(c *catalogClient, name string, exists bool, then func()) {
 // provisions every route, which the real ones do only while they disagree on their beats.
 func (w *world) followCatalog(i int, k *keeper.Keeper, c *catalogClient) {
 	later := func() { c.p.loop.After(time.Second, func() { w.followCatalog(i, k, c) }) }
-	list := func(ctx context.Context) error {
-		_, err := c.List(ctx)
-		return err
-	}
-	c.call(list, func(err error) {
+	c.call(c.Refresh, func(err error) {
 		if err != nil {
 			later()
 			return
 		}
-		provisioned, pending := c.Known()
+		provisioned, pending := c.Known(catalog.Live), c.Known(catalog.Pending)
 		k.SetGroups(provisioned)
 		w.catalog.staffed[i] = len(provisioned)
 		if len(pending) == 0 {

@@ -13,7 +13,7 @@ import (
 func (w *world) provision(r *route) {
 	w.withProvisioner(func(p provision.Provisioner) {
 		p.Inspect(r.Group, func(inv provision.Inventory) {
-			p.Create(inv, 0, func(err error) {
+			p.Create(inv, func(err error) {
 				if err != nil {
 					w.fail(Crash, "%s cannot be created: %v", r.Name, err)
 				}

@@ -98,7 +98,7 @@ func creationHeldUpUntilALoss(s *stage) {
 	}
 	s.openOnBareMajority()
 	mount := s.unmount(A, B, C)
-	s.withProvisioner(func(p provision.Provisioner) { p.Create(late, 0, func(error) {}) })
+	s.withProvisioner(func(p provision.Provisioner) { p.Create(late, func(error) {}) })
 	for _, n := range []group.Node{A, B, C} {
 		s.start(n)
 	}

@@ -588,13 +588,28 @@ var guards = []guard{
 	},
 	{
 		name:  "only a group that is still pending is provisioned",
-		edits: []edit{{"internal/keeper/server/provision.go", "\t_, pending = c.Known()\n", ""}},
+		edits: []edit{{"internal/keeper/server/provision.go", "\tpending = c.Known(catalog.Pending)\n", ""}},
 		test:  test{"internal/keeper/server", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
 	},
 	{
-		name:  "a new group starts at the catalog's term",
-		edits: []edit{{"internal/keeper/server/provision.go", "list.Term()", "0"}},
-		test:  test{"internal/keeper/server", "TestANewGroupStartsAtTheCatalogsTerm"},
+		name:  "a group that is made again has records of its own",
+		edits: []edit{{"internal/proto/group/group.go", `"." + g.ID.String() + `, ""}},
+		test:  test{"internal/keeper/server", "TestANewGroupSharesNoRecordWithAForgottenOne"},
+	},
+	{
+		name:  "a name that only the copies know is not free",
+		edits: []edit{{"internal/catalog/change.go", "if len(c.missing(names)) > 0 {", "if false {"}},
+		test:  test{"internal/catalog", "TestAnEmptiedCatalogIsGivenItsGroupsAgain"},
+	},
+	{
+		name:  "a reinstated group is not pending",
+		edits: []edit{{"internal/catalog/machine.go", "given.Stage = max(given.Stage, Live)", ""}},
+		test:  test{"internal/catalog", "TestAReinstatedGroupIsNeverPending"},
+	},
+	{
+		name:  "revisions rise across the catalog's loss",
+		edits: []edit{{"internal/catalog/machine.go", ", Revision(c.tx.Now())*1000", ""}},
+		test:  test{"internal/catalog", "TestTheCatalogOverrulesACopy"},
 	},
 	{
 		name: "each loss starts a new epoch",

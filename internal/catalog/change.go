@@ -1,0 +1,158 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// This file has a Client's ways to change the catalog. Each is harmless to repeat, and
+// after an error it may have been done in part.
+
+// batchSize is how many names one command creates. The longest names leave
+// room in state.MaxBody for the sites of several thousand shards.
+const batchSize = 256
+
+// Create makes a group of replicas nodes for each name that has none. They run the named
+// state machine, or with an empty name the cluster's first. After ErrInvalid nothing has changed.
+func (c *Client) Create(ctx context.Context, machine string, names []string, replicas int) error {
+	cr := creation{replicas: replicas, nodesPerWorker: c.cfg.NodesPerWorker, sites: c.cfg.sites(), names: names}
+	if err := cr.check(); err != nil {
+		return err
+	}
+	if err := c.Refresh(ctx); err != nil {
+		return err
+	}
+	// The catalog may have lost groups, and not yet have been given them again. Their names
+	// and numbers must not go to others, or a route would start afresh and sell its seats twice.
+	if len(c.missing(names)) > 0 {
+		if err := c.Recall(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.checkMachine(names, machine); err != nil {
+		return err
+	}
+	missing := c.missing(names)
+	if len(missing) == 0 {
+		return nil
+	}
+
+	var err error
+	cr.machine, err = c.resolve(ctx, machine)
+	if err != nil {
+		return err
+	}
+	cr.after = c.lastNumber()
+	c.markDown(ctx, cr.sites)
+	for batch := range slices.Chunk(deal(missing, cr.after+1, cr.nodesPerWorker), batchSize) {
+		cr.names, cr.seed = batch, c.cfg.Random()
+		if err := c.write(ctx, cr.encode()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (cfg Config) sites() []site {
+	sites := make([]site, len(cfg.ShardHosts))
+	for shard, host := range cfg.ShardHosts {
+		sites[shard].host = slices.Index(cfg.ShardHosts, host)
+		if shard < len(cfg.ShardZones) {
+			sites[shard].zone = slices.Index(cfg.ShardZones, cfg.ShardZones[shard])
+		}
+	}
+	return sites
+}
+
+func (c *Client) markDown(ctx context.Context, sites []site) {
+	if c.cfg.Shards == nil {
+		return
+	}
+	down := NewCopies(c.cfg.Shards).Down(ctx)
+	for shard := range sites {
+		sites[shard].down = slices.Contains(down, shard)
+	}
+}
+
+func (c *Client) missing(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		_, ok := c.Cached(name)
+		return ok
+	})
+}
+
+func (c *Client) lastNumber() group.Number {
+	entries := c.Entries()
+	if len(entries) == 0 {
+		return 0
+	}
+	return entries[len(entries)-1].Number
+}
+
+// Advance takes groups on to a stage, unless they are past it.
+func (c *Client) Advance(ctx context.Context, to Stage, groups ...group.Group) error {
+	entries := make([]Entry, len(groups))
+	for i, g := range groups {
+		entries[i] = Entry{Group: g, Stage: to}
+	}
+	return c.writeEntries(ctx, opAdvance, entries)
+}
+
+// Reinstate gives the catalog back what it has forgotten in an accepted loss or a restore,
+// as far as the copies or this client remember it. It reads the whole list.
+func (c *Client) Reinstate(ctx context.Context) error {
+	if err := c.recall(ctx, 0); err != nil {
+		return err
+	}
+	remembered := c.Entries()
+	listed, err := c.readSince(ctx, 0)
+	if err != nil {
+		return fmt.Errorf("read the catalog: %w", err)
+	}
+	revisions := map[group.Number]Revision{}
+	for _, e := range listed {
+		revisions[e.Number] = e.Revision
+	}
+	forgotten := slices.DeleteFunc(slices.Clone(remembered), func(e Entry) bool { return e.Revision <= revisions[e.Number] })
+	if len(forgotten) > 0 {
+		slog.Warn("the catalog has forgotten groups, and is given them again", "groups", len(forgotten), "first", forgotten[0].Name)
+	}
+	return c.writeEntries(ctx, opReinstate, forgotten)
+}
+
+// writeEntries sends as many commands as it takes to hold the entries.
+func (c *Client) writeEntries(ctx context.Context, op op, entries []Entry) error {
+	for len(entries) > 0 {
+		command := []byte{byte(op)}
+		for ; len(entries) > 0; entries = entries[1:] {
+			next := encodeEntries(entries[0])
+			if len(command)+len(next) > state.MaxBody {
+				break
+			}
+			command = append(command, next...)
+		}
+		if err := c.write(ctx, command); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) write(ctx context.Context, command []byte) error {
+	id := strconv.FormatUint(c.cfg.Random(), 36) // it need only be unused
+	refusal, err := c.call(ctx, mail.Write, state.Command{Scope: scope, ID: id, Body: command})
+	if err != nil {
+		return fmt.Errorf("write to the catalog: %w", err)
+	}
+	if len(refusal) > 0 {
+		return fmt.Errorf("the catalog refused: %s", refusal)
+	}
+	return nil
+}

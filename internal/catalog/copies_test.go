@@ -1,0 +1,219 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"reflect"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func clientWithCopies(d *direct, shards memstore.Shards) *Client {
+	return NewClient(d, Config{ShardHosts: names("host-%d", 7), Shards: shards})
+}
+
+// establish creates live groups, and saves the copies.
+func establish(t *testing.T, c *Client, names []string) []group.Group {
+	groups := create(t, c, names, 5)
+	check(t, c.Advance(t.Context(), Live, groups...))
+	save(t, c)
+	return groups
+}
+
+func save(t *testing.T, c *Client) {
+	check(t, c.Refresh(t.Context()))
+	check(t, NewCopies(c.cfg.Shards).Save(t.Context(), c.Entries()))
+}
+
+// established returns a catalog of live groups, and shards that hold copies.
+func established(t *testing.T, names []string) (*direct, memstore.Shards, []group.Group) {
+	d, shards := newDirect(), memstore.NewShards(7)
+	d.now = 1000
+	return d, shards, establish(t, clientWithCopies(d, shards), names)
+}
+
+// backUp returns a function that takes the catalog back to its present state, a second later.
+func (d *direct) backUp() (restore func()) {
+	keys, values := d.keys.Clone(), maps.Clone(d.values)
+	return func() { d.keys, d.values, d.now = keys, values, d.now+1000 }
+}
+
+func (d *direct) lose() { d.keys, d.values, d.now = newDirect().keys, map[string][]byte{}, d.now+1000 }
+
+// listing returns the groups at some stages, as a new client finds them in the catalog alone.
+func listing(t *testing.T, d *direct, stages ...Stage) []group.Group {
+	c := NewClient(d, Config{})
+	check(t, c.Refresh(t.Context()))
+	return c.Known(stages...)
+}
+
+func TestGroupsArePendingUntilMarkedInAnyOrder(t *testing.T) {
+	d := newDirect()
+	c, other := clientWithCopies(d, memstore.NewShards(7)), NewClient(d, Config{})
+	groups := create(t, c, []string{"a", "b", "c"}, 5)
+	for step, marked := range [][]group.Group{nil, groups[1:2], groups[:1], groups} {
+		check(t, c.Advance(t.Context(), Live, marked...))
+		check(t, other.Refresh(t.Context()))
+		if live, pending := other.Known(Live), other.Known(Pending); len(live) != step || len(pending) != 3-step {
+			t.Errorf("step %d: %v are live, and %v pending", step, live, pending)
+		}
+	}
+}
+
+func TestCopiesFindGroupsButNeverDenyThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, shards, groups := established(t, names("route-%d", 600))
+		d.held = make(chan struct{})
+		defer close(d.held)
+		for shard := range 5 {
+			shards[shard].Store(nil)
+		}
+		bid := store.Bid{Partition: CopyPartition, Incarnation: 9}
+		claim, _ := shards[5].Load().Claim(t.Context(), bid)
+		last, _ := shards[5].Load().Read(t.Context(), store.Query{Partition: CopyPartition, Last: true})
+		check(t, shards[5].Load().Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: last.Items[0].Key, Value: []byte("rot")}}}))
+
+		c := clientWithCopies(d, shards)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if g, err := c.Lookup(ctx, groups[599].Name); err != nil || !reflect.DeepEqual(g, groups[599]) {
+			t.Errorf("found %v, %v", g, err)
+		}
+		if _, err := c.Lookup(ctx, "unknown"); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("an unknown name: %v", err)
+		}
+	})
+}
+
+func TestAnEmptyShardGetsACopyAgain(t *testing.T) {
+	_, shards, _ := established(t, []string{"a"})
+	copies := NewCopies(shards)
+	entries, err := copies.Load(t.Context(), 0)
+	check(t, errors.Join(err, copies.Save(t.Context(), entries)))
+	for shard := range shards {
+		shards[shard].Store(memstore.New())
+	}
+	if exist, err := copies.Exist(t.Context()); exist || err != nil {
+		t.Errorf("on empty shards: %v, %v", exist, err)
+	}
+	shards[0].Store(nil)
+	if _, err := copies.Exist(t.Context()); err == nil {
+		t.Error("a shard that is down was taken to have no copy")
+	}
+	copies.Save(t.Context(), entries)
+	if loaded, err := copies.Load(t.Context(), 0); len(loaded) != 1 {
+		t.Errorf("loaded %v, %v", loaded, err)
+	}
+}
+
+func TestCopiesKeepOnlyTheNewest(t *testing.T) {
+	d, shards, _ := established(t, names("route-%d", 300))
+	c, copies := clientWithCopies(d, shards), NewCopies(shards)
+	check(t, c.Refresh(t.Context()))
+	stale := c.Entries()
+	check(t, c.Advance(t.Context(), Deleted, stale[0].Group))
+	save(t, c)
+	check(t, copies.Save(t.Context(), stale))
+	if loaded, _ := copies.Load(t.Context(), 0); len(loaded) != 300 || loaded[0].Stage != Deleted {
+		t.Errorf("after a stale keeper's save there are %d entries, and the first is %v", len(loaded), loaded[0])
+	}
+	if loaded, _ := copies.Load(t.Context(), highestRevision(c.Entries())); len(loaded) >= 300 || loaded[0].Stage != Deleted {
+		t.Errorf("%d entries are said to have changed, and the first is %v", len(loaded), loaded[0])
+	}
+	save(t, c)
+	if found := copies.read(t.Context(), 0, store.Query{}); len(found.items) != 2 {
+		t.Errorf("a shard has %d items", len(found.items))
+	}
+}
+
+// A creation comes between the loss and the reinstatement.
+func TestAnEmptiedCatalogIsGivenItsGroupsAgain(t *testing.T) {
+	for _, from := range []string{"copies", "memory"} {
+		d, shards, groups := established(t, names("%064d", 1000))
+		c := clientWithCopies(d, shards)
+		if from == "memory" {
+			c = clientWithCopies(d, memstore.NewShards(7))
+			check(t, c.Refresh(t.Context()))
+		}
+		d.lose()
+
+		create(t, c, []string{"new", groups[7].Name}, 5)
+		check(t, c.Reinstate(t.Context()))
+		if live, pending := listing(t, d, Live), listing(t, d, Pending); !reflect.DeepEqual(live, groups) || len(pending) != 1 || pending[0].Number != 1001 {
+			t.Errorf("from %s: %d groups are live, and %v pending", from, len(live), pending)
+		}
+	}
+}
+
+func TestAReinstatedGroupIsNeverPending(t *testing.T) {
+	d := newDirect()
+	c := clientWithCopies(d, memstore.NewShards(7))
+	groups := create(t, c, []string{"a"}, 5)
+	d.lose()
+	check(t, c.Reinstate(t.Context()))
+	if live := listing(t, d, Live); !reflect.DeepEqual(live, groups) {
+		t.Errorf("%v are live", live)
+	}
+}
+
+// Names and numbers have gone to other groups, in a catalog that nobody could remind of the first.
+func TestTheCatalogOverrulesACopy(t *testing.T) {
+	d, stale, _ := established(t, []string{"a", "b", "c"})
+	c := clientWithCopies(d, stale)
+	check(t, c.Refresh(t.Context()))
+	d.lose()
+	shards := memstore.NewShards(7)
+	groups := establish(t, clientWithCopies(d, shards), []string{"c", "d"})
+
+	check(t, c.Reinstate(t.Context()))
+	if listed, err := c.List(t.Context()); err != nil || !reflect.DeepEqual(listed, groups) {
+		t.Errorf("listed %v, %v", listed, err)
+	}
+	if _, err := c.Lookup(t.Context(), "b"); !errors.Is(err, ErrNotFound) {
+		t.Errorf("the old name: %v", err)
+	}
+
+	shards[3].Store(stale[3].Load())
+	if loaded, _ := NewCopies(shards).Load(t.Context(), 0); len(loaded) != 2 || loaded[0].ID != groups[0].ID || loaded[1].ID != groups[1].ID {
+		t.Errorf("copies that disagree gave %v", loaded)
+	}
+}
+
+func TestADeletedGroupNeverComesBack(t *testing.T) {
+	d, shards, groups := established(t, []string{"a", "b"})
+	c, stale := clientWithCopies(d, shards), clientWithCopies(d, memstore.NewShards(7))
+	check(t, stale.Refresh(t.Context()))
+	restore := d.backUp()
+
+	check(t, c.Advance(t.Context(), Deleted, groups...))
+	check(t, stale.Advance(t.Context(), Live, groups...))
+	check(t, stale.Reinstate(t.Context()))
+	again := establish(t, c, []string{"a"})
+	if len(again) != 1 || again[0].ID == groups[0].ID || again[0].Number != 3 {
+		t.Fatalf("%v took the place of %v", again, groups)
+	}
+	check(t, stale.Advance(t.Context(), Erased, groups...))
+	if listed, err := stale.List(t.Context()); err != nil || !reflect.DeepEqual(listed, again) {
+		t.Errorf("a client that knew the old groups lists %v, %v", listed, err)
+	}
+
+	t.Log("not even if the catalog forgets the deletion")
+	restore()
+	check(t, clientWithCopies(d, shards).Reinstate(t.Context()))
+	if live := listing(t, d, Live); !reflect.DeepEqual(live, again) {
+		t.Errorf("%v are live", live)
+	}
+}
