@@ -31,6 +31,7 @@ why one won, and what we got wrong. Start with the first.
 | [store.md](store.md) | the shard server, Pebble and PostgreSQL |
 | [engine.md](engine.md) | why the shards have a storage engine of their own, in place of Pebble |
 | [standbys.md](standbys.md) | when a PostgreSQL failover is safe, and how the shards know |
+| [outside-stores.md](outside-stores.md) | why a late call is not cancelled; how many connections a shard has |
 | [dynamodb.md](dynamodb.md) | why a transaction is not a fence; throttling |
 | [formats.md](formats.md) | pinning every format; a filter of our own |
 | [deployment.md](deployment.md) | one cluster file, one secret |

@@ -20,3 +20,9 @@ made at the admin port, and only callers with its token see them.
 
 The price is a lag: up to 3 s for a dead shard, and 4 s for a leader that has stopped answering. I had guessed 2 s for the first, until a
 test in the simulator showed that a node skips its poll in the tick after a write.
+
+## Old news
+
+After a minute with NATS down, `mayfly status` and the metric that pages still said that every route served. A keeper that does not hear its own
+mail gives up no worker, rightly, and so it repeated their last reports. Now a report counts for 2.5 s, which is as long as a silent worker is kept.
+We judge by the report's age and not by the keeper's own state, because that holds whatever the reason for the silence.

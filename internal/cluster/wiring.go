@@ -171,7 +171,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 func (m *machine) configureShard(s topology.Server) shard.Config {
 	cfg := shard.Config{
 		Cluster: m.cluster, Instance: m.instance, Lineage: m.lineage, Left: m.left, Admin: m.control(), Accepted: m.acceptedFile(),
-		Number: s.Number, URL: m.storeURL(s.Number), Stores: len(m.Stores),
+		Number: s.Number, URL: m.pooledURL(s.Number, len(m.topology.Servers[topology.Store])), Stores: len(m.Stores),
 		Listen: m.ports.bind(s.Address), Security: m.links.store, Control: m.ports.bind(s.Control), ControlSecurity: m.links.control,
 		Latency: m.StoreLatency, SlowSpells: m.StoreSpells, SlowTogether: m.StoreTogether, SerialWrites: m.StoreSerial,
 	}

@@ -27,7 +27,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
-	"io"
 	"net/http"
 	"net/url"
 	"sync"
@@ -39,6 +38,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/internal/limiter"
 )
 
 // A Store is a [store.Store].
@@ -46,7 +46,9 @@ type Store struct {
 	table  table
 	bucket bucket
 	boot   store.Boot
-	http   *http.Client
+
+	http     *http.Client
+	requests *limiter.Limiter
 
 	life  context.Context
 	end   context.CancelFunc
@@ -78,9 +80,10 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 	}
 	// A client of our own, whose connections Close can end.
 	transport := cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport()
-	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
-	s := &Store{http: &http.Client{Transport: transport}, writers: map[string]*writer{}}
-	cfg.HTTPClient = plainBodies{s.http}
+	transport.DialContext = limiter.Dialer().DialContext
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxRequests
+	s := &Store{http: &http.Client{Transport: transport}, requests: limiter.New(maxRequests), writers: map[string]*writer{}}
+	cfg.HTTPClient = sender{s.http, s.requests}
 	if at.endpoint != "" {
 		cfg.BaseEndpoint = &at.endpoint
 	}
@@ -99,19 +102,6 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 		return nil, fmt.Errorf("dynamo: table %s: %w", at.table, err)
 	}
 	return s, nil
-}
-
-// plainBodies hides the WriteTo method of the SDK's request bodies. The SDK closes
-// a body as soon as the answer begins, and WriteTo then fails with io.EOF. If
-// net/http has yet to check for the body's end, it takes that for a broken request,
-// and hangs up in the middle of the answer.
-type plainBodies struct{ client *http.Client }
-
-func (p plainBodies) Do(r *http.Request) (*http.Response, error) {
-	if _, ok := r.Body.(io.WriterTo); ok && r.Body != http.NoBody {
-		r.Body = struct{ io.ReadCloser }{r.Body}
-	}
-	return p.client.Do(r)
 }
 
 type location struct{ table, bucket, region, endpoint string }
@@ -181,6 +171,7 @@ func (s *Store) Close() error {
 	s.end() // under the lock, so that no task is added after this
 	s.mu.Unlock()
 	s.tasks.Wait()
+	s.requests.Close()
 	s.http.CloseIdleConnections()
 	return nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgxpool"
 )
 
 // ErrUnsafeFailover means that the server's standbys could lose an acknowledged
@@ -36,19 +35,10 @@ func codeOf(err error) string {
 	return ""
 }
 
-// query runs a statement that returns one row, and waits for its commit.
+// query runs a statement that returns one row, and waits for its commit. The statement
+// may outlive ctx, so after an error the caller must leave the results alone.
 func (s *Store) query(ctx context.Context, sql string, args []any, results ...any) error {
-	err := s.pool.AcquireFunc(ctx, func(c *pgxpool.Conn) error {
-		err := run(ctx, c.Conn(), *s.approved.Load(), sql, args, results)
-		if codeOf(err) != codeRearranged {
-			return err
-		}
-		approved, err := s.review(ctx, c.Conn())
-		if err != nil {
-			return err
-		}
-		return run(ctx, c.Conn(), approved, sql, args, results)
-	})
+	err := s.calls.Do(ctx, func(ctx context.Context) error { return s.runAdmitted(ctx, sql, args, results) })
 	if err == nil {
 		return nil
 	}
@@ -56,6 +46,24 @@ func (s *Store) query(ctx context.Context, sql string, args []any, results ...an
 		s.pool.Reset() // a new connection makes it again
 	}
 	return fmt.Errorf("postgres: %w", err)
+}
+
+// runAdmitted runs a statement, and again after a review if the arrangement has changed.
+func (s *Store) runAdmitted(ctx context.Context, sql string, args, results []any) error {
+	c, err := s.pool.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer c.Release()
+	err = run(ctx, c.Conn(), *s.approved.Load(), sql, args, results)
+	if codeOf(err) != codeRearranged {
+		return err
+	}
+	approved, err := s.review(ctx, c.Conn())
+	if err != nil {
+		return err
+	}
+	return run(ctx, c.Conn(), approved, sql, args, results)
 }
 
 // run runs a statement in one transaction with admit, in one round trip.

@@ -23,7 +23,7 @@ func (s *Store) MultiWrite(ctx context.Context, writes []store.Write) []error {
 
 // writeAll lays the parts' keys end to end, since PostgreSQL has no ragged arrays. Part i
 // has those after ends[i], up to ends[i+1].
-func (s *Store) writeAll(ctx context.Context, writes []store.Write) (verdicts []string, err error) {
+func (s *Store) writeAll(ctx context.Context, writes []store.Write) ([]string, error) {
 	if err := store.CheckWrites(writes); err != nil {
 		return nil, err
 	}
@@ -45,6 +45,7 @@ func (s *Store) writeAll(ctx context.Context, writes []store.Write) (verdicts []
 		putEnds = append(putEnds, len(keys))
 		deleteEnds = append(deleteEnds, len(deletes))
 	}
+	var verdicts []string
 	args := []any{names, boots, incarnations, putEnds, keys, values, deleteEnds, deletes}
 	if err := s.query(ctx, "SELECT write_all($1, $2, $3, $4, $5, $6, $7, $8)", args, &verdicts); err != nil {
 		return nil, err

@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	_ "embed"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,14 +23,16 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/internal/limiter"
 )
 
-//go:embed schema.sql
-var schemaSQL string
-
-// connections is the size of the pool, unless the URL has pool_max_conns. Eight
-// shards on one server then fit PostgreSQL's default limit of 100.
-const connections = 8
+const (
+	// connections is the size of the pool, unless the URL has pool_max_conns.
+	connections = 8
+	// serverConnections is how many the shards on one server may have together. It
+	// leaves room under PostgreSQL's default limit of 100.
+	serverConnections = 64
+)
 
 // session holds the settings of every connection.
 var session = map[string]string{
@@ -50,6 +51,7 @@ var session = map[string]string{
 // A Store is a [store.MultiStore].
 type Store struct {
 	pool     *pgxpool.Pool
+	calls    *limiter.Limiter // runs as many at once as the pool has connections
 	failover Failover
 	boots    boots
 	approved atomic.Pointer[approval]
@@ -80,6 +82,21 @@ func Locate(url string) (string, error) {
 	}
 	slices.Sort(servers)
 	return strings.Join(slices.Compact(servers), ",") + "/" + c.Database, nil
+}
+
+// SizePool returns the URL for a shard that is one of so many on its server. A call has a
+// connection to itself, so the pool's size bounds the calls that a shard can make.
+func SizePool(url string, shards int) string {
+	if strings.Contains(url, "pool_max_conns") {
+		return url
+	}
+	separator := "?"
+	if strings.Contains(url, "?") {
+		separator = "&"
+	}
+	// No shard takes more than half, since the server may have other users, or two names.
+	size := max(connections, serverConnections/max(shards, 2))
+	return fmt.Sprint(url, separator, "pool_max_conns=", size)
 }
 
 func parse(url string) (*pgxpool.Config, Failover, error) {
@@ -116,27 +133,23 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	maps.Copy(params, session)
 	params["search_path"], params["application_name"] = pgx.Identifier{schema}.Sanitize(), schema
 	cfg.ConnConfig.OnNotice = keepWarning
-	cfg.AfterConnect = func(ctx context.Context, c *pgx.Conn) error {
-		// On an old primary this commit would wait for ever, and keep its place in the pool.
-		ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-		defer cancel()
-		_, err := c.Exec(ctx, schemaSQL) // also fails on a standby, whose reads would be stale
-		return err
-	}
+	cfg.ConnConfig.DialFunc = limiter.Dialer().DialContext
+	cfg.AfterConnect = new(setup).ensure
 	pool, err := pgxpool.NewWithConfig(ctx, cfg)
 	if err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
-	s := &Store{pool: pool, failover: failover, boots: boots{draw: failover != Synchronous}}
+	s := &Store{pool: pool, calls: limiter.New(int(cfg.MaxConns)), failover: failover, boots: boots{draw: failover != Synchronous}}
 	s.approved.Store(&approval{})
 	if err := s.query(ctx, "SELECT boot()", nil, new(int64)); err != nil {
-		pool.Close()
+		s.Close()
 		return nil, err
 	}
 	return s, nil
 }
 
 func (s *Store) Close() error {
+	s.calls.Close()
 	s.pool.Close()
 	return nil
 }

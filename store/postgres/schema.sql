@@ -1,5 +1,5 @@
--- One shard's tables and functions, in the schema that search_path names. Every
--- new connection runs this, in one transaction, so it must be harmless to repeat.
+-- One shard's tables and functions, in the schema that search_path names. This runs
+-- in one transaction at each start and each new boot, so it must be harmless to repeat.
 
 DO $$ BEGIN
   PERFORM pg_advisory_xact_lock(hashtext(current_setting('search_path')));

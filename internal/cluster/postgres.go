@@ -32,3 +32,21 @@ func (s *Settings) checkMinorities(shards int) error {
 	}
 	return nil
 }
+
+// pooledURL returns the store of one of so many shards, with its share of a PostgreSQL
+// server's connections.
+func (s *Settings) pooledURL(shard, shards int) string {
+	url := s.storeURL(shard)
+	if storeKind(url) != "postgres" {
+		return url
+	}
+	own, _, _ := postgres.Describe(url) // checkMinorities has refused a malformed URL
+	sharing := 0
+	for n := range shards {
+		server, _, _ := postgres.Describe(s.storeURL(n))
+		if server == own {
+			sharing++
+		}
+	}
+	return postgres.SizePool(url, sharing)
+}
