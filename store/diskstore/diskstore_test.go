@@ -74,11 +74,16 @@ func TestConformance(t *testing.T) {
 		dir := t.TempDir()
 		s := mustOpenFolder(t, dir)
 		t.Cleanup(func() { s.Close() })
-		return storetest.Subject{Store: s, Restart: func() store.Store {
-			if err := s.Close(); err != nil {
-				t.Fatal(err)
+		closed := false
+		stop := func() {
+			if !closed {
+				check(t, s.Close())
 			}
-			s = mustOpenFolder(t, dir)
+			closed = true
+		}
+		return storetest.Subject{Store: s, Break: stop, Restart: func() store.Store {
+			stop()
+			s, closed = mustOpenFolder(t, dir), false
 			return s
 		}}
 	})
@@ -239,6 +244,13 @@ func TestFullDiskStopsTheStore(t *testing.T) {
 func TestConformanceWhileCleaning(t *testing.T) {
 	storetest.Run(t, func(t *testing.T) storetest.Subject {
 		d := newDisk()
+		var broken atomic.Bool
+		d.before = func(_, _ string) error {
+			if broken.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}
 		var s *Store
 		start := func() store.Store {
 			s = mustOpen(t, d)
@@ -251,8 +263,13 @@ func TestConformanceWhileCleaning(t *testing.T) {
 			return s
 		}
 		t.Cleanup(func() { s.Close() })
-		return storetest.Subject{Store: start(), Restart: func() store.Store {
-			check(t, s.Close())
+		return storetest.Subject{Store: start(), Break: func() { broken.Store(true) }, Restart: func() store.Store {
+			err := s.Close()
+			if broken.Swap(false) {
+				d = d.cut(nil)
+			} else {
+				check(t, err)
+			}
 			return start()
 		}}
 	})

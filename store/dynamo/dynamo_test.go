@@ -60,7 +60,8 @@ func TestConformance(t *testing.T) {
 	cloud := awstest.StartStorage(t)
 	storetest.Run(t, func(t *testing.T) storetest.Subject {
 		_, url := cloud.NewStore(t)
-		return storetest.Subject{Store: open(t, url), Restart: func() store.Store {
+		return storetest.Subject{Store: open(t, url), Break: func() { cloud.Down.Store(true) }, Restart: func() store.Store {
+			cloud.Down.Store(false)
 			cloud.Restore()
 			return open(t, url)
 		}}

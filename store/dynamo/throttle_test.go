@@ -83,3 +83,32 @@ func TestThrottledCallsAreRepeatedAndValuesLeaveTheTable(t *testing.T) {
 		wantItems(t, s, want)
 	}
 }
+
+// withoutS3 is a transport that reaches only DynamoDB.
+type withoutS3 struct{ http.RoundTripper }
+
+func (w withoutS3) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Header.Get("X-Amz-Target") == "" {
+		return &http.Response{StatusCode: http.StatusForbidden, Body: http.NoBody}, nil
+	}
+	return w.RoundTripper.RoundTrip(r)
+}
+
+func TestCallsThatNeedTheBucketFailWithoutIt(t *testing.T) {
+	_, process := start(t)
+	s := process()
+	c := claim(t, s, "p", 1)
+	saved := []store.Item{largeItem(0), largeItem(1)} // too much for the table
+	if err := s.Write(t.Context(), c, store.Batch{Puts: saved}); err != nil {
+		t.Fatal(err)
+	}
+
+	s.http.Transport = withoutS3{s.http.Transport}
+	if err := s.Write(t.Context(), c, store.Batch{Puts: []store.Item{largeItem(2), largeItem(3)}}); err == nil {
+		t.Error("a write was acknowledged")
+	}
+	if page, err := s.Read(t.Context(), store.Query{Partition: "p"}); err == nil {
+		t.Errorf("a read got %d items, and no error", len(page.Items))
+	}
+	wantItems(t, process(), saved)
+}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestConformance(t *testing.T) {
-	storetest.Run(t, func(*testing.T) storetest.Subject {
+	storetest.RunUnbroken(t, func(*testing.T) storetest.Subject {
 		s := memstore.New()
 		return storetest.Subject{Store: s, Restart: func() store.Store { return s.Restart() }}
 	})

@@ -59,7 +59,7 @@ func TestConformance(t *testing.T) {
 		"ALTER USER plain SET default_transaction_isolation = 'repeatable read'")
 	url := pg.URL + "&user=plain"
 	storetest.Run(t, func(t *testing.T) storetest.Subject {
-		return storetest.Subject{Store: mustOpen(t, url, t.Name()), Restart: func() store.Store {
+		return storetest.Subject{Store: mustOpen(t, url, t.Name()), Break: pg.Kill, Restart: func() store.Store {
 			pg.Stop()
 			pg.Start()
 			return mustOpen(t, url, t.Name())
@@ -186,6 +186,26 @@ func TestErrorsKeepThePasswordSecret(t *testing.T) {
 	for _, url := range []string{"postgres://u:hunter2@127.0.0.1:1/db", "postgres://u:hunter2@[bad/db", "postgres://h:x/db?password=hunter2"} {
 		if _, err := Open(t.Context(), url, "shard"); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestShardsShareTheirServersConnections(t *testing.T) {
+	for _, c := range []struct {
+		url          string
+		shards, want int
+	}{
+		{"postgres://h/db", 1, 32},
+		{"postgres://h/db?sslmode=disable", 5, 12},
+		{"postgres://h/db", 20, 8},
+		{"postgres://h/db?pool_max_conns=3", 1, 3},
+	} {
+		cfg, _, err := parse(SizePool(c.url, c.shards))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if int(cfg.MaxConns) != c.want {
+			t.Errorf("one of %d shards at %s has %d connections, want %d", c.shards, c.url, cfg.MaxConns, c.want)
 		}
 	}
 }

@@ -131,8 +131,8 @@ func (p *pair) wantSilence() {
 		"read":  func(ctx context.Context) error { _, err := p.store.Read(ctx, store.Query{Partition: "p"}); return err },
 		"probe": func(ctx context.Context) error { return p.store.Write(ctx, p.claim, store.Batch{}) },
 	} {
-		// Calls that have timed out take their connections with them, and a new
-		// one waits for the standby before it can make any call at all.
+		// Calls that wait for the standby keep their connections, and one that is
+		// refused for want of a connection would show nothing.
 		if p.store.pool.Stat().IdleConns() == 0 {
 			p.t.Fatal("no connection is left to test with")
 		}
@@ -146,13 +146,7 @@ func (p *pair) wantSilence() {
 
 // fillPool opens all of the store's connections.
 func (p *pair) fillPool() {
-	for range connections {
-		c, err := p.store.pool.Acquire(p.t.Context())
-		if err != nil {
-			p.t.Fatal(err)
-		}
-		defer c.Release()
-	}
+	backends(p.t, p.store)
 }
 
 // failOver promotes the standby, and returns the keys that it has.
@@ -274,7 +268,7 @@ func TestConformanceWithASynchronousStandby(t *testing.T) {
 	p := newPair(t, "")
 	p.synchronize()
 	storetest.Run(t, func(t *testing.T) storetest.Subject {
-		return storetest.Subject{Store: mustOpen(t, p.primary.URL+p.options, t.Name()), Restart: func() store.Store {
+		return storetest.Subject{Store: mustOpen(t, p.primary.URL+p.options, t.Name()), Break: p.primary.Kill, Restart: func() store.Store {
 			p.primary.Stop()
 			p.primary.Start()
 			return mustOpen(t, p.primary.URL+p.options, t.Name())

@@ -11,6 +11,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -104,17 +105,56 @@ func withTLS(t *testing.T) auth.Security {
 	return auth.Security{Token: "secret", Name: "shard", CA: encode("CERTIFICATE", cert), Cert: encode("CERTIFICATE", cert), Key: encode("PRIVATE KEY", key)}
 }
 
+// A fallible store fails every call once it is broken.
+type fallible struct {
+	store.Store
+	broken atomic.Bool
+}
+
+var errBroken = errors.New("the store is broken")
+
+func (f *fallible) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
+	if f.broken.Load() {
+		return store.Claim{}, errBroken
+	}
+	return f.Store.Claim(ctx, b)
+}
+
+func (f *fallible) Write(ctx context.Context, c store.Claim, b store.Batch) error {
+	if f.broken.Load() {
+		return errBroken
+	}
+	return f.Store.Write(ctx, c, b)
+}
+
+func (f *fallible) Read(ctx context.Context, q store.Query) (store.Page, error) {
+	if f.broken.Load() {
+		return store.Page{}, errBroken
+	}
+	return f.Store.Read(ctx, q)
+}
+
 func TestConformance(t *testing.T) {
 	run := func(t *testing.T, cfg shard.Config, bandwidth float64, disk func(*testing.T) func() store.Store) {
 		storetest.Run(t, func(t *testing.T) storetest.Subject {
 			open, stop := disk(t), func() {}
+			var st store.Store
 			restart := func() store.Store {
 				stop()
+				st = open()
 				var addr string
-				addr, stop = serve(t, open(), cfg)
+				addr, stop = serve(t, st, cfg)
 				return dial(t, Config{Shards: []string{addr}, Security: cfg.Security.Client(), Bandwidth: bandwidth})
 			}
-			return storetest.Subject{Store: restart(), Restart: restart}
+			// Either the store fails behind a shard that goes on answering, or the shard does.
+			fail := func() {
+				if f, ok := st.(*fallible); ok {
+					f.broken.Store(true)
+					return
+				}
+				stop()
+			}
+			return storetest.Subject{Store: restart(), Restart: restart, Break: fail}
 		})
 	}
 	t.Run("DiskDelayedAndCapped", func(t *testing.T) {
@@ -133,7 +173,7 @@ func TestConformance(t *testing.T) {
 	t.Run("MemoryOverTLS", func(t *testing.T) {
 		run(t, shard.Config{Security: withTLS(t)}, 0, func(*testing.T) func() store.Store {
 			st := memstore.New()
-			return func() store.Store { st = st.Restart(); return st }
+			return func() store.Store { st = st.Restart(); return &fallible{Store: st} }
 		})
 	})
 }

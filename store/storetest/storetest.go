@@ -16,10 +16,20 @@ type Subject struct {
 	// Restart does whatever gives the shard a new boot and keeps its data, and
 	// returns the store to use from then on.
 	Restart func() store.Store
+	// Break takes away what the store keeps its data in, as abruptly as it can, until
+	// Restart. Calls may be under way.
+	Break func()
 }
 
 // Run runs the suite, with a new subject for each test.
 func Run(t *testing.T, open func(*testing.T) Subject) {
+	RunUnbroken(t, open)
+	t.Run("CallsFailWhileTheStoreIsDown", func(t *testing.T) { callsFailWhileTheStoreIsDown(&tester{t, open(t)}) })
+	t.Run("CallsThatAreCutShortClaimNothing", func(t *testing.T) { callsThatAreCutShortClaimNothing(&tester{t, open(t)}) })
+}
+
+// RunUnbroken is the suite for a store in memory, which has nothing to break.
+func RunUnbroken(t *testing.T, open func(*testing.T) Subject) {
 	for _, test := range []struct {
 		name string
 		run  func(*tester)

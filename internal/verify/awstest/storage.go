@@ -27,6 +27,8 @@ type Storage struct {
 	// Doubt is how many of a hundred writes to DynamoDB are answered with an
 	// internal error, and land all the same: some before that, and some after.
 	Doubt atomic.Int32
+	// Down has every new call to DynamoDB refused, and cuts off those under way.
+	Down atomic.Bool
 	// Conflicts counts the writes that met a transaction.
 	Conflicts atomic.Int64
 	// WriteUnits, unless it is 0, is how many a partition key gets in a second.
@@ -78,7 +80,14 @@ func StartStorage(t testing.TB) *Storage {
 		}
 		var in object
 		json.NewDecoder(r.Body).Decode(&in)
+		if s.Down.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
 		status, out := s.dynamo(action, in)
+		if s.Down.Load() {
+			panic(http.ErrAbortHandler)
+		}
 		w.Header().Set("Content-Type", contentType)
 		w.WriteHeader(status)
 		json.NewEncoder(w).Encode(out)

@@ -242,6 +242,16 @@ var guards = []guard{
 		test:  test{"internal/cluster/instance", "TestAMachineNeedsAMajorityForAShardThatItHasNotRun"},
 	},
 	{
+		name:  "a multi-write that PostgreSQL fails is not acknowledged",
+		edits: []edit{{"store/postgres/multi.go", "[]error{err}, len(writes)", "[]error{ctx.Err()}, len(writes)"}},
+		test:  test{"store/postgres", "TestAMultiCallThatFailsHasNoPartThatSucceeds"},
+	},
+	{
+		name:  "a multi-read that PostgreSQL fails is not empty",
+		edits: []edit{{"store/postgres/multi.go", "{{Err: err}}", "{{Err: ctx.Err()}}"}},
+		test:  test{"store/postgres", "TestAMultiCallThatFailsHasNoPartThatSucceeds"},
+	},
+	{
 		name:  "a promoted standby is the one that was waited for",
 		edits: []edit{{"store/postgres/standbys.go", "case !strings.EqualFold(a.standbyName(), last.Names[0]):", "case false:"}},
 		test:  test{"store/postgres", "TestWhichArrangementsAreSafe"},
