@@ -125,6 +125,7 @@ func (c *catalogClient) check() {
 			w.catalog.known[g.Name] = true
 			w.reach("catalog: a route is created")
 		}
+		w.count(routeListed, true)
 		if i >= len(w.routes) || !reflect.DeepEqual(g, w.routes[i].Group) {
 			w.fail(OneList, "%s lists %+v in place %d, and another client has been told otherwise", c.p, g, i+1)
 			return
@@ -179,6 +180,7 @@ func (w *world) find(c *catalogClient, name string, exists bool, then func()) {
 	}
 	c.call(lookup, func(err error) {
 		denied := errors.Is(err, catalog.ErrNotFound)
+		w.count(routeLookedUp, exists && (denied || err == nil))
 		switch {
 		case denied && exists:
 			w.fail(OneList, "%s is told that %s does not exist, after its creation", c.p, name)

@@ -18,6 +18,12 @@ type witness struct {
 	turn  int
 }
 
+func (w *world) checkHistories() {
+	for _, r := range w.groups() {
+		w.checkLinearizable(r)
+	}
+}
+
 // checkLinearizable asks Porcupine whether one machine in one place could have
 // given a route's clients the answers that they got, at the times they got them.
 func (w *world) checkLinearizable(r *route) {
@@ -26,6 +32,7 @@ func (w *world) checkLinearizable(r *route) {
 		op.turn = turn
 		history = append(history, porcupine.Operation{Input: op, Output: op.outcome, Call: op.began, Return: op.ended})
 	}
+	w.count(longHistory, len(history) >= 10)
 	if !porcupine.CheckOperations(specification(r.models), history) {
 		w.fail(Linearizability, "no one order explains what the clients of %s saw", r.Name)
 	}

@@ -285,6 +285,7 @@ func (w *world) demand(ill *illness, length time.Duration) {
 		owing := false
 		waiting = slices.DeleteFunc(waiting, func(op *operation) bool {
 			waited := w.now - max(op.beganAt, excused[op.route.Number-1])
+			w.count(callOwed, waited > 0)
 			switch {
 			case op.answered && waited > 0:
 				w.reach(fmt.Sprintf("with faults in place, a %s is answered within %d s", kindOf(op), 1+waited/time.Second))

@@ -30,6 +30,7 @@ func (k *instance) Led(who node.Who, term uint64) {
 	if l := r.leaders[term]; l != nil && *l != (leadership{k, who}) {
 		w.fail(OneLeader, "%s and %s both lead %s in term %d", l.worker, k, r.Name, term)
 	}
+	w.count(electionWon, true)
 	r.leaders[term] = &leadership{k, who}
 	if term > r.term {
 		r.leader, r.term = k, term
@@ -44,6 +45,10 @@ func (k *instance) Led(who node.Who, term uint64) {
 
 func (k *instance) Committed(who node.Who, logIndex, term uint64, data []byte) {
 	w, r := k.w, k.w.route(who.Group)
+	if w.pastGivenUp {
+		return
+	}
+	w.count(entryAppliedAgain, logIndex < uint64(len(r.log)))
 	switch next := uint64(len(r.log)); {
 	case logIndex == next:
 		w.say(k.name, "COMMITS %s position %d of term %d", r.Name, logIndex, term)
@@ -64,10 +69,15 @@ func (k *instance) Committed(who node.Who, logIndex, term uint64, data []byte) {
 
 func (k *instance) Decided(who node.Who, logIndex uint64, i int, c state.Command, got state.Outcome) {
 	w, r := k.w, k.w.route(who.Group)
+	if w.pastGivenUp {
+		return
+	}
 	if logIndex >= uint64(len(r.log)) || i >= len(r.log[logIndex].outcomes) {
 		w.fail(EqualLogs, "%s decides command %d at position %d of %s, which was not committed", k, i, logIndex, r.Name)
 		return
 	}
+	w.count(commandDecided, true)
+	w.count(repeatDecided, got.Status == state.Decided && got.Index <= r.log[logIndex-1].after.index)
 	switch want := r.log[logIndex].outcomes[i]; {
 	case same(got, want):
 	case got.Status == state.Decided && (want.Status != state.Decided || got.Index > want.Index):
@@ -93,6 +103,7 @@ func (w *world) commit(r *route, e wal.Entry) {
 	m = m.tick(m.index, m.at)
 	m.machine, m.version = r.machineIn(e.Term), max(m.version, b.Version)
 	at := max(m.at, b.Stamp)
+	w.count(stampedByWrongClocks, at > 0 && w.timely(r) && w.wrongClocks != 0)
 	if ahead := time.Duration(at-genesis)*ms - w.now; at > 0 && ahead > clockSlack && w.timely(r) {
 		w.fail(LoggedTime, "the time of %s is dragged %v ahead", r.Name, ahead)
 	}
@@ -118,6 +129,9 @@ func (w *world) commit(r *route, e wal.Entry) {
 // checkAnswer is told of each answer that a client gets.
 func (w *world) checkAnswer(op *operation) {
 	r, got := op.route, op.outcome
+	if w.pastGivenUp {
+		return
+	}
 	if op.Verb == mail.History {
 		w.checkHistory(op)
 		return
@@ -135,6 +149,10 @@ func (w *world) checkAnswer(op *operation) {
 	case got.Index < uint64(len(r.models)):
 		want = r.models[got.Index].query(op.Command)
 	}
+	w.count(writeAnswered, got.Status == state.Decided && op.Verb == mail.Write)
+	w.count(readAnswered, got.Status == state.Decided && op.Verb == mail.Read)
+	w.count(keyReused, got.Status == state.Reused)
+	w.count(scopeRetired, got.Status == state.Retired)
 	if !same(got, want) {
 		w.fail(Answer, "%v is answered %+v; the model says %+v", op, got, want)
 		return
@@ -143,6 +161,8 @@ func (w *world) checkAnswer(op *operation) {
 		return
 	}
 	passed := genesis + (op.beganAt - clockSlack).Milliseconds()
+	w.count(writeStamped, op.Verb == mail.Write)
+	w.count(readOfOldTime, op.Verb == mail.Read && got.At < passed)
 	if op.Verb == mail.Write && got.At < passed {
 		w.fail(LoggedTime, "%v is stamped %v before it began", op, time.Duration(passed-got.At)*ms+clockSlack)
 	}
@@ -163,6 +183,7 @@ func (w *world) checkHistory(op *operation) {
 		w.reach("a client asks for trimmed history")
 		gone := r.decisions[:len(r.decisions)-len(from(got.Index))]
 		horizon := genesis + (w.now - w.plan.retention + clockSlack).Milliseconds()
+		w.count(historyTrimmed, len(gone) > 0 && w.timely(r))
 		if got.Index <= op.From || len(gone) > 0 && gone[len(gone)-1].At > horizon && w.timely(r) {
 			w.fail(Answer, "%v is told too soon that the history starts at %d", op, got.Index)
 		}
@@ -174,6 +195,7 @@ func (w *world) checkHistory(op *operation) {
 		return a.Index == b.Index && a.At == b.At && a.Scope == b.Scope && a.ID == b.ID &&
 			bytes.Equal(a.Body, b.Body) && bytes.Equal(a.Answer, b.Answer) && a.Quote == b.Quote
 	}
+	w.count(historyListed, n > 0)
 	if err != nil || n > len(want) || !slices.EqualFunc(page.Decisions, want[:n], equal) || len(from(page.Next)) != len(want)-n {
 		w.fail(Answer, "%v lists %d decisions up to %d, which are not the log's", op, n, page.Next)
 	}

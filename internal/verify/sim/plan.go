@@ -63,14 +63,15 @@ func newPlan(d dice) plan {
 // nemesisShare is the share of the seeds that have a nemesis.
 const nemesisShare = 0.5
 
-// nemesisPlan draws a run on one busy route, with few kinds of fault and no noise.
+// nemesisPlan draws a run that is aimed at one busy route, with few kinds of fault and no noise.
 func nemesisPlan(d dice) plan {
 	p := plan{
 		sizes:          []int{pick(d, 3, 3, 5)},
 		nodesPerWorker: 1,
 		keepers:        1,
-		scale:          pick(d, 1, 1, 1, 1, 1024, 16384),
-		retention:      time.Hour,
+		scale:          pick(d, 1, 1, 1, 64, 1024, 16384),
+		retention:      pick(d, time.Hour, 2*time.Second, time.Second, 200*ms),
+		details:        pick(d, 0, 0, 40, 1024),
 		lifetime:       10 * time.Minute,
 		coldStart:      d.span(10*ms, 100*ms),
 		storeDelay:     pick(d, delay.Latency{P50: 10 * ms, P99: 80 * ms}, delay.Latency{P50: ms, P99: 5 * ms}),
@@ -86,6 +87,9 @@ func nemesisPlan(d dice) plan {
 		depth:          pick(d, 0, 0.3, 0.3, 0.7),
 		lasting:        pick(d, 0, 0, 0.1, 0.3),
 		straggling:     pick(d, 0.3, 0.9),
+	}
+	if d.chance(0.5) { // a second route shares the workers, so their calls go through the batcher
+		p.sizes, p.nodesPerWorker = append(p.sizes, p.sizes[0]), 2
 	}
 	for range 1 + d.IntN(3) {
 		p.hindrances = append(p.hindrances, favoured(d, hindrances))
@@ -123,7 +127,7 @@ func stormPlan(d dice) plan {
 		nodesPerWorker: 1,
 		keepers:        pick(d, 1, 1, 1, 2),
 		scale:          pick(d, 1, 64, 1024, 4096, 16384, 16384),
-		retention:      pick(d, time.Hour, time.Hour, 5*time.Second, time.Second),
+		retention:      pick(d, time.Hour, time.Hour, 5*time.Second, time.Second, 200*ms),
 		lifetime:       pick(d, 10*time.Minute, 10*time.Minute, time.Minute, d.span(8*time.Second, 30*time.Second)),
 		coldStart:      d.span(10*ms, 300*ms),
 		storeDelay:     pick(d, delay.Latency{P50: 10 * ms, P99: 80 * ms}, delay.Latency{P50: ms, P99: 5 * ms}),

@@ -62,6 +62,7 @@ func (w *world) noteRejoined(m *member) {
 // checkPromises demands that each trusted record holds what it owes.
 func (w *world) checkPromises(r *route) {
 	for _, m := range r.members {
+		w.count(promiseOwed, m.trusted() && m.owes.Last > 0)
 		if m.trusted() && !m.head.IsUpToDate(m.owes) {
 			w.fail(KeptPromise, "%s is trusted, and lacks position %d of term %d", m, m.owes.Last, m.owes.LastTerm)
 		}
@@ -80,6 +81,7 @@ func (w *world) checkElection(r *route, term uint64, winner group.Node) {
 			w.fail(FinalElection, "%s has won term %d, and is trusted with no memory of standing", m, term)
 		}
 	}
+	w.count(electionBarelyFinal, bound == r.Quorum())
 	if bound < r.Quorum() {
 		w.fail(FinalElection, "node %d has won term %d of %s, and a majority is free to vote for another", winner, term, r.Name)
 	}

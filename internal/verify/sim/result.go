@@ -59,9 +59,10 @@ func (f *Failure) Error() string {
 
 // A Result says how a run went.
 type Result struct {
-	Failure    *Failure // nil if every check held
-	Simulated  time.Duration
-	Operations int
-	Faults     map[string]int // how often each struck
-	Paths      map[string]int // how often each rare path was taken
+	Failure     *Failure // nil if every check held
+	Simulated   time.Duration
+	Operations  int
+	Faults      map[string]int   // how often each struck
+	Paths       map[string]int   // how often each rare path was taken
+	Comparisons [comparisons]int // how often the checks made each
 }

@@ -14,7 +14,8 @@
 // Then everything heals, and each route must
 // answer within five seconds. Then an audit reads it all back. Half the runs have a
 // fourth act, in which a minority's faults stay (linger.go). Either act with faults may have
-// slow parts too (slow.go). Checks watch
+// slow parts too (slow.go). Last, an operator rescues the routes that were ruined
+// (aftermath.go). Checks watch
 // throughout: the disks and the mail (watch.go, promises.go), the nodes and the clients
 // against a model (oracle.go), and at the end the clients' history alone
 // (linearizable.go).
@@ -83,6 +84,8 @@ type world struct {
 	listeners map[string][]*process
 	held      map[string][]letter
 
+	pastGivenUp bool // by an operator: see aftermath.go
+
 	routes  []*route
 	catalog *directory         // nil if the keepers are handed the routes
 	members map[string]*member // by partition
@@ -106,7 +109,7 @@ func Run(seed uint64, opt Options) Result {
 	for i := range w.keepers {
 		w.startKeeper(i, w.newHost("keeper%d", i+1))
 	}
-	for _, act := range []func(){w.weather, w.recover, w.audit, w.linger} {
+	for _, act := range []func(){w.weather, w.recover, w.audit, w.linger, w.aftermath} {
 		if w.result.Failure == nil {
 			act()
 		}
@@ -189,6 +192,7 @@ func (w *world) recover() {
 		w.begin(op, w.gateways[0], func() {})
 		probes = append(probes, op)
 	}
+	w.count(routeHealed, len(probes) > 0)
 	healed := w.now
 	w.await(recovery, probes)
 	w.reach(fmt.Sprintf("every route answers within %d s of healing", 1+(w.now-healed)/time.Second))
@@ -212,11 +216,15 @@ func (w *world) awaitLeaders() {
 func (w *world) audit() {
 	if w.chance(0.5) {
 		w.say("AUDIT", "every worker is killed")
-		for _, k := range slices.Clone(w.workers) {
-			k.kill()
-		}
+		w.killWorkers()
 	}
 	w.readBack()
+}
+
+func (w *world) killWorkers() {
+	for _, k := range slices.Clone(w.workers) {
+		k.kill()
+	}
 }
 
 // readBack reads everything, repeats some writes, and waits for every record to
@@ -281,11 +289,9 @@ func (w *world) runFor(d time.Duration, done func() bool) bool {
 func (w *world) finish() Result {
 	close(w.over)
 	// A stale answer that came before a stall is the worse news of the two.
-	if f := w.result.Failure; f == nil || !f.Check.Safety() {
+	if f := w.result.Failure; !w.pastGivenUp && (f == nil || !f.Check.Safety()) {
 		w.result.Failure = nil
-		for _, r := range w.groups() {
-			w.checkLinearizable(r)
-		}
+		w.checkHistories()
 		if w.result.Failure == nil {
 			w.result.Failure = f
 		}

@@ -29,27 +29,30 @@ func TestSeeds(t *testing.T) {
 	if *hunt {
 		return
 	}
-	// Every fault must have been tried. The rarest come in one seed of a hundred, so
-	// a short run goes on until they have.
+	// Every fault must have been tried, and every check must have had something to compare.
+	// The rarest come in one seed of a hundred, so a short run goes on until they have.
 	const step, most = 40, 2000
-	for !t.Failed() && len(untried(tally)) > 0 && tally.Seeds < most {
+	for !t.Failed() && len(never(tally.Faults))+len(never(tally.Comparisons)) > 0 && tally.Seeds < most {
 		err := tally.Merge(sweep(Range{uint64(tally.Seeds) + 1, step}))
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	if faults := untried(tally); !t.Failed() && len(faults) > 0 {
+	if faults := never(tally.Faults); !t.Failed() && len(faults) > 0 {
 		t.Errorf("no seed had these faults: %q", faults)
+	}
+	if blind := never(tally.Comparisons); !t.Failed() && len(blind) > 0 {
+		t.Errorf("these checks are blind, since no seed gave them anything to compare: %q", blind)
 	}
 }
 
-func untried(tally *Tally) (faults []string) {
-	for name, count := range tally.Faults {
+func never(counts map[string]Count) (names []string) {
+	for name, count := range counts {
 		if count.Times == 0 {
-			faults = append(faults, name)
+			names = append(names, name)
 		}
 	}
-	return faults
+	return names
 }
 
 // A seed gives the same trace each time, and the same result with no trace.

@@ -60,11 +60,17 @@ func (s *straggler) hear(letter []byte) {
 			continue
 		}
 		s.w.reach("a deposed leader replies to a call")
+		op := s.calls[reply.Serial]
+		if op == nil { // the reply only names a leader
+			continue
+		}
+		read, shared := op.Verb != mail.Write, s.w.plan.nodesPerWorker > 1
+		s.w.count(deposedLeaderRead, read && !shared)
+		s.w.count(deposedSharedLeaderRead, read && shared)
 		if reply.Verdict != mail.Answered {
 			continue
 		}
-		op := s.calls[reply.Serial]
-		if op.Verb != mail.Write && reply.Term < op.beganIn {
+		if read && reply.Term < op.beganIn {
 			s.w.fail(ConfirmedLeader, "%v is answered in term %d, and term %d had a leader before it began", op, reply.Term, op.beganIn)
 		}
 		if !op.answered {

@@ -13,13 +13,14 @@ import (
 
 // A Tally sums up many runs. Tallies from different machines add up.
 type Tally struct {
-	Seeds      int                 `json:"seeds"`
-	Ranges     []Range             `json:"ranges"`
-	Simulated  float64             `json:"simulated_seconds"`
-	Operations int                 `json:"operations"`
-	Failures   map[uint64]*Failure `json:"failures"` // by seed
-	Faults     map[string]Count    `json:"faults"`
-	Paths      map[string]Count    `json:"paths"`
+	Seeds       int                 `json:"seeds"`
+	Ranges      []Range             `json:"ranges"`
+	Simulated   float64             `json:"simulated_seconds"`
+	Operations  int                 `json:"operations"`
+	Failures    map[uint64]*Failure `json:"failures"` // by seed
+	Faults      map[string]Count    `json:"faults"`
+	Paths       map[string]Count    `json:"paths"`
+	Comparisons map[string]Count    `json:"comparisons"`
 }
 
 // A Range is so many seeds in a row.
@@ -34,9 +35,12 @@ type Count struct {
 	Seeds int `json:"seeds"`
 }
 
-// NewTally returns a tally of no runs, which lists every kind of fault.
+// NewTally returns a tally of no runs, which lists every kind of fault and of comparison.
 func NewTally() *Tally {
-	t := &Tally{Failures: map[uint64]*Failure{}, Faults: map[string]Count{}, Paths: map[string]Count{}}
+	t := &Tally{Failures: map[uint64]*Failure{}, Faults: map[string]Count{}, Paths: map[string]Count{}, Comparisons: map[string]Count{}}
+	for _, name := range comparisonNames {
+		t.Comparisons[name] = Count{}
+	}
 	for _, name := range mishapNames {
 		t.Faults[name] = Count{}
 	}
@@ -93,6 +97,10 @@ func (t *Tally) add(seed uint64, r Result) {
 	for name, times := range r.Paths {
 		t.Paths[name] = t.Paths[name].plus(Count{times, 1})
 	}
+	for c, name := range comparisonNames {
+		times := r.Comparisons[c]
+		t.Comparisons[name] = t.Comparisons[name].plus(Count{times, min(times, 1)})
+	}
 }
 
 func (c Count) plus(d Count) Count { return Count{c.Times + d.Times, c.Seeds + d.Seeds} }
@@ -111,13 +119,16 @@ func (t *Tally) Merge(other *Tally) error {
 	t.Simulated += other.Simulated
 	t.Operations += other.Operations
 	maps.Copy(t.Failures, other.Failures)
-	for name, c := range other.Faults {
-		t.Faults[name] = t.Faults[name].plus(c)
-	}
-	for name, c := range other.Paths {
-		t.Paths[name] = t.Paths[name].plus(c)
-	}
+	addCounts(t.Faults, other.Faults)
+	addCounts(t.Paths, other.Paths)
+	addCounts(t.Comparisons, other.Comparisons)
 	return nil
+}
+
+func addCounts(sum, more map[string]Count) {
+	for name, c := range more {
+		sum[name] = sum[name].plus(c)
+	}
 }
 
 // Print writes the tally for people to read.
@@ -132,6 +143,7 @@ func (t *Tally) Print(out io.Writer) {
 	}
 	section("FAULT", t.Faults)
 	section("PATH", t.Paths)
+	section("COMPARISON", t.Comparisons)
 	table.Flush()
 	for _, seed := range slices.Sorted(maps.Keys(t.Failures)) {
 		fmt.Fprintln(out, Explain(seed, t.Failures[seed]))

@@ -31,6 +31,8 @@ type vote struct {
 
 func (w *world) voted(m *member, b ballot, v vote) {
 	earlier, ok := m.votes[b]
+	w.count(ballotSeenAgain, ok)
+	w.count(voteSent, !v.stored)
 	switch {
 	case ok && earlier.candidate != v.candidate:
 		w.fail(OneVote, "%s votes for %d and for %d in term %d", m, earlier.candidate, v.candidate, b.term)
@@ -43,6 +45,7 @@ func (w *world) voted(m *member, b ballot, v vote) {
 // written is told of each write that lands.
 func (w *world) written(c *call) {
 	m := w.members[c.claim.Partition]
+	w.count(writeLanded, true)
 	if *c.claim != m.owner || c.claim.Boot != m.shard.boot {
 		w.fail(NewestWriter, "%s writes %s as incarnation %d, after a newer claim or a restart", c.from, m, c.claim.Incarnation)
 	}
@@ -63,6 +66,9 @@ func (w *world) written(c *call) {
 		}
 	}
 	w.recovered(m, c.batch)
+	if w.pastGivenUp {
+		return
+	}
 	w.checkSurvival(m.route)
 	rejoined := !trusted && m.trusted()
 	if rejoined {
@@ -119,6 +125,7 @@ func (w *world) inspectRaft(from *process, m *member, p *mail.Peer) {
 	if kind == raftpb.MsgPreVote || kind == raftpb.MsgPreVoteResp {
 		return
 	}
+	w.count(termSent, true)
 	if term > from.stored[m] {
 		w.fail(StoredFirst, "%s sends %v at term %d, and has only had term %d in %s", from, kind, term, from.stored[m], m)
 	}
@@ -148,6 +155,7 @@ func (w *world) checkSurvival(r *route) {
 			holders++
 		}
 	}
+	w.count(noDiskToSpare, logIndex > 0 && holders == r.Quorum() && !r.hasLost())
 	if holders < r.Quorum() {
 		w.fail(Survival, "position %d of %s is committed, and only %d disks can have it", logIndex, r.Name, holders)
 	}
@@ -165,6 +173,7 @@ func (w *world) checkRecord(m *member) {
 		return
 	}
 	log, root := m.route.log, record.Root
+	w.count(logRecovered, len(record.Entries) > 0)
 	if root.LogIndex >= uint64(len(log)) || log[root.LogIndex].Term != root.Term {
 		w.fail(EqualLogs, "%s has a snapshot at position %d of term %d, which is not committed", m, root.LogIndex, root.Term)
 		return
@@ -194,6 +203,7 @@ func (w *world) checkTables(m *member, root state.Root) {
 		}
 		w.needs[root] = keys
 	}
+	w.count(snapshotRecovered, len(keys) > 0)
 	for _, key := range keys {
 		if p.get(key) == nil {
 			w.fail(WholeRecord, "%s lacks piece %s of its snapshot", m, describeKey(key))
@@ -203,7 +213,9 @@ func (w *world) checkTables(m *member, root state.Root) {
 
 // checkPiece demands that a name means the same bytes, on every node and for ever.
 func (w *world) checkPiece(m *member, it store.Item) {
-	if first, ok := w.pieces[string(it.Key)]; !ok {
+	first, again := w.pieces[string(it.Key)]
+	w.count(pieceStoredAgain, again)
+	if !again {
 		w.pieces[string(it.Key)] = it.Value
 	} else if !bytes.Equal(first, it.Value) {
 		w.fail(EqualState, "%s stores other bytes as piece %s", m, describeKey(it.Key))
