@@ -144,3 +144,60 @@ func TestAnAnswerIsNotGivenWithoutItsQuotation(t *testing.T) {
 		t.Errorf("it is answered %+v", o)
 	}
 }
+
+// At the sizes of a real cluster, a volume of history takes several strides to salvage.
+// Leaders are killed meanwhile, at another pace for each seed.
+func TestALargeVolumeIsSalvagedWhole(t *testing.T) {
+	t.Parallel()
+	const count, size = 2000, 1000
+	for seed := range uint64(4) {
+		w := newWorld(t, seed, 1, func(w *world) { w.retention = time.Minute })
+		n := w.nodes[0]
+		n.lead()
+		all := n.keepAndQuote("s", count, size)
+		last := all[count-1].first.Index
+		w.sleep(2 * time.Minute)
+		pace := time.Duration(1+seed) * 15 * time.Millisecond
+		for life := pace; n.history(last, 1).Status != state.Trimmed; life += pace {
+			n.state.Maintain(w.loop.Wall())
+			w.sleep(life)
+			n.restart()
+			n.lead()
+		}
+		for _, q := range all {
+			o := n.query("s", []byte(q.body))
+			if len(o.Answer) < size {
+				t.Fatalf("seed %d: %q has lost its quotation: %q", seed, q.body, o.Answer)
+			}
+		}
+		for _, q := range all {
+			again := n.do("s", q.id, q.body)
+			if !reflect.DeepEqual(again, q.first) {
+				t.Fatalf("seed %d: a retry of %q got index %d after %d", seed, q.body, again.Index, q.first.Index)
+			}
+		}
+	}
+}
+
+// The command breaks a limit, and would not if it were run again.
+func TestABrokenLimitOutlivesTheHistory(t *testing.T) {
+	t.Parallel()
+	onlyAtFirst := function(func(tx state.Tx) []byte {
+		if tx.Index() == 1 {
+			return make([]byte, state.MaxAnswer+1)
+		}
+		return put(tx, "sold", "yes")
+	})
+	n := newWorld(t, 1, 1, func(w *world) { w.machine, w.retention = onlyAtFirst, time.Minute }).nodes[0]
+	n.lead()
+	first := n.do("s", "id", "")
+	n.idle(3 * time.Minute)
+	history := n.history(1, 1)
+	if first.Status != state.OverLimit || history.Status != state.Trimmed {
+		t.Fatalf("the command got %+v, and a read of the history %+v", first, history)
+	}
+	again := n.do("s", "id", "")
+	if !reflect.DeepEqual(again, first) {
+		t.Errorf("a retry got %+v after %+v", again, first)
+	}
+}

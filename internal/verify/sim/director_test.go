@@ -211,12 +211,29 @@ func (s *stage) reads(of ...group.Node) match {
 
 // start launches a worker for a node. Its predecessor is not told.
 func (s *stage) start(n group.Node) *instance {
-	bid := s.r.member(n).partition().fence.Incarnation + 1
-	s.current[n] = s.startWorker(s.launchers[n], invocation.Orders{
-		Invocation: time.Duration(s.started).String(), Slot: s.r.Slot(n), Retention: time.Hour, Bandwidth: s.plan.bandwidth,
-		Assignments: []invocation.Assignment{{Group: s.r.Group, Incarnation: bid}},
-	})
+	return s.startFor(n, s.r)
+}
+
+// startFor is start for a worker that runs that node of several routes.
+func (s *stage) startFor(n group.Node, routes ...*route) *instance {
+	o := invocation.Orders{Invocation: time.Duration(s.started).String(), Slot: s.r.Slot(n), Retention: time.Hour, Bandwidth: s.plan.bandwidth}
+	for _, r := range routes {
+		bid := r.member(n).partition().fence.Incarnation + 1
+		o.Assignments = append(o.Assignments, invocation.Assignment{Group: r.Group, Incarnation: bid})
+	}
+	s.current[n] = s.startWorker(s.launchers[n], o)
 	return s.current[n]
+}
+
+// share replaces a node's worker with one that runs a node of a second route too.
+func (s *stage) share(n group.Node) {
+	s.plan.nodesPerWorker = 2
+	s.addRoute(s.r.Size())
+	second := s.routes[1]
+	second.ruined = true // its other nodes never run
+	s.current[n].kill()
+	s.startFor(n, s.r, second)
+	s.wait(100 * ms)
 }
 
 // haunt keeps a node's worker from ever learning that it has been replaced.

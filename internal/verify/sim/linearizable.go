@@ -63,6 +63,15 @@ func (op *witness) changes() bool { return op.Verb == mail.Write && !op.repeat }
 // indexed reports whether the answer names the operation's own place in the order.
 func (op *witness) indexed() bool { return op.outcome.Status == state.Decided && !op.repeat }
 
+// restsOn reports whether a refusal can only have come after a write: the one that took its
+// key, or any in the sailing that it found retired.
+func (op *witness) restsOn(write *witness) bool {
+	if write.Scope != op.Scope || !write.changes() || !write.indexed() {
+		return false
+	}
+	return op.outcome.Status == state.Retired || op.outcome.Status == state.Reused && write.ID == op.ID
+}
+
 // inTurn sorts operations, which are given in order of call, into the one order
 // that is worth trying. A search among all orders takes minutes when fifty calls
 // wait out one fault together.
@@ -79,7 +88,7 @@ func inTurn(ops []*witness) []*witness {
 			switch {
 			case j < i && other.ended < op.began:
 				op.place = max(op.place, other.place)
-			case op.outcome.Status == state.Retired && other.Scope == op.Scope && other.changes() && other.indexed():
+			case op.restsOn(other):
 				op.place = max(op.place, other.outcome.Index)
 			}
 		}

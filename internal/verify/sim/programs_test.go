@@ -42,6 +42,50 @@ func readSeesAnUncommittedEntry(s *stage) {
 	s.overwrite(a)
 }
 
+func readSeesAnUncommittedRetirement(s *stage) {
+	a, _ := s.stranded(ledger.Command{Op: ledger.Retire})
+	s.runFor(200*ms, s.ask(0, "s1", readSeats))
+	s.overwrite(a)
+}
+
+// Another command comes under the stranded hold's key. It must not be told that the key
+// is taken, since the hold may never take effect.
+func keyTakenByAnUncommittedEntry(s *stage) {
+	a, _ := s.stranded(hold)
+	first := s.r.operations[len(s.r.operations)-1]
+	second := s.r.operation("s1", ledger.Command{Op: ledger.Hold, Count: 2, Customer: "another", TTL: ledger.MaxTTL})
+	second.ID = first.ID
+	s.begin(second, s.gateways[0], func() {})
+	s.runFor(200*ms, func() bool { return second.answered })
+	s.overwrite(a)
+}
+
+// A is paused with a hold stranded. The first that it hears of D's term is an append that
+// was meant for its successor, which overwrites the hold and commits its log index.
+func deposedByAnAppendThatOverwrites(s *stage) {
+	s.bar(tables)
+	a, _ := s.stranded(hold)
+	stranded := s.r.member(A).head.Last
+	a.pause(false)
+	appends := s.bar(to(a), raft(raftpb.MsgApp))
+	s.overwrite(a)
+	s.haunt(A)
+	s.start(A)
+	s.must("A's successor catches up", func() bool { return s.r.member(A).head.LastTerm == s.term(D) })
+	overwrites := func(p *packet) bool {
+		m := p.message.(*mail.Peer).Raft
+		return m.GetIndex() < stranded && m.GetCommit() >= stranded
+	}
+	s.must("an append would overwrite the hold", func() bool { return slices.ContainsFunc(appends.kept, overwrites) })
+	for _, p := range appends.kept {
+		if overwrites(p) {
+			p.deliver()
+		}
+	}
+	a.resume()
+	s.wait(50 * ms)
+}
+
 // The stranded hold is large enough to make a snapshot due.
 func snapshotOfAnUncommittedEntry(s *stage) {
 	large := hold
@@ -102,9 +146,7 @@ func heirHasAnEntryThatIsNeverCommitted(s *stage) {
 	s.ask(0, "s1", hold)
 	s.wait(20 * ms)
 	s.bar(s.through(0))
-	warm := &mail.Peer{Group: s.r.ID, From: A, Signal: mail.SignalWarm}
-	b.receive(letter{a.process, s.r.Slot(B).Address(), mail.Encode(warm)})
-	s.wait(20 * ms)
+	s.warm(b)
 	a.kill()
 	read := s.ask(1, "s1", readSeats) // its nudges spare the followers their wait
 	unserved := s.bar(from(s.current[D]), s.through(1))
@@ -116,6 +158,13 @@ func heirHasAnEntryThatIsNeverCommitted(s *stage) {
 	s.must("the seats are read", read)
 	s.start(A)
 	s.start(D)
+}
+
+// warm has A ask a worker to make its state ready, as before a handover.
+func (s *stage) warm(heir *instance) {
+	warm := &mail.Peer{Group: s.r.ID, From: A, Signal: mail.SignalWarm}
+	heir.receive(letter{s.current[A].process, heir.Slot.Address(), mail.Encode(warm)})
+	s.wait(20 * ms)
 }
 
 // replace kills workers, and starts others that run the present program.
@@ -161,6 +210,22 @@ func programChangesWithoutAVersion(s *stage) {
 	}
 	s.deploy(ledger.Ledger{})
 	s.must("the right program carries on", held)
+}
+
+// The same program comes by a planned replacement, as programs usually do. So B replays the
+// log as an heir, before it leads.
+func heirRunsAChangedProgram(s *stage) {
+	s.bar(tables)
+	a := s.openSailing()
+	s.must("a seat is held", s.ask(0, "s1", hold))
+	s.program = programOf(changedLedger)
+	s.replace(s.current[B])
+	s.wait(1200 * ms) // until a heartbeat has told it of the commit
+	b := s.current[B]
+	s.warm(b)
+	a.kill()
+	s.campaign(b, s.ask(1, "s1", readSeats))
+	s.deploy(ledger.Ledger{})
 }
 
 // The wrong program would replay this log alike. Only its name gives it away.

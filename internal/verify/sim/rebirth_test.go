@@ -106,19 +106,31 @@ func creationHeldUpUntilALoss(s *stage) {
 	mount()
 }
 
-// Three disks are gone for good, and the loss is accepted. As it happens, the other
-// two have everything. Then three more go, with a booking that only they have.
-func acceptedLossExcusesNoLaterOne(s *stage) {
+// loseMajority has three disks go for good, and accepts the loss. As it happens, the other
+// two have everything.
+func (s *stage) loseMajority() {
+	s.t.Helper()
 	s.openSailing()
 	s.unmount(A, B, C)
 	s.wait(time.Second)
-	s.withProvisioner(func(p provision.Provisioner) {
-		p.Inspect(s.r.Group, func(inv provision.Inventory) { p.AcceptLoss(inv, func(error) {}) })
-	})
+	s.acceptLoss(s.r)
 	for _, n := range []group.Node{A, B, C} {
 		s.start(n)
 	}
 	s.must("all rejoin", s.trusted(A, B, C, D, E))
+}
+
+// The three new records are a majority, and A needs no other vote than theirs.
+func acceptedLossKeepsTheLogsThatAreLeft(s *stage) {
+	s.loseMajority()
+	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgPreVote, raftpb.MsgVote))
+	s.elect(A)
+	s.must("a seat is held", s.ask(0, "s1", hold))
+}
+
+// After an accepted loss three more disks go, with a booking that only they have.
+func acceptedLossExcusesNoLaterOne(s *stage) {
+	s.loseMajority()
 
 	s.bar(from(s.current[A]), to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
 	s.elect(A)

@@ -29,15 +29,21 @@ func TestStory(t *testing.T) {
 		{"unread table is damaged", unreadTableIsDamaged},
 		{"old terms prove a later read", oldTermsProveALaterRead},
 		{"old entry proves a later read", oldEntryProvesALaterRead},
+		{"later term with no vote confirms a read", laterTermWithNoVoteConfirmsARead},
+		{"failed shared reads confirm a read", failedSharedReadsConfirmARead},
 		{"read repeated while its answer travels", readRepeatedWhileItsAnswerTravels},
 		{"one follower relays for two couriers", oneFollowerRelaysForTwoCouriers},
 
 		{"read sees an entry that is never committed", readSeesAnUncommittedEntry},
+		{"read sees a retirement that is never committed", readSeesAnUncommittedRetirement},
+		{"key taken by an entry that is never committed", keyTakenByAnUncommittedEntry},
+		{"deposed by an append that overwrites", deposedByAnAppendThatOverwrites},
 		{"snapshot of an entry that is never committed", snapshotOfAnUncommittedEntry},
 		{"deposed leader is elected again", deposedLeaderIsElectedAgain},
 		{"deposed leader fails an acknowledged write", deposedLeaderFailsAnAcknowledgedWrite},
 		{"heir has an entry that is never committed", heirHasAnEntryThatIsNeverCommitted},
 		{"program changes without a version", programChangesWithoutAVersion},
+		{"heir runs a changed program", heirRunsAChangedProgram},
 		{"wrong program", wrongProgram},
 		{"old program after an upgrade", oldProgramAfterAnUpgrade},
 		{"new leader in the middle of an upgrade", newLeaderInTheMiddleOfAnUpgrade},
@@ -68,6 +74,7 @@ func TestStory(t *testing.T) {
 		{"all unmounted", allUnmounted},
 		{"two empty and one damaged", twoEmptyAndOneDamaged},
 		{"creation held up until a loss", creationHeldUpUntilALoss},
+		{"accepted loss keeps the logs that are left", acceptedLossKeepsTheLogsThatAreLeft},
 		{"accepted loss excuses no later one", acceptedLossExcusesNoLaterOne},
 	} {
 		t.Run(story.name, func(t *testing.T) {
@@ -108,6 +115,31 @@ func wipedRecordConfirmsARead(s *stage) {
 	s.depose(old)
 	s.bar(from(s.wipe(C)))
 	s.try(s.ask(0, "s1", readSeats))
+}
+
+// The same, but C has since been raised to a higher term, in which it has not voted.
+func laterTermWithNoVoteConfirmsARead(s *stage) {
+	old := s.openSailing()
+	s.bar(from(old), s.reads(D, E))
+	s.depose(old)
+	s.raise(s.term(C)+1, C)
+	s.try(s.ask(0, "s1", readSeats))
+}
+
+// A shares its worker with a node of another route, so its reads of the stored terms go
+// through the batcher. It is deposed, and then every one of those reads fails.
+func failedSharedReadsConfirmARead(s *stage) {
+	s.share(A)
+	old := s.openSailing()
+	terms := s.bar(from(old), s.reads(A, B, C, D, E))
+	s.depose(old)
+	answered := s.ask(0, "s1", readSeats)
+	terms.kept = nil
+	s.must("A reads the terms", func() bool { return len(terms.kept) >= s.r.Size() })
+	for _, p := range terms.kept {
+		p.call.answer(p.call.failure(errRefused), 0)
+	}
+	s.try(answered)
 }
 
 // A reads the stored terms for one read, and the answers are slow. They come after

@@ -332,6 +332,16 @@ var guards = []guard{
 		story: "rolled-back record confirms a read",
 	},
 	{
+		name:  "a later term refutes a read, with or without a vote",
+		edits: []edit{{read, "case v.Term > l.term:", "case v.Term > l.term && v.Vote != 0:"}},
+		story: "later term with no vote confirms a read",
+	},
+	{
+		name:  "a shared read that fails proves no read",
+		edits: []edit{{"internal/worker/batcher.go", "done(r.Page, r.Err)", "done(r.Page, nil)"}},
+		story: "failed shared reads confirm a read",
+	},
+	{
 		name:  "stored terms prove only earlier reads",
 		edits: []edit{{read, "ri.confirm(upto)\n", "ri.confirm(max(upto, ri.arrived))\n"}},
 		story: "old terms prove a later read",
@@ -373,6 +383,40 @@ var guards = []guard{
 		story: "read sees an entry that is never committed",
 	},
 	{
+		name: "a read waits for the entries that it saw, however late",
+		edits: []edit{
+			{read, "\tq.number = ri.arrived\n", "q.number, q.logIndex = ri.arrived, l.log.Head().Last\n"},
+			{read, "q.outcome, q.logIndex = o, s.LogIndex()", "q.outcome, q.logIndex = o, max(q.logIndex, q.need)"},
+		},
+	},
+	{
+		name:  "a read shows a retirement only once it is committed",
+		edits: []edit{{read, "if o.Status == state.Overloaded {", "if o.Status == state.Overloaded || o.Status == state.Retired {"}},
+		story: "read sees a retirement that is never committed",
+	},
+	{
+		name: "a key is taken only once its first use is committed",
+		edits: []edit{{leader, "\t\tcase o.Status == state.Failed:\n", `case o.Status == state.Reused:
+			l.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o})
+			e.writes, e.outcomes = append(e.writes, heldWrite{request, o}), append(e.outcomes, o)
+			case o.Status == state.Failed:
+			`}},
+		story: "key taken by an entry that is never committed",
+	},
+	{
+		name: "a leader steps down before it looks at the commit",
+		edits: []edit{{"internal/node/member.go", "statusChanged(was replica.Status) {\n", `statusChanged(was replica.Status) {
+			if m.leader != nil && !m.applier.broken {
+				m.applier.releaseCommitted()
+			}
+			`}},
+		story: "deposed by an append that overwrites",
+	},
+	{
+		name:  "a leader that steps down sends no answer without its quotation",
+		edits: []edit{{leader, "range l.awaitingQuote {\n", "range l.awaitingQuote {\nm.reply(w.request, mail.Reply{Verdict: mail.Answered, Outcome: w.outcome})\n"}},
+	},
+	{
 		name:  "a failure is answered only after a commit",
 		edits: []edit{{leader, "case o.Status == state.Overloaded:", "case o.Status == state.Overloaded, o.Status == state.Failed:"}},
 		story: "deposed leader fails an acknowledged write",
@@ -381,6 +425,10 @@ var guards = []guard{
 		name:  "a snapshot holds only what is committed",
 		edits: []edit{{apply, " && a.roots[0].LogIndex <= commit {", " {"}},
 		story: "snapshot of an entry that is never committed",
+	},
+	{
+		name:  "each snapshot waits for its own commit",
+		edits: []edit{{apply, "a.log.SetRoot(a.roots[0])\n\t\ta.roots = a.roots[1:]", "a.log.SetRoot(a.roots[len(a.roots)-1])\na.roots = nil"}},
 	},
 	{
 		name:  "a deposed leader drops its state",
@@ -398,6 +446,11 @@ var guards = []guard{
 		name:  "a replay must match the digest",
 		edits: []edit{{"internal/node/rsm/replay.go", "if uint64(s.digest) != b.Digest && !mayDiverge {", "if false {"}},
 		story: "program changes without a version",
+	},
+	{
+		name:  "an heir's replay must match it too",
+		edits: []edit{{apply, "end := a.replica.Commit\n", "end := a.replica.Commit\nif a.leader == nil {\na.state.AcceptDivergence(end)\n}\n"}},
+		story: "heir runs a changed program",
 	},
 	{
 		name:  "a group is led only by its own machine",
@@ -469,6 +522,24 @@ var guards = []guard{
 	{
 		name:  "receipts outlive the history",
 		edits: []edit{{"internal/node/rsm/receipt.go", "txn.Put(tx.receiptKey(n.id.String()), encodeFullReceipt(n.body, n.outcome))", "txn.Put(tx.receiptKey(n.id.String()), nil)"}},
+	},
+	{
+		name: "the receipt of a broken limit outlives the history",
+		edits: []edit{{"internal/node/rsm/receipt.go", "\tif n.kept {\n", `if n.outcome.Status != state.Decided {
+				txn.Put(tx.receiptKey(n.id.String()), nil)
+			}
+			if n.kept {
+			`}},
+		test: test{"internal/node/rsm", "TestABrokenLimitOutlivesTheHistory"},
+	},
+	{
+		name:  "a volume is salvaged to its end",
+		edits: []edit{{"internal/node/lsm/salvage.go", "t.active.salvaged = reached", "t.active.salvaged = s.last"}},
+		test:  test{"internal/node/rsm", "TestALargeVolumeIsSalvagedWhole"},
+	},
+	{
+		name:  "a flush trims only the history whose rows it has",
+		edits: []edit{{"internal/node/lsm/checkpoint.go", "f.install(m)\n", "f.install(m)\nm.trim(t.active.salvaged)\n"}},
 	},
 	{
 		name:  "kept commands outlive the history",
@@ -595,6 +666,15 @@ var guards = []guard{
 		name:  "only the disks that were inspected are provisioned",
 		edits: []edit{{"internal/node/provision/provision.go", "case c.Boot != seen.Boot:", "case false:"}},
 		story: "creation held up until a loss",
+	},
+	{
+		name: "after an accepted loss, the empty records still rejoin",
+		edits: []edit{{"internal/node/provision/provision.go", "log.Join(wal.Provisioned, max(term, r.Term))", `epoch := wal.Provisioned
+			if term >= termMargin {
+				epoch = log.Head().Epoch(a.Claim.Boot)
+			}
+			log.Join(epoch, max(term, r.Term))`}},
+		story: "accepted loss keeps the logs that are left",
 	},
 	{
 		name:  "only a group that is still pending is provisioned",
