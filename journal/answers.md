@@ -61,6 +61,25 @@ does stop the group.
 
 A broken limit is a remembered refusal. It is flagged as well as raised as a panic, or a machine that recovers from panics would hide it.
 
+A failure was at first answered at once, since it changes nothing. But it rests on the state, so a deposed leader told the retry of an
+acknowledged sale that it had panicked. It now waits for a commit like any other answer, at the price of an entry if there is no other write.
+
+## What the machine may change
+
+An entry is encoded after the machine has run, so a machine that decoded its command in place changed the log. One that changed a value
+from `Get` changed the cache, which only a sentence in the documents forbade. Now all bytes are copied on their way in and out, and the sentence is gone.
+
+The price grows with the values. These are microseconds for one command of the ledger in `Draft.Add`, in single runs on a busy 32-core Xeon VM:
+
+| live holds in the sailing | a change, without and with copies | a refusal |
+|--:|--:|--:|
+| 50 | 3.3, 3.3 | 1.6, 2.0 |
+| 500 | 4.6, 7.0 | 1.6, 3.2 |
+| 4,990, the most | 22, 48 | 1.7, 14 |
+
+A buffer that is reused for each call would save the copies of `Get` their allocation. We did not build it, since a value would then change
+under a machine that kept it.
+
 ## Memory, and a wrong guess
 
 Snapshots fell due by bytes of log. With 1,200 answers of 100 KB the leader reached 258 MB. They now also fall due by the bytes in memory,

@@ -88,3 +88,5 @@
 | A leader that reached no majority stayed, because delayed answers to an earlier term kept arriving from the nodes that it lacked. | simulator, with faults that stay: 1 seed in 1.2 million | `sim.TestAnswersFromAnEarlierTermKeepNoLeader` |
 | A worker that retired while its dead link was still in doubt had its successor started on the same machine. | simulator, with faults that stay: 2 seeds in 1.2 million | `keeper.TestASuccessorAvoidsALinkThatIsStillInDoubt` |
 | A worker with a dead link was never moved if a younger one had won some of its nodes. | simulator, with faults that stay: 1 seed in 1.6 million | `keeper.TestAWorkerIsMovedThoughAYoungerHasSomeOfItsNodes` |
+| A deposed leader told the retry of an acknowledged write that it had panicked and changed nothing ([answers.md](answers.md)). | review | `sim.TestStory/deposed_leader_fails_an_acknowledged_write` |
+| A machine that decoded its command in place changed the log, so a retry was refused and the next leader stopped ([answers.md](answers.md)). | review | `rsm.TestAMachineMayChangeItsInput` |

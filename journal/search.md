@@ -98,7 +98,16 @@ few real-process tests that bear on each caught 30. These eleven got through, an
 Three more got guards because only seeds 536 and 1,685 and a real cluster had found them.
 
 The nemesis had taken half of the fixed seeds from the storms, so `make test` now runs twice as many. About one seed in ten ruins its routes on
-purpose, and then checks only safety.
+purpose. It checks only safety until an operator has rescued them, and then that they serve and keep their answers.
+
+## A third planting
+
+Of 16 more bugs, chosen after reading the tests, the whole suite missed eight, and only the seeds found four others. Each now has a guard.
+
+Counting what the checks really compared showed why. In 5,000 seeds, 6,950 reads reached a deposed leader on a worker of its own, and 66 one on
+a shared worker, none of them from the gateway that checks for stale reads. The nemesis had only one route, so it never met the batcher. Half
+of its seeds now have two routes on one crew, and it has short retentions and every form of key. The counts have stayed
+([comparisons.go](../internal/verify/sim/comparisons.go)): a check that compares nothing fails `make test`.
 
 ## Seeds to detection
 

@@ -59,6 +59,17 @@ ran out of their minute: when fifty reads and repeats wait out one fault togethe
 tries their subsets. Answers carry indexes, so the one order worth trying is known, and Porcupine checks
 that order against real time and the ledger. That can reject a good history but never accept a bad one.
 
+**Slow parts are modelled where they are slow** ([slow.go](../internal/verify/sim/slow.go)). A stutter withholds a process's turns, and a lag
+holds all that a host sends. Loss is shown as TCP shows it: nothing is lost, and a connection stalls until a later packet reveals the gap, or else for 200 ms.
+`go test -v -run TestSlowParts ./internal/verify/sim` measures each. Before anything avoided them, write p99 in ms was:
+
+| | none | a tenth of the leaders stutter | a shard stutters | a machine sends 60 ms late | a machine loses 5% |
+|---|--:|--:|--:|--:|--:|
+| simulated | 27 | 72 | 32 | 147 | 320 |
+| real processes | 28 to 34 | 72 to 76 | 35 to 46 | 161 | 53 |
+
+Loss is worse here, probably because at 200 writes/s a connection is too quiet to reveal its gaps. Mailbox servers are not simulated, so none can be slow.
+
 **Lower the limit to find the tail.** No seed missed 5 s, but the count of seeds fell only about
 fifteenfold with each second, which promised several misses in a million. Running with 3.3 s showed two
 more delays in the keeper, both now fixed.

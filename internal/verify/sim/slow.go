@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -29,11 +30,16 @@ var (
 	lossy      = slowness{loss: 0.05}
 )
 
+func (s slowness) String() string {
+	return fmt.Sprintf("stutters: %v, lag %v, loss %v", s.stutters, s.lag, s.loss)
+}
+
 // slowDown slows some hosts, with all that runs on them now or later. A shard has a host too.
 func (w *world) slowDown(s slowness, hosts ...*host) {
 	for _, h := range hosts {
 		s.phase = w.upto(stutterPeriod)
 		h.slowness = s
+		w.say(h.name, "slows down: %v", s)
 	}
 }
 
