@@ -143,6 +143,7 @@ type market struct {
 	opened     int
 	bookings   []booking
 	writes     []*operation // that were answered
+	mixedKeys  bool
 }
 
 type booking struct{ sailing, name string }
@@ -221,7 +222,7 @@ func (r *route) operation(sailing string, c ledger.Command) *operation {
 	op := &operation{route: r, booking: c}
 	op.Verb, op.Scope, op.Body = mail.Read, sailing, c.Encode()
 	if c.Op.Writes() {
-		op.Verb, op.ID = mail.Write, fmt.Sprintf(keyForms[len(r.operations)%len(keyForms)], len(r.operations))
+		op.Verb, op.ID = mail.Write, r.nextKey()
 	}
 	return op
 }
@@ -229,6 +230,14 @@ func (r *route) operation(sailing string, c ledger.Command) *operation {
 // keyForms are each stored in their own way: a short key, a UUID, one that only looks like
 // a UUID, and a long key.
 var keyForms = []string{"k%d", "%08x-d9cb-469f-a165-70867728950e", "%08X-D9CB-469F-A165-70867728950E", "%040d"}
+
+func (m *market) nextKey() string {
+	n, form := len(m.operations), keyForms[0]
+	if m.mixedKeys {
+		form = keyForms[n%len(keyForms)]
+	}
+	return fmt.Sprintf(form, n)
+}
 
 func repeat(op *operation) *operation {
 	return &operation{Request: op.Request, route: op.route, booking: op.booking, repeat: true}

@@ -35,7 +35,8 @@ type plan struct {
 	clients      int
 	operations   int // about how many the clients begin while faults last
 	readShare    float64
-	details      int // the most bytes that a booking carries
+	mixedKeys    bool // the writes' keys take every form in turn
+	details      int  // the most bytes that a booking carries
 
 	mishaps     [len(mishapNames)]float64 // the chance of each, whenever it could happen
 	strikes     []*strike                 // those that this run uses
@@ -81,6 +82,7 @@ func nemesisPlan(d dice) plan {
 		calm:           time.Second,
 		stormy:         15 * time.Second,
 		clients:        2,
+		mixedKeys:      true,
 		operations:     int(d.spread(10, 100)),
 		readShare:      pick(d, 0.1, 0.4, 0.7),
 		horizon:        3 + d.IntN(9),
@@ -138,6 +140,7 @@ func stormPlan(d dice) plan {
 		quiet:          d.chance(0.2),
 		pageBytes:      pick(d, 0, 0, 0, 1, 300),
 		clients:        1 + d.IntN(6),
+		mixedKeys:      true,
 		operations:     int(d.spread(20, 250)),
 		readShare:      pick(d, 0.1, 0.4, 0.4, 0.9),
 		details:        pick(d, 0, 40, 1024),

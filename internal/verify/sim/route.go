@@ -73,7 +73,7 @@ func (w *world) addRoute(size int) {
 }
 
 func (w *world) newRoute(g group.Group, machine state.Machine) *route {
-	r := &route{Group: g, leaders: map[uint64]*leadership{}}
+	r := &route{Group: g, market: market{mixedKeys: w.plan.mixedKeys}, leaders: map[uint64]*leadership{}}
 	r.models = []*model{{machine: machine, version: g.Version}}
 	r.log = []entry{{after: r.models[0]}}
 	for _, n := range g.Nodes() {
