@@ -19,6 +19,7 @@ var three = group.Group{ID: 7, Name: "g", Number: 1, Shards: []int{0, 1, 2}, Cre
 type rig struct {
 	*Courier
 	asked    []string // the mailboxes that the call went to
+	group    group.ID // that the last request was for
 	nudges   int
 	outcomes []error
 }
@@ -26,6 +27,7 @@ type rig struct {
 func (r *rig) Send(to mailbox.Address, letter []byte) {
 	messages, _ := mail.Decode(letter)
 	for _, m := range messages {
+		r.group = m.(*mail.Request).Group
 		if m.(*mail.Request).Verb == mail.FindLeader {
 			r.nudges++
 		} else {
@@ -56,6 +58,17 @@ func TestFollowsOnlyNewerLeaders(t *testing.T) {
 	r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 2, Term: 6})            // elected again, and has forgotten the call
 	if want := []string{"slot-1-1", "slot-1-2", "slot-1-2"}; !slices.Equal(r.asked, want) {
 		t.Fatalf("asked %v, want %v", r.asked, want)
+	}
+}
+
+// The forgotten group's workers may still run, and would answer a call that named it.
+func TestAGroupThatIsMadeAgainIsAnother(t *testing.T) {
+	r := newRig()
+	again := three
+	again.ID++
+	r.loop.Turn(0, 0, func() { r.Do(again, mail.Request{Verb: mail.Read}, func(state.Outcome, error) {}) })
+	if r.group != again.ID {
+		t.Errorf("a call for group %v is addressed to %v", again.ID, r.group)
 	}
 }
 

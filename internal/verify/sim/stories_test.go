@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // Stories are schedules that chance finds seldom or never. Each leads the real
@@ -24,6 +25,7 @@ func TestStory(t *testing.T) {
 		{"zombies confirm a read", zombiesConfirmARead},
 		{"wiped record confirms a read", wipedRecordConfirmsARead},
 		{"acknowledged between read and claim", acknowledgedBetweenReadAndClaim},
+		{"another group acknowledges", anotherGroupAcknowledges},
 		{"zombie collects garbage", zombieCollectsGarbage},
 		{"zombie hears its successor's commit", zombieHearsItsSuccessorsCommit},
 		{"unread table is damaged", unreadTableIsDamaged},
@@ -223,6 +225,20 @@ func acknowledgedBetweenReadAndClaim(s *stage) {
 	claims.lift()
 	s.wait(20 * ms)
 	s.raise(s.term(B)+1, B) // which makes it write down what it thinks it has
+}
+
+// The workers of a forgotten group have the same slots as this one's, and write to its
+// leader. Their acknowledgments say nothing of this group's records.
+func anotherGroupAcknowledges(s *stage) {
+	a, _ := s.stranded(hold)
+	head := s.r.member(A).head
+	for _, n := range []group.Node{B, C} {
+		ack := &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(uint64(n)), To: new(uint64(A)), Term: &head.Term, Index: &head.Last}
+		m := &mail.Peer{Group: s.r.ID + 1, From: n, Raft: ack}
+		a.receive(letter{s.launchers[0], a.Slot.Address(), mail.Encode(m)})
+	}
+	s.wait(50 * ms)
+	s.overwrite(a)
 }
 
 // B is paused for 30 s, and its successor copies newer snapshots. B wakes, finds

@@ -265,6 +265,22 @@ var guards = []guard{
 		test: test{"internal/worker", "TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber"},
 	},
 	{
+		name:  "a node hears only its own group",
+		edits: []edit{{"internal/worker/worker.go", "w.byID[m.Group]; n != nil {\n\t\t\tn.Receive(m)", "w.nodes[0]; n != nil {\nn.Receive(m)"}},
+		story: "another group acknowledges",
+	},
+	{
+		name: "a courier knows a group by its ID and not its name",
+		edits: []edit{{"internal/courier/courier.go", "\td := c.groups[g.ID]\n", `d := c.groups[g.ID]
+			for _, known := range c.groups {
+				if known.Name == g.Name {
+					d = known
+				}
+			}
+			`}},
+		test: test{"internal/courier", "TestAGroupThatIsMadeAgainIsAnother"},
+	},
+	{
 		name:  "a multi-read checks the stamp too",
 		edits: []edit{{"internal/shard/stamp.go", "c.check(ctx, r.Page.Boot)", "ctx.Err()"}},
 		test:  test{"internal/shard", "TestADatabaseIsCheckedAgainWhenItChangesUnderAShard"},
