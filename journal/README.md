@@ -17,7 +17,7 @@ why one won, and what we got wrong. Start with the first.
 | [slow-store.md](slow-store.md) | timers that follow the store's latency |
 | [lasting-faults.md](lasting-faults.md) | progress while faults stay: dead links, relays, and the gaps after a partition |
 | [keeper.md](keeper.md) | staffing, staggering and rationing |
-| [catalog.md](catalog.md) | the list of routes, and placement |
+| [catalog.md](catalog.md) | the list of routes: IDs, revisions, deletion, and placement by zone |
 | [losses.md](losses.md) | why empty disks never make a new route; accepting a loss; copies of the catalog; damaged shards |
 | [slips.md](slips.md) | the second round of mistakes: twin shards, copies with one ID, disks that turn up, and numbers that are used twice |
 | [ledger.md](ledger.md) | how seats and answers are laid out |

@@ -35,8 +35,7 @@ From an empty folder to `Ready`, three runs each, on a 32-core VM with a load of
 
 A flag or a catalog entry that says "go on anyway" would still be there at the next loss. So accepting is provisioning again: it writes the
 empty records once, and leaves nothing else. The route goes on from a term that is the time in milliseconds. The lost records may have held any
-term, and an old disk that turned up with a higher one would beat the new log, and erase writes made after the acceptance. New routes start at
-the catalog's term for the same reason.
+term, and an old disk that turned up with a higher one would beat the new log, and erase writes made after the acceptance.
 
 ## Routes without the catalog
 
@@ -46,12 +45,11 @@ the catalog's term for the same reason.
 | nowhere: read the catalog's records without a leader | It cannot tell what was committed, and fails when the records are gone. |
 | **on every shard** | A route whose shards are up can be found there, and a backup takes it along. |
 
-A copy may add routes, and never denies one: 404 `no_such_route` still comes only from the catalog. The copies also mend it. A client that knows
-more routes than the catalog enters them again, and looks before it creates any, so their numbers do not go to others.
+A copy may add routes, and never denies one: 404 `no_such_route` still comes only from the catalog. The copies also
+[mend it](catalog.md#ids-and-revisions).
 
-What remains is a route that only an unreachable shard knows of, while the catalog forgets it and reuses its number. A keeper or gateway that
-finds itself contradicted exits, and starts afresh. Workers that it had started for the old name live on, so the log asks for a restart. They
-could also answer for the new group, until [its letters were given a tag](slips.md#a-number-that-is-used-twice).
+What remains is a route that only an unreachable shard knows of, while the catalog forgets it and reuses its number. The newer entry then wins
+everywhere, and the two groups [share nothing](catalog.md#ids-and-revisions).
 
 ## Damaged shards
 

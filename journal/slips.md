@@ -45,8 +45,8 @@ The test is the log's term, not the node's. An old record that has been let in t
 ## A number that is used twice
 
 We were asked to check that the workers of a forgotten group cannot answer for the group that gets its number. They could: mail named a group by its number alone.
-Requests and letters between nodes now carry a checksum of its name and shards, which takes five bytes. The courier had the same hole, since it kept what it knew
-by number.
+Requests and letters between nodes were given a checksum of its name and shards. The courier had the same hole, since it kept what it knew
+by number. Both now go by [an ID](catalog.md#ids-and-revisions).
 
 ## The rest
 

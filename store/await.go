@@ -15,3 +15,11 @@ func Await[T any](ctx context.Context, start func(done func(T, error))) (none T,
 		return none, ctx.Err()
 	}
 }
+
+// AwaitWrite is [Await] for a write.
+func AwaitWrite(ctx context.Context, s Shards, shard int, c Claim, b Batch) error {
+	_, err := Await(ctx, func(done func(struct{}, error)) {
+		s.Write(shard, c, b, func(err error) { done(struct{}{}, err) })
+	})
+	return err
+}

@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -19,8 +21,12 @@ import (
 // room in state.MaxBody for the sites of several thousand shards.
 const batchSize = 256
 
+// ErrDeleting means that a name is still held by a group that is being deleted.
+var ErrDeleting = errors.New("it is being deleted, which takes a keeper and most of its shards")
+
 // Create makes a group of replicas nodes for each name that has none. They run the named
-// state machine, or with an empty name the cluster's first. After ErrInvalid nothing has changed.
+// state machine, or with an empty name the cluster's first. After ErrInvalid or
+// ErrDeleting nothing has changed.
 func (c *Client) Create(ctx context.Context, machine string, names []string, replicas int) error {
 	cr := creation{replicas: replicas, nodesPerWorker: c.cfg.NodesPerWorker, sites: c.cfg.sites(), names: names}
 	if err := cr.check(); err != nil {
@@ -42,6 +48,11 @@ func (c *Client) Create(ctx context.Context, machine string, names []string, rep
 	missing := c.missing(names)
 	if len(missing) == 0 {
 		return nil
+	}
+	for _, g := range c.Known(Deleting) {
+		if slices.Contains(missing, g.Name) {
+			return fmt.Errorf("%s: %w", g.Name, ErrDeleting)
+		}
 	}
 
 	var err error
@@ -94,6 +105,30 @@ func (c *Client) lastNumber() group.Number {
 		return 0
 	}
 	return entries[len(entries)-1].Number
+}
+
+// Delete deletes the group with a name, and returns once that can answer no more. A keeper
+// does the erasing, and begun is called when there is work for it. Deleting again is no
+// error, but a name that no group has ever had is ErrNotFound.
+func (c *Client) Delete(ctx context.Context, name string, begun func()) error {
+	if err := c.Refresh(ctx); err != nil {
+		return err
+	}
+	g, ok := c.Latest(name)
+	if !ok {
+		return ErrNotFound
+	}
+	if err := c.Advance(ctx, Deleting, g); err != nil {
+		return err
+	}
+	begun()
+	for c.Stage(g) < Deleted {
+		if !sleep(ctx, 50*time.Millisecond) {
+			return ErrDeleting
+		}
+		c.Refresh(ctx) // which is tried again
+	}
+	return nil
 }
 
 // Advance takes groups on to a stage, unless they are past it.

@@ -91,7 +91,25 @@ func (c *Client) Cached(name string) (group.Group, bool) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	e, ok := c.list.byName[name]
-	return e.Group, ok
+	if !ok || e.Stage == Deleting {
+		return group.Group{}, false
+	}
+	return e.Group, true
+}
+
+// Latest returns the group that has a name, or else one that has had it.
+func (c *Client) Latest(name string) (group.Group, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if e, ok := c.list.byName[name]; ok {
+		return e.Group, true
+	}
+	for _, e := range c.list.byNumber {
+		if e.Name == name {
+			return e.Group, true
+		}
+	}
+	return group.Group{}, false
 }
 
 // Lookup returns the group with a name. It waits only if that is not Cached. Any error
@@ -176,11 +194,15 @@ func (c *Client) Entries() []Entry {
 	return c.sorted
 }
 
-// Pending reports whether the catalog last listed a group as pending.
-func (c *Client) Pending(n group.Number) bool {
+// Stage returns the stage at which the client knows a group, or 0.
+func (c *Client) Stage(g group.Group) Stage {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.list.byNumber[n].Stage == Pending
+	e := c.list.byNumber[g.Number]
+	if e.ID != g.ID {
+		return 0
+	}
+	return e.Stage
 }
 
 // merge adds entries to the list, and moves a mark up to the highest of their revisions.

@@ -238,10 +238,7 @@ func (c *Copies) save(ctx context.Context, shard int, items []store.Item, highes
 		return err
 	}
 	for _, batch := range batches {
-		_, err := store.Await(ctx, func(done func(struct{}, error)) {
-			c.shards.Write(shard, claim, batch, func(err error) { done(struct{}{}, err) })
-		})
-		if err != nil {
+		if err := store.AwaitWrite(ctx, c.shards, shard, claim, batch); err != nil {
 			return err
 		}
 	}

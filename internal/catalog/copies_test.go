@@ -201,6 +201,9 @@ func TestADeletedGroupNeverComesBack(t *testing.T) {
 	check(t, c.Advance(t.Context(), Deleted, groups...))
 	check(t, stale.Advance(t.Context(), Live, groups...))
 	check(t, stale.Reinstate(t.Context()))
+	if live := listing(t, d, Live); len(live) > 0 {
+		t.Fatalf("a stale client has brought back %v", live)
+	}
 	again := establish(t, c, []string{"a"})
 	if len(again) != 1 || again[0].ID == groups[0].ID || again[0].Number != 3 {
 		t.Fatalf("%v took the place of %v", again, groups)

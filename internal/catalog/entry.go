@@ -23,14 +23,15 @@ type Revision uint64
 type Stage uint8
 
 const (
-	Pending Stage = iota + 1 // its records are being created, and nobody may run it
-	Live                     // it may run, and an empty record is a lost one
-	Deleted                  // its name is free, and its records are being erased
-	Erased                   // only the entry is left, to overrule older ones
+	Pending  Stage = iota + 1 // its records are being created, and nobody may run it
+	Live                      // it may run, and an empty record is a lost one
+	Deleting                  // it is not found, but holds its name while it might still answer
+	Deleted                   // most of its records are erased, and its name is free
+	Erased                    // only the entry is left, to overrule older ones
 )
 
-// exists reports whether the entry is of a group that holds its name.
-func (e Entry) exists() bool { return e.Stage == Pending || e.Stage == Live }
+// holdsName reports whether the entry keeps its name from other groups.
+func (e Entry) holdsName() bool { return e.Stage >= Pending && e.Stage <= Deleting }
 
 // Groups returns the groups of those entries that are at any of the stages.
 func Groups(entries []Entry, stages ...Stage) (groups []group.Group) {
@@ -45,7 +46,7 @@ func Groups(entries []Entry, stages ...Stage) (groups []group.Group) {
 // A list holds the newest entry that it has been given for each number, and for each name.
 type list struct {
 	byNumber map[group.Number]Entry
-	byName   map[string]Entry // only of groups that exist
+	byName   map[string]Entry // only of those that hold their names
 }
 
 func newList() list { return list{map[group.Number]Entry{}, map[string]Entry{}} }
@@ -57,13 +58,13 @@ func (l list) merge(e Entry) bool {
 		return false
 	}
 	namesake, named := l.byName[e.Name]
-	if e.exists() && namesake.Revision > e.Revision {
+	if e.holdsName() && namesake.Revision > e.Revision {
 		return false
 	}
-	if earlier.exists() {
+	if earlier.holdsName() {
 		delete(l.byName, earlier.Name)
 	}
-	if e.exists() {
+	if e.holdsName() {
 		if named {
 			delete(l.byNumber, namesake.Number)
 		}

@@ -146,8 +146,8 @@ func (c change) advance(listed, given Entry) error {
 
 // reinstate enters what the catalog has forgotten, unless it has since said otherwise.
 func (c change) reinstate(listed, given Entry) error {
-	nameIsAnothers := c.taken(given.Name) && !(listed.exists() && listed.Name == given.Name)
-	if listed.Revision >= given.Revision || given.exists() && nameIsAnothers {
+	nameIsAnothers := c.taken(given.Name) && !(listed.holdsName() && listed.Name == given.Name)
+	if listed.Revision >= given.Revision || given.holdsName() && nameIsAnothers {
 		return nil
 	}
 	if _, err := deploy(c.tx, Deployment{given.Machine, given.Version}); err != nil {
@@ -187,11 +187,11 @@ func (c change) replace(old, e Entry) {
 	if old.Revision != 0 {
 		c.tx.Delete(revisionKey(old.Revision))
 	}
-	if old.exists() {
+	if old.holdsName() {
 		c.tx.Delete(prefixName + old.Name)
 		h.count(old.Shards, -1)
 	}
-	if e.exists() {
+	if e.holdsName() {
 		c.tx.Put(prefixName+e.Name, []byte{1})
 		h.count(e.Shards, +1)
 	}

@@ -19,7 +19,6 @@
 package keeper
 
 import (
-	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -102,28 +101,26 @@ func Start(opt Options) *Keeper {
 }
 
 // SetGroups tells the keeper which groups may run. The list is in order of number.
-// It only grows, but a group can come after others with higher numbers.
 func (k *Keeper) SetGroups(groups []group.Group) {
-	k.listed = true
-	var fresh []group.Group
-	known := k.groups[1:]
-	for _, g := range groups {
-		for len(known) > 0 && known[0].Number < g.Number {
-			known = known[1:]
-		}
-		if len(known) == 0 || known[0].Number != g.Number {
-			fresh = append(fresh, g)
-		}
+	before := k.groups[1:]
+	k.groups, k.listed = slices.Concat(k.groups[:1], groups), true
+	for _, g := range without(before, groups) {
+		k.forget(g)
 	}
-	if len(fresh) == 0 {
-		return
-	}
-	k.groups = append(k.groups, fresh...)
-	slices.SortFunc(k.groups, func(a, b group.Group) int { return cmp.Compare(a.Number, b.Number) })
+	fresh := without(groups, before)
 	for _, g := range fresh {
 		k.isolation.addShards(g)
 	}
 	k.enrol(fresh)
+}
+
+// without returns the groups that are not among the others.
+func without(groups, others []group.Group) []group.Group {
+	ids := make(map[group.ID]bool, len(others))
+	for _, g := range others {
+		ids[g.ID] = true
+	}
+	return slices.DeleteFunc(slices.Clone(groups), func(g group.Group) bool { return ids[g.ID] })
 }
 
 // enrol adds those of the groups that are in the keeper's buckets to their crews.

@@ -80,7 +80,7 @@ func (w *world) addGroups(count, nodesPerWorker int) {
 	for range count {
 		n := group.Number(len(w.groups) + 1)
 		w.groups = append(w.groups, group.Group{
-			Name: fmt.Sprint("route-", n), Number: n, Shards: []int{0, 1, 2, 3, 4}, Crew: group.CrewOf(n, nodesPerWorker),
+			ID: group.ID(n), Name: fmt.Sprint("route-", n), Number: n, Shards: []int{0, 1, 2, 3, 4}, Crew: group.CrewOf(n, nodesPerWorker),
 		})
 	}
 }

@@ -88,6 +88,7 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	api.Handle("GET /v1/routes", &s.routes)
 	api.HandleFunc("GET /v1/routes/{route}", s.getRoute)
 	api.HandleFunc("PUT /v1/routes/{route}", s.putRoute)
+	api.HandleFunc("DELETE /v1/routes/{route}", s.deleteRoute)
 	api.HandleFunc("POST /v1/routes/{route}/accept-divergence", s.acceptDivergence)
 	api.HandleFunc("GET /v1/state-machines", s.getStateMachines)
 	api.HandleFunc("POST /v1/state-machines/upgrade", s.postUpgrade)
@@ -147,7 +148,7 @@ func verdict(v *view[error], word string, more func(*http.Request) string) http.
 func withProblems(mux *http.ServeMux) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var allowed []string
-		for _, method := range []string{r.Method, "GET", "PUT", "POST"} {
+		for _, method := range []string{r.Method, "GET", "PUT", "POST", "DELETE"} {
 			probe := *r
 			probe.Method = method
 			if _, pattern := mux.Handler(&probe); pattern != "" && method == r.Method {

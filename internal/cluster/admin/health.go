@@ -32,7 +32,9 @@ func (s *Server) checkReady(ctx context.Context) error {
 	for _, name := range s.Routes {
 		switch _, err := c.Lookup(ctx, name); {
 		case errors.Is(err, catalog.ErrNotFound):
-			return errors.New("the routes are being created")
+			if _, deleted := c.Latest(name); !deleted {
+				return errors.New("the routes are being created")
+			}
 		case err != nil:
 			return errors.New("the list of routes cannot be read")
 		}

@@ -122,7 +122,7 @@ func describe(g keeper.GroupView, hosts map[string]string) Route {
 // describeListed describes a group that only the catalog knows of.
 func (s *Server) describeListed(g group.Group) Route {
 	r := unstaffed(g)
-	if s.cluster.Load().catalog.Pending(g.Number) {
+	if s.cluster.Load().catalog.Stage(g) == catalog.Pending {
 		r.Trouble = "it is new, and its records are being created, which takes a keeper and all its shards"
 	}
 	return r
@@ -145,7 +145,11 @@ func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
 		httpjson.Answer(w, route)
 		return
 	}
-	switch g, err := s.cluster.Load().catalog.Lookup(r.Context(), name); {
+	list := s.cluster.Load().catalog
+	listing, cancel := context.WithTimeout(r.Context(), catalogPatience)
+	defer cancel()
+	list.Refresh(listing) // in case it has been deleted through another machine
+	switch g, err := list.Lookup(r.Context(), name); {
 	case errors.Is(err, catalog.ErrNotFound):
 		httpjson.Refuse(w, http.StatusNotFound, "no_such_route", fmt.Sprintf("there is no route %.80q", name))
 	case err != nil:
@@ -185,12 +189,56 @@ func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// deleteTimeout is how long a call waits for a deletion, which goes on without it.
+const deleteTimeout = 10 * time.Second
+
+func (s *Server) deleteRoute(w http.ResponseWriter, r *http.Request) {
+	if !httpjson.NoBody(w, r) {
+		return
+	}
+	name := r.PathValue("route")
+	if name == group.Catalog.Name {
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", name+" is the list of routes, and cannot be deleted")
+		return
+	}
+	if !catalog.ValidName(name) {
+		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", fmt.Sprintf("the name %.80q is not 1 to 64 letters, digits, _ or -", name))
+		return
+	}
+	switch err := s.delete(r.Context(), name); {
+	case errors.Is(err, catalog.ErrNotFound):
+		httpjson.Refuse(w, http.StatusNotFound, "no_such_route", fmt.Sprintf("there has never been a route %q", name))
+	case err != nil:
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", fmt.Sprintf("%s: %v; the call can be repeated", name, err))
+	default:
+		httpjson.Answer(w, map[string]bool{"deleted": true})
+	}
+}
+
+// delete deletes a route, and gives the gateways time to notice. One that has not would
+// keep calls waiting on the old route, but could get no answer from it.
+func (s *Server) delete(ctx context.Context, route string) error {
+	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
+	defer cancel()
+	if err := s.cluster.Load().catalog.Delete(ctx, route, s.catalogChanged); err != nil {
+		return err
+	}
+	time.Sleep(3 * catalog.WatchEvery / 2)
+	return nil
+}
+
 // Create creates those of the routes that are missing, for a state machine or else for
 // the cluster's first. It does not wait for their workers. After an error, call it again.
 func (s *Server) Create(ctx context.Context, machine string, routes ...string) error {
 	if err := s.cluster.Load().catalog.Create(ctx, machine, routes, s.Replicas); err != nil {
 		return err
 	}
+	s.catalogChanged()
+	return nil
+}
+
+// catalogChanged drops the views that list routes, and tells the keepers.
+func (s *Server) catalogChanged() {
 	s.routes.forget()
 	s.ready.forget()
 	for _, k := range s.servers(topology.Keeper) {
@@ -200,5 +248,4 @@ func (s *Server) Create(ctx context.Context, machine string, routes ...string) e
 			s.keepers.Poke(ctx, k.addr)
 		}()
 	}
-	return nil
 }

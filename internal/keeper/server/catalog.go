@@ -8,15 +8,17 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// A keeper's process has three jobs beside its core, and a shard that hangs in one
-// of them holds up neither of the others. It follows the catalog, it provisions the
-// new groups in its buckets, and, if it staffs the catalog, it keeps the shards' copies
-// of that up to date.
+// A keeper's process has four jobs beside its core, and a shard that hangs in one of
+// them holds up none of the others. It follows the catalog, it provisions the new groups
+// in its buckets and erases the deleted ones, and, if it staffs the catalog, it keeps the
+// shards' copies of that up to date.
 
 // followEvery is how often each job is done when nothing prompts it.
 const followEvery = time.Second
@@ -55,26 +57,27 @@ func repeat(ctx context.Context, now prompt, failure string, job func(context.Co
 	}
 }
 
-// catalogJobs is what the three jobs share.
+// catalogJobs is what the jobs share.
 type catalogJobs struct {
 	*process
 	shards  store.Shards
 	catalog *catalog.Client
 	copies  *catalog.Copies
 
-	provisionNow, copyNow prompt
-	followed              []group.Group // what the core was last told, or nil
+	provisionNow, eraseNow, copyNow prompt
+	followed                        []group.Group // what the core was last told, or nil
 	// reinstated says that the catalog has been given what it may have forgotten, and has
 	// answered ever since. It forgets only in a restore or an accepted loss, and both stop it.
 	reinstated atomic.Bool
 }
 
 func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards, nodesPerWorker int) {
-	j := &catalogJobs{process: p, shards: shards, copies: catalog.NewCopies(shards), provisionNow: newPrompt(), copyNow: newPrompt()}
+	j := &catalogJobs{process: p, shards: shards, copies: catalog.NewCopies(shards), provisionNow: newPrompt(), eraseNow: newPrompt(), copyNow: newPrompt()}
 	j.catalog = catalog.NewClient(c, catalog.Config{NodesPerWorker: nodesPerWorker, Shards: shards})
 	var jobs sync.WaitGroup
 	jobs.Go(func() { repeat(ctx, p.poked, "keeper cannot look for new groups", j.follow) })
 	jobs.Go(func() { repeat(ctx, j.provisionNow, "keeper cannot create a new group's records", j.provision) })
+	jobs.Go(func() { repeat(ctx, j.eraseNow, "keeper cannot erase a deleted group's records", j.erase) })
 	jobs.Go(func() { repeat(ctx, j.copyNow, "keeper cannot keep the shards' copies of the catalog", j.saveCopies) })
 	jobs.Wait()
 }
@@ -100,6 +103,9 @@ func (j *catalogJobs) follow(ctx context.Context) error {
 	if err == nil && len(j.catalog.Known(catalog.Pending)) > 0 {
 		j.provisionNow.send()
 	}
+	if len(j.catalog.Known(catalog.Deleting)) > 0 {
+		j.eraseNow.send()
+	}
 	return err
 }
 
@@ -123,6 +129,21 @@ func (j *catalogJobs) provision(ctx context.Context) error {
 		j.poked.send()
 	}
 	return err
+}
+
+// erase erases the deleted groups in the keeper's buckets, first those that hold a name.
+func (j *catalogJobs) erase(ctx context.Context) error {
+	const atOnce = 256
+	deleted, err := j.own(ctx, slices.Concat(j.catalog.Known(catalog.Deleting), j.catalog.Known(catalog.Deleted))...)
+	if err != nil {
+		return err
+	}
+	var all errgroup.Group // a group that fails does not keep the others back
+	all.SetLimit(atOnce)
+	for _, g := range deleted {
+		all.Go(func() error { return erase(ctx, j.catalog, j.shards, g) })
+	}
+	return all.Wait()
 }
 
 // saveCopies brings the copies up to date. First it ends a restore, or an acceptance of the

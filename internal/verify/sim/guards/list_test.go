@@ -708,6 +708,21 @@ var guards = []guard{
 		test:  test{"internal/catalog", "TestAnEmptiedCatalogIsGivenItsGroupsAgain"},
 	},
 	{
+		name:  "a deleted group holds its name until a majority is erased",
+		edits: []edit{{"internal/keeper/server/erase.go", "g.Size()-len(left) >= g.Quorum() && ", ""}},
+		test:  test{"internal/keeper/server", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
+	},
+	{
+		name:  "an erased record can never be claimed",
+		edits: []edit{{"internal/keeper/server/erase.go", "math.MaxUint64", "math.MaxUint32"}},
+		test:  test{"internal/keeper/server", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
+	},
+	{
+		name:  "a stale entry does not undo a deletion",
+		edits: []edit{{"internal/catalog/machine.go", "listed.Stage < given.Stage", "listed.Stage != given.Stage"}},
+		test:  test{"internal/catalog", "TestADeletedGroupNeverComesBack"},
+	},
+	{
 		name:  "a reinstated group is not pending",
 		edits: []edit{{"internal/catalog/machine.go", "given.Stage = max(given.Stage, Live)", ""}},
 		test:  test{"internal/catalog", "TestAReinstatedGroupIsNeverPending"},

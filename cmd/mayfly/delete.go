@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func deleteCommand() *cobra.Command {
+	var port adminPort
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "delete ROUTE --yes",
+		Short: "Delete a route with all its bookings, and free its space",
+		Long: `Deletes a route with its sailings, bookings and log. Only a backup can bring them
+back. A route that is made again under the name starts empty, and "mayfly up" makes
+those of its --routes again when it next starts.
+
+It can be repeated. The admin port's token, if it has one, is taken from
+MAYFLY_ADMIN_TOKEN.`,
+		Example: "  mayfly delete route-7 --yes",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			route := args[0]
+			if !yes {
+				return fmt.Errorf("nothing has been changed: give --yes to delete %s and all its bookings", route)
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+			defer cancel()
+			if err := port.call(ctx, http.MethodDelete, "/v1/routes/"+url.PathEscape(route), nil, nil); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), route, "is deleted.")
+			return err
+		},
+	}
+	port.addFlags(cmd)
+	cmd.Flags().BoolVar(&yes, "yes", false, "delete it for good")
+	return cmd
+}

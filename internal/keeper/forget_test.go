@@ -1,0 +1,33 @@
+package keeper
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// The groups go at every moment of their crews' first launches, and after them.
+func TestDeletedGroupsAreNoLongerStaffed(t *testing.T) {
+	for at := time.Duration(0); at < 2*time.Second; at += 50 * ms {
+		w := newWorld(t, 5, 2, 5)
+		w.lifetime = 30 * time.Second
+		k := w.start("keeper")
+		w.run(at)
+		kept := w.groups[1:2] // so one crew shrinks, and two are left empty
+		w.groups = kept
+		k.do(func() { k.SetGroups(kept) })
+		w.run(ms)
+		w.launches = nil
+
+		w.run(2 * w.lifetime)
+		w.until("the rest are staffed", 3*time.Second, w.staffed)
+		for _, l := range w.launches {
+			if len(l.Assignments) != 1 || !slices.Contains([]string{"$catalog", kept[0].Name}, l.Assignments[0].Group.Name) {
+				t.Fatalf("deleted after %v, and then launched: %+v", at, l)
+			}
+		}
+		if v := k.View(""); v.Summary.Groups != 1 || len(v.Groups) != 2 {
+			t.Fatalf("deleted after %v: %+v", at, v)
+		}
+	}
+}

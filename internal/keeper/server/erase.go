@@ -1,0 +1,70 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// erase empties the records of a group that is being deleted, and tells the catalog how
+// far it has come. It can die at any step, and any number of keepers can do it at once.
+//
+// The name stays taken until a majority of the records are gone. From then on the group
+// can neither commit a write nor confirm a read, whichever of its workers are awake and
+// whoever still sends to them. So two groups never answer under one name.
+func erase(ctx context.Context, c *catalog.Client, shards store.Shards, g group.Group) error {
+	errs := make([]error, g.Size())
+	var records sync.WaitGroup
+	for i, n := range g.Nodes() {
+		records.Go(func() { errs[i] = eraseRecord(ctx, shards, g.Shard(n), g.Partition(n)) })
+	}
+	records.Wait()
+
+	left := slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	if len(left) == 0 {
+		return c.Advance(ctx, catalog.Erased, g)
+	}
+	err := fmt.Errorf("%s: %w", g.Name, left[0])
+	if g.Size()-len(left) >= g.Quorum() && c.Stage(g) == catalog.Deleting {
+		return errors.Join(err, c.Advance(ctx, catalog.Deleted, g))
+	}
+	return err
+}
+
+// eraseRecord takes the last claim that there can be on a partition, and deletes its items.
+// Every eraser makes the same bid, and a store lets a bid that has won win again.
+func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition string) error {
+	bid := store.Bid{Partition: partition, Incarnation: math.MaxUint64}
+	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
+	if err != nil {
+		return err
+	}
+	for {
+		q := store.Query{Partition: partition, KeysOnly: true}
+		page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
+		switch {
+		case err != nil:
+			return err
+		case page.Boot != claim.Boot:
+			return store.ErrRestarted // this may be another disk than the one claimed
+		case len(page.Items) == 0:
+			return nil
+		}
+		for items := range slices.Chunk(page.Items, store.MaxOps) {
+			var batch store.Batch
+			for _, it := range items {
+				batch.Deletes = append(batch.Deletes, it.Key)
+			}
+			if err := store.AwaitWrite(ctx, shards, shard, claim, batch); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+func TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased(t *testing.T) {
+	b := newBirth(t)
+	g, shards := b.pending[0], b.disks.shards.(memstore.Shards)
+	var disks []*memstore.Store
+	var zombies []store.Claim
+	for _, n := range g.Nodes() {
+		disk := shards[g.Shard(n)].Swap(nil)
+		claim, err := disk.Claim(t.Context(), store.Bid{Partition: g.Partition(n), Incarnation: 7})
+		b.check(err)
+		for key := range 3 * store.MaxOps {
+			b.check(disk.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: fmt.Append(nil, key), Value: []byte("v")}}}))
+		}
+		disks, zombies = append(disks, disk), append(zombies, claim)
+	}
+	b.check(b.client.Advance(t.Context(), catalog.Deleting, g))
+	b.check(b.client.Refresh(t.Context()))
+
+	for i, want := range []catalog.Stage{catalog.Deleting, catalog.Deleting, catalog.Deleted, catalog.Deleted, catalog.Erased} {
+		shards[g.Shards[i]].Store(disks[i])
+		failure := erase(t.Context(), b.client, shards, g)
+		creation := b.client.Create(t.Context(), "", []string{g.Name}, 5)
+		if got := b.client.Stage(g); got != want || (failure == nil) != (want == catalog.Erased) {
+			t.Fatalf("with %d shards the group is at stage %d, and not %d: %v", i+1, got, want, failure)
+		}
+		if errors.Is(creation, catalog.ErrDeleting) != (want == catalog.Deleting) {
+			t.Fatalf("with %d shards a creation got %v", i+1, creation)
+		}
+	}
+
+	for i, zombie := range zombies {
+		page, _ := disks[i].Read(t.Context(), store.Query{Partition: zombie.Partition})
+		_, late := disks[i].Claim(t.Context(), store.Bid{Partition: zombie.Partition, Incarnation: page.Incarnation + 1, Token: 1})
+		write := disks[i].Write(t.Context(), zombie, store.Batch{})
+		if len(page.Items) > 0 || !errors.Is(write, store.ErrFenced) || !errors.Is(late, store.ErrFenced) {
+			t.Errorf("node %d has %d items; its zombie's write got %v, and a late launch %v", i+1, len(page.Items), write, late)
+		}
+	}
+}
