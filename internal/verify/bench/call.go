@@ -73,6 +73,7 @@ type call struct {
 	ctx   context.Context // it is not tried again once this is done
 	route *route
 	order *workload.Order
+	http  httpclient.Request // the order, as it is sent
 	lane  int
 	done  chan struct{} // if anyone waits for its end
 
@@ -88,7 +89,7 @@ type call struct {
 }
 
 func (l *Load) newCall(ctx context.Context, r *route, o *workload.Order) *call {
-	return &call{load: l, ctx: ctx, route: r, order: o}
+	return &call{load: l, ctx: ctx, route: r, order: o, http: o.HTTP(r.name)}
 }
 
 // launch starts an untimed call, and returns a channel that is closed at its end.
@@ -113,7 +114,7 @@ func (c *call) request() httpclient.Request {
 	if c.timed {
 		l.series.Sent(c.tryDue, c.Start.Sub(l.start))
 	}
-	return c.order.HTTP(c.route.name)
+	return c.http
 }
 
 // answered takes the end of one try, and makes another or ends the call.
@@ -128,16 +129,7 @@ func (c *call) answered(status int, body []byte, err error) {
 	if c.onlyRefused() {
 		c.times.Admitted = c.tryDue
 	}
-	after(wait, c.try)
-}
-
-// after calls f when d has passed. If that is now, it spares a timer and a goroutine.
-func after(d time.Duration, f func()) {
-	if d == 0 {
-		f()
-	} else {
-		time.AfterFunc(d, f)
-	}
+	c.load.pool.After(wait, c.try)
 }
 
 // onlyRefused reports whether every try so far got 429. A call that was let in and

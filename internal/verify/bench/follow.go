@@ -70,12 +70,12 @@ func (f *follower) poll() {
 	switch {
 	case stopped:
 	case resting:
-		time.AfterFunc(restFor, f.poll)
+		l.pool.After(restFor, f.poll)
 	default:
 		request := httpclient.Request{Method: "GET", Path: "/v1/routes/" + f.route.name + longPoll + strconv.FormatUint(from, 10)}
 		start := l.clock.Now()
 		l.pool.StartPoll(gateway, request, func(status int, body []byte, _ error) {
-			after(f.answered(history.Poll{Start: start, End: l.clock.Now(), From: from}, status, body), f.poll)
+			l.pool.After(f.answered(history.Poll{Start: start, End: l.clock.Now(), From: from}, status, body), f.poll)
 		})
 	}
 }

@@ -11,9 +11,9 @@ import (
 
 // tune suits the runtime to making load, until it is undone.
 //
-// Each garbage collection makes the generator late for some tens of milliseconds. Left to
-// itself Go collects every few seconds, which is often enough to show in the cluster's
-// p99. So the generator spends memory, and collects about every twenty.
+// A garbage collection takes a quarter of the generator's cores for some tens of milliseconds,
+// and delays each step of a call a little. Left to itself Go collects every few
+// seconds. So the generator spends memory, and collects about every twenty.
 func (c Config) tune() (undo func()) {
 	if c.Cores == 0 {
 		return func() {}

@@ -9,8 +9,6 @@ import (
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/sys/unix"
-
-	"github.com/ferrybook/mayfly/internal/base/rawio"
 )
 
 const (
@@ -46,7 +44,7 @@ func (p *Pool) dialHTTP1(s *server) (net.Conn, error) {
 		return nil, unsent(err)
 	}
 	s.open.Add(1)
-	return &counted{rawio.Conn(c), sync.OnceFunc(func() { s.open.Add(-1) })}, nil
+	return &counted{c, sync.OnceFunc(func() { s.open.Add(-1) })}, nil
 }
 
 type counted struct {
@@ -93,32 +91,37 @@ func (p *Pool) startHTTP1(x exchange) bool {
 }
 
 // work makes one exchange after another, because growing a new goroutine's stack
-// for each is dear.
-func (p *Pool) work(first exchange) {
+// for each is dear. It allocates nothing for them: see clerk.
+func (p *Pool) work(x exchange) {
 	var (
-		req  fasthttp.Request
-		resp fasthttp.Response
+		req       fasthttp.Request
+		resp      fasthttp.Response
+		err       error
+		delivered = make(chan struct{}, 1)
 	)
-	p.exchange(first, &req, &resp)
-	for x := range p.exchanges {
-		p.exchange(x, &req, &resp)
+	deliver := func() {
+		x.deliver(&resp, err)
+		delivered <- struct{}{}
+	}
+	for more := true; more; x, more = <-p.exchanges {
+		p.fill(&req, x.server, x.request())
+		err = x.server.http1.Do(&req, &resp)
+		x.server.inUse.Add(-1)
+		p.handToClerk(deliver)
+		<-delivered
 	}
 }
 
-func (p *Pool) exchange(x exchange, req *fasthttp.Request, resp *fasthttp.Response) {
-	s := x.server
-	p.fill(req, s, x.request())
-	err := s.http1.Do(req, resp)
-	s.inUse.Add(-1)
+func (x exchange) deliver(resp *fasthttp.Response, err error) {
 	if err == nil {
 		x.answer(resp.StatusCode(), resp.Body(), nil)
 		resp.ReleaseBody(2 * bufferSize)
 		return
 	}
 	if errors.Is(err, ErrUnsent) {
-		s.leaveOut()
+		x.server.leaveOut()
 	}
-	s.http1.CloseIdleConnections() // if the server died, they are dead too
+	x.server.http1.CloseIdleConnections() // if the server died, they are dead too
 	x.answer(0, nil, err)
 }
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,8 @@ type Pool struct {
 	connections   int
 	servers       atomic.Pointer[[]*server]
 	exchanges     chan exchange // to goroutines that are idle
+	chores        chan func()   // to clerks that are idle
+	closed        chan struct{}
 
 	mu     sync.Mutex
 	former []*server
@@ -81,7 +84,11 @@ type server struct {
 
 // New returns a pool that has at most so many HTTP/1.1 connections.
 func New(addresses []string, security auth.Security, version Version, connections int) *Pool {
-	p := &Pool{security: security, version: version, connections: connections, exchanges: make(chan exchange)}
+	p := &Pool{security: security, version: version, connections: connections,
+		exchanges: make(chan exchange), chores: make(chan func()), closed: make(chan struct{})}
+	for range runtime.GOMAXPROCS(0) {
+		go p.clerk()
+	}
 	if security.Token != "" {
 		p.authorization = "Bearer " + security.Token
 	}
@@ -113,6 +120,7 @@ func (p *Pool) Point(addresses []string) {
 // Close closes the idle connections. No exchange may start afterwards.
 func (p *Pool) Close() {
 	close(p.exchanges)
+	close(p.closed)
 	for _, s := range *p.servers.Load() {
 		s.retire()
 	}
@@ -151,7 +159,7 @@ const (
 )
 
 // Start begins an exchange, and never waits. It calls request once, when only the
-// network is left to wait for, and later answer, on another goroutine.
+// network is left to wait for, and later answer, on another goroutine. It is best if request allocates nothing.
 func (p *Pool) Start(lane int, request func() Request, answer Answer) Transport {
 	s := p.choose(time.Now())
 	s.tries.Add(1)
