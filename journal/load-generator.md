@@ -85,9 +85,32 @@ A wrong guess: the first run's stall was put down to a burst of dialling, which 
 
 The machine was calmer for the second, so the two do not compare. Within that run, the second with the collection had a p99 of 21 ms, and nearly all the others 1 to 4.
 
+**The collections still showed.** At the peak, every 22 s, the generator was 20 to 60 ms late. `GODEBUG=gctrace=1` gave the cause: two thirds of the marking was
+done as assists. Go makes each goroutine that allocates during a collection mark 64 kB first, and thousands of HTTP/1.1 exchanges did, on every core.
+Now those goroutines, and the retries' timers, allocate nothing, and hand their work to eight clerks. These runs were on the 32-core VM, beside other work, at 2,000 routes of one node,
+with two collections each:
+
+| | writes/s | cores busy | assists, ms | lateness p99 in those seconds, ms |
+|---|--:|--:|--:|--:|
+| before | 40,000 | 9 | 81, 77 | 17.5, 15.0 |
+| 32 cores lent to each collection (not kept) | 40,000 | 17 | 148, 833 | 38, 39 |
+| before, with a 100 ms store; two runs | 8,000 | 17 to 20 | 45, 33; 5, 38 | 18.7, 2.0; 1.1, 19.5 |
+| clerks, beside those runs | 8,000 | 16 to 20 | 0, 1; 3, 1 | 3.2, 1.2; 1.6, 5.2 |
+| 32 clerks | 40,000 | 25 | 53, 7 | 18.9, 21.1, where other seconds had up to 30 |
+PEAK
+Four other runs collapsed, before and after the change, for want of cores. The machine was never quiet enough to show three times the peak.
+
+## Followers, and slow parts
+
+A follower's pages could be recorded in full, but then each entry would be in the history twice, and the final reading of the log would fill the follower's gaps. A page is
+recorded as its bounds, a count and a digest, and the checker works out the same from the final log.
+
+A process is made slow by the agent on its own machine. From the generator, each stop and each wake would be a call of the admin port, whose delay under load
+would blur the 60 ms. When everything is slow, new workers are made slow too, or replacing one would be a cure and not a flap.
+
 ## What the tail rests on
 
-`--store-serial` and `--store-together` are made in the shard, so they need nothing of the nodes. A plain queue for each node's writes would never drain, since a busy node writes more often than once a mean delay. So the writes that wait share the next delay, which is the peers' rule of group commit. Table writes wait in the same line. With `bin/mayfly bench --routes 10 --shards 5 --rate 1000 --random-kills 0 --max-lag 200ms`, on the busy machine, write p50 and p99 were:
+`--store-serial` and `--store-together` are made in the shard, so they need nothing of the nodes. A plain queue for each node's writes would never drain, since a busy node writes more often than once a mean delay. So the writes that wait share the next delay, which is the peers' rule of group commit. Table writes wait in the same line. At first a multi-call escaped the rule, so it did nothing to shared workers; now each part waits in its own node's line. With `bin/mayfly bench --routes 10 --shards 5 --rate 1000 --random-kills 0 --max-lag 200ms`, on the busy machine, write p50 and p99 were:
 
 | | at a load average of about 40 | of about 60 |
 |---|--:|--:|

@@ -2,6 +2,8 @@ package httpclient
 
 import "time"
 
+const clerks = 8
+
 // A clerk is one of the few goroutines that do the work of thousands.
 //
 // During a collection, Go makes each goroutine that allocates mark the heap for about half

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -86,7 +85,7 @@ type server struct {
 func New(addresses []string, security auth.Security, version Version, connections int) *Pool {
 	p := &Pool{security: security, version: version, connections: connections,
 		exchanges: make(chan exchange), chores: make(chan func()), closed: make(chan struct{})}
-	for range runtime.GOMAXPROCS(0) {
+	for range clerks {
 		go p.clerk()
 	}
 	if security.Token != "" {
@@ -159,7 +158,8 @@ const (
 )
 
 // Start begins an exchange, and never waits. It calls request once, when only the
-// network is left to wait for, and later answer, on another goroutine. It is best if request allocates nothing.
+// network is left to wait for, and later answer, on another goroutine. It is best
+// if request allocates nothing.
 func (p *Pool) Start(lane int, request func() Request, answer Answer) Transport {
 	s := p.choose(time.Now())
 	s.tries.Add(1)
