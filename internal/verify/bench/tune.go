@@ -11,15 +11,15 @@ import (
 
 // tune suits the runtime to making load, until it is undone.
 //
-// A garbage collection takes a quarter of the generator's cores for some tens of milliseconds,
-// and delays each step of a call a little. Left to itself Go collects every few
-// seconds. So the generator spends memory, and collects about every twenty.
+// When Go times its own collections, it makes whoever allocates help to finish them in time,
+// and the load is late. One that is asked for has no deadline, and runs beside the load.
+// Rarer is not better: after 2 GB of garbage, the few that must still help were held up for 15 ms.
 func (c Config) tune() (undo func()) {
 	if c.Cores == 0 {
 		return func() {}
 	}
-	const garbagePerTry, between = 1600, 20 // bytes; seconds
-	slack := min(max(between*garbagePerTry*c.mostTries(), 64e6), 2e9)
+	const garbagePerTry, between = 1600, 3 // bytes; seconds
+	slack := min(max(between*garbagePerTry*c.mostTries(), 64e6), 300e6)
 	allCores, usualGC := runtime.GOMAXPROCS(c.Cores), debug.SetGCPercent(-1)
 	ctx, cancel := context.WithCancel(context.Background())
 	var collector sync.WaitGroup
