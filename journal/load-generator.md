@@ -76,7 +76,7 @@ No run has yet shown it punctual at three times the peak. A try costs 33 to 40 Â
 
 A wrong guess: the first run's stall was put down to a burst of dialling, which was 7% of its profile. Dials were bounded and the next run was late all the same. Its threads were waiting for cores, which the report now shows.
 
-**Collections.** With `GOGC` at 300 the generator collected every 3 to 5 s, and was late each time. A ballast of 4 GB made that rare, but the runtime zeroed it, and the process took 8 GB. Now the generator turns the collector off, and asks for a collection after 20 s of garbage, or 2 GB. At 2,000 routes and 12,000 writes/s, one run each:
+**Collections.** With `GOGC` at 300 the generator collected every 3 to 5 s, and was late each time. A ballast of 4 GB made that rare, but the runtime zeroed it, and the process took 8 GB. So the generator turned the collector off, and asked for a collection after 20 s of garbage, or 2 GB. At 2,000 routes and 12,000 writes/s, one run each:
 
 | | collections in 30 s | lateness, p99 | memory | cores busy on the machine |
 |---|--:|--:|--:|--:|
@@ -88,7 +88,7 @@ The machine was calmer for the second, so the two do not compare. Within that ru
 **The collections still showed.** At the peak, every 22 s, the generator was 20 to 60 ms late. `GODEBUG=gctrace=1` gave the cause: two thirds of the marking was
 done as assists. Go makes each goroutine that allocates during a collection mark 64 kB first, and thousands of HTTP/1.1 exchanges did, on every core.
 Now those goroutines, and the retries' timers, allocate nothing, and hand their work to eight clerks. These runs were on the 32-core VM, beside other work, at 2,000 routes of one node,
-with two collections each:
+with two collections each unless a row says more:
 
 | | writes/s | cores busy | assists, ms | lateness p99 in those seconds, ms |
 |---|--:|--:|--:|--:|
@@ -96,9 +96,13 @@ with two collections each:
 | 32 cores lent to each collection (not kept) | 40,000 | 17 | 148, 833 | 38, 39 |
 | before, with a 100 ms store; two runs | 8,000 | 17 to 20 | 45, 33; 5, 38 | 18.7, 2.0; 1.1, 19.5 |
 | clerks, beside those runs | 8,000 | 16 to 20 | 0, 1; 3, 1 | 3.2, 1.2; 1.6, 5.2 |
-| 32 clerks | 40,000 | 25 | 53, 7 | 18.9, 21.1, where other seconds had up to 30 |
-PEAK
-Four other runs collapsed, before and after the change, for want of cores. The machine was never quiet enough to show three times the peak.
+| clerks | 40,000 | 23 | 64, 81 | 14.4; the second was lost among other delays |
+| clerks, and a collection after 150 MB; the first eight of ten | 40,000 | 22 | 1 to 17, mostly 2 | 1.0 to 5.6 |
+| clerks, and after 300 MB, as it is now; twelve | 40,000 | 24 | 1 to 48, mostly 3 | not to be told from other seconds, which had up to 77 |
+
+So clerks were not enough, and making collections rare had been a wrong guess: with 2 GB of garbage, the few goroutines that still allocate were held up as before.
+We did not find why. The generator now takes about 520 MB at the peak, where it took 2.3 GB. The run with 150 MB fell 180 ms behind in its last burst, and four
+other runs collapsed, with and without clerks, while they waited for cores. Neither the peak nor three times it has been run on a quiet machine since.
 
 ## Followers, and slow parts
 
