@@ -121,3 +121,12 @@ would blur the 60 ms. When everything is slow, new workers are made slow too, or
 | neither | 16.5, 36.1 | 25.1, 95.2 |
 | `--store-serial` | 30.3, 77.8 | 36.4, 113.2 |
 | `--store-together` | 16.6, 74.2 | 20.6, 84.0 |
+
+## On two cores
+
+`make test` failed two runs of three on a small machine. While a cluster restarts no connection is open, so a burst of retries at its dead port counted as
+the generator running out of connections. Now a try counts as spilled only if its server is not known to be down. Excusing every try at a server with no
+open connection was simpler, but would hide a real shortage in a first burst.
+
+The other cause seemed to be that Go runs a package for each core, and a test for each core within it: sixteen clusters on four cores. Below 16 cores the
+packages now take turns. No limit was changed. `taskset -c 28-29 make test` then passed in 20 min 40 s, in one run with a warm build cache on a busy 32-core AMD EPYC VM.
