@@ -162,9 +162,11 @@ func TestABadBackupOrRestoreIsRefused(t *testing.T) {
 
 	refused("is not empty", "backup", "--data", c.Dir, monday)
 	refused("no cluster has run", "backup", "--data", dir, target)
-	revive := c.keepDead("store-2")
-	refused("needs every shard to be up: store-2", "backup", "--data", c.Dir, target)
-	revive()
+	revivals := []func(){c.keepDead("store-1"), c.keepDead("store-2"), c.keepDead("store-3")}
+	refused("are lost or out of reach", "backup", "--data", c.Dir, target)
+	for _, revive := range revivals {
+		revive()
+	}
 	refused("in use", "restore", monday, "--data", c.Dir)
 	refused("is not empty", "restore", monday, "--data", tuesday)
 
@@ -231,6 +233,31 @@ func (s site) beginAll() (machines []cluster) {
 	return machines
 }
 
+// foundAll is beginAll for a new cluster.
+func (s site) foundAll() []cluster {
+	machines := s.beginAll()
+	machines[4].found()
+	return machines
+}
+
+// init runs `mayfly init` against a machine.
+func (c cluster) init() (string, error) {
+	args := []string{"init", "--admin", c.Admin}
+	if c.CA() != "" {
+		args = append(args, "--ca", filepath.Join(c.Dir, datadir.CAFile))
+	}
+	return command(c.t, nil, args...)
+}
+
+// found founds a machine's cluster, as soon as enough of it is up.
+func (c cluster) found() {
+	c.t.Helper()
+	eventually(c.t, "the cluster is founded", func() bool {
+		_, err := c.init()
+		return err == nil
+	})
+}
+
 // fiveMachines returns the text of a cluster file, with a secret of its own.
 func fiveMachines(t *testing.T, settings, firstTwo string) string {
 	secret := filepath.Join(t.TempDir(), "secret")
@@ -263,7 +290,7 @@ func probe(t *testing.T, api *mayfly.Client, within time.Duration) error {
 func TestTheRunbookOnFiveMachines(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, fiveMachines(t, "routes = 2\ntls = true", "mailboxes = 1\nshards = 1"))
-	machines := s.beginAll()
+	machines := s.foundAll()
 	c := machines[0]
 	check(t, c.WaitReady(deadline(t)))
 	crowds := map[string]*crowd{}
@@ -371,5 +398,5 @@ func TestABackupOfPostgreSQLIsRestoredBesideTheOriginal(t *testing.T) {
 
 	check(t, trial.Stop())
 	c.Kill()
-	c.refuses("last used by another copy", "--store", url("trial"))
+	c.keepsDown("store-0", "last used by another copy", "--store", url("trial"))
 }

@@ -62,6 +62,30 @@ func (c cluster) refuses(want string, flags ...string) {
 	refusesToStart(c.t, c.Dir, want, flags...)
 }
 
+// keepsDown starts a cluster that has been killed, with some flags. It checks that a shard
+// stays down and says why, and kills the cluster again.
+func (c cluster) keepsDown(shard, want string, flags ...string) {
+	c.t.Helper()
+	defer func(own []string) { c.Flags = own }(c.Flags)
+	if flags != nil {
+		c.Flags = flags
+	}
+	check(c.t, c.BeginAgain())
+	c.staysDown(shard, want)
+	c.Kill()
+}
+
+// staysDown waits until a shard's control port says why it does not serve.
+func (c cluster) staysDown(shard, want string) {
+	c.t.Helper()
+	eventually(c.t, shard+" stays down, because "+want, func() bool {
+		out, _ := command(c.t, nil, "status", "--admin", c.Admin)
+		return slices.ContainsFunc(strings.Split(out, "\n"), func(line string) bool {
+			return strings.Contains(line, shard+" stays down") && strings.Contains(line, want)
+		})
+	})
+}
+
 // runningIn lists the live processes of a process group.
 func runningIn(group int) (pids []int) {
 	all, _ := procfs.AllProcs()
@@ -119,7 +143,7 @@ func TestAShardInTheWrongPlaceIsRefused(t *testing.T) {
 	check(t, trial.WaitReady(deadline(t)))
 	check(t, trial.Stop())
 	swap(t, shard(c, "store-4"), shard(trial, "store-4"))
-	c.refuses("store-4: it was last used by another copy")
+	c.keepsDown("store-4", "it was last used by another copy")
 	swap(t, shard(c, "store-4"), shard(trial, "store-4"))
 
 	t.Log("without the card, which has the shape")
@@ -238,7 +262,7 @@ func TestACopyOfFiveMachinesIsNotLetIn(t *testing.T) {
 	t.Parallel()
 	text := fiveMachines(t, "routes = 2\nnats = '"+sharedNATS(t)+"'", "")
 	ours := newSite(t, text)
-	machines := ours.beginAll()
+	machines := ours.foundAll()
 	original := machines[0]
 	check(t, original.WaitReady(deadline(t)))
 	crowd := gather(t, original.client(), "route-1")
@@ -274,11 +298,11 @@ func TestACopyOfFiveMachinesIsNotLetIn(t *testing.T) {
 	crowd.audit()
 }
 
-func TestAMachineThatRunsOnFollowsTheSeedsIntoANewInstance(t *testing.T) {
+func TestAMachineIsAddedAndOutlastsEverySeed(t *testing.T) {
 	t.Parallel()
 	text := fiveMachines(t, "routes = 2", "mailboxes = 1")
 	s := newSite(t, text)
-	seeds := s.beginAll()
+	seeds := s.foundAll()
 	check(t, seeds[0].WaitReady(deadline(t)))
 
 	t.Log("a machine that the seeds do not list runs nothing, and says why")
@@ -302,8 +326,8 @@ func TestAMachineThatRunsOnFollowsTheSeedsIntoANewInstance(t *testing.T) {
 	seeds = s.beginAll()
 	check(t, seeds[0].WaitReady(deadline(t)))
 	crowd.audit()
-	if alive(gateway.PID) {
-		t.Error("a gateway has kept what it knew in the last instance")
+	if !alive(gateway.PID) {
+		t.Error("the seeds' return has restarted another machine's servers")
 	}
 
 	t.Log("a machine whose file lacks the new shard takes no backup")

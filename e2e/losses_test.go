@@ -131,10 +131,10 @@ func TestAClusterWithoutItsDisksWaitsForThem(t *testing.T) {
 	mount()
 	c.seatIsTaken("route-1")
 
-	t.Log("three are not, and the data folder has forgotten that the cluster was founded")
+	t.Log("three are not, and the data folder has forgotten how far they had come")
 	c.Kill()
 	mount = c.unmount("store-0", "store-2", "store-4")
-	check(t, os.Remove(filepath.Join(c.Dir, datadir.FoundedFile)))
+	check(t, os.Remove(filepath.Join(c.Dir, datadir.ProgressFile)))
 	check(t, c.BeginAgain())
 	c.waitsForDisks("$catalog")
 	c.waitsForDisks("route-1")
@@ -225,7 +225,7 @@ func TestRoutesDoWithoutTheCatalogsShards(t *testing.T) {
 	before := get[admin.Routes](c, "/v1/routes").Routes
 	c.Kill()
 	c.unmount(catalogShards...)
-	check(t, os.Remove(filepath.Join(c.Dir, datadir.FoundedFile)))
+	check(t, os.Remove(filepath.Join(c.Dir, datadir.ProgressFile)))
 	check(t, c.BeginAgain())
 	c.waitsForDisks("$catalog")
 	c.seatIsTaken(route)
@@ -327,12 +327,6 @@ func TestNewMachinesDoNotFoundTheirClusterAgain(t *testing.T) {
 	c.seatIsFree("route-1")
 
 	var mounts []func()
-	for _, m := range machines {
-		eventually(t, "every machine knows of the founding", func() bool {
-			_, err := os.Stat(filepath.Join(m.Dir, datadir.FoundedFile))
-			return err == nil
-		})
-	}
 	for _, m := range machines {
 		m.Kill()
 		var shards []string

@@ -27,6 +27,7 @@ func startFleet(t *testing.T) *fleet {
 	for range 5 {
 		f.addMachine()
 	}
+	f.machines[0].found()
 	check(t, f.machines[0].WaitReady(deadline(t)))
 	return f
 }

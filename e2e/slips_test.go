@@ -9,10 +9,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -48,6 +48,26 @@ func (c cluster) copyTo(dir string) {
 	check(c.t, exec.Command("cp", "-a", c.Dir, dir).Run())
 }
 
+// runsOn waits until a machine's folder has seen each shard come further than it has now, by
+// more than any witness lags.
+func (c cluster) runsOn() {
+	c.t.Helper()
+	var before map[int]progress.History
+	eventually(c.t, "the shards have counted", func() bool {
+		before = progress.Recall(c.Dir)
+		return len(before) > 0
+	})
+	eventually(c.t, "the shards have run on", func() bool {
+		now := progress.Recall(c.Dir)
+		for shard, was := range before {
+			if now[shard].Count() < was.Count()+4 {
+				return false
+			}
+		}
+		return true
+	})
+}
+
 func TestTwoMachinesThatAreAddedNeverRunOneShard(t *testing.T) {
 	t.Parallel()
 	text := fiveMachines(t, "routes = 1", "mailboxes = 1")
@@ -58,6 +78,7 @@ func TestTwoMachinesThatAreAddedNeverRunOneShard(t *testing.T) {
 	}
 	list(few, "")
 	seeds := []cluster{most.begin(0), few.begin(1), most.begin(2), most.begin(3), few.begin(4)}
+	seeds[0].found()
 	check(t, seeds[0].WaitReady(deadline(t)))
 	shardHosts := func(c cluster) []string {
 		card, _ := datadir.ReadCard(c.Dir) // a new machine has none yet
@@ -168,9 +189,7 @@ func TestOldDisksDoNotUndoWhatCameAfterAnAcceptedLoss(t *testing.T) {
 	c.seatIsFree("route-2")
 
 	exchange(recent, old, catalogShards...)
-	for _, id := range catalogShards {
-		c.says("the disk of " + id + " is from before the loss")
-	}
+	c.waitsForDisks("route-2")
 
 	t.Log("beside the new disks, old ones are overwritten")
 	exchange(old, recent, catalogShards[2:]...)
@@ -212,13 +231,10 @@ func TestTheOriginalsDiskIsRefusedByACopyThatHasRun(t *testing.T) {
 	trial := beginIn(t, copied, spawn.Options{Flags: c.Flags})
 	check(t, trial.WaitReady(deadline(t)))
 	trial.Kill()
-	parted := time.Now().Add(3 * stamp.NoteEvery)
-	eventually(t, "the original has run on", func() bool {
-		return stamp.LastUse(filepath.Join(c.Dir, "store-3")).Latest > parted.UnixMilli()
-	})
+	c.runsOn()
 	c.Kill()
 	swap(t, filepath.Join(c.Dir, "store-3"), filepath.Join(copied, "store-3"))
-	trial.refuses("store-3: it was last used by another copy")
+	trial.keepsDown("store-3", "it was last used by another copy")
 }
 
 // Both restores have one ID, since they are of one backup and on the same hosts.
@@ -242,21 +258,18 @@ func TestTwoRestoresOfOneBackupDoNotMix(t *testing.T) {
 	}
 
 	first := run()
-	eventually(t, "a machine knows that every seed is in its instance", func() bool {
-		_, err := os.Stat(filepath.Join(s.data(3), datadir.SettledFile))
-		return err == nil
-	})
 	for _, m := range first {
 		m.Kill()
 		check(t, os.Rename(m.Dir, m.Dir+".first"))
 	}
-	m := run()[3]
+	second := run()
+	m := second[3]
 
 	t.Log("a machine is given its whole folder from the first")
 	m.Kill()
 	swap(t, m.Dir, m.Dir+".first")
 	check(t, m.BeginAgain())
-	m.says("data folder was last used by another copy")
+	second[0].staysDown("store-3", "it was last used by another copy")
 
 	t.Log("it is restored again, and given only that disk")
 	m.Kill()
@@ -264,7 +277,15 @@ func TestTwoRestoresOfOneBackupDoNotMix(t *testing.T) {
 	restore(3)
 	swap(t, filepath.Join(m.Dir, "store-3"), filepath.Join(m.Dir+".aside", "store-3"))
 	check(t, m.BeginAgain())
-	m.says("store-3: it was last used by another copy")
+	second[0].staysDown("store-3", "it was last used by another copy")
+
+	t.Log("what that folder remembered has cost no other shard its records")
+	m.Kill()
+	swap(t, m.Dir, m.Dir+".first")
+	for _, m := range second {
+		m.Kill()
+	}
+	check(t, s.beginAll()[0].WaitReady(deadline(t)))
 }
 
 func TestARealClusterInjectsOnlyWhatItIsAskedTo(t *testing.T) {

@@ -1,5 +1,13 @@
 package store
 
+import "context"
+
+// A Lister is a store that can name its partitions.
+type Lister interface {
+	// Partitions returns, in no order, every partition that has been claimed.
+	Partitions(context.Context) ([]string, error)
+}
+
 // A Walker is a store that can show all that it holds, as of one moment. That is
 // how it is backed up. A database has its own tools, and need not be one.
 type Walker interface {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,8 +25,8 @@ func backupCommand() *cobra.Command {
 back. Bookings go on meanwhile. The backup has every write that was saved before
 it began.
 
-Run it once, on any one of the cluster's machines. Every shard must be up, and
-every route must have a majority of its records.`,
+Run it once, on any one of the cluster's machines. Every route must have a
+majority of its records on shards that are up.`,
 		Example: "  mayfly backup --data data backups/monday",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -103,6 +104,9 @@ func describe(m backup.Manifest) string {
 }
 
 func warnOfLosses(w io.Writer, m backup.Manifest) {
+	if down := m.Down(); len(down) > 0 {
+		fmt.Fprintf(w, "%s did not answer, and will refill after a restore.\n", strings.Join(down, ", "))
+	}
 	if err := m.Incomplete(); err != nil {
 		fmt.Fprintf(w, "The backup is PARTIAL: %v. Once restored, those wait for `mayfly accept-loss`.\n", err)
 	}

@@ -20,9 +20,9 @@ func acceptLossCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "accept-loss {ROUTE... | --all} [--yes]",
 		Short: "Let routes go on although most of their records are gone",
-		Long: `A route of which a majority of the records are empty or damaged serves nothing,
-and goes on by itself once the disks are back. If they never will be, this
-command lets it go on from the best log that is left, or from nothing.
+		Long: `A route of which a majority of the records are empty, damaged or behind serves
+nothing, and goes on by itself once the disks are back. If they never will be,
+this command lets it go on from the best log that is left, or from nothing.
 Acknowledged writes may be lost, and seats may then be sold twice.
 
 Without --yes it only says what would be lost. It touches only routes that have

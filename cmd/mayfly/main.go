@@ -39,7 +39,7 @@ func rootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false
 
 	// Running a cluster.
-	root.AddCommand(upCommand(), statusCommand(), upgradeCommand(), acceptDivergenceCommand(), backupCommand(), restoreCommand(), acceptLossCommand(), deleteCommand(), secretCommand(), serveCommand())
+	root.AddCommand(upCommand(), initCommand(), statusCommand(), upgradeCommand(), acceptDivergenceCommand(), backupCommand(), restoreCommand(), acceptLossCommand(), deleteCommand(), secretCommand(), serveCommand())
 
 	// Booking seats.
 	root.AddCommand(cli.Commands()...)

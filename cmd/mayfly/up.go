@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/gateway"
 	"github.com/ferrybook/mayfly/internal/cluster"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
@@ -27,7 +29,8 @@ func upCommand() *cobra.Command {
 		Short: "Run a cluster, or this machine's part of one",
 		Long: `Run store shards, mailbox servers, launchers, keepers and gateways until
 interrupted, and restart any that die. Started again on the same folder, it
-carries on.
+carries on. A lone machine founds a cluster on a new folder. Machines with a
+cluster file wait for "mayfly init".
 
 With MAYFLY_TOKEN set, the booking API needs that bearer token, and with
 MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
@@ -42,6 +45,7 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 			out, began := cmd.OutOrStdout(), time.Now()
 			return cluster.Up(cmd.Context(), s, cluster.Events{
 				Started: func(info cluster.Info) { announce(out, info) },
+				Founded: func(id string) { fmt.Fprintf(out, "Founding a new cluster, %s, with an empty ledger.\n", id) },
 				Ready: func(info cluster.Info) {
 					fmt.Fprintf(out, "Ready after %.1f s: every route can be served.\n", time.Since(began).Seconds())
 					if demo {
@@ -57,6 +61,35 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 	cmd.Flags().BoolVar(&demo, "demo", false, "once ready, open a sailing and book a first seat on it")
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagFilename("cluster", "toml")
+	return cmd
+}
+
+func initCommand() *cobra.Command {
+	var port adminPort
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Found a new cluster on machines that are waiting for one",
+		Long: `Found a new cluster, with an empty ledger. Run it once, by hand, against any
+machine, when most of the first five with shards are up. Others may come later.
+On a cluster that exists it fails, and changes nothing.
+
+Never put it in a script that starts machines: it cannot tell new machines from
+old ones whose volumes are all unmounted.
+The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
+		Example: "  mayfly init --admin store1:8081",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+			defer cancel()
+			var id string
+			if err := port.call(ctx, http.MethodPost, admin.InitPath, nil, &id); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Founded cluster %s.\n", id)
+			return err
+		},
+	}
+	port.addFlags(cmd)
 	return cmd
 }
 

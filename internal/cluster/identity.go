@@ -1,15 +1,14 @@
 package cluster
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -17,11 +16,11 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
+	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -34,73 +33,83 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	m.cluster, m.lineage, m.left = cmp.Or(card.Cluster, m.ClusterID), card.Lineage, card.Left
-	if len(card.Lineage) > 0 {
-		m.confirmed = card.ShardHosts
-	}
+	m.cluster, m.founding, m.lastInstance = cmp.Or(card.Cluster, m.ClusterID), card.Founding, card.LastInstance
 	if m.ClusterID != "" && m.ClusterID != m.cluster {
 		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, m.cluster)
 	}
-	if err := m.checkStamps(ctx); err != nil {
+	if err := m.checkStores(ctx, card); err != nil {
 		return err
 	}
-	return m.checkOutside(ctx, card.Cluster != "" && card.Path != m.Data)
-}
-
-// checkOutside refuses to start on an outside store on which the cluster is already
-// running. A folder that has been restored, copied or moved is also refused the store that
-// the cluster last ran on, which it would take from the original. One shard of each store
-// is enough to try.
-func (m *machine) checkOutside(ctx context.Context, copied bool) error {
-	tried := map[string]bool{}
-	checks, ctx := errgroup.WithContext(ctx)
-	for _, s := range m.ownShards() {
-		cfg := m.configureShard(s)
-		if m.cluster == "" || cfg.Dir != "" || tried[cfg.URL] {
-			continue
-		}
-		tried[cfg.URL] = true
-		checks.Go(func() error {
-			err := shard.CheckLease(ctx, cfg, copied && m.ClusterID == "")
-			if errors.Is(err, shard.ErrOriginal) {
-				err = fmt.Errorf("%w, while %s has been restored, copied or moved. A trial needs a copy of the store. To take the store over for good, give --cluster-id %s once", err, m.Data, m.cluster)
-			}
-			if err != nil {
-				return fmt.Errorf("the --store of %s: %w", s.ID(), err)
-			}
-			return nil
-		})
+	if m.File == "" && m.ClusterID != "" && card.Cluster == "" && !m.stamped {
+		return fmt.Errorf("--cluster-id: none of this machine's stores belongs to cluster %s: check --store, $%s and the volumes", m.ClusterID, envStore)
 	}
-	return checks.Wait()
+	return nil
 }
 
-// holder names the lock on the data folder: the kernel that keeps it, and the folder's
-// inode. Whoever had that name before has ended, so a restart need not wait for it.
-func (m *machine) holder() string {
-	kernel, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	var dir syscall.Stat_t
-	syscall.Stat(m.Data, &dir) // a folder that is missing has held no lease
-	return fmt.Sprintf("%s/%s/%d/%d", m.self, bytes.TrimSpace(kernel), dir.Dev, dir.Ino)
-}
-
-// checkStamps refuses stores that are not those of this machine's shards. Each
-// shard checks its own again when it starts, but by then others would be running.
-func (m *machine) checkStamps(ctx context.Context) error {
+// checkStores refuses stores that are not those of this machine's shards. Each shard checks its
+// own again when it starts, but by then others would be running. One shard of each is enough to try.
+func (m *machine) checkStores(ctx context.Context, card datadir.Card) error {
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
-	own := map[string]bool{} // the folders and URLs that have been checked
+	var places []shard.Config
 	for _, s := range m.ownShards() {
 		cfg := m.configureShard(s)
-		place := cmp.Or(cfg.Dir, cfg.URL)
-		if own[place] {
-			continue
-		}
-		own[place] = true
-		if err := m.checkStamp(ctx, cfg); err != nil {
-			return fmt.Errorf("%s: %w", cmp.Or(cfg.Dir, "the --store of "+s.ID()), err)
+		if !slices.ContainsFunc(places, func(other shard.Config) bool { return other.Dir == cfg.Dir && other.URL == cfg.URL }) {
+			places = append(places, cfg)
 		}
 	}
+	stamped, errs := make([]bool, len(places)), make([]error, len(places))
+	var checks sync.WaitGroup
+	for i, cfg := range places {
+		checks.Go(func() { stamped[i], errs[i] = m.checkStore(ctx, cfg, card) })
+	}
+	checks.Wait()
+	for i, err := range errs {
+		if err != nil {
+			return fmt.Errorf("%s: %w", cmp.Or(places[i].Dir, "the --store of "+topology.ID(topology.Store, places[i].Number)), err)
+		}
+	}
+	m.stamped = slices.Contains(stamped, true)
 	return m.checkNoDiskIsLeft()
+}
+
+// checkStore checks one folder, database or table, and reports whether it has been used.
+func (m *machine) checkStore(ctx context.Context, cfg shard.Config, card datadir.Card) (stamped bool, _ error) {
+	copied := card.Cluster != "" && card.Path != m.Data
+	found, wanted, err := shard.Inspect(ctx, cfg)
+	_, unreachable := errors.AsType[net.Error](err)
+	switch {
+	case err != nil && cfg.Dir != "" && (m.cluster != "" || !errors.Is(err, stamp.ErrOlder)):
+		return false, nil // a broken disk stops its own shard, and not the machine
+	case unreachable && card.Cluster != "" && !copied:
+		return false, nil // and so does a database that is down
+	case err != nil || found.Stamp == stamp.Stamp{}:
+		return false, err
+	case m.cluster == "" && len(m.topology.Machines) == 1:
+		return true, fmt.Errorf("it is %v, and %s has no %s to say that it is that cluster's folder. If the cluster is stopped and this is meant, give --cluster-id %s and the flags that it ran with",
+			found.Stamp, m.Data, datadir.CardFile, found.Cluster)
+	case m.cluster == "": // the other machines will say
+		wanted.Cluster = found.Cluster
+	}
+	if err := wanted.Admit(found.Stamp); err != nil || cfg.Dir != "" || m.cluster == "" {
+		return true, err
+	}
+	return true, m.checkIdle(ctx, cfg, copied && m.ClusterID == "")
+}
+
+// checkIdle refuses an outside store on which the cluster is already running. With wantCopy it also
+// refuses the one that the cluster last ran on, which this folder would take from the original.
+func (m *machine) checkIdle(ctx context.Context, cfg shard.Config, wantCopy bool) error {
+	st, err := shard.Open(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	defer st.Close()
+	err = progress.CheckIdle(ctx, st, cfg, progress.Recall(m.Data)[cfg.Number], wantCopy)
+	if errors.Is(err, progress.ErrOriginal) {
+		return fmt.Errorf("%w, while %s has been restored, copied or moved. A trial needs a copy of the store. To take the store over for good, give --cluster-id %s once", err, m.Data, m.cluster)
+	}
+	return err
 }
 
 // checkNoDiskIsLeft returns an error if a shard's folder would go unused, which means
@@ -126,26 +135,6 @@ func (m *machine) checkNoDiskIsLeft() error {
 	return nil
 }
 
-func (m *machine) checkStamp(ctx context.Context, cfg shard.Config) error {
-	found, wanted, err := shard.Inspect(ctx, cfg)
-	switch {
-	case cfg.Dir != "" && err != nil && !errors.Is(err, stamp.ErrOlder):
-		return nil // a broken disk stops its own shard, and not the machine
-	case err != nil || found.Stamp == stamp.Stamp{}:
-		return err
-	case m.cluster == "" && len(m.topology.Machines) == 1:
-		return fmt.Errorf("it is %v, and %s has no %s to say that it is that cluster's folder. If the cluster is stopped and this is meant, give --cluster-id %s and the flags that it ran with",
-			found.Stamp, m.Data, datadir.CardFile, found.Cluster)
-	case m.cluster == "": // the other machines will say
-		m.stamped = true
-		wanted.Cluster = found.Cluster
-	}
-	if err := wanted.Admit(found.Stamp); err != nil || cfg.Dir == "" {
-		return err
-	}
-	return shard.CheckFolder(cfg)
-}
-
 // identifyTable finds the boot of the DynamoDB table that this machine's keepers
 // vouch for. A function may go to a table directly, by a URL of its own.
 func (m *machine) identifyTable(ctx context.Context) error {
@@ -158,57 +147,91 @@ func (m *machine) identifyTable(ctx context.Context) error {
 }
 
 // newMember returns this machine's part in agreeing on the cluster and its instance.
-func (m *machine) newMember(control *httpjson.Client) *instance.Member {
+func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Member {
 	return instance.New(instance.Config{
-		Self: m.self, Topology: m.topology, Control: control, Unconfirmed: m.hasNewShards(),
-		Admit: func(ctx context.Context, instance string) error { return m.checkFolderPast(ctx, control, instance) },
+		Self: m.self, Topology: m.topology, Control: control, Unconfirmed: m.hasNewShards(), Last: m.lastInstance,
 		State: instance.State{Cluster: m.cluster, Stamped: m.stamped, NodesPerWorker: m.NodesPerWorker},
-		Remember: func(ctx context.Context, cluster string) error {
-			m.cluster = cluster
-			if err := m.checkStamps(ctx); err != nil {
+		Remember: func(ctx context.Context, cluster string, drawn bool) error {
+			m.cluster, m.founding = cluster, drawn
+			if err := m.checkStores(ctx, datadir.Card{}); err != nil {
 				return err
 			}
-			return m.writeWaitingCard()
+			if err := m.folder.WriteCard(m.waitingCard()); err != nil {
+				return err
+			}
+			if drawn {
+				on.Founded(cluster)
+			}
+			return nil
 		},
 	})
 }
 
 // hasNewShards reports whether the cluster file gives this machine a shard that it has not run.
 func (m *machine) hasNewShards() bool {
-	return slices.ContainsFunc(m.topology.ShardsOn(m.self), func(n int) bool { return n >= len(m.confirmed) || m.confirmed[n] != m.self })
+	card, _ := datadir.ReadCard(m.Data) // a new folder has none
+	isNew := func(n int) bool {
+		return card.LastInstance == "" || n >= len(card.ShardHosts) || card.ShardHosts[n] != m.self
+	}
+	return slices.ContainsFunc(m.topology.ShardsOn(m.self), isNew)
 }
 
-// writeWaitingCard writes the card of a machine that is in no instance. The seeds may yet
+// waitingCard returns the card of a machine that is in no instance. The seeds may yet
 // refuse its cluster file, so the card keeps the shards that it had.
-func (m *machine) writeWaitingCard() error {
+func (m *machine) waitingCard() datadir.Card {
 	card := m.card()
 	if !card.Alone {
-		last, err := datadir.ReadCard(m.Data)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+		last, _ := datadir.ReadCard(m.Data) // a new folder has none
 		card.ShardHosts, card.Stores = last.ShardHosts, last.Stores
 	}
-	return m.folder.WriteCard(card)
+	return card
+}
+
+// writeCard brings the card up to date. A full disk must not keep the servers from starting, and
+// only library clients and backups need the news. The end of a founding is never left unsaid.
+func (m *machine) writeCard(card datadir.Card) error {
+	err := m.folder.WriteCard(card)
+	if !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	last, unread := datadir.ReadCard(m.Data)
+	if unread != nil || last.Founding {
+		return err
+	}
+	slog.Error("library clients and backups will not find the cluster until there is room, and `up` is started again", "err", err)
+	return nil
 }
 
 // join waits until the machine is in an instance of its cluster. Meanwhile the log
 // and the admin port say what it is waiting for.
-func (m *machine) join(ctx context.Context, member *instance.Member, control *httpjson.Client) error {
+func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	const (
 		complainAfter = 3 * time.Second
 		complainEvery = 30 * time.Second
 	)
 	// The card may be a copy of another machine's, or name an instance that has ended.
 	m.instance = ""
-	if m.cluster != "" {
-		if err := m.writeWaitingCard(); err != nil {
-			return err
-		}
+	var err error
+	switch {
+	case m.cluster != "":
+		err = m.writeCard(m.waitingCard())
+	case m.File == "":
+		_, err = member.Found(ctx) // a lone machine on a new folder needs no second command
+	}
+	if err != nil {
+		return err
 	}
 
 	var cause atomic.Value
-	explain := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	var answering sync.Mutex // so that `mayfly init` has its answer before this server makes way
+	explain := http.NewServeMux()
+	explain.Handle("POST "+admin.InitPath, admin.Guard(m.links.admin, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answering.Lock()
+		defer answering.Unlock()
+		member.ServeFound(w, r)
+		http.NewResponseController(w).Flush()
+	})))
+	explain.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		detail := "this machine has not joined its cluster"
 		if httpjson.Authorized(m.links.admin, r) {
 			detail += ": " + cause.Load().(string)
@@ -219,6 +242,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member, control *ht
 	defer serving.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer answering.Lock()
 
 	complain := time.Now().Add(complainAfter)
 	state, err := member.Join(ctx, func(why error) {
@@ -234,10 +258,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member, control *ht
 		return err
 	}
 	m.instance, m.links.control.Instance = state.Instance, state.Instance
-	if err := m.extendLineage(ctx, control); err != nil {
-		return err
-	}
-	return stamp.BeginUse(m.Data, m.instance)
+	return nil
 }
 
 func (m *machine) ownShards() []topology.Server {

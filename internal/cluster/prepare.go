@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -51,7 +50,7 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	if err := m.mail().Check(); err != nil {
 		return err
 	}
-	if err := m.checkCard(ctx); err != nil {
+	if err := m.checkCard(); err != nil {
 		return err
 	}
 	if err := m.checkMinorities(len(m.topology.Servers[topology.Store])); err != nil {
@@ -149,7 +148,7 @@ func (m *machine) findSecret() (secret []byte, isNew bool, err error) {
 
 func (m *machine) card() datadir.Card {
 	card := datadir.Card{
-		Cluster: m.cluster, Lineage: m.lineage, Left: m.left, Path: m.Data, Listen: m.booking.address, Admin: m.admin.address,
+		Cluster: m.cluster, Founding: m.founding, LastInstance: m.lastInstance, Path: m.Data, Listen: m.booking.address, Admin: m.admin.address,
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
 		ShardHosts: m.topology.Hosts(topology.Store), ShardZones: m.topology.Zones(topology.Store), Alone: len(m.topology.Machines) == 1,
 	}
@@ -171,9 +170,9 @@ func storeKind(url string) string {
 	return strings.Replace(scheme, "postgresql", "postgres", 1)
 }
 
-// checkCard refuses to look for records where they are not: a shard that finds
-// nothing takes itself for wiped, and five of them for a new route.
-func (m *machine) checkCard(ctx context.Context) error {
+// checkCard refuses to look for records where they are not. It remembers no host names: the
+// stamps say whose a disk is, and the seeds which machine runs a shard.
+func (m *machine) checkCard() error {
 	last, err := datadir.ReadCard(m.Data)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -181,14 +180,8 @@ func (m *machine) checkCard(ctx context.Context) error {
 		return err
 	}
 	next := m.card()
-	if last.Alone && next.Alone { // the records are here, whatever the machine is now called
-		last.ShardHosts = slices.Repeat([]string{m.self}, len(last.ShardHosts))
-	}
-	// If the seeds have the shards as the file does, it is the card that is wrong. The
-	// stamps still keep this machine from giving up a disk.
-	err = topology.CheckShards(last.ShardHosts, next.ShardHosts)
-	if err != nil && (next.Alone || !m.seedsAgreeOnShards(ctx)) {
-		return fmt.Errorf("%s has been used with other shards: %w", m.Data, err)
+	if had, has := len(last.Stores), len(next.Stores); m.File == "" && has < had {
+		return fmt.Errorf("there were %d store shards and there would be %d: routes keep their records on all of them", had, has)
 	}
 	for n, kind := range last.Stores[:min(len(last.Stores), len(next.Stores))] {
 		if next.Stores[n] != kind {

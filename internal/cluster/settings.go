@@ -110,7 +110,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.StringVar(&s.File, "cluster", "", "run this machine's part of the cluster in a TOML `file`")
 	f.StringVar(&s.Machine, "machine", "", "this machine's `host` in the cluster file (default: found by its name or address)")
 	f.StringVar(&s.SecretFile, "secret-file", "", "the `file` that all credentials derive from (default: one is made in the data folder)")
-	f.StringVar(&s.ClusterID, "cluster-id", "", "take over the stores of the cluster with this `ID`, whose data folder is lost")
+	f.StringVar(&s.ClusterID, "cluster-id", "", "take over the stores of the cluster with this `ID`, whose data folder is lost or older than they are")
 	f.IntVar(&s.BasePort, "base-port", 12000, fmt.Sprintf("with a cluster file, the first of the %d ports that a machine may use", topology.PortSpan))
 
 	f.BoolVar(&s.TLS, "tls", false, "use TLS on every link; clients trust ca.pem in the data folder")

@@ -4,7 +4,7 @@
 // Machines agree only on which running cluster they are part of (package instance).
 // Each draws the same map from the cluster file (topology) and the same credentials
 // from the secret (keyring), keeps its own servers running (supervisor), and answers
-// for them (agent).
+// for them (agent). It also remembers how far the shards have come (progress).
 package cluster
 
 import (
@@ -29,6 +29,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
+	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/courier"
@@ -45,6 +46,8 @@ import (
 // Events tell the caller of Up how it is going.
 type Events struct {
 	Started func(Info)
+	// Founded is called on the machine that draws a new cluster's ID.
+	Founded func(cluster string)
 	// Ready is called once every route can be served, on a machine that has a
 	// keeper or a gateway. The rest have no reason to ask.
 	Ready func(Info)
@@ -72,13 +75,12 @@ type machine struct {
 	booking, admin door
 	links          links
 
-	cluster   string           // its ID; empty until it is known
-	stamped   bool             // its stores are in use, though the ID is not known
-	instance  string           // empty until it has joined one
-	lineage   []string         // see datadir.Card
-	left      map[string]int64 // likewise
-	confirmed []string         // each shard's host, as of the machine's last run in an instance
-	table     store.Boot       // of the DynamoDB table that its keepers vouch for
+	cluster      string     // its ID; empty until it is known
+	stamped      bool       // its stores are in use, though the ID is not known
+	founding     bool       // see datadir.Card
+	instance     string     // empty until it has joined one
+	lastInstance string     // the last one that it has run in
+	table        store.Boot // of the DynamoDB table that its keepers vouch for
 }
 
 // Up runs this machine's servers until ctx is done. If it fails to start them,
@@ -101,19 +103,18 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	on.Started(m.info())
 
 	// The control port outlasts instances, since it is how the next one is found.
-	member := m.newMember(control)
+	member := m.newMember(control, on)
 	var api switchable
 	mux := http.NewServeMux()
 	mux.Handle("/", &api)
 	member.Handle(mux)
-	mux.Handle("GET "+pastPath, servePast(m.Data))
 
 	tasks, life := errgroup.WithContext(ctx)
 	own, security := m.ports.bind(m.control()), m.links.control
 	tasks.Go(func() error { return httpjson.Serve(life, own, security, mux) })
 	tasks.Go(func() error {
 		for {
-			if err := m.join(life, member, control); err != nil {
+			if err := m.join(life, member); err != nil {
 				return err
 			}
 			r := &running{machine: m, member: member}
@@ -148,7 +149,6 @@ type running struct {
 	agent      *agent.Agent
 	api        *admin.Server
 	shards     latestShards
-	accepted   acceptances
 }
 
 // run runs the machine's servers until its instance ends, or ctx is done. Nothing
@@ -178,7 +178,12 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		Control: control, Courier: &lazyCourier{ctx: ctx, post: post}, Shards: &r.shards,
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker,
 	}, m.topology)
-	r.accepted = acceptances{folder: m.folder, file: m.acceptedFile(), shards: &r.shards}
+	mirror := progress.NewMirror(progress.Config{
+		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,
+		Cold: m.instance != m.lastInstance, Trusted: m.ClusterID != "",
+	}, progress.Recall(m.Data))
+	defer mirror.Save() // once the shards have stopped
+	m.lastInstance = m.instance
 	defer r.supervisor.Set(nil)
 	if err := r.apply(); err != nil {
 		return err
@@ -189,12 +194,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside.Handle("GET /readyz", r.api.Handler(auth.Security{})) // for this machine's gateways
 	inside.HandleFunc("GET "+catalog.GroupsPath, r.api.ServeCopies)
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
-	r.accepted.handle(inside)
-	tasks.Go(func() error { return m.settle(ctx, control) })
-	tasks.Go(func() error { stamp.KeepUsing(ctx, m.Data, m.instance); return nil })
-	founding := m.newFounding(r.api.Topology, control, &r.shards)
-	inside.Handle("GET "+foundedPath, founding)
-	tasks.Go(func() error { return founding.run(ctx) })
+	mirror.Handle(inside)
+	tasks.Go(func() error { mirror.Run(ctx); return nil })
 	controlAPI.Store(new(httpjson.Guard(m.links.control, inside)))
 	defer controlAPI.Store(nil)
 	tasks.Go(func() error {
@@ -216,9 +217,15 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 			return nil
 		})
 	}
-	if m.File != "" {
-		tasks.Go(func() error { r.followFile(ctx); return nil })
-	}
+	tasks.Go(func() (err error) { // the one task that changes the machine
+		if m.founding {
+			err = r.found(ctx)
+		}
+		if err == nil && m.File != "" {
+			r.followFile(ctx)
+		}
+		return err
+	})
 	return tasks.Wait()
 }
 
@@ -226,15 +233,14 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 func (r *running) apply() error {
 	var children []agent.Child
 	var specs []supervisor.Spec
-	var shards []shard.Config
 	for _, s := range r.topology.On(r.self) {
+		if s.Kind == topology.Keeper && r.founding {
+			continue // its workers would race for the catalog's records
+		}
 		child, cfg := r.configure(s)
 		input, err := json.Marshal(cfg)
 		if err != nil {
 			return err
-		}
-		if cfg, ok := cfg.(shard.Config); ok {
-			shards = append(shards, cfg)
 		}
 		children = append(children, child)
 		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID()}, Input: input}
@@ -243,10 +249,9 @@ func (r *running) apply() error {
 		}
 		specs = append(specs, spec)
 	}
-	if err := r.folder.WriteCard(r.card()); err != nil {
+	if err := r.writeCard(r.card()); err != nil {
 		return err
 	}
-	r.accepted.setShards(shards)
 	r.agent.SetChildren(children)
 	r.api.SetTopology(r.topology)
 	r.supervisor.Set(specs)
@@ -313,13 +318,13 @@ func (r *running) reload(ctx context.Context) (err error) {
 	if next.topology, _, err = next.survey(); err != nil {
 		return err
 	}
-	if !slices.Equal(next.topology.Hosts(topology.Mailbox), r.topology.Hosts(topology.Mailbox)) {
-		return errors.New("everyone must agree on the mailboxes, so they change only while the cluster is stopped")
+	if len(next.topology.Servers[topology.Mailbox]) != len(r.topology.Servers[topology.Mailbox]) {
+		return errors.New("everyone must agree on the number of mailboxes, so it changes only while the cluster is stopped")
 	}
 	if err := next.takePorts(); err != nil {
 		return err
 	}
-	if err := next.checkCard(ctx); err != nil {
+	if err := r.checkNoShardIsLeft(ctx, next.topology); err != nil {
 		return err
 	}
 	if err := next.checkNoDiskIsLeft(); err != nil {
@@ -335,6 +340,26 @@ func (r *running) reload(ctx context.Context) (err error) {
 	}
 	r.machine = &next
 	return r.apply()
+}
+
+// checkNoShardIsLeft returns an error if a change would drop a shard, or look for it elsewhere,
+// while it answers where it is. One that does not answer may be replaced, or may never have existed.
+func (r *running) checkNoShardIsLeft(ctx context.Context, next topology.Topology) error {
+	hosts := next.Hosts(topology.Store)
+	probes, ctx := errgroup.WithContext(ctx)
+	for n, s := range r.topology.Servers[topology.Store] {
+		if n < len(hosts) && hosts[n] == s.Host {
+			continue
+		}
+		probes.Go(func() error {
+			_, err := store.Await(ctx, func(done func(store.Page, error)) { r.shards.Read(n, store.Counter(stamp.Partition), done) })
+			if err != nil {
+				return nil
+			}
+			return fmt.Errorf("%s is running on %s, and the cluster would go on without its records: keep the machines with shards in their order and at their counts, and stop one before you take it out", s.ID(), s.Host)
+		})
+	}
+	return probes.Wait()
 }
 
 func (m *machine) runs(k topology.Kind) bool { return slices.Contains(m.topology.Hosts(k), m.self) }

@@ -12,10 +12,12 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
@@ -151,7 +153,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		for _, name := range m.Functions {
 			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: name, Host: name})
 		}
-		return child, keeperConfig{cfg, len(m.Functions) > 0, m.foundedFile()}
+		return child, keeperConfig{cfg, len(m.Functions) > 0}
 
 	case topology.Gateway:
 		d := m.booking
@@ -170,15 +172,13 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 
 func (m *machine) configureShard(s topology.Server) shard.Config {
 	cfg := shard.Config{
-		Cluster: m.cluster, Instance: m.instance, Lineage: m.lineage, Left: m.left, Admin: m.control(), Accepted: m.acceptedFile(),
+		Cluster: m.cluster, Instance: m.instance, Admin: m.control(),
 		Number: s.Number, URL: m.pooledURL(s.Number, len(m.topology.Servers[topology.Store])), Stores: len(m.Stores),
 		Listen: m.ports.bind(s.Address), Security: m.links.store, Control: m.ports.bind(s.Control), ControlSecurity: m.links.control,
 		Latency: m.StoreLatency, SlowSpells: m.StoreSpells, SlowTogether: m.StoreTogether, SerialWrites: m.StoreSerial,
 	}
 	if storeKind(cfg.URL) == "disk" {
 		cfg.Dir = filepath.Join(m.Data, s.ID())
-	} else {
-		cfg.Holder = m.holder()
 	}
 	return cfg
 }
@@ -188,7 +188,7 @@ func (m *machine) configureShard(s topology.Server) shard.Config {
 func Serve(ctx context.Context, kind topology.Kind, input io.Reader, runGateway func(context.Context, GatewayConfig) error) error {
 	switch kind {
 	case topology.Store:
-		return serve(ctx, input, shard.Run)
+		return serve(ctx, input, runShard)
 	case topology.Mailbox:
 		return serve(ctx, input, mailserver.Run)
 	case topology.Launcher:
@@ -213,16 +213,21 @@ type GatewayConfig struct {
 	Catalog          catalog.Config `json:"catalog"`
 }
 
+func runShard(ctx context.Context, cfg shard.Config) error {
+	up, err := httpjson.NewClient(cfg.ControlSecurity.Client())
+	if err != nil {
+		return err
+	}
+	defer up.Close()
+	return shard.Run(ctx, cfg, progress.Gate(cfg, up))
+}
+
 type keeperConfig struct {
 	keeperserver.Config
-	Lambda  bool   `json:"lambda,omitempty"` // the launchers are functions
-	Founded string `json:"founded"`          // the file to wait for
+	Lambda bool `json:"lambda,omitempty"` // the launchers are functions
 }
 
 func runKeeper(ctx context.Context, cfg keeperConfig) error {
-	if !awaitFile(ctx, cfg.Founded) {
-		return nil
-	}
 	if !cfg.Lambda {
 		return keeperserver.Run(ctx, cfg.Config)
 	}

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
@@ -59,6 +58,7 @@ const (
 // A diskShard is one Run over a folder.
 type diskShard struct {
 	cfg    Config
+	gate   Gate
 	admin  *httpjson.Client
 	damage error         // known from before the store was last opened
 	wait   time.Duration // before the next question
@@ -67,13 +67,13 @@ type diskShard struct {
 	complained time.Time
 }
 
-func runOnDisk(ctx context.Context, cfg Config) error {
+func runOnDisk(ctx context.Context, cfg Config, gate Gate) error {
 	admin, err := httpjson.NewClient(cfg.ControlSecurity.Client())
 	if err != nil {
 		return err
 	}
 	defer admin.Close()
-	p := &diskShard{cfg: cfg, admin: admin, wait: firstAsk}
+	p := &diskShard{cfg: cfg, gate: gate, admin: admin, wait: firstAsk}
 
 	var sweeper sync.WaitGroup
 	defer sweeper.Wait()
@@ -87,7 +87,7 @@ func runOnDisk(ctx context.Context, cfg Config) error {
 
 	for ctx.Err() == nil {
 		opened, err := p.serve(ctx)
-		if isRefusal(err) {
+		if errors.Is(err, stamp.ErrWrong) {
 			p.awaitAnotherDisk(ctx, err)
 			continue
 		}
@@ -152,20 +152,12 @@ func (p *diskShard) complain(ctx context.Context, message string, damage, why er
 
 // serve serves until the store stops, or is damaged and can be spared.
 func (p *diskShard) serve(ctx context.Context) (opened bool, _ error) {
-	if err := awaitAdmission(ctx, p.cfg); err != nil {
-		return false, err
-	}
 	st, err := openDisk(p.cfg)
 	if err != nil {
 		return false, err
 	}
 	defer st.Close()
-	var noting sync.WaitGroup
-	defer noting.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	noting.Go(func() { stamp.KeepUsing(ctx, p.cfg.Dir, p.cfg.Instance) })
-	return true, serve(ctx, p.cfg, st, func(ctx context.Context) error { return p.awaitSpare(ctx, st) })
+	return true, serve(ctx, p.cfg, st, p.gate, func(ctx context.Context) error { return p.awaitSpare(ctx, st) })
 }
 
 // awaitSpare returns the store's damage once there is some and the shard can be spared.
@@ -201,7 +193,7 @@ func (p *diskShard) setAside(ctx context.Context, damage error) error {
 	if err != nil {
 		return err
 	}
-	if _, err := stamp.ReadFolder(p.cfg.Dir); errors.Is(err, codec.ErrDamaged) {
+	if _, err := stamp.ReadFolder(p.cfg.Dir); lacksStamp(err) {
 		if err := p.cfg.shardStamp().Replace(p.cfg.Dir); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	if err := Run(ctx, cfg); err != nil {
+	if err := Run(ctx, cfg, openGate); err != nil {
 		log.Fatal(err)
 	}
 }
@@ -154,4 +154,9 @@ func freePort(b *testing.B) string {
 	}
 	defer l.Close()
 	return l.Addr().String()
+}
+
+// openGate lets any store serve.
+func openGate(context.Context, store.Store) (func(context.Context) error, error) {
+	return func(context.Context) error { return nil }, nil
 }

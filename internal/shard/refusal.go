@@ -3,20 +3,44 @@ package shard
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"sync"
+	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // CodeStaysDown is the code of the problem with which a shard's control port answers
 // every call while the shard will not serve. The problem's detail says why.
 const CodeStaysDown = "stays_down"
 
-// isRefusal reports whether an error means that the shard has been given the wrong disk.
-func isRefusal(err error) bool {
-	return errors.Is(err, stamp.ErrWrong) || errors.Is(err, stamp.ErrOlder) || errors.Is(err, ErrDiverged)
+// A Gate returns an error while an open store may not serve. Otherwise it returns what must
+// run for as long as the store does, and ends that by failing.
+type Gate func(context.Context, store.Store) (keep func(context.Context) error, err error)
+
+// await tries the gate until it is passed, or ctx is done.
+func (gate Gate) await(ctx context.Context, cfg Config, st store.Store) (keep func(context.Context) error, passed bool) {
+	complain := time.Now().Add(time.Second) // the machines that it needs may be just behind
+	for wait := 20 * time.Millisecond; ; wait = min(2*wait, time.Second) {
+		keep, err := gate(ctx, st)
+		if err == nil || ctx.Err() != nil {
+			return keep, err == nil
+		}
+		if time.Now().After(complain) {
+			slog.Error("the shard stays down", "shard", cfg.Number, "cause", err)
+			complain = time.Now().Add(complainEvery)
+		}
+		explainWhile(ctx, cfg, err.Error(), func() { sleep(ctx, wait) })
+	}
+}
+
+// lacksStamp reports whether an error means that nobody can say whose records a folder has.
+func lacksStamp(err error) bool {
+	return errors.Is(err, codec.ErrDamaged) || errors.Is(err, stamp.ErrOlder)
 }
 
 // explainWhile has the control port say why the shard is down, until wait returns.

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/store"
@@ -32,32 +31,21 @@ type Config struct {
 	Cluster  string `json:"cluster"`
 	Instance string `json:"instance"`
 	Number   int    `json:"number"`
-	// Lineage lists the instances in which the shard's records may last have been
-	// used. Nil admits any.
-	Lineage []string `json:"lineage"`
-	// Left says, of those that the machine has left, until when they may have been used
-	// there, in Unix milliseconds.
-	Left map[string]int64 `json:"left"`
 	// URL chooses the store. Empty, or "disk:", means files in Dir; see
 	// docs/stores.md for the others.
 	URL string `json:"url,omitempty"`
 	Dir string `json:"dir,omitempty"`
 	// Stores is how many URLs the cluster's shards are dealt over. 0 means 1.
 	Stores int `json:"stores,omitempty"`
-	// Holder names the shard in its lease on an outside store. The caller sees to it
-	// that no two running shards of one number have the same.
-	Holder string `json:"holder,omitempty"`
 
 	Listen   string        `json:"listen"` // host:port for store calls
 	Security auth.Security `json:"security"`
 	// Control is the host:port for [CountersPath], [SlowdownPath], [DumpPath] and /metrics.
 	Control         string        `json:"control"`
 	ControlSecurity auth.Security `json:"control_security"`
-	// Admin is the host:port for [RedundancyPath], on the same link as Control. Without
+	// Admin is the host:port of the shard's `up`, on the same link as Control. Without
 	// it, a damaged shard never refills.
 	Admin string `json:"admin,omitempty"`
-	// Accepted is a file. While it exists, the shard asks [ReturningPath] before it serves.
-	Accepted string `json:"accepted,omitempty"`
 
 	Latency delay.Latency `json:"latency"`
 	// SlowSpells gives all of a partition's calls within 100 ms the same delay.
@@ -73,42 +61,32 @@ type Config struct {
 const ballastBytes = 32 << 20
 
 // Run is the whole of a shard's process. It serves until ctx is done or the store
-// fails. It listens only once the store is open, so that until then callers are
-// refused at once.
-func Run(ctx context.Context, cfg Config) error {
+// fails. It listens only once the store is open and has passed the gate, so that
+// until then callers are refused at once.
+func Run(ctx context.Context, cfg Config, gate Gate) error {
 	// One processor is the loop's, even while it sleeps. More than a few others
 	// would only be more threads to wake.
 	runtime.GOMAXPROCS(1 + min(runtime.GOMAXPROCS(0), 4))
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	if cfg.scheme() == "disk" {
-		return runOnDisk(ctx, cfg)
+		return runOnDisk(ctx, cfg, gate)
 	}
-	if err := awaitAdmission(ctx, cfg); err != nil {
-		return err
+	for {
+		st, err := Open(ctx, cfg)
+		if err != nil {
+			return err
+		}
+		err = serve(ctx, cfg, st, gate)
+		st.Close()
+		if !errors.Is(err, store.ErrRestarted) {
+			return err
+		}
 	}
-	st, err := Open(ctx, cfg)
-	if err != nil {
-		return err
-	}
-	defer st.Close()
-	held := newLease(st, cfg)
-	if err := held.take(ctx); err != nil {
-		return fmt.Errorf("its --store: %w", err)
-	}
-	return serve(ctx, cfg, st, held.keep)
 }
 
-// serve serves an open store until ctx is done, the store stops, or watch fails.
-func serve(ctx context.Context, cfg Config, st store.Store, watch func(context.Context) error) error {
-	l, err := cfg.Security.Listen(cfg.Listen)
-	if err != nil {
-		return err
-	}
-	s := NewServer(st, cfg)
+// serve serves an open store until ctx is done, the store stops, or one of the watches fails.
+func serve(ctx context.Context, cfg Config, st store.Store, gate Gate, watches ...func(context.Context) error) error {
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return s.Serve(ctx, l) })
-	g.Go(func() error { return httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
-	g.Go(func() error { return watch(ctx) })
 	if st, ok := st.(mortal); ok {
 		g.Go(func() error {
 			select {
@@ -119,6 +97,22 @@ func serve(ctx context.Context, cfg Config, st store.Store, watch func(context.C
 			}
 		})
 	}
+	g.Go(func() error {
+		keep, passed := gate.await(ctx, cfg, st)
+		if !passed {
+			return nil
+		}
+		l, err := cfg.Security.Listen(cfg.Listen)
+		if err != nil {
+			return err
+		}
+		s := NewServer(st, cfg)
+		g.Go(func() error { return httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
+		for _, watch := range append(watches, keep) {
+			g.Go(func() error { return watch(ctx) })
+		}
+		return s.Serve(ctx, l)
+	})
 	return g.Wait()
 }
 
@@ -129,7 +123,7 @@ type mortal interface {
 }
 
 // Open opens the store that cfg names. It stamps one that is empty, and refuses
-// one that is another shard's, a copy's or an older version's.
+// one that is another shard's or an older version's.
 func Open(ctx context.Context, cfg Config) (store.Store, error) {
 	switch cfg.scheme() {
 	case "disk":
@@ -148,7 +142,7 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 		if err != nil {
 			return nil, err
 		}
-		return newChecked(ctx, st, cfg)
+		return pin(ctx, st, cfg)
 
 	case "dynamodb":
 		if err := stampShared(ctx, cfg); err != nil {
@@ -156,10 +150,6 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 		}
 		st, err := dynamo.Open(ctx, cfg.URL)
 		if err != nil {
-			return nil, err
-		}
-		if err := checkLineage(ctx, st, cfg); err != nil {
-			st.Close()
 			return nil, err
 		}
 		return st, nil
@@ -171,8 +161,8 @@ func openDisk(cfg Config) (*diskstore.Store, error) {
 	if cfg.Dir == "" {
 		return nil, errors.New("a shard on disk needs a folder")
 	}
-	err := prepareFolder(cfg)
-	if errors.Is(err, codec.ErrDamaged) { // nobody can say whose records these are
+	err := cfg.shardStamp().ApplyToFolder(cfg.Dir)
+	if lacksStamp(err) {
 		err = fmt.Errorf("%w: %w", diskstore.ErrDamaged, err)
 	}
 	if err != nil {

@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
@@ -34,6 +33,24 @@ func (cfg Config) scheme() string {
 
 func (cfg Config) errUnknownStore() error {
 	return fmt.Errorf("unknown kind of store %.16q", cfg.scheme())
+}
+
+// Location names the shard's PostgreSQL database. It is empty for any other store.
+func (cfg Config) Location() string {
+	if cfg.scheme() != "postgres" {
+		return ""
+	}
+	location, _ := postgres.Locate(cfg.URL) // a malformed URL opens no store
+	return location
+}
+
+// AcceptsLoss reports whether the operator has said that the store may go back in time.
+func (cfg Config) AcceptsLoss() bool {
+	if cfg.scheme() != "postgres" {
+		return false
+	}
+	_, failover, _ := postgres.Describe(cfg.URL)
+	return failover == postgres.AcceptLoss
 }
 
 // shardStamp is the stamp of the shard's own folder or schema.
@@ -87,102 +104,80 @@ func stampShared(ctx context.Context, cfg Config) error {
 	return nil
 }
 
-// A checked store is a schema whose stamps are checked again under each new boot.
-// The database behind a URL can be restored or exchanged while the shard runs.
+// A pinned store is a schema under the one boot in which it was checked. The database behind
+// a URL can be restored or exchanged while the shard runs. The store then stops, and the shard
+// opens it again as it would after a restart.
 //
 // Write needs no check. It takes effect only under the boot of its claim, and
-// Claim gives out none that has not been checked.
-type checked struct {
-	store.MultiStore
-	cfg  Config
-	boot atomic.Uint64 // under which the stamps were last found right
-	turn chan struct{} // held while checking
+// Claim gives out no other.
+type pinned struct {
+	*postgres.Store
+	boot    store.Boot
+	stopped chan struct{}
+	stop    func()
 }
 
-var errUnchecked = errors.New("the store changed while its stamp was being checked")
+var errUnpinned = errors.New("the database has restarted or been replaced, and is yet to be checked")
 
-func newChecked(ctx context.Context, st store.MultiStore, cfg Config) (store.Store, error) {
-	c := &checked{MultiStore: st, cfg: cfg, turn: make(chan struct{}, 1)}
-	if err := c.checkPresentBoot(ctx); err != nil {
+var stampQuery = store.Counter(stamp.Partition)
+
+// pin checks the stamps. A boot never comes back, so any later answer under the boot
+// that came before them is from the database that has them.
+func pin(ctx context.Context, st *postgres.Store, cfg Config) (store.Store, error) {
+	page, err := st.Read(ctx, stampQuery)
+	p := &pinned{Store: st, boot: page.Boot, stopped: make(chan struct{})}
+	p.stop = sync.OnceFunc(func() { close(p.stopped) })
+	if err == nil {
+		err = stampShared(ctx, cfg)
+	}
+	if err == nil {
+		_, err = cfg.shardStamp().Apply(ctx, p)
+	}
+	if err != nil {
 		st.Close()
 		return nil, err
 	}
-	return c, nil
+	return p, nil
 }
 
-func (c *checked) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
+func (p *pinned) Stopped() <-chan struct{} { return p.stopped }
+func (p *pinned) Err() error               { return store.ErrRestarted }
+
+// check returns an error unless a call has succeeded under the pinned boot.
+func (p *pinned) check(boot store.Boot, err error) error {
+	if err != nil || boot == p.boot {
+		return err
+	}
+	p.stop()
+	return errUnpinned
+}
+
+func (p *pinned) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	// A bid in a stranger's database would fence the stranger's worker.
-	if err := c.checkPresentBoot(ctx); err != nil {
+	if _, err := p.Read(ctx, stampQuery); err != nil {
 		return store.Claim{}, err
 	}
-	claim, err := c.MultiStore.Claim(ctx, b)
-	if err == nil {
-		err = c.check(ctx, claim.Boot)
-	}
-	if err != nil {
+	claim, err := p.Store.Claim(ctx, b)
+	if err := p.check(claim.Boot, err); err != nil {
 		return store.Claim{}, err
 	}
 	return claim, nil
 }
 
-func (c *checked) Read(ctx context.Context, q store.Query) (store.Page, error) {
-	page, err := c.MultiStore.Read(ctx, q)
-	if err == nil {
-		err = c.check(ctx, page.Boot)
-	}
-	if err != nil {
+func (p *pinned) Read(ctx context.Context, q store.Query) (store.Page, error) {
+	page, err := p.Store.Read(ctx, q)
+	if err := p.check(page.Boot, err); err != nil {
 		return store.Page{}, err
 	}
 	return page, nil
 }
 
-func (c *checked) MultiRead(ctx context.Context, queries []store.Query) []store.Result {
-	results := c.MultiStore.MultiRead(ctx, queries)
-	for _, r := range results {
-		if r.Err != nil {
-			continue
-		}
-		if err := c.check(ctx, r.Page.Boot); err != nil {
-			return slices.Repeat([]store.Result{{Err: err}}, len(queries))
+func (p *pinned) MultiRead(ctx context.Context, queries []store.Query) []store.Result {
+	results := p.Store.MultiRead(ctx, queries)
+	for i, r := range results {
+		if err := p.check(r.Page.Boot, r.Err); err != nil {
+			results[i] = store.Result{Err: err}
 		}
 	}
 	return results
-}
-
-func (c *checked) checkPresentBoot(ctx context.Context) error {
-	_, err := c.Read(ctx, store.Query{Partition: stamp.Partition, Last: true, KeysOnly: true})
-	return err
-}
-
-// check returns an error unless the stamps are right under a boot.
-func (c *checked) check(ctx context.Context, boot store.Boot) error {
-	if c.boot.Load() == uint64(boot) {
-		return nil
-	}
-	select {
-	case c.turn <- struct{}{}:
-		defer func() { <-c.turn }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if c.boot.Load() == uint64(boot) {
-		return nil
-	}
-	if err := stampShared(ctx, c.cfg); err != nil {
-		return err
-	}
-	if err := checkLineage(ctx, c.MultiStore, c.cfg); err != nil {
-		return err
-	}
-	present, err := c.cfg.shardStamp().Apply(ctx, c.MultiStore)
-	if err != nil {
-		return fmt.Errorf("its schema: %w", err)
-	}
-	// A boot never comes back. So if it is still the same, all that was read
-	// from the database that the caller saw.
-	if present != boot {
-		return errUnchecked
-	}
-	c.boot.Store(uint64(boot))
-	return nil
 }

@@ -2,6 +2,7 @@ package diskstore
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,6 +25,13 @@ func (s *Store) freeze() []frozen {
 		all = append(all, frozen{name, p.fence, slices.Clone(p.index)})
 	}
 	return all
+}
+
+// Partitions makes the store a [store.Lister].
+func (s *Store) Partitions(context.Context) ([]string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.partitions)), s.Err()
 }
 
 func byName(a, b frozen) int { return strings.Compare(a.name, b.name) }

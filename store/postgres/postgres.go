@@ -222,6 +222,16 @@ func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 	return page, nil
 }
 
+// Partitions makes the store a [store.Lister].
+func (s *Store) Partitions(ctx context.Context) (names []string, err error) {
+	var found [][]byte
+	err = s.query(ctx, "SELECT array_agg(partition) FROM fences", nil, &found)
+	for _, name := range found {
+		names = append(names, string(name))
+	}
+	return names, err
+}
+
 func itemsOf(keys, values [][]byte) (items []store.Item) {
 	for i := range min(len(keys), len(values)) {
 		items = append(items, store.Item{Key: keys[i], Value: values[i]})

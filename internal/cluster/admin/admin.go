@@ -94,6 +94,7 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	api.HandleFunc("POST /v1/state-machines/upgrade", s.postUpgrade)
 	api.HandleFunc("GET /v1/losses", s.getLosses)
 	api.HandleFunc("POST /v1/losses/accept", s.acceptLosses)
+	api.HandleFunc("POST "+InitPath, refuseInit)
 	api.Handle("GET /v1/processes", &s.processes)
 	api.Handle("GET /v1/totals", &s.totals)
 	api.Handle("GET /metrics", s.metrics())
@@ -112,12 +113,23 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	live.AddPage(mux)
 	mux.Handle("GET /readyz", strictly(verdict(&s.ready, "ready", nil)))
 	mux.Handle("GET /healthz", strictly(verdict(&s.healthy, "healthy", s.reasonsFor(security))))
-	if security.Token == "" {
-		mux.Handle("/", localOnly(withProblems(api)))
-	} else {
-		mux.Handle("/", httpjson.Guard(security, withProblems(api)))
-	}
+	mux.Handle("/", Guard(security, withProblems(api)))
 	return mux
+}
+
+// Guard lets through the operator's calls: those with the token, or without one, those from this machine.
+func Guard(security auth.Security, next http.Handler) http.Handler {
+	if security.Token == "" {
+		return localOnly(next)
+	}
+	return httpjson.Guard(security, next)
+}
+
+// InitPath is where `mayfly init` is posted. A machine that waits for it has no Server yet.
+const InitPath = "/v1/init"
+
+func refuseInit(w http.ResponseWriter, _ *http.Request) {
+	httpjson.Refuse(w, http.StatusConflict, "not_founded", "the cluster exists already")
 }
 
 // Ready returns nil if every route can be served.

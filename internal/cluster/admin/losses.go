@@ -11,11 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -32,7 +29,7 @@ type Losses struct {
 	Unreachable []string `json:"unreachable,omitempty"`
 }
 
-// A Loss is a route of which a majority of the records are empty or damaged.
+// A Loss is a route of which a majority of the records are empty, damaged or behind.
 type Loss struct {
 	Route   string       `json:"route"`
 	Records []LossRecord `json:"records"`
@@ -158,9 +155,6 @@ func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error
 			return err
 		}
 	}
-	if err := s.announce(ctx, losses); err != nil {
-		return err
-	}
 	for _, inv := range losses {
 		slog.Warn("an operator accepts a loss", "route", inv.Group.Name, "consequence", consequence(inv))
 	}
@@ -206,48 +200,6 @@ func (s *Server) goOn(ctx context.Context, losses []provision.Inventory) error {
 			return err
 		}
 	}
-}
-
-// AcceptedPath is where a machine with shards is sent a [datadir.AcceptedLoss].
-const AcceptedPath = "/v1/accepted"
-
-// announce has the machines with the groups' shards note that their loss is about to be
-// accepted. The catalog's concerns every shard: any may have the only copy of the list,
-// and the routes that are created without that would strand those which it names.
-func (s *Server) announce(ctx context.Context, losses []provision.Inventory) error {
-	t := s.Topology()
-	hosts, concerned := t.Hosts(topology.Store), map[string][]group.Group{}
-	loss := datadir.AcceptedLoss{Term: uint64(time.Now().UnixMilli())}
-	for _, inv := range losses {
-		var own []string
-		for _, shard := range inv.Group.Shards {
-			own = append(own, hosts[shard])
-		}
-		if inv.Group.Name == group.Catalog.Name {
-			own = slices.Clone(hosts)
-		}
-		slices.Sort(own)
-		for _, host := range slices.Compact(own) {
-			concerned[host] = append(concerned[host], inv.Group)
-		}
-	}
-
-	const groupsPerCall = 10_000
-	calls, ctx := errgroup.WithContext(ctx)
-	for host, groups := range concerned {
-		machine, _ := t.Machine(host)
-		calls.Go(func() error {
-			for part := range slices.Chunk(groups, groupsPerCall) {
-				loss := loss
-				loss.Groups = part
-				if err := s.Control.Do(ctx, http.MethodPost, machine.Control, AcceptedPath, loss, nil); err != nil {
-					return fmt.Errorf("%s cannot note the loss: %w", host, err)
-				}
-			}
-			return nil
-		})
-	}
-	return calls.Wait()
 }
 
 func describeLosses(inventories []provision.Inventory) Losses {

@@ -14,7 +14,7 @@ func TestFormatOfTheManifest(t *testing.T) {
 	g := golden.Open(t, "manifest")
 	g.Unwritten("backup.Manifest.checksum")
 	g.Pin("the files", golden.Table{{ManifestFile, dumpPath("", 3)}}.Bytes())
-	golden.Format[Manifest]{
+	format := golden.Format[Manifest]{
 		Encode: func(m Manifest) []byte { return golden.Must(m.encode()) },
 		Decode: func(sample []byte) (Manifest, error) {
 			dir := t.TempDir()
@@ -25,7 +25,9 @@ func TestFormatOfTheManifest(t *testing.T) {
 			m.checksum = ""
 			return m, err
 		},
-	}.Pin(g, "backup.json", Manifest{
+	}
+	format.Pin(g, "one without a shard", Manifest{Shards: []Shard{{Host: "host-1", Store: "disk", Down: true}}})
+	format.Pin(g, "backup.json", Manifest{
 		Cluster: "cluster", Began: time.Date(2027, 1, 4, 20, 30, 0, 0, time.UTC), Replicas: 5, NodesPerWorker: 20,
 		Lost: []string{"route-7"},
 		Shards: []Shard{

@@ -43,7 +43,7 @@ type Manifest struct {
 	Replicas       int       `json:"replicas"`
 	NodesPerWorker int       `json:"nodes_per_worker"`
 	Shards         []Shard   `json:"shards"` // by number
-	// Lost names the routes of which a majority of the records were empty or damaged.
+	// Lost names the routes of which a majority of the records were lost, or on shards that were down.
 	Lost []string `json:"lost,omitempty"`
 
 	checksum string // set by ReadManifest
@@ -54,17 +54,29 @@ type Shard struct {
 	Host  string        `json:"host"`
 	Store string        `json:"store"`          // as in datadir.Card
 	Dump  *dump.Summary `json:"dump,omitempty"` // nil for an outside store
+	// Down says that it did not answer. It has no dump, and refills after a restore.
+	Down bool `json:"down,omitempty"`
 }
 
 // Outside returns the kind of outside store that the cluster has, or "" if all its
 // data is in the backup.
 func (m Manifest) Outside() string {
 	for _, s := range m.Shards {
-		if s.Dump == nil {
+		if s.Dump == nil && !s.Down {
 			return s.Store
 		}
 	}
 	return ""
+}
+
+// Down names the shards that did not answer.
+func (m Manifest) Down() (ids []string) {
+	for n, s := range m.Shards {
+		if s.Down {
+			ids = append(ids, topology.ID(topology.Store, n))
+		}
+	}
+	return ids
 }
 
 // Incomplete returns an error if some routes had lost most of their records.
@@ -77,7 +89,7 @@ func (m Manifest) Incomplete() error {
 	if len(m.Lost) > most {
 		names += fmt.Sprintf(" and %d more", len(m.Lost)-most)
 	}
-	return fmt.Errorf("most of the records of %s are empty or damaged, so acknowledged writes may be missing", names)
+	return fmt.Errorf("most of the records of %s are lost or out of reach, so acknowledged writes may be missing", names)
 }
 
 // Bytes returns the size of all the records in the backup.

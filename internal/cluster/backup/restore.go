@@ -114,7 +114,7 @@ func Restore(ctx context.Context, dir string, m Manifest, t Target) (card datadi
 	if err != nil {
 		return card, err
 	}
-	if err := errors.Join(data.MarkFounded(), data.WriteCard(card)); err != nil {
+	if err := data.WriteCard(card); err != nil {
 		return card, err
 	}
 	return card, os.Remove(filepath.Join(t.Data, datadir.RestoringFile))

@@ -136,9 +136,16 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		return context.Cause(ctx)
 	}
 
-	err = each(func(s *source) error { return s.open(ctx, control, card.ShardControls[s.shard]) })
+	err = each(func(s *source) error {
+		m.Shards[s.shard].Down = s.open(ctx, control, card.ShardControls[s.shard]) != nil
+		return nil
+	})
 	if err != nil {
-		return fmt.Errorf("a backup needs every shard to be up: %w", err)
+		return err
+	}
+	sources = slices.DeleteFunc(sources, func(s *source) bool { return m.Shards[s.shard].Down })
+	if len(sources) == 0 && len(m.Down()) > 0 {
+		return errors.New("no shard answers: a backup is taken while the cluster runs")
 	}
 	shards, err := remote.Dial(card.Store)
 	if err != nil {
@@ -146,13 +153,13 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	}
 	defer shards.Close()
 	if len(sources) > 0 {
-		m.Lost, err = findLosses(ctx, shards)
+		m.Lost, err = m.findLosses(ctx, shards)
 		if err != nil {
 			return err
 		}
 	}
 	if len(m.Lost) > 0 && !o.Partial {
-		return fmt.Errorf("%w. Bring the disks back, or give --partial for a backup of what is left", m.Incomplete())
+		return fmt.Errorf("%w. Bring the shards back with their disks, or give --partial for a backup of what is left", m.Incomplete())
 	}
 	if err := each(func(s *source) error { return s.confirm(ctx, shards) }); err != nil {
 		return err
@@ -164,13 +171,13 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	})
 }
 
-// findLosses returns the groups of which a majority of the records are lost. It is called
-// once the dumps have begun. Such a loss lasts until a shard restarts, which confirm would
-// notice, so a group that has none now has none in the dumps.
+// findLosses returns the groups of which a majority of the records are lost, or on shards that
+// are left out. It is called once the dumps have begun. Such a loss lasts until a shard restarts,
+// which confirm would notice, so a group that has none now has none in the dumps.
 //
 // It fails if a route has a record beyond the shards that are being copied. A machine's
 // cluster file may be behind those of the others.
-func findLosses(ctx context.Context, shards *remote.Client) (lost []string, _ error) {
+func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client) (lost []string, _ error) {
 	entries, err := catalog.NewCopies(shards).Load(ctx, 0)
 	if err != nil {
 		return nil, err
@@ -183,6 +190,11 @@ func findLosses(ctx context.Context, shards *remote.Client) (lost []string, _ er
 	}
 	inventories, err := provision.Inspect(ctx, shards, append([]group.Group{group.Catalog}, groups...)...)
 	for _, inv := range inventories {
+		for i, shard := range inv.Group.Shards {
+			if m.Shards[shard].Down { // even if it is back by now
+				inv.Records[i].Condition = provision.Empty
+			}
+		}
 		switch {
 		case inv.Stopped():
 			lost = append(lost, inv.Group.Name)

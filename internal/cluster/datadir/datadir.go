@@ -4,11 +4,8 @@
 //	secret        the root of all credentials, unless --secret-file names another
 //	cluster.json  the Card: which cluster this is, its shape, and how to reach it
 //	ca.pem        with --tls, the authority that vouches for its ports
-//	founded       says that the cluster has existed, so that it is never taken for new
+//	progress      how far its shards have come, and on a seed how far all have
 //	restoring     says that `mayfly restore` has begun, and has not finished
-//	INSTANCE      the instance that it was last in, and until when
-//	settled       the last instance that it knew every seed to be in
-//	accepted.json the losses that have been accepted
 //	store-N/      shard N's stamp and records
 package datadir
 
@@ -23,7 +20,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -34,10 +30,8 @@ const (
 	SecretFile    = "secret"
 	CardFile      = "cluster.json"
 	CAFile        = "ca.pem"
-	FoundedFile   = "founded"
+	ProgressFile  = "progress"
 	RestoringFile = "restoring"
-	SettledFile   = "settled"
-	AcceptedFile  = "accepted.json"
 )
 
 // The files in a backup.
@@ -55,10 +49,10 @@ const format = 2
 type Card struct {
 	Format  int    `json:"format"`  // of the whole folder; set by WriteCard
 	Cluster string `json:"cluster"` // the ID that its shards are stamped with
-	// Lineage lists the instances that the folder's shards have been in, oldest first.
-	Lineage []string `json:"lineage"`
-	// Left says when they left each but the last, in Unix milliseconds.
-	Left map[string]int64 `json:"left"`
+	// Founding says that this machine drew that ID, and has yet to create the catalog's records.
+	Founding bool `json:"founding,omitempty"`
+	// LastInstance is the last that the machine was in. Store names one only while it still is.
+	LastInstance string `json:"last_instance,omitempty"`
 	// Path is where the folder was when `up` last ran in it. A restored one has none.
 	Path string `json:"path"`
 
@@ -84,7 +78,7 @@ type Card struct {
 func ReadCard(dir string) (Card, error) {
 	var card Card
 	if _, err := os.Stat(filepath.Join(dir, RestoringFile)); err == nil {
-		return card, fmt.Errorf("a restore into %s has not finished: if it was cut short, empty the folder and restore again", dir)
+		return card, fmt.Errorf("a restore into %s has not finished: if it was cut short, set the folder aside and restore again", dir)
 	}
 	path := filepath.Join(dir, CardFile)
 	data, err := os.ReadFile(path)
@@ -155,24 +149,6 @@ func (f *Folder) WriteCard(card Card) error {
 		return err
 	}
 	return f.Write(CardFile, append(data, '\n'))
-}
-
-// MarkFounded notes that the folder's cluster has existed.
-func (f *Folder) MarkFounded() error {
-	const note = "This machine's cluster has been founded. While this file is here, empty shards are taken for lost ones.\n"
-	return f.Write(FoundedFile, []byte(note))
-}
-
-// MarkSettled notes an instance that every seed has been in.
-func (f *Folder) MarkSettled(instance string) error {
-	return f.Write(SettledFile, codec.Seal([]byte(instance), format, []byte(SettledFile)))
-}
-
-// Settled returns the instance that was last so noted, or "" if none can be read.
-func (f *Folder) Settled() string {
-	sealed, _ := os.ReadFile(filepath.Join(f.dir.Name(), SettledFile))
-	instance, _ := codec.Open(sealed, format, []byte(SettledFile))
-	return string(instance)
 }
 
 // Write replaces a file, for its owner's eyes only. A crash leaves the old one

@@ -8,7 +8,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/delay"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -17,7 +16,7 @@ import (
 // The members "mail" and "store" are also those of a worker's payload.
 func TestFormatOfTheCard(t *testing.T) {
 	g := golden.Open(t, "card")
-	g.Pin("the files", golden.Table{{SecretFile, CardFile, CAFile, FoundedFile, RestoringFile, SettledFile, AcceptedFile}}.Bytes())
+	g.Pin("the files", golden.Table{{SecretFile, CardFile, CAFile, ProgressFile, RestoringFile}}.Bytes())
 
 	dir := t.TempDir()
 	path := filepath.Join(dir, CardFile)
@@ -37,7 +36,7 @@ func TestFormatOfTheCard(t *testing.T) {
 			return ReadCard(dir)
 		},
 	}.Pin(g, "cluster.json", Card{
-		Format: 2, Cluster: "cluster", Lineage: []string{"earlier", "instance"}, Left: map[string]int64{"earlier": 1_800_000_000_000},
+		Format: 2, Cluster: "cluster", Founding: true, LastInstance: "instance",
 		Path: "/var/lib/mayfly", Listen: "host-1:8080", Admin: "host-1:8081",
 		Mail: natsbox.Config{
 			Servers: []natsbox.Server{{URL: "host-1:12400", Host: "host-1", Zone: "north"}}, Prefix: "mayfly.iinstance",
@@ -55,24 +54,4 @@ func TestFormatOfTheCard(t *testing.T) {
 		NodesPerWorker: 20, Replicas: 5, ShardHosts: []string{"host-1"}, ShardZones: []string{"north"}, Stores: []string{"disk"}, Alone: true,
 		ShardControls: []string{"host-1:12300"}, SecretFile: "/etc/mayfly/secret",
 	})
-}
-
-func TestFormatOfTheNotes(t *testing.T) {
-	g := golden.Open(t, "notes")
-	golden.JSON[[]AcceptedLoss]().Pin(g, AcceptedFile, []AcceptedLoss{{
-		Groups: []group.Group{{ID: 77, Name: "route-1", Number: 1, Shards: []int{0, 1, 2}, Crew: 1, Machine: "ferrybook", Version: 2}},
-		Term:   1_800_000_000_000, Began: map[int]int64{1: 1_799_999_000_000},
-	}})
-
-	dir := t.TempDir()
-	path := filepath.Join(dir, SettledFile)
-	f := golden.Must(Lock(dir))
-	defer f.Unlock()
-	if err := f.MarkSettled("instance"); err != nil {
-		t.Fatal(err)
-	}
-	sample := g.Pin(SettledFile, golden.Must(os.ReadFile(path)))
-	if err := os.WriteFile(path, sample, 0o600); err != nil || f.Settled() != "instance" {
-		t.Errorf("it is read as %q (%v)", f.Settled(), err)
-	}
 }

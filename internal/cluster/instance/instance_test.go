@@ -45,22 +45,18 @@ func pollOf(rank int, own, answers string) poll {
 }
 
 func TestWhichCluster(t *testing.T) {
-	for _, tc := range []struct {
-		rank          int
-		answers, want string
-	}{
-		{0, "new new new new new", "fresh"},
-		{1, "new new new new new", "s0 has yet to name"},
-		{0, "new new new new -", "no answer from [s4]"},
-		{0, "new new used new new", "see --cluster-id"},
-		{0, "new ours - new -", "ours"},
-		{-1, "ours ours - - -", "no answer from [s2 s3 s4]"},
-		{-1, "old restored restored - -", "restored"},
-		{-1, "old old restored restored new", "different clusters"},
+	for answers, want := range map[string]string{
+		"new new new new new":           "run `mayfly init`",
+		"new new new new -":             "run `mayfly init`",
+		"new new used new new":          "see --cluster-id",
+		"new ours - new -":              "ours",
+		"ours ours - - -":               "no answer from [s2 s3 s4]",
+		"old restored restored - -":     "restored",
+		"old old restored restored new": "different clusters",
 	} {
-		got, err := pollOf(tc.rank, "new", tc.answers).cluster("fresh")
-		if got != tc.want && (err == nil || got != "" || !strings.Contains(err.Error(), tc.want)) {
-			t.Errorf("rank %d, %s: got %q, %v; want %q", tc.rank, tc.answers, got, err, tc.want)
+		got, err := pollOf(0, "new", answers).cluster()
+		if got != want && (err == nil || got != "" || !strings.Contains(err.Error(), want)) {
+			t.Errorf("%s: got %q, %v; want %q", answers, got, err, want)
 		}
 	}
 }
@@ -110,6 +106,7 @@ type box struct {
 
 	mu      sync.Mutex
 	cluster string // what its folder says
+	last    string // likewise
 	cause   error  // of its latest wait
 }
 
@@ -148,8 +145,8 @@ func fileOf(boxes []*box) topology.Topology {
 func (b *box) start(file []*box) {
 	b.stop()
 	control, _ := httpjson.NewClient(auth.Security{})
-	m := New(Config{Self: b.host, Topology: fileOf(file), State: State{Cluster: b.cluster}, Control: control,
-		Remember: func(_ context.Context, cluster string) error { b.cluster = cluster; return nil },
+	m := New(Config{Self: b.host, Topology: fileOf(file), State: State{Cluster: b.cluster}, Last: b.last, Control: control,
+		Remember: func(_ context.Context, cluster string, _ bool) error { b.cluster = cluster; return nil },
 	})
 	b.member.Store(m)
 	ctx, cancel := context.WithCancel(b.t.Context())
@@ -167,6 +164,19 @@ func startAll(boxes, file []*box) {
 	for _, i := range rand.Perm(len(boxes)) {
 		boxes[i].start(file)
 	}
+}
+
+// foundAll starts the boxes as a new cluster.
+func foundAll(t *testing.T, boxes []*box) State {
+	t.Helper()
+	startAll(boxes, boxes)
+	eventually(t, boxes[len(boxes)-1].found)
+	return agreed(t, boxes)
+}
+
+func (b *box) found() error {
+	_, err := b.member.Load().Found(b.t.Context())
+	return err
 }
 
 func (b *box) state() State {
@@ -216,8 +226,7 @@ func (b *box) staysOut(cause string) {
 func TestAnInstanceLastsUntilEverySeedHasStopped(t *testing.T) {
 	t.Parallel()
 	boxes := newBoxes(t)
-	startAll(boxes, boxes)
-	first := agreed(t, boxes)
+	first := foundAll(t, boxes)
 
 	for _, b := range boxes {
 		b.stop()
@@ -242,16 +251,67 @@ func TestAnInstanceLastsUntilEverySeedHasStopped(t *testing.T) {
 		b.cluster = ""
 	}
 	startAll(boxes[:6], boxes)
-	if now := agreed(t, boxes); now.Cluster != first.Cluster {
-		t.Errorf("cluster %s has become %s", first.Cluster, now.Cluster)
+	boxes[0].staysOut("see that the data volumes are mounted")
+	if err := boxes[0].found(); err == nil || !strings.Contains(err.Error(), "m6 belongs to cluster "+first.Cluster) {
+		t.Errorf("founding it again: %v", err)
+	}
+}
+
+func TestSeedsGoBackOnlyToTheInstanceThatTheyWereIn(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	first := foundAll(t, boxes)
+	restartSeeds := func(last string) State {
+		for _, b := range boxes[:5] {
+			b.stop()
+			b.last = last
+		}
+		startAll(boxes[:5], boxes)
+		return agreed(t, boxes)
+	}
+	if now := restartSeeds(first.Instance); now != first {
+		t.Errorf("the seeds' return changed %+v to %+v", first, now)
+	}
+	if now := restartSeeds("another"); now.Instance == first.Instance {
+		t.Error("the seeds have joined an instance that they were never in")
+	}
+}
+
+func TestAClusterIsFoundedOnceAndWithoutEveryMachine(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	startAll(boxes[3:6], boxes)
+	if err := boxes[5].found(); err == nil {
+		t.Error("two seeds have founded a cluster")
+	}
+
+	boxes[2].start(boxes)
+	boxes[2].staysOut("run `mayfly init`")
+	var founded atomic.Int32
+	var operators sync.WaitGroup
+	for _, b := range boxes[2:6] {
+		operators.Go(func() {
+			if b.found() == nil {
+				founded.Add(1)
+			}
+		})
+	}
+	operators.Wait()
+	if n := founded.Load(); n != 1 {
+		t.Fatalf("%d operators have founded a cluster", n)
+	}
+	first := agreed(t, boxes[2:6])
+
+	startAll(slices.Concat(boxes[:2], boxes[6:]), boxes)
+	if now := agreed(t, boxes); now != first {
+		t.Errorf("the late machines changed %+v to %+v", first, now)
 	}
 }
 
 func TestNoMistakeInACopysFileLetsItIntoTheOriginal(t *testing.T) {
 	t.Parallel()
 	originals := newBoxes(t)
-	startAll(originals, originals)
-	original := agreed(t, originals)
+	original := foundAll(t, originals)
 	copies := newBoxes(t)
 	for _, b := range copies {
 		b.cluster = original.Cluster
@@ -275,8 +335,7 @@ func TestNoMistakeInACopysFileLetsItIntoTheOriginal(t *testing.T) {
 func TestAMachineThatHasBeenReplacedLeaves(t *testing.T) {
 	t.Parallel()
 	boxes := newBoxes(t)
-	startAll(boxes, boxes)
-	first := agreed(t, boxes)
+	first := foundAll(t, boxes)
 
 	old, file := boxes[3], slices.Clone(boxes)
 	file[3] = newBoxes(t)[3]

@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -17,6 +18,7 @@ import (
 )
 
 const (
+	// A machine that waits asks less and less often, so that a thousand do not swamp the seeds.
 	joinEvery  = 100 * time.Millisecond
 	watchEvery = time.Second
 	askTimeout = time.Second
@@ -27,6 +29,7 @@ const (
 const (
 	statePath    = "/v1/instance"
 	noncePath    = "/v1/instance/nonce"
+	foundPath    = "/v1/instance/found"
 	codeStranger = "stranger"
 	codeDisputed = "disputed_shard"
 )
@@ -42,11 +45,11 @@ type Config struct {
 	Control  *httpjson.Client
 	// Unconfirmed says that Topology gives this machine a shard that it has not run before.
 	Unconfirmed bool
-	// Admit, if not nil, returns an error while the machine must stay out of an instance.
-	Admit func(ctx context.Context, instance string) error
+	// Last is the instance that the machine was last in, if any.
+	Last string
 	// Remember stores the cluster's ID, once it has been learned or drawn, or
 	// refuses it. Nobody hears of it from this machine before then.
-	Remember func(ctx context.Context, cluster string) error
+	Remember func(ctx context.Context, cluster string, drawn bool) error
 }
 
 // A Member is one machine's part in the agreement. Join and Watch take turns, and
@@ -54,6 +57,8 @@ type Config struct {
 type Member struct {
 	cfg   Config
 	nonce string // tells this process from any other that has the same name
+
+	naming sync.Mutex // is held while the cluster's ID is learned or drawn, and taken before mu
 
 	mu       sync.Mutex
 	state    State
@@ -127,19 +132,11 @@ func (m *Member) setState(s State) {
 // after each try, what is in the way. It fails only if ctx or Remember does.
 func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, error) {
 	quorateSince := time.Now() // since when a majority of the seeds has answered
-	for ctx.Err() == nil {
+	for wait := joinEvery; ctx.Err() == nil; {
 		own, t := m.snapshot()
 		if own.Instance != "" {
-			cause := m.admit(ctx, own.Instance)
-			if cause == nil {
-				m.cfg.Unconfirmed = false
-				return own, nil
-			}
-			own.Instance, own.Began = "", 0
-			m.setState(own)
-			waiting(cause)
-			sleep(ctx, watchEvery)
-			continue
+			m.cfg.Unconfirmed = false
+			return own, nil
 		}
 		p := m.poll(ctx, t.Seeds())
 		if p.answered() < p.majority() {
@@ -149,58 +146,85 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 		p.impatient = time.Since(quorateSince) > drawAfter
 
 		var cause error
-		if own.Cluster != "" {
-			cause = m.settle(p)
+		if p.own.Cluster != "" {
+			cause = m.settle(ctx, p)
 		} else {
-			own.Cluster, cause = m.findCluster(ctx, t, p)
-			if err := m.remember(ctx, own); err != nil {
+			var cluster string
+			cluster, cause = p.cluster()
+			if err := m.learn(ctx, cluster); err != nil {
 				return State{}, err
 			}
 		}
 		if cause != nil {
 			waiting(cause)
-			sleep(ctx, joinEvery)
+			sleep(ctx, wait)
+			if p.rank < 0 {
+				wait = min(wait*5/4, 2*watchEvery)
+			}
 		}
 	}
 	return State{}, ctx.Err()
 }
 
-func (m *Member) admit(ctx context.Context, instance string) error {
-	if m.cfg.Admit == nil {
+// learn takes up the cluster that the seeds have named, if they have.
+func (m *Member) learn(ctx context.Context, cluster string) error {
+	m.naming.Lock()
+	defer m.naming.Unlock()
+	if own, _ := m.snapshot(); cluster == "" || own.Cluster != "" {
 		return nil
 	}
-	return m.cfg.Admit(ctx, instance)
+	return m.remember(ctx, cluster, false)
 }
 
-// findCluster returns the cluster of a machine that knows of none, given a poll of
-// the seeds. Empty seeds may have lost their disks, so before it names a new cluster
-// it asks every machine with a shard or a keeper.
-func (m *Member) findCluster(ctx context.Context, t topology.Topology, seeds poll) (string, error) {
-	fresh := NewName()
-	cluster, cause := seeds.cluster(fresh)
-	if cluster != fresh {
-		return cluster, cause
-	}
-	hosts := slices.Concat(t.Hosts(topology.Store), t.Hosts(topology.Keeper))
-	witnesses := t.Seeds()
-	for _, other := range t.Machines {
-		if slices.Contains(hosts, other.Host) && !slices.Contains(seeds.seeds, other.Host) {
-			witnesses = append(witnesses, other)
-		}
-	}
-	return m.poll(ctx, witnesses).cluster(fresh)
-}
-
-// remember takes up a state in which the cluster may have become known.
-func (m *Member) remember(ctx context.Context, s State) error {
-	if s.Cluster == "" {
-		return nil
-	}
-	if err := m.cfg.Remember(ctx, s.Cluster); err != nil {
+func (m *Member) remember(ctx context.Context, cluster string, drawn bool) error {
+	if err := m.cfg.Remember(ctx, cluster, drawn); err != nil {
 		return err
 	}
-	m.setState(s)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state.Cluster = cluster
 	return nil
+}
+
+// Found draws the ID of a new cluster, and returns it. Empty machines look the same on that
+// day as on the day when their volumes are not mounted, so only an operator may ask for it.
+// It needs a majority of the seeds, and fails if any machine that answers knows better.
+func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
+	_, t := m.snapshot()
+	seeds := m.poll(ctx, t.Seeds())
+	if err := seeds.evidence(); err != nil {
+		return "", err
+	}
+	if seeds.answered() < seeds.majority() {
+		return "", seeds.whyUnanswered()
+	}
+	// One seed decides, in case two operators ask at once.
+	first := slices.IndexFunc(seeds.answers, func(a *State) bool { return a != nil })
+	if first != seeds.rank {
+		err := m.cfg.Control.Do(ctx, http.MethodPost, t.Seeds()[first].Control, foundPath, nil, &cluster)
+		return cluster, err
+	}
+
+	m.naming.Lock()
+	defer m.naming.Unlock()
+	if err := m.poll(ctx, t.Machines).evidence(); err != nil {
+		return "", err
+	}
+	cluster = NewName()
+	return cluster, m.remember(ctx, cluster, true)
+}
+
+// ServeFound answers a call with the outcome of Found.
+func (m *Member) ServeFound(w http.ResponseWriter, r *http.Request) {
+	cluster, err := m.Found(r.Context())
+	if problem, ok := errors.AsType[*httpjson.Problem](err); ok {
+		err = errors.New(problem.Detail)
+	}
+	if err != nil {
+		httpjson.Refuse(w, http.StatusConflict, "not_founded", err.Error())
+		return
+	}
+	httpjson.Answer(w, cluster)
 }
 
 // Watch returns when the machine is no longer in the instance that Join gave, or
@@ -216,7 +240,7 @@ func (m *Member) Watch(ctx context.Context) {
 		if err == nil && answer.Instance == joined.Instance {
 			continue
 		}
-		m.settle(m.poll(ctx, seeds))
+		m.settle(ctx, m.poll(ctx, seeds))
 		if now, _ := m.snapshot(); now.Instance != joined.Instance {
 			return
 		}
@@ -225,14 +249,33 @@ func (m *Member) Watch(ctx context.Context) {
 
 // settle moves the machine to the instance that a poll calls for. If that is
 // none, it says why.
-func (m *Member) settle(p poll) (cause error) {
+func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	fresh := p.own
 	fresh.Instance, fresh.Began = NewName(), time.Now().UnixMilli()
 	next, cause := p.instance(fresh)
+	if next.Instance == fresh.Instance {
+		next = cmp.Or(m.survivor(ctx), fresh)
+	}
 	own := p.own
 	own.Instance, own.Began = next.Instance, next.Began
 	m.setState(own)
 	return cause
+}
+
+// survivor returns the state of a machine that is still in the instance that this seed was last
+// in, if there is one. To go back there spares every shard a restart. No other instance will
+// do: a restored cluster must not join a machine that the restore forgot.
+func (m *Member) survivor(ctx context.Context) State {
+	own, t := m.snapshot()
+	if m.cfg.Last == "" {
+		return State{}
+	}
+	for _, a := range m.poll(ctx, t.Machines).answers {
+		if a != nil && a.Instance == m.cfg.Last && a.Cluster == own.Cluster && a.NodesPerWorker == own.NodesPerWorker {
+			return *a
+		}
+	}
+	return State{}
 }
 
 func (m *Member) poll(ctx context.Context, seeds []topology.Machine) poll {
@@ -294,6 +337,7 @@ func (m *Member) ask(ctx context.Context, seed topology.Machine, shards []int) (
 func (m *Member) Handle(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+noncePath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, m.nonce) })
 	mux.HandleFunc("POST "+statePath, m.answer)
+	mux.HandleFunc("POST "+foundPath, m.ServeFound)
 }
 
 func (m *Member) answer(w http.ResponseWriter, r *http.Request) {

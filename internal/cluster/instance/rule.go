@@ -1,11 +1,11 @@
 // Package instance is how a cluster's machines agree on which cluster they are,
 // and on which running copy of it.
 //
-// A cluster's ID is drawn once, and is stamped on its disks. A copy of the disks
-// has it too, and the secret, and perhaps even the addresses. So what tells copies
-// apart is never read from a disk. An instance is a random name that is drawn when
-// a stopped cluster starts, and lives in the memory of its machines. All mail goes
-// under that name, and a shard answers only callers that know it.
+// A cluster's ID is drawn once, when an operator says so, and is stamped on its disks.
+// A copy of the disks has it too, and the secret, and perhaps even the addresses. So
+// what tells copies apart is never taken from a disk. An instance is a random name that
+// is drawn when a stopped cluster starts, and passes between the memories of its machines.
+// All mail goes under that name, and a shard answers only callers that know it.
 //
 // The machines of the first five shards are the seeds. They draw both names, and
 // every machine asks them. A seed answers a machine only after calling it back at
@@ -89,19 +89,12 @@ func (p poll) confirmation() error {
 	return p.whyUnanswered()
 }
 
-// cluster returns the cluster that a machine which knows of none belongs to. That
-// is fresh, a name that was just drawn, if there has never been one.
-func (p poll) cluster(fresh string) (string, error) {
+// cluster returns the cluster that a machine which knows of none belongs to.
+func (p poll) cluster() (string, error) {
 	votes := map[string]int{}
-	var stamped []string
-	for rank, a := range p.answers {
-		if a == nil {
-			continue
-		}
-		if a.Cluster != "" {
+	for _, a := range p.answers {
+		if a != nil && a.Cluster != "" {
 			votes[a.Cluster]++
-		} else if a.Stamped {
-			stamped = append(stamped, p.seeds[rank])
 		}
 	}
 
@@ -119,15 +112,24 @@ func (p poll) cluster(fresh string) (string, error) {
 		return "", fmt.Errorf("the machines %v belong to different clusters", p.seeds)
 	case best != "":
 		return best, nil
-	case len(stamped) > 0:
-		return "", fmt.Errorf("no machine knows the cluster's ID, and the stores of %v are in use: see --cluster-id", stamped)
-	case p.answered() < len(p.seeds):
-		// A silent seed may be the only one that knows.
-		return "", p.whyUnanswered()
-	case p.rank != 0:
-		return "", fmt.Errorf("%s has yet to name the new cluster", p.seeds[0])
 	}
-	return fresh, nil
+	return "", cmp.Or(p.evidence(), errUnfounded)
+}
+
+var errUnfounded = errors.New("no seed knows of a cluster. If it is new, run `mayfly init`; if not, see that the data volumes are mounted")
+
+// evidence returns an error if some machine that has answered shows that there is a cluster.
+func (p poll) evidence() error {
+	for rank, a := range p.answers {
+		switch {
+		case a == nil:
+		case a.Cluster != "":
+			return fmt.Errorf("the cluster exists already: %s belongs to cluster %s", p.seeds[rank], a.Cluster)
+		case a.Stamped:
+			return fmt.Errorf("no seed knows the cluster's ID, and the stores of %s are in use: see --cluster-id", p.seeds[rank])
+		}
+	}
+	return nil
 }
 
 // instance returns the next state of a machine that knows its cluster. fresh is
@@ -174,8 +176,7 @@ func (p poll) instance(fresh State) (State, error) {
 
 // choose returns the instance to be in, of those that the seeds are in. The seeds
 // settle on the oldest, so that a newcomer never restarts a running cluster. The
-// other machines follow them, and never bring an instance back: once every seed
-// has stopped, the disks may have been exchanged for older ones.
+// other machines follow them.
 func (p poll) choose(offers []State) (State, error) {
 	if p.rank < 0 && slices.ContainsFunc(offers, func(s State) bool { return s.Instance == p.own.Instance }) {
 		return p.own, nil

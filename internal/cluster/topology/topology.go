@@ -282,29 +282,3 @@ func (t Topology) spreadOverZones(k Kind, needed int) (machines int) {
 	}
 	return machines
 }
-
-// CheckShards returns an error unless the shards can move from the machines in
-// before to those in after, both by number, and lose nothing. The catalog
-// remembers shard numbers, and a shard on another machine starts empty.
-//
-// Shards may be added, and a lost machine's may all pass to a new machine. No
-// more than two machines may be replaced at once, as no route survives more.
-func CheckShards(before, after []string) error {
-	if len(after) < len(before) {
-		return fmt.Errorf("there were %d store shards and there would be %d: routes keep their records on all of them", len(before), len(after))
-	}
-	replaced := map[string]bool{}
-	for n, was := range before {
-		switch now := after[n]; {
-		case now == was:
-		case slices.Contains(after, was) || slices.Contains(before, now):
-			return fmt.Errorf("%s would move from %s to %s, without its records: keep the machines with shards in their order and at their counts, and add new ones at the end", ID(Store, n), was, now)
-		default:
-			replaced[was] = true
-		}
-	}
-	if len(replaced) > group.MaxNodes/2 {
-		return fmt.Errorf("%d machines with shards would be replaced at once: replace two at most, and let them refill", len(replaced))
-	}
-	return nil
-}

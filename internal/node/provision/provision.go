@@ -33,8 +33,9 @@ import (
 type Condition string
 
 const (
-	Intact      Condition = "intact" // though it may have been rolled back, which cannot be seen
+	Intact      Condition = "intact" // though it may have been rolled back unseen
 	Empty       Condition = "empty"
+	Behind      Condition = "behind" // it has a log, and has had a later one on another disk
 	Damaged     Condition = "damaged"
 	Unreachable Condition = "unreachable"
 )
@@ -48,7 +49,7 @@ type Record struct {
 	snapshotLost bool
 }
 
-func (r Record) lost() bool { return r.Condition == Empty || r.Condition == Damaged }
+func (r Record) lost() bool { return r.Condition != Intact && r.Condition != Unreachable }
 
 // An Inventory describes each record of a group.
 type Inventory struct {
@@ -75,7 +76,7 @@ func (inv Inventory) NoteLostSnapshot(n group.Node, by store.Incarnation) {
 }
 
 // Stopped reports whether so many records are lost that the group waits for them.
-func (inv Inventory) Stopped() bool { return inv.Count(Empty, Damaged) >= inv.Group.Quorum() }
+func (inv Inventory) Stopped() bool { return inv.Count(Empty, Behind, Damaged) >= inv.Group.Quorum() }
 
 // Used reports whether some record shows that the group has run. It is then not
 // new, whatever else says so.
@@ -93,14 +94,6 @@ func (inv Inventory) Term() (term uint64) {
 	return term
 }
 
-// WentOnFrom reports whether some record has the log that the group went on with from a
-// term. A node may take up a term before it has that log, unless it was provisioned there.
-func (inv Inventory) WentOnFrom(term uint64) bool {
-	return slices.ContainsFunc(inv.Records, func(r Record) bool {
-		return r.Condition == Intact && (r.LastTerm >= term || r.Term >= term && r.Joined == wal.Provisioned)
-	})
-}
-
 // Covers reports whether a majority of the records are intact, and the snapshot of each
 // intact one reaches a log index.
 func (inv Inventory) Covers(logIndex uint64) bool {
@@ -108,10 +101,11 @@ func (inv Inventory) Covers(logIndex uint64) bool {
 	return inv.Count(Intact) >= inv.Group.Quorum() && !slices.ContainsFunc(inv.Records, isBehind)
 }
 
-// Best returns the intact record with the most up-to-date log, if there is one.
+// Best returns the record with the most up-to-date log, if any has one.
 func (inv Inventory) Best() (best Record, ok bool) {
 	for _, r := range inv.Records {
-		if r.Condition == Intact && (!ok || !best.IsUpToDate(r.Head)) {
+		hasLog := r.Condition == Intact || r.Condition == Behind
+		if hasLog && (!ok || !best.IsUpToDate(r.Head)) {
 			best, ok = r, true
 		}
 	}
@@ -157,6 +151,8 @@ func condition(v wal.View, err error) Condition {
 		return Unreachable
 	case v.Abandoned():
 		return Damaged
+	case v.Lost() && v.Last > 0:
+		return Behind
 	case v.Lost():
 		return Empty
 	}

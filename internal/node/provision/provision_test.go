@@ -172,3 +172,25 @@ func TestALossIsNotAcceptedWhileAShardIsDown(t *testing.T) {
 	}
 	b.expect("eeeiu")
 }
+
+func TestARecordThatIsMarkedLostKeepsItsLog(t *testing.T) {
+	b := newBed(t, 3)
+	b.run()
+	b.run()
+	for _, n := range []group.Node{1, 2, 3, 3} {
+		if _, err := MarkLost(t.Context(), b.shards[n-1].Load(), b.group.Partition(n)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	b.expect("bbb")
+	if !b.inspect().Stopped() {
+		t.Error("the group would go on")
+	}
+	if err := b.accept(); err != nil {
+		t.Fatal(err)
+	}
+	b.expect("iii")
+	if best, _ := b.inspect().Best(); best.Last != 2 {
+		t.Errorf("it goes on from entry %d", best.Last)
+	}
+}

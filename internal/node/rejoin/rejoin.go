@@ -17,8 +17,8 @@
 //
 // A set of every record holds each committed entry only if at most a minority has
 // lost anything. So it does not count while a majority is known to be lost, being
-// empty or damaged. Nothing that a node writes changes that: the group waits until
-// the disks are back, or until package provision says otherwise.
+// empty, damaged or behind. Nothing that a node writes changes that: the group waits
+// until the disks are back, or until package provision says otherwise.
 //
 // A forgotten vote is dealt with elsewhere: see the ballot in package replica.
 package rejoin
@@ -222,7 +222,7 @@ func (r *rejoin) explain(vs views) string {
 	for _, n := range r.lost(vs) {
 		shards = append(shards, fmt.Sprint("store-", g.Shard(n)))
 	}
-	return fmt.Sprintf("%d of its %d records are empty or damaged (on %s), so acknowledged writes may be missing: "+
+	return fmt.Sprintf("%d of its %d records are empty or damaged, or on disks that are behind (%s), so acknowledged writes may be missing: "+
 		"bring the disks back, or see `mayfly accept-loss`", len(shards), g.Size(), strings.Join(shards, ", "))
 }
 

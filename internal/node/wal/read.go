@@ -29,6 +29,11 @@ func (v View) Trusted() bool { return v.Joined == v.Epoch() }
 
 var everyValue = []byte(prefix)
 
+// Newest returns the query for the newest value of the record in a partition.
+func Newest(partition string) store.Query {
+	return store.Query{Partition: partition, From: everyValue, Last: true}
+}
+
 // Peek reads the head of n's record, once.
 func Peek(a *record.Access, n group.Node, done func(View, error)) {
 	a.TryRead(n, store.Query{From: everyValue, Last: true}, func(p store.Page, err error) {

@@ -37,8 +37,8 @@ type HardState struct {
 // Epoch returns the record's epoch under a boot of its shard.
 func (s HardState) Epoch(boot store.Boot) Epoch { return Epoch(uint64(boot) ^ s.Repair) }
 
-// Lost reports whether the record is known to have lost what it held: it was found
-// empty or damaged, and is not yet rebuilt. Storing a term does not change that.
+// Lost reports whether the record is known to have lost what it held: it was found empty,
+// damaged or behind, and is not yet rebuilt. Storing a term does not change that.
 func (s HardState) Lost() bool { return s.Joined == 0 }
 
 // Abandoned reports whether the record was found damaged and is not yet rebuilt.
@@ -183,4 +183,17 @@ func decode(partition string, it store.Item) (value, error) {
 		v.entries = append(v.entries, Entry{r.Uint(), r.Bytes()})
 	}
 	return v, r.Err()
+}
+
+// MarkLost returns the value that marks a record as lost and keeps its log, given its newest
+// value. It is written under c, by someone who knows that the record's disk is behind.
+func MarkLost(c store.Claim, newest store.Item) (store.Item, error) {
+	head, err := DecodeHead(c.Partition, newest)
+	if err != nil {
+		return store.Item{}, err
+	}
+	base, _ := parseKey(newest.Key) // DecodeHead has checked it
+	head.Joined, head.Repair = 0, 0
+	lost := value{Head: head, base: base}
+	return lost.item(c.Partition, id{c.Incarnation, 1}), nil
 }

@@ -2,12 +2,9 @@ package stamp
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/ferrybook/mayfly/internal/base/codec"
 )
 
 // File is the name of the stamp in a shard's folder. It is a file of its own so
@@ -24,9 +21,6 @@ func ReadFolder(dir string) (Stamp, error) {
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		return Stamp{}, err
-	}
-	if LastUse(dir) != (Use{}) {
-		return Stamp{}, fmt.Errorf("its stamp is missing: %w", codec.ErrDamaged)
 	}
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -57,13 +51,8 @@ func (s Stamp) ApplyToFolder(dir string) error {
 	return replace(dir, File, s.encodeTwice())
 }
 
-// Replace stamps a folder whose stamp is damaged, and whose records have been removed.
-func (s Stamp) Replace(dir string) error {
-	if err := replace(dir, File, s.encodeTwice()); err != nil {
-		return err
-	}
-	return os.RemoveAll(filepath.Join(dir, InstanceFile))
-}
+// Replace stamps a folder whose stamp is damaged or missing, and whose records have been removed.
+func (s Stamp) Replace(dir string) error { return replace(dir, File, s.encodeTwice()) }
 
 // replace writes a file durably. A crash leaves the old one or the new.
 func replace(dir, name string, data []byte) error {

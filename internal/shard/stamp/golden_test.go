@@ -10,7 +10,4 @@ func TestFormatOfStamps(t *testing.T) {
 	g := golden.Open(t, "stamps")
 	golden.Format[Stamp]{Encode: Stamp.encodeTwice, Decode: decode}.Pin(g, "a stamp", Stamp{Cluster: "cluster", Number: 130, Stores: 200})
 	g.Pin("its file, or its partition and key", golden.Table{{File, Partition, string(key)}}.Bytes())
-
-	decodeUse := func(stored []byte) (Use, error) { return DecodeUse(stored), nil }
-	golden.Format[Use]{Encode: Use.Encode, Decode: decodeUse}.Pin(g, "the file "+InstanceFile, Use{Instance: "instance", Began: 1_800_000_000_000, Latest: 1_800_000_060_000})
 }

@@ -4,7 +4,7 @@
 // A place is a shard's folder, a PostgreSQL shard's schema, or a whole
 // database or table. An empty place is stamped before its first record is
 // written, and a stamp never changes. So a place that has records and no stamp
-// is from before there were stamps.
+// is from before there were stamps, or else is damaged.
 package stamp
 
 import (

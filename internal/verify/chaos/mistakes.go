@@ -61,7 +61,7 @@ func swapShards(t *trial) {
 func runACopy(t *trial) {
 	shards := t.disks()
 	dir := t.scratch()
-	for _, name := range []string{datadir.CardFile, datadir.SecretFile, datadir.FoundedFile} {
+	for _, name := range []string{datadir.CardFile, datadir.SecretFile, datadir.ProgressFile} {
 		t.do(func() error { return copyFile(filepath.Join(dir, name), filepath.Join(t.own.Dir, name)) })
 	}
 	for _, s := range shards {

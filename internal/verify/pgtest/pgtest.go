@@ -136,9 +136,18 @@ func (s *Server) command(program string, args ...string) *exec.Cmd {
 // Run runs a program, PostgreSQL's or any other, in Dir as the server's user.
 func (s *Server) Run(program string, args ...string) {
 	s.t.Helper()
-	if out, err := s.command(program, args...).CombinedOutput(); err != nil {
-		s.t.Fatalf("%s: %v\n%s", program, err, out)
+	if err := s.Try(program, args...); err != nil {
+		s.t.Fatal(err)
 	}
+}
+
+// Try is Run for a program that may fail.
+func (s *Server) Try(program string, args ...string) error {
+	out, err := s.command(program, args...).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%s: %w\n%s", program, err, out)
+	}
+	return nil
 }
 
 // Start starts the server, and waits until it answers.

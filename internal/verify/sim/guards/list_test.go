@@ -14,6 +14,7 @@ const (
 	eligibility = "internal/node/eligibility.go"
 	handover    = "internal/node/handover.go"
 	relay       = "internal/node/relay.go"
+	progress    = "internal/cluster/progress/rule.go"
 	leader      = "internal/node/leader.go"
 	tx          = "internal/node/rsm/tx.go"
 )
@@ -22,6 +23,63 @@ const (
 var manyCrashes = []string{"-crash-seeds", "100", "-failfast"}
 
 var guards = []guard{
+	// Which disk may serve.
+	{
+		name:  "a disk is behind within a run",
+		edits: []edit{{progress, "return r.Count <= own.Count", "return known"}},
+		test:  test{"internal/cluster/progress", "TestEveryShortStoryOfAccidents"},
+	},
+	{
+		name:  "a stand-in replaces what it has refilled",
+		edits: []edit{{progress, "return held || !r.Partial", "return held && false || !r.Partial"}},
+		test:  test{"internal/cluster/progress", "TestEveryShortStoryOfAccidents"},
+	},
+	{
+		name:  "a stand-in replaces nothing else",
+		edits: []edit{{progress, "return held || !r.Partial", "return held || true"}},
+		test:  test{"internal/cluster/progress", "TestEveryShortStoryOfAccidents"},
+	},
+	{
+		name:  "a disk that is refilling says so",
+		edits: []edit{{progress, "own.Partial || len(v.Missed) > 0 ||", "own.Partial ||"}},
+		test:  test{"internal/cluster/progress", "TestLongStoriesOfAccidents"},
+	},
+	{
+		name:  "a disk gives up its records once for a run",
+		edits: []edit{{progress, "case known && !own.Ended && own.Boot != h.last().Boot:", "case false:"}},
+		test:  test{"internal/cluster/progress", "TestLongStoriesOfAccidents"},
+	},
+	{
+		name:  "a run needs a witness besides its own folder",
+		edits: []edit{{progress, "vouched || w.Vouches && explained", "vouched || explained"}},
+		test:  test{"internal/cluster/progress", "TestEveryShortStoryOfAccidents"},
+	},
+	{
+		name:  "a disk that has run elsewhere is refused",
+		edits: []edit{{progress, "&& !vouched && !trusted:", "&& !vouched && trusted:"}},
+		test:  test{"internal/cluster/progress", "TestEveryShortStoryOfAccidents"},
+	},
+	{
+		name:  "a disk that has run on is refused",
+		edits: []edit{{progress, "known && !(seen.Ended && seen.Count < r.Count)", "known && seen.Boot != 0"}},
+		test:  test{"internal/cluster/progress", "TestADiskThatRanOnAfterItWasCopiedIsRefusedByTheCopy"},
+	},
+	{
+		name:  "most witnesses outweigh one that vouches",
+		edits: []edit{{progress, "case 2*len(objected) > len(informed):", "case false:"}},
+		test:  test{"internal/cluster/progress", "TestAFolderFromACopyIsOutvoted"},
+	},
+	{
+		name:  "a folder from a copy makes no disk lost",
+		edits: []edit{{progress, "objected = append(objected, w)\n\t\t\tcontinue", "objected = append(objected, w)"}},
+		test:  test{"internal/cluster/progress", "TestAFolderFromACopyIsOutvoted"},
+	},
+	{
+		name:  "a record that is behind counts as lost",
+		edits: []edit{{"internal/node/wal/value.go", "head.Joined, head.Repair = 0, 0", "head.Repair = 0"}},
+		test:  test{"internal/node/provision", "TestARecordThatIsMarkedLostKeepsItsLog"},
+	},
+
 	// The store.
 	{
 		name:    "the fence",
@@ -227,14 +285,9 @@ var guards = []guard{
 		test:  test{"internal/shard/stamp", "TestAStampThatLandsJustBeforeARivalsClaimStays"},
 	},
 	{
-		name:  "a folder notes each instance that uses it",
-		edits: []edit{{"internal/shard/stamp/use.go", "return replace(dir, InstanceFile,", "if LastUse(dir).Instance != \"\" {\nreturn nil\n}\nreturn replace(dir, InstanceFile,"}},
-		test:  test{"internal/shard", "TestEveryKindOfStoreKnowsItsOwn/disk"},
-	},
-	{
-		name:  "a disk that ran on in an instance is refused",
-		edits: []edit{{"internal/shard/lineage.go", "left && last.Latest > leftAt", "left && leftAt < 0"}},
-		test:  test{"internal/shard", "TestEveryKindOfStoreKnowsItsOwn/disk"},
+		name:  "a disk notes each run",
+		edits: []edit{{progress, "own := disk.last()", "own := disk.last()\nboot = cmp.Or(own.Boot, boot)"}},
+		test:  test{"internal/cluster/progress", "TestEveryShortStoryOfAccidents"},
 	},
 	{
 		name:  "a new shard needs most of the seeds",
@@ -282,7 +335,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a multi-read checks the stamp too",
-		edits: []edit{{"internal/shard/stamp.go", "c.check(ctx, r.Page.Boot)", "ctx.Err()"}},
+		edits: []edit{{"internal/shard/stamp.go", "p.check(r.Page.Boot, r.Err)", "r.Err"}},
 		test:  test{"internal/shard", "TestADatabaseIsCheckedAgainWhenItChangesUnderAShard"},
 	},
 	{

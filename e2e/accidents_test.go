@@ -1,0 +1,448 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+)
+
+// This file has the accidents that would pass off an old or an empty disk as the ledger.
+// To rename a folder stands for mounting a volume.
+
+func copyAll(t *testing.T, from, to string) {
+	t.Helper()
+	check(t, exec.Command("cp", "-a", from, to).Run())
+}
+
+// mountOver puts a folder at a path, and keeps what was there under another name.
+func mountOver(t *testing.T, path, volume, hidden string) {
+	t.Helper()
+	check(t, errors.Join(os.Rename(path, hidden), os.Rename(volume, path)))
+}
+
+// allSettled waits until every node of the catalog and of some routes has caught up.
+func (c cluster) allSettled(routes ...string) {
+	c.t.Helper()
+	for _, name := range append(routes, "$catalog") {
+		c.settled(name)
+	}
+}
+
+// routeWith creates routes until one is placed as wanted, and returns its name once it has settled.
+func (c cluster) routeWith(wanted func(shards []string) bool) (name string) {
+	c.t.Helper()
+	eventually(c.t, "a route is placed as wanted", func() bool {
+		name = "route-" + rand.Text()
+		check(c.t, c.admin("PUT", "/v1/routes/"+name, nil, nil))
+		return wanted(shardsOf(c.settled(name)))
+	})
+	return name
+}
+
+func killAll(machines []cluster) {
+	for _, m := range machines {
+		m.Kill()
+	}
+}
+
+// Each shard refills on its root disk, and the volumes are mounted afterwards.
+func TestVolumesThatAreMountedAfterARollingRebootAreBehind(t *testing.T) {
+	t.Parallel()
+	machines := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")).foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(c.URL(), machines[1].URL()), "route-1")
+	shardOn := func(i int) string { return filepath.Join(machines[i].Dir, fmt.Sprint("store-", i)) }
+	for i, m := range machines {
+		was := c.settled("route-1")
+		m.Kill()
+		check(t, os.Rename(shardOn(i), shardOn(i)+".volume"))
+		check(t, m.Restart(deadline(t)))
+		c.refilled("route-1", was, filepath.Base(shardOn(i)))
+		c.allSettled()
+	}
+	crowd.audit()
+	c.runsOn()
+
+	exchange := func(in, out string) {
+		var revivals []func()
+		for i := range machines {
+			revivals = append(revivals, c.keepDead(filepath.Base(shardOn(i))))
+			mountOver(t, shardOn(i), shardOn(i)+in, shardOn(i)+out)
+		}
+		for _, revive := range revivals {
+			revive()
+		}
+	}
+	exchange(".volume", ".root")
+	c.waitsForDisks("route-1")
+	c.says("the shard's disk is behind")
+
+	t.Log("the disks that went on are put back")
+	exchange(".root", ".volume")
+	c.has("route-1", crowd.saved())
+}
+
+func TestStaleFoldersUnderTheMountPointsAreBehind(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	c.seatIsFree("route-1")
+	c.Kill()
+	shard := func(id string) string { return filepath.Join(c.Dir, id) }
+	for _, id := range catalogShards {
+		copyAll(t, shard(id), shard(id)+".stale")
+	}
+	check(t, c.Restart(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+	crowd.audit()
+	c.runsOn()
+	restartWith := func(in, out string, shards ...string) {
+		c.Kill()
+		for _, id := range shards {
+			mountOver(t, shard(id), shard(id)+in, shard(id)+out)
+		}
+		check(t, c.BeginAgain())
+	}
+
+	restartWith(".stale", ".volume", catalogShards...)
+	c.waitsForDisks("$catalog")
+	c.waitsForDisks("route-1")
+
+	t.Log("with two volumes it still waits, and with three the others refill")
+	restartWith(".volume", ".stale", catalogShards[:2]...)
+	c.waitsForDisks("route-1")
+	restartWith(".volume", ".stale", catalogShards[2])
+	c.has("route-1", crowd.saved())
+	c.allSettled("route-1")
+}
+
+// The routes that go on refill on the empty folders. That must not cost the others their volumes.
+func TestAStandInReplacesOnlyTheRecordsThatItHasRefilled(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--shards", "8", "--routes", "0")
+	missing := []string{"store-3", "store-4", "store-5", "store-6"}
+	countMissing := func(shards []string) int {
+		return len(slices.DeleteFunc(shards, func(id string) bool { return !slices.Contains(missing, id) }))
+	}
+	stops := c.routeWith(func(shards []string) bool { return countMissing(shards) >= 3 })
+	goesOn := c.routeWith(func(shards []string) bool { return countMissing(shards) == 2 })
+	c.seatIsFree(stops)
+	c.Kill()
+	mount := c.unmount(missing...)
+	check(t, c.BeginAgain())
+	c.waitsForDisks(stops)
+	crowd := gather(t, c.client(), goesOn)
+	c.allSettled(goesOn)
+	c.runsOn()
+
+	mount()
+	c.seatIsTaken(stops)
+	c.says("the shard's disk is behind")
+	crowd.audit()
+}
+
+func TestADatabaseThatIsRestoredInPlaceIsBehind(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	c := start(t, "--store", db.URL)
+	c.seatIsFree("route-1")
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
+	c.seatIsFree("route-2")
+	c.runsOn()
+	eventually(t, "the restore is not chosen to end a deadlock", func() bool {
+		return db.Try("pg_restore", "--clean", "--single-transaction", "--dbname="+db.URL, "dump") == nil
+	})
+	c.waitsForDisks("route-2")
+
+	t.Log("an operator who meant it goes on from the dump")
+	c.waitsForDisks("$catalog")
+	c.mustAcceptLoss("It goes on from the log on", "--all")
+	c.seatIsTaken("route-1")
+	c.seatIsFree("route-2")
+}
+
+func TestEmptyDataFoldersFoundNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\ngateways = 1\n")
+	refusesInit := func(c cluster, want string) {
+		t.Helper()
+		eventually(t, "init says that "+want, func() bool {
+			out, err := c.init()
+			if err == nil {
+				t.Fatalf("init succeeded: %s", out)
+			}
+			return strings.Contains(out, want)
+		})
+	}
+	seeds, gateway := s.foundAll(), s.begin(5)
+	check(t, gateway.WaitReady(deadline(t)))
+	gateway.seatIsFree("route-1")
+	refusesInit(gateway, "exists already")
+
+	for _, m := range seeds {
+		m.Kill()
+		check(t, os.Rename(m.Dir, m.Dir+".volume"))
+	}
+	seeds = s.beginAll()
+	seeds[0].says("see that the data volumes are mounted")
+	refusesInit(seeds[2], s.host(5)+" belongs to cluster")
+	for _, m := range seeds {
+		m.Kill()
+		if files := contents(t, m.Dir); len(files) > 0 {
+			t.Errorf("%s has %d files", m.Dir, len(files))
+		}
+		mountOver(t, m.Dir, m.Dir+".volume", m.Dir+".root")
+	}
+	s.beginAll()
+	gateway.seatIsTaken("route-1")
+}
+
+func TestALoneMachineSaysThatItFoundsAndAClusterIDNeverDoes(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "0")
+	id := must(datadir.ReadCard(c.Dir)).Cluster
+	c.says("Founding a new cluster, " + id)
+	refusesToStart(t, filepath.Join(t.TempDir(), "data"), "none of this machine's stores belongs to cluster", "--cluster-id", id)
+
+	t.Log("machines with a cluster file take themselves for ones that have lost their disks")
+	machines := newSite(t, fiveMachines(t, "routes = 1\ncluster-id = '"+id+"'", "mailboxes = 1")).beginAll()
+	machines[0].waitsForDisks("$catalog")
+}
+
+// Only the other two have the newer bookings, and only their folders know of them.
+func TestThreeMachinesThatAreRolledBackAreBehind(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+	machines := s.foundAll()
+	check(t, machines[0].WaitReady(deadline(t)))
+	killAll(machines)
+	for _, m := range machines[:3] {
+		copyAll(t, m.Dir, m.Dir+".snapshot")
+	}
+	machines = s.beginAll()
+	check(t, machines[0].WaitReady(deadline(t)))
+	crowd := gather(t, machines[0].client(), "route-1")
+	crowd.audit()
+	machines[3].runsOn()
+	machines[4].runsOn()
+	killAll(machines)
+
+	// The good ones are up first. If they were late, the rest would go on from the best log.
+	machines[3], machines[4] = s.begin(3), s.begin(4)
+	machines[3].says("has not joined")
+	machines[4].says("has not joined")
+	for i, m := range machines[:3] {
+		mountOver(t, m.Dir, m.Dir+".snapshot", m.Dir+".newer")
+		machines[i] = s.begin(i)
+	}
+	c := machines[0]
+	c.waitsForDisks("route-1")
+	if trouble := c.route("route-1").Trouble; !strings.Contains(trouble, "3 of its 5 records") {
+		t.Errorf("the route says %q", trouble)
+	}
+
+	t.Log("accepting the loss goes on from the newest log")
+	c.waitsForDisks("$catalog")
+	c.mustAcceptLoss("store-0 behind", "--all")
+	c.has("route-1", crowd.saved())
+}
+
+func TestAMachineThatASecondRestoreForgetsStaysOut(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 0", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\nshards = 1\n")
+	machines := append(s.foundAll(), s.begin(5))
+	check(t, machines[0].WaitReady(deadline(t)))
+	route := machines[0].routeWith(func(shards []string) bool { return slices.Contains(shards, "store-5") })
+	backup := filepath.Join(s.dir, "backup")
+	succeeds(t, "Backed up", "backup", "--data", machines[0].Dir, backup)
+	restore := func(count int) {
+		killAll(machines[:count])
+		for i := range count {
+			check(t, os.RemoveAll(s.data(i)))
+			succeeds(t, "Restored", "restore", backup, "--data", s.data(i), "--cluster", s.file(), "--machine", s.host(i))
+			machines[i] = s.begin(i)
+		}
+	}
+	restore(6)
+	check(t, machines[0].WaitReady(deadline(t)))
+	machines[0].seatIsFree(route)
+	machines[5].runsOn()
+
+	restore(5)
+	machines[0].staysDown("store-5", "it was last used by another copy")
+
+	t.Log("it is restored too, and the drill's bookings are gone")
+	machines[5].Kill()
+	check(t, os.RemoveAll(s.data(5)))
+	succeeds(t, "Restored", "restore", backup, "--data", s.data(5), "--cluster", s.file(), "--machine", s.host(5))
+	s.begin(5)
+	machines[0].seatIsFree(route)
+}
+
+// The rest are ordinary actions, for which a healthy cluster must not be refused.
+
+func TestAShardThatNeverExistedIsTakenOutAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+	machines := s.foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(c.URL(), machines[1].URL()), "route-1")
+	good := string(must(os.ReadFile(s.file())))
+	takeUp := func(text string, shards int) {
+		check(t, os.WriteFile(s.file(), []byte(text), 0o600))
+		eventually(t, "every machine has read the file", func() bool {
+			return !slices.ContainsFunc(machines, func(m cluster) bool { return len(must(datadir.ReadCard(m.Dir)).ShardHosts) != shards })
+		})
+	}
+	takeUp(good+"[[machines]]\nhosts = ['"+s.host(8)+"']\nshards = 1\n", 6)
+	takeUp(good, 5)
+	succeeds(t, "5 shards", "backup", "--data", c.Dir, filepath.Join(s.dir, "backup"))
+	for _, m := range machines[:3] {
+		m.Kill()
+		check(t, m.Restart(deadline(t)))
+		c.allSettled("route-1")
+	}
+	crowd.audit()
+}
+
+func TestAMachineWithAMailboxIsReplacedUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "")+"[[machines]]\nhosts = ['NET3', 'NET4', 'NET5']\nmailboxes = 1\n")
+	machines := s.foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+	machines[4].Kill()
+	text := strings.NewReplacer(`[1-5]"`, `[1-4]", "`+s.host(8)+`"`, s.host(4), s.host(8)).Replace(string(must(os.ReadFile(s.file()))))
+	check(t, os.WriteFile(s.file(), []byte(text), 0o600))
+	check(t, s.begin(8).WaitReady(deadline(t)))
+	eventually(t, "it runs the shard", func() bool { return c.process("store-4").Host == s.host(8) })
+	crowd.audit()
+}
+
+func TestMachinesMoveToAnotherNetworkWithTheirDisks(t *testing.T) {
+	t.Parallel()
+	text := fiveMachines(t, "routes = 1", "mailboxes = 1")
+	before, after := newSite(t, text), newSite(t, text)
+	machines := before.foundAll()
+	check(t, machines[0].WaitReady(deadline(t)))
+	machines[0].seatIsFree("route-1")
+	killAll(machines)
+	for i := range machines {
+		check(t, os.Rename(before.data(i), after.data(i)))
+	}
+	c := after.beginAll()[0]
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsTaken("route-1")
+}
+
+func TestUpStartsWhileOneDatabaseIsDown(t *testing.T) {
+	t.Parallel()
+	most, one := pgtest.New(t), pgtest.New(t)
+	flags := []string{"--routes", "1", "--store", one.URL}
+	for _, name := range []string{"a", "b", "c", "d"} {
+		most.Exec("CREATE DATABASE " + name)
+		flags = append(flags, "--store", most.URLOf(name))
+	}
+	c := start(t, flags...)
+	crowd := gather(t, c.client(), "route-1")
+	c.allSettled("route-1")
+	one.Kill()
+	c.Kill()
+	check(t, c.Restart(deadline(t)))
+	crowd.progress()
+	one.Start()
+	c.allSettled("route-1")
+	crowd.audit()
+}
+
+// A power cut takes the folder's last seconds with it, and the volumes are mounted late.
+func TestAFolderThatLagsDoesNotRefuseItsOwnDisks(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	crowd := gather(t, c.client(), "route-1")
+	file := filepath.Join(c.Dir, datadir.ProgressFile)
+	onDisk := must(os.ReadFile(file))
+	c.runsOn()
+	crowd.audit()
+	c.Kill()
+	check(t, os.WriteFile(file, onDisk, 0o600))
+	mount := c.unmount(catalogShards...)
+	check(t, c.BeginAgain())
+	c.waitsForDisks("$catalog")
+	c.runsOn()
+	mount()
+	c.has("route-1", crowd.saved())
+}
+
+func TestAnOlderDataFolderDoesNotRefuseItsDatabase(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	c := start(t, "--routes", "1", "--store", db.URL)
+	c.runsOn()
+	c.copyTo(c.Dir + ".snapshot")
+	c.Kill()
+	db.Stop()
+	db.Start() // under a boot that the snapshot has never heard of
+	check(t, c.Restart(deadline(t)))
+	c.seatIsFree("route-1")
+	c.Kill()
+	mountOver(t, c.Dir, c.Dir+".snapshot", c.Dir+".newer")
+	check(t, c.Restart(deadline(t)))
+	c.seatIsTaken("route-1")
+}
+
+// If their shards restarted, the route would wait for the dead machine.
+func TestTheSeedsReturnWhileAMachineIsDead(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 0", "mailboxes = 1")+
+		"[[machines]]\nhosts = ['NET[6-8]']\nshards = 1\nlaunchers = 1\n[[machines]]\nhosts = ['NET9', 'NET10']\nshards = 1\n")
+	seeds := s.foundAll()
+	var others []cluster
+	for i := 5; i < 10; i++ {
+		others = append(others, s.begin(i))
+	}
+	c := seeds[0]
+	check(t, c.WaitReady(deadline(t)))
+
+	// The route has a majority on the machines that run on, and a record on the dead one.
+	route := c.routeWith(func(shards []string) bool {
+		beyond := slices.DeleteFunc(shards, func(id string) bool { return slices.Contains(catalogShards, id) })
+		return len(beyond) >= 4 && slices.Contains(beyond, "store-9")
+	})
+	c.seatIsFree(route)
+	others[4].Kill()
+	killAll(seeds)
+	c = s.beginAll()[0]
+	c.seatIsTaken(route)
+}
+
+func TestABackupDoesWithoutAShardThatIsDown(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--shards", "8")
+	crowd := gather(t, c.client(), "route-1")
+	down := shardsOf(c.settled("route-1"))[0]
+	c.keepDead(down)
+	crowd.progress()
+	saved := crowd.saved()
+	dir := t.TempDir()
+	backup, restored := filepath.Join(dir, "backup"), filepath.Join(dir, "restored")
+	succeeds(t, down+" did not answer", "backup", "--data", c.Dir, backup)
+	succeeds(t, "The backup is whole", "restore", backup, "--check")
+	succeeds(t, "Restored", "restore", backup, "--data", restored)
+	trial := beginIn(t, restored, spawn.Options{Flags: c.Flags})
+	check(t, trial.WaitReady(deadline(t)))
+	trial.has("route-1", saved)
+	crowd.audit()
+}

@@ -1,0 +1,288 @@
+package progress
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const (
+	// CountEvery is how often a shard counts, and how often its witnesses hear of that.
+	CountEvery = time.Second
+	// refillPoll is the least time between two looks for records that have refilled.
+	refillPoll = 100 * time.Millisecond
+	// wholePoll is the most time between two questions of whether all have.
+	wholePoll = 30 * time.Second
+)
+
+// An entry is what a shard keeps in its own store.
+type entry struct {
+	History History `json:"history"`
+	// Location is where an outside store was when the entry was written.
+	Location string `json:"location,omitempty"`
+}
+
+const version = 1
+
+var entryKey = []byte("history")
+
+// partitionOf has the shard's number in it, because shards may share a table.
+func partitionOf(number int) string { return "$progress/" + strconv.Itoa(number) }
+
+func seal(v any, name string) []byte {
+	body, _ := json.Marshal(v) // it holds only numbers and strings
+	return codec.Seal(body, version, []byte(name))
+}
+
+func unseal(sealed []byte, name string, v any) error {
+	body, err := codec.Open(sealed, version, []byte(name))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, v)
+}
+
+// readEntry returns a shard's entry, and the page that it was on. One that is damaged
+// shows nothing, so the disk is judged as an empty one is.
+func readEntry(ctx context.Context, st store.Store, number int) (e entry, page store.Page, err error) {
+	page, err = st.Read(ctx, store.Key(partitionOf(number), entryKey))
+	if err == nil && len(page.Items) > 0 {
+		err = unseal(page.Items[0].Value, partitionOf(number), &e)
+	}
+	if errors.Is(err, codec.ErrDamaged) {
+		return entry{}, page, nil
+	}
+	return e, page, err
+}
+
+// A disk is a shard's open store, whose boot never changes.
+type disk struct {
+	store.Store
+	lister store.Lister // nil if the store is none
+	cfg    shard.Config
+	up     *httpjson.Client
+
+	claim   store.Claim // on its entry
+	history History
+	whole   atomic.Bool // every group has been seen to have its record here
+}
+
+// Gate returns the [shard.Gate] that has the shard's own `up` judge its disk.
+func Gate(cfg shard.Config, up *httpjson.Client) shard.Gate {
+	return func(ctx context.Context, st store.Store) (func(context.Context) error, error) {
+		d := &disk{Store: st, cfg: cfg, up: up}
+		d.lister, _ = st.(store.Lister)
+		return d.keepCounting, d.admit(ctx)
+	}
+}
+
+// admit returns nil once the disk may serve. Until then it changes no record.
+func (d *disk) admit(ctx context.Context) error {
+	found, page, err := readEntry(ctx, d, d.cfg.Number)
+	if err != nil {
+		return err
+	}
+	var v Verdict
+	if err := d.call(ctx, judgePath, found.History, &v); err != nil {
+		return err
+	}
+	if err := d.markLosses(ctx, found.History, v); err != nil {
+		return err
+	}
+	d.history = v.Begin(found.History, page.Boot)
+	d.whole.Store(d.lister == nil)
+	d.claim, err = d.Claim(ctx, store.Bid{Partition: partitionOf(d.cfg.Number), Incarnation: page.Incarnation + 1, Token: rand.Uint64()})
+	return err
+}
+
+// call tells the shard's `up` of a history.
+func (d *disk) call(ctx context.Context, path string, h History, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, coldPatience+3*askTimeout)
+	defer cancel()
+	err := d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, report{d.cfg.Number: h}, answer)
+	if problem, ok := errors.AsType[*httpjson.Problem](err); ok {
+		return errors.New(problem.Detail)
+	}
+	return err
+}
+
+// markLosses marks the records that a verdict finds lost. Their logs stay, for an operator
+// who accepts the loss. A crash leaves the history as it was, so the rest are marked next time.
+func (d *disk) markLosses(ctx context.Context, found History, v Verdict) error {
+	if len(v.Missed) == 0 || d.cfg.AcceptsLoss() {
+		return nil
+	}
+	evidence := fmt.Sprintf("it has counted to %d, and the shard has been seen to count to %d", found.Count(), v.Missed.Count())
+	if d.lister == nil && len(found) > 0 {
+		return fmt.Errorf("its --store is behind: %s. Give the right one, or restore the data folders too", evidence)
+	}
+	partitions, err := d.partitions(ctx)
+	if err != nil {
+		return err
+	}
+	var marked atomic.Bool
+	marks, marking := errgroup.WithContext(ctx)
+	marks.SetLimit(32)
+	for _, p := range partitions {
+		if v.Loses(p) {
+			marks.Go(func() error {
+				wasIntact, err := provision.MarkLost(marking, d, p)
+				if wasIntact {
+					marked.Store(true)
+				}
+				return err
+			})
+		}
+	}
+	err = marks.Wait()
+	if marked.Load() {
+		slog.Error("the shard's disk is behind, so its records count as lost", "shard", d.cfg.Number, "evidence", evidence)
+	}
+	return err
+}
+
+func (d *disk) partitions(ctx context.Context) ([]string, error) {
+	if d.lister == nil {
+		return nil, nil
+	}
+	return d.lister.Partitions(ctx)
+}
+
+// keepCounting counts until ctx is done, or the store is no longer the one that was judged. It
+// rides out any other failure, such as a full disk.
+func (d *disk) keepCounting(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	beginToAsk := sync.OnceFunc(func() { go d.awaitWhole(ctx) })
+	var counted time.Time
+	for ctx.Err() == nil {
+		began := time.Now()
+		refilled := d.refilled(ctx)
+		pause := max(refillPoll, 10*time.Since(began)) // so that looking takes a tenth of the time at most
+		switch {
+		case len(refilled) == 0:
+		case len(d.history) == 1: // the shard has never had another disk, so it owes nothing
+			d.whole.Store(true)
+		default:
+			beginToAsk()
+		}
+		if len(refilled) > 0 || time.Since(counted) >= CountEvery {
+			counted = time.Now()
+			switch err := d.count(ctx, refilled); {
+			case errors.Is(err, store.ErrFenced):
+				return ErrInUse
+			case errors.Is(err, store.ErrRestarted):
+				return err
+			}
+		}
+		if !d.history.last().Partial {
+			pause = CountEvery
+		}
+		sleep(ctx, min(pause, CountEvery))
+	}
+	return nil
+}
+
+// count takes the history one step on, and tells the witnesses of it once it is on the disk.
+func (d *disk) count(ctx context.Context, refilled []string) error {
+	if d.history.last().Count == 0 {
+		if err := d.publish(ctx, d.history); err != nil {
+			return err
+		}
+	}
+	d.history = d.history.Advance(refilled, d.whole.Load())
+	return d.publish(ctx, d.history)
+}
+
+func (d *disk) publish(ctx context.Context, h History) error {
+	writing, cancel := context.WithTimeout(ctx, store.Timeout)
+	defer cancel()
+	value := seal(entry{h, d.cfg.Location()}, d.claim.Partition)
+	if err := d.Write(writing, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
+		return err
+	}
+	return d.call(ctx, countPath, h, nil)
+}
+
+// refilled returns the records that a partial run has come to hold. A failure leaves one for the next look.
+func (d *disk) refilled(ctx context.Context) []string {
+	run := d.history.last()
+	if !run.Partial {
+		return nil
+	}
+	partitions, _ := d.partitions(ctx)
+	return slices.DeleteFunc(partitions, func(p string) bool {
+		if _, held := slices.BinarySearch(run.Holds, p); held {
+			return true
+		}
+		intact, _ := provision.IsIntact(ctx, d, p)
+		return !intact
+	})
+}
+
+// awaitWhole waits until every group that is placed on the shard has its record there. The
+// store alone cannot tell, since it has no trace of a group that has not run on it.
+func (d *disk) awaitWhole(ctx context.Context) {
+	for wait := CountEvery; !d.whole.Load() && sleep(ctx, wait); wait = min(2*wait, wholePoll) {
+		var r shard.Redundancy
+		err := d.up.Get(ctx, d.cfg.Admin, fmt.Sprint(shard.RedundancyPath, d.cfg.Number), &r)
+		d.whole.Store(err == nil && r.Refilled)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+var (
+	// ErrInUse means that another process is serving a shard from the same outside store.
+	ErrInUse = errors.New("another cluster is running on it, from a copy of this one's data folder or on another machine")
+	// ErrOriginal means that an outside store is not a copy, but the very one that a shard last ran on.
+	ErrOriginal = errors.New("it is the very store that the cluster last ran on, and not a copy")
+)
+
+// CheckIdle returns ErrInUse if a shard is counting in an outside store. With wantCopy it returns
+// ErrOriginal if the store has the boot or the location under which one last did. A copy has neither.
+//
+// Two sets of workers on one store would fence each other. That gives no wrong answer, but
+// it stalls bookings, and makes a trial's real.
+func CheckIdle(ctx context.Context, st store.Store, cfg shard.Config, remembered History, wantCopy bool) error {
+	const lag = 3 // steps by which a machine's own folder may have been behind when it was killed
+	first, page, err := readEntry(ctx, st, cfg.Number)
+	if err != nil || len(first.History) == 0 || !wantCopy && first.History.Count() <= remembered.Count()+lag {
+		return err
+	}
+	sleep(ctx, 5*CountEvery/2)
+	second, _, err := readEntry(ctx, st, cfg.Number)
+	switch {
+	case err != nil:
+		return err
+	case second.History.Count() != first.History.Count():
+		return ErrInUse
+	case wantCopy && (first.History.latest().Boot == page.Boot || first.Location != "" && first.Location == cfg.Location()):
+		return ErrOriginal
+	}
+	return nil
+}

@@ -1,0 +1,27 @@
+package progress
+
+import (
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+)
+
+func sealed[T any](name string) golden.Format[T] {
+	return golden.Format[T]{
+		Encode: func(v T) []byte { return seal(v, name) },
+		Decode: func(sample []byte) (v T, err error) {
+			err = unseal(sample, name, &v)
+			return v, err
+		},
+	}
+}
+
+func TestFormatOfHistories(t *testing.T) {
+	g := golden.Open(t, "histories")
+	h := History{{Boot: 1 << 63, Count: 100, Ended: true}, {Boot: 7, Count: 102, Partial: true, Holds: []string{"$catalog/1"}}}
+	g.Pin("where shard 3 keeps its own", golden.Table{{partitionOf(3), string(entryKey)}}.Bytes())
+	sealed[entry](partitionOf(3)).Pin(g, "its own", entry{History: h, Location: "db1:5432/mayfly"})
+	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's", report{3: h})
+	g.Pin("the paths between machines", golden.Table{{recallPath, mirrorPath}}.Bytes())
+}

@@ -1,0 +1,239 @@
+// Package progress decides whether a disk may serve as a shard, and which of its records
+// count as lost.
+//
+// A disk cannot know that it is an old one. So a shard counts the seconds that it has
+// served, in its own store, and then tells witnesses: its machine's data folder, and those
+// of the seeds. The disk is always written first, so a witness that knows more than a disk
+// has seen another. No write of a record waits for any of this.
+//
+// Before a shard serves, its disk is judged by what the witnesses know. One that is behind
+// has its records marked as lost, and package rejoin does the rest: a minority refills, and
+// a majority waits. One that has run where the witnesses did not see it is refused, because
+// the log of a copy of the cluster could win an election here.
+//
+// This file is the rule, and is pure. disk.go is the shard's part, and witness.go is `up`'s.
+package progress
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Run is how far a shard came under one boot.
+type Run struct {
+	Boot store.Boot `json:"boot"`
+	// Count goes on from run to run. It is zero until the witnesses know of the run, so that
+	// no crash leaves a disk with a past that they have never heard of.
+	Count uint64 `json:"count"`
+	// Ended says that the same disk went on from exactly Count, under another boot.
+	Ended bool `json:"ended,omitempty"`
+	// Partial says that the disk was still refilling, and has had only the records in Holds.
+	// An empty stand-in thus takes nothing from the real disk but what it has refilled.
+	Partial bool     `json:"partial,omitempty"`
+	Holds   []string `json:"holds,omitempty"` // partitions, sorted
+}
+
+// A History lists a shard's runs, on whatever disks, with the latest last. An empty disk has none.
+type History []Run
+
+// maxRuns bounds a history. A disk from before so many restarts of its shard is refused.
+const maxRuns = 64
+
+// Count returns how far the shard has come.
+func (h History) Count() (count uint64) {
+	for _, r := range h {
+		count = max(count, r.Count)
+	}
+	return count
+}
+
+func (h History) index(boot store.Boot) int {
+	return slices.IndexFunc(h, func(r Run) bool { return r.Boot == boot })
+}
+
+// find returns the run under a boot, and whether there is one.
+func (h History) find(boot store.Boot) (Run, bool) {
+	i := h.index(boot)
+	if i < 0 {
+		return Run{}, false
+	}
+	return h[i], true
+}
+
+// last returns the last run, or else the zero Run.
+func (h History) last() Run {
+	if len(h) == 0 {
+		return Run{}
+	}
+	return h[len(h)-1]
+}
+
+// latest returns the last run that has been counted, or else the zero Run.
+func (h History) latest() Run {
+	for _, r := range slices.Backward(h) {
+		if r.Count > 0 {
+			return r
+		}
+	}
+	return Run{}
+}
+
+// reaches reports whether a disk with this history has nothing to learn from a run.
+func (h History) reaches(r Run) bool {
+	own, known := h.find(r.Boot)
+	switch {
+	case !known && len(h) == maxRuns:
+		return r.Count <= h[0].Count // it has been forgotten
+	case known && !own.Ended && own.Boot != h.last().Boot:
+		return true // the disk gave up its records for this run once, however far it went
+	}
+	return r.Count <= own.Count
+}
+
+// heldRecords reports whether any of the runs can have taken a write.
+func (h History) heldRecords() bool {
+	return slices.ContainsFunc(h, func(r Run) bool { return r.Count > 0 && (!r.Partial || len(r.Holds) > 0) })
+}
+
+// lacks returns the runs of another history that h does not reach.
+func (h History) lacks(other History) History {
+	return slices.DeleteFunc(slices.Clone(other), h.reaches)
+}
+
+// explains reports whether a witness with this history can account for a disk's latest run.
+// A witness may lag, unless it has been told where the run ended.
+func (h History) explains(r Run) bool {
+	seen, known := h.find(r.Boot)
+	return r.Count == 0 || known && !(seen.Ended && seen.Count < r.Count)
+}
+
+// A Witness is what one machine remembers of a shard.
+type Witness struct {
+	Host    string
+	History History
+	// Vouches says that its word is enough for a run. A machine's own is not, unless it is the
+	// only one: the whole data folder may have come from a copy.
+	Vouches bool
+}
+
+var (
+	// ErrForked means that a disk and the witnesses each know of a run that the other does not.
+	ErrForked = errors.New("it was last used by another copy of this cluster")
+	// ErrAhead means that a disk has all that the witnesses know of, and a run besides.
+	ErrAhead = errors.New("it was last used by another copy of this cluster, or the data folders are older than it is")
+)
+
+// A Verdict lets a disk serve.
+type Verdict struct {
+	// Missed has the runs that took place on other disks, or on this one before it went back in time.
+	Missed History `json:"missed"`
+	// Heard has the runs that the witnesses were told of, and never saw counted.
+	Heard History `json:"heard"`
+}
+
+// Judge decides whether a disk may serve. With trusted, one that is only ahead may.
+func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
+	var (
+		v                  Verdict
+		informed, objected []Witness
+		vouched            bool
+		last               = disk.latest()
+	)
+	for _, w := range witnesses {
+		if w.History.heldRecords() {
+			informed = append(informed, w)
+		}
+		missed, explained := disk.lacks(w.History), w.History.explains(last)
+		if missed.heldRecords() && !explained {
+			// If few say so, it is they that have been in a copy, and they must not make this disk lost.
+			objected = append(objected, w)
+			continue
+		}
+		vouched = vouched || w.Vouches && explained
+		v.Missed = merge(v.Missed, missed)
+		v.Heard = merge(v.Heard, slices.DeleteFunc(slices.Clone(w.History), func(r Run) bool { return r.Count > 0 }))
+	}
+	switch {
+	case 2*len(objected) > len(informed):
+		return Verdict{}, refusal(ErrForked, last, objected)
+	case len(informed) > 0 && last.Count > 0 && !vouched && !trusted:
+		return Verdict{}, refusal(ErrAhead, last, informed)
+	}
+	return v, nil
+}
+
+func refusal(reason error, last Run, witnesses []Witness) error {
+	evidence := fmt.Sprintf("it counted to %d under boot %x", last.Count, last.Boot)
+	for _, w := range witnesses {
+		seen := w.History.latest()
+		evidence += fmt.Sprintf("; %s saw the shard count to %d under boot %x", w.Host, seen.Count, seen.Boot)
+	}
+	return fmt.Errorf("%w: %s. It may hold the newest data, so do not empty it: see \"A shard stays down\" in the runbook", reason, evidence)
+}
+
+// Loses reports whether a record has been kept, for a time, on another disk than the one judged.
+func (v Verdict) Loses(partition string) bool {
+	return slices.ContainsFunc(v.Missed, func(r Run) bool {
+		_, held := slices.BinarySearch(r.Holds, partition)
+		return held || !r.Partial
+	})
+}
+
+// Begin returns the history with which a disk goes on under a boot, once the records that
+// it has lost are marked. It takes in what the disk missed, so each loss is marked once.
+func (v Verdict) Begin(disk History, boot store.Boot) History {
+	own := disk.last()
+	next := Run{Boot: boot, Partial: own.Partial || len(v.Missed) > 0 || len(disk) == 0}
+
+	h := merge(disk, slices.Concat(v.Missed, v.Heard))
+	switch i := h.index(own.Boot); {
+	case i < 0 || h[i].Count != own.Count: // the disk is empty, or the run went on without it
+	case own.Count == 0:
+		h = slices.Delete(h, i, i+1) // so that a shard that keeps crashing forgets nothing
+	default:
+		h[i].Ended = true
+	}
+	// An outside store keeps its boot when its shard restarts, and the run goes on.
+	if earlier, resumes := h.find(boot); resumes {
+		next.Count, next.Holds = earlier.Count, earlier.Holds
+		next.Partial = next.Partial && earlier.Partial
+		h = slices.DeleteFunc(h, func(r Run) bool { return r.Boot == boot })
+	}
+	h = append(h, next)
+	return h[max(0, len(h)-maxRuns):]
+}
+
+// merge returns the runs of both histories in order of count, each as far as either knows it.
+func merge(a, b History) History {
+	all := slices.Concat(a, b)
+	slices.SortStableFunc(all, func(x, y Run) int { return cmp.Compare(y.Count, x.Count) })
+	var merged History
+	for _, r := range all {
+		if merged.index(r.Boot) < 0 {
+			merged = append(merged, r)
+		}
+	}
+	slices.Reverse(merged)
+	return merged
+}
+
+// Advance returns the history one step further on. holds lists the records that are not
+// lost, and whole says that the shard should have no others.
+func (h History) Advance(holds []string, whole bool) History {
+	next := slices.Clone(h)
+	run := &next[len(next)-1]
+	run.Count = h.Count() + 1
+	if run.Partial && !whole {
+		run.Holds = slices.Compact(slices.Sorted(slices.Values(slices.Concat(run.Holds, holds))))
+		return next
+	}
+	// Whoever lacks an earlier run lacks this one too, so their lists have no more use.
+	for i := range next {
+		next[i].Partial, next[i].Holds = false, nil
+	}
+	return next
+}

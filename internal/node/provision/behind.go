@@ -1,0 +1,55 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// This file is for a shard, which looks at its own store and knows nothing of groups.
+
+// IsIntact reports whether a partition holds a record that is not lost.
+func IsIntact(ctx context.Context, st store.Store, partition string) (bool, error) {
+	page, err := st.Read(ctx, wal.Newest(partition))
+	if err != nil {
+		return false, err
+	}
+	return showsIntact(partition, page)
+}
+
+func showsIntact(partition string, newest store.Page) (bool, error) {
+	if len(newest.Items) == 0 {
+		return false, nil
+	}
+	head, err := wal.DecodeHead(partition, newest.Items[0])
+	if errors.Is(err, codec.ErrDamaged) {
+		return false, nil
+	}
+	return err == nil && !head.Lost(), err
+}
+
+// MarkLost makes the record in a partition count as lost, if it has one that does not yet. The
+// log stays, for an operator who accepts the loss. Nobody else may be writing to the store.
+func MarkLost(ctx context.Context, st store.Store, partition string) (wasIntact bool, _ error) {
+	page, err := st.Read(ctx, wal.Newest(partition))
+	if err != nil {
+		return false, err
+	}
+	intact, err := showsIntact(partition, page)
+	if !intact {
+		return false, err
+	}
+	claim, err := st.Claim(ctx, store.Bid{Partition: partition, Incarnation: page.Incarnation + 1, Token: rand.Uint64()})
+	if err != nil {
+		return true, err
+	}
+	value, err := wal.MarkLost(claim, page.Items[0])
+	if err != nil {
+		return true, err
+	}
+	return true, st.Write(ctx, claim, store.Batch{Puts: []store.Item{value}})
+}
