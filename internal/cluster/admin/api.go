@@ -21,6 +21,7 @@ type Routes struct {
 // /v1/routes/{route}.
 type Route struct {
 	Route   string `json:"route"`
+	ID      string `json:"id"`      // a route that is deleted and made again has another, and starts its terms afresh
 	Machine string `json:"machine"` // the name of its state machine
 	Version uint32 `json:"version"` // of that machine: the highest in any node's log
 	Term    uint64 `json:"term"`

@@ -102,7 +102,7 @@ func (s *Server) askKeepers(ctx context.Context, name string) (routes map[group.
 }
 
 func describe(g keeper.GroupView, hosts map[string]string) Route {
-	r := Route{Route: g.Name, Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g)}
+	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g)}
 	for _, n := range g.Nodes {
 		var trouble string
 		if !g.Serving || n.Cause.Abnormal() {
@@ -130,7 +130,7 @@ func (s *Server) describeListed(g group.Group) Route {
 
 // unstaffed describes a group that no keeper has spoken for.
 func unstaffed(g group.Group) Route {
-	r := Route{Route: g.Name, Machine: g.Machine, Version: g.Version, Trouble: unreported}
+	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Trouble: unreported}
 	for _, n := range g.Nodes() {
 		r.Nodes = append(r.Nodes, Node{Node: int(n), Role: Absent, StoreShard: topology.ID(topology.Store, g.Shard(n))})
 	}

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -20,7 +21,8 @@ type watcher struct {
 	resting atomic.Bool // while the cost of an idle cluster is measured
 
 	mu   sync.Mutex
-	seen map[reign]string // the worker
+	seen map[reign]string  // the worker
+	ids  map[string]string // the first that each route was seen with
 }
 
 // A reign is one incarnation's lead of one term.
@@ -32,7 +34,7 @@ type reign struct {
 func watch(ctx context.Context, t *bench.Target, load *bench.Load) *watcher {
 	ctx, cancel := context.WithCancel(ctx)
 	var done sync.WaitGroup
-	w := &watcher{seen: map[reign]string{}, stop: func() { cancel(); done.Wait() }}
+	w := &watcher{seen: map[reign]string{}, ids: map[string]string{}, stop: func() { cancel(); done.Wait() }}
 	done.Go(func() {
 		for every := max(200*time.Millisecond, time.Duration(t.Routes)*time.Millisecond); bench.Sleep(ctx, every) == nil; {
 			if !w.resting.Load() {
@@ -48,14 +50,26 @@ func (w *watcher) note(view []admin.Route, load *bench.Load) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, route := range view {
+		name := w.name(route)
 		for _, n := range route.Nodes {
-			r := reign{route.Route, history.Sighting{Term: n.Term, Incarnation: n.Incarnation, Node: uint8(n.Node)}}
+			r := reign{name, history.Sighting{Term: n.Term, Incarnation: n.Incarnation, Node: uint8(n.Node)}}
 			if _, ok := w.seen[r]; !ok && n.Role == "leader" {
 				w.seen[r] = n.Worker
 				load.Sighted(r.route, r.Sighting)
 			}
 		}
 	}
+}
+
+// name returns a route's name in the history. One that somebody has deleted and made again
+// is another group, with terms of its own.
+func (w *watcher) name(route admin.Route) string {
+	first := cmp.Or(w.ids[route.Route], route.ID)
+	w.ids[route.Route] = first
+	if route.ID == first {
+		return route.Route
+	}
+	return route.Route + "." + route.ID
 }
 
 func (w *watcher) reigns() map[reign]string {
