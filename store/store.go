@@ -26,6 +26,9 @@ type Boot uint64
 // An Incarnation numbers the claims on one partition, from 1.
 type Incarnation uint64
 
+// LastIncarnation is the one that no bid can beat. A partition that has it is closed for good.
+const LastIncarnation Incarnation = 1<<64 - 1
+
 // A Bid asks for a claim. It wins if Incarnation is above the partition's
 // counter, which it then replaces. Token is random, so that a bidder who
 // repeats a bid that already won is told so, and a rival is not.

@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"math"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -16,7 +15,7 @@ func (k *Keeper) forget(g group.Group) {
 	if c == nil || c.byNumber[g.Number] == nil {
 		return
 	}
-	leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{g.ID: math.MaxUint64}}
+	leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{g.ID: store.LastIncarnation}}
 	for _, n := range g.Nodes() {
 		k.out.Send(g.Slot(n).Address(), leave)
 	}

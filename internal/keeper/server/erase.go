@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -41,7 +40,7 @@ func erase(ctx context.Context, c *catalog.Client, shards store.Shards, g group.
 // eraseRecord takes the last claim that there can be on a partition, and deletes its items.
 // Every eraser makes the same bid, and a store lets a bid that has won win again.
 func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition string) error {
-	bid := store.Bid{Partition: partition, Incarnation: math.MaxUint64}
+	bid := store.Bid{Partition: partition, Incarnation: store.LastIncarnation}
 	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ func IsIntact(ctx context.Context, st store.Store, partition string) (bool, erro
 }
 
 func showsIntact(partition string, newest store.Page) (bool, error) {
-	if len(newest.Items) == 0 {
+	if len(newest.Items) == 0 || newest.Incarnation == store.LastIncarnation { // empty, or being erased
 		return false, nil
 	}
 	head, err := wal.DecodeHead(partition, newest.Items[0])

@@ -127,6 +127,22 @@ func TestAGroupThatHasRunIsNotCreatedAgain(t *testing.T) {
 	b.expect("eeeee")
 }
 
+// Nobody can claim such a record, so a shard that had to mark it would never start.
+func TestAHalfErasedRecordNeedsNoMark(t *testing.T) {
+	b := newBed(t, 1)
+	if err := b.create(b.inspect()); err != nil {
+		t.Fatal(err)
+	}
+	b.run()
+	disk, partition := b.shards[0].Load(), b.group.Partition(1)
+	if _, err := disk.Claim(t.Context(), store.Bid{Partition: partition, Incarnation: store.LastIncarnation}); err != nil {
+		t.Fatal(err)
+	}
+	if wasIntact, err := MarkLost(t.Context(), disk, partition); wasIntact || err != nil {
+		t.Errorf("got %v, %v", wasIntact, err)
+	}
+}
+
 func TestOnlyTheLossOfAMajorityIsAccepted(t *testing.T) {
 	for _, size := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {

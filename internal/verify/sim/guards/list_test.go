@@ -767,7 +767,7 @@ var guards = []guard{
 	},
 	{
 		name:  "an erased record can never be claimed",
-		edits: []edit{{"internal/keeper/server/erase.go", "math.MaxUint64", "math.MaxUint32"}},
+		edits: []edit{{"internal/keeper/server/erase.go", "store.LastIncarnation", "1 << 32"}},
 		test:  test{"internal/keeper/server", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
 	},
 	{
