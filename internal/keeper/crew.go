@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // A launchReason is why a slot needs a new worker. The more pressing come first.
@@ -32,11 +32,10 @@ func (w launchReason) String() string {
 func (w launchReason) relieves() bool { return w >= repair }
 
 const (
-	handover      = 2 * time.Second       // to allow for one, however few its nodes
-	handoverNode  = 25 * time.Millisecond // and for each node
-	handoverCalls = 12                    // and store calls: the old leader's handover, then a claim and a read
-	// coalesce is how long a lack must last, so that one launch repairs many.
-	coalesce = 250 * time.Millisecond
+	// handoverNode is the time to allow for each node of a handover.
+	handoverNode = 25 * time.Millisecond
+	// pollEvery is how often a crew is reconciled while any of its slots waits for anything.
+	pollEvery = health.Retry / 2
 )
 
 // A crew is what the keeper knows of five slots and the groups that they run.
@@ -79,51 +78,72 @@ func (k *Keeper) reconcile(c *crew) {
 	if !k.active() {
 		return // every crew is reconciled when it is active again
 	}
-	a := k.agenda()
 	for i := range c.slots {
-		s := &c.slots[i]
-		k.sweep(s, &a)
-		if l := s.launch; l != nil && a.reached(max(l.at, k.membership.since)+k.launchTimeout(c)) {
-			k.opt.Logger.Warn("a launch was never heard from", "slot", s.Slot, "invocation", l.invocation)
-			k.totals.Unheard++
-			s.unheard(l.launcher.host, a.now)
-			s.endLaunch()
-			s.fail()
-		}
-		lacking := s.staff > 0 && s.holder == nil
-		if lacking && !s.lacking {
-			s.lacksSince = a.now
-		}
-		if s.lacking = lacking; s.settled() {
-			s.busyUntil = 0
+		k.sweep(&c.slots[i])
+		k.checkLaunch(&c.slots[i])
+	}
+	needed, down := k.neededForQuorum(c), c.down()
+	for i := range c.slots {
+		k.checkStaff(&c.slots[i], needed[i] || down)
+	}
+
+	var reasons [group.MaxNodes]launchReason
+	retires := k.plan(c)
+	k.fill(c, needed, &reasons)
+	k.renew(c, retires, &reasons)
+	for i := range c.slots {
+		if s := &c.slots[i]; !s.launching() {
+			k.setLaunchReason(s, reasons[i])
 		}
 	}
-	var next [group.MaxNodes]launchReason
-	k.fill(c, &next, &a)
-	k.renew(c, &next, &a)
-	for i := range c.slots {
-		k.setLaunchReason(&c.slots[i], next[i])
-	}
-	a.set(c.timer)
+	c.timer.Reset(max(k.quietUntil(c, retires)-k.loop.Now(), pollEvery))
 }
 
-// launchTimeout is how long a launch may take to report. A second launch made
-// too soon does little harm: it carries the same bids. So a group that is down
-// waits less, unless the platform is slow for everyone and would only get slower.
-func (k *Keeper) launchTimeout(c *crew) time.Duration {
-	wait := 2 * time.Second
-	if c.down() {
-		wait = min(wait, time.Second/2+k.queue.lastStart)
+// quietUntil returns the first moment at which the passing of time could matter to a crew.
+func (k *Keeper) quietUntil(c *crew, retires [group.MaxNodes]time.Duration) time.Duration {
+	until := k.loop.Now() + health.Absence
+	for i := range c.slots {
+		s := &c.slots[i]
+		if s.size == 0 {
+			continue
+		}
+		if s.holder == nil || s.staff > 1 || s.launching() || s.holder.rollCall.open || k.reasonToMove(s) != nil {
+			return 0
+		}
+		until = min(until, s.holder.heard+health.Silence, retires[i])
 	}
-	return wait + 3*k.opt.ColdStart
+	return until
+}
+
+// checkLaunch gives up a launch that has not reported. A second launch made too soon does
+// little harm: it carries the same bids. So a group that is down waits less, unless the
+// platform is slow for everyone and would only get slower.
+func (k *Keeper) checkLaunch(s *slot) {
+	if !s.launching() {
+		return
+	}
+	timeout := 2 * health.Stall
+	if s.crew.down() {
+		timeout = min(timeout, health.Doubt+k.queue.lastStart)
+	}
+	now := k.loop.Now()
+	if now < max(s.launch.at, k.membership.since)+timeout+3*k.opt.ColdStart {
+		return
+	}
+	k.opt.Logger.Warn("a launch was never heard from", "slot", s.Slot, "invocation", s.launch.invocation)
+	k.totals.Unheard++
+	s.launch.launcher.host.blame(launchUnheard, now)
+	k.endLaunch(s)
+	s.fail()
 }
 
 func (c *crew) down() bool { return slices.ContainsFunc(c.groups, (*crewGroup).down) }
 
-// fill finds the slots that have no worker, and marks as many of them as it
-// takes to bring every group back to a quorum.
-func (k *Keeper) fill(c *crew, next *[group.MaxNodes]launchReason, a *agenda) {
-	var needed [group.MaxNodes]bool
+// empty reports whether a slot has nodes, and no worker that the keeper knows of or awaits.
+func (s *slot) empty() bool { return s.size > 0 && s.staff == 0 && !s.launching() }
+
+// neededForQuorum returns as many empty slots as it takes to bring every group back to a quorum.
+func (k *Keeper) neededForQuorum(c *crew) (needed [group.MaxNodes]bool) {
 	for size, present := range c.sizes {
 		if !present {
 			continue
@@ -132,107 +152,132 @@ func (k *Keeper) fill(c *crew, next *[group.MaxNodes]launchReason, a *agenda) {
 		for i := range size {
 			// A worker whose shard is down is alive, but is no help.
 			s := &c.slots[i]
-			stuck := s.holder != nil && s.voting == 0 && s.holder.Age > silence
-			if s.staff > 0 && !stuck || s.launch != nil || needed[i] {
+			stuck := s.holder != nil && s.voting == 0 && s.holder.Age > health.Absence
+			if s.staff > 0 && !stuck || s.launching() || needed[i] {
 				short--
 			}
 		}
 		for i := 0; i < size && short > 0; i++ {
-			if s := &c.slots[i]; s.staff == 0 && s.launch == nil && !needed[i] && a.now >= s.notBefore {
+			if s := &c.slots[i]; s.empty() && !needed[i] && k.loop.Now() >= s.notBefore {
 				needed[i] = true
 				short--
 			}
 		}
 	}
-	down := c.down()
-	for i := range c.slots {
-		s := &c.slots[i]
-		if s.size == 0 || s.staff > 0 || s.launch != nil || !k.vacant(s, needed[i] || down, a) || !a.reached(s.notBefore) {
-			continue
-		}
-		if next[i] = vacancy; needed[i] {
-			next[i] = quorum
-		}
+	return needed
+}
+
+// checkStaff notes when a slot began to lack nodes, and when its handover is over. If it
+// seems empty, it finds out whether it is.
+func (k *Keeper) checkStaff(s *slot, hurry bool) {
+	now := k.loop.Now()
+	switch {
+	case !s.lacking():
+		s.lacksSince = 0
+	case s.lacksSince == 0:
+		s.lacksSince = now
+	}
+	if s.settled() {
+		s.busyUntil = 0
+	}
+	if s.empty() && !s.knownVacant {
+		k.checkVacancy(s, hurry)
 	}
 }
 
-// vacant reports whether a slot with no known worker really has none. Unless
-// the keeper is in a hurry it waits for a regular report too, in case the roll
-// call was lost.
-func (k *Keeper) vacant(s *slot, hurry bool, a *agenda) bool {
-	if s.knownVacant {
-		return true
-	}
-	if !s.rollCall.open && len(s.workers) == 0 && k.listening(s, a.now) > silence {
+// checkVacancy calls the roll of a slot. Unless the keeper is in a hurry it waits for a
+// regular report too, in case the roll call was lost.
+func (k *Keeper) checkVacancy(s *slot, hurry bool) {
+	if !s.rollCall.open && len(s.workers) == 0 && k.listening(s) > health.Absence {
 		s.knownVacant = true // a new group
-		return true
+		return
 	}
-	asked := k.call(s, &s.rollCall, a)
-	wait := rollCallTimeout
-	if !hurry {
-		wait = mail.ReportEvery + rollCallTimeout
+	k.callRoll(s, &s.rollCall)
+	timeout := health.Silence
+	if hurry {
+		timeout = health.Doubt
 	}
 	// While a crowd's answers are still coming in, this slot's may be among them.
-	s.knownVacant = a.reached(min(max(asked+wait, k.membership.lastFound+rollCallRetry), asked+silence))
-	return s.knownVacant
+	crowded := min(k.membership.lastFound+health.Doubt, s.rollCall.first+health.Absence)
+	s.knownVacant = k.loop.Now() >= max(s.rollCall.first+timeout, crowded)
 }
 
 // listening returns for how long the keeper has been able to hear a slot's workers.
-func (k *Keeper) listening(s *slot, now time.Duration) time.Duration {
-	return now - max(s.crew.bucket.taken, k.membership.since)
+func (k *Keeper) listening(s *slot) time.Duration {
+	return k.loop.Now() - max(s.crew.bucket.taken, k.membership.since)
 }
 
-// renew finds the slots whose workers should hand over. Each handover takes its
-// nodes out for a moment, so they take turns: retirements one at a time, and
-// repairs, which a new group is waiting for, two.
-func (k *Keeper) renew(c *crew, next *[group.MaxNodes]launchReason, a *agenda) {
-	retires := k.plan(c)
-	due := make([]*slot, 0, group.MaxNodes)
-	busy := 0
+// fill finds the slots that have no worker.
+func (k *Keeper) fill(c *crew, needed [group.MaxNodes]bool, reasons *[group.MaxNodes]launchReason) {
 	for i := range c.slots {
 		s := &c.slots[i]
+		if !s.empty() || !s.knownVacant || k.loop.Now() < s.notBefore {
+			continue
+		}
+		reasons[i] = vacancy
+		if needed[i] {
+			reasons[i] = quorum
+		}
+	}
+}
+
+// renew finds the slots whose workers should hand over. Each handover takes its nodes out
+// for a moment, so they take turns: retirements one at a time, and the rest two. A group
+// that is down has nothing to lose, so what it waits for takes no turn.
+func (k *Keeper) renew(c *crew, retires [group.MaxNodes]time.Duration, reasons *[group.MaxNodes]launchReason) {
+	var (
+		due  = make([]*slot, 0, group.MaxNodes)
+		why  [group.MaxNodes]launchReason
+		busy int
+	)
+	for i := range c.slots {
+		s := &c.slots[i]
+		why[i] = k.whyRenew(s, retires[i])
 		switch {
-		case s.stranded() && s.launch == nil && a.reached(max(s.lacksSince+coalesce, s.notBefore)):
-			next[i] = repair // it has nothing to wait its turn for
+		case why[i] == repair && s.stranded(), why[i] == relocation && c.down():
+			reasons[i] = why[i]
 			busy++
-		case s.launch == nil && k.misplaced(s, a) && (c.down() || a.reached(s.busyUntil)):
-			due = append(due, s)
-		case !a.reached(s.busyUntil):
+		case s.launching(), k.loop.Now() < s.busyUntil:
 			busy++
-		case s.staff == 0 || s.launch != nil || !a.reached(s.notBefore):
-		case s.lacking:
-			if a.reached(max(s.lacksSince+coalesce, s.launched+time.Second)) {
-				due = append(due, s)
-			}
-		case a.reached(retires[i]):
+		case why[i] != nothing:
 			due = append(due, s)
 		}
 	}
-	slices.SortStableFunc(due, func(x, y *slot) int { return cmp.Compare(x.turn(), y.turn()) })
+	slices.SortStableFunc(due, func(x, y *slot) int {
+		return cmp.Or(cmp.Compare(why[x.Node-1], why[y.Node-1]), cmp.Compare(retires[x.Node-1], retires[y.Node-1]))
+	})
 	for _, s := range due {
-		switch {
-		case k.misplaced(s, a) && (busy < 2 || c.down()):
-			next[s.Node-1] = relocation
-		case s.lacking && busy < 2:
-			next[s.Node-1] = repair
-		case !s.lacking && busy < 1:
-			next[s.Node-1] = retirement
+		if reason := why[s.Node-1]; busy == 0 || busy == 1 && reason != retirement {
+			reasons[s.Node-1] = reason
 		}
 		busy++
 	}
 }
 
-// turn orders the slots that are due to hand over.
-func (s *slot) turn() time.Duration {
-	if s.lacking || len(s.holder.cutOff) > 0 {
-		return math.MinInt64
+// whyRenew returns why a slot's worker should hand over, if it should.
+func (k *Keeper) whyRenew(s *slot, retires time.Duration) launchReason {
+	now := k.loop.Now()
+	// A lack must last a moment, so that one launch repairs many.
+	lacks := s.lacking() && now >= max(s.lacksSince+health.Doubt, s.notBefore)
+	switch {
+	case s.staff == 0 || s.launching():
+		return nothing
+	case lacks && s.stranded():
+		return repair
+	case k.misplaced(s):
+		return relocation
+	case lacks && now >= s.launched+health.Stall:
+		return repair
+	case s.holder != nil && now >= max(retires, s.notBefore):
+		return retirement
 	}
-	return s.holder.deadline
+	return nothing
 }
 
-// lead is how long a successor needs to start and take over.
+// lead is how long a successor needs to start, take over, and claim and read its records.
 func (k *Keeper) lead(s *slot) time.Duration {
-	return 3*k.opt.ColdStart + handover + time.Duration(s.size)*handoverNode + handoverCalls*s.storeLatency()
+	latency := s.storeLatency()
+	return 3*k.opt.ColdStart + health.Handover(latency) + time.Duration(s.size)*handoverNode + health.Calls(3, latency)
 }
 
 // plan returns when each slot's holder should retire: as late as is safe, except
@@ -254,7 +299,7 @@ func (k *Keeper) plan(c *crew) (retires [group.MaxNodes]time.Duration) {
 		lead := min(k.lead(w.slot), lifetime*2/5)
 		share := (lifetime - lead) / time.Duration(slots)
 		held, step, retires[i] = append(held, i), min(step, share), w.deadline-lead
-		if w.filledVacancy {
+		if w.launchedFor == quorum || w.launchedFor == vacancy {
 			retires[i] -= time.Duration(c.phase * float64(share))
 		}
 	}

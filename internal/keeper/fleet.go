@@ -1,12 +1,13 @@
 package keeper
 
 import (
-	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
@@ -20,24 +21,20 @@ const (
 	// rest is how long a launcher that has throttled a launch is left alone. It
 	// is then given one at a time, so that the first in line gets the next free
 	// start, until it has accepted probation in a row.
-	rest      = 40 * time.Millisecond
+	rest      = health.Retry * 2 / 5
 	probation = 4
-	// listWorkersEvery is the least time between two questions to one launcher.
-	listWorkersEvery = 250 * time.Millisecond
 )
 
 // The fleet is the launchers.
 type fleet struct {
-	byName    map[string]*launcherState
-	hosts     map[string]*hostState // by Launcher.Host
-	open      []*launcherState      // those that can be asked for a worker now
-	failing   int
-	firstHost string // of the first
-	spread    bool   // over more than that one
+	byName  map[string]*launcherState
+	hosts   map[string]*hostState // by Launcher.Host
+	open    []*launcherState      // those that can be asked for a worker now
+	failing int
 }
 
 // mostlyFailing reports whether the keeper may be cut off from the fleet.
-func (f *fleet) mostlyFailing() bool { return f.spread && 2*f.failing > len(f.byName) }
+func (f *fleet) mostlyFailing() bool { return len(f.hosts) > 1 && 2*f.failing > len(f.byName) }
 
 // A launcherState is what the keeper knows of one launcher.
 type launcherState struct {
@@ -56,6 +53,11 @@ type launcherState struct {
 
 func (s *launcherState) load() int { return len(s.workers) + s.starting }
 
+// heardSince reports whether any living worker of a launcher has been heard since a given time.
+func (s *launcherState) heardSince(t time.Duration) bool {
+	return s != nil && slices.ContainsFunc(s.workers, func(w *worker) bool { return w.state == alive && w.heard > t })
+}
+
 // AddLaunchers lets the keeper use more launchers. Known ones are ignored.
 func (k *Keeper) AddLaunchers(launchers ...Launcher) {
 	for _, l := range launchers {
@@ -65,8 +67,6 @@ func (k *Keeper) AddLaunchers(launchers ...Launcher) {
 			}
 			s := &launcherState{Launcher: l, host: k.fleet.hosts[l.Host], index: -1}
 			k.fleet.byName[l.Name] = s
-			k.fleet.firstHost = cmp.Or(k.fleet.firstHost, l.Host)
-			k.fleet.spread = k.fleet.spread || l.Host != k.fleet.firstHost
 			k.reconsider(s)
 		}
 	}
@@ -102,11 +102,11 @@ func (k *Keeper) choose(s *slot) (best *launcherState) {
 		if peer == s {
 			continue
 		}
-		if peer.launch != nil {
+		if peer.launching() {
 			used = append(used, peer.launch.launcher.Host)
 		}
 		for _, w := range peer.workers {
-			if w.has > 0 && w.launcher != nil && (peer.launch == nil || w.launcher.Host != peer.launch.launcher.Host) {
+			if w.has > 0 && w.launcher != nil && (!peer.launching() || w.launcher.Host != peer.launch.launcher.Host) {
 				used = append(used, w.launcher.Host)
 			}
 		}
@@ -117,7 +117,7 @@ func (k *Keeper) choose(s *slot) (best *launcherState) {
 		if len(open) > shortlist {
 			i = k.loop.Rand().IntN(len(open))
 		}
-		r := k.rank(s, open[i], used)
+		r := k.rank(open[i], used)
 		if best == nil || slices.Compare(r[:], bestRank[:]) < 0 {
 			best, bestRank = open[i], r
 		}
@@ -128,32 +128,20 @@ func (k *Keeper) choose(s *slot) (best *launcherState) {
 // A rank is what counts against a launcher, the weightiest first.
 type rank [4]int
 
-// rank weighs a launcher for a slot whose peers run on the used hosts. A host that
-// will probably fail the slot is worse than sharing one; a mere doubt is not. An outage
-// that is over may have marked every host, so those that have failed this slot are
-// worst, and the more so the later. It then tries each in turn.
-func (k *Keeper) rank(s *slot, at *launcherState, used []string) rank {
-	var useless, shared, doubtful int
-	now, m := k.loop.Now(), at.host
-	if now < m.muteUntil {
+// rank weighs a launcher for a slot whose peers run on the used hosts. A host that has
+// lately failed is worse than sharing one; a mere doubt is not.
+func (k *Keeper) rank(at *launcherState, used []string) rank {
+	var shared, doubtful int
+	trouble := at.host.trouble(k.loop.Now())
+	if trouble > linkInDoubt/2 {
 		doubtful = 1
-	}
-	// The keeper may not know yet whether the link or the shard is at fault.
-	if slices.ContainsFunc(s.workers, func(w *worker) bool { return w.has > 0 && len(w.Links) > 0 && w.Host == at.Host }) {
-		doubtful = 2
-	}
-	switch lost := slices.Index(s.lostOn, m); {
-	case lost >= 0 && now < max(m.cutOffUntil, m.muteUntil):
-		useless = 2 + lost
-	case now < m.cutOffUntil:
-		useless = 1
 	}
 	for _, host := range used {
 		if host == at.Host {
 			shared++
 		}
 	}
-	return rank{useless, shared, doubtful, at.load()}
+	return rank{int(math.Round(trouble)), shared, doubtful, at.load()}
 }
 
 // ask passes a launch to a launcher, and learns from its answer.
@@ -208,8 +196,9 @@ func (k *Keeper) listWorkers(s *launcherState) {
 	s.listing = true
 	asked := k.loop.Now()
 	k.opt.Platform.ListWorkers(s.Name, func(names []string, err error) {
-		k.loop.After(listWorkersEvery, func() {
-			if s.listing = false; s.failing {
+		k.loop.After(health.Doubt, func() {
+			s.listing = false
+			if s.failing {
 				k.listWorkers(s)
 			}
 		})

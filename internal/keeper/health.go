@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
@@ -46,7 +47,7 @@ func (n *node) canVote() bool {
 // unheard reports whether the node's last report is too old to go by. A keeper that
 // hears no mail gives up no worker, so it would otherwise repeat their last words for ever.
 func (n *node) unheard(now time.Duration) bool {
-	return n.report != nil && now-n.worker.heard > silence
+	return n.report != nil && now-n.worker.heard > health.Absence
 }
 
 // nodeCause returns what is wrong with a node, which runs in the slot s.

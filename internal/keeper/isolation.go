@@ -1,10 +1,11 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/store"
 )
 
 const (
@@ -14,7 +15,7 @@ const (
 	// come back one by one, and until they have, living workers seem silent.
 	// With the roll call that follows, this outlasts a mailbox line's redial. It
 	// all comes out of the five seconds in which a group must be back.
-	resumeDelay = time.Second
+	resumeDelay = health.Tick
 )
 
 // An isolation tells a keeper on the small side of a partition that it is there.
@@ -25,19 +26,13 @@ const (
 // most launchers are out of reach is only a hint, as they may really have died.
 // If most shards are out of reach too, no worker of its own could be of use.
 type isolation struct {
-	answered []time.Duration // by shard: until when its last answer counts
-	since    time.Duration   // the first of an unbroken run of ticks; zero if the last did not find it isolated
-	back     time.Duration   // when it may judge again
+	shards int           // how many the groups use
+	since  time.Duration // the first of an unbroken run of ticks that found it isolated, or 0
+	back   time.Duration // when it may judge again
 }
 
 // addShards notes the shards that a group uses.
-func (b *isolation) addShards(g group.Group) {
-	for _, shard := range g.Shards {
-		for len(b.answered) <= shard {
-			b.answered = append(b.answered, 0)
-		}
-	}
-}
+func (b *isolation) addShards(g group.Group) { b.shards = max(b.shards, slices.Max(g.Shards)+1) }
 
 // isolated reports whether most launchers and most shards are out of reach.
 func (k *Keeper) isolated() bool {
@@ -45,12 +40,12 @@ func (k *Keeper) isolated() bool {
 		return false
 	}
 	near := 0
-	for _, until := range k.isolation.answered {
-		if k.loop.Now() < until {
+	for shard := range k.isolation.shards {
+		if k.shards[shard].well(k.loop.Now()) {
 			near++
 		}
 	}
-	return 2*near <= len(k.isolation.answered)
+	return 2*near <= k.isolation.shards
 }
 
 // standingBack reports whether the keeper has left its buckets to the others.
@@ -60,13 +55,8 @@ func (k *Keeper) standingBack() bool { return k.loop.Now() < k.isolation.back }
 func (k *Keeper) checkIsolation() {
 	b, now := &k.isolation, k.loop.Now()
 	if k.fleet.mostlyFailing() {
-		for shard := range b.answered {
-			k.opt.Shards.Read(shard, store.Counter(group.Catalog.Partition(1)), func(_ store.Page, err error) {
-				if err == nil {
-					b.answered[shard] = k.loop.Now() + aliveFor
-					k.kick()
-				}
-			})
+		for shard := range b.shards {
+			k.probeShard(shard)
 		}
 	}
 	switch {

@@ -81,7 +81,8 @@ type Keeper struct {
 	isolation  isolation
 	queue      queue
 	fleet      fleet
-	shards     map[int]*shardHealth // those that some worker has complained of
+	shards     map[int]*prober // those that have been in doubt
+	rollOrigin uint64          // of its roll calls' numbers, so that no other keeper's pass for them
 	totals     Totals
 }
 
@@ -89,13 +90,14 @@ type Keeper struct {
 func Start(opt Options) *Keeper {
 	k := &Keeper{
 		opt: opt, loop: opt.Loop, out: mail.NewOutbox(opt.Loop, opt.Mail),
-		groups: []group.Group{group.Catalog},
-		crews:  map[group.Crew]*crew{},
-		fleet:  fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}},
-		shards: map[int]*shardHealth{},
+		groups:     []group.Group{group.Catalog},
+		crews:      map[group.Crew]*crew{},
+		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}},
+		shards:     map[int]*prober{},
+		rollOrigin: opt.Loop.Rand().Uint64(),
 	}
 	k.isolation.addShards(group.Catalog)
-	k.queue.timer = k.loop.NewTimer(k.dispatch)
+	k.queue.timer = k.loop.NewTimer(k.kick)
 	k.startMembership()
 	return k
 }
@@ -203,25 +205,3 @@ func (k *Keeper) slot(id group.Slot) *slot {
 
 // never is a time that does not come.
 const never = time.Duration(1<<63 - 1)
-
-// An agenda answers questions about the time, and remembers the first moment at
-// which one of its answers would change.
-type agenda struct{ now, next time.Duration }
-
-func (k *Keeper) agenda() agenda { return agenda{k.loop.Now(), never} }
-
-func (a *agenda) reached(t time.Duration) bool {
-	if t > a.now {
-		a.next = min(a.next, t)
-	}
-	return t <= a.now
-}
-
-// set sets t for that moment.
-func (a *agenda) set(t *loop.Timer) {
-	if a.next == never {
-		t.Stop()
-	} else {
-		t.Reset(a.next - a.now)
-	}
-}

@@ -445,7 +445,7 @@ func turmoil(t *testing.T, seed int) []launchRecord {
 		k.dead = true
 		for _, c := range k.crews {
 			for i := range c.slots {
-				k.setLaunchReason(&c.slots[i], nothing)
+				k.transition(&c.slots[i], content, nothing)
 			}
 		}
 		if q := &k.queue; q.reading != 0 || q.pressing != 0 {

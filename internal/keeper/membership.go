@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -13,9 +14,9 @@ import (
 )
 
 const (
-	aliveEvery = 200 * time.Millisecond
+	aliveEvery = 2 * health.Retry
 	// aliveFor is how long an Alive vouches for a keeper, this one included.
-	aliveFor = 900 * time.Millisecond
+	aliveFor = health.Stall
 	// aliveMailbox is where every keeper listens.
 	aliveMailbox = "keepers"
 	// maxKeepers bounds what stray letters can make a keeper remember.
@@ -52,6 +53,7 @@ func (k *Keeper) startMembership() {
 
 func (k *Keeper) tick() {
 	m := &k.membership
+	k.checkActive()
 	k.checkIsolation()
 	if k.active() {
 		maps.DeleteFunc(m.keepers, func(name string, heard time.Duration) bool {
@@ -79,15 +81,20 @@ func (k *Keeper) announce() {
 // need to try, because the other keepers have taken its buckets.
 func (k *Keeper) active() bool {
 	m := &k.membership
-	if m.active && k.loop.Now()-min(m.ticked, m.keepers[k.opt.Name]) > aliveFor {
+	return m.active && k.loop.Now()-min(m.ticked, m.keepers[k.opt.Name]) <= aliveFor
+}
+
+// checkActive notes a lapse, before anything happens that would hide it.
+func (k *Keeper) checkActive() {
+	if m := &k.membership; m.active && !k.active() {
 		k.opt.Logger.Warn("keeper stands back: it was paused, or does not hear its own mail")
 		m.active = false
 	}
-	return m.active
 }
 
 func (k *Keeper) heardAlive(name string) {
 	m := &k.membership
+	k.checkActive()
 	active := k.active()
 	_, known := m.keepers[name]
 	if !known && len(m.keepers) >= maxKeepers && name != k.opt.Name {
@@ -160,8 +167,7 @@ func (k *Keeper) drop(b *crewBucket) {
 		delete(k.crews, c.id)
 		for i := range c.slots {
 			s := &c.slots[i]
-			k.setLaunchReason(s, nothing)
-			s.endLaunch()
+			k.transition(s, content, nothing)
 			for _, w := range s.workers {
 				w.leaveLauncher()
 			}

@@ -6,30 +6,56 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// A platform rations starts, and the news of a storm takes a moment to arrive.
-// So a launch that no quorum needs waits until no worker has died for calm, and
-// until those that are needed have been accepted; but not beyond longestHold.
-const (
-	calm        = 100 * time.Millisecond
-	longestHold = 500 * time.Millisecond
-)
-
 const (
 	// A counterRead repeats its unanswered reads after firstRepeat, and then at twice
-	// the wait each time. After the last wait, 300 ms in all, it bids blind.
-	firstRepeat, lastRepeat = 20 * time.Millisecond, 160 * time.Millisecond
+	// the wait each time. When the answers are in doubt, it bids blind.
+	firstRepeat = health.Call / 4
 	// counterReadWindow is how many partitions are being read at once.
 	counterReadWindow = 2048
 )
 
-// The queue holds the slots that want a worker. Each first has its partitions'
-// counters read, and then waits for a launcher. Both steps go in order of launchReason.
+// A slotState is how far the keeper has come with a slot's next worker.
+type slotState uint8
+
+const (
+	content  slotState = iota // it wants none
+	unread                    // in line to have its partitions' counters read
+	reading                   // they are being read
+	ready                     // in line for a launcher
+	asking                    // a launcher has been asked, and has not answered
+	starting                  // the launcher has accepted, and the worker has not reported
+)
+
+// A launch is a slot's next worker.
+type launch struct {
+	reason launchReason
+	wanted time.Duration // since when
+
+	counters *counterRead  // from reading on
+	place    *list.Element // in a line, while unread or ready
+
+	// From asking on.
+	invocation string
+	at         time.Duration
+	launcher   *launcherState
+}
+
+// launching reports whether a worker has been asked for, and not yet heard from.
+func (s *slot) launching() bool { return s.state >= asking }
+
+// awaits reports whether that worker is the given invocation.
+func (s *slot) awaits(invocation string) bool {
+	return s.launching() && s.launch.invocation == invocation
+}
+
+// The queue holds the slots that want a worker. Both lines are served in order of launchReason.
 type queue struct {
 	unread, ready [launchReasons]list.List // of *slot
 	reading       int                      // partitions in running counterReads
@@ -48,63 +74,69 @@ type counterRead struct {
 	size     int
 }
 
-// A launching is a worker that has been asked for.
-type launching struct {
-	invocation string
-	relieve    bool
-	at         time.Duration
-	launcher   *launcherState
-}
-
-func (s *slot) endLaunch() {
-	if s.launch != nil {
-		s.launch.launcher.starting--
-		s.launch = nil
-	}
-}
-
-func (s *slot) leaveLine() {
-	if s.line != nil {
-		s.line.Remove(s.place)
-		s.line, s.place = nil, nil
-	}
-}
-
-func (s *slot) joinLine(line *list.List) {
-	s.leaveLine()
-	s.line, s.place = line, line.PushBack(s)
-}
-
-// setLaunchReason moves a slot to its place in the queue. A counterRead stays good for as
-// long as the slot wants a worker: a bid that has gone stale can only lose.
-func (k *Keeper) setLaunchReason(s *slot, w launchReason) {
+// transition is the only place where a slot's state or its launch's reason changes, so
+// the lines and the counts always agree with them.
+func (k *Keeper) transition(s *slot, state slotState, reason launchReason) {
 	q := &k.queue
-	outgrown := s.counterRead != nil && s.counterRead.size != s.size
-	if w == s.reason && !outgrown {
-		return
+	if line := q.line(s); line != nil {
+		line.Remove(s.launch.place)
 	}
-	if s.reason == quorum {
-		q.pressing--
+	q.count(s, -1)
+	if s.state == reading && state != reading {
+		s.launch.counters.loop.Close()
 	}
-	if w == quorum {
-		q.pressing++
+
+	s.state, s.launch.reason = state, reason
+	if state == content {
+		s.launch = launch{}
 	}
-	if s.reason == nothing {
-		s.wantedSince = k.loop.Now()
-	}
-	if s.reason = w; w == nothing || outgrown {
-		k.endCounterRead(s.counterRead)
-		s.counterRead = nil
-	}
-	switch {
-	case w == nothing:
-		s.leaveLine()
-	case s.counterRead == nil:
-		s.joinLine(&q.unread[w])
-	case s.counterRead.loop.Closed():
-		s.joinLine(&q.ready[w])
+
+	q.count(s, +1)
+	if line := q.line(s); line != nil {
+		s.launch.place = line.PushBack(s)
 	}
 	k.kick()
+}
+
+// line returns the line that a slot waits in, if any.
+func (q *queue) line(s *slot) *list.List {
+	switch s.state {
+	case unread:
+		return &q.unread[s.launch.reason]
+	case ready:
+		return &q.ready[s.launch.reason]
+	}
+	return nil
+}
+
+// count adds a slot to the counts that its state belongs in, or with -1 takes it out.
+func (q *queue) count(s *slot, sign int) {
+	if s.state == reading {
+		q.reading += sign * s.launch.counters.size
+	}
+	if s.launch.reason == quorum && s.state != starting {
+		q.pressing += sign
+	}
+	if s.launching() {
+		s.launch.launcher.starting += sign
+	}
+}
+
+// setLaunchReason moves a slot that is not launching to its place in the queue. Counters
+// stay good for as long as it wants a worker: a bid that has gone stale can only lose.
+func (k *Keeper) setLaunchReason(s *slot, reason launchReason) {
+	switch {
+	case s.state == content && reason == nothing:
+	case reason == nothing:
+		k.transition(s, content, nothing)
+	case s.state == content:
+		s.launch.wanted = k.loop.Now()
+		k.transition(s, unread, reason)
+	case s.state != unread && s.launch.counters.size != s.size:
+		k.transition(s, unread, reason) // the crew has grown
+	case reason != s.launch.reason:
+		k.transition(s, s.state, reason)
+	}
 }
 
 // kick has the queue served at the end of this turn, when all its news is in.
@@ -112,8 +144,8 @@ func (k *Keeper) kick() {
 	if q := &k.queue; !q.kicked {
 		q.kicked = true
 		k.loop.Defer(func() {
-			q.kicked = false
 			k.dispatch()
+			q.kicked = false
 		})
 	}
 }
@@ -122,17 +154,18 @@ func (k *Keeper) dispatch() {
 	if !k.active() || k.isolated() {
 		return
 	}
-	q, a := &k.queue, k.agenda()
-	defer a.set(q.timer)
-	for w := quorum; w < launchReasons; w++ {
-		for q.unread[w].Len() > 0 && q.reading < counterReadWindow {
-			k.beginCounterRead(q.unread[w].Front().Value.(*slot))
+	q := &k.queue
+	for reason := quorum; reason < launchReasons; reason++ {
+		for q.unread[reason].Len() > 0 && q.reading < counterReadWindow {
+			k.beginCounterRead(q.unread[reason].Front().Value.(*slot))
 		}
 	}
-	for w := quorum; w < launchReasons; w++ {
-		for q.ready[w].Len() > 0 {
-			s := q.ready[w].Front().Value.(*slot)
-			if w != quorum && !a.reached(s.wantedSince+longestHold) && (q.pressing > 0 || !a.reached(q.lastDeath+calm)) {
+	for reason := quorum; reason < launchReasons; reason++ {
+		for q.ready[reason].Len() > 0 {
+			s := q.ready[reason].Front().Value.(*slot)
+			wait := k.heldUntil(s) - k.loop.Now()
+			if wait > 0 {
+				q.timer.Reset(wait)
 				return
 			}
 			launcher := k.choose(s)
@@ -144,24 +177,29 @@ func (k *Keeper) dispatch() {
 	}
 }
 
+// heldUntil returns when a slot that is ready may be launched. A platform rations starts,
+// and the news of a storm takes a moment to arrive. So a launch that no quorum needs waits
+// a little for the deaths to stop, and for those that are needed to be accepted.
+func (k *Keeper) heldUntil(s *slot) time.Duration {
+	latest := s.launch.wanted + 2*health.Doubt
+	switch {
+	case s.launch.reason == quorum:
+		return 0
+	case k.queue.pressing > 0:
+		return latest
+	}
+	return min(k.queue.lastDeath+health.Retry, latest)
+}
+
 func (k *Keeper) beginCounterRead(s *slot) {
-	s.leaveLine()
 	v := &counterRead{loop: k.loop.Child(), answered: make([]bool, len(s.crew.groups)), left: s.size, size: s.size}
-	s.counterRead = v
-	k.queue.reading += v.size
+	s.launch.counters = v
+	k.transition(s, reading, s.launch.reason)
+	v.loop.After(health.Doubt, func() { k.transition(s, ready, s.launch.reason) })
 	k.read(s, v, firstRepeat)
 }
 
 func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
-	finish := func() {
-		k.endCounterRead(v)
-		s.joinLine(&k.queue.ready[s.reason])
-		k.kick()
-	}
-	if wait > lastRepeat {
-		finish()
-		return
-	}
 	for i, g := range s.crew.groups[:len(v.answered)] {
 		if v.answered[i] || !g.Has(s.Node) {
 			continue
@@ -177,25 +215,19 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 				return
 			}
 			v.answered[i] = true
-			if v.left--; v.left == 0 {
-				finish()
+			v.left--
+			if v.left == 0 {
+				k.transition(s, ready, s.launch.reason)
 			}
 		})
 	}
 	v.loop.After(wait, func() { k.read(s, v, 2*wait) })
 }
 
-func (k *Keeper) endCounterRead(v *counterRead) {
-	if v != nil && !v.loop.Closed() {
-		v.loop.Close()
-		k.queue.reading -= v.size
-	}
-}
-
 func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 	o := invocation.Orders{
 		Invocation: strconv.FormatUint(k.loop.Rand().Uint64(), 36) + launcherMark + at.Name,
-		Slot:       s.Slot, Handover: s.reason.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
+		Slot:       s.Slot, Handover: s.launch.reason.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
 		StoreLatency: s.storeLatency(),
 	}
 	for _, g := range s.crew.groups {
@@ -207,45 +239,42 @@ func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 }
 
 func (k *Keeper) launch(s *slot, at *launcherState) {
-	q, now := &k.queue, k.loop.Now()
-	o, why, since, counters, launched := k.orders(s, at), s.reason, s.wantedSince, s.counterRead, s.launched
-	backoff := k.reasonToMove(s)
-	l := &launching{invocation: o.Invocation, relieve: o.Handover, at: now, launcher: at}
-	s.launch, s.launched, s.busyUntil = l, now, now+k.lead(s)
-	at.starting++
-	if why == quorum {
-		q.pressing++
-	}
-	k.reconcile(s.crew)
+	o, reason, backoff := k.orders(s, at), s.launch.reason, k.reasonToMove(s)
+	s.launch.invocation, s.launch.at, s.launch.launcher = o.Invocation, k.loop.Now(), at
+	k.transition(s, asking, reason)
 	k.ask(at, o, func(err error) {
-		if why == quorum {
-			q.pressing--
-		}
-		k.kick()
 		switch {
 		case err == nil:
-			k.totals.launched(why)
-			if why == relocation && backoff != nil {
-				backoff.moved(now)
-			}
-			k.opt.Logger.Debug("launched", "slot", s.Slot, "for", why, "invocation", o.Invocation)
-			return
+			k.totals.launched(reason)
+			k.opt.Logger.Debug("launched", "slot", s.Slot, "for", reason, "invocation", o.Invocation)
 		case errors.Is(err, platform.ErrThrottled):
 			k.totals.Throttled++
 		default:
 			k.totals.LaunchErrors++
 		}
-		if s.launch != l {
-			return
+		if err == nil && reason == relocation && backoff != nil {
+			backoff.moved(k.loop.Now())
 		}
-		// Back to the head of the line, with the same bids in case it did start.
-		s.endLaunch()
-		s.launched, s.busyUntil, s.counterRead = launched, 0, counters
-		k.reconcile(s.crew)
-		if s.reason == nothing {
-			s.counterRead = nil
-		} else if s.wantedSince = since; s.line != nil {
-			s.line.MoveToFront(s.place)
+		if s.awaits(o.Invocation) {
+			k.answered(s, err)
 		}
 	})
+}
+
+// answered takes a launcher's answer. After an error the slot goes back to the head of the
+// line, with the same bids in case the worker did start.
+func (k *Keeper) answered(s *slot, err error) {
+	if err == nil {
+		k.transition(s, starting, s.launch.reason)
+		return
+	}
+	k.transition(s, ready, s.launch.reason)
+	k.queue.line(s).MoveToFront(s.launch.place)
+	k.reconcile(s.crew) // the worker may no longer be wanted
+}
+
+// endLaunch notes that a launch has been heard from, or given up.
+func (k *Keeper) endLaunch(s *slot) {
+	s.launched, s.busyUntil = s.launch.at, s.launch.at+k.lead(s)
+	k.transition(s, content, nothing)
 }

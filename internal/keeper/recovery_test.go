@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -74,7 +75,7 @@ func TestASuccessorBesideADeadLinkIsMovedToo(t *testing.T) {
 	successor := w.workers[old.Slot][1]
 	successor.nodes = []mail.NodeReport{{Group: 1, Role: mail.Recovering}}
 	successor.report()
-	old.links = []mail.Link{{Shard: 0, Silent: 1600 * ms, Dead: true}}
+	old.links = []mail.Link{{Shard: 0, Silent: 1600 * ms}}
 	old.report()
 	w.afterLaunch()
 	if l := w.launches[len(w.launches)-1]; l.Slot != old.Slot || l.launcher == old.launcher {
@@ -95,7 +96,7 @@ func TestAStragglerHoldsUpNoMove(t *testing.T) {
 	straggler := w.workers[old.Slot][1]
 	straggler.nodes = []mail.NodeReport{{Group: 1, Role: mail.Recovering}}
 	straggler.report()
-	old.links = []mail.Link{{Shard: 0, Silent: 1600 * ms, Dead: true}}
+	old.links = []mail.Link{{Shard: 0, Silent: 1600 * ms}}
 	old.report()
 	w.afterLaunch()
 }
@@ -117,7 +118,7 @@ func (w *world) wantMoved(f *fakeWorker) {
 	f.links = []mail.Link{{Shard: 0, Silent: 600 * ms}}
 	f.report()
 	w.run(time.Second)
-	f.links = []mail.Link{{Shard: 0, Silent: 1600 * ms, Dead: true}}
+	f.links = []mail.Link{{Shard: 0, Silent: 1600 * ms}}
 	f.report()
 	w.afterLaunch()
 	if l := w.launches[len(w.launches)-1]; l.launcher == f.launcher {
@@ -140,7 +141,7 @@ func TestALateReportKeepsNoDeadWorkerAlive(t *testing.T) {
 	dead.report()
 	w.run(10 * ms)
 	late := dead.lastWords()
-	w.run(silence - 200*ms)
+	w.run(health.Absence - 200*ms)
 	w.tell(dead.Slot.Crew.Keeper(), late)
 	w.afterLaunch()
 }
@@ -148,16 +149,16 @@ func TestALateReportKeepsNoDeadWorkerAlive(t *testing.T) {
 func TestALateReportOfAnUnknownWorkerHoldsNoSlotForLong(t *testing.T) {
 	w := newWorld(t, 1, 1, 1)
 	w.steady()
-	w.run(silence)
+	w.run(health.Absence)
 	dead := w.worker(1, 1)
 	dead.report()
 	w.run(10 * ms)
 	late := dead.lastWords()
 	late.Worker, late.Invocation = "unknown", "unknown"
-	w.run(silence - 200*ms)
+	w.run(health.Absence - 200*ms)
 	w.tell(dead.Slot.Crew.Keeper(), late)
 	launches := len(w.launches)
-	w.until("a launch", silence-overdue+300*ms, func() bool { return len(w.launches) > launches })
+	w.until("a launch", health.Stall+300*ms, func() bool { return len(w.launches) > launches })
 }
 
 // Its next report seems to have been long on its way.
@@ -180,7 +181,7 @@ func TestAWorkerIsMovedThoughEveryMachineHasHadADeadLink(t *testing.T) {
 	w := newWorld(t, 1, 1, 5)
 	k := w.steady()
 	for _, m := range k.fleet.hosts {
-		m.cutOffUntil = w.now() + shunFor
+		m.blame(linkDead, w.now())
 	}
 	w.wantMoved(w.worker(1, 1))
 }
@@ -190,15 +191,15 @@ func TestASlotTriesEachMachineInTurn(t *testing.T) {
 	w := newWorld(t, 1, 1, 16)
 	k := w.steady()
 	for _, m := range k.fleet.hosts {
-		m.cutOffUntil, m.muteUntil = w.now()+shunFor, w.now()+shunFor
+		m.blame(linkDead, w.now())
 	}
 	w.swallow = 100
 	dead := w.worker(1, 1)
 	dead.exit(false)
 	s, tried := &k.crews[1].slots[0], map[*launcherState]bool{}
 	for range 4 {
-		last := s.launch
-		w.until("a launch", 5*time.Second, func() bool { return s.launch != nil && s.launch != last })
+		last := s.launch.invocation
+		w.until("a launch", 5*time.Second, func() bool { return s.launching() && s.launch.invocation != last })
 		tried[s.launch.launcher] = true
 	}
 	if len(tried) < 4 {
@@ -218,7 +219,7 @@ func TestAReportThatEndsASilenceIsNotTrustedForLong(t *testing.T) {
 	later := *late
 	later.Age += 2 * time.Second
 	w.tell(dead.Slot.Crew.Keeper(), &later)
-	w.until("a launch", silence-overdue+300*ms, func() bool { return w.swallow == 0 })
+	w.until("a launch", health.Stall+300*ms, func() bool { return w.swallow == 0 })
 }
 
 // One has claimed a node, and neither will be handed the other.

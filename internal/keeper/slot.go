@@ -1,10 +1,10 @@
 package keeper
 
 import (
-	"container/list"
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
@@ -37,30 +37,32 @@ type slot struct {
 	size    int       // how many nodes it has
 	workers []*worker // in the order first heard; the dead are kept a while
 
-	// What settle makes of the workers.
+	staffing // what settle makes of them
+
+	knownVacant bool          // if it has no staff, the keeper saw them die or has asked
+	rollCall    rollCall      // asks whether it has staff after all
+	lacksSince  time.Duration // 0 unless it is lacking
+
+	state  slotState
+	launch launch // unless the state is content
+
+	launched  time.Duration // when the last launch was
+	busyUntil time.Duration // the latest that its handover can still be going on
+	failures  int           // launches in a row that came to nothing
+	notBefore time.Duration // the back-off for those
+	moves     moveBackoff
+}
+
+// A staffing is who runs a slot's nodes.
+type staffing struct {
 	holder   *worker // has every node, or is about to; the youngest, if two have
 	staff    int     // workers that have any node
 	voting   int     // nodes that are past recovering
 	unproven int     // nodes that have never been
-	lacking  bool    // there is staff, but no holder
-
-	knownVacant bool     // if it has no staff, the keeper saw them die
-	rollCall    rollCall // asks whether it has staff after all
-	lacksSince  time.Duration
-
-	reason      launchReason
-	wantedSince time.Duration
-	counterRead *counterRead  // reads the counters for that launch
-	place       *list.Element // in the queue
-	line        *list.List
-	launch      *launching    // asked for, and not yet heard from
-	launched    time.Duration // when the last one was
-	busyUntil   time.Duration // the latest that its handover can still be going on
-	failures    int           // launches in a row that came to nothing
-	notBefore   time.Duration // the back-off for those
-	moves       moveBackoff
-	lostOn      []*hostState // where its workers were not heard, or were cut off; the latest last
 }
+
+// lacking reports whether there is staff, but no worker that has every node.
+func (s *staffing) lacking() bool { return s.staff > 0 && s.holder == nil }
 
 // settle works out who has which node. It is called whenever a worker's report
 // or state changes, and costs as much as reading the slot's reports.
@@ -82,7 +84,8 @@ func (s *slot) settle() {
 	}
 	s.holder, s.staff, s.voting = nil, 0, 0
 	for _, w := range s.workers {
-		if w.has, w.runs = 0, 0; w.state != alive {
+		w.has, w.runs = 0, 0
+		if w.state != alive {
 			continue
 		}
 		for i := range w.Nodes {
@@ -129,7 +132,7 @@ func (s *slot) node(number group.Number) *node {
 // stranded reports whether the slot has staff, but nobody to run the node of some
 // group that is down. That happens when a bid loses to a dead worker's late one.
 func (s *slot) stranded() bool {
-	return s.lacking && slices.ContainsFunc(s.crew.groups, func(g *crewGroup) bool {
+	return s.lacking() && slices.ContainsFunc(s.crew.groups, func(g *crewGroup) bool {
 		return g.Has(s.Node) && g.nodes[s.Node-1].worker == nil && g.down()
 	})
 }
@@ -147,46 +150,15 @@ func (s *slot) storeLatency() (longest time.Duration) {
 // settled reports whether one worker runs all the slot's nodes, and they vote.
 // A new group's cannot until every slot is repaired, so they are not waited for.
 func (s *slot) settled() bool {
-	return s.launch == nil && s.holder != nil && s.staff == 1 && s.holder.runs >= s.size && s.voting >= s.size-s.unproven
-}
-
-const (
-	// rollCallTimeout is how long the workers have to answer a roll call.
-	rollCallTimeout = 400 * time.Millisecond
-	// rollCallRetry is when an unanswered roll call is repeated.
-	rollCallRetry = rollCallTimeout / 2
-)
-
-// A rollCall is a question that has been put to a slot. The zero value has not.
-type rollCall struct {
-	open        bool
-	first, last time.Duration
-}
-
-// call asks the slot's workers to report, again if they have not, and returns
-// when it first asked.
-func (k *Keeper) call(s *slot, r *rollCall, a *agenda) time.Duration {
-	// What was asked before a spell of deafness may have been answered in it.
-	fresh := !r.open || r.first < k.membership.since
-	if fresh {
-		r.open, r.first = true, a.now
-	}
-	if fresh || a.now-r.first < silence && a.now >= r.last+rollCallRetry {
-		r.last = a.now
-		k.out.Send(s.Address(), &mail.RollCall{})
-	}
-	if a.now-r.first < silence {
-		a.reached(r.last + rollCallRetry)
-	}
-	return r.first
+	return !s.launching() && s.holder != nil && s.staff == 1 && s.holder.runs >= s.size && s.voting >= s.size-s.unproven
 }
 
 // fail notes a launch that came to nothing. The first two may be bad luck;
 // after that each doubles the gap between launches. It runs from the last launch,
 // so that stragglers, which come late only to lose their bids, hold up nothing.
 func (s *slot) fail() {
-	const first, longest = 100 * time.Millisecond, 1500 * time.Millisecond
-	if s.failures++; s.failures > 2 {
-		s.notBefore = s.launched + min(first<<min(s.failures-3, 8), longest)
+	s.failures++
+	if s.failures > 2 {
+		s.notBefore = s.launched + doubled(health.Retry, s.failures-3, 5*health.Doubt)
 	}
 }

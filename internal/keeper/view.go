@@ -3,6 +3,7 @@ package keeper
 import (
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
@@ -156,16 +157,18 @@ func (k *Keeper) Summary() Summary {
 	for _, c := range k.crews {
 		for i := range c.slots {
 			s.Workers += c.slots[i].staff
-			if c.slots[i].reason != nothing {
+			if c.slots[i].state != content && !c.slots[i].launching() {
 				s.Queued++
 			}
 		}
 		for _, g := range c.groups {
 			_, _, serving := g.lead(k.loop.Now())
-			if s.Ready = s.Ready && serving; g.Number == group.Catalog.Number {
+			s.Ready = s.Ready && serving
+			if g.Number == group.Catalog.Number {
 				continue
 			}
-			if s.Groups++; serving {
+			s.Groups++
+			if serving {
 				s.Serving++
 			} else {
 				s.Down[k.groupCause(g, c)]++
@@ -254,7 +257,7 @@ func (k *Keeper) groupView(g *crewGroup, c *crew, now time.Duration) GroupView {
 		if w, r := n.worker, n.report; w != nil {
 			v.Term, v.Commit, v.Trouble = r.Term, r.Commit, r.Trouble
 			v.LastPanic, v.Version, v.Newest = r.LastPanic, r.Version, r.Newest
-			v.Worker, v.Age, v.Life, v.Overdue = w.Worker, w.age(now), w.deadline-now, now-w.heard > overdue
+			v.Worker, v.Age, v.Life, v.Overdue = w.Worker, w.age(now), w.deadline-now, now-w.heard > health.Silence
 			v.BytesWritten, v.BytesLogged, v.BytesToVote, v.BytesToAnswer = r.BytesWritten, r.BytesLogged, r.BytesToVote, r.BytesToAnswer
 		}
 	}

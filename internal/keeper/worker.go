@@ -4,20 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 const (
-	// overdue is when a missing report starts to be asked about, and silence is
-	// when its worker is given up.
-	overdue = mail.ReportEvery * 13 / 10
-	silence = mail.ReportEvery * 25 / 10
 	// crashLoopAge is the age below which a death counts against the launch.
-	crashLoopAge = 1500 * time.Millisecond
+	crashLoopAge = health.Silence
 	// rememberDeadFor is how long a dead worker is remembered, so that its last reports,
 	// overtaken by the news of its exit, do not bring it back.
-	rememberDeadFor = 10 * time.Second
+	rememberDeadFor = 10 * health.Tick
 )
 
 // A worker is one process, as it last described itself.
@@ -28,18 +25,16 @@ type worker struct {
 	index    int            // in launcher.workers
 	state    workerState
 
-	met, heard   time.Duration // its first report, and its latest
+	heard        time.Duration // when its latest report came
 	deadline     time.Duration // when the platform will kill it
 	forgotten    time.Duration // when the keeper will forget it, unless it is alive
-	rollCall     rollCall
-	launcherDown bool  // its launcher does not answer
-	stale        bool  // its latest report may have been long on its way
-	missed       bool  // it has been silent, and may be a zombie
-	cutOff       []int // the shards that answer the keeper, and not it
+	rollCall     rollCall      // open while its life is in doubt
+	launcherDown bool          // its launcher does not answer
+	missed       bool          // it has been silent, and may be a zombie
+	cutOff       []int         // the shards that answer the keeper, and not it
 
-	has, runs     int  // nodes; see slot.settle
-	filledVacancy bool // this keeper launched it into a vacancy
-	successor     bool // this keeper launched it to relieve another
+	has, runs   int          // nodes; see slot.settle
+	launchedFor launchReason // nothing, unless this keeper was expecting it
 }
 
 type workerState uint8
@@ -70,13 +65,12 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	case w.state == ended || r.Age < w.Age:
 		return // overtaken
 	default:
-		w.weigh(r, now)
 		k.totals.count(&w.Report, r)
 	}
 	had := w.has
 	// A report can only be late, so the earliest deadline is the truest.
 	w.Report, w.heard, w.deadline = *r, now, min(w.deadline, now+r.Life)
-	w.state, w.launcherDown = alive, false
+	k.checkLife(w)
 	s.settle()
 	if w.has > 0 {
 		s.knownVacant, s.rollCall = false, rollCall{}
@@ -91,33 +85,36 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	}
 }
 
-// weigh decides how far a known worker's report shows that it still lives. A late one may
-// have outlived it, so it answers no roll call. If it only seems late, because the worker's
-// clock stood still, the next one will not. And one that ends a silence may be as late as
-// the one before it, so a group that is down has the worker asked again at once.
-func (w *worker) weigh(r *mail.Report, now time.Duration) {
-	late := w.age(now)-r.Age > mail.ReportEvery
-	w.stale = late || now-w.heard > overdue && w.slot.crew.down()
-	if !late || w.state != alive {
-		w.rollCall = rollCall{}
+// checkLife takes a report for a sign of life, unless that is in doubt. Then only an answer
+// to the roll call will do.
+func (k *Keeper) checkLife(w *worker) {
+	switch {
+	case k.answers(&w.Report, w.rollCall):
+		w.state, w.rollCall, w.launcherDown = alive, rollCall{}, false
+	case w.state == silent:
+		if k.loop.Now() > w.rollCall.first+health.Stall {
+			w.rollCall = rollCall{} // an answer to that one would be old news too
+		}
+		k.callRoll(w.slot, &w.rollCall)
 	}
 }
 
 func (k *Keeper) meet(s *slot, r *mail.Report) *worker {
 	now := k.loop.Now()
-	w := &worker{slot: s, met: now, deadline: never}
+	w := &worker{slot: s, deadline: never}
 	s.workers = append(s.workers, w)
 	w.joinLauncher(k.fleet.launcherOf(r.Invocation))
-	if l := s.launch; l != nil && l.invocation == r.Invocation {
-		w.filledVacancy, w.successor = !l.relieve, l.relieve
-		k.queue.lastStart = now - l.at
-		s.endLaunch()
-	} else {
-		// By then every worker has been heard, so this may be the last word of a dead one.
-		w.stale = k.listening(s, now) > overdue
-		if s.rollCall.open {
-			k.membership.lastFound = now
-		}
+	switch {
+	case s.awaits(r.Invocation):
+		w.launchedFor = s.launch.reason
+		k.queue.lastStart = now - s.launch.at
+		k.endLaunch(s)
+	case s.rollCall.open:
+		k.membership.lastFound = now
+	}
+	if w.launchedFor == nothing && k.listening(s) > health.Silence {
+		// By now every worker has been heard, so this may be the last word of a dead one.
+		k.callRoll(s, &w.rollCall)
 	}
 	// What a worker did before this keeper had the bucket was another's to count.
 	if r.Age <= now-s.crew.bucket.taken {
@@ -139,8 +136,8 @@ func (k *Keeper) heardExit(s *slot, e *mail.Exit) {
 		k.totals.Zombies++
 		k.opt.Logger.Info("a silent worker woke, found itself fenced and left", "slot", s.Slot, "worker", w.Worker)
 	}
-	if l := s.launch; l != nil && l.invocation == e.Invocation {
-		s.endLaunch()
+	if s.awaits(e.Invocation) {
+		k.endLaunch(s)
 		s.fail()
 		s.knownVacant = s.knownVacant && !e.Clean
 	}
@@ -152,28 +149,32 @@ func (k *Keeper) heardExit(s *slot, e *mail.Exit) {
 	}
 }
 
-// examine gives up a worker that has outlived its deadline or stopped reporting.
-func (k *Keeper) examine(w *worker, a *agenda) {
-	if a.reached(w.deadline) {
+// examine calls the roll for a worker whose life is in doubt, and gives up one that does
+// not answer or has outlived its deadline.
+func (k *Keeper) examine(w *worker) {
+	now := k.loop.Now()
+	if now >= w.deadline {
 		k.markFailed(w, ended, "ran out of time", &k.totals.Died)
 		return
 	}
-	if !w.launcherDown && !w.stale && !a.reached(w.heard+overdue) {
+	overdue := now >= w.heard+health.Silence
+	if !overdue && !w.rollCall.open && !w.launcherDown {
 		return
 	}
-	asked := k.call(w.slot, &w.rollCall, a)
-	if w.launcher != nil && w.has > 0 {
+	k.callRoll(w.slot, &w.rollCall)
+	if overdue && w.launcher != nil && w.has > 0 {
 		k.listWorkers(w.launcher)
 	}
-	wait := silence - overdue
+	timeout := health.Stall
 	if w.launcherDown {
-		wait = rollCallTimeout
+		timeout = health.Doubt
 	}
-	if a.reached(asked + wait) {
-		if m := k.hostOf(w); m != nil {
-			w.slot.unheard(m, a.now)
-		}
-		k.markFailed(w, silent, "fell silent", &k.totals.Silent)
+	if now < w.rollCall.first+timeout {
+		return
+	}
+	k.markFailed(w, silent, "fell silent", &k.totals.Silent)
+	if !w.launcher.heardSince(now - health.Silence) {
+		k.hostOf(w).blame(hostSilent, now) // it is not just the one process
 	}
 }
 
@@ -210,9 +211,9 @@ func (k *Keeper) release(s *slot) {
 		if w.runs >= w.has {
 			continue
 		}
-		alone := w.successor && s.staff == 1 && k.loop.Now() < s.busyUntil
+		alone := w.launchedFor.relieves() && s.staff == 1 && k.loop.Now() < s.busyUntil
 		// Successors that came late, or from another keeper, may be waiting for each other.
-		if alone || w.Age > coalesce && s.crew.down() && !s.handingOver() {
+		if alone || w.Age > health.Doubt && s.crew.down() && !s.handingOver() {
 			k.out.Send(s.Address(), &mail.Gone{Node: s.Node})
 			return
 		}
@@ -230,7 +231,7 @@ func (s *slot) handingOver() bool {
 
 func (k *Keeper) markGone(w *worker, state workerState) {
 	now := k.loop.Now()
-	w.state, w.forgotten = state, now+rememberDeadFor
+	w.state, w.forgotten, w.rollCall = state, now+rememberDeadFor, rollCall{}
 	if state == silent {
 		w.missed = true
 		w.forgotten = max(now, min(w.deadline, now+time.Hour)) + rememberDeadFor
@@ -241,14 +242,14 @@ func (k *Keeper) markGone(w *worker, state workerState) {
 }
 
 // sweep examines a slot's living workers, and forgets those long dead.
-func (k *Keeper) sweep(s *slot, a *agenda) {
+func (k *Keeper) sweep(s *slot) {
 	for _, w := range s.workers {
 		if w.state == alive {
-			k.examine(w, a)
+			k.examine(w)
 		}
 	}
 	s.workers = slices.DeleteFunc(s.workers, func(w *worker) bool {
-		forget := w.state != alive && a.reached(w.forgotten)
+		forget := w.state != alive && k.loop.Now() >= w.forgotten
 		if forget {
 			w.leaveLauncher()
 		}

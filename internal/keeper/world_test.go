@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -234,7 +235,7 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 		case *mail.RollCall:
 			w.post(func() {
 				for _, f := range w.workers[s] {
-					f.report()
+					f.hear(m)
 				}
 			})
 		}
@@ -308,6 +309,7 @@ type fakeWorker struct {
 	nodes          []mail.NodeReport
 	paused         bool
 	links          []mail.Link
+	rollCall       uint64
 }
 
 func (w *world) spawn(launcher string, o invocation.Orders) {
@@ -375,7 +377,14 @@ func (f *fakeWorker) lose(g group.Number) {
 
 func (f *fakeWorker) tick() {
 	f.report()
-	f.loop.After(mail.ReportEvery, f.tick)
+	f.loop.After(health.Tick, f.tick)
+}
+
+func (f *fakeWorker) hear(r *mail.RollCall) {
+	if !f.paused {
+		f.rollCall = r.Number
+		f.report()
+	}
 }
 
 func (f *fakeWorker) report() {
@@ -388,7 +397,7 @@ func (f *fakeWorker) describe() *mail.Report {
 	age, host := f.world.now()-f.born, strings.Replace(f.launcher, "launcher", "host", 1)
 	return &mail.Report{
 		Slot: f.Slot, Worker: f.name, Invocation: f.Invocation, Age: age, Life: f.world.lifetime - age,
-		Letters: uint64(age / ms), Nodes: slices.Clone(f.nodes), Host: host, Links: f.links,
+		Letters: uint64(age / ms), Nodes: slices.Clone(f.nodes), Host: host, Links: f.links, RollCall: f.rollCall,
 	}
 }
 

@@ -9,10 +9,6 @@ import (
 )
 
 const (
-	// keepWarm is how long a follower that has been asked to take over keeps its
-	// state open, while it waits to be elected.
-	keepWarm = 2 * time.Second
-
 	// After a miss the commands behind it are run dry, so that their fetches
 	// overlap: a new leader has a whole tail to apply, and nothing in its cache.
 	lookAhead      = 2048
@@ -35,7 +31,7 @@ type applier struct {
 	replayed    []state.Outcome // of the entry that is being replayed, for the Trace
 	broken      bool            // replay has failed, and the applier is about to be closed
 
-	until     time.Duration // when to close it, if the node does not lead
+	askedAt   time.Duration // to take over; it is closed if the node is not elected
 	bytesRead uint64        // at opening; see NodeReport.BytesToAnswer
 	answered  bool
 	lookAt    time.Duration
@@ -64,7 +60,7 @@ func (m *member) openApplier() *applier {
 		m.applier = a
 	}
 	m.applier.state.AcceptDivergence(m.eligibility.acceptedDivergence())
-	m.applier.until = m.now() + keepWarm
+	m.applier.askedAt = m.now()
 	return m.applier
 }
 
@@ -87,6 +83,7 @@ func (a *applier) wake() {
 			return
 		}
 		if a.leader != nil {
+			a.leader.watchdog.fetched()
 			a.leader.retryFetched()
 		}
 		a.advance()

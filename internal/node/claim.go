@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/rejoin"
@@ -20,6 +21,7 @@ import (
 // by then, and is read, or never will.
 func (n *Node) claim(incarnation store.Incarnation) {
 	n.drop()
+	n.phase = claiming
 	life := n.cfg.Loop.Child()
 	n.life = life
 	bid := store.Bid{Partition: n.cfg.Group.Partition(n.cfg.Self), Incarnation: incarnation, Token: life.Rand().Uint64()}
@@ -28,8 +30,7 @@ func (n *Node) claim(incarnation store.Incarnation) {
 	var try func()
 	again := bidding.NewTimer(func() { try() })
 	try = func() {
-		again.Reset(bidding.Jitter(2 * record.Backoff))
-		began := bidding.Now()
+		again.Reset(bidding.Jitter(2 * health.Retry))
 		n.cfg.Shards.Claim(n.cfg.Group.Shard(n.cfg.Self), bid, func(c store.Claim, err error) {
 			switch {
 			case bidding.Closed():
@@ -38,9 +39,8 @@ func (n *Node) claim(incarnation store.Incarnation) {
 				n.reached("claim lost")
 				n.stop()
 			case err != nil:
-				again.Within(bidding.Jitter(record.Backoff))
+				again.Within(bidding.Jitter(health.Retry))
 			default:
-				n.latency.Observe(bidding.Now() - began)
 				again.Stop()
 				bidding.Close()
 				n.claimed(c)
@@ -55,8 +55,9 @@ func (n *Node) claimed(c store.Claim) {
 	n.access = &record.Access{
 		Loop: n.life, Shards: n.cfg.Shards, Logger: n.cfg.Logger.With("incarnation", c.Incarnation),
 		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter,
-		Scheduler: n.cfg.Scheduler, Latency: &n.latency,
+		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency,
 	}
+	n.phase = loading
 	n.report.Incarnation = c.Incarnation
 	n.cfg.Changed()
 	n.load(false)
@@ -68,9 +69,9 @@ func (n *Node) load(again bool) {
 		switch damaged := errors.Is(err, codec.ErrDamaged); {
 		case errors.Is(err, codec.ErrVersion):
 			n.setTrouble("cannot read the record: " + err.Error())
-			n.life.After(TickEvery, func() { n.load(false) })
+			n.life.After(health.Tick, func() { n.load(false) })
 		case err != nil && !damaged:
-			n.life.After(n.life.Jitter(record.Backoff), func() { n.load(false) })
+			n.life.After(n.life.Jitter(health.Retry), func() { n.load(false) })
 		case r.Boot != a.Claim.Boot:
 			n.fenced(store.ErrRestarted)
 		case r.Incarnation != a.Claim.Incarnation:
@@ -79,7 +80,7 @@ func (n *Node) load(again bool) {
 			n.load(true) // the damage may have happened on the way
 		case damaged && a.Group.Size() == 1:
 			n.setTrouble("the record is damaged and has no peer, so restore it from a backup or see `mayfly accept-loss`: " + err.Error())
-			n.life.After(TickEvery, func() { n.load(false) })
+			n.life.After(health.Tick, func() { n.load(false) })
 		default:
 			n.setTrouble("")
 			if damaged {
@@ -105,6 +106,7 @@ func (n *Node) abandon(cause error) {
 	n.access.Logger.Error("the record is damaged: rebuilding it from peers", "error", cause)
 	n.reached("record abandoned")
 	n.leave()
+	n.phase = abandoning
 	n.log.Abandon()
 }
 
@@ -118,13 +120,15 @@ func (n *Node) resume() {
 			n.send(to, mail.Peer{Signal: mail.SignalLacking, Table: id})
 		},
 	}, head.Root)
+	n.phase = rejoining
 	if head.Joined == head.Epoch(n.access.Claim.Boot) {
 		n.join()
 		return
 	}
 	n.reached("rejoin")
 	rejoin.Start(rejoin.Config{
-		Record: n.recordAccess, Log: n.log, Shelf: n.tables, Trouble: n.setTrouble, Reached: n.reached, Done: n.join,
+		Record: n.recordAccess, Log: n.log, Shelf: n.tables, NotBefore: n.rejoinAt,
+		Trouble: n.setTrouble, Reached: n.reached, Done: n.join,
 		AdvanceTerm: func(to group.Node, term uint64) {
 			if to == n.cfg.Self {
 				n.advanceTerm(term)
@@ -147,26 +151,25 @@ func (n *Node) join() {
 		n.report.BytesToVote = n.report.BytesRead
 	}
 	n.member = newMember(n)
+	n.phase = joined
 	n.cfg.Changed()
 }
 
 func (n *Node) stored() {
 	version, head := n.log.Stored()
 	switch {
-	case n.member != nil:
+	case n.phase == joined:
 		n.tables.Stored(head.Root)
 		n.member.replica.Stored()
-	case n.abandoning() && version == n.log.Version():
+	case n.phase == abandoning && version == n.log.Version():
 		n.reclaim() // to start from a clean slate, tables and all
 	}
 }
 
-// abandoning reports whether the node is only waiting for an Abandon to be stored.
-func (n *Node) abandoning() bool { return n.log != nil && n.tables == nil }
-
 func (n *Node) fenced(err error) {
 	if errors.Is(err, store.ErrRestarted) {
 		n.access.Logger.Info("the shard has restarted: claiming again")
+		n.noteRestart()
 		n.reclaim()
 		return
 	}
@@ -174,6 +177,18 @@ func (n *Node) fenced(err error) {
 	n.reached("fenced")
 	n.stop()
 }
+
+// noteRestart puts off the rejoin of a record whose shard keeps restarting. Each rejoin costs
+// the group an election, so it would otherwise do more harm than if it stayed down.
+func (n *Node) noteRestart() {
+	if n.restarted != 0 && n.now()-n.restarted < crashLoopWindow {
+		n.rejoinAt = n.now() + health.Absence
+	}
+	n.restarted = n.now()
+}
+
+// crashLoopWindow is how soon after one restart of a shard another makes a crash loop.
+const crashLoopWindow = 3 * health.Absence
 
 // reclaim starts over in the same worker. If the node has a successor by now,
 // the bid loses to it.
@@ -184,10 +199,10 @@ func (n *Node) reclaim() {
 
 // leave ends the node's part in its group, but keeps its claim.
 func (n *Node) leave() {
-	if n.member != nil {
+	if n.phase == joined {
 		n.member.close()
 	}
-	if n.recordAccess != nil {
+	if n.phase >= rejoining {
 		n.recordAccess.Loop.Close()
 	}
 	n.member, n.recordAccess, n.tables = nil, nil, nil
@@ -202,9 +217,9 @@ func (n *Node) drop() {
 }
 
 func (n *Node) stop() {
-	if !n.stopped {
-		n.stopped = true
+	if n.phase != stopped {
 		n.drop()
+		n.phase = stopped
 		n.cfg.Stopped()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -11,8 +12,7 @@ import (
 
 const (
 	maxRoundTrip = 1500 * time.Millisecond // for a reading to count
-	readingLife  = 4 * TickEvery
-	pollWait     = 300 * time.Millisecond // for the other nodes, before couriers have a say
+	readingLife  = 4 * health.Tick
 
 	// These are in milliseconds.
 	maxDoubt = 1800 // by which a timestamp may trail the latest that the time can be
@@ -105,7 +105,7 @@ func (c *clock) overhear(wall int64) {
 func (c *clock) now(began time.Duration) (int64, bool) {
 	now := c.look()
 	t, ok := c.bracket(now, reading{})
-	if !ok && now-began >= pollWait {
+	if !ok && now-began >= health.Doubt { // the other nodes have had time to answer
 		return c.bracket(now, c.couriers)
 	}
 	return t, ok

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/replica"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -15,18 +16,12 @@ import (
 )
 
 const (
-	silence      = 3 * TickEvery / 2      // from a leader, before it is probed
-	probeTimeout = 350 * time.Millisecond // for its answer, which needs no store call
-
-	stagger        = 40 * time.Millisecond  // between one follower's campaign and the next's
-	helloWait      = 150 * time.Millisecond // for a leader to greet a new worker
-	preVoteRetry   = 120 * time.Millisecond
-	preVoteBacking = 100 * time.Millisecond
-	preVoteCalls   = 2 // a candidate stores its own vote before it asks for others
-	// An election is three store calls, one after another. The rest is slack.
-	electionWait  = 400 * time.Millisecond
-	electionCalls = 5
-	longestWait   = time.Second
+	// stagger is the time between one follower's campaign and the next's.
+	stagger = health.Call / 2
+	// A candidate stores its own vote before it asks for others.
+	preVoteCalls = 2
+	// electionWait is the time for an election on a usual store.
+	electionWait = health.ElectionCalls * health.Call
 )
 
 // An election decides when to campaign, in place of Raft's randomized election timeout
@@ -67,7 +62,7 @@ func (e *election) start(m *member) {
 	if m.cfg.Group.Size() == 1 {
 		e.campaign.Reset(0)
 	} else {
-		e.campaign.Reset(helloWait + e.campaignDelay())
+		e.campaign.Reset(2*health.Call + e.campaignDelay()) // a leader has time to greet a new worker
 	}
 }
 
@@ -86,7 +81,7 @@ func (e *election) campaignDelay() (wait time.Duration) {
 	m := e.m
 	size, ordinal := m.cfg.Group.Size(), max(int(m.cfg.Group.Number)-1, 0)
 	if e.standsLast {
-		return time.Duration(size)*stagger + preVoteBacking
+		return time.Duration(size)*(stagger+m.cfg.Crew.RoundTrip()/2) + health.Retry
 	}
 	stride := 1 + ordinal%max(size-1, 1)
 	next := func(n group.Node) group.Node { return group.Node((int(n)-1+stride)%size + 1) }
@@ -95,15 +90,15 @@ func (e *election) campaignDelay() (wait time.Duration) {
 		n = next(n)
 	}
 	for ; n != m.cfg.Self; n = next(n) {
-		if p := m.peers[n]; p.heard != 0 || e.former != n && !p.gone {
-			wait += stagger
+		if p := &m.peers[n]; p.heardSince(0) || e.former != n && !p.gone {
+			wait += stagger + m.cfg.Crew.RoundTrip()/2
 		}
 	}
 	return wait
 }
 
 func (e *election) tick() {
-	if e.m.now()-e.heard > silence {
+	if e.m.now()-e.heard > health.Silence {
 		e.probeLeader()
 	}
 }
@@ -111,7 +106,7 @@ func (e *election) tick() {
 func (e *election) probeLeader() {
 	if !e.leaderless() && !e.probing.Active() {
 		e.m.signal(e.m.replica.Leader, mail.SignalPing)
-		e.probing.Reset(probeTimeout)
+		e.probing.Reset(health.Doubt + e.m.cfg.Crew.RoundTrip()) // the answer needs no store call
 	}
 }
 
@@ -166,7 +161,7 @@ func (e *election) backing() bool {
 // needed they hold everyone back, and if not the fast ones elect without them.
 func (e *election) storeWait() time.Duration {
 	m, b := e.m, e.backed
-	latency := max(m.latency.Typical(), m.log.Stalled())
+	latency := m.storeDelay()
 	if b.candidate == m.cfg.Self {
 		latency = max(latency, m.quorumLatency(e.stood))
 	}
@@ -174,7 +169,7 @@ func (e *election) storeWait() time.Duration {
 }
 
 func (e *election) back(candidate group.Node, usual time.Duration, calls int) {
-	e.backed = backing{candidate, e.m.now(), usual, calls}
+	e.backed = backing{candidate, e.m.now(), usual + e.m.cfg.Crew.RoundTrip(), calls}
 	e.campaign.Reset(e.m.job.Loop.Jitter(e.timeout(electionWait)))
 }
 
@@ -184,7 +179,7 @@ func (e *election) back(candidate group.Node, usual time.Duration, calls int) {
 func (e *election) grant(candidate group.Node) {
 	if !e.granted[candidate] {
 		e.granted[candidate] = true
-		e.back(candidate, preVoteBacking, preVoteCalls)
+		e.back(candidate, health.Retry, preVoteCalls)
 	}
 }
 
@@ -192,16 +187,16 @@ func (e *election) grant(candidate group.Node) {
 // too, and did not win, may be unable to confirm its votes. It gets no more than the
 // usual time, so that it does not always stand again before this node can.
 func (e *election) vote(candidate group.Node) {
-	e.back(candidate, electionWait, electionCalls)
+	e.back(candidate, electionWait, health.ElectionCalls)
 	if candidate == e.voted && candidate != e.m.cfg.Self {
 		e.campaign.Within(electionWait + e.campaignDelay())
 	}
 	e.voted = candidate
 }
 
-// timeout lengthens a wait as campaigns fail, in case the mail is slow.
+// timeout lengthens a wait by the mail's round trip, and as campaigns fail in case that is wrong.
 func (e *election) timeout(d time.Duration) time.Duration {
-	return min(d+d*time.Duration(e.tries)/4, longestWait)
+	return min(d+d*time.Duration(e.tries)/4, health.Stall) + e.m.cfg.Crew.RoundTrip()
 }
 
 func (e *election) startCampaign() {
@@ -210,20 +205,17 @@ func (e *election) startCampaign() {
 		return
 	}
 	if wait := e.storeWait(); wait > 0 {
-		if wait > remeasureEvery && !m.stalled() {
+		if wait > health.Doubt && !m.stalled() {
 			m.reached("election waits for a slow store")
 			m.probeShard()
 		}
-		e.campaign.Reset(m.job.Loop.Jitter(min(wait, remeasureEvery)))
+		e.campaign.Reset(m.job.Loop.Jitter(min(wait, health.Doubt)))
 		return
 	}
-	e.campaign.Reset(m.job.Loop.Jitter(e.timeout(preVoteRetry)))
-	if m.cutOff() {
-		m.probeShard() // to learn at once when the shard is back
-	}
+	e.campaign.Reset(m.job.Loop.Jitter(e.timeout(health.Retry)))
 	if m.electable() {
 		e.tries++
-		e.backed, e.stood = backing{m.cfg.Self, m.now(), preVoteBacking, 0}, m.now()
+		e.backed, e.stood = backing{m.cfg.Self, m.now(), health.Retry + m.cfg.Crew.RoundTrip(), 0}, m.now()
 		m.replica.Campaign()
 	}
 }
@@ -246,7 +238,7 @@ func (e *election) changed(was replica.Status) {
 		e.backed = backing{}
 		e.campaign.Reset(e.campaignDelay())
 	default:
-		e.campaign.Within(m.job.Loop.Jitter(longestWait))
+		e.campaign.Within(m.job.Loop.Jitter(health.Stall))
 	}
 }
 

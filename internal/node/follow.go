@@ -41,7 +41,7 @@ func (c *copier) caughtUp() bool {
 // tooFarBehind reports whether the node should take no more entries for now.
 func (c *copier) tooFarBehind(leaderRoot state.Root) bool {
 	m := c.member
-	if m.logStalled() {
+	if m.stalled() {
 		return true
 	}
 	lagging := leaderRoot.LogIndex > m.log.Head().Root.LogIndex

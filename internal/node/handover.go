@@ -5,18 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
-)
-
-const (
-	warmLimit     = 400 * time.Millisecond // a transferee takes over after this, warm or not
-	warmCalls     = 4                      // or after this many calls of a slow store
-	transferSlack = 250 * time.Millisecond // for the mail to the transferee and back
-	retireWait    = 2 * time.Second        // a worker that must go does, whether or not anyone takes over
-	slowShard     = 50 * time.Millisecond  // the least latency that counts against a transferee
 )
 
 // A handover is a leadership transfer (thesis 3.10) with one more step, so that it leaves
@@ -37,17 +30,17 @@ func (m *member) retire() {
 	}
 	m.retiring = true
 	// A transferee's election might need this node's vote, and only a successor could store it.
-	if m.leader == nil || m.cfg.Group.Size() == 1 || m.cutOff() {
+	if m.leader == nil || m.cfg.Group.Size() == 1 || m.stalled() {
 		m.stop()
 		return
 	}
 	newElasticTimer(m.job.Loop, m.stop).reset(func() time.Duration {
-		if m.cutOff() {
+		if m.stalled() {
 			return 0
 		}
-		return retireWait + HandoverCalls*m.StoreLatency()
+		return health.Handover(m.StoreLatency())
 	})
-	if m.handover == nil {
+	if m.leader.handover == nil {
 		m.leader.handOver()
 	}
 }
@@ -59,6 +52,9 @@ func (l *leader) handOver() {
 	h.choose()
 }
 
+// transferred reports whether a follower has been told to stand.
+func (l *leader) transferred() bool { return l.handover != nil && l.handover.transferred }
+
 // choose asks the next follower to take over.
 func (h *handover) choose() {
 	l := h.leader
@@ -67,13 +63,13 @@ func (h *handover) choose() {
 	switch {
 	case h.transferee != 0:
 		h.tried[h.transferee] = true
-		l.signal(h.transferee, mail.SignalWarm)
-		h.timer.reset(func() time.Duration { return stretch(warmLimit, warmCalls, h.transfereeLatency()) + transferSlack })
-	case l.retiring:
+		l.node.signal(h.transferee, mail.SignalWarm)
+		h.timer.reset(func() time.Duration { return health.Calls(health.LoadCalls, h.transfereeLatency()) + health.Doubt })
+	case l.member.retiring:
 		clear(h.tried[:])
-		h.timer.reset(func() time.Duration { return resendAfter })
+		h.timer.reset(func() time.Duration { return health.Retry })
 	default:
-		l.reached("no heir")
+		l.node.reached("no heir")
 		l.handover = nil
 	}
 }
@@ -81,12 +77,12 @@ func (h *handover) choose() {
 // candidates lists the followers that could take over at once, and have not been asked.
 func (h *handover) candidates() (candidates []group.Node) {
 	l := h.leader
-	for _, n := range l.cfg.Group.Nodes() {
-		p := l.peers[n]
-		if n == l.cfg.Self || h.tried[n] || p.heard == 0 || l.now()-p.heard > silence || !l.replica.Replicating(n) {
+	for _, n := range l.node.cfg.Group.Nodes() {
+		p := &l.node.peers[n]
+		if n == l.node.cfg.Self || h.tried[n] || !p.heardSince(l.now()-health.Silence) || !l.replica.Replicating(n) {
 			continue
 		}
-		if p.stalled || stallCalls*p.latency > 2*l.commitLimit() {
+		if p.stalled || health.StallAfter(p.latency) > 2*health.StallAfter(l.node.StoreLatency()) {
 			continue // its shard is so much slower than the rest that it would soon hand over too
 		}
 		candidates = append(candidates, n)
@@ -94,9 +90,9 @@ func (h *handover) candidates() (candidates []group.Node) {
 	// A leader fetches its state from its own shard, so a slow one is a last resort.
 	fastest := store.Timeout
 	for _, n := range candidates {
-		fastest = min(fastest, l.peers[n].latency)
+		fastest = min(fastest, l.node.peers[n].latency)
 	}
-	return slices.DeleteFunc(candidates, func(n group.Node) bool { return slower(l.peers[n].latency, fastest) })
+	return slices.DeleteFunc(candidates, func(n group.Node) bool { return health.Slower(l.node.peers[n].latency, fastest, slowShard) })
 }
 
 // best returns the candidate whose worker leads the fewest groups, so that no one core does
@@ -107,11 +103,11 @@ func (h *handover) best(candidates []group.Node) group.Node {
 	if len(candidates) == 0 {
 		return 0
 	}
-	life := func(n group.Node) time.Duration { return l.peers[n].deadline - l.now() }
+	life := func(n group.Node) time.Duration { return l.node.peers[n].deadline - l.now() }
 	slices.SortStableFunc(candidates, func(a, b group.Node) int { return cmp.Compare(life(b), life(a)) })
 	best := candidates[0]
 	for _, n := range candidates[1:] {
-		if life(n) > life(candidates[0])/3 && l.cfg.Leaders[n] < l.cfg.Leaders[best] {
+		if life(n) > life(candidates[0])/3 && l.node.cfg.Crew.Leads[n] < l.node.cfg.Crew.Leads[best] {
 			best = n
 		}
 	}
@@ -120,7 +116,7 @@ func (h *handover) best(candidates []group.Node) group.Node {
 
 // transfereeLatency returns the latency of the transferee's shard, as long as it is worth waiting for.
 func (h *handover) transfereeLatency() time.Duration {
-	if p := &h.leader.peers[h.transferee]; !p.gone && !p.stalled {
+	if p := &h.leader.node.peers[h.transferee]; !p.gone && !p.stalled {
 		return p.latency
 	}
 	return 0
@@ -128,14 +124,14 @@ func (h *handover) transfereeLatency() time.Duration {
 
 func (h *handover) warmed(from group.Node) {
 	if l := h.leader; from == h.transferee && !h.transferred {
-		l.reached("handed over")
+		l.node.reached("handed over")
 		h.transferred = true
 		l.replica.TransferLeader(h.transferee)
-		h.timer.reset(func() time.Duration { return stretch(electionWait, preVoteCalls, h.transfereeLatency()) })
+		h.timer.reset(func() time.Duration { return health.Calls(health.ElectionCalls, h.transfereeLatency()) })
 	}
 }
 
-// warm loads the state on the leader's word, and says when it is done.
+// warm loads the state on the leader's word, and says when it is done or has had its time.
 func (m *member) warm(from group.Node) {
 	if from != m.replica.Leader || !m.electable() {
 		return
@@ -149,6 +145,6 @@ func (m *member) warm(from group.Node) {
 			m.signal(from, mail.SignalWarmed)
 		}
 	}
-	limit, a.warmed = m.job.Loop.After(stretch(warmLimit, warmCalls, m.latency.Typical()), warmed), warmed
+	limit, a.warmed = m.job.Loop.After(health.Calls(health.LoadCalls, m.cfg.Shard.Typical()), warmed), warmed
 	a.advance()
 }

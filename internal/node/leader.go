@@ -6,10 +6,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/replica"
 	"github.com/ferrybook/mayfly/internal/node/rsm"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -23,14 +25,6 @@ const (
 	pacePerCommand = 500 * time.Microsecond
 	mostPace       = 10 * time.Millisecond
 
-	// resendAfter is how long the commit index may stand still, with entries
-	// waiting, before the leader suspects that mail was lost.
-	resendAfter = 80 * time.Millisecond
-	// checkQuorumTimeout is how long a leader goes on without hearing from a majority.
-	// Raft's own CheckQuorum (thesis 6.2) is off, because it also has followers refuse their
-	// votes for an election timeout, even when they know that the leader is dead.
-	checkQuorumTimeout = 3 * TickEvery
-
 	// Beyond these a leader refuses work at once instead of queueing it.
 	maxRequests = 8192
 	maxBacklog  = 1 << 20 // bytes of commands that are not yet answered
@@ -39,32 +33,44 @@ const (
 
 // A leader is what a node keeps for one term of leadership.
 type leader struct {
-	*member
-	job       *record.Access // closed when it steps down
+	node    *Node
+	member  *member
+	job     *record.Access // closed when it steps down
+	replica *replica.Replica
+	log     *wal.Log
+	applier *applier
+
 	term      uint64
 	termStart uint64 // the log index of the term's first entry
 	began     time.Duration
+	replayed  bool // it has applied and committed all that earlier leaders logged
 
-	version  uint32 // of the state machine, for the next entry
-	replayed bool   // it has applied and committed all that earlier leaders logged
-
-	requests      map[requestID]bool // all that wait, so that a repeat adds nothing
-	next          []*mail.Request    // writes for the next entry
-	awaitingFetch []*mail.Request    // writes that have missed
-	awaitingQuote []heldWrite        // committed writes whose answers wait for a fetch
-	tickDue       bool               // an entry is wanted even if there is no write
-	awaitingClock bool               // the next entry waits for the time to be known
-	awaitingState bool               // or for the state to catch up, or to make room
-	backlog       int
-	last          time.Duration // when the last entry was proposed
-	pace          time.Duration // from then until the next may be
-	pacer         *loop.Timer
+	requests  map[requestID]bool // all that wait, so that a repeat adds nothing
+	proposer                     // of the writes among them
+	readIndex readIndex          // of the reads
+	watchdog  watchdog
+	handover  *handover // while it looks for a transferee, or waits for one to win
 
 	commit uint64
 	moved  time.Duration // when commit last rose, or entries began to wait
 	resend *loop.Timer
+}
 
-	readIndex readIndex
+// A proposer is a leader's writes, on their way into the log and out of it.
+type proposer struct {
+	next          []*mail.Request // writes for the next entry
+	awaitingFetch []*mail.Request // writes that have missed
+	awaitingQuote []heldWrite     // committed writes whose answers wait for a fetch
+	backlog       int             // bytes in all that are not yet answered
+
+	version       uint32 // of the state machine, for the next entry
+	tickDue       bool   // an entry is wanted even if there is no write
+	awaitingClock bool   // the next entry waits for the time to be known
+	awaitingState bool   // or for the state to catch up, or to make room
+
+	last  time.Duration // when the last entry was proposed
+	pace  time.Duration // from then until the next may be
+	pacer *loop.Timer
 }
 
 type requestID struct {
@@ -72,19 +78,21 @@ type requestID struct {
 	serial  uint64
 }
 
+func idOf(r *mail.Request) requestID { return requestID{r.Courier, r.Serial} }
+
 func (m *member) becomeLeader() {
 	l := &leader{
-		member: m, job: m.job.Job(), term: m.replica.Term, termStart: m.log.Head().Last,
+		node: m.Node, member: m, job: m.job.Job(), replica: m.replica, log: m.log, applier: m.openApplier(),
+		term: m.replica.Term, termStart: m.log.Head().Last,
 		began: m.now(), moved: m.now(), requests: map[requestID]bool{},
 	}
 	l.pacer = l.job.Loop.NewTimer(l.propose)
 	_, l.version = m.eligibility.versions()
-	l.resend = l.job.Loop.After(resendAfter, l.retransmit)
-	l.job.Loop.After(replayWait, l.checkReplay)
+	l.resend = l.job.Loop.After(health.Call, l.retransmit)
+	l.watchdog.start(l)
 	l.readIndex.start(l)
 	m.leader = l
-	m.cfg.Leaders[m.cfg.Self]++
-	m.openApplier()
+	m.cfg.Crew.Leads[m.cfg.Self]++
 	m.job.Logger.Debug("leading", "term", l.term)
 	if m.cfg.Trace != nil {
 		m.cfg.Trace.Led(m.who(), l.term)
@@ -99,10 +107,10 @@ func (m *member) stepDown() {
 	if l == nil {
 		return
 	}
-	m.election.standsLast = l.poorlyPlaced()
+	m.election.standsLast = l.struggling()
 	l.job.Loop.Close()
-	m.leader, m.handover = nil, nil
-	m.cfg.Leaders[m.cfg.Self]--
+	m.leader = nil
+	m.cfg.Crew.Leads[m.cfg.Self]--
 	for _, request := range slices.Concat(l.next, l.awaitingFetch) {
 		m.notifyWhenLeaderKnown(request.Courier)
 	}
@@ -120,40 +128,47 @@ func (m *member) stepDown() {
 	m.closeApplier()
 }
 
+func (l *leader) now() time.Duration { return l.node.now() }
+
 func (l *leader) serve(request *mail.Request) {
-	id := requestID{request.Courier, request.Serial}
 	write := request.Verb == mail.Write
 	switch {
-	case l.requests[id]:
+	case l.requests[idOf(request)]:
 	case len(l.requests) >= maxRequests, write && l.full(request):
-		l.reached("busy")
-		l.reply(request, mail.Reply{Verdict: mail.Busy})
+		l.node.reached("busy")
+		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
 	case write:
-		l.requests[id] = true
+		l.await(request)
 		l.backlog += request.Size()
 		l.admit(request)
 	case request.Verb == mail.Read, request.Verb == mail.History:
-		l.requests[id] = true
+		l.await(request)
 		l.readIndex.add(request)
 	case request.Verb == mail.Upgrade:
 		l.upgrade(request)
 	case request.Verb == mail.AcceptDivergence:
-		l.requests[id] = true
+		l.await(request)
 		l.readIndex.addAfterTick(request)
 	}
+}
+
+// await notes a request that will be given to answer, unless the leader steps down first.
+func (l *leader) await(request *mail.Request) {
+	l.requests[idOf(request)] = true
+	l.watchdog.asked(request)
 }
 
 // upgrade raises the version of the state machine, by logging an entry under the new one.
 // Even if the version stays, a snapshot follows, so the next program has nothing to replay.
 func (l *leader) upgrade(request *mail.Request) {
+	l.await(request)
 	version := max(l.version, uint32(min(request.From, math.MaxUint32)))
-	if err := l.eligibility.release.Supports(version); err != nil {
+	if err := l.member.eligibility.release.Supports(version); err != nil {
 		l.answer(request, state.Outcome{Status: state.Failed, Answer: []byte(err.Error())})
 		return
 	}
 	l.version = version
 	l.applier.state.Cover(l.log.Head().Last + 1)
-	l.requests[requestID{request.Courier, request.Serial}] = true
 	l.readIndex.addAfterTick(request)
 }
 
@@ -205,19 +220,19 @@ func (l *leader) stateReady() bool {
 
 // propose runs the writes that wait, and logs those that got through as one entry.
 func (l *leader) propose() {
-	if len(l.next) == 0 && !l.tickDue || l.handover != nil && l.handover.transferred {
+	if len(l.next) == 0 && !l.tickDue || l.transferred() {
 		return
 	}
 	l.awaitingState = !l.stateReady()
 	if l.awaitingState {
 		return
 	}
-	timestamp, known := l.clock.now(l.began)
+	timestamp, known := l.node.clock.now(l.began)
 	l.awaitingClock = !known
 	if l.awaitingClock {
-		l.reached("waiting for clocks")
+		l.node.reached("waiting for clocks")
 		l.replica.Heartbeat()
-		l.pacer.Reset(resendAfter)
+		l.pacer.Reset(health.Call)
 		return
 	}
 	draft := l.applier.state.Draft(timestamp, l.version)
@@ -239,7 +254,7 @@ func (l *leader) propose() {
 	}
 	if !l.resend.Active() {
 		l.moved = l.now()
-		l.resend.Reset(resendAfter)
+		l.resend.Reset(health.Call)
 	}
 	l.replica.Propose(batch.Encode())
 	l.readIndex.evaluateWaiting()
@@ -260,7 +275,7 @@ func (l *leader) execute(draft *rsm.Draft) *execution {
 		o, ok := draft.Add(request.Command)
 		switch {
 		case !ok:
-			l.reached("write waits for a fetch")
+			l.node.reached("write waits for a fetch")
 			l.awaitingFetch = append(l.awaitingFetch, request)
 		case o.Status == state.Overloaded:
 			l.answer(request, o)
@@ -281,7 +296,7 @@ func (l *leader) heardClock() {
 	if !l.awaitingClock {
 		return
 	}
-	if _, ok := l.clock.now(l.began); ok {
+	if _, ok := l.node.clock.now(l.began); ok {
 		l.schedule()
 	}
 }
@@ -290,16 +305,18 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 	if request.Verb == mail.Write {
 		l.backlog -= request.Size()
 	}
-	delete(l.requests, requestID{request.Courier, request.Serial})
+	delete(l.requests, idOf(request))
+	l.watchdog.answered(request)
 	if o.Status == state.Overloaded {
-		l.reached("no bandwidth for a call's fetches")
-		l.reply(request, mail.Reply{Verdict: mail.Busy})
+		l.node.reached("no bandwidth for a call's fetches")
+		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
 		return
 	}
-	if a := l.applier; !a.answered {
-		a.answered, l.report.BytesToAnswer = true, l.report.BytesRead-a.bytesRead
+	if !l.applier.answered {
+		l.applier.answered = true
+		l.node.report.BytesToAnswer = l.node.report.BytesRead - l.applier.bytesRead
 	}
-	l.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o})
+	l.member.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o})
 }
 
 // acknowledge answers the writes of an entry that is committed. This is the moment at
@@ -322,7 +339,7 @@ type heldWrite struct {
 func (l *leader) complete(w heldWrite) {
 	o, ok := l.applier.state.Complete(w.request.Scope, w.outcome)
 	if !ok {
-		l.reached("answer waits for its quotation")
+		l.node.reached("answer waits for its quotation")
 		l.awaitingQuote = append(l.awaitingQuote, w)
 		return
 	}
@@ -331,16 +348,16 @@ func (l *leader) complete(w heldWrite) {
 
 // progress follows each commit, and each round of applying.
 func (l *leader) progress() {
-	if commit := l.replica.Commit; commit != l.commit {
-		l.commit, l.moved = commit, l.now()
-		if commit == l.log.Head().Last {
+	if l.commit != l.replica.Commit {
+		l.commit, l.moved = l.replica.Commit, l.now()
+		if l.commit == l.log.Head().Last {
 			l.resend.Stop()
 		}
 	}
 	if !l.replayed && min(l.commit, l.applier.state.LogIndex()) >= l.termStart {
 		l.replayed = true
-		l.eligibility.report()
-		l.cfg.Changed()
+		l.member.eligibility.report()
+		l.node.cfg.Changed()
 	}
 	if l.awaitingState && l.stateReady() {
 		l.awaitingState = false
@@ -352,67 +369,75 @@ func (l *leader) progress() {
 }
 
 func (l *leader) maintain() {
-	if now, ok := l.clock.now(l.began); ok && l.applier.state.LogIndex() >= l.termStart {
+	if now, ok := l.node.clock.now(l.began); ok && l.applier.state.LogIndex() >= l.termStart {
 		l.applier.state.Maintain(now)
 	}
 }
 
+// commitOwed returns for how long entries have waited, and none has been committed.
+func (l *leader) commitOwed() time.Duration {
+	if !l.resend.Active() {
+		return 0
+	}
+	return l.now() - l.moved
+}
+
+// retransmit runs at growing intervals while entries wait for a commit, in case mail was lost.
 func (l *leader) retransmit() {
 	stuck := l.now() - l.moved
-	if stuck >= l.commitLimit() && l.inTheWay() {
-		l.reached("resigned for want of a majority that can store")
-		l.resign()
-		return
-	}
-	if stuck >= resendAfter {
-		l.reached("resend")
+	if stuck >= health.Call {
+		l.node.reached("resend")
 		l.replica.Heartbeat()
 	}
-	l.resend.Reset(min(max(stuck, resendAfter), TickEvery/2))
+	l.resend.Reset(min(max(stuck, health.Call), health.Doubt))
 }
 
 // resign steps down for a better placed node. The followers that hear of it need not
 // first find that their leader does not answer a probe.
 func (l *leader) resign() {
-	for _, n := range l.cfg.Group.Nodes() {
-		if n != l.cfg.Self {
-			l.send(n, mail.Peer{Signal: mail.SignalResigned, Term: l.term})
+	for _, n := range l.node.cfg.Group.Nodes() {
+		if n != l.node.cfg.Self {
+			l.node.send(n, mail.Peer{Signal: mail.SignalResigned, Term: l.term})
 		}
 	}
+	l.member.noteResignation()
 	l.replica.Resign()
 }
 
+// serving reports whether the leader could be expected to answer a call.
 func (l *leader) serving() bool {
-	return l.replayed && !l.commitStalled() && l.quorumActive(silence)
+	stuck := l.watchdog.owed() >= health.StallAfter(l.node.StoreLatency())
+	return l.replayed && !stuck && l.quorumActive(health.Silence)
 }
 
 // quorumActive reports whether a majority has been heard from lately.
 func (l *leader) quorumActive(within time.Duration) bool {
 	heard := 1
-	for _, p := range l.peers {
-		if p.heard != 0 && l.now()-p.heard < within {
+	for i := range l.node.peers {
+		if l.node.peers[i].heardSince(l.now() - within) {
 			heard++
 		}
 	}
-	return heard >= l.cfg.Group.Quorum()
+	return heard >= l.node.cfg.Group.Quorum()
 }
+
+// checkQuorumTimeout is how long a leader goes on without hearing from a majority.
+// Raft's own CheckQuorum (thesis 6.2) is off, because it also has followers refuse their
+// votes for an election timeout, even when they know that the leader is dead.
+const checkQuorumTimeout = health.Absence
 
 func (l *leader) tick() {
 	if l.now()-l.began > checkQuorumTimeout && !l.quorumActive(checkQuorumTimeout) {
-		l.reached("resigned for want of a majority")
-		l.resign()
-		return
-	}
-	// Without a majority's clocks nothing is logged, so no commit is seen to stall.
-	if l.awaitingClock && l.now()-l.began > silence && l.inTheWay() {
-		l.reached("resigned for want of a majority's clocks")
+		l.node.reached("resigned for want of a majority")
 		l.resign()
 		return
 	}
 	l.replica.Heartbeat()
 	l.maintain()
-	if l.shardFailing() && l.handover == nil {
-		l.reached("leader stalled")
+	// Followers can commit without the leader's shard. But the leader could take no
+	// snapshot, and would in the end refuse every write.
+	if l.node.stalled() && l.handover == nil {
+		l.node.reached("leader stalled")
 		l.handOver()
 	}
 }

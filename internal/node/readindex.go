@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -15,8 +16,7 @@ const (
 	confirmPace   = 5 * time.Millisecond // the least time between two
 	maxHeld       = 4 << 20              // bytes of answers that wait, beyond which no read is evaluated
 	maxRounds     = 8                    // under way at once
-	// Reads that the stored terms have not confirmed after this get an entry of their own.
-	confirmWait  = 200 * time.Millisecond
+	// Reads that the stored terms have not confirmed in so many calls get an entry of their own.
 	confirmCalls = 3
 )
 
@@ -104,7 +104,7 @@ func (ri *readIndex) enqueue(q read) {
 func (ri *readIndex) cover() uint64 {
 	if ri.covered < ri.arrived {
 		ri.covered = ri.arrived
-		ri.timer.Reset(ri.leader.latency.HedgeAfter(confirmRepeat))
+		ri.timer.Reset(ri.leader.job.Latency.HedgeAfter(confirmRepeat))
 	}
 	return ri.arrived
 }
@@ -115,9 +115,9 @@ func (ri *readIndex) readTerms() {
 		return
 	}
 	upto := ri.cover()
-	ri.timer.Reset(l.latency.HedgeAfter(confirmRepeat) * time.Duration(1+ri.rounds))
-	if l.replica.Commit == l.log.Head().Last && l.now()-ri.moved >= stretch(confirmWait, confirmCalls, l.StoreLatency()) {
-		l.reached("read proved by an entry")
+	ri.timer.Reset(l.job.Latency.HedgeAfter(confirmRepeat) * time.Duration(1+ri.rounds))
+	if l.replica.Commit == l.log.Head().Last && l.now()-ri.moved >= health.Calls(confirmCalls, l.node.StoreLatency()) {
+		l.node.reached("read proved by an entry")
 		l.logTick()
 	}
 	if ri.rounds == maxRounds {
@@ -125,7 +125,7 @@ func (ri *readIndex) readTerms() {
 	}
 	ri.rounds++
 	ri.last = l.now()
-	g := l.cfg.Group
+	g := l.node.cfg.Group
 	waiting, agreed := g.Size(), 0
 	witness := func(v wal.View, err error) {
 		switch waiting--; {
@@ -143,7 +143,7 @@ func (ri *readIndex) readTerms() {
 		}
 		if waiting == 0 && agreed < g.Quorum() {
 			ri.rounds--
-			l.reached("read proof failed")
+			l.node.reached("read proof failed")
 		}
 	}
 	for _, n := range g.Nodes() {
@@ -220,9 +220,9 @@ func (ri *readIndex) evaluate(q *read) bool {
 	}
 	if until != 0 && !q.ticked {
 		// Time passes only in the log. If it has passed on the clock, log it.
-		now, known := l.clock.now(l.began)
+		now, known := l.node.clock.now(l.began)
 		if !known || now >= until {
-			l.reached("read logs a tick")
+			l.node.reached("read logs a tick")
 			q.ticked, q.need = true, l.log.Head().Last+1
 			l.logTick()
 			return false

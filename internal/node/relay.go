@@ -27,9 +27,6 @@ func (n *Node) RelayReply(r *mail.Reply) {
 
 // reply answers a request by the way that it came.
 func (m *member) reply(request *mail.Request, r mail.Reply) {
-	if r.Verdict == mail.Answered {
-		m.stuck = 0
-	}
 	r.Group, r.Serial, r.From = m.cfg.Group.ID, request.Serial, m.cfg.Self
 	r.Leader, r.Term = m.replica.Leader, m.replica.Term
 	to := m.courierAddress(request.Courier)

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -174,7 +175,7 @@ func TestACrewSharesItsCallsAndItsLeading(t *testing.T) {
 		t.Errorf("a booking takes %.2f store writes", each)
 	}
 	c.listeners[c.groups[0].Crew.Keeper().Name] = c.countLeaders
-	c.pass(2 * mail.ReportEvery)
+	c.pass(2 * health.Tick)
 	if most := slices.Max(c.leads[:]); most == 0 || most > groups/3 {
 		t.Errorf("the workers lead %v of %d groups", c.leads[1:], groups)
 	}

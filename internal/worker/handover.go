@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/node"
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
@@ -33,8 +33,8 @@ func (w *Worker) requestHandover() {
 	if w.waiting == 0 {
 		return
 	}
-	if w.loop.Now()-w.progress >= handoverTimeout+node.HandoverCalls*w.cfg.StoreLatency {
-		w.startAll()
+	if w.loop.Now()-w.progress >= health.Handover(w.cfg.StoreLatency)+health.Doubt {
+		w.startAll() // a predecessor that heard would have left by now
 		return
 	}
 	ask := &mail.HandoverRequest{Invocation: w.cfg.Invocation, Upto: map[group.ID]store.Incarnation{}}
@@ -44,7 +44,7 @@ func (w *Worker) requestHandover() {
 		}
 	}
 	w.out.Send(w.cfg.Slot.Address(), ask)
-	w.loop.After(requestHandoverEvery, w.requestHandover)
+	w.loop.After(health.Doubt, w.requestHandover)
 }
 
 // handoverRequested answers a successor. A worker hands nothing over to itself or to its
@@ -71,7 +71,7 @@ func (w *Worker) handOverNext() {
 	if w.leaving = w.leaving[1:]; len(w.leaving) > 0 {
 		wait := handOverEvery
 		if n.Report().Role == mail.Leader {
-			spare := w.born + w.cfg.Life - w.loop.Now() - handoverTimeout
+			spare := w.born + w.cfg.Life - w.loop.Now() - health.Handover(w.cfg.StoreLatency) - health.Doubt
 			wait = min(max(spare/time.Duration(len(w.leaving)), wait), handOverLeaderEvery)
 		}
 		w.handOver.Reset(wait)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
@@ -70,13 +71,13 @@ func TestALateDuplicateDoesNotWaitForANodeThatItsTwinLost(t *testing.T) {
 		Assignments: []invocation.Assignment{{Group: kept, Incarnation: 2}, {Group: lost, Incarnation: 2}},
 	}
 	first := s.start(o)
-	s.run(handoverTimeout + requestHandoverEvery)
+	s.run(health.Handover(0) + 2*health.Doubt)
 	if first.byID[lost.ID] != nil {
 		t.Fatal("the first worker has not lost its bid")
 	}
 
 	late := s.start(o)
-	s.run(requestHandoverEvery)
+	s.run(health.Doubt)
 	if late.byID[lost.ID] != nil {
 		t.Error("the duplicate still lists a node that nobody runs")
 	}

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node"
+	"github.com/ferrybook/mayfly/internal/node/crew"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -32,10 +34,6 @@ const (
 	// reportDelay lets changes that come together share a report.
 	reportDelay = 5 * time.Millisecond
 
-	// A successor asks its predecessor to hand over, and claims the nodes anyway
-	// when that has made no progress for handoverTimeout.
-	requestHandoverEvery = 250 * time.Millisecond
-	handoverTimeout      = 2250 * time.Millisecond
 	// A shared worker hands over one node at a time, so that its successor's
 	// reads never queue for bandwidth. Leaders go slower, if life allows: their
 	// transferee must load and apply each one's tail while it serves those before.
@@ -66,6 +64,7 @@ type Worker struct {
 	cfg   Config
 	loop  *loop.Loop
 	out   *mail.Outbox
+	crew  *crew.Monitor
 	links *links
 	born  time.Duration
 	nodes []*hostedNode // in the order assigned, until they stop
@@ -73,6 +72,7 @@ type Worker struct {
 
 	ticker, reporter *loop.Timer
 	phase            time.Duration // of its ticks, against the loop's clock
+	rollCall         uint64        // the number of the latest
 
 	// As a successor.
 	waiting  int // nodes not yet started
@@ -96,25 +96,26 @@ func Start(cfg Config) *Worker {
 		cfg: cfg, loop: cfg.Loop.Child(), out: mail.NewOutbox(cfg.Loop, cfg.Mail),
 		born: cfg.Loop.Now(), progress: cfg.Loop.Now(), byID: map[group.ID]*hostedNode{},
 	}
-	w.phase = time.Duration(w.loop.Wall())*time.Millisecond - w.born + time.Duration(cfg.Slot.Crew%phases)*node.TickEvery/phases
+	w.phase = time.Duration(w.loop.Wall())*time.Millisecond - w.born + time.Duration(cfg.Slot.Crew%phases)*health.Tick/phases
 	w.ticker = w.loop.After(w.untilTick(), w.tick)
 	w.reporter = w.loop.After(0, w.report)
 	w.handOver = w.loop.NewTimer(w.handOverNext)
-	shards := cfg.Shards
+	w.links = &links{shards: cfg.Shards, multi: cfg.Multi, loop: w.loop, changed: w.changed}
+	var shards store.Shards = w.links
 	if cfg.Multi != nil && len(cfg.Assignments) > 1 {
-		shards = newBatcher(w.loop, shards, cfg.Multi)
+		shards = newBatcher(w.loop, w.links, w.links)
 	}
-	w.links = &links{shards: shards, loop: w.loop, changed: w.changed}
 	cache := lsm.NewCache(cmp.Or(cfg.Cache, (cacheBytes+cachePerNode*len(cfg.Assignments))/max(cfg.Scale, 1)))
 	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
-	leaders := &node.Leaders{}
+	w.crew = crew.New(crew.Config{Slot: cfg.Slot, Size: crewSize(cfg.Assignments), Loop: w.loop, Outbox: w.out, Judged: func() {}})
 	for _, a := range cfg.Assignments {
 		n := &hostedNode{id: a.Group.ID}
 		n.Node = node.New(node.Config{
 			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
 			Program: cfg.Program, Retention: cfg.Retention, Scale: cfg.Scale,
-			Loop: w.loop, Shards: w.links, Scheduler: scheduler, Outbox: w.out, Cache: cache, Leaders: leaders, Logger: cfg.Logger, Trace: cfg.Trace,
-			Unreachable: w.links.dead, Changed: w.changed, Stopped: func() { w.stopped(n) },
+			Loop: w.loop, Shards: shards, Shard: &w.links.to(a.Group.Shard(cfg.Slot.Node)).writes,
+			Scheduler: scheduler, Outbox: w.out, Cache: cache, Crew: w.crew, Logger: cfg.Logger, Trace: cfg.Trace,
+			Changed: w.changed, Stopped: func() { w.stopped(n) },
 		})
 		w.nodes, w.byID[n.id] = append(w.nodes, n), n
 	}
@@ -125,6 +126,14 @@ func Start(cfg Config) *Worker {
 		w.startAll()
 	}
 	return w
+}
+
+// crewSize returns how many workers a crew has: as many as its largest group has nodes.
+func crewSize(assignments []invocation.Assignment) (size int) {
+	for _, a := range assignments {
+		size = max(size, a.Group.Size())
+	}
+	return size
 }
 
 // Deliver hands the worker a letter from its slot's mailbox.
@@ -146,7 +155,10 @@ func (w *Worker) receive(m mail.Message) {
 		if n := w.byID[m.Group]; n != nil {
 			n.Receive(m)
 		}
+	case *mail.Pulse:
+		w.crew.Receive(m)
 	case *mail.Request:
+		w.crew.Busy()
 		if n := w.byID[m.Group]; n != nil {
 			n.Serve(m)
 		}
@@ -163,6 +175,7 @@ func (w *Worker) receive(m mail.Message) {
 			n.Gone(m.Node)
 		}
 	case *mail.RollCall:
+		w.rollCall = m.Number
 		w.reporter.Within(0)
 	case *mail.HandoverRequest:
 		w.handoverRequested(m)
@@ -177,7 +190,7 @@ func (w *Worker) receive(m mail.Message) {
 // untilTick returns the time to the crew's next phase. Only the first tick is set by
 // the wall clock, which may jump.
 func (w *Worker) untilTick() time.Duration {
-	return node.TickEvery - (w.loop.Now()+w.phase)%node.TickEvery
+	return health.Tick - (w.loop.Now()+w.phase)%health.Tick
 }
 
 func (w *Worker) tick() {
@@ -197,7 +210,7 @@ func (w *Worker) report() {
 	r := &mail.Report{
 		Slot: w.cfg.Slot, Worker: w.cfg.Name, Invocation: w.cfg.Invocation, Host: w.cfg.Host,
 		Age: age, Life: w.cfg.Life - age, Letters: w.out.Letters, Messages: w.out.Messages,
-		Links: w.links.report(),
+		Links: w.links.report(), RollCall: w.rollCall,
 	}
 	for _, n := range w.nodes {
 		r.Nodes = append(r.Nodes, n.Report())

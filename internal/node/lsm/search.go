@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -181,7 +182,7 @@ func (s *Shelf) load(job *record.Access, sp span, priority record.Priority, done
 				done(nil)
 				return
 			}
-			job.Loop.After(job.Loop.Jitter(record.Backoff), func() { s.load(job, sp, priority, done) })
+			job.Loop.After(job.Loop.Jitter(health.Retry), func() { s.load(job, sp, priority, done) })
 		},
 	}).start()
 }
@@ -262,7 +263,7 @@ func (s *Shelf) refetch(id state.TableID, cause error, round int) {
 				s.lose(id, cause)
 			default:
 				loop := s.access.Loop
-				loop.After(loop.Jitter(record.Backoff), func() { s.refetch(id, cause, round+1) })
+				loop.After(loop.Jitter(health.Retry), func() { s.refetch(id, cause, round+1) })
 			}
 		},
 	}).start()

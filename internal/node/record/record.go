@@ -7,18 +7,15 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
 )
 
-const (
-	// Patience is how long a call may take before it is worth making another.
-	Patience = 15 * time.Millisecond
-	// Backoff is the wait before repeating a call that failed.
-	Backoff = 100 * time.Millisecond
-)
+// Patience is how long a call may take before it is worth making another.
+const Patience = 15 * time.Millisecond
 
 // An Access is one incarnation's access to its group's records. No callback
 // runs once Loop is closed.
@@ -33,8 +30,8 @@ type Access struct {
 	// in place of that write's own callback. It closes Loop.
 	Fenced    func(error)
 	Meter     *mail.Meter
-	Scheduler *Scheduler // of the worker
-	Latency   *Latency   // of its own shard; may be nil
+	Scheduler *Scheduler      // of the worker
+	Latency   *health.Latency // of its own shard; may be nil
 }
 
 // Job returns a copy whose calls and timers can be cancelled on their own, by
@@ -54,11 +51,7 @@ func (a *Access) TryWrite(b store.Batch, done func(error)) {
 	a.Meter.Writes++
 	a.Meter.BytesWritten += uint64(b.Size())
 	a.Scheduler.charge(b.Size())
-	began := a.Loop.Now()
 	a.Shards.Write(a.Group.Shard(a.Self), a.Claim, b, func(err error) {
-		if err == nil {
-			a.Latency.Observe(a.Loop.Now() - began)
-		}
 		switch {
 		case a.Loop.Closed():
 		case errors.Is(err, store.ErrFenced), errors.Is(err, store.ErrRestarted):
@@ -76,7 +69,7 @@ func (a *Access) TryWrite(b store.Batch, done func(error)) {
 func (a *Access) Write(b store.Batch, done func()) {
 	a.TryWrite(b, func(err error) {
 		if err != nil {
-			a.Loop.After(a.Loop.Jitter(Backoff), func() { a.Write(b, done) })
+			a.Loop.After(a.Loop.Jitter(health.Retry), func() { a.Write(b, done) })
 			return
 		}
 		done()
@@ -110,7 +103,7 @@ func (a *Access) read(n group.Node, q store.Query, done func(store.Page, error))
 func (a *Access) Read(n group.Node, q store.Query, done func(store.Page)) {
 	a.TryRead(n, q, func(p store.Page, err error) {
 		if err != nil {
-			a.Loop.After(a.Loop.Jitter(Backoff), func() { a.Read(n, q, done) })
+			a.Loop.After(a.Loop.Jitter(health.Retry), func() { a.Read(n, q, done) })
 			return
 		}
 		done(p)

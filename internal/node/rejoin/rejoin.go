@@ -30,6 +30,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -38,10 +39,10 @@ import (
 )
 
 const (
-	firstPoll = 30 * time.Millisecond
-	lastPoll  = 300 * time.Millisecond
+	firstPoll = lastPoll / 10
+	lastPoll  = health.Doubt
 	// stoppedPoll is for a wait that may last for hours, in every group at once.
-	stoppedPoll = time.Second
+	stoppedPoll = health.Tick
 )
 
 // Config is what a rejoin needs.
@@ -49,6 +50,8 @@ type Config struct {
 	Record *record.Access
 	Log    *wal.Log
 	Shelf  *lsm.Shelf
+	// NotBefore is when the term may be raised, unless the group cannot do without this record.
+	NotBefore time.Duration
 	// AdvanceTerm asks a node, which may be this one, to store at least a term.
 	AdvanceTerm func(n group.Node, term uint64)
 	// Damaged tells a node that its record does not read back.
@@ -76,6 +79,11 @@ func Start(cfg Config) { (&rejoin{Config: cfg}).begin() }
 func (r *rejoin) begin() {
 	r.target = 0
 	r.gather(func(vs views) {
+		if r.trustedMajority(vs) && r.Record.Loop.Now() < r.NotBefore {
+			r.Reached("rejoin waits for its shard to stay up")
+			r.Record.Loop.After(lastPoll, r.begin)
+			return
+		}
 		// Raising the term costs the group an election, and a worker may die
 		// long before a large snapshot is copied. So the bulk is copied first.
 		best, term := r.best(vs)
@@ -272,4 +280,4 @@ func (r *rejoin) copy(from group.Node, root state.Root, failed, done func()) {
 	})
 }
 
-func (r *rejoin) later(f func()) { r.Record.Loop.After(r.Record.Loop.Jitter(record.Backoff), f) }
+func (r *rejoin) later(f func()) { r.Record.Loop.After(r.Record.Loop.Jitter(health.Retry), f) }

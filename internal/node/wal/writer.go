@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/store"
@@ -114,7 +115,7 @@ func (w *writer) issue() {
 		return
 	}
 	if !w.mayCall() {
-		w.repeat.Within(record.Backoff)
+		w.repeat.Within(health.Retry)
 		return
 	}
 	if len(w.values) >= maxValues {
@@ -164,7 +165,7 @@ func (w *writer) send() {
 		w.calls--
 		w.bytes -= size
 		if err != nil {
-			w.resume = w.access.Loop.Now() + record.Backoff
+			w.resume = w.access.Loop.Now() + health.Retry
 			return
 		}
 		w.confirm(sequence)

@@ -66,7 +66,7 @@ func TestFormatOfLetters(t *testing.T) {
 
 	pin(g, "a report", &Report{
 		Slot: slot, Worker: "worker-1", Invocation: "launch-1", Host: "host-1", Age: time.Second, Life: time.Minute, Letters: 40, Messages: 41,
-		StoreLatency: 15 * time.Millisecond, Links: []Link{{Shard: 3, Silent: 2 * time.Second, Dead: true}},
+		StoreLatency: 15 * time.Millisecond, Links: []Link{{Shard: 3, Silent: 2 * time.Second}}, RollCall: 77,
 		Nodes: []NodeReport{
 			{
 				Group: 300, Incarnation: 9, Role: Leader, Term: 12, Commit: 890, Serving: true, Trouble: "none to speak of",
@@ -76,9 +76,10 @@ func TestFormatOfLetters(t *testing.T) {
 			{Role: Follower, ShardSilent: true}, {Role: Recovering, Suspect: true}, {Role: Candidate},
 		},
 	})
+	pin(g, "a pulse", &Pulse{From: 2, Sent: 3 * time.Second, Echo: 2 * time.Second, Held: 1500 * time.Microsecond, Lag: 4 * time.Millisecond, Survey: time.Second})
 	pin(g, "an exit", &Exit{Slot: slot, Worker: "worker-1", Invocation: "launch-1", Clean: true})
 	pin(g, "gone", &Gone{Node: 2})
-	pin(g, "a roll call", &RollCall{})
+	pin(g, "a roll call", &RollCall{Number: 77})
 	pin(g, "relieve", &HandoverRequest{Invocation: "launch-2", Upto: map[group.ID]store.Incarnation{id: 10}})
 	pin(g, "relieved", &HandoverDone{Group: id})
 	pin(g, "alive", &Alive{Keeper: "keeper-1"})

@@ -13,7 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// A letter is a sealed run of messages, each a kind and a body. The three kinds
+// A letter is a sealed run of messages, each a kind and a body. The four kinds
 // on a booking's path have a compact form; the rest are JSON, so that fields can
 // be added while old workers are still alive.
 const version = 1
@@ -31,6 +31,7 @@ const (
 	kindHandoverRequest
 	kindHandoverDone
 	kindAlive
+	kindPulse
 )
 
 func (*Peer) kind() kind            { return kindPeer }
@@ -42,6 +43,7 @@ func (*Gone) kind() kind            { return kindGone }
 func (*RollCall) kind() kind        { return kindRollCall }
 func (*HandoverRequest) kind() kind { return kindHandoverRequest }
 func (*HandoverDone) kind() kind    { return kindHandoverDone }
+func (*Pulse) kind() kind           { return kindPulse }
 func (*Alive) kind() kind           { return kindAlive }
 
 // Encode returns a letter that holds the messages.
@@ -77,6 +79,8 @@ func encode(w *codec.Writer, m Message) {
 	switch m := m.(type) {
 	case *Peer:
 		m.encode(w)
+	case *Pulse:
+		m.encode(w)
 	case *Request:
 		m.encode(w)
 	case *Reply:
@@ -96,6 +100,8 @@ func decode(r *codec.Reader) Message {
 	switch kind(r.Byte()) {
 	case kindPeer:
 		return decodePeer(r)
+	case kindPulse:
+		return decodePulse(r)
 	case kindRequest:
 		return decodeRequest(r)
 	case kindReply:
@@ -178,6 +184,21 @@ func decodePeer(r *codec.Reader) *Peer {
 }
 
 func milliseconds(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Millisecond }
+
+func (m *Pulse) encode(w *codec.Writer) {
+	w.Byte(byte(m.From))
+	for _, d := range [...]time.Duration{m.Sent, m.Echo, m.Held, m.Lag, m.Survey} {
+		w.Int(d.Microseconds())
+	}
+}
+
+func decodePulse(r *codec.Reader) *Pulse {
+	m := &Pulse{From: group.Node(r.Byte())}
+	for _, d := range [...]*time.Duration{&m.Sent, &m.Echo, &m.Held, &m.Lag, &m.Survey} {
+		*d = time.Duration(r.Int()) * time.Microsecond
+	}
+	return m
+}
 
 // raftTypes lists the types of Raft message that are mailed. A type goes by its
 // place in the list, from 1, and not by the number that the library gives it.

@@ -31,7 +31,7 @@ type Peer struct {
 	Wall       int64
 	Sent, Echo time.Duration
 	Life       time.Duration // left to the sender's worker
-	// Latency is that of the sender's shard. Stalled says that it has hung.
+	// Latency is that of the sender's shard, counting a call that is under way. Stalled says that it has hung.
 	Latency time.Duration
 	Stalled bool
 	Leads   int // how many groups the sender's worker leads
@@ -53,6 +53,16 @@ const (
 	SignalLacking            // nobody has a good copy of Table, which your snapshot names
 	SignalResigned           // the sender has stopped leading in Term
 )
+
+// A Pulse goes from one worker of a crew to another, and times their round trip. It is a hint.
+type Pulse struct {
+	From group.Node
+	// Sent is the sender's monotonic time. Echo is the latest Sent that it has had from the
+	// receiver, and Held how long ago that came.
+	Sent, Echo, Held time.Duration
+	Lag              time.Duration // the sender's; see package crew
+	Survey           time.Duration // for how much longer the sender is taking part in one
+}
 
 // A Verb says what a Request asks for.
 type Verb uint8
@@ -112,11 +122,8 @@ const (
 	Leader     Role = "leader"
 )
 
-// ReportEvery is how often a worker reports when nothing has changed.
-const ReportEvery = time.Second
-
 // A Report goes from a worker to its keeper: when it starts, soon after a node
-// changes role, on a RollCall, and every ReportEvery.
+// changes role, on a RollCall, and at each health.Tick.
 type Report struct {
 	Slot       group.Slot    `json:"slot"`
 	Worker     string        `json:"worker"`     // the platform's name for the process
@@ -131,14 +138,14 @@ type Report struct {
 	Nodes []NodeReport `json:"nodes"`
 	// StoreLatency is the longest that a handover of any of them would meet.
 	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
-	Links        []Link        `json:"links,omitempty"` // only those in trouble
+	Links        []Link        `json:"links,omitempty"`     // only those in trouble
+	RollCall     uint64        `json:"roll_call,omitempty"` // the Number of the latest that the worker has had
 }
 
 // A Link is a worker's way to a shard that has stopped answering it.
 type Link struct {
 	Shard  int           `json:"shard"`
-	Silent time.Duration `json:"silent_ns"`      // for how long it has left calls unanswered
-	Dead   bool          `json:"dead,omitempty"` // even the smallest read fails
+	Silent time.Duration `json:"silent_ns"` // for how long it has answered nothing, not even the smallest read
 }
 
 // maxTroubles bounds the bytes of a report's sentences. JSON may take six for each.
@@ -208,8 +215,11 @@ type Gone struct {
 	Node group.Node `json:"node"`
 }
 
-// A RollCall goes from a keeper to a slot, and asks for a Report at once.
-type RollCall struct{}
+// A RollCall goes from a keeper to a slot, and asks for a Report at once. Mail can
+// be late, so only a report that repeats the number shows that its worker has lived since.
+type RollCall struct {
+	Number uint64 `json:"number"`
+}
 
 // A HandoverRequest goes from a successor to its own slot, and asks whoever else is
 // there to hand over. It is repeated until the successor has every node.

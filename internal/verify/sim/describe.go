@@ -98,9 +98,11 @@ func describeMessage(message mail.Message) string {
 		}
 		return fmt.Sprintf("r%v %s term=%d", m.Group, name(m.Signal, "", "raise", "hello", "ping", "pong", "warm", "warmed", "damaged", "lacking", "resigned"), m.Term)
 	case *mail.Request:
-		return fmt.Sprintf("r%v %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "nudge"), m.Serial, m.Scope, m.ID)
+		return fmt.Sprintf("r%v %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "find leader"), m.Serial, m.Scope, m.ID)
 	case *mail.Reply:
-		return fmt.Sprintf("r%v %s #%d leader=%d term=%d", m.Group, name(m.Verdict, "", "answered", "elsewhere", "busy"), m.Serial, m.Leader, m.Term)
+		return fmt.Sprintf("r%v %s #%d leader=%d term=%d", m.Group, name(m.Verdict, "", "answered", "not leader", "busy"), m.Serial, m.Leader, m.Term)
+	case *mail.Pulse:
+		return fmt.Sprintf("pulse lag=%v", m.Lag.Round(ms))
 	case *mail.Report:
 		s := "report"
 		for _, n := range m.Nodes {

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +26,8 @@ func (s *stage) overhear() map[*process]mail.NodeReport {
 	return reports
 }
 
-func TestALeaderThatAnswersNothingSaysSo(t *testing.T) {
+// No leader can read the snapshot. Each resigns in its turn, and none may pass for serving.
+func TestLeadersThatAnswerNothingSaySo(t *testing.T) {
 	play(t, func(s *stage) {
 		reports := s.overhear()
 		s.elect(A)
@@ -32,17 +35,27 @@ func TestALeaderThatAnswersNothingSaysSo(t *testing.T) {
 		for range 20 { // enough for a snapshot, which the next leader must read
 			s.must("a hold is decided", s.ask(0, "s1", hold))
 		}
-		s.bar(from(s.current[A]))
-		next := s.current[B]
-		fetches := s.bar(from(next), s.reads(A, B, C, D, E), func(*packet) bool { return s.leads(next)() })
-		leader := s.elect(B).process
+		s.current[A].kill()
+		delete(reports, s.current[A].process)
+		fetches := s.bar(s.reads(A, B, C, D, E), func(p *packet) bool { return !p.call.query.Last && len(p.call.query.From) > 0 })
+		s.elect(B)
+		s.silence.lift()
 		answered := s.ask(1, "s1", readSeats)
-		if !s.runFor(8*time.Second, func() bool { return strings.Contains(reports[leader].Trouble, "answers none") }) {
-			t.Fatalf("it reports %+v", reports[leader])
+		some := func(f func(mail.NodeReport) bool) bool {
+			return slices.ContainsFunc(slices.Collect(maps.Values(reports)), f)
+		}
+		stuck := func(r mail.NodeReport) bool { return strings.Contains(r.Trouble, "answers none") }
+		serves := func(r mail.NodeReport) bool { return r.Serving && r.Trouble == "" }
+		if !s.runFor(8*time.Second, func() bool { return some(stuck) }) {
+			t.Fatalf("they report %+v", reports)
+		}
+		if s.runFor(4*time.Second, func() bool { return some(serves) || answered() }) {
+			t.Fatalf("at %v they report %+v", s.now, reports)
 		}
 		fetches.lift()
 		s.must("the read is answered", answered)
-		s.must("the trouble is over", func() bool { return reports[leader].Trouble == "" && reports[leader].Serving })
+		s.must("the trouble is over", func() bool { return some(serves) && !some(stuck) })
+		s.start(A)
 	})
 }
 

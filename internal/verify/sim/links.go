@@ -163,6 +163,8 @@ func trafficOf(message mail.Message) traffic {
 	switch m := message.(type) {
 	case *mail.Request, *mail.Reply:
 		return clientMail
+	case *mail.Pulse:
+		return 0 // it rides in letters of every kind, and shares their fate
 	case *mail.Peer:
 		if m.Raft != nil {
 			return raftTraffic(m.Raft.GetType())

@@ -150,7 +150,7 @@ func TestFollowersOfALeaderThatResignsDoNotTestIt(t *testing.T) {
 			s.cutBothWays(s.machineOf(leader), s.machineOf(m))
 		}
 		s.begin(s.r.operation("s1", hold), s.gateways[0], func() {})
-		s.runFor(recovery, func() bool { return s.result.Paths["resigned for want of a majority that can store"] > 0 })
+		s.runFor(recovery, func() bool { return s.result.Paths["resigned for want of progress"] > 0 })
 		term := s.r.term
 		if !s.runFor(340*ms, func() bool { return followers[1].head.Term > term }) {
 			t.Error("the follower that heard it was slow to stand or vote")

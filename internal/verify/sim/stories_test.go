@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
@@ -457,7 +458,7 @@ func acknowledgmentForgotten(s *stage) {
 	s.bar(from(a), to(b))
 	s.bar(from(b), s.reads(A))
 	rising := s.bar(from(b), raises)
-	s.try(s.trusted(B))
+	s.runFor(health.Stall, s.trusted(B)) // any longer, and A would resign for want of a commit
 	slow.lift()
 	s.must("the sailing opens", opened)
 	rising.lift()

@@ -99,7 +99,7 @@ var guards = []guard{
 	{
 		name: "claim before read",
 		edits: []edit{
-			{node, "\tstopped bool\n", "\tstopped bool\nearly *wal.Record\n"},
+			{node, "type Node struct {\n", "type Node struct {\nearly *wal.Record\n"},
 			{claim, "\ttry()\n\tn.cfg.Changed()", `
 				early := &record.Access{Loop: life, Shards: n.cfg.Shards, Group: n.cfg.Group, Meter: &n.report.Meter}
 				wal.Load(early, n.cfg.Self, func(r wal.Record, err error) {
@@ -434,7 +434,7 @@ var guards = []guard{
 	{
 		name: "a relayed reply names its own courier",
 		edits: []edit{
-			{node, "\tstopped bool\n", "\tstopped bool\nrelayFor string\n"},
+			{node, "type Node struct {\n", "type Node struct {\nrelayFor string\n"},
 			{relay, "\tm.reached(\"request relayed\")\n", "m.relayFor = r.Courier\n"},
 			{relay, "courier := r.Courier", "courier := n.relayFor"},
 		},
@@ -466,7 +466,7 @@ var guards = []guard{
 	{
 		name: "a key is taken only once its first use is committed",
 		edits: []edit{{leader, "\t\tcase o.Status == state.Failed:\n", `case o.Status == state.Reused:
-			l.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o})
+			l.member.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o})
 			e.writes, e.outcomes = append(e.writes, heldWrite{request, o}), append(e.outcomes, o)
 			case o.Status == state.Failed:
 			`}},
@@ -501,7 +501,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a deposed leader drops its state",
-		edits: []edit{{leader, "\tm.closeApplier()\n", "m.applier.uncommitted, m.applier.roots, m.applier.until = nil, nil, m.now()+10*keepWarm\n"}},
+		edits: []edit{{leader, "\tm.closeApplier()\n", "m.applier.uncommitted, m.applier.roots, m.applier.askedAt = nil, nil, m.now()+20*time.Second\n"}},
 		story: "deposed leader is elected again",
 	},
 	{
@@ -855,17 +855,17 @@ var guards = []guard{
 	},
 	{
 		name:  "a stalled leader hands over",
-		edits: []edit{{leader, "if l.shardFailing() && l.handover == nil {", "if false {"}},
+		edits: []edit{{leader, "if l.node.stalled() && l.handover == nil {", "if false {"}},
 		bound: "failover from a hung disk",
 	},
 	{
 		name:  "a retiring leader hands over",
-		edits: []edit{{handover, "if m.leader == nil || m.cfg.Group.Size() == 1 || m.cutOff() {", "if true {"}},
+		edits: []edit{{handover, "if m.leader == nil || m.cfg.Group.Size() == 1 || m.stalled() {", "if true {"}},
 		bound: "handover",
 	},
 	{
 		name:  "a retiring leader does not wait long for an heir",
-		edits: []edit{{handover, "= 2 * time.Second ", "= 20 * time.Second "}},
+		edits: []edit{{handover, "return health.Handover(m.StoreLatency())", "return 10 * health.Handover(m.StoreLatency())"}},
 		bound: "retirement with no heir",
 	},
 	{

@@ -1,4 +1,4 @@
-package record
+package health
 
 import (
 	"testing"
@@ -28,5 +28,18 @@ func TestLatency(t *testing.T) {
 		if l.Typical() != c.typical || l.HedgeAfter(usualHedge) != c.hedge || l.Falling() != c.falling {
 			t.Errorf("%s: typical %v, hedge after %v, falling %v", name, l.Typical(), l.HedgeAfter(usualHedge), l.Falling())
 		}
+	}
+}
+
+func TestADebtRunsFromTheFirstCallAfterAnAnswer(t *testing.T) {
+	var d Debt
+	d.Ask(10 * ms)
+	d.Ask(20 * ms)
+	if owed := d.Owed(50 * ms); owed != 40*ms {
+		t.Errorf("two calls are owed for %v", owed)
+	}
+	d.Pay()
+	if owed := d.Owed(60 * ms); owed != 0 {
+		t.Errorf("after an answer %v is owed", owed)
 	}
 }

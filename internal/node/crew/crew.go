@@ -1,0 +1,246 @@
+// Package crew lets the workers of a crew measure each other.
+//
+// A worker's lag is how late its timers run, plus its round trip to the quickest of the
+// others. What all its round trips have in common is its own doing, or its host's, or the
+// mailbox server's. The last is the same for the whole crew. So a worker whose lag is far
+// above the others' is slow, and if everything is slow nobody is.
+//
+// Round trips are timed by pulses, which ride in letters that go anyway. Those pass only
+// between leaders and followers, and cannot show which end is at fault. So a worker with
+// a long lag starts a survey, in which all mail all for a moment. A healthy crew has none.
+//
+// Nothing here bears on safety.
+package crew
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+const (
+	// longLag is the least lag that shows in a write's wait.
+	longLag = health.Retry / 10
+	// pulseEvery is the least time between two pulses to one worker.
+	pulseEvery = health.Retry / 2
+	// A survey lasts for enough pulses to fill most of a health.Latency.
+	surveyFor = health.Stall
+	// A worker whose lag stays long starts another survey after these times: sooner if it was
+	// found slow, and later if the whole crew was.
+	verdictStands   = 10 * health.Tick
+	acquittalStands = 60 * health.Tick
+)
+
+// Config is what a Monitor needs.
+type Config struct {
+	Slot   group.Slot
+	Size   int // of the crew
+	Loop   *loop.Loop
+	Outbox *mail.Outbox
+	// Judged is told when a survey has ended.
+	Judged func()
+}
+
+// A Monitor is one worker's view of its crew. The worker's nodes share it.
+type Monitor struct {
+	// Leads says how many groups each worker leads, by node number. The nodes keep their
+	// own worker's count, and note the others' from the mail.
+	Leads [group.MaxNodes + 1]int
+
+	cfg     Config
+	workers [group.MaxNodes + 1]worker
+	// origin is added to the times that the others echo. It is random, so that an echo
+	// that is meant for another worker of this slot does not pass for this one's.
+	origin time.Duration
+
+	lateness  health.Latency
+	timer     *loop.Timer // runs while the worker has calls, and during a survey
+	due       time.Duration
+	busyUntil time.Duration
+
+	surveyUntil time.Duration // 0 unless one is under way
+	surveyed    time.Duration // when the last one ended
+	explained   time.Duration // the shortest that this worker's lag has been since
+}
+
+// A worker is one of the crew.
+type worker struct {
+	address   mailbox.Address
+	roundTrip health.Latency
+	measured  time.Duration // when that was last added to
+	pulsed    time.Duration // when it was last sent a pulse
+
+	last  mail.Pulse    // that came from it
+	heard time.Duration // when
+	slow  bool          // by the last survey
+}
+
+// New returns a monitor.
+func New(cfg Config) *Monitor {
+	m := &Monitor{cfg: cfg, origin: time.Duration(1+cfg.Loop.Rand().IntN(1<<20)) * time.Second}
+	m.timer = cfg.Loop.NewTimer(m.sample)
+	for n := range m.nodes {
+		m.workers[n] = worker{address: group.Slot{Crew: cfg.Slot.Crew, Node: n}.Address(), pulsed: -pulseEvery}
+	}
+	return m
+}
+
+func (m *Monitor) now() time.Duration { return m.cfg.Loop.Now() }
+
+// nodes yields the numbers of the crew's workers, this one's too.
+func (m *Monitor) nodes(yield func(group.Node) bool) {
+	for n := range group.Node(m.cfg.Size) {
+		if !yield(n + 1) {
+			return
+		}
+	}
+}
+
+// Mailing is told that a letter is being written to a worker, and adds a pulse if one is due.
+func (m *Monitor) Mailing(to group.Node) {
+	w, now := &m.workers[to], m.now()
+	if now < w.pulsed+pulseEvery {
+		return
+	}
+	w.pulsed = now
+	m.cfg.Outbox.Send(w.address, &mail.Pulse{
+		From: m.cfg.Slot.Node, Sent: now + m.origin, Echo: w.last.Sent, Held: now - w.heard,
+		Lag: m.Lag(), Survey: max(m.surveyUntil-now, 0),
+	})
+}
+
+// Receive takes another worker's pulse.
+func (m *Monitor) Receive(p *mail.Pulse) {
+	if p.From < 1 || int(p.From) > m.cfg.Size || p.From == m.cfg.Slot.Node {
+		return
+	}
+	w, now := &m.workers[p.From], m.now()
+	w.last, w.heard = *p, now
+	if sent := p.Echo - m.origin; p.Echo != 0 && sent >= 0 && sent <= now {
+		if now > w.measured+health.Absence {
+			w.roundTrip = health.Latency{}
+		}
+		w.roundTrip.Observe(min(max(now-sent-p.Held, 0), health.Doubt))
+		w.measured = now
+	}
+	if p.Survey > surveyFor/2 && m.surveyUntil == 0 {
+		m.startSurvey(min(p.Survey, surveyFor))
+	}
+	m.checkLag()
+}
+
+// Busy is told of each call. An idle worker is spared the timer that measures its lateness.
+func (m *Monitor) Busy() {
+	m.busyUntil = m.now() + health.Absence
+	if !m.timer.Active() {
+		m.schedule()
+	}
+}
+
+// schedule sets the timer for a random moment, which nothing that recurs can keep in step with.
+func (m *Monitor) schedule() {
+	wait := m.cfg.Loop.Jitter(health.Retry)
+	if m.surveyUntil != 0 {
+		wait = m.cfg.Loop.Jitter(pulseEvery)
+	}
+	m.due = m.now() + wait
+	m.timer.Reset(wait)
+}
+
+func (m *Monitor) sample() {
+	now := m.now()
+	m.lateness.Observe(min(now-m.due, health.Doubt))
+	if m.surveyUntil != 0 && now >= m.surveyUntil {
+		m.judge()
+	}
+	m.checkLag()
+	if m.surveyUntil == 0 && now >= m.busyUntil {
+		m.lateness = health.Latency{}
+		return
+	}
+	m.schedule()
+	if m.surveyUntil == 0 {
+		return
+	}
+	for n := range m.nodes {
+		if n != m.cfg.Slot.Node {
+			m.Mailing(n)
+		}
+	}
+}
+
+// RoundTrip returns how long the mail takes to the quickest of the others and back, as
+// far as that has lately been measured.
+func (m *Monitor) RoundTrip() (quickest time.Duration) {
+	for i := range m.workers {
+		w := &m.workers[i]
+		if w.measured == 0 || m.now() > w.measured+health.Absence {
+			continue
+		}
+		if trip := max(w.roundTrip.Average(), 1); quickest == 0 || trip < quickest {
+			quickest = trip
+		}
+	}
+	return quickest
+}
+
+// Lag returns this worker's lag.
+func (m *Monitor) Lag() time.Duration { return m.lateness.Average() + m.RoundTrip() }
+
+// checkLag starts a survey if this worker's lag is long, and the last survey does not explain it.
+func (m *Monitor) checkLag() {
+	lag, stands := m.Lag(), acquittalStands
+	if m.workers[m.cfg.Slot.Node].slow {
+		stands = verdictStands
+	}
+	m.explained = min(m.explained, lag)
+	if m.now() >= m.surveyed+stands {
+		m.explained = 0
+	}
+	if m.surveyUntil == 0 && m.cfg.Size > 2 && health.Slower(lag, m.explained, longLag) {
+		m.startSurvey(surveyFor)
+	}
+}
+
+func (m *Monitor) startSurvey(length time.Duration) {
+	m.surveyUntil = m.now() + length
+	if !m.timer.Active() {
+		m.schedule()
+	}
+}
+
+// judge ends a survey. Each worker has by now heard every other's lag, so all come to much
+// the same verdict. One that has said nothing is left to the keeper.
+func (m *Monitor) judge() {
+	var lags [group.MaxNodes + 1]time.Duration
+	known := make([]time.Duration, 0, group.MaxNodes)
+	for n := range m.nodes {
+		switch w := &m.workers[n]; {
+		case n == m.cfg.Slot.Node:
+			lags[n] = m.Lag()
+		case w.last.Survey != 0 && m.now() < w.heard+surveyFor/2:
+			lags[n] = w.last.Lag
+		default:
+			continue
+		}
+		known = append(known, lags[n])
+	}
+	slices.Sort(known)
+	median := known[len(known)/2]
+	for n := range m.nodes {
+		m.workers[n].slow = health.Slower(lags[n], median, longLag)
+	}
+	m.surveyUntil, m.surveyed, m.explained = 0, m.now(), lags[m.cfg.Slot.Node]
+	m.cfg.Judged()
+}
+
+// Slow reports whether a worker of the crew, which may be this one, is slower than the rest.
+// One that still is starts the next survey when this one's verdict runs out.
+func (m *Monitor) Slow(n group.Node) bool {
+	return m.workers[n].slow && m.now() < m.surveyed+verdictStands+health.Absence
+}

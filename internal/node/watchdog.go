@@ -1,0 +1,150 @@
+package node
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// A watchdog has a leader resign when it leaves its callers waiting, whatever the cause.
+//
+// Raft elects whoever has the log. But a leader also needs its shard, a way to a majority
+// that can store, their clocks, and tables that they can copy, and the followers that do hear
+// it will vote for nobody else. So the leader is measured like anything else that is called,
+// by how long it has owed an answer. One that is merely busy answers somebody, and stays.
+//
+// None of this bears on safety.
+type watchdog struct {
+	leader *leader
+	timer  *loop.Timer // runs while anything is owed
+
+	// Reads can go on while no write does, so they have separate accounts.
+	reads, writes account
+	overdue       bool // at the last check
+}
+
+// An account is the calls of one kind that wait.
+type account struct {
+	health.Debt
+	waiting int
+}
+
+// progress restarts the debt.
+func (a *account) progress(now time.Duration) {
+	a.Pay()
+	if a.waiting > 0 {
+		a.Ask(now)
+	}
+}
+
+func (w *watchdog) start(l *leader) {
+	w.leader = l
+	w.timer = l.job.Loop.NewTimer(w.check)
+}
+
+func (w *watchdog) account(r *mail.Request) *account {
+	if r.Verb == mail.Write {
+		return &w.writes
+	}
+	return &w.reads
+}
+
+// asked notes a call that has to wait.
+func (w *watchdog) asked(r *mail.Request) {
+	a := w.account(r)
+	a.waiting++
+	a.Ask(w.leader.now())
+	w.timer.Within(health.Doubt)
+}
+
+// answered notes that such a call has had its answer, or a refusal.
+func (w *watchdog) answered(r *mail.Request) {
+	a := w.account(r)
+	a.waiting--
+	a.progress(w.leader.now())
+	if w.reads.waiting+w.writes.waiting == 0 {
+		w.overdue = false
+		w.timer.Stop()
+	}
+}
+
+// fetched notes that the leader has read or written some of its state. A replay or a call may
+// need that many times over, and a successor would have to begin again. So it counts as
+// progress, unless the log is what waits or the successor's shard would be much faster.
+func (w *watchdog) fetched() {
+	l := w.leader
+	if l.commitOwed() < health.Doubt && !l.awaitingClock && !l.onSlowShard() {
+		w.reads.progress(l.now())
+		w.writes.progress(l.now())
+	}
+}
+
+// owed returns for how long calls of some kind have waited, and none been answered.
+func (w *watchdog) owed() time.Duration {
+	now := w.leader.now()
+	return max(w.reads.Owed(now), w.writes.Owed(now))
+}
+
+// check acts on the second overdue check in a row. A majority that has only just come back
+// is thus given time to answer.
+func (w *watchdog) check() {
+	l, was := w.leader, w.overdue
+	w.overdue = w.owed() >= w.limit()
+	if was && w.overdue {
+		l.node.reached("resigned for want of progress")
+		l.resign()
+		return
+	}
+	w.timer.Reset(health.Doubt)
+}
+
+// limit returns how long the best leader that the group could have might owe an answer. If
+// it is the store that holds a majority up, their delays grow as fast as the debt does. So
+// the leader stays, and can go on answering reads.
+func (w *watchdog) limit() time.Duration {
+	const calls = health.LoadCalls + health.ElectionCalls // what a new leader would need
+	return health.Calls(calls, w.leader.bestQuorumDelay())
+}
+
+// unusable stands for the delay of a node that has no worker.
+const unusable = time.Duration(math.MaxInt64 / 100)
+
+// bestQuorumDelay returns the least delay at which a majority might store an entry. A node
+// of which there is no news may be well, and only out of this leader's reach.
+func (l *leader) bestQuorumDelay() time.Duration {
+	n := l.node
+	delays := make([]time.Duration, 0, group.MaxNodes)
+	for _, id := range n.cfg.Group.Nodes() {
+		switch p := &n.peers[id]; {
+		case id == n.cfg.Self:
+			delays = append(delays, n.storeDelay())
+		case l.now()-p.news > health.Silence:
+			delays = append(delays, 0)
+		case p.gone:
+			delays = append(delays, unusable)
+		default:
+			delays = append(delays, p.latency)
+		}
+	}
+	slices.Sort(delays)
+	return delays[n.cfg.Group.Quorum()-1]
+}
+
+// slowShard is the least latency of a shard that counts against a leader.
+const slowShard = 50 * time.Millisecond
+
+// onSlowShard reports whether the leader's shard is slower than a majority's. A leader
+// fetches its state from its own shard, one call after another.
+func (l *leader) onSlowShard() bool {
+	return health.Slower(l.node.cfg.Shard.Average(), l.node.StoreLatency(), slowShard)
+}
+
+// struggling reports whether another node might do better. A wrong guess costs only a cold cache.
+func (l *leader) struggling() bool {
+	return l.watchdog.owed() >= health.Call || l.node.cfg.Shard.Typical() > slowShard
+}
