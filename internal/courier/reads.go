@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -14,6 +15,15 @@ const (
 	// maxUnsent bounds the different reads that one group has waiting to be sent.
 	maxUnsent = 64
 )
+
+// A readQueue holds back a group's reads, so that they can be shared.
+type readQueue struct {
+	unsent   []*sharedRead
+	underWay int           // reads that are sent, and have not ended
+	sentAt   time.Duration // when the latest was sent
+	send     func()
+	linger   *loop.Timer
+}
 
 // A sharedRead is one query, and all who have asked for it.
 type sharedRead struct {
@@ -38,40 +48,40 @@ func (s *sharedRead) finish(o state.Outcome, err error) {
 // under way, until those are as old as Linger. They then share a letter and a confirmation,
 // even if they differ.
 func (c *Courier) read(d *destination, query state.Command, done func(state.Outcome, error)) {
-	for _, s := range d.unsent {
+	for _, s := range d.reads.unsent {
 		if s.query.Scope == query.Scope && bytes.Equal(s.query.Body, query.Body) {
 			s.callers = append(s.callers, done)
 			return
 		}
 	}
-	d.unsent = append(d.unsent, &sharedRead{query, []func(state.Outcome, error){done}})
+	d.reads.unsent = append(d.reads.unsent, &sharedRead{query, []func(state.Outcome, error){done}})
 	switch {
-	case len(d.unsent) == maxUnsent:
+	case len(d.reads.unsent) == maxUnsent:
 		c.sendReads(d)
-	case len(d.unsent) > 1: // they go with the first
-	case d.reading == 0 || c.loop.Now() >= d.readAt+c.Linger:
-		c.loop.Defer(d.sendReads)
+	case len(d.reads.unsent) > 1: // they go with the first
+	case d.reads.underWay == 0 || c.loop.Now() >= d.reads.sentAt+c.Linger:
+		c.loop.Defer(d.reads.send)
 	default:
-		d.linger.Reset(d.readAt + c.Linger - c.loop.Now())
+		d.reads.linger.Reset(d.reads.sentAt + c.Linger - c.loop.Now())
 	}
 }
 
 // sendReads sends the reads that wait, after which nobody can join them.
 func (c *Courier) sendReads(d *destination) {
-	d.linger.Stop()
-	for _, s := range d.unsent {
-		d.reading++
-		d.readAt = c.loop.Now()
+	d.reads.linger.Stop()
+	for _, s := range d.reads.unsent {
+		d.reads.underWay++
+		d.reads.sentAt = c.loop.Now()
 		c.start(d.Group, mail.Request{Verb: mail.Read, Command: s.query}, s.finish)
 	}
-	clear(d.unsent)
-	d.unsent = d.unsent[:0]
+	clear(d.reads.unsent)
+	d.reads.unsent = d.reads.unsent[:0]
 }
 
 // readEnded lets the next reads go, once none is under way.
 func (c *Courier) readEnded(d *destination) {
-	d.reading--
-	if d.reading == 0 && len(d.unsent) > 0 {
-		c.loop.Defer(d.sendReads)
+	d.reads.underWay--
+	if d.reads.underWay == 0 && len(d.reads.unsent) > 0 {
+		c.loop.Defer(d.reads.send)
 	}
 }
