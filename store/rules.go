@@ -120,14 +120,16 @@ func (q Query) Limit() int {
 	return q.MaxBytes
 }
 
-// Cut returns a page of the query with its values cut down to Prefix.
+// Cut returns a page of the query with its values cut down to Prefix. It keeps no hold on
+// the rest of them.
 func (q Query) Cut(p Page) Page {
-	if q.Prefix <= 0 {
+	tooLong := func(it Item) bool { return len(it.Value) > q.Prefix }
+	if q.Prefix <= 0 || !slices.ContainsFunc(p.Items, tooLong) {
 		return p
 	}
 	p.Items = slices.Clone(p.Items)
 	for i, it := range p.Items {
-		p.Items[i].Value = it.Value[:min(len(it.Value), q.Prefix)]
+		p.Items[i].Value = slices.Clone(it.Value[:min(len(it.Value), q.Prefix)])
 	}
 	return p
 }

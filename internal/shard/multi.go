@@ -2,7 +2,7 @@ package shard
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 
 	"github.com/ferrybook/mayfly/store"
 )
@@ -25,34 +25,46 @@ func (s *Server) startMultiWrite(writes []store.Write, done func([]store.Result)
 	}
 }
 
-// startMultiRead is startMultiWrite for reads.
+// startMultiRead is startMultiWrite for reads. Only what fits the answer is charged to the
+// budget, so no more is asked for or kept.
 func (s *Server) startMultiRead(queries []store.Query, done func([]store.Result)) {
+	for i, q := range queries {
+		queries[i].MaxBytes = min(q.Limit(), store.MaxMultiRead+1)
+	}
 	if s.multi != nil {
 		blocking{}.start(func(ctx context.Context) { done(s.multi.MultiRead(ctx, queries)) })
 		return
 	}
 	all := newGather(len(queries), done)
 	for i, q := range queries {
-		s.store.StartRead(q, func(p store.Page, err error) { all.end(i, store.Result{Page: p, Err: err}) })
+		s.store.StartRead(q, func(p store.Page, err error) { all.end(i, store.Result{Page: q.Cut(p), Err: err}) })
 	}
 }
 
 // A gather collects the outcomes of a multi-call that has been split, on any goroutines.
 type gather struct {
+	done func([]store.Result)
+
+	mu      sync.Mutex
 	results []store.Result
-	pending atomic.Int32
-	done    func([]store.Result)
+	size    int // of their pages
+	pending int
 }
 
 func newGather(parts int, done func([]store.Result)) *gather {
-	g := &gather{results: make([]store.Result, parts), done: done}
-	g.pending.Store(int32(parts))
-	return g
+	return &gather{done: done, results: make([]store.Result, parts), pending: parts}
 }
 
 func (g *gather) end(part int, r store.Result) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	g.results[part] = r
-	if g.pending.Add(-1) == 0 {
+	g.size += r.Page.Size()
+	if g.size > store.MaxMultiRead {
+		g.size = store.LeaveOut(g.results)
+	}
+	g.pending--
+	if g.pending == 0 {
 		g.done(g.results)
 	}
 }

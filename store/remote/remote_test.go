@@ -9,6 +9,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -337,5 +339,40 @@ func TestAMultiCallDrawsTheFullDelayAndBoundsItsAnswer(t *testing.T) {
 	}
 	if results[0].Err != nil || results[1].Err != store.ErrLeftOut || len(results[2].Page.Items) != 1 {
 		t.Errorf("the outcomes are %v, %v and %v", results[0].Err, results[1].Err, results[2].Err)
+	}
+}
+
+// A generous store makes a full page for each read, and notes the most memory that is in use.
+type generous struct {
+	store.Store
+	mu    sync.Mutex
+	reads int
+	peak  uint64
+}
+
+func (g *generous) Read(context.Context, store.Query) (store.Page, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.reads++
+	if g.reads%128 == 0 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		g.peak = max(g.peak, m.HeapAlloc)
+	}
+	return store.Page{Boot: 1, Items: []store.Item{{Key: []byte("k"), Value: make([]byte, store.MaxMultiRead*2)}}}, nil
+}
+
+func TestAMultiReadKeepsWithinTheBudget(t *testing.T) {
+	for _, prefix := range []int{0, 10} {
+		st := &generous{Store: memstore.New()}
+		addr, _ := serve(t, st, shard.Config{})
+		s := dial(t, Config{Shards: []string{addr}})
+		s.MultiRead(t.Context(), slices.Repeat([]store.Query{{Partition: "p", Prefix: prefix}}, store.MaxParts))
+		st.mu.Lock()
+		if st.reads == 0 || st.peak > 256<<20 {
+			t.Errorf("%d reads with a prefix of %d held %d MB", st.reads, prefix, st.peak>>20)
+		}
+		st.mu.Unlock()
 	}
 }
