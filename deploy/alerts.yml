@@ -90,6 +90,21 @@ groups:
           summary: "{{ $labels.process }} fails or sheds {{ $value | humanize }} calls a second"
           description: "Its disk may be full or slow. A route survives two such shards, and not three."
 
+      - alert: MayflyDiskFilling
+        expr: mayfly_store_disk_full == 1 or mayfly_store_free_bytes < mayfly_store_file_bytes / 4
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.process }} is full, or has less room than a quarter of its files"
+          description: "Make room. A route survives two full shards, and not three."
+
+      - alert: MayflyDiskDamaged
+        expr: mayfly_store_lost_values > 0 or increase(mayfly_store_losses_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.process }} has lost values"
+          description: "Their nodes repair them from peers. Look at the disk's health."
+
       - alert: MayflyMachinesUnreachable
         expr: mayfly_machines_unreachable > 0 or mayfly_keepers_unreachable > 0 or mayfly_launchers_failing > 0
         for: 5m

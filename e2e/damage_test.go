@@ -1,12 +1,18 @@
 package e2e
 
 import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
@@ -52,6 +58,23 @@ func (c cluster) addUnreadValues(shard string) {
 	check(c.t, st.Close())
 }
 
+// flipBitInValue damages one of the items that a query finds in a stopped shard, counting from the last.
+func (c cluster) flipBitInValue(shard string, q store.Query, back int) {
+	c.t.Helper()
+	c.vitals(shard)
+	dir := filepath.Join(c.Dir, shard)
+	check(c.t, diskstore.Compact(dir)) // which leaves no value in a frame that a restart reads
+	st := must(diskstore.Open(dir))
+	items := must(st.Read(c.t.Context(), q)).Items
+	check(c.t, st.Close())
+	value := items[len(items)-1-back%len(items)].Value
+	c.flipBit(shard, func(v diskstore.Vitals) diskstore.Extent {
+		return v.Values[slices.IndexFunc(v.Values, func(e diskstore.Extent) bool {
+			return bytes.Equal(must(os.ReadFile(e.Path))[e.Offset:][:e.Size], value)
+		})]
+	}, 0.5)
+}
+
 func (c cluster) restart() {
 	c.t.Helper()
 	c.Kill()
@@ -79,8 +102,7 @@ func TestADamagedShardRefills(t *testing.T) {
 		before[name] = c.settled(name)
 	}
 	revive := c.keepDead("store-2")
-	c.addUnreadValues("store-2")
-	c.flipBit("store-2", inValue, 0.5)
+	c.flipBit("store-2", inCheckpoint, 0.5)
 	revive()
 	eventually(t, "it has set its data aside", func() bool { return c.setAside("store-2") == 1 })
 	for name, was := range before {
@@ -101,6 +123,46 @@ func TestADamagedShardRefills(t *testing.T) {
 	if strings.Contains(c.Output(), "a server ended") {
 		t.Error("a server has died of it")
 	}
+}
+
+func TestAFlippedBitInAValueCostsOnlyThatValue(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	crowd := gather(t, c.client(), "route-1")
+	sailing := c.client().Route("route-1").Sailing("bulky")
+	must(sailing.Open(t.Context(), 500))
+	for slices.Contains(c.snapshotsOf("route-1"), 0) {
+		must(sailing.Hold(t.Context(), client.Hold{Count: 1, Customer: "c", Details: strings.Repeat(rand.Text(), 39)}))
+	}
+	g := c.group("route-1")
+	c.Kill()
+
+	// The first node loses the head of its log, with its term and vote. The others each lose a table.
+	for _, n := range g.Nodes() {
+		q := store.Query{Partition: g.Partition(n), From: []byte("p"), To: []byte("q")}
+		if n == 1 {
+			q.To = nil
+		}
+		c.flipBitInValue(fmt.Sprint("store-", g.Shard(n)), q, int(n)-1)
+	}
+	check(t, c.Restart(deadline(t)))
+	crowd.audit()
+	saved := crowd.saved()
+	eventually(t, "every shard has found its loss", func() bool { return strings.Count(c.Output(), "has lost values") >= g.Size() })
+	for _, p := range c.processes(admin.KindWorker) {
+		syscall.Kill(p.PID, syscall.SIGKILL) // a node asks when it starts, and then only every ten minutes
+	}
+	eventually(t, "all are repaired", func() bool { return len(get[admin.Routes](c, "/v1/routes").ShardTroubles) == 0 })
+	c.has("route-1", saved)
+	for _, n := range g.Nodes() {
+		if shard := fmt.Sprint("store-", g.Shard(n)); c.setAside(shard) > 0 {
+			t.Errorf("%s has set its data aside", shard)
+		}
+	}
+	if n := strings.Count(c.Output(), "rebuilding it from peers"); n != 1 {
+		t.Errorf("%d records were rebuilt, where one had lost its log", n)
+	}
+	c.says("repaired a table from a peer")
 }
 
 func TestDamagedShardsThatAreNeededStayAsTheyAre(t *testing.T) {
@@ -156,7 +218,7 @@ func TestANeededShardServesWhatItCan(t *testing.T) {
 	c.addUnreadValues(shard)
 	c.flipBit(shard, inValue, 0.5)
 	revive()
-	c.says("serves what it can")
+	c.says("has lost values")
 	c.seatIsTaken("route-1")
 	if c.setAside(shard) > 0 {
 		t.Error("it was set aside")

@@ -1,5 +1,8 @@
 # A shard that writes each byte once
 
+**A correction.** The tables below count the bytes that the kernel charges to the process. Counted at the device, with the file system's own writes, an outside review found **1.7 bytes for each that
+is sent, against Pebble's 2.6**. So the gain is a third, and not the half that 1.24 against 2.28 suggests.
+
 **Problem.** On Pebble a booking of light traffic cost 6,400 to 7,500 bytes of disk writes, over twice what the shards were sent, and at the
 peak the disk set the tail. Routes grown to hundreds of megabytes took 45 times their size, half of it garbage in blob files. Each shard
 kept 300 to 400 MB of memory.
@@ -51,8 +54,8 @@ places where values lie, and those three problems do not arise. It costs about 1
 **Gaps are filled, and not closed by copying.** Tables die at all ages, so their files empty slowly. Keeping a file 85% full by copying writes
 nearly six bytes for each that it frees (arithmetic). Punching holes would avoid that, but needs the file system's help, and a copy of the folder or a
 sum of its files' sizes would get the holes back. So each page of a blob file has a count of the values on it, and new values go where that is zero. Files
-are drained only when gaps stay. The price is that blob files are not immutable, so a bug could overwrite a live value. Its checksum would then fail, and the
-shard would refill.
+are drained only when gaps stay. The price is that blob files are not immutable, so a bug could overwrite a live value. Its checksum would then fail, and its
+node would repair it.
 
 **Bulky is several values at once,** of 4 KB together. Size alone would have sent a busy route's log values the slow way, through two syncs.
 
@@ -112,8 +115,28 @@ It found no bug, so twelve [guards](../internal/verify/sim/guards/list_test.go) 
 `TestDamageToEveryFile` flips bits in every page, cuts files short and removes them. Pebble's log let a flipped bit pass for a crash. Here that can
 happen only in the last commit, and an idle or closing store puts an empty one after it.
 
+Those run on a folder in memory, and passed with `fdatasync` taken out of the real one. `TestSyncsReachTheSystem` now sees that, and `TestRealKills` runs a model against real
+processes. Of four more planted bugs, two need more than six seeds, so CI runs a hundred, and two have tests of their own. All are guards.
+
+## Full, and large
+
+**A full disk** used to stop the shard at each commit, though half of its files were garbage: a delete or a checkpoint needs room too. Now [it refuses puts first](../store/diskstore/room.go),
+by asking the system before each commit. That alone is no help if somebody else fills the disk, and a reserve file alone would be eaten by the next puts, so it has both. Five shards on
+350 MB under 64 writers cleared their garbage and took three times the bookings at which they were first full. Our first version drained any file, and spent the reserve on copies that
+it could not finish. A bad value is in [losses.md](losses.md#damaged-shards).
+
+| 400 GB, 51 million keys, no log to replay; five cores of a busy 32-core Xeon VM, files cached | before | now |
+|---|--:|--:|
+| opening | 6.0 to 7.2 s | 1.9 to 2.0 s (1.2 s on 16 cores) |
+| the longest wait for the lock, at the first table after that | 2 s, in a review's run | under 1 ms |
+
+    go test ./store/diskstore -run - -bench ALargeShard -benchtime 2x -cpu 5 -gigabytes 400
+
+The checkpoint's frames are now decoded side by side. The lock was held by a search of all 12,500 files for a gap, each time for the best of those left. A search now tries sixteen.
+
 ## What remains
 
-- The index grows with the keys: about 5 MB for each GB of tables. Past 100 GB or so a restart will take several seconds (extrapolated). Add shards before that.
-- A shard with a full disk opens and stops again at its first commit, as it did before. Deletes need room too, so someone must make some.
+- A restart replays up to twice the checkpoint's size of log, on one core. At 400 GB that is up to 1.5 GB, or some 5 s more (extrapolated from `BenchmarkRestart`), and a cold disk
+  must read all that. The index takes about 5 MB for each GB of tables. Add shards if either is too much.
+- A route with three full shards answers no read, since its leader must store something first. To change that, bookings would have to be refused before the disks refuse them.
 - The last log file, cut short at a page, looks like an older disk. Groups bear that as they do any rollback.

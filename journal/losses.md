@@ -53,6 +53,25 @@ everywhere, and the two groups [share nothing](catalog.md#ids-and-revisions).
 
 ## Damaged shards
 
+**A damaged value is its node's business.** At first any damage set the whole shard aside, which is 400 GB for one bit at Ferrybook's size, and a read error was
+no damage at all: one bad sector failed every backup. Yet nodes already repair a table from a peer and give up a log that fails its checksum, and the simulator
+runs both. The shard only hid the damage from them behind an error. Now it gives [`LostValue`](../store/lost.go), and a shard that is serving is never set aside.
+
+| what a lost value could read as | |
+|---|---|
+| an error, as before | The node takes that for a silent shard, and waits for ever. |
+| no such key | Unsafe. Without its newest value a record is an older one that is whole, under the same boot. |
+| the bytes as they are | There are none under a bad sector. |
+| **four bytes that no seal fits** | Chosen. No format changes, a dump carries it, and the restored shard's scrub finds it again. |
+
+A follower reads none of its record, so the shard names a lost key in the listing of tables that a node makes anyway: when it starts, and every ten minutes.
+We first gave that a call of its own. Once a minute, it failed the test that an idle group rests, and every store paid for what only a disk can answer.
+Ending the node's claim would be prompt, but would cost an election, and the copy of the log that is in its memory. A read error counts only if it repeats
+while the disk answers another read, since a disk that all five shards share must not cost every record by being away for a moment.
+
+**A bad frame at a start still costs the shard.** It may have held any partition's fence or vote, so no record can pass as whole. The checkpoint and the log
+after it are at most about 0.6% of a 400 GB shard (arithmetic), but most of a tiny one. Keeping the tables through that would be the next step.
+
 Setting a shard aside turns one bad block into hundreds of lost records. Three shards with a bit each, in different routes, must not all do
 it. So a shard goes only if each of its groups has a majority of intact records elsewhere, and it asks *while it is not serving*: the last of
 several to stop cannot count on the others. No lock is needed.
@@ -61,8 +80,8 @@ What we got wrong, and what the tests found (the shards used Pebble then, and no
 
 - **We meant to wait for a read to find the damage.** In the first end-to-end test nothing read it, and a restart then found too many shards unfit at
   once. Stores now scrub themselves.
-- **Trying to open a damaged store again is not harmless.** Pebble wrote new tables into what might have been the last copy. A shard now waits
-  until someone changes the files.
+- **Trying to open a damaged store again is not harmless.** Pebble wrote new tables into what might have been the last copy. Our own engine
+  changes nothing, so the shard tries again before each question.
 - **Pebble v2.1 panics while it reports** a blob file that is missing or has a bad footer, and takes a bad record in its manifest for a crash. Both are
   checked before it sees them.
 - **It repeats a failed compaction at once, for ever.** Setting its concurrency to zero hung the test. The store is opened again without compactions.

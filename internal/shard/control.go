@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ type Counters struct {
 	Service time.Duration `json:"service_ns"`
 
 	Connections int64 `json:"connections"` // open now
+	// Trouble says what is wrong with the shard's own disk, if anything.
+	Trouble string `json:"trouble,omitempty"`
 }
 
 // A Slowdown multiplies the delay of every later call. 1 is normal.
@@ -114,7 +117,21 @@ func (s *Server) Counters() Counters {
 		Fenced: m.fenced.Load(), Restarted: m.restarted.Load(), Failed: m.failed.Load(), Shed: m.shed.Load(),
 		BytesIn: m.bytesIn.Load(), BytesOut: m.bytesOut.Load(), Service: time.Duration(m.service.Load()),
 		Items: m.items.Load(), WriteParts: m.writeParts.Load(), ReadParts: m.readParts.Load(), Connections: m.connections.Load(),
+		Trouble: s.diskTrouble(),
 	}
+}
+
+func (s *Server) diskTrouble() string {
+	if s.disk == nil {
+		return ""
+	}
+	switch u := s.disk.Usage(); {
+	case u.Full:
+		return fmt.Sprintf("disk full (%d MB free): it takes no new data until it has cleared its garbage or someone makes room", u.FreeBytes>>20)
+	case u.LostValues > 0:
+		return fmt.Sprintf("its disk has lost values that are not yet repaired from peers (%d)", u.LostValues)
+	}
+	return ""
 }
 
 // Control returns the control port's handlers. The caller guards them.
@@ -172,9 +189,20 @@ func (s *Server) metrics() *prometheus.Registry {
 	if s.disk != nil {
 		gauge("mayfly_store_file_bytes", "The size of the shard's log files and blob files.", func() float64 { return float64(s.disk.Usage().FileBytes) })
 		gauge("mayfly_store_live_bytes", "The values in those files that are still needed.", func() float64 { return float64(s.disk.Usage().LiveBytes) })
+		gauge("mayfly_store_free_bytes", "The room on the shard's disk.", func() float64 { return float64(s.disk.Usage().FreeBytes) })
+		gauge("mayfly_store_disk_full", "Whether the shard refuses new data for want of room.", func() float64 {
+			if s.disk.Usage().Full {
+				return 1
+			}
+			return 0
+		})
+		gauge("mayfly_store_lost_values", "Values that the disk has lost, and that are not yet repaired.", func() float64 { return float64(s.disk.Usage().LostValues) })
 		reg.MustRegister(prometheus.NewCounterFunc(
 			prometheus.CounterOpts{Name: "mayfly_store_copied_bytes_total", Help: "Values written again, to free the files that they were in."},
 			func() float64 { return float64(s.disk.Usage().CopiedBytes) }))
+		reg.MustRegister(prometheus.NewCounterFunc(
+			prometheus.CounterOpts{Name: "mayfly_store_losses_total", Help: "Values that the disk has been found to have lost."},
+			func() float64 { return float64(s.disk.Usage().LossesFound) }))
 	}
 	return reg
 }

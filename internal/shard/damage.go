@@ -19,16 +19,14 @@ import (
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
-// A shard that finds its files damaged sets them aside and starts empty, and
-// its nodes refill it. That loses every record on the shard for the sake of a few, so
-// it is done only if each of their groups has a majority of intact records elsewhere.
+// A damaged value costs nothing here: the store gives [store.LostValue] for it, and its node
+// mends that. This file is for a store that does not open, and so cannot say what it has lost.
 //
-// The shard asks that while it is not serving, and does not serve again before it is
-// empty. So of several that are damaged at once, the last to stop counts none of the
-// others as intact, and a majority never goes.
-//
-// While it is not safe, the shard serves what it can read, or stays down if its store
-// does not open. It may hold the only copy of something.
+// Such a shard sets its files aside and starts empty, and its nodes refill it. That loses every
+// record on it, so it is done only if each of their groups has a majority of intact records
+// elsewhere. The shard asks that while it is not serving. So of several that are damaged at
+// once, none counts another as intact, and a majority never goes. While it is not safe, the
+// shard stays down, since it may hold the only copy of something.
 
 // RedundancyPath, followed by a shard's number, is where Config.Admin answers with its
 // [Redundancy].
@@ -57,11 +55,10 @@ const (
 
 // A diskShard is one Run over a folder.
 type diskShard struct {
-	cfg    Config
-	gate   Gate
-	admin  *httpjson.Client
-	damage error         // known from before the store was last opened
-	wait   time.Duration // before the next question
+	cfg   Config
+	gate  Gate
+	admin *httpjson.Client
+	wait  time.Duration // before the next question
 
 	complaint  string
 	complained time.Time
@@ -86,7 +83,7 @@ func runOnDisk(ctx context.Context, cfg Config, gate Gate) error {
 	})
 
 	for ctx.Err() == nil {
-		opened, err := p.serve(ctx)
+		err := p.serve(ctx)
 		if errors.Is(err, stamp.ErrWrong) {
 			p.awaitAnotherDisk(ctx, err)
 			continue
@@ -95,25 +92,18 @@ func runOnDisk(ctx context.Context, cfg Config, gate Gate) error {
 			p.sweep(ctx) // in case it has failed for want of room
 			return err
 		}
-		if !opened {
-			explainWhile(ctx, cfg, "it is damaged, and it is not yet safe to refill it: "+err.Error(), func() { p.stayDown(ctx, err) })
-		} else if p.setAside(ctx, err) != nil {
-			p.damage = err
-		}
+		explainWhile(ctx, cfg, "it is damaged, and it is not yet safe to refill it: "+err.Error(), func() { p.refillOrWait(ctx, err) })
 	}
 	return nil
 }
 
-// stayDown waits until a store that does not open has been set aside, or until someone
-// has changed its files.
-func (p *diskShard) stayDown(ctx context.Context, damage error) {
-	p.damage = nil
-	for files := listFiles(p.cfg.Dir); ctx.Err() == nil && listFiles(p.cfg.Dir) == files; p.pause(ctx) {
-		why := p.setAside(ctx, damage)
-		if why == nil {
-			return
-		}
-		p.complain(ctx, "the shard is damaged and stays down, because it is not safe to refill it", damage, why)
+// refillOrWait sets aside a store that does not open, or else waits a little. The store is tried
+// again before each question, since the disk may have come back or someone may have mended it.
+func (p *diskShard) refillOrWait(ctx context.Context, damage error) {
+	why := p.setAside(ctx, damage)
+	if why != nil {
+		p.complain(ctx, damage, why)
+		p.pause(ctx)
 	}
 }
 
@@ -142,46 +132,22 @@ func listFiles(dir string) string {
 }
 
 // complain logs why the shard is not refilled, when that changes and now and then.
-func (p *diskShard) complain(ctx context.Context, message string, damage, why error) {
+func (p *diskShard) complain(ctx context.Context, damage, why error) {
 	if ctx.Err() != nil || why.Error() == p.complaint && time.Since(p.complained) < complainEvery {
 		return
 	}
 	p.complaint, p.complained = why.Error(), time.Now()
-	slog.Error(message, "shard", p.cfg.Number, "damage", damage, "cause", why)
+	slog.Error("the shard is damaged and stays down, because it is not safe to refill it", "shard", p.cfg.Number, "damage", damage, "cause", why)
 }
 
-// serve serves until the store stops, or is damaged and can be spared.
-func (p *diskShard) serve(ctx context.Context) (opened bool, _ error) {
+// serve serves until the store stops.
+func (p *diskShard) serve(ctx context.Context) error {
 	st, err := openDisk(p.cfg)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer st.Close()
-	return true, serve(ctx, p.cfg, st, p.gate, func(ctx context.Context) error { return p.awaitSpare(ctx, st) })
-}
-
-// awaitSpare returns the store's damage once there is some and the shard can be spared.
-// To stop costs each of its groups an election, so it first asks while it serves.
-func (p *diskShard) awaitSpare(ctx context.Context, st *diskstore.Store) error {
-	if p.damage == nil {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-st.Damaged():
-			p.damage = st.Damage()
-		}
-	} else {
-		p.pause(ctx)
-	}
-	for ctx.Err() == nil {
-		why := p.whyNeeded(ctx)
-		if why == nil {
-			return p.damage
-		}
-		p.complain(ctx, "the shard is damaged and serves what it can, because it is not safe to refill it", p.damage, why)
-		p.pause(ctx)
-	}
-	return nil
+	return serve(ctx, p.cfg, st, p.gate)
 }
 
 // setAside empties the shard, which is not serving, or says why not.
@@ -199,7 +165,7 @@ func (p *diskShard) setAside(ctx context.Context, damage error) error {
 		}
 	}
 	slog.Error("the shard is damaged: it has set its data aside, and is rebuilding from its peers", "shard", p.cfg.Number, "damage", damage, "folder", path)
-	p.damage, p.wait = nil, firstAsk
+	p.wait = firstAsk
 	p.sweep(ctx)
 	return nil
 }

@@ -54,8 +54,8 @@ func TestAShardAsksAgainOnceItHasStoppedServing(t *testing.T) {
 	cfg := Config{Cluster: "ours", Dir: t.TempDir(), Admin: admin.Listener.Addr().String()}
 	mustOpen(t, cfg).Close()
 
-	p := &diskShard{cfg: cfg, admin: client, damage: diskstore.ErrDamaged} // as awaitSpare leaves it
-	why := p.setAside(t.Context(), p.damage)
+	p := &diskShard{cfg: cfg, admin: client}
+	why := p.setAside(t.Context(), diskstore.ErrDamaged)
 	if why == nil || !strings.Contains(why.Error(), "meanwhile") || len(diskstore.DamagedStores(cfg.Dir)) > 0 {
 		t.Errorf("its data was not kept for that reason: %v", why)
 	}

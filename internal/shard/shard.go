@@ -84,8 +84,8 @@ func Run(ctx context.Context, cfg Config, gate Gate) error {
 	}
 }
 
-// serve serves an open store until ctx is done, the store stops, or one of the watches fails.
-func serve(ctx context.Context, cfg Config, st store.Store, gate Gate, watches ...func(context.Context) error) error {
+// serve serves an open store until ctx is done, the store stops, or what the gate keeps running fails.
+func serve(ctx context.Context, cfg Config, st store.Store, gate Gate) error {
 	g, ctx := errgroup.WithContext(ctx)
 	if st, ok := st.(mortal); ok {
 		g.Go(func() error {
@@ -108,9 +108,7 @@ func serve(ctx context.Context, cfg Config, st store.Store, gate Gate, watches .
 		}
 		s := NewServer(st, cfg)
 		g.Go(func() error { return httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
-		for _, watch := range append(watches, keep) {
-			g.Go(func() error { return watch(ctx) })
-		}
+		g.Go(func() error { return keep(ctx) })
 		return s.Serve(ctx, l)
 	})
 	return g.Wait()

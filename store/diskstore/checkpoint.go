@@ -1,6 +1,7 @@
 package diskstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -96,9 +97,39 @@ func (s *Store) loadCheckpoint() (salt uint64, _ error) {
 	}
 	in.salt = r.Fixed()
 	from := fileID(r.Uint())
-	if err := s.replay(in); err != nil {
+	if err := s.loadPartitions(in); err != nil {
 		return 0, in.asDamage(err)
 	}
 	s.cleaner.checkpointed(from, in.offset)
 	return in.salt, nil
+}
+
+// loadPartitions reads the rest of the checkpoint. That is most of a large store's restart, so the
+// frames are decoded side by side. Their keys are in order, and so their leaves need only be joined.
+func (s *Store) loadPartitions(in *frames) error {
+	var parts []partitions
+	decoding := onEveryCore()
+	for more := true; more; {
+		body, final, err := in.next()
+		if err != nil {
+			decoding.Wait()
+			return err
+		}
+		part, records := partitions{}, &recordReader{}
+		records.begin(bytes.Clone(body), in.id, in.lastAt)
+		decoding.Go(func() error { return part.apply(records, ignore, ignore) })
+		parts, more = append(parts, part), !final
+	}
+	err := decoding.Wait()
+	for _, part := range parts {
+		for name, p := range part {
+			begun := s.partitions[name]
+			if begun == nil {
+				s.partitions[name] = p
+				continue
+			}
+			begun.index = append(begun.index, p.index...)
+		}
+	}
+	return err
 }

@@ -3,37 +3,127 @@ package diskstore
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
-	"slices"
+	"syscall"
 	"time"
 
 	"github.com/ferrybook/mayfly/store"
 )
 
-// ErrDamaged means that the store's files are not what it wrote. Opening it again
-// will not help. A disk that is full, forbidden or failing is not damage: nothing
-// says that the files are bad, and a new store would fare no better there.
+// ErrDamaged means that the store's checkpoint or log is not what it wrote, or cannot be read
+// twice in a row, or that a file is missing. Nobody can then say which keys and fences there
+// were, so the store does not open. A disk that is full or forbidden is not damage.
+//
+// Damage to a value costs only that value, which reads as [store.LostValue].
 var ErrDamaged = errors.New("the store's files are damaged")
 
 func damagef(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// Damaged is closed when a read, the cleaner or the scrub has met damage. The store goes on:
-// it may hold the only copy of something, and only reads of the bad values fail.
-func (s *Store) Damaged() <-chan struct{} { return s.damage.done }
+// isUnreadable reports whether a read's error is the disk's own. That is how a bad sector
+// shows, and on a file system with checksums, a flipped bit too.
+func isUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
 
-// Damage returns an error that wraps ErrDamaged, or nil if none has been found.
-func (s *Store) Damage() error { return s.damage.get() }
+// losses are the values that have been found lost, by partition and key. They are guarded by
+// Store.mu, and never stored: the files stay as they are until the owner puts or deletes the key.
+// A value stays lost for the rest of the boot, so all who read it are told the same.
+type losses map[string]map[string]location
 
-func (s *Store) reportDamage(err error) error {
-	s.damage.set(err)
+// readOrLose is readValues for items of a partition, but gives LostValue for each that is lost.
+func (s *Store) readOrLose(partition string, items []store.Item, locations []location) error {
+	if s.readValues(items, locations) != nil {
+		for i, at := range locations {
+			if err := s.readAgain(items[i:i+1], at); err != nil {
+				return err
+			}
+		}
+	}
+	s.noteLosses(partition, items, locations)
+	return nil
+}
+
+// readAgain reads one value, which is lost if that fails twice, and the disk answers another read
+// in between. Owners give up what is lost, so a disk that is away for a moment must lose nothing.
+func (s *Store) readAgain(item []store.Item, at location) error {
+	if s.readValues(item, []location{at}) == nil {
+		return nil
+	}
+	if err := s.probeDisk(); err != nil {
+		return err
+	}
+	err := s.readValues(item, []location{at})
+	if !errors.Is(err, ErrDamaged) && !isUnreadable(err) {
+		return err
+	}
+	item[0].Value = []byte(store.LostValue)
+	return nil
+}
+
+// probeDisk reads a byte from the disk itself.
+func (s *Store) probeDisk() error {
+	f, err := s.folder.open(checkpointName)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	f.uncache(0, 0)
+	_, err = f.ReadAt(make([]byte, 1), 0)
 	return err
 }
 
+// isLost is also true of a value that was put as LostValue, as by the restore of a backup.
+func isLost(it store.Item) bool { return string(it.Value) == store.LostValue }
+
+// noteLosses notes the values that have just been found lost, and takes away those that were before.
+func (s *Store) noteLosses(partition string, items []store.Item, locations []location) {
+	s.mu.Lock()
+	news := 0
+	for i, at := range locations {
+		key := items[i].Key
+		known, ok := s.lost[partition][string(key)]
+		switch {
+		case ok && known == at:
+			items[i].Value = []byte(store.LostValue)
+		case isLost(items[i]):
+			if s.lost[partition] == nil {
+				s.lost[partition] = map[string]location{}
+			}
+			s.lost[partition][string(key)] = at
+			news++
+		}
+	}
+	s.lossesFound += int64(news)
+	s.mu.Unlock()
+	if news > 0 {
+		slog.Error("the shard's disk has lost values, which their owner must write again", "partition", partition, "values", news)
+		s.cleaner.renew.Store(true) // they may lie in frames that a restart would need
+	}
+}
+
+// lostIn returns the losses of a partition, less those whose keys have since been put or
+// deleted. The caller holds mu.
+func (s *Store) lostIn(partition string) map[string]location {
+	lost, index := s.lost[partition], s.find(partition).index
+	maps.DeleteFunc(lost, func(key string, at location) bool { return !index.has([]byte(key), at) })
+	return lost
+}
+
+// anyLoss returns the extra key of [store.LossPrefix], if there is one. It varies, so that a value
+// which is never mended does not hide the rest. The caller holds mu.
+func (s *Store) anyLoss(partition string) []store.Item {
+	for key := range s.lostIn(partition) {
+		return []store.Item{{Key: []byte(store.LossPrefix + key)}}
+	}
+	return nil
+}
+
 // Most of a store is never read while its groups are well. Damage there would lie in
-// wait until other shards had some too, and none could be spared. So the store reads
-// all its values, slowly, when it has been opened and then once a day.
+// wait until the other copies had some too. So the store reads all its values, slowly,
+// when it has been opened and then once a day.
 const (
 	scrubEvery = 24 * time.Hour
 	// It rests for scrubRest after each scrubBytes, which makes 5 MB/s at most.
@@ -49,25 +139,21 @@ func (s *Store) scrubLoop() {
 	}
 }
 
-// scrub reads every value, until it meets damage.
+// scrub reads every value, and so has those noted that are lost.
 func (s *Store) scrub(rest time.Duration) {
-	s.mu.Lock()
-	names := slices.Collect(maps.Keys(s.partitions))
-	s.mu.Unlock()
-	slices.Sort(names)
 	read := 0
-	for _, name := range names {
-		for q, more := (store.Query{Partition: name, MaxBytes: scrubBytes}), true; more; {
-			page, _ := s.scan(q) // which reports damage; after any other failure, go on to the next partition
+	for _, name := range s.sortedNames() {
+		for q, more := (store.Query{Partition: name, MaxBytes: scrubBytes}), true; more && s.Err() == nil; {
+			page, err := s.scan(q)
+			if err != nil {
+				slog.Error("the scrub leaves out the rest of a partition", "err", err)
+			}
 			more = page.More
 			if more {
 				q.From = store.After(page.Items[len(page.Items)-1].Key)
 			}
 			for read += page.Size(); read >= scrubBytes; read -= scrubBytes {
 				s.rest(rest)
-			}
-			if s.Err() != nil || s.Damage() != nil {
-				return
 			}
 		}
 	}

@@ -91,16 +91,16 @@ func outcome(t *testing.T, d *disk, items []store.Item) string {
 	failed := 0
 	for _, it := range items {
 		switch page, err := s.Read(t.Context(), store.Key("p", it.Key)); {
-		case errors.Is(err, ErrDamaged):
-			failed++
 		case err != nil || len(page.Items) == 0:
 			t.Fatalf("%q is lost, and the store does not say so (%v)", it.Key, err)
+		case isLost(page.Items[0]):
+			failed++
 		case !bytes.Equal(page.Items[0].Value, it.Value):
 			t.Fatalf("%q reads back wrong", it.Key)
 		}
 	}
-	if failed > 1 || (failed == 1) != (s.Damage() != nil) {
-		t.Fatalf("%d reads fail, and the store's damage is %v", failed, s.Damage())
+	if lost := s.Usage().LostValues; failed > 1 || failed != lost {
+		t.Fatalf("%d reads fail, and the store has lost %d values", failed, lost)
 	}
 	mustClaim(t, s, "other")
 	if failed > 0 {
@@ -157,10 +157,10 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 	check(t, os.WriteFile(value.Path, flip(int(value.Offset))(data), 0o600))
 	s := mustOpenFolder(t, dir)
 	defer s.Close()
-	select {
-	case <-s.Damaged():
-	case <-time.After(time.Minute):
-		t.Fatal("it was not")
+	for began := time.Now(); s.Usage().LostValues == 0; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it was not")
+		}
 	}
 }
 
@@ -191,16 +191,107 @@ func TestAFailingDiskIsNotDamage(t *testing.T) {
 				}
 				return nil
 			}
+			lost := 0
 			s, err := open(d, tinySizes)
 			if err == nil {
 				s.scrub(0)
-				err = errors.Join(s.Damage(), s.Close())
+				lost = s.Usage().LostValues
+				err = s.Close()
 			}
-			if errors.Is(err, ErrDamaged) {
+			if errors.Is(err, ErrDamaged) || lost > 0 {
 				t.Errorf("%v in call %d: %v", errno, failing, err)
 			}
 		}
 	}
+}
+
+func TestABadSectorInAFrameIsDamage(t *testing.T) {
+	original, _ := filled(t)
+	vitals, err := inspect(original, "")
+	check(t, err)
+	// The last frame too: it may have been confirmed, so it must not pass for a torn one.
+	last := vitals.Frames[1]
+	for _, e := range append(vitals.Frames, Extent{Path: last.Path, Offset: last.Size}) {
+		d := original.cut(nil)
+		d.badSector = Extent{e.Path, e.Offset, sectorSize}
+		if got := outcome(t, d, nil); got != "found on opening" {
+			t.Errorf("a bad sector in %+v is %s", e, got)
+		}
+	}
+}
+
+func TestABadSectorCostsOneValueUntilItIsPutAgain(t *testing.T) {
+	d, items := filled(t)
+	vitals, err := inspect(d, "")
+	check(t, err)
+	d.badSector = Extent{vitals.Values[3].Path, vitals.Values[3].Offset, 1}
+	s := mustOpen(t, d)
+	defer s.Close()
+	loss := func(s *Store) []store.Item {
+		s.scrub(0)
+		page, err := s.Read(t.Context(), store.Query{Partition: "p", From: []byte(store.LossPrefix), To: []byte("0"), KeysOnly: true})
+		check(t, err)
+		return page.Items
+	}
+	if found := loss(s); len(found) != 1 || string(found[0].Key) != store.LossPrefix+string(items[3].Key) {
+		t.Fatalf("after a scrub, the store says that it has lost %q", found)
+	}
+
+	left := slices.Clone(items)
+	left[3].Value = []byte(store.LostValue)
+	page, err := s.Read(t.Context(), store.Query{Partition: "p"})
+	if err != nil || !sameItems(page.Items, left) {
+		t.Errorf("a read does not give all the rest (%v)", err)
+	}
+	backup, err := contentsOf(s)
+	if err != nil || !sameItems(backup.items["p"], left) {
+		t.Errorf("a walk does not give all the rest (%v)", err)
+	}
+	d.badSector = Extent{}
+	page, err = s.Read(t.Context(), store.Key("p", items[3].Key))
+	if err != nil || !isLost(page.Items[0]) {
+		t.Errorf("a value that was lost is back under the same boot (%v)", err)
+	}
+	restored := mustOpen(t, newDisk())
+	defer restored.Close()
+	check(t, restored.Write(t.Context(), mustClaim(t, restored, "p"), store.Batch{Puts: left[:5]}))
+	if len(loss(restored)) != 1 {
+		t.Error("a restored store does not know of the loss")
+	}
+
+	claim, err := s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 2})
+	check(t, err)
+	check(t, s.Write(t.Context(), claim, store.Batch{Puts: items[3:4]}))
+	if found := loss(s); len(found) > 0 || s.Usage().LostValues > 0 {
+		t.Errorf("it has been put again, and the store still misses %q", found)
+	}
+}
+
+func TestADiskThatIsAwayLosesNothing(t *testing.T) {
+	d, items := filled(t)
+	s := mustOpen(t, d)
+	defer s.Close()
+	d.before = func(call, _ string) error {
+		if call == "read" {
+			return syscall.EIO
+		}
+		return nil
+	}
+	if page, err := s.Read(t.Context(), store.Key("p", items[0].Key)); err == nil {
+		t.Errorf("a read gets %q", page.Items)
+	}
+}
+
+// Otherwise the next start would find a bad frame, and that costs the whole store.
+func TestALossInTheLogBringsACheckpoint(t *testing.T) {
+	d := newDisk()
+	s := mustOpen(t, d)
+	check(t, s.Write(t.Context(), mustClaim(t, s, "p"), table("t", 1, 1000)))
+	flip(pageSize + 500)(d.names[firstLog.String()].cached)
+	s.scrub(0)
+	s.clean()
+	check(t, s.Close())
+	check(t, mustOpen(t, d).Close())
 }
 
 func TestANewerFormatIsNotDamage(t *testing.T) {

@@ -5,17 +5,22 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 )
 
 // A disk is a folder in memory, which promises no more than a real one.
 type disk struct {
 	// before, if it is set, runs ahead of each call, which fails if it returns an error.
 	before func(call, name string) error
+	// badSector cannot be read.
+	badSector Extent
 
 	mu            sync.Mutex
+	capacity      int // in bytes; 0 for no limit
 	names, synced map[string]*inode
 	renames       []rename // since the folder was synced
 }
@@ -159,10 +164,39 @@ func (d *disk) sync() error {
 
 func (d *disk) close() error { return nil }
 
-// used returns the size of all the files.
-func (d *disk) used() (bytes int) {
+func (d *disk) free() int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.capacity == 0 {
+		return math.MaxInt64
+	}
+	return int64(max(0, d.capacity-d.taken()))
+}
+
+// leave changes the capacity, as another user of the disk would, so that so many bytes are free.
+func (d *disk) leave(free int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.capacity = d.taken() + free
+}
+
+// grow makes a file longer, if there is room.
+func (d *disk) grow(n *inode, size int) error {
+	if d.capacity > 0 && size > len(n.cached) && d.taken()+size-len(n.cached) > d.capacity {
+		return syscall.ENOSPC
+	}
+	n.cached = resize(n.cached, max(len(n.cached), size))
+	return nil
+}
+
+// used returns the size of all the files.
+func (d *disk) used() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.taken()
+}
+
+func (d *disk) taken() (bytes int) {
 	for _, n := range d.names {
 		bytes += len(n.cached)
 	}
@@ -177,6 +211,9 @@ type handle struct {
 
 func (h handle) ReadAt(p []byte, offset int64) (n int, err error) {
 	err = h.disk.do("read", h.name, func() error {
+		if bad := h.disk.badSector; bad.Path == h.name && offset < bad.Offset+bad.Size && bad.Offset < offset+int64(len(p)) {
+			return syscall.EIO
+		}
 		n = copy(p, h.cached[min(int(offset), len(h.cached)):])
 		if n < len(p) {
 			return io.EOF
@@ -188,7 +225,9 @@ func (h handle) ReadAt(p []byte, offset int64) (n int, err error) {
 
 func (h handle) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = h.disk.do("write", h.name, func() error {
-		h.cached = resize(h.cached, max(len(h.cached), int(offset)+len(p)))
+		if err := h.disk.grow(h.inode, int(offset)+len(p)); err != nil {
+			return err
+		}
 		n = copy(h.cached[offset:], p)
 		for i := int(offset) / sectorSize; i*sectorSize < int(offset)+n; i++ {
 			h.dirty[i] = true
@@ -203,6 +242,10 @@ func (h handle) Truncate(size int64) error {
 		h.cached = resize(h.cached, int(size))
 		return nil
 	})
+}
+
+func (h handle) allocate(size int64) error {
+	return h.disk.do("allocate", h.name, func() error { return h.disk.grow(h.inode, int(size)) })
 }
 
 func (h handle) size() (size int64, err error) {

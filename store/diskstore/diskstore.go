@@ -43,7 +43,6 @@ type Store struct {
 	folder   folder
 	sizes    sizes
 	boot     store.Boot
-	damage   *latch
 	stopped  *latch
 	working  sync.WaitGroup
 	closing  sync.Once
@@ -63,12 +62,17 @@ type Store struct {
 	stage    []byte // a buffer
 
 	// mu is never held during a system call.
-	mu         sync.Mutex
-	partitions map[string]*partition // only those ever claimed
-	space      space
+	mu          sync.Mutex
+	partitions  partitions // only those ever claimed
+	space       space
+	lost        losses
+	lossesFound int64
 
+	room    room
 	cleaner cleaner
 }
+
+type partitions map[string]*partition
 
 type partition struct {
 	fence   store.Fence
@@ -84,10 +88,11 @@ type sizes struct {
 	bulk              int   // see [sizes.bulky]
 	gap               int   // the least room between live values that is worth filling
 	slack             int64 // garbage that is never worth any work
+	reserve           int64 // room for cleaning, besides that for a checkpoint
 	checkpointFrame   int
 }
 
-var usualSizes = sizes{logFile: 16 << 20, blobFile: 32 << 20, bulk: 4 << 10, gap: 48 << 10, slack: 2 << 20, checkpointFrame: 1 << 20}
+var usualSizes = sizes{logFile: 16 << 20, blobFile: 32 << 20, bulk: 4 << 10, gap: 48 << 10, slack: 2 << 20, reserve: 4 << 20, checkpointFrame: 1 << 20}
 
 // Open opens the store in dir, or creates it, under a new boot. An error may wrap
 // [ErrDamaged], and then no file has been changed.
@@ -109,9 +114,9 @@ func Open(dir string) (*Store, error) {
 
 // open returns a store that answers calls, and does nothing of its own accord.
 func open(f folder, sizes sizes) (*Store, error) {
-	s := newStore(f, sizes)
-	if err := s.recover(); err != nil {
-		s.closeFiles()
+	s, err := recoverStore(f, sizes)
+	if err != nil {
+		f.close()
 		return nil, err
 	}
 	s.working.Go(func() { s.toCommit.serve(s.stopped, s.commitAll) })
@@ -122,9 +127,9 @@ func open(f folder, sizes sizes) (*Store, error) {
 func newStore(f folder, sizes sizes) *Store {
 	return &Store{
 		folder: f, sizes: sizes, boot: store.NewBoot(),
-		damage: newLatch(), stopped: newLatch(), scanners: make(chan struct{}, 32),
+		stopped: newLatch(), scanners: make(chan struct{}, 32),
 		toCommit: newQueue(), toStage: newQueue(), nextBlob: firstBlob,
-		partitions: map[string]*partition{}, space: space{segments: map[fileID]*segment{}},
+		partitions: partitions{}, lost: losses{}, space: space{segments: map[fileID]*segment{}},
 	}
 }
 
@@ -175,14 +180,16 @@ func (s *Store) Close() (err error) {
 	return err
 }
 
-func (s *Store) closeFiles() (err error) {
+func (s *Store) closeFiles() error { return errors.Join(s.closeSegments(), s.folder.close()) }
+
+func (s *Store) closeSegments() (err error) {
 	for _, seg := range s.space.segments {
 		err = errors.Join(err, seg.file.Close())
 	}
 	for _, seg := range s.space.spares {
 		err = errors.Join(err, seg.file.Close())
 	}
-	return errors.Join(err, s.folder.close())
+	return err
 }
 
 func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -23,6 +24,8 @@ type folder interface {
 	remove(name string) error
 	// sync makes the changes of names durable.
 	sync() error
+	// free returns the bytes of room on the disk.
+	free() int64
 	close() error
 }
 
@@ -31,6 +34,8 @@ type file interface {
 	io.WriterAt
 	io.Closer
 	Truncate(size int64) error
+	// allocate takes room on the disk for an empty file.
+	allocate(size int64) error
 	size() (int64, error)
 	// sync makes the file's bytes and its size durable.
 	sync() error
@@ -173,6 +178,15 @@ func (f *osFolder) openFile(name string, flags int) (file, error) {
 func (f *osFolder) rename(from, to string) error { return f.root.Rename(from, to) }
 func (f *osFolder) remove(name string) error     { return f.root.Remove(name) }
 func (f *osFolder) sync() error                  { return f.self.Sync() }
+
+// free takes a disk that does not say for one that has room.
+func (f *osFolder) free() int64 {
+	var disk syscall.Statfs_t
+	if syscall.Fstatfs(int(f.self.Fd()), &disk) != nil || disk.Blocks == 0 {
+		return math.MaxInt64
+	}
+	return int64(disk.Bavail) * int64(disk.Bsize)
+}
 
 func (f *osFolder) close() error {
 	// Closing alone would leave the lock with a child process that has not yet run its program.

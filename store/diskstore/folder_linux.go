@@ -18,6 +18,8 @@ func (f osFile) sync() error {
 	}
 }
 
+func (f osFile) allocate(size int64) error { return unix.Fallocate(int(f.Fd()), 0, 0, size) }
+
 func (f osFile) uncache(offset, size int64) {
 	unix.Fadvise(int(f.Fd()), offset, size, unix.FADV_DONTNEED)
 }

@@ -5,3 +5,8 @@ package diskstore
 func (f osFile) sync() error       { return f.Sync() }
 func (osFile) uncache(_, _ int64)  {}
 func (osFile) prefetch(_, _ int64) {}
+
+func (f osFile) allocate(size int64) error {
+	_, err := f.WriteAt(make([]byte, size), 0)
+	return err
+}

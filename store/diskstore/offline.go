@@ -2,6 +2,7 @@ package diskstore
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 )
@@ -73,5 +74,5 @@ func Compact(dir string) error {
 	s.drain(s.segmentsWhere(s.removable))
 	s.checkpoint()
 	s.removeDead()
-	return errors.Join(s.Err(), s.Damage(), s.Close())
+	return errors.Join(s.Err(), s.Close(), os.RemoveAll(filepath.Join(dir, reserveName)))
 }

@@ -55,6 +55,7 @@ func (s *Store) readFromMemory(q store.Query) (_ store.Page, ok bool) {
 
 // A lookup is a page without its values, and where those lie. They are held until it is finished.
 type lookup struct {
+	partition string
 	page      store.Page
 	locations []location // none if only keys are wanted
 	// If the page has just the partition's last item, this is the partition and its version.
@@ -77,6 +78,7 @@ func (s *Store) lookUp(q store.Query) (l lookup) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.find(q.Partition)
+	l.partition = q.Partition
 	l.page = store.Page{Boot: s.boot, Incarnation: p.fence.Incarnation}
 	size := 0
 	add := func(key []byte, at location) {
@@ -99,6 +101,9 @@ func (s *Store) lookUp(q store.Query) (l lookup) {
 		}
 		return l
 	}
+	if q.AsksForLoss() {
+		l.page.Items = s.anyLoss(q.Partition)
+	}
 	for key, at := range p.index.from(q.From) {
 		if len(q.To) > 0 && bytes.Compare(key, q.To) >= 0 {
 			break
@@ -115,10 +120,10 @@ func (s *Store) lookUp(q store.Query) (l lookup) {
 // finish reads a lookup's values.
 func (s *Store) finish(l lookup) (store.Page, error) {
 	defer s.release(l.locations)
-	if err := s.readValues(l.page.Items, l.locations); err != nil {
+	if err := s.readOrLose(l.partition, l.page.Items, l.locations); err != nil {
 		return store.Page{}, err
 	}
-	if p := l.lastOf; p != nil {
+	if p := l.lastOf; p != nil && !isLost(l.page.Items[0]) {
 		s.mu.Lock()
 		if p.version == l.version {
 			p.last = l.page.Items[0].Value
@@ -152,7 +157,7 @@ func (s *Store) readValues(items []store.Item, locations []location) error {
 			unchecked = adjoining(locations[i:])
 			_, err := files[i].ReadAt(buffer[:unchecked], int64(at.offset))
 			if err == io.EOF {
-				return s.reportDamage(damagef("%v is too short", at.file))
+				return damagef("%v is too short", at.file)
 			}
 			if err != nil {
 				return err
@@ -160,7 +165,7 @@ func (s *Store) readValues(items []store.Item, locations []location) error {
 		}
 		value := buffer[:at.size:at.size]
 		if checksum(value) != at.sum {
-			return s.reportDamage(damagef("%v has a bad value at byte %d", at.file, at.offset))
+			return damagef("%v has a bad value at byte %d", at.file, at.offset)
 		}
 		items[i].Value = value
 		buffer, unchecked = buffer[at.size:], unchecked-int(at.size)

@@ -2,26 +2,55 @@ package diskstore
 
 import (
 	"errors"
+	"runtime"
 	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/store"
 )
 
-// recover brings the store back to its last commit, or creates it. It changes no file until
+// readAgainAfter is the time between the two failures to read that make a store damaged.
+const readAgainAfter = 100 * time.Millisecond
+
+// recoverStore brings a store back to its last commit, or creates it. It changes no file until
 // it has found all in order, since a damaged store may hold the only copy of something.
-func (s *Store) recover() error {
+// A frame that cannot be read is never taken for the log's end.
+func recoverStore(f folder, sizes sizes) (*Store, error) {
+	s := newStore(f, sizes)
+	finish, err := s.survey()
+	if isUnreadable(err) {
+		s.closeSegments()
+		time.Sleep(readAgainAfter)
+		s = newStore(f, sizes)
+		finish, err = s.survey()
+	}
+	if isUnreadable(err) {
+		err = damagef("%v", err)
+	}
+	if err == nil {
+		err = finish()
+	}
+	if err != nil {
+		s.closeSegments()
+		return nil, err
+	}
+	s.measureCheckpoint()
+	return s, nil
+}
+
+// survey does the part of a recovery that only reads, and returns the part that writes.
+func (s *Store) survey() (finish func() error, _ error) {
 	names, err := s.openSegments()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if !slices.Contains(names, checkpointName) {
-		return s.create(uint64(store.NewBoot()))
+		return func() error { return s.create(uint64(store.NewBoot())) }, nil
 	}
 	last, err := s.load()
-	if err != nil {
-		return err
-	}
-	return s.resume(last, names)
+	return func() error { return s.resume(last, names) }, err
 }
 
 // openSegments opens the log files and blob files, and returns all the names in the folder.
@@ -45,7 +74,6 @@ func (s *Store) openSegments() ([]string, error) {
 		}
 		if id.isBlob() {
 			seg.pages = make([]int32, pagesFor(int(max(seg.size, s.sizes.blobFile))))
-			seg.freed = len(seg.pages) // so that it is searched once
 			s.nextBlob = max(s.nextBlob, id.next())
 		}
 	}
@@ -90,7 +118,7 @@ func (s *Store) load() (last span, _ error) {
 			return last, damagef("%v is missing", id)
 		}
 		s.log.frames = frames{file: seg.file, id: id, salt: salt, buffer: s.log.buffer}
-		err := s.replay(&s.log.frames)
+		err := s.replay()
 		if err != nil && !errors.Is(err, errBadFrame) {
 			return last, err
 		}
@@ -106,13 +134,17 @@ func (s *Store) load() (last span, _ error) {
 	return last, s.holdValues()
 }
 
-// replay applies frames up to a final one.
-func (s *Store) replay(in *frames) error {
-	ignore := func(location) {} // the files of values that have since died may be gone
+// ignore is told of values while a store is loaded. The files of those that have since died may be gone.
+func ignore(location) {}
+
+// replay applies the log's frames up to a final one.
+func (s *Store) replay() error {
+	in := &s.log
 	for {
 		body, final, err := in.next()
 		if err == nil {
-			err = s.apply(body, in.id, in.lastAt, ignore, ignore)
+			in.records.begin(body, in.id, in.lastAt)
+			err = s.partitions.apply(&in.records, ignore, ignore)
 		}
 		if err != nil || final {
 			return err
@@ -145,22 +177,40 @@ func (s *Store) checkEnd() error {
 
 // holdValues counts the values that the indexes hold, and demands that their files are there.
 func (s *Store) holdValues() error {
+	counting := onEveryCore()
 	for _, p := range s.partitions {
-		for _, at := range p.index.from(nil) {
-			if at.size == 0 {
-				continue
-			}
-			seg := s.space.segments[at.file]
-			if seg == nil {
-				return damagef("%v is missing", at.file)
-			}
-			if int64(at.offset)+int64(at.size) > seg.size {
-				return damagef("%v is too short", at.file)
-			}
-			s.space.hold(at)
+		counting.Go(func() error { return s.holdValuesOf(p) })
+	}
+	err := counting.Wait()
+	for _, seg := range s.space.segments {
+		seg.freed = len(seg.pages) - pagesFor(int(seg.held)) // so that one with gaps is searched once
+	}
+	return err
+}
+
+func (s *Store) holdValuesOf(p *partition) error {
+	for _, at := range p.index.from(nil) {
+		if at.size == 0 {
+			continue
 		}
+		seg := s.space.segments[at.file]
+		if seg == nil {
+			return damagef("%v is missing", at.file)
+		}
+		if int64(at.offset)+int64(at.size) > seg.size {
+			return damagef("%v is too short", at.file)
+		}
+		seg.loading.Lock()
+		seg.count(at, +1)
+		seg.loading.Unlock()
 	}
 	return nil
+}
+
+func onEveryCore() *errgroup.Group {
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	return &g
 }
 
 // resume makes durable what has been loaded, and clears away what a crash left unfinished.

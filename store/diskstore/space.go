@@ -1,9 +1,13 @@
 package diskstore
 
+import "sync"
+
 // A segment is an open log file or blob file.
 type segment struct {
 	id   fileID
 	file file
+	// loading stands in for Store.mu while the store is loaded, on many cores.
+	loading sync.Mutex
 
 	// The rest is guarded by Store.mu.
 	size  int64
@@ -38,13 +42,21 @@ type Usage struct {
 	FileBytes   int64 // in log files and blob files
 	LiveBytes   int64 // of the values in them
 	CopiedBytes int64 // to drain files, since the store was opened
+	FreeBytes   int64 // on the disk
+	Full        bool  // see [ErrFull]
+	LossesFound int64 // since the store was opened
+	LostValues  int   // that have been found, and not yet put again or deleted
 }
 
 // Usage returns the store's usage as it stands.
 func (s *Store) Usage() Usage {
+	u := Usage{FreeBytes: s.look(), Full: s.room.full.Load()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	u := Usage{CopiedBytes: s.space.copied}
+	u.CopiedBytes, u.LossesFound = s.space.copied, s.lossesFound
+	for partition := range s.lost {
+		u.LostValues += len(s.lostIn(partition))
+	}
 	for _, seg := range s.space.segments {
 		u.FileBytes += seg.size
 		u.LiveBytes += seg.held
@@ -56,14 +68,14 @@ func (s *Store) Usage() Usage {
 }
 
 // hold keeps a value from being overwritten or removed until it is released.
-func (s *space) hold(at location)    { s.count(at, +1) }
-func (s *space) release(at location) { s.count(at, -1) }
+func (s *space) hold(at location)    { s.segments[at.file].count(at, +1) }
+func (s *space) release(at location) { s.segments[at.file].count(at, -1) }
 
-func (s *space) count(at location, change int32) {
+// count may be called on no segment for an empty value, which lies in none.
+func (seg *segment) count(at location, change int32) {
 	if at.size == 0 {
 		return
 	}
-	seg := s.segments[at.file]
 	seg.held += int64(change) * int64(at.size)
 	if !seg.id.isBlob() {
 		return
@@ -82,11 +94,14 @@ type gap struct {
 	offset, room int64
 }
 
-// findGap returns a gap for at least so many bytes, if the blob files have one. It fills one
+// maxSearch is how many files one search may try. It holds the lock, and a store has thousands.
+const maxSearch = 16
+
+// findGap returns a gap for at least so many bytes, if it soon finds one. It fills one
 // file from its start to its end, and then takes the one that has lost most in the meantime.
 // So a value lands beside others of its age, and a sync seldom has more than one file to do.
 func (s *space) findGap(bytes int) (_ gap, found bool) {
-	for {
+	for range maxSearch {
 		if s.filling != nil && s.filling.takesValues() {
 			first, end := s.filling.freeRun(s.cursor, pagesFor(bytes))
 			if first < end {
@@ -96,9 +111,10 @@ func (s *space) findGap(bytes int) (_ gap, found bool) {
 		}
 		s.fill(s.mostFreed())
 		if s.filling == nil {
-			return gap{}, false
+			break
 		}
 	}
+	return gap{}, false
 }
 
 func (s *space) fill(seg *segment) {

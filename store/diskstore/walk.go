@@ -75,7 +75,7 @@ func (s *Store) walk(p frozen, v store.Visitor) error {
 	}
 	for key, at := range p.index.from(nil) {
 		item := []store.Item{{Key: key}}
-		if err := cmp.Or(s.Err(), s.readValues(item, []location{at})); err != nil {
+		if err := cmp.Or(s.Err(), s.readOrLose(p.name, item, []location{at})); err != nil {
 			return err
 		}
 		if err := v.Item(item[0]); err != nil {
@@ -83,4 +83,11 @@ func (s *Store) walk(p frozen, v store.Visitor) error {
 		}
 	}
 	return nil
+}
+
+// sortedNames returns the names of the partitions.
+func (s *Store) sortedNames() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.partitions))
 }

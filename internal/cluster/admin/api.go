@@ -10,7 +10,7 @@ type Routes struct {
 	// Trouble says why the catalog, which lists the routes, does not serve. The
 	// list may then be short.
 	Trouble string `json:"trouble,omitempty"`
-	// ShardTroubles has a sentence for each shard that is running and refuses to serve.
+	// ShardTroubles has a sentence for each shard that refuses to serve, or whose disk is full or damaged.
 	ShardTroubles []string `json:"shard_troubles,omitempty"`
 	// Unreachable names the keepers that did not answer. Until others stand in
 	// for them, the nodes of their routes are shown as absent.

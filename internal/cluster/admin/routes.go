@@ -45,7 +45,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	if !list.Serving {
 		view.Trouble = "the catalog of routes is not serving: " + list.Trouble
 	}
-	view.ShardTroubles = s.askTroubledShards(ctx, routes)
+	view.ShardTroubles = s.askShards(ctx)
 	delete(routes, group.Catalog.Number)
 	for _, n := range slices.Sorted(maps.Keys(routes)) {
 		view.Routes = append(view.Routes, routes[n])
@@ -53,28 +53,25 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	return view
 }
 
-// askTroubledShards returns the reasons that the shards of nodes in trouble give for
-// staying down. It hardly waits, since a shard that hangs has none to give.
-func (s *Server) askTroubledShards(ctx context.Context, routes map[group.Number]Route) (troubles []string) {
-	troubled := map[string]bool{}
-	for _, r := range routes {
-		for _, n := range r.Nodes {
-			troubled[n.StoreShard] = troubled[n.StoreShard] || n.Trouble != ""
-		}
-	}
+// askShards returns a sentence for each shard that says that something is wrong. It hardly
+// waits, since a shard that hangs has nothing to say.
+func (s *Server) askShards(ctx context.Context) (troubles []string) {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
-	shards := slices.DeleteFunc(s.servers(topology.Store), func(p peer) bool { return !troubled[p.name] })
-	reasons, _ := askAll(ctx, shards, func(ctx context.Context, addr string) (string, error) {
-		err := s.Control.Get(ctx, addr, shard.CountersPath, nil)
+	replies, _ := askAll(ctx, s.servers(topology.Store), func(ctx context.Context, addr string) (string, error) {
+		var counters shard.Counters
+		err := s.Control.Get(ctx, addr, shard.CountersPath, &counters)
 		if problem, ok := errors.AsType[*httpjson.Problem](err); ok && problem.Code == shard.CodeStaysDown {
-			return problem.Detail, nil
+			return " stays down: " + problem.Detail, nil
+		}
+		if counters.Trouble != "" {
+			return ": " + counters.Trouble, nil
 		}
 		return "", err
 	})
-	for _, reason := range reasons {
-		if reason.value != "" {
-			troubles = append(troubles, reason.from+" stays down: "+reason.value)
+	for _, r := range replies {
+		if r.value != "" {
+			troubles = append(troubles, r.from+r.value)
 		}
 	}
 	return troubles

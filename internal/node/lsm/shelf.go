@@ -37,6 +37,8 @@ type Config struct {
 	// Lacking, if set, is told that a copy from a peer has failed for want of a
 	// table. The peer may never read that table itself: it must be told to Check.
 	Lacking func(peer group.Node, id state.TableID)
+	// RewriteLog is told that the store has lost a value which is no part of a table.
+	RewriteLog func()
 }
 
 // A Shelf is the tables in one node's partition. It uses keys below "w".
@@ -184,7 +186,7 @@ func (s *Shelf) put(job *record.Access, parcels []parcel, done func()) {
 func (s *Shelf) list(done func()) {
 	if s.listers = append(s.listers, done); len(s.listers) == 1 {
 		s.nextList = s.access.Loop.Now() + relist*s.limits.grace
-		s.listRange([]byte{namePrefix}, nil)
+		s.listRange([]byte(store.LossPrefix), nil)
 	}
 }
 
@@ -204,6 +206,9 @@ func (s *Shelf) listRange(from, to []byte) {
 			if id, ok := parseName(it.Key); ok {
 				s.arrived(id)
 				last = id
+			}
+			if key, ok := bytes.CutPrefix(it.Key, []byte(store.LossPrefix)); ok {
+				s.listers = append(s.listers, func() { s.mend(key) })
 			}
 		}
 		if p.More && len(p.Items) > 0 {

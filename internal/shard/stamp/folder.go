@@ -2,9 +2,13 @@ package stamp
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
 )
 
 // File is the name of the stamp in a shard's folder. It is a file of its own so
@@ -16,6 +20,12 @@ const unfinished = File + ".new"
 // ReadFolder returns the stamp of a shard's folder, and changes nothing.
 func ReadFolder(dir string) (Stamp, error) {
 	stored, err := os.ReadFile(filepath.Join(dir, File))
+	if errors.Is(err, syscall.EIO) {
+		stored, err = os.ReadFile(filepath.Join(dir, File))
+	}
+	if errors.Is(err, syscall.EIO) {
+		return Stamp{}, fmt.Errorf("%w: %w", codec.ErrDamaged, err) // a read error that repeats
+	}
 	if err == nil {
 		return decode(stored)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
@@ -79,22 +80,31 @@ func flipBit(t *trial) {
 	t.kill(ids(shards))
 	t.settle()
 
-	began, size := time.Now(), int64(0)
+	const lossReport = "disk has lost values"
+	began, reports := time.Now(), strings.Count(t.own.Output(), lossReport)
+	inValue := false
 	t.offline(shards, func(dir string) (err error) {
-		size, err = t.flipVitalBit(dir)
+		inValue, err = t.flipVitalBit(dir)
 		return err
 	})
 	t.heal()
 	t.struck = t.load.Elapsed()
-	const scrubbedPerSecond = 2 << 20 // at the least
-	found := t.until(4*promised+time.Duration(size/scrubbedPerSecond)*time.Second, func(context.Context) bool {
+	isAside := func(context.Context) bool {
 		aside := diskstore.DamagedStores(dir)
 		return len(aside) > 0 && aside[len(aside)-1].Since.After(began)
-	})
-	if !found {
-		t.fail(check.Saved, "%s has a flipped bit, and has not set its data aside", shards[0].ID)
 	}
-	t.wait("the shard has set its data aside, within", t.since(t.struck), 0)
+	isRepaired := func(ctx context.Context) bool {
+		var view admin.Routes
+		reported := strings.Count(t.own.Output(), lossReport) > reports
+		return reported && t.target.Ask(ctx, "GET", "/v1/routes", nil, &view) == nil && len(view.ShardTroubles) == 0
+	}
+	switch id := shards[0].ID; {
+	case !inValue && !t.until(4*promised, isAside):
+		t.fail(check.Saved, "%s has a flipped bit in a frame, and has not set its data aside", id)
+	case inValue && (!t.until(4*promised, isRepaired) || isAside(t.ctx)):
+		t.fail(check.Saved, "%s has a flipped bit in a value, which has not been repaired in place", id)
+	}
+	t.wait("the damage is dealt with, within", t.since(t.struck), 0)
 	t.struck = t.load.Elapsed()
 	t.recovers(0)
 	t.settle()
@@ -103,19 +113,16 @@ func flipBit(t *trial) {
 	t.recovers(0)
 }
 
-// flipVitalBit flips one bit that a shard needs, and returns the size of all that it needs.
-// That is in its checkpoint, its log, or the value that its scrub reads first: a later
-// one might be deleted before anything had read it.
-func (t *trial) flipVitalBit(dir string) (size int64, _ error) {
+// flipVitalBit flips one bit that a shard needs. That is in its checkpoint, its log, or the value
+// that its scrub reads first: a later one might be deleted before anything had read it.
+func (t *trial) flipVitalBit(dir string) (inValue bool, _ error) {
 	vitals, err := diskstore.Inspect(dir)
 	if err != nil {
-		return 0, err
-	}
-	for _, e := range slices.Concat(vitals.Frames, vitals.Values) {
-		size += e.Size
+		return false, err
 	}
 	choices := slices.Concat(vitals.Frames, vitals.Values[:min(1, len(vitals.Values))])
-	return size, t.flipBitIn(choices[t.rng.IntN(len(choices))])
+	i := t.rng.IntN(len(choices))
+	return i >= len(vitals.Frames), t.flipBitIn(choices[i])
 }
 
 func (t *trial) flipBitIn(extent diskstore.Extent) error {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -158,6 +159,16 @@ func (w *world) spoil(m *member, key []byte) {
 		m.damaged = map[string]bool{}
 	}
 	m.lost, m.damaged[string(key)] = true, true
+}
+
+// lossIn returns the extra key of [store.LossPrefix], as a shard would whose scrub has found some of the damage.
+func (w *world) lossIn(partition string) []store.Item {
+	m := w.members[partition]
+	if m == nil || len(m.damaged) == 0 || w.chance(0.5) {
+		return nil
+	}
+	w.reach("store: a node is told of a lost value")
+	return []store.Item{{Key: []byte(store.LossPrefix + pick(w.dice, slices.Sorted(maps.Keys(m.damaged))...))}}
 }
 
 // recovered notes what a write has mended.

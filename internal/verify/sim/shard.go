@@ -146,6 +146,9 @@ func (p *process) newRead(shard int, q store.Query, done func(store.Page, error)
 	}
 	c.land = func() func() {
 		page := q.Cut(c.shard.partition(q.Partition).read(q))
+		if q.AsksForLoss() {
+			page.Items = append(p.w.lossIn(q.Partition), page.Items...)
+		}
 		page.Boot, c.read = c.shard.boot, page.Size()
 		if p.w.trace != nil && p.stored != nil {
 			p.w.say(p.name, "reads %s", describeRead(q, page))

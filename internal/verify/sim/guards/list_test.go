@@ -211,6 +211,16 @@ var guards = []guard{
 		test:  test{"store/diskstore", "TestDamageToEveryFile"},
 	},
 	{
+		name:  "disk: a frame that cannot be read is not the log's end",
+		edits: []edit{{"store/diskstore/frame.go", "if err == io.EOF {\n\t\treturn errBadFrame", "if err != nil {\n\t\treturn errBadFrame"}},
+		test:  test{"store/diskstore", "TestABadSectorInAFrameIsDamage"},
+	},
+	{
+		name:  "disk: a lost value keeps its key",
+		edits: []edit{{"store/diskstore/read.go", "return l.page, nil", "l.page.Items = slices.DeleteFunc(l.page.Items, isLost)\nreturn l.page, nil"}, {"store/diskstore/read.go", `"io"`, `"io"; "slices"`}},
+		test:  test{"store/diskstore", "TestDamageToEveryFile"},
+	},
+	{
 		name:  "disk: a real file is synced",
 		edits: []edit{{"store/diskstore/folder_linux.go", "err := unix.Fdatasync(int(f.Fd()))", "var err error"}},
 		test:  test{"store/diskstore", "TestSyncsReachTheSystem"},

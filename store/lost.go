@@ -1,0 +1,15 @@
+package store
+
+// LostValue is what a store gives in place of a value that its disk has lost. The key stays,
+// and so do the fence and all else: a missing key could pass for one that was never put.
+// It is too short to have a seal, so a caller who seals its values takes it for damage.
+const LostValue = "lost"
+
+// LossPrefix lets a partition's owner learn of damage to what it never reads, with no call of its
+// own. Nobody puts a key that has it. If a query for keys only starts at LossPrefix, and the store
+// knows of lost values in the partition, the page begins with an extra key: LossPrefix, and then
+// the key of any of those. A store that looks after its own disks need do nothing.
+const LossPrefix = "\x00lost:"
+
+// AsksForLoss reports whether the query is such a one.
+func (q Query) AsksForLoss() bool { return q.KeysOnly && !q.Last && string(q.From) == LossPrefix }
