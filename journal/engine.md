@@ -116,13 +116,13 @@ It found no bug, so twelve [guards](../internal/verify/sim/guards/list_test.go) 
 happen only in the last commit, and an idle or closing store puts an empty one after it.
 
 Those run on a folder in memory, and passed with `fdatasync` taken out of the real one. `TestSyncsReachTheSystem` now sees that, and `TestRealKills` runs a model against real
-processes. Of four more planted bugs, two need more than six seeds, so CI runs a hundred, and two have tests of their own. All are guards.
+processes. Four more planted bugs passed six seeds, so CI runs a hundred. Even those missed one of them after a harmless change to the cleaner, so each is now a guard with a test of its own.
 
 ## Full, and large
 
 **A full disk** used to stop the shard at each commit, though half of its files were garbage: a delete or a checkpoint needs room too. Now [it refuses puts first](../store/diskstore/room.go),
 by asking the system before each commit. That alone is no help if somebody else fills the disk, and a reserve file alone would be eaten by the next puts, so it has both. Five shards on
-350 MB under 64 writers cleared their garbage and took three times the bookings at which they were first full. Our first version drained any file, and spent the reserve on copies that
+350 MB under 64 writers cleared their garbage and took 43,000 bookings, where they were first full at 23,500. Our first version drained any file, and spent the reserve on copies that
 it could not finish. A bad value is in [losses.md](losses.md#damaged-shards).
 
 | 400 GB, 51 million keys, no log to replay; five cores of a busy 32-core Xeon VM, files cached | before | now |

@@ -373,6 +373,50 @@ func checkHolds(t *testing.T, s *Store) {
 	}
 }
 
+// The next frame goes where a torn one was. If only some of it lands, that may be just what the
+// torn one lacked, and a write that a restart has shown to be absent would be back.
+func TestATornFrameNeverComesBack(t *testing.T) {
+	d := newDisk()
+	s := mustOpen(t, d)
+	defer s.Close()
+	check(t, s.Write(t.Context(), mustClaim(t, s, "p"), put("a")))
+	const padding = 2*pageSize - 1 // the last byte of that write's frame
+	d = d.with(firstLog.String(), flip(padding))
+	restarted := mustOpen(t, d)
+	defer restarted.Close()
+
+	d = d.with(firstLog.String(), func(data []byte) []byte { return append(resize(data, padding), 0) })
+	again := mustOpen(t, d)
+	defer again.Close()
+	for _, s := range []*Store{restarted, again} {
+		page, err := s.Read(t.Context(), store.Query{Partition: "p"})
+		if err != nil || len(page.Items) > 0 {
+			t.Errorf("the torn write has left %q (%v)", page.Items, err)
+		}
+	}
+}
+
+// A process dies when its new checkpoint has a name that is not yet synced. The next removes the
+// log that only the old checkpoint needs, and then the power goes.
+func TestARestartSyncsTheNamesThatItFinds(t *testing.T) {
+	d := newDisk()
+	s := mustOpen(t, d)
+	defer s.Close()
+	mustClaim(t, s, "p")
+	var left *disk
+	d.before = func(call, name string) error {
+		if call == "sync" && name == "" {
+			left = d.orphan()
+		}
+		return nil
+	}
+	s.checkpoint()
+	defer mustOpen(t, left).Close()
+	for seed := range uint64(30) {
+		check(t, mustOpen(t, left.cut(rand.New(rand.NewPCG(seed, 0)))).Close())
+	}
+}
+
 // Here writers, readers and the cleaner all run at once. Each partition's batches fill it
 // with their own number, so one look tells whether it is whole, and how old.
 func TestPowerCutsAmidCleaning(t *testing.T) {

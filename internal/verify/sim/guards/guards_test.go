@@ -22,7 +22,6 @@ type guard struct {
 	// The story or else the test must catch it. If there is neither, the seeds must.
 	story string
 	test  test
-	flags []string // for the test
 	// A guard of speed has a bound instead, the story of TestBound that must fail, or
 	// else says that it is one. No check of safety could miss it.
 	bound string
@@ -89,7 +88,7 @@ func (g guard) trial() (args []string, objection *regexp.Regexp) {
 	case g.bound != "":
 		return []string{"./internal/verify/sim", "-run", only("TestBound/" + g.bound)}, tooSlow
 	case g.test.name != "":
-		return append([]string{"./" + g.test.folder, "-run", only(g.test.name)}, g.flags...), failed
+		return []string{"./" + g.test.folder, "-run", only(g.test.name)}, failed
 	}
 	return append(simulator, "-run", only("TestSeeds"), "-cpu", "4", "-sim.hunt", "-sim.seeds", "20000"), unsafe
 }

@@ -19,9 +19,6 @@ const (
 	tx          = "internal/node/rsm/tx.go"
 )
 
-// manyCrashes has TestRandomCrashes run as many seeds as it does in CI.
-var manyCrashes = []string{"-crash-seeds", "100", "-failfast"}
-
 var guards = []guard{
 	// Which disk may serve.
 	{
@@ -233,14 +230,12 @@ var guards = []guard{
 	{
 		name:  "disk: a restart cuts off a torn frame",
 		edits: []edit{{"store/diskstore/recover.go", "s.log.file.Truncate(s.log.offset)", "error(nil)"}},
-		test:  test{"store/diskstore", "TestRandomCrashes"},
-		flags: manyCrashes,
+		test:  test{"store/diskstore", "TestATornFrameNeverComesBack"},
 	},
 	{
 		name:  "disk: a restart syncs the names that it found",
 		edits: []edit{{"store/diskstore/recover.go", "s.folder.sync(); err != nil {\n\t\treturn err\n\t}\n\tif err := s.log.file.Truncate", "s.log.file.Truncate"}},
-		test:  test{"store/diskstore", "TestRandomCrashes"},
-		flags: manyCrashes,
+		test:  test{"store/diskstore", "TestARestartSyncsTheNamesThatItFinds"},
 	},
 	{
 		name:  "disk: no file is removed under a walk",
