@@ -40,14 +40,14 @@ const (
 
 // A crew is what the keeper knows of five slots and the groups that they run.
 type crew struct {
-	id       group.Crew
-	bucket   *crewBucket
-	timer    *loop.Timer // the next reconciliation that no event will cause
-	groups   []*crewGroup
-	byNumber map[group.Number]*crewGroup
-	sizes    [group.MaxNodes + 1]bool // of the groups
-	slots    [group.MaxNodes]slot
-	moves    moveBackoff
+	id     group.Crew
+	bucket *crewBucket
+	timer  *loop.Timer // the next reconciliation that no event will cause
+	groups []*crewGroup
+	byID   map[group.ID]*crewGroup
+	sizes  [group.MaxNodes + 1]bool // of the groups
+	slots  [group.MaxNodes]slot
+	moves  moveBackoff
 	// Crews that start together, at first or after a storm, must not retire in
 	// step. So the life of a worker that fills a vacancy is cut by this share of the time between two
 	// retirements. Multiples of the golden ratio spread the crews evenly.
@@ -56,7 +56,7 @@ type crew struct {
 
 func newCrew(id group.Crew, b *crewBucket) *crew {
 	_, turn := math.Modf(float64(id) * math.Phi)
-	c := &crew{id: id, bucket: b, phase: 0.75 * turn, byNumber: map[group.Number]*crewGroup{}}
+	c := &crew{id: id, bucket: b, phase: 0.75 * turn, byID: map[group.ID]*crewGroup{}}
 	for i := range c.slots {
 		c.slots[i] = slot{Slot: group.Slot{Crew: id, Node: group.Node(i + 1)}, crew: c, launched: -time.Hour}
 	}
@@ -66,7 +66,7 @@ func newCrew(id group.Crew, b *crewBucket) *crew {
 func (c *crew) add(listed group.Group) {
 	g := &crewGroup{Group: listed}
 	c.groups = append(c.groups, g)
-	c.byNumber[g.Number], c.sizes[g.Size()] = g, true
+	c.byID[g.ID], c.sizes[g.Size()] = g, true
 	for i := range g.Size() {
 		c.slots[i].size++
 		c.slots[i].unproven++

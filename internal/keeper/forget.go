@@ -12,17 +12,20 @@ import (
 // nodes, but an idle one would not find out, so they are also asked to leave.
 func (k *Keeper) forget(g group.Group) {
 	c := k.crews[g.Crew]
-	if c == nil || c.byNumber[g.Number] == nil {
+	if c == nil || c.byID[g.ID] == nil {
 		return
 	}
 	leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{g.ID: store.LastIncarnation}}
 	for _, n := range g.Nodes() {
 		k.out.Send(g.Slot(n).Address(), leave)
 	}
-	c.remove(c.byNumber[g.Number])
+	c.remove(c.byID[g.ID])
 	for i := range c.slots {
-		k.setLaunchReason(&c.slots[i], nothing) // its counters were being read for other groups
-		c.slots[i].settle()
+		s := &c.slots[i]
+		if !s.launching() {
+			k.setLaunchReason(s, nothing) // any counters that it is reading are for the old list
+		}
+		s.settle()
 	}
 	k.reconcile(c)
 }
@@ -30,7 +33,7 @@ func (k *Keeper) forget(g group.Group) {
 // remove undoes add.
 func (c *crew) remove(g *crewGroup) {
 	c.groups = slices.DeleteFunc(c.groups, func(other *crewGroup) bool { return other == g })
-	delete(c.byNumber, g.Number)
+	delete(c.byID, g.ID)
 	c.sizes[g.Size()] = slices.ContainsFunc(c.groups, func(other *crewGroup) bool { return other.Size() == g.Size() })
 	for i := range g.Size() {
 		c.slots[i].size--

@@ -6,6 +6,16 @@ import (
 	"time"
 )
 
+// A catalog that has lost its records has given a number out again.
+func TestAGroupIsNotStaffedByTheWorkersOfAnotherWithItsNumber(t *testing.T) {
+	w := newWorld(t, 1, 1, 5)
+	k := w.steady()
+	w.groups = slices.Clone(w.groups)
+	w.groups[0].ID = 77
+	k.do(func() { k.SetGroups(w.groups) })
+	w.until("the new group is staffed", 5*time.Second, w.staffed)
+}
+
 // The groups go at every moment of their crews' first launches, and after them.
 func TestDeletedGroupsAreNoLongerStaffed(t *testing.T) {
 	for at := time.Duration(0); at < 2*time.Second; at += 50 * ms {

@@ -130,7 +130,7 @@ func (k *Keeper) enrol(groups []group.Group) {
 	var grown []*crew
 	for _, g := range groups {
 		c := k.crew(g.Crew)
-		if c == nil || c.byNumber[g.Number] != nil {
+		if c == nil || c.byID[g.ID] != nil {
 			continue
 		}
 		c.add(g)

@@ -122,8 +122,8 @@ func (s *slot) credit(w *worker, r *mail.NodeReport) {
 }
 
 // node returns nil unless the slot has a node of the group.
-func (s *slot) node(number group.Number) *node {
-	if g := s.crew.byNumber[number]; g != nil && g.Has(s.Node) {
+func (s *slot) node(id group.ID) *node {
+	if g := s.crew.byID[id]; g != nil && g.Has(s.Node) {
 		return &g.nodes[s.Node-1]
 	}
 	return nil

@@ -164,7 +164,7 @@ func (k *Keeper) Summary() Summary {
 		for _, g := range c.groups {
 			_, _, serving := g.lead(k.loop.Now())
 			s.Ready = s.Ready && serving
-			if g.Number == group.Catalog.Number {
+			if g.ID == group.Catalog.ID {
 				continue
 			}
 			s.Groups++
@@ -232,7 +232,7 @@ func (k *Keeper) View(name string) View {
 		if c == nil || name != "" && name != g.Name {
 			continue
 		}
-		v.Groups = append(v.Groups, k.groupView(c.byNumber[g.Number], c, now))
+		v.Groups = append(v.Groups, k.groupView(c.byID[g.ID], c, now))
 		for i := 0; i < len(c.slots) && c != last; i++ {
 			for _, w := range c.slots[i].workers {
 				if w.state != ended && w.deadline > now {

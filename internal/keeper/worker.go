@@ -261,14 +261,14 @@ func (k *Keeper) sweep(s *slot) {
 func (t *Totals) count(before, after *mail.Report) {
 	t.Letters += growth(before.Letters, after.Letters)
 	t.Messages += growth(before.Messages, after.Messages)
-	var byGroup map[group.Number]*mail.NodeReport // only if the list has changed
+	var byGroup map[group.ID]*mail.NodeReport // only if the list has changed
 	for i := range after.Nodes {
 		old, n := &mail.NodeReport{}, &after.Nodes[i]
 		if i < len(before.Nodes) && before.Nodes[i].Group == n.Group {
 			old = &before.Nodes[i]
 		} else if len(before.Nodes) > 0 {
 			if byGroup == nil {
-				byGroup = map[group.Number]*mail.NodeReport{}
+				byGroup = map[group.ID]*mail.NodeReport{}
 				for j := range before.Nodes {
 					byGroup[before.Nodes[j].Group] = &before.Nodes[j]
 				}

@@ -113,7 +113,7 @@ func (w *world) until(what string, limit time.Duration, f func() bool) time.Dura
 func (w *world) running(g group.Group) (count int) {
 	for _, n := range g.Nodes() {
 		if slices.ContainsFunc(w.workers[g.Slot(n)], func(f *fakeWorker) bool {
-			i := slices.IndexFunc(f.nodes, func(r mail.NodeReport) bool { return r.Group == g.Number })
+			i := slices.IndexFunc(f.nodes, func(r mail.NodeReport) bool { return r.Group == g.ID })
 			return !f.paused && i >= 0 && f.nodes[i].Incarnation != 0 && f.nodes[i].Incarnation == w.counters[g.Partition(n)]
 		}) {
 			count++
@@ -321,7 +321,7 @@ func (w *world) spawn(launcher string, o invocation.Orders) {
 		return
 	}
 	for i, a := range o.Assignments {
-		f.nodes = append(f.nodes, mail.NodeReport{Group: a.Group.Number, Role: mail.Recovering})
+		f.nodes = append(f.nodes, mail.NodeReport{Group: a.Group.ID, Role: mail.Recovering})
 		wait := 30*ms + time.Duration(i) // so that no two reports are of one age
 		if o.Handover {
 			wait += 100*ms + time.Duration(i)*handoverNode
@@ -342,7 +342,7 @@ func (f *fakeWorker) claim(a invocation.Assignment) {
 		f.loop.After(100*ms, func() { f.claim(a) })
 		return
 	case a.Incarnation <= w.counters[partition]:
-		f.lose(a.Group.Number)
+		f.lose(a.Group.ID)
 		return
 	}
 	w.counters[partition] = a.Incarnation
@@ -350,7 +350,7 @@ func (f *fakeWorker) claim(a invocation.Assignment) {
 		other.checkFence()
 	}
 	for i := range f.nodes {
-		if n := &f.nodes[i]; n.Group == a.Group.Number {
+		if n := &f.nodes[i]; n.Group == a.Group.ID {
 			if n.Incarnation, n.Role = a.Incarnation, mail.Follower; f.Slot.Node == 1 {
 				n.Role, n.Serving = mail.Leader, true
 			}
@@ -361,14 +361,14 @@ func (f *fakeWorker) claim(a invocation.Assignment) {
 
 func (f *fakeWorker) checkFence() {
 	for _, a := range f.Assignments {
-		claimed := slices.ContainsFunc(f.nodes, func(n mail.NodeReport) bool { return n.Group == a.Group.Number && n.Incarnation != 0 })
+		claimed := slices.ContainsFunc(f.nodes, func(n mail.NodeReport) bool { return n.Group == a.Group.ID && n.Incarnation != 0 })
 		if claimed && !f.paused && f.world.counters[a.Group.Partition(f.Slot.Node)] > a.Incarnation {
-			f.lose(a.Group.Number)
+			f.lose(a.Group.ID)
 		}
 	}
 }
 
-func (f *fakeWorker) lose(g group.Number) {
+func (f *fakeWorker) lose(g group.ID) {
 	f.nodes = slices.DeleteFunc(f.nodes, func(n mail.NodeReport) bool { return n.Group == g })
 	if f.report(); len(f.nodes) == 0 {
 		f.exit(true)

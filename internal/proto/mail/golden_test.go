@@ -69,7 +69,7 @@ func TestFormatOfLetters(t *testing.T) {
 		StoreLatency: 15 * time.Millisecond, Links: []Link{{Shard: 3, Silent: 2 * time.Second}}, RollCall: 77,
 		Nodes: []NodeReport{
 			{
-				Group: 300, Incarnation: 9, Role: Leader, Term: 12, Commit: 890, Serving: true, Trouble: "none to speak of",
+				Group: id, Incarnation: 9, Role: Leader, Term: 12, Commit: 890, Serving: true, Trouble: "none to speak of",
 				Meter:       Meter{Reads: 21, Writes: 22, BytesRead: 23, BytesWritten: 24, BytesLogged: 25},
 				BytesToVote: 26, BytesToAnswer: 27, Version: 6, Newest: 7, Panics: 28, LastPanic: "at index 5",
 			},

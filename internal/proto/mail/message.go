@@ -171,7 +171,7 @@ const SnapshotLost = "its snapshot is damaged and it has no peer, so restore it 
 
 // A NodeReport describes one node. Counters start at zero with each worker.
 type NodeReport struct {
-	Group       group.Number      `json:"group"`
+	Group       group.ID          `json:"group,string"`
 	Incarnation store.Incarnation `json:"incarnation"` // 0 until it has claimed
 	Role        Role              `json:"role"`
 	Term        uint64            `json:"term"`

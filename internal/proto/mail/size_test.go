@@ -15,7 +15,7 @@ import (
 func TestTheLargestMessagesFitALetter(t *testing.T) {
 	const years = 1e13 // of a counter's growth
 	troubled := NodeReport{
-		Group: 1e9, Incarnation: 1e9, Role: Recovering, Term: 1e9, Commit: years,
+		Group: 1e19, Incarnation: 1e9, Role: Recovering, Term: 1e9, Commit: years,
 		Trouble: strings.Repeat("<", 1000), ShardSilent: true, Suspect: true,
 		Meter:       Meter{Reads: years, Writes: years, BytesRead: years, BytesWritten: years, BytesLogged: years},
 		BytesToVote: 1e9, BytesToAnswer: 1e9,

@@ -106,7 +106,7 @@ func describeMessage(message mail.Message) string {
 	case *mail.Report:
 		s := "report"
 		for _, n := range m.Nodes {
-			s += fmt.Sprintf(" r%d:%s/inc%d/t%d", n.Group, n.Role, n.Incarnation, n.Term)
+			s += fmt.Sprintf(" r%v:%s/inc%d/t%d", n.Group, n.Role, n.Incarnation, n.Term)
 		}
 		if len(m.Links) > 0 {
 			s += fmt.Sprintf(" links %+v", m.Links)
