@@ -119,7 +119,7 @@ func TestABadRequestIsExplainedAndChangesNothing(t *testing.T) {
 		{"a bad route name", "PUT", c.AdminURL() + "/v1/routes/a%20b", "", "", 400},
 		{"the catalog's name", "PUT", c.AdminURL() + "/v1/routes/$catalog", "", "", 400},
 		{"an unknown path", "GET", c.AdminURL() + "/v2/routes", "", "", 404},
-		{"an unknown method", "DELETE", c.AdminURL() + "/v1/routes/route-1", "", "", 405},
+		{"an unknown method", "PATCH", c.AdminURL() + "/v1/routes/route-1", "", "", 405},
 	} {
 		if status, answer := c.request(tc.method, tc.url, tc.body, "Idempotency-Key", tc.key); status != tc.status || !strings.Contains(answer, `"code":`) {
 			t.Errorf("%s: %d %s", tc.name, status, answer)
