@@ -84,7 +84,7 @@ type call struct {
 	ledger.Command
 
 	to  *route       // nil until it has been looked up
-	via *destination // once it is through the gates
+	via *destination // once it is in flight
 
 	// Of a log call.
 	from  uint64

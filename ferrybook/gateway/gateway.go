@@ -6,7 +6,7 @@
 // bytes from any gateway, and any number of them can run or die.
 //
 // A request passes through server.go (its connection), plain.go, http1.go or http2.go,
-// exchange.go (its token), call.go (what it asks for), gate.go and governor.go (whether
+// exchange.go (its token), call.go (what it asks for), limiter.go and adaptive.go (whether
 // there is room), gateway.go or log.go (the route's outcome) and reply.go.
 package gateway
 
@@ -62,13 +62,15 @@ type Gateway struct {
 	metrics   *metrics
 	readiness readiness
 
-	routes    sync.Map // of *route, by name
-	strangers share    // calls that wait to learn whether their route exists
+	routes  sync.Map // of *route, by name
+	lookups share    // calls that wait to learn whether their route exists
 
-	calls   *governor // writes and reads that wait on a route
-	workers sync.Map  // of *governor, by group.Slot: those of them that wait on one worker
-	pages   *gate     // log calls that are reading
-	waits   *gate     // log calls that wait at the end
+	calls *limiter // writes and reads that wait on a route
+	pages *limiter // log calls that are reading
+	waits *limiter // log calls that wait at the end
+
+	cluster *adaptiveLimit // of all writes and reads
+	workers sync.Map       // of *adaptiveLimit, by group.Slot: of those that wait on one worker
 
 	connections *listener.Pool
 }
@@ -84,7 +86,7 @@ type route struct {
 
 // A destination is the worker of one of a route's nodes, and the route's share of it.
 type destination struct {
-	worker *governor
+	worker *adaptiveLimit
 	calls  share
 }
 
@@ -103,9 +105,10 @@ func New(b Backend, security auth.Security, limits Limits) *Gateway {
 	g := &Gateway{
 		backend:     b,
 		security:    security,
-		calls:       newGovernor(cmp.Or(limits.Calls, defaultCalls)),
-		pages:       newGate(maxPages),
-		waits:       newGate(maxWaits),
+		calls:       newLimiter(cmp.Or(limits.Calls, defaultCalls)),
+		pages:       newLimiter(maxPages),
+		waits:       newLimiter(maxWaits),
+		cluster:     newAdaptiveLimit(),
 		connections: listener.NewPool(limits.ofPort()),
 	}
 	g.metrics = newMetrics(g)
@@ -167,10 +170,10 @@ func (g *Gateway) known(name string) *route {
 }
 
 func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
-	if !g.calls.enter(&g.strangers) {
+	if !g.calls.enter(&g.lookups) {
 		return nil, errOverloaded
 	}
-	defer g.calls.leave(&g.strangers)
+	defer g.calls.leave(&g.lookups)
 	found, err := g.backend.Catalog.Lookup(ctx, name)
 	if errors.Is(err, catalog.ErrNotFound) {
 		return nil, &problem{status: http.StatusNotFound, code: "no_such_route", detail: "no route has this name"}
@@ -192,51 +195,44 @@ func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
 func (g *Gateway) newRoute(found group.Group) *route {
 	r := &route{Group: found, nodes: make([]destination, found.Size()), leader: g.backend.Leader(found.ID)}
 	for i, n := range found.Nodes() {
-		worker, _ := g.workers.LoadOrStore(found.Slot(n), g.calls.forWorker())
-		r.nodes[i].worker = worker.(*governor)
+		worker, _ := g.workers.LoadOrStore(found.Slot(n), newAdaptiveLimit())
+		r.nodes[i].worker = worker.(*adaptiveLimit)
 	}
 	return r
 }
 
-// enter lets a write or read through the cluster's gate and its worker's, or through
-// neither. One that gets in must be ended by tell.
-func (g *Gateway) enter(c *call) error {
-	r := c.to
-	if !g.calls.admit(&r.calls) {
-		return errOverloaded
-	}
-	c.via = &r.nodes[r.leader()-1]
-	if !c.via.worker.admit(&c.via.calls) {
-		g.calls.leave(&r.calls)
+// screen refuses a write or read whose route has used up its quota, in the cluster or at
+// its worker. Under overload that is most calls, and they are not worth parsing first.
+func (g *Gateway) screen(r *route) error {
+	via := r.destination()
+	admitted := g.cluster.offer(&r.calls) && via.worker.offer(&via.calls)
+	if !admitted {
 		return errOverloaded
 	}
 	return nil
 }
 
-// screen refuses a call that enter would. Under overload that is most calls, and
-// they are not worth parsing first.
-func (g *Gateway) screen(r *route) error {
-	via := &r.nodes[r.leader()-1]
-	switch {
-	case g.calls.shut(&r.calls):
-		g.calls.count(false)
-	case via.worker.shut(&via.calls):
-		g.calls.count(true)
-		via.worker.count(false)
-	default:
-		return nil
+// destination returns the worker that is believed to lead.
+func (r *route) destination() *destination { return &r.nodes[r.leader()-1] }
+
+// enter counts a write or read as in flight, if there is room. It must then be ended by tell.
+func (g *Gateway) enter(c *call) error {
+	if !g.calls.enter(&c.to.calls) {
+		return errOverloaded
 	}
-	return errOverloaded
+	c.via = c.to.destination()
+	c.via.calls.inside.Add(1)
+	return nil
 }
 
 func (g *Gateway) leave(c *call) {
 	g.calls.leave(&c.to.calls)
-	c.via.worker.leave(&c.via.calls)
+	c.via.calls.inside.Add(-1)
 }
 
 func (g *Gateway) observe(c *call, answered time.Time) {
-	g.calls.observe(c.start, answered)
-	c.via.worker.observe(c.start, answered)
+	g.cluster.observe(&c.to.calls, c.start, answered)
+	c.via.worker.observe(&c.via.calls, c.start, answered)
 }
 
 func (g *Gateway) askLedger(ctx context.Context, c *call, out *reply) error {
@@ -264,7 +260,7 @@ func (c *call) ledgerRequest() mail.Request {
 	return request
 }
 
-// tell ends a call that went through the gate, with what the courier brought.
+// tell ends a call that has entered, with what the courier brought.
 func (g *Gateway) tell(c *call, o state.Outcome, err error, out *reply) error {
 	g.leave(c)
 	if err != nil {

@@ -44,8 +44,8 @@ func newMetrics(g *Gateway) *metrics {
 	m.connections = add.NewGauge(prometheus.GaugeOpts{Name: "connections", Help: "Open client connections."})
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_in_flight", Help: "Writes and reads that wait on a route."},
 		func() float64 { return float64(g.calls.inside.Load()) })
-	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_limit", Help: "The bound on calls in flight. It falls under overload."},
-		func() float64 { return float64(g.calls.limit.Load()) })
+	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "route_quota", Help: "The calls that each route may have in flight while the cluster is overloaded, or 0."},
+		g.cluster.loadQuota)
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "overloaded_workers", Help: "Workers to which calls are being rationed."},
 		func() float64 { return float64(g.overloadedWorkers()) })
 	add.NewCounterFunc(prometheus.CounterOpts{Name: "expelled_connections_total", Help: "Idle or slow connections closed to make room."},
@@ -55,7 +55,7 @@ func newMetrics(g *Gateway) *metrics {
 
 func (g *Gateway) overloadedWorkers() (n int) {
 	for _, worker := range g.workers.Range {
-		if v := worker.(*governor); v.limit.Load() < v.widest {
+		if worker.(*adaptiveLimit).shedding() {
 			n++
 		}
 	}

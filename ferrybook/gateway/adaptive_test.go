@@ -12,7 +12,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// A model is a gateway's gates in front of workers, on made-up time. Each worker serves
+// A model is a gateway's limits in front of workers, on made-up time. Each worker serves
 // one queue, after which a call waits for the store. Refused calls are tried three times.
 type model struct {
 	*Gateway
@@ -152,7 +152,7 @@ func TestBurstsAndStallsAreNotRefused(t *testing.T) {
 	}
 }
 
-// A pause every second would find the gate narrow, and so keep it narrow, if any
+// A pause every second would find the quota small, and so keep it small, if any
 // refusal at all were a sign of overload.
 func TestPausesAfterAnOverloadAreNotRefused(t *testing.T) {
 	m := newModel(1, 1400, 1400, 1400, 1400)

@@ -1,0 +1,201 @@
+package gateway
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Answers are judged a window at a time, which lasts until it has enough of them.
+	window        = 40 * time.Millisecond
+	windowAnswers = 128
+	// The trend of their waits is judged a period at a time, by its fastest window.
+	// Two periods that differ by less than tolerance are level.
+	period    = 500 * time.Millisecond
+	tolerance = 25 * time.Millisecond
+
+	// target is the typical wait that overload is held to, unless the store is slower.
+	target = 70 * time.Millisecond
+
+	// Calls surge when they come so many times faster than usual.
+	surge = 1.6
+	// Without a surge, waits must have risen for so many periods, and to this length.
+	patientPeriods = 3
+	patientWait    = 500 * time.Millisecond
+
+	// The overload is over after a period with less than this share of its calls refused.
+	calmShare = 0.05
+
+	// A route that has answered nothing for so long is idle or down.
+	silence = 2 * time.Second
+	// leastQuota still lets in enough calls to learn from.
+	leastQuota = 1.0 / 16
+)
+
+// An adaptiveLimit sheds the overload of one worker, or of the whole cluster.
+//
+// It refuses nothing until it sees a queue grow. Slow answers alone are no sign of one:
+// after a pause they drain by themselves, and with a slow store they stay level.
+//
+// It then gives every route the same quota of calls in flight, chosen so that together
+// they have as many as are answered in the time aimed at. A call is refused only for what
+// its own route has in flight, so a route that is down or in demand crowds out no other.
+type adaptiveLimit struct {
+	quota            atomic.Uint64 // the bits of a float64; zero while nothing is shed
+	offered, refused atomic.Int64  // in this window
+
+	mu     sync.Mutex
+	routes map[*share]time.Time // when each last answered
+	window tally
+	period tally
+	logs   float64 // the sum of the logarithms of this window's waits
+
+	usual      float64       // calls offered a second, of late and without overload
+	throughput float64       // calls answered a second, of late
+	aim        time.Duration // the target, or twice the wait that is no queue of ours
+	level      time.Duration // the last period's wait
+	rises      int           // periods in a row whose wait has risen
+}
+
+// A tally is what has happened since its start.
+type tally struct {
+	start                     time.Time
+	offered, refused, answers int64
+	// A window's wait is the geometric mean, which a few stragglers hardly move.
+	// A period's is that of its fastest window.
+	wait time.Duration
+}
+
+func newAdaptiveLimit() *adaptiveLimit {
+	return &adaptiveLimit{routes: map[*share]time.Time{}, aim: target}
+}
+
+func (l *adaptiveLimit) loadQuota() float64       { return math.Float64frombits(l.quota.Load()) }
+func (l *adaptiveLimit) storeQuota(calls float64) { l.quota.Store(math.Float64bits(calls)) }
+func (l *adaptiveLimit) shedding() bool           { return l.quota.Load() != 0 }
+
+// offer counts a call, and reports whether its route's quota has room for it. A quota's
+// fraction is the chance of one call more, since routes may outnumber the calls that fit.
+func (l *adaptiveLimit) offer(s *share) bool {
+	l.offered.Add(1)
+	quota := l.loadQuota()
+	if quota == 0 || float64(s.inside.Load())+rand.Float64() < quota {
+		return true
+	}
+	l.refused.Add(1)
+	return false
+}
+
+// observe takes note of an answered call.
+func (l *adaptiveLimit) observe(s *share, start, now time.Time) {
+	logarithm := math.Log(float64(max(now.Sub(start), time.Millisecond)))
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w := &l.window
+	if w.start.IsZero() {
+		w.start, l.period.start = start, start
+	}
+	l.routes[s] = now
+	l.logs += logarithm
+	w.answers++
+	if w.answers < windowAnswers || now.Sub(w.start) < window {
+		return
+	}
+	w.offered, w.refused = l.offered.Swap(0), l.refused.Swap(0)
+	w.wait = time.Duration(math.Exp(l.logs / float64(w.answers)))
+	l.judgeWindow(now)
+	l.period.add(*w)
+	l.window, l.logs = tally{start: now}, 0
+	if now.Sub(l.period.start) >= period {
+		l.judgePeriod(now)
+		l.period = tally{start: now}
+	}
+}
+
+func (t *tally) add(w tally) {
+	if t.answers == 0 || w.wait < t.wait {
+		t.wait = w.wait
+	}
+	t.offered += w.offered
+	t.refused += w.refused
+	t.answers += w.answers
+}
+
+func (l *adaptiveLimit) judgeWindow(now time.Time) {
+	length := now.Sub(l.window.start)
+	offered := float64(l.window.offered) / length.Seconds()
+	answered := float64(l.window.answers) / length.Seconds()
+	l.throughput = smooth(l.throughput, answered, length, time.Second)
+
+	// By Little's law, so many calls in flight wait for as long as is aimed at.
+	room := max(l.throughput, answered) * l.aim.Seconds()
+	quota := l.loadQuota()
+	switch {
+	case l.shedding():
+		// A change shows only a wait later, so each window corrects a part of the error.
+		quota *= min(math.Sqrt(room/l.inFlight(quota)), 1.2)
+		l.storeQuota(max(min(quota, room), leastQuota))
+	case l.overloaded(offered, answered):
+		quota = max(room, 1)
+		for quota > 1 && l.inFlight(quota) > room {
+			quota *= 0.8
+		}
+		l.storeQuota(quota)
+		l.period = tally{start: now} // the calm before must not end it
+	default:
+		l.usual = smooth(l.usual, offered, length, 3*time.Second)
+	}
+}
+
+// overloaded reports whether a queue is growing. After a surge that is believed at once,
+// since every moment of doubt admits calls that will wait long. Otherwise it looks just
+// like a store that is getting slower, except that it does not stop.
+func (l *adaptiveLimit) overloaded(offered, answered float64) bool {
+	wait := l.window.wait
+	if wait < 2*l.aim || offered <= answered {
+		return false
+	}
+	return offered > surge*l.usual || l.rises >= patientPeriods && wait > patientWait
+}
+
+// inFlight returns how many calls the routes that answer have in flight. What one has
+// beyond its quota was admitted earlier, and is not held against the others.
+func (l *adaptiveLimit) inFlight(quota float64) (calls float64) {
+	for s := range l.routes {
+		calls += min(float64(s.inside.Load()), math.Ceil(quota))
+	}
+	return calls
+}
+
+func (l *adaptiveLimit) judgePeriod(now time.Time) {
+	p := l.period
+	change := p.wait - l.level
+	l.level = p.wait
+	l.rises++
+	if change < tolerance {
+		l.rises = 0
+	}
+	// A wait that stays level is no queue of ours, unless it is the quota that holds it so.
+	switch held := l.shedding() && p.wait < l.aim*5/4; {
+	case held:
+		l.aim = max(target, l.aim*9/10) // the queue would hide it, if the store had recovered
+	case change.Abs() < tolerance:
+		l.aim = max(target, 2*p.wait)
+	}
+	if float64(p.refused) < calmShare*float64(p.offered) {
+		l.storeQuota(0)
+	}
+	maps.DeleteFunc(l.routes, func(_ *share, answered time.Time) bool { return now.Sub(answered) > silence })
+}
+
+// smooth moves an average, which forgets over memory, toward a value that has held for length.
+func smooth(average, value float64, length, memory time.Duration) float64 {
+	if average == 0 {
+		return value
+	}
+	return value + (average-value)*math.Exp(-length.Seconds()/memory.Seconds())
+}
