@@ -73,6 +73,7 @@ type Gateway struct {
 	workers sync.Map       // of *adaptiveLimit, by group.Slot: of those that wait on one worker
 
 	connections *listener.Pool
+	http1       *http.Server
 }
 
 // A route is a group, and what this gateway has outstanding with it.
@@ -112,6 +113,7 @@ func New(b Backend, security auth.Security, limits Limits) *Gateway {
 		connections: listener.NewPool(limits.ofPort()),
 	}
 	g.metrics = newMetrics(g)
+	g.http1 = g.newHTTP1()
 	return g
 }
 

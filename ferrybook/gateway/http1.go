@@ -2,15 +2,14 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
-	"log/slog"
-	"math"
+	"net"
 	"net/http"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 )
 
@@ -19,82 +18,93 @@ const (
 	// waits on its client: a goroutine, headers and buffers.
 	stalledCost = 16 << 10
 	maxDiscard  = 16 << 20
+	// freeReads is how often an unauthenticated connection is read before it has to take
+	// turns with the others. An honest request needs one or two.
+	freeReads = 8
 )
 
-func (g *Gateway) newHTTP1() *fasthttp.Server {
-	return &fasthttp.Server{
-		Handler:                      g.serveHTTP1,
-		ErrorHandler:                 refuseMalformed,
-		Concurrency:                  math.MaxInt32, // the pool bounds connections
-		ReadBufferSize:               listener.MaxHeader,
-		ReadTimeout:                  listener.ReadTimeout,
-		WriteTimeout:                 listener.WriteTimeout,
-		IdleTimeout:                  listener.IdleTimeout,
-		StreamRequestBody:            true,
-		MaxRequestBodySize:           smallBody, // read before the handler; the rest is streamed
-		DisablePreParseMultipartForm: true,
-		NoDefaultServerHeader:        true,
-		SecureErrorLogMessage:        true,
-		Logger:                       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
-	}
+// An http1Conn is a connection that net/http serves.
+type http1Conn struct {
+	*conn
+	reads    int
+	handling bool          // what is being written is our handler's
+	done     chan struct{} // closed when net/http has let go of it
 }
 
-// A turn is the working memory of a connection that has one exchange at a time.
-type turn struct {
-	exchange
-	in  bytes.Buffer
-	out reply
+type connKey struct{}
+
+func (g *Gateway) newHTTP1() *http.Server {
+	s := httpjson.NewServer(http.HandlerFunc(g.handle))
+	s.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, c)
+	}
+	s.ConnState = func(accepted net.Conn, state http.ConnState) {
+		switch c := accepted.(*http1Conn); state {
+		case http.StateIdle:
+			c.handling = false
+		case http.StateClosed, http.StateHijacked:
+			close(c.done)
+		}
+	}
+	return s
 }
 
-func (g *Gateway) serveHTTP1(ctx *fasthttp.RequestCtx) {
-	c, h := ctx.Conn().(*conn), &ctx.Request.Header
-	if c.turn == nil {
-		c.turn = new(turn)
-	}
-	x := c.turn
+// serveHTTP1 returns when the connection has ended.
+func (g *Gateway) serveHTTP1(c *conn) {
+	served := &http1Conn{conn: c, done: make(chan struct{})}
+	g.http1.Serve(&oneConn{served})
+	<-served.done
+}
 
-	// All of this is copied: a courier keeps names after fasthttp has reused its
-	// buffers, if the call runs out of patience first.
-	x.method, x.authorized = string(h.Method()), c.authorize(string(h.Peek("Authorization")))
-	x.path, x.query = string(ctx.URI().PathOriginal()), string(ctx.URI().QueryString())
-	for _, key := range h.PeekAll("Idempotency-Key") {
-		x.keys = append(x.keys, string(key))
+// oneConn is a listener that is closed once it has given out its connection.
+type oneConn struct{ next net.Conn }
+
+func (l *oneConn) Accept() (net.Conn, error) {
+	c := l.next
+	if c == nil {
+		return nil, net.ErrClosed
 	}
-	// The body is read even for a refusal. fasthttp would otherwise wait for it
-	// afterwards, out of the pool's sight.
-	var unread error
-	if x.in.Reset(); ctx.RequestBodyStream() != nil {
-		unread = c.receive(&x.in, ctx.RequestBodyStream(), int64(h.ContentLength()))
-	}
-	g.respond(&x.exchange, x.in.Bytes(), unread, &x.out)
-	sendHTTP1(ctx, &x.out)
+	l.next = nil
+	return c, nil
+}
+
+func (*oneConn) Close() error   { return nil }
+func (*oneConn) Addr() net.Addr { return nil }
+
+func (g *Gateway) handle(w http.ResponseWriter, r *http.Request) {
+	c := r.Context().Value(connKey{}).(*http1Conn)
+	c.handling = true
+	x := exchange{request: request{
+		method: r.Method, path: r.URL.EscapedPath(), query: r.URL.RawQuery,
+		authorized: c.authorize(r.Header.Get("Authorization")), keys: r.Header["Idempotency-Key"],
+	}}
+	body, unread := c.receive(r.Body, r.ContentLength)
+	out := spareReplies.Get().(*reply)
+	defer out.release()
+	g.respond(&x, body, unread, r.Context().Done(), out)
+
 	if !c.ticket.Trusted() {
-		ctx.SetConnectionClose() // a stranger gets one answer for each connection
+		w.Header().Set("Connection", "close") // it gets one answer
 	}
-
-	// An idle connection must not keep much.
-	if x.request = (request{}); x.in.Cap() > smallBody {
-		x.in = bytes.Buffer{}
-	}
-	if cap(x.out.json) > smallBody {
-		x.out.json = nil
-	}
+	defer c.holdAnswer(out)()
+	c.SetWriteDeadline(time.Now().Add(listener.WriteTimeout))
+	out.writeTo(w)
 }
 
-// respond waits for the answer to x.request.
-func (g *Gateway) respond(x *exchange, body []byte, unread error, out *reply) {
+// respond waits for the answer to x.request. gone is closed if the client leaves.
+func (g *Gateway) respond(x *exchange, body []byte, unread error, gone <-chan struct{}, out *reply) {
 	x.call = call{start: time.Now()}
 	err := g.understand(x, body, unread)
 	if err == nil {
-		err = g.answer(&x.call, nil, out)
+		err = g.answer(&x.call, gone, out)
 	}
 	g.conclude(&x.call, err, out)
 }
 
-// receive reads a body into a buffer. Its size is negative if unknown.
-func (c *conn) receive(into *bytes.Buffer, body io.Reader, size int64) error {
+// receive reads a body, whose size is negative if unknown.
+func (c *conn) receive(body io.Reader, size int64) ([]byte, error) {
 	if size == 0 {
-		return nil
+		return nil, nil
 	}
 	room := size
 	if size < 0 || size > maxBody {
@@ -102,47 +112,64 @@ func (c *conn) receive(into *bytes.Buffer, body io.Reader, size int64) error {
 	}
 	c.ticket.Hold(stalledCost + int(room))
 	defer c.ticket.Hold(0)
-	n, err := into.ReadFrom(io.LimitReader(body, maxBody+1))
+	data, err := io.ReadAll(io.LimitReader(body, maxBody+1))
 	switch {
-	case n > maxBody || size > maxBody:
-		// Many clients read no answer until they have sent everything.
-		c.discard(body)
-		return errTooLarge
-	case err != nil || n < size:
-		return badRequest(errors.New("the body did not arrive whole and in time"))
+	case len(data) > maxBody || size > maxBody:
+		io.CopyN(io.Discard, body, maxDiscard) // many clients read no answer until they have sent everything
+		return nil, errTooLarge
+	case err != nil || int64(len(data)) < size:
+		return nil, badRequest(errors.New("the body did not arrive whole and in time"))
 	}
-	return nil
+	return data, nil
 }
 
-// discard drops the rest of a body that is too large: a stranger's, slowly.
-func (c *conn) discard(body io.Reader) {
-	for range maxDiscard / maxBody {
-		_, err := io.CopyN(io.Discard, body, maxBody)
-		if err == nil && !c.ticket.Trusted() {
-			err = c.ticket.Throttle()
+// holdAnswer counts a large answer against its connection, until its client has taken it.
+func (c *conn) holdAnswer(r *reply) (release func()) {
+	if len(r.json) <= smallBody {
+		return func() {}
+	}
+	c.ticket.Hold(len(r.json))
+	return func() { c.ticket.Hold(0) }
+}
+
+// Read bounds what an unauthenticated client can cost by dripping or by pouring,
+// whichever part of a request it chooses for that.
+func (c *http1Conn) Read(p []byte) (int, error) {
+	c.reads++
+	if c.reads > freeReads && !c.ticket.Trusted() {
+		if err := c.ticket.Throttle(); err != nil {
+			return 0, err
 		}
-		if err != nil {
-			return
-		}
 	}
+	return c.conn.Read(p)
 }
 
-func sendHTTP1(ctx *fasthttp.RequestCtx, r *reply) {
-	ctx.SetStatusCode(r.status)
-	ctx.SetContentType(r.contentType())
-	if name, value := r.header(); name != "" {
-		ctx.Response.Header.Set(name, value)
+// Write sends a problem document in place of the plain text with which net/http
+// refuses a malformed request, before it hangs up. It has no hook for that.
+func (c *http1Conn) Write(p []byte) (int, error) {
+	if c.handling {
+		return c.conn.Write(p)
 	}
-	ctx.Response.SetBodyRaw(r.json)
+	var out reply
+	out.refuse(errMalformed)
+	refusal := http.Response{
+		StatusCode: out.status, ProtoMajor: 1, ProtoMinor: 1, Close: true,
+		Header: http.Header{"Content-Type": {out.contentType()}},
+		Body:   io.NopCloser(bytes.NewReader(out.json)), ContentLength: int64(len(out.json)),
+	}
+	var whole bytes.Buffer
+	refusal.Write(&whole)
+	c.SetWriteDeadline(time.Now().Add(listener.WriteTimeout))
+	_, err := whole.WriteTo(c.conn)
+	return len(p), err
 }
 
-// refuseMalformed answers what is not HTTP, or did not arrive in time.
-func refuseMalformed(ctx *fasthttp.RequestCtx, err error) {
-	p := &problem{status: http.StatusBadRequest, code: "bad_request", detail: "the request is not HTTP, or did not arrive whole and in time"}
-	if _, ok := errors.AsType[*fasthttp.ErrSmallBuffer](err); ok {
-		p = errLongHeader
+// Close lets an unauthenticated client hang up first, within the time that its ticket
+// allows. A reset could lose it its answer, and would only bring a flood back sooner.
+func (c *http1Conn) Close() error {
+	socket, ok := c.accepted.(interface{ CloseWrite() error })
+	if ok && !c.ticket.Trusted() && socket.CloseWrite() == nil {
+		io.Copy(io.Discard, c)
 	}
-	var r reply
-	r.refuse(p)
-	sendHTTP1(ctx, &r)
+	return c.conn.Close()
 }

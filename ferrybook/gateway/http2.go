@@ -15,7 +15,7 @@ const maxStreams = 1000 // on one connection
 
 func (g *Gateway) serveHTTP2(ctx context.Context, c *conn) {
 	defer c.Close()
-	// A stranger is asked to leave in good time, so that no request is cut short.
+	// An unauthenticated client is asked to leave in good time, so that no request is cut short.
 	ctx, dismiss := context.WithCancel(ctx)
 	defer dismiss()
 	defer time.AfterFunc(listener.AuthTimeout/2, func() {
@@ -30,7 +30,7 @@ func (g *Gateway) serveHTTP2(ctx context.Context, c *conn) {
 		Handle:   func(s *h2.Stream) { g.takeStream(c, s) },
 		Hold:     c.ticket.Hold,
 		Wants:    c.wants,
-		Throttle: c.ticket.Throttle,
+		Throttle: c.throttle,
 	}.Serve(ctx, c)
 }
 
@@ -39,6 +39,15 @@ func (g *Gateway) serveHTTP2(ctx context.Context, c *conn) {
 func (c *conn) wants(s *h2.Stream) bool {
 	authorized := c.authorize(s.Get("authorization"))
 	return authorized && strings.HasPrefix(s.Get(":path"), "/v1/")
+}
+
+// throttle spares a connection that has shown the token. It may be a proxy's, on which
+// customers' requests would wait behind whatever anyone else had wasted.
+func (c *conn) throttle() error {
+	if c.gateway.security.Token != "" && c.ticket.Trusted() {
+		return nil
+	}
+	return c.ticket.Throttle()
 }
 
 // A streamed exchange came by HTTP/2.

@@ -60,14 +60,9 @@ func record(g *Gateway, req *http.Request, body string) *httptest.ResponseRecord
 	x := exchange{request: request{method: req.Method, path: req.URL.EscapedPath(), query: req.URL.RawQuery, keys: req.Header["Idempotency-Key"]}}
 	x.authorized = g.admits("")
 	var out reply
-	g.respond(&x, []byte(body), nil, &out)
+	g.respond(&x, []byte(body), nil, nil, &out)
 	w := httptest.NewRecorder()
-	w.Header().Set("Content-Type", out.contentType())
-	if name, value := out.header(); name != "" {
-		w.Header().Set(name, value)
-	}
-	w.WriteHeader(out.status)
-	w.Write(out.json)
+	out.writeTo(w)
 	return w
 }
 
@@ -351,14 +346,12 @@ func TestClientsThatDoNotReadAreExpelled(t *testing.T) {
 		for i := range 100 {
 			direct(g, "POST", "r/sailings/s/bookings", fmt.Sprint(i), `{"count":9,"customer":"c","details":"`+strings.Repeat("d", 1000)+`"}`)
 		}
-		server := g.newHTTP1()
-		server.NoDefaultDate = true // its clock is a goroutine that never ends
 		var open atomic.Int64
 		for range 50 {
 			ours, theirs := net.Pipe()
 			defer theirs.Close()
 			open.Add(1)
-			go func() { server.ServeConn(g.newConn(ours, g.connections.Admit(ours))); open.Add(-1) }()
+			go func() { g.serveHTTP1(g.newConn(ours, g.connections.Admit(ours))); open.Add(-1) }()
 			io.WriteString(theirs, "GET /v1/routes/r/log HTTP/1.1\r\nHost: h\r\n\r\n")
 			synctest.Wait()
 			theirs.Read(make([]byte, 4096)) // and no more

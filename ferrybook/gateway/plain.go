@@ -31,7 +31,7 @@ type plainHead struct {
 }
 
 // parsePlain reports whether data begins with a whole plain head. It refuses nothing:
-// whatever it is not sure of is left to fasthttp.
+// whatever it is not sure of is left to net/http.
 func parsePlain(data []byte) (h plainHead, ok bool) {
 	end := bytes.Index(data, []byte("\r\n\r\n"))
 	if end < 0 {
@@ -91,7 +91,7 @@ func plainMethod(m string) bool {
 
 func plainTarget(t string) bool {
 	return strings.HasPrefix(t, "/") && !strings.HasPrefix(t, "//") && printable(t) &&
-		!strings.Contains(t, " ") && !strings.Contains(t, "#") && !strings.Contains(t, "://")
+		!strings.ContainsAny(t, " #%") && !strings.Contains(t, "://")
 }
 
 func printable(s string) bool {
@@ -104,7 +104,7 @@ func printable(s string) bool {
 }
 
 // A plainConn is an HTTP/1.1 connection on which every request so far has been plain,
-// and has borne the token. Serving those needs little of what fasthttp does for each
+// and has borne the token. Serving those needs little of what net/http does for each
 // request, or keeps for each connection (journal/gateway.md).
 type plainConn struct {
 	*conn
@@ -119,7 +119,7 @@ type plainConn struct {
 }
 
 // servePlain answers requests for as long as they are plain, beginning with what the
-// connection has read ahead. It reports whether there is another kind for fasthttp to go
+// connection has read ahead. It reports whether there is another kind for net/http to go
 // on with, which is then all still to be read from c.
 func (g *Gateway) servePlain(c *conn) (more bool) {
 	p := &plainConn{conn: c, decided: make(chan struct{}, 1)}
@@ -138,6 +138,7 @@ func (g *Gateway) servePlain(c *conn) (more bool) {
 		}
 		head, plain := parsePlain(c.ahead)
 		if !plain || !c.authorize(head.authorization) {
+			c.SetWriteDeadline(time.Time{}) // the last answer's may have passed
 			return true
 		}
 		c.ahead = c.ahead[head.size:]
@@ -193,9 +194,7 @@ func (p *plainConn) readBody(size int) ([]byte, error) {
 	}
 	p.SetReadDeadline(time.Now().Add(listener.ReadTimeout))
 	p.renewed = time.Time{}
-	var body bytes.Buffer
-	err := p.receive(&body, io.LimitReader(p.conn, int64(size)), int64(size))
-	return body.Bytes(), err
+	return p.receive(io.LimitReader(p.conn, int64(size)), int64(size))
 }
 
 func (p *plainConn) send(r *reply, last bool) error {
@@ -211,8 +210,7 @@ func (p *plainConn) send(r *reply, last bool) error {
 		_, err := p.Conn.Write(r.wire)
 		return err
 	}
-	p.ticket.Hold(len(r.json))
-	defer p.ticket.Hold(0)
+	defer p.holdAnswer(r)()
 	_, err := p.Conn.Write(r.wire)
 	if err == nil {
 		_, err = p.Conn.Write(r.json)

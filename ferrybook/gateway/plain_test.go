@@ -10,8 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 )
@@ -23,7 +21,7 @@ func playPieces(security auth.Security, pieces ...string) *bytes.Buffer {
 		readers = append(readers, strings.NewReader(p))
 	}
 	g, t := New(backendOf(ledgertest.New("r")), security, Limits{}), &tape{in: io.MultiReader(readers...)}
-	g.serveConn(context.Background(), g.newConn(t, g.connections.Admit(t)), g.newHTTP1())
+	g.serveConn(context.Background(), g.newConn(t, g.connections.Admit(t)))
 	return &t.out
 }
 
@@ -39,7 +37,7 @@ func transcript(answers io.Reader) (text string) {
 	}
 }
 
-func TestPlainRequestsAreAnsweredAsFasthttpWould(t *testing.T) {
+func TestPlainRequestsAreAnsweredAsNetHTTPWould(t *testing.T) {
 	cases := []string{
 		get + put + five + get + "GET /openapi.json HTTP/1.1\r\nHost: h\r\n\r\nPOST /readyz HTTP/1.1\r\nHost: h\r\n\r\n",
 		get + put + "Content-Length: 11\r\n" + five + get,
@@ -75,7 +73,7 @@ func TestEveryPlainRequestNeedsTheToken(t *testing.T) {
 	}
 }
 
-// FuzzPlainHead checks that what passes for plain means the same to fasthttp.
+// FuzzPlainHead checks that what passes for plain means the same to net/http.
 func FuzzPlainHead(f *testing.F) {
 	f.Add(get)
 	f.Add(put + "Authorization: Bearer x\r\nConnection: keep-alive\r\n" + five)
@@ -84,18 +82,18 @@ func FuzzPlainHead(f *testing.F) {
 		if !plain || ours.size > plainBuffer {
 			return
 		}
-		var h fasthttp.RequestHeader
-		r := bufio.NewReader(strings.NewReader(sent[:ours.size]))
-		if err := h.Read(r); err != nil {
+		rest := bufio.NewReader(strings.NewReader(sent[:ours.size]))
+		r, err := http.ReadRequest(rest)
+		if err != nil {
 			t.Fatal(err)
 		}
 		theirs := plainHead{
-			method: string(h.Method()), target: string(h.RequestURI()),
-			authorization: string(h.Peek("Authorization")), key: string(h.Peek("Idempotency-Key")),
-			size: ours.size - r.Buffered(), bodySize: max(h.ContentLength(), 0),
+			method: r.Method, target: r.RequestURI,
+			authorization: r.Header.Get("Authorization"), key: r.Header.Get("Idempotency-Key"),
+			size: ours.size - rest.Buffered(), bodySize: int(r.ContentLength),
 		}
-		if ours != theirs || h.ConnectionClose() {
-			t.Errorf("we read %+v, and fasthttp %+v", ours, theirs)
+		if ours != theirs || r.Close {
+			t.Errorf("we read %+v, and net/http %+v", ours, theirs)
 		}
 	})
 }

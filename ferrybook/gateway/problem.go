@@ -28,6 +28,7 @@ const retryAdvice = "; a write may or may not take effect, so retry it with the 
 
 var (
 	errLongHeader   = &problem{status: 400, code: "bad_request", detail: "the request's line and headers are over 8 KiB"}
+	errMalformed    = &problem{status: 400, code: "bad_request", detail: "the request is not valid HTTP, or its line and headers are over 8 KiB"}
 	errUnauthorized = &problem{status: 401, code: "unauthorized", detail: "the bearer token is missing or wrong"}
 	errRetired      = &problem{status: 410, code: "sailing_retired", detail: "the sailing has been retired"}
 	errTooLarge     = &problem{status: 413, code: "body_too_large", detail: "the body is over 64 KiB"}

@@ -50,6 +50,16 @@ func (r *reply) header() (name, value string) {
 	return "", ""
 }
 
+func (r *reply) writeTo(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", r.contentType())
+	w.Header().Set("Content-Length", strconv.Itoa(len(r.json)))
+	if name, value := r.header(); name != "" {
+		w.Header().Set(name, value)
+	}
+	w.WriteHeader(r.status)
+	w.Write(r.json)
+}
+
 // begin starts the answer afresh.
 func (r *reply) begin(status int) {
 	r.status, r.allow, r.json = status, "", append(r.json[:0], '{')

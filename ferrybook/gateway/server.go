@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
 )
@@ -26,10 +24,9 @@ const (
 
 // Serve answers HTTP/1.1 and HTTP/2 on l until ctx is done, and closes it.
 //
-// Each version has its own server, fasthttp or h2, since net/http takes much more
-// CPU time than either. Plain HTTP/1.1 requests need neither (journal/gateway.md).
+// HTTP/2 and plain HTTP/1.1 requests have fast paths, which take much less CPU time than
+// net/http does (journal/gateway.md). Everything else is net/http's.
 func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
-	http1 := g.newHTTP1()
 	defer g.drain()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
 	for {
@@ -42,12 +39,12 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 		c := g.newConn(accepted, ticket)
 		go func() {
 			defer c.survive()
-			g.serveConn(ctx, c, http1)
+			g.serveConn(ctx, c)
 		}()
 	}
 }
 
-func (g *Gateway) serveConn(ctx context.Context, c *conn, http1 *fasthttp.Server) {
+func (g *Gateway) serveConn(ctx context.Context, c *conn) {
 	defer c.Close()
 	err := c.greet()
 	if err != nil {
@@ -59,7 +56,7 @@ func (g *Gateway) serveConn(ctx context.Context, c *conn, http1 *fasthttp.Server
 	}
 	more := g.servePlain(c)
 	if more {
-		http1.ServeConn(c)
+		g.serveHTTP1(c)
 	}
 }
 
@@ -76,19 +73,19 @@ func (g *Gateway) drain() {
 // A conn is a client's connection, with its standing in the port's limits.
 type conn struct {
 	net.Conn
-	gateway *Gateway
-	ticket  *listener.Ticket
-	closed  sync.Once
-	ahead   []byte // read already, and not yet by the HTTP server
-	turn    *turn  // once fasthttp has it
+	accepted net.Conn // Conn, before it was wrapped
+	gateway  *Gateway
+	ticket   *listener.Ticket
+	closed   sync.Once
+	ahead    []byte // read already, and not yet by the HTTP server
 }
 
 func (g *Gateway) newConn(accepted net.Conn, ticket *listener.Ticket) *conn {
 	g.metrics.connections.Inc()
-	return &conn{Conn: rawio.Conn(accepted), gateway: g, ticket: ticket}
+	return &conn{Conn: rawio.Conn(accepted), accepted: accepted, gateway: g, ticket: ticket}
 }
 
-// greet needs no deadline, because a stranger's ticket has one.
+// greet needs no deadline, because an unauthenticated connection's ticket has one.
 func (c *conn) greet() error {
 	buffer := make([]byte, plainBuffer)
 	n, err := io.ReadAtLeast(c.Conn, buffer, len(http2Greeting))
@@ -113,16 +110,6 @@ func (c *conn) Read(p []byte) (int, error) {
 	n := copy(p, c.ahead)
 	c.ahead = c.ahead[n:]
 	return n, nil
-}
-
-// Write counts a large HTTP/1.1 answer against its connection until its client has
-// taken it.
-func (c *conn) Write(p []byte) (int, error) {
-	if c.turn != nil && len(p) > 4*smallBody {
-		c.ticket.Hold(len(p))
-		defer c.ticket.Hold(0)
-	}
-	return c.Conn.Write(p)
 }
 
 func (c *conn) Close() error {

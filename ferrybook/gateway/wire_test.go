@@ -25,14 +25,15 @@ type tape struct {
 
 func (t *tape) Read(p []byte) (int, error)     { return t.in.Read(p) }
 func (t *tape) Write(p []byte) (int, error)    { return t.out.Write(p) }
-func (*tape) RemoteAddr() net.Addr             { return nil }
+func (*tape) LocalAddr() net.Addr              { return &net.TCPAddr{} }
+func (*tape) RemoteAddr() net.Addr             { return &net.TCPAddr{} }
 func (*tape) Close() error                     { return nil }
 func (*tape) SetReadDeadline(time.Time) error  { return nil }
 func (*tape) SetWriteDeadline(time.Time) error { return nil }
 
 func playHTTP1(sent string) *bytes.Buffer {
 	g, t := New(backendOf(ledgertest.New("r")), auth.Security{}, Limits{}), &tape{in: strings.NewReader(sent)}
-	g.newHTTP1().ServeConn(g.newConn(t, g.connections.Admit(t)))
+	g.serveHTTP1(g.newConn(t, g.connections.Admit(t)))
 	return &t.out
 }
 

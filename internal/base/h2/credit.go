@@ -16,6 +16,8 @@ const (
 	// reset costs more, so that it does not pay even when its refusal has gone out.
 	answerCredit = 2 * frameCost
 	resetCost    = 6 * frameCost
+	// The body of an answer is only copied, so this many of its bytes cost one.
+	sentPerCost = 16
 
 	// allowance is what a new connection has, and what each turn adds.
 	allowance = 32 * frameCost

@@ -152,7 +152,7 @@ func (s *Stream) Respond(status int, header []Field, body []byte) {
 	if s.Wanted {
 		c.credit.earn(answerCredit + len(body))
 	} else {
-		c.credit.spend(len(body))
+		c.credit.spend(len(body) / sentPerCost)
 	}
 	if now := time.Now(); now.Unix() != c.second {
 		c.second, c.date = now.Unix(), now.UTC().Format(http.TimeFormat)

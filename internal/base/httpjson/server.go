@@ -41,28 +41,34 @@ func ServeUnguarded(ctx context.Context, addr string, s auth.Security, h http.Ha
 // headerSlack is how much net/http reads beyond Server.MaxHeaderBytes.
 const headerSlack = 4096
 
-func serve(ctx context.Context, l net.Listener, limits listener.Limits, s auth.Security, h http.Handler) error {
-	pool := listener.NewPool(limits)
-	var tickets sync.Map // by connection
-	srv := &http.Server{
-		Handler:        limited(s, h),
+// NewServer returns a server of HTTP/1.1 that keeps to the limits on a request's head
+// and time. The caller must see that each of its connections is in a [listener.Pool].
+func NewServer(h http.Handler) *http.Server {
+	return &http.Server{
+		Handler:        h,
 		MaxHeaderBytes: listener.MaxHeader - headerSlack,
 		ReadTimeout:    listener.ReadTimeout,
 		IdleTimeout:    listener.IdleTimeout,
 		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		// Otherwise net/http would answer "OPTIONS *" itself, past the handler's limits.
 		DisableGeneralOptionsHandler: true,
-		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			t := pool.Admit(c)
-			tickets.Store(c, t)
-			return context.WithValue(ctx, ticketKey{}, t)
-		},
-		ConnState: func(c net.Conn, state http.ConnState) {
-			if state == http.StateClosed || state == http.StateHijacked {
-				t, _ := tickets.LoadAndDelete(c)
-				t.(*listener.Ticket).Leave()
-			}
-		},
+	}
+}
+
+func serve(ctx context.Context, l net.Listener, limits listener.Limits, s auth.Security, h http.Handler) error {
+	pool := listener.NewPool(limits)
+	var tickets sync.Map // by connection
+	srv := NewServer(limited(s, h))
+	srv.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		t := pool.Admit(c)
+		tickets.Store(c, t)
+		return context.WithValue(ctx, ticketKey{}, t)
+	}
+	srv.ConnState = func(c net.Conn, state http.ConnState) {
+		if state == http.StateClosed || state == http.StateHijacked {
+			t, _ := tickets.LoadAndDelete(c)
+			t.(*listener.Ticket).Leave()
+		}
 	}
 	defer context.AfterFunc(ctx, func() { srv.Close() })()
 	if err := srv.Serve(l); !errors.Is(err, http.ErrServerClosed) {

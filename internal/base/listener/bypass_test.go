@@ -10,11 +10,11 @@ import (
 )
 
 // listens matches the ways to take connections, by hand or through a library.
-var listens = regexp.MustCompile(`\b(net|tls|syscall|unix)\.(Listen([A-Z]\w*)?|Accept4?)\b|\.Accept(TCP)?\(\)|ListenAndServe|` +
+var listens = regexp.MustCompile(`\b(net|tls|syscall|unix)\.(Listen([A-Z]\w*)?|Accept4?)\b|\.Accept(TCP)?\(\)|ListenAndServe|httpjson\.NewServer\(|` +
 	`\b(http|fasthttp|http2|h2)\.(Server\{|Serve(TLS)?\()|new\(\w*http2?\.Server\)|\b(nats|server|httptest|grpc)\.New\w*Server\(`)
 
 // A server that is added here must keep to this package's limits, and be known
-// to e2e.TestEveryPortLimitsStrangers. Most can use httplink.Serve instead.
+// to e2e.TestEveryPortLimitsStrangers. Most can use httpjson.Serve instead.
 var mayListen = map[string]string{
 	"internal/base/auth/auth.go":       "makes the sockets",
 	"internal/base/listener/pool.go":   "accepts for the gateway and the shards",

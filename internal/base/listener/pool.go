@@ -93,14 +93,15 @@ func (p *Pool) Admit(c net.Conn) *Ticket {
 }
 
 // untilRoom returns how long it is until a stranger could be put out, having had
-// the time that it takes to accept a port's worth of them.
+// the time that it takes to accept as many as its address has. A longer wait would hold
+// up every newcomer in the kernel's queue.
 func (p *Pool) untilRoom() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.strangers.Len() < p.limits.Strangers {
 		return 0
 	}
-	grace := time.Duration(p.limits.Strangers) * acceptEvery
+	grace := time.Duration(p.strangers.Most()) * acceptEvery
 	return grace - time.Since(p.strangers.First().arrived)
 }
 

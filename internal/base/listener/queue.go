@@ -37,6 +37,9 @@ func (q *Queue[T]) Len() int { return len(q.places) }
 // First returns the stranger to hang up on next. There must be one.
 func (q *Queue[T]) First() T { return q.order[0].oldest().stranger }
 
+// Most returns how many the source of First has. There must be one.
+func (q *Queue[T]) Most() int { return q.order[0].arrivals.Len() }
+
 // Push adds a stranger that is newer than all the others.
 func (q *Queue[T]) Push(stranger T, from netip.Addr) {
 	if q.places == nil {

@@ -61,6 +61,7 @@ func AddPage(mux *http.ServeMux) {
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-cache")
+		r.Header.Del("Range") // each of thousands would be a part to write, for anyone who asks
 		files.ServeHTTP(w, r)
 	})
 	mux.Handle("GET /{$}", serve)
