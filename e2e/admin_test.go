@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"net/http"
 	"os/exec"
 	"regexp"
 	"strings"
@@ -167,5 +168,30 @@ history 5: acquire grace 1000
 		if _, err := api.Write(deadline(t), tc.group, tc.scope, tc.id, []byte("release ada")); !errors.Is(err, tc.want) {
 			t.Errorf("%+v: %v", tc, err)
 		}
+	}
+}
+
+func TestAMachinesGatewaysShareItsPort(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--gateways", "2", "--replicas", "1")
+	ready := func(addr string) bool {
+		resp, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + addr + "/readyz")
+		if err != nil {
+			return false
+		}
+		resp.Body.Close()
+		return resp.StatusCode == http.StatusOK
+	}
+	for _, ids := range [][2]string{{"gateway-0", "gateway-1"}, {"gateway-1", "gateway-0"}} {
+		dead, living := c.process(ids[0]), c.process(ids[1])
+		eventually(t, "both gateways answer at their own addresses", func() bool { return ready(dead.Address) && ready(living.Address) })
+		revive := c.keepDead(dead.ID)
+		for range 20 {
+			if !ready(c.Listen) || !ready(living.Address) || ready(dead.Address) {
+				t.Fatalf("with %s dead, %s does not answer at just its own address and the shared one", dead.ID, living.ID)
+			}
+		}
+		revive()
+		eventually(t, "it is back", func() bool { return len(c.processes(admin.KindGateway)) == 2 && ready(dead.Address) })
 	}
 }

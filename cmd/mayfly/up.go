@@ -137,7 +137,7 @@ func serveCommand() *cobra.Command {
 
 func runGateway(ctx context.Context, c cluster.GatewayConfig) error {
 	return gateway.Run(ctx, gateway.Config{
-		Listen: c.Listen, Security: c.Security, Internal: c.Internal, InternalSecurity: c.InternalSecurity,
+		Listen: c.Listen, Shared: c.Shared, Security: c.Security, Internal: c.Internal, InternalSecurity: c.InternalSecurity,
 		Admin: c.Admin, AdminSecurity: c.AdminSecurity, Mail: c.Mail, Catalog: c.Catalog,
 	})
 }

@@ -33,8 +33,8 @@ func serve(t testing.TB, g *Gateway) string {
 }
 
 func serveOn(t testing.TB, g *Gateway, l net.Listener) string {
-	done := make(chan error)
-	go func() { done <- g.Serve(t.Context(), l) }()
+	done := make(chan struct{})
+	go func() { g.Serve(t.Context(), l); close(done) }()
 	t.Cleanup(func() { <-done })
 	return l.Addr().String()
 }

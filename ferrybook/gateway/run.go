@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"runtime"
 
@@ -23,6 +24,10 @@ type Config struct {
 	// must bear.
 	Listen   string        `json:"listen"`
 	Security auth.Security `json:"security"`
+
+	// Shared, if set, is another address of the booking API, at which the machine's
+	// other gateways listen too.
+	Shared string `json:"shared,omitempty"`
 
 	// Internal, if set, is where /metrics and /debug/pprof/ are served.
 	Internal         string        `json:"internal,omitempty"`
@@ -73,6 +78,9 @@ func (c copies) Load(ctx context.Context, since catalog.Revision) (entries []cat
 	return entries, err
 }
 
+// protocols are offered in the TLS handshake.
+var protocols = []string{"h2", "http/1.1"}
+
 // Run serves until ctx is done.
 func Run(ctx context.Context, cfg Config) error {
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
@@ -81,11 +89,20 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer admin.Close()
-	l, err := cfg.Security.Listen(cfg.Listen, "h2", "http/1.1")
+	l, err := cfg.Security.Listen(cfg.Listen, protocols...)
 	if err != nil {
 		return err
 	}
 	defer l.Close()
+	listeners := []net.Listener{l}
+	if cfg.Shared != "" {
+		shared, err := cfg.Security.ListenShared(cfg.Shared, protocols...)
+		if err != nil {
+			return err
+		}
+		defer shared.Close()
+		listeners = append(listeners, shared)
+	}
 	post, err := natsbox.Dial(cfg.Mail)
 	if err != nil {
 		return err
@@ -111,7 +128,7 @@ func Run(ctx context.Context, cfg Config) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	go routes.Watch(ctx)
 	servers.Go(func() error { return fitCores(ctx) })
-	servers.Go(func() error { return g.Serve(ctx, l) })
+	servers.Go(func() error { g.Serve(ctx, listeners...); return nil })
 	if cfg.Internal != "" {
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", g.Metrics())

@@ -22,19 +22,25 @@ const (
 	http2Greeting = "PRI "
 )
 
-// Serve answers HTTP/1.1 and HTTP/2 on l until ctx is done, and closes it.
+// Serve answers HTTP/1.1 and HTTP/2 until ctx is done, and closes the listeners.
 //
 // HTTP/2 and plain HTTP/1.1 requests have fast paths, which take much less CPU time than
 // net/http does (journal/gateway.md). Everything else is net/http's.
-func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
-	defer g.drain()
+func (g *Gateway) Serve(ctx context.Context, listeners ...net.Listener) {
+	var accepting sync.WaitGroup
+	for _, l := range listeners {
+		accepting.Go(func() { g.accept(ctx, l) })
+	}
+	accepting.Wait()
+	g.drain()
+}
+
+func (g *Gateway) accept(ctx context.Context, l net.Listener) {
 	defer context.AfterFunc(ctx, func() { l.Close() })()
 	for {
 		accepted, ticket, err := g.connections.Accept(l)
-		if err != nil && ctx.Err() != nil {
-			return nil
-		} else if err != nil {
-			return err
+		if err != nil {
+			return // l is closed
 		}
 		c := g.newConn(accepted, ticket)
 		go func() {

@@ -105,7 +105,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 0, fmt.Sprintf("mailbox servers (default: one for every %d workers, and from 2 to %d)", workersPerMailbox, mostMailboxes))
 	f.IntVar(&s.Roles.Launchers, "launchers", 1, "launchers")
 	f.IntVar(&s.Roles.Keepers, "keepers", 1, "keepers")
-	f.IntVar(&s.Roles.Gateways, "gateways", 0, fmt.Sprintf("gateways; /v1/processes lists the addresses of those after the first (default: one for every %d routes, and from 1 to %d)", routesPerGateway, mostGateways))
+	f.IntVar(&s.Roles.Gateways, "gateways", 0, fmt.Sprintf("gateways, which share --listen; /v1/processes lists an address for each (default: one for every %d routes, and from 1 to %d)", routesPerGateway, mostGateways))
 
 	f.StringVar(&s.File, "cluster", "", "run this machine's part of the cluster in a TOML `file`")
 	f.StringVar(&s.Machine, "machine", "", "this machine's `host` in the cluster file (default: found by its name or address)")

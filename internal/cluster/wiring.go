@@ -156,18 +156,22 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		return child, keeperConfig{cfg, len(m.Functions) > 0}
 
 	case topology.Gateway:
-		d := m.booking
-		if s.Place > 0 { // beside the first, on a port of the cluster's own
-			d = d.at(s.Address)
+		d, shared := m.booking, ""
+		if m.runsSeveralGateways() { // they share --listen, and each has a port of its own
+			d, shared = d.at(s.Address), d.bind
 		}
 		child.Public = d.address
 		return child, GatewayConfig{
-			Listen: d.bind, Security: l.booking, Internal: control, InternalSecurity: l.control,
+			Listen: d.bind, Shared: shared, Security: l.booking, Internal: control, InternalSecurity: l.control,
 			Admin: m.control(), AdminSecurity: l.control.Client(),
 			Mail: m.mail(), Catalog: catalog.Config{NodesPerWorker: m.NodesPerWorker},
 		}
 	}
 	panic("unknown kind of server: " + s.Kind)
+}
+
+func (m *machine) runsSeveralGateways() bool {
+	return slices.ContainsFunc(m.topology.On(m.self), func(s topology.Server) bool { return s.Kind == topology.Gateway && s.Place > 0 })
 }
 
 func (m *machine) configureShard(s topology.Server) shard.Config {
@@ -204,6 +208,7 @@ func Serve(ctx context.Context, kind topology.Kind, input io.Reader, runGateway 
 // GatewayConfig is what `up` tells an application's front end.
 type GatewayConfig struct {
 	Listen           string         `json:"listen"`
+	Shared           string         `json:"shared,omitempty"` // another address, which the machine's gateways share
 	Security         auth.Security  `json:"security"`
 	Internal         string         `json:"internal,omitempty"`
 	InternalSecurity auth.Security  `json:"internal_security"`

@@ -15,6 +15,9 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Security is what one end of a link needs. The zero value is an open link in
@@ -105,6 +108,22 @@ func Loopback(host string) bool {
 // protocols are offered in the TLS handshake. Checking the token is left to the
 // protocol above.
 func (s Security) Listen(addr string, protocols ...string) (net.Listener, error) {
+	return s.listen(net.ListenConfig{}, addr, protocols)
+}
+
+// ListenShared is Listen for a port that several processes of one user listen at.
+// The kernel deals its connections out among them.
+func (s Security) ListenShared(addr string, protocols ...string) (net.Listener, error) {
+	return s.listen(net.ListenConfig{Control: reusePort}, addr, protocols)
+}
+
+func reusePort(_, _ string, socket syscall.RawConn) error {
+	var refused error
+	err := socket.Control(func(fd uintptr) { refused = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	return errors.Join(err, refused)
+}
+
+func (s Security) listen(how net.ListenConfig, addr string, protocols []string) (net.Listener, error) {
 	if err := s.CheckListen(addr); err != nil {
 		return nil, err
 	}
@@ -112,7 +131,7 @@ func (s Security) Listen(addr string, protocols ...string) (net.Listener, error)
 	if err != nil {
 		return nil, err
 	}
-	l, err := net.Listen("tcp", addr)
+	l, err := how.Listen(context.Background(), "tcp", addr)
 	if err != nil || cfg == nil {
 		return l, err
 	}

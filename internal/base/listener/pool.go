@@ -63,7 +63,7 @@ func (p *Pool) Accept(l net.Listener) (net.Conn, *Ticket, error) {
 }
 
 // Admit takes in a new connection as a stranger, and hangs up on another if the
-// port is full. It may wait a moment, and is called from the one goroutine that
+// port is full. It may wait a moment, and is called from the goroutine that
 // accepts. The caller must see that the ticket's Leave is called.
 func (p *Pool) Admit(c net.Conn) *Ticket {
 	time.Sleep(p.untilRoom())

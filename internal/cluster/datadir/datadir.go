@@ -56,7 +56,7 @@ type Card struct {
 	// Path is where the folder was when `up` last ran in it. A restored one has none.
 	Path string `json:"path"`
 
-	Listen string `json:"listen,omitempty"` // this machine's first gateway
+	Listen string `json:"listen,omitempty"` // this machine's gateways
 	Admin  string `json:"admin"`
 
 	Mail           natsbox.Config `json:"mail"`
