@@ -18,15 +18,11 @@ const (
 	// waits on its client: a goroutine, headers and buffers.
 	stalledCost = 16 << 10
 	maxDiscard  = 16 << 20
-	// freeReads is how often an unauthenticated connection is read before it has to take
-	// turns with the others. An honest request needs one or two.
-	freeReads = 8
 )
 
 // An http1Conn is a connection that net/http serves.
 type http1Conn struct {
 	*conn
-	reads    int
 	handling bool          // what is being written is our handler's
 	done     chan struct{} // closed when net/http has let go of it
 }
@@ -78,14 +74,17 @@ func (g *Gateway) handle(w http.ResponseWriter, r *http.Request) {
 		method: r.Method, path: r.URL.EscapedPath(), query: r.URL.RawQuery,
 		authorized: c.authorize(r.Header.Get("Authorization")), keys: r.Header["Idempotency-Key"],
 	}}
-	body, unread := c.receive(r.Body, r.ContentLength)
+	size := r.ContentLength
+	if !c.ticket.Trusted() {
+		// It gets one answer, which no body could change.
+		size = 0
+		w.Header().Set("Connection", "close")
+	}
+	body, unread := c.receive(r.Body, size)
 	out := spareReplies.Get().(*reply)
 	defer out.release()
 	g.respond(&x, body, unread, r.Context().Done(), out)
 
-	if !c.ticket.Trusted() {
-		w.Header().Set("Connection", "close") // it gets one answer
-	}
 	defer c.holdAnswer(out)()
 	c.SetWriteDeadline(time.Now().Add(listener.WriteTimeout))
 	out.writeTo(w)
@@ -132,14 +131,9 @@ func (c *conn) holdAnswer(r *reply) (release func()) {
 	return func() { c.ticket.Hold(0) }
 }
 
-// Read bounds what an unauthenticated client can cost by dripping or by pouring,
-// whichever part of a request it chooses for that.
 func (c *http1Conn) Read(p []byte) (int, error) {
-	c.reads++
-	if c.reads > freeReads && !c.ticket.Trusted() {
-		if err := c.ticket.Throttle(); err != nil {
-			return 0, err
-		}
+	if err := c.ticket.BeforeRead(); err != nil {
+		return 0, err
 	}
 	return c.conn.Read(p)
 }

@@ -9,9 +9,12 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/listener"
 )
 
 // playPieces serves a connection on which no read returns more than one piece.
@@ -38,6 +41,7 @@ func transcript(answers io.Reader) (text string) {
 }
 
 func TestPlainRequestsAreAnsweredAsNetHTTPWould(t *testing.T) {
+	t.Parallel() // net/http sleeps before it hangs up on some of these
 	cases := []string{
 		get + put + five + get + "GET /openapi.json HTTP/1.1\r\nHost: h\r\n\r\nPOST /readyz HTTP/1.1\r\nHost: h\r\n\r\n",
 		get + put + "Content-Length: 11\r\n" + five + get,
@@ -94,6 +98,21 @@ func FuzzPlainHead(f *testing.F) {
 		}
 		if ours != theirs || r.Close {
 			t.Errorf("we read %+v, and net/http %+v", ours, theirs)
+		}
+	})
+}
+
+// The deadline of the last plain answer must not outlive the fast path.
+func TestExpectContinueAfterIdling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := openHTTP1(t, New(backendOf(ledgertest.New("r")), auth.Security{}, Limits{}))
+		go func() {
+			io.WriteString(conn, get)
+			time.Sleep(2 * listener.WriteTimeout)
+			io.WriteString(conn, put+"Expect: 100-continue\r\nConnection: close\r\n"+five)
+		}()
+		if got := transcript(conn); !strings.Contains(got, "\n100 ") || !strings.Contains(got, "\n201 ") {
+			t.Error(got)
 		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -68,9 +70,9 @@ func openHTTP2(t *testing.T, g *Gateway) *http2.Framer {
 	return frames
 }
 
-func getBlock(path string) []byte {
+func getBlock(path string, more ...[2]string) []byte {
 	var block bytes.Buffer
-	for _, f := range [][2]string{{":method", "GET"}, {":scheme", "http"}, {":path", path}} {
+	for _, f := range append([][2]string{{":method", "GET"}, {":scheme", "http"}, {":path", path}}, more...) {
 		hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
 	}
 	return block.Bytes()
@@ -124,6 +126,77 @@ func TestAStrangerIsAskedToLeaveBeforeItIsPutOut(t *testing.T) {
 			if _, ok := f.(*http2.GoAwayFrame); ok && time.Since(start) < listener.AuthTimeout {
 				return
 			}
+		}
+	})
+}
+
+// openHTTP1 connects to g on fake time.
+func openHTTP1(t *testing.T, g *Gateway) net.Conn {
+	ours, theirs := net.Pipe()
+	t.Cleanup(func() { ours.Close() })
+	go g.serveConn(t.Context(), g.newConn(theirs, g.connections.Admit(theirs)))
+	return ours
+}
+
+func TestDripsGetAFixedShareOfTheGateway(t *testing.T) {
+	const chunks = "POST /x HTTP/1.1\r\nHost: h\r\nTransfer-Encoding: chunked\r\n\r\n"
+	for name, drip := range map[string]struct{ first, more string }{
+		"header":      {"POST /x HTTP/1.1\r\nHost: h\r\nX: ", "a"},
+		"blank lines": {"\n\n\n\n", "\n"},
+		"chunks":      {chunks, "1\r\na\r\n"},
+		"trailer":     {chunks + "0\r\nX: ", "a"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			g := New(backendOf(ledgertest.New("r")), auth.Security{Token: "secret"}, Limits{})
+			var reads atomic.Int64
+			var drippers sync.WaitGroup
+			for range 64 {
+				conn := openHTTP1(t, g)
+				go io.Copy(io.Discard, conn)
+				drippers.Go(func() {
+					for _, err := io.WriteString(conn, drip.first); err == nil; _, err = io.WriteString(conn, drip.more) {
+						reads.Add(1)
+					}
+				})
+			}
+			time.Sleep(time.Second)
+			g.connections.Close()
+			drippers.Wait()
+			if reads.Load() > 1000 {
+				t.Errorf("%s: %d pieces were read in a second", name, reads.Load())
+			}
+		})
+	}
+}
+
+// A proxy sends everybody's requests on one connection.
+func TestAProxysCustomersDoNotWaitForItsStrangers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		frames := openHTTP2(t, New(backendOf(ledgertest.New("r")), auth.Security{Token: "secret"}, Limits{}))
+		frames.WriteWindowUpdate(0, 1<<30)
+		customer := getBlock("/v1/routes/r/sailings", [2]string{"authorization", "Bearer secret"})
+		const requests = 500
+		start := time.Now()
+		go func() {
+			for i := range uint32(requests) {
+				block := getBlock("/openapi.json")
+				if i%100 == 0 {
+					block = customer
+				}
+				frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block, EndHeaders: true, EndStream: true})
+			}
+		}()
+		for answered := 0; answered < requests; {
+			f, err := frames.ReadFrame()
+			if err != nil {
+				t.Fatal(err)
+			}
+			if data, ok := f.(*http2.DataFrame); ok && data.StreamEnded() {
+				answered++
+			}
+		}
+		if waited := time.Since(start); waited > 0 {
+			t.Errorf("the connection was held up for %v", waited)
 		}
 	})
 }

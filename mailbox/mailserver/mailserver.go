@@ -4,14 +4,12 @@ package mailserver
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"runtime"
-	"strconv"
 	"time"
 
 	nats "github.com/nats-io/nats-server/v2/server"
@@ -52,8 +50,12 @@ type Stats struct {
 
 // Run is the whole of a mailbox server's process. It serves until ctx is done.
 func Run(ctx context.Context, cfg Config) error {
-	fitCores(false)
-	s, err := startWithin(cfg, listener.Data(), fitCores)
+	// Passing a letter on is less work than waking a second core to do it, and more
+	// mail calls for more servers.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
+	s, err := Start(cfg)
 	if err != nil {
 		return err
 	}
@@ -81,71 +83,38 @@ func Env() []string {
 	return []string{"GODEBUG=" + settings}
 }
 
-// fitCores sets GOMAXPROCS, unless the operator has. Passing a letter on is less
-// work than waking a second core to do it, and more mail calls for more servers.
-// But a flood of connections fills one core, and letters would queue behind it.
-func fitCores(flooded bool) {
-	switch {
-	case os.Getenv("GOMAXPROCS") != "":
-	case flooded:
-		runtime.GOMAXPROCS(min(runtime.NumCPU(), 4))
-	default:
-		runtime.GOMAXPROCS(1)
-	}
-}
-
 // A Server carries mail.
-type Server struct {
-	nats *nats.Server
-	stop func()
-}
+type Server struct{ nats *nats.Server }
 
 // Start starts a server with no status port. Port 0 picks a free one.
-func Start(cfg Config) (*Server, error) { return startWithin(cfg, listener.Data(), func(bool) {}) }
-
-func startWithin(cfg Config, limits listener.Limits, flooded func(bool)) (*Server, error) {
-	options, err := cfg.options(limits)
+func Start(cfg Config) (*Server, error) {
+	s, err := startWithin(cfg, listener.Data())
 	if err != nil {
 		return nil, fmt.Errorf("mailbox server: %w", err)
 	}
-	s, err := nats.NewServer(options)
-	if err != nil {
-		return nil, fmt.Errorf("mailbox server: %w", err)
-	}
-	log := logger{fatal: make(chan error, 1), warnings: rate.NewLimiter(1, 20)}
-	s.SetLogger(log, false, false)
-	s.Start() // returns once it listens, or has logged why it cannot
-	select {
-	case err := <-log.fatal:
-		s.Shutdown()
-		return nil, fmt.Errorf("mailbox server: %w", err)
-	default:
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	server := &Server{nats: s, stop: stop}
-	go server.limitStrangers(ctx, limits.Strangers, flooded)
-	return server, nil
+	return s, nil
 }
 
-func (cfg Config) options(limits listener.Limits) (*nats.Options, error) {
-	if err := cfg.Security.CheckListen(cfg.Listen); err != nil {
-		return nil, err
-	}
-	host, portName, _ := net.SplitHostPort(cfg.Listen)
-	port, err := strconv.Atoi(portName)
-	if err != nil {
-		return nil, errors.New(cfg.Listen + ": the port is not a number")
-	}
-	if port == 0 {
-		port = nats.RANDOM_PORT
-	}
+func startWithin(cfg Config, limits listener.Limits) (_ *Server, err error) {
 	tls, err := cfg.Security.ServerTLS()
 	if err != nil {
 		return nil, err
 	}
-	return &nats.Options{
-		Host: host, Port: port, NoSigs: true, NoSystemAccount: true,
-		Authorization: cfg.Security.Token, TLSConfig: tls,
+	inTheClear := auth.Security{Token: cfg.Security.Token} // NATS begins TLS itself, after its greeting
+	l, err := inTheClear.Listen(cfg.Listen)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			l.Close()
+		}
+	}()
+	p := &port{Listener: l, security: cfg.Security, pool: listener.NewPool(limits)}
+	bound := l.Addr().(*net.TCPAddr)
+	s, err := nats.NewServer(&nats.Options{
+		Host: bound.IP.String(), Port: bound.Port, NoSigs: true, NoSystemAccount: true,
+		CustomClientAuthentication: p, TLSConfig: tls,
 		TLSTimeout: listener.AuthTimeout.Seconds() / 2, AuthTimeout: listener.AuthTimeout.Seconds() / 2,
 		MaxConn: limits.Trusted + limits.Strangers, MaxControlLine: listener.MaxHeader,
 		MaxClosedClients: 1, // NATS would otherwise remember thousands, with all that they said
@@ -155,7 +124,23 @@ func (cfg Config) options(limits listener.Limits) (*nats.Options, error) {
 		NoFastProducerStall: true,
 		MaxPending:          32 << 20,
 		WriteDeadline:       5 * time.Second,
-	}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := p.install(s); err != nil {
+		return nil, err
+	}
+	log := logger{fatal: make(chan error, 1), warnings: rate.NewLimiter(1, 20)}
+	s.SetLogger(log, false, false)
+	s.Start() // returns once it accepts, or has logged why it cannot
+	select {
+	case err := <-log.fatal:
+		s.Shutdown()
+		return nil, err
+	default:
+		return &Server{s}, nil
+	}
 }
 
 // Addr returns the host:port that the server listens at.
@@ -172,7 +157,6 @@ func (s *Server) Stats() Stats {
 
 // Close ends every connection.
 func (s *Server) Close() {
-	s.stop()
 	s.nats.Shutdown()
 	s.nats.WaitForShutdown()
 }
@@ -180,7 +164,7 @@ func (s *Server) Close() {
 // logger passes on what the NATS server has to say. Its notices are routine.
 type logger struct {
 	fatal    chan error
-	warnings *rate.Limiter // any stranger can cause one, and must not fill the disk
+	warnings *rate.Limiter // anyone can cause one, and must not fill the disk
 }
 
 func (logger) Tracef(string, ...any)       {}

@@ -5,8 +5,8 @@ import (
 	"io"
 	"net"
 	"strings"
-	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/nats-io/nats.go"
 
@@ -52,10 +52,9 @@ func start(t *testing.T) *Server {
 	return s
 }
 
-func TestStrangersAreSweptAndClientsAreNot(t *testing.T) {
-	var flooded atomic.Bool
+func TestStrangersArePutOutAndClientsAreNot(t *testing.T) {
 	cfg := Config{Listen: "127.0.0.1:0", Security: auth.Security{Token: "t"}}
-	s, err := startWithin(cfg, listener.Limits{Strangers: 5, Trusted: 100}, flooded.Store)
+	s, err := startWithin(cfg, listener.Limits{Strangers: 5, Trusted: 100})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -78,10 +77,27 @@ func TestStrangersAreSweptAndClientsAreNot(t *testing.T) {
 	if said, _ := io.ReadAll(strangers[0]); strings.Contains(string(said), "Timeout") {
 		t.Errorf("the oldest stranger was left to time out: %s", said)
 	}
-	if !flooded.Load() {
-		t.Error("the flood was not noticed")
-	}
 	if err := client.Flush(); err != nil {
 		t.Error(err)
+	}
+}
+
+// NATS skips spaces after CONNECT without counting them, as fast as they come.
+func TestEndlessSpacesAreReadSlowly(t *testing.T) {
+	s, err := Start(Config{Listen: "127.0.0.1:0", Security: auth.Security{Token: "t"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	conn, err := net.Dial("tcp", s.Addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	const most = 64 << 20 // the kernel's buffers take a few megabytes
+	spaces := "CONNECT" + strings.Repeat(" ", most)
+	conn.SetWriteDeadline(time.Now().Add(time.Second))
+	if _, err := io.WriteString(conn, spaces); err == nil {
+		t.Errorf("%d spaces were read in a second", most)
 	}
 }

@@ -3,8 +3,8 @@
 //
 // A connection is a stranger until it shows the port's token, and trusted from
 // then on. (On a port with no token, any complete request will do.) The two kinds
-// share nothing: each has its own places, its own memory and its own share of the
-// processor. So whatever strangers do, they only push out other strangers.
+// share nothing: each has its own places and its own memory.
+// So whatever strangers do, they only push out other strangers.
 //
 // An honest caller is a stranger too, for one round trip. A full port therefore
 // never turns a newcomer away. It hangs up on the oldest stranger of the address
@@ -35,8 +35,10 @@ const (
 	// acceptEvery is how often, at most, a full port takes another stranger. The
 	// rest wait in the kernel, which leaves each one time to show its token.
 	acceptEvery = 50 * time.Microsecond
-	// throttleEvery is how often one throttled connection of each kind goes on.
+	// throttleEvery is how often one throttled connection goes on.
 	throttleEvery = 4 * time.Millisecond
+	// freeReads is enough for a TLS handshake and a first request.
+	freeReads = 8
 )
 
 // Limits are those that depend on what a port is for.

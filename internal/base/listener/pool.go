@@ -25,9 +25,9 @@ type Pool struct {
 	strangers Queue[*Ticket]
 	expelled  uint64 // of them
 
-	trusted                     *lobby
-	strangerBytes, trustedBytes *lobby
-	strangerTurns, trustedTurns <-chan time.Time
+	trusted                     *evictor
+	strangerBytes, trustedBytes *evictor
+	turns                       <-chan time.Time // of those that are throttled
 
 	complaints rate.Sometimes
 }
@@ -36,11 +36,10 @@ type Pool struct {
 func NewPool(limits Limits) *Pool {
 	return &Pool{
 		limits:        limits,
-		trusted:       newLobby(limits.Trusted),
-		strangerBytes: newLobby(strangerBytes),
-		trustedBytes:  newLobby(limits.Bytes),
-		strangerTurns: time.Tick(throttleEvery),
-		trustedTurns:  time.Tick(throttleEvery),
+		trusted:       newEvictor(limits.Trusted),
+		strangerBytes: newEvictor(strangerBytes),
+		trustedBytes:  newEvictor(limits.Bytes),
+		turns:         time.Tick(throttleEvery),
 		complaints:    rate.Sometimes{Interval: time.Second},
 	}
 }
@@ -136,6 +135,7 @@ type Ticket struct {
 	arrived  time.Time
 	deadline *time.Timer // for it to be trusted
 	trusted  atomic.Bool
+	reads    int // before it was trusted
 
 	place, strangerBytes, trustedBytes guest
 
@@ -171,19 +171,29 @@ func (t *Ticket) Hold(bytes int) {
 }
 
 // Throttle makes a connection that is wasting the server's time wait for its
-// turn. All of a kind share one rate, so more connections buy no more work.
+// turn. All share one rate, so more connections buy no more work.
 // It fails if the connection is hung up on first.
 func (t *Ticket) Throttle() error {
-	turns := t.pool.strangerTurns
-	if t.trusted.Load() {
-		turns = t.pool.trustedTurns
-	}
 	select {
-	case <-turns:
+	case <-t.pool.turns:
 		return nil
 	case <-t.gone:
 		return net.ErrClosed
 	}
+}
+
+// BeforeRead throttles a connection that has been read more often than it takes to show
+// a token, and has not. That bounds what it can cost by dripping or by pouring, whatever
+// the parser. It is called by one reader at a time.
+func (t *Ticket) BeforeRead() error {
+	if t.trusted.Load() {
+		return nil
+	}
+	t.reads++
+	if t.reads <= freeReads {
+		return nil
+	}
+	return t.Throttle()
 }
 
 // Leave gives up all that the connection has in the pool. It is called when the

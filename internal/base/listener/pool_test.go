@@ -136,16 +136,36 @@ func TestMoreConnectionsBuyNoMoreTurns(t *testing.T) {
 				}
 			})
 		}
-		trusted, start := connect(p, "10.0.0.1"), time.Now()
+		trusted := connect(p, "10.0.0.1")
 		trusted.Trust()
+		start := time.Now()
 		for range 100 {
-			trusted.Throttle()
+			trusted.BeforeRead()
+			time.Sleep(throttleEvery)
 		}
 		synctest.Wait()
 		if took := time.Since(start); turns.Load() != 100 || took != 100*throttleEvery {
-			t.Errorf("strangers had %d turns in the %v that the trusted had 100", turns.Load(), took)
+			t.Errorf("strangers had %d turns in the %v that the trusted took for 100 reads", turns.Load(), took)
 		}
 		p.Close()
 		wasters.Wait()
+	})
+}
+
+// Each address in turn takes a little more than its share of the places. It is then the
+// greediest while all its connections are young, and waiting for them would hold up the port.
+func TestManyAddressesDoNotSlowAFullPort(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(Data())
+		defer p.Close()
+		const addresses = 64
+		start, admitted := time.Now(), 0
+		for turn := range 10 * addresses {
+			from := netip.AddrFrom4([4]byte{10, 0, 1, byte(turn % addresses)})
+			admitted += len(connectMany(p, from.String(), Data().Strangers/addresses+2))
+		}
+		if took := time.Since(start); took > time.Duration(admitted)*acceptEvery {
+			t.Errorf("%d connections took %v to admit", admitted, took)
+		}
 	})
 }

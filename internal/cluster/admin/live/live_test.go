@@ -42,3 +42,15 @@ func TestTheAdminTokenReachesNoCustomer(t *testing.T) {
 		}
 	}
 }
+
+// The page needs no token, and every range would be a part to write.
+func TestRangesAreIgnored(t *testing.T) {
+	mux := http.NewServeMux()
+	live.AddPage(mux)
+	r, w := httptest.NewRequest("GET", "/live/style.css", nil), httptest.NewRecorder()
+	r.Header.Set("Range", "bytes=0-0,1-1,2-2")
+	mux.ServeHTTP(w, r)
+	if w.Code != http.StatusOK {
+		t.Errorf("status %d, with %s", w.Code, w.Header().Get("Content-Type"))
+	}
+}
