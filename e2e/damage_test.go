@@ -218,7 +218,10 @@ func TestANeededShardServesWhatItCan(t *testing.T) {
 	c.addUnreadValues(shard)
 	c.flipBit(shard, inValue, 0.5)
 	revive()
-	c.says("has lost values")
+	eventually(t, "the status names the shard", func() bool {
+		status, _ := c.mayfly("status")
+		return strings.Contains(status, shard+": its disk has lost values")
+	})
 	c.seatIsTaken("route-1")
 	if c.setAside(shard) > 0 {
 		t.Error("it was set aside")

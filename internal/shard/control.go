@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/wire"
 )
 
@@ -112,20 +113,20 @@ func (m *meter) countOutcome(op wire.Op, err error) {
 // Counters returns the counters as they stand.
 func (s *Server) Counters() Counters {
 	m := &s.meter
-	return Counters{
+	c := Counters{
 		Claims: m.claims.Load(), Writes: m.writes.Load(), Polls: m.polls.Load(), Reads: m.reads.Load(),
 		Fenced: m.fenced.Load(), Restarted: m.restarted.Load(), Failed: m.failed.Load(), Shed: m.shed.Load(),
 		BytesIn: m.bytesIn.Load(), BytesOut: m.bytesOut.Load(), Service: time.Duration(m.service.Load()),
 		Items: m.items.Load(), WriteParts: m.writeParts.Load(), ReadParts: m.readParts.Load(), Connections: m.connections.Load(),
-		Trouble: s.diskTrouble(),
 	}
+	if s.disk != nil {
+		c.Trouble = diskTrouble(s.disk.Usage())
+	}
+	return c
 }
 
-func (s *Server) diskTrouble() string {
-	if s.disk == nil {
-		return ""
-	}
-	switch u := s.disk.Usage(); {
+func diskTrouble(u diskstore.Usage) string {
+	switch {
 	case u.Full:
 		return fmt.Sprintf("disk full (%d MB free): it takes no new data until it has cleared its garbage or someone makes room", u.FreeBytes>>20)
 	case u.LostValues > 0:

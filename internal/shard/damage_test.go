@@ -60,3 +60,16 @@ func TestAShardAsksAgainOnceItHasStoppedServing(t *testing.T) {
 		t.Errorf("its data was not kept for that reason: %v", why)
 	}
 }
+
+func TestAShardSaysWhatIsWrongWithItsDisk(t *testing.T) {
+	for usage, want := range map[diskstore.Usage]string{
+		{FreeBytes: 1 << 30, LossesFound: 1}: "",
+		{FreeBytes: 3 << 20, Full: true}:     "disk full (3 MB free)",
+		{Full: true, LostValues: 1}:          "disk full",
+		{LostValues: 2}:                      "its disk has lost values",
+	} {
+		if got := diskTrouble(usage); !strings.HasPrefix(got, want) || want == "" && got != "" {
+			t.Errorf("for %+v it says %q", usage, got)
+		}
+	}
+}
