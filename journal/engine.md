@@ -136,7 +136,7 @@ The checkpoint's frames are now decoded side by side. The lock was held by a sea
 
 ## What remains
 
-- A restart replays up to twice the checkpoint's size of log, on one core. At 400 GB that is up to 1.5 GB, or some 5 s more (extrapolated from `BenchmarkRestart`), and a cold disk
+- A restart replays up to twice the checkpoint's size of log, on one core. At 400 GB that is up to 1.5 GB, or some 3 s more (extrapolated from `BenchmarkRestart`, which now takes 0.65 s), and a cold disk
   must read all that. The index takes about 5 MB for each GB of tables. Add shards if either is too much.
 - A route with three full shards answers no read, since its leader must store something first. To change that, bookings would have to be refused before the disks refuse them.
 - The last log file, cut short at a page, looks like an older disk. Groups bear that as they do any rollback.
