@@ -15,7 +15,10 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
 var catalogShards = []string{"store-0", "store-1", "store-2", "store-3", "store-4"}
@@ -247,6 +250,32 @@ func TestRoutesDoWithoutTheCatalogsShards(t *testing.T) {
 	}
 	c.mustAcceptLoss("Everything is lost", "--all")
 	check(t, c.WaitReady(deadline(t)))
+}
+
+// The catalog's records have been provisioned, and nothing more: a restore can leave it so too.
+func TestAKeeperRebuildsTheListAfterAnAcceptanceThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--shards", "6", "--replicas", "1", "--routes", "6")
+	route := c.routeOutsideCatalog().Route
+	c.seatIsFree(route)
+	want := c.group(route)
+	c.Kill()
+	c.unmount(catalogShards...)
+	check(t, c.BeginAgain())
+	c.waitsForDisks("$catalog")
+
+	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	defer shards.Close()
+	eventually(t, "the catalog serves", func() bool {
+		provision.AcceptLoss(deadline(t), shards, must(provision.Inspect(deadline(t), shards, group.Catalog))...)
+		return c.route("$catalog").Serving
+	})
+	c.says("the catalog has forgotten groups")
+	c.seatIsTaken(route)
+	eventually(t, "it has the route again", func() bool { return c.admin("DELETE", "/v1/routes/"+route, nil, nil) == nil })
+	if !c.isErased(want) {
+		t.Errorf("the catalog has listed another group as %s", route)
+	}
 }
 
 func TestAWholeClustersLossIsAccepted(t *testing.T) {

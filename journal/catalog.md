@@ -77,6 +77,14 @@ Nothing tells a gateway of a deletion: it asks once a second, and the call waits
 A library client asks when a call goes unanswered. Each partition's counter stays on its shard. A disk that is away while an empty one stands in for it
 is not erased, and keeps that route's space.
 
+Two things were found only by trying. A shard that came back behind its counter tried to mark a half-erased record, could not claim it, and would never have
+started. And `mayfly chaos` reported two leaders in one term, because it knew routes by name and a route that is made again starts its terms afresh. Views now show the ID.
+
+Six clients each created a route, held a seat twice, deleted the route and asked for it again, in a loop for 130 s. Meanwhile
+`mayfly chaos --profile light --routes 10 --rate 200 --faults kill-workers,pause-leaders,kill-shard,pause-gateway,kill-keepers,pause-keepers,kill-store,mayhem`
+attacked the cluster, which had seven shards and four nodes a worker. All 153 rounds got the right answers, and the promises were kept. A deletion took 1.7 s at the
+median and 9.9 s at most (one run, on a busy 32-core VM).
+
 ## Zones
 
 Records stay where they are put, so spreading them comes before speed: with a whole zone of three down, a new route waits. With one machine down it does not.

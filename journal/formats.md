@@ -18,6 +18,8 @@ on reading it. Deleting a sample by hand is still possible, and shows in review.
 That check earned its place within the hour. While the samples were being written, other work added
 four fields to two formats, and it named each.
 
+Samples were replaced by hand once, before the first release, when groups were given IDs and the catalog revisions.
+
 **Behaviour is pinned with the bytes.** Log entries now carry a digest of their effects. So the catalog's
 choice of shards, which had looked like a policy, cannot change without a new version, and its sample is a run of commands.
 
