@@ -43,8 +43,11 @@ func (l *Latency) Average() time.Duration {
 	for _, took := range l.window[:n] {
 		sum += took
 	}
-	return (sum - slices.Max(l.window[:n])) / time.Duration(n-1)
+	return (sum - l.Longest()) / time.Duration(n-1)
 }
+
+// Longest returns the longest call in the window.
+func (l *Latency) Longest() time.Duration { return slices.Max(l.window[:]) }
 
 // Typical returns the second longest of the recent calls, so one outlier does not move it.
 func (l *Latency) Typical() time.Duration {

@@ -75,12 +75,13 @@ func (e *election) leaderless() bool { return e.m.replica.Leader == 0 || e.leade
 // first leaders, and those that follow a dead worker's, are spread over its workers. Every
 // stride visits every node, since a group's size is prime.
 //
-// A former leader that was getting nowhere goes last. Otherwise a shard that keeps
+// A slow worker goes last, and so does a former leader that was getting nowhere. Otherwise
+// a shard that keeps
 // restarting, and so raising the term, would have it elected again each time.
 func (e *election) campaignDelay() (wait time.Duration) {
 	m := e.m
 	size, ordinal := m.cfg.Group.Size(), max(int(m.cfg.Group.Number)-1, 0)
-	if e.standsLast {
+	if e.standsLast || m.cfg.Crew.Slow(m.cfg.Self) {
 		return time.Duration(size)*(stagger+m.cfg.Crew.RoundTrip()/2) + health.Retry
 	}
 	stride := 1 + ordinal%max(size-1, 1)
@@ -106,7 +107,8 @@ func (e *election) tick() {
 func (e *election) probeLeader() {
 	if !e.leaderless() && !e.probing.Active() {
 		e.m.signal(e.m.replica.Leader, mail.SignalPing)
-		e.probing.Reset(health.Doubt + e.m.cfg.Crew.RoundTrip()) // the answer needs no store call
+		// The answer needs no store call. But mail that has just been held up may be again, for twice as long.
+		e.probing.Reset(health.Doubt + 2*e.m.cfg.Crew.LongestTrip(e.m.replica.Leader))
 	}
 }
 

@@ -45,6 +45,17 @@ func (m *member) retire() {
 	}
 }
 
+// GiveWay has the node pass on its leadership and stay as a follower. It reports whether
+// there was any to pass on.
+func (n *Node) GiveWay() bool {
+	if n.phase != joined || n.member.leader == nil || n.member.leader.handover != nil {
+		return false
+	}
+	n.reached("leader is slower than its crew")
+	n.member.leader.handOver()
+	return true
+}
+
 func (l *leader) handOver() {
 	h := &handover{leader: l}
 	h.timer = newElasticTimer(l.job.Loop, h.choose)
@@ -80,6 +91,9 @@ func (h *handover) candidates() (candidates []group.Node) {
 	for _, n := range l.node.cfg.Group.Nodes() {
 		p := &l.node.peers[n]
 		if n == l.node.cfg.Self || h.tried[n] || !p.heardSince(l.now()-health.Silence) || !l.replica.Replicating(n) {
+			continue
+		}
+		if l.node.cfg.Crew.Slow(n) {
 			continue
 		}
 		if p.stalled || health.StallAfter(p.latency) > 2*health.StallAfter(l.node.StoreLatency()) {

@@ -78,3 +78,23 @@ func (w *Worker) handOverNext() {
 	}
 	n.HandOver()
 }
+
+// checkFitness has a worker that is slower than the rest of its crew pass on its leaderships.
+// As a follower it holds up nobody. If it is still slow then, its keeper moves it.
+func (w *Worker) checkFitness() {
+	if w.crew.Unfit() && len(w.yielding) == 0 {
+		w.yielding = w.nodes
+		w.giveWayNext()
+	}
+}
+
+func (w *Worker) giveWayNext() {
+	for len(w.yielding) > 0 {
+		n := w.yielding[0]
+		w.yielding = w.yielding[1:]
+		if n.GiveWay() {
+			w.giveWay.Reset(handOverLeaderEvery / 2)
+			return
+		}
+	}
+}

@@ -114,6 +114,16 @@ func (ls *links) report() (doubted []mail.Link) {
 	return doubted
 }
 
+// latencies lists the shards that the worker has written to.
+func (ls *links) latencies() (all []mail.Latency) {
+	for _, l := range ls.byShard {
+		if l != nil && l.writes.Average() != 0 {
+			all = append(all, mail.Latency{Shard: l.shard, Average: l.writes.Average()})
+		}
+	}
+	return all
+}
+
 func (l *link) now() time.Duration { return l.links.loop.Now() }
 
 // inDoubt reports whether a call is overdue, and the probe that followed it is too.

@@ -80,6 +80,9 @@ type Worker struct {
 	// As a predecessor.
 	leaving  []*hostedNode
 	handOver *loop.Timer
+	// As a slow worker.
+	yielding []*hostedNode
+	giveWay  *loop.Timer
 }
 
 // A hostedNode is one assignment, and the node that fills it.
@@ -99,6 +102,7 @@ func Start(cfg Config) *Worker {
 	w.phase = time.Duration(w.loop.Wall())*time.Millisecond - w.born + time.Duration(cfg.Slot.Crew%phases)*health.Tick/phases
 	w.ticker = w.loop.After(w.untilTick(), w.tick)
 	w.reporter = w.loop.After(0, w.report)
+	w.giveWay = w.loop.NewTimer(w.giveWayNext)
 	w.handOver = w.loop.NewTimer(w.handOverNext)
 	w.links = &links{shards: cfg.Shards, multi: cfg.Multi, loop: w.loop, changed: w.changed}
 	var shards store.Shards = w.links
@@ -107,7 +111,7 @@ func Start(cfg Config) *Worker {
 	}
 	cache := lsm.NewCache(cmp.Or(cfg.Cache, (cacheBytes+cachePerNode*len(cfg.Assignments))/max(cfg.Scale, 1)))
 	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
-	w.crew = crew.New(crew.Config{Slot: cfg.Slot, Size: crewSize(cfg.Assignments), Loop: w.loop, Outbox: w.out, Judged: func() {}})
+	w.crew = crew.New(crew.Config{Slot: cfg.Slot, Size: crewSize(cfg.Assignments), Loop: w.loop, Outbox: w.out, Judged: w.checkFitness})
 	for _, a := range cfg.Assignments {
 		n := &hostedNode{id: a.Group.ID}
 		n.Node = node.New(node.Config{
@@ -198,6 +202,7 @@ func (w *Worker) tick() {
 	for _, n := range w.nodes {
 		n.Tick()
 	}
+	w.checkFitness()
 	w.report()
 }
 
@@ -210,7 +215,7 @@ func (w *Worker) report() {
 	r := &mail.Report{
 		Slot: w.cfg.Slot, Worker: w.cfg.Name, Invocation: w.cfg.Invocation, Host: w.cfg.Host,
 		Age: age, Life: w.cfg.Life - age, Letters: w.out.Letters, Messages: w.out.Messages,
-		Links: w.links.report(), RollCall: w.rollCall,
+		Links: w.links.report(), Latencies: w.links.latencies(), RollCall: w.rollCall, Slow: w.crew.Unfit(),
 	}
 	for _, n := range w.nodes {
 		r.Nodes = append(r.Nodes, n.Report())

@@ -66,6 +66,9 @@ type Monitor struct {
 	surveyUntil time.Duration // 0 unless one is under way
 	surveyed    time.Duration // when the last one ended
 	explained   time.Duration // the shortest that this worker's lag has been since
+	// overworked says that this worker became slow just after another was found so, which has
+	// since recovered. So the slowness comes with the leadership, and would go along with it.
+	overworked bool
 }
 
 // A worker is one of the crew.
@@ -75,9 +78,10 @@ type worker struct {
 	measured  time.Duration // when that was last added to
 	pulsed    time.Duration // when it was last sent a pulse
 
-	last  mail.Pulse    // that came from it
-	heard time.Duration // when
-	slow  bool          // by the last survey
+	last      mail.Pulse    // that came from it
+	heard     time.Duration // when
+	surveying time.Duration // when it last said that it was in a survey
+	slow      bool          // by the last survey
 }
 
 // New returns a monitor.
@@ -127,6 +131,9 @@ func (m *Monitor) Receive(p *mail.Pulse) {
 		}
 		w.roundTrip.Observe(min(max(now-sent-p.Held, 0), health.Doubt))
 		w.measured = now
+	}
+	if p.Survey != 0 {
+		w.surveying = now
 	}
 	if p.Survey > surveyFor/2 && m.surveyUntil == 0 {
 		m.startSurvey(min(p.Survey, surveyFor))
@@ -189,6 +196,9 @@ func (m *Monitor) RoundTrip() (quickest time.Duration) {
 	return quickest
 }
 
+// LongestTrip returns the longest of the recent round trips to a worker.
+func (m *Monitor) LongestTrip(to group.Node) time.Duration { return m.workers[to].roundTrip.Longest() }
+
 // Lag returns this worker's lag.
 func (m *Monitor) Lag() time.Duration { return m.lateness.Average() + m.RoundTrip() }
 
@@ -223,7 +233,7 @@ func (m *Monitor) judge() {
 		switch w := &m.workers[n]; {
 		case n == m.cfg.Slot.Node:
 			lags[n] = m.Lag()
-		case w.last.Survey != 0 && m.now() < w.heard+surveyFor/2:
+		case w.surveying != 0 && m.now() < w.surveying+surveyFor/2:
 			lags[n] = w.last.Lag
 		default:
 			continue
@@ -232,11 +242,31 @@ func (m *Monitor) judge() {
 	}
 	slices.Sort(known)
 	median := known[len(known)/2]
+	self := &m.workers[m.cfg.Slot.Node]
+	followed := !self.slow && m.othersSlow() && m.now() < m.surveyed+2*health.Absence
 	for n := range m.nodes {
 		m.workers[n].slow = health.Slower(lags[n], median, longLag)
 	}
+	m.overworked = self.slow && (followed || m.overworked && !m.othersSlow())
 	m.surveyUntil, m.surveyed, m.explained = 0, m.now(), lags[m.cfg.Slot.Node]
 	m.cfg.Judged()
+}
+
+func (m *Monitor) othersSlow() bool {
+	for n := range m.nodes {
+		if n != m.cfg.Slot.Node && m.workers[n].slow {
+			return true
+		}
+	}
+	return false
+}
+
+// Unfit reports whether this worker is still slow, and not merely busy. It should lead nothing.
+func (m *Monitor) Unfit() bool {
+	slower := func(w worker) bool {
+		return m.now() < w.heard+health.Absence && w.last.Lag != 0 && health.Slower(m.Lag(), w.last.Lag, longLag)
+	}
+	return m.Slow(m.cfg.Slot.Node) && !m.overworked && slices.ContainsFunc(m.workers[:], slower)
 }
 
 // Slow reports whether a worker of the crew, which may be this one, is slower than the rest.

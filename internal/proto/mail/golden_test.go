@@ -76,6 +76,7 @@ func TestFormatOfLetters(t *testing.T) {
 			{Role: Follower, ShardSilent: true}, {Role: Recovering, Suspect: true}, {Role: Candidate},
 		},
 	})
+	pin(g, "a slow worker's report", &Report{Slow: true, Latencies: []Latency{{Shard: 3, Average: 70 * time.Millisecond}}})
 	pin(g, "a pulse", &Pulse{From: 2, Sent: 3 * time.Second, Echo: 2 * time.Second, Held: 1500 * time.Microsecond, Lag: 4 * time.Millisecond, Survey: time.Second})
 	pin(g, "an exit", &Exit{Slot: slot, Worker: "worker-1", Invocation: "launch-1", Clean: true})
 	pin(g, "gone", &Gone{Node: 2})

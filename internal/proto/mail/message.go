@@ -138,8 +138,16 @@ type Report struct {
 	Nodes []NodeReport `json:"nodes"`
 	// StoreLatency is the longest that a handover of any of them would meet.
 	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
-	Links        []Link        `json:"links,omitempty"`     // only those in trouble
+	Links        []Link        `json:"links,omitempty"` // only those in trouble
+	Latencies    []Latency     `json:"latencies,omitempty"`
+	Slow         bool          `json:"slow,omitempty"`      // it is slower than the rest of its crew
 	RollCall     uint64        `json:"roll_call,omitempty"` // the Number of the latest that the worker has had
+}
+
+// A Latency is how long a shard has lately taken over a worker's writes.
+type Latency struct {
+	Shard   int           `json:"shard"`
+	Average time.Duration `json:"average_ns"`
 }
 
 // A Link is a worker's way to a shard that has stopped answering it.

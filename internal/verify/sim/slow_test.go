@@ -53,22 +53,30 @@ func (s *service) elections() (won int) {
 	return won
 }
 
-// slowParts are each aimed at the leader of the first route.
-var slowParts = map[string]func(s *service, leader *member){
-	"worker stutters":  func(s *service, m *member) { s.workerOf(m).stutter() },
-	"machine stutters": func(s *service, m *member) { s.slowDown(stuttering, s.machineOf(m)) },
-	"shard stutters":   func(s *service, m *member) { s.slowDown(stuttering, m.shard.host) },
-	"machine lags":     func(s *service, m *member) { s.slowDown(lagging, s.machineOf(m), m.shard.host) },
-	"machine is lossy": func(s *service, m *member) { s.slowDown(lossy, s.machineOf(m), m.shard.host) },
-	"all stutters":     func(s *service, _ *member) { s.slowDown(stuttering, s.hosts...) },
-	"all lags":         func(s *service, _ *member) { s.slowDown(lagging, s.hosts...) },
-	"all is lossy":     func(s *service, _ *member) { s.slowDown(lossy, s.hosts...) },
+// A slowPart is aimed at the leader of the first route.
+type slowPart struct {
+	strike func(s *service, leader *member)
+	// hidden says that from five seconds on, write p99 is at most 1.25 times what it was.
+	// steady says that from then on no leader changes.
+	hidden, steady bool
 }
 
-// The promises hold under each slow part. With -v this shows what each costs.
+var slowParts = map[string]slowPart{
+	"worker stutters":  {func(s *service, m *member) { s.workerOf(m).stutter() }, true, true},
+	"machine stutters": {func(s *service, m *member) { s.slowDown(stuttering, s.machineOf(m)) }, true, true},
+	"shard stutters":   {func(s *service, m *member) { s.slowDown(stuttering, m.shard.host) }, true, true},
+	"machine lags":     {func(s *service, m *member) { s.slowDown(lagging, s.machineOf(m), m.shard.host) }, true, true},
+	"all stutters":     {func(s *service, _ *member) { s.slowDown(stuttering, s.hosts...) }, false, true},
+	"all lags":         {func(s *service, _ *member) { s.slowDown(lagging, s.hosts...) }, false, true},
+	// Losses come by chance, and so does their detection.
+	"machine is lossy": {func(s *service, m *member) { s.slowDown(lossy, s.machineOf(m), m.shard.host) }, false, false},
+	"all is lossy":     {func(s *service, _ *member) { s.slowDown(lossy, s.hosts...) }, false, false},
+}
+
+// The promises hold under each slow part, and most go unnoticed. With -v this shows what each costs.
 func TestSlowParts(t *testing.T) {
 	const rate, length = 200, 5 * time.Second
-	for name, strike := range slowParts {
+	for name, part := range slowParts {
 		for layout, f := range map[string]fleet{
 			"own workers":    {routes: 10, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 1},
 			"shared workers": {routes: 10, nodesPerWorker: 5, lifetime: 10 * time.Minute, seeds: 1},
@@ -76,11 +84,20 @@ func TestSlowParts(t *testing.T) {
 			t.Run(name+"/"+layout, func(t *testing.T) {
 				t.Parallel()
 				f.serve(t, func(s *service) {
-					t.Log("before:", s.measure(rate, length))
+					before := s.measure(rate, 2*length)
 					leader, _ := s.roles()
-					strike(s, leader)
-					t.Log("at first:", s.measure(rate, length))
-					t.Log("later:", s.measure(rate, length))
+					part.strike(s, leader)
+					first, later := s.measure(rate, length), s.measure(rate, 2*length)
+					t.Logf("before: %v\nat first: %v\nlater: %v", before, first, later)
+					if before.elections > 0 || before.launches > 0 {
+						t.Error("something was avoided while all was well")
+					}
+					if part.hidden && later.p99 > before.p99*5/4 {
+						t.Error("it shows in the tail")
+					}
+					if part.steady && later.elections > 0 {
+						t.Error("leadership goes on moving")
+					}
 				})
 			})
 		}

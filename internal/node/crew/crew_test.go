@@ -1,0 +1,131 @@
+package crew
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+const ms = time.Millisecond
+
+// A rig is five monitors on one loop. The leader mails each follower twenty times a second,
+// and each answers. A leader that is unfit passes the lead to the next worker.
+type rig struct {
+	loop     *loop.Loop
+	monitors [6]*Monitor
+	leader   group.Node
+	delay    func(from group.Node) time.Duration // of the mail
+	moves    int
+	surveys  int
+}
+
+// An outlet is one worker's way to send mail.
+type outlet struct {
+	*rig
+	from group.Node
+}
+
+func (o outlet) Send(to mailbox.Address, letter []byte) {
+	messages, _ := mail.Decode(letter)
+	receiver := group.Node(to.Name[len(to.Name)-1] - '0')
+	o.loop.After(o.delay(o.from), func() {
+		o.monitors[receiver].Receive(messages[0].(*mail.Pulse))
+		if o.from == o.leader {
+			o.monitors[receiver].Mailing(o.from)
+		}
+	})
+}
+
+func newRig() *rig {
+	r := &rig{loop: loop.New(1), leader: 1, delay: func(group.Node) time.Duration { return ms }}
+	for n := group.Node(1); n <= 5; n++ {
+		out := mail.NewOutbox(r.loop, outlet{r, n})
+		r.monitors[n] = New(Config{Slot: group.Slot{Crew: 1, Node: n}, Size: 5, Loop: r.loop, Outbox: out, Judged: func() { r.surveys++ }})
+	}
+	r.loop.After(0, r.lead)
+	r.run(5 * time.Second)
+	return r
+}
+
+func (r *rig) lead() {
+	if r.monitors[r.leader].Unfit() {
+		r.leader = r.leader%5 + 1
+		r.moves++
+	}
+	r.monitors[r.leader].Busy()
+	for n := group.Node(1); n <= 5; n++ {
+		if n != r.leader {
+			r.monitors[r.leader].Mailing(n)
+		}
+	}
+	r.loop.After(50*ms, r.lead)
+}
+
+func (r *rig) run(d time.Duration) {
+	end := r.loop.Now() + d
+	for at, _ := r.loop.Next(); at <= end; at, _ = r.loop.Next() {
+		r.loop.Turn(at, 0)
+	}
+}
+
+// lag has the workers for which slow holds send everything 60 ms late.
+func (r *rig) lag(slow func(group.Node) bool) {
+	r.delay = func(from group.Node) time.Duration {
+		if slow(from) {
+			return 60 * ms
+		}
+		return ms
+	}
+}
+
+func TestAHealthyCrewHoldsNoSurvey(t *testing.T) {
+	r := newRig()
+	r.run(10 * time.Minute)
+	if r.surveys > 0 {
+		t.Errorf("%d surveys", r.surveys)
+	}
+}
+
+func TestEveryWorkerLearnsWhichIsSlow(t *testing.T) {
+	for slow := group.Node(1); slow <= 2; slow++ { // the leader, and a follower
+		r := newRig()
+		r.lag(func(n group.Node) bool { return n == slow })
+		for _, wait := range []time.Duration{2 * time.Second, time.Minute} {
+			r.run(wait)
+			for i, m := range r.monitors[1:] {
+				found := slices.DeleteFunc(slices.Collect(m.nodes), func(n group.Node) bool { return !m.Slow(n) })
+				if !slices.Equal(found, []group.Node{slow}) || m.Unfit() != (group.Node(i+1) == slow) {
+					t.Errorf("worker %d is slow; worker %d finds %v, and is unfit: %v", slow, i+1, found, m.Unfit())
+				}
+			}
+		}
+		r.lag(func(group.Node) bool { return false })
+		r.run(15 * time.Second)
+		if r.monitors[3].Slow(slow) {
+			t.Errorf("worker %d is still avoided", slow)
+		}
+	}
+}
+
+func TestWhenAllAreSlowNoneIs(t *testing.T) {
+	r := newRig()
+	r.lag(func(group.Node) bool { return true })
+	r.run(10 * time.Minute)
+	if r.moves > 0 || r.surveys > 5*15 {
+		t.Errorf("%d changes of leader, and %d surveys a worker", r.moves, r.surveys/5)
+	}
+}
+
+func TestSlownessThatComesWithTheLeadershipMovesItOnce(t *testing.T) {
+	r := newRig()
+	r.lag(func(n group.Node) bool { return n == r.leader })
+	r.run(10 * time.Minute)
+	if r.moves != 1 {
+		t.Errorf("%d changes of leader", r.moves)
+	}
+}
