@@ -19,7 +19,7 @@ const (
 	quorum                  // it has no worker, and its groups cannot do without
 	vacancy                 // it has no worker
 	repair                  // its worker lacks a node
-	relocation              // its worker cannot reach a shard that others can
+	relocation              // its worker cannot reach a shard that others can, or is slower than its crew
 	retirement              // its worker is near its deadline
 	launchReasons
 )

@@ -92,32 +92,16 @@ func (k *Keeper) reconsider(s *launcherState) {
 	}
 }
 
-// choose returns the launcher for a slot's next worker, or nil if none is open:
-// of a shortlist, the least loaded on a host that the crew uses least, and that
-// has given the least trouble.
+// choose returns the launcher for a slot's next worker, or nil if none is open: the best
+// ranked of a shortlist.
 func (k *Keeper) choose(s *slot) (best *launcherState) {
-	var used []string
-	for i := range s.crew.slots {
-		peer := &s.crew.slots[i]
-		if peer == s {
-			continue
-		}
-		if peer.launching() {
-			used = append(used, peer.launch.launcher.Host)
-		}
-		for _, w := range peer.workers {
-			if w.has > 0 && w.launcher != nil && (!peer.launching() || w.launcher.Host != peer.launch.launcher.Host) {
-				used = append(used, w.launcher.Host)
-			}
-		}
-	}
 	var bestRank rank
-	open := k.fleet.open
+	open, peers := k.fleet.open, s.peerLaunchers()
 	for i := range min(len(open), shortlist) {
 		if len(open) > shortlist {
 			i = k.loop.Rand().IntN(len(open))
 		}
-		r := k.rank(open[i], used)
+		r := k.rank(open[i], peers)
 		if best == nil || slices.Compare(r[:], bestRank[:]) < 0 {
 			best, bestRank = open[i], r
 		}
@@ -125,23 +109,54 @@ func (k *Keeper) choose(s *slot) (best *launcherState) {
 	return best
 }
 
-// A rank is what counts against a launcher, the weightiest first.
-type rank [4]int
+// peerLaunchers returns where each of the crew's other slots runs, or is about to.
+func (s *slot) peerLaunchers() (launchers []*launcherState) {
+	for i := range s.crew.slots {
+		peer := &s.crew.slots[i]
+		if peer == s {
+			continue
+		}
+		if at := peer.nextLauncher(); at != nil {
+			launchers = append(launchers, at)
+		}
+	}
+	return launchers
+}
 
-// rank weighs a launcher for a slot whose peers run on the used hosts. A host that has
-// lately failed is worse than sharing one; a mere doubt is not.
-func (k *Keeper) rank(at *launcherState, used []string) rank {
-	var shared, doubtful int
+// nextLauncher returns the launcher of the slot's newest worker, if that is known.
+func (s *slot) nextLauncher() *launcherState {
+	if s.launching() {
+		return s.launch.launcher
+	}
+	for _, w := range slices.Backward(s.workers) {
+		if w.has > 0 {
+			return w.launcher
+		}
+	}
+	return nil
+}
+
+// A rank is what counts against a launcher, the weightiest first.
+type rank [5]int
+
+// rank weighs a launcher for a slot, given where its peers are. A host that has lately failed
+// is worse than any crowding, and a mere doubt is better. A crew is spread evenly over the
+// zones, so that the loss of one in three leaves each of its groups a majority.
+func (k *Keeper) rank(at *launcherState, peers []*launcherState) rank {
+	var sameZone, sameHost, doubtful int
+	for _, peer := range peers {
+		if peer.Zone == at.Zone {
+			sameZone++
+		}
+		if peer.Host == at.Host {
+			sameHost++
+		}
+	}
 	trouble := at.host.trouble(k.loop.Now())
 	if trouble > linkInDoubt/2 {
 		doubtful = 1
 	}
-	for _, host := range used {
-		if host == at.Host {
-			shared++
-		}
-	}
-	return rank{int(math.Round(trouble)), shared, doubtful, at.load()}
+	return rank{int(math.Round(trouble)), sameZone, sameHost, doubtful, at.load()}
 }
 
 // ask passes a launch to a launcher, and learns from its answer.

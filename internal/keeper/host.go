@@ -29,6 +29,7 @@ type hostState struct {
 const (
 	linkInDoubt   = 0.25 // the shard may be at fault
 	launchUnheard = 1    // so may the platform, or the worker's program
+	workerSlow    = 2    // so may the one process
 	hostSilent    = 4
 	linkDead      = 8
 )

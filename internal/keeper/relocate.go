@@ -35,6 +35,25 @@ func (k *Keeper) checkLinks(w *worker) {
 	}
 }
 
+// checkSpeed follows each report. A worker that is slower than its crew first passes on its
+// leaderships, which cures one that was only busy. If it stays slow, it is moved.
+func (k *Keeper) checkSpeed(w *worker) {
+	now := k.loop.Now()
+	if !w.Slow || w.leads() {
+		w.quickAt, w.lagging = now, false
+		return
+	}
+	if !w.lagging && now >= w.quickAt+health.Absence {
+		w.lagging = true
+		k.opt.Logger.Warn("a worker is slower than the rest of its crew", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host)
+		k.hostOf(w).blame(workerSlow, now)
+	}
+}
+
+func (w *worker) leads() bool {
+	return slices.ContainsFunc(w.Nodes, func(n mail.NodeReport) bool { return n.Role == mail.Leader })
+}
+
 // onlyLinkIsDead reports whether a link that has just been reported is dead, while its
 // shard is well.
 func (k *Keeper) onlyLinkIsDead(l mail.Link) bool {
@@ -58,7 +77,7 @@ func (k *Keeper) misplaced(s *slot) bool {
 // if there is no reason for one.
 func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	for _, w := range s.workers {
-		if w.has == 0 || len(w.cutOff) == 0 || k.beingRelieved(w) {
+		if w.has == 0 || len(w.cutOff) == 0 && !w.lagging || k.beingRelieved(w) {
 			continue
 		}
 		if slices.ContainsFunc(w.cutOff, s.storesOn) {
@@ -88,7 +107,8 @@ func (s *slot) storesOn(shard int) bool {
 
 // A moveBackoff spaces out moves, in case the fault lies with every host but the
 // keeper's. A slot has one for its own shards, which ends when a worker has claimed its
-// nodes. A crew has one for its peers' shards, since it is whoever leads that needs them.
+// nodes. A crew has one for the rest: its peers' shards, which whoever leads needs, and
+// its slow workers.
 type moveBackoff struct {
 	moves int // in a row
 	until time.Duration

@@ -28,6 +28,8 @@ type Summary struct {
 	Down     map[Cause]int `json:"down"`     // the other groups, by their chief cause
 	Troubled map[Cause]int `json:"troubled"` // nodes with an abnormal cause, whether or not their groups serve
 
+	Avoided []Avoided `json:"avoided,omitempty"`
+
 	Panicking int `json:"panicking"` // nodes in which a command has lately made the state machine panic
 
 	Nodes            map[mail.Role]int `json:"nodes"`
@@ -140,7 +142,7 @@ func (k *Keeper) Summary() Summary {
 		Keeper: k.opt.Name, Listed: len(k.groups) - 1, Launchers: len(k.fleet.byName), Totals: k.totals,
 		Ready: k.listed && k.active() && k.membership.shared != nil,
 		Nodes: map[mail.Role]int{Absent: 0, mail.Recovering: 0, mail.Follower: 0, mail.Candidate: 0, mail.Leader: 0},
-		Down:  map[Cause]int{}, Troubled: map[Cause]int{},
+		Down:  map[Cause]int{}, Troubled: map[Cause]int{}, Avoided: k.avoided(),
 	}
 	for i := range k.membership.buckets {
 		if k.membership.buckets[i].loop != nil {

@@ -32,6 +32,8 @@ type worker struct {
 	launcherDown bool          // its launcher does not answer
 	missed       bool          // it has been silent, and may be a zombie
 	cutOff       []int         // the shards that answer the keeper, and not it
+	quickAt      time.Duration // when it last was not slow, or had leaders to make it so
+	lagging      bool          // it has been slow for long since
 
 	has, runs   int          // nodes; see slot.settle
 	launchedFor launchReason // nothing, unless this keeper was expecting it
@@ -77,6 +79,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	}
 	k.release(s)
 	k.checkLinks(w)
+	k.checkSpeed(w)
 	if w == s.holder && w.Age > crashLoopAge {
 		s.failures, s.notBefore, w.missed = 0, 0, false
 	}

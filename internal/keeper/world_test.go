@@ -309,6 +309,7 @@ type fakeWorker struct {
 	nodes          []mail.NodeReport
 	paused         bool
 	links          []mail.Link
+	slow           bool
 	rollCall       uint64
 }
 
@@ -397,7 +398,7 @@ func (f *fakeWorker) describe() *mail.Report {
 	age, host := f.world.now()-f.born, strings.Replace(f.launcher, "launcher", "host", 1)
 	return &mail.Report{
 		Slot: f.Slot, Worker: f.name, Invocation: f.Invocation, Age: age, Life: f.world.lifetime - age,
-		Letters: uint64(age / ms), Nodes: slices.Clone(f.nodes), Host: host, Links: f.links, RollCall: f.rollCall,
+		Letters: uint64(age / ms), Nodes: slices.Clone(f.nodes), Host: host, Links: f.links, RollCall: f.rollCall, Slow: f.slow,
 	}
 }
 

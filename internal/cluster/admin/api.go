@@ -1,6 +1,10 @@
 package admin
 
-import "syscall"
+import (
+	"syscall"
+
+	"github.com/ferrybook/mayfly/internal/keeper"
+)
 
 // The words of the admin API. Times are Unix milliseconds.
 
@@ -12,6 +16,8 @@ type Routes struct {
 	Trouble string `json:"trouble,omitempty"`
 	// ShardTroubles has a sentence for each shard that refuses to serve, or whose disk is full or damaged.
 	ShardTroubles []string `json:"shard_troubles,omitempty"`
+	// Avoided lists the slow or failing parts that the cluster is working round.
+	Avoided []keeper.Avoided `json:"avoided,omitempty"`
 	// Unreachable names the keepers that did not answer. Until others stand in
 	// for them, the nodes of their routes are shown as absent.
 	Unreachable []string `json:"unreachable,omitempty"`

@@ -65,7 +65,7 @@ var counterHelp = map[string]string{
 	WorkersKilled:     "Workers killed by the hard timeout, at random or by a signal.",
 	WorkersCrashed:    "Workers that exited with an error.",
 	WorkersSilent:     "Workers replaced for their silence.",
-	WorkersMoved:      "Workers replaced because they could not reach a healthy shard.",
+	WorkersMoved:      "Workers replaced because they could not reach a healthy shard, or were slower than their crew.",
 	Zombies:           "Silent workers that woke, were fenced and left.",
 	LaunchesThrottled: "Launches that the platform refused.",
 	ServerRestarts:    "Restarts of shards, mailbox servers, launchers, keepers and gateways.",
@@ -74,7 +74,7 @@ var counterHelp = map[string]string{
 type series chan<- prometheus.Metric
 
 // add adds a counter if name ends as a counter's must, and otherwise a gauge.
-// label is nothing, or a name and its value.
+// label is the labels' names, and then their values.
 func (ch series) add(name, help string, value float64, label ...string) {
 	kind := prometheus.GaugeValue
 	if strings.HasSuffix(name, "_total") {
@@ -118,6 +118,9 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int) {
 	ch.add("routes_serving", "Routes with a leader whose writes commit.", float64(min(sum.Serving, sum.Listed)))
 	ch.add("workers_starting", "Workers launched and not yet heard from.", float64(sum.Starting))
 	ch.add("workers_queued", "Workers wanted and not yet launched.", float64(sum.Queued))
+	for _, a := range avoided(summaries) {
+		ch.add("avoided", "Slow or failing parts that the cluster is working round.", 1, "kind", "part", a.Kind, a.Part)
+	}
 	for role, n := range nodes {
 		ch.add("nodes", "Nodes of routes.", float64(n), "role", string(role))
 	}

@@ -45,6 +45,8 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	if !list.Serving {
 		view.Trouble = "the catalog of routes is not serving: " + list.Trouble
 	}
+	summaries, _ := s.summaries.get(ctx)
+	view.Avoided = avoided(summaries)
 	view.ShardTroubles = s.askShards(ctx)
 	delete(routes, group.Catalog.Number)
 	for _, n := range slices.Sorted(maps.Keys(routes)) {

@@ -42,6 +42,7 @@ func (v Routes) WriteTable(w io.Writer) error {
 		return err
 	}
 	down, warnings := v.troubles()
+	warnings = append(warnings, avoidedLines(v.Avoided)...)
 	if len(v.Unreachable) > 0 {
 		warnings = append(warnings, "no answer from "+strings.Join(v.Unreachable, ", "))
 	}
