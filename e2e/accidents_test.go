@@ -93,6 +93,36 @@ func TestVolumesThatAreMountedAfterARollingRebootAreBehind(t *testing.T) {
 	c.has("route-1", crowd.saved())
 }
 
+// The same, but the whole data folder is the volume. Every witness then goes back too, each to
+// the moment of its own reboot, and those that know the most start last.
+func TestDataFoldersThatAreMountedAfterARollingRebootAreBehind(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+	machines := s.foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	for i, m := range machines {
+		was := c.settled("route-1")
+		m.runsOn()
+		m.Kill()
+		check(t, os.Rename(m.Dir, m.Dir+".volume"))
+		check(t, m.Restart(deadline(t)))
+		c.refilled("route-1", was, fmt.Sprint("store-", i))
+		c.allSettled()
+	}
+	c.seatIsFree("route-1")
+	killAll(machines)
+
+	for i, m := range machines {
+		mountOver(t, m.Dir, m.Dir+".volume", m.Dir+".root")
+		check(t, m.BeginAgain())
+		if i == 2 {
+			c.says("it waits to hear from")
+		}
+	}
+	c.waitsForDisks("route-1")
+}
+
 func TestStaleFoldersUnderTheMountPointsAreBehind(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1")
@@ -207,6 +237,31 @@ func TestEmptyDataFoldersFoundNothing(t *testing.T) {
 	gateway.seatIsTaken("route-1")
 }
 
+// The first seed is broken, and another machine never comes.
+func TestAClusterIsFoundedWithoutEveryMachine(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 2", "mailboxes = 1")+"[[machines]]\nhosts = ['NET[6-7]']\nshards = 1\nlaunchers = 1\n")
+	c := s.begin(1)
+	c.says("no answer from")
+	if out, err := c.init(); err == nil {
+		t.Fatalf("one seed has founded a cluster: %s", out)
+	}
+	for i := 2; i < 6; i++ {
+		s.begin(i)
+	}
+	c.found()
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+
+	t.Log("the seed is mended, and takes its place")
+	s.begin(0)
+	c.allSettled()
+	c.keepDead("store-1")
+	c.keepDead("store-2")
+	check(t, c.admin("PUT", "/v1/routes/later", nil, nil))
+	crowd.audit()
+}
+
 func TestALoneMachineSaysThatItFoundsAndAClusterIDNeverDoes(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "0")
@@ -237,15 +292,15 @@ func TestThreeMachinesThatAreRolledBackAreBehind(t *testing.T) {
 	machines[4].runsOn()
 	killAll(machines)
 
-	// The good ones are up first. If they were late, the rest would go on from the best log.
-	machines[3], machines[4] = s.begin(3), s.begin(4)
-	machines[3].says("has not joined")
-	machines[4].says("has not joined")
+	t.Log("the three are up first, and wait for the others' word")
 	for i, m := range machines[:3] {
 		mountOver(t, m.Dir, m.Dir+".snapshot", m.Dir+".newer")
 		machines[i] = s.begin(i)
 	}
 	c := machines[0]
+	c.says("it waits to hear from")
+	s.begin(3)
+	s.begin(4)
 	c.waitsForDisks("route-1")
 	if trouble := c.route("route-1").Trouble; !strings.Contains(trouble, "3 of its 5 records") {
 		t.Errorf("the route says %q", trouble)

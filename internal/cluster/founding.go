@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/node/provision"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -15,36 +15,30 @@ import (
 // found creates the catalog's records, on the machine that drew the cluster's ID. Its card says
 // so until they exist, so a founding that is cut short goes on, and no other is ever begun.
 func (r *running) found(ctx context.Context) error {
-	const complainEvery = 10 * time.Second
-	complain := time.Now().Add(complainEvery)
-	for wait := 20 * time.Millisecond; ; wait = min(wait*5/4, 500*time.Millisecond) {
-		err := createCatalog(ctx, &r.shards)
+	// The first routes are placed on the shards that are up, so the others get a while to come.
+	const latecomers, complainEvery = 10 * time.Second, 10 * time.Second
+	copies := catalog.NewCopies(&r.shards)
+	for began := time.Now(); time.Since(began) < latecomers && ctx.Err() == nil; {
+		if len(copies.Down(ctx)) == 0 {
+			break
+		}
+	}
+	var complained time.Time
+	for {
+		err := provision.Found(ctx, &r.shards)
 		if err == nil {
 			r.founding = false
 			return r.apply()
 		}
-		if time.Now().After(complain) {
-			slog.Warn("the new cluster has no catalog yet", "cause", err)
-			complain = time.Now().Add(complainEvery)
-		}
-		select {
-		case <-ctx.Done():
+		if ctx.Err() != nil {
 			return nil
-		case <-time.After(wait):
 		}
+		if time.Since(complained) > complainEvery {
+			slog.Warn("the new cluster has no catalog yet", "cause", err)
+			complained = time.Now()
+		}
+		time.Sleep(200 * time.Millisecond)
 	}
-}
-
-func createCatalog(ctx context.Context, shards store.Shards) error {
-	inventories, err := provision.Inspect(ctx, shards, group.Catalog)
-	if err != nil {
-		return err
-	}
-	errs, err := provision.Create(ctx, shards, inventories[0])
-	if err != nil {
-		return err
-	}
-	return errs[0]
 }
 
 // latestShards is a [store.Shards] that follows changes to the cluster file.

@@ -24,8 +24,8 @@ type Gate func(context.Context, store.Store) (keep func(context.Context) error, 
 
 // await tries the gate until it is passed, or ctx is done.
 func (gate Gate) await(ctx context.Context, cfg Config, st store.Store) (keep func(context.Context) error, passed bool) {
-	complain := time.Now().Add(time.Second) // the machines that it needs may be just behind
-	for wait := 20 * time.Millisecond; ; wait = min(2*wait, time.Second) {
+	complain := time.Now().Add(3 * time.Second) // the machines that it needs may be just behind
+	for wait := 20 * time.Millisecond; ; wait = min(wait*3/2, 500*time.Millisecond) {
 		keep, err := gate(ctx, st)
 		if err == nil || ctx.Err() != nil {
 			return keep, err == nil

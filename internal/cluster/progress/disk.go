@@ -114,7 +114,7 @@ func (d *disk) admit(ctx context.Context) error {
 
 // call tells the shard's `up` of a history.
 func (d *disk) call(ctx context.Context, path string, h History, answer any) error {
-	ctx, cancel := context.WithTimeout(ctx, coldPatience+3*askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 3*askTimeout)
 	defer cancel()
 	err := d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, report{d.cfg.Number: h}, answer)
 	if problem, ok := errors.AsType[*httpjson.Problem](err); ok {

@@ -30,7 +30,7 @@ const (
 
 const (
 	askTimeout = time.Second
-	// coldPatience is how long a cluster that has just started waits for every seed's word.
+	// coldPatience is how long a cluster that has just started waits for a seed that it can do without.
 	coldPatience = 3 * time.Second
 )
 
@@ -58,6 +58,8 @@ type Config struct {
 	Folder   *datadir.Folder
 	// Cold says that the machine was last in another instance, so seeds may still be starting.
 	Cold bool
+	// NeedsEverySeed says that every route has a record on each, and so waits for it after a stop.
+	NeedsEverySeed bool
 	// Trusted says that an operator vouches for the disks that are ahead.
 	Trusted bool
 }
@@ -154,7 +156,12 @@ func (m *Mirror) recall(asked report) report {
 // remember takes the word of shards that have been let in. A new run is saved before it returns.
 func (m *Mirror) remember(r report) error {
 	m.mu.Lock()
-	maps.Copy(m.remembered, r)
+	for number, h := range r {
+		if was := m.remembered[number].latest(); was.Count > 0 && h.index(was.Boot) < 0 && !h.reaches(was) {
+			slog.Error("a shard serves without a run that this machine remembers: either its disk is behind, or this data folder is from a copy", "shard", number, "count", was.Count)
+		}
+		m.remembered[number] = h
+	}
 	m.unsaved = true
 	m.mu.Unlock()
 	if !r.beginsARun() {
@@ -178,18 +185,21 @@ func (m *Mirror) count(ctx context.Context, r report) error {
 	m.mu.Lock()
 	maps.Copy(m.unsent, r)
 	m.mu.Unlock()
-	if err := m.remember(r); err != nil || !r.beginsARun() {
-		return err
+	unsaved := m.remember(r)
+	if !r.beginsARun() {
+		return nil
 	}
-	answers, silent := m.askSeeds(ctx, mirrorPath, r)
-	return needASeed(answers, silent)
+	switch answers, silent := m.askSeeds(ctx, mirrorPath, r); {
+	case len(answers) > 0:
+		return nil
+	case len(silent) > 0:
+		return errSilent(silent)
+	}
+	return unsaved // a lone machine is its own witness
 }
 
-func needASeed(answers map[string]report, silent []string) error {
-	if len(answers) == 0 && len(silent) > 0 {
-		return fmt.Errorf("none of %v says how far the shard has come", silent)
-	}
-	return nil
+func errSilent(seeds []string) error {
+	return fmt.Errorf("it waits to hear from %v how far the shard has come", seeds)
 }
 
 // judge judges the disk of the one shard in a report.
@@ -199,11 +209,8 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	}
 	number := slices.Collect(maps.Keys(r))[0]
 	answers, silent := m.askSeeds(ctx, recallPath, report{number: nil})
-	for len(silent) > 0 && m.cfg.Cold && time.Since(m.started) < coldPatience && sleep(ctx, askTimeout/10) {
-		answers, silent = m.askSeeds(ctx, recallPath, report{number: nil})
-	}
-	if err := needASeed(answers, silent); err != nil {
-		return Verdict{}, err
+	if len(silent) > 0 && (len(answers) == 0 || m.awaitsEverySeed(r[number])) {
+		return Verdict{}, errSilent(silent)
 	}
 
 	alone := len(answers) == 0
@@ -221,6 +228,12 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	defer m.mu.Unlock()
 	m.ahead[number] = true
 	return Judge(r[number], witnesses, 2*len(m.ahead) > len(m.cfg.Topology().Servers[topology.Store]))
+}
+
+// awaitsEverySeed reports whether a disk is not to be judged on the word of only some seeds. After
+// a stop, those that start last may be the only ones that have not gone back in time.
+func (m *Mirror) awaitsEverySeed(disk History) bool {
+	return m.cfg.Cold && disk.heldRecords() && (m.cfg.NeedsEverySeed || time.Since(m.started) < coldPatience)
 }
 
 // askSeeds calls the other seeds at once. It returns their answers by host, and the hosts that gave none.

@@ -47,6 +47,7 @@ type Record struct {
 	Condition Condition
 
 	snapshotLost bool
+	trust        bool // it is to be initialized as trusted
 }
 
 func (r Record) lost() bool { return r.Condition != Intact && r.Condition != Unreachable }
@@ -82,7 +83,7 @@ func (inv Inventory) Stopped() bool { return inv.Count(Empty, Behind, Damaged) >
 // new, whatever else says so.
 func (inv Inventory) Used() bool {
 	return slices.ContainsFunc(inv.Records, func(r Record) bool {
-		return r.Condition == Damaged || r.Last > 0 || r.Condition == Intact && r.Joined != wal.Provisioned
+		return r.Condition == Damaged || r.Last > 0 || r.Condition == Intact && r.Term > 0 && r.Joined != wal.Provisioned
 	})
 }
 
@@ -171,6 +172,20 @@ func (p Provisioner) Create(inv Inventory, done func(error)) {
 	p.initialize(inv, 0, done)
 }
 
+// Found is Create for the catalog, which cannot be placed on other shards, and so does without
+// a minority of its own. Suspects would wait for those, so the rest begin as trusted: a record of a
+// group that has never run holds all that its node has promised. The others refill when they come.
+func (p Provisioner) Found(inv Inventory, done func(error)) {
+	absent := inv.Count(Unreachable)
+	if absent > 0 && absent < inv.Group.Quorum() {
+		inv.Records = slices.DeleteFunc(slices.Clone(inv.Records), func(r Record) bool { return r.Condition == Unreachable })
+		for i := range inv.Records {
+			inv.Records[i].trust = true
+		}
+	}
+	p.Create(inv, done)
+}
+
 // AcceptLoss lets a group that has stopped go on from the best log that is left, or
 // from nothing. It does nothing to any other group. After an error the caller
 // starts again from Inspect.
@@ -238,15 +253,15 @@ func (p Provisioner) initializeRecord(g group.Group, seen Record, term uint64, d
 			end(store.ErrRestarted) // this may be another disk than the one inspected
 		default:
 			a.Claim = c
-			markProvisioned(a, term, seen.snapshotLost, end)
+			markProvisioned(a, term, seen, end)
 		}
 	})
 }
 
-func markProvisioned(a *record.Access, term uint64, snapshotLost bool, end func(error)) {
+func markProvisioned(a *record.Access, term uint64, seen Record, end func(error)) {
 	wal.Load(a, a.Self, func(r wal.Record, err error) {
 		found := condition(r.View, err)
-		if found == Intact && snapshotLost {
+		if found == Intact && seen.snapshotLost {
 			found = Damaged
 		}
 		switch {
@@ -265,7 +280,11 @@ func markProvisioned(a *record.Access, term uint64, snapshotLost bool, end func(
 		if found == Damaged {
 			log.Abandon()
 		}
-		log.Join(wal.Provisioned, max(term, r.Term))
+		epoch := wal.Provisioned
+		if seen.trust {
+			epoch = r.Epoch()
+		}
+		log.Join(epoch, max(term, r.Term))
 		a.Loop.After(store.Timeout, func() { end(errTimeout) })
 	})
 }

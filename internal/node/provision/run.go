@@ -25,6 +25,17 @@ func Create(ctx context.Context, shards store.Shards, groups ...Inventory) ([]er
 	return each(ctx, shards, groups, Provisioner.Create)
 }
 
+// Found inspects the catalog's records, and is then [Provisioner.Found].
+func Found(ctx context.Context, shards store.Shards) error {
+	errs, err := each(ctx, shards, []group.Group{group.Catalog}, func(p Provisioner, g group.Group, done func(error)) {
+		p.Inspect(g, func(inv Inventory) { p.Found(inv, done) })
+	})
+	if err != nil {
+		return err
+	}
+	return errs[0]
+}
+
 // AcceptLoss is [Provisioner.AcceptLoss].
 func AcceptLoss(ctx context.Context, shards store.Shards, groups ...Inventory) ([]error, error) {
 	return each(ctx, shards, groups, Provisioner.AcceptLoss)

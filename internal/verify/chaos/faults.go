@@ -61,6 +61,7 @@ var faults = append([]fault{
 
 	{"swap-shards", "safety operator", "two shards' folders are swapped across a restart, and then put back", swapShards},
 	{"unmount-shards", "safety operator", "most shards' volumes are missing across a restart, and then put back", unmountShards},
+	{"stale-volumes", "safety operator", "every shard comes back with an older disk, and then with the right one", staleVolumes},
 	{"run-a-copy", "safety operator", "a copy of the data folder runs beside the cluster, on the same mailbox servers", runACopy},
 	{"back-up", "safety operator", "a backup is taken under load, and restored beside the cluster likewise", backUp},
 

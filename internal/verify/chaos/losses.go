@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/verify/check"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
@@ -46,10 +47,7 @@ func unmountShards(t *trial) {
 	}
 	t.do(t.own.BeginAgain)
 	t.struck = t.load.Elapsed()
-	reported := t.until(4*promised, func(ctx context.Context) bool {
-		var view admin.Losses
-		return t.target.Ask(ctx, "GET", "/v1/losses", nil, &view) == nil && len(view.Unreachable) == 0 && len(view.Losses) > 0
-	})
+	reported := t.lossIsReported()
 	if !reported && t.stops(ids(shards)) {
 		t.fail(check.Saved, "%v are empty, and no loss is reported", ids(shards))
 	}
@@ -60,6 +58,56 @@ func unmountShards(t *trial) {
 
 	t.offline(shards, mount)
 	t.recovers(0)
+}
+
+// staleVolumes runs every shard on a copy of its disk from some seconds before. A route that
+// went on from those would give answers that the checker refuses.
+func staleVolumes(t *trial) {
+	shards := t.disks()
+	if t.err != nil {
+		return
+	}
+	other := func(dir string) string { return dir + ".other" }
+	stale := map[string]bool{}
+	exchange := func(dir string) error {
+		stale[dir] = !stale[dir]
+		return errors.Join(os.Rename(dir, dir+".swap"), os.Rename(other(dir), dir), os.Rename(dir+".swap", other(dir)))
+	}
+	defer func() { // the disks go back even if the run is cut short
+		for _, s := range shards {
+			if stale[s.DataDir] {
+				t.own.Kill()
+				exchange(s.DataDir)
+			}
+			os.RemoveAll(other(s.DataDir))
+		}
+	}()
+
+	for _, s := range shards {
+		t.pause([]string{s.ID})
+		t.sleep(100 * time.Millisecond) // for system calls to finish
+		t.do(func() error { return os.CopyFS(other(s.DataDir), os.DirFS(s.DataDir)) })
+		t.heal()
+	}
+	t.sleep(3 * progress.CountEvery) // less than that cannot be told
+
+	t.offline(shards, exchange)
+	t.heal()
+	if !t.lossIsReported() {
+		t.fail(check.Saved, "every disk is an old one, and no loss is reported")
+	}
+	t.struck = t.load.Elapsed()
+	t.lasting(t.Outage)
+	t.offline(shards, exchange)
+	t.recovers(0)
+}
+
+// lossIsReported waits until the cluster says that some route has stopped for its disks.
+func (t *trial) lossIsReported() bool {
+	return t.until(4*promised, func(ctx context.Context) bool {
+		var view admin.Losses
+		return t.target.Ask(ctx, "GET", "/v1/losses", nil, &view) == nil && len(view.Unreachable) == 0 && len(view.Losses) > 0
+	})
 }
 
 // stops reports whether some route has a majority of its records on the shards.
