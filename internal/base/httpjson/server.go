@@ -28,6 +28,16 @@ func Serve(ctx context.Context, addr string, s auth.Security, mux *http.ServeMux
 	return ServeUnguarded(ctx, addr, s, Guard(s, mux))
 }
 
+// ServeFleet is Serve for a port to which every machine of a large cluster stays connected.
+func ServeFleet(ctx context.Context, addr string, s auth.Security, mux *http.ServeMux) error {
+	Profile(mux)
+	l, err := s.Listen(addr)
+	if err != nil {
+		return err
+	}
+	return serve(ctx, l, listener.Data(), s, Guard(s, mux))
+}
+
 // ServeUnguarded is Serve for a handler that calls [Guard] itself, because some
 // of its paths are open to all.
 func ServeUnguarded(ctx context.Context, addr string, s auth.Security, h http.Handler) error {
