@@ -149,14 +149,14 @@ func (m *machine) identifyTable(ctx context.Context) error {
 // newMember returns this machine's part in agreeing on the cluster and its instance.
 func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Member {
 	return instance.New(instance.Config{
-		Self: m.self, Topology: m.topology, Control: control, Unconfirmed: m.hasNewShards(), Last: m.lastInstance,
+		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance,
 		State: instance.State{Cluster: m.cluster, Stamped: m.stamped, NodesPerWorker: m.NodesPerWorker},
 		Remember: func(ctx context.Context, cluster string, drawn bool) error {
 			m.cluster, m.founding = cluster, drawn
 			if err := m.checkStores(ctx, datadir.Card{}); err != nil {
 				return err
 			}
-			if err := m.folder.WriteCard(m.waitingCard()); err != nil {
+			if err := m.folder.WriteCard(m.card()); err != nil {
 				return err
 			}
 			if drawn {
@@ -167,30 +167,10 @@ func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Membe
 	})
 }
 
-// hasNewShards reports whether the cluster file gives this machine a shard that it has not run.
-func (m *machine) hasNewShards() bool {
-	card, _ := datadir.ReadCard(m.Data) // a new folder has none
-	isNew := func(n int) bool {
-		return card.LastInstance == "" || n >= len(card.ShardHosts) || card.ShardHosts[n] != m.self
-	}
-	return slices.ContainsFunc(m.topology.ShardsOn(m.self), isNew)
-}
-
-// waitingCard returns the card of a machine that is in no instance. The seeds may yet
-// refuse its cluster file, so the card keeps the shards that it had.
-func (m *machine) waitingCard() datadir.Card {
-	card := m.card()
-	if !card.Alone {
-		last, _ := datadir.ReadCard(m.Data) // a new folder has none
-		card.ShardHosts, card.Stores = last.ShardHosts, last.Stores
-	}
-	return card
-}
-
 // writeCard brings the card up to date. A full disk must not keep the servers from starting, and
 // only library clients and backups need the news. The end of a founding is never left unsaid.
-func (m *machine) writeCard(card datadir.Card) error {
-	err := m.folder.WriteCard(card)
+func (m *machine) writeCard() error {
+	err := m.folder.WriteCard(m.card())
 	if !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
@@ -214,7 +194,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	var err error
 	switch {
 	case m.cluster != "":
-		err = m.writeCard(m.waitingCard())
+		err = m.writeCard()
 	case m.File == "":
 		_, err = member.Found(ctx) // a lone machine on a new folder needs no second command
 	}

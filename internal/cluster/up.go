@@ -249,7 +249,7 @@ func (r *running) apply() error {
 		}
 		specs = append(specs, spec)
 	}
-	if err := r.writeCard(r.card()); err != nil {
+	if err := r.writeCard(); err != nil {
 		return err
 	}
 	r.agent.SetChildren(children)

@@ -55,7 +55,7 @@ func Take(ctx context.Context, data, into string, o Options) (m Manifest, err er
 	} else if err != nil {
 		return m, err
 	}
-	if len(card.ShardHosts) == 0 {
+	if card.LastInstance == "" {
 		return m, fmt.Errorf("the machine of %s has never joined its cluster", data)
 	}
 	if err := checkOutside(into, data); err != nil {

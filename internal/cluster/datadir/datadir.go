@@ -154,17 +154,5 @@ func (f *Folder) WriteCard(card Card) error {
 // Write replaces a file, for its owner's eyes only. A crash leaves the old one
 // or the new.
 func (f *Folder) Write(name string, data []byte) error {
-	path := filepath.Join(f.dir.Name(), name)
-	tmp, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = tmp.Write(data)
-	if err := errors.Join(err, tmp.Sync(), tmp.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(tmp.Name(), path); err != nil {
-		return err
-	}
-	return f.dir.Sync()
+	return stamp.WriteFile(f.dir.Name(), name, data)
 }

@@ -71,7 +71,7 @@ func TestWhichInstance(t *testing.T) {
 		{"the others wait for it", 2, "ours", "- ours ours ours -", "s1 has yet to start"},
 		{"a minority waits", 0, "ours", "ours ours - - -", "no answer from"},
 		{"other clusters make no majority", 0, "ours", "ours ours theirs/x1 theirs/x1 new", "belongs to cluster ours, and that of s2 to cluster theirs"},
-		{"one seed is enough to join", 0, "ours", "ours - - - ours/x1", "x1"},
+		{"one seed is enough for a machine without shards", 0, "ours", "ours - - - ours/x1", "x1"},
 		{"seeds settle on the oldest", 0, "ours/y2", "ours/y2 ours/y2 ours/y2 ours/x1 -", "x1"},
 		{"and it stays", 3, "ours/x1", "ours/y2 ours/y2 ours/y2 ours/x1 -", "x1"},
 		{"silence ends nothing", -1, "ours/x1", "- - - - -", "x1"},
@@ -349,13 +349,13 @@ func TestAMachineThatHasBeenReplacedLeaves(t *testing.T) {
 	old.staysOut("does not lead to this machine")
 }
 
-func TestAMachineNeedsAMajorityForAShardThatItHasNotRun(t *testing.T) {
+func TestAMachineNeedsAMajorityForItsShards(t *testing.T) {
 	p := pollOf(-1, "ours", "ours/x1 ours/x1 - - -")
-	p.unconfirmed = true
+	p.hasShards = true
 	if got, err := p.instance(State{}); err == nil {
 		t.Errorf("a new machine has joined %+v on the word of two seeds", got)
 	}
-	p.unconfirmed, p.disowned = false, 1
+	p.hasShards, p.disowned = false, 1
 	if got, err := p.instance(State{}); err == nil {
 		t.Errorf("a machine that may have been replaced has joined %+v on the word of two seeds", got)
 	}

@@ -43,8 +43,6 @@ type Config struct {
 	Topology topology.Topology
 	State    State // with no instance
 	Control  *httpjson.Client
-	// Unconfirmed says that Topology gives this machine a shard that it has not run before.
-	Unconfirmed bool
 	// Last is the instance that the machine was last in, if any.
 	Last string
 	// Remember stores the cluster's ID, once it has been learned or drawn, or
@@ -100,7 +98,6 @@ func (m *Member) ConfirmShards(ctx context.Context) error {
 		return nil
 	}
 	p := m.pollFor(ctx, t.Seeds(), wanted)
-	p.unconfirmed = true
 	if err := p.confirmation(); err != nil {
 		return err
 	}
@@ -135,14 +132,12 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 	for wait := joinEvery; ctx.Err() == nil; {
 		own, t := m.snapshot()
 		if own.Instance != "" {
-			m.cfg.Unconfirmed = false
 			return own, nil
 		}
 		p := m.poll(ctx, t.Seeds())
 		if p.answered() < p.majority() {
 			quorateSince = time.Now()
 		}
-		p.unconfirmed = m.cfg.Unconfirmed
 		p.impatient = time.Since(quorateSince) > drawAfter
 
 		var cause error
@@ -292,7 +287,7 @@ func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards [
 		err   error
 	}
 	replies := make(chan reply, len(seeds))
-	p := poll{own: own, answers: make([]*State, len(seeds))}
+	p := poll{own: own, hasShards: len(shards) > 0, answers: make([]*State, len(seeds))}
 	for rank, seed := range seeds {
 		p.seeds = append(p.seeds, seed.Host)
 		go func() {

@@ -54,8 +54,8 @@ type poll struct {
 	// disputes has the objections of the seeds whose files give one of this machine's
 	// shards to another.
 	disputes []string
-	// unconfirmed says that no majority of the seeds has ever agreed to its shards.
-	unconfirmed bool
+	// hasShards says that this machine would run some.
+	hasShards bool
 	// impatient says that a seed of lower rank has had time to draw an instance.
 	impatient bool
 }
@@ -80,10 +80,10 @@ func (p poll) rejection() error {
 }
 
 // confirmation returns an error unless a machine that is starting may run its shards.
-// One that has run them before does without a majority, as long as no seed objects.
+// One that has none does without a majority, as long as no seed objects.
 func (p poll) confirmation() error {
 	objected := p.disowned+len(p.disputes) > 0
-	if p.answered() >= p.majority() || !p.unconfirmed && !objected {
+	if p.answered() >= p.majority() || !p.hasShards && !objected {
 		return nil
 	}
 	return p.whyUnanswered()

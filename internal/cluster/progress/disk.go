@@ -171,11 +171,10 @@ func (d *disk) keepCounting(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	beginToAsk := sync.OnceFunc(func() { go d.awaitWhole(ctx) })
-	var counted time.Time
-	for ctx.Err() == nil {
+	for due := time.Now(); ctx.Err() == nil; {
 		began := time.Now()
 		refilled := d.refilled(ctx)
-		pause := max(refillPoll, 10*time.Since(began)) // so that looking takes a tenth of the time at most
+		pause := max(refillPoll, 10*time.Since(began)) // so that a slow store is not kept busy with looking
 		switch {
 		case len(refilled) == 0:
 		case len(d.history) == 1: // the shard has never had another disk, so it owes nothing
@@ -183,8 +182,8 @@ func (d *disk) keepCounting(ctx context.Context) error {
 		default:
 			beginToAsk()
 		}
-		if len(refilled) > 0 || time.Since(counted) >= CountEvery {
-			counted = time.Now()
+		if len(refilled) > 0 || !began.Before(due) {
+			due = began.Add(CountEvery)
 			switch err := d.count(ctx, refilled); {
 			case errors.Is(err, store.ErrFenced):
 				return ErrInUse
@@ -193,9 +192,9 @@ func (d *disk) keepCounting(ctx context.Context) error {
 			}
 		}
 		if !d.history.last().Partial {
-			pause = CountEvery
+			pause = time.Until(due)
 		}
-		sleep(ctx, min(pause, CountEvery))
+		sleep(ctx, pause)
 	}
 	return nil
 }

@@ -58,15 +58,15 @@ func (s Stamp) ApplyToFolder(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return replace(dir, File, s.encodeTwice())
+	return s.Replace(dir)
 }
 
-// Replace stamps a folder whose stamp is damaged or missing, and whose records have been removed.
-func (s Stamp) Replace(dir string) error { return replace(dir, File, s.encodeTwice()) }
+// Replace stamps a folder that has no records, whatever it had for a stamp.
+func (s Stamp) Replace(dir string) error { return WriteFile(dir, File, s.encodeTwice()) }
 
-// replace writes a file durably. A crash leaves the old one or the new.
-func replace(dir, name string, data []byte) error {
-	file, err := os.OpenFile(filepath.Join(dir, unfinished), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+// WriteFile replaces a file durably, for its owner's eyes only. A crash leaves the old one or the new.
+func WriteFile(dir, name string, data []byte) error {
+	file, err := os.OpenFile(filepath.Join(dir, name+".new"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

@@ -296,8 +296,8 @@ var guards = []guard{
 	},
 	{
 		name:  "a new shard needs most of the seeds",
-		edits: []edit{{"internal/cluster/instance/rule.go", "!p.unconfirmed && !objected", "!objected"}},
-		test:  test{"internal/cluster/instance", "TestAMachineNeedsAMajorityForAShardThatItHasNotRun"},
+		edits: []edit{{"internal/cluster/instance/rule.go", "!p.hasShards && !objected", "!objected"}},
+		test:  test{"internal/cluster/instance", "TestAMachineNeedsAMajorityForItsShards"},
 	},
 	{
 		name:  "a multi-write that PostgreSQL fails is not acknowledged",
