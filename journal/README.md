@@ -35,6 +35,7 @@ why one won, and what we got wrong. Start with the first.
 | [dynamodb.md](dynamodb.md) | why a transaction is not a fence; throttling |
 | [formats.md](formats.md) | pinning every format; a filter of our own |
 | [deployment.md](deployment.md) | one cluster file, one secret |
+| [behind.md](behind.md) | finding out a disk that is behind, by a counter; `mayfly init`; what that replaced |
 | [identity.md](identity.md) | telling a cluster from its own copy; backups |
 | [scale.md](scale.md) | what broke at each size |
 | [simulator.md](simulator.md) | what the simulator can and cannot show |

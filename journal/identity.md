@@ -47,7 +47,8 @@ checksum and the shards' hosts.
 - *A copy of the folder on the same database is harmless.* No answer is wrong, but a trial's bookings are real, and two sets of workers fence each other.
   Hence the shards' lease.
 
-An independent check then found more: see [slips.md](slips.md).
+An independent check then found more: see [slips.md](slips.md). A counter and `mayfly init` have since replaced the note, the lease and the first seed's guess, and seeds
+now go back to an instance that others are still in: see [behind.md](behind.md).
 
 ## Backups
 

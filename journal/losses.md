@@ -22,7 +22,7 @@ read. Without that last check, one that is paused at the wrong moment fills thre
 
 A cluster has no catalog to ask about its catalog. So its founding is noted in every machine's data folder and on every shard, and it is
 founded only when all shards, and all machines with shards or keepers, say that they know nothing. If every folder and every disk is new, it is
-a new cluster, and no program could say otherwise.
+a new cluster, and no program could say otherwise. That is why it now [takes `mayfly init`](behind.md), and nothing else.
 
 From an empty folder to `Ready`, three runs each, on a 32-core VM with a load of about 40 from other work:
 

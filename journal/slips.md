@@ -2,7 +2,7 @@
 
 **Problem.** Someone who had not written the code took the finished defences, and made new mistakes from the runbook while recording
 every answer. Nine got through. Four lost acknowledged writes in silence, and one sent a trial's bookings to the real databases.
-The options below were weighed by argument, and only the winners were built.
+The options below were weighed by argument, and only the winners were built. Those for copies with one ID, and for disks that turn up, have since [given way to a counter](behind.md).
 
 ## Two machines with one shard
 
