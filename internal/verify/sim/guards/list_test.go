@@ -742,12 +742,8 @@ var guards = []guard{
 		story: "creation held up until a loss",
 	},
 	{
-		name: "after an accepted loss, the empty records still rejoin",
-		edits: []edit{{"internal/node/provision/provision.go", "log.Join(wal.Provisioned, max(term, r.Term))", `epoch := wal.Provisioned
-			if term >= termMargin {
-				epoch = log.Head().Epoch(a.Claim.Boot)
-			}
-			log.Join(epoch, max(term, r.Term))`}},
+		name:  "after an accepted loss, the empty records still rejoin",
+		edits: []edit{{"internal/node/provision/provision.go", "if seen.trust {", "if seen.trust || term >= termMargin {"}},
 		story: "accepted loss keeps the logs that are left",
 	},
 	{
