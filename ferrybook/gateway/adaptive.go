@@ -23,6 +23,9 @@ const (
 
 	// Calls surge when they come so many times faster than usual.
 	surge = 1.6
+	// A steep surge shows sooner in the backlog than in the waits: it is so many times
+	// what can be answered in the time aimed at.
+	steepBacklog = 5
 	// Without a surge, waits must have risen for so many periods, and to this length.
 	patientPeriods = 3
 	patientWait    = 500 * time.Millisecond
@@ -56,7 +59,7 @@ type adaptiveLimit struct {
 
 	usual      float64       // calls offered a second, of late and without overload
 	throughput float64       // calls answered a second, of late
-	aim        time.Duration // the target, or twice the wait that is no queue of ours
+	aim        time.Duration // the target, or half as much again as the wait that is no queue of ours
 	level      time.Duration // the last period's wait
 	rises      int           // periods in a row whose wait has risen
 }
@@ -139,7 +142,7 @@ func (l *adaptiveLimit) judgeWindow(now time.Time) {
 		// A change shows only a wait later, so each window corrects a part of the error.
 		quota *= min(math.Sqrt(room/l.inFlight(quota)), 1.2)
 		l.storeQuota(max(min(quota, room), leastQuota))
-	case l.overloaded(offered, answered):
+	case l.overloaded(offered, answered, room):
 		quota = max(room, 1)
 		for quota > 1 && l.inFlight(quota) > room {
 			quota *= 0.8
@@ -154,12 +157,15 @@ func (l *adaptiveLimit) judgeWindow(now time.Time) {
 // overloaded reports whether a queue is growing. After a surge that is believed at once,
 // since every moment of doubt admits calls that will wait long. Otherwise it looks just
 // like a store that is getting slower, except that it does not stop.
-func (l *adaptiveLimit) overloaded(offered, answered float64) bool {
-	wait := l.window.wait
-	if wait < 2*l.aim || offered <= answered {
+func (l *adaptiveLimit) overloaded(offered, answered, room float64) bool {
+	slow := l.window.wait > 2*l.aim
+	switch {
+	case offered <= answered:
 		return false
+	case offered > surge*l.usual:
+		return slow || l.inFlight(math.Inf(1)) > steepBacklog*room
 	}
-	return offered > surge*l.usual || l.rises >= patientPeriods && wait > patientWait
+	return slow && l.rises >= patientPeriods && l.window.wait > patientWait
 }
 
 // inFlight returns how many calls the routes that answer have in flight. What one has
@@ -182,9 +188,9 @@ func (l *adaptiveLimit) judgePeriod(now time.Time) {
 	// A wait that stays level is no queue of ours, unless it is the quota that holds it so.
 	switch held := l.shedding() && p.wait < l.aim*5/4; {
 	case held:
-		l.aim = max(target, l.aim*9/10) // the queue would hide it, if the store had recovered
+		l.aim = max(target, l.aim*4/5) // the queue would hide it, if the store had recovered
 	case change.Abs() < tolerance:
-		l.aim = max(target, 2*p.wait)
+		l.aim = max(target, p.wait*3/2)
 	}
 	if float64(p.refused) < calmShare*float64(p.offered) {
 		l.storeQuota(0)
