@@ -5,7 +5,7 @@
 // out from the route's outcome and the request alone, so a retry gets the same
 // bytes from any gateway, and any number of them can run or die.
 //
-// A request passes through server.go (its connection), http1.go or http2.go,
+// A request passes through server.go (its connection), plain.go, http1.go or http2.go,
 // exchange.go (its token), call.go (what it asks for), limiter.go and adaptive.go (whether
 // there is room), gateway.go or log.go (the route's outcome) and reply.go.
 package gateway

@@ -17,6 +17,7 @@ type reply struct {
 	status int
 	allow  string
 	json   []byte
+	wire   []byte // all of it, as plain HTTP/1.1
 }
 
 // An answer is written and sent in one go, so a few warm buffers serve all the

@@ -24,8 +24,8 @@ const (
 
 // Serve answers HTTP/1.1 and HTTP/2 until ctx is done, and closes the listeners.
 //
-// HTTP/2 has a fast path, which takes much less CPU time than
-// net/http does (journal/gateway.md). HTTP/1.1 is net/http's.
+// HTTP/2 and plain HTTP/1.1 requests have fast paths, which take much less CPU time than
+// net/http does (journal/gateway.md). Everything else is net/http's.
 func (g *Gateway) Serve(ctx context.Context, listeners ...net.Listener) {
 	var accepting sync.WaitGroup
 	for _, l := range listeners {
@@ -60,7 +60,10 @@ func (g *Gateway) serveConn(ctx context.Context, c *conn) {
 		g.serveHTTP2(ctx, c)
 		return
 	}
-	g.serveHTTP1(c)
+	more := g.servePlain(c)
+	if more {
+		g.serveHTTP1(c)
+	}
 }
 
 // drain gives the calls in flight a moment to end, and hangs up on everyone.
@@ -90,7 +93,7 @@ func (g *Gateway) newConn(accepted net.Conn, ticket *listener.Ticket) *conn {
 
 // greet needs no deadline, because an unauthenticated connection's ticket has one.
 func (c *conn) greet() error {
-	buffer := make([]byte, 2<<10)
+	buffer := make([]byte, plainBuffer)
 	n, err := io.ReadAtLeast(c.Conn, buffer, len(http2Greeting))
 	c.ahead = buffer[:n]
 	return err
