@@ -21,8 +21,8 @@ why one won, and what we got wrong. Start with the first.
 | [losses.md](losses.md) | why empty disks never make a new route; accepting a loss; copies of the catalog; damaged shards |
 | [slips.md](slips.md) | the second round of mistakes: twin shards, copies with one ID, disks that turn up, and numbers that are used twice |
 | [ledger.md](ledger.md) | how seats and answers are laid out |
-| [gateway.md](gateway.md) | HTTP/2 as the fast path; overload |
-| [overload.md](overload.md) | shedding by queue delay, for each worker |
+| [gateway.md](gateway.md) | HTTP/2 as the fast path; why our HTTP/1.1 parser stays |
+| [overload.md](overload.md) | shedding by queue delay, with a quota for each route |
 | [shared-reads.md](shared-reads.md) | identical reads go as one, and what they wait for |
 | [strangers.md](strangers.md) | the limits of every port; HTTP/2 floods |
 | [table-bytes.md](table-bytes.md) | one copy of a booking: receipts that point into the history, and answers that quote it |

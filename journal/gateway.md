@@ -19,7 +19,7 @@ another process, to a gateway whose routes are canned. CPU time a request over H
 | allocations | 29, 2.6 kB | 10, 0.4 kB |
 
 I expected JSON to matter. It is 3% of a profile. The costs are system calls (36%), net/http's extra goroutine for each
-request, and above all the scheduler waking idle cores for tiny jobs. So HTTP/1.1 goes to fasthttp,
+request, and above all the scheduler waking idle cores for tiny jobs. So HTTP/1.1 went to fasthttp (which has since [gone](#one-general-server-and-the-parser-stays)),
 and a gateway sets its own `GOMAXPROCS` just above what it uses. A fixed 2 would have
 capped the default single gateway.
 
@@ -75,11 +75,35 @@ each, with 14 of the host's cores busy:
 Of the memory, 40 MB is a smaller ballast. An event loop of our own on epoll would save a wake-up and an empty read for each request, perhaps a twentieth more
 (a guess from the profile), and would not serve TLS. It was not built.
 
-`up` starts a gateway for each 500 routes, so that each fits on one core. Only the first is at `--listen`. Sharing that port with `SO_REUSEPORT` was
-turned down: a second cluster could then bind it too, without an error, and a paused gateway would keep its share of new connections.
+`up` starts a gateway for each 500 routes, so that each fits on one core. They share `--listen` by `SO_REUSEPORT`, and each has a port of its own too.
+That was turned down at first, but a client that knew one address then put the whole peak on one process. A second cluster cannot join the port by
+mistake, since `up` first tries it without the option. A paused gateway does keep its share of new connections. One listener that `up` handed to
+each would avoid that, but would hang callers while all are dead; it was not built.
 
 **The Go client** probes a host for cleartext HTTP/2 in the background, once it has had an answer from it. Trying HTTP/2 on a real call would be
 simpler, but behind a proxy that call would fail after being sent, and a write would be in doubt for nothing.
+
+## One general server, and the parser stays
+
+fasthttp parsed a dripped request again after every read, and cannot stream an answer. So net/http now has all that the two fast paths do not take.
+It refuses malformed requests in plain text and has no hook for that, so the connection swaps in a problem document. The load generator still uses fasthttp's client.
+
+plain.go was to stay only if it saved a twentieth of the cluster's cores. On a quiet 32-core AMD EPYC VM, three alternate runs each of
+
+    mayfly bench --routes 2000 --rate 40000 --nodes-per-worker 667 --lifetime 2m --warmup 10s --duration 90s --http 1
+
+| | cluster's cores | gateways' cores | their memory | write p50 | write p99 |
+|---|---|---|---|---|---|
+| with plain.go | 18.7, 19.0, 19.0 | 4.9 to 5.1 | 0.4 GB | 31 to 33 ms | 82, 85 and 134\* ms |
+| net/http alone | 21.1, 21.2, 21.5 | 7.9 to 8.0 | 1.0 GB | 45 to 65 ms | 277\*, 289\* and 373\* ms |
+
+\* Invalid, since the generator was late by 17 to 47 ms at p99. Without the parser it also ran out of connections, and sent 4 to 6% by HTTP/2.
+
+It saves a tenth, so it stays. **With all calls by HTTP/1.1, the peak misses its p99 of 50 ms either way.**
+
+**reply.go's JSON by hand stays too.** With structs and the json package, a microbenchmark on a busy machine took 1.3 µs for a booking where it takes 0.3,
+2.0 to 2.7 for a seat map where it takes 0.2, and 0.9 for a refusal where it takes 0.2. That is 5 to 10% of a call by HTTP/2, and the structs were
+nearly as long. That trial was not committed.
 
 ## Who is refused
 

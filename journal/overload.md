@@ -5,27 +5,53 @@
 the whole cluster. So one overloaded worker could fill the gate, and everything admitted in the first second waited long.
 A fixed gate is no cure: 1,500 calls refused 23% of a load that fits.
 
+The second governor narrowed one gate for all routes to fit the wait. But a dead route's calls stay for 10 s, and filled it: with three seconds of a
+slow store, **every call on every route was refused for 7 s.** It also refused 41% of a burst that fitted, if the store was slow. Seven of the
+fourteen stories in `healthy_test.go` failed.
+
 ## The design
 
-[governor.go](../ferrybook/gateway/governor.go) runs once for each worker that leads, and once for the cluster. The courier says
-who leads. With one node a worker no single worker has enough calls to judge by, and the cluster's governor does the work.
+[adaptive.go](../ferrybook/gateway/adaptive.go) runs once for each worker that leads, and once for the cluster. The courier says who leads.
 
-- **A gate stays wide open until a queue grows while it is served.** After an election answers outnumber calls. With a slow store
-  the two are equal. Neither is refused.
-- **A surge is believed in two windows of 40 ms.** By arithmetic, at three times the load every call admitted after 135 ms waits over
-  200 ms, and a 30 s run can afford about 100 ms of those. Without a surge the waits must rise for a second, so that a worker that
-  is slow for a moment, as an heir is, refuses nobody.
-- **Then the width follows the wait**, toward a geometric mean of 70 ms (90 for the cluster). The plain mean was passed over,
-  since one call that waited for an election would move it.
-- **If the narrowest gate is still slow, the wait is not our queue.** The aim becomes twice that wait, for ten seconds.
-  At first it decayed instead, and was gone before the gate had reopened: the model decided 6,705 calls a second of 40,000.
-- **Shedding ends after a second in which under a fifth of the calls were refused.** At first it ended when none were. Each small burst then
-  met the narrow gate and renewed it, and one run took 15 s to return to normal.
-- A refusal is made before the body is parsed.
+- **A call is refused only for what its own route has in flight.** Under overload every route gets the same quota, chosen so that together they hold
+  what is answered in 70 ms. What a route has beyond its quota, or while it answers nothing, is not counted. So no route can crowd out another.
+- **Nothing is refused until a queue grows.** In a surge that is believed once waits pass 140 ms, or the backlog 350 ms. Without one, waits must
+  rise for 1.5 s and pass 500 ms, since until then a store that is slowing looks the same.
+- **A wait that stays level is not our queue.** The aim becomes half as much again. This one rule replaces the floor on the gate, the test of futility
+  and the signal from the cluster to its workers.
+- **Shedding ends after half a second with few refusals.** When it took none at all, each small burst renewed it.
+- A refusal is made before the body is parsed. A fixed [limiter](../ferrybook/gateway/limiter.go) bounds memory. Dead routes do take room there, but
+  never all of it.
 
-`governor_test.go` runs all this against a model of queues, on made-up time.
+`adaptive_test.go` and `healthy_test.go` run all this against models of queues, on made-up time.
 
-## Measured
+## Measured, with quotas
+
+All on a busy 32-core AMD EPYC VM, unless it says otherwise. With one dead route and a store that slowed 25-fold for three seconds, none of
+54,008 holds on other routes was refused. Nor was any of a doubled load on a store 15 times slower.
+
+For overload, `up --routes 100 --nodes-per-worker 100 --shards 5 --gateways 2 --lifetime 2m` ran under `taskset` on one core with its data in memory, and its
+gateways were moved to others. The load was `bench --admin ... --scenario overload --past 0 --old 0`. Rows with the same load ran side by side.
+
+| rule | writes/s, before and during | for | decided | admitted p99 | normal after |
+|---|---|--:|--:|--:|--:|
+| second governor, six clusters on a quiet VM | 4,000 and 12,300 | 15 s | 3,101 to 4,811 | 221 to 461 ms | 4,000 did not fit |
+| quotas at cafc691, three clusters there | | | 3,855 to 4,070 | 770 to 1,028 ms | |
+| the same, aiming at 55 ms | | | 3,824 to 4,528 | 266 to 561 ms | |
+| quotas at cafc691 | 2,000 and 11,200 | 10 s | 4,900 | 243 ms | 1 s |
+| second governor | 2,000 and 10,400 | 15 s | 7,742 | 240 ms | 2 s |
+| quotas, with a closer aim | | | 7,374 | 311 ms | 9 s |
+| second governor | 4,000 and 12,500 | 15 s | 6,785 | 383 ms | 9 s |
+| quotas, with a closer aim | | | 5,906 | 500 ms | 9 s |
+
+Two earlier runs at cafc691 decided 13,625 of 14,024 on two cores at a p99 of 209 ms, and 6,515 of 10,484 on one at 295 ms. One set, made while
+other work kept the load at 160, collapsed with either rule.
+
+**A wrong guess:** that the waits of answered calls would show a surge soon enough. A trace showed the steady state at its aim, and the whole tail in the
+first second, by when half a second of backlog had been admitted. Hence the test of the backlog. The first version also aimed at twice a level wait
+and came down slowly, which is the likely cause of its long waits when the usual load did not fit.
+
+## Measured, with the second governor
 
 A shared 32-core AMD EPYC VM. `up --routes 100 --nodes-per-worker 100 --shards 5 --gateways 2 --lifetime 2m`, with its data in memory, ran under
 `taskset` on two cores, and its gateways were moved to others. The load was `bench --admin ... --scenario overload --multiple 3 --rate 4500 --past 0 --old 0`.
@@ -40,7 +66,7 @@ Every run at this setting is here. **What those two cores could do varied threef
 | new, with later retries | 8 s | 15,543 | 8,658 | 77, 178 ms | 1 s |
 | new, aiming at 95 ms; even 4,500 did not fit | 10 s | 15,141 | 4,385 | 110, 277 ms | never |
 | new, ending after three seconds with no refusal | 30 s | 14,054 | 5,810 | 82, 184 ms | 15 s |
-| **new, as it is**, with 27 of the host's cores busy | 30 s | 14,022 | 8,505 | 82, 255 ms | never, by `bench`'s rule |
+| **new, as it was kept**, with 27 of the host's cores busy | 30 s | 14,022 | 8,505 | 82, 255 ms | never, by `bench`'s rule |
 
 In the last run the generator itself was 47 ms late at p99. From 2 to 17 s after the overload nothing was refused, and p99 was 106 to 160 ms.
 Then refusals began again, while other work was filling the host.

@@ -50,7 +50,26 @@ whose reservations would pile up behind connections that have gone. Neither alte
   firewall. A relay in front of NATS would turn strangers away as cheaply as a shard does (a p99 of 43 ms under the same flood), but every
   letter would pay for it; that was not tried.
 
-## Still dear
+## A second review
 
-5,000 HTTP/1.1 strangers that each send most of a 64 KiB body, and dial again when they are put out, raise the p99 to 170 ms. With no token
-set they count as trusted, and their 256 MB of bodies became 736 MB of process, with the connections' buffers and the collector's headroom.
+The same kind of machine, at a load of 40 to 50. The cluster had 200 routes on four cores, and took 2,000 holds a second. One run of 8 to 15 s each.
+The chunks and spaces were run last, at a load of 150. A repeat of the trailer then cost 0.16 cores, and 8% of holds were refused by a cluster that the machine was starving.
+
+| with no token | before | after |
+|---|---|---|
+| silent connections from 64 addresses, at the booking, admin or a shard's port | a newcomer waited 6 to 8 s | 3 ms at most |
+| 1,000 drip a trailer | 86% of holds refused | none; p99 36 ms, as with no flood |
+| 2,000 drip blank lines | 2.4 cores | 0.47, the holds included |
+| 1,500 ask for 1,900 ranges | all of `up`'s cores | 1.7 cores for 11,000 connections a second, which is sheer volume; p99 49 ms |
+| 500 pour one-byte chunks | holds refused | 0.14 cores, none refused (2.9 cores while the gateway still read a stranger's body) |
+| 8 pour spaces into a mailbox server | its whole core | 0.04 cores |
+| 960 a second fetch `/openapi.json` through HAProxy, which speaks HTTP/2 to the gateway | holds' median 487 ms | 12 ms |
+
+- **A full port waits for a stranger only as long as its address has earned.** It used to give each 100 ms. Addresses that took turns at being
+  the greediest were always young, so the port stopped accepting. The price is less time for a caller whose own address has the most.
+- **Count reads, and not what is in them.** Trailers, blank lines, tiny chunks and NATS's spaces are four parsers' faults, and there will be more.
+- **The gateway lets a stranger hang up first.** Closing at once would turn a drip into a flood of new connections.
+- **HTTP/2's throttle spares whoever has shown the token.** A connection is read or not as a whole, so behind a proxy any waste that counts holds up
+  customers. The price is that a bearer of the token may now waste freely, as it always could with real work.
+- **NATS now accepts through a pool,** and the sweep and extra cores described above are gone. NATS has no option for that, so
+  [port.go](../mailbox/mailserver/port.go) sets a private field. A version without it fails to start, which every test of mail would show.

@@ -210,7 +210,7 @@ func TestNoHealthyRouteIsRefused(t *testing.T) {
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(3) {
+			for seed := range uint64(worldSeeds) {
 				w := peak(seed)
 				story.play(w)
 				w.demandNone(t)
