@@ -76,11 +76,15 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if m.TLS {
-		return m.folder.Write(datadir.CAFile, []byte(keys.CA()))
+	caFile := filepath.Join(m.Data, datadir.CAFile)
+	if !m.TLS {
+		os.Remove(caFile) // from an earlier run, if at all
+		return nil
 	}
-	os.Remove(filepath.Join(m.Data, datadir.CAFile)) // from an earlier run, if at all
-	return nil
+	if written, _ := os.ReadFile(caFile); string(written) == keys.CA() {
+		return nil // so that a full disk does not stop a restart
+	}
+	return m.folder.Write(datadir.CAFile, []byte(keys.CA()))
 }
 
 func (m *machine) findWorker() (err error) {

@@ -40,7 +40,7 @@ func MarkLost(ctx context.Context, st store.Store, partition string) (wasIntact 
 		return false, err
 	}
 	intact, err := showsIntact(partition, page)
-	if !intact {
+	if !intact || page.Incarnation == store.LastIncarnation { // a record that is being erased counts for nothing
 		return false, err
 	}
 	claim, err := st.Claim(ctx, store.Bid{Partition: partition, Incarnation: page.Incarnation + 1, Token: rand.Uint64()})

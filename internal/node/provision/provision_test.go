@@ -210,3 +210,16 @@ func TestARecordThatIsMarkedLostKeepsItsLog(t *testing.T) {
 		t.Errorf("it goes on from entry %d", best.Last)
 	}
 }
+
+// Nothing can outbid an erasure, so a shard that tried would never start.
+func TestARecordThatIsBeingErasedIsNotMarked(t *testing.T) {
+	b := newBed(t, 1)
+	b.run()
+	disk, partition := b.shards[0].Load(), b.group.Partition(1)
+	if _, err := disk.Claim(t.Context(), store.Bid{Partition: partition, Incarnation: store.LastIncarnation}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := MarkLost(t.Context(), disk, partition); err != nil {
+		t.Error(err)
+	}
+}
