@@ -80,7 +80,6 @@ type Gateway struct {
 type route struct {
 	group.Group
 	calls, pages, waits share
-	tail                tail
 	nodes               []destination
 	leader              func() group.Node
 }

@@ -158,7 +158,8 @@ func TestOverloadIsShedAndForgotten(t *testing.T) {
 	})
 }
 
-func TestWaitersShareOnePoll(t *testing.T) {
+// The courier shares the calls that wait: see TestFollowersShareOneRequest there.
+func TestAWaitingCallAsksOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var reads atomic.Int64
 		g := troubledGateway(Limits{}, func(context.Context, group.Group) error { reads.Add(1); return nil })
@@ -171,7 +172,7 @@ func TestWaitersShareOnePoll(t *testing.T) {
 			}
 			callers.Go(func() {
 				w := direct(g, "GET", fmt.Sprintf("r/log?wait_ms=60000&from=%d", from), "", "")
-				if late := time.Since(start) - after; !strings.Contains(w.Body.String(), want) || late < 0 || late > lastPoll {
+				if late := time.Since(start) - after; !strings.Contains(w.Body.String(), want) || late != 0 {
 					t.Errorf("from %d: %v late with %s", from, late, w.Body)
 				}
 			})
@@ -179,8 +180,7 @@ func TestWaitersShareOnePoll(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		direct(g, "PUT", "r/sailings/s", "k", `{"seats":5}`)
 		callers.Wait()
-		time.Sleep(lastPoll) // the poller must end, or the bubble will not
-		if reads.Load() > 100+70 {
+		if reads.Load() > 100+1 {
 			t.Errorf("%d reads", reads.Load())
 		}
 	})

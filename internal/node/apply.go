@@ -42,6 +42,7 @@ type applier struct {
 // An execution is an entry that has been applied, and what waits for its commit.
 type execution struct {
 	logIndex uint64
+	before   uint64 // the index of the last command before it, if this leader proposed it
 	commands []state.Command
 	outcomes []state.Outcome // one for each command
 	writes   []heldWrite     // those commands and the failed ones, if this leader proposed the entry
@@ -172,6 +173,15 @@ func (a *applier) releaseCommitted() {
 		a.log.SetRoot(a.roots[0])
 		a.roots = a.roots[1:]
 	}
+}
+
+// committedIndex returns the index of the last command that is committed. Only a leader
+// that has replayed may ask.
+func (a *applier) committedIndex() uint64 {
+	if len(a.uncommitted) > 0 {
+		return a.uncommitted[0].before
+	}
+	return a.state.Index()
 }
 
 func (a *applier) trace(e *execution) {

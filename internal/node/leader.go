@@ -48,6 +48,7 @@ type leader struct {
 	requests  map[requestID]bool // all that wait, so that a repeat adds nothing
 	proposer                     // of the writes among them
 	readIndex readIndex          // of the reads
+	tail      tail               // the requests that wait for new decisions, which are not among them
 	watchdog  watchdog
 	handover  *handover // while it looks for a transferee, or waits for one to win
 
@@ -91,6 +92,7 @@ func (m *member) becomeLeader() {
 	l.resend = l.job.Loop.After(health.Call, l.retransmit)
 	l.watchdog.start(l)
 	l.readIndex.start(l)
+	l.tail.start(l)
 	m.leader = l
 	m.cfg.Crew.Leads[m.cfg.Self]++
 	m.job.Logger.Debug("leading", "term", l.term)
@@ -125,6 +127,9 @@ func (m *member) stepDown() {
 	for _, read := range slices.Concat(l.readIndex.waiting, l.readIndex.evaluated) {
 		m.notifyWhenLeaderKnown(read.Courier)
 	}
+	for _, w := range l.tail.watches {
+		m.notifyWhenLeaderKnown(w.Courier)
+	}
 	m.closeApplier()
 }
 
@@ -133,6 +138,8 @@ func (l *leader) now() time.Duration { return l.node.now() }
 func (l *leader) serve(request *mail.Request) {
 	write := request.Verb == mail.Write
 	switch {
+	case request.Verb.Waits():
+		l.tail.add(request)
 	case l.requests[idOf(request)]:
 	case len(l.requests) >= maxRequests, write && l.full(request):
 		l.node.reached("busy")
@@ -268,6 +275,7 @@ func (l *leader) propose() {
 // successor may have acknowledged the same write.
 func (l *leader) execute(draft *rsm.Draft) *execution {
 	e := &execution{writes: make([]heldWrite, 0, len(l.next)), outcomes: make([]state.Outcome, 0, len(l.next))}
+	e.before = l.applier.state.Index()
 	taken, size := 0, 0
 	for taken < len(l.next) && size < replica.MaxAppend && !draft.Full() {
 		request := l.next[taken]
@@ -365,6 +373,7 @@ func (l *leader) progress() {
 	}
 	l.readIndex.answer()
 	l.readIndex.evaluateWaiting()
+	l.tail.advance()
 	l.maintain()
 }
 

@@ -84,15 +84,25 @@ func (ri *readIndex) addAfterTick(request *mail.Request) {
 }
 
 func (ri *readIndex) enqueue(q read) {
-	l := ri.leader
-	if ri.confirmed == ri.arrived {
-		ri.moved = l.now()
-	}
-	ri.arrived++
-	q.number = ri.arrived
+	q.number = ri.number()
 	if !ri.evaluate(&q) {
 		ri.waiting = append(ri.waiting, q)
 	}
+	ri.schedule()
+}
+
+// number counts one more arrival that needs a confirmation.
+func (ri *readIndex) number() uint64 {
+	if ri.confirmed == ri.arrived {
+		ri.moved = ri.leader.now()
+	}
+	ri.arrived++
+	return ri.arrived
+}
+
+// schedule sees to it that a confirmation begins soon.
+func (ri *readIndex) schedule() {
+	l := ri.leader
 	if l.pacer.Active() || l.now()-l.last < l.pace {
 		ri.timer.Within(l.pace + time.Millisecond) // the next entry will probably do
 	} else {
@@ -139,6 +149,7 @@ func (ri *readIndex) readTerms() {
 				ri.confirm(upto)
 				ri.answer()
 				ri.evaluateWaiting()
+				l.tail.advance()
 			}
 		}
 		if waiting == 0 && agreed < g.Quorum() {

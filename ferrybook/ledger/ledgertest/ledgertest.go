@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -26,8 +27,9 @@ const PageSize = 7
 
 // A Cluster is a catalog and a courier in one. It is safe for concurrent use.
 type Cluster struct {
-	mu     sync.Mutex
-	routes map[string]*route
+	mu      sync.Mutex
+	changed sync.Cond // a history may have grown, or a follower's time be up
+	routes  map[string]*route
 }
 
 type route struct {
@@ -48,6 +50,7 @@ type scope struct {
 // New returns a cluster with empty routes.
 func New(routes ...string) *Cluster {
 	c := &Cluster{routes: map[string]*route{}}
+	c.changed.L = &c.mu
 	for _, name := range routes {
 		c.routes[name] = &route{now: Epoch, scopes: map[string]*scope{}, listed: map[string][]byte{}}
 	}
@@ -97,6 +100,10 @@ func (c *Cluster) Do(_ context.Context, g group.Group, req mail.Request) (state.
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r := c.routes[g.Name]
+	if req.Verb.Waits() {
+		return c.follow(r, req), nil
+	}
+	defer c.changed.Broadcast()
 	if req.Verb == mail.History {
 		return r.page(req.From, min(req.Limit, PageSize)), nil
 	}
@@ -119,6 +126,27 @@ func (c *Cluster) Do(_ context.Context, g group.Group, req mail.Request) (state.
 		return state.Outcome{Status: state.Reused}, nil
 	}
 	return state.Outcome{Status: state.Decided, Index: d.Index, At: d.At, Answer: slices.Concat(d.Answer, t.scope.kept[d.Quote])}, nil
+}
+
+// follow waits at the end of a route's history. Whoever lacks a whole page is behind.
+func (c *Cluster) follow(r *route, req mail.Request) state.Outcome {
+	expired := false
+	defer time.AfterFunc(req.Wait, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		expired = true
+		c.changed.Broadcast()
+	}).Stop()
+	for {
+		if req.From < r.first || req.From+PageSize <= r.index {
+			return state.Outcome{Status: state.Behind}
+		}
+		o := r.page(req.From, req.Limit)
+		if expired || !state.IsEmptyPage(o.Answer) {
+			return o
+		}
+		c.changed.Wait()
+	}
 }
 
 func (r *route) scope(name string) *scope {

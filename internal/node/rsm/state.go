@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -102,6 +101,9 @@ func (s *State) Next() int { return s.next }
 
 // LogIndex returns the log index of the last log entry that is wholly applied.
 func (s *State) LogIndex() uint64 { return s.applied.LogIndex }
+
+// Index returns the index of the last command or tick that is applied.
+func (s *State) Index() uint64 { return s.applied.Index }
 
 // maxHolds bounds looking ahead: so many commands may be keeping what they fetch.
 const maxHolds = 128
@@ -226,42 +228,6 @@ func (s *State) query(txn *lsm.Txn, scope string, query []byte) state.Outcome {
 	}
 	return quoted(o, s.tx.kept(o.Quote, s.tree.Trimmed()))
 }
-
-// History answers with an encoded Page of the decided commands from an index on.
-func (s *State) History(from uint64, limit int) (o state.Outcome, ok bool) {
-	from, limit = max(from, 1), max(limit, 1)
-	name := func() string { return "history " + strconv.FormatUint(from, 10) }
-	return s.read(name, func(txn *lsm.Txn) state.Outcome { return s.history(txn, from, limit) })
-}
-
-func (s *State) history(txn *lsm.Txn, from uint64, limit int) state.Outcome {
-	o := state.Outcome{Status: state.Decided, Index: s.applied.Index, At: s.applied.At}
-	if trimmed := s.tree.Trimmed(); from <= trimmed {
-		o.Status, o.Index = state.Trimmed, trimmed+1
-		return o
-	}
-	var body codec.Writer
-	next, reached, count := max(from, o.Index+1), from, 0
-	for index, note := range txn.History(from) {
-		decodeNote(index, note).decision().Encode(&body)
-		if count++; count == limit || len(body) >= state.MaxHistory {
-			next = index + 1
-			break
-		}
-		reached = index + 1
-	}
-	if txn.Missed() {
-		txn.Anticipate(reached, min(state.MaxHistory-len(body), (limit-count)*typicalNote))
-		return state.Outcome{}
-	}
-	page := make(codec.Writer, 0, len(body)+10)
-	page.Uint(next)
-	o.Answer = append(page, body...)
-	return o
-}
-
-// typicalNote is a guess at the bytes of one decision, for reading ahead.
-const typicalNote = 128
 
 // Maintain starts a checkpoint, a merge step or a trim of the history if one is
 // due and none is running, and carries on while more are due. Only a leader

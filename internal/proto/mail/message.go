@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
@@ -76,7 +77,19 @@ const (
 	// AcceptDivergence goes to every node: the log that ends at log index From may be given other
 	// results than it had. It is answered once the group has gone on.
 	AcceptDivergence
+	// Follow is History for a caller at or near the end: it waits there for a decision. A
+	// caller that is far from the end is told state.Behind, and turns to History.
+	Follow
+	// Tail is Follow for a caller that needs only the next decisions, and no proof that it has
+	// them all. It never costs a confirmation of the leadership.
+	Tail
 )
+
+// Hold is the longest that a leader lets a Follow or Tail wait for a decision.
+const Hold = health.Doubt
+
+// Waits reports whether a request with this verb may be held.
+func (v Verb) Waits() bool { return v == Follow || v == Tail }
 
 // A Request goes from a courier to a node.
 type Request struct {
@@ -89,6 +102,7 @@ type Request struct {
 	state.Command
 	From  uint64
 	Limit int
+	Wait  time.Duration // how long the courier is to keep up a Follow or Tail; it is not sent
 }
 
 // A Verdict says whether a Reply carries an outcome.

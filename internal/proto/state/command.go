@@ -53,6 +53,9 @@ const (
 	// Overloaded means that the call needs data which there is no bandwidth to fetch. It
 	// decides nothing, and never leaves the leader, which says that it is busy.
 	Overloaded
+	// Behind means that a caller which would wait at the end of the history is not known to be
+	// near it. It should read the history in the ordinary way.
+	Behind
 )
 
 // An Outcome is what a client learns.
@@ -160,6 +163,13 @@ func (d Decision) Encode(w *codec.Writer) {
 	w.Byte(byte(d.Status))
 	w.Bytes(d.Answer)
 	w.Uint(d.Quote)
+}
+
+// IsEmptyPage reports whether an encoded page lists no decision.
+func IsEmptyPage(data []byte) bool {
+	r := codec.NewReader(data)
+	r.Uint()
+	return r.Len() == 0
 }
 
 // DecodePage undoes Page.Encode.

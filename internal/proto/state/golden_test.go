@@ -45,4 +45,9 @@ func TestFormatOfEntries(t *testing.T) {
 		numbers.Add(name+" limit", uint8(limits[i]), []int{MaxKey, MaxValue, MaxAnswer, MaxWritten}[i])
 	}
 	g.Pin("statuses and limits", numbers.Bytes())
+
+	var later golden.Table
+	later.Add("behind", uint8(Behind))
+	g.Cover(Behind)
+	g.Pin("the status of a follower", later.Bytes())
 }

@@ -14,6 +14,7 @@ const (
 	keyReused
 	scopeRetired
 	historyListed
+	historyFollowed
 	historyTrimmed
 	electionWon
 	electionBarelyFinal
@@ -49,6 +50,7 @@ var comparisonNames = [comparisons]string{
 	keyReused:               "right answer: a reused key",
 	scopeRetired:            "right answer: a retired sailing",
 	historyListed:           "right answer: a page of history",
+	historyFollowed:         "linearizability: a follower's page",
 	historyTrimmed:          "right answer: history that is trimmed",
 	electionWon:             "one leader a term: an election",
 	electionBarelyFinal:     "final election: with no vote to spare",

@@ -98,7 +98,7 @@ func describeMessage(message mail.Message) string {
 		}
 		return fmt.Sprintf("r%v %s term=%d", m.Group, name(m.Signal, "", "raise", "hello", "ping", "pong", "warm", "warmed", "damaged", "lacking", "resigned"), m.Term)
 	case *mail.Request:
-		return fmt.Sprintf("r%v %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "find leader"), m.Serial, m.Scope, m.ID)
+		return fmt.Sprintf("r%v %s #%d %s %s", m.Group, name(m.Verb, "", "write", "read", "history", "find leader", "upgrade", "accept divergence", "follow", "tail"), m.Serial, m.Scope, m.ID)
 	case *mail.Reply:
 		return fmt.Sprintf("r%v %s #%d leader=%d term=%d", m.Group, name(m.Verdict, "", "answered", "not leader", "busy"), m.Serial, m.Leader, m.Term)
 	case *mail.Pulse:
@@ -165,7 +165,7 @@ func (op *operation) String() string {
 	if op.route.Number == group.Catalog.Number {
 		return fmt.Sprintf("%s %s %q", op.route.Name, op.ID, op.Body)
 	}
-	if op.Verb == mail.History {
+	if op.lists() {
 		return fmt.Sprintf("%s history from %d", op.route.Name, op.From)
 	}
 	return strings.Join(strings.Fields(fmt.Sprintln(op.route.Name, op.Scope, op.booking.Op, op.booking.Booking, op.ID)), " ")
@@ -173,8 +173,8 @@ func (op *operation) String() string {
 
 func describeOutcome(op *operation) string {
 	o := op.outcome
-	if o.Status != state.Decided || op.Verb == mail.History || op.route.Number == group.Catalog.Number {
-		return name(o.Status, "", "listed", "key reused", "retired", "trimmed")
+	if o.Status != state.Decided || op.lists() || op.route.Number == group.Catalog.Number {
+		return name(o.Status, "", "listed", "key reused", "retired", "trimmed", "over a limit", "failed", "overloaded", "behind")
 	}
 	a, _ := ledger.DecodeAnswer(op.booking, o.Index, o.At, o.Answer)
 	return strings.TrimSpace(fmt.Sprintf("index %d %v %s %v", o.Index, a.Code, a.Booking.Name, a.Map))

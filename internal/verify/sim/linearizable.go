@@ -51,7 +51,7 @@ func (r *route) witnesses() (all []*witness) {
 				op.outcome = first
 			}
 		}
-		if op.outcome.Status != 0 && op.Verb != mail.History {
+		if op.outcome.Status != 0 && !op.lists() {
 			all = append(all, op)
 		}
 	}

@@ -132,7 +132,7 @@ func (w *world) checkAnswer(op *operation) {
 	if w.pastGivenUp {
 		return
 	}
-	if op.Verb == mail.History {
+	if op.lists() {
 		w.checkHistory(op)
 		return
 	}
@@ -179,6 +179,10 @@ func (w *world) checkHistory(op *operation) {
 		return r.decisions[sort.Search(len(r.decisions), func(i int) bool { return r.decisions[i].Index >= index }):]
 	}
 	want := from(op.From)
+	if got.Status == state.Behind && op.Verb.Waits() {
+		w.reach("a follower is behind")
+		return
+	}
 	if got.Status == state.Trimmed {
 		w.reach("a client asks for trimmed history")
 		gone := r.decisions[:len(r.decisions)-len(from(got.Index))]
@@ -199,12 +203,5 @@ func (w *world) checkHistory(op *operation) {
 	if err != nil || n > len(want) || !slices.EqualFunc(page.Decisions, want[:n], equal) || len(from(page.Next)) != len(want)-n {
 		w.fail(Answer, "%v lists %d decisions up to %d, which are not the log's", op, n, page.Next)
 	}
-	if n > 0 {
-		return
-	}
-	for _, earlier := range r.writes {
-		if earlier.ended < op.began && earlier.outcome.Index >= op.From {
-			w.fail(Linearizability, "%v misses %v, which was acknowledged before it began", op, earlier)
-		}
-	}
+	w.checkWhole(op, page)
 }

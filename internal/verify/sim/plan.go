@@ -33,6 +33,7 @@ type plan struct {
 	calm, stormy time.Duration // how long before the faults start, and how long they last
 	quiet        bool          // no call is made after the faults until there is a leader
 	clients      int
+	followers    int // of the first route
 	operations   int // about how many the clients begin while faults last
 	readShare    float64
 	mixedKeys    bool // the writes' keys take every form in turn
@@ -245,6 +246,9 @@ func (p plan) String() string {
 		p.calm, p.stormy.Round(ms))
 	if p.bandwidth > 0 {
 		s += fmt.Sprintf("\n  workers move %.0f KB/s", p.bandwidth/1000)
+	}
+	if p.followers > 0 && !p.catalog {
+		s += fmt.Sprintf("\n  %d followers wait on the first route", p.followers)
 	}
 	if p.catalog {
 		s += "\n  (the routes are created meanwhile)"

@@ -104,7 +104,11 @@ type director interface {
 // Run simulates the cluster and the faults that follow from a seed.
 func Run(seed uint64, opt Options) Result {
 	d := newDice(seed)
-	w := newWorld(d, newPlan(d), opt)
+	p := newPlan(d)
+	if seed%followedSeeds == 0 {
+		p.followers = 1 + d.IntN(3)
+	}
+	w := newWorld(d, p, opt)
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
 	for i := range w.keepers {
 		w.startKeeper(i, w.newHost("keeper%d", i+1))
@@ -163,6 +167,10 @@ func (w *world) weather() {
 	}
 	if w.catalog != nil {
 		w.useCatalog()
+	} else {
+		for range w.plan.followers {
+			w.follower(w.routes[0], 1)
+		}
 	}
 	if w.chance(slowShare) {
 		w.slowSomeParts(pick(w.dice, w.groups()...))

@@ -34,6 +34,9 @@ func (w *world) askTheDeposed(r *route) {
 		if w.chance(0.85) {
 			op = r.operation(pick(w.dice, r.sailings...), readOfSeats)
 		}
+		if w.plan.followers > 0 && w.chance(0.5) {
+			op = r.follow(w.Uint64N(uint64(len(r.models))+1), mail.Hold)
+		}
 		w.reach("a deposed leader is sent a call")
 		w.straggler.ask(k, op)
 	}

@@ -10,6 +10,8 @@ const (
 	node        = "internal/node/node.go"
 	claim       = "internal/node/claim.go"
 	read        = "internal/node/readindex.go"
+	tail        = "internal/node/tail.go"
+	feeds       = "internal/courier/feeds.go"
 	apply       = "internal/node/apply.go"
 	eligibility = "internal/node/eligibility.go"
 	handover    = "internal/node/handover.go"
@@ -435,6 +437,36 @@ var guards = []guard{
 		edits: []edit{{read, "need: l.termStart", "need: l.replica.Commit"}},
 	},
 
+	// Following the history.
+	{
+		name:  "a follower's page waits for a confirmation, though it lists something",
+		edits: []edit{{tail, "return w.Verb == mail.Tail ||", "return w.next <= l.applier.state.Index() ||"}},
+		test:  test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+	},
+	{
+		name:  "an entry confirms only earlier followers",
+		edits: []edit{{tail, "l.replica.Commit >= w.logIndex", "l.replica.Commit >= w.logIndex-1"}},
+		test:  test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+	},
+	{
+		name:  "stored terms confirm only earlier followers",
+		edits: []edit{{tail, "read: l.readIndex.arrived + 1", "read: l.readIndex.arrived"}},
+		test:  test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+	},
+	{
+		name:  "a follower sees only what is committed",
+		edits: []edit{{tail, "l.applier.committedIndex()", "l.applier.state.Index()"}},
+	},
+	{
+		name:  "a new leader replays before it lists",
+		edits: []edit{{tail, "if !l.replayed || !t.confirmed(w) {", "if l.applier.state.Index() == 0 || !t.confirmed(w) {"}},
+	},
+	{
+		name:  "a follower shares only a request that was sent after it began",
+		edits: []edit{{feeds, "case w.verb == mail.Follow && !w.asked:", "case false:"}},
+		test:  test{"internal/courier", "TestALateFollowerWaitsForTheNextRequest"},
+	},
+
 	// Relayed calls.
 	{
 		name: "a relayed reply names its own courier",
@@ -459,7 +491,7 @@ var guards = []guard{
 	{
 		name: "a read waits for the entries that it saw, however late",
 		edits: []edit{
-			{read, "\tq.number = ri.arrived\n", "q.number, q.logIndex = ri.arrived, l.log.Head().Last\n"},
+			{read, "\tq.number = ri.number()\n", "q.number, q.logIndex = ri.number(), l.log.Head().Last\n"},
 			{read, "q.outcome, q.logIndex = o, s.LogIndex()", "q.outcome, q.logIndex = o, max(q.logIndex, q.need)"},
 		},
 	},

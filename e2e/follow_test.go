@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/ferrybook/mayfly"
+	"github.com/ferrybook/mayfly/ferrybook/client"
+)
+
+// A reader keeps the keys that one follower has been shown.
+type reader struct {
+	mu   sync.Mutex
+	keys []string
+}
+
+// startReader follows a log until the test ends.
+func startReader[T any](t *testing.T, follow func(context.Context) iter.Seq2[T, error], key func(T) string) *reader {
+	r := new(reader)
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		for entry, err := range follow(t.Context()) {
+			if err != nil && t.Context().Err() == nil {
+				t.Errorf("a follower stopped: %v", err)
+			}
+			r.mu.Lock()
+			r.keys = append(r.keys, key(entry))
+			r.mu.Unlock()
+		}
+	})
+	return r
+}
+
+func (r *reader) seen() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.keys)
+}
+
+func TestFollowersSeeEveryWriteOnceWhileLeadersDie(t *testing.T) {
+	c := start(t, "--routes", "1", "--gateways", "2")
+	route := c.client().Route("route-1")
+	library, err := mayfly.Dial(c.Dir)
+	check(t, err)
+	t.Cleanup(func() { library.Close() })
+
+	var readers []*reader
+	for range 10 {
+		readers = append(readers,
+			startReader(t,
+				func(ctx context.Context) iter.Seq2[client.Entry, error] { return route.Follow(ctx, 1) },
+				func(e client.Entry) string { return e.Key }),
+			startReader(t,
+				func(ctx context.Context) iter.Seq2[mayfly.Decision, error] { return library.Follow(ctx, "route-1", 1) },
+				func(d mayfly.Decision) string { return d.ID }))
+	}
+	crowd := gather(t, c.client(), "route-1")
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
+		r := c.settled("route-1")
+		c.signal(c.process(r.Nodes[r.Leader-1].Worker), signal)
+		crowd.progress()
+	}
+	crowd.audit()
+
+	var want []string
+	for e, err := range route.Log(deadline(t), 1) {
+		check(t, err)
+		want = append(want, e.Key)
+	}
+	for i, r := range readers {
+		eventually(t, "a follower has caught up", func() bool { return len(r.seen()) >= len(want) })
+		if got := r.seen(); !slices.Equal(got, want) {
+			t.Errorf("follower %d saw %q, and the log has %q", i, got, want)
+		}
+	}
+}

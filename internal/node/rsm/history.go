@@ -1,0 +1,83 @@
+package rsm
+
+import (
+	"strconv"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	// maxTail is the most bytes that a caller may lack, and still be near the history's end.
+	maxTail = 64 << 10
+	// typicalNote is a guess at the bytes of one decision, for reading ahead.
+	typicalNote = 128
+)
+
+// History answers with an encoded Page of the decided commands from an index on.
+func (s *State) History(from uint64, limit int) (o state.Outcome, ok bool) {
+	from, limit = max(from, 1), max(limit, 1)
+	name := func() string { return "history " + strconv.FormatUint(from, 10) }
+	return s.read(name, func(txn *lsm.Txn) state.Outcome { return s.history(txn, from, limit) })
+}
+
+func (s *State) history(txn *lsm.Txn, from uint64, limit int) state.Outcome {
+	if trimmed := s.tree.Trimmed(); from <= trimmed {
+		return state.Outcome{Status: state.Trimmed, Index: trimmed + 1, At: s.applied.At}
+	}
+	l := list(txn, from, s.applied.Index, limit, state.MaxHistory)
+	if txn.Missed() {
+		txn.Anticipate(l.next, min(state.MaxHistory-len(l.body), (limit-l.count)*typicalNote))
+		return state.Outcome{}
+	}
+	return state.Outcome{Status: state.Decided, Index: s.applied.Index, At: s.applied.At, Answer: l.page()}
+}
+
+// Tail is History up to the index last, for a caller that is near it. It never waits: if the
+// decisions are many, or not all in memory, the caller is Behind. The State must have loaded its snapshot.
+func (s *State) Tail(from, last uint64, limit int) state.Outcome {
+	if from <= s.tree.Trimmed() {
+		return state.Outcome{Status: state.Behind}
+	}
+	txn := s.tree.BeginCall(nil)
+	l := list(txn, from, last, max(limit, 1), maxTail)
+	if txn.Missed() || len(l.body) >= maxTail {
+		return state.Outcome{Status: state.Behind}
+	}
+	return state.Outcome{Status: state.Decided, Index: last, Answer: l.page()}
+}
+
+// A listing is a stretch of the history.
+type listing struct {
+	body  codec.Writer
+	count int
+	next  uint64
+}
+
+// list encodes the decisions from one index to another, until it has so many or so many
+// bytes. If txn misses, the listing ends there.
+func list(txn *lsm.Txn, from, last uint64, limit, size int) listing {
+	l := listing{next: from, body: make(codec.Writer, 0, 2*typicalNote)}
+	for index, note := range txn.History(from) {
+		if index > last {
+			break
+		}
+		decodeNote(index, note).decision().Encode(&l.body)
+		l.count, l.next = l.count+1, index+1
+		if l.count == limit || len(l.body) >= size {
+			return l
+		}
+	}
+	if !txn.Missed() {
+		l.next = max(from, last+1)
+	}
+	return l
+}
+
+// page returns the listing as an encoded state.Page.
+func (l listing) page() []byte {
+	page := make(codec.Writer, 0, len(l.body)+10)
+	page.Uint(l.next)
+	return append(page, l.body...)
+}

@@ -1,0 +1,136 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// maxWatches bounds the requests that wait at the end of one group's history. A courier
+// sends one for all of its callers that wait at an index.
+const maxWatches = 1024
+
+// A tail holds the requests that wait at the end of the history. It answers each as soon as
+// there is a decision to list, or else with an empty page after mail.Hold.
+//
+// A page lists only what is committed, so it is a true stretch of the history whoever sends
+// it, a deposed leader too. That is all that mail.Tail asks for.
+//
+// mail.Follow also asks that the page lack nothing that was acknowledged before the request
+// arrived. A deposed leader's page would lack its successor's writes, even if it were not
+// empty. So the page waits until the leader is known to have led after the arrival. Whatever
+// was acknowledged before then is committed here, and the page is made no earlier.
+//
+// As a rule this costs nothing. A request that arrives at the very end waits for an entry that
+// has yet to be proposed, and the commit which gives it something to list confirms the leadership
+// too. A confirmation of its own is needed only by one that finds decisions already made,
+// or whose time is up.
+type tail struct {
+	leader  *leader
+	watches []watch // in order of arrival
+	timer   *loop.Timer
+}
+
+// A watch is a request that waits in the tail.
+type watch struct {
+	*mail.Request
+	next  uint64        // there is no decision from Request.From up to here
+	until time.Duration // when an empty page will do
+
+	// The first entry that is proposed, and the first read that arrives, after the request has.
+	logIndex, read uint64
+	owed           bool // it has asked for a confirmation, and so the watchdog counts it
+}
+
+func (t *tail) start(l *leader) {
+	t.leader = l
+	t.timer = l.job.Loop.NewTimer(t.advance)
+}
+
+func (t *tail) add(request *mail.Request) {
+	l := t.leader
+	if slices.ContainsFunc(t.watches, func(w watch) bool { return idOf(w.Request) == idOf(request) }) {
+		return
+	}
+	if len(t.watches) == maxWatches {
+		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
+		return
+	}
+	w := watch{
+		Request: request, next: max(request.From, 1), until: l.now() + mail.Hold,
+		logIndex: max(l.applier.state.LogIndex(), l.termStart) + 1, read: l.readIndex.arrived + 1,
+	}
+	if !l.replayed || w.next <= l.applier.state.Index() {
+		t.requireConfirmation(&w)
+	}
+	if !t.serve(&w) {
+		t.watches = append(t.watches, w)
+	}
+}
+
+// advance answers what can be answered. It follows each commit and each confirmation.
+func (t *tail) advance() {
+	left := t.watches[:0]
+	for _, w := range t.watches {
+		if !t.serve(&w) {
+			left = append(left, w)
+		}
+	}
+	clear(t.watches[len(left):])
+	if t.watches = left; len(left) == 0 {
+		t.timer.Stop()
+	}
+}
+
+// serve answers a watch if it can, and reports whether it has.
+func (t *tail) serve(w *watch) bool {
+	l := t.leader
+	expired := l.now() >= w.until
+	if expired {
+		t.requireConfirmation(w)
+	} else {
+		t.timer.Within(w.until - l.now())
+	}
+	if !l.replayed || !t.confirmed(w) {
+		return false
+	}
+	if w.owed {
+		w.owed = false
+		l.watchdog.answered(w.Request)
+	}
+	committed := l.applier.committedIndex()
+	if committed < w.next && !expired {
+		return false
+	}
+	o := l.applier.state.Tail(w.next, committed, w.Limit)
+	if o.Status == state.Decided && state.IsEmptyPage(o.Answer) && !expired {
+		w.next = committed + 1
+		return false
+	}
+	l.member.reply(w.Request, mail.Reply{Verdict: mail.Answered, Outcome: o})
+	return true
+}
+
+// confirmed reports whether the leader has led since a watch arrived, or need not have.
+func (t *tail) confirmed(w *watch) bool {
+	l := t.leader
+	return w.Verb == mail.Tail || l.replica.Commit >= w.logIndex || l.readIndex.confirmed >= w.read
+}
+
+// requireConfirmation sees to it that a watch is confirmed, even if no entry comes.
+func (t *tail) requireConfirmation(w *watch) {
+	l := t.leader
+	if w.owed || t.confirmed(w) {
+		return
+	}
+	l.node.reached("a follower needs a confirmation")
+	w.owed = true
+	l.watchdog.asked(w.Request)
+	if l.readIndex.arrived < w.read {
+		l.readIndex.number()
+		l.readIndex.schedule()
+	}
+}

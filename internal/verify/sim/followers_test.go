@@ -1,0 +1,137 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// followAtTheEnd begins a call that waits for what is not yet committed.
+func (w *world) followAtTheEnd(r *route, gateway int, wait time.Duration) *operation {
+	op := r.follow(r.latest().index+1, wait)
+	w.begin(op, w.gateways[gateway], func() {})
+	return op
+}
+
+func (op *operation) listed() int {
+	page, _ := state.DecodePage(op.outcome.Answer)
+	return len(page.Decisions)
+}
+
+// enlargeCaches replaces workers with ones that can keep the history's tail, which a
+// story's are too small for.
+func (s *stage) enlargeCaches(nodes ...group.Node) {
+	s.plan.cache = 1 << 20
+	for _, n := range nodes {
+		s.current[n].kill()
+		s.start(n)
+	}
+	s.wait(100 * ms)
+}
+
+// A learns that its last entry is committed only after B has acknowledged a later write,
+// and a follower has come. A page of that entry alone would be true, and would lack B's.
+func TestADeposedLeaderGivesNoShortPage(t *testing.T) {
+	play(t, func(s *stage) {
+		s.enlargeCaches(A)
+		a := s.elect(A)
+		s.must("a sailing is open", s.ask(0, "s1", open))
+		s.must("it is read", s.ask(0, "s1", readSeats))
+		op := s.r.follow(s.r.latest().index+1, 2*time.Second)
+
+		acknowledgments := s.bar(to(a), raft(raftpb.MsgAppResp))
+		s.ask(0, "s1", hold)
+		s.wait(20 * ms)
+		s.bar(peer, either(from(a), to(a)), not(raft(raftpb.MsgAppResp)))
+		s.bar(s.through(0), not(either(from(a), to(a))))
+		s.bar(from(a), s.reads(B, C, D, E))
+		s.current[B].receive(letter{s.launchers[0], s.r.Slot(B).Address(), mail.Encode(&mail.Gone{Node: A})})
+		s.elect(B)
+		s.must("B acknowledges a write", s.ask(1, "s1", hold))
+
+		s.begin(op, s.gateways[0], func() {})
+		s.wait(10 * ms)
+		acknowledgments.kept = acknowledgments.kept[:4] // the rest would tell A of the new term
+		for _, p := range acknowledgments.kept {
+			p.deliver()
+		}
+		acknowledgments.kept = nil
+		s.wait(mail.Hold)
+	})
+}
+
+func TestAFollowerCostsOneConfirmationAtMost(t *testing.T) {
+	play(t, func(s *stage) {
+		s.enlargeCaches(A)
+		a := s.elect(A)
+		s.must("a sailing is open", s.ask(0, "s1", open))
+		s.must("it is read", s.ask(1, "s1", readSeats))
+		s.wait(100 * ms)
+		peeks, searches := 0, 0
+		s.bar(func(p *packet) bool {
+			if every(from(a), s.reads(E))(p) {
+				peeks++
+			}
+			if r, ok := p.message.(*mail.Request); ok && r.Verb == mail.FindLeader {
+				searches++
+			}
+			return false
+		})
+
+		busy := s.followAtTheEnd(s.r, 1, time.Second)
+		s.wait(100 * ms)
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		s.wait(ms)
+		if busy.listed() != 1 || peeks != 0 {
+			t.Errorf("as the write is acknowledged its follower has %d entries, after %d confirmations", busy.listed(), peeks)
+		}
+
+		idle := s.followAtTheEnd(s.r, 1, 10*time.Second)
+		s.wait(10*time.Second + ms)
+		if idle.outcome.Status != state.Decided || peeks != 1 || searches != 0 || len(s.r.leaders) != 1 {
+			t.Errorf("an idle wait has %+v, after %d confirmations, %d searches and %d elections", idle.outcome, peeks, searches, len(s.r.leaders))
+		}
+	})
+}
+
+// The writes go through another gateway, so the follower's has to notice by itself.
+func TestAFollowerOutlastsTrouble(t *testing.T) {
+	troubles := map[string]func(*stage){
+		"its page is lost": func(s *stage) {
+			lost := s.bar(s.through(1))
+			s.must("a seat is held", s.ask(0, "s1", hold))
+			s.wait(10 * ms)
+			lost.drop()
+		},
+		"the leader dies": func(s *stage) {
+			s.current[A].kill()
+			lost := s.bar(s.through(1))
+			s.elect(B)
+			s.must("a seat is held", s.ask(0, "s1", hold))
+			lost.drop()
+			s.start(A)
+		},
+	}
+	for name, trouble := range troubles {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.enlargeCaches(A, B)
+				s.elect(A)
+				s.must("a sailing is open", s.ask(0, "s1", open))
+				op := s.followAtTheEnd(s.r, 1, 10*time.Second)
+				s.wait(time.Second)
+				trouble(s)
+				s.wait(mail.Hold + 2*health.Retry)
+				if op.listed() != 1 {
+					t.Errorf("the follower has %+v", op.outcome)
+				}
+			})
+		})
+	}
+}
