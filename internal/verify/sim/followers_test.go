@@ -51,17 +51,15 @@ func TestADeposedLeaderGivesNoShortPage(t *testing.T) {
 		s.bar(peer, either(from(a), to(a)), not(raft(raftpb.MsgAppResp)))
 		s.bar(s.through(0), not(either(from(a), to(a))))
 		s.bar(from(a), s.reads(B, C, D, E))
-		s.current[B].receive(letter{s.launchers[0], s.r.Slot(B).Address(), mail.Encode(&mail.Gone{Node: A})})
+		s.bar(s.through(1), to(a))
+		gone := mail.Encode(&mail.Gone{Node: A}) // so that B stands before A resigns
+		s.current[B].receive(letter{s.launchers[0], s.r.Slot(B).Address(), gone})
 		s.elect(B)
 		s.must("B acknowledges a write", s.ask(1, "s1", hold))
 
 		s.begin(op, s.gateways[0], func() {})
 		s.wait(10 * ms)
-		acknowledgments.kept = acknowledgments.kept[:4] // the rest would tell A of the new term
-		for _, p := range acknowledgments.kept {
-			p.deliver()
-		}
-		acknowledgments.kept = nil
+		acknowledgments.lift()
 		s.wait(mail.Hold)
 	})
 }

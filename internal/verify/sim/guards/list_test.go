@@ -491,7 +491,7 @@ var guards = []guard{
 	{
 		name: "a read waits for the entries that it saw, however late",
 		edits: []edit{
-			{read, "\tq.number = ri.number()\n", "q.number, q.logIndex = ri.number(), l.log.Head().Last\n"},
+			{read, "\tq.number = ri.number()\n", "q.number, q.logIndex = ri.number(), ri.leader.log.Head().Last\n"},
 			{read, "q.outcome, q.logIndex = o, s.LogIndex()", "q.outcome, q.logIndex = o, max(q.logIndex, q.need)"},
 		},
 	},
