@@ -4,26 +4,26 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/nats-io/nats-server/v2/server"
+	nats "github.com/nats-io/nats-server/v2/server"
 
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
 
 func TestOnAnExistingCluster(t *testing.T) {
 	t.Parallel()
-	cfg := Config{Prefix: "acme.ferries", User: "mayfly", Password: "secret"}
-	var members []*server.Server
+	cfg := setup{Config: Config{Prefix: "acme.ferries", User: "mayfly", Password: "secret"}}
+	var members []*nats.Server
 	for i := range 2 {
-		only := &server.SubjectPermission{Allow: []string{cfg.Prefix + ".>"}}
-		options := &server.Options{
-			Host: "127.0.0.1", Port: server.RANDOM_PORT, NoSigs: true,
-			Cluster: server.ClusterOpts{Name: "acme", Host: "127.0.0.1", Port: server.RANDOM_PORT},
-			Users:   []*server.User{{Username: cfg.User, Password: cfg.Password, Permissions: &server.Permissions{Publish: only, Subscribe: only}}},
+		only := &nats.SubjectPermission{Allow: []string{cfg.Prefix + ".>"}}
+		options := &nats.Options{
+			Host: "127.0.0.1", Port: nats.RANDOM_PORT, NoSigs: true,
+			Cluster: nats.ClusterOpts{Name: "acme", Host: "127.0.0.1", Port: nats.RANDOM_PORT},
+			Users:   []*nats.User{{Username: cfg.User, Password: cfg.Password, Permissions: &nats.Permissions{Publish: only, Subscribe: only}}},
 		}
 		if i > 0 {
-			options.Routes = server.RoutesFromStr("nats://" + members[0].ClusterAddr().String())
+			options.Routes = nats.RoutesFromStr("nats://" + members[0].ClusterAddr().String())
 		}
-		s, err := server.NewServer(options)
+		s, err := nats.NewServer(options)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -36,7 +36,9 @@ func TestOnAnExistingCluster(t *testing.T) {
 	}
 	mailboxtest.Until(t, "the cluster forms", func() bool { return members[0].NumRemotes() > 0 })
 
-	from, in := dial(t, cfg), listen(t, dial(t, cfg), bob)
+	from, to := dial(t, cfg), dial(t, cfg)
+	in := listen(t, to, bob)
+	listen(t, from, alice).Reach(t, to, alice, "a post that has heard nothing sends by every server")
 	// A probe that is late repeats letters, so only some need arrive just once.
 	serial := 0
 	mailboxtest.Until(t, "a letter is heard exactly once", func() bool {
@@ -46,6 +48,6 @@ func TestOnAnExistingCluster(t *testing.T) {
 		in.Reach(t, from, bob, fmt.Sprint("long after ", serial))
 		return in.Count(fmt.Sprint(serial)) == 1
 	})
-	members[0].Shutdown()
+	members[newDealer(cfg.Servers).order(0)[0]].Shutdown()
 	in.Reach(t, from, bob, "without the primary")
 }

@@ -1,10 +1,11 @@
 // Package natsbox carries mail over NATS, with a subject for each mailbox.
 //
-// The servers need not know of each other. Every lane has a primary and a
-// secondary server. A listener subscribes on both, and a sender uses the primary
-// unless it is down or silent, so losing any one server closes no lane. A
-// subject names the server that it was posted to, so the servers may just as
-// well be members of one NATS cluster: a letter is still heard once.
+// The servers need not know of each other. Every lane is dealt three of them
+// (deal.go). A listener subscribes on all three, and a sender uses one: the
+// first that is not down, silent or slow (lane.go). Only the few processes that
+// listen on every lane time the servers (server.go), and marks on their letters
+// tell the rest. A subject names the server that it was posted to, so the servers
+// may just as well be members of one NATS cluster: a letter is still heard once.
 package natsbox
 
 import (
@@ -15,11 +16,10 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
-	"github.com/ferrybook/mayfly/mailbox"
 )
 
 // Config says how to reach the mailbox servers. Everyone who shares mail must
-// have the same Servers, in the same order, and the same Prefix.
+// have the same Prefix, and lists of Servers that [Meet].
 type Config struct {
 	Servers []Server `json:"servers"`
 	// Prefix begins every subject, so that several installations can share a
@@ -39,10 +39,14 @@ type Config struct {
 // A Server is one way in.
 type Server struct {
 	URL string `json:"url"` // host:port, or a nats:// or tls:// URL
-	// Host names the server's machine. If it is given, a lane's two servers are
-	// on different machines.
+	// Host names the server's machine. A lane's servers are kept apart by it, and by Zone.
 	Host string `json:"host,omitempty"`
 	Zone string `json:"zone,omitempty"` // of that machine, if the cluster has zones
+}
+
+// address returns the host:port by which a server is known, whatever its place in a list.
+func (s Server) address() string {
+	return s.URL[strings.LastIndexAny(strings.TrimRight(s.URL, "/"), "/@")+1:]
 }
 
 // Check returns an error if the configuration cannot work.
@@ -88,29 +92,6 @@ func (c Config) credentials() ([]nats.Option, error) {
 		options = append(options, nats.Secure(tls))
 	}
 	return options, err
-}
-
-// Pair returns a lane's primary and secondary, as indexes into Servers. They are
-// the same only if there is one server. The lanes of one primary take turns
-// over the other servers, so that its loss is shared out among them.
-func (c Config) Pair(lane mailbox.Lane) (primary, secondary int) {
-	n := mailbox.Lane(len(c.Servers))
-	primary = int(lane % n)
-	var near, far []int
-	for step := 1; step < len(c.Servers); step++ {
-		i := (primary + step) % len(c.Servers)
-		if host := c.Servers[i].Host; host != "" && host == c.Servers[primary].Host {
-			near = append(near, i)
-		} else {
-			far = append(far, i)
-		}
-	}
-	for _, others := range [][]int{far, near} {
-		if len(others) > 0 {
-			return primary, others[lane/n%mailbox.Lane(len(others))]
-		}
-	}
-	return primary, primary
 }
 
 // validName reports whether name is one plain token of a subject. Names arrive

@@ -16,26 +16,24 @@ import (
 func TestFormatOfSubjects(t *testing.T) {
 	g := golden.Open(t, "subjects")
 	cfg, _ := servers(t, 1, auth.Security{})
-	cfg = cfg.In("instance")
+	cfg.Config = cfg.In("instance")
 	stranger := golden.Must(nats.Connect(cfg.Servers[0].URL))
 	defer stranger.Close()
 	everything := golden.Must(stranger.SubscribeSync("mayfly.>"))
 	if err := stranger.Flush(); err != nil {
 		t.Fatal(err)
 	}
+	cfg.valves = map[string]string{"nats://me@mail-1:4222": cfg.Servers[0].URL}
+	cfg.Servers[0].URL = "nats://me@mail-1:4222"
 	dial(t, cfg).Send(mailbox.Address{Lane: 30, Name: "slot-30-2"}, []byte("letter"))
 	m := golden.Must(everything.NextMsg(time.Minute))
-	g.Pin("a letter's subject and body", golden.Table{{m.Subject, string(m.Data)}}.Bytes())
-	golden.JSON[[]mark]().Pin(g, "the marks", []mark{unmarked, cutOff, hearsay})
+	g.Pin("a letter's subject, mark and body", golden.Table{{m.Subject, m.Reply, string(m.Data)}}.Bytes())
+	golden.JSON[[]int]().Pin(g, "the flags in a mark", []int{flagSlow, flagToldSlow, flagToldUnfit})
 
-	var seven Config
-	for i := range 7 {
-		seven.Servers = append(seven.Servers, Server{Host: fmt.Sprint("host-", i/2)})
+	seven := newDealer(fleet(7, 2, 3))
+	var orders golden.Table
+	for _, lane := range []mailbox.Lane{0, 1, 2, 6, 7, 30, 31, 1999, 5000} {
+		orders.Add(lane, fmt.Sprint(seven.order(lane)))
 	}
-	var pairs golden.Table
-	for _, lane := range []mailbox.Lane{0, 1, 2, 6, 7, 30, 31, 1999} {
-		primary, secondary := seven.Pair(lane)
-		pairs.Add(lane, primary, secondary)
-	}
-	g.Pin("a lane's two servers, of seven", pairs.Bytes())
+	g.Pin("a lane's order of seven servers", orders.Bytes())
 }

@@ -1,80 +1,193 @@
 package natsbox
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// A mark on a letter says why it came by the secondary server.
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// A mark on a letter lists the servers by which its sender hears the lane: the tag of
+// each, and a digit of flags. It travels as the NATS reply subject, which mail has no
+// other use for.
 //
-// A primary can be out of reach for one process and fine for all the others.
-// That process then sends by the secondary, and is heard, but would hear nothing
-// itself. So its letters ask their readers to take the same detour. Those pass
-// the request on once more, because a gateway that has lost a leader hears only
-// from the followers. There it stops, or a detour would keep itself alive.
-//
-// Whoever takes the detour for another's sake sends by the primary as well. A third
-// process may have lost the secondary, which it has no way to know or to say, and
-// would otherwise be deaf for as long as the detour lasted.
-//
-// The mark travels as the NATS reply subject, which mail has no other use for.
+// A server that is left out is one that the sender cannot reach, or has never been told
+// of. Readers heed that, and a server's being slow, and pass both on once as hearsay:
+// a gateway that has lost a leader hears only from the followers, and the followers only
+// from the leader. There it stops, or a complaint would keep itself alive.
 type mark string
 
 const (
-	unmarked mark = ""
-	cutOff   mark = "cut-off" // the sender cannot use the primary
-	hearsay  mark = "hearsay" // the sender has heard from someone who cannot
+	flagSlow      = 1 << iota // the sender has timed the server, and avoids it
+	flagToldSlow              // it has heard that from someone who has
+	flagToldUnfit             // it has heard from someone who does not hear by the server
 )
 
-// detourFor is how long a mark is heeded.
-const detourFor = 3 * time.Second
+// flags returns what the mark says of a server, and whether it lists it at all.
+func (m mark) flags(tag string) (flags byte, listed bool) {
+	for ; len(m) > len(tag); m = m[len(tag)+1:] {
+		if string(m[:len(tag)]) == tag {
+			return m[len(tag)] - '0', true
+		}
+	}
+	return 0, false
+}
 
-// A lane chooses between its two lines.
+// heedFor is how long a mark is heeded. That outlasts one lost heartbeat.
+const heedFor = health.Absence
+
+// A complaint says until when it is heeded at first hand, and as hearsay.
+type complaint struct{ witnessed, hearsay time.Duration }
+
+func (c complaint) stands(now time.Duration) bool { return now < max(c.witnessed, c.hearsay) }
+
+// A way is one server, as one lane knows it.
+type way struct {
+	*server
+	slow  complaint
+	unfit complaint // someone does not hear by it
+}
+
+// A lane chooses among its servers. It has no clock and does no I/O.
 type lane struct {
-	suffix             string // of its subjects
-	primary, secondary *line
-	// Until these times the lane heeds the latest mark of each kind.
-	cutOff, hearsay time.Time
+	id     mailbox.Lane
+	suffix string    // of its subjects
+	order  []*server // all of them, the preferred first
+	ways   []way     // the first few, which are in use
+
+	// Complaints age by the time of the last letter. So a gateway that seldom calls a
+	// route still knows, the next time, how to reach it.
+	heard time.Duration
+	debt  health.Debt
+	// Until this time, or until it hears a letter, the lane sends by every way.
+	searchUntil time.Duration
+
+	listeners []*listener
+	chosen    []*server // the memory of the last choice, for the next
+	mark      mark
 }
 
-func (ln *lane) lines() []*line {
-	if ln.primary == ln.secondary {
-		return []*line{ln.primary}
+// reach returns how many ways the lane needs: its hand, and spares until two may work.
+func (ln *lane) reach() int {
+	working := 0
+	for i, s := range ln.order {
+		if s.mayWork() {
+			working++
+		}
+		if i+1 >= handSize && working >= 2 {
+			return i + 1
+		}
 	}
-	return []*line{ln.primary, ln.secondary}
+	return len(ln.order)
 }
 
-func (ln *lane) heed(m mark, now time.Time) {
-	switch m {
-	case cutOff:
-		ln.cutOff = now.Add(detourFor)
-	case hearsay:
-		ln.hearsay = now.Add(detourFor)
+// search has the lane look for listeners, who may hold another list of servers.
+func (ln *lane) search(now time.Duration) { ln.searchUntil = now + heedFor }
+
+// heed takes note of a letter that has arrived.
+func (ln *lane) heed(m mark, now time.Duration) {
+	ln.heard, ln.searchUntil = now, 0
+	ln.debt.Pay()
+	if m == "" {
+		return
+	}
+	until := now + heedFor
+	for i := range ln.ways {
+		w := &ln.ways[i]
+		flags, listed := m.flags(w.tag)
+		if !listed {
+			w.unfit.witnessed = until
+		}
+		if flags&flagToldUnfit != 0 {
+			w.unfit.hearsay = until
+		}
+		if flags&flagSlow != 0 {
+			w.slow.witnessed = until
+		}
+		if flags&flagToldSlow != 0 {
+			w.slow.hearsay = until
+		}
 	}
 }
 
-// doubles reports whether a letter that takes l must take the primary too.
-func (ln *lane) doubles(l *line) bool { return l != ln.primary && ln.primary.state == up }
-
-// choose returns the line for the next letter, or nil if it must wait.
-func (ln *lane) choose(now time.Time) (*line, mark) {
-	first, second := ln.primary.state, ln.secondary.state
-	switch {
-	case first == opening:
-		return nil, unmarked
-	case second == up && first != up:
-		return ln.secondary, cutOff
-	case second == up && now.Before(ln.cutOff):
-		return ln.secondary, hearsay
-	case second == up && now.Before(ln.hearsay):
-		return ln.secondary, unmarked
-	case first == up:
-		return ln.primary, unmarked
-	case second == opening:
-		return nil, unmarked
-	// With nothing better, use a silent line: when both seem to fail at once,
-	// it is more likely this process that was held up.
-	case first == silent:
-		return ln.primary, unmarked
-	case second == silent:
-		return ln.secondary, cutOff
+// choose returns the servers for the next letter, or none if it must wait. They are
+// valid until the next call.
+//
+// A letter leaves a slow server, and is not copied, for that would add to the load. But
+// where someone does not hear by the best server it goes by that one as well as by
+// another: a third process may have lost the other, and not know it yet.
+func (ln *lane) choose(now time.Duration) ([]*server, mark) {
+	first := slices.IndexFunc(ln.ways, way.mayWork)
+	if first < 0 {
+		// With nothing better, use a silent line: when all seem to fail at once,
+		// it is more likely this process that was held up.
+		return ln.those(func(w way) bool { return w.state() == silent }, 1), ""
 	}
-	return nil, unmarked
+	if ln.ways[first].state() == opening {
+		return nil, ""
+	}
+
+	best := ln.best(now, way.isUp)
+	other := ln.best(now, func(w way) bool { return w.isUp() && !w.unfit.stands(ln.heard) })
+	wanted := func(w way) bool { return w.server == best || w.server == other }
+	if now < ln.searchUntil || other == nil {
+		wanted = way.isUp
+	}
+	return ln.those(wanted, len(ln.ways)), ln.markFor(best, now)
+}
+
+// best returns the first of the fit ways that nobody finds slow, or else the least bad.
+func (ln *lane) best(now time.Duration, fit func(way) bool) (best *server) {
+	var least float64
+	for _, w := range ln.ways {
+		if !fit(w) {
+			continue
+		}
+		badness := 0.0
+		switch {
+		case w.sheds(ln.id, now):
+			badness = 1 + w.shedding.level(now)
+		case w.slow.stands(ln.heard):
+			badness = 1
+		}
+		if best == nil || badness < least {
+			best, least = w.server, badness
+		}
+	}
+	return best
+}
+
+func (ln *lane) those(wanted func(way) bool, most int) []*server {
+	ln.chosen = ln.chosen[:0]
+	for _, w := range ln.ways {
+		if wanted(w) && len(ln.chosen) < most {
+			ln.chosen = append(ln.chosen, w.server)
+		}
+	}
+	return ln.chosen
+}
+
+func (ln *lane) markFor(best *server, now time.Duration) mark {
+	m := make([]byte, 0, 64)
+	for _, w := range ln.ways {
+		if !w.isUp() {
+			continue
+		}
+		var flags byte
+		if w.server != best && w.sheds(ln.id, now) {
+			flags |= flagSlow
+		}
+		if ln.heard < w.slow.witnessed {
+			flags |= flagToldSlow
+		}
+		if ln.heard < w.unfit.witnessed {
+			flags |= flagToldUnfit
+		}
+		m = append(append(m, w.tag...), '0'+flags)
+	}
+	if mark(m) != ln.mark { // which is seldom, and saves an allocation
+		ln.mark = mark(m)
+	}
+	return ln.mark
 }

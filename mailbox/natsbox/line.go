@@ -8,10 +8,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/nats-io/nats.go"
+
+	"github.com/ferrybook/mayfly/internal/health"
 )
 
 const (
@@ -20,8 +21,8 @@ const (
 	// doubtAnyAfter ago. This is checked while sending and nowhere else, so an
 	// idle line has no timer, and one that gets answers is never probed.
 	doubtLetters  = 3
-	doubtAfter    = 100 * time.Millisecond
-	doubtAnyAfter = 900 * time.Millisecond
+	doubtAfter    = health.Retry
+	doubtAnyAfter = health.Stall
 
 	// A server that takes longer than patience over a probe, or over the first
 	// handshake, is passed over. After giveUpAfter it is dialled again.
@@ -44,30 +45,36 @@ const (
 	down
 )
 
-// A line is the connection to one server, kept up until the post closes. It
+// A line is the connection to one server, kept up until it is ended. It
 // dials for itself because the NATS client, while it reconnects, makes senders
 // wait for the handshake, which a stopped server never finishes.
 type line struct {
 	post   *Post
 	url    string
 	prefix string // of its subjects
+	life   context.Context
+	end    context.CancelFunc
+	// spare is how far past a lane's hand the server comes. The further, the less often
+	// it is dialled, or ten thousand workers without mail would each keep dialling all.
+	spare int
 
 	state     state
 	conn      *nats.Conn // while up or silent
 	socket    *socket    // under conn
 	listeners map[*listener]*nats.Subscription
 
-	unanswered int       // letters sent since the server last said anything
-	since      time.Time // when the first of them was sent
+	unanswered int // letters sent since the server last said anything
+	debt       health.Debt
 	probing    bool
 	unsure     tray // letters sent while probing, to repeat if the probe fails
 }
 
-func open(p *Post, server int) *line {
+func open(p *Post, s *server, spare int) *line {
 	l := &line{
-		post: p, url: p.cfg.Servers[server].URL, prefix: p.cfg.prefix() + "." + strconv.Itoa(server) + ".",
+		post: p, url: s.url, prefix: p.cfg.prefix() + "." + s.tag + ".", spare: spare,
 		listeners: map[*listener]*nats.Subscription{},
 	}
+	l.life, l.end = context.WithCancel(p.life)
 	p.tasks.Go(l.run)
 	return l
 }
@@ -84,7 +91,7 @@ func (l *line) run() {
 	defer overdue.Stop()
 
 	complained := false
-	for wait := minRedial; p.life.Err() == nil; wait = min(2*wait, maxRedial) {
+	for wait := minRedial; l.life.Err() == nil; wait = min(2*wait, maxRedial) {
 		err := l.serve(func() { overdue.Stop(); wait, complained = minRedial, false })
 		if err != nil && !away(err) && !complained {
 			slog.Warn("mailbox server refuses the connection", "subjects", l.prefix+">", "err", err)
@@ -93,10 +100,11 @@ func (l *line) run() {
 		p.mu.Lock()
 		l.conn, l.socket, l.probing = nil, nil, false
 		l.become(down)
+		pause := time.Duration(1+l.spare) * wait
 		p.mu.Unlock()
 		select {
-		case <-time.After(wait/2 + rand.N(wait/2)):
-		case <-p.life.Done():
+		case <-time.After(pause/2 + rand.N(pause/2)):
+		case <-l.life.Done():
 		}
 	}
 }
@@ -111,7 +119,7 @@ func away(err error) bool {
 // serve connects, and returns when the connection has ended.
 func (l *line) serve(connected func()) error {
 	p := l.post
-	ctx, hangUp := context.WithCancel(p.life)
+	ctx, hangUp := context.WithCancel(l.life)
 	defer hangUp()
 	d := &dialer{ctx: ctx}
 	conn, err := nats.Connect(l.url, slices.Concat(p.credentials, []nats.Option{
@@ -132,6 +140,7 @@ func (l *line) serve(connected func()) error {
 
 	p.mu.Lock()
 	l.conn, l.socket, l.unanswered = conn, d.socket, 0
+	l.debt.Pay()
 	// Subscriptions go first, so that they are in place for any answer.
 	for who := range l.listeners {
 		l.subscribe(who)
@@ -145,10 +154,17 @@ func (l *line) serve(connected func()) error {
 
 // become changes the state, and so the way that letters take.
 func (l *line) become(s state) {
+	p, changed, unsure := l.post, s != l.state, l.unsure.take()
 	l.state = s
-	if unsure := l.unsure.take(); l.post.life.Err() == nil {
-		l.post.reroute(unsure...)
+	if p.life.Err() != nil {
+		return
 	}
+	if changed {
+		for _, ln := range p.lanes {
+			p.fit(ln)
+		}
+	}
+	p.reroute(unsure...)
 }
 
 func (l *line) subscribe(who *listener) {
@@ -170,12 +186,14 @@ func (l *line) unsubscribe(who *listener) {
 	delete(l.listeners, who)
 }
 
-func (l *line) publish(c parcel, ln *lane, m mark, now time.Time) {
-	if l.socket.heard() || l.unanswered == 0 {
-		l.unanswered, l.since = 0, now
+func (l *line) publish(c parcel, ln *lane, m mark, now time.Duration) {
+	if l.socket.heard() {
+		l.unanswered = 0
+		l.debt.Pay()
 	}
 	l.unanswered++
-	quiet := now.Sub(l.since)
+	l.debt.Ask(now)
+	quiet := l.debt.Owed(now)
 	if !l.probing && (quiet > doubtAnyAfter || quiet > doubtAfter && l.unanswered >= doubtLetters) {
 		l.probing = true
 		conn := l.conn

@@ -1,7 +1,6 @@
 package natsbox
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,25 +12,25 @@ import (
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
 
-// On lane 0 of two servers, server 0 is the primary.
+// They are on lane 0, whose home is server 0.
 var alice, bob, carol = mailbox.Address{Name: "alice"}, mailbox.Address{Name: "bob"}, mailbox.Address{Name: "carol"}
 
 func TestConformance(t *testing.T) {
-	for name, arrange := range map[string]func(*testing.T) Config{
-		"OneServer": func(t *testing.T) Config {
+	for name, arrange := range map[string]func(*testing.T) setup{
+		"OneServer": func(t *testing.T) setup {
 			cfg, _ := servers(t, 1, auth.Security{})
 			return cfg
 		},
-		"ThreeWithTLS": func(t *testing.T) Config {
+		"ThreeWithTLS": func(t *testing.T) setup {
 			cfg, _ := servers(t, 3, keyring.New(keyring.NewSecret(), true).Link("mail"))
 			return cfg
 		},
-		"OneOfThreeDead": func(t *testing.T) Config {
+		"OneOfThreeDead": func(t *testing.T) setup {
 			cfg, started := servers(t, 3, auth.Security{Token: "secret"})
 			started[1].Close()
 			return cfg
 		},
-		"Faulty": func(t *testing.T) Config {
+		"Faulty": func(t *testing.T) setup {
 			cfg, _ := servers(t, 2, auth.Security{})
 			cfg.Faults = Faults{
 				Latency: delay.Latency{P50: time.Millisecond, P99: 20 * time.Millisecond},
@@ -46,29 +45,6 @@ func TestConformance(t *testing.T) {
 				return func() mailbox.Post { return dial(t, cfg) }
 			})
 		})
-	}
-}
-
-func TestLanesAreSpreadEvenlyAndOverMachines(t *testing.T) {
-	var cfg Config
-	for i := range 6 {
-		cfg.Servers = append(cfg.Servers, Server{URL: "x", Host: fmt.Sprint("machine-", i/2)})
-	}
-	pairs := map[[2]int]int{}
-	for lane := range mailbox.Lane(2400) {
-		primary, secondary := cfg.Pair(lane)
-		if cfg.Servers[primary].Host == cfg.Servers[secondary].Host {
-			t.Fatalf("lane %d has servers %d and %d, on one machine", lane, primary, secondary)
-		}
-		pairs[[2]int{primary, secondary}]++
-	}
-	for pair, lanes := range pairs {
-		if lanes != 100 {
-			t.Errorf("servers %v have %d lanes, want 100", pair, lanes)
-		}
-	}
-	if primary, secondary := (Config{Servers: cfg.Servers[:2]}).Pair(0); primary == secondary {
-		t.Error("two servers on one machine do not back each other up")
 	}
 }
 
@@ -129,10 +105,7 @@ func TestDetourReachesWhoeverIsCutOff(t *testing.T) {
 	mailboxtest.Until(t, "the detour ends", func() bool {
 		chatter()
 		return !slices.ContainsFunc([]*Post{a, b, c}, func(p *Post) bool {
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			l, _ := p.lane(0).choose(time.Now())
-			return l != p.lines[0]
+			return !slices.Equal(ways(p), []int{0})
 		})
 	})
 }
@@ -161,6 +134,65 @@ func TestDetourLeavesNobodyDeaf(t *testing.T) {
 	})
 }
 
+// Carol is a gateway, and the only one who times anything. Alice leads, and Bob follows her.
+func TestMailLeavesASlowServer(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 3, auth.Security{})
+	cfg, home := behindValve(t, cfg, 0)
+	a, b, c := dial(t, cfg), dial(t, cfg), dial(t, cfg)
+	listen(t, a, alice)
+	listen(t, b, bob)
+	listen(t, c, mailbox.Address{Lane: mailbox.AnyLane, Name: carol.Name})
+
+	home.lagging.Store(true)
+	mailboxtest.Until(t, "nobody sends by the slow server", func() bool {
+		c.Send(alice, nil)
+		a.Send(bob, nil)
+		b.Send(alice, nil)
+		a.Send(carol, nil)
+		left := !slices.ContainsFunc([]*Post{a, b, c}, func(p *Post) bool { return slices.Contains(ways(p), 0) })
+		return left && c.Avoided()[cfg.Servers[0].URL] == 1
+	})
+}
+
+func TestAnyTwoServersKeepALaneOpen(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 6, auth.Security{})
+	var valves [4]*valve
+	for i := range valves {
+		cfg, valves[i] = behindValve(t, cfg, i)
+	}
+	from, to := dial(t, cfg), dial(t, cfg)
+	in := listen(t, to, bob)
+	for _, v := range valves {
+		v.kill()
+	}
+	in.Reach(t, from, bob, "by the last two")
+
+	for _, v := range valves {
+		v.cut.Store(false)
+	}
+	mailboxtest.Until(t, "the spares are let go", func() bool {
+		to.mu.Lock()
+		defer to.mu.Unlock()
+		return !slices.ContainsFunc(to.servers[handSize:], func(s *server) bool { return s.line != nil })
+	})
+	in.Reach(t, from, bob, "by the first again")
+}
+
+// Alice's list lacks the two servers that Bob likes best.
+func TestHoldersOfTwoListsHearEachOther(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 5, auth.Security{})
+	older := cfg
+	older.Servers = cfg.Servers[2:]
+	a, b := dial(t, older), dial(t, cfg)
+	toAlice, toBob := listen(t, a, alice), listen(t, b, bob)
+	toAlice.Reach(t, b, alice, "from the new")
+	toBob.Reach(t, a, bob, "from the old")
+	toAlice.Reach(t, b, alice, "and once he has heard her")
+}
+
 func TestSendNeitherWaitsNorHoardsForAStoppedServer(t *testing.T) {
 	t.Parallel()
 	cfg, _ := servers(t, 1, auth.Security{})
@@ -173,8 +205,8 @@ func TestSendNeitherWaitsNorHoardsForAStoppedServer(t *testing.T) {
 	for range 2000 {
 		p.Send(alice, letter)
 		p.mu.Lock()
-		held := p.waiting.bytes + p.lines[0].unsure.bytes
-		if s := p.lines[0].socket; s != nil {
+		held := p.waiting.bytes + p.servers[0].line.unsure.bytes
+		if s := p.servers[0].line.socket; s != nil {
 			held += int(s.owed.Load())
 		}
 		p.mu.Unlock()
@@ -224,7 +256,7 @@ func TestStrangersNeitherSendNorHear(t *testing.T) {
 		"other prefix": func(c *Config) { c.Prefix = "acme.test" },
 	} {
 		cfg := cfg
-		spoil(&cfg)
+		spoil(&cfg.Config)
 		stranger := dial(t, cfg)
 		overheard := mailboxtest.Listen(stranger, alice)
 		for range 10 {

@@ -3,6 +3,7 @@ package natsbox
 import (
 	"bytes"
 	"context"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/nats-io/nats.go"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
@@ -33,11 +35,18 @@ type Post struct {
 	end         context.CancelFunc
 	tasks       sync.WaitGroup
 
-	mu      sync.Mutex // guards the lines too; never held across a wait
-	lines   []*line    // by server; nil until needed
+	began time.Time
+
+	mu      sync.Mutex // guards the servers, lines and lanes too; never held across a wait
+	servers []*server
+	dealer  *dealer
 	lanes   map[mailbox.Lane]*lane
-	waiting tray
-	emptied chan struct{} // set by Close; closed once waiting is empty
+	// A hub is a post that listens on every lane. It is connected to every server, and times them.
+	hub       bool
+	nextRound time.Duration // of pings
+	usual     usualDelay
+	waiting   tray
+	emptied   chan struct{} // set by Close; closed once waiting is empty
 }
 
 var _ mailbox.Post = (*Post)(nil)
@@ -51,9 +60,9 @@ func Dial(cfg Config) (*Post, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Post{
-		cfg: cfg, credentials: credentials,
-		lines: make([]*line, len(cfg.Servers)), lanes: map[mailbox.Lane]*lane{},
+	p := &Post{cfg: cfg, credentials: credentials, began: time.Now(), dealer: newDealer(cfg.Servers), lanes: map[mailbox.Lane]*lane{}}
+	for _, s := range cfg.Servers {
+		p.servers = append(p.servers, newServer(s))
 	}
 	p.life, p.end = context.WithCancel(context.Background())
 	return p, nil
@@ -66,33 +75,41 @@ func (p *Post) Send(to mailbox.Address, letter []byte) {
 	}
 }
 
+func (p *Post) now() time.Duration { return time.Since(p.began) }
+
 func (p *Post) send(to mailbox.Address, letter []byte) {
-	now := time.Now()
+	now := p.now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.life.Err() == nil {
-		p.forward(parcel{to, letter, now}, now)
+	if p.life.Err() != nil {
+		return
+	}
+	p.forward(parcel{to, letter, now}, now)
+	if p.hub {
+		p.planRound(now)
 	}
 }
 
-func (p *Post) forward(c parcel, now time.Time) {
+func (p *Post) forward(c parcel, now time.Duration) {
 	ln := p.lane(c.to.Lane)
-	l, m := ln.choose(now)
-	if l == nil {
-		p.waiting.keep(c, now)
-		return
+	ln.debt.Ask(now)
+	if p.hub && ln.debt.Owed(now) > health.Doubt { // a worker's letters often need no answer
+		ln.search(now)
 	}
-	l.publish(c, ln, m, now)
-	if ln.doubles(l) {
-		ln.primary.publish(c, ln, m, now)
+	servers, m := ln.choose(now)
+	if len(servers) == 0 {
+		p.waiting.keep(c, now)
+	}
+	for _, s := range servers {
+		s.line.publish(c, ln, m, now)
 	}
 }
 
 // reroute gives the waiting letters, and any others, a new choice of line.
 func (p *Post) reroute(others ...parcel) {
-	now := time.Now()
+	now := p.now()
 	for _, c := range append(others, p.waiting.take()...) {
-		if now.Sub(c.sent) < keepFor {
+		if now-c.sent < keepFor {
 			p.forward(c, now)
 		}
 	}
@@ -105,18 +122,52 @@ func (p *Post) reroute(others ...parcel) {
 func (p *Post) lane(id mailbox.Lane) *lane {
 	ln := p.lanes[id]
 	if ln == nil {
-		primary, secondary := p.cfg.Pair(id)
-		ln = &lane{suffix: laneSuffix(id), primary: p.line(primary), secondary: p.line(secondary)}
+		ln = &lane{id: id, suffix: laneSuffix(id)}
+		for _, i := range p.dealer.order(id) {
+			ln.order = append(ln.order, p.servers[i])
+		}
+		ln.search(p.now())
+		p.fit(ln)
 		p.lanes[id] = ln
 	}
 	return ln
 }
 
-func (p *Post) line(server int) *line {
-	if p.lines[server] == nil {
-		p.lines[server] = open(p, server)
+// fit gives a lane as many ways as it needs, and takes away the rest.
+func (p *Post) fit(ln *lane) {
+	reach := ln.reach()
+	for i := len(ln.ways); i < reach; i++ {
+		s := ln.order[i]
+		p.hold(s, max(0, i+1-handSize))
+		for _, who := range ln.listeners {
+			s.line.subscribe(who)
+		}
+		ln.ways = append(ln.ways, way{server: s})
 	}
-	return p.lines[server]
+	for _, w := range ln.ways[reach:] {
+		for _, who := range ln.listeners {
+			w.line.unsubscribe(who)
+		}
+		p.release(w.server)
+	}
+	ln.ways = ln.ways[:reach]
+}
+
+// hold keeps a line to a server until it is released.
+func (p *Post) hold(s *server, spare int) {
+	if s.holders == 0 {
+		s.line = open(p, s, spare)
+	}
+	s.holders++
+	s.line.spare = min(s.line.spare, spare)
+}
+
+func (p *Post) release(s *server) {
+	s.holders--
+	if s.holders == 0 {
+		s.line.end()
+		s.line = nil
+	}
 }
 
 // A subject is PREFIX.SERVER.NAME.LANE.
@@ -150,33 +201,52 @@ func (p *Post) Listen(at mailbox.Address, deliver func(letter []byte)) (stop fun
 		}
 	})
 	who := &listener{at, func(m *nats.Msg) {
-		if m.Reply != "" {
-			p.heed(m)
-		}
+		p.heed(m)
 		arrive(m.Data)
 	}}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var lines []*line
+	leave := func() {}
 	switch {
 	case p.life.Err() != nil:
 	case at.Lane == mailbox.AnyLane:
-		for server := range p.lines {
-			lines = append(lines, p.line(server))
-		}
+		leave = p.listenEverywhere(who)
 	default:
-		lines = p.lane(at.Lane).lines()
-	}
-	for _, l := range lines {
-		l.subscribe(who)
+		leave = p.lane(at.Lane).listen(who)
 	}
 	return func() {
 		stopped.Store(true)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		for _, l := range lines {
-			l.unsubscribe(who)
+		leave()
+	}
+}
+
+func (p *Post) listenEverywhere(who *listener) (leave func()) {
+	for _, s := range p.servers {
+		if !p.hub {
+			p.hold(s, 0)
+		}
+		s.line.subscribe(who)
+	}
+	p.hub = true
+	return func() {
+		for _, s := range p.servers {
+			s.line.unsubscribe(who)
+		}
+	}
+}
+
+func (ln *lane) listen(who *listener) (leave func()) {
+	ln.listeners = append(ln.listeners, who)
+	for _, w := range ln.ways {
+		w.line.subscribe(who)
+	}
+	return func() {
+		ln.listeners = slices.DeleteFunc(ln.listeners, func(l *listener) bool { return l == who })
+		for _, w := range ln.ways {
+			w.line.unsubscribe(who)
 		}
 	}
 }
@@ -186,7 +256,7 @@ func (p *Post) heed(m *nats.Msg) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if id, ok := laneOf(m.Subject); ok && p.life.Err() == nil {
-		p.lane(id).heed(mark(m.Reply), time.Now())
+		p.lane(id).heed(mark(m.Reply), p.now())
 	}
 }
 
@@ -209,9 +279,9 @@ func (p *Post) Close() error {
 
 	var flushes sync.WaitGroup
 	p.mu.Lock()
-	for _, l := range p.lines {
-		if l != nil && l.state == up {
-			conn := l.conn
+	for _, s := range p.servers {
+		if s.isUp() {
+			conn := s.line.conn
 			flushes.Go(func() { conn.FlushWithContext(ctx) })
 		}
 	}
@@ -229,7 +299,7 @@ func (p *Post) Close() error {
 type parcel struct {
 	to     mailbox.Address
 	letter []byte
-	sent   time.Time
+	sent   time.Duration
 }
 
 // A tray keeps copies of letters, up to keepBytes of them.
@@ -239,8 +309,8 @@ type tray struct {
 }
 
 // keep drops the letters that are too old, and then c if there is still no room.
-func (t *tray) keep(c parcel, now time.Time) {
-	for len(t.parcels) > 0 && now.Sub(t.parcels[0].sent) >= keepFor {
+func (t *tray) keep(c parcel, now time.Duration) {
+	for len(t.parcels) > 0 && now-t.parcels[0].sent >= keepFor {
 		t.bytes -= t.parcels[0].size()
 		t.parcels[0] = parcel{}
 		t.parcels = t.parcels[1:]

@@ -1,0 +1,292 @@
+package natsbox
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// A party is a process on made-up time, whose lines are all up.
+type party struct {
+	servers []*server
+	dealer  *dealer
+	lanes   map[mailbox.Lane]*lane
+}
+
+func newParty(list []Server) *party {
+	p := &party{dealer: newDealer(list), lanes: map[mailbox.Lane]*lane{}}
+	for _, s := range list {
+		known := newServer(s)
+		known.line = &line{state: up}
+		p.servers = append(p.servers, known)
+	}
+	return p
+}
+
+func (p *party) lane(id mailbox.Lane) *lane {
+	if p.lanes[id] == nil {
+		ln := &lane{id: id}
+		for _, i := range p.dealer.order(id) {
+			ln.order = append(ln.order, p.servers[i])
+		}
+		for _, s := range ln.order[:ln.reach()] {
+			ln.ways = append(ln.ways, way{server: s})
+		}
+		p.lanes[id] = ln
+	}
+	return p.lanes[id]
+}
+
+// tell sends a letter, and returns the tags of the servers that it took and whether it was heard.
+func (p *party) tell(to *party, id mailbox.Lane, now time.Duration) (tags []string, heard bool) {
+	servers, m := p.lane(id).choose(now)
+	for _, s := range servers {
+		tags = append(tags, s.tag)
+		heard = heard || slices.ContainsFunc(to.lane(id).ways, func(w way) bool { return w.tag == s.tag && w.isUp() })
+	}
+	if heard {
+		to.lane(id).heed(m, now)
+	}
+	return tags, heard
+}
+
+// A timing runs a hub's rounds of pings on made-up time.
+type timing struct {
+	*party
+	now      time.Duration
+	dice     *rand.Rand
+	usual    usualDelay
+	answered []time.Duration // when each server answers its latest ping
+}
+
+// A weather says how long a ping to a server takes.
+type weather func(t *timing, server int) time.Duration
+
+func newTiming(servers int, seed uint64) *timing {
+	return &timing{party: newParty(fleet(servers, 1, 0)), dice: rand.New(rand.NewPCG(seed, 0)), answered: make([]time.Duration, servers)}
+}
+
+// run calls look after each round.
+func (t *timing) run(length time.Duration, w weather, look func()) {
+	every := roundGap(len(t.servers))
+	for range length / every {
+		start := t.now
+		t.now += time.Duration(t.dice.Int64N(int64(every)))
+		like := t.usual.update(t.servers, t.now)
+		for i, s := range t.servers {
+			if t.now >= t.answered[i] {
+				took := w(t, i)
+				t.answered[i] = t.now + took
+				s.timed(took, like, t.now)
+			}
+		}
+		t.now = start + every
+		look()
+	}
+}
+
+func (t *timing) shed(server int) float64 { return min(1, t.servers[server].shedding.level(t.now)) }
+
+// healthy has a long tail: one ping in 500 meets a pause of 30 ms.
+func healthy(t *timing, _ int) time.Duration {
+	if t.dice.IntN(500) == 0 {
+		return 30 * time.Millisecond
+	}
+	return 200*time.Microsecond + time.Duration(t.dice.ExpFloat64()*float64(300*time.Microsecond))
+}
+
+func stuttering(t *timing, server int) time.Duration {
+	phase := (t.now + time.Duration(server)*17*time.Millisecond) % (80 * time.Millisecond)
+	return healthy(t, server) + max(0, 60*time.Millisecond-phase)
+}
+
+func lagging(t *timing, server int) time.Duration { return healthy(t, server) + 60*time.Millisecond }
+
+// lossy loses 5% of the packets each way, and TCP repeats one after 200 ms.
+func lossy(t *timing, server int) time.Duration {
+	if t.dice.IntN(10) == 0 {
+		return 200 * time.Millisecond
+	}
+	return healthy(t, server)
+}
+
+func onlyFirst(w weather) weather {
+	return func(t *timing, server int) time.Duration {
+		if server == 0 {
+			return w(t, server)
+		}
+		return healthy(t, server)
+	}
+}
+
+func TestASlowServerIsLeftWithinFiveSecondsAndForAsLongAsItLasts(t *testing.T) {
+	for name, c := range map[string]struct {
+		weather weather
+		servers []int
+		mayMiss int // seeds of a hundred, since losses come by chance
+	}{
+		"stuttering": {stuttering, []int{2, 4, 27, 200}, 0},
+		"lagging":    {lagging, []int{2, 4, 27, 200}, 0},
+		"lossy":      {lossy, []int{2, 4, 27}, 10},
+	} {
+		for _, n := range c.servers {
+			missed := 0
+			for seed := range uint64(100) {
+				hub := newTiming(n, seed)
+				hub.run(10*time.Second, healthy, func() {})
+				hub.run(5*time.Second, onlyFirst(c.weather), func() {})
+				least := hub.shed(0)
+				hub.run(time.Minute, onlyFirst(c.weather), func() { least = min(least, hub.shed(0)) })
+				if least < 1 {
+					missed++
+				}
+				if seed > 2 {
+					continue
+				}
+				hub.run(2*returnOver, healthy, func() {})
+				if hub.shed(0) > 0.2 {
+					t.Errorf("%s, one of %d, seed %d: it is well again, and is still spared %.2f", name, n, seed, hub.shed(0))
+				}
+			}
+			t.Logf("%s, one of %d: missed in %d seeds", name, n, missed)
+			if missed > c.mayMiss {
+				t.Errorf("%s, one of %d: it had lanes after 5 s in %d seeds of 100", name, n, missed)
+			}
+		}
+	}
+}
+
+// In the first second, the first server to lose two packets is like one that alone loses any.
+// So some lanes may move once. To flap is to go on moving.
+func TestWhenAllServersAreAlikeNothingFlaps(t *testing.T) {
+	const seeds, lanes = 20, 50
+	for name, w := range map[string]weather{"healthy": healthy, "stuttering": stuttering, "lagging": lagging, "lossy": lossy} {
+		for _, n := range []int{2, 4, 27} {
+			left := 0
+			for seed := range uint64(seeds) {
+				hub := newTiming(n, seed)
+				hub.run(10*time.Second, healthy, func() {})
+				var away [lanes]bool
+				hub.run(time.Minute, w, func() {
+					for id := range mailbox.Lane(lanes) {
+						chosen, _ := hub.lane(id).choose(hub.now)
+						was := away[id]
+						away[id] = chosen[0] != hub.lane(id).order[0]
+						if away[id] && !was && hub.now > 15*time.Second {
+							left++
+						}
+					}
+				})
+			}
+			t.Logf("%s, all of %d: %d of %d lanes left home", name, n, left, seeds*lanes)
+			if left > seeds*lanes/20 {
+				t.Errorf("%s, all of %d: from 5 s on, %d of %d lanes left home", name, n, left, seeds*lanes)
+			}
+		}
+	}
+}
+
+// Each server is a queue, and the lanes of one of them become popular enough to fill it.
+func TestMailFollowsPopularityWithoutHerding(t *testing.T) {
+	const servers, lanes = 6, 300
+	hub := newTiming(servers, 1)
+	for _, popular := range []int{0, 3} {
+		load := make([]float64, servers)
+		weigh := func() {
+			clear(load)
+			for id := range mailbox.Lane(lanes) {
+				ln, mail := hub.lane(id), 0.4*servers/lanes
+				if ln.order[0] == hub.servers[popular] {
+					mail *= 3
+				}
+				chosen, _ := ln.choose(hub.now)
+				load[slices.Index(hub.servers, chosen[0])] += mail
+			}
+		}
+		queue := func(t *timing, server int) time.Duration {
+			return time.Duration(t.dice.ExpFloat64() * float64(300*time.Microsecond) / max(0.01, 1-load[server]))
+		}
+		weigh()
+		hub.run(5*time.Second, queue, weigh)
+		hub.run(3*time.Minute, queue, func() {
+			weigh()
+			if slices.Max(load) >= 1 {
+				t.Fatalf("at %v a server is full: %.2f", hub.now, load)
+			}
+		})
+		for i := range servers {
+			if spared := hub.shed(i); (spared > 0) != (i == popular) || spared > 0.7 {
+				t.Errorf("server %d is the popular one, and server %d is spared %.2f", popular, i, spared)
+			}
+		}
+	}
+}
+
+func TestAComplaintGoesTwoHopsAndThenDiesOut(t *testing.T) {
+	list := fleet(4, 1, 0)
+	gateway, leader, follower, other := newParty(list), newParty(list), newParty(list), newParty(list)
+	home, second := gateway.lane(1).order[0], gateway.lane(1).order[1]
+	expect := func(from, to *party, now time.Duration, by *server) {
+		t.Helper()
+		if tags, _ := from.tell(to, 1, now); !slices.Equal(tags, []string{by.tag}) {
+			t.Fatalf("at %v a letter went by %v, want %v", now, tags, by.tag)
+		}
+	}
+	home.shedding.was = maxShedding
+	expect(gateway, leader, 0, second)
+	expect(leader, follower, 0, second)
+	expect(follower, other, 0, second)
+	expect(other, leader, 0, home)
+
+	now := time.Duration(0)
+	for ; now < 2*heedFor+health.Tick; now += health.Tick {
+		leader.tell(follower, 1, now)
+		follower.tell(leader, 1, now)
+	}
+	expect(leader, follower, now, home)
+	expect(follower, leader, now, home)
+}
+
+// Each party has a list of its own, dead lines and opinions. If two share a server in
+// their hands, then once either has been heard they hear each other for good.
+func TestWhoeverSharesAServerKeepsInTouch(t *testing.T) {
+	for seed := range uint64(2000) {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		all, id := fleet(2+dice.IntN(7), 1, 3*dice.IntN(2)), mailbox.Lane(dice.IntN(20))
+		parties := make([]*party, 6)
+		for i := range parties {
+			list := slices.Clone(all)
+			if lacks := dice.IntN(2 * len(all)); lacks < len(all) {
+				list = slices.Delete(list, lacks, lacks+1)
+			}
+			parties[i] = newParty(list)
+			for _, s := range parties[i].servers {
+				switch dice.IntN(8) {
+				case 0:
+					s.line.state = down
+				case 1:
+					s.shedding.was = dice.Float64() * maxShedding
+				}
+			}
+			parties[i].lane(id).search(0)
+		}
+		var met [6][6]bool
+		for now := time.Duration(0); now < 10*time.Second; now += health.Tick {
+			for _, pair := range dice.Perm(36) {
+				from, to := pair/6, pair%6
+				if from == to {
+					continue
+				}
+				_, heard := parties[from].tell(parties[to], id, now)
+				if met[to][from] && !heard {
+					t.Fatalf("seed %d: at %v party %d does not hear party %d, who has heard it", seed, now, to, from)
+				}
+				met[from][to] = met[from][to] || heard
+			}
+		}
+	}
+}
