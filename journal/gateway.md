@@ -95,7 +95,7 @@ plain.go was to stay only if it saved a twentieth of the cluster's cores. On a q
 | | cluster's cores | gateways' cores | their memory | write p50 | write p99 |
 |---|---|---|---|---|---|
 | with plain.go | 18.7, 19.0, 19.0 | 4.9 to 5.1 | 0.4 GB | 31 to 33 ms | 82, 85 and 134\* ms |
-| net/http alone | 21.1, 21.2, 21.5 | 7.9 to 8.0 | 1.0 GB | 45 to 65 ms | 277\*, 289\* and 373\* ms |
+| net/http alone (9467eb7) | 21.1, 21.2, 21.5 | 7.9 to 8.0 | 1.0 GB | 45 to 65 ms | 277\*, 289\* and 373\* ms |
 
 \* Invalid, since the generator was late by 17 to 47 ms at p99. Without the parser it also ran out of connections, and sent 4 to 6% by HTTP/2.
 

@@ -17,9 +17,9 @@ fourteen stories in `healthy_test.go` failed.
   what is answered in 70 ms. What a route has beyond its quota, or while it answers nothing, is not counted. So no route can crowd out another.
 - **Nothing is refused until a queue grows.** In a surge that is believed once waits pass 140 ms, or the backlog 350 ms. Without one, waits must
   rise for 1.5 s and pass 500 ms, since until then a store that is slowing looks the same.
-- **A wait that stays level is not our queue.** The aim becomes half as much again. This one rule replaces the floor on the gate, the test of futility
-  and the signal from the cluster to its workers.
-- **Shedding ends after half a second with few refusals.** When it took none at all, each small burst renewed it.
+- **A wait that stays level is not our queue.** The aim becomes half as much again. This one rule replaces the test of futility
+  and its memory.
+- **Shedding ends after two seconds with few refusals.** When it took none at all, each small burst renewed it.
 - A refusal is made before the body is parsed. A fixed [limiter](../ferrybook/gateway/limiter.go) bounds memory. Dead routes do take room there, but
   never all of it.
 
@@ -28,7 +28,7 @@ fourteen stories in `healthy_test.go` failed.
 ## Measured, with quotas
 
 All on a busy 32-core AMD EPYC VM, unless it says otherwise. With one dead route and a store that slowed 25-fold for three seconds, none of
-54,008 holds on other routes was refused. Nor was any of a doubled load on a store 15 times slower.
+53,855 holds on other routes was refused. Nor was any of a doubled load on a store 15 times slower.
 
 For overload, `up --routes 100 --nodes-per-worker 100 --shards 5 --gateways 2 --lifetime 2m` ran under `taskset` on one core with its data in memory, and its
 gateways were moved to others. The load was `bench --admin ... --scenario overload --past 0 --old 0`. Rows with the same load ran side by side.
@@ -43,13 +43,27 @@ gateways were moved to others. The load was `bench --admin ... --scenario overlo
 | quotas, with a closer aim | | | 7,374 | 311 ms | 9 s |
 | second governor | 4,000 and 12,500 | 15 s | 6,785 | 383 ms | 9 s |
 | quotas, with a closer aim | | | 5,906 | 500 ms | 9 s |
+| second governor | 3,000 and 9,400 | 30 s | 7,818 | 204 ms | 24 s |
+| quotas at b98d65d | | | 7,936 | 406 ms | never |
+| second governor, two runs | 3,000 and 9,400 | 30 s | 5,667 and 5,538 | 247 and 311 ms | 22 s, never |
+| quotas, slower to forget a surge | | | 5,381 and 4,824 | 256 and 254 ms | never |
+| second governor | 2,500 and 13,000 | 30 s | 6,340 | 242 ms | 2 s |
+| quotas, slower to forget a surge | | | 6,658 | 237 ms | 22 s |
+| the same, with a late generator | 2,000 and 10,400 | 30 s | 4,926 | 307 ms | 11 s |
+| **quotas, as they are** | 2,000 and 10,400 | 30 s | 6,491 | 220 ms | 23 s |
+
+**Neither rule meets the goal on one shared core,** and they are about level. In the last run refusals ended within 5 s, and p99 was 53 ms in the next five;
+a later stall set its 23 s. It also had a gap of 6.7 s on one route, which was not explained. 90% of the best throughput is still not shown: with more
+calls in flight a round is cheaper, so holding the wait down costs some. The goal needs a run at full size on a quiet host.
 
 Two earlier runs at cafc691 decided 13,625 of 14,024 on two cores at a p99 of 209 ms, and 6,515 of 10,484 on one at 295 ms. One set, made while
 other work kept the load at 160, collapsed with either rule.
 
 **A wrong guess:** that the waits of answered calls would show a surge soon enough. A trace showed the steady state at its aim, and the whole tail in the
 first second, by when half a second of backlog had been admitted. Hence the test of the backlog. The first version also aimed at twice a level wait
-and came down slowly, which is the likely cause of its long waits when the usual load did not fit.
+and came down slowly, which is the likely cause of its long waits when the usual load did not fit. And a mild overload became the usual load in
+two seconds, after which its queues were no longer believed at once, so the usual is now remembered for ten. That version refused 120 holds on a slowing store,
+probably at a quiet worker, which brought back the floor of 64 calls.
 
 ## Measured, with the second governor
 

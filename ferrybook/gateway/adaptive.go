@@ -22,7 +22,8 @@ const (
 	target = 70 * time.Millisecond
 
 	// Calls surge when they come so many times faster than usual.
-	surge = 1.6
+	surge       = 1.6
+	usualMemory = 10 * time.Second
 	// A steep surge shows sooner in the backlog than in the waits: it is so many times
 	// what can be answered in the time aimed at.
 	steepBacklog = 5
@@ -30,11 +31,15 @@ const (
 	patientPeriods = 3
 	patientWait    = 500 * time.Millisecond
 
-	// The overload is over after a period with less than this share of its calls refused.
-	calmShare = 0.05
+	// The overload is over after so many periods with less than this share of their calls
+	// refused. If it ended at the first lull, the next queue would come without a surge.
+	calmPeriods = 4
+	calmShare   = 0.05
 
 	// A route that has answered nothing for so long is idle or down.
 	silence = 2 * time.Second
+	// So few calls in flight are no queue worth refusing anyone for.
+	leastRoom = 64
 	// leastQuota still lets in enough calls to learn from.
 	leastQuota = 1.0 / 16
 )
@@ -57,10 +62,11 @@ type adaptiveLimit struct {
 	period tally
 	logs   float64 // the sum of the logarithms of this window's waits
 
-	usual      float64       // calls offered a second, of late and without overload
+	usual      float64       // calls answered a second, for a longer while and without overload
 	throughput float64       // calls answered a second, of late
 	aim        time.Duration // the target, or half as much again as the wait that is no queue of ours
 	level      time.Duration // the last period's wait
+	calm       int           // periods in a row with few refusals
 	rises      int           // periods in a row whose wait has risen
 }
 
@@ -135,23 +141,27 @@ func (l *adaptiveLimit) judgeWindow(now time.Time) {
 	l.throughput = smooth(l.throughput, answered, length, time.Second)
 
 	// By Little's law, so many calls in flight wait for as long as is aimed at.
-	room := max(l.throughput, answered) * l.aim.Seconds()
+	room := max(max(l.throughput, answered)*l.aim.Seconds(), leastRoom)
 	quota := l.loadQuota()
 	switch {
 	case l.shedding():
 		// A change shows only a wait later, so each window corrects a part of the error.
 		quota *= min(math.Sqrt(room/l.inFlight(quota)), 1.2)
-		l.storeQuota(max(min(quota, room), leastQuota))
+		l.storeQuota(l.fit(min(quota, room), room*3/2))
 	case l.overloaded(offered, answered, room):
-		quota = max(room, 1)
-		for quota > 1 && l.inFlight(quota) > room {
-			quota *= 0.8
-		}
-		l.storeQuota(quota)
-		l.period = tally{start: now} // the calm before must not end it
+		l.storeQuota(l.fit(room, room))
+		l.calm = 0
 	default:
-		l.usual = smooth(l.usual, offered, length, 3*time.Second)
+		l.usual = smooth(l.usual, answered, length, usualMemory)
 	}
+}
+
+// fit lowers a quota, if need be, until no more than so many calls in flight are within it.
+func (l *adaptiveLimit) fit(quota, calls float64) float64 {
+	for quota > 1 && l.inFlight(quota) > calls {
+		quota *= 0.8
+	}
+	return max(quota, leastQuota)
 }
 
 // overloaded reports whether a queue is growing. After a surge that is believed at once,
@@ -185,15 +195,21 @@ func (l *adaptiveLimit) judgePeriod(now time.Time) {
 	if change < tolerance {
 		l.rises = 0
 	}
+	l.calm++
+	if float64(p.refused) >= calmShare*float64(p.offered) {
+		l.calm = 0
+	}
+	if l.calm >= calmPeriods {
+		l.storeQuota(0)
+	}
 	// A wait that stays level is no queue of ours, unless it is the quota that holds it so.
-	switch held := l.shedding() && p.wait < l.aim*5/4; {
+	switch held := l.calm == 0 && p.wait < l.aim*5/4; {
 	case held:
 		l.aim = max(target, l.aim*4/5) // the queue would hide it, if the store had recovered
+	case p.wait < target:
+		l.aim = target
 	case change.Abs() < tolerance:
-		l.aim = max(target, p.wait*3/2)
-	}
-	if float64(p.refused) < calmShare*float64(p.offered) {
-		l.storeQuota(0)
+		l.aim = p.wait * 3 / 2
 	}
 	maps.DeleteFunc(l.routes, func(_ *share, answered time.Time) bool { return now.Sub(answered) > silence })
 }
