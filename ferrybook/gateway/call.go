@@ -87,9 +87,10 @@ type call struct {
 	via *destination // once it is in flight
 
 	// Of a log call.
-	from  uint64
-	limit int
-	wait  time.Duration
+	from   uint64
+	limit  int
+	wait   time.Duration
+	behind bool // it has been found not to be near the log's end
 }
 
 // direct reports whether the call is a write or read on a known route, as nearly all are.

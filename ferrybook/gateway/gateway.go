@@ -149,7 +149,7 @@ func (g *Gateway) answer(c *call, gone <-chan struct{}, out *reply) error {
 		}
 	}
 	if c.endpoint == readLog {
-		return g.readLog(ctx, gone, c.to, c, out)
+		return g.readLog(ctx, gone, c, out)
 	}
 	return g.askLedger(ctx, c, out)
 }

@@ -8,10 +8,14 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-const maxStreams = 1000 // on one connection
+const (
+	maxStreams = 1000    // on one connection
+	shortPage  = 2 << 10 // bytes of history, or some twenty entries
+)
 
 func (g *Gateway) serveHTTP2(ctx context.Context, c *conn) {
 	defer c.Close()
@@ -54,21 +58,22 @@ func (c *conn) throttle() error {
 type streamed struct {
 	exchange
 	gateway *Gateway
+	conn    *conn
 	stream  *h2.Stream
 	decide  func(state.Outcome, error) // the method, bound once
 }
 
 var spareStreamed sync.Pool
 
-// takeStream never waits. A write or read on a known route, which is nearly every
-// request, goes on by callback; only the others get a goroutine.
+// takeStream never waits. A write, read or long poll on a known route, which is nearly
+// every request, goes on by callback; only the others get a goroutine.
 func (g *Gateway) takeStream(c *conn, s *h2.Stream) {
 	x, _ := spareStreamed.Get().(*streamed)
 	if x == nil {
 		x = new(streamed)
 		x.decide = x.decided
 	}
-	x.gateway, x.stream = g, s
+	x.gateway, x.conn, x.stream = g, c, s
 	if err := x.read(); err != nil {
 		x.finish(func(*reply) error { return err })
 		return
@@ -80,17 +85,47 @@ func (g *Gateway) takeStream(c *conn, s *h2.Stream) {
 		x.finish(func(out *reply) error { return g.answer(&x.call, nil, out) })
 		return
 	}
-	if !x.direct() {
-		go func() {
-			defer c.survive()
-			x.finish(func(out *reply) error { return g.answer(&x.call, s.Gone(), out) })
-		}()
-		return
+	var refusal error
+	switch {
+	case x.direct():
+		refusal = g.dispatch(&x.call, x.decide)
+	case x.follows():
+		refusal = g.dispatchWait(&x.call, mail.Request{Verb: mail.Follow, From: x.from}, x.followed)
+	default:
+		go x.answer()
 	}
-	refusal := g.dispatch(&x.call, x.decide)
 	if refusal != nil {
 		x.finish(func(*reply) error { return refusal })
 	}
+}
+
+// answer carries out a call that needs a goroutine.
+func (x *streamed) answer() {
+	defer x.conn.survive()
+	x.finish(func(out *reply) error { return x.gateway.answer(&x.call, x.stream.Gone(), out) })
+}
+
+// followed takes what a call has waited for at the log's end. It runs on the courier's loop,
+// where a long page would hold up bookings.
+func (x *streamed) followed(o state.Outcome, err error) {
+	x.behind = o.Status == state.Behind
+	switch {
+	case x.behind:
+		go x.answer()
+	case len(o.Answer) > shortPage:
+		go x.list(o, err)
+	default:
+		x.list(o, err)
+	}
+}
+
+func (x *streamed) list(o state.Outcome, err error) {
+	defer x.conn.survive()
+	x.finish(func(out *reply) error {
+		l := beginListing(&x.call, out)
+		defer l.end()
+		return l.take(o, err)
+	})
 }
 
 func (x *streamed) read() error {

@@ -25,91 +25,65 @@ const (
 var errBehind = errors.New("not at the log's end")
 
 // readLog answers a log call. gone is closed if the client leaves.
-func (g *Gateway) readLog(ctx context.Context, gone <-chan struct{}, r *route, c *call, out *reply) error {
-	out.begin(http.StatusOK)
-	out.raw("entries", "[")
-	l := listing{out: out, next: c.from, room: c.limit}
-	if err := g.list(ctx, gone, r, c, &l); err != nil {
-		return err
+func (g *Gateway) readLog(ctx context.Context, gone <-chan struct{}, c *call, out *reply) error {
+	l := beginListing(c, out)
+	err := errBehind
+	if c.follows() {
+		err = g.await(mail.Follow, gone, c, &l)
 	}
-	out.close(']')
-	out.number("next", int64(l.next))
-	out.end()
-	return nil
+	for err == errBehind {
+		err = g.fill(ctx, c, &l)
+		if err == nil && l.room == c.limit && c.waitLeft() > 0 {
+			// This call has now seen the log's end, after it began. Whatever it lists
+			// from here on, or nothing, misses no write acknowledged before.
+			err = g.await(mail.Tail, gone, c, &l)
+		}
+	}
+	l.end()
+	return err
 }
 
-// list lists what the log holds or, for a call that may wait, what it soon comes to hold.
-func (g *Gateway) list(ctx context.Context, gone <-chan struct{}, r *route, c *call, l *listing) error {
-	if c.wait == 0 {
-		return g.fill(ctx, r, c, l)
-	}
-	verb := mail.Follow
-	for {
-		if err := g.await(verb, gone, r, c, l); err != errBehind {
-			return err
-		}
-		err := g.fill(ctx, r, c, l)
-		if err != nil || l.room < c.limit || time.Since(c.start) >= c.wait {
-			return err
-		}
-		// This call has now seen the log's end, after it began. Whatever it lists
-		// from here on, or nothing, misses no write acknowledged before.
-		verb = mail.Tail
-	}
-}
+// follows reports whether a call is to begin by waiting at the log's end.
+func (c *call) follows() bool { return c.to != nil && c.wait > 0 && !c.behind }
 
-// await lists what the log's end has or gets, before the call's wait is over.
-func (g *Gateway) await(verb mail.Verb, gone <-chan struct{}, r *route, c *call, l *listing) error {
+func (c *call) waitLeft() time.Duration { return c.wait - time.Since(c.start) }
+
+// dispatchWait has the courier wait at the log's end, for as long as the call may.
+func (g *Gateway) dispatchWait(c *call, request mail.Request, done func(state.Outcome, error)) error {
+	r := c.to
 	if !g.waits.enter(&r.waits) {
 		return errOverloaded
 	}
+	request.Limit, request.Wait = c.limit, c.waitLeft()
+	g.backend.Dispatch(r.Group, request, func(o state.Outcome, err error) {
+		g.waits.leave(&r.waits) // and no sooner: the courier waits on for a client that has left
+		done(o, err)
+	})
+	return nil
+}
+
+// await lists what the log's end has or gets, before the call's wait is over.
+func (g *Gateway) await(verb mail.Verb, gone <-chan struct{}, c *call, l *listing) error {
 	type result struct {
 		state.Outcome
 		err error
 	}
 	done := make(chan result, 1)
-	request := mail.Request{Verb: verb, From: l.next, Limit: l.room, Wait: c.wait - time.Since(c.start)}
-	g.backend.Dispatch(r.Group, request, func(o state.Outcome, err error) {
-		g.waits.leave(&r.waits) // and no sooner: the courier waits on for a client that has left
-		done <- result{o, err}
-	})
+	refusal := g.dispatchWait(c, mail.Request{Verb: verb, From: l.next}, func(o state.Outcome, err error) { done <- result{o, err} })
+	if refusal != nil {
+		return refusal
+	}
 	select {
 	case <-gone:
 		return context.Canceled
 	case got := <-done:
-		page, err := pageOf(r, got.Outcome, got.err)
-		if err != nil {
-			return err
-		}
-		return l.add(r, page)
+		return l.take(got.Outcome, got.err)
 	}
-}
-
-// A listing is the answer to a log call, part written.
-type listing struct {
-	out  *reply
-	next uint64 // every entry from the call's start up to here is listed
-	room int
-}
-
-// add lists a page that starts at l.next, as far as there is room.
-func (l *listing) add(r *route, page state.Page) error {
-	for i := range page.Decisions {
-		d := &page.Decisions[i]
-		if l.room == 0 {
-			return nil
-		}
-		if err := l.out.entry(d); err != nil {
-			return broken(r, err)
-		}
-		l.next, l.room = d.Index+1, l.room-1
-	}
-	l.next = max(l.next, page.Next)
-	return nil
 }
 
 // fill lists what the log holds now.
-func (g *Gateway) fill(ctx context.Context, r *route, c *call, l *listing) error {
+func (g *Gateway) fill(ctx context.Context, c *call, l *listing) error {
+	r := c.to
 	if !g.pages.enter(&r.pages) {
 		return errOverloaded
 	}
@@ -123,7 +97,7 @@ func (g *Gateway) fill(ctx context.Context, r *route, c *call, l *listing) error
 		if err != nil {
 			return nil // the client will meet it when it asks for more
 		}
-		if err := l.add(r, page); err != nil {
+		if err := l.add(page); err != nil {
 			return err
 		}
 		if len(page.Decisions) == 0 || l.next > o.Index || l.room == 0 ||
@@ -131,6 +105,51 @@ func (g *Gateway) fill(ctx context.Context, r *route, c *call, l *listing) error
 			return nil
 		}
 	}
+}
+
+// A listing is the answer to a log call, part written.
+type listing struct {
+	route *route
+	out   *reply
+	next  uint64 // every entry from the call's start up to here is listed
+	room  int
+}
+
+func beginListing(c *call, out *reply) listing {
+	out.begin(http.StatusOK)
+	out.raw("entries", "[")
+	return listing{route: c.to, out: out, next: c.from, room: c.limit}
+}
+
+func (l *listing) end() {
+	l.out.close(']')
+	l.out.number("next", int64(l.next))
+	l.out.end()
+}
+
+// take lists what the courier has brought.
+func (l *listing) take(o state.Outcome, err error) error {
+	page, err := pageOf(l.route, o, err)
+	if err != nil {
+		return err
+	}
+	return l.add(page)
+}
+
+// add lists a page that starts at l.next, as far as there is room.
+func (l *listing) add(page state.Page) error {
+	for i := range page.Decisions {
+		d := &page.Decisions[i]
+		if l.room == 0 {
+			return nil
+		}
+		if err := l.out.entry(d); err != nil {
+			return broken(l.route, err)
+		}
+		l.next, l.room = d.Index+1, l.room-1
+	}
+	l.next = max(l.next, page.Next)
+	return nil
 }
 
 // pageOf returns the stretch of a route's history that the courier has brought.
