@@ -10,13 +10,11 @@ package cluster
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,14 +30,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/mail"
-	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
-	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -149,6 +142,8 @@ type running struct {
 	agent      *agent.Agent
 	api        *admin.Server
 	shards     latestShards
+	courier    latestCourier
+	formerMail []formerMail
 }
 
 // run runs the machine's servers until its instance ends, or ctx is done. Nothing
@@ -160,11 +155,10 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		return err
 	}
 	defer control.Close()
-	post, err := natsbox.Dial(m.mail())
-	if err != nil {
+	if err := r.courier.set(m.mail()); err != nil {
 		return err
 	}
-	defer post.Close()
+	defer r.courier.close()
 
 	ctx, end := context.WithCancel(ctx)
 	defer end()
@@ -175,7 +169,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	defer r.shards.close()
 	r.agent = agent.New(&r.supervisor, control)
 	r.api = admin.New(admin.Config{
-		Control: control, Courier: &lazyCourier{ctx: ctx, post: post}, Shards: &r.shards,
+		Control: control, Courier: &r.courier, Shards: &r.shards,
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker,
 	}, m.topology)
 	mirror := progress.NewMirror(progress.Config{
@@ -318,10 +312,10 @@ func (r *running) reload(ctx context.Context) (err error) {
 	if next.topology, _, err = next.survey(); err != nil {
 		return err
 	}
-	if len(next.topology.Servers[topology.Mailbox]) != len(r.topology.Servers[topology.Mailbox]) {
-		return errors.New("everyone must agree on the number of mailboxes, so it changes only while the cluster is stopped")
-	}
 	if err := next.takePorts(); err != nil {
+		return err
+	}
+	if err := r.checkMailMeets(next.mail()); err != nil {
 		return err
 	}
 	if err := r.checkNoShardIsLeft(ctx, next.topology); err != nil {
@@ -336,6 +330,9 @@ func (r *running) reload(ctx context.Context) (err error) {
 		return fmt.Errorf("this machine's new shards wait for a majority of the seeds: %w", err)
 	}
 	if err := r.shards.set(next.store(0)); err != nil {
+		return err
+	}
+	if err := r.changeMail(next.mail()); err != nil {
 		return err
 	}
 	r.machine = &next
@@ -390,18 +387,4 @@ func (m *machine) info() Info {
 		info.CA = m.links.booking.CA
 	}
 	return info
-}
-
-// A lazyCourier connects to the mailbox servers only if it is used, which on
-// most machines of a large cluster it never is.
-type lazyCourier struct {
-	ctx    context.Context
-	post   *natsbox.Post
-	once   sync.Once
-	client *courier.Client
-}
-
-func (c *lazyCourier) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
-	c.once.Do(func() { c.client = courier.NewClient(c.ctx, c.post, 1) })
-	return c.client.Do(ctx, g, r)
 }

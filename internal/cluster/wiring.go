@@ -136,7 +136,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 
 	case topology.Launcher:
 		return child, launcher.Config{
-			Listen: listen, Security: l.control, Host: s.Host, Mail: m.mail(),
+			Listen: listen, Security: l.control, Host: s.Host,
 			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart,
 			Weather: platform.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
 		}

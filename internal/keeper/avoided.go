@@ -11,8 +11,8 @@ import (
 
 // An Avoided is a part that the cluster is working round.
 type Avoided struct {
-	Kind string `json:"kind"` // AvoidedHost, AvoidedWorker or AvoidedShard
-	Part string `json:"part"` // a host's name, a worker's, or a shard's number
+	Kind string `json:"kind"` // one of the kinds below
+	Part string `json:"part"` // a host's name, a worker's, a shard's number, or a mailbox server's address
 }
 
 // The kinds of Avoided.
@@ -20,6 +20,8 @@ const (
 	AvoidedHost   = "host"   // gets no new workers, while there is another
 	AvoidedWorker = "worker" // leads nothing, and is about to be moved
 	AvoidedShard  = "shard"  // is outrun by the rest of each quorum
+	// AvoidedMailbox carries little mail. The keeper's process adds these, for only its post knows.
+	AvoidedMailbox = "mailbox"
 )
 
 // avoided lists those parts, in order.

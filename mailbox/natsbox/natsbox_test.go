@@ -151,7 +151,7 @@ func TestMailLeavesASlowServer(t *testing.T) {
 		b.Send(alice, nil)
 		a.Send(carol, nil)
 		left := !slices.ContainsFunc([]*Post{a, b, c}, func(p *Post) bool { return slices.Contains(ways(p), 0) })
-		return left && c.Avoided()[cfg.Servers[0].URL] == 1
+		return left && slices.Contains(c.Avoided(), cfg.Servers[0].URL)
 	})
 }
 

@@ -162,17 +162,14 @@ func (p *Post) ping(s *server, like time.Duration) {
 	})
 }
 
-// Avoided returns the host:port of each server that the post finds slow, and the
-// share of its lanes that are kept off it.
-func (p *Post) Avoided() map[string]float64 {
+// Avoided returns the host:port of each server that the post keeps most lanes off.
+func (p *Post) Avoided() (addresses []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	avoided := map[string]float64{}
 	for _, s := range p.servers {
-		level := s.shedding.level(p.now())
-		if level > 0 {
-			avoided[s.address] = min(level, 1)
+		if s.shedding.level(p.now()) > 0.5 {
+			addresses = append(addresses, s.address)
 		}
 	}
-	return avoided
+	return addresses
 }

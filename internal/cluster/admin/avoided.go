@@ -10,12 +10,17 @@ import (
 )
 
 // avoided returns the parts that any keeper avoids, once each and under their process IDs.
-func avoided(summaries []reply[keeper.Summary]) (parts []keeper.Avoided) {
+func (s *Server) avoided(summaries []reply[keeper.Summary]) (parts []keeper.Avoided) {
+	mailboxes := s.Topology().Servers[topology.Mailbox]
 	seen := map[keeper.Avoided]bool{}
 	for _, r := range summaries {
 		for _, a := range r.value.Avoided {
 			if shard, err := strconv.Atoi(a.Part); err == nil && a.Kind == keeper.AvoidedShard {
 				a.Part = topology.ID(topology.Store, shard)
+			}
+			// An outside server has no ID.
+			if i := slices.IndexFunc(mailboxes, func(m topology.Server) bool { return m.Address == a.Part }); i >= 0 {
+				a.Part = mailboxes[i].ID()
 			}
 			if !seen[a] {
 				seen[a] = true
@@ -33,6 +38,7 @@ func avoidedLines(parts []keeper.Avoided) (lines []string) {
 		{keeper.AvoidedHost, "machines that have failed or slowed their workers, and get no new ones: "},
 		{keeper.AvoidedWorker, "slow workers, which lead nothing and are being replaced: "},
 		{keeper.AvoidedShard, "slow shards, which their routes do not wait for: "},
+		{keeper.AvoidedMailbox, "slow mailbox servers, whose mail goes by others: "},
 	} {
 		var names []string
 		for _, a := range parts {

@@ -43,6 +43,9 @@ func (s *Server) metrics() http.HandlerFunc {
 			for id, up := range others.up {
 				series(ch).add("server_up", "Whether a shard or gateway answered.", up, "process", id)
 			}
+			for _, a := range s.avoided(summaries) {
+				series(ch).add("avoided", "Slow or failing parts that the cluster is working round.", 1, "kind", "part", a.Kind, a.Part)
+			}
 			series(ch).keepers(summaries, len(s.servers(topology.Keeper)))
 		}))
 		all := prometheus.Gatherers{own, prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) { return others.families, nil })}
@@ -118,9 +121,6 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int) {
 	ch.add("routes_serving", "Routes with a leader whose writes commit.", float64(min(sum.Serving, sum.Listed)))
 	ch.add("workers_starting", "Workers launched and not yet heard from.", float64(sum.Starting))
 	ch.add("workers_queued", "Workers wanted and not yet launched.", float64(sum.Queued))
-	for _, a := range avoided(summaries) {
-		ch.add("avoided", "Slow or failing parts that the cluster is working round.", 1, "kind", "part", a.Kind, a.Part)
-	}
 	for role, n := range nodes {
 		ch.add("nodes", "Nodes of routes.", float64(n), "role", string(role))
 	}

@@ -46,7 +46,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 		view.Trouble = "the catalog of routes is not serving: " + list.Trouble
 	}
 	summaries, _ := s.summaries.get(ctx)
-	view.Avoided = avoided(summaries)
+	view.Avoided = s.avoided(summaries)
 	view.ShardTroubles = s.askShards(ctx)
 	delete(routes, group.Catalog.Number)
 	for _, n := range slices.Sorted(maps.Keys(routes)) {

@@ -99,7 +99,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 type process struct {
 	runner *loop.Runner
 	keeper *keeper.Keeper // only on the runner's loop
-	post   mailbox.Post
+	post   *natsbox.Post
 	poked  prompt // to read the catalog
 }
 
@@ -113,7 +113,7 @@ func (p *process) listen(at mailbox.Address) (stop func()) {
 func (p *process) routes() *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/summary", func(w http.ResponseWriter, r *http.Request) {
-		p.answer(w, r, func() any { return p.keeper.Summary() })
+		p.answer(w, r, func() any { return p.summary() })
 	})
 	mux.HandleFunc("GET /v1/view", func(w http.ResponseWriter, r *http.Request) {
 		name := r.URL.Query().Get("group")
@@ -124,6 +124,14 @@ func (p *process) routes() *http.ServeMux {
 		w.WriteHeader(http.StatusNoContent)
 	})
 	return mux
+}
+
+func (p *process) summary() keeper.Summary {
+	summary := p.keeper.Summary()
+	for _, address := range p.post.Avoided() {
+		summary.Avoided = append(summary.Avoided, keeper.Avoided{Kind: keeper.AvoidedMailbox, Part: address})
+	}
+	return summary
 }
 
 // answer runs f on the loop, and encodes its result off it.

@@ -40,6 +40,7 @@ func (l *launcher) serveInvoke(w http.ResponseWriter, r *http.Request) {
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "the body is not a payload with an invocation's name")
 		return
 	}
+	l.mail.follow(payload.Mail)
 	if err := l.invoke(payload.Orders, raw); err != nil {
 		httpjson.Refuse(w, http.StatusTooManyRequests, platform.CodeThrottled, err.Error())
 		return

@@ -16,15 +16,13 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/platform"
-	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
 // Config describes one launcher.
 type Config struct {
-	Listen   string         `json:"listen"` // host:port
-	Security auth.Security  `json:"security"`
-	Host     string         `json:"host"` // the machine's name; the default is the kernel's
-	Mail     natsbox.Config `json:"mail"` // for the news of exits
+	Listen   string        `json:"listen"` // host:port
+	Security auth.Security `json:"security"`
+	Host     string        `json:"host"` // the machine's name; the default is the kernel's
 
 	// Worker is the path of the only program that the launcher starts.
 	Worker   string        `json:"worker"`

@@ -20,17 +20,12 @@ import (
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
-	"github.com/ferrybook/mayfly/mailbox"
-	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
 // Run serves until ctx is done, and then kills every worker.
 func Run(ctx context.Context, cfg Config) error {
-	post, err := natsbox.Dial(cfg.Mail)
-	if err != nil {
-		return fmt.Errorf("launcher: %w", err)
-	}
-	defer post.Close()
+	post := new(outbox)
+	defer post.close()
 	l, err := newLauncher(cfg, post)
 	if err != nil {
 		return fmt.Errorf("launcher: %w", err)
@@ -41,7 +36,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 type launcher struct {
 	cfg     Config
-	mail    mailbox.Sender
+	mail    sender
 	env     []string
 	prefix  string // of its workers' IDs; differs in each run
 	nursery *nursery
@@ -69,7 +64,7 @@ type worker struct {
 	allotted  time.Duration // the age at which it is killed
 }
 
-func newLauncher(cfg Config, sender mailbox.Sender) (*launcher, error) {
+func newLauncher(cfg Config, sender sender) (*launcher, error) {
 	err := cfg.check()
 	if err != nil {
 		return nil, err

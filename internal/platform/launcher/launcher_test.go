@@ -24,7 +24,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
-	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
 // The test program doubles as a worker, which does what its invocation is
@@ -90,6 +89,8 @@ func newRig(t testing.TB, cfg Config) *rig {
 	r.Client, _ = platform.NewClient(server.Listener.Addr().String(), security)
 	return r
 }
+
+func (r *rig) follow(json.RawMessage) {}
 
 func (r *rig) Send(to mailbox.Address, letter []byte) {
 	messages, err := mail.Decode(letter)
@@ -300,7 +301,6 @@ func TestWorkersDieWithTheLauncher(t *testing.T) {
 	addr := free.Addr().String()
 	cfg, _ := json.Marshal(Config{
 		Listen: addr, Security: security, Worker: os.Args[0], Lifetime: time.Hour,
-		Mail: natsbox.Config{Servers: []natsbox.Server{{URL: "127.0.0.1:1"}}},
 	})
 	child := exec.CommandContext(t.Context(), os.Args[0])
 	child.Env = append(os.Environ(), "LAUNCHER_CONFIG="+string(cfg))
