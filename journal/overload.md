@@ -53,7 +53,7 @@ gateways were moved to others. The load was `bench --admin ... --scenario overlo
 | **quotas, as they are** | 2,000 and 10,400 | 30 s | 6,491 | 220 ms | 23 s |
 
 **Neither rule meets the goal on one shared core,** and they are about level. In the last run refusals ended within 5 s, and p99 was 53 ms in the next five;
-a later stall set its 23 s. It also had a gap of 6.7 s on one route, which was not explained. 90% of the best throughput is still not shown: with more
+a later stall set its 23 s. It also had a gap of 6.7 s in new holds on one route, whose other writes went on; that was not explained. 90% of the best throughput is still not shown: with more
 calls in flight a round is cheaper, so holding the wait down costs some. The goal needs a run at full size on a quiet host.
 
 Two earlier runs at cafc691 decided 13,625 of 14,024 on two cores at a p99 of 209 ms, and 6,515 of 10,484 on one at 295 ms. One set, made while
