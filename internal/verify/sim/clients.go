@@ -23,6 +23,7 @@ type operation struct {
 	began, ended int64  // in the order of all calls and answers
 	beganIn      uint64 // the highest term that had a leader then
 	beganAt      time.Duration
+	endedAt      time.Duration
 	answered     bool
 	outcome      state.Outcome
 	then         func()
@@ -71,7 +72,7 @@ func (w *world) open(op *operation, gateway string, then func()) {
 // settle enters an operation's answer in the history, and checks it.
 func (w *world) settle(op *operation, gateway string, o state.Outcome) {
 	w.ticket++
-	op.ended, op.answered, op.outcome = w.ticket, true, o
+	op.ended, op.endedAt, op.answered, op.outcome = w.ticket, w.now, true, o
 	w.say(gateway, "%v is answered: %v", op, describeOutcome(op))
 	w.checkAnswer(op)
 	if op.route.Number != group.Catalog.Number {

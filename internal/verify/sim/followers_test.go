@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -132,4 +133,66 @@ func TestAFollowerOutlastsTrouble(t *testing.T) {
 			})
 		})
 	}
+}
+
+// followAll has every route followed, with one call after another, until stop. That returns
+// how long after its acknowledgment each write was seen, in order.
+func (s *service) followAll() (stop func() []time.Duration) {
+	type write struct {
+		route *route
+		index uint64
+	}
+	seen, stopped := map[write]time.Duration{}, false
+	var follow func(r *route, from uint64)
+	follow = func(r *route, from uint64) {
+		op := r.follow(from, 4*time.Second)
+		s.begin(op, s.gateways[int(r.Number)%len(s.gateways)], func() {
+			page, _ := state.DecodePage(op.outcome.Answer)
+			for _, d := range page.Decisions {
+				seen[write{r, d.Index}] = s.now
+			}
+			if !stopped {
+				follow(r, op.nextFrom())
+			}
+		})
+	}
+	for _, r := range s.routes {
+		follow(r, r.latest().index+1)
+	}
+	began := s.now
+	return func() (delays []time.Duration) {
+		stopped = true
+		for _, r := range s.routes {
+			for _, op := range r.writes {
+				at, ok := seen[write{r, op.outcome.Index}]
+				if !ok && op.beganAt >= began {
+					s.t.Fatalf("no follower saw %v", op)
+				}
+				if ok {
+					delays = append(delays, max(at-op.endedAt, 0))
+				}
+			}
+		}
+		slices.Sort(delays)
+		return delays
+	}
+}
+
+// Simulated processes take no time to run, so this shows only what the protocol costs.
+func TestFollowersDoNotSlowWrites(t *testing.T) {
+	const routes, rate, length = 10, 200, 30 * time.Second // each route has its share of the peak
+	fleet{routes: routes, nodesPerWorker: 5, lifetime: 10 * time.Minute, seeds: 1}.serve(t, func(s *service) {
+		alone := s.measure(rate, length)
+		stop := s.followAll()
+		followed := s.measure(rate, length)
+		s.runFor(time.Second, nil)
+		delays := stop()
+
+		prompt, _ := slices.BinarySearch(delays, 10*ms)
+		t.Logf("alone: %v\nfollowed: %v", alone, followed)
+		t.Logf("follower delay: p50 %v, p99 %v, %d%% within 10 ms", delays[len(delays)/2], delays[len(delays)*99/100], 100*prompt/len(delays))
+		if followed.p50 > alone.p50*110/100 || followed.elections > 0 || delays[len(delays)/2] >= 10*ms {
+			t.Error("the followers have slowed the typical write, or are slow to see it")
+		}
+	})
 }
