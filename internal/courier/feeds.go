@@ -84,7 +84,7 @@ func (f *feed) receive(o state.Outcome, err error, now time.Duration) {
 	f.waiters = nil
 	for _, w := range waiters {
 		switch {
-		case w.verb == mail.Follow && !w.asked && empty:
+		case w.verb == mail.Follow && !w.asked:
 			f.waiters = append(f.waiters, w)
 		case empty:
 			w.verb, w.empty = mail.Tail, o

@@ -63,6 +63,9 @@ func (t *tail) add(request *mail.Request) {
 		Request: request, next: max(request.From, 1), until: l.now() + mail.Hold,
 		logIndex: max(l.applier.state.LogIndex(), l.termStart) + 1, read: l.readIndex.arrived + 1,
 	}
+	if !l.replayed || w.next <= l.applier.state.Index() {
+		t.requireConfirmation(&w)
+	}
 	if !t.serve(&w) {
 		t.watches = append(t.watches, w)
 	}
@@ -91,7 +94,7 @@ func (t *tail) serve(w *watch) bool {
 	} else {
 		t.timer.Within(w.until - l.now())
 	}
-	if !l.replayed || expired && !t.confirmed(w) {
+	if !l.replayed || !t.confirmed(w) {
 		return false
 	}
 	if w.owed {
