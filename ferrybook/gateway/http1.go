@@ -163,7 +163,18 @@ func (c *http1Conn) Write(p []byte) (int, error) {
 func (c *http1Conn) Close() error {
 	socket, ok := c.accepted.(interface{ CloseWrite() error })
 	if ok && !c.ticket.Trusted() && socket.CloseWrite() == nil {
-		io.Copy(io.Discard, c)
+		c.linger()
 	}
 	return c.conn.Close()
+}
+
+// linger drops what arrives until the connection ends. It leaves alone what was read
+// ahead, since net/http may still have a read of its own under way.
+func (c *http1Conn) linger() {
+	dropped := make([]byte, plainBuffer)
+	for c.ticket.BeforeRead() == nil {
+		if _, err := c.Conn.Read(dropped); err != nil {
+			return
+		}
+	}
 }

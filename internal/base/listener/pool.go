@@ -135,7 +135,7 @@ type Ticket struct {
 	arrived  time.Time
 	deadline *time.Timer // for it to be trusted
 	trusted  atomic.Bool
-	reads    int // before it was trusted
+	reads    atomic.Int64 // before it was trusted
 
 	place, strangerBytes, trustedBytes guest
 
@@ -184,13 +184,13 @@ func (t *Ticket) Throttle() error {
 
 // BeforeRead throttles a connection that has been read more often than it takes to show
 // a token, and has not. That bounds what it can cost by dripping or by pouring, whatever
-// the parser. It is called by one reader at a time.
+// the parser.
 func (t *Ticket) BeforeRead() error {
 	if t.trusted.Load() {
 		return nil
 	}
-	t.reads++
-	if t.reads <= freeReads {
+	reads := t.reads.Add(1)
+	if reads <= freeReads {
 		return nil
 	}
 	return t.Throttle()
