@@ -65,6 +65,10 @@ and came down slowly, which is the likely cause of its long waits when the usual
 two seconds, after which its queues were no longer believed at once, so the usual is now remembered for ten. That version refused 120 holds on a slowing store,
 probably at a quiet worker, which brought back the floor of 64 calls.
 
+Retries after an outage look like a surge too: `mayfly chaos --routes 4 --shards 5 --profile light --rate 40 --outage 2s --faults unmount-shards,flip-bit`
+had up to 155 refusals at cafc691. A surge now counts only while answers come at half their usual rate or more, a test that is newer than the table above.
+Four runs then had 0, 0, 0 and 2.
+
 ## Measured, with the second governor
 
 A shared 32-core AMD EPYC VM. `up --routes 100 --nodes-per-worker 100 --shards 5 --gateways 2 --lifetime 2m`, with its data in memory, ran under

@@ -172,7 +172,7 @@ func (l *adaptiveLimit) overloaded(offered, answered, room float64) bool {
 	switch {
 	case offered <= answered:
 		return false
-	case offered > surge*l.usual:
+	case offered > surge*l.usual && answered > l.usual/2: // retries surge in an outage too
 		return slow || l.inFlight(math.Inf(1)) > steepBacklog*room
 	}
 	return slow && l.rises >= patientPeriods && l.window.wait > patientWait
