@@ -1,0 +1,80 @@
+package balancer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+)
+
+const (
+	// floor is more than lies between zones, and less than a write would notice.
+	floor = 5 * time.Millisecond
+	// fewestAnswers keeps a first handshake from counting as slowness.
+	fewestAnswers = 4
+	// probation is how long a slow server must look well. One that stutters often does for a moment.
+	probation = 2 * health.Tick
+	// truce is long enough for every measurement to be made afresh.
+	truce = 4 * health.Tick
+)
+
+// A judge decides from pings which servers to use. It has no clock.
+type judge struct {
+	servers    []record
+	truceUntil time.Duration
+}
+
+type record struct {
+	health.Gauge
+	answers   int
+	slowUntil time.Duration
+}
+
+func (j *judge) answered(server int, took time.Duration) {
+	j.servers[server].Answered(took)
+	j.servers[server].answers++
+}
+
+// like returns the median latency of the servers that are answering, or the lower of the middle two.
+func (j *judge) like(now time.Duration) time.Duration {
+	var latencies []time.Duration
+	for _, s := range j.servers {
+		if s.answers >= fewestAnswers && s.Owed(now) < health.Stall {
+			latencies = append(latencies, s.Average())
+		}
+	}
+	if latencies == nil {
+		return 0
+	}
+	slices.Sort(latencies)
+	return latencies[(len(latencies)-1)/2]
+}
+
+// review returns the servers to use, of which there is always one.
+func (j *judge) review(now time.Duration) []int {
+	like := j.like(now)
+	var all, answering, quick []int
+	for i := range j.servers {
+		s := &j.servers[i]
+		all = append(all, i)
+		if health.Slower(s.Owed(now), like, health.Doubt) {
+			continue
+		}
+		answering = append(answering, i)
+		if now >= j.truceUntil && s.answers >= fewestAnswers && health.Slower(s.Average(), like, floor) {
+			s.slowUntil = now + probation
+		}
+		if now >= s.slowUntil || now < j.truceUntil {
+			quick = append(quick, i)
+		}
+	}
+	switch {
+	case answering == nil:
+		return all
+	case 2*len(quick) < len(answering):
+		// The slowness has followed the load, and would follow it back again.
+		j.truceUntil = now + truce
+		return answering
+	}
+	return quick
+}
