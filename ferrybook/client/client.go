@@ -12,6 +12,9 @@
 //
 // An UndecidedError wraps what went wrong last, which may be a Problem too, so
 // look for it first.
+//
+// Given several gateways, it spreads calls over them, and keeps away from any that
+// is slow or has vanished: see [Client.Avoided].
 package client
 
 import (
@@ -32,6 +35,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
 
 const (
@@ -60,9 +65,9 @@ type Config struct {
 
 // A Client is safe for concurrent use.
 type Client struct {
-	cfg Config
-	// current counts failures: calls stay with one gateway until it has one.
-	current atomic.Uint32
+	cfg      Config
+	balancer *balancer.Balancer
+	busy     []atomic.Int64 // the tries that each gateway has in hand
 }
 
 // New returns a client. It connects when it is first used.
@@ -85,8 +90,8 @@ func New(cfg Config) (*Client, error) {
 		cfg.HTTP = &http.Client{Transport: newTransport()}
 	}
 	cfg.HTTP = keepingMethods(*cfg.HTTP)
-	c := &Client{cfg: cfg}
-	c.current.Store(rand.Uint32()) // so that clients spread over the gateways
+	c := &Client{cfg: cfg, busy: make([]atomic.Int64, len(gateways))}
+	c.balancer = balancer.New(len(gateways), c.ping)
 	return c, nil
 }
 
@@ -107,8 +112,11 @@ func keepingMethods(h http.Client) *http.Client {
 	return &h
 }
 
-// Close drops the client's idle connections.
-func (c *Client) Close() { c.cfg.HTTP.CloseIdleConnections() }
+// Close stops watching the gateways, and drops the client's idle connections.
+func (c *Client) Close() {
+	c.balancer.Close()
+	c.cfg.HTTP.CloseIdleConnections()
+}
 
 // A request is the same bytes on every try.
 type request struct {
@@ -125,13 +133,14 @@ func do[T any](ctx context.Context, c *Client, r request) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.cfg.Patience)
 	defer cancel()
 	var (
-		none T
-		last error // the latest failure that was not ctx's doing
+		none              T
+		last              error // the latest failure that was not ctx's doing
+		gateway, failures int
 	)
 	for pause := firstPause; ; pause = min(2*pause, lastPause) {
 		var answer T
-		gateway := c.current.Load()
-		err := c.try(ctx, c.cfg.Gateways[gateway%uint32(len(c.cfg.Gateways))], &r, &answer)
+		gateway = c.choose(failures, gateway)
+		err := c.tryAt(ctx, gateway, &r, &answer)
 		p, _ := errors.AsType[*Problem](err)
 		switch {
 		case err == nil:
@@ -142,7 +151,7 @@ func do[T any](ctx context.Context, c *Client, r request) (T, error) {
 			return none, r.failure(err)
 		case ctx.Err() == nil:
 			last = err
-			c.current.CompareAndSwap(gateway, gateway+1)
+			failures++
 			if c.cfg.Retrying != nil {
 				c.cfg.Retrying(err)
 			}
@@ -188,9 +197,7 @@ func (c *Client) try(ctx context.Context, gateway string, r *request, answer any
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
-	if c.cfg.Token != "" {
-		req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
-	}
+	c.authorize(req)
 	resp, err := c.cfg.HTTP.Do(req)
 	if err != nil {
 		r.doubtful = r.doubtful || sendings.Load() > 0 || !failedToConnect(err)
