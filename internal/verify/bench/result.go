@@ -108,8 +108,7 @@ const Promised = 5 * time.Second
 
 // judgeSilences holds a benchmark's gaps against the promise that a leader returns.
 // A kill is over in an instant, so a long gap after one breaks it. Any other long gap
-// may have had a fault behind it, or not. A call that was sent to a gateway which has
-// vanished says nothing of its route, and is the only one waiting if the route is quiet.
+// may have had a fault behind it, or not.
 func (r *Result) judgeSilences() {
 	if r.Check == nil {
 		return
@@ -122,9 +121,6 @@ func (r *Result) judgeSilences() {
 		if killed && p.HoldGap.Length > series.In(Promised) {
 			r.Check.Fail(check.NeverWrong, "%s at second %d: no new hold was decided for %v", p.Name, p.From, p.HoldGap)
 		}
-	}
-	if r.Scenario == VanishedGateway {
-		return
 	}
 	whole := series.Sum(r.Seconds, 0, len(r.Seconds))
 	if gap := whole.Gap.Longer(whole.HoldGap); gap.Length > series.In(Promised) {

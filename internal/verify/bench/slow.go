@@ -25,16 +25,13 @@ type SlowPart struct {
 	contagious bool
 }
 
-// VanishedGateway is the one slow part that may leave a call waiting for its whole timeout.
-const VanishedGateway = "vanished-gateway"
-
 // SlowParts lists them.
 var SlowParts = []SlowPart{
 	{"stutter-mailbox", "the busiest mailbox server is stopped for 60 ms in every 80", admin.Stutter, busiestMailbox, false},
 	{"stutter-leaders", "the workers of a tenth of the leaders stutter likewise, and their successors do not", admin.Stutter, tenthOfLeaders, false},
 	{"stutter-shard", "the shard under the leader of route-1 stutters likewise", admin.Stutter, firstLeadersShard, false},
 	{"stutter-gateway", "one gateway of several stutters likewise", admin.Stutter, spareGateway, false},
-	{VanishedGateway, "one gateway of several is stopped, and stays so", "STOP", spareGateway, false},
+	{"vanished-gateway", "one gateway of several is stopped, and stays so", "STOP", spareGateway, false},
 	{"stutter-all", "every process stutters, in step, and so do those that start later", admin.Stutter, everyProcess, true},
 }
 

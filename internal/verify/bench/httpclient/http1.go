@@ -44,7 +44,12 @@ func (p *Pool) dialHTTP1(s *server) (net.Conn, error) {
 		return nil, unsent(err)
 	}
 	s.open.Add(1)
-	return &counted{c, sync.OnceFunc(func() { s.open.Add(-1) })}, nil
+	// Closing a connection is the only way to end the exchange that waits on it.
+	forget := context.AfterFunc(s.balancer.Present(s.number), func() { c.Close() })
+	return &counted{c, sync.OnceFunc(func() {
+		forget()
+		s.open.Add(-1)
+	})}, nil
 }
 
 type counted struct {

@@ -99,7 +99,7 @@ func (p *Pool) widen(s *server, lane *shared, full *[]*h2.Client, done func(erro
 }
 
 func (p *Pool) connect(s *server, lane *shared) {
-	c, err := p.dialHTTP2(s.address)
+	c, err := p.dialHTTP2(s)
 	lane.mu.Lock()
 	waiting := lane.dialling.waiting
 	lane.dialling = nil
@@ -115,12 +115,14 @@ func (p *Pool) connect(s *server, lane *shared) {
 	}
 }
 
-func (p *Pool) dialHTTP2(address string) (*h2.Client, error) {
+func (p *Pool) dialHTTP2(s *server) (*h2.Client, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
-	socket, err := p.security.Dial(ctx, address, "h2")
+	socket, err := p.security.Dial(ctx, s.address, "h2")
 	if err != nil {
 		return nil, err
 	}
-	return h2.NewClient(ctx, rawio.Conn(socket), h2.Limits{Header: 8 << 10, Body: maxBody, Timeout: timeout})
+	conn := rawio.Conn(socket)
+	context.AfterFunc(s.balancer.Present(s.number), func() { conn.Close() })
+	return h2.NewClient(ctx, conn, h2.Limits{Header: 8 << 10, Body: maxBody, Timeout: timeout})
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
 
 const (
@@ -69,16 +71,18 @@ type Pool struct {
 
 type server struct {
 	address  string
+	balancer *balancer.Balancer // of all the servers that were given with this one
+	number   int                // in the balancer
 	busy     atomic.Int64
 	down     atomic.Bool  // a dial has failed, and no look has found it since
 	lookedAt atomic.Int64 // Unix nanoseconds
 
 	tries, failed, outages atomic.Int64
 
-	http1       *fasthttp.HostClient
-	open, inUse atomic.Int64 // its connections, and the exchanges that need one
-	http2       [Lanes]shared
-	polls       shared
+	http1        *fasthttp.HostClient
+	open, inUse  atomic.Int64 // its connections, and the exchanges that need one
+	http2        [Lanes]shared
+	polls, pings shared
 }
 
 // New returns a pool that has at most so many HTTP/1.1 connections.
@@ -99,8 +103,9 @@ func New(addresses []string, security auth.Security, version Version, connection
 // Point sends later requests to other servers.
 func (p *Pool) Point(addresses []string) {
 	var servers []*server
-	for _, a := range addresses {
-		s := &server{address: a}
+	b := balancer.New(len(addresses), func(ctx context.Context, i int) error { return p.ping(ctx, servers[i]) })
+	for i, a := range addresses {
+		s := &server{address: a, balancer: b, number: i}
 		s.http1 = p.newHTTP1(s, max(1, p.connections/len(addresses)))
 		servers = append(servers, s)
 	}
@@ -126,8 +131,10 @@ func (p *Pool) Close() {
 }
 
 func (s *server) retire() {
+	s.balancer.Close()
 	s.http1.CloseIdleConnections()
 	s.polls.retire()
+	s.pings.retire()
 	for i := range s.http2 {
 		s.http2[i].retire()
 	}
@@ -194,31 +201,33 @@ func (p *Pool) StartPoll(nth int, request Request, answer Answer) {
 	p.startHTTP2(s, &s.polls, request, answer)
 }
 
-// choose takes the less busy of two servers, and so steers round one that hangs.
-// Like a load balancer, it leaves out those whose port does not answer.
+// choose picks a server as the Go client does. Like a load balancer, it also
+// passes over one whose port does not answer, without waiting for pings to show that.
 func (p *Pool) choose(now time.Time) *server {
 	servers := *p.servers.Load()
-	up := make([]*server, 0, 64)
 	for _, s := range servers {
 		if s.down.Load() {
 			p.lookAgain(s, now)
-		} else {
-			up = append(up, s)
 		}
 	}
-	n := len(up)
-	switch n {
-	case 0:
-		return servers[rand.IntN(len(servers))]
-	case 1:
-		return up[0]
+	return servers[servers[0].balancer.Pick(func(i int) int64 {
+		if servers[i].down.Load() {
+			return math.MaxInt64
+		}
+		return servers[i].busy.Load()
+	})]
+}
+
+// ping asks for a path that does not exist, which a gateway refuses without asking any route.
+func (p *Pool) ping(ctx context.Context, s *server) error {
+	answered := make(chan error, 1)
+	p.startHTTP2(s, &s.pings, Request{Method: "GET", Path: "/v1/"}, func(_ int, _ []byte, err error) { answered <- err })
+	select {
+	case err := <-answered:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	i := rand.IntN(n)
-	a, b := up[i], up[(i+1+rand.IntN(n-1))%n]
-	if b.busy.Load() < a.busy.Load() {
-		return b
-	}
-	return a
 }
 
 func (s *server) leaveOut() {

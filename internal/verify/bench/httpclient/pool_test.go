@@ -152,3 +152,25 @@ func TestTriesAtADeadPortDoNotCountAsSpilled(t *testing.T) {
 		t.Errorf("the transport was %v", transport)
 	}
 }
+
+func TestAnExchangeWithAVanishedServerIsGivenUp(t *testing.T) {
+	eachVersion(t, func(t *testing.T, version Version) {
+		wake := make(chan struct{})
+		hung := serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { <-wake }))
+		well := serve(http.NotFoundHandler())
+		defer hung.Close()
+		defer well.Close()
+		defer close(wake)
+		p := New([]string{hung.Listener.Addr().String(), well.Listener.Addr().String()}, auth.Security{}, version, 4)
+		defer p.Close()
+		servers := *p.servers.Load()
+		servers[1].busy.Add(1) // so the hung one is chosen whenever it can be
+		start := time.Now()
+		if _, _, err := get(t, p, "/"); err == nil || time.Since(start) >= timeout {
+			t.Errorf("after %v: %v", time.Since(start), err)
+		}
+		if p.choose(time.Now()) != servers[1] {
+			t.Error("the hung server is still chosen")
+		}
+	})
+}
