@@ -26,6 +26,7 @@ why one won, and what we got wrong. Start with the first.
 | [shared-reads.md](shared-reads.md) | identical reads go as one, and what they wait for |
 | [strangers.md](strangers.md) | the limits of every port; HTTP/2 floods |
 | [table-bytes.md](table-bytes.md) | one copy of a booking: receipts that point into the history, and answers that quote it |
+| [slow-gateway.md](slow-gateway.md) | how the Go client gets round a slow or vanished gateway |
 | [health.md](health.md) | knowing that a route is dead, and why |
 | [mailboxes.md](mailboxes.md) | independent servers, two to a lane |
 | [store.md](store.md) | the shard server, Pebble and PostgreSQL |

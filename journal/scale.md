@@ -45,7 +45,7 @@ The 20-minute run needed no further change. What was left:
   one shard, and three new routes, which need all five nodes, did not start. That machine and another with dead links were dropped before the run.
   The keeper [now moves](lasting-faults.md) a worker whose shard answers the keeper.
 - **A route has only two mailbox servers.** With 3 of 27 cut off, about 1 route in 120 has neither, however healthy its nodes.
-- **A gateway that vanishes costs its calls the client's whole timeout,** 12 s in `bench`. A client that pinged would know sooner.
+- **A gateway that vanishes costs its calls the client's whole timeout,** 12 s in `bench`. A client that pinged would know sooner, and [now does](slow-gateway.md).
 - **The count of rejected writes falls when a shard's machine restarts,** as totals run from the start of each `up`.
 
 ## Growth: the wait rises with the cluster
