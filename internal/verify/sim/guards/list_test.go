@@ -124,7 +124,7 @@ var guards = []guard{
 	{
 		name: "a read joins only a request that has not been sent",
 		edits: []edit{{"internal/courier/reads.go", "\tfor _, s := range d.reads.unsent {\n\t\tif s.query.Scope", `
-			for k := d.first; k != nil; k = k.next {
+			for k := d.owed.first; k != nil; k = k.next {
 				if first := k.done; k.Verb == mail.Read && k.Scope == query.Scope && bytes.Equal(k.Body, query.Body) {
 					k.done = func(o state.Outcome, err error) { first(o, err); done(o, err) }
 					return
