@@ -297,6 +297,16 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestEveryShortStoryOfAccidents"},
 	},
 	{
+		name:  "a shard gives up a store that another has taken",
+		edits: []edit{{"internal/cluster/progress/disk.go", "case errors.Is(err, store.ErrFenced):\n\t\t\t\treturn ErrInUse", "case errors.Is(err, store.ErrFenced):\nreturn nil"}},
+		test:  test{"internal/cluster/progress", "TestAShardGivesUpAStoreThatAnotherHasTaken"},
+	},
+	{
+		name:  "a store in which a shard counts is refused",
+		edits: []edit{{"internal/cluster/progress/disk.go", "case second.History.Count() != first.History.Count():", "case second.History.Count() < first.History.Count():"}},
+		test:  test{"internal/cluster/progress", "TestAStoreIsIdleOnlyOnceNoShardCountsInIt"},
+	},
+	{
 		name:  "a new shard needs most of the seeds",
 		edits: []edit{{"internal/cluster/instance/rule.go", "!p.hasShards && !objected", "!objected"}},
 		test:  test{"internal/cluster/instance", "TestAMachineNeedsAMajorityForItsShards"},

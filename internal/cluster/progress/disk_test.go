@@ -1,0 +1,81 @@
+package progress
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+// Two clusters have come to one outside store. They must not both go on, fencing each other's workers.
+func TestAShardGivesUpAStoreThatAnotherHasTaken(t *testing.T) {
+	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, Verdict{}) }))
+	defer up.Close()
+	client := golden.Must(httpjson.NewClient(auth.Security{}))
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+
+	st, gate := memstore.New(), Gate(shard.Config{Admin: up.Listener.Addr().String()}, client)
+	firstCounts := golden.Must(gate(ctx, st))
+	golden.Must(gate(ctx, st))
+	if err := firstCounts(ctx); !errors.Is(err, ErrInUse) {
+		t.Errorf("the first shard woke, and got %v", err)
+	}
+}
+
+// countIn has a shard count in a store until ctx is done. It has come to ten when countIn returns.
+func countIn(ctx context.Context, st store.Store) {
+	claim := golden.Must(st.Claim(ctx, store.Bid{Partition: partitionOf(0), Incarnation: 1}))
+	h := restart(nil, claim.Boot)
+	step := func() {
+		h = h.Advance(nil, true)
+		st.Write(ctx, claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: seal(entry{History: h}, claim.Partition)}}})
+	}
+	for h.Count() < 10 {
+		step()
+	}
+	go func() {
+		for sleep(ctx, CountEvery) {
+			step()
+		}
+	}()
+}
+
+func TestAStoreIsIdleOnlyOnceNoShardCountsInIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		st := memstore.New()
+		running, stop := context.WithCancel(t.Context())
+		countIn(running, st)
+		for _, wantCopy := range []bool{false, true} {
+			if err := CheckIdle(t.Context(), st, shard.Config{}, nil, wantCopy); !errors.Is(err, ErrInUse) {
+				t.Errorf("while a shard counts: %v", err)
+			}
+		}
+
+		stop()
+		synctest.Wait()
+		if err := CheckIdle(t.Context(), st, shard.Config{}, nil, false); err != nil {
+			t.Errorf("after it has stopped: %v", err)
+		}
+		if err := CheckIdle(t.Context(), st, shard.Config{}, nil, true); !errors.Is(err, ErrOriginal) {
+			t.Errorf("in place of a copy of it: %v", err)
+		}
+
+		own, _, _ := readEntry(t.Context(), st, 0)
+		began := time.Now()
+		if err := CheckIdle(t.Context(), st, shard.Config{}, own.History, false); err != nil || time.Since(began) > 0 {
+			t.Errorf("a restart took %v: %v", time.Since(began), err)
+		}
+	})
+}
