@@ -396,6 +396,36 @@ func TestATornFrameNeverComesBack(t *testing.T) {
 	}
 }
 
+// A sync fails, and the system keeps the frame in its cache but takes it for written. The next
+// process finds it there and shows it, and then the power goes.
+func TestAWriteThatARestartShowsSurvivesAPowerCut(t *testing.T) {
+	d := newDisk()
+	s := mustOpen(t, d)
+	claim := mustClaim(t, s, "p")
+	d.before = func(call, _ string) error {
+		if call == "sync" {
+			return syscall.EIO
+		}
+		return nil
+	}
+	if s.Write(t.Context(), claim, put("a")) == nil {
+		t.Fatal("the write was confirmed without a sync")
+	}
+	s.Close()
+	d.before = nil
+
+	restarted := mustOpen(t, d)
+	defer restarted.Close()
+	afterCut := mustOpen(t, d.cut(nil))
+	defer afterCut.Close()
+	for when, s := range map[string]*Store{"the restart": restarted, "the power cut": afterCut} {
+		page, err := s.Read(t.Context(), store.Query{Partition: "p"})
+		if err != nil || len(page.Items) != 1 {
+			t.Errorf("after %s the store has %q (%v)", when, page.Items, err)
+		}
+	}
+}
+
 // A process dies when its new checkpoint has a name that is not yet synced. The next removes the
 // log that only the old checkpoint needs, and then the power goes.
 func TestARestartSyncsTheNamesThatItFinds(t *testing.T) {

@@ -187,7 +187,7 @@ var guards = []guard{
 	{
 		name:  "disk: a restart writes its last frame again",
 		edits: []edit{{"store/diskstore/recover.go", "last.file.WriteAt(frame, last.offset)", "last.file.size()"}},
-		test:  test{"store/diskstore", "TestRandomCrashes"},
+		test:  test{"store/diskstore", "TestAWriteThatARestartShowsSurvivesAPowerCut"},
 	},
 	{
 		name:  "disk: a move does not undo a write",
@@ -357,7 +357,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a damaged shard asks again once it has stopped",
-		edits: []edit{{"internal/shard/damage.go", "if why := p.whyNeeded(ctx); why != nil {", "if why := p.whyNeeded(ctx); why != nil && p.damage == nil {"}},
+		edits: []edit{{"internal/shard/damage.go", "if why := p.whyNeeded(ctx); why != nil {", "if why := p.whyNeeded(ctx); why != nil && damage == nil {"}},
 		test:  test{"internal/shard", "TestAShardAsksAgainOnceItHasStoppedServing"},
 	},
 
