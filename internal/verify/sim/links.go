@@ -156,6 +156,9 @@ func (l letter) traffic() (kinds traffic) {
 	for _, m := range messages {
 		kinds |= trafficOf(m)
 	}
+	if kinds == 0 && len(messages) > 0 {
+		return signalMail // a pulse that travels alone must not slip through every block
+	}
 	return kinds
 }
 
