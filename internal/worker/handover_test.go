@@ -77,7 +77,7 @@ func TestALateDuplicateDoesNotWaitForANodeThatItsTwinLost(t *testing.T) {
 	}
 
 	late := s.start(o)
-	s.run(health.Doubt)
+	s.run(health.Retry)
 	if late.byID[lost.ID] != nil {
 		t.Error("the duplicate still lists a node that nobody runs")
 	}
