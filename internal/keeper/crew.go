@@ -150,10 +150,7 @@ func (k *Keeper) neededForQuorum(c *crew) (needed [group.MaxNodes]bool) {
 		}
 		short := size/2 + 1
 		for i := range size {
-			// A worker whose shard is down is alive, but is no help.
-			s := &c.slots[i]
-			stuck := s.holder != nil && s.voting == 0 && s.holder.Age > health.Absence
-			if s.staff > 0 && !stuck || s.launching() || needed[i] {
+			if !c.slots[i].empty() || needed[i] {
 				short--
 			}
 		}

@@ -41,9 +41,9 @@ type launcherState struct {
 	Launcher
 	host     *hostState
 	workers  []*worker
-	starting int // launches that have not reported
-	asking   int // launches that it has not answered
-	index    int // in fleet.open, or -1
+	starting int  // launches that have not reported
+	asking   int  // launches that it has not answered
+	open     bool // it is in fleet.open
 
 	failing bool // until it lists its workers
 	resting bool
@@ -65,7 +65,7 @@ func (k *Keeper) AddLaunchers(launchers ...Launcher) {
 			if k.fleet.hosts[l.Host] == nil {
 				k.fleet.hosts[l.Host] = new(hostState)
 			}
-			s := &launcherState{Launcher: l, host: k.fleet.hosts[l.Host], index: -1}
+			s := &launcherState{Launcher: l, host: k.fleet.hosts[l.Host]}
 			k.fleet.byName[l.Name] = s
 			k.reconsider(s)
 		}
@@ -79,17 +79,19 @@ func (f *fleet) launcherOf(invocation string) *launcherState {
 
 // reconsider opens or closes a launcher.
 func (k *Keeper) reconsider(s *launcherState) {
-	f := &k.fleet
-	open := !s.failing && !s.resting && (s.wary == 0 || s.asking == 0)
+	f, was := &k.fleet, s.open
+	s.open = !s.failing && !s.resting && (s.wary == 0 || s.asking == 0)
 	switch {
-	case open && s.index < 0:
-		s.index, f.open = len(f.open), append(f.open, s)
+	case s.open && !was:
+		f.open = append(f.open, s)
 		k.kick()
-	case !open && s.index >= 0:
-		last := f.open[len(f.open)-1]
-		f.open[s.index], last.index = last, s.index
-		f.open, s.index = f.open[:len(f.open)-1], -1
+	case was && !s.open:
+		f.open = deleted(f.open, s)
 	}
+}
+
+func deleted[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == item })
 }
 
 // choose returns the launcher for a slot's next worker, or nil if none is open: the best
@@ -246,14 +248,12 @@ func (k *Keeper) listWorkers(s *launcherState) {
 
 func (w *worker) joinLauncher(s *launcherState) {
 	if s != nil {
-		w.launcher, w.index, s.workers = s, len(s.workers), append(s.workers, w)
+		w.launcher, s.workers = s, append(s.workers, w)
 	}
 }
 
 func (w *worker) leaveLauncher() {
 	if s := w.launcher; s != nil {
-		n := len(s.workers) - 1
-		s.workers[w.index], s.workers[n].index = s.workers[n], w.index
-		s.workers[n], s.workers, w.launcher = nil, s.workers[:n], nil
+		w.launcher, s.workers = nil, deleted(s.workers, w)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
@@ -22,7 +21,6 @@ type worker struct {
 	mail.Report
 	slot     *slot
 	launcher *launcherState // nil once it has ended, or if no known launcher started it
-	index    int            // in launcher.workers
 	state    workerState
 
 	heard        time.Duration // when its latest report came
@@ -264,21 +262,12 @@ func (k *Keeper) sweep(s *slot) {
 func (t *Totals) count(before, after *mail.Report) {
 	t.Letters += growth(before.Letters, after.Letters)
 	t.Messages += growth(before.Messages, after.Messages)
-	var byGroup map[group.ID]*mail.NodeReport // only if the list has changed
+	// A worker only ever drops nodes from its list, and keeps their order.
+	earlier := before.Nodes
 	for i := range after.Nodes {
 		old, n := &mail.NodeReport{}, &after.Nodes[i]
-		if i < len(before.Nodes) && before.Nodes[i].Group == n.Group {
-			old = &before.Nodes[i]
-		} else if len(before.Nodes) > 0 {
-			if byGroup == nil {
-				byGroup = map[group.ID]*mail.NodeReport{}
-				for j := range before.Nodes {
-					byGroup[before.Nodes[j].Group] = &before.Nodes[j]
-				}
-			}
-			if byGroup[n.Group] != nil {
-				old = byGroup[n.Group]
-			}
+		if at := slices.IndexFunc(earlier, func(r mail.NodeReport) bool { return r.Group == n.Group }); at >= 0 {
+			old, earlier = &earlier[at], earlier[at+1:]
 		}
 		t.Panics += growth(old.Panics, n.Panics)
 		t.StoreReads += growth(old.Reads, n.Reads)

@@ -140,8 +140,6 @@ func (e *election) hello(from group.Node, reborn bool) {
 	switch {
 	case from == e.m.replica.Leader && reborn:
 		e.leaderLost()
-	case e.leaderless() && from == e.backed.candidate && reborn:
-		e.gone(from)
 	case e.leaderless() && !e.backing():
 		e.campaign.Within(e.campaignDelay()) // the newcomer may complete a quorum
 	}
@@ -207,10 +205,6 @@ func (e *election) startCampaign() {
 		return
 	}
 	if wait := e.storeWait(); wait > 0 {
-		if wait > health.Doubt && !m.stalled() {
-			m.reached("election waits for a slow store")
-			m.probeShard()
-		}
 		e.campaign.Reset(m.job.Loop.Jitter(min(wait, health.Doubt)))
 		return
 	}

@@ -93,13 +93,9 @@ func (h *handover) candidates() (candidates []group.Node) {
 		if n == l.node.cfg.Self || h.tried[n] || !p.heardSince(l.now()-health.Silence) || !l.replica.Replicating(n) {
 			continue
 		}
-		if l.node.cfg.Crew.Slow(n) {
-			continue
+		if !p.stalled && !l.node.cfg.Crew.Slow(n) {
+			candidates = append(candidates, n)
 		}
-		if p.stalled || health.StallAfter(p.latency) > 2*health.StallAfter(l.node.StoreLatency()) {
-			continue // its shard is so much slower than the rest that it would soon hand over too
-		}
-		candidates = append(candidates, n)
 	}
 	// A leader fetches its state from its own shard, so a slow one is a last resort.
 	fastest := store.Timeout

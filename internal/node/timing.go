@@ -30,9 +30,6 @@ func (n *Node) storeDelay() time.Duration { return max(n.cfg.Shard.Typical(), n.
 // stalled reports whether the node's shard is hung or out of reach, as opposed to slow.
 func (n *Node) stalled() bool { return n.storeOwed() >= health.StallAfter(n.cfg.Shard.Typical()) }
 
-// probeShard makes an empty write, which tests the claim and measures the shard.
-func (n *Node) probeShard() { n.access.TryWrite(store.Batch{}, func(error) {}) }
-
 // quorumLatency returns the latency of the fastest majority, among this node and the
 // peers heard since a given time. If those are too few, it returns the slowest of them.
 func (n *Node) quorumLatency(since time.Duration) time.Duration {
