@@ -87,10 +87,9 @@ type edition struct {
 }
 
 const (
-	never      = time.Duration(1<<63 - 1)
-	relist     = 60 // grace periods between listings, which find writes that landed late
-	tidyRuns   = 32 // store calls that one Tidy may start
-	listStride = 32 // see listRange
+	never    = time.Duration(1<<63 - 1)
+	relist   = 60 // grace periods between listings, which find writes that landed late
+	tidyRuns = 32 // store calls that one Tidy may start
 	// maxDeleted bounds the memory of deleted tables, at a few megabytes. A hot group
 	// takes most of an hour to delete so many, and few workers live that long.
 	maxDeleted = 100_000
@@ -186,19 +185,16 @@ func (s *Shelf) put(job *record.Access, parcels []parcel, done func()) {
 func (s *Shelf) list(done func()) {
 	if s.listers = append(s.listers, done); len(s.listers) == 1 {
 		s.nextList = s.access.Loop.Now() + relist*s.limits.grace
-		s.listRange([]byte(store.LossPrefix), nil)
+		s.listRange([]byte(store.LossPrefix), []byte{namePrefix + 1})
 	}
 }
 
-// listRange lists the names from one key up to another, or to the end if that is nil.
+// listRange lists the names from one key up to another.
 //
 // A listing does not survive its worker, so it must be quick even where pages are
-// short. After a short one, the next few names are read beside the rest.
+// short. After a short one, the rest is read in parts, side by side.
 func (s *Shelf) listRange(from, to []byte) {
 	q := store.Query{From: from, To: to, KeysOnly: true}
-	if to == nil {
-		q.To = []byte{namePrefix + 1}
-	}
 	s.listing++
 	s.access.Read(s.access.Self, q, func(p store.Page) {
 		var last state.TableID
@@ -212,14 +208,17 @@ func (s *Shelf) listRange(from, to []byte) {
 			}
 		}
 		if p.More && len(p.Items) > 0 {
-			next, end := store.After(p.Items[len(p.Items)-1].Key), to
-			if ahead := nameKey(state.TableID{Maker: last.Maker, Serial: last.Serial + listStride, Pieces: 0}); to == nil && bytes.Compare(next, ahead) < 0 {
-				s.listRange(ahead, nil)
-				end = ahead
+			next := store.After(p.Items[len(p.Items)-1].Key)
+			for _, cut := range cutsAfter(last, len(p.Items)) {
+				if bytes.Compare(next, cut) < 0 && bytes.Compare(cut, to) < 0 {
+					s.listRange(next, cut)
+					next = cut
+				}
 			}
-			s.listRange(next, end)
+			s.listRange(next, to)
 		}
-		if s.listing--; s.listing > 0 {
+		s.listing--
+		if s.listing > 0 {
 			return
 		}
 		listers := s.listers
@@ -228,6 +227,15 @@ func (s *Shelf) listRange(from, to []byte) {
 			done()
 		}
 	})
+}
+
+// cutsAfter returns keys that part the names after a table's into ranges: ever longer ones of
+// the same maker's, and then all the other makers'.
+func cutsAfter(last state.TableID, page int) (cuts [][]byte) {
+	for pages := uint32(2); pages <= 128; pages *= 4 {
+		cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker, Serial: last.Serial + pages*uint32(page)}))
+	}
+	return append(cuts, nameKey(state.TableID{Maker: last.Maker + 1}))
 }
 
 // Stored says that the node's record now points at root for certain, and will
