@@ -265,3 +265,25 @@ func TestAWorkerIsMovedThoughAYoungerHasSomeOfItsNodes(t *testing.T) {
 	old.nodes[0].Serving = false
 	w.wantMoved(old)
 }
+
+func TestASilentWorkerIsSoonGivenUpIfItsGroupIsStuck(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	w.steady()
+	leader := w.worker(1, 1)
+	leader.report()
+	leader.paused = true
+	w.worker(1, 2).nodes[0].Role = mail.Candidate
+	w.until("a launch", health.Silence+health.Doubt+200*ms, func() bool { return len(w.launches) > 0 })
+}
+
+// A move would take a voter away for a moment, and gain nothing.
+func TestAWorkerThatReachesAMajorityIsNotMoved(t *testing.T) {
+	w := newWorld(t, 1, 1, 10)
+	w.steady()
+	f := w.worker(1, 1)
+	f.links = []mail.Link{{Shard: 1, Silent: time.Minute}, {Shard: 2, Silent: time.Minute}}
+	w.run(10 * time.Second)
+	w.wantLaunches(0)
+	w.worker(1, 4).nodes[0].ShardSilent = true
+	w.until("a launch", 2*time.Second, func() bool { return len(w.launches) > 0 })
+}

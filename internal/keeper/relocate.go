@@ -77,15 +77,31 @@ func (k *Keeper) misplaced(s *slot) bool {
 // if there is no reason for one.
 func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	for _, w := range s.workers {
-		if w.has == 0 || len(w.cutOff) == 0 && !w.lagging || k.beingRelieved(w) {
-			continue
-		}
-		if slices.ContainsFunc(w.cutOff, s.storesOn) {
+		switch {
+		case w.has == 0, len(w.cutOff) == 0 && !w.lagging, k.beingRelieved(w):
+		case slices.ContainsFunc(w.cutOff, s.storesOn):
 			return &s.moves
+		case w.lagging || slices.ContainsFunc(s.crew.groups, w.needsCutOffShard):
+			b = &s.crew.moves
 		}
-		b = &s.crew.moves
 	}
 	return b
+}
+
+// needsCutOffShard reports whether the worker is of less use to a group for want of its peers'
+// shards. A record that rejoins may need any of them. A candidate or a leader must read the
+// records of a majority that votes. Any other move would only take a voter away for a moment.
+func (w *worker) needsCutOffShard(g *crewGroup) bool {
+	if r := g.nodes[w.slot.Node-1].report; r != nil && r.Suspect {
+		return true
+	}
+	inReach := 0
+	for i, shard := range g.Shards {
+		if g.nodes[i].canVote() && !slices.Contains(w.cutOff, shard) {
+			inReach++
+		}
+	}
+	return inReach < g.Quorum() && g.voters() >= g.Quorum()
 }
 
 // beingRelieved reports whether a younger worker is taking all of w's nodes to another host.

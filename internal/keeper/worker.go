@@ -167,8 +167,8 @@ func (k *Keeper) examine(w *worker) {
 		k.listWorkers(w.launcher)
 	}
 	timeout := health.Stall
-	if w.launcherDown {
-		timeout = health.Doubt
+	if w.launcherDown || overdue && w.missedByPeers() {
+		timeout = health.Doubt // the keeper's is not the only evidence
 	}
 	if now < w.rollCall.first+timeout {
 		return
@@ -177,6 +177,15 @@ func (k *Keeper) examine(w *worker) {
 	if !w.launcher.heardSince(now - health.Silence) {
 		k.hostOf(w).blame(hostSilent, now) // it is not just the one process
 	}
+}
+
+// missedByPeers reports whether some group is stuck, by the word of another of its nodes.
+func (w *worker) missedByPeers() bool {
+	stuck := func(n node) bool {
+		r := n.report
+		return r != nil && n.worker != w && (r.Role == mail.Candidate || r.Role == mail.Leader && !r.Serving)
+	}
+	return slices.ContainsFunc(w.slot.crew.groups, func(g *crewGroup) bool { return slices.ContainsFunc(g.nodes[:], stuck) })
 }
 
 // markFailed gives up a worker that did not leave of its own accord. If it was running
