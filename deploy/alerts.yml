@@ -21,6 +21,15 @@ groups:
           summary: "{{ $value }} routes have no leader whose writes commit"
           description: "`mayfly status` names them and says why. mayfly_routes_down{cause} counts them by reason."
 
+      - alert: MayflyNoKeeper
+        # With no keeper to count them there are no routes, so the alert above stays silent.
+        expr: mayfly_keepers_unreachable > 0 and mayfly_routes == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No keeper answers, so no worker is replaced and nothing is known of the routes"
+          description: "Routes stop as their workers reach the end of their lives. Start `mayfly up` on a keeper's machine."
+
       - alert: MayflyCallsUndecided
         expr: |
           sum(rate(mayfly_gateway_requests_total{op!="ready", status=~"429|5.."}[5m]))
