@@ -16,6 +16,8 @@ why one won, and what we got wrong. Start with the first.
 | [failover.md](failover.md) | elections on evidence, and handover |
 | [slow-store.md](slow-store.md) | timers that follow the store's latency |
 | [lasting-faults.md](lasting-faults.md) | progress while faults stay: dead links, relays, and the gaps after a partition |
+| [one-model.md](one-model.md) | one model of health, in place of a rule for each seed |
+| [slow-workers.md](slow-workers.md) | telling a slow leader from a slow world, and moving away from it |
 | [keeper.md](keeper.md) | staffing, staggering and rationing |
 | [catalog.md](catalog.md) | the list of routes: IDs, revisions, deletion, and placement by zone |
 | [losses.md](losses.md) | why empty disks never make a new route; accepting a loss; copies of the catalog; damaged shards |

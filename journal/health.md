@@ -13,8 +13,8 @@ None of the options below was measured: they differ in what they can see.
 | Counting the gateways' timeouts | An idle route has none, and they give no reason. |
 | **Nodes report what they see** | Chosen. Every node already writes to its shard about once a second, so it costs no call. |
 
-A node says that its shard is silent, that its record is suspect, or anything else in a sentence of its own. A leader that has calls waiting
-for four ticks and answers none says so, whatever the cause. The keeper adds what only it knows, such as workers that die at once, and counts
+A node says that its shard is silent, that its record is suspect, or anything else in a sentence of its own. If leader after leader
+answers no calls, they say so, whatever the cause. The keeper adds what only it knows, such as workers that die at once, and counts
 a route as serving only if its leader has no trouble and a majority can store a vote. Causes are few, so they label metrics; the sentences are
 made at the admin port, and only callers with its token see them.
 
@@ -24,5 +24,5 @@ test in the simulator showed that a node skips its poll in the tick after a writ
 ## Old news
 
 After a minute with NATS down, `mayfly status` and the metric that pages still said that every route served. A keeper that does not hear its own
-mail gives up no worker, rightly, and so it repeated their last reports. Now a report counts for 2.5 s, which is as long as a silent worker is kept.
+mail gives up no worker, rightly, and so it repeated their last reports. Now a report counts for 2.2 s, which is as long as a silent worker is kept.
 We judge by the report's age and not by the keeper's own state, because that holds whatever the reason for the silence.

@@ -1,5 +1,7 @@
 # A slow store
 
+The timers below have since been [gathered into one model](one-model.md), and some have changed.
+
 ## The problem
 
 An election is three store calls in a row, and a follower gave it 400 ms, and at most a second. At a median of 300 ms a new leader took 40 s,
@@ -14,7 +16,7 @@ and at 400 ms there was none. A leader that lived went on serving, but workers l
 | scale one wait by the node's last write | The reviewer's trial. It leaves out the wait after a pre-vote, handovers and the keeper, and a candidate on a fast shard still gives up on slow voters. |
 | **measure, and tell the peers** | Every wait is the longer of its usual time and a number of calls. |
 
-A node keeps the times of its last four writes ([latency.go](../internal/node/record/latency.go)), and names the result in all its mail.
+A node keeps the times of its last four writes ([latency.go](../internal/health/latency.go)), and names the result in all its mail.
 
 - **Waits go by the second longest.** An election's writes are sent twice, so the first of them is enough to raise it, and one outlier is not.
 - **Hedges go by the shortest,** so on a usual store they are as they were. On a 400 ms store a booking had cost each shard over four writes, and now costs under three.

@@ -1,5 +1,7 @@
 # Soaking the faults that stay
 
+Most of the rules below have since given way to [one model of health](one-model.md).
+
 ## The problem
 
 One soak of 46,000 seeds with [faults that stay](lasting-faults.md) was clean, but those before it had each missed the 5 s about once
@@ -22,7 +24,7 @@ was under way then was not judged. [soak.txt](../docs/soak.txt) has the latest s
 
 ## What the causes have in common
 
-**Raft elects whoever has the log, and that node may be a poor leader** ([placement.go](../internal/node/placement.go)). Its disk is full,
+**Raft elects whoever has the log, and that node may be a poor leader**. Its disk is full,
 its shard is slow, or it reaches a majority only now and then. The former leader used to stand first, for its warm cache, so every rise of the term put it back.
 It now stands last if work was waiting for such a reason. A leader that resigns says so, which saves its followers a test of 350 ms.
 
