@@ -26,6 +26,7 @@ why one won, and what we got wrong. Start with the first.
 | [gateway.md](gateway.md) | HTTP/2 as the fast path; why our HTTP/1.1 parser stays |
 | [overload.md](overload.md) | shedding by queue delay, with a quota for each route |
 | [shared-reads.md](shared-reads.md) | identical reads go as one, and what they wait for |
+| [following.md](following.md) | the leader holds a long poll; why even a page with entries is confirmed |
 | [strangers.md](strangers.md) | the limits of every port; HTTP/2 floods |
 | [table-bytes.md](table-bytes.md) | one copy of a booking: receipts that point into the history, and answers that quote it |
 | [slow-gateway.md](slow-gateway.md) | how the Go client gets round a slow or vanished gateway |
