@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
@@ -201,6 +202,36 @@ func TestADatabaseThatIsRestoredInPlaceIsBehind(t *testing.T) {
 	c.seatIsFree("route-2")
 }
 
+// The cluster moves to a copy of its database, and is once started with the old URL.
+func TestTheDatabaseThatWasLeftDoesNotDisplaceItsSuccessor(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	db.Exec("CREATE DATABASE successor")
+	c := start(t, "--routes", "1", "--store", db.URL)
+	c.runsOn()
+	c.Kill()
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
+	db.Run("pg_restore", "--dbname="+db.URLOf("successor"), "dump")
+	runOn := func(url string) cluster {
+		return beginIn(t, c.Dir, spawn.Options{Flags: []string{"--routes", "1", "--store", url}})
+	}
+
+	c = runOn(db.URLOf("successor"))
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsFree("route-1")
+	c.runsOn()
+	for range 2 {
+		c.Kill()
+		c = runOn(db.URL)
+		c.runsOn()
+		c.waitsForDisks("route-1")
+	}
+	c.Kill()
+	c = runOn(db.URLOf("successor"))
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsTaken("route-1")
+}
+
 func TestEmptyDataFoldersFoundNothing(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\ngateways = 1\n")
@@ -235,6 +266,36 @@ func TestEmptyDataFoldersFoundNothing(t *testing.T) {
 	}
 	s.beginAll()
 	gateway.seatIsTaken("route-1")
+}
+
+// The founder goes back to a snapshot from just after `init`, and no volume is mounted.
+func TestAnOldCardDoesNotFoundItsClusterAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+	machines := s.foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsFree("route-1")
+	machines[1].runsOn()
+	killAll(machines)
+
+	card := must(datadir.ReadCard(c.Dir))
+	card.Founding = true
+	folder := must(datadir.Lock(c.Dir))
+	check(t, folder.WriteCard(card))
+	folder.Unlock()
+	check(t, os.Remove(filepath.Join(c.Dir, datadir.ProgressFile)))
+	var mounts []func()
+	for i, m := range machines {
+		mounts = append(mounts, m.unmount(fmt.Sprint("store-", i)))
+	}
+	c = s.beginAll()[0]
+	eventually(t, "the founding is over", func() bool { return !must(datadir.ReadCard(c.Dir)).Founding })
+	c.waitsForDisks("$catalog")
+	for _, mount := range mounts {
+		mount()
+	}
+	c.seatIsTaken("route-1")
 }
 
 // The first seed is broken, and another machine never comes.
@@ -310,6 +371,45 @@ func TestThreeMachinesThatAreRolledBackAreBehind(t *testing.T) {
 	c.waitsForDisks("$catalog")
 	c.mustAcceptLoss("store-0 behind", "--all")
 	c.has("route-1", crowd.saved())
+}
+
+// Three seeds go back while the other two are off. Neither time nor a sign that the cluster
+// is running may let them vouch for each other: a machine that has stayed up, or their own restart.
+func TestSeedsThatAreRolledBackDoNotVouchForEachOther(t *testing.T) {
+	t.Parallel()
+	for name, sixth := range map[string]string{"beside a gateway": "gateways = 1", "beside a shard": "shards = 1"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\n"+sixth)
+			survivor := s.begin(5)
+			seeds := s.foundAll()
+			check(t, seeds[0].WaitReady(deadline(t)))
+			killAll(seeds)
+			for _, m := range seeds[:3] {
+				copyAll(t, m.Dir, m.Dir+".snapshot")
+			}
+			seeds = s.beginAll()
+			check(t, seeds[0].WaitReady(deadline(t)))
+			seeds[3].runsOn()
+			seeds[4].runsOn()
+			killAll(seeds)
+
+			for i, m := range seeds[:3] {
+				mountOver(t, m.Dir, m.Dir+".snapshot", m.Dir+".newer")
+				seeds[i] = s.begin(i)
+			}
+			for i, m := range seeds[:3] {
+				m.says("it waits to hear from")
+				m.Kill()
+				seeds[i] = s.begin(i)
+				seeds[i].says("it waits to hear from")
+			}
+			time.Sleep(5 * time.Second) // longer than a machine waits for a seed that it can do without
+			s.begin(3)
+			s.begin(4)
+			survivor.waitsForDisks("$catalog")
+		})
+	}
 }
 
 func TestAMachineThatASecondRestoreForgetsStaysOut(t *testing.T) {
@@ -481,6 +581,24 @@ func TestTheSeedsReturnWhileAMachineIsDead(t *testing.T) {
 	killAll(seeds)
 	c = s.beginAll()[0]
 	c.seatIsTaken(route)
+}
+
+func TestShardsRestartWhileASeedIsDead(t *testing.T) {
+	t.Parallel()
+	machines := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")).foundAll()
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+	c.allSettled("route-1")
+	machines[4].Kill()
+	for _, id := range []string{"store-0", "store-1"} {
+		was := c.process(id).PID
+		revive := c.keepDead(id)
+		revive()
+		eventually(t, id+" has restarted", func() bool { return !slices.Contains([]int{0, was}, c.process(id).PID) })
+		crowd.progress()
+	}
+	crowd.audit()
 }
 
 func TestABackupDoesWithoutAShardThatIsDown(t *testing.T) {

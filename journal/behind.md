@@ -44,7 +44,14 @@ That is a small gain: the counter costs nearly what the four mechanisms that it 
 - *A new cluster's first run is whole.* A folder that had lost `progress` then believed an empty stand-in, and refused the real disk as a copy's.
 - *The witnesses can hear of a run before the disk does.* A shard that crashed at every start would push its real past out of the history. The disk goes first, with a count of zero.
 - *Three seeds are enough to ask.* If whole data folders are the volumes, each goes back to its own reboot, and only the last two know enough to stop a route. They may
-  start last. In a cluster of five that wait costs nothing, so it has no limit. In a larger one it is 3 s, and [the gap is written down](../docs/promises.md#and-a-route-is-never-silently-born-again).
+  start last. In a cluster of five that wait costs nothing, so it has no limit. In a larger one, a single seed is done without after 3 s, and [that gap is written down](../docs/promises.md#and-a-route-is-never-silently-born-again).
+  At first two were: three of eight machines that were rolled back, and started five seconds early, then lost 32 of 1,965 holds. The price is that with two seeds dead, a cluster that has stopped waits for one of them.
+- *A new instance is the sign of a stop.* It was wrong both ways. A gateway that stays up keeps the instance alive, and so does restarting the waiting seeds one by one: 189 to 420 holds were lost in
+  three such runs. And the sign never went out, so with one machine of five dead, no shard came back from a restart. Now a witness says whether it has its knowledge from the shard itself, or only from its folder.
+- *A database that keeps its boot goes on with its run.* After a move by `pg_dump`, one start with the old URL then made the new database count as behind too. A store that has missed a run now begins a new one.
+- *A witness can always save.* With every root disk full, none did, and stale folders then lost 778 of 1,392 holds. `progress` is now rewritten in place when there is no room for a new file.
+- *A card that says founding is right.* One from a snapshot founded an empty ledger over unmounted volumes. A founding now ends if the seeds remember records on most of the catalog's shards.
+- *To set a refused disk aside is harmless.* When the data folder and three disks were old, the two refused ones were the newest, and doing without them lost 556 of 884 holds. The advice has changed.
 - *A seed's control port has room.* It took about a thousand connections.
 
 ## Checks and costs

@@ -62,7 +62,7 @@ func printLosses(w io.Writer, losses admin.Losses, accepted bool) error {
 	case len(losses.Losses) == 0:
 		_, err = fmt.Fprintln(w, "There is no loss to accept.")
 	case accepted:
-		_, err = fmt.Fprintln(w, "The loss is accepted. Do not put the old disks back.")
+		_, err = fmt.Fprintln(w, "The loss is accepted.")
 	default:
 		err = errors.New("nothing has been changed: bring the disks back, or accept this with --yes")
 	}

@@ -3,18 +3,21 @@ package cluster
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // found creates the catalog's records, on the machine that drew the cluster's ID. Its card says
 // so until they exist, so a founding that is cut short goes on, and no other is ever begun.
-func (r *running) found(ctx context.Context) error {
+func (r *running) found(ctx context.Context, mirror *progress.Mirror) error {
 	// The first routes are placed on the shards that are up, so the others get a while to come.
 	const latecomers, complainEvery = 10 * time.Second, 10 * time.Second
 	copies := catalog.NewCopies(&r.shards)
@@ -23,9 +26,16 @@ func (r *running) found(ctx context.Context) error {
 			break
 		}
 	}
+	// A shard cannot list a DynamoDB table, and so counts as used from its first second.
+	onDynamoDB := func(n int) bool { return storeKind(r.storeURL(n)) == "dynamodb" }
+	telling := slices.DeleteFunc(slices.Clone(group.Catalog.Shards), onDynamoDB)
 	var complained time.Time
 	for {
-		err := provision.Found(ctx, &r.shards)
+		// The card may be an old one. Records that have existed and are gone are a loss.
+		var err error
+		if mirror.CountUsed(ctx, telling) < group.Catalog.Quorum() {
+			err = provision.Found(ctx, &r.shards)
+		}
 		if err == nil {
 			r.founding = false
 			return r.apply()

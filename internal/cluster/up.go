@@ -174,7 +174,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	}, m.topology)
 	mirror := progress.NewMirror(progress.Config{
 		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,
-		Cold: m.instance != m.lastInstance, NeedsEverySeed: m.needsEverySeed(), Trusted: m.ClusterID != "",
+		NeedsEverySeed: m.needsEverySeed(), Trusted: m.ClusterID != "",
 	}, progress.Recall(m.Data))
 	defer mirror.Save() // once the shards have stopped
 	m.lastInstance = m.instance
@@ -213,7 +213,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	}
 	tasks.Go(func() (err error) { // the one task that changes the machine
 		if m.founding {
-			err = r.found(ctx)
+			err = r.found(ctx, mirror)
 		}
 		if err == nil && m.File != "" {
 			r.followFile(ctx)

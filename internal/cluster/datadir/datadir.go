@@ -156,3 +156,29 @@ func (f *Folder) WriteCard(card Card) error {
 func (f *Folder) Write(name string, data []byte) error {
 	return stamp.WriteFile(f.dir.Name(), name, data)
 }
+
+// Overwrite replaces a file within the blocks that it has, and so as a rule works on a full
+// disk. A crash may leave it torn, so its reader must be able to tell.
+func (f *Folder) Overwrite(name string, data []byte) error {
+	file, err := os.OpenFile(filepath.Join(f.dir.Name(), name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	old, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	// The growth goes first, so that the file is as it was if there is no room for that.
+	kept := min(old.Size(), int64(len(data)))
+	if _, err := file.WriteAt(data[kept:], kept); err != nil {
+		return errors.Join(err, file.Truncate(old.Size()))
+	}
+	if _, err := file.WriteAt(data[:kept], 0); err != nil {
+		return err
+	}
+	if err := file.Truncate(int64(len(data))); err != nil {
+		return err
+	}
+	return file.Sync()
+}

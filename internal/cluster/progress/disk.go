@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,8 +36,22 @@ const (
 // An entry is what a shard keeps in its own store.
 type entry struct {
 	History History `json:"history"`
-	// Location is where an outside store was when the entry was written.
-	Location string `json:"location,omitempty"`
+	// Location is where an outside store was when the entry was written, and Boot is the boot that it had.
+	Location string     `json:"location,omitempty"`
+	Boot     store.Boot `json:"boot,omitempty"`
+}
+
+// nextRun returns the boot under which the store is to count. An outside store keeps its boot when
+// its shard restarts, and the run goes on. But one that has been displaced meanwhile needs a run
+// of its own: counting on in the old one would pass for work that its successor lacks.
+func (e entry) nextRun(boot store.Boot, v Verdict) store.Boot {
+	switch {
+	case len(v.Missed) > 0:
+		return store.NewBoot()
+	case e.Boot == boot:
+		return e.History.last().Boot
+	}
+	return boot
 }
 
 const version = 1
@@ -69,6 +84,7 @@ func readEntry(ctx context.Context, st store.Store, number int) (e entry, page s
 	if errors.Is(err, codec.ErrDamaged) {
 		return entry{}, page, nil
 	}
+	e.Boot = cmp.Or(e.Boot, e.History.last().Boot) // an older entry has only that of its run
 	return e, page, err
 }
 
@@ -106,7 +122,7 @@ func (d *disk) admit(ctx context.Context) error {
 	if err := d.markLosses(ctx, found.History, v); err != nil {
 		return err
 	}
-	d.history = v.Begin(found.History, page.Boot)
+	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))
 	d.whole.Store(d.lister == nil)
 	d.claim, err = d.Claim(ctx, store.Bid{Partition: partitionOf(d.cfg.Number), Incarnation: page.Incarnation + 1, Token: rand.Uint64()})
 	return err
@@ -213,7 +229,7 @@ func (d *disk) count(ctx context.Context, refilled []string) error {
 func (d *disk) publish(ctx context.Context, h History) error {
 	writing, cancel := context.WithTimeout(ctx, store.Timeout)
 	defer cancel()
-	value := seal(entry{h, d.cfg.Location()}, d.claim.Partition)
+	value := seal(entry{h, d.cfg.Location(), d.claim.Boot}, d.claim.Partition)
 	if err := d.Write(writing, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
 		return err
 	}
@@ -280,7 +296,7 @@ func CheckIdle(ctx context.Context, st store.Store, cfg shard.Config, remembered
 		return err
 	case second.History.Count() != first.History.Count():
 		return ErrInUse
-	case wantCopy && (first.History.latest().Boot == page.Boot || first.Location != "" && first.Location == cfg.Location()):
+	case wantCopy && (first.Boot == page.Boot || first.Location != "" && first.Location == cfg.Location()):
 		return ErrOriginal
 	}
 	return nil

@@ -21,7 +21,9 @@ func TestFormatOfHistories(t *testing.T) {
 	g := golden.Open(t, "histories")
 	h := History{{Boot: 1 << 63, Count: 100, Ended: true}, {Boot: 7, Count: 102, Partial: true, Holds: []string{"$catalog/1"}}}
 	g.Pin("where shard 3 keeps its own", golden.Table{{partitionOf(3), string(entryKey)}}.Bytes())
-	sealed[entry](partitionOf(3)).Pin(g, "its own", entry{History: h, Location: "db1:5432/mayfly"})
+	sealed[entry](partitionOf(3)).Reads(g, "its own", entry{History: h, Location: "db1:5432/mayfly"})
+	sealed[entry](partitionOf(3)).Pin(g, "its own, with a boot", entry{History: h, Location: "db1:5432/mayfly", Boot: 7})
 	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's", report{3: h})
+	golden.JSON[recollection]().Pin(g, "a seed's answer", recollection{History: h, FirstHand: true})
 	g.Pin("the paths between machines", golden.Table{{recallPath, mirrorPath}}.Bytes())
 }

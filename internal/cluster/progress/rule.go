@@ -172,7 +172,7 @@ func refusal(reason error, last Run, witnesses []Witness) error {
 		seen := w.History.latest()
 		evidence += fmt.Sprintf("; %s saw the shard count to %d under boot %x", w.Host, seen.Count, seen.Boot)
 	}
-	return fmt.Errorf("%w: %s. It may hold the newest data, so do not empty it: see \"A shard stays down\" in the runbook", reason, evidence)
+	return fmt.Errorf("%w: %s. It may hold the newest data, so do not empty it, nor set it aside while a route waits for it: see \"A shard stays down\" in the runbook", reason, evidence)
 }
 
 // Loses reports whether a record has been kept, for a time, on another disk than the one judged.
@@ -197,10 +197,9 @@ func (v Verdict) Begin(disk History, boot store.Boot) History {
 	default:
 		h[i].Ended = true
 	}
-	// An outside store keeps its boot when its shard restarts, and the run goes on.
+	// A disk that has missed nothing may go on with its run.
 	if earlier, resumes := h.find(boot); resumes {
 		next.Count, next.Holds = earlier.Count, earlier.Holds
-		next.Partial = next.Partial && earlier.Partial
 		h = slices.DeleteFunc(h, func(r Run) bool { return r.Boot == boot })
 	}
 	h = append(h, next)

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
@@ -24,18 +26,34 @@ import (
 const (
 	judgePath  = "/v1/progress/judge"  // answers with a Verdict
 	countPath  = "/v1/progress/count"  // has the histories remembered here and by the seeds
-	recallPath = "/v1/progress/recall" // answers with what is remembered of the same shards
+	recallPath = "/v1/progress/recall" // answers with a recollection of the one shard
 	mirrorPath = "/v1/progress/mirror" // has the histories remembered
 )
 
 const (
 	askTimeout = time.Second
-	// coldPatience is how long a cluster that has just started waits for a seed that it can do without.
+	// coldPatience is how long a machine that has just started waits for a seed that it can do without.
 	coldPatience = 3 * time.Second
 )
 
 // A report has histories, by shard.
 type report map[int]History
+
+// onlyShard returns the number of the one shard that a report is about.
+func (r report) onlyShard() (int, error) {
+	if len(r) != 1 {
+		return 0, errors.New("one shard is judged at a time")
+	}
+	return slices.Collect(maps.Keys(r))[0], nil
+}
+
+// A recollection is what one machine knows of a shard.
+type recollection struct {
+	History History `json:"history"`
+	// FirstHand says that the shard has told it so since the machine started. Otherwise it is
+	// from the data folder, which may have gone back in time.
+	FirstHand bool `json:"first_hand,omitempty"`
+}
 
 // Recall returns the histories that a data folder remembers, by shard.
 func Recall(dir string) map[int]History {
@@ -56,8 +74,6 @@ type Config struct {
 	Topology func() topology.Topology
 	Control  *httpjson.Client // reaches only the machines of this instance
 	Folder   *datadir.Folder
-	// Cold says that the machine was last in another instance, so seeds may still be starting.
-	Cold bool
 	// NeedsEverySeed says that every route has a record on each, and so waits for it after a stop.
 	NeedsEverySeed bool
 	// Trusted says that an operator vouches for the disks that are ahead.
@@ -72,6 +88,7 @@ type Mirror struct {
 
 	mu         sync.Mutex
 	remembered report
+	firstHand  map[int]bool
 	unsaved    bool
 	// unsent has only what the machine's own shards have said. What its folder remembered may be
 	// old, and must not displace what the seeds know.
@@ -81,7 +98,7 @@ type Mirror struct {
 
 // NewMirror returns a mirror that knows what Recall has found.
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
-	return &Mirror{cfg: cfg, started: time.Now(), remembered: remembered, unsent: report{}, ahead: map[int]bool{}}
+	return &Mirror{cfg: cfg, started: time.Now(), remembered: remembered, firstHand: map[int]bool{}, unsent: report{}, ahead: map[int]bool{}}
 }
 
 // Handle adds the mirror's calls to mux. The caller guards them.
@@ -102,7 +119,10 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 	}
 	handle(judgePath, func(ctx context.Context, r report) (any, error) { return m.judge(ctx, r) })
 	handle(countPath, func(ctx context.Context, r report) (any, error) { return nil, m.count(ctx, r) })
-	handle(recallPath, func(_ context.Context, r report) (any, error) { return m.recall(r), nil })
+	handle(recallPath, func(_ context.Context, r report) (any, error) {
+		number, err := r.onlyShard()
+		return m.recall(number), err
+	})
 	handle(mirrorPath, func(_ context.Context, r report) (any, error) { return nil, m.remember(r) })
 }
 
@@ -136,31 +156,33 @@ func (m *Mirror) Save() error {
 	if !unsaved {
 		return nil
 	}
-	err := m.cfg.Folder.Write(datadir.ProgressFile, seal(all, datadir.ProgressFile))
+	sealed := seal(all, datadir.ProgressFile)
+	err := m.cfg.Folder.Write(datadir.ProgressFile, sealed)
+	if errors.Is(err, syscall.ENOSPC) {
+		// Logs fill every machine's disk on the same day, and all the witnesses would stand still.
+		err = m.cfg.Folder.Overwrite(datadir.ProgressFile, sealed)
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.unsaved = m.unsaved || err != nil
 	return err
 }
 
-func (m *Mirror) recall(asked report) report {
+func (m *Mirror) recall(number int) recollection {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	found := report{}
-	for number := range asked {
-		found[number] = m.remembered[number]
-	}
-	return found
+	return recollection{History: m.remembered[number], FirstHand: m.firstHand[number]}
 }
 
 // remember takes the word of shards that have been let in. A new run is saved before it returns.
 func (m *Mirror) remember(r report) error {
 	m.mu.Lock()
 	for number, h := range r {
-		if was := m.remembered[number].latest(); was.Count > 0 && h.index(was.Boot) < 0 && !h.reaches(was) {
-			slog.Error("a shard serves without a run that this machine remembers: either its disk is behind, or this data folder is from a copy", "shard", number, "count", was.Count)
+		was := m.remembered[number].latest()
+		if !m.firstHand[number] && !h.reaches(was) {
+			slog.Error("a shard serves without work that this machine remembers: either its disk is behind, or this data folder is from a copy", "shard", number, "count", was.Count)
 		}
-		m.remembered[number] = h
+		m.remembered[number], m.firstHand[number] = h, true
 	}
 	m.unsaved = true
 	m.mu.Unlock()
@@ -204,19 +226,22 @@ func errSilent(seeds []string) error {
 
 // judge judges the disk of the one shard in a report.
 func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
-	if len(r) != 1 {
-		return Verdict{}, errors.New("one shard is judged at a time")
+	number, err := r.onlyShard()
+	if err != nil {
+		return Verdict{}, err
 	}
-	number := slices.Collect(maps.Keys(r))[0]
+	own := m.recall(number)
 	answers, silent := m.askSeeds(ctx, recallPath, report{number: nil})
-	if len(silent) > 0 && (len(answers) == 0 || m.awaitsEverySeed(r[number])) {
-		return Verdict{}, errSilent(silent)
-	}
 
-	alone := len(answers) == 0
-	witnesses := []Witness{{Host: m.cfg.Self, History: m.recall(r)[number], Vouches: alone}}
+	alone, firstHand := len(answers) == 0, own.FirstHand
+	witnesses := []Witness{{Host: m.cfg.Self, History: own.History, Vouches: alone}}
 	for _, host := range slices.Sorted(maps.Keys(answers)) {
-		witnesses = append(witnesses, Witness{Host: host, History: answers[host][number], Vouches: true})
+		witnesses = append(witnesses, Witness{Host: host, History: answers[host].History, Vouches: true})
+		firstHand = firstHand || answers[host].FirstHand
+	}
+	used := r[number].heldRecords() || slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.heldRecords() })
+	if len(silent) > 0 && (alone || !m.doesWithout(len(silent), used, firstHand)) {
+		return Verdict{}, errSilent(silent)
 	}
 	v, err := Judge(r[number], witnesses, m.cfg.Trusted)
 	if !alone || !errors.Is(err, ErrAhead) {
@@ -230,24 +255,49 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	return Judge(r[number], witnesses, 2*len(m.ahead) > len(m.cfg.Topology().Servers[topology.Store]))
 }
 
-// awaitsEverySeed reports whether a disk is not to be judged on the word of only some seeds. After
-// a stop, those that start last may be the only ones that have not gone back in time.
-func (m *Mirror) awaitsEverySeed(disk History) bool {
-	return m.cfg.Cold && disk.heldRecords() && (m.cfg.NeedsEverySeed || time.Since(m.started) < coldPatience)
+// doesWithout reports whether a disk may be judged while some seeds are silent. If the shard has been
+// used, and no witness knows of it at first hand, those may be the only ones that have not gone back
+// in time. But a single one that is dead must not stop the routes that do not need it.
+func (m *Mirror) doesWithout(silent int, used, firstHand bool) bool {
+	switch {
+	case firstHand || !used:
+		return true
+	case m.cfg.NeedsEverySeed || time.Since(m.started) < coldPatience:
+		return false
+	}
+	return silent == 1
+}
+
+// CountUsed returns how many of some shards have held records, as far as this machine or any
+// seed that answers remembers.
+func (m *Mirror) CountUsed(ctx context.Context, shards []int) int {
+	var used atomic.Int32
+	var asking sync.WaitGroup
+	for _, number := range shards {
+		asking.Go(func() {
+			answers, _ := m.askSeeds(ctx, recallPath, report{number: nil})
+			known := append(slices.Collect(maps.Values(answers)), m.recall(number))
+			if slices.ContainsFunc(known, func(r recollection) bool { return r.History.heldRecords() }) {
+				used.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return int(used.Load())
 }
 
 // askSeeds calls the other seeds at once. It returns their answers by host, and the hosts that gave none.
-func (m *Mirror) askSeeds(ctx context.Context, path string, r report) (answers map[string]report, silent []string) {
+func (m *Mirror) askSeeds(ctx context.Context, path string, r report) (answers map[string]recollection, silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	seeds := slices.DeleteFunc(m.cfg.Topology().Seeds(), func(seed topology.Machine) bool { return seed.Host == m.cfg.Self })
-	found, errs := make([]report, len(seeds)), make([]error, len(seeds))
+	found, errs := make([]recollection, len(seeds)), make([]error, len(seeds))
 	var asking sync.WaitGroup
 	for i, seed := range seeds {
 		asking.Go(func() { errs[i] = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, path, r, &found[i]) })
 	}
 	asking.Wait()
-	answers = map[string]report{}
+	answers = map[string]recollection{}
 	for i, seed := range seeds {
 		if errs[i] == nil {
 			answers[seed.Host] = found[i]

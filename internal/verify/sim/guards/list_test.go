@@ -17,6 +17,7 @@ const (
 	handover    = "internal/node/handover.go"
 	relay       = "internal/node/relay.go"
 	progress    = "internal/cluster/progress/rule.go"
+	witness     = "internal/cluster/progress/witness.go"
 	leader      = "internal/node/leader.go"
 	tx          = "internal/node/rsm/tx.go"
 )
@@ -72,6 +73,16 @@ var guards = []guard{
 		name:  "a folder from a copy makes no disk lost",
 		edits: []edit{{progress, "objected = append(objected, w)\n\t\t\tcontinue", "objected = append(objected, w)"}},
 		test:  test{"internal/cluster/progress", "TestAFolderFromACopyIsOutvoted"},
+	},
+	{
+		name:  "old folders do not vouch for each other",
+		edits: []edit{{witness, "case firstHand || !used:", "case true:"}},
+		test:  test{"internal/cluster/progress", "TestHowManySeedsADiskWaitsFor"},
+	},
+	{
+		name:  "a witness remembers on a full disk",
+		edits: []edit{{witness, "errors.Is(err, syscall.ENOSPC)", "false && errors.Is(err, syscall.ENOSPC)"}},
+		test:  test{"internal/cluster/progress", "TestAWitnessRemembersOnAFullDisk"},
 	},
 	{
 		name:  "a record that is behind counts as lost",
