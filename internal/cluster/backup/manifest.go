@@ -33,7 +33,7 @@ import (
 // ManifestFile is the name of the manifest in a backup.
 const ManifestFile = datadir.BackupFile
 
-const format = 1
+const format = 2
 
 // A Manifest describes a backup, and the shape of the cluster that it is of. The
 // placement of each route is in the catalog, among the shards' records.

@@ -40,9 +40,9 @@ const (
 	DumpSuffix = ".dump.zst"
 )
 
-// format is the layout of a data folder. Folders from before there were stamps
-// have none.
-const format = 2
+// format is the layout of a data folder. Up to 2, a group's records were named after
+// the group and not its ID, so they would all seem to be lost.
+const format = 3
 
 // A Card says how to reach the cluster that last ran in a folder, and how it was
 // laid out. It holds the tokens of the mailboxes and the store.

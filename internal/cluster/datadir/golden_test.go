@@ -36,7 +36,7 @@ func TestFormatOfTheCard(t *testing.T) {
 			return ReadCard(dir)
 		},
 	}.Pin(g, "cluster.json", Card{
-		Format: 2, Cluster: "cluster", Founding: true, LastInstance: "instance",
+		Format: 3, Cluster: "cluster", Founding: true, LastInstance: "instance",
 		Path: "/var/lib/mayfly", Listen: "host-1:8080", Admin: "host-1:8081",
 		Mail: natsbox.Config{
 			Servers: []natsbox.Server{{URL: "host-1:12400", Host: "host-1", Zone: "north"}}, Prefix: "mayfly.iinstance",

@@ -44,7 +44,8 @@ func (s Stamp) Admit(found Stamp) error {
 	return fmt.Errorf("it is %v, and should be %v: %w", found, s, ErrWrong)
 }
 
-const version = 1
+// version is 2 since a group's records are named after its ID.
+const version = 2
 
 var sealName = []byte("stamp")
 
@@ -65,6 +66,9 @@ func decode(stored []byte) (Stamp, error) {
 	body, err := codec.Open(stored[:half], version, sealName)
 	if err != nil {
 		body, err = codec.Open(stored[half:], version, sealName)
+	}
+	if _, err := codec.Open(stored[:half], version-1, sealName); err == nil {
+		return Stamp{}, ErrOlder
 	}
 	if err != nil {
 		return Stamp{}, fmt.Errorf("its stamp: %w", err)
