@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
@@ -73,6 +74,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 				return
 			}
 			running.Go(func() {
+				lan.Tune(c)
 				err := s.greet(ctx, c)
 				ticket.Leave() // the loop counts the connections that it is given
 				if err == nil {

@@ -9,6 +9,7 @@ import (
 	nats "github.com/nats-io/nats-server/v2/server"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 )
 
@@ -37,6 +38,7 @@ func (p *port) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	lan.Tune(accepted)
 	p.tickets.Store(accepted.RemoteAddr(), ticket)
 	return &conn{accepted.(*net.TCPConn), p, ticket}, nil
 }

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
 )
 
@@ -32,6 +33,7 @@ func (d *dialer) Dial(network, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	lan.Tune(conn)
 	context.AfterFunc(d.ctx, func() { conn.Close() })
 	raw, err := conn.(syscall.Conn).SyscallConn()
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
@@ -115,6 +116,7 @@ func (c *conn) dial() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	lan.Tune(socket)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.failed {
