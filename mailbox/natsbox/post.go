@@ -93,7 +93,7 @@ func (p *Post) send(to mailbox.Address, letter []byte) {
 func (p *Post) forward(c parcel, now time.Duration) {
 	ln := p.lane(c.to.Lane)
 	ln.debt.Ask(now)
-	if p.hub && ln.debt.Owed(now) > health.Doubt { // a worker's letters often need no answer
+	if p.hub && ln.debt.Owed(now) > health.Stall { // a worker's letters often need no answer
 		ln.search(now)
 	}
 	servers, m := ln.choose(now)

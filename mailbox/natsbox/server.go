@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/nats-io/nats.go"
 
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/mailbox"
@@ -40,8 +41,8 @@ type server struct {
 	line    *line // while it has holders
 	holders int
 
-	// A hub pings by a line of their own. On a busy one the next letter soon repairs
-	// a lost packet, which hides what the loss costs on a worker's quiet line.
+	// A hub pings by its line, and by one that carries nothing else. Letters can repair a
+	// lost packet at once, which hides what the loss costs on a worker's quiet line.
 	pingLine *line
 	pinging  bool
 	delay    health.Latency
@@ -132,7 +133,7 @@ func (p *Post) pingAll() {
 		if s.pingLine == nil {
 			s.pingLine = open(p, s, 0)
 		}
-		if s.pingLine.state == up {
+		if s.isUp() && s.pingLine.state == up {
 			connected = append(connected, s)
 		}
 	}
@@ -149,16 +150,19 @@ func (p *Post) pingAll() {
 
 func (p *Post) ping(s *server, like time.Duration) {
 	s.pinging = true
-	conn := s.pingLine.conn
+	conns := []*nats.Conn{s.pingLine.conn, s.line.conn}
 	p.tasks.Go(func() {
-		sent := p.now()
-		conn.FlushTimeout(health.Doubt) // one that is given up has taken long enough
-		now := p.now()
+		var longest time.Duration
+		for _, conn := range conns {
+			sent := p.now()
+			conn.FlushTimeout(health.Doubt) // one that is given up has taken long enough
+			longest = max(longest, p.now()-sent)
+		}
 
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		s.pinging = false
-		s.timed(now-sent, like, now)
+		s.timed(longest, like, p.now())
 	})
 }
 
