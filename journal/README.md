@@ -31,7 +31,7 @@ why one won, and what we got wrong. Start with the first.
 | [table-bytes.md](table-bytes.md) | one copy of a booking: receipts that point into the history, and answers that quote it |
 | [slow-gateway.md](slow-gateway.md) | how the Go client gets round a slow or vanished gateway |
 | [health.md](health.md) | knowing that a route is dead, and why |
-| [mailboxes.md](mailboxes.md) | independent servers, two to a lane |
+| [mailboxes.md](mailboxes.md) | independent servers, three to a lane; leaving a slow one |
 | [store.md](store.md) | the shard server, Pebble and PostgreSQL |
 | [engine.md](engine.md) | why the shards have a storage engine of their own, in place of Pebble |
 | [standbys.md](standbys.md) | when a PostgreSQL failover is safe, and how the shards know |

@@ -1,7 +1,7 @@
-# Two independent mailbox servers for each lane
+# Independent mailbox servers, three to a lane
 
 **Problem.** Losing any one mailbox server must stop no route, whether it is killed,
-stopped or cut off. There are 10,000 workers, each pays for every wake-up, and no
+stopped or cut off, and a slow one must go unnoticed. There are 10,000 workers, each pays for every wake-up, and no
 all-to-all traffic may stand in the way of 1,000 machines.
 
 ## Options
@@ -10,11 +10,11 @@ all-to-all traffic may stand in the way of 1,000 machines.
 |---|---|
 | One NATS cluster, with clients that reconnect | Not built. Its servers form a full mesh and all learn every subscription, 17 new ones a second. A client that has lost its server hears nothing until it has noticed, so even idle listeners would have to probe. |
 | Every letter through both of two servers | Not built. It fails over in no time, but doubles the wake-ups, and those are the cost (below). |
-| **Listen on two, send by one** | Only a sender has to notice a failure, and only while it is sending. The second connection is silent. |
+| **Listen on several, send by one** | Only a sender has to notice a failure, and only while it is sending. The other connections are silent. |
 
-A lane's primary is its number modulo the servers, and its secondary is one of the others,
-on another machine. A subject names the server that it was posted to, so the same code
+A subject names the server that it was posted to, so the same code
 works when the servers happen to be members of someone's cluster, with no switch.
+Until 342b8e9 a lane had two: a primary, which was its number modulo the servers, and a secondary.
 
 A sender probes a server that has said nothing for three letters and 100 ms, and passes it
 over if the answer takes 250 ms. Letters sent during the probe are then sent again. A line
@@ -59,6 +59,71 @@ scheduler is being traced, so `up` starts a mailbox server with a trace of one l
 
 A nap in the server would save more, and a booking would wait for it four times. A small server of our own would too, and is not our idea to own. Neither was built.
 
+## A slow server
+
+One server that was stopped for 60 ms in every 80 made write p99 four times as long, because a sender left it only when a probe took 250 ms.
+
+| option | verdict |
+|---|---|
+| Every worker times its lines | Not built. It wakes 10,000 idle processes, and each has few samples. |
+| Reach each follower by another server, and let the quorum hide one | Not built. The two hops between gateway and leader have no quorum. |
+| Send by the slow server and by another | Not built. It doubles the wake-ups, and takes no load off a server that is slow because it is loaded. |
+| **Gateways and keepers ping, and their letters carry the choice** | Workers have no timer. The advice arrives with the very request that needs it. |
+
+A process that listens on every lane pings all servers in one round, at a random moment, and only while it is sending: at most 20 rounds a second, and 4 with 200 servers.
+A server that is `health.Slower` than the median is spared a share of its lanes, which rises with its delay and falls over a minute. So one rule serves a sick server,
+which is empty in a second, and a loaded one, which gives up lanes until it is as quick as the rest. All gateways shed the same lanes first, each to its own second choice.
+The loaded case, and 200 servers, have been seen only on made-up time ([lane_test.go](../mailbox/natsbox/lane_test.go)).
+
+All figures are single runs on a 32-core VM that other work kept at a load of 20 to 70. Write p99 in ms, before and from 5 s after the fault began, with
+`mayfly bench --scenario stutter-mailbox --past 0 --mailboxes 4`:
+
+| | two to a lane | now |
+|---|---|---|
+| one node a worker, `--routes 60 --rate 1500` | 29 → **127** | 34 → 28; 42 → 54 |
+| `--routes 100 --rate 2000` | 31 → **8,454** | 73 → 31; 39 → 60; 114 → 225 in a run that was invalid for want of cores |
+| the same with `--nodes-per-worker 34` | 39 → **143** | 38 → 38; with three servers 37 → 40 |
+
+The other work moves those figures a great deal. So we also counted letters, on a cluster of four ordinary NATS servers in a network namespace, at 342b8e9:
+
+| the busiest server | its share of the letters was 0% after | mean of each second's p99 |
+|---|--:|---|
+| stutters; 100 routes, 2,000 writes/s | 1 s | 29 → 33 |
+| sends 60 ms late, through a proxy; 40 routes, 800 writes/s | 1 s | 40 → 32 |
+| loses 5% of the packets that it sends, by nftables; likewise | 4 s | 41 → 31 |
+
+At 2,000 writes/s with loss, and a load of 120 to 150, the cluster fell seconds behind both before and after the change.
+
+Loss is the hard fault to see. These are the seconds until a lossy server was empty, in eight trials each, at a load of 90 to 190:
+
+| pings go by | 200 letters/s on the line | 1,000 | 5,000 |
+|---|---|---|---|
+| the mail's line | 1.0 to **over 15** | 0.5 to 4.1 | 0.6 to 4.1 |
+| a line of their own (342b8e9; 16 trials) | 0.8 to 9.1 | 0.8 to 8.6 | 0.5 to 9.1 |
+| **both** | 0.9 to 3.2 | 0.7 to 2.6 | 0.5 to 2.1 |
+
+We had guessed that a busy line would hide loss best, and it is the half-busy one that does.
+
+Comparing like with like was wrong too. When all servers lost packets, on made-up time, each was three times slower than the median in its turn, and 97% of the lanes were away from home.
+Now a part of the others' longest delay counts in a server's favour. With two servers, 4% of the lanes still move in a minute of that, and more move once as it begins.
+In `stutter-all`, on real processes, no server was named as avoided.
+
+## Which servers
+
+| option | verdict |
+|---|---|
+| the lane's number modulo the servers | Even, but one server more changes every lane, and workers keep their list for ten minutes. |
+| the same, with the former list kept for ten minutes | Not built. A new machine knows no former list. |
+| rendezvous hashing | Not built alone. It puts two of three busy crews on one of three servers seven times in nine. |
+| **three by rendezvous hashing; the lanes take turns, and each picks the emptiest** | With 2,000 lanes no server has more than three over the mean. Crews 1 to 3 always get a server each. |
+
+The three are in different zones, and then on different machines, as far as there are any. A process that has fewer than two of them up goes on down the order, so any two
+servers keep every lane open. Each letter lists the servers by which its sender hears. A server that is missing from somebody's older list is then like one that
+they cannot reach, and the detour deals with both. A process that has not yet heard a lane sends by all three.
+
+The third connection costs about 60 KB in its server, and nothing that we could measure in a worker. With 60 idle routes and four servers, the cluster took 0.26 cores and
+806 letters a second before, and 0.26 and 813 at 342b8e9. A fourth would allow three servers to change at once, and no more.
+
 ## What was wrong at first
 
 - **The client library looked like the thing to replace.** The probe with a bare socket in
@@ -75,6 +140,7 @@ A nap in the server would save more, and a booking would wait for it four times.
 
 ## Limits
 
-Everyone must have the same list of servers, so it changes only while the cluster is
-stopped. A letter sent in the 100 ms before a stopped server is doubted is lost, like any
+Two lists of servers must share one in every lane's three, so `up` takes at most two changes in a worker's lifetime. A process that alone has lost all three of a lane's
+servers is deaf on it, because the others do not follow it to the spares. A gateway that is itself held up for tens of milliseconds cannot tell which server stutters.
+A letter sent in the 100 ms before a stopped server is doubted is lost, like any
 that the contract allows to be.
