@@ -194,10 +194,8 @@ func (l *line) publish(c parcel, ln *lane, m mark, now time.Duration) {
 	l.unanswered++
 	l.debt.Ask(now)
 	quiet := l.debt.Owed(now)
-	if !l.probing && (quiet > doubtAnyAfter || quiet > doubtAfter && l.unanswered >= doubtLetters) {
-		l.probing = true
-		conn := l.conn
-		l.post.tasks.Go(func() { l.probe(conn) })
+	if quiet > doubtAnyAfter || quiet > doubtAfter && l.unanswered >= doubtLetters {
+		l.doubt()
 	}
 	if l.socket.full() {
 		return
@@ -205,6 +203,15 @@ func (l *line) publish(c parcel, ln *lane, m mark, now time.Duration) {
 	err := l.conn.PublishRequest(l.prefix+c.to.Name+ln.suffix, string(m), c.letter)
 	if errors.Is(err, nats.ErrConnectionClosed) || l.probing && l.state == up {
 		l.unsure.keep(c, now)
+	}
+}
+
+// doubt has the line probed, if it is connected and not being probed already.
+func (l *line) doubt() {
+	conn := l.conn
+	if conn != nil && !l.probing {
+		l.probing = true
+		l.post.tasks.Go(func() { l.probe(conn) })
 	}
 }
 

@@ -155,6 +155,29 @@ func TestMailLeavesASlowServer(t *testing.T) {
 	})
 }
 
+func TestAHubHangsUpOnAStoppedServerThatItOnlyListensOn(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 2, auth.Security{})
+	cfg, second := behindValve(t, cfg, 1)
+	hub := dial(t, cfg)
+	in := listen(t, hub, mailbox.Address{Lane: mailbox.AnyLane, Name: carol.Name})
+	mailboxtest.Until(t, "it has timed both", func() bool {
+		in.Reach(t, hub, carol, "so that the lane no longer searches")
+		hub.Send(carol, nil)
+		hub.mu.Lock()
+		defer hub.mu.Unlock()
+		return hub.servers[1].delay.Longest() > 0
+	})
+
+	second.frozen.Store(true)
+	mailboxtest.Until(t, "the line is given up", func() bool {
+		hub.Send(carol, nil)
+		hub.mu.Lock()
+		defer hub.mu.Unlock()
+		return hub.servers[1].state() == down
+	})
+}
+
 func TestAnyTwoServersKeepALaneOpen(t *testing.T) {
 	t.Parallel()
 	cfg, _ := servers(t, 6, auth.Security{})

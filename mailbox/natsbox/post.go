@@ -34,8 +34,7 @@ type Post struct {
 	life        context.Context
 	end         context.CancelFunc
 	tasks       sync.WaitGroup
-
-	began time.Time
+	began       time.Time
 
 	mu      sync.Mutex // guards the servers, lines and lanes too; never held across a wait
 	servers []*server
@@ -45,8 +44,9 @@ type Post struct {
 	hub       bool
 	nextRound time.Duration // of pings
 	usual     usualDelay
-	waiting   tray
-	emptied   chan struct{} // set by Close; closed once waiting is empty
+
+	waiting tray
+	emptied chan struct{} // set by Close; closed once waiting is empty
 }
 
 var _ mailbox.Post = (*Post)(nil)

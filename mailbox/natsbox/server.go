@@ -162,6 +162,12 @@ func (p *Post) ping(s *server, like time.Duration) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		s.pinging = false
+		if longest >= health.Doubt && p.life.Err() == nil {
+			// No letter will go by these lines now, and the kernel's keep-alives stop
+			// while a ping is unacknowledged. Nothing else would find them dead.
+			s.line.doubt()
+			s.pingLine.doubt()
+		}
 		s.timed(longest, like, p.now())
 	})
 }
