@@ -1,0 +1,99 @@
+package model
+
+// restart reboots a record's shard, which loses nothing.
+func (m *Model) restart(s *state, r uint8) bool {
+	if int(s.faults) == m.Faults {
+		return false
+	}
+	s.faults++
+	m.endEpoch(s, r)
+	return true
+}
+
+// rollBack reboots a record's shard on another disk, which holds the log of a leader, or none if
+// that campaign was not won. If the loss is seen, the record is empty, damaged or behind.
+func (m *Model) rollBack(s *state, r uint8, to campaign, seen bool) bool {
+	old := record{node: s.records[r].node, born: s.records[r].born, lost: seen, harmed: true}
+	if to.won {
+		old.term, old.log = to.term, to.log.with(to.term)
+	}
+	afterItsTime := to.placement > old.born && !s.placements[to.placement].has(r)
+	if afterItsTime || !m.tolerates(s, r, old) || !m.restart(s, r) {
+		return false
+	}
+	s.records[r] = old
+	return true
+}
+
+// endEpoch makes a record suspect, and fences its worker.
+func (m *Model) endEpoch(s *state, r uint8) {
+	rec := &s.records[r]
+	rec.trusted, rec.vote, rec.rejoin = false, 0, rejoin{}
+	for i := range s.records {
+		s.records[i].rejoin.noteEpochEnded(s, r)
+	}
+	if m.has(VotesAreConfirmed) {
+		for i := range s.campaigns {
+			s.campaigns[i].votes = s.campaigns[i].votes.without(r)
+		}
+	}
+}
+
+// tolerates reports whether the promises still apply with another record in r's place: at most
+// a minority of the group's records are harmed, or else each of those is known to be lost.
+// Anything at all may happen to a record that the group has moved away from.
+func (m *Model) tolerates(s *state, r uint8, other record) bool {
+	harmed, unseen := 0, false
+	for i := range s.placements[s.newest].all {
+		rec := &s.records[i]
+		if i == r {
+			rec = &other
+		}
+		if rec.harmed {
+			harmed++
+			unseen = unseen || !rec.lost
+		}
+	}
+	return harmed < m.quorum() || !unseen || !m.has(OnlyAMinorityRollsBack)
+}
+
+// move has the registry list a new, empty record in r's place. Nobody is told, least of all r.
+func (m *Model) move(s *state, r uint8) bool {
+	old := s.records[r]
+	fresh := record{node: old.node, born: s.newest + 1, lost: true, harmed: m.has(MoveCountsAsALoss)}
+	if !m.has(NewRecordRejoins) {
+		fresh = old
+		fresh.born, fresh.rejoin = s.newest+1, rejoin{}
+	}
+	if int(s.newest) == m.Moves || !s.placements[s.newest].has(r) || !m.tolerates(s, r, fresh) {
+		return false
+	}
+	if !m.has(NoWaitForSeal) && !old.sealed {
+		return false
+	}
+	if !old.sealed && s.those(s.placements[s.newest], func(r *record) bool { return r.sealed }) != 0 {
+		return false
+	}
+	next := maxNodes + uint8(s.newest)
+	s.records[next] = fresh
+	s.placements[fresh.born] = s.placements[s.newest].without(r).with(next)
+	s.newest = fresh.born
+	return true
+}
+
+// seal closes a record's partition for good, or until its disk is rolled back.
+func (m *Model) seal(s *state, r uint8) bool {
+	rec := &s.records[r]
+	sealed := record{node: rec.node, born: rec.born, lost: true, harmed: true, sealed: true}
+	if m.has(NoSeal) || int(s.newest) == m.Moves || rec.sealed || !m.tolerates(s, r, sealed) {
+		return false
+	}
+	for i := range s.placements[s.newest].all {
+		if s.records[i].sealed {
+			return false
+		}
+	}
+	m.endEpoch(s, r)
+	*rec = sealed
+	return true
+}
