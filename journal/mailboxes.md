@@ -92,7 +92,9 @@ The other work moves those figures a great deal. So we also counted letters, on 
 | sends 60 ms late, through a proxy; 40 routes, 800 writes/s | 1 s | 40 → 32 |
 | loses 5% of the packets that it sends, by nftables; likewise | 4 s | 41 → 31 |
 
-At 2,000 writes/s with loss, and a load of 120 to 150, the cluster fell seconds behind both before and after the change.
+At 2,000 writes/s with loss, and a load of 120 to 150, the cluster fell seconds behind both before and after the change. So did a run at ef5b565 that got under four
+cores, before any fault. There lines went silent, and letters were copied until there were 1.5 for each message, where 0.85 is usual. Starved on two cores, both builds carried the same.
+Two runs with loss at ef5b565, both invalid for want of cores, left the server after 4 s and **8 s**.
 
 Loss is the hard fault to see. These are the seconds until a lossy server was empty, in eight trials each, at a load of 90 to 190:
 
