@@ -21,12 +21,17 @@ const (
 	// target is the typical wait that overload is held to, unless the store is slower.
 	target = 70 * time.Millisecond
 
-	// Calls surge when they come so many times faster than usual.
-	surge       = 1.6
-	usualMemory = 10 * time.Second
+	// Calls surge when they come so many times faster than usual. Their rate is taken over
+	// long enough that a pause, and the rush that makes up for it, cancel out.
+	surge        = 1.6
+	demandMemory = 300 * time.Millisecond
+	usualMemory  = 10 * time.Second
+	// A load is light if fewer calls than this have been answered within the usual's memory.
+	// It says nothing of what could be carried, and its backlog after an outage soon drains.
+	lightLoad = 3000
 	// A steep surge shows sooner in the backlog than in the waits: it is so many times
 	// what can be answered in the time aimed at.
-	steepBacklog = 5
+	steepBacklog = 3
 	// Without a surge, waits must have risen for so many periods, and to this length.
 	patientPeriods = 3
 	patientWait    = 500 * time.Millisecond
@@ -62,6 +67,8 @@ type adaptiveLimit struct {
 	period tally
 	logs   float64 // the sum of the logarithms of this window's waits
 
+	demand     float64       // calls offered a second, just now
+	recent     float64       // how many calls have been answered, each forgotten as the usual is
 	usual      float64       // calls answered a second, for a longer while and without overload
 	throughput float64       // calls answered a second, of late
 	aim        time.Duration // the target, or half as much again as the wait that is no queue of ours
@@ -138,7 +145,9 @@ func (l *adaptiveLimit) judgeWindow(now time.Time) {
 	length := now.Sub(l.window.start)
 	offered := float64(l.window.offered) / length.Seconds()
 	answered := float64(l.window.answers) / length.Seconds()
+	l.demand = smooth(l.demand, offered, length, demandMemory)
 	l.throughput = smooth(l.throughput, answered, length, time.Second)
+	l.recent = l.recent*kept(length, usualMemory) + float64(l.window.answers)
 
 	// By Little's law, so many calls in flight wait for as long as is aimed at.
 	room := max(max(l.throughput, answered)*l.aim.Seconds(), leastRoom)
@@ -170,9 +179,9 @@ func (l *adaptiveLimit) fit(quota, calls float64) float64 {
 func (l *adaptiveLimit) overloaded(offered, answered, room float64) bool {
 	slow := l.window.wait > 2*l.aim
 	switch {
-	case offered <= answered:
+	case l.recent < lightLoad, offered <= answered:
 		return false
-	case offered > surge*l.usual && answered > l.usual/2: // retries surge in an outage too
+	case l.demand > surge*l.usual:
 		return slow || l.inFlight(math.Inf(1)) > steepBacklog*room
 	}
 	return slow && l.rises >= patientPeriods && l.window.wait > patientWait
@@ -219,5 +228,10 @@ func smooth(average, value float64, length, memory time.Duration) float64 {
 	if average == 0 {
 		return value
 	}
-	return value + (average-value)*math.Exp(-length.Seconds()/memory.Seconds())
+	return value + (average-value)*kept(length, memory)
+}
+
+// kept returns the share of the past that a memory still has after so long.
+func kept(length, memory time.Duration) float64 {
+	return math.Exp(-length.Seconds() / memory.Seconds())
 }

@@ -191,3 +191,36 @@ func TestSheddingThatBuysNothingIsUndone(t *testing.T) {
 		t.Errorf("still %v refusals", r.refusals)
 	}
 }
+
+// The calls that gathered during an outage come all at once, to workers that are still cold.
+// They do so too at a gateway that has only just started.
+func TestALightLoadIsNotRefusedAfterAnOutage(t *testing.T) {
+	const rate, rush = 80, 400 * time.Millisecond
+	for _, uptime := range []time.Duration{0, time.Minute} {
+		for outage := 2 * time.Second; outage <= 20*time.Second; outage += 2 * time.Second {
+			m := newModel(uint64(outage), 500)
+			m.offer(rate, uptime)
+			m.offer(1/outage.Seconds(), outage)
+			during := m.offer(rate*outage.Seconds()/rush.Seconds(), rush)
+			after := m.offer(rate, 10*time.Second)
+			if during.refused() || after.refused() {
+				t.Errorf("up for %v, out for %v: refusals %v, then %v", uptime, outage, during.refusals, after.refusals)
+			}
+		}
+	}
+}
+
+// A gateway that has been kept from its sockets finds a rush of calls there.
+func TestTheRushAfterTheGatewaysOwnPauseIsNotRefused(t *testing.T) {
+	const rate, pause, rush = 4000, 300 * time.Millisecond, 60 * time.Millisecond
+	for seed := range uint64(5) {
+		m := newModel(seed, 1400, 1400, 1400, 1400)
+		m.offer(rate, 20*time.Second)
+		m.now += pause
+		during := m.offer(rate*(pause+rush).Seconds()/rush.Seconds(), rush)
+		after := m.offer(rate, 3*time.Second)
+		if during.refused() || after.refused() {
+			t.Errorf("seed %d: refusals %v, then %v", seed, during.refusals, after.refusals)
+		}
+	}
+}
