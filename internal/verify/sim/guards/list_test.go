@@ -161,6 +161,21 @@ var guards = []guard{
 		test:  test{"store/diskstore", "TestAClaimFencesTheRestOfItsCommit"},
 	},
 	{
+		name:  "disk: a copy has the same bytes",
+		edits: []edit{{"store/diskstore/copies.go", "bytes.Equal(known.Value, put.Value) && ", ""}},
+		test:  test{"store/diskstore", "TestOnlyACopyIsTakenForOne"},
+	},
+	{
+		name:  "disk: nothing is a copy of a put from before another kind of write",
+		edits: []edit{{"store/diskstore/copies.go", "p.recent[i].Key = p.recent[i].Key[:0]", "_ = i"}},
+		test:  test{"store/diskstore", "TestOnlyACopyIsTakenForOne"},
+	},
+	{
+		name:  "disk: a copy mends a lost value",
+		edits: []edit{{"store/diskstore/copies.go", " && !s.hasLosses(c.claim.Partition)", ""}},
+		test:  test{"store/diskstore", "TestACopyMendsALostValue"},
+	},
+	{
 		name:  "disk: a frame is synced",
 		edits: []edit{{"store/diskstore/frame.go", "return f.file.sync()", "return nil"}},
 		test:  test{"store/diskstore", "TestAnswersSurviveAPowerCut"},
