@@ -54,6 +54,10 @@ type Item struct{ Key, Value []byte }
 type Batch struct {
 	Puts    []Item
 	Deletes [][]byte
+	// Hedged lets whoever passes the batch on send it twice, and tell the first outcome. The
+	// other copy may land before or after that, for as long as the claim stands. A store
+	// takes no notice of this.
+	Hedged bool
 }
 
 // A Query asks for the items with From <= key < To, in key order. An empty To

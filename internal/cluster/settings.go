@@ -39,6 +39,7 @@ const maxRoutes = 1_000_000
 // workers to its usual work. With 500 workers each, elections waited for their mail.
 const (
 	workersPerMailbox = 160
+	routesPerMailbox  = 666
 	mostMailboxes     = 16
 )
 
@@ -50,9 +51,9 @@ const (
 	mostShards      = 8
 )
 
-// A gateway costs least while it fits on one core, which a busy day on 500 routes about fills.
+// A gateway costs least while it fits on one core, which a burst on 250 routes about fills.
 const (
-	routesPerGateway = 500
+	routesPerGateway = 250
 	mostGateways     = 8
 )
 
@@ -179,7 +180,7 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		s.Roles.Shards = max(min(workers/workersPerShard, mostShards), fewestShards, len(s.Stores))
 	}
 	if len(s.NATS) == 0 && !f.Changed("mailboxes") {
-		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, 2), mostMailboxes)
+		s.Roles.Mailboxes = min(max(workers/workersPerMailbox, s.Routes/routesPerMailbox, 2), mostMailboxes)
 	}
 	if s.File == "" && !f.Changed("gateways") {
 		s.Roles.Gateways = min(max(s.Routes/routesPerGateway, 1), mostGateways)
@@ -190,11 +191,16 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	return s.check()
 }
 
+// hasOutsideStore reports whether any shard keeps its records elsewhere than on its own disk.
+func (s *Settings) hasOutsideStore() bool {
+	isOutside := func(url string) bool { return storeKind(url) != "disk" }
+	return isOutside(s.storeURL(0)) || slices.ContainsFunc(s.Stores, isOutside)
+}
+
 // dropImitation turns off what only imitates a cloud, unless it was asked for, in a
 // cluster that has a real store or real machines.
 func (s *Settings) dropImitation(f *pflag.FlagSet) {
-	isOutside := func(url string) bool { return storeKind(url) != "disk" }
-	if s.File == "" && !isOutside(s.storeURL(0)) && !slices.ContainsFunc(s.Stores, isOutside) {
+	if s.File == "" && !s.hasOutsideStore() {
 		return
 	}
 	if !f.Changed("store-latency") {

@@ -56,6 +56,7 @@ type Options struct {
 	ColdStart time.Duration // the platform's median
 	Retention time.Duration // for the workers' orders
 	Bandwidth float64       // likewise
+	Riders    bool          // likewise
 
 	Loop     *loop.Loop
 	Shards   store.Shards // answers on Loop

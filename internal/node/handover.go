@@ -74,7 +74,7 @@ func (h *handover) choose() {
 	switch {
 	case h.transferee != 0:
 		h.tried[h.transferee] = true
-		l.node.signal(h.transferee, mail.SignalWarm)
+		l.node.send(h.transferee, mail.Peer{Signal: mail.SignalWarm, Load: l.member.demand})
 		h.timer.reset(func() time.Duration { return health.Calls(health.LoadCalls, h.transfereeLatency()) + health.Doubt })
 	case l.member.retiring:
 		clear(h.tried[:])
@@ -105,7 +105,7 @@ func (h *handover) candidates() (candidates []group.Node) {
 	return slices.DeleteFunc(candidates, func(n group.Node) bool { return health.Slower(l.node.peers[n].latency, fastest, slowShard) })
 }
 
-// best returns the candidate whose worker leads the fewest groups, so that no one core does
+// best returns the candidate whose worker has the least to lead, so that no one core does
 // all the leading for a crew. Among equals it is the one with the longest life ahead, so that
 // leadership moves as seldom as it can, and one that is about to retire itself does not count.
 func (h *handover) best(candidates []group.Node) group.Node {
@@ -117,7 +117,7 @@ func (h *handover) best(candidates []group.Node) group.Node {
 	slices.SortStableFunc(candidates, func(a, b group.Node) int { return cmp.Compare(life(b), life(a)) })
 	best := candidates[0]
 	for _, n := range candidates[1:] {
-		if life(n) > life(candidates[0])/3 && l.node.cfg.Crew.Leads[n] < l.node.cfg.Crew.Leads[best] {
+		if life(n) > life(candidates[0])/3 && l.node.cfg.Crew.Load[n] < l.node.cfg.Crew.Load[best] {
 			best = n
 		}
 	}

@@ -24,6 +24,9 @@ const (
 	leastPace      = 4 * time.Millisecond
 	pacePerCommand = 500 * time.Microsecond
 	mostPace       = 10 * time.Millisecond
+	// On a crowded worker an entry shares calls that are made anyway, so it waits less.
+	crowdedPacePerCommand = 200 * time.Microsecond
+	crowdedMostPace       = 6 * time.Millisecond
 
 	// Beyond these a leader refuses work at once instead of queueing it.
 	maxRequests = 8192
@@ -51,6 +54,8 @@ type leader struct {
 	tail      tail               // the requests that wait for new decisions, which are not among them
 	watchdog  watchdog
 	handover  *handover // while it looks for a transferee, or waits for one to win
+
+	work int // since the last tick; see weigh
 
 	commit uint64
 	moved  time.Duration // when commit last rose, or entries began to wait
@@ -94,7 +99,7 @@ func (m *member) becomeLeader() {
 	l.readIndex.start(l)
 	l.tail.start(l)
 	m.leader = l
-	m.cfg.Crew.Leads[m.cfg.Self]++
+	m.cfg.Crew.Load[m.cfg.Self] += m.demand
 	m.job.Logger.Debug("leading", "term", l.term)
 	if m.cfg.Trace != nil {
 		m.cfg.Trace.Led(m.who(), l.term)
@@ -112,7 +117,7 @@ func (m *member) stepDown() {
 	m.election.standsLast = l.struggling()
 	l.job.Loop.Close()
 	m.leader = nil
-	m.cfg.Crew.Leads[m.cfg.Self]--
+	m.cfg.Crew.Load[m.cfg.Self] -= m.demand
 	for _, request := range slices.Concat(l.next, l.awaitingFetch) {
 		m.notifyWhenLeaderKnown(request.Courier)
 	}
@@ -136,6 +141,7 @@ func (m *member) stepDown() {
 func (l *leader) now() time.Duration { return l.node.now() }
 
 func (l *leader) serve(request *mail.Request) {
+	l.work++
 	write := request.Verb == mail.Write
 	switch {
 	case request.Verb.Waits():
@@ -219,6 +225,14 @@ func (l *leader) logTick() {
 
 func (l *leader) schedule() { l.pacer.Within(max(l.last+l.pace-l.now(), 0)) }
 
+// paceAfter returns how long the next entry waits after one of so many commands.
+func (l *leader) paceAfter(commands int) time.Duration {
+	if l.node.cfg.Crowded {
+		return min(leastPace+time.Duration(commands)*crowdedPacePerCommand, crowdedMostPace)
+	}
+	return min(leastPace+time.Duration(commands)*pacePerCommand, mostPace)
+}
+
 // stateReady reports whether the state can run the commands of the next entry.
 func (l *leader) stateReady() bool {
 	s := l.applier.state
@@ -254,8 +268,9 @@ func (l *leader) propose() {
 	}
 	l.applier.uncommitted = append(l.applier.uncommitted, e)
 
+	l.work += entryWork
 	l.tickDue, l.last = false, l.now()
-	l.pace = min(leastPace+time.Duration(len(e.writes))*pacePerCommand, mostPace)
+	l.pace = l.paceAfter(len(e.writes))
 	if len(l.next) > 0 {
 		l.pacer.Reset(0)
 	}
@@ -443,6 +458,7 @@ func (l *leader) tick() {
 	}
 	l.replica.Heartbeat()
 	l.maintain()
+	l.weigh()
 	// Followers can commit without the leader's shard. But the leader could take no
 	// snapshot, and would in the end refuse every write.
 	if l.node.stalled() && l.handover == nil {

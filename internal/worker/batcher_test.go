@@ -115,3 +115,36 @@ func TestALaterReadGetsALaterCall(t *testing.T) {
 	r.reads[1]([]store.Result{{Err: store.ErrLeftOut}})
 	r.expect(t, "read 0:a", "read 0:a", "read a alone")
 }
+
+func TestAHedgedWriteRidesInTheNextCall(t *testing.T) {
+	l, b, r := recorded()
+	charged := 0
+	b.charge = func(bytes int) { charged += bytes }
+	var told []string
+	write := func(partition string, hedged bool) {
+		batch := store.Batch{Puts: []store.Item{{Key: []byte("k")}}, Hedged: hedged}
+		b.Write(0, store.Claim{Partition: partition}, batch, func(err error) { told = append(told, fmt.Sprint(partition, ":", err)) })
+	}
+	l.Turn(0, 0, func() { write("a", true); write("b", false) })
+	l.Turn(writeEvery, 0)
+	r.expect(t, "write 0:ab") // a rider makes no call of its own
+	l.Turn(2*writeEvery, 0, func() { write("c", true) })
+	r.expect(t, "write 0:ac")
+
+	r.writes[1]([]error{nil, nil})
+	r.writes[0]([]error{store.ErrFenced, nil})
+	if want := []string{"a:<nil>", "c:<nil>", "b:<nil>"}; !slices.Equal(told, want) {
+		t.Errorf("told %q, want %q", told, want)
+	}
+	l.Turn(3*writeEvery, 0, func() { write("d", true) })
+	r.expect(t, "write 0:d") // c has been answered
+	if charged != 1+partOverhead {
+		t.Errorf("%d bytes were charged for one rider", charged)
+	}
+
+	b.charge = nil
+	b.writes = map[int]*batches[store.Write, error]{}
+	l.Turn(4*writeEvery, 0, func() { write("e", true) })
+	l.Turn(5*writeEvery, 0, func() { write("f", true) })
+	r.expect(t, "write 0:e", "write 0:f")
+}

@@ -105,18 +105,22 @@ func Start(cfg Config) *Worker {
 	w.giveWay = w.loop.NewTimer(w.giveWayNext)
 	w.handOver = w.loop.NewTimer(w.handOverNext)
 	w.links = &links{shards: cfg.Shards, multi: cfg.Multi, loop: w.loop, changed: w.changed}
+	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
 	var shards store.Shards = w.links
 	if cfg.Multi != nil && len(cfg.Assignments) > 1 {
-		shards = newBatcher(w.loop, w.links, w.links)
+		b := newBatcher(w.loop, w.links, w.links)
+		if cfg.Riders {
+			b.charge = scheduler.Charge
+		}
+		shards = b
 	}
 	cache := lsm.NewCache(cmp.Or(cfg.Cache, (cacheBytes+cachePerNode*len(cfg.Assignments))/max(cfg.Scale, 1)))
-	scheduler := record.NewScheduler(w.loop, cfg.Bandwidth)
 	w.crew = crew.New(crew.Config{Slot: cfg.Slot, Size: crewSize(cfg.Assignments), Loop: w.loop, Outbox: w.out, Judged: w.checkFitness})
 	for _, a := range cfg.Assignments {
 		n := &hostedNode{id: a.Group.ID}
 		n.Node = node.New(node.Config{
 			Group: a.Group, Self: cfg.Slot.Node, Incarnation: a.Incarnation, Deadline: w.born + cfg.Life,
-			Program: cfg.Program, Retention: cfg.Retention, Scale: cfg.Scale,
+			Program: cfg.Program, Retention: cfg.Retention, Scale: cfg.Scale, Crowded: group.Crowded(len(cfg.Assignments)),
 			Loop: w.loop, Shards: shards, Shard: &w.links.to(a.Group.Shard(cfg.Slot.Node)).writes,
 			Scheduler: scheduler, Outbox: w.out, Cache: cache, Crew: w.crew, Logger: cfg.Logger, Trace: cfg.Trace,
 			Changed: w.changed, Stopped: func() { w.stopped(n) },
@@ -203,6 +207,7 @@ func (w *Worker) tick() {
 		n.Tick()
 	}
 	w.checkFitness()
+	w.shed()
 	w.report()
 }
 

@@ -44,6 +44,7 @@ type Config struct {
 	ColdStart      time.Duration `json:"cold_start"` // the launchers' median
 	Retention      time.Duration `json:"retention"`  // of each group's history
 	Bandwidth      float64       `json:"bandwidth"`  // of each worker, in bytes a second; 0 if not known
+	Riders         bool          `json:"riders"`     // see invocation.Orders
 }
 
 // Run runs a keeper over the stand-in platform until ctx is done.
@@ -79,7 +80,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt()}
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
-			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth,
+			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload},
 			Logger:   slog.With("keeper", cfg.Name),

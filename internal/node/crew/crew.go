@@ -48,9 +48,9 @@ type Config struct {
 
 // A Monitor is one worker's view of its crew. The worker's nodes share it.
 type Monitor struct {
-	// Leads says how many groups each worker leads, by node number. The nodes keep their
-	// own worker's count, and note the others' from the mail.
-	Leads [group.MaxNodes + 1]int
+	// Load says how much work each worker has as a leader, by node number. The nodes keep
+	// their own worker's sum, and note the others' from the mail.
+	Load [group.MaxNodes + 1]int
 
 	cfg     Config
 	workers [group.MaxNodes + 1]worker

@@ -50,7 +50,7 @@ func (a *Access) TryWrite(b store.Batch, done func(error)) {
 	}
 	a.Meter.Writes++
 	a.Meter.BytesWritten += uint64(b.Size())
-	a.Scheduler.charge(b.Size())
+	a.Scheduler.Charge(b.Size())
 	a.Shards.Write(a.Group.Shard(a.Self), a.Claim, b, func(err error) {
 		switch {
 		case a.Loop.Closed():
@@ -82,7 +82,7 @@ func (a *Access) TryRead(n group.Node, q store.Query, done func(store.Page, erro
 		return
 	}
 	a.read(n, q, func(p store.Page, err error) {
-		a.Scheduler.charge(p.Size())
+		a.Scheduler.Charge(p.Size())
 		if !a.Loop.Closed() {
 			done(p, err)
 		}

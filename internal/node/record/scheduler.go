@@ -113,12 +113,12 @@ func (s *Scheduler) enqueue(p Priority, r queuedRead) {
 // ended puts a read's true size in the place of its estimate.
 func (s *Scheduler) ended(estimate, size int) {
 	s.reading -= estimate
-	s.charge(size - estimate)
+	s.Charge(size - estimate)
 	s.dispatch()
 }
 
-// charge counts bytes against the rate.
-func (s *Scheduler) charge(bytes int) {
+// Charge counts bytes against the rate.
+func (s *Scheduler) Charge(bytes int) {
 	if s == nil {
 		return
 	}
@@ -142,7 +142,7 @@ func (s *Scheduler) dispatch() {
 		}
 		s.served(p, r.size)
 		s.reading += r.size
-		s.charge(r.size)
+		s.Charge(r.size)
 		r.start()
 	}
 	s.timer.Stop()

@@ -135,7 +135,9 @@ func (w *writer) issue() {
 	v := value{Head: l.head, base: w.confirmed.id, entries: l.entries[from-l.First():]}
 	w.newest = store.Batch{Puts: []store.Item{v.item(w.access.Claim.Partition, at)}}
 
+	w.newest.Hedged = true
 	w.send()
+	w.newest.Hedged = false // a repeat is a hedge already
 	if w.urgent && w.mayCall() {
 		w.send() // the faster of two cuts the store's tail out of an election
 	}

@@ -20,5 +20,9 @@ func TestFormatOfThePayload(t *testing.T) {
 			Handover: true, Retention: time.Hour, Bandwidth: 75e6, StoreLatency: 15 * time.Millisecond,
 		},
 	})
+	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload with riders", Payload{
+		Version: 1, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
+		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}, Riders: true},
+	})
 	g.Pin("the environment", golden.Table{{EnvWorker, EnvHost, EnvDeadline, EnvLogLevel}}.Bytes())
 }

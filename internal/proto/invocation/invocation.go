@@ -38,6 +38,9 @@ type Orders struct {
 	// Bandwidth is the bytes a second that the worker can move to and from the store,
 	// or 0 if that is not known.
 	Bandwidth float64 `json:"bandwidth,omitempty"`
+	// Riders says that the store takes a second copy of a write at little cost, and does
+	// not bill for it. A shared worker then sends its logs' writes in two calls.
+	Riders bool `json:"riders,omitempty"`
 	// StoreLatency is what that worker last reported. A handover takes longer by it.
 	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`
 }

@@ -42,7 +42,7 @@ func TestFormatOfLetters(t *testing.T) {
 		Group: id, From: 2, Incarnation: 9, Signal: SignalRaft, Term: 13, Epoch: 0x0102030405060708,
 		Raft: pinnedRaft(raftpb.MsgApp, NewEntry(901, 11, []byte("entry")), NewEntry(902, 12, nil)),
 		Root: state.Root{LogIndex: 800, Term: 10, Manifest: table, Version: 6},
-		Wall: wall, Sent: 3 * time.Second, Echo: 2 * time.Second, Life: time.Minute, Latency: 15 * time.Millisecond, Stalled: true, Leads: 130,
+		Wall: wall, Sent: 3 * time.Second, Echo: 2 * time.Second, Life: time.Minute, Latency: 15 * time.Millisecond, Stalled: true, Load: 130,
 	})
 	for _, t := range raftTypes {
 		pin(g, "Raft's "+t.String(), &Peer{Group: id, From: 2, Raft: pinnedRaft(t)})

@@ -158,7 +158,7 @@ func (m *Peer) encode(w *codec.Writer) {
 	w.Int(m.Life.Milliseconds())
 	w.Int(m.Latency.Milliseconds())
 	w.Bool(m.Stalled)
-	w.Uint(uint64(m.Leads))
+	w.Uint(uint64(m.Load))
 	switch m.Signal {
 	case SignalRaft:
 		encodeRaft(w, m.Raft)
@@ -172,7 +172,7 @@ func decodePeer(r *codec.Reader) *Peer {
 		Group: decodeGroup(r), From: group.Node(r.Byte()), Incarnation: store.Incarnation(r.Uint()),
 		Signal: Signal(r.Byte()), Term: r.Uint(), Epoch: r.Uint(), Root: state.DecodeRoot(r),
 		Wall: r.Int(), Sent: milliseconds(r), Echo: milliseconds(r), Life: milliseconds(r),
-		Latency: milliseconds(r), Stalled: r.Bool(), Leads: int(uint32(r.Uint())),
+		Latency: milliseconds(r), Stalled: r.Bool(), Load: int(uint32(r.Uint())),
 	}
 	switch m.Signal {
 	case SignalRaft:

@@ -35,7 +35,9 @@ type Peer struct {
 	// Latency is that of the sender's shard, counting a call that is under way. Stalled says that it has hung.
 	Latency time.Duration
 	Stalled bool
-	Leads   int // how many groups the sender's worker leads
+	// Load is the work of all the groups that the sender's worker leads, in requests a second.
+	// With SignalWarm it is that of this group alone.
+	Load int
 }
 
 // A Signal says what a Peer message is for. Only SignalRaft and SignalAdvanceTerm

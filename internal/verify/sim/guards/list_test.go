@@ -939,7 +939,7 @@ var guards = []guard{
 	},
 	{
 		name:  "entries are paced",
-		edits: []edit{{leader, "l.pace = min(leastPace+time.Duration(len(e.writes))*pacePerCommand, mostPace)", "l.pace = 0"}},
+		edits: []edit{{leader, "l.pace = l.paceAfter(len(e.writes))", "l.pace = 0"}},
 		bound: "store calls for a crowd",
 	},
 	{
