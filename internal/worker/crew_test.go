@@ -36,7 +36,6 @@ type crew struct {
 	listeners map[string]func([]byte)
 	groups    []group.Group
 	leads     [group.MaxNodes + 1]int // groups, as each worker last reported
-	leader    map[group.ID]group.Node // likewise
 	courier   *courier.Courier
 
 	writeCalls int
@@ -44,7 +43,6 @@ type crew struct {
 
 func newCrew(tb testing.TB, groups int) *crew {
 	c := &crew{loop: loop.New(1), rand: rand.New(rand.NewPCG(1, 1)), disk: memstore.New(), listeners: map[string]func([]byte){}}
-	c.leader = map[group.ID]group.Node{}
 	program, err := state.NewProgram(ledger.Ledger{})
 	if err != nil {
 		tb.Fatal(err)
@@ -183,30 +181,12 @@ func TestACrewSharesItsCallsAndItsLeading(t *testing.T) {
 	}
 }
 
-func TestACrewSpreadsItsLeadersByLoad(t *testing.T) {
-	c := newCrew(t, 100)
-	c.listeners[c.groups[0].Crew.Keeper().Name] = c.countLeaders
-	c.pass(2 * health.Tick)
-	// Only the routes of the first worker get any traffic.
-	c.groups = slices.DeleteFunc(c.groups, func(g group.Group) bool { return c.leader[g.ID] != 1 })
-	c.trade(t, 13*7000)
-
-	kept := slices.DeleteFunc(slices.Clone(c.groups), func(g group.Group) bool { return c.leader[g.ID] != 1 })
-	if len(kept) > len(c.groups)/2 {
-		t.Errorf("one worker still leads %d of the %d busy routes", len(kept), len(c.groups))
-	}
-}
-
 func (c *crew) countLeaders(letter []byte) {
 	messages, _ := mail.Decode(letter)
 	for _, m := range messages {
 		report := m.(*mail.Report)
 		following := func(n mail.NodeReport) bool { return n.Role != mail.Leader }
-		leaders := slices.DeleteFunc(report.Nodes, following)
-		c.leads[report.Slot.Node] = len(leaders)
-		for _, n := range leaders {
-			c.leader[n.Group] = report.Slot.Node
-		}
+		c.leads[report.Slot.Node] = len(slices.DeleteFunc(report.Nodes, following))
 	}
 }
 

@@ -207,7 +207,6 @@ func (w *Worker) tick() {
 		n.Tick()
 	}
 	w.checkFitness()
-	w.shed()
 	w.report()
 }
 
