@@ -58,8 +58,9 @@ const (
 // they have as many as are answered in the time aimed at. A call is refused only for what
 // its own route has in flight, so a route that is down or in demand crowds out no other.
 type adaptiveLimit struct {
-	quota            atomic.Uint64 // the bits of a float64; zero while nothing is shed
-	offered, refused atomic.Int64  // in this window
+	quota            atomic.Uint64             // the bits of a float64; zero while nothing is shed
+	offered, refused atomic.Int64              // in this window
+	judged           atomic.Pointer[time.Time] // when the last window ended
 
 	mu     sync.Mutex
 	routes map[*share]time.Time // when each last answered
@@ -106,6 +107,14 @@ func (l *adaptiveLimit) offer(s *share) bool {
 	return false
 }
 
+// expire ends the shedding if the answers that it rests on are old. A worker that was
+// overloaded when it ceased to lead would otherwise meet its next routes with that quota.
+func (l *adaptiveLimit) expire(now time.Time) {
+	if l.shedding() && now.Sub(*l.judged.Load()) > silence {
+		l.storeQuota(0)
+	}
+}
+
 // observe takes note of an answered call.
 func (l *adaptiveLimit) observe(s *share, start, now time.Time) {
 	logarithm := math.Log(float64(max(now.Sub(start), time.Millisecond)))
@@ -123,6 +132,7 @@ func (l *adaptiveLimit) observe(s *share, start, now time.Time) {
 	}
 	w.offered, w.refused = l.offered.Swap(0), l.refused.Swap(0)
 	w.wait = time.Duration(math.Exp(l.logs / float64(w.answers)))
+	l.judged.Store(new(now))
 	l.judgeWindow(now)
 	l.period.add(*w)
 	l.window, l.logs = tally{start: now}, 0

@@ -62,7 +62,8 @@ func newModel(seed uint64, capacity ...float64) *model {
 }
 
 func (m *model) try(r *route, tries int) {
-	c, worker := &call{to: r}, int(r.Crew)
+	epoch := time.Unix(0, 0)
+	c, worker := &call{to: r, start: epoch.Add(m.now)}, int(r.Crew)
 	err := m.screen(r)
 	if err == nil {
 		err = m.enter(c)
@@ -78,8 +79,6 @@ func (m *model) try(r *route, tries int) {
 	m.free[worker] = max(m.free[worker], m.now) + time.Duration(float64(time.Second)/m.capacity[worker])
 	end := m.free[worker] + time.Duration(float64(m.store)*math.Exp(0.3*m.dice.NormFloat64()))
 	heap.Push(&m.events, event{end, func() {
-		epoch := time.Unix(0, 0)
-		c.start = epoch.Add(start)
 		m.leave(c)
 		m.observe(c, epoch.Add(end))
 		m.result.waits = append(m.result.waits, end-start)
@@ -222,5 +221,21 @@ func TestTheRushAfterTheGatewaysOwnPauseIsNotRefused(t *testing.T) {
 		if during.refused() || after.refused() {
 			t.Errorf("seed %d: refusals %v, then %v", seed, during.refusals, after.refusals)
 		}
+	}
+}
+
+func TestAWorkerThatLeadsAgainHasNoOldQuota(t *testing.T) {
+	m := newModel(1, 1400, 1400, 1400, 1400)
+	m.offer(4000, 10*time.Second)
+	m.capacity[0] = 500
+	m.offer(4000, 8*time.Second)
+	m.capacity[0] = 1400
+	all := m.routes
+	m.routes = slices.DeleteFunc(slices.Clone(all), func(r *route) bool { return r.Crew == 0 })
+	m.offer(3000, 10*time.Second)
+	m.routes = all
+	m.free[0] = m.now + 200*time.Millisecond
+	if r := m.offer(4000, 3*time.Second); r.refused() {
+		t.Errorf("refusals %v", r.refusals)
 	}
 }

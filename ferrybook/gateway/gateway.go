@@ -223,6 +223,8 @@ func (g *Gateway) enter(c *call) error {
 	}
 	c.via = c.to.destination()
 	c.via.calls.inside.Add(1)
+	g.cluster.expire(c.start)
+	c.via.worker.expire(c.start)
 	return nil
 }
 
