@@ -1,0 +1,64 @@
+package courier
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/loop"
+)
+
+const (
+	// findLeaderEvery is the least time between two searches of one group.
+	findLeaderEvery = firstRetry * 9 / 10
+	// searchPace is the time between two searches of any groups, once searchBurst's worth have gone at once.
+	searchPace  = time.Millisecond
+	searchBurst = health.Doubt
+)
+
+// A searchQueue paces the searches for leaders.
+//
+// A search costs a group of five up to 18 letters, which is more than a call does. If every
+// late call had one at once, a cluster that was merely slow would have several times its
+// usual mail, and that would keep it slow. So groups take turns. One that is only slow
+// has usually answered before its turn comes, and is not searched at all.
+type searchQueue struct {
+	waiting []search
+	spent   time.Duration // when the searches so far would have ended, at searchPace
+	timer   *loop.Timer
+}
+
+type search struct {
+	of    *destination
+	since time.Duration
+}
+
+// findLeader has every node of a group asked who leads. Followers probe their leader on
+// hearing that, and all of them tell this courier when a new one is elected.
+func (c *Courier) findLeader(d *destination) {
+	now := c.loop.Now()
+	if d.queued || now-max(d.searched, d.answered) < findLeaderEvery {
+		return
+	}
+	d.queued = true
+	c.searches.waiting = append(c.searches.waiting, search{d, now})
+	c.runSearches()
+}
+
+// runSearches begins the searches whose turn has come.
+func (c *Courier) runSearches() {
+	q, now := &c.searches, c.loop.Now()
+	for len(q.waiting) > 0 {
+		wait := q.spent - searchBurst - now
+		if wait > 0 {
+			q.timer.Within(wait)
+			return
+		}
+		next := q.waiting[0]
+		q.waiting = q.waiting[1:]
+		next.of.queued = false
+		if next.of.answered < next.since {
+			q.spent = max(q.spent, now) + searchPace
+			c.askWhoLeads(next.of, next.of.slots...)
+		}
+	}
+}
