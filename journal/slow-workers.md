@@ -38,6 +38,12 @@ Write p99 in ms from 5 s after the fault began, over 12 seeds of `go test ./inte
 With real processes on a busy 32-core VM, one run each of `mayfly bench --routes 100 --rate 1000 --scenario stutter-leaders --duration 50s`: 28.7 ms became 33.8 with one node a worker,
 and 35.3 became 39.9 with 50. [docs/scale.md](../docs/scale.md) has real networks.
 
+## A slow shard
+
+Three of four writes take longer than three of five, and that alone was 1.14 to 1.26 times the usual p99, against a goal of 1.25. So a leader that finds a node slow or gone has the others repeat
+a slow write after 12 ms, and not 18. With a host and a shard late, p99 went from 32 to 35 ms to 30 to 33, for about 10% more writes while the fault lasts. We did not try sending every write twice at once: with one
+shard of five down, that would nearly double the load on the rest. Crowded workers have [riders](peak.md) instead.
+
 ## Still short
 
 - **Loss is found only by chance.** A lag is a mean of 16 round trips without the longest, so it takes two losses close together.

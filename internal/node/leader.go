@@ -73,6 +73,7 @@ type proposer struct {
 	tickDue       bool   // an entry is wanted even if there is no write
 	awaitingClock bool   // the next entry waits for the time to be known
 	awaitingState bool   // or for the state to catch up, or to make room
+	hurry         bool   // see shortHanded
 
 	last  time.Duration // when the last entry was proposed
 	pace  time.Duration // from then until the next may be
@@ -278,6 +279,8 @@ func (l *leader) propose() {
 		l.moved = l.now()
 		l.resend.Reset(health.Call)
 	}
+	l.hurry = !l.node.cfg.Crowded && l.shortHanded() // a crowded worker sends every write twice
+	l.log.Hurry(l.hurry)
 	l.replica.Propose(batch.Encode())
 	l.readIndex.evaluateWaiting()
 }

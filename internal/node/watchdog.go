@@ -148,3 +148,12 @@ func (l *leader) onSlowShard() bool {
 func (l *leader) struggling() bool {
 	return l.watchdog.owed() >= health.Call || l.node.cfg.Shard.Typical() > slowShard
 }
+
+// shortHanded reports whether one of the group's nodes is of little use just now. A commit then
+// waits for three of four writes and not of five, and each has less chance to be outrun.
+func (l *leader) shortHanded() bool {
+	n := l.node
+	quorum := n.StoreLatency()
+	slow := func(p peer) bool { return p.gone || health.Slower(p.latency, quorum, slowShard) }
+	return health.Slower(n.storeDelay(), quorum, slowShard) || slices.ContainsFunc(n.peers[:], slow)
+}

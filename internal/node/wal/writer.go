@@ -64,6 +64,7 @@ type writer struct {
 	newest       store.Batch // the last of issued
 	calls, bytes int         // in flight
 	resume       time.Duration
+	hurry        bool
 	patience     time.Duration
 	repeat       *loop.Timer
 	flush        func()
@@ -142,8 +143,19 @@ func (w *writer) issue() {
 		w.send() // the faster of two cuts the store's tail out of an election
 	}
 	w.dirty, w.urgent, w.touched = false, false, untouched
-	w.patience = w.access.Latency.HedgeAfter(firstRepeat)
+	w.patience = w.access.Latency.HedgeAfter(w.firstRepeat())
 	w.repeat.Reset(w.patience)
+}
+
+// Hurry says whether the group can ill afford to wait for this log, so that a slow write is
+// worth repeating sooner.
+func (w *writer) Hurry(hurry bool) { w.hurry = hurry }
+
+func (w *writer) firstRepeat() time.Duration {
+	if w.hurry {
+		return firstRepeat * 2 / 3
+	}
+	return firstRepeat
 }
 
 func (w *writer) again() {

@@ -157,7 +157,7 @@ func (m *Peer) encode(w *codec.Writer) {
 	w.Int(m.Echo.Milliseconds())
 	w.Int(m.Life.Milliseconds())
 	w.Int(m.Latency.Milliseconds())
-	w.Bool(m.Stalled)
+	w.Byte(m.flags())
 	w.Uint(uint64(m.Load))
 	switch m.Signal {
 	case SignalRaft:
@@ -167,13 +167,31 @@ func (m *Peer) encode(w *codec.Writer) {
 	}
 }
 
+const (
+	flagStalled byte = 1 << iota
+	flagHurry
+)
+
+func (m *Peer) flags() (flags byte) {
+	if m.Stalled {
+		flags |= flagStalled
+	}
+	if m.Hurry {
+		flags |= flagHurry
+	}
+	return flags
+}
+
 func decodePeer(r *codec.Reader) *Peer {
 	m := &Peer{
 		Group: decodeGroup(r), From: group.Node(r.Byte()), Incarnation: store.Incarnation(r.Uint()),
 		Signal: Signal(r.Byte()), Term: r.Uint(), Epoch: r.Uint(), Root: state.DecodeRoot(r),
 		Wall: r.Int(), Sent: milliseconds(r), Echo: milliseconds(r), Life: milliseconds(r),
-		Latency: milliseconds(r), Stalled: r.Bool(), Load: int(uint32(r.Uint())),
+		Latency: milliseconds(r),
 	}
+	flags := r.Byte()
+	m.Stalled, m.Hurry = flags&flagStalled != 0, flags&flagHurry != 0
+	m.Load = int(uint32(r.Uint()))
 	switch m.Signal {
 	case SignalRaft:
 		m.Raft = decodeRaft(r, uint64(m.From))

@@ -35,6 +35,7 @@ type Peer struct {
 	// Latency is that of the sender's shard, counting a call that is under way. Stalled says that it has hung.
 	Latency time.Duration
 	Stalled bool
+	Hurry   bool // from a leader: a node is slow or gone, so repeat a slow write sooner
 	// Load is the work of all the groups that the sender's worker leads, in requests a second.
 	// With SignalWarm it is that of this group alone.
 	Load int
