@@ -68,32 +68,9 @@ func (m *Model) move(s *state, r uint8) bool {
 	if int(s.newest) == m.Moves || !s.placements[s.newest].has(r) || !m.tolerates(s, r, fresh) {
 		return false
 	}
-	if !m.has(NoWaitForSeal) && !old.sealed {
-		return false
-	}
-	if !old.sealed && s.those(s.placements[s.newest], func(r *record) bool { return r.sealed }) != 0 {
-		return false
-	}
 	next := maxNodes + uint8(s.newest)
 	s.records[next] = fresh
 	s.placements[fresh.born] = s.placements[s.newest].without(r).with(next)
 	s.newest = fresh.born
-	return true
-}
-
-// seal closes a record's partition for good, or until its disk is rolled back.
-func (m *Model) seal(s *state, r uint8) bool {
-	rec := &s.records[r]
-	sealed := record{node: rec.node, born: rec.born, lost: true, harmed: true, sealed: true}
-	if m.has(NoSeal) || int(s.newest) == m.Moves || rec.sealed || !m.tolerates(s, r, sealed) {
-		return false
-	}
-	for i := range s.placements[s.newest].all {
-		if s.records[i].sealed {
-			return false
-		}
-	}
-	m.endEpoch(s, r)
-	*rec = sealed
 	return true
 }

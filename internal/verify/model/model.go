@@ -66,10 +66,8 @@ const (
 	RegistryIsAskedLast    // after the witnesses were read
 	MoveCountsAsALoss      // towards the minority, until the new record has rejoined
 
-	// The rival design.
-
-	NoSeal        // without it, the mover closes the old record if its shard answers
-	NoWaitForSeal // without it, the move waits for that
+	allRules    Rule = 1<<iota - 1
+	movingRules      = allRules &^ (TermNamesPlacement - 1)
 )
 
 func (m *Model) has(r Rule) bool { return m.Without&r == 0 }
@@ -120,7 +118,6 @@ type record struct {
 	trusted bool
 	lost    bool // and known to be: empty, damaged or behind
 	harmed  bool // it has lost something, seen or unseen; no rule may look at this
-	sealed  bool
 	rejoin  rejoin
 }
 

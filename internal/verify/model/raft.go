@@ -17,7 +17,7 @@ type campaign struct {
 
 // mayStore reports whether a record may go to a term, or stay in it.
 func (m *Model) mayStore(s *state, r uint8, t term) bool {
-	if t < s.records[r].term || t.generation() > s.newest || s.records[r].sealed {
+	if t < s.records[r].term || t.generation() > s.newest {
 		return false
 	}
 	return s.placements[t.generation()].has(r) || !m.has(OnlyPlacedRecordsCount) || !m.has(TermNamesPlacement)

@@ -28,7 +28,7 @@ const (
 // begin starts a new worker on a suspect record, with a placement that may be stale.
 func (m *Model) begin(s *state, r uint8, g generation) bool {
 	rec := &s.records[r]
-	if rec.trusted || rec.sealed || !s.placements[g].has(r) {
+	if rec.trusted || !s.placements[g].has(r) {
 		return false
 	}
 	if m.has(RegistryIsAsked) && !m.has(RegistryIsAskedLast) && g != s.newest {
@@ -130,9 +130,6 @@ func (m *Model) join(s *state, r uint8) bool {
 // Nothing is owed to a group that has lost a majority.
 func (m Model) recovers(s state) bool {
 	m.Terms++
-	for r := range s.those(s.placements[s.newest], func(r *record) bool { return r.sealed }).all {
-		m.move(&s, r)
-	}
 	placement := s.placements[s.newest]
 	trusted := s.those(placement, isTrusted)
 	lost := s.those(placement, isLost)

@@ -158,14 +158,11 @@ func (w *walk) one(records set) uint8 { return w.some(records, 1)[0] }
 
 // moving as a rule lets a lost record refill first, or most groups would soon stop for good.
 func (w *walk) moving() Story {
-	if w.state.those(w.state.placements[w.state.newest], isLost) != 0 && w.chance(0.8) {
+	placement := w.state.placements[w.state.newest]
+	if w.state.those(placement, isLost) != 0 && w.chance(0.8) {
 		return w.work()
 	}
-	r := w.one(w.state.placements[w.state.newest])
-	if w.has(NoWaitForSeal) && w.chance(0.5) {
-		return Story{{verb: move, record: r}}
-	}
-	return Story{{verb: seal, record: r}, {verb: move, record: r}}
+	return Story{{verb: move, record: w.one(placement)}}
 }
 
 // fault favours a record that has just made a promise, or that a paused worker is about to read.

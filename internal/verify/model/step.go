@@ -32,7 +32,6 @@ const (
 	lose
 	fallBehind
 	move
-	seal
 )
 
 // phrases has the words for each verb. Records are A to E, and then F to J as moves add them.
@@ -53,7 +52,6 @@ var phrases = [...]string{
 	lose:        "{record} is lost",
 	fallBehind:  "{record} is behind at {campaign}",
 	move:        "{record} moves",
-	seal:        "{record} is sealed",
 }
 
 func (st Step) String() string {
@@ -81,7 +79,7 @@ func (m *Model) Steps() (steps []Step) {
 		steps = append(steps, Step{verb: win, campaign: c})
 	}
 	for r := range records.all {
-		for _, v := range []verb{ask, join, restart, rollBack, lose, move, seal} {
+		for _, v := range []verb{ask, join, restart, rollBack, lose, move} {
 			steps = append(steps, Step{verb: v, record: r})
 		}
 		for w := range records.all {
@@ -141,8 +139,6 @@ func (m *Model) apply(s *state, st Step) bool {
 		return m.rollBack(s, r, campaign{}, st.verb == lose)
 	case rollBackTo, fallBehind:
 		return m.rollBack(s, r, *c, st.verb == fallBehind)
-	case seal:
-		return m.seal(s, r)
 	default:
 		return m.move(s, r)
 	}

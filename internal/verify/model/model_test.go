@@ -1,0 +1,128 @@
+package model
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+)
+
+var (
+	deep  = flag.Bool("deep", false, "search for minutes, and for the rare violations too")
+	first = flag.Uint64("first", 0, "the seed of the first schedule of the real protocol")
+)
+
+// roomy returns the widest bounds that there are.
+func roomy(nodes, moves int) Model {
+	return Model{Nodes: nodes, Terms: 8, Campaigns: maxCampaigns, Faults: 12, Moves: moves}
+}
+
+func describe(m Model) string {
+	return fmt.Sprintf("nodes=%d,terms=%d,campaigns=%d,faults=%d,moves=%d", m.Nodes, m.Terms, m.Campaigns, m.Faults, m.Moves)
+}
+
+func TestRandomSchedulesBreakNoPromise(t *testing.T) {
+	schedules := 4000
+	if *deep {
+		schedules = 4_000_000
+	}
+	for _, m := range []Model{roomy(3, 0), roomy(5, 0), roomy(3, maxMoves), roomy(5, maxMoves)} {
+		t.Run(describe(m), func(t *testing.T) {
+			t.Parallel()
+			found := m.Sample(*first, schedules)
+			t.Logf("%d schedules, %d steps", found.Schedules, found.States)
+			if found.Violation != None {
+				t.Errorf("%v: %v", found.Violation, found.Story)
+			}
+		})
+	}
+}
+
+func TestNoStateBreaksAPromise(t *testing.T) {
+	models := []Model{
+		{Nodes: 3, Terms: 1, Campaigns: 1, Faults: 1},
+		{Nodes: 3, Terms: 1, Campaigns: 1, Moves: 1},
+	}
+	if *deep {
+		models = []Model{
+			{Nodes: 3, Terms: 2, Campaigns: 2, Faults: 1},
+			{Nodes: 3, Terms: 2, Campaigns: 2, Moves: 1},
+			{Nodes: 3, Terms: 1, Campaigns: 1, Faults: 1, Moves: 1},
+			{Nodes: 5, Terms: 1, Campaigns: 1, Moves: 1},
+		}
+	}
+	for _, m := range models {
+		t.Run(describe(m), func(t *testing.T) {
+			t.Parallel()
+			found := m.Exhaust()
+			t.Logf("%d states", found.States)
+			if found.Violation != None {
+				t.Errorf("%v: %v", found.Violation, found.Story)
+			}
+		})
+	}
+}
+
+func TestExhaustFindsAViolation(t *testing.T) {
+	m := Model{Without: LogIsCopied, Nodes: 3, Terms: 2, Campaigns: 1, Faults: 1}
+	found := m.Exhaust()
+	if found.Violation != LostWrite || m.Play(found.Story) != LostWrite {
+		t.Errorf("found %v: %v", found.Violation, found.Story)
+	}
+}
+
+// removals has each rule, and the size of group in which to search without it.
+var removals = []struct {
+	rule  Rule
+	name  string
+	nodes int
+	rare  bool // it takes tens of thousands of schedules, so only its story is played unless -deep is given
+}{
+	{SuspectsDoNotVote, "suspects do not vote", 5, false},
+	{SuspectsDoNotAcknowledge, "suspects do not acknowledge", 5, false},
+	{SuspectsConfirmNoRead, "suspects confirm no read", 5, false},
+	{WitnessesAreTrusted, "witnesses are trusted", 5, false},
+	{EveryRecordWillDo, "every record will do", 5, false},
+	{EpochsAreUnchanged, "epochs are unchanged", 5, true},
+	{LostMajorityStops, "a lost majority stops", 3, false},
+	{TermIsRaised, "the term is raised", 5, false},
+	{WitnessesShowTheTerm, "witnesses show the term", 5, false},
+	{LogIsCopied, "the log is copied", 5, false},
+	{LogIsFromSecondRead, "the log is from the second read", 5, false},
+	{VotesAreConfirmed, "votes are confirmed", 3, false},
+	{OwnVoteIsConfirmed, "the own vote is confirmed", 3, false},
+	{OnlyAMinorityRollsBack, "only a minority rolls back", 5, false},
+
+	{TermNamesPlacement, "a term names a placement", 5, false},
+	{OnlyPlacedRecordsCount, "only placed records count", 5, false},
+	{ReadsUseTermsPlacement, "reads use the term's placement", 5, false},
+	{NewRecordRejoins, "the new record rejoins", 5, false},
+	{RegistryIsAsked, "the registry is asked", 3, false},
+	{RegistryIsAlwaysAsked, "the registry is always asked", 3, true},
+	{RegistryIsAskedLast, "the registry is asked last", 3, true},
+	{MoveCountsAsALoss, "a move counts as a loss", 5, false},
+}
+
+func TestNoRuleCanBeRemoved(t *testing.T) {
+	var removed Rule
+	for _, removal := range removals {
+		removed |= removal.rule
+		if removal.rare && !*deep {
+			continue
+		}
+		t.Run(removal.name, func(t *testing.T) {
+			m := roomy(removal.nodes, 0)
+			if removal.rule&movingRules != 0 {
+				m.Moves = maxMoves
+			}
+			m.Without = removal.rule
+			found := m.Sample(0, 1_000_000)
+			t.Logf("%v after %d schedules: %v", found.Violation, found.Schedules, found.Story)
+			if found.Violation == None {
+				t.Error("nothing goes wrong without it")
+			}
+		})
+	}
+	if removed != allRules {
+		t.Errorf("the rules %b are never removed", allRules&^removed)
+	}
+}
