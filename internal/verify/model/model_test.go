@@ -75,7 +75,7 @@ var removals = []struct {
 	rule  Rule
 	name  string
 	nodes int
-	rare  bool // it takes tens of thousands of schedules, so only its story is played unless -deep is given
+	rare  bool // it takes too many schedules, so only its story is played unless -deep is given
 }{
 	{SuspectsDoNotVote, "suspects do not vote", 5, false},
 	{SuspectsDoNotAcknowledge, "suspects do not acknowledge", 5, false},
