@@ -6,6 +6,8 @@ why one won, and what we got wrong. Start with the first.
 | file | decision |
 |---|---|
 | [main-job.md](main-job.md) | the job, the target, the baseline, and the shape of the whole |
+| [fencing.md](fencing.md) | fencing, and why not leases; five nodes against one fenced writer |
+| [rejoin.md](rejoin.md) | rejoining after a lost disk; the first sketch, which failed; the model |
 | [write-path.md](write-path.md) | cumulative values against one batch at a time; repeats; how reads are proved |
 | [wake-ups.md](wake-ups.md) | naps and one core a process; how many nodes share a worker |
 | [peak.md](peak.md) | a heavy day on one machine: store calls that nodes share, spread leaders, and the collector |
@@ -20,6 +22,7 @@ why one won, and what we got wrong. Start with the first.
 | [slow-workers.md](slow-workers.md) | telling a slow leader from a slow world, and moving away from it |
 | [keeper.md](keeper.md) | staffing, staggering and rationing |
 | [catalog.md](catalog.md) | the list of routes: IDs, revisions, deletion, and placement by zone |
+| [moves.md](moves.md) | moving a record to another shard: designed and modelled, **not built** |
 | [losses.md](losses.md) | why empty disks never make a new route; accepting a loss; copies of the catalog; damaged shards |
 | [slips.md](slips.md) | the second round of mistakes: twin shards, copies with one ID, disks that turn up, and numbers that are used twice |
 | [ledger.md](ledger.md) | how seats and answers are laid out |
