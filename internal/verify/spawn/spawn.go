@@ -103,7 +103,10 @@ func (c *Cluster) run() error {
 	started := make(chan error)
 	c.exited = make(chan struct{})
 	go func() {
-		runtime.LockOSThread() // Pdeathsig follows the thread
+		// Pdeathsig follows the thread. That must not end with the goroutine either, since
+		// it may have started an emulator or a database before.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
 		defer close(c.exited)
 		err := cmd.Start()
 		if err == nil {
