@@ -25,24 +25,31 @@ func (s *Server) gatherSummaries(ctx context.Context) []reply[keeper.Summary] {
 	return summaries
 }
 
-// checkReady returns nil if every route has a leader that serves. A keeper that
-// does not answer matters only until the others have taken over its routes.
+// checkReady returns nil if every route has a leader that serves.
 func (s *Server) checkReady(ctx context.Context) error {
+	_, err := s.checkServing(ctx)
+	return err
+}
+
+// checkServing is checkReady, and also returns what the keepers said. One that does not answer
+// matters only until the others have taken over its routes. But it takes half of a check's
+// patience, so no check may ask twice.
+func (s *Server) checkServing(ctx context.Context) ([]reply[keeper.Summary], error) {
 	c := s.cluster.Load().catalog
 	for _, name := range s.Routes {
 		switch _, err := c.Lookup(ctx, name); {
 		case errors.Is(err, catalog.ErrNotFound):
 			if _, deleted := c.Latest(name); !deleted {
-				return errors.New("the routes are being created")
+				return nil, errors.New("the routes are being created")
 			}
 		case err != nil:
-			return errors.New("the list of routes cannot be read")
+			return nil, errors.New("the list of routes cannot be read")
 		}
 	}
 	// Listed after the lookups, so that the list holds what they found.
 	groups, err := c.List(ctx)
 	if err != nil {
-		return errors.New("the list of routes cannot be read")
+		return nil, errors.New("the list of routes cannot be read")
 	}
 	summaries, err := s.summaries.get(ctx)
 	beats, serving, ready := 0, 0, err == nil
@@ -50,9 +57,9 @@ func (s *Server) checkReady(ctx context.Context) error {
 		beats, serving, ready = beats+r.value.Buckets, serving+r.value.Serving, ready && r.value.Ready
 	}
 	if !ready || beats < group.Buckets || serving < len(groups) {
-		return fmt.Errorf("%d of %d routes are known to be serving", min(serving, len(groups)), len(groups))
+		return nil, fmt.Errorf("%d of %d routes are known to be serving", min(serving, len(groups)), len(groups))
 	}
-	return nil
+	return summaries, nil
 }
 
 // probe is a command that the catalog refuses. Like any other, it is answered
@@ -67,10 +74,7 @@ func (s *Server) checkHealth(ctx context.Context) error {
 	if _, err := s.Courier.Do(ctx, group.Catalog, probe); err != nil {
 		return errors.New("a test write did not commit")
 	}
-	if err := s.Ready(ctx); err != nil {
-		return err
-	}
-	summaries, err := s.summaries.get(ctx)
+	summaries, err := s.checkServing(ctx)
 	for _, r := range summaries {
 		if r.value.Panicking > 0 {
 			return errors.New("a command has lately made a state machine panic")

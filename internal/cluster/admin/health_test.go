@@ -8,6 +8,8 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -91,4 +93,20 @@ func TestRoutesCreatedDuringTheCheckMustServeToo(t *testing.T) {
 	if code := readyz(0, len(routes)); code != http.StatusOK {
 		t.Errorf("%d with every route serving", code)
 	}
+}
+
+// A machine that has lost its power or its network refuses no connection, so each question waits for it.
+func TestAKeeperThatIsSilentDoesNotFailTheHealthCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &lateCatalog{values: map[string][]byte{}, reads: -1} // it never applies the test write
+		s := New(Config{Courier: c}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
+			time.Sleep(patience/2 + time.Millisecond)
+			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Buckets: group.Buckets}}}
+		}
+		if why, err := s.healthy.get(t.Context()); why != nil || err != nil {
+			t.Errorf("the other keepers say that every route serves, and the verdict is %v, %v", why, err)
+		}
+		time.Sleep(patience) // for any question that is still open
+	})
 }
