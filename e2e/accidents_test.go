@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -228,6 +229,22 @@ func TestTheDatabaseThatWasLeftDoesNotDisplaceItsSuccessor(t *testing.T) {
 	}
 	c.Kill()
 	c = runOn(db.URLOf("successor"))
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsTaken("route-1")
+}
+
+// A cluster is once started with the name of another table, which is empty.
+func TestAnEmptyTableDoesNotDisplaceTheRealOne(t *testing.T) {
+	cloud := awstest.StartStorage(t)
+	_, ledger := cloud.NewStore(t)
+	_, empty := cloud.NewStore(t)
+	c := start(t, "--routes", "1", "--store", ledger)
+	c.seatIsFree("route-1")
+	c.runsOn()
+	c.Kill()
+
+	c.keepsDown("store-0", "its --store is behind: it has counted to 0", "--routes", "1", "--store", empty)
+	c = beginIn(t, c.Dir, spawn.Options{Flags: []string{"--routes", "1", "--store", ledger}})
 	check(t, c.WaitReady(deadline(t)))
 	c.seatIsTaken("route-1")
 }

@@ -146,7 +146,9 @@ func (d *disk) markLosses(ctx context.Context, found History, v Verdict) error {
 		return nil
 	}
 	evidence := fmt.Sprintf("it has counted to %d, and the shard has been seen to count to %d", found.Count(), v.Missed.Count())
-	if d.lister == nil && len(found) > 0 {
+	if d.lister == nil {
+		// An empty one is refused too. It could not say which records it had refilled, so
+		// its first count would put the real store behind.
 		return fmt.Errorf("its --store is behind: %s. Give the right one, or restore the data folders too", evidence)
 	}
 	partitions, err := d.partitions(ctx)

@@ -34,6 +34,18 @@ func TestAShardGivesUpAStoreThatAnotherHasTaken(t *testing.T) {
 	}
 }
 
+func TestAnEmptyStoreThatCannotBeListedStandsInForNoOther(t *testing.T) {
+	unlisted := struct{ store.Store }{memstore.New()}
+	d := &disk{Store: unlisted}
+	if err := d.markLosses(t.Context(), nil, Verdict{}); err != nil {
+		t.Errorf("a new shard's store is refused: %v", err)
+	}
+	used := restart(nil, 1).Advance(nil, true)
+	if err := d.markLosses(t.Context(), nil, Verdict{Missed: used}); err == nil {
+		t.Error("it is let in, although the shard has run on another")
+	}
+}
+
 // countIn has a shard count in a store until ctx is done. It has come to ten when countIn returns.
 func countIn(ctx context.Context, st store.Store) {
 	claim := golden.Must(st.Claim(ctx, store.Bid{Partition: partitionOf(0), Incarnation: 1}))

@@ -328,6 +328,11 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestAShardGivesUpAStoreThatAnotherHasTaken"},
 	},
 	{
+		name:  "an empty table stands in for no other",
+		edits: []edit{{"internal/cluster/progress/disk.go", "if d.lister == nil {\n\t\t// An empty", "if d.lister == nil && len(found) > 0 {\n// An empty"}},
+		test:  test{"internal/cluster/progress", "TestAnEmptyStoreThatCannotBeListedStandsInForNoOther"},
+	},
+	{
 		name:  "a store in which a shard counts is refused",
 		edits: []edit{{"internal/cluster/progress/disk.go", "case second.History.Count() != first.History.Count():", "case second.History.Count() < first.History.Count():"}},
 		test:  test{"internal/cluster/progress", "TestAStoreIsIdleOnlyOnceNoShardCountsInIt"},
