@@ -52,6 +52,9 @@ That is a small gain: the counter costs nearly what the four mechanisms that it 
 - *A witness can always save.* With every root disk full, none did, and stale folders then lost 778 of 1,392 holds. `progress` is now rewritten in place when there is no room for a new file.
 - *A card that says founding is right.* One from a snapshot founded an empty ledger over unmounted volumes. A founding now ends if the seeds remember records on most of the catalog's shards.
 - *To set a refused disk aside is harmless.* When the data folder and three disks were old, the two refused ones were the newest, and doing without them lost 556 of 884 holds. The advice has changed.
+- *An empty DynamoDB table can stand in as an empty disk does.* It cannot list what it has refilled, so it counted as whole at once, and one start with the wrong name left the real table refused for good.
+  It is now refused like an old one. The price is that a table which is gone takes a restore, and not `accept-loss`.
+- *A seed that is up is a witness.* Not behind a partition. Three machines went back to snapshots taken while the other two were cut off, and lost 248 of 607 holds. Nothing is left to show it, so it is only written down.
 - *A seed's control port has room.* It took about a thousand connections.
 
 ## Checks and costs
