@@ -104,10 +104,13 @@ Loss is the hard fault to see. These are the seconds until a lossy server was em
 | a line of their own (342b8e9; 16 trials) | 0.8 to 9.1 | 0.8 to 8.6 | 0.5 to 9.1 |
 | **both** | 0.9 to 3.2 | 0.7 to 2.6 | 0.5 to 2.1 |
 
+On made-up time, with one ping in ten lost, **the aim of 5 s is missed** in 3, 2 and 7 seeds of 100 with 2, 4 and 27 servers, by up to 4.5 s. With 200 servers, which
+are pinged only four times a second, it is missed in 67, and lanes often come back while the loss lasts. That model pings by one line.
+
 We had guessed that a busy line would hide loss best, and it is the half-busy one that does.
 
 Comparing like with like was wrong too. When all servers lost packets, on made-up time, each was three times slower than the median in its turn, and 97% of the lanes were away from home.
-Now a part of the others' longest delay counts in a server's favour. With two servers, 4% of the lanes still move in a minute of that, and more move once as it begins.
+Now a part of the others' longest delay counts in a server's favour. With two servers, 4% of the lanes still move in a minute of that, and 14% in its first 5 s.
 In `stutter-all`, on real processes, no server was named as avoided.
 
 ## Which servers
@@ -117,7 +120,7 @@ In `stutter-all`, on real processes, no server was named as avoided.
 | the lane's number modulo the servers | Even, but one server more changes every lane, and workers keep their list for ten minutes. |
 | the same, with the former list kept for ten minutes | Not built. A new machine knows no former list. |
 | rendezvous hashing | Not built alone. It puts two of three busy crews on one of three servers seven times in nine. |
-| **three by rendezvous hashing; the lanes take turns, and each picks the emptiest** | With 2,000 lanes no server has more than three over the mean. Crews 1 to 3 always get a server each. |
+| **three by rendezvous hashing; the lanes take turns, and each picks the emptiest** | With 2,000 lanes no server is more than three from the mean. Second choices are less even than by the modulus: 79 to 118 lanes for a pair of six servers, where each had 100. Crews 1 to 3 always get a server each. |
 
 The three are in different zones, and then on different machines, as far as there are any. A process that has fewer than two of them up goes on down the order, so any two
 servers keep every lane open. Each letter lists the servers by which its sender hears. A server that is missing from somebody's older list is then like one that

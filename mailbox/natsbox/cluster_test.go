@@ -36,10 +36,8 @@ func TestOnAnExistingCluster(t *testing.T) {
 	}
 	mailboxtest.Until(t, "the cluster forms", func() bool { return members[0].NumRemotes() > 0 })
 
-	from, to := dial(t, cfg), dial(t, cfg)
-	in := listen(t, to, bob)
-	listen(t, from, alice).Reach(t, to, alice, "a post that has heard nothing sends by every server")
-	// A probe that is late repeats letters, so only some need arrive just once.
+	from, in := dial(t, cfg), listen(t, dial(t, cfg), bob)
+	// A new post searches, and a probe that is late repeats letters, so only some need arrive just once.
 	serial := 0
 	mailboxtest.Until(t, "a letter is heard exactly once", func() bool {
 		serial++

@@ -27,8 +27,8 @@ func TestLanesAreSpreadEvenly(t *testing.T) {
 		for lane := range mailbox.Lane(2000) {
 			homes[d.order(1 + lane)[0]]++
 		}
-		if most := slices.Max(homes); most > 2000/len(list)+3 {
-			t.Errorf("one of %d servers is home to %d lanes of 2,000", len(list), most)
+		if fewest, most := slices.Min(homes), slices.Max(homes); fewest < 2000/len(list)-3 || most > 2000/len(list)+1 {
+			t.Errorf("%d servers are home to from %d to %d lanes of 2,000", len(list), fewest, most)
 		}
 	}
 }
@@ -68,15 +68,32 @@ func TestAHandIsSpreadOverZonesAndMachines(t *testing.T) {
 	}
 }
 
+// A lane's second server is drawn by hashing, so the shares are even only as chance makes them.
 func TestALostServersLanesAreSharedOut(t *testing.T) {
-	d, heirs := newDealer(fleet(6, 1, 0)), make([]int, 6)
-	for lane := range mailbox.Lane(2400) {
-		if order := d.order(lane); order[0] == 0 {
-			heirs[order[1]]++
+	for _, c := range []struct {
+		list                []Server
+		pairs, fewest, most int
+	}{
+		{fleet(6, 2, 0), 6 * 4, 79, 118},
+		{fleet(6, 1, 0), 6 * 5, 68, 101},
+	} {
+		d, pairs := newDealer(c.list), map[[2]int]int{}
+		for lane := range mailbox.Lane(2400) {
+			order := d.order(1 + lane)
+			home, heir := order[0], order[1]
+			if c.list[home].Host == c.list[heir].Host {
+				t.Fatalf("lane %d has servers %d and %d, on one machine", 1+lane, home, heir)
+			}
+			pairs[[2]int{home, heir}]++
 		}
-	}
-	if slices.Min(heirs[1:]) < 60 || slices.Max(heirs) > 100 {
-		t.Errorf("its 400 lanes go to the others as %v", heirs[1:])
+		if len(pairs) != c.pairs {
+			t.Errorf("%d pairs of servers have lanes, want %d", len(pairs), c.pairs)
+		}
+		for pair, lanes := range pairs {
+			if lanes < c.fewest || lanes > c.most {
+				t.Errorf("servers %v have %d lanes, want %d to %d", pair, lanes, c.fewest, c.most)
+			}
+		}
 	}
 }
 

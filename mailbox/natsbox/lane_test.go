@@ -123,17 +123,18 @@ func onlyFirst(w weather) weather {
 	}
 }
 
+// Loss does not always meet that aim. Its misses are counted exactly, so that they can only
+// become fewer: see journal/mailboxes.md.
 func TestASlowServerIsLeftWithinFiveSecondsAndForAsLongAsItLasts(t *testing.T) {
 	for name, c := range map[string]struct {
 		weather weather
-		servers []int
-		mayMiss int // seeds of a hundred, since losses come by chance
+		misses  map[int]int // seeds of a hundred, by the number of servers
 	}{
-		"stuttering": {stuttering, []int{2, 4, 27, 200}, 0},
-		"lagging":    {lagging, []int{2, 4, 27, 200}, 0},
-		"lossy":      {lossy, []int{2, 4, 27}, 10},
+		"stuttering": {stuttering, nil},
+		"lagging":    {lagging, nil},
+		"lossy":      {lossy, map[int]int{2: 3, 4: 2, 27: 7, 200: 67}},
 	} {
-		for _, n := range c.servers {
+		for _, n := range []int{2, 4, 27, 200} {
 			missed := 0
 			for seed := range uint64(100) {
 				hub := newTiming(n, seed)
@@ -153,38 +154,49 @@ func TestASlowServerIsLeftWithinFiveSecondsAndForAsLongAsItLasts(t *testing.T) {
 				}
 			}
 			t.Logf("%s, one of %d: missed in %d seeds", name, n, missed)
-			if missed > c.mayMiss {
+			if missed > c.misses[n] {
 				t.Errorf("%s, one of %d: it had lanes after 5 s in %d seeds of 100", name, n, missed)
 			}
 		}
 	}
 }
 
-// In the first second, the first server to lose two packets is like one that alone loses any.
-// So some lanes may move once. To flap is to go on moving.
+// No lane should move. But the first server to lose two packets is like one that alone loses
+// any, so some do. Those moves are counted exactly, so that they can only become fewer.
 func TestWhenAllServersAreAlikeNothingFlaps(t *testing.T) {
 	const seeds, lanes = 20, 50
-	for name, w := range map[string]weather{"healthy": healthy, "stuttering": stuttering, "lagging": lagging, "lossy": lossy} {
+	type moves struct{ early, late int } // in the first 5 s, and in the rest of a minute
+	for name, c := range map[string]struct {
+		weather weather
+		known   map[int]moves // by the number of servers
+	}{
+		"healthy":    {healthy, nil},
+		"stuttering": {stuttering, map[int]moves{4: {0, 5}}},
+		"lagging":    {lagging, nil},
+		"lossy":      {lossy, map[int]moves{2: {137, 38}, 4: {17, 0}, 27: {25, 0}}},
+	} {
 		for _, n := range []int{2, 4, 27} {
-			left := 0
+			var left moves
 			for seed := range uint64(seeds) {
 				hub := newTiming(n, seed)
 				hub.run(10*time.Second, healthy, func() {})
 				var away [lanes]bool
-				hub.run(time.Minute, w, func() {
+				count := func(moved *int) {
 					for id := range mailbox.Lane(lanes) {
 						chosen, _ := hub.lane(id).choose(hub.now)
 						was := away[id]
 						away[id] = chosen[0] != hub.lane(id).order[0]
-						if away[id] && !was && hub.now > 15*time.Second {
-							left++
+						if away[id] && !was {
+							*moved++
 						}
 					}
-				})
+				}
+				hub.run(5*time.Second, c.weather, func() { count(&left.early) })
+				hub.run(55*time.Second, c.weather, func() { count(&left.late) })
 			}
-			t.Logf("%s, all of %d: %d of %d lanes left home", name, n, left, seeds*lanes)
-			if left > seeds*lanes/20 {
-				t.Errorf("%s, all of %d: from 5 s on, %d of %d lanes left home", name, n, left, seeds*lanes)
+			t.Logf("%s, all of %d: of %d lanes, %+v left home", name, n, seeds*lanes, left)
+			if known := c.known[n]; left.early > known.early || left.late > known.late {
+				t.Errorf("%s, all of %d: of %d lanes, %+v left home, and %+v are known to", name, n, seeds*lanes, left, known)
 			}
 		}
 	}
