@@ -15,6 +15,7 @@ import (
 type plan struct {
 	sizes          []int // of each group
 	nodesPerWorker int
+	noRiders       bool // as on PostgreSQL and DynamoDB
 	keepers        int
 	catalog        bool // the routes are created through one, while faults last
 	deployments    bool // workers may be started with other programs
@@ -246,6 +247,9 @@ func (p plan) String() string {
 		p.calm, p.stormy.Round(ms))
 	if p.bandwidth > 0 {
 		s += fmt.Sprintf("\n  workers move %.0f KB/s", p.bandwidth/1000)
+	}
+	if p.noRiders && p.nodesPerWorker > 1 {
+		s += "\n  no write rides in a second call"
 	}
 	if p.followers > 0 && !p.catalog {
 		s += fmt.Sprintf("\n  %d followers wait on the first route", p.followers)

@@ -105,6 +105,7 @@ type director interface {
 func Run(seed uint64, opt Options) Result {
 	d := newDice(seed)
 	p := newPlan(d)
+	p.noRiders = seed%2 == 1
 	if seed%followedSeeds == 0 {
 		p.followers = 1 + d.IntN(3)
 	}
