@@ -54,11 +54,11 @@ after 1 s, and the overload had no election. Only the run without shedding, whos
   and 24,000 writes offered, the gateways took 1.6, and calls queued in their sockets, where no limit sees them. p99 was 995 ms, and the run invalid. This is not cured.
 - **One core for all the workers and shards.** Three runs at 2,500 and 7,800 had a p99 of 222 to 247 ms, against 217 to 256 before the changes. Typical waits were at the aim.
 - **A planned replacement on that one core** seems to be what spoils the return to normal. Refusals ended within 2 s. But each of four runs with the default lifetime started one
-  worker and had some 30 elections, and its relapse came with them. With a lifetime of three hours, normal came after 3 s, and with the old rule after 14.
+  worker and had some 30 elections, in three of them after the overload, where the waits relapsed. With a lifetime of three hours, normal came after 3 s, and with the old rule after 14.
 - **One generator process** fell behind above some 80,000 tries a second, and its lateness counts as the cluster's.
 - Nothing was found in the workers or the shards, whose profile under overload is flat.
 
-**The first second** had a p99 of 375 to 422 ms on one core, while the backlog was believed only at 350 ms. At 210 it has had 182 to 238. The rush after a gateway's own pause would then pass
+**The first second** had a p99 of 236 and 293 ms in the table's runs, while the backlog was believed only at 350 ms. At 210 it had 200, 183 and 130. The rush after a gateway's own pause would then pass
 for a surge, so the rate of calls is now taken over 300 ms.
 
 **After an outage,** a light load's backlog was measured against that load, and refused. `mayfly chaos --routes 4 --shards 5 --profile light --rate 40 --faults
