@@ -14,7 +14,7 @@ RACE ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),$(if $(shell command -v $(f
 PACKAGES_AT_ONCE ?= $(shell cores=$$(nproc); [ $$cores -ge 16 ] && echo $$cores || echo 1)
 
 # These put timed load on real processes, so they run after the rest, which keep every core busy.
-UNDER_LOAD = ./internal/verify/bench ./internal/verify/chaos
+UNDER_LOAD = ./e2e ./internal/verify/bench ./internal/verify/chaos
 GOTEST = go tool gotestsum --format pkgname --format-hide-empty-pkg -- -count=1 -p $(PACKAGES_AT_ONCE) $(RACE)
 
 .PHONY: emulators build run test soak guards golden data-folder detection lint clean
