@@ -30,6 +30,9 @@ const (
 	pulseEvery = health.Retry / 2
 	// A survey lasts for enough pulses to fill most of a health.Latency.
 	surveyFor = health.Stall
+	// A survey's letters add to any congestion, and congestion lengthens every lag. So a
+	// worker rests after one, and after its own start, when it is always late.
+	surveyRest = health.Absence
 	// A worker whose lag stays long starts another survey after these times: sooner if it was
 	// found slow, and later if the whole crew was.
 	verdictStands   = 10 * health.Tick
@@ -64,7 +67,7 @@ type Monitor struct {
 	busyUntil time.Duration
 
 	surveyUntil time.Duration // 0 unless one is under way
-	surveyed    time.Duration // when the last one ended
+	surveyed    time.Duration // when the last one ended, or the worker began
 	explained   time.Duration // the shortest that this worker's lag has been since
 	// overworked says that this worker became slow just after another was found so, which has
 	// since recovered. So the slowness comes with the leadership, and would go along with it.
@@ -87,6 +90,7 @@ type worker struct {
 // New returns a monitor.
 func New(cfg Config) *Monitor {
 	m := &Monitor{cfg: cfg, origin: time.Duration(1+cfg.Loop.Rand().IntN(1<<20)) * time.Second}
+	m.surveyed = m.now()
 	m.timer = cfg.Loop.NewTimer(m.sample)
 	for n := range m.nodes {
 		m.workers[n] = worker{address: group.Slot{Crew: cfg.Slot.Crew, Node: n}.Address(), pulsed: -pulseEvery}
@@ -135,7 +139,7 @@ func (m *Monitor) Receive(p *mail.Pulse) {
 	if p.Survey != 0 {
 		w.surveying = now
 	}
-	if p.Survey > surveyFor/2 && m.surveyUntil == 0 {
+	if p.Survey > surveyFor/2 && m.rested() {
 		m.startSurvey(min(p.Survey, surveyFor))
 	}
 	m.checkLag()
@@ -212,10 +216,13 @@ func (m *Monitor) checkLag() {
 	if m.now() >= m.surveyed+stands {
 		m.explained = 0
 	}
-	if m.surveyUntil == 0 && m.cfg.Size > 2 && health.Slower(lag, m.explained, longLag) {
+	if m.rested() && m.cfg.Size > 2 && health.Slower(lag, m.explained, longLag) {
 		m.startSurvey(surveyFor)
 	}
 }
+
+// rested reports whether this worker may start a survey, or join one.
+func (m *Monitor) rested() bool { return m.surveyUntil == 0 && m.now() >= m.surveyed+surveyRest }
 
 func (m *Monitor) startSurvey(length time.Duration) {
 	m.surveyUntil = m.now() + length

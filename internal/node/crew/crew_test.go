@@ -129,3 +129,13 @@ func TestSlownessThatComesWithTheLeadershipMovesItOnce(t *testing.T) {
 		t.Errorf("%d changes of leader", r.moves)
 	}
 }
+
+// A pulse that arrives after the survey that it calls for has ended must not start another.
+func TestASurveyEndsAlthoughTheMailTakesLonger(t *testing.T) {
+	r := newRig()
+	r.delay = func(group.Node) time.Duration { return surveyFor }
+	r.run(time.Minute)
+	if r.surveys > 5*5 {
+		t.Errorf("%d surveys a worker", r.surveys/5)
+	}
+}
