@@ -54,4 +54,7 @@ func Handover(latency time.Duration) time.Duration {
 
 // Slower reports whether a latency exceeds that of its like by enough to act on. Below
 // the floor the difference is noise, or would not repay the cost of acting.
-func Slower(latency, like, floor time.Duration) bool { return latency > max(floor, 3*like) }
+func Slower(latency, like, floor time.Duration) bool { return latency > max(floor, Threshold(like)) }
+
+// Threshold returns the latency beyond which something is slower than its like.
+func Threshold(like time.Duration) time.Duration { return 3 * like }
