@@ -37,6 +37,9 @@ func (m mark) flags(tag string) (flags byte, listed bool) {
 // heedFor is how long a mark is heeded. That outlasts one lost heartbeat.
 const heedFor = health.Absence
 
+// blameWeight is what one letter counts for in a way's blame.
+const blameWeight = 1.0 / 16
+
 // A complaint says until when it is heeded at first hand, and as hearsay.
 type complaint struct{ witnessed, hearsay time.Duration }
 
@@ -47,6 +50,9 @@ type way struct {
 	*server
 	slow  complaint
 	unfit complaint // someone does not hear by it
+	// blame is the share of recent letters that call it slow. Among many hubs somebody
+	// complains of every server, and only of one that is truly slow do they all.
+	blame float64
 }
 
 // A lane chooses among its servers. It has no clock and does no I/O.
@@ -108,6 +114,10 @@ func (ln *lane) heed(m mark, now time.Duration) {
 		if flags&flagToldSlow != 0 {
 			w.slow.hearsay = until
 		}
+		w.blame *= 1 - blameWeight
+		if flags&(flagSlow|flagToldSlow) != 0 {
+			w.blame += blameWeight
+		}
 	}
 }
 
@@ -149,7 +159,7 @@ func (ln *lane) best(now time.Duration, fit func(way) bool) (best *server) {
 		case w.sheds(ln.id, now):
 			badness = 1 + w.shedding.level(now)
 		case w.slow.stands(ln.heard):
-			badness = 1
+			badness = w.blame
 		}
 		if best == nil || badness < least {
 			best, least = w.server, badness
@@ -178,7 +188,7 @@ func (ln *lane) markFor(best *server, now time.Duration) mark {
 		if w.server != best && w.sheds(ln.id, now) {
 			flags |= flagSlow
 		}
-		if ln.heard < w.slow.witnessed {
+		if w.server != best && ln.heard < w.slow.witnessed {
 			flags |= flagToldSlow
 		}
 		if ln.heard < w.unfit.witnessed {

@@ -263,6 +263,25 @@ func TestAComplaintGoesTwoHopsAndThenDiesOut(t *testing.T) {
 	expect(follower, leader, now, home)
 }
 
+// In a busy cluster each gateway has some complaint of its own, besides the one that all share.
+func TestWhenEveryServerIsBlamedMailAvoidsTheOneThatAllBlame(t *testing.T) {
+	list := fleet(3, 1, 0)
+	gateways, leader, follower := []*party{newParty(list), newParty(list)}, newParty(list), newParty(list)
+	for i, g := range gateways {
+		order := g.lane(1).order
+		order[0].shedding.was, order[1+i].shedding.was = maxShedding, maxShedding
+	}
+	slow := leader.lane(1).order[0].tag
+	for i := range 100 {
+		gateways[i%2].tell(leader, 1, 0)
+		there, _ := leader.tell(follower, 1, 0)
+		back, _ := follower.tell(leader, 1, 0)
+		if slices.Contains(there, slow) || slices.Contains(back, slow) {
+			t.Fatalf("entry %d went by %v and was answered by %v, although %v is slow", i, there, back, slow)
+		}
+	}
+}
+
 // Each party has a list of its own, dead lines and opinions. If two share a server in
 // their hands, then once either has been heard they hear each other for good.
 func TestWhoeverSharesAServerKeepsInTouch(t *testing.T) {
