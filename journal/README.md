@@ -44,7 +44,7 @@ why one won, and what we got wrong. Start with the first.
 | [deployment.md](deployment.md) | one cluster file, one secret |
 | [behind.md](behind.md) | finding out a disk that is behind, by a counter; `mayfly init`; what that replaced |
 | [identity.md](identity.md) | telling a cluster from its own copy; backups |
-| [scale.md](scale.md) | what broke at each size |
+| [scale.md](scale.md) | what broke at each size; packet loss; mail that feeds on slowness |
 | [simulator.md](simulator.md) | what the simulator can and cannot show |
 | [search.md](search.md) | making the seeds find subtle bugs; seeds to detection for every guard |
 | [soak.md](soak.md) | what millions of seeds found with faults that stay |

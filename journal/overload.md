@@ -142,7 +142,8 @@ Larger runs, made while other work kept the host at a load of 70 to 200, collaps
 generator fell seconds behind. They did show one limit. **A gateway that cannot get the cores to refuse** 90,000 tries a second, at about 11 µs each,
 makes admitted calls queue behind the refusals, and then narrows to no purpose. Only more gateways, or more cores for them, cure that.
 
-## Lost: retrying later while answers are slow
+## Lost on one machine: retrying later while answers are slow
 
 The courier's first retry waited three times the usual answer, if that was over 100 ms (91499e6, removed in f9d0f28). With waits held at 70 ms
 few calls are repeated anyway, and no run showed a gain. It also left one story of `TestAColdLeaderKeepsSelling` with no refusal to check.
+It came back for [120 machines](scale.md#120-machines-in-three-zones), where a late route has a dozen gateways searching for its leader.

@@ -1,6 +1,6 @@
 # What broke at each size
 
-The results are in [docs/scale.md](../docs/scale.md). All machines were AMD EPYC VMs with 2 or 4 cores.
+The results are in [docs/scale.md](../docs/scale.md). All machines were AMD EPYC VMs with 2 or 4 cores, but for some that made the load.
 
 ## 18 machines, 1,000 workers
 
@@ -48,6 +48,46 @@ The 20-minute run needed no further change. What was left:
 - **A gateway that vanishes costs its calls the client's whole timeout,** 12 s in `bench`. A client that pinged would know sooner, and [now does](slow-gateway.md).
 - **The count of rejected writes falls when a shard's machine restarts,** as totals run from the start of each `up`.
 
+## Packet loss
+
+One machine of five that lost 5% of its packets took write p99 from 43 ms to 137 with shared workers. No worker was found slow, in that run or with one node a worker.
+A loss delays one round trip in twenty, so a mean of sixteen hardly moves. What it costs is Linux's least retransmission timeout of 200 ms, since most of our packets have none behind them.
+
+| option | |
+|---|---|
+| judge a worker by its tail | Not built. A quiet route gives too few round trips in 5 s. |
+| add up a host's losses in the keeper | Not built. It needs a new report and a new rule, and gives up a machine that mostly works. |
+| resend after 10 ms (`sysctl net.ipv4.tcp_rto_min_us`) | Shared workers: p99 45.8 ms and p99.9 57. Linux then delays an acknowledgment for only 8 ms, which is less than a store call. |
+| **resend after 20 ms** (`854ed27`) | Shared workers: 50.7 and 70, from 137 and 279. One node a worker: 45.8 and 75, from 54.5 and 230. |
+
+Earlier acknowledgments are more packets. On eight machines the cores in our processes rose by 6 to 8%, in runs that also differ by other changes to the mail. On 120, a shard's machine sent
+66,000 segments a second, against 62,000. We chose 20 ms for fear of that cost, and did not measure 10 with one node a worker, where 20 still misses the goal.
+
+## 120 machines in three zones
+
+**Slowness bred mail, and mail is what these machines are short of.** To see what set the tail, we subscribed to everything on one mailbox server, and counted the messages by kind.
+The simulator showed none of this: its network has no limit, and it has two gateways.
+
+| what we saw | cause | fix |
+|---|---|---|
+| At 12,000 writes/s, with a zone cut off and brought back, a write cost 65 letters, against about 15. Throughput halved after the healing, until the load stopped. | Each call that took 100 ms had its gateway ask five nodes who leads, and they probed the leader: up to 18 letters, for each of 24,000 pairs of a gateway and a route. | Searches take turns, at 1,000 a second for each gateway (`c8049bb`). That gave 38 letters, and recovery in 10 s (`12k-before`, `12k-paced`). |
+| At the peak, searches were still up to a third of the mail. | The usual answer took 50 to 100 ms. | A call is late at three times the usual wait, from 100 to 400 ms (`fe01271`). Outside a burst, searches fell to about 1%. |
+| Surveys were up to two fifths of the mail. | Every crew finds its lag long at once. And a pulse that arrived after its survey had ended started the next: with slow mail, a test's crew held 64 in a minute. | A worker rests for 2.2 s after one (`1390dd1`). They still reach a third of the mail for a moment, when a zone is cut off. |
+| p99 stayed near 240 ms, which is four times 60. The gateways had left the late mailbox server, and workers still sent it 12,000 letters a second. | A worker heeds any gateway's complaint, and among twelve somebody complains of nearly every server. With all three blamed, it went back to the first. | It takes the least blamed (`cd36950`). That server then had under 40 letters a second. |
+
+The last three were measured only together: p99 went from about 240 ms to 124. We stopped a first try at the long run after 20 s, to make the first fix.
+
+**Wrong guesses.** We blamed the slow healing on the test network, but pings showed every link back within a second. We blamed followers for the load, but without them p99 was no better.
+
+**Left as it is:**
+
+- **A lost zone stops some routes for over 6 s,** with shared workers too, and for 5.0 s at 12,000 writes/s. Throughput is back after 3 to 4 s. We did not trace the slowest routes.
+- **A zone's return brings a flood of appends** and their answers, several times the usual mail for a few seconds, as a third of the nodes catch up at once. Nothing paces them.
+- The keeper that was cut off then logged over a thousand dead links in two seconds, which count against their hosts. The reports were probably stale.
+- **A gateway sheds load when everything is slow.**
+- A mailbox server that stumbled in one burst lost 97% of its mail, and had only a third of it back 40 s later.
+- A read on a quiet route costs five store calls, which makes reads nearly half of all calls.
+
 ## Growth: the wait rises with the cluster
 
 At the same load a machine, 24,000 writes/s for each 15, with 100 nodes a worker:
@@ -60,7 +100,7 @@ At the same load a machine, 24,000 writes/s for each 15, with 100 nodes a worker
 
 Mayfly's own work grows little. Two things do. Every gateway talks to every crew, so a larger cluster puts fewer calls in a letter and
 sends more packets, which are dear here. And keepers place workers by count, not by load, so the busiest machine gets busier. That these cause the
-wait is a guess: there was no profile. The things to try are to send each route's calls through a few gateways, and to place by load.
+wait is a guess: there was no profile, and [a later one](#120-machines-in-three-zones), with one node a worker, found other causes. The things to try are to send each route's calls through a few gateways, and to place by load.
 
 The 15-machine ladder should have gone on until it failed, so the ratio of 2.3 is only an upper bound.
 
