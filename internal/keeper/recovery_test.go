@@ -287,3 +287,12 @@ func TestAWorkerThatReachesAMajorityIsNotMoved(t *testing.T) {
 	w.worker(1, 4).nodes[0].ShardSilent = true
 	w.until("a launch", 2*time.Second, func() bool { return len(w.launches) > 0 })
 }
+
+// It reaches the records of a majority, but those nodes may not get its mail.
+func TestACandidateThatCannotReadAVotersRecordIsMoved(t *testing.T) {
+	w := newWorld(t, 1, 1, 10)
+	w.steady()
+	f := w.worker(1, 3)
+	f.nodes[0].Role = mail.Candidate
+	w.wantMoved(f)
+}

@@ -89,19 +89,21 @@ func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 }
 
 // needsCutOffShard reports whether the worker is of less use to a group for want of its peers'
-// shards. A record that rejoins may need any of them. A candidate or a leader must read the
-// records of a majority that votes. Any other move would only take a voter away for a moment.
+// shards. Any other move would only take a voter away for a moment.
 func (w *worker) needsCutOffShard(g *crewGroup) bool {
-	if r := g.nodes[w.slot.Node-1].report; r != nil && r.Suspect {
-		return true
-	}
-	inReach := 0
+	outOfReach := 0 // voters whose records it cannot read
 	for i, shard := range g.Shards {
-		if g.nodes[i].canVote() && !slices.Contains(w.cutOff, shard) {
-			inReach++
+		if g.nodes[i].canVote() && slices.Contains(w.cutOff, shard) {
+			outOfReach++
 		}
 	}
-	return inReach < g.Quorum() && g.voters() >= g.Quorum()
+	switch r := g.nodes[w.slot.Node-1].report; {
+	case r != nil && r.Suspect:
+		return true // a rejoin may need every record
+	case r != nil && r.Role == mail.Candidate:
+		return outOfReach > 0 // those may be the only voters that hear it
+	}
+	return g.voters() >= g.Quorum() && g.voters()-outOfReach < g.Quorum()
 }
 
 // beingRelieved reports whether a younger worker is taking all of w's nodes to another host.
