@@ -55,7 +55,7 @@ another node says that the group is stuck.
 ## Everything slow
 
 The seeds gained a fault in which every host is 60 ms late, stutters or loses packets, on top of the other faults that stay. A store call then takes 120 ms, and the 5 s are still demanded.
-Every miss since has had that fault.
+Nine in ten misses since have had that fault.
 
 | code | misses |
 |---|---|
@@ -68,3 +68,27 @@ Two candidates used to defer to each other, because a candidate backed itself fo
 
 We proposed to allow such runs 8 s, as a power cut on a slow store is allowed. An independent review refused that as a limit raised after a failure, and pointed out that the demand had
 already found real flaws. So it stands, and [soak.txt](../docs/soak.txt) has the seeds that miss it. Those that we traced are replays and reads of twenty or more store calls in a row, on the simulator's smallest tables.
+
+## The soak
+
+| code | fresh seeds | broke safety | missed | of those, with everything slow |
+|---|--:|--:|--:|--:|
+| `cd36950` | 1,135,955 | 0 | 39 | 37 |
+| `85114f4` | 1,414,337 | 0 | 65 | 59 |
+
+**It is not clean.** One machine of the first soak was stopped before it had saved its tally; it had run about 19,400 more seeds, with one more miss.
+
+The first soak found a fault of our own making. Moving a worker only if it cannot read a majority's records left a group without a leader for good, in 540008017: the majority that it could read
+was not the one that heard it. A candidate is now moved for any voter's record. That moves more workers again, and the misses rose from 34 in a million to 46.
+
+These six at `85114f4` did not have everything slow:
+
+| seed | what we saw |
+|---|---|
+| 612001367 | **After all faults had ended.** Three duplicate successors of one slot each waited for a handover, and none claimed a node that a rejoin needed. The keeper's `release` seems not to cover it. |
+| 629023011 | A table was missing, and one shard was cut off. The leader took 3.6 s to give its record up. |
+| 645010672 | A cut-off host, and a shard with dead links to several more, in a group of three. Move followed move. |
+| 600003567, 617004357 | A long read of the history on a lone node with a slow shard, across a kill. |
+| 634024324 | It ran out of events, while five nodes listed tens of thousands of names in pages of one. |
+
+Next: have the keeper release every waiting successor of a slot whose group is down, and then look at the wait before a record is given up.
