@@ -37,6 +37,7 @@ const maxRoutes = 1_000_000
 
 // A mailbox server has one core, and a storm adds the connections of a third of its
 // workers to its usual work. With 500 workers each, elections waited for their mail.
+// With shared workers, a busy day on 666 routes takes two thirds of that core.
 const (
 	workersPerMailbox = 160
 	routesPerMailbox  = 666

@@ -36,6 +36,7 @@ type crew struct {
 	listeners map[string]func([]byte)
 	groups    []group.Group
 	leads     [group.MaxNodes + 1]int // groups, as each worker last reported
+	leader    map[group.ID]group.Node // likewise
 	courier   *courier.Courier
 
 	writeCalls int
@@ -43,6 +44,7 @@ type crew struct {
 
 func newCrew(tb testing.TB, groups int) *crew {
 	c := &crew{loop: loop.New(1), rand: rand.New(rand.NewPCG(1, 1)), disk: memstore.New(), listeners: map[string]func([]byte){}}
+	c.leader = map[group.ID]group.Node{}
 	program, err := state.NewProgram(ledger.Ledger{})
 	if err != nil {
 		tb.Fatal(err)
@@ -181,12 +183,43 @@ func TestACrewSharesItsCallsAndItsLeading(t *testing.T) {
 	}
 }
 
+// Every worker leads as many groups, and only the second one's get any traffic.
+func TestAHandoverPassesOverABusyWorker(t *testing.T) {
+	c := newCrew(t, 100)
+	c.listeners[c.groups[0].Crew.Keeper().Name] = c.countLeaders
+	c.pass(2 * health.Tick)
+	leaving := c.ledBy(1)
+	c.groups = c.ledBy(2)
+	c.trade(t, 15_000)
+
+	ask := &mail.HandoverRequest{Invocation: "a successor", Upto: map[group.ID]store.Incarnation{}}
+	for _, g := range leaving {
+		ask.Upto[g.ID] = 11
+	}
+	c.loop.After(0, func() { mail.NewOutbox(c.loop, c).Send(leaving[0].Slot(1).Address(), ask) })
+	c.pass(3 * health.Tick)
+
+	for _, g := range leaving {
+		if c.leader[g.ID] <= 2 {
+			t.Errorf("%s is led by worker %d", g.Name, c.leader[g.ID])
+		}
+	}
+}
+
+func (c *crew) ledBy(n group.Node) []group.Group {
+	return slices.DeleteFunc(slices.Clone(c.groups), func(g group.Group) bool { return c.leader[g.ID] != n })
+}
+
 func (c *crew) countLeaders(letter []byte) {
 	messages, _ := mail.Decode(letter)
 	for _, m := range messages {
 		report := m.(*mail.Report)
 		following := func(n mail.NodeReport) bool { return n.Role != mail.Leader }
-		c.leads[report.Slot.Node] = len(slices.DeleteFunc(report.Nodes, following))
+		leaders := slices.DeleteFunc(report.Nodes, following)
+		c.leads[report.Slot.Node] = len(leaders)
+		for _, n := range leaders {
+			c.leader[n.Group] = report.Slot.Node
+		}
 	}
 }
 

@@ -41,7 +41,7 @@ func Run(ctx context.Context, cfg Config) {
 	defer done()
 	period := 750 * time.Microsecond
 	if group.Crowded(len(cfg.Orders.Assignments)) {
-		period = 1400 * time.Microsecond // with less, the busiest worker has no slack (journal/peak.md)
+		period = 1400 * time.Microsecond // see journal/peak.md
 	}
 	runner := loop.NewRunner(period)
 	var w *worker.Worker
