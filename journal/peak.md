@@ -1,7 +1,7 @@
 # A heavy day's peak on one machine
 
-**This is unfinished.** The peak now runs with every answer right and no collapse, but write p99 is 55 to 56 ms against a goal
-of 45, on 18.4 cores against 14. [docs/performance.md](../docs/performance.md) has the runs.
+**The goal is missed.** With a follower on every log, the peak and its generator need 25 of the machine's 32 cores between bursts, and no run of it has been valid.
+The best ten-minute run had a write p99 of 1.3 s, against 50 ms. [docs/performance.md](../docs/performance.md) has the runs.
 
 ## The problem
 
@@ -11,7 +11,7 @@ of its nodes, 4.5 writes a booking. One worker of each crew led nearly all its g
 On these 32-core AMD EPYC VMs queues form once about 25 cores are busy, and the generator takes 4.3. So the tail is mostly a matter of cores:
 a burst at 1.3 times the rate has to fit too.
 
-## What we did
+## The first round: shared calls
 
 Unless it says otherwise, a figure here is one run of 50 s on a quiet host. Read those for direction only.
 
@@ -33,28 +33,81 @@ slower store, so no safety argument changed. There was one trap: a node repeats 
 **The collector** ([tune.go](../internal/worker/process/tune.go)). A worker is cheapest on one core ([wake-ups.md](wake-ups.md)), but there the collector takes turns
 with the loop for as long as it marks the heap of hundreds of nodes. The worker now starts each collection itself, and has four cores until it ends.
 
-## Sizes and periods
+Crews of 667 nodes and of 400 both gave a p99 of 61 ms, and 667 won for its fewer processes and letters. At `1f4b04e`, three runs of three
+minutes gave p50 30 and p99 55 to 56 ms on 18.1 to 18.6 cores. Nobody followed the logs yet.
 
-| traffic | nodes a worker | a worker's period | write p99 |
-|---|--:|--:|--:|
-| heavy | 400 | 2 ms | 61 ms |
-| heavy | **667** | **2 ms** | 61 ms |
-| heavy | 500 | 1 ms | 80 ms |
-| light | 667 | 1 ms | 39.7 ms, on 12.9 cores |
+## The second round: where a write's time goes
 
-A shorter period does well while there are cores to spare, and on a heavy day there are none. The period is a constant in
-the worker, and these trials changed only that. 667 nodes won for its fewer processes and letters.
+We traced writes through `64985a6`. Half the median was hops, each of which costs half a nap and then a turn. For 60% of the slowest
+hundredth, the longest step was at the leader's worker or on the way in to it, and for only 21% was it the store's delay. The profile is flat:
+of a booking's 460 µs, etcd's Raft and its adapter took 43, and about 10 cores are outside Raft altogether. So we gave up the goal of 14 cores.
+
+Three prototypes ran against that commit, at the peak without followers, in turn and for 90 s each, on a quiet host but for the marked run:
+
+| build | write p50 | write p99 | cores |
+|---|---|---|---|
+| `64985a6` | 34.0†, 31.2, 31.2 | 92.2†, 57.6, 63.7 | 19.5, 19.4, 19.4 |
+| our own Raft, riders and new settings | 22.5, 22.4, 22.3 | 41.2, 38.7, 37.4 | 17.3, 17.2, 17.0 |
+| **etcd's Raft**, riders and new settings | 25.5, 24.4, 24.8 | 68.1, 48.4, 54.3 | 19.7, 19.3, 19.5 |
+| our own Raft and new settings | 26.0, 25.7, 25.2 | 45.6, 46.3, 43.3 | 18.1, 17.8, 17.3 |
+
+**Our own Raft lost, though it is faster.** It saves 2.3 cores, all in the workers. That shows only on a machine that is full: at 30,000 writes a second
+without bursts, p99 was 29 to 32 ms with either. It passed the simulator's tests and 75,312 fresh seeds, and never met `chaos`. But we would own Raft's rules, and our checks
+still miss planted bugs, so a proven core is worth more. It is `journal/own-raft.patch` in `02bec64`, a patch against `64985a6`, which was not ported to today's tree.
+
+We won nothing back inside the adapter. Its cost is the messages that the library allocates for each `Ready`, and the empty appends that
+announce a commit. Dropping late acknowledgments might save 1 to 2% of a worker (a guess from the profile), for one more rule beside the library's.
+
+**Riders** ([batcher.go](../internal/worker/batcher.go)) took 3 ms off p50 and 6 off p99 in that table. A log's write that is still unanswered goes again in the worker's
+next call, which draws its own delay. A rider never makes a call of its own, and stays behind if the call is full. It rests wholly on calls being slow
+independently, and it raises the parts of a booking from 4.6 to 8, so it is off for PostgreSQL and DynamoDB. The prototype's shard knew a copy by a 64-bit hash. It now
+[compares the bytes](../store/diskstore/copies.go) with the partition's last four puts.
+
+**Settings.** A crowded worker's period is 1.4 ms for 2, its reads of terms go every 8 ms for 4, and its entries wait at most 6 ms for 10. Lone nodes keep the longer
+pace, since each of their entries is five calls. The peak gets eight gateways and a mailbox server for each crew, and a busy shard keeps up to 24 spare log files,
+since removing one can hold up the disk. The prototype also rested between removals and between bulky writes, and we left both out.
+
+**Leaders by load** ([load.go](../internal/node/load.go)). A leader counts its requests and entries, and a handover goes to the worker with the least of those,
+where it went to the one with the fewest groups. This was not measured alone.
+
+**Shedding lost.** In `2d103e8` a worker with a third more load than another also passed leaders on between handovers. That took the busiest worker from 0.78 of a core
+to 0.71. But it made 1.6 to 1.9 times the elections, took 0.5 GB more, and no run with it had the better tail. It might pay where machines have cores to spare and one worker has none.
+
+## The trials
+
+These are single runs of 90 s at the peak, on two VMs, of the code of `2d103e8` or a few commits before it, with one thing changed. **Every one is invalid**, since the generator was more
+than 10 ms late, and none is repeated. So the choices that they led to rest on little. *Stolen* is the cores lost to the host.
+
+| followers | shedding | other change | stolen | generator late, p99 | write p50 | write p99 | cores | GB at most | busiest worker, gateway |
+|---|---|---|--:|--:|--:|--:|--:|--:|---|
+| no | yes | the old pace | 0.5 | 561 | 30.6 | 1,057 | 19.8 | 7.5 | 0.70, 0.52 |
+| no | no | the old pace | 0.2 | 13 | 27.8 | 81 | 19.7 | 6.6 | 0.78, 0.52 |
+| no | yes | | 0.6 | 107 | 27.5 | 746 | 19.5 | 7.3 | 0.69, 0.51 |
+| no | yes | the old pace and period | 0.8 | 639 | 32.8 | 1,237 | 19.3 | 7.4 | 0.69, 0.52 |
+| no | yes | the old pace, no riders | 7.7 | 10,027 | 2,523 | unanswered | 16.2 | 7.5 | 0.66, 0.50 |
+| no | yes | the old pace, profiled | 9.2 | 10,027 | 10,420 | unanswered | 15.7 | 7.5 | 0.60, 0.54 |
+| yes | yes | 9 cores for the generator | 0.6 | 725 | 215 | 1,483 | 20.3 | 7.2 | 0.72, 0.78 |
+| yes | no | likewise | 0 | 36 | 34.6 | 261 | 20.3 | 6.8 | 0.77, 0.87 |
+| yes | yes | likewise, no riders | 0 | 40 | 38.9 | 226 | 20.7 | 7.3 | 0.71, 0.85 |
+| yes | yes | likewise, the old period | 0 | 40 | 39.2 | 237 | 20.5 | 7.3 | 0.71, 0.89 |
+| **yes** | **no** | **none: today's settings** | 0 | 15 | 29.2 | 81 | 20.5 | 6.5 | 0.80, 0.59 |
+| yes | yes | profiled | 0 | 29 | 33.0 | 151 | 21.1 | 7.3 | 0.72, 0.92 |
+
+In the last, the workers' 10.4 cores were: Raft 1.8, the state 1.8, the node 1.4, log values 1.2, the collector 1.0, mail 0.9, the store's client 0.6 and sockets 0.6.
+The gateways took 4.9, the shards 3.7, the mailboxes 1.7 and the generator 4.4. In `BenchmarkCrew`, the copies that `rsm` makes for the state machine are
+under a tenth of the bytes allocated, so they stay.
 
 ## Wrong guesses
 
 - *The store calls were the bottleneck.* A twentieth of the calls changed little, since the bytes stayed and the disk was full of them. The gain came only with the engine and the smaller tables.
-- *A shorter nap is a shorter wait.* Not near the machine's limit, where its extra wake-ups make queues.
 - *The gateway was done.* With half the calls on HTTP/1.1 it costs more than the store.
+- *What counts is spare time on the busiest worker.* Shedding bought that, and the tail did not follow. With followers, 25 of the 32 cores are busy between bursts, and there the whole machine queues.
+- *Ninety seconds tell.* The settings that gave a p99 of 81 ms in a trial gave 1,327 over ten minutes, also on a quiet host, though on another VM and some commits later.
+- *The generator is late in bursts for want of threads.* With 9 in place of 7 it was later.
 
-## Where the time goes, and what to try next
+## What to try next
 
-Between bursts p99 is 45 to 48 ms, so the bursts make the miss. Of the 18.4 cores, workers take 9.1, gateways 4.4, shards 3.4 and mailboxes 1.3.
-
-1. Raft makes 45% of a worker's allocations, mostly for followers that only append and acknowledge. Give those a path of their own.
-2. HTTP/1.1 costs a read and a write for each call. The gateways took 3.0 cores when all calls were HTTP/2, against 4.5.
-3. With cores to spare, go to a 1 ms period. The median of 30 ms is mostly naps, and the goal is 22.
+1. In five of the six trials with followers, one gateway took 0.8 to 0.9 of a core where the others took 0.6, and those had the worst tails. It had probably grown to two threads
+   ([cores.go](../ferrybook/gateway/cores.go)), which a burst now sets off. We do not know whether that is a cause or an effect.
+2. Run `64985a6` and today's code in turn, without followers, to see whether anything has regressed. The prototypes' gain has not been seen in the finished code.
+3. Put the generator on another machine. It takes 4.6 of the 25 cores, and its lateness is in every wait.
