@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
@@ -150,16 +152,16 @@ func TestVolumesAreMountedOverRunningShards(t *testing.T) {
 	c := start(t, "--routes", "1")
 	c.seatIsFree("route-1")
 	c.Kill()
-	rename := func(from, to string) {
-		for _, id := range catalogShards {
-			check(t, os.Rename(filepath.Join(c.Dir, from+id), filepath.Join(c.Dir, to+id)))
-		}
+	for _, id := range catalogShards {
+		check(t, os.Rename(filepath.Join(c.Dir, id), filepath.Join(c.Dir, "volume-"+id)))
 	}
-	rename("", "volume-")
 	check(t, c.BeginAgain())
 	c.waitsForDisks("$catalog")
-	rename("", "hidden-")
-	rename("volume-", "")
+	// A mount is one step. Between two renames, a shard that restarts could make its folder anew.
+	for _, id := range catalogShards {
+		volume, mountPoint := filepath.Join(c.Dir, "volume-"+id), filepath.Join(c.Dir, id)
+		check(t, unix.Renameat2(unix.AT_FDCWD, volume, unix.AT_FDCWD, mountPoint, unix.RENAME_EXCHANGE))
+	}
 	c.seatIsTaken("route-1")
 }
 
