@@ -35,7 +35,8 @@ seed, and suspects wait for every shard. So if one is missing, the other records
 | lines, without tests | 2,564 | 2,469 |
 
 The lines are those of `cluster/{instance,datadir,progress}`, `shard/stamp`, and the files about identity in `cluster`, `shard` and `provision`, with the functions that came or went elsewhere.
-That is a small gain: the counter costs nearly what the four mechanisms that it replaces did.
+The counter costs nearly what the four mechanisms that it replaces did. The fixes that two later checks called for added some 135 lines, which makes about 2,600:
+there are fewer ideas than before, but not fewer lines.
 
 ## What we got wrong
 
