@@ -111,3 +111,18 @@ under a tenth of the bytes allocated, so they stay.
    ([cores.go](../ferrybook/gateway/cores.go)), which a burst now sets off. We do not know whether that is a cause or an effect.
 2. Run `64985a6` and today's code in turn, without followers, to see whether anything has regressed. The prototypes' gain has not been seen in the finished code.
 3. Put the generator on another machine. It takes 4.6 of the 25 cores, and its lateness is in every wait.
+
+## Old against new, without followers
+
+51ff07e and 85114f4 ran the peak alternately with `--follow=false`, for 45 s each, on 32 cores of a shared AMD EPYC host. These runs are too short to decide on, and only one of each is valid.
+
+| run | commit | write p99 | system's cores | cores stolen by the host | valid |
+|---|---|---|---|---|---|
+| 1 | old | 188 ms | 18.4 | 2.2 | no: the generator was 21 ms late |
+| 2 | new | 66 ms | 19.9 | 0.1 | yes |
+| 3 | old | 82 ms | 17.8 | 0.0 | yes |
+| 4 | new | 71 ms | 19.4 | 0.1 | no: 10.4 ms late, against a limit of 10 |
+| 5 | old | 905 ms | 17.9 | 2.0 | no: 157 ms late |
+| 6 | new | collapsed | 14.6 | 9.0 | no: the generator dropped 22% of its calls |
+
+On a quiet host the new code shows no worse a tail, and takes about two cores more. Both miss 50 ms. Every bad run had cores stolen, which does not prove that nothing else was wrong.
