@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -123,7 +124,7 @@ func (c *Client) Delete(ctx context.Context, name string, begun func()) error {
 	}
 	begun()
 	for c.Stage(g) < Deleted {
-		if !sleep(ctx, 50*time.Millisecond) {
+		if !clock.Sleep(ctx, 50*time.Millisecond) {
 			return ErrDeleting
 		}
 		c.Refresh(ctx) // which is tried again

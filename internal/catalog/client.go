@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -157,19 +158,9 @@ func (c *Client) Refresh(ctx context.Context) error {
 func (c *Client) Watch(ctx context.Context) {
 	for {
 		c.Refresh(ctx) // a failure is for those who need an answer to report
-		if !sleep(ctx, WatchEvery) {
+		if !clock.Sleep(ctx, WatchEvery) {
 			return
 		}
-	}
-}
-
-// sleep reports whether the time passed before ctx was done.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 
@@ -303,7 +294,7 @@ func (c *Client) recall(ctx context.Context, since Revision) error {
 }
 
 func (c *Client) recallWhileSlow(ctx context.Context) {
-	for sleep(ctx, fallbackAfter) {
+	for clock.Sleep(ctx, fallbackAfter) {
 		c.Recall(ctx) // those who wait are told that the catalog is silent
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
@@ -117,7 +118,7 @@ func (c *Copies) Down(ctx context.Context) (down []int) {
 	for shard := range up {
 		probes.Go(func() {
 			for c.read(ctx, shard, store.Counter(CopyPartition)).err != nil {
-				if !sleep(ctx, probeEvery) {
+				if !clock.Sleep(ctx, probeEvery) {
 					return
 				}
 			}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
@@ -77,7 +78,7 @@ func runOnDisk(ctx context.Context, cfg Config, gate Gate) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sweeper.Go(func() {
-		for sleep(ctx, sweepEvery) {
+		for clock.Sleep(ctx, sweepEvery) {
 			p.sweep(ctx)
 		}
 	})
@@ -114,7 +115,7 @@ func (p *diskShard) awaitAnotherDisk(ctx context.Context, refusal error) {
 		// The folder may have changed since it was refused, so it is tried again now and then.
 		until := time.Now().Add(10 * time.Second)
 		for files := listFiles(p.cfg.Dir); ctx.Err() == nil && listFiles(p.cfg.Dir) == files && time.Now().Before(until); {
-			sleep(ctx, 100*time.Millisecond)
+			clock.Sleep(ctx, 100*time.Millisecond)
 		}
 	})
 }
@@ -187,17 +188,8 @@ func (p *diskShard) whyNeeded(ctx context.Context) error {
 
 // pause waits before the next question. Chance keeps two shards from asking in step.
 func (p *diskShard) pause(ctx context.Context) {
-	sleep(ctx, p.wait/2+rand.N(p.wait))
+	clock.Sleep(ctx, p.wait/2+rand.N(p.wait))
 	p.wait = min(p.wait*3/2, lastAsk)
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }
 
 // sweep deletes the stores that were set aside and may go.

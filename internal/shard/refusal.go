@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -34,7 +35,7 @@ func (gate Gate) await(ctx context.Context, cfg Config, st store.Store) (keep fu
 			slog.Error("the shard stays down", "shard", cfg.Number, "cause", err)
 			complain = time.Now().Add(complainEvery)
 		}
-		explainWhile(ctx, cfg, err.Error(), func() { sleep(ctx, wait) })
+		explainWhile(ctx, cfg, err.Error(), func() { clock.Sleep(ctx, wait) })
 	}
 }
 

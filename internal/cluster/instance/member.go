@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
@@ -152,7 +153,7 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 		}
 		if cause != nil {
 			waiting(cause)
-			sleep(ctx, wait)
+			clock.Sleep(ctx, wait)
 			if p.rank < 0 {
 				wait = min(wait*5/4, 2*watchEvery)
 			}
@@ -227,7 +228,7 @@ func (m *Member) ServeFound(w http.ResponseWriter, r *http.Request) {
 func (m *Member) Watch(ctx context.Context) {
 	joined, _ := m.snapshot()
 	for turn := 0; ctx.Err() == nil; turn++ {
-		sleep(ctx, watchEvery)
+		clock.Sleep(ctx, watchEvery)
 		// As a rule one seed is enough to ask, which spares them in a large cluster.
 		_, t := m.snapshot()
 		seeds := t.Seeds()
@@ -402,11 +403,4 @@ func (m *Member) callBack(ctx context.Context, q question) (bool, error) {
 	defer m.mu.Unlock()
 	m.found[machine.Control] = nonce
 	return nonce == q.Nonce, nil
-}
-
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/node/provision"
@@ -212,7 +213,7 @@ func (d *disk) keepCounting(ctx context.Context) error {
 		if !d.history.last().Partial {
 			pause = time.Until(due)
 		}
-		sleep(ctx, pause)
+		clock.Sleep(ctx, pause)
 	}
 	return nil
 }
@@ -257,19 +258,10 @@ func (d *disk) refilled(ctx context.Context) []string {
 // awaitWhole waits until every group that is placed on the shard has its record there. The
 // store alone cannot tell, since it has no trace of a group that has not run on it.
 func (d *disk) awaitWhole(ctx context.Context) {
-	for wait := CountEvery; !d.whole.Load() && sleep(ctx, wait); wait = min(2*wait, wholePoll) {
+	for wait := CountEvery; !d.whole.Load() && clock.Sleep(ctx, wait); wait = min(2*wait, wholePoll) {
 		var r shard.Redundancy
 		err := d.up.Get(ctx, d.cfg.Admin, fmt.Sprint(shard.RedundancyPath, d.cfg.Number), &r)
 		d.whole.Store(err == nil && r.Refilled)
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
 	}
 }
 
@@ -291,7 +283,7 @@ func CheckIdle(ctx context.Context, st store.Store, cfg shard.Config, remembered
 	if err != nil || len(first.History) == 0 || !wantCopy && first.History.Count() <= remembered.Count()+lag {
 		return err
 	}
-	sleep(ctx, 5*CountEvery/2)
+	clock.Sleep(ctx, 5*CountEvery/2)
 	second, _, err := readEntry(ctx, st, cfg.Number)
 	switch {
 	case err != nil:

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
@@ -58,7 +59,7 @@ func countIn(ctx context.Context, st store.Store) {
 		step()
 	}
 	go func() {
-		for sleep(ctx, CountEvery) {
+		for clock.Sleep(ctx, CountEvery) {
 			step()
 		}
 	}()

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -129,7 +130,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 // Run saves and passes on what the mirror has been told, until ctx is done.
 func (m *Mirror) Run(ctx context.Context) {
 	var failing bool
-	for sleep(ctx, CountEvery) {
+	for clock.Sleep(ctx, CountEvery) {
 		m.mu.Lock()
 		unsent := m.unsent
 		m.unsent = report{}
