@@ -349,6 +349,27 @@ func TestAMachineThatHasBeenReplacedLeaves(t *testing.T) {
 	old.staysOut("does not lead to this machine")
 }
 
+// The new file has reached two of the other seeds. The old machine and the new must not both run.
+func TestASeedAndItsSuccessorAreNeverBothLetIn(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	foundAll(t, boxes)
+	old, file := boxes[3], slices.Clone(boxes)
+	file[3] = newBoxes(t)[3]
+	old.stop()
+	for _, b := range file[:2] {
+		b.member.Load().SetTopology(fileOf(file))
+	}
+	file[3].start(file)
+	old.start(boxes)
+	for range 30 {
+		time.Sleep(100 * time.Millisecond)
+		if old.state().Instance != "" && file[3].state().Instance != "" {
+			t.Fatal("two machines run store-3")
+		}
+	}
+}
+
 func TestAMachineNeedsAMajorityForItsShards(t *testing.T) {
 	p := pollOf(-1, "ours", "ours/x1 ours/x1 - - -")
 	p.hasShards = true

@@ -279,7 +279,8 @@ func (m *Member) poll(ctx context.Context, seeds []topology.Machine) poll {
 }
 
 // pollFor asks all the seeds at once, as a machine with some shards. One that is starting
-// stops at a majority with an offer, so that a seed that hangs does not hold it up.
+// stops at a majority with an offer, so that a seed that hangs does not hold it up. A seed
+// needs that majority besides itself, or must hear the rest out.
 func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards []int) poll {
 	own, _ := m.snapshot()
 	type reply struct {
@@ -311,7 +312,7 @@ func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards [
 		case refused && problem.Code == codeDisputed:
 			p.disputes = append(p.disputes, problem.Detail)
 		}
-		if own.Instance == "" && offered && p.answered() >= p.majority() {
+		if own.Instance == "" && offered && p.answered() >= p.majority()+min(p.rank+1, 1) {
 			break
 		}
 	}

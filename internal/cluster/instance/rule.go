@@ -71,9 +71,14 @@ func (p poll) answered() (n int) {
 	return n
 }
 
-// rejection returns an error if a majority of the seeds has refused this machine.
+// rejection returns an error if a majority of the seeds has refused this machine. A seed's
+// own word counts for nothing here: it and its successor would each have three of five.
 func (p poll) rejection() error {
-	if p.disowned+len(p.disputes) < p.majority() {
+	enough := p.majority()
+	if p.rank >= 0 && len(p.seeds) > 1 {
+		enough--
+	}
+	if p.disowned+len(p.disputes) < enough {
 		return nil
 	}
 	return p.whyUnanswered()
