@@ -64,6 +64,10 @@ func (l *loop) arrive(c *call) {
 // start hands the call to the store.
 func (c *call) start() {
 	c.started = c.loop.now()
+	if !c.loop.lease.holds() {
+		c.finish(wire.Answer{Err: errLapsed})
+		return
+	}
 	switch st, r := c.loop.store, &c.request; r.Op {
 	case wire.Claim:
 		st.StartClaim(r.Bid, c.claimed)
@@ -84,8 +88,8 @@ func (c *call) finish(a wire.Answer) {
 	l := c.loop
 	took := l.now() - c.started
 	a.Page = c.request.Query.Cut(a.Page)
-	for i, q := range c.request.Queries {
-		a.Parts[i].Page = q.Cut(a.Parts[i].Page)
+	for i := range min(len(c.request.Queries), len(a.Parts)) {
+		a.Parts[i].Page = c.request.Queries[i].Cut(a.Parts[i].Page)
 	}
 	size := a.Page.Size() + store.LeaveOut(a.Parts)
 	if size == 0 || l.budget.take(size) {

@@ -157,6 +157,6 @@ func freePort(b *testing.B) string {
 }
 
 // openGate lets any store serve.
-func openGate(context.Context, store.Store) (func(context.Context) error, error) {
-	return func(context.Context) error { return nil }, nil
+func openGate(context.Context, store.Store) (func(context.Context, *Lease) error, error) {
+	return func(_ context.Context, l *Lease) error { l.Renew(time.Now().Add(time.Hour)); return nil }, nil
 }

@@ -20,11 +20,11 @@ import (
 const CodeStaysDown = "stays_down"
 
 // A Gate returns an error while an open store may not serve. Otherwise it returns what must
-// run for as long as the store does, and ends that by failing.
-type Gate func(context.Context, store.Store) (keep func(context.Context) error, err error)
+// run for as long as the store does: that renews the lease, and ends the run by failing.
+type Gate func(context.Context, store.Store) (keep func(context.Context, *Lease) error, err error)
 
 // await tries the gate until it is passed, or ctx is done.
-func (gate Gate) await(ctx context.Context, cfg Config, st store.Store) (keep func(context.Context) error, passed bool) {
+func (gate Gate) await(ctx context.Context, cfg Config, st store.Store) (keep func(context.Context, *Lease) error, passed bool) {
 	complain := time.Now().Add(3 * time.Second) // the machines that it needs may be just behind
 	for wait := 20 * time.Millisecond; ; wait = min(wait*3/2, 500*time.Millisecond) {
 		keep, err := gate(ctx, st)

@@ -32,6 +32,7 @@ type Server struct {
 	delays   *delays
 	budget   budget
 	meter    meter
+	lease    *Lease // nil if there are no witnesses
 }
 
 // NewServer returns a server of st. It uses cfg's Cluster, Instance, Number,

@@ -77,6 +77,9 @@ func Run(ctx context.Context, cfg Config, gate Gate) error {
 			return err
 		}
 		err = serve(ctx, cfg, st, gate)
+		if p, ok := st.(*pinned); ok && errors.Is(err, store.ErrRestarted) {
+			p.EndBoot(ctx, p.boot) // if this fails, the gate still marks what is behind
+		}
 		st.Close()
 		if !errors.Is(err, store.ErrRestarted) {
 			return err
@@ -107,8 +110,9 @@ func serve(ctx context.Context, cfg Config, st store.Store, gate Gate) error {
 			return err
 		}
 		s := NewServer(st, cfg)
+		s.lease = new(Lease)
 		g.Go(func() error { return httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
-		g.Go(func() error { return keep(ctx) })
+		g.Go(func() error { return keep(ctx, s.lease) })
 		return s.Serve(ctx, l)
 	})
 	return g.Wait()

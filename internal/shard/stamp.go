@@ -115,6 +115,7 @@ type pinned struct {
 	boot    store.Boot
 	stopped chan struct{}
 	stop    func()
+	granted sync.Map // the incarnation that was last claimed, by partition
 }
 
 var errUnpinned = errors.New("the database has restarted or been replaced, and is yet to be checked")
@@ -154,13 +155,20 @@ func (p *pinned) check(boot store.Boot, err error) error {
 
 func (p *pinned) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	// A bid in a stranger's database would fence the stranger's worker.
-	if _, err := p.Read(ctx, stampQuery); err != nil {
+	granted, known := p.granted.Load(b.Partition)
+	page, err := p.Read(ctx, store.Counter(b.Partition))
+	if err != nil {
 		return store.Claim{}, err
+	}
+	if known && page.Incarnation < granted.(store.Incarnation) { // it has gone back, and kept its boot
+		p.stop()
+		return store.Claim{}, errUnpinned
 	}
 	claim, err := p.Store.Claim(ctx, b)
 	if err := p.check(claim.Boot, err); err != nil {
 		return store.Claim{}, err
 	}
+	p.granted.Store(b.Partition, claim.Incarnation)
 	return claim, nil
 }
 

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"context"
 	"sync"
 
 	"github.com/ferrybook/mayfly/store"
@@ -48,6 +49,13 @@ func (b *boots) toServer(own store.Boot) store.Boot {
 		return 0
 	}
 	return b.server
+}
+
+// EndBoot gives the store a new boot, if it still has this one. It is for a caller who has seen the
+// rows go back in time with nothing else to show it, as when a machine is resumed from a snapshot.
+func (s *Store) EndBoot(ctx context.Context, boot store.Boot) error {
+	const sql = "WITH ended AS (UPDATE nonce SET value = gen_random_uuid() WHERE boot() = $1) SELECT true"
+	return s.query(ctx, sql, []any{int64(s.boots.toServer(boot))}, new(bool))
 }
 
 // boot returns the store's boot for an answer under the server's.

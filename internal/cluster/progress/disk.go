@@ -23,6 +23,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
 const (
@@ -98,12 +99,14 @@ type disk struct {
 
 	claim   store.Claim // on its entry
 	history History
+	stored  uint64 // the highest count that the store has confirmed
+	lease   *shard.Lease
 	whole   atomic.Bool // every group has been seen to have its record here
 }
 
 // Gate returns the [shard.Gate] that has the shard's own `up` judge its disk.
 func Gate(cfg shard.Config, up *httpjson.Client) shard.Gate {
-	return func(ctx context.Context, st store.Store) (func(context.Context) error, error) {
+	return func(ctx context.Context, st store.Store) (func(context.Context, *shard.Lease) error, error) {
 		d := &disk{Store: st, cfg: cfg, up: up}
 		d.lister, _ = st.(store.Lister)
 		return d.keepCounting, d.admit(ctx)
@@ -134,6 +137,9 @@ func (d *disk) call(ctx context.Context, path string, h History, answer any) err
 	ctx, cancel := context.WithTimeout(ctx, 3*askTimeout)
 	defer cancel()
 	err := d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, report{d.cfg.Number: h}, answer)
+	if isBehind(err) {
+		return fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)
+	}
 	if problem, ok := errors.AsType[*httpjson.Problem](err); ok {
 		return errors.New(problem.Detail)
 	}
@@ -185,8 +191,9 @@ func (d *disk) partitions(ctx context.Context) ([]string, error) {
 }
 
 // keepCounting counts until ctx is done, or the store is no longer the one that was judged. It
-// rides out any other failure, such as a full disk.
-func (d *disk) keepCounting(ctx context.Context) error {
+// rides out any other failure, but the shard answers only while its counts are being noted.
+func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
+	d.lease = lease
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	beginToAsk := sync.OnceFunc(func() { go d.awaitWhole(ctx) })
@@ -204,6 +211,8 @@ func (d *disk) keepCounting(ctx context.Context) error {
 		if len(refilled) > 0 || !began.Before(due) {
 			due = began.Add(CountEvery)
 			switch err := d.count(ctx, refilled); {
+			case errors.Is(err, diskstore.ErrFull):
+				lease.Renew(began) // it takes no puts, so it has nothing to count
 			case errors.Is(err, store.ErrFenced):
 				return ErrInUse
 			case errors.Is(err, store.ErrRestarted):
@@ -230,13 +239,29 @@ func (d *disk) count(ctx context.Context, refilled []string) error {
 }
 
 func (d *disk) publish(ctx context.Context, h History) error {
-	writing, cancel := context.WithTimeout(ctx, store.Timeout)
+	began := time.Now()
+	writing, cancel := context.WithTimeout(ctx, 2*store.Timeout)
 	defer cancel()
+	// A database can go back under a shard that runs on. The next count would cover that up.
+	if d.cfg.Location() != "" {
+		found, _, err := readEntry(writing, d, d.cfg.Number)
+		if err != nil {
+			return err
+		}
+		if found.History.Count() < d.stored {
+			return fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)
+		}
+	}
 	value := seal(entry{h, d.cfg.Location(), d.claim.Boot}, d.claim.Partition)
 	if err := d.Write(writing, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
 		return err
 	}
-	return d.call(ctx, countPath, h, nil)
+	d.stored = h.Count()
+	if err := d.call(ctx, countPath, h, nil); err != nil {
+		return err
+	}
+	d.lease.Renew(began)
+	return nil
 }
 
 // refilled returns the records that a partial run has come to hold. A failure leaves one for the next look.

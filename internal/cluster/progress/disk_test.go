@@ -30,7 +30,7 @@ func TestAShardGivesUpAStoreThatAnotherHasTaken(t *testing.T) {
 	st, gate := memstore.New(), Gate(shard.Config{Admin: up.Listener.Addr().String()}, client)
 	firstCounts := golden.Must(gate(ctx, st))
 	golden.Must(gate(ctx, st))
-	if err := firstCounts(ctx); !errors.Is(err, ErrInUse) {
+	if err := firstCounts(ctx, new(shard.Lease)); !errors.Is(err, ErrInUse) {
 		t.Errorf("the first shard woke, and got %v", err)
 	}
 }

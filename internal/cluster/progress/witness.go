@@ -37,6 +37,17 @@ const (
 	coldPatience = 3 * time.Second
 )
 
+// errBehind refuses the count of a running shard. It has woken from a pause in which it was
+// replaced, or its machine has gone back with its memory. It starts again, and is judged.
+var errBehind = errors.New("the shard has been seen to come further than it has now")
+
+const codeBehind = "behind"
+
+func isBehind(err error) bool {
+	problem, ok := errors.AsType[*httpjson.Problem](err)
+	return errors.Is(err, errBehind) || ok && problem.Code == codeBehind
+}
+
 // A report has histories, by shard.
 type report map[int]History
 
@@ -91,15 +102,13 @@ type Mirror struct {
 	remembered report
 	firstHand  map[int]bool
 	unsaved    bool
-	// unsent has only what the machine's own shards have said. What its folder remembered may be
-	// old, and must not displace what the seeds know.
-	unsent report
-	ahead  map[int]bool // its own shards whose disks have been found ahead
+	unsavable  error        // why the last Save failed
+	ahead      map[int]bool // its own shards whose disks have been found ahead
 }
 
 // NewMirror returns a mirror that knows what Recall has found.
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
-	return &Mirror{cfg: cfg, started: time.Now(), remembered: remembered, firstHand: map[int]bool{}, unsent: report{}, ahead: map[int]bool{}}
+	return &Mirror{cfg: cfg, started: time.Now(), remembered: remembered, firstHand: map[int]bool{}, ahead: map[int]bool{}}
 }
 
 // Handle adds the mirror's calls to mux. The caller guards them.
@@ -111,6 +120,10 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 				return
 			}
 			result, err := answer(r.Context(), body)
+			if isBehind(err) {
+				httpjson.Refuse(w, http.StatusConflict, codeBehind, err.Error())
+				return
+			}
 			if err != nil {
 				httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 				return
@@ -124,20 +137,13 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		number, err := r.onlyShard()
 		return m.recall(number), err
 	})
-	handle(mirrorPath, func(_ context.Context, r report) (any, error) { return nil, m.remember(r) })
+	handle(mirrorPath, func(_ context.Context, r report) (any, error) { return nil, m.note(r) })
 }
 
-// Run saves and passes on what the mirror has been told, until ctx is done.
+// Run saves what the mirror has been told, until ctx is done.
 func (m *Mirror) Run(ctx context.Context) {
 	var failing bool
 	for clock.Sleep(ctx, CountEvery) {
-		m.mu.Lock()
-		unsent := m.unsent
-		m.unsent = report{}
-		m.mu.Unlock()
-		if len(unsent) > 0 {
-			go m.askSeeds(ctx, mirrorPath, unsent) // the next report makes up for one that is lost
-		}
 		err := m.Save()
 		if err != nil && !failing {
 			slog.Error("the data folder cannot note how far the shards have come", "err", err)
@@ -165,7 +171,7 @@ func (m *Mirror) Save() error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.unsaved = m.unsaved || err != nil
+	m.unsaved, m.unsavable = m.unsaved || err != nil, err
 	return err
 }
 
@@ -175,7 +181,19 @@ func (m *Mirror) recall(number int) recollection {
 	return recollection{History: m.remembered[number], FirstHand: m.firstHand[number]}
 }
 
-// remember takes the word of shards that have been let in. A new run is saved before it returns.
+// note is remember, unless the mirror knows better.
+func (m *Mirror) note(r report) error {
+	for number, h := range r {
+		known := m.recall(number)
+		if h.lacks(known.History).heldRecords() && (known.FirstHand || known.History.explains(h.latest())) {
+			return errBehind
+		}
+	}
+	return m.remember(r)
+}
+
+// remember takes the word of shards that have been let in. A new run is saved before it returns,
+// and it fails for as long as saving does.
 func (m *Mirror) remember(r report) error {
 	m.mu.Lock()
 	for number, h := range r {
@@ -186,9 +204,10 @@ func (m *Mirror) remember(r report) error {
 		m.remembered[number], m.firstHand[number] = h, true
 	}
 	m.unsaved = true
+	unsavable := m.unsavable
 	m.mu.Unlock()
 	if !r.beginsARun() {
-		return nil
+		return unsavable
 	}
 	return m.Save()
 }
@@ -202,23 +221,20 @@ func (r report) beginsARun() bool {
 	return false
 }
 
-// count takes the word of one of the machine's own shards. A new run may be counted only once a
-// witness that can vouch for it has saved it.
+// count takes the word of one of the machine's own shards. It succeeds if a witness that can
+// vouch for the shard has noted it, and none that answers knows better.
 func (m *Mirror) count(ctx context.Context, r report) error {
-	m.mu.Lock()
-	maps.Copy(m.unsent, r)
-	m.mu.Unlock()
-	unsaved := m.remember(r)
-	if !r.beginsARun() {
+	own := m.note(r)
+	_, errs := m.callSeeds(ctx, mirrorPath, r)
+	switch {
+	case isBehind(own) || slices.ContainsFunc(errs, isBehind):
+		return errBehind
+	case len(errs) == 0:
+		return own // a lone machine is its own witness
+	case slices.Contains(errs, nil):
 		return nil
 	}
-	switch answers, silent := m.askSeeds(ctx, mirrorPath, r); {
-	case len(answers) > 0:
-		return nil
-	case len(silent) > 0:
-		return errSilent(silent)
-	}
-	return unsaved // a lone machine is its own witness
+	return fmt.Errorf("no seed has noted how far the shard has come: %w", errs[0])
 }
 
 func errSilent(seeds []string) error {
@@ -289,22 +305,35 @@ func (m *Mirror) CountUsed(ctx context.Context, shards []int) int {
 
 // askSeeds calls the other seeds at once. It returns their answers by host, and the hosts that gave none.
 func (m *Mirror) askSeeds(ctx context.Context, path string, r report) (answers map[string]recollection, silent []string) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	seeds := slices.DeleteFunc(m.cfg.Topology().Seeds(), func(seed topology.Machine) bool { return seed.Host == m.cfg.Self })
-	found, errs := make([]recollection, len(seeds)), make([]error, len(seeds))
-	var asking sync.WaitGroup
-	for i, seed := range seeds {
-		asking.Go(func() { errs[i] = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, path, r, &found[i]) })
-	}
-	asking.Wait()
+	replies, errs := m.callSeeds(ctx, path, r)
 	answers = map[string]recollection{}
-	for i, seed := range seeds {
+	for i, reply := range replies {
 		if errs[i] == nil {
-			answers[seed.Host] = found[i]
+			answers[reply.host] = reply.recollection
 		} else {
-			silent = append(silent, seed.Host)
+			silent = append(silent, reply.host)
 		}
 	}
 	return answers, silent
+}
+
+type reply struct {
+	host string
+	recollection
+}
+
+func (m *Mirror) callSeeds(ctx context.Context, path string, r report) ([]reply, []error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	seeds := slices.DeleteFunc(m.cfg.Topology().Seeds(), func(seed topology.Machine) bool { return seed.Host == m.cfg.Self })
+	replies, errs := make([]reply, len(seeds)), make([]error, len(seeds))
+	var asking sync.WaitGroup
+	for i, seed := range seeds {
+		replies[i].host = seed.Host
+		asking.Go(func() {
+			errs[i] = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, path, r, &replies[i].recollection)
+		})
+	}
+	asking.Wait()
+	return replies, errs
 }
