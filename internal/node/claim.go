@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -90,6 +91,11 @@ func (n *Node) load(again bool) {
 			if damaged {
 				n.abandon(err)
 				return
+			}
+			if !r.Lost() && !r.Trusted() && n.log.Lacks(n.had) {
+				a.Logger.Error("the record lacks writes that its shard had confirmed, so it counts as lost")
+				n.reached("record found behind")
+				n.log.Lose()
 			}
 			n.resume()
 		}
@@ -213,6 +219,9 @@ func (n *Node) leave() {
 // drop lets go of the claim and of all that was learned under it.
 func (n *Node) drop() {
 	n.leave()
+	if n.log != nil {
+		n.had = cmp.Or(n.log.Mark(), n.had)
+	}
 	n.life.Close()
 	n.access, n.log = nil, nil
 }

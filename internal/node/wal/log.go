@@ -125,6 +125,12 @@ func (l *Log) Join(epoch Epoch, term uint64) {
 	l.changed(untouched)
 }
 
+// Lose marks the record as lost, and keeps its log for an operator who accepts that.
+func (l *Log) Lose() {
+	l.head.Joined, l.head.Repair = 0, 0
+	l.changed(untouched)
+}
+
 // Abandon empties a damaged record and starts a new epoch, so that nobody relies
 // on what it may have forgotten. The old values stay until it has rejoined.
 func (l *Log) Abandon() {

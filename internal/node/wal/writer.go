@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"math"
 	"time"
 
@@ -85,6 +86,28 @@ func (w *writer) Version() Version { return w.version }
 
 // Stored returns the newest version that is certainly in the store, and its head.
 func (w *writer) Stored() (Version, Head) { return w.confirmed.version, w.confirmed.head }
+
+// A Mark is the newest value that a record is known to have had. The zero Mark is none.
+type Mark struct {
+	id   id
+	head Head
+}
+
+// Mark returns the confirmed value's mark, unless the record is lost, and so promises nothing.
+func (w *writer) Mark() Mark {
+	if w.confirmed.head.Lost() {
+		return Mark{}
+	}
+	return Mark{w.confirmed.id, w.confirmed.head}
+}
+
+// Lacks reports whether the log has gone back in time since a mark, by however little. No one
+// sign is enough. A later value may have a shorter log, if a leader has cut it. And an older
+// disk hands out incarnations again, so a successor's values may sort before the mark.
+func (w *writer) Lacks(m Mark) bool {
+	now := w.confirmed
+	return !now.head.IsUpToDate(m.head) && now.head.Term <= m.head.Term && bytes.Compare(now.key(), m.id.key()) < 0
+}
 
 // Stalled returns how long the oldest change that is not stored has waited.
 func (w *writer) Stalled() time.Duration {
