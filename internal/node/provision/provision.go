@@ -135,13 +135,32 @@ func (p Provisioner) Inspect(g group.Group, done func(Inventory)) {
 				done(inv)
 			}
 		}
-		if g.Size() > 1 {
-			wal.Peek(p.access(g, n), n, found)
+		a := p.access(g, n)
+		load := func() { wal.Load(a, n, func(r wal.Record, err error) { found(salvage(a, r).View, err) }) }
+		// A node marks its damaged log in the head, unless it has no peer to rebuild it from.
+		if g.Size() == 1 {
+			load()
 			continue
 		}
-		// A node marks its damaged log in the head, unless it has no peer to rebuild it from.
-		wal.Load(p.access(g, n), n, func(r wal.Record, err error) { found(r.View, err) })
+		wal.Peek(a, n, func(v wal.View, err error) {
+			if err == nil && v.Abandoned() {
+				load()
+				return
+			}
+			found(v, err)
+		})
 	}
+}
+
+// salvage gives an abandoned record the log that it had, if that reads back now. It is then lost
+// as one on an old disk is. A log that was accepted within a day, and given up again, is not
+// tried twice: its snapshot may be gone for good.
+func salvage(a *record.Access, r wal.Record) wal.Record {
+	const day = 24 * 60 * 60 * 1000
+	if f := r.Former; f != nil && f.Last > 0 && int64(f.Term) < a.Loop.Wall()-day {
+		r.Root, r.Entries, r.Last, r.LastTerm, r.Repair = f.Root, f.Entries, f.Last, f.LastTerm, 0
+	}
+	return r
 }
 
 func condition(v wal.View, err error) Condition {
@@ -260,7 +279,8 @@ func (p Provisioner) initializeRecord(g group.Group, seen Record, term uint64, d
 
 func markProvisioned(a *record.Access, term uint64, seen Record, end func(error)) {
 	wal.Load(a, a.Self, func(r wal.Record, err error) {
-		found := condition(r.View, err)
+		salvaged := salvage(a, r)
+		found := condition(salvaged.View, err)
 		if found == Intact && seen.snapshotLost {
 			found = Damaged
 		}
@@ -279,6 +299,8 @@ func markProvisioned(a *record.Access, term uint64, seen Record, end func(error)
 		log := wal.Open(a, r, func() { end(nil) })
 		if found == Damaged {
 			log.Abandon()
+		} else if r.Abandoned() {
+			log.Reset(salvaged.Root, salvaged.Entries)
 		}
 		epoch := wal.Provisioned
 		if seen.trust {

@@ -61,6 +61,8 @@ func PeekHardState(a *record.Access, n group.Node, done func(View, error)) {
 type Record struct {
 	View
 	Entries []Entry
+	// Former is what an abandoned record held before, if that reads back now.
+	Former *Record
 
 	values []kept // all that are in the store, oldest first
 }
@@ -114,8 +116,25 @@ func (l *loader) onwards(from []byte) {
 		}
 		r, err := Assemble(l.job.Group.Partition(l.node), l.items)
 		r.Boot, r.Incarnation = p.Boot, p.Incarnation
+		if err == nil && r.Abandoned() {
+			r.Former = former(l.job.Group.Partition(l.node), l.items)
+		}
 		l.end(r, err)
 	})
+}
+
+// former assembles the values that an abandoned record keeps until it has rejoined.
+func former(partition string, items []store.Item) *Record {
+	for i, it := range slices.Backward(items) {
+		if head, err := DecodeHead(partition, it); err == nil && head.Abandoned() {
+			continue
+		}
+		if r, err := Assemble(partition, items[:i+1]); err == nil {
+			return &r
+		}
+		break
+	}
+	return nil
 }
 
 // fan reads the next pages side by side, guessing that each holds so many values.
