@@ -235,6 +235,18 @@ func (s *Store) watch(f *osFolder) {
 
 type osFile struct{ *os.File }
 
+// sync fails for a file that someone has deleted or replaced. It would take writes, and lose them.
+func (f osFile) sync() error {
+	if err := f.syncData(); err != nil {
+		return err
+	}
+	var info syscall.Stat_t
+	if err := syscall.Fstat(int(f.Fd()), &info); err != nil || info.Nlink > 0 {
+		return err
+	}
+	return fmt.Errorf("%w: %s", errEmptied, f.Name())
+}
+
 func (f osFile) size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

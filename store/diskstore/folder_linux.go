@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func (f osFile) sync() error {
+func (f osFile) syncData() error {
 	for {
 		err := unix.Fdatasync(int(f.Fd()))
 		if err == nil {
