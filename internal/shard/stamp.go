@@ -44,15 +44,6 @@ func (cfg Config) Location() string {
 	return location
 }
 
-// AcceptsLoss reports whether the operator has said that the store may go back in time.
-func (cfg Config) AcceptsLoss() bool {
-	if cfg.scheme() != "postgres" {
-		return false
-	}
-	_, failover, _ := postgres.Describe(cfg.URL)
-	return failover == postgres.AcceptLoss
-}
-
 // shardStamp is the stamp of the shard's own folder or schema.
 func (cfg Config) shardStamp() stamp.Stamp {
 	return stamp.Stamp{Cluster: cfg.Cluster, Number: cfg.Number}

@@ -149,7 +149,7 @@ func (d *disk) call(ctx context.Context, path string, h History, answer any) err
 // markLosses marks the records that a verdict finds lost. Their logs stay, for an operator
 // who accepts the loss. A crash leaves the history as it was, so the rest are marked next time.
 func (d *disk) markLosses(ctx context.Context, found History, v Verdict) error {
-	if len(v.Missed) == 0 || d.cfg.AcceptsLoss() {
+	if len(v.Missed) == 0 {
 		return nil
 	}
 	evidence := fmt.Sprintf("it has counted to %d, and the shard has been seen to count to %d", found.Count(), v.Missed.Count())
