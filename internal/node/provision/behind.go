@@ -39,9 +39,11 @@ func MarkLost(ctx context.Context, st store.Store, partition string) (wasIntact 
 	if err != nil {
 		return false, err
 	}
-	intact, err := showsIntact(partition, page)
-	if !intact || page.Incarnation == store.LastIncarnation { // a record that is being erased counts for nothing
-		return false, err
+	if len(page.Items) == 0 || page.Incarnation == store.LastIncarnation { // a record that is being erased counts for nothing
+		return false, nil
+	}
+	if head, err := wal.DecodeHead(partition, page.Items[0]); !wal.IsValue(page.Items[0].Key) || err == nil && head.Lost() {
+		return false, nil
 	}
 	claim, err := st.Claim(ctx, store.Bid{Partition: partition, Incarnation: page.Incarnation + 1, Token: rand.Uint64()})
 	if err != nil {

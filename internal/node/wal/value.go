@@ -2,6 +2,7 @@ package wal
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -73,6 +74,12 @@ func (i id) key() []byte {
 	w.Fixed(uint64(i.incarnation))
 	w.Fixed(i.sequence)
 	return w
+}
+
+// IsValue reports whether a key is that of one of a log's values.
+func IsValue(key []byte) bool {
+	_, err := parseKey(key)
+	return err == nil
 }
 
 func parseKey(key []byte) (id, error) {
@@ -189,6 +196,11 @@ func decode(partition string, it store.Item) (value, error) {
 // value. It is written under c, by someone who knows that the record's disk is behind.
 func MarkLost(c store.Claim, newest store.Item) (store.Item, error) {
 	head, err := DecodeHead(c.Partition, newest)
+	if errors.Is(err, codec.ErrDamaged) {
+		// It may be readable again one day, so it is given up now, as its node would.
+		abandoned := value{Head: Head{HardState: HardState{Repair: uint64(c.Boot) | 1}}}
+		return abandoned.item(c.Partition, id{c.Incarnation, 1}), nil
+	}
 	if err != nil {
 		return store.Item{}, err
 	}
