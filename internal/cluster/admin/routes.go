@@ -144,6 +144,10 @@ func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
 		httpjson.Answer(w, route)
 		return
 	}
+	if name == group.Catalog.Name { // which it does not list
+		httpjson.Answer(w, unstaffed(group.Catalog))
+		return
+	}
 	list := s.cluster.Load().catalog
 	listing, cancel := context.WithTimeout(r.Context(), catalogPatience)
 	defer cancel()
