@@ -174,7 +174,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	}, m.topology)
 	mirror := progress.NewMirror(progress.Config{
 		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,
-		NeedsEverySeed: m.needsEverySeed(), Trusted: m.ClusterID != "",
+		Trusted: m.ClusterID != "",
 	}, progress.Recall(m.Data))
 	defer mirror.Save() // once the shards have stopped
 	m.lastInstance = m.instance
@@ -357,13 +357,6 @@ func (r *running) checkNoShardIsLeft(ctx context.Context, next topology.Topology
 		})
 	}
 	return probes.Wait()
-}
-
-// needsEverySeed reports whether a route has as many nodes as there are machines with shards.
-func (m *machine) needsEverySeed() bool {
-	hosts := m.topology.Hosts(topology.Store)
-	slices.Sort(hosts)
-	return len(slices.Compact(hosts)) == m.Replicas
 }
 
 func (m *machine) runs(k topology.Kind) bool { return slices.Contains(m.topology.Hosts(k), m.self) }

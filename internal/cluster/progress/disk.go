@@ -123,6 +123,13 @@ func (d *disk) admit(ctx context.Context) error {
 	if err := d.call(ctx, judgePath, found.History, &v); err != nil {
 		return err
 	}
+	if len(v.Unheard) > 0 {
+		// As one of a minority, a disk may be behind. It is not serving, so several cannot count on each other.
+		var r shard.Redundancy
+		if err := d.up.Get(ctx, d.cfg.Admin, fmt.Sprint(shard.RedundancyPath, d.cfg.Number), &r); err != nil || r.Needed != "" {
+			return errSilent(v.Unheard)
+		}
+	}
 	if err := d.markLosses(ctx, found.History, v); err != nil {
 		return err
 	}

@@ -133,6 +133,8 @@ type Verdict struct {
 	Missed History `json:"missed"`
 	// Heard has the runs that the witnesses were told of, and never saw counted.
 	Heard History `json:"heard"`
+	// Unheard names the seeds that may know better. The disk then serves only if no group depends on it.
+	Unheard []string `json:"unheard,omitempty"`
 }
 
 // Judge decides whether a disk may serve. With trusted, one that is only ahead may.
@@ -149,6 +151,10 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 		}
 		missed, explained := disk.lacks(w.History), w.History.explains(last)
 		if missed.heldRecords() && !explained {
+			if len(w.History) == maxRuns && last.Count < w.History[0].Count {
+				// It has seen so many runs since that it has forgotten the disk's. Older folders do not outvote that.
+				return Verdict{}, refusal(ErrForked, last, []Witness{w})
+			}
 			// If few say so, it is they that have been in a copy, and they must not make this disk lost.
 			objected = append(objected, w)
 			continue

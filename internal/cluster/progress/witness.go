@@ -31,11 +31,7 @@ const (
 	mirrorPath = "/v1/progress/mirror" // has the histories remembered
 )
 
-const (
-	askTimeout = time.Second
-	// coldPatience is how long a machine that has just started waits for a seed that it can do without.
-	coldPatience = 3 * time.Second
-)
+const askTimeout = time.Second
 
 // errBehind refuses the count of a running shard. It has woken from a pause in which it was
 // replaced, or its machine has gone back with its memory. It starts again, and is judged.
@@ -86,17 +82,14 @@ type Config struct {
 	Topology func() topology.Topology
 	Control  *httpjson.Client // reaches only the machines of this instance
 	Folder   *datadir.Folder
-	// NeedsEverySeed says that every route has a record on each, and so waits for it after a stop.
-	NeedsEverySeed bool
 	// Trusted says that an operator vouches for the disks that are ahead.
 	Trusted bool
 }
 
 // A Mirror is one machine's part as a witness. It also has its own shards judged.
 type Mirror struct {
-	cfg     Config
-	started time.Time
-	saving  sync.Mutex // is taken before mu
+	cfg    Config
+	saving sync.Mutex // is taken before mu
 
 	mu         sync.Mutex
 	remembered report
@@ -108,7 +101,7 @@ type Mirror struct {
 
 // NewMirror returns a mirror that knows what Recall has found.
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
-	return &Mirror{cfg: cfg, started: time.Now(), remembered: remembered, firstHand: map[int]bool{}, ahead: map[int]bool{}}
+	return &Mirror{cfg: cfg, remembered: remembered, firstHand: map[int]bool{}, ahead: map[int]bool{}}
 }
 
 // Handle adds the mirror's calls to mux. The caller guards them.
@@ -250,17 +243,24 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	own := m.recall(number)
 	answers, silent := m.askSeeds(ctx, recallPath, report{number: nil})
 
-	alone, firstHand := len(answers) == 0, own.FirstHand
+	alone := len(answers) == 0
 	witnesses := []Witness{{Host: m.cfg.Self, History: own.History, Vouches: alone}}
 	for _, host := range slices.Sorted(maps.Keys(answers)) {
 		witnesses = append(witnesses, Witness{Host: host, History: answers[host].History, Vouches: true})
-		firstHand = firstHand || answers[host].FirstHand
 	}
 	used := r[number].heldRecords() || slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.heldRecords() })
-	if len(silent) > 0 && (alone || !m.doesWithout(len(silent), used, firstHand)) {
+	if len(silent) > 0 && alone {
 		return Verdict{}, errSilent(silent)
 	}
 	v, err := Judge(r[number], witnesses, m.cfg.Trusted)
+	// Only the shard's own machine cannot have missed a count. A seed that has stayed up may have
+	// been cut off, and a silent one may be the only one that has not gone back in time.
+	if used && !own.FirstHand {
+		v.Unheard = silent
+	}
+	if err != nil && len(v.Unheard) > 0 {
+		return Verdict{}, errSilent(silent)
+	}
 	if !alone || !errors.Is(err, ErrAhead) {
 		return v, err
 	}
@@ -270,19 +270,6 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	defer m.mu.Unlock()
 	m.ahead[number] = true
 	return Judge(r[number], witnesses, 2*len(m.ahead) > len(m.cfg.Topology().Servers[topology.Store]))
-}
-
-// doesWithout reports whether a disk may be judged while some seeds are silent. If the shard has been
-// used, and no witness knows of it at first hand, those may be the only ones that have not gone back
-// in time. But a single one that is dead must not stop the routes that do not need it.
-func (m *Mirror) doesWithout(silent int, used, firstHand bool) bool {
-	switch {
-	case firstHand || !used:
-		return true
-	case m.cfg.NeedsEverySeed || time.Since(m.started) < coldPatience:
-		return false
-	}
-	return silent == 1
 }
 
 // CountUsed returns how many of some shards have held records, as far as this machine or any
@@ -325,7 +312,7 @@ type reply struct {
 func (m *Mirror) callSeeds(ctx context.Context, path string, r report) ([]reply, []error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	seeds := slices.DeleteFunc(m.cfg.Topology().Seeds(), func(seed topology.Machine) bool { return seed.Host == m.cfg.Self })
+	seeds := slices.DeleteFunc(m.cfg.Topology().Witnesses(), func(seed topology.Machine) bool { return seed.Host == m.cfg.Self })
 	replies, errs := make([]reply, len(seeds)), make([]error, len(seeds))
 	var asking sync.WaitGroup
 	for i, seed := range seeds {

@@ -2,37 +2,39 @@ package progress
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
 	"testing"
-	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
 )
 
+// One seed answers, at first hand, and another is silent.
 func TestHowManySeedsADiskWaitsFor(t *testing.T) {
-	for _, c := range []struct {
-		name                            string
-		used, firstHand, needsEverySeed bool
-		waited                          time.Duration
-		spare                           int
-	}{
-		{name: "a running cluster", used: true, firstHand: true, needsEverySeed: true, spare: 2},
-		{name: "a new cluster", needsEverySeed: true, spare: 2},
-		{name: "five machines after a stop", used: true, needsEverySeed: true, waited: time.Hour},
-		{name: "more machines, at first", used: true, waited: -time.Hour},
-		{name: "more machines, later", used: true, waited: time.Hour, spare: 1},
-	} {
-		m := NewMirror(Config{NeedsEverySeed: c.needsEverySeed}, report{})
-		m.started = m.started.Add(-c.waited)
-		for _, silent := range []int{1, 2} {
-			if got := m.doesWithout(silent, c.used, c.firstHand); got != (silent <= c.spare) {
-				t.Errorf("%s: with %d silent seeds the answer is %v", c.name, silent, got)
-			}
-		}
+	h := restart(nil, 1).Advance(nil, true)
+	seed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, recollection{h, true}) }))
+	defer seed.Close()
+	client := golden.Must(httpjson.NewClient(auth.Security{}))
+	defer client.Close()
+	machine := func(host, control string) topology.Machine {
+		return topology.Machine{Host: host, Control: control, Roles: topology.Roles{Shards: 1}}
+	}
+	all := topology.New([]topology.Machine{machine("own", ""), machine("up", seed.Listener.Addr().String()), machine("silent", "127.0.0.1:1")})
+	m := NewMirror(Config{Self: "own", Control: client, Topology: func() topology.Topology { return all }}, report{0: h})
+	if v, err := m.judge(t.Context(), report{0: h}); err != nil || len(v.Unheard) != 1 {
+		t.Errorf("on a machine that has just started: %v, %v", v, err)
+	}
+	m.firstHand[0] = true
+	if v, err := m.judge(t.Context(), report{0: h}); err != nil || len(v.Unheard) != 0 {
+		t.Errorf("on a machine that has stayed up: %v, %v", v, err)
 	}
 }
 

@@ -187,6 +187,18 @@ func (t Topology) Seeds() (seeds []Machine) {
 	return seeds
 }
 
+// Witnesses returns the machines that remember how far each shard has come: the seeds, and those
+// with keepers. The seeds alone would not do, since they go back in time with their own shards.
+func (t Topology) Witnesses() []Machine {
+	witnesses := t.Seeds()
+	for _, m := range t.Machines {
+		if m.Count(Keeper) > 0 && !slices.Contains(witnesses, m) {
+			witnesses = append(witnesses, m)
+		}
+	}
+	return witnesses
+}
+
 // On returns the servers of one machine, in the order of Kinds.
 func (t Topology) On(host string) (servers []Server) {
 	for _, k := range Kinds {

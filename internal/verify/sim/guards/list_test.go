@@ -76,7 +76,7 @@ var guards = []guard{
 	},
 	{
 		name:  "old folders do not vouch for each other",
-		edits: []edit{{witness, "case firstHand || !used:", "case true:"}},
+		edits: []edit{{witness, "if used && !own.FirstHand {", "if false && used && !own.FirstHand {"}},
 		test:  test{"internal/cluster/progress", "TestHowManySeedsADiskWaitsFor"},
 	},
 	{
