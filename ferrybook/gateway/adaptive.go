@@ -40,6 +40,8 @@ const (
 	// refused. If it ended at the first lull, the next queue would come without a surge.
 	calmPeriods = 4
 	calmShare   = 0.05
+	// If a queue grows again when shedding is given up, it was real after all.
+	undoEvery = 30 * time.Second
 
 	// A route that has answered nothing for so long is idle or down.
 	silence = 2 * time.Second
@@ -74,6 +76,7 @@ type adaptiveLimit struct {
 	throughput float64       // calls answered a second, of late
 	aim        time.Duration // the target, or half as much again as the wait that is no queue of ours
 	level      time.Duration // the last period's wait
+	undone     time.Time     // when shedding was last given up as useless
 	calm       int           // periods in a row with few refusals
 	rises      int           // periods in a row whose wait has risen
 }
@@ -127,7 +130,8 @@ func (l *adaptiveLimit) observe(s *share, start, now time.Time) {
 	l.routes[s] = now
 	l.logs += logarithm
 	w.answers++
-	if w.answers < windowAnswers || now.Sub(w.start) < window {
+	starved := l.shedding() && w.answers >= windowAnswers/4 && now.Sub(w.start) >= period // by the quota itself
+	if !starved && (w.answers < windowAnswers || now.Sub(w.start) < window) {
 		return
 	}
 	w.offered, w.refused = l.offered.Swap(0), l.refused.Swap(0)
@@ -227,6 +231,10 @@ func (l *adaptiveLimit) judgePeriod(now time.Time) {
 		l.aim = max(target, l.aim*4/5) // the queue would hide it, if the store had recovered
 	case p.wait < target:
 		l.aim = target
+	case l.shedding() && now.Sub(l.undone) > undoEvery && change.Abs() < max(tolerance, p.wait/8):
+		// Shedding has bought nothing, and what it has cost says nothing of what can be carried.
+		l.storeQuota(0)
+		l.aim, l.throughput, l.undone = p.wait*3/2, l.demand, now
 	case change.Abs() < tolerance:
 		l.aim = p.wait * 3 / 2
 	}
