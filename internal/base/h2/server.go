@@ -95,7 +95,10 @@ func (c *serverConn) open(id uint32) (*Stream, error) {
 	if id <= c.last || id%2 == 0 {
 		return nil, errProtocol
 	}
-	if c.leaving || len(c.streams) >= c.server.Streams || c.serving >= 2*c.server.Streams {
+	if c.serving >= 2*c.server.Streams {
+		c.leave() // a client that is only refused tries this connection again
+	}
+	if c.leaving || len(c.streams) >= c.server.Streams {
 		c.last = id
 		c.reset(id, http2.ErrCodeRefusedStream)
 		return nil, nil
