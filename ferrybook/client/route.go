@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"iter"
+	"net/http"
 	"net/url"
 	"time"
 )
@@ -77,10 +79,16 @@ func (r Route) entries(ctx context.Context, from uint64, wait time.Duration) ite
 	type page struct {
 		Entries []Entry `json:"entries"`
 		Next    uint64  `json:"next"`
+		RouteID string  `json:"route_id"`
 	}
 	return func(yield func(Entry, error) bool) {
+		var id string
 		for next := from; ; {
 			p, err := read[page](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=5000&wait_ms=%d", r.path, next, wait.Milliseconds()))
+			id = cmp.Or(id, p.RouteID)
+			if p.RouteID != "" && p.RouteID != id {
+				err = &Problem{Status: http.StatusNotFound, Code: ErrNoSuchRoute, Detail: "the route has been deleted, and another has its name"}
+			}
 			if !yieldAll(yield, p.Entries, err) || len(p.Entries) == 0 && wait == 0 {
 				return
 			}

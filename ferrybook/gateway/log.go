@@ -124,6 +124,9 @@ func beginListing(c *call, out *reply) listing {
 func (l *listing) end() {
 	l.out.close(']')
 	l.out.number("next", int64(l.next))
+	if l.route.ID != 0 {
+		l.out.text("route_id", l.route.ID.String())
+	}
 	l.out.end()
 }
 
