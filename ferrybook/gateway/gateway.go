@@ -18,6 +18,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
@@ -82,6 +83,7 @@ type route struct {
 	calls, pages, waits share
 	nodes               []destination
 	leader              func() group.Node
+	owing               atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
 }
 
 // A destination is the worker of one of a route's nodes, and the route's share of it.
@@ -218,6 +220,14 @@ func (r *route) destination() *destination { return &r.nodes[r.leader()-1] }
 
 // enter counts a write or read as in flight, if there is room. It must then be ended by tell.
 func (g *Gateway) enter(c *call) error {
+	// A route that has gone silent may use only half of the room, but for one call that
+	// finds out when it is back. Hundreds of them would otherwise leave none for the rest.
+	switch since := c.to.owing.Load(); {
+	case since == nil:
+		c.to.owing.Store(new(c.start))
+	case c.start.Sub(*since) > silence && c.to.calls.inside.Load() > 0 && g.calls.inside.Load() > g.calls.limit/2:
+		return errOverloaded
+	}
 	if !g.calls.enter(&c.to.calls) {
 		return errOverloaded
 	}
@@ -234,6 +244,7 @@ func (g *Gateway) leave(c *call) {
 }
 
 func (g *Gateway) observe(c *call, answered time.Time) {
+	c.to.owing.Store(nil)
 	g.cluster.observe(&c.to.calls, c.start, answered)
 	c.via.worker.observe(&c.via.calls, c.start, answered)
 }
