@@ -37,6 +37,15 @@ type waiter struct {
 	done  func(state.Outcome, error)
 }
 
+// expire leaves w in its feed's list. Taking a crowd out one by one would hold up the loop for seconds.
+func (w *waiter) expire() {
+	done, empty := w.done, w.empty
+	*w = waiter{}
+	done(empty, nil)
+}
+
+func (w *waiter) expired() bool { return w.done == nil }
+
 // follow has a call wait for decisions from r.From on, for r.Wait.
 func (c *Courier) follow(d *destination, r mail.Request, done func(state.Outcome, error)) {
 	f := d.feeds[r.From]
@@ -46,17 +55,13 @@ func (c *Courier) follow(d *destination, r mail.Request, done func(state.Outcome
 		c.loop.Defer(func() { c.sendFeed(f) })
 	}
 	w := &waiter{verb: r.Verb, limit: r.Limit, until: c.loop.Now() + r.Wait, empty: state.Outcome{Status: state.Behind}, done: done}
-	w.timer = c.loop.After(min(max(r.Wait, 0), Deadline), func() { f.expire(w) })
+	w.timer = c.loop.After(min(max(r.Wait, 0), Deadline), w.expire)
 	f.waiters = append(f.waiters, w)
-}
-
-func (f *feed) expire(w *waiter) {
-	f.waiters = slices.DeleteFunc(f.waiters, func(other *waiter) bool { return other == w })
-	w.done(w.empty, nil)
 }
 
 // sendFeed sends the feed's next request, or ends the feed if nobody waits.
 func (c *Courier) sendFeed(f *feed) {
+	f.waiters = slices.DeleteFunc(f.waiters, (*waiter).expired)
 	if len(f.waiters) == 0 {
 		delete(f.to.feeds, f.from)
 		return
@@ -84,6 +89,7 @@ func (f *feed) receive(o state.Outcome, err error, now time.Duration) {
 	f.waiters = nil
 	for _, w := range waiters {
 		switch {
+		case w.expired():
 		case w.verb == mail.Follow && !w.asked:
 			f.waiters = append(f.waiters, w)
 		case empty:
