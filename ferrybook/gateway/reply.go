@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"sync"
@@ -171,17 +172,21 @@ func (r *reply) sailings(a *ledger.Answer) {
 
 // entry appends one write to the log's list.
 func (r *reply) entry(d *state.Decision) error {
-	c, err := ledger.DecodeCommand(d.Body)
-	if err != nil {
-		return err
-	}
+	c, unreadable := ledger.DecodeCommand(d.Body)
 	a, err := ledger.DecodeAnswer(c, d.Index, d.At, d.Answer)
 	if err != nil {
 		return err
 	}
+	op := c.Op.String()
+	if unreadable != nil || !c.Op.Writes() {
+		if a.Code != ledger.Invalid {
+			return errors.Join(unreadable, errUnexpectedStatus)
+		}
+		op = "invalid" // a library client can write any bytes
+	}
 	r.raw("", "{")
 	r.place(d.Index, d.At)
-	r.text("op", c.Op.String())
+	r.text("op", op)
 	r.text("sailing", d.Scope)
 	r.text("key", d.ID)
 	r.arguments(&c)
