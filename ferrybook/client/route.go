@@ -64,9 +64,21 @@ type Entry struct {
 }
 
 // Log yields the route's decided writes, refusals too, in order from an index to
-// the log's end. An error is the last thing yielded.
+// where the log ended when it began. An error is the last thing yielded.
 func (r Route) Log(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
-	return r.entries(ctx, from, 0)
+	return func(yield func(Entry, error) bool) {
+		// A busy route never gives an empty page, and any read says how far its log has come.
+		end, err := read[Place](ctx, r.client, r.path+"/sailings?limit=1")
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		for e, err := range r.entries(ctx, from, 0) {
+			if e.Index > end.Index || !yield(e, err) {
+				return
+			}
+		}
+	}
 }
 
 // Follow is Log, but waits at the log's end for more, until ctx is done or the
