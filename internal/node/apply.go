@@ -11,8 +11,12 @@ import (
 const (
 	// After a miss the commands behind it are run dry, so that their fetches
 	// overlap: a new leader has a whole tail to apply, and nothing in its cache.
-	lookAhead      = 2048
+	lookAhead      = 256
 	lookAheadEvery = 5 * time.Millisecond
+
+	// replayStride is about how many commands are replayed before the worker reads its mail
+	// again. A leader that ran its whole log in one turn would be taken for dead meanwhile.
+	replayStride = 64
 )
 
 // An applier keeps a state in step with the log.
@@ -119,7 +123,11 @@ func (a *applier) replay() {
 	if a.leader != nil {
 		end = a.leader.termStart
 	}
-	for !a.broken && a.state.LogIndex() < end {
+	for first := a.state.Index(); !a.broken && a.state.LogIndex() < end; {
+		if a.state.Index()-first >= replayStride {
+			a.job.Loop.After(time.Microsecond, a.wake)
+			return
+		}
 		if a.state.Full() {
 			if a.leader != nil {
 				a.state.Flush()
