@@ -28,6 +28,10 @@ const (
 	crowdedPacePerCommand = 200 * time.Microsecond
 	crowdedMostPace       = 6 * time.Millisecond
 
+	// stride is how many writes, and how many other calls, a leader runs before it reads its
+	// mail again. If it ran a whole crowd's in one turn, it would be taken for dead meanwhile.
+	stride = 64
+
 	// Beyond these a leader refuses work at once instead of queueing it.
 	maxRequests = 8192
 	maxBacklog  = 1 << 20 // bytes of commands that are not yet answered
@@ -56,6 +60,9 @@ type leader struct {
 	handover  *handover // while it looks for a transferee, or waits for one to win
 
 	work int // since the last tick; see weigh
+
+	turn time.Duration // the last in which mayRun was asked
+	runs int           // of reads and dry runs, in that turn
 
 	commit uint64
 	moved  time.Duration // when commit last rose, or entries began to wait
@@ -141,6 +148,14 @@ func (m *member) stepDown() {
 
 func (l *leader) now() time.Duration { return l.node.now() }
 
+// mayRun reports whether this turn has room for one more read or dry run.
+func (l *leader) mayRun() bool {
+	if l.turn != l.now() {
+		l.turn, l.runs = l.now(), 0
+	}
+	return l.runs < stride
+}
+
 func (l *leader) serve(request *mail.Request) {
 	l.work++
 	write := request.Verb == mail.Write
@@ -196,7 +211,8 @@ func (l *leader) full(request *mail.Request) bool {
 // admit queues a write for the next entry. While the leader is still replaying, it
 // starts the write's fetches, which then overlap those of the replay.
 func (l *leader) admit(request *mail.Request) {
-	if s := l.applier.state; s.LogIndex() < l.termStart {
+	if s := l.applier.state; s.LogIndex() < l.termStart && l.mayRun() {
+		l.runs++
 		s.Prefetch(request.Command)
 	}
 	l.next = append(l.next, request)
@@ -273,7 +289,7 @@ func (l *leader) propose() {
 	l.tickDue, l.last = false, l.now()
 	l.pace = l.paceAfter(len(e.writes))
 	if len(l.next) > 0 {
-		l.pacer.Reset(0)
+		l.pacer.Reset(time.Microsecond)
 	}
 	if !l.resend.Active() {
 		l.moved = l.now()
@@ -295,7 +311,7 @@ func (l *leader) execute(draft *rsm.Draft) *execution {
 	e := &execution{writes: make([]heldWrite, 0, len(l.next)), outcomes: make([]state.Outcome, 0, len(l.next))}
 	e.before = l.applier.state.Index()
 	taken, size := 0, 0
-	for taken < len(l.next) && size < replica.MaxAppend && !draft.Full() {
+	for taken < len(l.next) && len(e.writes) < stride && size < replica.MaxAppend && !draft.Full() {
 		request := l.next[taken]
 		taken++
 		o, ok := draft.Add(request.Command)
