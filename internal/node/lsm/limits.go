@@ -10,6 +10,8 @@ const (
 	// A new leader applies the log after the snapshot again, and must fetch every
 	// block that it read. A log that has read so many is flushed without a pause.
 	replayBlocks = 64
+	// replayBytes is how much it may have read, however short it is.
+	replayBytes = 32 << 20
 
 	// tableKeys is the keys at which a table ends, so that its filter takes under a
 	// millisecond to build, and no more to fetch than two blocks.

@@ -56,11 +56,12 @@ type changes struct {
 	memtable
 	retired  []string
 	history  []note
-	blocks   []pieceID // that it has read, up to replayBlocks
-	progress Progress  // at the end of the last whole entry
-	logged   int       // bytes of log
-	salvaged uint64    // the history up to here is not needed by these rows or older ones
-	midway   bool      // part of the next entry is here too
+	blocks   map[pieceID]bool // that it has read
+	read     int              // about how many bytes those take
+	progress Progress         // at the end of the last whole entry
+	logged   int              // bytes of log
+	salvaged uint64           // the history up to here is not needed by these rows or older ones
+	midway   bool             // part of the next entry is here too
 }
 
 // A fetch is a read under way, and the holds that want its pieces.

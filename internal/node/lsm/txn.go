@@ -19,7 +19,7 @@ type Txn struct {
 	missed  bool
 	writes  memtable
 	retired []string
-	blocks  []pieceID // that it has read
+	blocks  []span // that it has read, one each
 
 	// These decide whether it may fetch. See objection.
 	priority record.Priority
@@ -80,7 +80,7 @@ func (x *Txn) Prefetch(read func()) {
 func (x *Txn) piece(tb *table, n, count int) piece {
 	t, id := x.tree, pieceID{tb.id, n}
 	if n > 0 {
-		x.blocks = append(x.blocks, id)
+		x.blocks = append(x.blocks, tb.span(n, n+1))
 	}
 	if p := t.lookUp(tb, n, x.hold); p != nil {
 		return p
@@ -271,9 +271,13 @@ func (x *Txn) Commit() {
 	}
 	x.apply()
 	active := x.tree.active
-	for _, id := range x.blocks {
-		if len(active.blocks) < replayBlocks && !slices.Contains(active.blocks, id) {
-			active.blocks = append(active.blocks, id)
+	if active.blocks == nil {
+		active.blocks = map[pieceID]bool{}
+	}
+	for _, sp := range x.blocks {
+		if id := (pieceID{sp.table, sp.from}); !active.blocks[id] {
+			active.blocks[id] = true
+			active.read += sp.size()
 		}
 	}
 	active.retired = append(active.retired, x.retired...)

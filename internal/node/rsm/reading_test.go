@@ -1,0 +1,69 @@
+package rsm_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// documents is a machine with values of 256 KB. "new k" makes one, and "see k l" reads some.
+type documents struct{}
+
+func (documents) Query(state.Tx, []byte) []byte { return nil }
+
+func (documents) Apply(tx state.Tx, command []byte) (answer []byte) {
+	words := strings.Fields(string(command))
+	for _, key := range words[1:] {
+		if words[0] == "see" {
+			value, _ := tx.Get(key)
+			answer = fmt.Append(answer, len(value))
+			continue
+		}
+		value, x := make([]byte, 256<<10), tx.Index()
+		for i := range value { // it must not compress
+			x = x*6364136223846793005 + 1442695040888963407
+			value[i] = byte(x >> 56)
+		}
+		tx.Put(key, value)
+	}
+	return answer
+}
+
+// Commands that read much and write little make no snapshot due. A new leader has to fetch
+// all that they read, and answers nothing meanwhile.
+func TestAReplayDoesNotFetchMoreThanARecoveryHasTimeFor(t *testing.T) {
+	const count = 400
+	w := newWorld(t, 1, 1, func(w *world) { w.machine = documents{} })
+	n := w.nodes[0]
+	n.lead()
+	for i := range count {
+		n.do("s", fmt.Sprint("new", i), fmt.Sprint("new ", i))
+		n.await("room", func() bool { return !n.state.Full() })
+	}
+	n.settle()
+
+	first := n.state.LogIndex()
+	var log []state.Batch
+	for i := range 600 {
+		body := fmt.Sprint("see ", w.rand.IntN(count), w.rand.IntN(count), w.rand.IntN(count), w.rand.IntN(count))
+		entry, _ := n.propose(state.Batch{Stamp: n.loop.Wall(), Commands: []state.Command{{Scope: "s", ID: fmt.Sprint(i), Body: []byte(body)}}})
+		log = append(log, entry)
+	}
+
+	n.restart()
+	n.lead()
+	before := n.meter.BytesRead
+	tail := log[n.state.LogIndex()-first:]
+	for _, entry := range tail {
+		if _, err := n.replay(entry); err != nil {
+			t.Fatal(err)
+		}
+	}
+	fetched := float64(n.meter.BytesRead - before)
+	if seconds := fetched / record.DefaultBandwidth; seconds > 2 {
+		t.Errorf("the replay of %d commands fetches %.0f MB, which takes a worker %.1f s", len(tail), fetched/1e6, seconds)
+	}
+}
