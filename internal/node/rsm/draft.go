@@ -47,6 +47,9 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	}
 	s.forget(c)
 	switch {
+	case refusal != nil && !s.tx.isNew:
+		// The write may have been saved before, so it must not be said to have failed.
+		return state.Outcome{Status: state.Overloaded}, true
 	case refusal != nil:
 		return refused(refusal), true
 	case o.Status == state.Failed:

@@ -148,7 +148,7 @@ func (s *State) decide(txn *lsm.Txn, c state.Command, before lsm.Progress) (o st
 	if earlier, found := tx.recall(c); found {
 		return earlier, false
 	}
-	tx.id = c.ID
+	tx.id, tx.isNew = c.ID, !txn.Missed()
 	return tx.run(s.cfg.Release.Apply, c.Body), true
 }
 
