@@ -46,6 +46,12 @@ var session = map[string]string{
 	"statement_timeout": "10s",
 	// Only a warning tells that a commit did not wait for the standby.
 	"client_min_messages": "warning",
+	// A shard gives up a silent connection, or loses power, without the server's hearing of it. By
+	// default the server would keep that session, and its locks, for over two hours.
+	"tcp_keepalives_idle":     "2",
+	"tcp_keepalives_interval": "1",
+	"tcp_keepalives_count":    "3",
+	"tcp_user_timeout":        "10s",
 }
 
 // A Store is a [store.MultiStore].
