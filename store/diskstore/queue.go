@@ -2,6 +2,7 @@ package diskstore
 
 import (
 	"sync"
+	"time"
 
 	"github.com/ferrybook/mayfly/store"
 )
@@ -12,6 +13,7 @@ type change struct {
 	claim   store.Claim
 	batch   store.Batch
 	staged  []location // where the batch's values are, if they are not to go in the log
+	queued  time.Time  // of a bulky write
 	verdict error
 	done    func(error)
 }
