@@ -152,43 +152,61 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		return err
 	}
 	defer shards.Close()
+	var groups []group.Group
 	if len(sources) > 0 {
-		m.Lost, err = m.findLosses(ctx, shards)
+		groups, m.Lost, err = m.findLosses(ctx, shards)
 		if err != nil {
 			return err
 		}
 	}
-	if len(m.Lost) > 0 && !o.Partial {
-		return fmt.Errorf("%w. Bring the shards back with their disks, or give --partial for a backup of what is left", m.Incomplete())
+	if err := m.refuseLosses(o); err != nil {
+		return err
 	}
 	if err := each(func(s *source) error { return s.confirm(ctx, shards) }); err != nil {
 		return err
 	}
-	return each(func(s *source) error {
-		summary, err := s.save(ctx, dumpPath(into, s.shard), limit)
+	dumps := make([]records, len(m.Shards))
+	err = each(func(s *source) error {
+		dumps[s.shard] = records{}
+		summary, err := s.save(ctx, dumpPath(into, s.shard), limit, dumps[s.shard])
 		m.Shards[s.shard].Dump = &summary
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	for _, g := range groups {
+		if m.stopped(g, dumps) && !slices.Contains(m.Lost, g.Name) {
+			m.Lost = append(m.Lost, g.Name)
+		}
+	}
+	return m.refuseLosses(o)
 }
 
-// findLosses returns the groups of which a majority of the records are lost, or on shards that
-// are left out. It is called once the dumps have begun. Such a loss lasts until a shard restarts,
-// which confirm would notice, so a group that has none now has none in the dumps.
+func (m *Manifest) refuseLosses(o Options) error {
+	if len(m.Lost) == 0 || o.Partial {
+		return nil
+	}
+	return fmt.Errorf("%w. Bring the shards back with their disks, or give --partial for a backup of what is left", m.Incomplete())
+}
+
+// findLosses returns all the groups, and the names of those of which a majority of the records are
+// lost, or on shards that are left out. That spares a long copy. The dumps have the last word.
 //
 // It fails if a route has a record beyond the shards that are being copied. A machine's
 // cluster file may be behind those of the others.
-func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client) (lost []string, _ error) {
+func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client) (groups []group.Group, lost []string, _ error) {
 	entries, err := catalog.NewCopies(shards).Load(ctx, 0)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	groups := catalog.Groups(entries, catalog.Live)
+	groups = append([]group.Group{group.Catalog}, catalog.Groups(entries, catalog.Live)...)
 	for _, g := range groups {
 		if last := slices.Max(g.Shards); last >= shards.Count() {
-			return nil, fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
+			return nil, nil, fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
 		}
 	}
-	inventories, err := provision.Inspect(ctx, shards, append([]group.Group{group.Catalog}, groups...)...)
+	inventories, err := provision.Inspect(ctx, shards, groups...)
 	for _, inv := range inventories {
 		for i, shard := range inv.Group.Shards {
 			if m.Shards[shard].Down { // even if it is back by now
@@ -199,10 +217,10 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client) (lost 
 		case inv.Stopped():
 			lost = append(lost, inv.Group.Name)
 		case inv.Count(provision.Intact) < inv.Group.Quorum():
-			return nil, fmt.Errorf("too few of the records of %s could be read: try again", inv.Group.Name)
+			return nil, nil, fmt.Errorf("too few of the records of %s could be read: try again", inv.Group.Name)
 		}
 	}
-	return lost, err
+	return groups, lost, err
 }
 
 // checkOutside returns an error if a backup would be inside the data folder, whose parts
@@ -255,7 +273,7 @@ func (s *source) confirm(ctx context.Context, shards store.Shards) error {
 }
 
 // save checks the dump as it arrives, and stores it at path.
-func (s *source) save(ctx context.Context, path string, limit *rate.Limiter) (dump.Summary, error) {
+func (s *source) save(ctx context.Context, path string, limit *rate.Limiter, seen records) (dump.Summary, error) {
 	defer s.body.Close()
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -266,7 +284,7 @@ func (s *source) save(ctx context.Context, path string, limit *rate.Limiter) (du
 	if err != nil {
 		return dump.Summary{}, err
 	}
-	summary, err := dump.Check(io.TeeReader(pacedReader{ctx, s, limit}, packed))
+	summary, err := dump.Scan(io.TeeReader(pacedReader{ctx, s, limit}, packed), seen.note)
 	return summary, errors.Join(err, packed.Close(), file.Sync())
 }
 

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -19,6 +20,16 @@ func IsIntact(ctx context.Context, st store.Store, partition string) (bool, erro
 		return false, err
 	}
 	return showsIntact(partition, page)
+}
+
+// JudgeItem reports whether an item is a value of a record's log, and whether the record is
+// intact if that is its newest.
+func JudgeItem(partition string, it store.Item) (ofLog, intact bool) {
+	if !bytes.HasPrefix(it.Key, wal.Newest(partition).From) {
+		return false, false
+	}
+	intact, _ = showsIntact(partition, store.Page{Items: []store.Item{it}})
+	return true, intact
 }
 
 func showsIntact(partition string, newest store.Page) (bool, error) {

@@ -117,6 +117,14 @@ func Check(r io.Reader) (Summary, error) {
 	return read(r, func(string, store.Fence) error { return nil }, func(store.Item) error { return nil })
 }
 
+// Scan is Check, and shows each item to see.
+func Scan(r io.Reader, see func(partition string, it store.Item)) (Summary, error) {
+	var partition string
+	return read(r,
+		func(name string, _ store.Fence) error { partition = name; return nil },
+		func(it store.Item) error { see(partition, it); return nil })
+}
+
 // read passes on a dump's entries as they come. They are known to be right only
 // once it has returned nil.
 func read(r io.Reader, partition func(string, store.Fence) error, item func(store.Item) error) (s Summary, err error) {

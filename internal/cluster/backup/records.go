@@ -1,0 +1,42 @@
+package backup
+
+import (
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A record is what a dump has shown of one partition. The running cluster cannot say that: a
+// record may have refilled since the dump's moment, and a read of its head shows no lost value.
+type record struct {
+	intactHead bool // its newest value reads back, and does not say that the record is lost
+	lostLog    bool // the disk had lost a value of its log
+	lostTable  bool
+}
+
+// records are those of one dump, by partition.
+type records map[string]record
+
+// note takes in an item. A log's values come last, and in order.
+func (all records) note(partition string, it store.Item) {
+	r, lost := all[partition], string(it.Value) == store.LostValue
+	if ofLog, intact := provision.JudgeItem(partition, it); ofLog {
+		r.intactHead, r.lostLog = intact, r.lostLog || lost
+	} else {
+		r.lostTable = r.lostTable || lost
+	}
+	all[partition] = r
+}
+
+// stopped reports whether a group would wait for its disks after a restore. A lost table
+// counts only if there is no peer to fetch it from.
+func (m *Manifest) stopped(g group.Group, dumps []records) bool {
+	lost := 0
+	for _, n := range g.Nodes() {
+		s, r := m.Shards[g.Shard(n)], dumps[g.Shard(n)][g.Partition(n)]
+		if s.Down || s.Dump != nil && (!r.intactHead || r.lostLog || r.lostTable && g.Size() == 1) {
+			lost++
+		}
+	}
+	return lost >= g.Quorum()
+}
