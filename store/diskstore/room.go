@@ -4,6 +4,8 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+
+	"github.com/ferrybook/mayfly/store"
 )
 
 // It takes room to make room: a delete is a frame, and garbage goes only after a checkpoint or a
@@ -59,6 +61,13 @@ func (s *Store) isFull() bool {
 func (s *Store) fitsFrame() bool      { return s.look() >= s.sizes.reserve/16 }
 func (s *Store) fitsCheckpoint() bool { return s.look() >= s.needed()-s.sizes.reserve*3/4 }
 func (s *Store) fitsMove() bool       { return s.look() >= s.needed()-s.sizes.reserve/2 }
+
+// fitsTerm reports whether a full disk takes a batch all the same, because it is too small to be more
+// than a term. After a cluster's restart no node rejoins until every record has stored a new one.
+func (s *Store) fitsTerm(b store.Batch) bool {
+	const maxTerm = 192
+	return len(b.Puts) == 1 && len(b.Puts[0].Value) <= maxTerm && s.fitsMove()
+}
 
 // victimsOnAFullDisk returns those of the candidates that give room back, as far as their survivors
 // fit: a drain that is left unfinished has only taken some. The caller holds mu.
