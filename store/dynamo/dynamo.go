@@ -35,7 +35,9 @@ import (
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go/middleware"
 
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/internal/limiter"
@@ -91,6 +93,9 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 		// A hidden second try could be refused because the first had succeeded,
 		// and the caller be told that nothing happened.
 		o.Retryer = aws.NopRetryer{}
+		o.APIOptions = append(o.APIOptions, func(stack *middleware.Stack) error {
+			return stack.Initialize.Add(middleware.InitializeMiddlewareFunc("WhileTheTableLasts", s.whileTheTableLasts), middleware.Before)
+		})
 	})}
 	s.bucket = bucket{&at.bucket, s3.NewFromConfig(cfg, func(o *s3.Options) {
 		o.UsePathStyle = cfg.BaseEndpoint != nil
@@ -103,6 +108,25 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 	}
 	return s, nil
 }
+
+// whileTheTableLasts stops the store when its table is gone. The next table of that name is another,
+// such as a restored one, and must not be used under this boot.
+func (s *Store) whileTheTableLasts(ctx context.Context, in middleware.InitializeInput, next middleware.InitializeHandler) (middleware.InitializeOutput, middleware.Metadata, error) {
+	if s.life.Err() != nil {
+		return middleware.InitializeOutput{}, middleware.Metadata{}, errClosed
+	}
+	out, metadata, err := next.HandleInitialize(ctx, in)
+	if _, gone := errors.AsType[*types.ResourceNotFoundException](err); gone {
+		s.end()
+	}
+	return out, metadata, err
+}
+
+// Stopped is closed when the store is closed, or its table has been deleted.
+func (s *Store) Stopped() <-chan struct{} { return s.life.Done() }
+
+// Err tells a shard to open the store again.
+func (s *Store) Err() error { return store.ErrRestarted }
 
 type location struct{ table, bucket, region, endpoint string }
 
