@@ -99,6 +99,8 @@ func (c *conn) run() {
 		if len(out) == 0 {
 			continue
 		}
+		// What has not left by then has timed out, and would only make later calls late too.
+		socket.SetWriteDeadline(time.Now().Add(store.Timeout))
 		if _, err := socket.Write(out); err != nil {
 			c.fail(err)
 		}
