@@ -223,10 +223,14 @@ func (c *Copies) Save(ctx context.Context, entries []Entry) error {
 // save gives a shard the items that it lacks, and then removes its others. It leaves those
 // with a revision above highest, which come from a list that is newer than this one.
 func (c *Copies) save(ctx context.Context, shard int, items []store.Item, highest Revision) error {
-	found := c.read(ctx, shard, store.Query{To: sinceKey(highest + 1), KeysOnly: true})
+	found := c.read(ctx, shard, store.Query{To: sinceKey(highest + 1), Prefix: len(store.LostValue) + 1})
 	if found.err != nil {
 		return found.err
 	}
+	// An item that the disk has lost is put again if it is wanted. If not, it is deleted like any other.
+	found.items = slices.DeleteFunc(found.items, func(it store.Item) bool {
+		return string(it.Value) == store.LostValue && len(without([]store.Item{it}, items)) == 0
+	})
 	batches := difference(found.items, items)
 	if len(batches) == 0 {
 		return nil
