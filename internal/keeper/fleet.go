@@ -187,12 +187,18 @@ func (k *Keeper) ask(s *launcherState, o invocation.Orders, done func(error)) {
 // distrust closes a launcher until it answers again. Its workers have probably
 // gone with it, and it cannot say so: they get one roll call.
 func (k *Keeper) distrust(s *launcherState, err error) {
-	if s.failing {
+	known := s.failing
+	if !known {
+		s.failing = true
+		k.fleet.failing++
+	}
+	if 2*k.fleet.failing > len(k.fleet.byName) {
+		k.shareWork()
+	}
+	if known {
 		return
 	}
 	k.opt.Logger.Warn("launcher does not answer", "launcher", s.Name, "err", err)
-	s.failing = true
-	k.fleet.failing++
 	k.reconsider(s)
 	k.listWorkers(s)
 	for _, w := range slices.Clone(s.workers) {

@@ -4,6 +4,7 @@ import (
 	"hash/fnv"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -34,6 +35,7 @@ type membership struct {
 	active    bool          // it has been running, and hearing itself
 	since     time.Duration // when it last became active
 	lastFound time.Duration // when a roll call last turned up a worker
+	quietTill time.Duration // see shareWork
 }
 
 // A crewBucket is one share of the crews. Its loop is nil unless this keeper has it.
@@ -48,6 +50,7 @@ func (k *Keeper) startMembership() {
 	k.membership.keepers = map[string]time.Duration{}
 	k.membership.ticked = k.loop.Now()
 	k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: aliveMailbox})
+	k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: k.ownMailbox()})
 	k.tick()
 }
 
@@ -73,7 +76,25 @@ func (k *Keeper) tick() {
 // announce moves on a lane each time, so that no one server carries them all.
 func (k *Keeper) announce() {
 	k.membership.lane = (k.membership.lane + 1) % group.Buckets
-	k.out.Send(mailbox.Address{Lane: k.membership.lane, Name: aliveMailbox}, &mail.Alive{Keeper: k.opt.Name})
+	to := mailbox.Address{Lane: k.membership.lane, Name: aliveMailbox}
+	if k.loop.Now() < k.membership.quietTill {
+		to.Name = k.ownMailbox()
+	}
+	k.out.Send(to, &mail.Alive{Keeper: k.opt.Name})
+}
+
+func (k *Keeper) ownMailbox() string {
+	return aliveMailbox + "-" + strconv.FormatUint(k.rollOrigin, 36)
+}
+
+// shareWork is for a keeper that cannot reach what its crews need. The fault may lie with its
+// own host, so for a while it announces itself to itself alone. The others then take its buckets
+// as if it had died. It keeps them too, in case they can do no better.
+func (k *Keeper) shareWork() {
+	if k.loop.Now() >= k.membership.quietTill {
+		k.opt.Logger.Warn("keeper lets the others staff its crews too: launchers or shards that they need are out of its reach")
+	}
+	k.membership.quietTill = k.loop.Now() + health.Absence
 }
 
 // active reports whether the keeper is fit to judge. One that has been paused,
