@@ -98,17 +98,27 @@ func deleted[T comparable](list []T, item T) []T {
 // ranked of a shortlist.
 func (k *Keeper) choose(s *slot) (best *launcherState) {
 	var bestRank rank
-	open, peers := k.fleet.open, s.peerLaunchers()
+	open, peers, home := k.fleet.open, s.peerLaunchers(), k.homeZone(s)
 	for i := range min(len(open), shortlist) {
 		if len(open) > shortlist {
 			i = k.loop.Rand().IntN(len(open))
 		}
-		r := k.rank(open[i], peers)
+		r := k.rank(open[i], peers, home)
 		if best == nil || slices.Compare(r[:], bestRank[:]) < 0 {
 			best, bestRank = open[i], r
 		}
 	}
 	return best
+}
+
+// homeZone returns the zone of the shard that holds a slot's records, or "" if that is not known.
+func (k *Keeper) homeZone(s *slot) string {
+	for _, g := range s.crew.groups {
+		if g.Has(s.Node) && g.Shard(s.Node) < len(k.opt.ShardZones) {
+			return k.opt.ShardZones[g.Shard(s.Node)]
+		}
+	}
+	return ""
 }
 
 // peerLaunchers returns where each of the crew's other slots runs, or is about to.
@@ -139,13 +149,17 @@ func (s *slot) nextLauncher() *launcherState {
 }
 
 // A rank is what counts against a launcher, the weightiest first.
-type rank [5]int
+type rank [6]int
 
 // rank weighs a launcher for a slot, given where its peers are. A host that has lately failed
-// is worse than any crowding, and a mere doubt is better. A crew is spread evenly over the
-// zones, so that the loss of one in three leaves each of its groups a majority.
-func (k *Keeper) rank(at *launcherState, peers []*launcherState) rank {
-	var sameZone, sameHost, doubtful int
+// is worse than any crowding, and a mere doubt is better. A worker runs in the zone of its
+// shard, so that a lost zone takes the workers and the records of the same nodes, which are a
+// minority. Failing that, a crew is spread evenly over the zones.
+func (k *Keeper) rank(at *launcherState, peers []*launcherState, home string) rank {
+	var abroad, sameZone, sameHost, doubtful int
+	if at.Zone != home {
+		abroad = 1
+	}
 	for _, peer := range peers {
 		if peer.Zone == at.Zone {
 			sameZone++
@@ -158,7 +172,7 @@ func (k *Keeper) rank(at *launcherState, peers []*launcherState) rank {
 	if trouble > linkInDoubt/2 {
 		doubtful = 1
 	}
-	return rank{int(math.Round(trouble)), sameZone, sameHost, doubtful, at.load()}
+	return rank{int(math.Round(trouble)), abroad, sameZone, sameHost, doubtful, at.load()}
 }
 
 // ask passes a launch to a launcher, and learns from its answer.

@@ -57,6 +57,8 @@ type Options struct {
 	Retention time.Duration // for the workers' orders
 	Bandwidth float64       // likewise
 	Riders    bool          // likewise
+	// ShardZones is the zone of each shard, if the cluster has zones.
+	ShardZones []string
 
 	Loop     *loop.Loop
 	Shards   store.Shards // answers on Loop

@@ -37,6 +37,7 @@ type Config struct {
 	Mail  natsbox.Config `json:"mail"`
 	Table store.Boot     `json:"table,omitempty"` // see invocation.Payload
 
+	ShardZones       []string          `json:"shard_zones,omitempty"` // see keeper.Options
 	Launchers        []keeper.Launcher `json:"launchers"`
 	LauncherSecurity auth.Security     `json:"launcher_security"`
 
@@ -80,7 +81,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt()}
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
-			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders,
+			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, ShardZones: cfg.ShardZones,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload},
 			Logger:   slog.With("keeper", cfg.Name),
