@@ -217,26 +217,18 @@ func (k *Keeper) markFailed(w *worker, state workerState, how string, count *uin
 // release tells a successor that is waiting for a handover, if its predecessor
 // is no longer there to make one.
 func (k *Keeper) release(s *slot) {
-	for _, w := range s.workers {
-		if w.runs >= w.has {
-			continue
-		}
-		alone := w.launchedFor.relieves() && s.staff == 1 && k.loop.Now() < s.busyUntil
-		// Successors that came late, or from another keeper, may be waiting for each other.
-		if alone || w.Age > health.Doubt && s.crew.down() && !s.handingOver() {
-			k.out.Send(s.Address(), &mail.Gone{Node: s.Node})
-			return
+	alone := func(w *worker) bool { return w.runs < w.has && w.launchedFor.relieves() && s.staff == 1 }
+	if k.loop.Now() < s.busyUntil && slices.ContainsFunc(s.workers, alone) {
+		k.out.Send(s.Address(), &mail.Gone{Node: s.Node})
+		return
+	}
+	// Successors that came twice, late, or from another keeper may be waiting for each other.
+	// A group that is down does not wait for the handover of a node that nobody runs.
+	for _, g := range s.crew.groups {
+		if n := s.node(g.ID); n != nil && n.report != nil && n.report.Incarnation == 0 && n.worker.Age > health.Doubt && g.down() {
+			k.out.Send(s.Address(), &mail.HandoverDone{Group: g.ID})
 		}
 	}
-}
-
-// handingOver reports whether one of the slot's workers runs a node that another waits for.
-func (s *slot) handingOver() bool {
-	awaited := func(r mail.NodeReport) bool {
-		n := s.node(r.Group)
-		return r.Incarnation == 0 && n != nil && n.report != nil && n.report.Incarnation != 0
-	}
-	return slices.ContainsFunc(s.workers, func(w *worker) bool { return w.runs < w.has && slices.ContainsFunc(w.Nodes, awaited) })
 }
 
 func (k *Keeper) markGone(w *worker, state workerState) {

@@ -52,7 +52,7 @@ type world struct {
 	// What happened.
 	launches []launchRecord
 	gone     map[group.Slot]int // by receiver
-	released int                // Gones to the slot itself
+	released int                // Gones and HandoverDones to the slot itself
 	timeouts int
 	censuses int
 	busy     time.Duration // real time spent in keepers
@@ -226,6 +226,8 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 		switch m := m.(type) {
 		case *mail.Alive:
 			w.tell(to, m)
+		case *mail.HandoverDone:
+			w.released++
 		case *mail.Gone:
 			if m.Node == s.Node {
 				w.released++
