@@ -102,6 +102,22 @@ func (e *election) tick() {
 	if e.m.now()-e.heard > health.Silence {
 		e.probeLeader()
 	}
+	if e.leaderless() && e.tries > 1 {
+		e.readTerms()
+	}
+}
+
+// readTerms takes up the terms of suspect records. A peer that rejoins may be waiting
+// for this node to store it, and its mail may not arrive.
+func (e *election) readTerms() {
+	m := e.m
+	for _, n := range m.cfg.Group.Nodes() {
+		wal.PeekHardState(m.job, n, func(v wal.View, err error) {
+			if err == nil && !v.Trusted() {
+				m.replica.AdvanceTerm(v.Term)
+			}
+		})
+	}
 }
 
 func (e *election) probeLeader() {

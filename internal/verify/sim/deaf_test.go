@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/delay"
+)
+
+// Every shard restarts and is up. One worker hears its keeper and none of its peers. A rejoin
+// then needs that worker to store a term, and asks for it only by mail.
+func TestADeafWorkerHoldsUpNoRejoin(t *testing.T) {
+	for seed := range uint64(200) {
+		w := newWorld(newDice(seed), plan{
+			sizes: []int{3 + 2*int(seed%2)}, nodesPerWorker: 1, keepers: 1, scale: 1, retention: time.Hour, lifetime: 10 * time.Minute,
+			coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+		}, options())
+		w.startKeeper(0, w.newHost("keeper1"))
+		s := &service{w, t, w.routes[0]}
+		s.r.opened++
+		s.call(open, 2*recovery)
+		w.runFor(2*time.Second+w.upto(time.Second), nil)
+
+		deaf := s.machineOf(pick(w.dice, s.r.members...))
+		for _, l := range w.launchers {
+			if l.host != deaf {
+				w.mailCuts = append(w.mailCuts, &cut{l.host.place, deaf.place})
+			}
+		}
+		for _, sh := range w.shards {
+			w.reboot(sh)
+		}
+		if wait := s.call(hold, time.Minute); wait > recovery {
+			t.Errorf("seed %d, %d nodes: a write waited %v", seed, s.r.Size(), wait.Round(ms))
+		}
+		if f := w.finish().Failure; f != nil && f.Check != Liveness {
+			t.Fatalf("seed %d: %s", seed, verdict(f))
+		}
+	}
+}
