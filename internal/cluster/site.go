@@ -120,7 +120,7 @@ func (p *ports) reserve(purpose, addr string) (string, error) {
 	r, ok := p.reserved[purpose]
 	if !ok {
 		var err error
-		if r, err = port.Reserve(addr); err != nil {
+		if r, err = port.Own(addr); err != nil {
 			return "", err
 		}
 		p.reserved[purpose] = r

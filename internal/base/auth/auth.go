@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -108,7 +109,19 @@ func Loopback(host string) bool {
 // protocols are offered in the TLS handshake. Checking the token is left to the
 // protocol above.
 func (s Security) Listen(addr string, protocols ...string) (net.Listener, error) {
-	return s.listen(net.ListenConfig{}, addr, protocols)
+	l, err := s.listen(net.ListenConfig{}, addr, protocols)
+	if errors.Is(err, syscall.EADDRINUSE) && !listenedAt(addr) { // `up` owns the port, for this server
+		return s.ListenShared(addr, protocols...)
+	}
+	return l, err
+}
+
+func listenedAt(addr string) bool {
+	c, err := net.DialTimeout("tcp", addr, 100*time.Millisecond)
+	if err == nil {
+		c.Close()
+	}
+	return err == nil
 }
 
 // ListenShared is Listen for a port that several processes of one user listen at.

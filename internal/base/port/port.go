@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // A Reservation is a port that the kernel hands to nobody who asks for just any
@@ -35,6 +37,39 @@ func Reserve(addr string) (Reservation, error) {
 	l.Close()
 	host, _, _ := net.SplitHostPort(addr)
 	return Reservation{net.JoinHostPort(host, fmt.Sprint(bound.Port)), hold(bound)}, nil
+}
+
+// Own is Reserve for a port that nobody else may take meanwhile: no other user, and no other
+// caller of Own. Only a server of the same user that sets SO_REUSEPORT can listen there.
+func Own(addr string) (Reservation, error) {
+	if _, number, _ := net.SplitHostPort(addr); number == "0" { // a port that the kernel picks is lost when its socket stops listening
+		picked, err := Reserve(addr)
+		if err != nil {
+			return Reservation{}, err
+		}
+		defer picked.Release()
+		addr = picked.Address
+	}
+	l, err := net.Listen("tcp", addr)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return Reservation{}, fmt.Errorf("%s: %w", addr, ErrInUse)
+	} else if err != nil {
+		return Reservation{}, err
+	}
+	socket, err := l.(*net.TCPListener).SyscallConn()
+	if err == nil {
+		socket.Control(func(fd uintptr) { // it stays bound, and stops listening
+			err = errors.Join(
+				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEADDR, 0),
+				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
+				unix.Shutdown(int(fd), unix.SHUT_RD))
+		})
+	}
+	if err != nil {
+		l.Close()
+		return Reservation{}, err
+	}
+	return Reservation{addr, func() { l.Close() }}, nil
 }
 
 // hold binds a socket to addr and never listens on it. Linux then passes the
