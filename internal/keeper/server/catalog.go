@@ -89,6 +89,7 @@ func (j *catalogJobs) follow(ctx context.Context) error {
 	defer cancel()
 	err := j.catalog.Refresh(ctx)
 	live := j.catalog.Known(catalog.Live)
+	j.pending.Store(int64(len(j.catalog.Known(catalog.Pending))))
 	if err != nil {
 		j.reinstated.Store(false)
 	}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -103,6 +104,8 @@ type process struct {
 	keeper *keeper.Keeper // only on the runner's loop
 	post   *natsbox.Post
 	poked  prompt // to read the catalog
+	// pending counts the groups whose records are being created. The core is not told of those.
+	pending atomic.Int64
 }
 
 func (p *process) listen(at mailbox.Address) (stop func()) {
@@ -130,6 +133,7 @@ func (p *process) routes() *http.ServeMux {
 
 func (p *process) summary() keeper.Summary {
 	summary := p.keeper.Summary()
+	summary.Listed += int(p.pending.Load())
 	for _, address := range p.post.Avoided() {
 		summary.Avoided = append(summary.Avoided, keeper.Avoided{Kind: keeper.AvoidedMailbox, Part: address})
 	}
