@@ -36,21 +36,19 @@ func (s *Server) checkReady(ctx context.Context) error {
 // patience, so no check may ask twice.
 func (s *Server) checkServing(ctx context.Context) ([]reply[keeper.Summary], error) {
 	c := s.cluster.Load().catalog
-	for _, name := range s.Routes {
-		switch _, err := c.Lookup(ctx, name); {
-		case errors.Is(err, catalog.ErrNotFound):
-			if _, deleted := c.Latest(name); !deleted {
-				return nil, errors.New("the routes are being created")
-			}
-		case err != nil:
-			return nil, errors.New("the list of routes cannot be read")
-		}
-	}
-	// Listed after the lookups, so that the list holds what they found.
-	groups, err := c.List(ctx)
-	if err != nil {
+	if err := c.Refresh(ctx); err != nil {
 		return nil, errors.New("the list of routes cannot be read")
 	}
+	entries, made := c.Entries(), map[string]bool{} // a deleted route keeps its entry
+	for _, e := range entries {
+		made[e.Name] = true
+	}
+	for _, name := range s.Routes {
+		if !made[name] {
+			return nil, errors.New("the routes are being created")
+		}
+	}
+	groups := catalog.Groups(entries, catalog.Pending, catalog.Live)
 	summaries, err := s.summaries.get(ctx)
 	beats, serving, ready := 0, 0, err == nil
 	for _, r := range summaries {
