@@ -137,6 +137,7 @@ func (l *line) serve(connected func()) error {
 	}
 	defer conn.Close()
 	connected()
+	p.reached.Store(true)
 
 	p.mu.Lock()
 	l.conn, l.socket, l.unanswered = conn, d.socket, 0

@@ -35,6 +35,7 @@ type Post struct {
 	end         context.CancelFunc
 	tasks       sync.WaitGroup
 	began       time.Time
+	reached     atomic.Bool
 
 	mu      sync.Mutex // guards the servers, lines and lanes too; never held across a wait
 	servers []*server
@@ -74,6 +75,9 @@ func (p *Post) Send(to mailbox.Address, letter []byte) {
 		p.cfg.Faults.send(to, letter, p.send)
 	}
 }
+
+// Reached reports whether the post has ever been connected to a server.
+func (p *Post) Reached() bool { return p.reached.Load() }
 
 func (p *Post) now() time.Duration { return time.Since(p.began) }
 
