@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -176,6 +177,7 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		return err
 	}
 	s.dropImitation(f)
+	s.warnOfOpenLinks()
 	workers := s.Routes * s.Replicas / max(s.NodesPerWorker, 1)
 	if s.File == "" && !f.Changed("shards") && s.Roles.Shards == 0 {
 		s.Roles.Shards = max(min(workers/workersPerShard, mostShards), fewestShards, len(s.Stores))
@@ -190,6 +192,22 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		s.Roles.Launchers = 0
 	}
 	return s.check()
+}
+
+// warnOfOpenLinks names the links to outside services that --tls does not protect.
+func (s *Settings) warnOfOpenLinks() {
+	if !s.TLS {
+		return
+	}
+	if s.NATSCA == "" && slices.ContainsFunc(s.NATS, func(url string) bool { return !strings.HasPrefix(url, "tls://") }) {
+		slog.Warn("--tls does not cover --nats: give it tls:// URLs or --nats-ca, or every booking may cross the network without TLS")
+	}
+	for n := range max(len(s.Stores), 1) {
+		if url := s.storeURL(n); storeKind(url) == "postgres" && !strings.Contains(url+os.Getenv("PGSSLMODE"), "verify-") {
+			slog.Warn("--tls does not cover --store: give it sslmode=verify-full, or every booking may cross the network without TLS")
+			return
+		}
+	}
 }
 
 // hasOutsideStore reports whether any shard keeps its records elsewhere than on its own disk.
