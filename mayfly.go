@@ -15,7 +15,8 @@
 // # Groups, scopes and IDs
 //
 // A cluster has any number of groups. Each is one Raft group, with one order of
-// commands and its own state. Commands are numbered in that order by their index.
+// commands and its own state. Commands are numbered in that order by their index,
+// which only rises, and can skip.
 //
 // A group's state is divided into scopes: an account, a sailing, a lock. A
 // command or query names one scope, and sees only its keys. Scopes need no

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"os/exec"
 	"regexp"
@@ -138,18 +139,22 @@ func TestTheLockServiceExample(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--worker", program("locks"), "--routes", "0", "--gateways", "0")
 	out, err := exec.CommandContext(deadline(t), program("try"), c.Dir).CombinedOutput()
+	// The first index is 1. The others rise, and skip one for each repeat: the late retry's, and
+	// any that the client makes of a call that is slow. A token is its command's index.
 	const want = `a1 acquire ada 600000 -> acquired with token 1
 g1 acquire grace 1000 -> held by ada
 a2 release ada        -> released
 a1 acquire ada 600000 -> acquired with token 1
-g2 acquire grace 1000 -> acquired with token 5
+g2 acquire grace 1000 -> acquired with token %d
 after the lease: free
 history 1: acquire ada 600000
-history 2: acquire grace 1000
-history 3: release ada
-history 5: acquire grace 1000
+history %d: acquire grace 1000
+history %d: release ada
+history %d: acquire grace 1000
 `
-	if err != nil || string(out) != want {
+	var token, g1, a2, g2 int
+	fmt.Sscanf(string(out), want, &token, &g1, &a2, &g2)
+	if err != nil || string(out) != fmt.Sprintf(want, g2, g1, a2, g2) || g1 <= 1 || a2 <= g1 || g2 <= a2 {
 		t.Errorf("%v:\n%s", err, out)
 	}
 
