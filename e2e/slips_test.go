@@ -153,7 +153,7 @@ func TestABackupOfMissingDisksIsNotCalledWhole(t *testing.T) {
 	c := start(t)
 	dir := filepath.Join(t.TempDir(), "backup")
 	fails(t, "inside the data folder", "backup", "--data", c.Dir, filepath.Join(c.Dir, "store-1", "backup"))
-	c.unmount("store-0", "store-1", "store-2")
+	c.wipe("store-0", "store-1", "store-2") // together, or a group could refill two before the third is lost
 	c.waitsForDisks("route-1")
 	fails(t, "most of the records of $catalog, route-", "backup", "--data", c.Dir, dir)
 	succeeds(t, "PARTIAL", "backup", "--data", c.Dir, dir, "--partial")
