@@ -178,6 +178,10 @@ func (k *Keeper) resign() {
 			k.drop(b)
 		}
 	}
+	// The hosts that it has blamed were only out of its own reach.
+	for _, h := range k.fleet.hosts {
+		*h = hostState{}
+	}
 }
 
 func (k *Keeper) drop(b *crewBucket) {
