@@ -185,3 +185,23 @@ func TestCallsAreRelayedWhileOnlyTheLeaderIsOutOfReach(t *testing.T) {
 		t.Fatalf("asked %v, want %v", r.asked, want)
 	}
 }
+
+// A route that is followed always has a relayed call under way, so its answer comes after the leader's.
+func TestARelayEndsAlthoughARelayedAnswerIsStillOnItsWay(t *testing.T) {
+	r := newRig()
+	for range 20 {
+		r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 2, Term: 5, From: 3})
+		r.wait(firstRetry)
+		r.loop.Turn(r.loop.Now()+firstRetry/2, 0)
+	}
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Answered, Leader: 2, Term: 5, From: 3})
+	r.add(1)
+	relayed := r.serial
+	r.hear(mail.Reply{Serial: 2, Verdict: mail.NotLeader, Leader: 2, Term: 5, From: 2}) // the leader is in reach again
+	r.hear(mail.Reply{Serial: relayed, Verdict: mail.Answered, Leader: 2, Term: 5, From: 3})
+	r.asked = nil
+	r.add(1)
+	if want := []string{"slot-1-2"}; !slices.Equal(r.asked, want) {
+		t.Fatalf("asked %v, want %v", r.asked, want)
+	}
+}

@@ -49,6 +49,7 @@ func (l *locator) learn(r *mail.Reply, now time.Duration) bool {
 	switch {
 	case r.From == l.leader:
 		l.relay = 0
+	case now-l.heard[l.leader] < outOfReach: // an answer that was on its way must not bring the relay back
 	case r.Verdict != mail.NotLeader: // only a leader says that, so it has been relayed
 		l.relay = r.From
 	}
