@@ -148,16 +148,20 @@ func (s *Store) Sweep(ctx context.Context, partition string) error {
 		}
 	}
 
+	overruled := map[string]bool{} // rows that count no more, and never will again
 	for _, c := range h.changes {
 		delete(garbage, c.object)
+		overruled[c.key] = true
 	}
 	for scan := (scan{Query: store.Query{Partition: partition}}); !scan.done && len(garbage) > 0; {
 		rows, err := s.table.next(ctx, &scan, 0)
 		if err != nil {
 			return err
 		}
-		for _, c := range rows {
-			delete(garbage, c.object)
+		for key, c := range rows {
+			if !overruled[key] {
+				delete(garbage, c.object)
+			}
 		}
 	}
 	return s.bucket.delete(ctx, partition, slices.Collect(maps.Keys(garbage)))

@@ -179,13 +179,17 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 		return store.Claim{}, err
 	}
 	if b.Incarnation%sweepEvery == 0 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.life.Err() == nil {
-			s.tasks.Go(func() { s.sweep(b.Partition) })
-		}
+		s.startSweep(b.Partition)
 	}
 	return store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}, nil
+}
+
+func (s *Store) startSweep(partition string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.life.Err() == nil {
+		s.tasks.Go(func() { s.sweep(partition) })
+	}
 }
 
 // Close ends the store's own work and its connections. Writes in flight have an

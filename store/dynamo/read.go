@@ -32,6 +32,9 @@ func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 	if err != nil {
 		return store.Page{}, err
 	}
+	if h.Incarnation == store.LastIncarnation && len(found)+len(q.From)+len(q.To) == 0 {
+		s.startSweep(q.Partition) // it has been erased, and no later claim will
+	}
 	page := store.Page{Boot: s.boot, Incarnation: h.Incarnation, More: more}
 	for _, c := range found {
 		page.Items = append(page.Items, store.Item{Key: []byte(c.key)})
