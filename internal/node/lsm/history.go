@@ -55,15 +55,16 @@ func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {
 	}
 }
 
-// Anticipate starts to fetch about size bytes of the history, from an index on.
-func (x *Txn) Anticipate(from uint64, size int) {
+// Anticipate starts to fetch the history from one index to another, or about size bytes of it.
+func (x *Txn) Anticipate(from, last uint64, size int) {
 	for _, v := range x.tree.manifest.from(from) {
-		if size <= 0 {
+		tb := v.table()
+		for n := range min(int(tb.id.Pieces), readAhead) { // some may be here, and others not
+			x.piece(&tb, n, readAhead-n)
+		}
+		if size -= tb.size; size <= 0 || v.last >= last {
 			return
 		}
-		tb := v.table()
-		x.piece(&tb, 0, readAhead)
-		size -= tb.size
 	}
 }
 

@@ -102,7 +102,7 @@ func (s *search) next() {
 	s.sources = s.sources[1:]
 	s.timer.Stop()
 	s.pending++
-	s.read(n, nil, func() {
+	s.read(n, func() {
 		s.asked = s.access.Loop.Now()
 		if len(s.sources) > 0 && !s.over {
 			s.timer.Reset(s.patience)
@@ -110,11 +110,12 @@ func (s *search) next() {
 	})
 }
 
-// read reads from n the pieces that follow those it has.
-func (s *search) read(n group.Node, pieces []store.Item, started func()) {
+// read reads the span from n.
+func (s *search) read(n group.Node, started func()) {
+	var pieces []store.Item
 	id, from, want := s.span.table, s.span.from, s.span.to-s.span.from
-	q := store.Query{From: pieceKey(id, from+len(pieces)), To: pieceKey(id, s.span.to)}
-	s.access.Fetch(s.priority, (want-len(pieces))*s.span.each, n, q, started, func(p store.Page, err error) {
+	q := store.Query{From: pieceKey(id, from), To: pieceKey(id, s.span.to)}
+	s.access.Fetch(s.priority, s.span.size(), n, q, started, func(p store.Page, err error) {
 		for _, it := range p.Items {
 			if err == nil && !bytes.Equal(it.Key, pieceKey(id, from+len(pieces))) {
 				err = errMissing
@@ -124,13 +125,39 @@ func (s *search) read(n group.Node, pieces []store.Item, started func()) {
 		}
 		if err == nil && len(pieces) < want {
 			if p.More && len(p.Items) > 0 {
-				s.read(n, pieces, func() {})
+				s.readRest(n, pieces)
 				return
 			}
 			err = errMissing
 		}
 		s.ended(n, pieces, err)
 	})
+}
+
+// readRest reads what a short page has left of the span, in parts of that length, side by side.
+func (s *search) readRest(n group.Node, pieces []store.Item) {
+	var (
+		page    = len(pieces)
+		first   = s.span.from + len(pieces)
+		all     = append(pieces, make([]store.Item, s.span.to-first)...)
+		pending int
+		failure error
+	)
+	for from := first; from < s.span.to; from += page {
+		part := span{s.span.table, from, min(from+page, s.span.to), s.span.each}
+		end := func() {
+			if pending--; pending == 0 {
+				s.ended(n, all, failure)
+			}
+		}
+		pending++
+		(&search{
+			access: s.access, span: part, sources: []group.Node{n}, priority: s.priority,
+			refused:   func(_ group.Node, err error) { failure = err },
+			found:     func(found []store.Item) { copy(all[from-s.span.from:], found); end() },
+			exhausted: end,
+		}).start()
+	}
 }
 
 func (s *search) ended(n group.Node, pieces []store.Item, err error) {

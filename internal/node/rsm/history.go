@@ -11,7 +11,7 @@ import (
 const (
 	// maxTail is the most bytes that a caller may lack, and still be near the history's end.
 	maxTail = 64 << 10
-	// typicalNote is a guess at the bytes of one decision, for reading ahead.
+	// typicalNote is a guess at the bytes of one decision.
 	typicalNote = 128
 )
 
@@ -28,7 +28,7 @@ func (s *State) history(txn *lsm.Txn, from uint64, limit int) state.Outcome {
 	}
 	l := list(txn, from, s.applied.Index, limit, state.MaxHistory)
 	if txn.Missed() {
-		txn.Anticipate(l.next, min(state.MaxHistory-len(l.body), (limit-l.count)*typicalNote))
+		txn.Anticipate(l.next, from+uint64(limit)-1, state.MaxHistory-len(l.body))
 		return state.Outcome{}
 	}
 	return state.Outcome{Status: state.Decided, Index: s.applied.Index, At: s.applied.At, Answer: l.page()}

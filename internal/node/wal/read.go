@@ -82,11 +82,12 @@ const abreast = 32
 // A loader is one Load. It always ends on a read of everything after the highest
 // key that it has, so the newest value that it has was the record at that moment.
 type loader struct {
-	job   *record.Access
-	node  group.Node
-	done  func(Record, error)
-	boot  store.Boot
-	items []store.Item
+	job     *record.Access
+	node    group.Node
+	done    func(Record, error)
+	boot    store.Boot
+	items   []store.Item
+	pending int // parts that are being read
 }
 
 func (l *loader) end(r Record, err error) {
@@ -111,7 +112,7 @@ func (l *loader) read(q store.Query, done func(store.Page)) {
 func (l *loader) onwards(from []byte) {
 	l.read(store.Query{From: from}, func(p store.Page) {
 		if l.items = append(l.items, p.Items...); p.More {
-			l.fan(uint64(len(p.Items)))
+			l.fan(p, nil)
 			return
 		}
 		r, err := Assemble(l.job.Group.Partition(l.node), l.items)
@@ -137,35 +138,40 @@ func former(partition string, items []store.Item) *Record {
 	return nil
 }
 
-// fan reads the next pages side by side, guessing that each holds so many values.
+// fan reads what follows a short page, up to a key, in ranges side by side: the next pages of the
+// same incarnation, guessing that each is as long, and then each later incarnation.
 // A store may end its pages early, and a recovery cannot wait for them in turn.
-func (l *loader) fan(width uint64) {
-	highest := func() []byte { return store.After(l.items[len(l.items)-1].Key) }
-	last, err := parseKey(l.items[len(l.items)-1].Key)
-	if err != nil {
-		l.onwards(highest())
-		return
+func (l *loader) fan(p store.Page, to []byte) {
+	from := store.After(p.Items[len(p.Items)-1].Key)
+	var cuts [][]byte
+	if last, err := parseKey(p.Items[len(p.Items)-1].Key); err == nil {
+		for i := range uint64(abreast) {
+			cuts = append(cuts, id{last.incarnation, last.sequence + 1 + (i+1)*uint64(len(p.Items))}.key())
+		}
+		for next := last.incarnation + 1; next <= p.Incarnation && len(cuts) < 2*abreast; next++ {
+			cuts = append(cuts, id{next, 0}.key())
+		}
 	}
-	var (
-		parts   [abreast][]store.Item
-		pending = abreast
-		fill    func(i int, q store.Query)
-	)
-	fill = func(i int, q store.Query) {
-		l.read(q, func(p store.Page) {
-			if parts[i] = append(parts[i], p.Items...); p.More {
-				q.From = store.After(p.Items[len(p.Items)-1].Key)
-				fill(i, q)
-			} else if pending--; pending == 0 {
-				l.items = append(l.items, slices.Concat(parts[:]...)...)
-				l.onwards(highest())
-			}
-		})
+	for _, cut := range cuts {
+		if to == nil || bytes.Compare(cut, to) < 0 {
+			l.part(from, cut)
+			from = cut
+		}
 	}
-	for i := range abreast {
-		from := id{last.incarnation, last.sequence + 1 + uint64(i)*width}
-		fill(i, store.Query{From: from.key(), To: id{from.incarnation, from.sequence + width}.key()})
-	}
+	l.part(from, to)
+}
+
+func (l *loader) part(from, to []byte) {
+	l.pending++
+	l.read(store.Query{From: from, To: to}, func(p store.Page) {
+		if l.items = append(l.items, p.Items...); p.More {
+			l.fan(p, to)
+		}
+		if l.pending--; l.pending == 0 {
+			slices.SortFunc(l.items, func(a, b store.Item) int { return bytes.Compare(a.Key, b.Key) })
+			l.onwards(store.After(l.items[len(l.items)-1].Key))
+		}
+	})
 }
 
 // Assemble rebuilds a record from its values, given in key order. It starts at
