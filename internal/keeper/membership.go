@@ -20,6 +20,10 @@ const (
 	aliveFor = health.Stall
 	// aliveMailbox is where every keeper listens.
 	aliveMailbox = "keepers"
+	// aliveLanes is the first lane of those letters, and is beyond every crew's. A post learns
+	// from the letters on a lane which servers reach its listeners, and a keeper's letter says
+	// nothing of a crew's workers, who may hold an older list of servers.
+	aliveLanes mailbox.Lane = 1 << 31
 	// maxKeepers bounds what stray letters can make a keeper remember.
 	maxKeepers = group.Buckets
 )
@@ -76,7 +80,7 @@ func (k *Keeper) tick() {
 // announce moves on a lane each time, so that no one server carries them all.
 func (k *Keeper) announce() {
 	k.membership.lane = (k.membership.lane + 1) % group.Buckets
-	to := mailbox.Address{Lane: k.membership.lane, Name: aliveMailbox}
+	to := mailbox.Address{Lane: aliveLanes + k.membership.lane, Name: aliveMailbox}
 	if k.loop.Now() < k.membership.quietTill {
 		to.Name = k.ownMailbox()
 	}
