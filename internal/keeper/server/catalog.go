@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -66,6 +67,7 @@ type catalogJobs struct {
 
 	provisionNow, eraseNow, copyNow prompt
 	followed                        []group.Group // what the core was last told, or nil
+	provisioning, erasing           backlog
 	// reinstated says that the catalog has been given what it may have forgotten, and has
 	// answered ever since. It forgets only in a restore or an accepted loss, and both stop it.
 	reinstated atomic.Bool
@@ -119,9 +121,33 @@ func (j *catalogJobs) own(ctx context.Context, groups ...group.Group) ([]group.G
 	})
 }
 
-// provision creates the records of the pending groups in the keeper's buckets.
+// standInAfter is how long a keeper leaves a group's records to the keeper of its bucket,
+// which may be cut off from a shard. Any number of keepers can create or erase them at once.
+const standInAfter = 5 * time.Second
+
+// A backlog says since when each group has been waiting for a job.
+type backlog map[group.ID]time.Time
+
+// due returns those of the waiting groups that are in the keeper's buckets, or have waited long.
+func (j *catalogJobs) due(ctx context.Context, b *backlog, waiting []group.Group) ([]group.Group, error) {
+	var overdue, others []group.Group
+	next := backlog{}
+	for _, g := range waiting {
+		next[g.ID] = cmp.Or((*b)[g.ID], time.Now())
+		if time.Since(next[g.ID]) > standInAfter {
+			overdue = append(overdue, g)
+		} else {
+			others = append(others, g)
+		}
+	}
+	*b = next
+	own, err := j.own(ctx, others...)
+	return append(own, overdue...), err
+}
+
+// provision creates the records of the pending groups that are due.
 func (j *catalogJobs) provision(ctx context.Context) error {
-	pending, err := j.own(ctx, j.catalog.Known(catalog.Pending)...)
+	pending, err := j.due(ctx, &j.provisioning, j.catalog.Known(catalog.Pending))
 	if err != nil || len(pending) == 0 {
 		return err
 	}
@@ -132,10 +158,10 @@ func (j *catalogJobs) provision(ctx context.Context) error {
 	return err
 }
 
-// erase erases the deleted groups in the keeper's buckets, first those that hold a name.
+// erase erases the deleted groups that are due, first those that hold a name.
 func (j *catalogJobs) erase(ctx context.Context) error {
 	const atOnce = 256
-	deleted, err := j.own(ctx, slices.Concat(j.catalog.Known(catalog.Deleting), j.catalog.Known(catalog.Deleted))...)
+	deleted, err := j.due(ctx, &j.erasing, slices.Concat(j.catalog.Known(catalog.Deleting), j.catalog.Known(catalog.Deleted)))
 	if err != nil {
 		return err
 	}
