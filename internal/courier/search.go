@@ -57,8 +57,14 @@ func (c *Courier) runSearches() {
 		q.waiting = q.waiting[1:]
 		next.of.queued = false
 		if next.of.answered < next.since {
-			q.spent = max(q.spent, now) + searchPace
+			q.spent = max(q.spent, now) + c.searchCost()
 			c.askWhoLeads(next.of, next.of.slots...)
 		}
 	}
+}
+
+// searchCost is searchPace, or longer if the groups are few: their cluster is small too. It
+// lets each be searched about once a second.
+func (c *Courier) searchCost() time.Duration {
+	return min(max(health.Tick/time.Duration(len(c.groups)), searchPace), findLeaderEvery/2)
 }

@@ -130,7 +130,7 @@ func (k *Keeper) checkLaunch(s *slot) {
 		timeout = min(timeout, health.Doubt+k.queue.lastStart)
 	}
 	now := k.loop.Now()
-	if now < max(s.launch.at, k.membership.since)+timeout+3*k.opt.ColdStart {
+	if now < max(s.launch.at, k.membership.since)+timeout+3*k.opt.ColdStart+k.allowance() {
 		return
 	}
 	k.opt.Logger.Warn("a launch was never heard from", "slot", s.Slot, "invocation", s.launch.invocation)
@@ -225,7 +225,7 @@ func (k *Keeper) checkVacancy(s *slot, hurry bool) {
 	}
 	// While a crowd's answers are still coming in, this slot's may be among them.
 	crowded := min(k.membership.lastFound+health.Doubt, s.rollCall.first+health.Absence)
-	s.knownVacant = k.loop.Now() >= max(s.rollCall.first+timeout, crowded)
+	s.knownVacant = k.loop.Now() >= max(s.rollCall.first+timeout+k.allowance(), crowded)
 }
 
 // listening returns for how long the keeper has been able to hear a slot's workers.

@@ -23,6 +23,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
@@ -86,6 +87,7 @@ type Keeper struct {
 	fleet      fleet
 	shards     map[int]*prober // those that have been in doubt
 	rollOrigin uint64          // of its roll calls' numbers, so that no other keeper's pass for them
+	congestion health.Congestion
 	totals     Totals
 }
 
@@ -161,6 +163,8 @@ func (k *Keeper) Receive(messages []mail.Message) {
 		switch m := m.(type) {
 		case *mail.Alive:
 			k.heardAlive(m.Keeper)
+		case *mail.Pulse:
+			k.heardPulse(m)
 		case *mail.Report:
 			if s := k.slot(m.Slot); s != nil {
 				k.heardReport(s, m)

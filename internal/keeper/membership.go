@@ -36,6 +36,7 @@ type membership struct {
 
 	lane      mailbox.Lane  // of the last Alive
 	ticked    time.Duration // when that was sent
+	delay     time.Duration // that the latest to come back had taken
 	active    bool          // it has been running, and hearing itself
 	since     time.Duration // when it last became active
 	lastFound time.Duration // when a roll call last turned up a worker
@@ -85,6 +86,7 @@ func (k *Keeper) announce() {
 		to.Name = k.ownMailbox()
 	}
 	k.out.Send(to, &mail.Alive{Keeper: k.opt.Name})
+	k.out.Send(to, &mail.Pulse{Sent: k.loop.Now(), Echo: k.pulseTag()})
 }
 
 func (k *Keeper) ownMailbox() string {
@@ -100,6 +102,16 @@ func (k *Keeper) shareWork() {
 	}
 	k.membership.quietTill = k.loop.Now() + health.Absence
 }
+
+// heardPulse times the keeper's own letters. That they arrive does not show that they are fresh.
+func (k *Keeper) heardPulse(p *mail.Pulse) {
+	if p.Echo == k.pulseTag() {
+		k.membership.delay = k.loop.Now() - p.Sent
+	}
+}
+
+// pulseTag tells this keeper's pulses from the others'.
+func (k *Keeper) pulseTag() time.Duration { return time.Duration(k.rollOrigin>>24) * time.Microsecond }
 
 // active reports whether the keeper is fit to judge. One that has been paused,
 // or cut off from the mail, would take every worker for dead; and it has no

@@ -43,7 +43,7 @@ func (k *Keeper) checkSpeed(w *worker) {
 		w.quickAt, w.lagging = now, false
 		return
 	}
-	if !w.lagging && now >= w.quickAt+health.Absence {
+	if !w.lagging && now >= w.quickAt+health.Absence+k.allowance() {
 		w.lagging = true
 		k.opt.Logger.Warn("a worker is slower than the rest of its crew", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host)
 		k.hostOf(w).blame(workerSlow, now)
@@ -61,7 +61,7 @@ func (k *Keeper) onlyLinkIsDead(l mail.Link) bool {
 	const reconnectTime = 2 * store.Timeout
 	p := k.shards[l.Shard]
 	// Until a call has timed out, the worker's connection may only be recovering from a blink.
-	dead := l.Silent >= max(store.Timeout, health.StallAfter(p.Typical()))
+	dead := l.Silent >= max(store.Timeout, health.StallAfter(p.Typical()))+k.allowance()
 	// The keeper hears of a silence, and begins to probe, a little after it starts.
 	needed := min(l.Silent-health.Stall-health.Doubt, reconnectTime)
 	return dead && p.wellFor(k.loop.Now()) >= needed

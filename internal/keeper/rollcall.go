@@ -24,7 +24,7 @@ func (k *Keeper) callRoll(s *slot, r *rollCall) {
 	switch {
 	case !r.open, r.first < k.membership.since: // an answer may have been lost in a spell of deafness
 		r.open, r.first = true, now
-	case now < r.last+2*health.Retry:
+	case now < r.last+max(2*health.Retry, k.allowance()):
 		return
 	}
 	r.last = now
@@ -35,4 +35,17 @@ func (k *Keeper) callRoll(s *slot, r *rollCall) {
 func (k *Keeper) answers(report *mail.Report, r rollCall) bool {
 	asked := time.Duration(report.RollCall - k.rollOrigin)
 	return r.open && r.first <= asked && asked <= k.loop.Now()
+}
+
+// sinceRollCall returns how long ago a roll call was asked, if it was this keeper's.
+func (k *Keeper) sinceRollCall(number uint64) (since time.Duration, ok bool) {
+	asked := time.Duration(number - k.rollOrigin)
+	return k.loop.Now() - asked, 0 <= asked && asked <= k.loop.Now()
+}
+
+// allowance returns what to add to every wait for a worker. To replace one that is merely as
+// slow as the rest, or as the keeper's own mail, would make them all slower.
+func (k *Keeper) allowance() time.Duration {
+	late := max(k.congestion.Allowance(k.loop.Now()), health.Threshold(k.membership.delay))
+	return max(late-health.Retry, 0) // the usual waits have that much to spare
 }

@@ -67,6 +67,9 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	default:
 		k.totals.count(&w.Report, r)
 	}
+	if took, ok := k.sinceRollCall(r.RollCall); ok && r.RollCall != w.RollCall {
+		k.congestion.Observe(took, now)
+	}
 	had := w.has
 	// A report can only be late, so the earliest deadline is the truest.
 	w.Report, w.heard, w.deadline = *r, now, min(w.deadline, now+r.Life)
@@ -93,7 +96,7 @@ func (k *Keeper) checkLife(w *worker) {
 	case k.answers(&w.Report, w.rollCall):
 		w.state, w.rollCall, w.launcherDown = alive, rollCall{}, false
 	case w.state == silent:
-		if k.loop.Now() > w.rollCall.first+health.Stall {
+		if k.loop.Now() > w.rollCall.first+health.Stall+k.allowance() {
 			w.rollCall = rollCall{} // an answer to that one would be old news too
 		}
 		k.callRoll(w.slot, &w.rollCall)
@@ -109,6 +112,7 @@ func (k *Keeper) meet(s *slot, r *mail.Report) *worker {
 	case s.awaits(r.Invocation):
 		w.launchedFor = s.launch.reason
 		k.queue.lastStart = now - s.launch.at
+		k.congestion.Observe(max(k.queue.lastStart-k.opt.ColdStart, 0), now)
 		k.endLaunch(s)
 	case s.rollCall.open:
 		k.membership.lastFound = now
@@ -170,7 +174,7 @@ func (k *Keeper) examine(w *worker) {
 	if w.launcherDown || overdue && w.missedByPeers() {
 		timeout = health.Doubt // the keeper's is not the only evidence
 	}
-	if now < w.rollCall.first+timeout {
+	if now < w.rollCall.first+timeout+k.allowance() {
 		return
 	}
 	k.markFailed(w, silent, "fell silent", &k.totals.Silent)

@@ -124,7 +124,7 @@ func (e *election) probeLeader() {
 	if !e.leaderless() && !e.probing.Active() {
 		e.m.signal(e.m.replica.Leader, mail.SignalPing)
 		// The answer needs no store call. But mail that has just been held up may be again, for twice as long.
-		e.probing.Reset(health.Doubt + 2*e.m.cfg.Crew.LongestTrip(e.m.replica.Leader))
+		e.probing.Reset(health.Doubt + 2*max(e.m.cfg.Crew.LongestTrip(e.m.replica.Leader), e.m.cfg.Crew.Delay()))
 	}
 }
 
@@ -212,7 +212,7 @@ func (e *election) vote(candidate group.Node) {
 
 // timeout lengthens a wait by the mail's round trip, and as campaigns fail in case that is wrong.
 func (e *election) timeout(d time.Duration) time.Duration {
-	return min(d+d*time.Duration(e.tries)/4, health.Stall) + e.m.cfg.Crew.RoundTrip()
+	return min(d+d*time.Duration(e.tries*e.tries)/4, health.Stall) + max(e.m.cfg.Crew.RoundTrip(), 2*e.m.cfg.Crew.Delay())
 }
 
 func (e *election) startCampaign() {

@@ -67,6 +67,7 @@ type leader struct {
 	commit uint64
 	moved  time.Duration // when commit last rose, or entries began to wait
 	resend *loop.Timer
+	beat   time.Duration // when heartbeats last went
 }
 
 // A proposer is a leader's writes, on their way into the log and out of it.
@@ -269,7 +270,7 @@ func (l *leader) propose() {
 	l.awaitingClock = !known
 	if l.awaitingClock {
 		l.node.reached("waiting for clocks")
-		l.replica.Heartbeat()
+		l.heartbeat()
 		l.pacer.Reset(health.Call)
 		return
 	}
@@ -428,11 +429,19 @@ func (l *leader) commitOwed() time.Duration {
 // retransmit runs at growing intervals while entries wait for a commit, in case mail was lost.
 func (l *leader) retransmit() {
 	stuck := l.now() - l.moved
-	if stuck >= health.Call {
+	if stuck >= health.Call+2*l.node.cfg.Crew.Delay() {
 		l.node.reached("resend")
-		l.replica.Heartbeat()
+		l.heartbeat()
 	}
 	l.resend.Reset(min(max(stuck, health.Call), health.Doubt))
+}
+
+// heartbeat sends heartbeats out of turn, unless the answers to the last may still be on their way.
+func (l *leader) heartbeat() {
+	if l.now() >= l.beat+2*l.node.cfg.Crew.Delay() {
+		l.beat = l.now()
+		l.replica.Heartbeat()
+	}
 }
 
 // resign steps down for a better placed node. The followers that hear of it need not
@@ -475,6 +484,7 @@ func (l *leader) tick() {
 		l.resign()
 		return
 	}
+	l.beat = l.now()
 	l.replica.Heartbeat()
 	l.maintain()
 	l.weigh()

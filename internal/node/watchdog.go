@@ -108,7 +108,7 @@ func (w *watchdog) check() {
 // the leader stays, and can go on answering reads.
 func (w *watchdog) limit() time.Duration {
 	const calls = health.LoadCalls + health.ElectionCalls // what a new leader would need
-	return health.Calls(calls, w.leader.bestQuorumDelay())
+	return health.Calls(calls, w.leader.bestQuorumDelay()) + health.Threshold(w.leader.node.cfg.Crew.Delay())
 }
 
 // unusable stands for the delay of a node that has no worker.

@@ -181,11 +181,12 @@ func (ln *lane) those(wanted func(way) bool, most int) []*server {
 func (ln *lane) markFor(best *server, now time.Duration) mark {
 	m := make([]byte, 0, 64)
 	for _, w := range ln.ways {
-		if !w.isUp() {
+		// A silent server is called slow, so that letters leave it. Left out, it would have them all copied.
+		if !w.isUp() && w.state() != silent {
 			continue
 		}
 		var flags byte
-		if w.server != best && w.sheds(ln.id, now) {
+		if w.server != best && (w.sheds(ln.id, now) || w.state() == silent) {
 			flags |= flagSlow
 		}
 		if w.server != best && ln.heard < w.slow.witnessed {

@@ -334,3 +334,23 @@ func BenchmarkRoundTrip(b *testing.B) {
 		<-answered
 	}
 }
+
+// A probe is late whenever the machines are short of cores. If that had every letter sent twice, they would stay so.
+func TestALateProbeHasNobodyCopyItsLetters(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 3, auth.Security{})
+	a, b := dial(t, cfg), dial(t, cfg)
+	listen(t, a, alice)
+	listen(t, b, bob).Reach(t, a, bob, "before")
+
+	a.mu.Lock()
+	a.servers[0].line.become(silent)
+	_, m := a.lane(0).choose(a.now())
+	a.mu.Unlock()
+	b.mu.Lock()
+	b.lane(0).heed(m, b.now())
+	b.mu.Unlock()
+	if by := ways(b); !slices.Equal(by, []int{1}) {
+		t.Errorf("Bob sends each letter by the servers %v", by)
+	}
+}

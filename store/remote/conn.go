@@ -30,6 +30,7 @@ type conn struct {
 	client *Client
 	shard  int
 	dialAt time.Time
+	pause  time.Duration // from then until the next may be dialled
 	wake   chan struct{} // there is something to write; closed on failure
 
 	mu      sync.Mutex
@@ -153,6 +154,12 @@ func (c *conn) receive(socket net.Conn) error {
 			c.client.throttle.hold(len(body), func() { done.run(held) })
 		}
 	}
+}
+
+func (c *conn) everAnswered() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.heard.IsZero()
 }
 
 // settle takes an answered call off the pending ones.

@@ -38,9 +38,12 @@ var (
 	errIdle   = errors.New("idle")
 )
 
-// redial is the least time between two attempts to connect to one shard, and so
-// the longest that a call to a dead shard takes to fail.
-const redial = 25 * time.Millisecond
+// redial is the least time between two attempts to connect to one shard. It doubles while
+// they fail, up to lastRedial, which is so the longest that a call to a dead shard takes to fail.
+const (
+	redial     = 25 * time.Millisecond
+	lastRedial = 8 * redial
+)
 
 // A Client is a [store.Shards] and a [store.MultiShards]. It is safe for concurrent use. Callbacks run on
 // its own goroutines, and must not block.
@@ -175,11 +178,15 @@ func (c *Client) send(shard int, call *wire.Call, done callback) {
 	case shard < 0 || shard >= len(c.cfg.Shards):
 		go done.fail(fmt.Errorf("no shard %d among %d", shard, len(c.cfg.Shards)))
 	case conn == nil || !conn.send(call, done):
-		dialAt := time.Now()
-		if conn != nil && dialAt.Sub(conn.dialAt) < redial {
-			dialAt = conn.dialAt.Add(redial)
+		dialAt, pause := time.Now(), redial
+		if conn != nil && !conn.everAnswered() {
+			pause = min(2*conn.pause, lastRedial)
+		}
+		if conn != nil && dialAt.Sub(conn.dialAt) < conn.pause {
+			dialAt = conn.dialAt.Add(conn.pause)
 		}
 		conn = newConn(c, shard, dialAt)
+		conn.pause = pause
 		c.conns[shard] = conn
 		conn.send(call, done)
 		go conn.run()

@@ -30,6 +30,8 @@ const (
 	pulseEvery = health.Retry / 2
 	// A survey lasts for enough pulses to fill most of a health.Latency.
 	surveyFor = health.Stall
+	// surveyPace is the time between a survey's pulses, as a multiple of the lag.
+	surveyPace = 16
 	// A survey's letters add to any congestion, and congestion lengthens every lag. So a
 	// worker rests after one, and after its own start, when it is always late.
 	surveyRest = health.Absence
@@ -79,6 +81,7 @@ type worker struct {
 	address   mailbox.Address
 	roundTrip health.Latency
 	measured  time.Duration // when that was last added to
+	trip      time.Duration // the latest, however long it was
 	pulsed    time.Duration // when it was last sent a pulse
 
 	last      mail.Pulse    // that came from it
@@ -133,8 +136,8 @@ func (m *Monitor) Receive(p *mail.Pulse) {
 		if now > w.measured+health.Absence {
 			w.roundTrip = health.Latency{}
 		}
-		w.roundTrip.Observe(min(max(now-sent-p.Held, 0), health.Doubt))
-		w.measured = now
+		w.measured, w.trip = now, max(now-sent-p.Held, 0)
+		w.roundTrip.Observe(min(w.trip, health.Doubt))
 	}
 	if p.Survey != 0 {
 		w.surveying = now
@@ -179,10 +182,19 @@ func (m *Monitor) sample() {
 		return
 	}
 	for n := range m.nodes {
-		if n != m.cfg.Slot.Node {
+		if n != m.cfg.Slot.Node && m.surveyDue(&m.workers[n]) {
 			m.Mailing(n)
 		}
 	}
+}
+
+// surveyDue reports whether a survey may spend a letter on a worker. When the mail is congested
+// every crew holds one at once, at ten times its usual mail. So each pulse after the first waits
+// for an answer, and two workers that both have a long lag mail each other seldom.
+func (m *Monitor) surveyDue(w *worker) bool {
+	answered := w.pulsed < m.surveyUntil-surveyFor || w.heard >= w.pulsed
+	unknown := w.measured == 0 || m.now() > w.measured+health.Absence
+	return answered && (unknown || m.now() >= w.pulsed+surveyPace*min(m.Lag(), w.last.Lag))
 }
 
 // RoundTrip returns how long the mail takes to the quickest of the others and back, as
@@ -198,6 +210,21 @@ func (m *Monitor) RoundTrip() (quickest time.Duration) {
 		}
 	}
 	return quickest
+}
+
+// Delay returns how long a round trip to the quickest of the others takes just now, up to a
+// limit. It follows congestion at once, both ways, so it suits the timers that cause mail.
+func (m *Monitor) Delay() time.Duration {
+	delay, known := health.Stall, false
+	for i := range m.workers {
+		if w := &m.workers[i]; w.measured != 0 && m.now() <= w.measured+health.Absence {
+			delay, known = min(delay, w.trip), true
+		}
+	}
+	if !known {
+		return 0
+	}
+	return delay
 }
 
 // LongestTrip returns the longest of the recent round trips to a worker.

@@ -84,6 +84,8 @@ type world struct {
 	listeners map[string][]*process
 	held      map[string][]letter
 
+	postOffice postOffice
+
 	pastGivenUp bool // by an operator: see aftermath.go
 
 	routes  []*route
