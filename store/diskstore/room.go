@@ -3,6 +3,7 @@ package diskstore
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 
 	"github.com/ferrybook/mayfly/store"
@@ -15,6 +16,9 @@ import (
 
 // ErrFull means that a call was refused for want of room. It may be tried again.
 var ErrFull = errors.New("disk full")
+
+// CountPrefix begins the name of the partition in which a shard counts how far it has come.
+const CountPrefix = "$progress/"
 
 const reserveName = "RESERVE"
 
@@ -64,9 +68,10 @@ func (s *Store) fitsMove() bool       { return s.look() >= s.needed()-s.sizes.re
 
 // fitsTerm reports whether a full disk takes a batch all the same, because it is too small to be more
 // than a term. After a cluster's restart no node rejoins until every record has stored a new one.
-func (s *Store) fitsTerm(b store.Batch) bool {
+// A short command fits too, so the shard's count must go on for as long, whatever its size.
+func (s *Store) fitsTerm(partition string, b store.Batch) bool {
 	const maxTerm = 192
-	return len(b.Puts) == 1 && len(b.Puts[0].Value) <= maxTerm && s.fitsMove()
+	return len(b.Puts) == 1 && (len(b.Puts[0].Value) <= maxTerm || strings.HasPrefix(partition, CountPrefix)) && s.fitsMove()
 }
 
 // victimsOnAFullDisk returns those of the candidates that give room back, as far as their survivors

@@ -61,7 +61,7 @@ const version = 1
 var entryKey = []byte("history")
 
 // partitionOf has the shard's number in it, because shards may share a table.
-func partitionOf(number int) string { return "$progress/" + strconv.Itoa(number) }
+func partitionOf(number int) string { return diskstore.CountPrefix + strconv.Itoa(number) }
 
 func seal(v any, name string) []byte {
 	body, _ := json.Marshal(v) // it holds only numbers and strings
