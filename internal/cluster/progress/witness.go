@@ -256,7 +256,7 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	// Only the shard's own machine cannot have missed a count. A seed that has stayed up may have
 	// been cut off, and a silent one may be the only one that has not gone back in time.
 	if used && !own.FirstHand {
-		v.Unheard = silent
+		v.Unheard = m.awaited(silent)
 	}
 	if err != nil && len(v.Unheard) > 0 {
 		return Verdict{}, errSilent(silent)
@@ -270,6 +270,18 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	defer m.mu.Unlock()
 	m.ahead[number] = true
 	return Judge(r[number], witnesses, 2*len(m.ahead) > len(m.cfg.Topology().Servers[topology.Store]))
+}
+
+// awaited returns the silent witnesses that a disk waits for. Of the keepers' machines any one will
+// do, so that a dead one stops nothing: no route runs without one in any case.
+func (m *Mirror) awaited(silent []string) []string {
+	t := m.cfg.Topology()
+	if !slices.ContainsFunc(t.Hosts(topology.Keeper), func(host string) bool { return !slices.Contains(silent, host) }) {
+		return silent
+	}
+	return slices.DeleteFunc(slices.Clone(silent), func(host string) bool {
+		return !slices.ContainsFunc(t.Seeds(), func(seed topology.Machine) bool { return seed.Host == host })
+	})
 }
 
 // CountUsed returns how many of some shards have held records, as far as this machine or any
