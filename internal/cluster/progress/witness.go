@@ -96,6 +96,7 @@ type Mirror struct {
 	firstHand  map[int]bool
 	unsaved    bool
 	unsavable  error        // why the last Save failed
+	saved      report       // what the last Save that succeeded wrote
 	ahead      map[int]bool // its own shards whose disks have been found ahead
 }
 
@@ -165,6 +166,9 @@ func (m *Mirror) Save() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.unsaved, m.unsavable = m.unsaved || err != nil, err
+	if err == nil {
+		m.saved = all
+	}
 	return err
 }
 
@@ -197,17 +201,19 @@ func (m *Mirror) remember(r report) error {
 		m.remembered[number], m.firstHand[number] = h, true
 	}
 	m.unsaved = true
-	unsavable := m.unsavable
+	unsavable, saved := m.unsavable, m.saved
 	m.mu.Unlock()
-	if !r.beginsARun() {
+	if !r.beginsARun(saved) {
 		return unsavable
 	}
 	return m.Save()
 }
 
-func (r report) beginsARun() bool {
-	for _, h := range r {
-		if len(h) > 0 && h.last().Count == 0 {
+// beginsARun reports whether r has a new run that is not yet saved. A save may take longer than
+// its caller waits, so the caller's next try must not need another.
+func (r report) beginsARun(saved report) bool {
+	for number, h := range r {
+		if len(h) > 0 && h.last().Count == 0 && saved[number].index(h.last().Boot) < 0 {
 			return true
 		}
 	}
