@@ -212,7 +212,7 @@ func (e *election) vote(candidate group.Node) {
 
 // timeout lengthens a wait by the mail's round trip, and as campaigns fail in case that is wrong.
 func (e *election) timeout(d time.Duration) time.Duration {
-	return min(d+d*time.Duration(e.tries*e.tries)/4, health.Stall) + max(e.m.cfg.Crew.RoundTrip(), 2*e.m.cfg.Crew.Delay())
+	return min(d+d*time.Duration(e.tries)/4, health.Stall) + max(e.m.cfg.Crew.RoundTrip(), 2*e.m.cfg.Crew.Delay())
 }
 
 func (e *election) startCampaign() {
