@@ -153,13 +153,17 @@ func (k *Keeper) checkReach(c *crew, down bool) {
 	if !down || now < c.downSince+health.Stall {
 		return
 	}
+	// If the others can do no better in twice the time of a recovery, the shard is dead. Asking
+	// all the time would then have every keeper launch every worker of the cluster.
+	const askFor, askEvery = 10 * time.Second, 2 * time.Minute
+	asking := (now-c.downSince)%askEvery < askFor
 	for _, g := range c.groups {
 		if !g.down() {
 			continue
 		}
 		for _, shard := range g.Shards {
 			k.probeShard(shard)
-			if p := k.shards[shard]; p.Owed(now) >= health.StallAfter(p.Typical()) {
+			if p := k.shards[shard]; asking && p.Owed(now) >= health.StallAfter(p.Typical()) {
 				k.shareWork()
 			}
 		}
