@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -38,6 +39,14 @@ func serve(t *testing.T, lifetime time.Duration, test func(*service)) {
 // every check that a seed does.
 func (f fleet) serve(t *testing.T, test func(*service)) {
 	t.Helper()
+	if err := f.play(t, test); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// play is serve, but returns the first failure.
+func (f fleet) play(t *testing.T, test func(*service)) error {
+	t.Helper()
 	for seed := range f.seeds {
 		opt := options()
 		if *traced {
@@ -64,9 +73,10 @@ func (f fleet) serve(t *testing.T, test func(*service)) {
 		w.recover()
 		w.readBack()
 		if f := w.finish().Failure; f != nil {
-			t.Fatalf("seed %d: %s", seed, verdict(f))
+			return fmt.Errorf("seed %d: %s", seed, verdict(f))
 		}
 	}
+	return nil
 }
 
 // call demands an answer in time, and returns how long it took.

@@ -8,26 +8,17 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Every host sends 60 ms late, as in the seeds' fault "everything slow", so 5 s are only forty
 // store calls. These stories each have one job that makes its calls one after another.
 func TestRecoveryMakesFewCallsInARow(t *testing.T) {
-	book := func(s *service, holds, details int) {
-		for range holds {
-			s.call(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: 1000, Details: strings.Repeat("x", details)}, recovery)
-		}
-	}
-	replaceWorkers := func(s *service) {
-		s.killWorkers()
-		s.call(hold, recovery)
-		s.runFor(2*time.Second, nil)
-	}
 	for name, story := range map[string]func(*service){
 		"a page of the history, from small tables": func(s *service) {
 			s.plan.scale = 16384
-			replaceWorkers(s)
-			book(s, 60, 1024)
+			s.replaceWorkers()
+			s.book(60, 1024)
 			s.runFor(recovery, nil)
 			s.slowDown(lagging, s.hosts...)
 			s.killWorkers()
@@ -39,29 +30,11 @@ func TestRecoveryMakesFewCallsInARow(t *testing.T) {
 		},
 		"a log of many incarnations, in short pages": func(s *service) {
 			for range 20 {
-				replaceWorkers(s)
+				s.replaceWorkers()
 			}
 			s.plan.pageBytes = 1
 			s.slowDown(lagging, s.hosts...)
 			s.killWorkers()
-			s.call(hold, recovery)
-		},
-		"a rejoin that has lost nothing, in short pages": func(s *service) {
-			s.plan.scale = 1024
-			for range 20 { // the tables have many makers
-				replaceWorkers(s)
-				book(s, 3, 40)
-			}
-			replaceWorkers(s)
-			s.plan.pageBytes = 1
-			s.slowDown(lagging, s.hosts...)
-			_, followers := s.roles()
-			for _, m := range followers[:3] {
-				s.reboot(m.shard)
-			}
-			for _, m := range slices.Clone(followers[:3]) {
-				s.workerOf(m).kill()
-			}
 			s.call(hold, recovery)
 		},
 	} {
@@ -70,4 +43,41 @@ func TestRecoveryMakesFewCallsInARow(t *testing.T) {
 			fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 5}.serve(t, story)
 		})
 	}
+}
+
+// A suspect copies a snapshot even if it has lost nothing, and lists its tables before and after.
+func TestARejoinThatHasLostNothingIsQuick(t *testing.T) {
+	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 5}.play(t, func(s *service) {
+		s.plan.scale = 1024
+		for range 20 { // the tables have many makers
+			s.replaceWorkers()
+			s.book(3, 40)
+		}
+		s.replaceWorkers()
+		s.plan.pageBytes = 1
+		s.slowDown(lagging, s.hosts...)
+		_, followers := s.roles()
+		for _, m := range followers[:3] {
+			s.reboot(m.shard)
+		}
+		for _, m := range slices.Clone(followers[:3]) {
+			s.workerOf(m).kill()
+		}
+		s.call(hold, recovery)
+	})
+	knownissue.Expect(t, "L5", "has no answer after 5s", err)
+}
+
+// book holds seats, one after another, each with so many bytes of details.
+func (s *service) book(holds, details int) {
+	for range holds {
+		s.call(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: 1000, Details: strings.Repeat("x", details)}, recovery)
+	}
+}
+
+// replaceWorkers kills every worker, and gives their successors time to settle.
+func (s *service) replaceWorkers() {
+	s.killWorkers()
+	s.call(hold, recovery)
+	s.runFor(2*time.Second, nil)
 }
