@@ -319,7 +319,16 @@ func TestNoMistakeInACopysFileLetsItIntoTheOriginal(t *testing.T) {
 
 	t.Log("its file leads to two of the original's seeds")
 	startAll(copies[2:], slices.Concat(originals[:2], copies[2:]))
-	if copied := agreed(t, copies[2:]); copied.Instance == original.Instance {
+	for _, seed := range copies[2:5] {
+		seed.staysOut("the cluster file on 2 of [m0 m1 m2 m3 m4] does not lead to this machine")
+	}
+	for _, other := range copies[5:] {
+		other.staysOut("m2 has yet to start the cluster")
+	}
+
+	t.Log("its file leads to one of them")
+	startAll(copies[1:], slices.Concat(originals[:1], copies[1:]))
+	if copied := agreed(t, copies[1:]); copied.Instance == original.Instance {
 		t.Error("the copy is in the original's instance")
 	}
 
