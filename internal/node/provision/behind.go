@@ -50,17 +50,21 @@ func MarkLost(ctx context.Context, st store.Store, partition string) (wasIntact 
 	if err != nil {
 		return false, err
 	}
-	if len(page.Items) == 0 || page.Incarnation == store.LastIncarnation { // a record that is being erased counts for nothing
+	if len(page.Items) == 0 || !wal.IsValue(page.Items[0].Key) {
 		return false, nil
 	}
-	if head, err := wal.DecodeHead(partition, page.Items[0]); !wal.IsValue(page.Items[0].Key) || err == nil && head.Lost() {
+	if page.Incarnation == store.LastIncarnation { // a record that is being erased counts for nothing
+		return false, nil
+	}
+	// A head that does not read back is marked too: it may read again after another restart.
+	if head, err := wal.DecodeHead(partition, page.Items[0]); err == nil && head.Lost() {
 		return false, nil
 	}
 	claim, err := st.Claim(ctx, store.Bid{Partition: partition, Incarnation: page.Incarnation + 1, Token: rand.Uint64()})
 	if err != nil {
 		return true, err
 	}
-	value, err := wal.MarkLost(claim, page.Items[0])
+	value, err := wal.MarkLost(claim, page.Items[0], rand.Uint64())
 	if err != nil {
 		return true, err
 	}

@@ -223,3 +223,37 @@ func TestARecordThatIsBeingErasedIsNotMarked(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// misread spoils the newest value of a node's log, and returns what puts it right. The fence stays as it is.
+func (b bed) misread(n group.Node) (mend func()) {
+	disk := b.shards[n-1].Load()
+	page, _ := disk.Read(b.Context(), wal.Newest(b.group.Partition(n)))
+	b.damage(n)
+	return func() { disk.Write(b.Context(), b.claim(n), store.Batch{Puts: page.Items}) }
+}
+
+// The disks are behind, and their newest values do not read back while they are judged.
+func TestARecordThatCannotBeReadIsMarkedToo(t *testing.T) {
+	b := newBed(t, 3)
+	b.run()
+	b.run()
+	for _, n := range b.group.Nodes() {
+		mend := b.misread(n)
+		if _, err := MarkLost(t.Context(), b.shards[n-1].Load(), b.group.Partition(n)); err != nil {
+			t.Fatal(err)
+		}
+		// The shard serves under the boot in which it made the mark.
+		if r := b.inspect().Records[n-1]; r.Trusted() || r.Epoch() == wal.Provisioned {
+			t.Errorf("a record that has been given up is in epoch %d, and has joined %d", r.Epoch(), r.Joined)
+		}
+		mend()
+	}
+	b.expect("bbb")
+	if err := b.accept(); err != nil {
+		t.Fatal(err)
+	}
+	b.expect("iii")
+	if best, _ := b.inspect().Best(); best.Last != 2 {
+		t.Errorf("it goes on from entry %d", best.Last)
+	}
+}

@@ -194,11 +194,12 @@ func decode(partition string, it store.Item) (value, error) {
 
 // MarkLost returns the value that marks a record as lost and keeps its log, given its newest
 // value. It is written under c, by someone who knows that the record's disk is behind.
-func MarkLost(c store.Claim, newest store.Item) (store.Item, error) {
+// repair is a random number, for the epoch of a record whose newest value does not read back.
+func MarkLost(c store.Claim, newest store.Item, repair uint64) (store.Item, error) {
 	head, err := DecodeHead(c.Partition, newest)
 	if errors.Is(err, codec.ErrDamaged) {
 		// It may be readable again one day, so it is given up now, as its node would.
-		abandoned := value{Head: Head{HardState: HardState{Repair: uint64(c.Boot) | 1}}}
+		abandoned := value{Head: Head{HardState: HardState{Repair: repair | 1}}}
 		return abandoned.item(c.Partition, id{c.Incarnation, 1}), nil
 	}
 	if err != nil {
