@@ -315,28 +315,35 @@ func TestAnOldCardDoesNotFoundItsClusterAgain(t *testing.T) {
 	c.seatIsTaken("route-1")
 }
 
-// The first seed is broken, and another machine never comes.
+// The first seed is late, another machine is later, and a third never comes.
 func TestAClusterIsFoundedWithoutEveryMachine(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, fiveMachines(t, "routes = 2", "mailboxes = 1")+"[[machines]]\nhosts = ['NET[6-7]']\nshards = 1\nlaunchers = 1\n")
 	c := s.begin(1)
 	c.says("no answer from")
-	if out, err := c.init(); err == nil {
-		t.Fatalf("one seed has founded a cluster: %s", out)
-	}
-	for i := 2; i < 6; i++ {
+	for i := 2; i < 5; i++ {
 		s.begin(i)
 	}
+	eventually(t, "init says which seed it needs", func() bool {
+		out, err := c.init()
+		if err == nil {
+			t.Fatalf("four seeds have founded a cluster: %s", out)
+		}
+		return strings.Contains(out, "needs every seed: no answer from ["+s.host(0)+"]")
+	})
+	s.begin(0)
 	c.found()
 	check(t, c.WaitReady(deadline(t)))
 	crowd := gather(t, c.client(), "route-1")
 
-	t.Log("the seed is mended, and takes its place")
-	s.begin(0)
-	c.allSettled()
+	t.Log("the other machine is mended, and takes its place")
+	s.begin(5)
+	c.routeWith(func(shards []string) bool { return slices.Contains(shards, "store-5") })
+	c.allSettled("route-1")
 	c.keepDead("store-1")
-	c.keepDead("store-2")
 	check(t, c.admin("PUT", "/v1/routes/later", nil, nil))
+	c.keepDead("store-2")
+	c.isNoRoute("unknown") // which only the catalog can say
 	crowd.audit()
 }
 

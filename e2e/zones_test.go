@@ -39,8 +39,9 @@ func TestNoRouteNeedsAnyOneZone(t *testing.T) {
 	secret := filepath.Join(t.TempDir(), "secret")
 	must(command(t, nil, "secret", secret))
 	s := newSite(t, fmt.Sprintf(threeZones, secret))
-	machines := append(s.foundAll(), s.begin(5), s.begin(6))
+	machines := append(s.beginAll(), s.begin(5), s.begin(6))
 	c := machines[3]
+	c.found()
 	check(t, c.WaitReady(deadline(t)))
 
 	t.Log("a new route does not wait for a broken machine")

@@ -70,7 +70,7 @@ func initCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Found a new cluster on machines that are waiting for one",
 		Long: `Found a new cluster, with an empty ledger. Run it once, by hand, against any
-machine, when most of the first five with shards are up. Others may come later.
+machine, when the first five with shards are all up. Others may come later.
 On a cluster that exists it fails, and changes nothing.
 
 Never put it in a script that starts machines: it cannot tell new machines from

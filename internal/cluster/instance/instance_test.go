@@ -280,16 +280,18 @@ func TestSeedsGoBackOnlyToTheInstanceThatTheyWereIn(t *testing.T) {
 func TestAClusterIsFoundedOnceAndWithoutEveryMachine(t *testing.T) {
 	t.Parallel()
 	boxes := newBoxes(t)
-	startAll(boxes[3:6], boxes)
-	if err := boxes[5].found(); err == nil {
-		t.Error("two seeds have founded a cluster")
+	startAll(boxes[1:6], boxes)
+	boxes[1].staysOut("run `mayfly init`")
+	for _, b := range boxes[1:6] {
+		if err := b.found(); err == nil || !strings.Contains(err.Error(), "needs every seed: no answer from [m0]") {
+			t.Errorf("without the first seed, %s got %v", b.host, err)
+		}
 	}
 
-	boxes[2].start(boxes)
-	boxes[2].staysOut("run `mayfly init`")
+	boxes[0].start(boxes)
 	var founded atomic.Int32
 	var operators sync.WaitGroup
-	for _, b := range boxes[2:6] {
+	for _, b := range boxes[:6] {
 		operators.Go(func() {
 			if b.found() == nil {
 				founded.Add(1)
@@ -300,12 +302,41 @@ func TestAClusterIsFoundedOnceAndWithoutEveryMachine(t *testing.T) {
 	if n := founded.Load(); n != 1 {
 		t.Fatalf("%d operators have founded a cluster", n)
 	}
-	first := agreed(t, boxes[2:6])
+	first := agreed(t, boxes[:6])
 
-	startAll(slices.Concat(boxes[:2], boxes[6:]), boxes)
+	boxes[6].start(boxes)
 	if now := agreed(t, boxes); now != first {
-		t.Errorf("the late machines changed %+v to %+v", first, now)
+		t.Errorf("the late machine changed %+v to %+v", first, now)
 	}
+}
+
+// Three seeds have started without their volumes, and the two that know of the cluster are still booting.
+func TestEmptySeedsFoundNothingWhileAnotherIsSilent(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)[:5]
+	boxes[3].cluster, boxes[4].cluster = "ours", "ours"
+	startAll(boxes[:3], boxes)
+	if err := boxes[0].found(); err == nil || !strings.Contains(err.Error(), "no answer from [m3 m4]") {
+		t.Fatalf("founding it again: %v", err)
+	}
+	startAll(boxes[3:], boxes)
+	if now := agreed(t, boxes); now.Cluster != "ours" {
+		t.Errorf("the machines are in %+v", now)
+	}
+}
+
+// The second seed cannot reach the first, and an operator asks each of them.
+func TestASeedThatCannotReachTheFirstDoesNotDecideInItsPlace(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)[:5]
+	startAll(boxes, boxes)
+	boxes[1].start(slices.Concat(newBoxes(t)[:1], boxes[1:]))
+	if err := boxes[1].found(); err == nil {
+		t.Fatal("it has founded a cluster, as the first may be doing too")
+	}
+	boxes[1].start(boxes)
+	eventually(t, boxes[0].found)
+	agreed(t, boxes)
 }
 
 func TestNoMistakeInACopysFileLetsItIntoTheOriginal(t *testing.T) {
@@ -377,6 +408,15 @@ func TestASeedAndItsSuccessorAreNeverBothLetIn(t *testing.T) {
 			t.Fatal("two machines run store-3")
 		}
 	}
+	old.staysOut("does not lead to this machine")
+	file[3].staysOut("does not lead to this machine")
+
+	t.Log("the file reaches the other two")
+	for _, b := range []*box{file[2], file[4]} {
+		b.member.Load().SetTopology(fileOf(file))
+	}
+	agreed(t, file[:5])
+	old.staysOut("does not lead to this machine")
 }
 
 func TestAMachineNeedsAMajorityForItsShards(t *testing.T) {

@@ -184,20 +184,20 @@ func (m *Member) remember(ctx context.Context, cluster string, drawn bool) error
 
 // Found draws the ID of a new cluster, and returns it. Empty machines look the same on that
 // day as on the day when their volumes are not mounted, so only an operator may ask for it.
-// It needs a majority of the seeds, and fails if any machine that answers knows better.
+// It needs every seed, since a silent one may be the only one whose volume is mounted, and it
+// fails if any machine that answers knows better.
 func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
 	_, t := m.snapshot()
 	seeds := m.poll(ctx, t.Seeds())
 	if err := seeds.evidence(); err != nil {
 		return "", err
 	}
-	if seeds.answered() < seeds.majority() {
-		return "", seeds.whyUnanswered()
+	if seeds.answered() < len(seeds.seeds) {
+		return "", fmt.Errorf("founding a cluster needs every seed: %w", seeds.whyUnanswered())
 	}
-	// One seed decides, in case two operators ask at once.
-	first := slices.IndexFunc(seeds.answers, func(a *State) bool { return a != nil })
-	if first != seeds.rank {
-		err := m.cfg.Control.Do(ctx, http.MethodPost, t.Seeds()[first].Control, foundPath, nil, &cluster)
+	// The first seed decides, in case two operators ask at once.
+	if seeds.rank != 0 {
+		err := m.cfg.Control.Do(ctx, http.MethodPost, t.Seeds()[0].Control, foundPath, nil, &cluster)
 		return cluster, err
 	}
 

@@ -47,7 +47,6 @@ type Record struct {
 	Condition Condition
 
 	snapshotLost bool
-	trust        bool // it is to be initialized as trusted
 }
 
 func (r Record) lost() bool { return r.Condition != Intact && r.Condition != Unreachable }
@@ -191,20 +190,6 @@ func (p Provisioner) Create(inv Inventory, done func(error)) {
 	p.initialize(inv, 0, done)
 }
 
-// Found is Create for the catalog, which cannot be placed on other shards, and so does without
-// a minority of its own. Suspects would wait for those, so the rest begin as trusted: a record of a
-// group that has never run holds all that its node has promised. The others refill when they come.
-func (p Provisioner) Found(inv Inventory, done func(error)) {
-	absent := inv.Count(Unreachable)
-	if absent > 0 && absent < inv.Group.Quorum() {
-		inv.Records = slices.DeleteFunc(slices.Clone(inv.Records), func(r Record) bool { return r.Condition == Unreachable })
-		for i := range inv.Records {
-			inv.Records[i].trust = true
-		}
-	}
-	p.Create(inv, done)
-}
-
 // AcceptLoss lets a group that has stopped go on from the best log that is left, or
 // from nothing. It does nothing to any other group. After an error the caller
 // starts again from Inspect.
@@ -302,11 +287,7 @@ func markProvisioned(a *record.Access, term uint64, seen Record, end func(error)
 		} else if r.Abandoned() {
 			log.Reset(salvaged.Root, salvaged.Entries)
 		}
-		epoch := wal.Provisioned
-		if seen.trust {
-			epoch = r.Epoch()
-		}
-		log.Join(epoch, max(term, r.Term))
+		log.Join(wal.Provisioned, max(term, r.Term))
 		a.Loop.After(store.Timeout, func() { end(errTimeout) })
 	})
 }

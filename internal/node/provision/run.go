@@ -25,10 +25,10 @@ func Create(ctx context.Context, shards store.Shards, groups ...Inventory) ([]er
 	return each(ctx, shards, groups, Provisioner.Create)
 }
 
-// Found inspects the catalog's records, and is then [Provisioner.Found].
+// Found inspects the catalog's records, and is then [Provisioner.Create].
 func Found(ctx context.Context, shards store.Shards) error {
 	errs, err := each(ctx, shards, []group.Group{group.Catalog}, func(p Provisioner, g group.Group, done func(error)) {
-		p.Inspect(g, func(inv Inventory) { p.Found(inv, done) })
+		p.Inspect(g, func(inv Inventory) { p.Create(inv, done) })
 	})
 	if err != nil {
 		return err

@@ -338,6 +338,16 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestAStoreIsIdleOnlyOnceNoShardCountsInIt"},
 	},
 	{
+		name:  "founding needs every seed",
+		edits: []edit{{"internal/cluster/instance/member.go", "seeds.answered() < len(seeds.seeds)", "seeds.answered() < seeds.majority()"}},
+		test:  test{"internal/cluster/instance", "TestEmptySeedsFoundNothingWhileAnotherIsSilent"},
+	},
+	{
+		name:  "a seed's own word does not count against its objectors",
+		edits: []edit{{"internal/cluster/instance/rule.go", "\t\tenough--\n", ""}},
+		test:  test{"internal/cluster/instance", "TestASeedAndItsSuccessorAreNeverBothLetIn"},
+	},
+	{
 		name:  "a new shard needs most of the seeds",
 		edits: []edit{{"internal/cluster/instance/rule.go", "!p.hasShards && !objected", "!objected"}},
 		test:  test{"internal/cluster/instance", "TestAMachineNeedsAMajorityForItsShards"},
@@ -816,7 +826,7 @@ var guards = []guard{
 	},
 	{
 		name:  "after an accepted loss, the empty records still rejoin",
-		edits: []edit{{"internal/node/provision/provision.go", "if seen.trust {", "if seen.trust || term >= termMargin {"}},
+		edits: []edit{{"internal/node/provision/provision.go", "log.Join(wal.Provisioned, max(term, r.Term))", "if term >= termMargin {\nlog.Join(r.Epoch(), max(term, r.Term))\n} else {\nlog.Join(wal.Provisioned, max(term, r.Term))\n}"}},
 		story: "accepted loss keeps the logs that are left",
 	},
 	{
