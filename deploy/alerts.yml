@@ -8,6 +8,9 @@
 #       authorization: {credentials_file: /etc/prometheus/mayfly-admin-token}
 #       static_configs: [{targets: ["mayfly.example.com:8081"]}]
 #
+# That is the whole admin token: it can also kill any process and delete any route.
+# Guard the file as you would a root password, and scrape over TLS.
+#
 # Workers die all the time, and leaders move with them. Neither is an alert.
 groups:
   - name: mayfly-customers # what customers feel: wake someone

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"net"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store/postgres"
 )
 
 // The environment holds what must not be seen on a command line.
@@ -177,7 +177,6 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		return err
 	}
 	s.dropImitation(f)
-	s.warnOfOpenLinks()
 	workers := s.Routes * s.Replicas / max(s.NodesPerWorker, 1)
 	if s.File == "" && !f.Changed("shards") && s.Roles.Shards == 0 {
 		s.Roles.Shards = max(min(workers/workersPerShard, mostShards), fewestShards, len(s.Stores))
@@ -194,20 +193,29 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	return s.check()
 }
 
-// warnOfOpenLinks names the links to outside services that --tls does not protect.
-func (s *Settings) warnOfOpenLinks() {
+// insecure ends the URL of an outside NATS server that is to do without TLS on purpose.
+const insecure = "?insecure=true"
+
+// checkOutsideLinks returns an error if --tls is on, and a link to an outside service could be
+// overheard or led to an impostor, although its URL does not say that this is meant.
+func (s *Settings) checkOutsideLinks() error {
 	if !s.TLS {
-		return
+		return nil
 	}
-	if s.NATSCA == "" && slices.ContainsFunc(s.NATS, func(url string) bool { return !strings.HasPrefix(url, "tls://") }) {
-		slog.Warn("--tls does not cover --nats: give it tls:// URLs or --nats-ca, or every booking may cross the network without TLS")
-	}
-	for n := range max(len(s.Stores), 1) {
-		if url := s.storeURL(n); storeKind(url) == "postgres" && !strings.Contains(url+os.Getenv("PGSSLMODE"), "verify-") {
-			slog.Warn("--tls does not cover --store: give it sslmode=verify-full, or every booking may cross the network without TLS")
-			return
+	for i, url := range s.NATS {
+		verified := s.NATSCA != "" || strings.HasPrefix(url, "tls://") || strings.HasPrefix(url, "wss://")
+		if !verified && !strings.HasSuffix(url, insecure) {
+			return fmt.Errorf("with --tls, server %d of --nats needs a tls:// URL or --nats-ca; to send its login and every booking without TLS, end its URL with %s", i+1, insecure)
 		}
 	}
+	for n := range max(len(s.Stores), 1) {
+		if url := s.storeURL(n); storeKind(url) == "postgres" {
+			if err := postgres.CheckTLS(url); err != nil {
+				return fmt.Errorf("--store, with --tls: %w", err)
+			}
+		}
+	}
+	return nil
 }
 
 // hasOutsideStore reports whether any shard keeps its records elsewhere than on its own disk.
@@ -330,7 +338,7 @@ func (s *Settings) check() error {
 	need(isShare(s.RandomKills), "--random-kills must be between 0 and 1")
 	need(isShare(s.Duplicates), "--duplicate-launches must be between 0 and 1")
 	need(0 <= s.Bandwidth && s.Bandwidth <= 1e9, "--worker-bandwidth must be a number of MB/s, or 0 for no cap")
-	return errors.Join(errs...)
+	return errors.Join(append(errs, s.checkOutsideLinks())...)
 }
 
 // repeatsAStore reports whether an outside store is listed twice. Its stamp has

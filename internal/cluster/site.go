@@ -128,6 +128,13 @@ func (p *ports) reserve(purpose, addr string) (string, error) {
 	return r.Address, nil
 }
 
+// extend reserves one of the ports on another address too.
+func (p *ports) extend(addr string) {
+	if purpose := "also " + addr; p.reserved[purpose].Address == "" {
+		p.reserved[purpose] = port.Extend(addr)
+	}
+}
+
 func (p *ports) release() {
 	for _, r := range p.reserved {
 		r.Release()

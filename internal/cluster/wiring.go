@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
@@ -79,7 +80,7 @@ func (m *machine) mail() natsbox.Config {
 	if len(m.NATS) > 0 {
 		cfg = m.links.nats
 		for _, url := range m.NATS {
-			cfg.Servers = append(cfg.Servers, natsbox.Server{URL: url})
+			cfg.Servers = append(cfg.Servers, natsbox.Server{URL: strings.TrimSuffix(url, insecure)})
 		}
 	}
 	cfg.Faults = m.MailFaults
@@ -160,6 +161,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		d, shared := m.booking, ""
 		if m.runsSeveralGateways() { // they share --listen, and each has a port of its own
 			d, shared = d.at(s.Address), d.bind
+			m.ports.extend(d.bind)
 		}
 		child.Public = d.address
 		return child, GatewayConfig{

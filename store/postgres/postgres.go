@@ -112,6 +112,7 @@ func parse(url string) (*pgxpool.Config, Failover, error) {
 	}
 	f := cmp.Or(Failover(cfg.ConnConfig.RuntimeParams["failover"]), Synchronous)
 	delete(cfg.ConnConfig.RuntimeParams, "failover")
+	delete(cfg.ConnConfig.RuntimeParams, "insecure") // see CheckTLS
 	if f != Synchronous && f != Minority && f != AcceptLoss {
 		return nil, "", fmt.Errorf("postgres: failover must be %s, %s or %s", Synchronous, Minority, AcceptLoss)
 	}

@@ -16,7 +16,6 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -108,20 +107,15 @@ func Loopback(host string) bool {
 // Listen listens at addr, if CheckListen allows it, with TLS if that is on.
 // protocols are offered in the TLS handshake. Checking the token is left to the
 // protocol above.
+//
+// A port that `up` owns for this server is in use until the server asks to share
+// it. The kernel still refuses that if the port is another user's, or not offered.
 func (s Security) Listen(addr string, protocols ...string) (net.Listener, error) {
 	l, err := s.listen(net.ListenConfig{}, addr, protocols)
-	if errors.Is(err, syscall.EADDRINUSE) && !listenedAt(addr) { // `up` owns the port, for this server
+	if errors.Is(err, syscall.EADDRINUSE) {
 		return s.ListenShared(addr, protocols...)
 	}
 	return l, err
-}
-
-func listenedAt(addr string) bool {
-	c, err := net.DialTimeout("tcp", addr, 100*time.Millisecond)
-	if err == nil {
-		c.Close()
-	}
-	return err == nil
 }
 
 // ListenShared is Listen for a port that several processes of one user listen at.

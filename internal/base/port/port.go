@@ -3,6 +3,7 @@
 package port
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -26,21 +27,23 @@ func (r Reservation) Release() { r.release() }
 var ErrInUse = errors.New("the port is in use")
 
 // Reserve reserves addr (host:port), or any free port of the host if its port is 0.
+// It keeps out nobody who asks for the port by number: see [Own].
 func Reserve(addr string) (Reservation, error) {
-	l, err := net.Listen("tcp", addr)
-	if errors.Is(err, syscall.EADDRINUSE) {
-		return Reservation{}, fmt.Errorf("%s: %w", addr, ErrInUse)
-	} else if err != nil {
+	l, err := listen(addr)
+	if err != nil {
 		return Reservation{}, err
 	}
 	bound := l.Addr().(*net.TCPAddr)
 	l.Close()
 	host, _, _ := net.SplitHostPort(addr)
-	return Reservation{net.JoinHostPort(host, fmt.Sprint(bound.Port)), hold(bound)}, nil
+	return Reservation{net.JoinHostPort(host, fmt.Sprint(bound.Port)), hold(bound, unix.SO_REUSEADDR)}, nil
 }
 
 // Own is Reserve for a port that nobody else may take meanwhile: no other user, and no other
 // caller of Own. Only a server of the same user that sets SO_REUSEPORT can listen there.
+//
+// The socket listens for a moment, which the kernel lets only one caller do. It then stays
+// bound with SO_REUSEPORT alone, which another user cannot match, and Own does not try to.
 func Own(addr string) (Reservation, error) {
 	if _, number, _ := net.SplitHostPort(addr); number == "0" { // a port that the kernel picks is lost when its socket stops listening
 		picked, err := Reserve(addr)
@@ -50,33 +53,62 @@ func Own(addr string) (Reservation, error) {
 		defer picked.Release()
 		addr = picked.Address
 	}
-	l, err := net.Listen("tcp", addr)
-	if errors.Is(err, syscall.EADDRINUSE) {
-		return Reservation{}, fmt.Errorf("%s: %w", addr, ErrInUse)
-	} else if err != nil {
+	l, err := listen(addr)
+	if err != nil {
 		return Reservation{}, err
 	}
-	socket, err := l.(*net.TCPListener).SyscallConn()
-	if err == nil {
-		socket.Control(func(fd uintptr) { // it stays bound, and stops listening
-			err = errors.Join(
-				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEADDR, 0),
-				unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
-				unix.Shutdown(int(fd), unix.SHUT_RD))
-		})
-	}
-	if err != nil {
+	if err := stopListening(l); err != nil {
 		l.Close()
 		return Reservation{}, err
 	}
 	return Reservation{addr, func() { l.Close() }}, nil
 }
 
+// Extend keeps others from a port that the caller owns on another of the machine's
+// addresses too, as far as they have not taken it there already.
+func Extend(addr string) Reservation {
+	at, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return Reservation{addr, func() {}}
+	}
+	if at.IP == nil || at.IP.IsUnspecified() {
+		at.IP = net.IPv6unspecified // which takes in IPv4, as a listener's does
+	}
+	return Reservation{addr, hold(at, unix.SO_REUSEPORT)}
+}
+
+func listen(addr string) (*net.TCPListener, error) {
+	var how net.ListenConfig
+	how.SetMultipathTCP(false) // only plain TCP is known to keep its port when it stops listening
+	l, err := how.Listen(context.Background(), "tcp", addr)
+	if errors.Is(err, syscall.EADDRINUSE) {
+		return nil, fmt.Errorf("%s: %w", addr, ErrInUse)
+	} else if err != nil {
+		return nil, err
+	}
+	return l.(*net.TCPListener), nil
+}
+
+func stopListening(l *net.TCPListener) error {
+	socket, err := l.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var refused error
+	err = socket.Control(func(fd uintptr) {
+		refused = errors.Join(
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEADDR, 0),
+			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
+			unix.Shutdown(int(fd), unix.SHUT_RD))
+	})
+	return errors.Join(err, refused)
+}
+
 // hold binds a socket to addr and never listens on it. Linux then passes the
 // port over when it picks one for an outgoing connection, of which thousands of
-// workers make many, yet lets a listener with SO_REUSEADDR share it. Failing to
+// workers make many, yet lets a listener with the same option share it. Failing to
 // hold the port only loses that protection.
-func hold(addr *net.TCPAddr) (release func()) {
+func hold(addr *net.TCPAddr, option int) (release func()) {
 	family := syscall.AF_INET6
 	var sa syscall.Sockaddr = &syscall.SockaddrInet6{Port: addr.Port, Addr: [16]byte(addr.IP.To16())}
 	if ip := addr.IP.To4(); ip != nil {
@@ -86,7 +118,7 @@ func hold(addr *net.TCPAddr) (release func()) {
 	if err != nil {
 		return func() {}
 	}
-	syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1)
+	syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, option, 1)
 	syscall.Bind(fd, sa)
 	return sync.OnceFunc(func() { syscall.Close(fd) })
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net"
 	"testing"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
 )
 
 func TestAServerComesAndGoesOnAReservedPort(t *testing.T) {
@@ -26,4 +28,53 @@ func TestAServerComesAndGoesOnAReservedPort(t *testing.T) {
 		}
 		l.Close()
 	}
+}
+
+func TestAnOwnedPortIsForItsOwnersServersAlone(t *testing.T) {
+	r, err := Own("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, number, _ := net.SplitHostPort(r.Address)
+	for range 3 {
+		if c, err := net.Dial("tcp", r.Address); err == nil {
+			c.Close()
+			t.Fatal("a reservation accepted a connection")
+		}
+		for _, addr := range []string{r.Address, ":" + number} {
+			if _, err := Own(addr); !errors.Is(err, ErrInUse) {
+				t.Fatalf("a second owner of %s: %v", addr, err)
+			}
+			if l, err := net.Listen("tcp", addr); err == nil {
+				l.Close()
+				t.Fatalf("a stranger could listen at %s", addr)
+			}
+		}
+		visit(t, r.Address)
+	}
+	// The server's last connections linger in the kernel, and must not keep out the next `up`.
+	r.Release()
+	if r, err = Own(r.Address); err != nil {
+		t.Fatal(err)
+	}
+	r.Release()
+}
+
+// visit runs a server for one connection, which it is the first to close.
+func visit(t *testing.T, addr string) {
+	l, err := auth.Security{}.Listen(addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	client, err := net.Dial("tcp", addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	conn, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
 }
