@@ -59,3 +59,19 @@ func TestHealthSeesAnIdleRouteLoseItsShards(t *testing.T) {
 		return code == http.StatusOK && strings.HasSuffix(status(), "4 of 4 routes are serving.\n")
 	})
 }
+
+func TestTheMetricsCountARouteThatWaitsForItsRecords(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	shows := func(routes, serving string) func() bool {
+		return func() bool {
+			_, metrics := c.request("GET", c.AdminURL()+"/metrics", "")
+			return strings.Contains(metrics, "\nmayfly_routes "+routes+"\n") && strings.Contains(metrics, "\nmayfly_routes_serving "+serving+"\n")
+		}
+	}
+	revive := c.keepDead("store-4")
+	check(t, c.admin("PUT", "/v1/routes/new", nil, nil))
+	eventually(t, "the metrics have one route of two serving", shows("2", "1"))
+	revive()
+	eventually(t, "they have both serving", shows("2", "2"))
+}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -164,7 +165,7 @@ func withProblems(mux *http.ServeMux) http.HandlerFunc {
 			probe := *r
 			probe.Method = method
 			if _, pattern := mux.Handler(&probe); pattern != "" && method == r.Method {
-				strictly(mux, writeParameters[pattern]...).ServeHTTP(w, r)
+				strictly(mux, parameters[pattern]...).ServeHTTP(w, r)
 				return
 			} else if pattern != "" {
 				allowed = append(allowed, method)
@@ -179,24 +180,31 @@ func withProblems(mux *http.ServeMux) http.HandlerFunc {
 	}
 }
 
-// writeParameters lists the query parameters of the calls that change something.
-var writeParameters = map[string][]string{"PUT /v1/routes/{route}": {"machine"}}
+// parameters lists the query parameters of the calls that take any.
+var parameters = map[string][]string{
+	"PUT /v1/routes/{route}": {"machine"},
+	"GET /v1/losses":         {repeatable},
+	"GET /v1/processes/{id}/debug/pprof/{profile...}": {"seconds", "debug", "gc"},
+	"GET /v1/live/routes/{route}/sailings":            {"from", "limit"},
+}
 
-// strictly refuses a malformed query, a body on a call that only reads, and on any
-// other call a parameter that is not among those given. Those other calls read
-// their own bodies, with httpjson.Decode or httpjson.NoBody.
+// repeatable is the one parameter that may be given more than once.
+const repeatable = "route"
+
+// strictly refuses a malformed query, a parameter that is not among those given,
+// and a body on a call that only reads. The other calls read their own bodies,
+// with httpjson.Decode or httpjson.NoBody.
 func strictly(next http.Handler, parameters ...string) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		reads := r.Method == http.MethodGet || r.Method == http.MethodHead
 		query := strict.ParseQuery(r.URL.RawQuery)
-		if !reads {
-			query.Only(parameters...)
+		if slices.Contains(parameters, repeatable) {
+			query.Del(repeatable)
 		}
-		if query.Err != nil {
+		if query.Only(parameters...); query.Err != nil {
 			httpjson.Refuse(w, http.StatusBadRequest, "bad_request", query.Err.Error())
 			return
 		}
-		if reads {
+		if r.Method == http.MethodGet || r.Method == http.MethodHead {
 			if !httpjson.NoBody(w, r) {
 				return
 			}

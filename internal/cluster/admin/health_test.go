@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"maps"
 	"net/http"
@@ -106,6 +107,46 @@ func TestAKeeperThatIsSilentDoesNotFailTheHealthCheck(t *testing.T) {
 		}
 		if why, err := s.healthy.get(t.Context()); why != nil || err != nil {
 			t.Errorf("the other keepers say that every route serves, and the verdict is %v, %v", why, err)
+		}
+		time.Sleep(patience) // for any question that is still open
+	})
+}
+
+// A slowCatalog takes as long over each call as a real one on an ordinary store.
+type slowCatalog struct{ lateCatalog }
+
+func (c *slowCatalog) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	time.Sleep(15 * time.Millisecond)
+	if r.Verb == mail.Write {
+		c.scope = r.Scope
+		return state.Outcome{Status: state.Decided, Answer: catalog.Machine{}.Apply(c, r.Body)}, nil
+	}
+	return c.lateCatalog.Do(ctx, g, r)
+}
+
+func (c *slowCatalog) Delete(key string) { delete(c.values, key) }
+
+func TestDeletedRoutesDoNotFailTheChecks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		routes := make([]string, 200)
+		for i := range routes {
+			routes[i] = fmt.Sprint("route-", i+1)
+		}
+		c := &slowCatalog{lateCatalog{values: map[string][]byte{}, reads: -1}}
+		s := New(Config{Courier: c, Routes: routes}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s.summaries.gather = func(context.Context) []reply[keeper.Summary] {
+			return []reply[keeper.Summary]{{value: keeper.Summary{Ready: true, Buckets: group.Buckets, Serving: 1}}}
+		}
+		list := s.cluster.Load().catalog
+		if err := list.Create(t.Context(), "", routes, 5); err != nil {
+			t.Fatal(err)
+		}
+		groups, _ := list.List(t.Context())
+		if err := list.Advance(t.Context(), catalog.Deleted, groups[1:]...); err != nil {
+			t.Fatal(err)
+		}
+		if err := s.Ready(t.Context()); err != nil {
+			t.Errorf("the one route that is left serves, and the verdict is: %v", err)
 		}
 		time.Sleep(patience) // for any question that is still open
 	})

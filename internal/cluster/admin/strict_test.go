@@ -32,6 +32,9 @@ func TestNoCallTakesWhatItWouldIgnore(t *testing.T) {
 		if w := m.call(method, path, `{"no_such_member":1}`); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), "no_such_member") {
 			t.Errorf("%s %s with a member that it does not take: %d %.200s", method, path, w.Code, w.Body)
 		}
+		if w := m.call(method, path+"?x=1", ""); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), "no query parameter") {
+			t.Errorf("%s %s with a parameter that it does not take: %d %.200s", method, path, w.Code, w.Body)
+		}
 		if w := m.call(method, path+"?a=%zz", ""); w.Code != http.StatusBadRequest {
 			t.Errorf("%s %s with a malformed query: %d", method, path, w.Code)
 		}
@@ -53,6 +56,22 @@ func TestBodiesAndNumbersAreReadStrictly(t *testing.T) {
 	} {
 		if w := m.call(call[0], call[1], call[2]); w.Code != http.StatusBadRequest {
 			t.Errorf("%q: %d %s", call, w.Code, w.Body)
+		}
+	}
+}
+
+// These are what the commands, the live page and `go tool pprof` send.
+func TestReadsTakeTheirOwnParameters(t *testing.T) {
+	m := newMockup(t, 5, 1)
+	for _, path := range []string{
+		"/v1/losses?route=a&route=b",
+		"/v1/live/routes/a/sailings?from=b&limit=200",
+		"/v1/processes/keeper-0/debug/pprof/profile?seconds=1",
+		"/v1/processes/keeper-0/debug/pprof/heap?debug=1&gc=1",
+		"/?from=a-bookmark",
+	} {
+		if w := m.call("GET", path, ""); w.Code == http.StatusBadRequest {
+			t.Errorf("%s: %s", path, w.Body)
 		}
 	}
 }
