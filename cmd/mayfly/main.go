@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/ferrybook/cli"
+	"github.com/ferrybook/mayfly/internal/base/logs"
 )
 
 func main() {
@@ -19,7 +20,7 @@ func main() {
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(os.Stderr, "mayfly:", err)
+		fmt.Fprintln(logs.Stderr, "mayfly:", err)
 		os.Exit(1)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/ferrybook/gateway"
+	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/cluster"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
@@ -42,7 +43,7 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 			}
 			os.Setenv(invocation.EnvLogLevel, s.LogLevel.String())
 			logAs("up")
-			out, began := cmd.OutOrStdout(), time.Now()
+			out, began := logs.NonBlocking(cmd.OutOrStdout()), time.Now()
 			return cluster.Up(cmd.Context(), s, cluster.Events{
 				Started: func(info cluster.Info) { announce(out, info) },
 				Founded: func(id string) { fmt.Fprintf(out, "Founding a new cluster, %s, with an empty ledger.\n", id) },
@@ -145,7 +146,7 @@ func runGateway(ctx context.Context, c cluster.GatewayConfig) error {
 func logAs(process string) {
 	level := slog.LevelWarn
 	level.UnmarshalText([]byte(os.Getenv(invocation.EnvLogLevel))) // unset leaves the default
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("process", process))
+	slog.SetDefault(slog.New(slog.NewTextHandler(logs.Stderr, &slog.HandlerOptions{Level: level})).With("process", process))
 }
 
 func secretCommand() *cobra.Command {

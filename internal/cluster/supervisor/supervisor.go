@@ -142,7 +142,7 @@ func (c *child) supervise() {
 		case <-time.After(wait):
 		}
 		if ran || err != nil {
-			go slog.Warn("a server ended and will be restarted", "server", c.spec.ID, "cause", err) // a log that nobody reads must not hold up the restart
+			slog.Warn("a server ended and will be restarted", "server", c.spec.ID, "cause", err)
 		}
 	}
 }
