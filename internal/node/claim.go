@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -92,14 +91,23 @@ func (n *Node) load(again bool) {
 				n.abandon(err)
 				return
 			}
-			if !r.Lost() && !r.Trusted() && n.log.Lacks(n.had) {
-				a.Logger.Error("the record lacks writes that its shard had confirmed, so it counts as lost")
-				n.reached("record found behind")
-				n.log.Lose()
-			}
+			n.checkAgainstMemory(r.View)
 			n.resume()
 		}
 	})
+}
+
+// checkAgainstMemory marks a record as lost if it has gone back since this worker last wrote
+// it. A shard's own count shows that only to within a second.
+//
+// The mark need not be waited for. No rejoin counts this record before it has stored
+// a new term, and the value that has the term has the mark too.
+func (n *Node) checkAgainstMemory(v wal.View) {
+	if !v.Lost() && !v.Trusted() && n.log.Lacks(n.had) {
+		n.access.Logger.Error("the record lacks writes that its shard had confirmed, so it counts as lost")
+		n.reached("record found behind")
+		n.log.Lose()
+	}
 }
 
 // abandon gives up a record that cannot be used, and has it rebuilt from peers.
@@ -220,7 +228,7 @@ func (n *Node) leave() {
 func (n *Node) drop() {
 	n.leave()
 	if n.log != nil {
-		n.had = cmp.Or(n.log.Mark(), n.had)
+		n.had = n.log.Mark(n.had)
 	}
 	n.life.Close()
 	n.access, n.log = nil, nil

@@ -193,7 +193,9 @@ func (s *Server) goOn(ctx context.Context, losses []provision.Inventory) error {
 				failed, err = append(failed, inv.Group), fmt.Errorf("%s: %w; the call can be repeated", inv.Group.Name, errs[i])
 			}
 		}
-		if len(failed) == 0 || try == tries {
+		// Another try would take a log that has just been misread for one that is gone.
+		misread := slices.ContainsFunc(errs, func(err error) bool { return errors.Is(err, provision.ErrMisread) })
+		if len(failed) == 0 || misread || try == tries {
 			return err
 		}
 		if losses, err = provision.Inspect(ctx, s.Shards, failed...); err != nil {

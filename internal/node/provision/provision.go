@@ -46,6 +46,7 @@ type Record struct {
 	Node      group.Node
 	Condition Condition
 
+	salvaged     bool // its log is the one from before it was abandoned
 	snapshotLost bool
 }
 
@@ -122,44 +123,44 @@ func (p Provisioner) access(g group.Group, self group.Node) *record.Access {
 	return &record.Access{Loop: p.Loop.Child(), Shards: p.Shards, Logger: slog.Default(), Group: g, Self: self, Meter: &mail.Meter{}}
 }
 
-// Inspect reads each of a group's records once, and changes nothing.
+// Inspect reads each of a group's records, and changes nothing.
 func (p Provisioner) Inspect(g group.Group, done func(Inventory)) {
 	inv := Inventory{Group: g, Records: make([]Record, g.Size())}
 	waiting := g.Size()
 	for _, n := range g.Nodes() {
-		found := func(v wal.View, err error) {
-			inv.Records[n-1] = Record{View: v, Node: n, Condition: condition(v, err)}
+		inspectRecord(p.access(g, n), func(r Record) {
+			inv.Records[n-1] = r
 			waiting--
-			if waiting == 0 {
+			switch {
+			case waiting > 0:
+			case inv.Stopped():
+				p.checkSalvage(inv, done)
+			default:
 				done(inv)
 			}
-		}
-		a := p.access(g, n)
-		load := func() { wal.Load(a, n, func(r wal.Record, err error) { found(salvage(a, r).View, err) }) }
-		// A node marks its damaged log in the head, unless it has no peer to rebuild it from.
-		if g.Size() == 1 {
-			load()
-			continue
-		}
-		wal.Peek(a, n, func(v wal.View, err error) {
-			if err == nil && v.Abandoned() {
-				load()
-				return
-			}
-			found(v, err)
 		})
 	}
 }
 
-// salvage gives an abandoned record the log that it had, if that reads back now. It is then lost
-// as one on an old disk is. A log that was accepted within a day, and given up again, is not
-// tried twice: its snapshot may be gone for good.
-func salvage(a *record.Access, r wal.Record) wal.Record {
-	const day = 24 * 60 * 60 * 1000
-	if f := r.Former; f != nil && f.Last > 0 && int64(f.Term) < a.Loop.Wall()-day {
-		r.Root, r.Entries, r.Last, r.LastTerm, r.Repair = f.Root, f.Entries, f.Last, f.LastTerm, 0
+func inspectRecord(a *record.Access, done func(Record)) {
+	load := func() {
+		wal.Load(a, a.Self, func(r wal.Record, err error) {
+			r, salvaged := salvage(r)
+			done(Record{View: r.View, Node: a.Self, Condition: condition(r.View, err), salvaged: salvaged})
+		})
 	}
-	return r
+	// A node marks its damaged log in the head, unless it has no peer to rebuild it from.
+	if a.Group.Size() == 1 {
+		load()
+		return
+	}
+	wal.Peek(a, a.Self, func(v wal.View, err error) {
+		if err == nil && v.Abandoned() {
+			load()
+			return
+		}
+		done(Record{View: v, Node: a.Self, Condition: condition(v, err)})
+	})
 }
 
 func condition(v wal.View, err error) Condition {
@@ -203,7 +204,22 @@ func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 		p.Loop.Defer(func() { done(nil) })
 		return
 	}
-	p.initialize(inv, max(inv.Term()+termMargin, uint64(p.Loop.Wall())), done)
+	term := max(inv.Term()+termMargin, uint64(p.Loop.Wall()))
+	best, ok := inv.Best()
+	if !ok || !best.lost() || inv.Count(Unreachable) > 0 {
+		p.initialize(inv, term, done)
+		return
+	}
+	// A rejoin takes no log from a lost record, and may begin as soon as one record
+	// has stopped being so. That one must be the best, in case the rest are cut short.
+	p.initializeRecord(inv.Group, best, term, func(err error) {
+		if err != nil {
+			done(fmt.Errorf("node %d: %w", best.Node, err))
+			return
+		}
+		inv.Records = slices.DeleteFunc(slices.Clone(inv.Records), func(r Record) bool { return r.Node == best.Node })
+		p.initialize(inv, term, done)
+	})
 }
 
 // termMargin allows for the lost records having been ahead of those that are left.
@@ -237,6 +253,9 @@ func (p Provisioner) initialize(inv Inventory, term uint64, done func(error)) {
 	}
 }
 
+// ErrMisread means that a log which was read in the inspection could not be read again, and was left as it is.
+var ErrMisread = errors.New("its log reads back only now and then, so look at the disk")
+
 var errTimeout = errors.New("the store does not confirm the write")
 
 // initializeRecord claims a record as a worker would, and stores it as not lost.
@@ -264,9 +283,12 @@ func (p Provisioner) initializeRecord(g group.Group, seen Record, term uint64, d
 
 func markProvisioned(a *record.Access, term uint64, seen Record, end func(error)) {
 	wal.Load(a, a.Self, func(r wal.Record, err error) {
-		salvaged := salvage(a, r)
-		found := condition(salvaged.View, err)
-		if found == Intact && seen.snapshotLost {
+		if seen.snapshotLost {
+			r.Former = nil
+		}
+		former, salvaged := salvage(r)
+		found := condition(former.View, err)
+		if found == Intact && seen.snapshotLost && !seen.salvaged {
 			found = Damaged
 		}
 		switch {
@@ -278,16 +300,19 @@ func markProvisioned(a *record.Access, term uint64, seen Record, end func(error)
 		case found == Intact: // since it was inspected
 			end(nil)
 			return
+		case found == Damaged && seen.salvaged && !seen.snapshotLost:
+			end(ErrMisread)
+			return
 		case found == Damaged:
 			r.Root, r.Entries = state.Root{}, nil
 		}
 		log := wal.Open(a, r, func() { end(nil) })
 		if found == Damaged {
 			log.Abandon()
-		} else if r.Abandoned() {
-			log.Reset(salvaged.Root, salvaged.Entries)
+		} else if salvaged {
+			log.Reset(former.Root, former.Entries)
 		}
-		log.Join(wal.Provisioned, max(term, r.Term))
+		log.Join(wal.Provisioned, max(term, former.Term))
 		a.Loop.After(store.Timeout, func() { end(errTimeout) })
 	})
 }

@@ -257,3 +257,41 @@ func TestARecordThatCannotBeReadIsMarkedToo(t *testing.T) {
 		t.Errorf("it goes on from entry %d", best.Last)
 	}
 }
+
+// The best log is on a disk that is behind. No other record may cease to be lost before that one.
+func TestAnAcceptanceThatIsCutShortGivesUpNoMoreThanItSaid(t *testing.T) {
+	b := newBed(t, 3)
+	b.run()
+	b.wipe(1, 2)
+	if _, err := MarkLost(t.Context(), b.shards[2].Load(), b.group.Partition(3)); err != nil {
+		t.Fatal(err)
+	}
+	inv := b.inspect()
+	best := b.shards[2].Swap(nil)
+	if errs, _ := AcceptLoss(t.Context(), b.shards, inv); errs[0] == nil {
+		t.Fatal("it was accepted on a shard that is down")
+	}
+	b.shards[2].Store(best)
+	b.expect("eeb")
+}
+
+// A log that was given up reads back when the operator is asked, and not when the loss is accepted.
+func TestALogThatIsMisreadAgainIsNotEmptied(t *testing.T) {
+	b := newBed(t, 1)
+	b.run()
+	disk, partition := b.shards[0].Load(), b.group.Partition(1)
+	page, _ := disk.Read(t.Context(), wal.Newest(partition))
+	mend := b.misread(1)
+	if _, err := MarkLost(t.Context(), disk, partition); err != nil {
+		t.Fatal(err)
+	}
+	mend()
+	claim := b.claim(1)
+	inv := b.inspect()
+	disk.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: page.Items[0].Key, Value: []byte("rot")}}})
+	if errs, _ := AcceptLoss(t.Context(), b.shards, inv); !errors.Is(errs[0], ErrMisread) {
+		t.Fatalf("got %v", errs[0])
+	}
+	mend()
+	b.expect("b")
+}

@@ -13,7 +13,8 @@
 //     A set that needs suspects counts only if no epoch has changed since step 1:
 //     otherwise a slow reader could see more losses than ever stood at one time.
 //  4. Take the most up-to-date log of that set, with its snapshot, and store it in
-//     one write that also marks the record as trusted.
+//     one write that also marks the record as trusted. The log of a record that is
+//     known to be lost is never taken, nor kept.
 //
 // A set of every record holds each committed entry only if at most a minority has
 // lost anything. So it does not count while a majority is known to be lost, being
@@ -117,7 +118,7 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 	switch {
 	case best == 0:
 		r.finish(term)
-	case from != 0 && r.counts(vs, from) && loaded.IsUpToDate(vs[best].Head):
+	case from != 0 && r.offersLog(vs, from) && loaded.IsUpToDate(vs[best].Head):
 		r.copy(from, loaded.Root, r.witness, func() {
 			r.Reached("rejoin copies a log")
 			r.Log.Reset(loaded.Root, loaded.Entries)
@@ -234,9 +235,15 @@ func (r *rejoin) explain(vs views) string {
 		"bring the disks back, or see `mayfly accept-loss`", len(shards), g.Size(), strings.Join(shards, ", "))
 }
 
+// sameEpochs reports whether nothing has befallen any record since step 1, but to rejoin.
 func (r *rejoin) sameEpochs(vs views) bool {
 	for n, v := range vs {
 		if v.Epoch() != r.first[n].Epoch() {
+			return false
+		}
+		// It has been found lost, or provisioned. In an accepted loss the best log is
+		// provisioned first, and this set may have read that one too soon.
+		if v.Joined != r.first[n].Joined && !v.Trusted() {
 			return false
 		}
 	}
@@ -248,6 +255,13 @@ func (r *rejoin) counts(vs views, n group.Node) bool {
 	return vs[n].Boot != 0 && (vs[n].Trusted() || !r.trustedMajority(vs))
 }
 
+// offersLog reports whether n is a witness whose log may be taken.
+//
+// A lost record's log may be from before an accepted loss, and only a clock says that
+// its terms are lower than the group's. It is not needed: the records that are not lost
+// are a majority, so one of them has held each committed entry.
+func (r *rejoin) offersLog(vs views, n group.Node) bool { return r.counts(vs, n) && !vs[n].Lost() }
+
 // best returns the witness with the most up-to-date log, or 0 if none beats this
 // node's own, and the highest term.
 func (r *rejoin) best(vs views) (best group.Node, term uint64) {
@@ -258,7 +272,7 @@ func (r *rejoin) best(vs views) (best group.Node, term uint64) {
 			continue
 		}
 		term = max(term, vs[n].Term)
-		if n != r.Record.Self && !head.IsUpToDate(vs[n].Head) {
+		if n != r.Record.Self && r.offersLog(vs, n) && (head.Lost() || !head.IsUpToDate(vs[n].Head)) {
 			best, head = n, vs[n].Head
 		}
 	}

@@ -93,10 +93,11 @@ type Mark struct {
 	head Head
 }
 
-// Mark returns the confirmed value's mark, unless the record is lost, and so promises nothing.
-func (w *writer) Mark() Mark {
-	if w.confirmed.head.Lost() {
-		return Mark{}
+// Mark returns the confirmed value's mark. It keeps an earlier one for as long as the
+// record has not made up for it: while it is lost, or is yet to be stored as lost.
+func (w *writer) Mark(earlier Mark) Mark {
+	if w.confirmed.head.Lost() || w.Lacks(earlier) {
+		return earlier
 	}
 	return Mark{w.confirmed.id, w.confirmed.head}
 }

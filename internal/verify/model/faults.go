@@ -18,7 +18,20 @@ func (m *Model) rollBack(s *state, r uint8, to campaign, seen bool) bool {
 		old.term, old.log = to.term, to.log.with(to.term)
 	}
 	afterItsTime := to.placement > old.born && !s.placements[to.placement].has(r)
-	if afterItsTime || !m.tolerates(s, r, old) || !m.restart(s, r) {
+	return !afterItsTime && m.replace(s, r, old)
+}
+
+// stray reboots a record's shard on a disk from before an accepted loss. It is seen to be behind,
+// but a wrong clock may have left its log in any term.
+func (m *Model) stray(s *state, r uint8, t term) bool {
+	rec := s.records[r]
+	old := record{node: rec.node, born: rec.born, term: t, log: log(0).with(t), lost: true, harmed: true}
+	return s.placements[t.generation()].has(r) && m.replace(s, r, old)
+}
+
+// replace reboots a record's shard with another record in its place, if the promises allow that.
+func (m *Model) replace(s *state, r uint8, old record) bool {
+	if !m.tolerates(s, r, old) || !m.restart(s, r) {
 		return false
 	}
 	s.records[r] = old

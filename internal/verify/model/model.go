@@ -12,7 +12,8 @@
 //   - A campaign outlives its worker, so every candidate and leader may be a zombie.
 //   - A worker may be started with any placement that has ever named its record.
 //   - A leader adds one entry, and a follower takes its log whole. Snapshots, pre-votes,
-//     timers and accepted losses are left out.
+//     timers and accepted losses are left out. But a disk from before such a loss may turn
+//     up, with a log that the group never had, in any term.
 package model
 
 import "math/bits"
@@ -51,6 +52,7 @@ const (
 	WitnessesShowTheTerm          // in the second read
 	LogIsCopied                   // from the best witness
 	LogIsFromSecondRead           // and not from the first
+	LostLogsAreNotTaken           // from a witness, nor kept by the record itself
 	VotesAreConfirmed             // by reading their epochs, once a majority has arrived
 	OwnVoteIsConfirmed            // among them
 	OnlyAMinorityRollsBack        // unseen; this one is assumed, and cannot be enforced

@@ -88,6 +88,7 @@ var removals = []struct {
 	{WitnessesShowTheTerm, "witnesses show the term", 5, false},
 	{LogIsCopied, "the log is copied", 5, false},
 	{LogIsFromSecondRead, "the log is from the second read", 5, false},
+	{LostLogsAreNotTaken, "lost logs are not taken", 5, false},
 	{VotesAreConfirmed, "votes are confirmed", 3, false},
 	{OwnVoteIsConfirmed, "the own vote is confirmed", 3, false},
 	{OnlyAMinorityRollsBack, "only a minority rolls back", 5, false},

@@ -56,7 +56,7 @@ func (m *Model) witness(s *state, r, w uint8) bool {
 	if seen.lost {
 		j.lost++
 	}
-	if (j.phase == secondRead) == m.has(LogIsFromSecondRead) {
+	if (j.phase == secondRead) == m.has(LogIsFromSecondRead) && m.offersLog(seen) {
 		j.best = max(j.best, seen.log)
 	}
 	if j.read.size() == m.Nodes || j.read.size() == m.quorum() && !j.needsAll {
@@ -64,6 +64,8 @@ func (m *Model) witness(s *state, r, w uint8) bool {
 	}
 	return true
 }
+
+func (m *Model) offersLog(r *record) bool { return !r.lost || !m.has(LostLogsAreNotTaken) }
 
 // afterRead returns what becomes of a rejoin that has read a trusted majority, or every record.
 func (m *Model) afterRead(j rejoin) rejoin {
@@ -118,6 +120,9 @@ func (m *Model) join(s *state, r uint8) bool {
 	j := rec.rejoin
 	if j.phase != joining {
 		return false
+	}
+	if !m.offersLog(rec) {
+		rec.log = 0
 	}
 	if m.has(LogIsCopied) {
 		rec.log = max(rec.log, j.best)

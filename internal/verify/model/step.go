@@ -31,6 +31,7 @@ const (
 	rollBackTo
 	lose
 	fallBehind
+	stray
 	move
 )
 
@@ -51,6 +52,7 @@ var phrases = [...]string{
 	rollBackTo:  "{record} rolls back to {campaign}",
 	lose:        "{record} is lost",
 	fallBehind:  "{record} is behind at {campaign}",
+	stray:       "{record} strays from {term}",
 	move:        "{record} moves",
 }
 
@@ -93,7 +95,7 @@ func (m *Model) Steps() (steps []Step) {
 		for g := range generation(m.Moves + 1) {
 			steps = append(steps, Step{verb: begin, record: r, term: g.firstTerm()})
 			for t := g.firstTerm() + 1; t.count() <= m.Terms; t++ {
-				steps = append(steps, Step{verb: advance, record: r, term: t})
+				steps = append(steps, Step{verb: advance, record: r, term: t}, Step{verb: stray, record: r, term: t})
 				for c := range uint8(m.Campaigns) {
 					steps = append(steps, Step{verb: stand, record: r, campaign: c, term: t})
 				}
@@ -139,6 +141,8 @@ func (m *Model) apply(s *state, st Step) bool {
 		return m.rollBack(s, r, campaign{}, st.verb == lose)
 	case rollBackTo, fallBehind:
 		return m.rollBack(s, r, *c, st.verb == fallBehind)
+	case stray:
+		return m.stray(s, r, st.term)
 	default:
 		return m.move(s, r)
 	}

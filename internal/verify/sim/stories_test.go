@@ -79,6 +79,13 @@ func TestStory(t *testing.T) {
 		{"creation held up until a loss", creationHeldUpUntilALoss},
 		{"accepted loss keeps the logs that are left", acceptedLossKeepsTheLogsThatAreLeft},
 		{"accepted loss excuses no later one", acceptedLossExcusesNoLaterOne},
+
+		{"majority goes back under its workers", majorityGoesBackUnderItsWorkers},
+		{"shards restart again before the mark", shardsRestartAgainBeforeTheMark},
+		{"log is misread for one start", logIsMisreadForOneStart},
+		{"snapshot is misread for one start", snapshotIsMisreadForOneStart},
+		{"snapshot is gone for good", snapshotIsGoneForGood},
+		{"acceptance overtakes a rejoin", acceptanceOvertakesARejoin},
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()

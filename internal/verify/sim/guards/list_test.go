@@ -799,7 +799,7 @@ var guards = []guard{
 	{
 		name: "the loaded log is judged again",
 		edits: []edit{
-			{rejoin, "from != 0 && r.counts(vs, from) && loaded.IsUpToDate(vs[best].Head):", "from != 0:"},
+			{rejoin, "from != 0 && r.offersLog(vs, from) && loaded.IsUpToDate(vs[best].Head):", "from != 0:"},
 			{rejoin, "\t\t\tvs[best] = rec.View\n", ""},
 		},
 		story: "best witness wiped before its load",
@@ -820,13 +820,68 @@ var guards = []guard{
 		story: "majority unmounted",
 	},
 	{
+		name:  "a worker remembers what its record held",
+		edits: []edit{{claim, "n.checkAgainstMemory(r.View)", ""}},
+		story: "majority goes back under its workers",
+	},
+	{
+		name:  "a worker remembers until the record is stored as lost",
+		edits: []edit{{"internal/node/wal/writer.go", " || w.Lacks(earlier) {", " {"}},
+		story: "shards restart again before the mark",
+	},
+	{
+		name:  "a record that cannot be read is marked as behind too",
+		edits: []edit{{"internal/node/provision/behind.go", "err == nil && head.Lost() {", "err != nil || head.Lost() {"}},
+		test:  test{"internal/node/provision", "TestARecordThatCannotBeReadIsMarkedToo"},
+	},
+	{
+		name:  "an accepted loss goes on from a log that was only misread",
+		edits: []edit{{"internal/node/provision/salvage.go", "if f == nil || f.Last == 0 {", "if true {"}},
+		story: "log is misread for one start",
+	},
+	{
+		name:  "a snapshot that is still on the disks is not given up",
+		edits: []edit{{"internal/node/provision/salvage.go", "if gone {", "if gone || rest[0].Root.LogIndex > 0 {"}},
+		story: "snapshot is misread for one start",
+	},
+	{
+		name:  "a log whose snapshot is gone is not offered",
+		edits: []edit{{"internal/node/provision/salvage.go", "if gone {", "if gone && false {"}},
+		test:  test{"internal/verify/sim", "TestStory/snapshot is gone for good"},
+	},
+	{
+		name:  "a log that is misread again is not emptied",
+		edits: []edit{{"internal/node/provision/provision.go", "case found == Damaged && seen.salvaged && !seen.snapshotLost:", "case false:"}},
+		test:  test{"internal/node/provision", "TestALogThatIsMisreadAgainIsNotEmptied"},
+	},
+	{
+		name:  "a lost witness's log is not taken",
+		edits: []edit{{rejoin, "r.counts(vs, n) && !vs[n].Lost()", "r.counts(vs, n)"}},
+		test:  test{"internal/node/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+	},
+	{
+		name:  "a lost record does not keep its own log",
+		edits: []edit{{rejoin, "(head.Lost() || !head.IsUpToDate(vs[n].Head))", "!head.IsUpToDate(vs[n].Head)"}},
+		test:  test{"internal/node/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+	},
+	{
+		name:  "the best log is provisioned first",
+		edits: []edit{{"internal/node/provision/provision.go", "if !ok || !best.lost() ||", "if true || !ok ||"}},
+		test:  test{"internal/node/provision", "TestAnAcceptanceThatIsCutShortGivesUpNoMoreThanItSaid"},
+	},
+	{
+		name:  "a rejoin that an acceptance overtakes starts again",
+		edits: []edit{{rejoin, "if v.Joined != r.first[n].Joined && !v.Trusted() {", "if false {"}},
+		story: "acceptance overtakes a rejoin",
+	},
+	{
 		name:  "only the disks that were inspected are provisioned",
 		edits: []edit{{"internal/node/provision/provision.go", "case c.Boot != seen.Boot:", "case false:"}},
 		story: "creation held up until a loss",
 	},
 	{
 		name:  "after an accepted loss, the empty records still rejoin",
-		edits: []edit{{"internal/node/provision/provision.go", "log.Join(wal.Provisioned, max(term, r.Term))", "if term >= termMargin {\nlog.Join(r.Epoch(), max(term, r.Term))\n} else {\nlog.Join(wal.Provisioned, max(term, r.Term))\n}"}},
+		edits: []edit{{"internal/node/provision/provision.go", "log.Join(wal.Provisioned, max(term, former.Term))", "if term >= termMargin {\nlog.Join(r.Epoch(), max(term, r.Term))\n} else {\nlog.Join(wal.Provisioned, max(term, r.Term))\n}"}},
 		story: "accepted loss keeps the logs that are left",
 	},
 	{
@@ -878,8 +933,11 @@ var guards = []guard{
 		test: test{"internal/node/wal", "TestEachAbandonmentStartsANewEpoch"},
 	},
 	{
-		name:  "damage changes the epoch of a witness",
-		edits: []edit{{rejoin, "v.Epoch() != r.first[n].Epoch()", "v.Boot != r.first[n].Boot"}},
+		name: "damage changes the epoch of a witness",
+		edits: []edit{
+			{rejoin, "v.Epoch() != r.first[n].Epoch()", "v.Boot != r.first[n].Boot"},
+			{rejoin, "r.first[n].Joined && !v.Trusted()", "r.first[n].Joined && !v.Trusted() && !v.Abandoned()"}, // which would notice too
+		},
 		story: "two rollbacks and then damage",
 	},
 	{

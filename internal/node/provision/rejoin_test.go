@@ -1,0 +1,116 @@
+package provision
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/node/lsm"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/rejoin"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// withLogs claims and opens every record, and returns once use has called done and all is stored.
+func (b bed) withLogs(use func(as []*record.Access, logs []*wal.Log, done func())) {
+	var claims []store.Claim
+	for _, n := range b.group.Nodes() {
+		claims = append(claims, b.claim(n))
+	}
+	each(b.Context(), b.shards, []int{0}, func(p Provisioner, _ int, end func(any)) {
+		as, logs := make([]*record.Access, len(claims)), make([]*wal.Log, len(claims))
+		var settle func()
+		settle = func() {
+			for _, l := range logs {
+				if stored, _ := l.Stored(); stored != l.Version() {
+					p.Loop.After(time.Millisecond, settle)
+					return
+				}
+			}
+			end(nil)
+		}
+		waiting := len(claims)
+		for i, n := range b.group.Nodes() {
+			as[i] = &record.Access{Loop: p.Loop, Shards: p.Shards, Logger: slog.Default(), Group: b.group, Self: n, Claim: claims[i], Meter: &mail.Meter{}}
+			wal.Load(as[i], n, func(r wal.Record, _ error) {
+				logs[i] = wal.Open(as[i], r, func() {})
+				if waiting--; waiting == 0 {
+					use(as, logs, settle)
+				}
+			})
+		}
+	})
+}
+
+// rejoin has every record that is not trusted rejoin.
+func (b bed) rejoin() {
+	b.withLogs(func(as []*record.Access, logs []*wal.Log, done func()) {
+		waiting := 0
+		for i, a := range as {
+			if head := logs[i].Head(); head.Joined == head.Epoch(a.Claim.Boot) {
+				continue
+			}
+			waiting++
+			rejoin.Start(rejoin.Config{
+				Record: a, Log: logs[i], Shelf: lsm.NewShelf(lsm.Config{Record: a}, state.Root{}),
+				AdvanceTerm: func(n group.Node, term uint64) {
+					if term > logs[n-1].Head().Term {
+						logs[n-1].SetVote(term, 0)
+					}
+				},
+				Damaged: func(group.Node) {}, Trouble: func(string) {}, Reached: func(string) {},
+				Done: func() {
+					if waiting--; waiting == 0 {
+						done()
+					}
+				},
+			})
+		}
+	})
+}
+
+// A loss was once accepted by a clock that was far ahead, and later another by a right one. So a
+// disk from in between has a later term than the group. It comes back, and is found behind.
+func TestADiskFromBeforeAnAcceptedLossUndoesNothing(t *testing.T) {
+	for name, restarted := range map[string]bool{"beside trusted records": false, "beside suspects": true} {
+		t.Run(name, func(t *testing.T) {
+			b := newBed(t, 5)
+			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+				logs[4].SetVote(1e15, 0)
+				done()
+			})
+			b.run()
+			old := b.shards[4].Load()
+			b.wipe(b.group.Nodes()...)
+			if err := b.accept(); err != nil {
+				t.Fatal(err)
+			}
+			b.run()
+			b.run()
+			want, _ := b.inspect().Best()
+
+			b.shards[4].Store(old)
+			if _, err := MarkLost(t.Context(), old, b.group.Partition(5)); err != nil {
+				t.Fatal(err)
+			}
+			if restarted {
+				b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+					for _, l := range logs[:4] {
+						l.Join(2, l.Head().Term) // the epoch of an earlier boot
+					}
+					done()
+				})
+			}
+			b.rejoin()
+			for _, r := range b.inspect().Records {
+				if !r.Trusted() || r.Last != want.Last || r.LastTerm != want.LastTerm {
+					t.Errorf("node %d has entry %d of term %d, and the group had entry %d of term %d", r.Node, r.Last, r.LastTerm, want.Last, want.LastTerm)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,213 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// In the stories in this file a route stops although some disk has all its bookings. It must
+// say why, and lose nothing when it goes on.
+
+// disks returns the disks of some nodes as they are now.
+func (s *stage) disks(nodes ...group.Node) map[group.Node]*version {
+	disks := map[group.Node]*version{}
+	for _, n := range nodes {
+		disks[n] = s.backup(n)
+	}
+	return disks
+}
+
+// failOver restarts some shards on other disks. Their workers run on.
+func (s *stage) failOver(disks map[group.Node]*version) {
+	for _, n := range s.r.Nodes() {
+		if disk, ok := disks[n]; ok {
+			m := s.r.member(n)
+			m.shard.restore(disk)
+			s.reboot(m.shard)
+			m.lost = true
+			m.rereadHead()
+		}
+	}
+	s.say("STORY", "%d shards fail over", len(disks))
+}
+
+// saysWhatToDo demands that a node's report sends the operator to the disks.
+func (s *stage) saysWhatToDo(n group.Node) {
+	s.t.Helper()
+	if !strings.Contains(s.trouble[n], "bring the disks back, or see `mayfly accept-loss`") && s.result.Failure == nil {
+		s.t.Fatalf("node %d says %q", n, s.trouble[n])
+	}
+}
+
+func puts(p *packet) bool { return writes(p) && len(p.call.batch.Puts) > 0 }
+
+// Only A, B and C have a booking, and their disks go back to just before it. No shard
+// can tell. Their workers can.
+func majorityGoesBackUnderItsWorkers(s *stage) {
+	old := s.disks(A, B, C)
+	s.openOnBareMajority()
+	real := s.disks(A, B, C)
+	s.failOver(old)
+	s.staysDown()
+	s.saysWhatToDo(A)
+	s.failOver(real)
+}
+
+// The same, but the shards restart once more before the workers have stored what they know.
+func shardsRestartAgainBeforeTheMark(s *stage) {
+	old := s.disks(A, B, C)
+	s.openOnBareMajority()
+	s.wait(100 * ms)
+	real := s.disks(A, B, C)
+	s.failOver(old)
+	var marks []*barrier
+	for _, n := range []group.Node{A, B, C} {
+		marks = append(marks, s.bar(from(s.current[n]), puts, func(p *packet) bool {
+			return p.call.claim.Boot == s.r.member(n).shard.boot
+		}))
+	}
+	s.must("each has read its record", func() bool {
+		return !slices.ContainsFunc(marks, func(b *barrier) bool { return !b.holds() })
+	})
+	s.failOver(s.disks(A, B, C))
+	for _, b := range marks {
+		b.drop()
+	}
+	s.staysDown()
+	s.failOver(real)
+}
+
+// misread flips a bit in some items of each record, and starts new workers. It returns what
+// puts the bits back.
+func (s *stage) misread(choose func(pieces, values []store.Item) []store.Item) (mend func()) {
+	flip := func(m *member, key []byte) {
+		i, found := m.partition().items.Find(key)
+		if !found {
+			s.t.Fatalf("UNSAFE: %s has deleted %s, which was only misread", m, describeKey(key))
+		}
+		it := &m.partition().items[i]
+		it.Value = slices.Clone(it.Value)
+		it.Value[len(it.Value)-1] ^= 1
+	}
+	for _, m := range s.r.members {
+		s.current[m.node].kill()
+		for _, it := range choose(m.items()) {
+			if len(it.Value) > 0 {
+				flip(m, it.Key)
+				s.spoil(m, it.Key)
+			}
+		}
+		s.start(m.node)
+	}
+	return func() {
+		for _, m := range s.r.members {
+			for key := range m.damaged {
+				flip(m, []byte(key))
+			}
+			clear(m.damaged)
+		}
+	}
+}
+
+// goesOnAfterAcceptance has an operator accept the loss, and the route serve again.
+func (s *stage) goesOnAfterAcceptance() {
+	s.t.Helper()
+	s.acceptLoss(s.r)
+	for _, n := range s.r.Nodes() {
+		s.start(n)
+	}
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+}
+
+// Every node gives up its record for a value that is misread. Then the disks read as they did.
+func logIsMisreadForOneStart(s *stage) {
+	s.raise(1e15, A, B, C, D, E) // as an earlier acceptance leaves it, whatever the time is now
+	s.openSailing()
+	mend := s.misread(func(_, values []store.Item) []store.Item { return values[len(values)-1:] })
+	s.staysDown()
+	s.saysWhatToDo(A)
+	mend()
+	s.goesOnAfterAcceptance()
+}
+
+// misreadSnapshot stops the route with the tables of its snapshot, which each node reads as it comes to lead.
+func (s *stage) misreadSnapshot() (mend func()) {
+	s.t.Helper()
+	s.openSailing()
+	for s.r.member(E).head.Root.LogIndex == 0 && s.result.Failure == nil {
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		s.wait(100 * ms)
+	}
+	s.wait(time.Second)
+	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.must("only A, B and C have a booking", s.ask(0, "s1", hold))
+	mend = s.misread(func(pieces, _ []store.Item) []store.Item { return pieces })
+	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgApp, raftpb.MsgHeartbeat))
+	s.staysDown()
+	s.saysWhatToDo(A)
+	return mend
+}
+
+func snapshotIsMisreadForOneStart(s *stage) {
+	s.misreadSnapshot()()
+	s.goesOnAfterAcceptance()
+}
+
+// The logs read back, but they are no use without the tables. An operator must not be offered them.
+func snapshotIsGoneForGood(s *stage) {
+	mend := s.misreadSnapshot()
+	s.withProvisioner(func(p provision.Provisioner) {
+		p.Inspect(s.r.Group, func(inv provision.Inventory) {
+			if inv.Count(provision.Damaged) < s.r.Quorum() || inv.Count(provision.Behind) > 0 {
+				s.t.Errorf("%d records are damaged, and %d are offered as logs", inv.Count(provision.Damaged), inv.Count(provision.Behind))
+			}
+		})
+	})
+	mend()
+	s.goesOnAfterAcceptance()
+}
+
+// markLost marks a node's record as its shard does when its disk is behind, and starts a new worker.
+func (s *stage) markLost(n group.Node) *instance {
+	m := s.r.member(n)
+	s.current[n].kill()
+	fence := store.Fence{Incarnation: m.partition().fence.Incarnation + 1}
+	_, values := m.items()
+	mark, err := wal.MarkLost(store.Claim{Partition: m.name, Incarnation: fence.Incarnation}, values[len(values)-1], 0)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	m.shard.change(m.name, fence, store.Batch{Puts: []store.Item{mark}})
+	m.rereadHead()
+	return s.start(n)
+}
+
+// A booking is left only on A and B, which count as lost. D rejoins, and has read them for
+// the second time when C is found lost too. An operator accepts that, and then D reads C.
+func acceptanceOvertakesARejoin(s *stage) {
+	backup := s.backup(C)
+	s.openOnBareMajority()
+	s.wait(20 * ms)
+	stall := func(k *instance) { s.bar(from(k), s.reads(A, B, C, D, E), not(loads)) }
+	stall(s.markLost(A))
+	stall(s.markLost(B))
+	s.bar(from(s.rollBack(C, backup)))
+	d := s.restart(D)
+	s.wait(time.Second)
+	s.must("A and B store D's term", func() bool { return s.term(D) > s.r.term && s.term(A) == s.term(D) && s.term(B) == s.term(D) })
+	s.bar(from(d), s.reads(A, B))
+	s.bar(from(s.markLost(C)))
+	s.acceptLoss(s.r)
+	s.try(s.trusted(D))
+	for _, n := range []group.Node{A, B, C} {
+		s.start(n)
+	}
+}
