@@ -68,10 +68,18 @@ func (s *Store) fitsMove() bool       { return s.look() >= s.needed()-s.sizes.re
 
 // fitsTerm reports whether a full disk takes a batch all the same, because it is too small to be more
 // than a term. After a cluster's restart no node rejoins until every record has stored a new one.
-// A short command fits too, so the shard's count must go on for as long, whatever its size.
-func (s *Store) fitsTerm(partition string, b store.Batch) bool {
+func (s *Store) fitsTerm(b store.Batch) bool {
 	const maxTerm = 192
-	return len(b.Puts) == 1 && (len(b.Puts[0].Value) <= maxTerm || strings.HasPrefix(partition, CountPrefix)) && s.fitsMove()
+	return len(b.Puts) == 1 && len(b.Puts[0].Value) <= maxTerm && s.fitsMove()
+}
+
+// fitsCount reports whether a full disk takes a batch because it is the shard's count, whatever its size.
+//
+// This does bear on safety. A short command passes for a term, and a shard whose count is refused
+// takes it that no put is confirmed. So the count goes on for longer than terms do, by a margin:
+// terms bring the room down to their own limit, and there it comes and goes.
+func (s *Store) fitsCount(partition string) bool {
+	return strings.HasPrefix(partition, CountPrefix) && s.look() >= s.needed()-s.sizes.reserve*5/8
 }
 
 // victimsOnAFullDisk returns those of the candidates that give room back, as far as their survivors

@@ -79,3 +79,39 @@ func TestAStoreFreesItsGarbageOnADiskThatOthersHaveFilled(t *testing.T) {
 	s.tick()
 	check(t, s.Write(t.Context(), mustClaim(t, s, "other"), b))
 }
+
+// Others fill the disk, a little at a time.
+func TestAFullDiskTakesATermAndForLongerTheCount(t *testing.T) {
+	d := newDisk()
+	s, err := open(d, roomySizes)
+	check(t, err)
+	defer s.Close()
+	node, counter := mustClaim(t, s, "p"), mustClaim(t, s, CountPrefix+"0")
+	takes := func(c store.Claim, name string, size int) bool {
+		err := s.Write(t.Context(), c, table(name, 1, size))
+		if !errors.Is(err, ErrFull) {
+			check(t, err)
+		}
+		return err == nil
+	}
+	var lastTerm, lastCount int64
+	for free := 2 * roomySizes.reserve; free > 0; free -= 64 << 10 {
+		d.leave(int(free))
+		if takes(node, fmt.Sprint("entry", free), 500) {
+			t.Fatalf("it takes an entry with %d bytes free", free)
+		}
+		if takes(node, fmt.Sprint("term", free), 150) {
+			lastTerm = free
+		}
+		// A history of many restarts is bulky.
+		if takes(counter, "history", 1000) && takes(counter, "history", 2*roomySizes.bulk) {
+			lastCount = free
+		}
+	}
+	if lastTerm == 0 || lastTerm > roomySizes.reserve {
+		t.Errorf("it took the last term with %d bytes free, so no route rejoins on the reserve alone", lastTerm)
+	}
+	if lastCount == 0 || lastCount > lastTerm-roomySizes.reserve/16 {
+		t.Errorf("it took the last term with %d bytes free, and the last count with %d", lastTerm, lastCount)
+	}
+}

@@ -21,6 +21,7 @@ type segment struct {
 	// Only the cleaner changes these.
 	draining bool // its values are being copied out, so it takes no new ones
 	damaged  bool // so it cannot be drained
+	nameless bool // someone had deleted its file at the last tick
 	age      int  // in ticks
 }
 
