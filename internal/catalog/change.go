@@ -144,7 +144,7 @@ func (c *Client) Advance(ctx context.Context, to Stage, groups ...group.Group) e
 // Reinstate gives the catalog back what it has forgotten in an accepted loss or a restore,
 // as far as the copies or this client remember it. It reads the whole list.
 func (c *Client) Reinstate(ctx context.Context) error {
-	if err := c.recall(ctx, 0); err != nil {
+	if err := c.recallAll(ctx, 0); err != nil {
 		return err
 	}
 	remembered := c.Entries()

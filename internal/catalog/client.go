@@ -273,12 +273,42 @@ func (c *Client) readSince(ctx context.Context, since Revision) (changes []Entry
 	}
 }
 
-// Recall adds to the client's list what is new in the copies.
-func (c *Client) Recall(ctx context.Context) error {
+// Recall adds to the client's list what is new in the copies, of every shard that answers at all.
+func (c *Client) Recall(ctx context.Context) error { return c.recallAll(ctx, c.lastRecalled()) }
+
+func (c *Client) lastRecalled() Revision {
 	c.mu.RLock()
-	since := c.recalled
-	c.mu.RUnlock()
-	return c.recall(ctx, since)
+	defer c.mu.RUnlock()
+	return c.recalled
+}
+
+// recallAll is recall, for those who act on what the copies lack.
+func (c *Client) recallAll(ctx context.Context, since Revision) error {
+	if c.cfg.Shards == nil {
+		return c.recall(ctx, since)
+	}
+	entries, _, err := NewCopies(c.cfg.Shards).LoadAll(ctx, since)
+	if err != nil {
+		return fmt.Errorf("read the copies of the catalog: %w", err)
+	}
+	c.merge(entries, &c.recalled)
+	return nil
+}
+
+// Spread gives every shard all that any shard's copy has, or fails. It comes before the catalog's
+// loss is accepted. From then on anyone may create a group whose name is in none of the copies
+// that answer, and a shard that has gone down meanwhile must not have had the only one.
+func (c *Client) Spread(ctx context.Context) error {
+	copies := NewCopies(c.cfg.Shards)
+	entries, silent, err := copies.LoadAll(ctx, 0)
+	if len(silent) > 0 {
+		return errors.Join(fmt.Errorf("store-%d does not give its copy", silent[0]), err)
+	}
+	c.merge(entries, &c.recalled)
+	if entries = c.Entries(); len(entries) == 0 {
+		return nil
+	}
+	return copies.Save(ctx, entries)
 }
 
 func (c *Client) recall(ctx context.Context, since Revision) error {
@@ -295,7 +325,7 @@ func (c *Client) recall(ctx context.Context, since Revision) error {
 
 func (c *Client) recallWhileSlow(ctx context.Context) {
 	for clock.Sleep(ctx, fallbackAfter) {
-		c.Recall(ctx) // those who wait are told that the catalog is silent
+		c.recall(ctx, c.lastRecalled()) // those who wait are told that the catalog is silent
 	}
 }
 

@@ -63,6 +63,7 @@ func sinceKey(r Revision) []byte { return binary.BigEndian.AppendUint64(nil, uin
 
 // A shardCopy is what one shard has said.
 type shardCopy struct {
+	shard   int
 	items   []store.Item
 	counter store.Incarnation
 	err     error
@@ -79,15 +80,28 @@ func (c *Copies) readAll(ctx context.Context, since Revision) chan shardCopy {
 }
 
 func (c *Copies) read(ctx context.Context, shard int, q store.Query) (found shardCopy) {
-	q.Partition = CopyPartition
+	found.shard, q.Partition = shard, CopyPartition
 	for {
 		page, err := store.Await(ctx, func(done func(store.Page, error)) { c.shards.Read(shard, q, done) })
 		if err != nil {
-			return shardCopy{err: fmt.Errorf("store-%d: %w", shard, err)}
+			return shardCopy{shard: shard, err: fmt.Errorf("store-%d: %w", shard, err)}
 		}
 		found.items, found.counter = append(found.items, page.Items...), page.Incarnation
 		if !page.More || len(page.Items) == 0 {
 			return found
+		}
+		q.From = store.After(page.Items[len(page.Items)-1].Key)
+	}
+}
+
+// ReadCopy returns the entries in the copy on a shard's store, for when no shard is running.
+func ReadCopy(ctx context.Context, st store.Store) ([]Entry, error) {
+	var items []store.Item
+	for q := (store.Query{Partition: CopyPartition}); ; {
+		page, err := st.Read(ctx, q)
+		items = append(items, page.Items...)
+		if err != nil || !page.More || len(page.Items) == 0 {
+			return newest(items), err
 		}
 		q.From = store.After(page.Items[len(page.Items)-1].Key)
 	}
@@ -136,7 +150,20 @@ func (c *Copies) Down(ctx context.Context) (down []int) {
 
 // Load returns the newest entries in the copies, in order of number. It may leave out those
 // that have not changed since a revision. It fails only if no shard answers.
+//
+// It does not wait long for a slow shard. Whoever acts on what the copies lack uses LoadAll.
 func (c *Copies) Load(ctx context.Context, since Revision) ([]Entry, error) {
+	entries, _, err := c.load(ctx, since, false)
+	return entries, err
+}
+
+// LoadAll is Load, but gives each shard all its time, and says which did not answer. A slow one
+// may have the only copy that lists a group, and an empty disk is always the faster.
+func (c *Copies) LoadAll(ctx context.Context, since Revision) (_ []Entry, silent []int, _ error) {
+	return c.load(ctx, since, true)
+}
+
+func (c *Copies) load(ctx context.Context, since Revision, patient bool) (_ []Entry, silent []int, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
@@ -148,19 +175,20 @@ func (c *Copies) Load(ctx context.Context, since Revision) ([]Entry, error) {
 	for range cap(results) {
 		r := <-results
 		if r.err != nil {
-			silence = r.err
+			silent, silence = append(silent, r.shard), r.err
 			continue
 		}
 		items = append(items, r.items...)
 		answered++
-		if answered == cap(results)/2+1 {
+		if !patient && answered == cap(results)/2+1 {
 			time.AfterFunc(stragglerWait, cancel)
 		}
 	}
+	slices.Sort(silent)
 	if answered == 0 {
-		return nil, silence
+		return nil, silent, silence
 	}
-	return newest(items), nil
+	return newest(items), silent, nil
 }
 
 // newest merges the entries in some items. It passes over an item that is damaged.

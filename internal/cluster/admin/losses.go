@@ -154,6 +154,9 @@ func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error
 		if err := s.checkCopies(ctx); err != nil {
 			return err
 		}
+		if err := s.spreadCopies(ctx); err != nil {
+			return err
+		}
 	}
 	for _, inv := range losses {
 		slog.Warn("an operator accepts a loss", "route", inv.Group.Name, "consequence", consequence(inv))
@@ -178,10 +181,21 @@ func (s *Server) checkCopies(ctx context.Context) error {
 		group.Catalog.Name, provision.ErrUnreachable, topology.ID(topology.Store, down[0]))
 }
 
+// spreadCopies makes sure that no route is listed only on a shard that may yet go down.
+func (s *Server) spreadCopies(ctx context.Context) (err error) {
+	for range tries {
+		if err = s.cluster.Load().catalog.Spread(ctx); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("every shard must first be given the list of routes: %w; nothing is accepted, and the call can be repeated", err)
+}
+
+// tries is how often a write is tried. Its claim can lose to a worker that is just starting, or to another call.
+const tries = 5
+
 // goOn provisions the records that the groups have lost.
 func (s *Server) goOn(ctx context.Context, losses []provision.Inventory) error {
-	// A claim can lose to a worker that is just starting, so it may take several tries.
-	const tries = 5
 	for try := 1; ; try++ {
 		errs, err := provision.AcceptLoss(ctx, s.Shards, losses...)
 		if err != nil {

@@ -10,8 +10,7 @@ import (
 // record may have refilled since the dump's moment, and a read of its head shows no lost value.
 type record struct {
 	intactHead bool // its newest value reads back, and does not say that the record is lost
-	lostLog    bool // the disk had lost a value of its log
-	lostTable  bool
+	lostValue  bool // of its log, or of a table
 }
 
 // records are those of one dump, by partition.
@@ -19,22 +18,21 @@ type records map[string]record
 
 // note takes in an item. A log's values come last, and in order.
 func (all records) note(partition string, it store.Item) {
-	r, lost := all[partition], string(it.Value) == store.LostValue
+	r := all[partition]
+	r.lostValue = r.lostValue || string(it.Value) == store.LostValue
 	if ofLog, intact := provision.JudgeItem(partition, it); ofLog {
-		r.intactHead, r.lostLog = intact, r.lostLog || lost
-	} else {
-		r.lostTable = r.lostTable || lost
+		r.intactHead = intact
 	}
 	all[partition] = r
 }
 
-// stopped reports whether a group would wait for its disks after a restore. A lost table
-// counts only if there is no peer to fetch it from.
+// stopped reports whether a group might wait for its disks after a restore. A lost table
+// counts as a lost log does, since the peers may have lost the same one, or have other snapshots.
 func (m *Manifest) stopped(g group.Group, dumps []records) bool {
 	lost := 0
 	for _, n := range g.Nodes() {
 		s, r := m.Shards[g.Shard(n)], dumps[g.Shard(n)][g.Partition(n)]
-		if s.Down || s.Dump != nil && (!r.intactHead || r.lostLog || r.lostTable && g.Size() == 1) {
+		if s.Down || s.Dump != nil && (!r.intactHead || r.lostValue) {
 			lost++
 		}
 	}

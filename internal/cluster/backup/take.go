@@ -118,7 +118,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 
 	var sources []*source
 	for n, s := range m.Shards {
-		if strings.HasPrefix(s.Store, "disk") {
+		if s.isDumped() {
 			sources = append(sources, &source{shard: n})
 		}
 	}
@@ -187,7 +187,8 @@ func (m *Manifest) refuseLosses(o Options) error {
 	if len(m.Lost) == 0 || o.Partial {
 		return nil
 	}
-	return fmt.Errorf("%w. Bring the shards back with their disks, or give --partial for a backup of what is left", m.Incomplete())
+	return fmt.Errorf("%w. Bring the shards back with their disks, or give --partial for a backup of what is left. "+
+		"If such a route was just then being created, deleted or repaired, try again", m.Incomplete())
 }
 
 // findLosses returns all the groups, and the names of those of which a majority of the records are
@@ -196,7 +197,7 @@ func (m *Manifest) refuseLosses(o Options) error {
 // It fails if a route has a record beyond the shards that are being copied. A machine's
 // cluster file may be behind those of the others.
 func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client) (groups []group.Group, lost []string, _ error) {
-	entries, err := catalog.NewCopies(shards).Load(ctx, 0)
+	entries, err := m.listRoutes(ctx, shards)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -222,6 +223,21 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client) (group
 	}
 	return groups, lost, err
 }
+
+// listRoutes reads the copy of the catalog on every shard that is being copied. A route that
+// was passed over here would be in the backup, and never be judged.
+func (m *Manifest) listRoutes(ctx context.Context, shards catalog.Shards) ([]catalog.Entry, error) {
+	entries, silent, err := catalog.NewCopies(shards).LoadAll(ctx, 0)
+	for _, n := range silent {
+		if s := m.Shards[n]; s.isDumped() && !s.Down {
+			return nil, fmt.Errorf("%s did not give its list of routes: try again", topology.ID(topology.Store, n))
+		}
+	}
+	return entries, err
+}
+
+// isDumped reports whether a shard's records are Mayfly's to copy.
+func (s Shard) isDumped() bool { return strings.HasPrefix(s.Store, "disk") }
 
 // checkOutside returns an error if a backup would be inside the data folder, whose parts
 // the runbook empties and moves.
