@@ -94,7 +94,10 @@ func (m *machine) checkStore(ctx context.Context, cfg shard.Config, card datadir
 	if err := wanted.Admit(found.Stamp); err != nil || cfg.Dir != "" || m.cluster == "" {
 		return true, err
 	}
-	return true, m.checkIdle(ctx, cfg, copied && m.ClusterID == "")
+	if err := m.checkIdle(ctx, cfg, copied && m.ClusterID == ""); err != nil {
+		return true, err
+	}
+	return true, m.checkOlderRoutes(ctx, cfg)
 }
 
 // checkIdle refuses an outside store on which the cluster is already running. With wantCopy it also

@@ -53,7 +53,7 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	if err := m.checkCard(); err != nil {
 		return err
 	}
-	if err := m.checkMinorities(len(m.topology.Servers[topology.Store])); err != nil {
+	if err := m.checkMinorities(ctx); err != nil {
 		return fmt.Errorf("--store: %w", err)
 	}
 	if err := m.recallCluster(ctx); err != nil {

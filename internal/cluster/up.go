@@ -67,6 +67,7 @@ type machine struct {
 	ports          ports
 	booking, admin door
 	links          links
+	databases      map[string]database // by URL
 
 	cluster      string     // its ID; empty until it is known
 	stamped      bool       // its stores are in use, though the ID is not known
@@ -310,6 +311,9 @@ func (r *running) reload(ctx context.Context) (err error) {
 	next := *r.machine
 	next.Machine = r.self
 	if next.topology, _, err = next.survey(); err != nil {
+		return err
+	}
+	if err := next.checkMinorities(ctx); err != nil {
 		return err
 	}
 	if err := next.takePorts(); err != nil {

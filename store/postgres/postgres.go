@@ -74,6 +74,26 @@ func Describe(url string) (server string, f Failover, err error) {
 	return net.JoinHostPort(cfg.ConnConfig.Host, fmt.Sprint(cfg.ConnConfig.Port)), f, nil
 }
 
+// Identify returns a name for the running server that a URL leads to, which is the same under
+// all its addresses. Servers that were made from one image share their system identifier, so
+// the name has the time of its start too.
+func Identify(ctx context.Context, url string) (identity string, _ error) {
+	cfg, _, err := parse(url)
+	if err != nil {
+		return "", err
+	}
+	conn, err := pgx.ConnectConfig(ctx, cfg.ConnConfig)
+	if err != nil {
+		return "", fmt.Errorf("postgres: %w", err)
+	}
+	defer conn.Close(ctx)
+	const sql = "SELECT system_identifier || '@' || extract(epoch FROM pg_postmaster_start_time()) FROM pg_control_system()"
+	if err := conn.QueryRow(ctx, sql).Scan(&identity); err != nil {
+		return "", fmt.Errorf("postgres: %w", err)
+	}
+	return identity, nil
+}
+
 // Locate returns the servers and the database that a URL names, whoever logs in and
 // however its servers are ordered.
 func Locate(url string) (string, error) {
