@@ -61,7 +61,27 @@ func routeTrouble(g keeper.GroupView) string {
 	for i, n := range g.Nodes {
 		troubles[i] = nodeTrouble(n)
 	}
-	return strings.Join(append([]string{whole}, byNode(troubles)...), "; ")
+	clauses := append([]string{whole}, byNode(troubles)...)
+	if waitsForEveryShard(g) {
+		clauses = append(clauses, "if this lasts, make room on a shard that is full, and start one that is down: "+
+			"with its disk, or empty if that is gone for good (see \"A restart beside a dead or full shard\" in the runbook)")
+	}
+	return strings.Join(clauses, "; ")
+}
+
+// waitsForEveryShard reports whether a majority of a group's nodes are up, and too many of those
+// are suspects. A node that has a trouble of its own to tell knows better what to do.
+func waitsForEveryShard(g keeper.GroupView) bool {
+	suspects := 0
+	for _, n := range g.Nodes {
+		switch n.Cause {
+		case keeper.Trouble, keeper.Unheard:
+			return false
+		case keeper.Suspect:
+			suspects++
+		}
+	}
+	return g.Voters < g.Quorum() && g.Voters+suspects >= g.Quorum()
 }
 
 // byNode takes each node's trouble, and returns a clause for each different one

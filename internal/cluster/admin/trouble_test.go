@@ -86,3 +86,24 @@ func TestHealthGivesNoReasonsToStrangers(t *testing.T) {
 		}
 	}
 }
+
+// To empty a shard is safe only beside a majority that has lost nothing.
+func TestSuspectsThatWaitForAShardNameTheWayOut(t *testing.T) {
+	const suspect, silent = keeper.Suspect, keeper.ShardSilent
+	for _, test := range []struct {
+		voters int
+		causes []keeper.Cause
+		named  bool
+	}{
+		{0, []keeper.Cause{suspect, suspect, suspect, suspect, silent}, true},
+		{2, []keeper.Cause{suspect, silent, silent}, true},
+		{0, []keeper.Cause{suspect, suspect, silent, silent, silent}, false},
+		{0, []keeper.Cause{suspect, suspect, suspect, keeper.Trouble, silent}, false},
+		{3, []keeper.Cause{suspect, silent}, false},
+	} {
+		trouble := routeTrouble(groupWith("a", test.voters, test.causes...))
+		if strings.Contains(trouble, "start one that is down") != test.named {
+			t.Error(trouble)
+		}
+	}
+}

@@ -61,6 +61,13 @@ type barrier struct {
 // play runs a story from five trusted, empty records at one term, with no leader.
 // Then it heals everything, and makes every check that a seed does.
 func play(t *testing.T, story func(*stage)) {
+	if f := perform(t, story); f != nil {
+		t.Fatal(verdict(f))
+	}
+}
+
+// perform is play, but returns the first check that fails.
+func perform(t *testing.T, story func(*stage)) *Failure {
 	opt := options()
 	if *traced {
 		opt.Trace = os.Stdout
@@ -84,9 +91,7 @@ func play(t *testing.T, story func(*stage)) {
 	}
 	w.recover()
 	w.readBack()
-	if f := w.finish().Failure; f != nil {
-		t.Fatal(verdict(f))
-	}
+	return w.finish().Failure
 }
 
 // verdict is read by the guard-removal suite.

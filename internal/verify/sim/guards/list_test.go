@@ -875,6 +875,36 @@ var guards = []guard{
 		story: "acceptance overtakes a rejoin",
 	},
 	{
+		name:  "a slow copy of the catalog is waited for",
+		edits: []edit{{"internal/catalog/copies.go", "if !patient && answered ==", "if answered =="}},
+		test:  test{"internal/catalog", "TestASlowCopyKeepsARouteFromBeingBornAgain"},
+	},
+	{
+		name:  "the copies are spread before the catalog's loss is accepted",
+		edits: []edit{{"internal/catalog/client.go", "return copies.Save(ctx, entries)", "return nil"}},
+		test:  test{"internal/catalog", "TestACopyThatWasSpreadOutlastsItsShard"},
+	},
+	{
+		name:  "a backup's lost values count against it",
+		edits: []edit{{"internal/cluster/backup/records.go", "(!r.intactHead || r.lostValue)", "!r.intactHead"}},
+		test:  test{"internal/cluster/backup", "TestARouteIsJudgedByItsDumps"},
+	},
+	{
+		name:  "a file with no name confirms no write",
+		edits: []edit{{"store/diskstore/folder.go", "err != nil || info.Nlink > 0 {", "true {"}},
+		test:  test{"store/diskstore", "TestNoWriteIsConfirmedIntoAFileThatHasNoName"},
+	},
+	{
+		name:  "a deleted file's values are copied out",
+		edits: []edit{{"store/diskstore/rescue.go", "s.drain(deleted)", ""}},
+		test:  test{"store/diskstore", "TestOlderFilesThatAreDeletedAreRescued"},
+	},
+	{
+		name:  "a full disk takes the count for longer than any put",
+		edits: []edit{{"store/diskstore/room.go", "s.look() >= s.needed()-s.sizes.reserve*5/8", "s.fitsMove()"}},
+		test:  test{"store/diskstore", "TestAFullDiskTakesATermAndForLongerTheCount"},
+	},
+	{
 		name:  "only the disks that were inspected are provisioned",
 		edits: []edit{{"internal/node/provision/provision.go", "case c.Boot != seen.Boot:", "case false:"}},
 		story: "creation held up until a loss",

@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/common/expfmt"
+
+	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// An operator lets the old disk go, and takes the next, when the runbook's command shows 0.
+func TestTheRunbookCallsADiskRefilledOnlyWhenEveryNodeIsWell(t *testing.T) {
+	runbook, err := os.ReadFile("../../../docs/runbook.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	filter := regexp.MustCompile(`The refill is over when.*\s+curl -s \$A/metrics \| (.*)`).FindSubmatch(runbook)
+	if filter == nil {
+		t.Fatal("the runbook does not say when a refill is over")
+	}
+	for name, test := range map[string]struct {
+		role           mail.Role
+		down, troubled keeper.Cause
+		silentKeepers  int
+		over           bool
+	}{
+		"all is well":       {role: mail.Follower, over: true},
+		"it is refilling":   {role: mail.Recovering},
+		"it has no worker":  {role: keeper.Absent},
+		"it cannot write":   {role: mail.Follower, troubled: keeper.ShardSilent},
+		"there is no news":  {role: mail.Follower, down: keeper.Unheard},
+		"no keeper answers": {role: mail.Follower, silentKeepers: 1},
+	} {
+		summary := keeper.Summary{
+			Nodes: map[mail.Role]int{keeper.Absent: 0, mail.Recovering: 0, mail.Follower: 3, mail.Leader: 1},
+			Down:  map[keeper.Cause]int{test.down: 1}, Troubled: map[keeper.Cause]int{test.troubled: 1},
+		}
+		summary.Nodes[test.role]++
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) {
+			series(ch).keepers([]reply[keeper.Summary]{{value: summary}}, 1+test.silentKeepers)
+		}))
+		families, _ := registry.Gather()
+		var metrics bytes.Buffer
+		for _, f := range families {
+			expfmt.MetricFamilyToText(&metrics, f)
+		}
+		cmd := exec.CommandContext(t.Context(), "sh", "-c", string(filter[1]))
+		cmd.Stdin = &metrics
+		out, err := cmd.Output()
+		shown := strings.Fields(string(out))
+		if err != nil || len(shown) == 0 || (shown[len(shown)-1] == "0") != test.over {
+			t.Errorf("%s: it shows %q (%v)", name, out, err)
+		}
+	}
+}
