@@ -9,11 +9,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -434,6 +437,126 @@ func TestSeedsThatAreRolledBackDoNotVouchForEachOther(t *testing.T) {
 			survivor.waitsForDisks("$catalog")
 		})
 	}
+}
+
+// Three seeds go back to a time when the other two were already away, so no seed knows better.
+func TestAGatewayThatStaysUpKnowsThatTheSeedsAreBehind(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\ngateways = 1\n")
+	seeds, gateway := s.foundAll(), s.begin(5)
+	check(t, gateway.WaitReady(deadline(t)))
+	gateway.allSettled("route-1")
+	killAll(seeds[3:])
+	for _, m := range seeds[:3] {
+		m.copyTo(m.Dir + ".snapshot")
+	}
+	gateway.seatIsFree("route-1")
+	gateway.seesRunOn(0, 1, 2)
+	killAll(seeds[:3])
+
+	for _, m := range seeds[:3] {
+		mountOver(t, m.Dir, m.Dir+".snapshot", m.Dir+".newer")
+	}
+	seeds = s.beginAll()
+	gateway.waitsForDisks("route-1")
+
+	t.Log("the newer folders are put back")
+	killAll(seeds[:3])
+	for i, m := range seeds[:3] {
+		mountOver(t, m.Dir, m.Dir+".newer", m.Dir+".snapshot")
+		s.begin(i)
+	}
+	gateway.seatIsTaken("route-1")
+}
+
+// seesRunOn is runsOn for some of the shards.
+func (c cluster) seesRunOn(shards ...int) {
+	c.t.Helper()
+	before := progress.Recall(c.Dir)
+	eventually(c.t, "the shards have run on", func() bool {
+		now := progress.Recall(c.Dir)
+		return !slices.ContainsFunc(shards, func(n int) bool { return now[n].Count() < before[n].Count()+4 })
+	})
+}
+
+// The snapshots are from before a stop, so the seeds begin an instance that the front machine is not in.
+func TestAFrontMachineKnowsThatEveryStoreMachineIsBehind(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\nkeepers = 1\ngateways = 1\n")
+	stores, front := s.foundAll(), s.begin(5)
+	check(t, front.WaitReady(deadline(t)))
+	killAll(append(stores, front))
+	for _, m := range stores {
+		copyAll(t, m.Dir, m.Dir+".snapshot")
+	}
+	stores, front = s.beginAll(), s.begin(5)
+	check(t, front.WaitReady(deadline(t)))
+	front.seatIsFree("route-1")
+	front.runsOn()
+
+	killAll(stores)
+	for _, m := range stores {
+		mountOver(t, m.Dir, m.Dir+".snapshot", m.Dir+".newer")
+	}
+	for _, m := range s.beginAll() {
+		m.says("the shard's disk is behind")
+	}
+	front.waitsForDisks("route-1")
+}
+
+// While `up` is frozen, no witness hears of its shard's work.
+func TestAShardWhoseUpIsFrozenStopsAnsweringAndSaysWhy(t *testing.T) {
+	t.Parallel()
+	machines := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")).foundAll()
+	c, frozen := machines[0], machines[4]
+	check(t, c.WaitReady(deadline(t)))
+	crowd := gather(t, c.client(), "route-1")
+	check(t, syscall.Kill(frozen.PID(), syscall.SIGSTOP))
+	defer syscall.Kill(frozen.PID(), syscall.SIGCONT)
+	eventually(t, "status says why store-4 is out", func() bool {
+		out, _ := command(t, nil, "status", "--admin", c.Admin)
+		return strings.Contains(out, "store-4: it answers no calls until a witness has noted how far it has come: its machine's `up` does not answer")
+	})
+	crowd.progress()
+
+	check(t, syscall.Kill(frozen.PID(), syscall.SIGCONT))
+	frozen.says("the shard's lease has lapsed")
+	frozen.says("the shard's lease holds again")
+	c.allSettled("route-1")
+	crowd.audit()
+}
+
+// seatIsSoldAgain returns an error if a seat that was held can be held again.
+func (c cluster) seatIsSoldAgain(route string) error {
+	if c.holdSeat(deadline(c.t), route, "bob") == nil {
+		return errors.New("a seat is sold twice")
+	}
+	return nil
+}
+
+// It leaves the same bytes as a power cut at the moment of the snapshot.
+func TestALoneMachinesWholeFolderGoesBack(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	c.Kill()
+	copyAll(t, c.Dir, c.Dir+".snapshot")
+	check(t, c.Restart(deadline(t)))
+	c.seatIsFree("route-1")
+	c.Kill()
+	mountOver(t, c.Dir, c.Dir+".snapshot", c.Dir+".newer")
+	check(t, c.Restart(deadline(t)))
+	knownissue.Expect(t, "N1", "a seat is sold twice", c.seatIsSoldAgain("route-1"))
+}
+
+// It leaves the same bytes as the first day.
+func TestALoneMachinesWholeFolderIsMissing(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	c.seatIsFree("route-1")
+	c.Kill()
+	check(t, os.Rename(c.Dir, c.Dir+".volume"))
+	check(t, c.Restart(deadline(t)))
+	knownissue.Expect(t, "N2", "a seat is sold twice", c.seatIsSoldAgain("route-1"))
 }
 
 func TestAMachineThatASecondRestoreForgetsStaysOut(t *testing.T) {

@@ -46,7 +46,7 @@ type Counters struct {
 	Service time.Duration `json:"service_ns"`
 
 	Connections int64 `json:"connections"` // open now
-	// Trouble says what is wrong with the shard's own disk, if anything.
+	// Trouble says what is wrong with the shard's lease or its own disk, if anything.
 	Trouble string `json:"trouble,omitempty"`
 }
 
@@ -119,7 +119,9 @@ func (s *Server) Counters() Counters {
 		BytesIn: m.bytesIn.Load(), BytesOut: m.bytesOut.Load(), Service: time.Duration(m.service.Load()),
 		Items: m.items.Load(), WriteParts: m.writeParts.Load(), ReadParts: m.readParts.Load(), Connections: m.connections.Load(),
 	}
-	if s.disk != nil {
+	if err := s.lease.Err(); err != nil {
+		c.Trouble = err.Error()
+	} else if s.disk != nil {
 		c.Trouble = diskTrouble(s.disk.Usage())
 	}
 	return c

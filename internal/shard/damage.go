@@ -52,6 +52,7 @@ const (
 	keepDamaged   = 7 * 24 * time.Hour
 	complainEvery = 30 * time.Second
 	sweepEvery    = 10 * time.Second
+	stampEvery    = time.Second
 )
 
 // A diskShard is one Run over a folder.
@@ -148,7 +149,32 @@ func (p *diskShard) serve(ctx context.Context) error {
 		return err
 	}
 	defer st.Close()
+	var mending sync.WaitGroup
+	defer mending.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	mending.Go(func() { p.keepStamped(ctx) })
 	return serve(ctx, p.cfg, st, p.gate)
+}
+
+// keepStamped mends the stamp of the folder that has just been opened, until ctx is done. A shard
+// that restarted without one would give up its records, and what deletes one stamp may delete all.
+func (p *diskShard) keepStamped(ctx context.Context) {
+	opened, _ := os.Stat(p.cfg.Dir)
+	for clock.Sleep(ctx, stampEvery) {
+		if now, _ := os.Stat(p.cfg.Dir); os.SameFile(opened, now) {
+			p.mendStamp() // a failure leaves it for the next look
+		}
+	}
+}
+
+// mendStamp stamps the folder again if it has lost its stamp. The caller knows whose its records are.
+func (p *diskShard) mendStamp() error {
+	if _, damage := stamp.ReadFolder(p.cfg.Dir); !lacksStamp(damage) {
+		return nil
+	}
+	slog.Error("the shard's stamp is missing or damaged, and is written again", "shard", p.cfg.Number)
+	return p.cfg.shardStamp().Replace(p.cfg.Dir)
 }
 
 // setAside empties the shard, which is not serving, or says why not.
@@ -160,10 +186,8 @@ func (p *diskShard) setAside(ctx context.Context, damage error) error {
 	if err != nil {
 		return err
 	}
-	if _, err := stamp.ReadFolder(p.cfg.Dir); lacksStamp(err) {
-		if err := p.cfg.shardStamp().Replace(p.cfg.Dir); err != nil {
-			return err
-		}
+	if err := p.mendStamp(); err != nil {
+		return err
 	}
 	slog.Error("the shard is damaged: it has set its data aside, and is rebuilding from its peers", "shard", p.cfg.Number, "damage", damage, "folder", path)
 	p.wait = firstAsk

@@ -1,14 +1,19 @@
 package shard
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
@@ -58,6 +63,33 @@ func TestAShardAsksAgainOnceItHasStoppedServing(t *testing.T) {
 	why := p.setAside(t.Context(), diskstore.ErrDamaged)
 	if why == nil || !strings.Contains(why.Error(), "meanwhile") || len(diskstore.DamagedStores(cfg.Dir)) > 0 {
 		t.Errorf("its data was not kept for that reason: %v", why)
+	}
+}
+
+func TestAShardThatServesMendsItsOwnStampAndNoOther(t *testing.T) {
+	for name, c := range map[string]struct {
+		harm  func(dir string) error
+		mends bool
+	}{
+		"deleted": {func(dir string) error { return os.Remove(filepath.Join(dir, stamp.File)) }, true},
+		"emptied": {func(dir string) error { return os.Truncate(filepath.Join(dir, stamp.File), 0) }, true},
+		"another folder, without one": {func(dir string) error {
+			return errors.Join(os.Rename(dir, dir+".hidden"), os.Mkdir(dir, 0o700), os.WriteFile(filepath.Join(dir, "records"), nil, 0o600))
+		}, false},
+	} {
+		cfg := Config{Cluster: "ours", Dir: filepath.Join(t.TempDir(), "store-0")}
+		mustOpen(t, cfg).Close()
+		synctest.Test(t, func(t *testing.T) {
+			go (&diskShard{cfg: cfg}).keepStamped(t.Context())
+			synctest.Wait()
+			if err := c.harm(cfg.Dir); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(2 * stampEvery)
+			if found, err := stamp.ReadFolder(cfg.Dir); (found == cfg.shardStamp()) != c.mends {
+				t.Errorf("%s: the folder is now %v (%v)", name, found, err)
+			}
+		})
 	}
 }
 

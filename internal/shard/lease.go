@@ -1,22 +1,36 @@
 package shard
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
 )
 
-// leaseTime is how long a shard answers after it began a count that its witnesses have noted.
+// leaseTime is how long a shard answers after it told its witnesses of a count that they have noted.
 const leaseTime = 5 * time.Second
 
-var errLapsed = errors.New("the shard's witnesses have not noted how far it has come")
+var errLapsed = errors.New("it answers no calls until a witness has noted how far it has come")
 
 // A Lease lets a shard answer calls. Work that no witness hears of could be undone in silence, and a
 // shard that wakes from a long pause may have been replaced meanwhile. The zero Lease has lapsed.
-type Lease struct{ since atomic.Pointer[time.Time] }
+type Lease struct {
+	since  atomic.Pointer[time.Time]
+	missed atomic.Pointer[error] // why the latest try to renew it failed
+}
 
 // Renew is told when the step began that has shown the shard to be the present one.
-func (l *Lease) Renew(began time.Time) { l.since.Store(&began) }
+func (l *Lease) Renew(began time.Time) {
+	l.since.Store(&began)
+	l.missed.Store(nil)
+}
+
+// Miss is told why a try to renew the lease has failed, and what would help.
+func (l *Lease) Miss(cause error) { l.missed.Store(&cause) }
 
 // holds reads both clocks, since the monotonic one stands still while a machine is suspended.
 // A server without a lease needs none.
@@ -26,4 +40,31 @@ func (l *Lease) holds() bool {
 	}
 	since, now := l.since.Load(), time.Now()
 	return since != nil && now.Sub(*since) < leaseTime && now.Round(0).Sub(*since) < leaseTime
+}
+
+// Err returns nil while the lease holds, and otherwise says why it does not.
+func (l *Lease) Err() error {
+	if l.holds() {
+		return nil
+	}
+	if cause := l.missed.Load(); cause != nil {
+		return fmt.Errorf("%w: %w", errLapsed, *cause)
+	}
+	return fmt.Errorf("%w: it has just started or been paused, or its machine or its store is very slow", errLapsed)
+}
+
+// watch logs when the lease lapses and when it holds again, until ctx is done.
+func (l *Lease) watch(ctx context.Context, log *slog.Logger) {
+	var complaint string
+	var complained time.Time
+	for wait := leaseTime; clock.Sleep(ctx, wait); wait = time.Second {
+		switch err := l.Err(); {
+		case err == nil && complaint != "":
+			log.Info("the shard's lease holds again")
+			complaint = ""
+		case err != nil && (err.Error() != complaint || time.Since(complained) > complainEvery):
+			log.Error("the shard's lease has lapsed", "cause", err)
+			complaint, complained = err.Error(), time.Now()
+		}
+	}
 }

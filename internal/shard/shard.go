@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
@@ -113,6 +114,7 @@ func serve(ctx context.Context, cfg Config, st store.Store, gate Gate) error {
 		s.lease = new(Lease)
 		g.Go(func() error { return httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
 		g.Go(func() error { return keep(ctx, s.lease) })
+		g.Go(func() error { s.lease.watch(ctx, slog.With("shard", cfg.Number)); return nil })
 		return s.Serve(ctx, l)
 	})
 	return g.Wait()

@@ -155,7 +155,7 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 			waiting(cause)
 			clock.Sleep(ctx, wait)
 			if p.rank < 0 {
-				wait = min(wait*5/4, 2*watchEvery)
+				wait = min(wait*5/4, watchEvery)
 			}
 		}
 	}

@@ -98,17 +98,24 @@ type disk struct {
 	up     *httpjson.Client
 
 	claim   store.Claim // on its entry
+	token   uint64      // of its bids
+	reclaim bool        // the next write needs a new claim
 	history History
-	stored  uint64 // the highest count that the store has confirmed
-	lease   *shard.Lease
+	stored  History     // the latest that the store has confirmed, or else the one that the run began with
+	counted uint64      // the highest count that the store has confirmed
 	whole   atomic.Bool // every group has been seen to have its record here
+}
+
+func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
+	d := &disk{Store: st, cfg: cfg, up: up, token: rand.Uint64()}
+	d.lister, _ = st.(store.Lister)
+	return d
 }
 
 // Gate returns the [shard.Gate] that has the shard's own `up` judge its disk.
 func Gate(cfg shard.Config, up *httpjson.Client) shard.Gate {
 	return func(ctx context.Context, st store.Store) (func(context.Context, *shard.Lease) error, error) {
-		d := &disk{Store: st, cfg: cfg, up: up}
-		d.lister, _ = st.(store.Lister)
+		d := newDisk(st, cfg, up)
 		return d.keepCounting, d.admit(ctx)
 	}
 }
@@ -125,18 +132,26 @@ func (d *disk) admit(ctx context.Context) error {
 	}
 	if len(v.Unheard) > 0 {
 		// As one of a minority, a disk may be behind. It is not serving, so several cannot count on each other.
-		var r shard.Redundancy
-		if err := d.up.Get(ctx, d.cfg.Admin, fmt.Sprint(shard.RedundancyPath, d.cfg.Number), &r); err != nil || r.Needed != "" {
-			return errSilent(v.Unheard)
+		switch r, err := d.redundancy(ctx); {
+		case err != nil:
+			return errSilent(v.Unheard, "nobody can say whether its routes could do without it")
+		case r.Needed != "":
+			return errSilent(v.Unheard, r.Needed)
 		}
 	}
 	if err := d.markLosses(ctx, found.History, v); err != nil {
 		return err
 	}
 	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))
+	d.stored = d.history
 	d.whole.Store(d.lister == nil)
-	d.claim, err = d.Claim(ctx, store.Bid{Partition: partitionOf(d.cfg.Number), Incarnation: page.Incarnation + 1, Token: rand.Uint64()})
+	d.claim, err = d.Claim(ctx, store.Bid{Partition: partitionOf(d.cfg.Number), Incarnation: page.Incarnation + 1, Token: d.token})
 	return err
+}
+
+func (d *disk) redundancy(ctx context.Context) (r shard.Redundancy, err error) {
+	err = d.up.Get(ctx, d.cfg.Admin, fmt.Sprint(shard.RedundancyPath, d.cfg.Number), &r)
+	return r, err
 }
 
 // call tells the shard's `up` of a history.
@@ -150,7 +165,10 @@ func (d *disk) call(ctx context.Context, path string, h History, answer any) err
 	if problem, ok := errors.AsType[*httpjson.Problem](err); ok {
 		return errors.New(problem.Detail)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("its machine's `up` does not answer, so see that it is not paused or starved: %w", err)
+	}
+	return nil
 }
 
 // markLosses marks the records that a verdict finds lost. Their logs stay, for an operator
@@ -200,90 +218,148 @@ func (d *disk) partitions(ctx context.Context) ([]string, error) {
 // keepCounting counts until ctx is done, or the store is no longer the one that was judged. It
 // rides out any other failure, but the shard answers only while its counts are being noted.
 func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
-	d.lease = lease
+	var looking sync.WaitGroup
+	defer looking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	beginToAsk := sync.OnceFunc(func() { go d.awaitWhole(ctx) })
-	for due := time.Now(); ctx.Err() == nil; {
-		began := time.Now()
-		refilled := d.refilled(ctx)
-		pause := max(refillPoll, 10*time.Since(began)) // so that a slow store is not kept busy with looking
-		switch {
-		case len(refilled) == 0:
-		case len(d.history) == 1: // the shard has never had another disk, so it owes nothing
-			d.whole.Store(true)
+	// A look at every record can take longer than the lease lasts, so no count waits for one.
+	refills, first := make(chan []string), d.history
+	looking.Go(func() { d.watchRefills(ctx, first, refills) })
+
+	var refilled []string
+	for {
+		due := time.After(CountEvery)
+		switch err := d.count(ctx, lease, refilled); {
+		case err == nil:
+			refilled = nil
+		case errors.Is(err, store.ErrFenced):
+			return ErrInUse
+		case errors.Is(err, store.ErrRestarted):
+			return err
 		default:
-			beginToAsk()
+			lease.Miss(err)
 		}
-		if len(refilled) > 0 || !began.Before(due) {
-			due = began.Add(CountEvery)
-			switch err := d.count(ctx, refilled); {
-			case errors.Is(err, diskstore.ErrFull):
-				lease.Renew(began) // it takes no puts, so it has nothing to count
-			case errors.Is(err, store.ErrFenced):
-				return ErrInUse
-			case errors.Is(err, store.ErrRestarted):
-				return err
-			}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-due:
+		case more := <-refills:
+			refilled = append(refilled, more...)
 		}
-		if !d.history.last().Partial {
-			pause = time.Until(due)
-		}
-		clock.Sleep(ctx, pause)
 	}
-	return nil
 }
 
 // count takes the history one step on, and tells the witnesses of it once it is on the disk.
-func (d *disk) count(ctx context.Context, refilled []string) error {
+func (d *disk) count(ctx context.Context, lease *shard.Lease, refilled []string) error {
 	if d.history.last().Count == 0 {
-		if err := d.publish(ctx, d.history); err != nil {
+		if err := d.publish(ctx, lease); err != nil {
 			return err
 		}
 	}
 	d.history = d.history.Advance(refilled, d.whole.Load())
-	return d.publish(ctx, d.history)
+	return d.publish(ctx, lease)
 }
 
-func (d *disk) publish(ctx context.Context, h History) error {
+func (d *disk) publish(ctx context.Context, lease *shard.Lease) error {
+	// A full disk takes no puts, so it has nothing to count. It still answers reads, so it must
+	// still hear whether it has been replaced.
+	unstored := d.store(ctx)
+	if unstored != nil && !errors.Is(unstored, diskstore.ErrFull) {
+		return fmt.Errorf("its store does not take the count: %w", unstored)
+	}
 	began := time.Now()
-	writing, cancel := context.WithTimeout(ctx, 2*store.Timeout)
+	if err := d.call(ctx, countPath, d.stored, nil); err != nil {
+		return err
+	}
+	lease.Renew(began)
+	return unstored
+}
+
+// store writes the history to the shard's own store.
+func (d *disk) store(ctx context.Context) error {
+	began := time.Now()
+	if err := d.renewClaim(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*store.Timeout)
 	defer cancel()
 	// A database can go back under a shard that runs on. The next count would cover that up.
-	if d.cfg.Location() != "" {
-		found, _, err := readEntry(writing, d, d.cfg.Number)
+	isDatabase := d.cfg.Location() != ""
+	if isDatabase {
+		found, _, err := readEntry(ctx, d, d.cfg.Number)
 		if err != nil {
 			return err
 		}
-		if found.History.Count() < d.stored {
+		if found.History.Count() < d.counted {
 			return fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)
 		}
 	}
-	value := seal(entry{h, d.cfg.Location(), d.claim.Boot}, d.claim.Partition)
-	if err := d.Write(writing, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot}, d.claim.Partition)
+	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
+		d.reclaim = !errors.Is(err, diskstore.ErrFull)
 		return err
 	}
-	d.stored = h.Count()
-	if err := d.call(ctx, countPath, h, nil); err != nil {
-		return err
-	}
-	d.lease.Renew(began)
+	d.stored, d.counted = d.history, d.history.Count()
+	d.reclaim = isDatabase && time.Since(began) < CountEvery/2 // a slow one needs its time for the lease
 	return nil
 }
 
-// refilled returns the records that a partial run has come to hold. A failure leaves one for the next look.
-func (d *disk) refilled(ctx context.Context) []string {
-	run := d.history.last()
-	if !run.Partial {
+// renewClaim raises the claim on the entry, if that is due. It fences a write that has failed and may
+// yet land, which would put the count back, so that a whole disk would pass for an old one. And if a
+// database goes back between the read and the write that follow, it fences that write.
+//
+// It takes the entry from nobody: another shard that has claimed it has this incarnation, or a later one.
+func (d *disk) renewClaim(ctx context.Context) error {
+	if !d.reclaim {
 		return nil
 	}
+	ctx, cancel := context.WithTimeout(ctx, 2*store.Timeout)
+	defer cancel()
+	claim, err := d.Claim(ctx, store.Bid{Partition: d.claim.Partition, Incarnation: d.claim.Incarnation + 1, Token: d.token})
+	switch {
+	case err != nil:
+		return err
+	case claim.Boot != d.claim.Boot:
+		return store.ErrRestarted
+	}
+	d.claim, d.reclaim = claim, false
+	return nil
+}
+
+// watchRefills sends the records that a partial run comes to hold, until it is whole or ctx is done.
+func (d *disk) watchRefills(ctx context.Context, h History, refills chan<- []string) {
+	held := map[string]bool{}
+	for _, p := range h.last().Holds {
+		held[p] = true
+	}
+	beginToAsk := sync.OnceFunc(func() { go d.awaitWhole(ctx) })
+	for h.last().Partial && !d.whole.Load() && ctx.Err() == nil {
+		began := time.Now()
+		refilled := d.refilled(ctx, held)
+		pause := max(refillPoll, 10*time.Since(began)) // so that a slow store is not kept busy with looking
+		if len(refilled) > 0 {
+			if len(h) == 1 { // the shard has never had another disk, so it owes nothing
+				d.whole.Store(true)
+			}
+			beginToAsk()
+			select {
+			case <-ctx.Done():
+			case refills <- refilled:
+			}
+		}
+		clock.Sleep(ctx, pause)
+	}
+}
+
+// refilled returns the intact records that held lacks, and adds them to it. A failure leaves one for the next look.
+func (d *disk) refilled(ctx context.Context, held map[string]bool) []string {
 	partitions, _ := d.partitions(ctx)
 	return slices.DeleteFunc(partitions, func(p string) bool {
-		if _, held := slices.BinarySearch(run.Holds, p); held {
+		if held[p] {
 			return true
 		}
-		intact, _ := provision.IsIntact(ctx, d, p)
-		return !intact
+		held[p], _ = provision.IsIntact(ctx, d, p)
+		return !held[p]
 	})
 }
 
@@ -291,8 +367,7 @@ func (d *disk) refilled(ctx context.Context) []string {
 // store alone cannot tell, since it has no trace of a group that has not run on it.
 func (d *disk) awaitWhole(ctx context.Context) {
 	for wait := CountEvery; !d.whole.Load() && clock.Sleep(ctx, wait); wait = min(2*wait, wholePoll) {
-		var r shard.Redundancy
-		err := d.up.Get(ctx, d.cfg.Admin, fmt.Sprint(shard.RedundancyPath, d.cfg.Number), &r)
+		r, err := d.redundancy(ctx)
 		d.whole.Store(err == nil && r.Refilled)
 	}
 }

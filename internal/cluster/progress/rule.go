@@ -2,9 +2,10 @@
 // count as lost.
 //
 // A disk cannot know that it is an old one. So a shard counts the seconds that it has
-// served, in its own store, and then tells witnesses: its machine's data folder, and those
-// of the seeds. The disk is always written first, so a witness that knows more than a disk
-// has seen another. No write of a record waits for any of this.
+// served, in its own store, and then tells witnesses: its own machine, the seeds, and the machines
+// with a keeper or a gateway. The disk is always written first, so a witness that knows more than
+// a disk has seen another. No write of a record waits for a count, but a shard whose counts
+// go unnoted soon stops answering (see [shard.Lease]).
 //
 // Before a shard serves, its disk is judged by what the witnesses know. One that is behind
 // has its records marked as lost, and package rejoin does the rest: a minority refills, and
@@ -118,6 +119,8 @@ type Witness struct {
 	// Vouches says that its word is enough for a run. A machine's own is not, unless it is the
 	// only one: the whole data folder may have come from a copy.
 	Vouches bool
+	// FirstHand says that the machine has heard from the shard in this instance, and so not in a copy.
+	FirstHand bool
 }
 
 var (
@@ -133,7 +136,7 @@ type Verdict struct {
 	Missed History `json:"missed"`
 	// Heard has the runs that the witnesses were told of, and never saw counted.
 	Heard History `json:"heard"`
-	// Unheard names the seeds that may know better. The disk then serves only if no group depends on it.
+	// Unheard names the witnesses that may know better. The disk then serves only if no group depends on it.
 	Unheard []string `json:"unheard,omitempty"`
 }
 
@@ -155,9 +158,10 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 				// It has seen so many runs since that it has forgotten the disk's. Older folders do not outvote that.
 				return Verdict{}, refusal(ErrForked, last, []Witness{w})
 			}
-			// If few say so, it is they that have been in a copy, and they must not make this disk lost.
 			objected = append(objected, w)
-			continue
+			if !w.FirstHand {
+				continue // if few say so, it is they that have been in a copy, and they must not make this disk lost
+			}
 		}
 		vouched = vouched || w.Vouches && explained
 		v.Missed = merge(v.Missed, missed)

@@ -23,15 +23,21 @@ import (
 )
 
 // Each call has a report as its body. A shard makes the first two of its own `up`, and
-// that makes the others of the seeds.
+// that makes the others of the witnesses.
 const (
 	judgePath  = "/v1/progress/judge"  // answers with a Verdict
-	countPath  = "/v1/progress/count"  // has the histories remembered here and by the seeds
+	countPath  = "/v1/progress/count"  // has the histories remembered here and by the witnesses
 	recallPath = "/v1/progress/recall" // answers with a recollection of the one shard
-	mirrorPath = "/v1/progress/mirror" // has the histories remembered
+	mirrorPath = "/v1/progress/mirror" // has the histories remembered, and answers with those of the witness's own shards
 )
 
-const askTimeout = time.Second
+const (
+	askTimeout = time.Second
+	// joinPatience is how long a machine that has just joined waits for a witness that is up, and has not.
+	joinPatience = 10 * time.Second
+	// saveTimeout is how long a save may hang before the machine stops counting as a witness.
+	saveTimeout = 10 * time.Second
+)
 
 // errBehind refuses the count of a running shard. It has woken from a pause in which it was
 // replaced, or its machine has gone back with its memory. It starts again, and is judged.
@@ -88,13 +94,16 @@ type Config struct {
 
 // A Mirror is one machine's part as a witness. It also has its own shards judged.
 type Mirror struct {
-	cfg    Config
-	saving sync.Mutex // is taken before mu
+	cfg     Config
+	started time.Time
+	saving  sync.Mutex // is taken before mu
 
 	mu         sync.Mutex
 	remembered report
 	firstHand  map[int]bool
+	own        report // what the machine's own shards have told it
 	unsaved    bool
+	saveBegan  time.Time    // zero unless a Save is writing
 	unsavable  error        // why the last Save failed
 	saved      report       // what the last Save that succeeded wrote
 	ahead      map[int]bool // its own shards whose disks have been found ahead
@@ -102,7 +111,7 @@ type Mirror struct {
 
 // NewMirror returns a mirror that knows what Recall has found.
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
-	return &Mirror{cfg: cfg, remembered: remembered, firstHand: map[int]bool{}, ahead: map[int]bool{}}
+	return &Mirror{cfg: cfg, started: time.Now(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{}}
 }
 
 // Handle adds the mirror's calls to mux. The caller guards them.
@@ -131,7 +140,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		number, err := r.onlyShard()
 		return m.recall(number), err
 	})
-	handle(mirrorPath, func(_ context.Context, r report) (any, error) { return nil, m.note(r) })
+	handle(mirrorPath, func(_ context.Context, r report) (any, error) { return m.ownReport(), m.remember(r) })
 }
 
 // Run saves what the mirror has been told, until ctx is done.
@@ -152,7 +161,9 @@ func (m *Mirror) Save() error {
 	defer m.saving.Unlock()
 	m.mu.Lock()
 	all, unsaved := maps.Clone(m.remembered), m.unsaved
-	m.unsaved = false
+	if m.unsaved = false; unsaved {
+		m.saveBegan = time.Now()
+	}
 	m.mu.Unlock()
 	if !unsaved {
 		return nil
@@ -165,7 +176,7 @@ func (m *Mirror) Save() error {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.unsaved, m.unsavable = m.unsaved || err != nil, err
+	m.unsaved, m.unsavable, m.saveBegan = m.unsaved || err != nil, err, time.Time{}
 	if err == nil {
 		m.saved = all
 	}
@@ -178,35 +189,52 @@ func (m *Mirror) recall(number int) recollection {
 	return recollection{History: m.remembered[number], FirstHand: m.firstHand[number]}
 }
 
-// note is remember, unless the mirror knows better.
-func (m *Mirror) note(r report) error {
-	for number, h := range r {
-		known := m.recall(number)
-		if h.lacks(known.History).heldRecords() && (known.FirstHand || known.History.explains(h.latest())) {
-			return errBehind
-		}
-	}
-	return m.remember(r)
+// ownReport returns the last word of each shard that is still this machine's.
+func (m *Mirror) ownReport() report {
+	shards := m.cfg.Topology().ShardsOn(m.cfg.Self)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.own, func(number int, _ History) bool { return !slices.Contains(shards, number) })
+	return maps.Clone(m.own)
 }
 
-// remember takes the word of shards that have been let in. A new run is saved before it returns,
-// and it fails for as long as saving does.
-func (m *Mirror) remember(r report) error {
+// hear takes the word of shards that have been let in, except where the mirror knows better.
+func (m *Mirror) hear(r report) (err error) {
 	m.mu.Lock()
+	defer m.mu.Unlock()
 	for number, h := range r {
-		was := m.remembered[number].latest()
-		if !m.firstHand[number] && !h.reaches(was) {
-			slog.Error("a shard serves without work that this machine remembers: either its disk is behind, or this data folder is from a copy", "shard", number, "count", was.Count)
+		known := m.remembered[number]
+		if h.lacks(known).heldRecords() && (m.firstHand[number] || known.explains(h.latest())) {
+			err = errBehind
+			continue
 		}
-		m.remembered[number], m.firstHand[number] = h, true
+		if !m.firstHand[number] && !h.reaches(known.latest()) {
+			slog.Error("a shard serves without work that this machine remembers: either its disk is behind, or this data folder is from a copy", "shard", number, "count", known.Count())
+		}
+		m.remembered[number], m.firstHand[number], m.unsaved = h, true, true
 	}
-	m.unsaved = true
-	unsavable, saved := m.unsavable, m.saved
+	return err
+}
+
+// remember is hear for a caller that relies on it. A new run is saved before it returns, and it
+// fails for as long as saving fails or hangs.
+func (m *Mirror) remember(r report) error {
+	if err := m.hear(r); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	err, saved, began := m.unsavable, m.saved, m.saveBegan
 	m.mu.Unlock()
-	if !r.beginsARun(saved) {
-		return unsavable
+	switch {
+	case !began.IsZero() && time.Since(began) > saveTimeout:
+		err = errors.New("its disk hangs")
+	case r.beginsARun(saved):
+		err = m.Save()
 	}
-	return m.Save()
+	if err != nil {
+		return fmt.Errorf("its data folder cannot be written: %w", err)
+	}
+	return nil
 }
 
 // beginsARun reports whether r has a new run that is not yet saved. A save may take longer than
@@ -223,21 +251,50 @@ func (r report) beginsARun(saved report) bool {
 // count takes the word of one of the machine's own shards. It succeeds if a witness that can
 // vouch for the shard has noted it, and none that answers knows better.
 func (m *Mirror) count(ctx context.Context, r report) error {
-	own := m.note(r)
-	_, errs := m.callSeeds(ctx, mirrorPath, r)
-	switch {
-	case isBehind(own) || slices.ContainsFunc(errs, isBehind):
-		return errBehind
-	case len(errs) == 0:
-		return own // a lone machine is its own witness
-	case slices.Contains(errs, nil):
-		return nil
+	own := m.remember(r)
+	if isBehind(own) {
+		return own
 	}
-	return fmt.Errorf("no seed has noted how far the shard has come: %w", errs[0])
+	m.mu.Lock()
+	maps.Copy(m.own, r)
+	m.mu.Unlock()
+
+	replies := ask[report](ctx, m, mirrorPath, r)
+	var noted, behind bool
+	for _, reply := range replies {
+		// So a machine is a witness of those that it can call, though they cannot call it. An answer may be overtaken.
+		maps.DeleteFunc(reply.answer, func(number int, h History) bool { return h.Count() <= m.recall(number).History.Count() })
+		m.hear(reply.answer)
+		noted, behind = noted || reply.err == nil, behind || isBehind(reply.err)
+	}
+	switch {
+	case behind:
+		return errBehind
+	case noted, own == nil && m.isOwnWitness():
+		return nil
+	case m.isOwnWitness():
+		return fmt.Errorf("%s: %w", m.cfg.Self, own)
+	}
+	return fmt.Errorf("see that one of %v is up, can be reached, and can write its data folder (%s: %w)", hosts(replies), replies[0].host, replies[0].err)
 }
 
-func errSilent(seeds []string) error {
-	return fmt.Errorf("it waits to hear from %v how far the shard has come", seeds)
+// isOwnWitness reports whether the machine's own folder is enough to keep its shards' leases. With
+// fewer than three seeds it may have most of a route's records, and another's death must not stop those.
+func (m *Mirror) isOwnWitness() bool {
+	seeds := map[string]bool{} // of so few machines, some are listed twice
+	for _, seed := range m.cfg.Topology().Seeds() {
+		seeds[seed.Host] = true
+	}
+	return len(seeds) < 3 && seeds[m.cfg.Self]
+}
+
+func isAmong(machines []topology.Machine, host string) bool {
+	return slices.ContainsFunc(machines, func(m topology.Machine) bool { return m.Host == host })
+}
+
+// errSilent says for whom a shard waits, and why it cannot do without them.
+func errSilent(witnesses []string, why string) error {
+	return fmt.Errorf("it waits to hear from %v whether its disk is an old one, because %s. Start `up` there: see \"A shard stays down\" in the runbook", witnesses, why)
 }
 
 // judge judges the disk of the one shard in a report.
@@ -246,26 +303,23 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	own := m.recall(number)
-	answers, silent := m.askSeeds(ctx, recallPath, report{number: nil})
+	t, own := m.cfg.Topology(), m.recall(number)
+	answers, silent := m.askWitnesses(ctx, number)
 
-	alone := len(answers) == 0
-	witnesses := []Witness{{Host: m.cfg.Self, History: own.History, Vouches: alone}}
-	for _, host := range slices.Sorted(maps.Keys(answers)) {
-		witnesses = append(witnesses, Witness{Host: host, History: answers[host].History, Vouches: true})
+	alone := len(t.Seeds()) == 1 && isAmong(t.Seeds(), m.cfg.Self)
+	if len(answers) == 0 && !alone {
+		return Verdict{}, errSilent(hosts(silent), "no other witness answers")
 	}
+	witnesses := append([]Witness{{Host: m.cfg.Self, History: own.History, Vouches: alone, FirstHand: own.FirstHand}}, answers...)
 	used := r[number].heldRecords() || slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.heldRecords() })
-	if len(silent) > 0 && alone {
-		return Verdict{}, errSilent(silent)
-	}
 	v, err := Judge(r[number], witnesses, m.cfg.Trusted)
-	// Only the shard's own machine cannot have missed a count. A seed that has stayed up may have
+	// Only the shard's own machine cannot have missed a count. A witness that has stayed up may have
 	// been cut off, and a silent one may be the only one that has not gone back in time.
-	if used && !own.FirstHand {
+	if _, stayedUp := m.ownReport()[number]; used && !stayedUp {
 		v.Unheard = m.awaited(silent)
 	}
 	if err != nil && len(v.Unheard) > 0 {
-		return Verdict{}, errSilent(silent)
+		return Verdict{}, errSilent(v.Unheard, "those that answer do not know its last run")
 	}
 	if !alone || !errors.Is(err, ErrAhead) {
 		return v, err
@@ -278,28 +332,31 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	return Judge(r[number], witnesses, 2*len(m.ahead) > len(m.cfg.Topology().Servers[topology.Store]))
 }
 
-// awaited returns the silent witnesses that a disk waits for. Of the keepers' machines any one will
-// do, so that a dead one stops nothing: no route runs without one in any case.
-func (m *Mirror) awaited(silent []string) []string {
-	t := m.cfg.Topology()
-	if !slices.ContainsFunc(t.Hosts(topology.Keeper), func(host string) bool { return !slices.Contains(silent, host) }) {
-		return silent
+// awaited returns the silent witnesses that a disk waits for. Those are the seeds, and for a while any
+// that is up and has yet to join. A dead one without a shard must stop nothing. But no route runs
+// without a keeper, so it costs nothing to wait for the first of their machines.
+func (m *Mirror) awaited(silent []reply[recollection]) (awaited []string) {
+	t, quiet := m.cfg.Topology(), hosts(silent)
+	keepers := t.Hosts(topology.Keeper)
+	noKeeper := !slices.ContainsFunc(keepers, func(host string) bool { return !slices.Contains(quiet, host) })
+	for _, w := range silent {
+		_, isUp := errors.AsType[*httpjson.Problem](w.err)
+		if isAmong(t.Seeds(), w.host) || isUp && time.Since(m.started) < joinPatience || noKeeper && slices.Contains(keepers, w.host) {
+			awaited = append(awaited, w.host)
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(silent), func(host string) bool {
-		return !slices.ContainsFunc(t.Seeds(), func(seed topology.Machine) bool { return seed.Host == host })
-	})
+	return awaited
 }
 
 // CountUsed returns how many of some shards have held records, as far as this machine or any
-// seed that answers remembers.
+// witness that answers remembers.
 func (m *Mirror) CountUsed(ctx context.Context, shards []int) int {
 	var used atomic.Int32
 	var asking sync.WaitGroup
 	for _, number := range shards {
 		asking.Go(func() {
-			answers, _ := m.askSeeds(ctx, recallPath, report{number: nil})
-			known := append(slices.Collect(maps.Values(answers)), m.recall(number))
-			if slices.ContainsFunc(known, func(r recollection) bool { return r.History.heldRecords() }) {
+			answers, _ := m.askWitnesses(ctx, number)
+			if m.recall(number).History.heldRecords() || slices.ContainsFunc(answers, func(w Witness) bool { return w.History.heldRecords() }) {
 				used.Add(1)
 			}
 		})
@@ -308,37 +365,45 @@ func (m *Mirror) CountUsed(ctx context.Context, shards []int) int {
 	return int(used.Load())
 }
 
-// askSeeds calls the other seeds at once. It returns their answers by host, and the hosts that gave none.
-func (m *Mirror) askSeeds(ctx context.Context, path string, r report) (answers map[string]recollection, silent []string) {
-	replies, errs := m.callSeeds(ctx, path, r)
-	answers = map[string]recollection{}
-	for i, reply := range replies {
-		if errs[i] == nil {
-			answers[reply.host] = reply.recollection
-		} else {
-			silent = append(silent, reply.host)
+// askWitnesses returns what the other witnesses remember of a shard, and those that do not say.
+func (m *Mirror) askWitnesses(ctx context.Context, number int) (answers []Witness, silent []reply[recollection]) {
+	for _, r := range ask[recollection](ctx, m, recallPath, report{number: nil}) {
+		if r.err != nil {
+			silent = append(silent, r)
+			continue
 		}
+		answers = append(answers, Witness{Host: r.host, History: r.answer.History, Vouches: true, FirstHand: r.answer.FirstHand})
 	}
 	return answers, silent
 }
 
-type reply struct {
-	host string
-	recollection
+// A reply is the outcome of a call to one witness.
+type reply[T any] struct {
+	host   string
+	answer T
+	err    error
 }
 
-func (m *Mirror) callSeeds(ctx context.Context, path string, r report) ([]reply, []error) {
+func hosts[T any](replies []reply[T]) (hosts []string) {
+	for _, r := range replies {
+		hosts = append(hosts, r.host)
+	}
+	return hosts
+}
+
+// ask calls all the other witnesses at once.
+func ask[T any](ctx context.Context, m *Mirror, path string, r report) []reply[T] {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	seeds := slices.DeleteFunc(m.cfg.Topology().Witnesses(), func(seed topology.Machine) bool { return seed.Host == m.cfg.Self })
-	replies, errs := make([]reply, len(seeds)), make([]error, len(seeds))
+	others := slices.DeleteFunc(m.cfg.Topology().Witnesses(), func(w topology.Machine) bool { return w.Host == m.cfg.Self })
+	replies := make([]reply[T], len(others))
 	var asking sync.WaitGroup
-	for i, seed := range seeds {
-		replies[i].host = seed.Host
+	for i, w := range others {
+		replies[i].host = w.Host
 		asking.Go(func() {
-			errs[i] = m.cfg.Control.Do(ctx, http.MethodPost, seed.Control, path, r, &replies[i].recollection)
+			replies[i].err = m.cfg.Control.Do(ctx, http.MethodPost, w.Control, path, r, &replies[i].answer)
 		})
 	}
 	asking.Wait()
-	return replies, errs
+	return replies
 }

@@ -33,6 +33,10 @@ func TestHowManySeedsADiskWaitsFor(t *testing.T) {
 		t.Errorf("on a machine that has just started: %v, %v", v, err)
 	}
 	m.firstHand[0] = true
+	if v, err := m.judge(t.Context(), report{0: h}); err != nil || len(v.Unheard) != 1 {
+		t.Errorf("on a machine that has heard of the shard only from another: %v, %v", v, err)
+	}
+	m.own[0] = h
 	if v, err := m.judge(t.Context(), report{0: h}); err != nil || len(v.Unheard) != 0 {
 		t.Errorf("on a machine that has stayed up: %v, %v", v, err)
 	}
@@ -52,6 +56,7 @@ func TestAWitnessRemembersOnAFullDisk(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
+		clear(m.remembered) // or it would refuse the last, which is there to make the file shorter
 		if err := errors.Join(m.remember(report{0: h}), m.Save()); err != nil {
 			t.Fatal(err)
 		}

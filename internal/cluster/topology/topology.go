@@ -187,12 +187,12 @@ func (t Topology) Seeds() (seeds []Machine) {
 	return seeds
 }
 
-// Witnesses returns the machines that remember how far each shard has come: the seeds, and those
-// with keepers. The seeds alone would not do, since they go back in time with their own shards.
-func (t Topology) Witnesses() []Machine {
-	witnesses := t.Seeds()
+// Witnesses returns the machines that remember how far each shard has come: the seeds, and those with
+// a keeper or a gateway. The seeds alone would not do, since they go back in time with their own shards.
+func (t Topology) Witnesses() (witnesses []Machine) {
+	seeds := t.Seeds()
 	for _, m := range t.Machines {
-		if m.Count(Keeper) > 0 && !slices.Contains(witnesses, m) {
+		if m.Count(Keeper)+m.Count(Gateway) > 0 || slices.Contains(seeds, m) {
 			witnesses = append(witnesses, m)
 		}
 	}

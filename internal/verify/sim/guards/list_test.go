@@ -17,6 +17,7 @@ const (
 	handover    = "internal/node/handover.go"
 	relay       = "internal/node/relay.go"
 	progress    = "internal/cluster/progress/rule.go"
+	counting    = "internal/cluster/progress/disk.go"
 	witness     = "internal/cluster/progress/witness.go"
 	leader      = "internal/node/leader.go"
 	tx          = "internal/node/rsm/tx.go"
@@ -71,13 +72,103 @@ var guards = []guard{
 	},
 	{
 		name:  "a folder from a copy makes no disk lost",
-		edits: []edit{{progress, "objected = append(objected, w)\n\t\t\tcontinue", "objected = append(objected, w)"}},
+		edits: []edit{{progress, "if !w.FirstHand {", "if false {"}},
 		test:  test{"internal/cluster/progress", "TestAFolderFromACopyIsOutvoted"},
 	},
 	{
 		name:  "old folders do not vouch for each other",
-		edits: []edit{{witness, "if used && !own.FirstHand {", "if false && used && !own.FirstHand {"}},
+		edits: []edit{{witness, "used && !stayedUp {", "false && used && !stayedUp {"}},
 		test:  test{"internal/cluster/progress", "TestHowManySeedsADiskWaitsFor"},
+	},
+	{
+		name:  "a shard answers only under its lease",
+		edits: []edit{{"internal/shard/call.go", "if !c.loop.lease.holds() {", "if false {"}},
+		test:  test{"internal/shard", "TestAShardAnswersOnlyUnderItsLease"},
+	},
+	{
+		name:  "a witness that knows better ends a lease",
+		edits: []edit{{witness, "case behind:", "case behind && false:"}},
+		test:  test{"internal/cluster/progress", "TestAShardThatWakesAfterItsReplacementDoesNotAnswer"},
+	},
+	{
+		name:  "a full disk's lease needs a witness too",
+		edits: []edit{{counting, "\tbegan := time.Now()\n\tif err := d.call(ctx, countPath, d.stored, nil); err != nil {", "began := time.Now()\nif err := d.call(ctx, countPath, d.stored, nil); err != nil && unstored == nil {"}},
+		test:  test{"internal/cluster/progress", "TestAShardThatWakesAfterItsReplacementDoesNotAnswer"},
+	},
+	{
+		name:  "a witness that cannot save keeps no lease",
+		edits: []edit{{witness, "err, saved, began := m.unsavable,", "err, saved, began := error(nil),"}},
+		test:  test{"internal/cluster/progress", "TestAShardAnswersOnlyWhileAWitnessCanSave"},
+	},
+	{
+		name:  "a witness whose disk hangs keeps no lease",
+		edits: []edit{{witness, "time.Since(began) > saveTimeout", "false"}},
+		test:  test{"internal/cluster/progress", "TestAWitnessWhoseDiskHangsKeepsNoLease"},
+	},
+	{
+		name:  "a database's count is read back",
+		edits: []edit{{counting, "found.History.Count() < d.counted", "false && found.History.Count() < d.counted"}},
+		test:  test{"internal/cluster/progress", "TestADatabaseThatGoesBackUnderItsBootIsFoundOut"},
+	},
+	{
+		name:  "a count is fenced once its database has gone back",
+		edits: []edit{{counting, "if !d.reclaim {", "if true {"}},
+		test:  test{"internal/cluster/progress", "TestADatabaseThatGoesBackUnderItsBootIsFoundOut"},
+	},
+	{
+		name:  "a count that may land late is fenced",
+		edits: []edit{{counting, "d.reclaim = !errors.Is(err, diskstore.ErrFull)", ""}},
+		test:  test{"internal/cluster/progress", "TestACountThatLandsLateDoesNotPutItsStoreBehind"},
+	},
+	{
+		name:  "a keeper's machine is a witness",
+		edits: []edit{{"internal/cluster/topology/topology.go", "m.Count(Keeper)+m.Count(Gateway) > 0", "m.Count(Gateway) > 0"}},
+		test:  test{"internal/cluster/progress", "TestAFrontMachineIsAWitnessOfEveryShard"},
+	},
+	{
+		name:  "a gateway's machine is a witness",
+		edits: []edit{{"internal/cluster/topology/topology.go", "m.Count(Keeper)+m.Count(Gateway) > 0", "m.Count(Keeper) > 0"}},
+		test:  test{"internal/cluster/progress", "TestAFrontMachineIsAWitnessOfEveryShard"},
+	},
+	{
+		name:  "a disk waits for every seed",
+		edits: []edit{{witness, "if isAmong(t.Seeds(), w.host) || isUp", "if isAmong(t.Seeds(), w.host) && len(silent) > 1 || isUp"}},
+		test:  test{"internal/cluster/progress", "TestADiskWaitsForTheOneSeedThatKnowsBetter"},
+	},
+	{
+		name:  "a disk waits for a witness that has yet to join",
+		edits: []edit{{witness, "time.Since(m.started) < joinPatience", "false"}},
+		test:  test{"internal/cluster/progress", "TestADiskWaitsForAWitnessThatIsUpAndHasYetToJoin"},
+	},
+	{
+		name:  "a disk waits for one keeper's machine",
+		edits: []edit{{witness, "noKeeper && slices", "false && noKeeper && slices"}},
+		test:  test{"internal/cluster/progress", "TestADiskWaitsForOneKeepersMachineAndNoMore"},
+	},
+	{
+		name:  "a seed that has forgotten a disk's run is not outvoted",
+		edits: []edit{{progress, "len(w.History) == maxRuns && last.Count <", "false && last.Count <"}},
+		test:  test{"internal/cluster/progress", "TestOldFoldersDoNotOutvoteASeedThatHasSeenManyRestarts"},
+	},
+	{
+		name:  "a witness that has stayed up is not outvoted",
+		edits: []edit{{progress, "if !w.FirstHand {", "if true {"}},
+		test:  test{"internal/cluster/progress", "TestAWitnessThatHasStayedUpIsNotOutvotedWhenItIsBack"},
+	},
+	{
+		name:  "a witness hears of those that it calls",
+		edits: []edit{{witness, "m.hear(reply.answer)", ""}},
+		test:  test{"internal/cluster/progress", "TestASeedIsAWitnessOfThoseThatItCanCall"},
+	},
+	{
+		name:  "a shard that serves mends its stamp",
+		edits: []edit{{"internal/shard/damage.go", "p.mendStamp() // a failure", "// a failure"}},
+		test:  test{"internal/shard", "TestAShardThatServesMendsItsOwnStampAndNoOther"},
+	},
+	{
+		name:  "a shard stamps no folder but the one that it opened",
+		edits: []edit{{"internal/shard/damage.go", "os.SameFile(opened, now) {", "os.SameFile(opened, now) || true {"}},
+		test:  test{"internal/shard", "TestAShardThatServesMendsItsOwnStampAndNoOther"},
 	},
 	{
 		name:  "a witness remembers on a full disk",
@@ -324,7 +415,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a shard gives up a store that another has taken",
-		edits: []edit{{"internal/cluster/progress/disk.go", "case errors.Is(err, store.ErrFenced):\n\t\t\t\treturn ErrInUse", "case errors.Is(err, store.ErrFenced):\nreturn nil"}},
+		edits: []edit{{"internal/cluster/progress/disk.go", "case errors.Is(err, store.ErrFenced):\n\t\t\treturn ErrInUse", "case errors.Is(err, store.ErrFenced):\nreturn nil"}},
 		test:  test{"internal/cluster/progress", "TestAShardGivesUpAStoreThatAnotherHasTaken"},
 	},
 	{

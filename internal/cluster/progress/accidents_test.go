@@ -1,0 +1,406 @@
+package progress
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+// goBack has a machine's shard run on after a snapshot of its disk and of some data folders. Those
+// machines then stop, and their folders are reverted.
+func goBack(own *machine, reverted ...*machine) (old, newest *volume) {
+	newest = newVolume(own.t)
+	r := own.run(newest)
+	old, revert := newest.copy(), snapshot(reverted...)
+	r.counts(3)
+	revert()
+	return old, newest.copy()
+}
+
+// isFoundOut checks that an old disk's record counts as lost, and that the newest loses nothing when it is back.
+func (m *machine) isFoundOut(old, newest *volume) {
+	m.t.Helper()
+	m.run(old).mustBeLost()
+	m.run(newest).mustBeIntact()
+}
+
+// A machine hangs, and its shard runs on a spare meanwhile. Nothing of its own knows that when it wakes.
+func TestAShardThatWakesAfterItsReplacementDoesNotAnswer(t *testing.T) {
+	for name, fails := range map[string]error{"with room": nil, "with a full disk": diskstore.ErrFull} {
+		t.Run(name, func(t *testing.T) {
+			site, disk := newSite(t, fiveAnd()...), newVolume(t)
+			m := site[2]
+			hung, memory := m.run(disk), m.mirror.Load()
+			disk.before = func(store.Claim, store.Batch) error { return fails }
+			hung.counts(1)
+
+			powerOn(m)
+			m.run(newVolume(t)).count(t.Context(), new(shard.Lease), []string{route.Partition(1)})
+			m.mirror.Store(memory)
+			if err := hung.step(); !errors.Is(err, store.ErrRestarted) {
+				t.Fatalf("it goes on, with %v", err)
+			}
+			m.run(disk.copy()).mustBeLost()
+		})
+	}
+}
+
+const databaseURL = "postgres://db.invalid/ledger"
+
+func TestADatabaseThatGoesBackUnderItsBootIsFoundOut(t *testing.T) {
+	for _, when := range []string{"between two counts", "within a count"} {
+		t.Run(when, func(t *testing.T) {
+			m, db := newSite(t, withAll)[0], newVolume(t)
+			m.shard.URL = databaseURL
+			r := m.run(db)
+			rows := db.data.Load().Restart()
+			r.counts(3)
+			r.reclaim = true // as it is, unless this machine is very slow
+			if when == "within a count" {
+				db.before = func(store.Claim, store.Batch) error { db.data.Store(rows); return nil }
+			} else {
+				db.data.Store(rows)
+			}
+			if err := r.step(); !errors.Is(err, store.ErrRestarted) && !errors.Is(err, store.ErrFenced) {
+				t.Fatalf("the shard goes on, with %v", err)
+			}
+			m.run(db.copy()).mustBeLost()
+		})
+	}
+}
+
+// The database is overloaded. The shard gives up on a write, which lands after the next.
+func TestACountThatLandsLateDoesNotPutItsStoreBehind(t *testing.T) {
+	m, db := newSite(t, withAll)[0], newVolume(t)
+	m.shard.URL = databaseURL
+	r := m.run(db)
+	var land func()
+	db.before = func(c store.Claim, b store.Batch) error {
+		db.before, land = nil, func() { db.Write(t.Context(), c, b) }
+		return context.DeadlineExceeded
+	}
+	says(t, r.step(), "its store does not take the count")
+	r.counts(1)
+	land()
+	r.counts(1)
+	m.run(db.copy()).mustBeIntact()
+}
+
+func TestAFailoverURLDoesNotExcuseARestore(t *testing.T) {
+	m, db := newSite(t, withAll)[0], newVolume(t)
+	m.shard.URL = databaseURL + "?failover=accept-loss"
+	r := m.run(db)
+	dump := db.copy()
+	r.counts(3)
+	m.isFoundOut(dump, db.copy())
+}
+
+func TestAShardAnswersOnlyWhileAWitnessCanSave(t *testing.T) {
+	for name, roles := range map[string][]topology.Roles{"five machines": fiveAnd(), "a lone machine": {withAll}} {
+		t.Run(name, func(t *testing.T) {
+			site := newSite(t, roles...)
+			r := site[0].run(newVolume(t))
+			spare := func(m *machine) string { return filepath.Join(m.dir, datadir.ProgressFile+".new") }
+			for _, m := range site {
+				r.counts(1)
+				os.Mkdir(spare(m), 0o700) // which stands for a folder that is read-only
+				m.mirror.Load().Save()
+			}
+			says(t, r.step(), "its data folder cannot be written")
+
+			last := site[len(site)-1]
+			os.Remove(spare(last))
+			last.mirror.Load().Save()
+			r.counts(1)
+		})
+	}
+}
+
+func TestAWitnessWhoseDiskHangsKeepsNoLease(t *testing.T) {
+	m := newSite(t, withAll)[0]
+	r, mirror := m.run(newVolume(t)), m.mirror.Load()
+	hasHung := func(d time.Duration) {
+		mirror.mu.Lock()
+		defer mirror.mu.Unlock()
+		mirror.saveBegan = time.Now().Add(-d)
+	}
+	hasHung(-time.Hour)
+	r.counts(1)
+	hasHung(2 * saveTimeout)
+	says(t, r.step(), "its disk hangs")
+	mirror.Save()
+	r.counts(1)
+}
+
+func TestAShardSaysWhyItsCountsAreNotNoted(t *testing.T) {
+	site := newSite(t, fiveAnd()...)
+	r := site[0].run(newVolume(t))
+	cutOff(true, site[1:4]...)
+	r.counts(1)
+	cutOff(true, site[4])
+	says(t, r.step(), "see that one of [m1 m2 m3 m4] is up")
+	cutOff(false, site[2])
+	r.counts(1)
+
+	memory := site[0].mirror.Swap(nil)
+	says(t, r.step(), "`up` does not answer")
+	site[0].mirror.Store(memory)
+	r.counts(1)
+	r.mustBeIntact()
+}
+
+// One machine has most of every route's records, and the other has died.
+func TestAMachineWithMostRecordsNeedsNoOtherWitness(t *testing.T) {
+	for name, roles := range map[string][]topology.Roles{
+		"a front machine": {{Shards: 5, Keepers: 1}, {Keepers: 1, Gateways: 1}},
+		"a second seed":   {{Shards: 3, Keepers: 1}, {Shards: 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			site := newSite(t, roles...)
+			r := site[0].run(newVolume(t))
+			powerOff(site[1])
+			r.counts(1)
+		})
+	}
+}
+
+// A new run must be saved, which takes longer than its caller waits.
+func TestARunThatIsSavedIsNotSavedAgain(t *testing.T) {
+	mirror := newSite(t, withAll)[0].mirror.Load()
+	begun := report{0: Verdict{}.Begin(nil, 1)}
+	if err := mirror.remember(begun); err != nil {
+		t.Fatal(err)
+	}
+	mirror.saving.Lock() // as a slow save does
+	defer mirror.saving.Unlock()
+	noted := make(chan error, 1)
+	go func() { noted <- mirror.remember(begun) }()
+	select {
+	case err := <-noted:
+		if err != nil {
+			t.Fatal(err)
+		}
+	case <-time.After(20 * time.Second):
+		t.Fatal("the caller's next try waits for another save")
+	}
+}
+
+// slowToList is a store with so many records that a look at them never ends.
+type slowToList struct{ *memstore.Store }
+
+func (slowToList) Partitions(ctx context.Context) ([]string, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAShardThatRefillsKeepsItsLeaseOnASlowStore(t *testing.T) {
+	t.Parallel()
+	m := newSite(t, withAll)[0]
+	r := golden.Must(m.judge(slowToList{memstore.New()}))
+	var counting sync.WaitGroup
+	defer counting.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	counting.Go(func() { r.keepCounting(ctx, &r.lease) })
+	for m.mirror.Load().recall(0).History.Count() < 2 || r.lease.Err() != nil {
+		if time.Sleep(10 * time.Millisecond); ctx.Err() != nil {
+			t.Fatalf("it does not count: %v", r.lease.Err())
+		}
+	}
+}
+
+// Every machine with a shard goes back to a snapshot, and one without stays up or restarts.
+func TestAFrontMachineIsAWitnessOfEveryShard(t *testing.T) {
+	for name, front := range map[string]topology.Roles{"a keeper": withKeeper, "a gateway": withGateway} {
+		for _, how := range []string{"stays up", "restarts"} {
+			t.Run(name+" that "+how, func(t *testing.T) {
+				site := newSite(t, fiveAnd(withShard, front)...)
+				old, newest := goBack(site[5], site[:6]...)
+				if how == "restarts" {
+					powerOff(site[6])
+					powerOn(site[6])
+				}
+				powerOn(site[:6]...)
+				site[5].isFoundOut(old, newest)
+			})
+		}
+	}
+}
+
+// The seeds have drawn a new instance, and the machine that knows better is on its way into it.
+func TestADiskWaitsForAWitnessThatIsUpAndHasYetToJoin(t *testing.T) {
+	site := newSite(t, fiveAnd(withKeeper)...)
+	old, newest := goBack(site[1], site[:5]...)
+	site[5].joining.Store(true)
+	powerOn(site[:5]...)
+	mirror := site[1].mirror.Load()
+	mirror.started = time.Now().Add(time.Hour)
+	site[1].staysDown(old, "it waits to hear from [m5]")
+
+	t.Log("one that never joins stops nothing for long")
+	mirror.started = time.Now().Add(-joinPatience)
+	golden.Must(site[1].judge(newest.copy()))
+
+	site[5].joining.Store(false)
+	site[1].isFoundOut(old, newest)
+}
+
+// Four seeds go back to snapshots, or three do and one has been paused since. The fifth starts late.
+func TestADiskWaitsForTheOneSeedThatKnowsBetter(t *testing.T) {
+	for _, fourth := range []string{"reverted", "paused"} {
+		t.Run(fourth, func(t *testing.T) {
+			site := newSite(t, fiveAnd(withShard)...)
+			newest := newVolume(t)
+			r := site[0].run(newest)
+			old, revert := newest.copy(), snapshot(site[:3]...)
+			cutOff(true, site[3])
+			r.counts(3)
+			revert()
+			powerOff(site[4])
+			if cutOff(false, site[3]); fourth == "reverted" {
+				powerOff(site[3])
+				powerOn(site[3])
+			}
+			powerOn(site[:3]...)
+			site[0].mirror.Load().started = time.Time{} // long ago
+			site[0].staysDown(old, "it waits to hear from [m4]", "because a route needs it", "Start `up` there")
+			powerOn(site[4])
+			site[0].isFoundOut(old, newest.copy())
+		})
+	}
+}
+
+func TestADiskWaitsForOneKeepersMachineAndNoMore(t *testing.T) {
+	site, disk := newSite(t, withShard, withShard, withShard, withShard, withShard, withKeeper, withKeeper, withGateway), newVolume(t)
+	site[0].run(disk)
+	powerOff(site...)
+	powerOn(site[:5]...)
+	site[0].staysDown(disk.copy(), "it waits to hear from [m5 m6]")
+	powerOn(site[6])
+	site[0].run(disk.copy()).mustBeIntact()
+}
+
+// The shard has restarted so often since the snapshots that the one good seed has forgotten the old run.
+func TestOldFoldersDoNotOutvoteASeedThatHasSeenManyRestarts(t *testing.T) {
+	site, newest := newSite(t, fiveAnd()...), newVolume(t)
+	site[0].run(newest)
+	old, revert := newest.copy(), snapshot(site[:4]...)
+	cutOff(true, site[1:4]...) // which spares their disks
+	for range maxRuns + 2 {
+		newest = newest.copy()
+		site[0].run(newest)
+	}
+	revert()
+	powerOff(site[4])
+	cutOff(false, site...)
+	powerOn(site...)
+	site[0].staysDown(old, "m4 saw the shard count to")
+	site[0].run(newest.copy()).mustBeIntact()
+}
+
+// Two seeds can call the other three, and cannot be called. The three then go back to snapshots.
+func TestASeedIsAWitnessOfThoseThatItCanCall(t *testing.T) {
+	site, newest := newSite(t, fiveAnd()...), newVolume(t)
+	r, caller := site[0].run(newest), site[4].run(newVolume(t))
+	cutOff(true, site[3:]...)
+	old, revert := newest.copy(), snapshot(site[:3]...)
+	r.counts(3)
+	caller.counts(1)
+	revert()
+	cutOff(false, site...)
+	powerOn(site[:3]...)
+	site[0].isFoundOut(old, newest.copy())
+}
+
+// The only witness that knows better was out of reach when the old disk was let in.
+func TestAWitnessThatHasStayedUpIsNotOutvotedWhenItIsBack(t *testing.T) {
+	site := newSite(t, fiveAnd(withGateway)...)
+	old, _ := goBack(site[1], site[:5]...)
+	cutOff(true, site[5])
+	powerOn(site[:5]...)
+	r := site[1].run(old)
+	cutOff(false, site[5])
+	if err := r.step(); !errors.Is(err, store.ErrRestarted) {
+		t.Fatalf("the shard goes on, with %v", err)
+	}
+	site[1].run(old.copy()).mustBeLost()
+}
+
+// servesOldData returns an error if a shard answers, and its record passes for intact.
+func (r *running) servesOldData() error {
+	if r.step() == nil && r.isIntact() {
+		return errors.New("an old disk serves")
+	}
+	return nil
+}
+
+// Each of these leaves the same bytes and processes as a power cut at the moment of the snapshot does.
+func TestADiskGoesBackWithEveryWitnessThatAnswers(t *testing.T) {
+	t.Run("two seeds were off", func(t *testing.T) {
+		site := newSite(t, fiveAnd()...)
+		powerOff(site[3:]...)
+		old, _ := goBack(site[0], site[:3]...)
+		powerOn(site...)
+		knownissue.Expect(t, "N1", "an old disk serves", site[0].run(old).servesOldData())
+	})
+	t.Run("the keeper's machine that knows is dead", func(t *testing.T) {
+		site := newSite(t, fiveAnd(withKeeper)...)
+		old, _ := goBack(site[0], site[:5]...)
+		powerOff(site[5])
+		powerOn(site[:5]...)
+		knownissue.Expect(t, "N1", "an old disk serves", site[0].run(old).servesOldData())
+	})
+}
+
+// snapshotMemory copies a machine while its shard runs. resume puts the copy in its place.
+func (m *machine) snapshotMemory(r *running, v *volume) (resume func() *running) {
+	data, remembered := v.data.Load().Restart(), report{m.shard.Number: slices.Clone(r.history)}
+	again := &running{t: m.t, disk: &disk{
+		Store: v, lister: v, cfg: r.cfg, up: r.up, claim: r.claim, history: r.history, stored: r.stored, counted: r.counted,
+	}}
+	return func() *running {
+		v.data.Store(data)
+		mirror := NewMirror(m.cfg, report{})
+		mirror.hear(remembered)
+		m.mirror.Store(mirror)
+		return again
+	}
+}
+
+func TestAMachineGoesBackWithItsMemory(t *testing.T) {
+	story := func(t *testing.T, outOfReach ...int) error {
+		site, v := newSite(t, withShard, withShard, withShard, withShard, withShard), newVolume(t)
+		r := site[0].run(v)
+		resume := site[0].snapshotMemory(r, v)
+		cutOff(true, site[3:]...)
+		r.counts(3)
+		cutOff(false, site[3:]...)
+		for _, i := range outOfReach {
+			cutOff(true, site[i])
+		}
+		return resume().servesOldData()
+	}
+	t.Run("and reaches one who knows", func(t *testing.T) {
+		if err := story(t, 1); err != nil {
+			t.Error(err)
+		}
+	})
+	// It might have been paused at the snapshot.
+	t.Run("and reaches none who knows", func(t *testing.T) {
+		knownissue.Expect(t, "N4", "an old disk serves", story(t, 1, 2))
+	})
+}
