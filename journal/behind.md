@@ -23,6 +23,8 @@ The witnesses are the machine's own folder and the seeds'. The other shards' sto
 
 ## Founding
 
+Founding has since come to [need every seed](a7-init-on-empty-seeds.md), and a disk [waits for every seed](a3-witnesses-not-asked.md). This is how it was.
+
 `init` has one seed draw the ID. That machine's card says *founding* until the catalog's records exist, and no other ever creates them. The catalog cannot be placed around a broken
 seed, and suspects wait for every shard. So if one is missing, the other records begin as trusted.
 

@@ -327,17 +327,32 @@ func TestASeedIsAWitnessOfThoseThatItCanCall(t *testing.T) {
 }
 
 // The only witness that knows better was out of reach when the old disk was let in.
-func TestAWitnessThatHasStayedUpIsNotOutvotedWhenItIsBack(t *testing.T) {
-	site := newSite(t, fiveAnd(withGateway)...)
-	old, _ := goBack(site[1], site[:5]...)
-	cutOff(true, site[5])
-	powerOn(site[:5]...)
-	r := site[1].run(old)
-	cutOff(false, site[5])
-	if err := r.step(); !errors.Is(err, store.ErrRestarted) {
-		t.Fatalf("the shard goes on, with %v", err)
+func TestAWitnessThatComesLateIsNotOutvoted(t *testing.T) {
+	for _, how := range []string{"has stayed up", "has restarted"} {
+		t.Run("it "+how, func(t *testing.T) {
+			site, disk := newSite(t, fiveAnd(withGateway)...), newVolume(t)
+			r := site[1].run(disk)
+			old, revert := disk.copy(), snapshot(site[:5]...)
+			if how == "has stayed up" {
+				r = site[1].run(disk.copy()) // so that its history might be a copy's
+			}
+			r.counts(3)
+			revert()
+			if how == "has restarted" {
+				powerOff(site[5])
+				powerOn(site[5])
+			}
+
+			cutOff(true, site[5])
+			powerOn(site[:5]...)
+			r = site[1].run(old)
+			cutOff(false, site[5])
+			if err := r.step(); !errors.Is(err, store.ErrRestarted) {
+				t.Fatalf("the shard goes on, with %v", err)
+			}
+			site[1].run(old.copy()).mustBeLost()
+		})
 	}
-	site[1].run(old.copy()).mustBeLost()
 }
 
 // servesOldData returns an error if a shard answers, and its record passes for intact.
@@ -403,4 +418,22 @@ func TestAMachineGoesBackWithItsMemory(t *testing.T) {
 	t.Run("and reaches none who knows", func(t *testing.T) {
 		knownissue.Expect(t, "N4", "an old disk serves", story(t, 1, 2))
 	})
+}
+
+// The witnesses know better and can be reached. But to the machine's clocks, no time has passed since its last count.
+func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
+	site, v := newSite(t, fiveAnd()...), newVolume(t)
+	r := site[1].run(v)
+	resume := site[1].snapshotMemory(r, v)
+	r.counts(3)
+	r = resume()
+	r.lease.Renew(time.Now())
+	var err error
+	if r.lease.Err() == nil && r.isIntact() {
+		err = errors.New("an old disk serves until its next count")
+	}
+	if r.servesOldData() != nil {
+		t.Fatal("it serves after that too")
+	}
+	knownissue.Expect(t, "A19", "until its next count", err)
 }

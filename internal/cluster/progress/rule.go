@@ -112,6 +112,15 @@ func (h History) explains(r Run) bool {
 	return r.Count == 0 || known && !(seen.Ended && seen.Count < r.Count)
 }
 
+// outran reports whether a witness with this history saw a run go on beyond where a disk's history
+// ends it. The disk has then gone back: a copy that was taken from it would have seen no more than it did.
+func (h History) outran(disk History) bool {
+	return slices.ContainsFunc(disk, func(r Run) bool {
+		seen, _ := h.find(r.Boot)
+		return r.Ended && r.Count < seen.Count
+	})
+}
+
 // A Witness is what one machine remembers of a shard.
 type Witness struct {
 	Host    string
@@ -159,7 +168,7 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 				return Verdict{}, refusal(ErrForked, last, []Witness{w})
 			}
 			objected = append(objected, w)
-			if !w.FirstHand {
+			if !w.FirstHand && !w.History.outran(disk) {
 				continue // if few say so, it is they that have been in a copy, and they must not make this disk lost
 			}
 		}

@@ -204,7 +204,7 @@ func (m *Mirror) hear(r report) (err error) {
 	defer m.mu.Unlock()
 	for number, h := range r {
 		known := m.remembered[number]
-		if h.lacks(known).heldRecords() && (m.firstHand[number] || known.explains(h.latest())) {
+		if h.lacks(known).heldRecords() && (m.firstHand[number] || known.outran(h) || known.explains(h.latest())) {
 			err = errBehind
 			continue
 		}

@@ -72,7 +72,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a folder from a copy makes no disk lost",
-		edits: []edit{{progress, "if !w.FirstHand {", "if false {"}},
+		edits: []edit{{progress, "if !w.FirstHand &&", "if false && !w.FirstHand &&"}},
 		test:  test{"internal/cluster/progress", "TestAFolderFromACopyIsOutvoted"},
 	},
 	{
@@ -152,8 +152,13 @@ var guards = []guard{
 	},
 	{
 		name:  "a witness that has stayed up is not outvoted",
-		edits: []edit{{progress, "if !w.FirstHand {", "if true {"}},
-		test:  test{"internal/cluster/progress", "TestAWitnessThatHasStayedUpIsNotOutvotedWhenItIsBack"},
+		edits: []edit{{progress, "if !w.FirstHand &&", "if true &&"}},
+		test:  test{"internal/cluster/progress", "TestAWitnessThatComesLateIsNotOutvoted"},
+	},
+	{
+		name:  "nor is one that saw a run go on",
+		edits: []edit{{progress, "return r.Ended && r.Count < seen.Count", "return false && r.Count < seen.Count"}},
+		test:  test{"internal/cluster/progress", "TestAWitnessThatComesLateIsNotOutvoted"},
 	},
 	{
 		name:  "a witness hears of those that it calls",

@@ -1,0 +1,11 @@
+# A14. Shards sold seats while their `up` was frozen, and no witness heard of it
+
+**Showed.** An earlier check froze `up` on three machines while two were down, and then reverted their volumes. 1,013 of 1,352 holds were lost.
+
+**Cause.** A shard served whether or not its counts were noted.
+
+**Fix.** [A2's lease](a2-lease.md). What is sold in its last five seconds is still unwitnessed, as N3 says.
+
+**Cost.** That of A2.
+
+**Test.** `e2e.TestAShardWhoseUpIsFrozenStopsAnsweringAndSaysWhy`.
