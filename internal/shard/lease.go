@@ -21,10 +21,14 @@ var errLapsed = errors.New("it answers no calls until a witness has noted how fa
 type Lease struct {
 	since  atomic.Pointer[time.Time]
 	missed atomic.Pointer[error] // why the latest try to renew it failed
+	lapse  atomic.Pointer[error] // that a renewal has ended since watch last looked
 }
 
 // Renew is told when the step began that has shown the shard to be the present one.
 func (l *Lease) Renew(began time.Time) {
+	if err := l.Err(); err != nil && l.since.Load() != nil {
+		l.lapse.Store(&err)
+	}
 	l.since.Store(&began)
 	l.missed.Store(nil)
 }
@@ -58,9 +62,13 @@ func (l *Lease) watch(ctx context.Context, log *slog.Logger) {
 	var complaint string
 	var complained time.Time
 	for wait := leaseTime; clock.Sleep(ctx, wait); wait = time.Second {
-		switch err := l.Err(); {
+		err := l.Err()
+		if brief := l.lapse.Swap(nil); brief != nil && complaint == "" {
+			err = *brief
+		}
+		switch {
 		case err == nil && complaint != "":
-			log.Info("the shard's lease holds again")
+			log.Warn("the shard's lease holds again")
 			complaint = ""
 		case err != nil && (err.Error() != complaint || time.Since(complained) > complainEvery):
 			log.Error("the shard's lease has lapsed", "cause", err)

@@ -35,18 +35,21 @@ func TestAShardAnswersOnlyUnderItsLease(t *testing.T) {
 }
 
 func TestALeaseIsLoggedWhenItLapsesAndWhenItIsBack(t *testing.T) {
-	var log strings.Builder
-	synctest.Test(t, func(t *testing.T) {
-		var l Lease
-		go l.watch(t.Context(), slog.New(slog.NewTextHandler(&log, nil)))
-		l.Renew(time.Now())
-		l.Miss(errors.New("start m1"))
-		time.Sleep(4*leaseTime + ms)
-		l.Renew(time.Now())
-		time.Sleep(2 * time.Second)
-	})
-	lines := strings.Split(strings.TrimSpace(log.String()), "\n")
-	if len(lines) != 2 || !strings.Contains(lines[0], "start m1") || !strings.Contains(lines[1], "holds again") {
-		t.Errorf("it has logged %q", lines)
+	for _, lapse := range []time.Duration{ms, 3 * leaseTime} {
+		var log strings.Builder
+		synctest.Test(t, func(t *testing.T) {
+			var l Lease
+			go l.watch(t.Context(), slog.New(slog.NewTextHandler(&log, nil)))
+			time.Sleep(ms)
+			l.Renew(time.Now())
+			l.Miss(errors.New("start m1"))
+			time.Sleep(leaseTime + lapse)
+			l.Renew(time.Now())
+			time.Sleep(3 * time.Second)
+		})
+		lines := strings.Split(strings.TrimSpace(log.String()), "\n")
+		if len(lines) != 2 || !strings.Contains(lines[0], "start m1") || !strings.Contains(lines[1], "holds again") {
+			t.Errorf("after a lapse of %v, it has logged %q", lapse, lines)
+		}
 	}
 }
