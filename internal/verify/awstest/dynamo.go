@@ -1,8 +1,8 @@
 package awstest
 
 import (
-	"encoding/base64"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -227,7 +227,11 @@ func (s *Storage) query(in object) (int, object) {
 	}
 	page, total := []object{}, 0
 	for moment := range 2 {
-		status, out := s.call("Query", in)
+		wanted := 1
+		if moment == 1 {
+			wanted = int(limit) - len(page)
+		}
+		status, out := s.queryAtLeast(wanted, follows, in)
 		if status != http.StatusOK {
 			return status, out
 		}
@@ -249,6 +253,27 @@ func (s *Storage) query(in object) (int, object) {
 	return http.StatusOK, object{"Items": page}
 }
 
+// queryAtLeast returns the beginning of a range if that has so many items that count, and
+// otherwise all of it. To fetch it all each time would make a read cost more as a log grows.
+func (s *Storage) queryAtLeast(wanted int, counts func(item object) bool, in object) (int, object) {
+	if wanted <= 0 {
+		return s.call("Query", in)
+	}
+	limited := maps.Clone(in)
+	limited["Limit"] = wanted + 1 // the first may have been returned already
+	status, out := s.call("Query", limited)
+	items, _ := out["Items"].([]any)
+	for _, item := range items {
+		if counts(item.(object)) {
+			wanted--
+		}
+	}
+	if wanted > 0 && out["LastEvaluatedKey"] != nil {
+		return s.call("Query", in)
+	}
+	return status, out
+}
+
 func sortKey(item object) string { return item["sk"].(object)["S"].(string) }
 
 func keyOf(in object) object {
@@ -266,7 +291,7 @@ func size(item any) (n int) {
 	for name, value := range attributes {
 		text, _ := value.(object)["S"].(string)
 		binary, _ := value.(object)["B"].(string)
-		n += len(name) + len(text) + base64.StdEncoding.DecodedLen(len(binary))
+		n += len(name) + len(text) + binarySize(binary)
 	}
 	return n
 }

@@ -39,6 +39,7 @@ type Storage struct {
 
 	kumo     *url.URL
 	client   *http.Client
+	stash    stash
 	restores atomic.Int64
 	late     sync.WaitGroup
 
@@ -79,7 +80,8 @@ func StartStorage(t testing.TB) *Storage {
 			return
 		}
 		var in object
-		json.NewDecoder(r.Body).Decode(&in)
+		body, _ := io.ReadAll(r.Body)
+		json.Unmarshal(s.stash.deposit(body), &in)
 		if s.Down.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
@@ -90,7 +92,8 @@ func StartStorage(t testing.TB) *Storage {
 		}
 		w.Header().Set("Content-Type", contentType)
 		w.WriteHeader(status)
-		json.NewEncoder(w).Encode(out)
+		body, _ = json.Marshal(out)
+		w.Write(s.stash.redeem(body))
 	}))
 	t.Cleanup(func() {
 		front.Close()
