@@ -3,13 +3,16 @@
 //
 // To cancel a call that is on the wire is to close its connection. The next call
 // must then make a new one, which is dear at both ends, so that more calls are late
-// and are cancelled in their turn. A [Limiter] breaks that circle with two rules:
+// and are cancelled in their turn. And a store that is given more calls than it can
+// answer in time works only for callers who have gone, and have called again.
+// A [Limiter] breaks those circles with three rules:
 //
 //   - A call that has begun runs on, though its caller has stopped waiting.
 //   - Only so many run at once, and one that cannot begin soon is refused.
+//   - That number falls while calls are late, and rises again when they are not.
 //
 // So the store is left with its connections and a short queue, however long it was slow.
-// The contract of package store allows both: after an unknown outcome, a call may or
+// The contract of package store allows all this: after an unknown outcome, a call may or
 // may not take effect, at any later time.
 package limiter
 
@@ -18,14 +21,20 @@ import (
 	"errors"
 	"sync"
 	"time"
+
+	"github.com/ferrybook/mayfly/store"
 )
 
 const (
 	// maxWait is how long a call may wait to begin. It leaves most of store.Timeout, so
 	// that the calls which do begin are answered while their callers still listen.
 	maxWait = 250 * time.Millisecond
+	// A call that runs for longer than this is late.
+	late = store.Timeout / 3
 	// maxRun ends a call that a living server never answers, as an old primary does not.
 	maxRun = 12 * time.Second
+	// So many calls may run however late they are, so that one that hangs stops no other.
+	leastCalls = 4
 )
 
 // ErrBusy means that a call was refused, and never began.
@@ -33,13 +42,16 @@ var ErrBusy = errors.New("too many calls are under way")
 
 // A Limiter runs the calls to one store.
 type Limiter struct {
-	places chan struct{} // holds one for each call that runs
+	places chan struct{} // holds one for each call that runs, and each place that is withheld
 	life   context.Context
 	end    context.CancelFunc
 	close  sync.Once
+
+	mu       sync.Mutex
+	withheld int // a late call withholds places, and each timely one gives one back
 }
 
-// New returns a limiter that runs so many calls at once.
+// New returns a limiter that runs at most so many calls at once.
 func New(calls int) *Limiter {
 	life, end := context.WithCancel(context.Background())
 	return &Limiter{places: make(chan struct{}, calls), life: life, end: end}
@@ -55,8 +67,9 @@ func (l *Limiter) Do(ctx context.Context, call func(context.Context) error) erro
 	go func() {
 		running, cancel := context.WithTimeout(l.life, maxRun)
 		defer cancel()
+		began := time.Now()
 		err := call(running)
-		<-l.places
+		l.leave(time.Since(began))
 		ended <- err
 	}()
 	select {
@@ -89,11 +102,45 @@ func (l *Limiter) enter(ctx context.Context) error {
 	}
 }
 
+// leave ends a call that has taken so long.
+func (l *Limiter) leave(took time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if took > late && l.life.Err() == nil && l.mayWithhold() {
+		l.withheld++ // its own place
+		l.withholdFree()
+		return
+	}
+	<-l.places
+	if took <= late && l.withheld > 0 {
+		l.withheld--
+		<-l.places
+	}
+}
+
+func (l *Limiter) mayWithhold() bool { return cap(l.places)-l.withheld > leastCalls }
+
+// withholdFree takes the places that are free, so that no more calls can run than are running now.
+func (l *Limiter) withholdFree() {
+	for l.mayWithhold() {
+		select {
+		case l.places <- struct{}{}:
+			l.withheld++
+		default:
+			return
+		}
+	}
+}
+
 // Close cancels the calls that are running, and waits for them. Later calls fail.
 func (l *Limiter) Close() {
 	l.close.Do(func() {
 		l.end()
-		for range cap(l.places) {
+		l.mu.Lock()
+		rest := cap(l.places) - l.withheld
+		l.withheld = 0 // so that none is given back
+		l.mu.Unlock()
+		for range rest {
 			l.places <- struct{}{}
 		}
 	})

@@ -3,9 +3,13 @@ package limiter
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ferrybook/mayfly/store"
 )
 
 func within(t *testing.T, d time.Duration) context.Context {
@@ -52,6 +56,47 @@ func TestCloseLeavesNothingRunning(t *testing.T) {
 		}
 		if l.Do(t.Context(), succeed) == nil {
 			t.Error("a call ran after Close")
+		}
+	})
+}
+
+// The store takes its calls in turn, and is asked for five times what it can do.
+func TestAStarvedStoreWorksForCallersWhoStillWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const most, perCall, asked = 256, 25 * time.Millisecond, 6000
+		l := New(most)
+		defer l.Close()
+		turn := make(chan struct{}, 1)
+		starved := func(context.Context) error {
+			turn <- struct{}{}
+			time.Sleep(perCall)
+			<-turn
+			return nil
+		}
+		var callers sync.WaitGroup
+		var answered atomic.Int64
+		call := func(work func(context.Context) error) {
+			if l.Do(within(t, store.Timeout), work) == nil {
+				answered.Add(1)
+			}
+		}
+		for range asked {
+			callers.Go(func() { call(starved) })
+			time.Sleep(perCall / 5)
+		}
+		callers.Wait()
+		if possible := int64(asked / 5); answered.Load() < possible*2/3 {
+			t.Errorf("%d calls were answered in time, of %d that the store could do", answered.Load(), possible)
+		}
+
+		// Once it is well, all the places are back before anybody is refused.
+		answered.Store(0)
+		for range 10 * most {
+			callers.Go(func() { call(func(context.Context) error { time.Sleep(10 * time.Millisecond); return nil }) })
+		}
+		callers.Wait()
+		if answered.Load() != 10*most {
+			t.Errorf("afterwards %d calls of %d were answered", answered.Load(), 10*most)
 		}
 	})
 }
