@@ -118,6 +118,17 @@ func (s *Store) sweep(partition string) {
 	}
 }
 
+// awaitSweep sweeps an erased partition. That may take longer than a caller waits, so it goes
+// on without them, and their next call joins it.
+func (s *Store) awaitSweep(ctx context.Context, partition string) error {
+	select {
+	case r := <-s.sweeps.DoChan(partition, func() (any, error) { return nil, s.Sweep(s.life, partition) }):
+		return r.Err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // Sweep deletes the objects that a partition's earlier incarnations uploaded and
 // nothing refers to: deleted values, and uploads whose write never landed. Every
 // few claims start a sweep by themselves.

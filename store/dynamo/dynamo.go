@@ -38,6 +38,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/internal/limiter"
@@ -51,10 +52,12 @@ type Store struct {
 
 	http     *http.Client
 	requests *limiter.Limiter
+	reads    *limiter.Limiter
 
-	life  context.Context
-	end   context.CancelFunc
-	tasks sync.WaitGroup
+	life   context.Context
+	end    context.CancelFunc
+	tasks  sync.WaitGroup
+	sweeps singleflight.Group // of erased partitions
 
 	mu      sync.Mutex
 	writers map[string]*writer // by partition
@@ -84,7 +87,7 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 	transport := cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport()
 	transport.DialContext = limiter.Dialer().DialContext
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxRequests
-	s := &Store{http: &http.Client{Transport: transport}, requests: limiter.New(maxRequests), writers: map[string]*writer{}}
+	s := &Store{http: &http.Client{Transport: transport}, requests: limiter.New(maxRequests), reads: limiter.New(maxRequests), writers: map[string]*writer{}}
 	cfg.HTTPClient = sender{s.http, s.requests}
 	if at.endpoint != "" {
 		cfg.BaseEndpoint = &at.endpoint
@@ -179,17 +182,13 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 		return store.Claim{}, err
 	}
 	if b.Incarnation%sweepEvery == 0 {
-		s.startSweep(b.Partition)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.life.Err() == nil {
+			s.tasks.Go(func() { s.sweep(b.Partition) })
+		}
 	}
 	return store.Claim{Partition: b.Partition, Boot: s.boot, Incarnation: b.Incarnation}, nil
-}
-
-func (s *Store) startSweep(partition string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.life.Err() == nil {
-		s.tasks.Go(func() { s.sweep(partition) })
-	}
 }
 
 // Close ends the store's own work and its connections. Writes in flight have an
@@ -199,6 +198,7 @@ func (s *Store) Close() error {
 	s.end() // under the lock, so that no task is added after this
 	s.mu.Unlock()
 	s.tasks.Wait()
+	s.reads.Close()
 	s.requests.Close()
 	s.http.CloseIdleConnections()
 	return nil

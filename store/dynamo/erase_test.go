@@ -1,54 +1,73 @@
 package dynamo
 
 import (
+	"errors"
 	"fmt"
-	"slices"
+	"net/http"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/ferrybook/mayfly/store"
 )
 
+// noDeletions is a transport that fails S3's deletions while it is told to.
+type noDeletions struct {
+	http.RoundTripper
+	failing *atomic.Bool
+}
+
+func (n noDeletions) RoundTrip(r *http.Request) (*http.Response, error) {
+	if n.failing.Load() && r.URL.Query().Has("delete") {
+		return &http.Response{StatusCode: http.StatusForbidden, Body: http.NoBody, Request: r}, nil
+	}
+	return n.RoundTripper.RoundTrip(r)
+}
+
 // The calls are those of a keeper that erases a deleted route's record. Nobody claims it afterwards.
 func TestAnErasedRecordLeavesNoObjects(t *testing.T) {
 	_, process := start(t)
-	s := process()
-	c := claim(t, s, "p", 1)
-	for i := range 10 {
-		if err := s.Write(t.Context(), c, store.Batch{Puts: []store.Item{{Key: fmt.Append(nil, i), Value: make([]byte, maxInline+1)}}}); err != nil {
-			t.Fatal(err)
-		}
-	}
-
-	last := claim(t, s, "p", store.LastIncarnation)
-	for {
-		page, err := s.Read(t.Context(), store.Query{Partition: "p", KeysOnly: true})
+	s, cutShort := process(), new(atomic.Bool)
+	s.http.Transport = noDeletions{s.http.Transport, cutShort}
+	wantNoObjects := func(when string) {
+		t.Helper()
+		list, err := s.bucket.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: s.bucket.name})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if len(page.Items) == 0 {
-			break
+		if len(list.Contents) > 0 {
+			t.Errorf("%s, %d objects are left", when, len(list.Contents))
 		}
-		for items := range slices.Chunk(page.Items, store.MaxOps) {
-			var b store.Batch
-			for _, it := range items {
-				b.Deletes = append(b.Deletes, it.Key)
-			}
-			if err := s.Write(t.Context(), last, b); err != nil {
-				t.Fatal(err)
-			}
+	}
+	large := func(key []byte) store.Batch {
+		return store.Batch{Puts: []store.Item{{Key: key, Value: make([]byte, maxInline+1)}}}
+	}
+	worker := claim(t, s, "p", 1)
+	var all store.Batch
+	for i := range 10 {
+		all.Deletes = append(all.Deletes, fmt.Append(nil, i))
+		if err := s.Write(t.Context(), worker, large(all.Deletes[i])); err != nil {
+			t.Fatal(err)
 		}
+	}
+	if err := s.Write(t.Context(), claim(t, s, "p", store.LastIncarnation), all); err != nil {
+		t.Fatal(err)
 	}
 
-	for limit := time.Now().Add(5 * time.Second); ; time.Sleep(100 * time.Millisecond) {
-		list, err := s.bucket.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: s.bucket.name})
-		if err == nil && len(list.Contents) == 0 {
-			return
-		}
-		if err != nil || time.Now().After(limit) {
-			t.Fatalf("%d objects are left (%v)", len(list.Contents), err)
-		}
+	rest := store.Query{Partition: "p", KeysOnly: true}
+	cutShort.Store(true)
+	if _, err := s.Read(t.Context(), rest); err == nil {
+		t.Error("the sweep was cut short, and the eraser is told that it has finished")
 	}
+	cutShort.Store(false)
+	if page, err := process().Read(t.Context(), rest); err != nil || len(page.Items) > 0 {
+		t.Fatalf("%d items are left (%v)", len(page.Items), err)
+	}
+	wantNoObjects("when the eraser has finished")
+
+	if err := s.Write(t.Context(), worker, large([]byte("late"))); !errors.Is(err, store.ErrFenced) {
+		t.Fatalf("a late write got %v", err)
+	}
+	wantNoObjects("after a late write")
 }

@@ -12,11 +12,30 @@ import (
 // errOvertaken means that the partition changed too much during a read.
 var errOvertaken = errors.New("dynamo: read overtaken by writes")
 
-// Read implements [store.Store].
+// Read implements [store.Store]. A read is three requests or more, one after another, and
+// nothing but a limiter bounds how many are made. It is admitted whole, since to refuse its
+// last request would waste the others.
 func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 	if err := q.Check(); err != nil {
 		return store.Page{}, err
 	}
+	var page store.Page
+	err := s.reads.Do(ctx, func(ctx context.Context) (err error) {
+		page, err = s.read(ctx, q)
+		return err
+	})
+	if err == nil && page.Incarnation == store.LastIncarnation && len(page.Items)+len(q.From)+len(q.To) == 0 {
+		// It has been erased, and no later claim will start a sweep. The eraser reads
+		// until it finds nothing, so it is not told that while objects are left.
+		err = s.awaitSweep(ctx, q.Partition)
+	}
+	if err != nil {
+		return store.Page{}, err
+	}
+	return page, nil
+}
+
+func (s *Store) read(ctx context.Context, q store.Query) (store.Page, error) {
 	h, err := s.table.head(ctx, q.Partition)
 	if err != nil {
 		return store.Page{}, err
@@ -31,9 +50,6 @@ func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 	}
 	if err != nil {
 		return store.Page{}, err
-	}
-	if h.Incarnation == store.LastIncarnation && len(found)+len(q.From)+len(q.To) == 0 {
-		s.startSweep(q.Partition) // it has been erased, and no later claim will
 	}
 	page := store.Page{Boot: s.boot, Incarnation: h.Incarnation, More: more}
 	for _, c := range found {
