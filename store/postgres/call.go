@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -38,7 +39,13 @@ func codeOf(err error) string {
 // query runs a statement that returns one row, and waits for its commit. The statement
 // may outlive ctx, so after an error the caller must leave the results alone.
 func (s *Store) query(ctx context.Context, sql string, args []any, results ...any) error {
-	err := s.calls.Do(ctx, func(ctx context.Context) error { return s.runAdmitted(ctx, sql, args, results) })
+	err := s.calls.Do(ctx, func(ctx context.Context) error {
+		err := s.runAdmitted(ctx, sql, args, results)
+		if errors.Is(err, syscall.ETIMEDOUT) {
+			s.pool.Reset() // each of the other connections would take as long to find the server dead
+		}
+		return err
+	})
 	if err == nil {
 		return nil
 	}

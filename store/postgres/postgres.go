@@ -160,11 +160,10 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	maps.Copy(params, session)
 	params["search_path"], params["application_name"] = pgx.Identifier{schema}.Sanitize(), schema
 	cfg.ConnConfig.OnNotice = keepWarning
-	dialer := limiter.Dialer()
+	cfg.ConnConfig.DialFunc = limiter.Dialer().DialContext
 	if namesSeveralServers(cfg.ConnConfig) {
-		dialer.Timeout = nextServerAfter
+		cfg.ConnConfig.DialFunc = dialOneOfSeveral
 	}
-	cfg.ConnConfig.DialFunc = dialer.DialContext
 	cfg.AfterConnect = new(setup).ensure
 	pool, err := pgxpool.NewWithConfig(ctx, cfg)
 	if err != nil {
@@ -177,19 +176,6 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 		return nil, err
 	}
 	return s, nil
-}
-
-// nextServerAfter is how long a server's kernel has to accept a connection, if the URL names another.
-// Every new connection tries the servers in order, and a shard makes four in turn after a failover.
-const nextServerAfter = 300 * time.Millisecond
-
-func namesSeveralServers(c *pgx.ConnConfig) bool {
-	for _, other := range c.Fallbacks {
-		if other.Host != c.Host || other.Port != c.Port {
-			return true
-		}
-	}
-	return false
 }
 
 func (s *Store) Close() error {

@@ -2,6 +2,9 @@
 
 package limiter
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
-func limitRetransmission(_, _ string, _ syscall.RawConn) error { return nil }
+func limitRetransmission(string, syscall.RawConn, time.Duration) error { return nil }

@@ -1,0 +1,130 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A link passes connections on to a server, until it is cut. Then neither end hears
+// another packet, as if the other's machine had lost power.
+type link struct {
+	t    *testing.T
+	addr string
+
+	mu      sync.Mutex
+	sockets []socket
+}
+
+type socket interface {
+	io.Closer
+	syscall.Conn
+}
+
+func newLink(t *testing.T, to string) *link {
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(t.Context(), "tcp4", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := &link{t: t, addr: listener.Addr().String(), sockets: []socket{listener.(socket)}}
+	t.Cleanup(func() { l.each(socket.Close) })
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			far, err := (&net.Dialer{KeepAlive: -1}).Dial("tcp", to)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			l.mu.Lock()
+			l.sockets = append(l.sockets, near.(socket), far.(socket))
+			l.mu.Unlock()
+			go io.Copy(near, far)
+			go io.Copy(far, near)
+		}
+	}()
+	return l
+}
+
+func (l *link) each(do func(socket) error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.sockets {
+		if err := do(s); err != nil {
+			l.t.Error(err)
+		}
+	}
+}
+
+func (l *link) cut() {
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	l.each(func(s socket) (err error) {
+		raw, _ := s.SyscallConn()
+		raw.Control(func(fd uintptr) {
+			err = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+		})
+		return err
+	})
+}
+
+func addressOf(t *testing.T, pg *pgtest.Server) string {
+	address, _, err := Describe(pg.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return address
+}
+
+// The server lets only a hundred in, and by default would keep these for two hours.
+func TestTheServerEndsTheSessionsOfAShardThatHasLostPower(t *testing.T) {
+	t.Parallel()
+	pg := pgtest.New(t)
+	l := newLink(t, addressOf(t, pg))
+	backends(t, mustOpen(t, fmt.Sprintf("postgres://mayfly@%s/postgres?sslmode=disable", l.addr), "shard"))
+	const sessions = "(SELECT count(*) FROM pg_stat_activity WHERE application_name = 'shard')"
+	pg.Await(fmt.Sprint(sessions, " = ", connections))
+	l.cut()
+	pg.Await(sessions + " = 0")
+}
+
+// The second address stands for a standby that is promoted as the first dies.
+func TestAShardLeavesADeadMachineForTheNextInTime(t *testing.T) {
+	pg := pgtest.New(t)
+	l := newLink(t, addressOf(t, pg))
+	url := fmt.Sprintf("postgres://mayfly@%s,%s/postgres?target_session_attrs=read-write", l.addr, addressOf(t, pg))
+	s := mustOpen(t, url, "shard")
+	backends(t, s)
+	read := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*store.Timeout)
+		defer cancel()
+		_, err := s.Read(ctx, store.Query{Partition: "p"})
+		return err
+	}
+
+	l.cut()
+	died := time.Now()
+	for read() != nil && time.Since(died) < 5*time.Second {
+	}
+	s.Close()
+	for range 3 { // as a shard does when it has found a new boot
+		mustOpen(t, url, "shard").Close()
+	}
+	if took := time.Since(died); took > 5*time.Second {
+		t.Errorf("it took %v", took)
+	} else {
+		t.Logf("it took %v", took)
+	}
+}
