@@ -1,11 +1,19 @@
 package diskstore
 
 import (
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/store"
 )
+
+// maxWait is how long a read or a bulky write may wait for the disk. It leaves most of store.Timeout,
+// so that those which are done are answered while their callers still listen. Otherwise they
+// would repeat them, and a flood of tables would keep the disk busy for nobody.
+const maxWait = store.Timeout / 3
+
+var errBehind = errors.New("diskstore: too many calls are waiting for the disk")
 
 // A change is a bid, or else a write, on its way to the log.
 type change struct {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/ferrybook/mayfly/store"
 )
@@ -25,7 +26,7 @@ func (s *Store) StartRead(q store.Query, done func(store.Page, error)) {
 	}
 	go func() {
 		defer s.working.Done()
-		done(s.scan(q))
+		done(s.scanInTurn(q))
 	}()
 }
 
@@ -63,9 +64,18 @@ type lookup struct {
 	version uint64
 }
 
+// scanInTurn is scan for a caller who will not wait long.
+func (s *Store) scanInTurn(q store.Query) (store.Page, error) {
+	select {
+	case s.scanners <- struct{}{}:
+		defer func() { <-s.scanners }()
+		return s.scan(q)
+	case <-time.After(maxWait):
+		return store.Page{}, errBehind
+	}
+}
+
 func (s *Store) scan(q store.Query) (store.Page, error) {
-	s.scanners <- struct{}{}
-	defer func() { <-s.scanners }()
 	page, err := s.finish(s.lookUp(q))
 	if err != nil {
 		return store.Page{}, fmt.Errorf("diskstore: read %q: %w", q.Partition, err)
