@@ -119,6 +119,24 @@ func TestAnEmptyShardGetsACopyAgain(t *testing.T) {
 	}
 }
 
+func TestAValueThatADiskHasLostIsPutAgain(t *testing.T) {
+	_, shards, _ := established(t, []string{"a"})
+	copies := NewCopies(shards)
+	entries, err := copies.Load(t.Context(), 0)
+	check(t, err)
+	was := copies.read(t.Context(), 0, store.Query{})
+	bid := store.Bid{Partition: CopyPartition, Incarnation: was.counter + 1}
+	claim, err := store.Await(t.Context(), func(done func(store.Claim, error)) { shards.Claim(0, bid, done) })
+	check(t, err)
+	lost := store.Item{Key: was.items[0].Key, Value: []byte(store.LostValue)}
+	check(t, store.AwaitWrite(t.Context(), shards, 0, claim, store.Batch{Puts: []store.Item{lost}}))
+
+	check(t, copies.Save(t.Context(), entries))
+	if is := copies.read(t.Context(), 0, store.Query{}); !reflect.DeepEqual(is.items, was.items) {
+		t.Errorf("the shard has %q", is.items)
+	}
+}
+
 func TestCopiesKeepOnlyTheNewest(t *testing.T) {
 	d, shards, _ := established(t, names("route-%d", 300))
 	c, copies := clientWithCopies(d, shards), NewCopies(shards)
