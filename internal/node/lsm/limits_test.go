@@ -2,13 +2,16 @@ package lsm
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -77,6 +80,23 @@ func TestTheHistoryIsTrimmedBeforeItsListOutgrowsMemory(t *testing.T) {
 	if len(m.volumes) != maxVolumes || m.trimmed != 3 {
 		t.Errorf("%d volumes are left, from index %d", len(m.volumes), m.trimmed+1)
 	}
+}
+
+// A route that takes 2,000 writes of 1 KB a second makes five volumes in each.
+func TestABusyRouteKeepsItsHistoryForTheWholeRetention(t *testing.T) {
+	const perSecond, retention = 5, 168 * time.Hour
+	tree := &Tree{cfg: TreeConfig{Retention: retention}, manifest: &manifest{}}
+	tree.now = retention.Milliseconds()
+	for i := range int64(perSecond * 9 * time.Hour / time.Second) {
+		tree.now += 1000 / perSecond
+		tree.manifest.volumes = append(tree.manifest.volumes, volume{last: uint64(i + 1), at: tree.now})
+	}
+	var err error
+	if expired := tree.manifest.expired(tree.horizon()); len(expired) > 0 {
+		age := time.Duration(tree.now-expired[len(expired)-1].at) * time.Millisecond
+		err = fmt.Errorf("the history is given up early, after %v of %v", age, retention)
+	}
+	knownissue.Expect(t, "W3", "given up early", err)
 }
 
 func TestNamesDoNotRepeatWhenSerialsRunOut(t *testing.T) {
