@@ -29,6 +29,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
+	"github.com/ferrybook/mayfly/internal/cluster/timecheck"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -190,6 +191,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside.HandleFunc("GET "+catalog.GroupsPath, r.api.ServeCopies)
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
 	mirror.Handle(inside)
+	timecheck.Checker{Self: m.self, Topology: r.api.Topology, Control: control, Now: time.Now}.Handle(inside)
 	tasks.Go(func() error { mirror.Run(ctx); return nil })
 	controlAPI.Store(new(httpjson.Guard(m.links.control, inside)))
 	defer controlAPI.Store(nil)

@@ -59,6 +59,9 @@ type leader struct {
 	watchdog  watchdog
 	handover  *handover // while it looks for a transferee, or waits for one to win
 
+	ahead bool    // logged time is far ahead of the clocks; see loggedTime
+	lead  reading // from which it runs on
+
 	work int // since the last tick; see weigh
 
 	turn time.Duration // the last in which mayRun was asked
@@ -266,7 +269,7 @@ func (l *leader) propose() {
 	if l.awaitingState {
 		return
 	}
-	timestamp, known := l.node.clock.now(l.began)
+	timestamp, known := l.loggedTime()
 	l.awaitingClock = !known
 	if l.awaitingClock {
 		l.node.reached("waiting for clocks")
@@ -413,7 +416,7 @@ func (l *leader) progress() {
 }
 
 func (l *leader) maintain() {
-	if now, ok := l.node.clock.now(l.began); ok && l.applier.state.LogIndex() >= l.termStart {
+	if now, ok := l.loggedTime(); ok && l.applier.state.LogIndex() >= l.termStart {
 		l.applier.state.Maintain(now)
 	}
 }
@@ -487,6 +490,7 @@ func (l *leader) tick() {
 	l.beat = l.now()
 	l.replica.Heartbeat()
 	l.maintain()
+	l.keepTimeLogged()
 	l.weigh()
 	// Followers can commit without the leader's shard. But the leader could take no
 	// snapshot, and would in the end refuse every write.

@@ -239,7 +239,7 @@ func (ri *readIndex) evaluate(q *read) bool {
 	}
 	if until != 0 && !q.ticked {
 		// Time passes only in the log. If it has passed on the clock, log it.
-		now, known := l.node.clock.now(l.began)
+		now, known := l.loggedTime()
 		if !known || now >= until {
 			l.node.reached("read logs a tick")
 			q.ticked, q.need = true, l.log.Head().Last+1

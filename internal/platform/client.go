@@ -17,6 +17,10 @@ const (
 	CodeNoWorker  = "no_such_worker"
 )
 
+// ClockPath is where a launcher asks its machine's `up` by how many milliseconds other machines
+// find its clock to be ahead. The answer is 0 unless they outvote it.
+const ClockPath = "/v1/clock"
+
 // A Client calls one launcher. It is safe for concurrent use.
 type Client struct {
 	addr string

@@ -105,6 +105,9 @@ func (s *State) LogIndex() uint64 { return s.applied.LogIndex }
 // Index returns the index of the last command or tick that is applied.
 func (s *State) Index() uint64 { return s.applied.Index }
 
+// At returns the logged time of that index.
+func (s *State) At() int64 { return s.applied.At }
+
 // maxHolds bounds looking ahead: so many commands may be keeping what they fetch.
 const maxHolds = 128
 

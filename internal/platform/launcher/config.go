@@ -23,6 +23,9 @@ type Config struct {
 	Listen   string        `json:"listen"` // host:port
 	Security auth.Security `json:"security"`
 	Host     string        `json:"host"` // the machine's name; the default is the kernel's
+	// Up, if set, is the host:port at which the machine's clock is checked; see [platform.ClockPath].
+	Up         string        `json:"up,omitempty"`
+	UpSecurity auth.Security `json:"up_security,omitzero"`
 
 	// Worker is the path of the only program that the launcher starts.
 	Worker   string        `json:"worker"`

@@ -31,6 +31,17 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("launcher: %w", err)
 	}
 	defer l.close()
+	if cfg.Up != "" {
+		up, err := httpjson.NewClient(cfg.UpSecurity)
+		if err != nil {
+			return fmt.Errorf("launcher: %w", err)
+		}
+		defer up.Close()
+		l.watchClock(func(ctx context.Context) (ahead int64, err error) {
+			err = up.Get(ctx, cfg.Up, platform.ClockPath, &ahead)
+			return ahead, err
+		}, leapSince(time.Now()))
+	}
 	return httpjson.Serve(ctx, cfg.Listen, cfg.Security, l.api())
 }
 
@@ -51,6 +62,8 @@ type launcher struct {
 	serial  int
 	workers map[string]*worker
 	stats   platform.Stats
+
+	outvoted bool // other machines contradict this one's clock; see clock.go
 }
 
 // A worker is one launch of an invocation.
@@ -106,7 +119,7 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	full := l.cfg.Capacity > 0 && l.stats.Starting+len(l.workers) >= l.cfg.Capacity
-	if full || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
+	if full || l.outvoted || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
 		l.stats.Throttled++
 		return platform.ErrThrottled
 	}
@@ -198,6 +211,9 @@ func (l *launcher) start(w *worker) (born time.Time, err error) {
 	l.stats.Started++
 	w.PID, w.StartedAt, w.Deadline = w.process.pid, born.UnixMilli(), born.Add(l.cfg.Lifetime).UnixMilli()
 	l.workers[w.ID] = w
+	if l.outvoted { // since it was invoked
+		w.process.signal(syscall.SIGKILL)
+	}
 	return born, nil
 }
 

@@ -38,9 +38,7 @@ type gateway struct {
 
 func (w *world) startGateway(i int, h *host) {
 	g := &gateway{process: w.spawn(fmt.Sprintf("gateway%d", i+1), h)}
-	if w.gateways[i] = g; i == 0 {
-		g.clock = &w.clocks[0]
-	}
+	w.gateways[i] = g
 	g.courier = courier.New(g.loop, g.process)
 	g.deliver = g.courier.Deliver
 	g.listen(g.courier.Address())

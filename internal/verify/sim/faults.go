@@ -188,8 +188,8 @@ func (w *world) heal() {
 	for _, s := range w.shards {
 		s.down, s.hung, s.slow, s.full = 0, min(s.hung, w.now), 0, 0
 	}
-	for i := range w.clocks {
-		w.clocks[i] = clock{rate: 1}
+	for _, h := range w.hosts {
+		h.clock.setRight()
 	}
 	for _, p := range slices.Clone(w.processes) {
 		p.resume()

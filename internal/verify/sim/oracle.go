@@ -87,7 +87,10 @@ func (k *instance) Decided(who node.Who, logIndex uint64, i int, c state.Command
 	}
 }
 
-func (k *instance) Reached(_ node.Who, path string) {
+func (k *instance) Reached(who node.Who, path string) {
+	if k.noteFewClocks(k.w.route(who.Group), path) {
+		return
+	}
 	k.w.say(k.name, "%s", path)
 	k.w.reach(path)
 	k.w.tempt(k.process, atRarePath)
@@ -103,7 +106,7 @@ func (w *world) commit(r *route, e wal.Entry) {
 	m = m.tick(m.index, m.at)
 	m.machine, m.version = r.machineIn(e.Term), max(m.version, b.Version)
 	at := max(m.at, b.Stamp)
-	w.count(stampedByWrongClocks, at > 0 && w.timely(r) && w.wrongClocks != 0)
+	w.count(stampedByWrongClocks, at > 0 && w.timely(r) && (w.wrongMachines() > 0 || w.gatewayClock().wrong))
 	if ahead := time.Duration(at-genesis)*ms - w.now; at > 0 && ahead > clockSlack && w.timely(r) {
 		w.fail(LoggedTime, "the time of %s is dragged %v ahead", r.Name, ahead)
 	}

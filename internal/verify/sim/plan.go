@@ -45,7 +45,8 @@ type plan struct {
 	strikeEvery time.Duration
 	temptations [moments]float64 // the chance of a strike at each such moment
 	budget      int              // of strikes at moments
-	wrongClocks uint8            // the node numbers whose workers' clocks may go wrong, as bits; 0 is a gateway
+	wrongClocks uint8            // a bit for each machine whose clock may go wrong; bit 0 is for a gateway's
+	machines    int              // whose clocks the launchers share; 0 if each has its own
 
 	// A run with hindrances has a nemesis in place of the storm and the temptations.
 	hindrances, harms []*strike
@@ -245,6 +246,9 @@ func (p plan) String() string {
 	s := fmt.Sprintf("groups of %v, %d nodes a worker, %d keepers, scale %d, retention %v, lifetime %v, store %v, pages of %d, mail %v\nfaults from %v for %v:",
 		p.sizes, p.nodesPerWorker, p.keepers, p.scale, p.retention, p.lifetime.Round(ms), p.storeDelay, p.pageBytes, p.mailDelay.Round(ms/10),
 		p.calm, p.stormy.Round(ms))
+	if p.machines > 0 {
+		s += fmt.Sprintf("\n  the launchers and a gateway share %d clocks", p.machines)
+	}
 	if p.bandwidth > 0 {
 		s += fmt.Sprintf("\n  workers move %.0f KB/s", p.bandwidth/1000)
 	}

@@ -38,7 +38,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	w.started++
 	name := fmt.Sprintf("%c%d", 'A'+rune(o.Slot.Node)-1, w.started)
 	k := &instance{process: w.spawn(name, launcher.host), Orders: o, launcher: launcher, machine: w.program[0].Machine}
-	k.node, k.clock, k.stored = o.Slot.Node, &w.clocks[o.Slot.Node], map[*member]uint64{}
+	k.node, k.stored = o.Slot.Node, map[*member]uint64{}
 	k.network = network{rate: w.plan.bandwidth, smallFirst: w.plan.smallFirst}
 	w.workers = append(w.workers, k)
 	w.say(name, "starts on %s for %v, to bid %d; relieves: %v", k.host.name, o.Slot, o.Assignments[0].Incarnation, o.Handover)
@@ -47,7 +47,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	program := catalog.Include(w.program)
 	k.post(func() {
 		k.deliver = worker.Start(worker.Config{
-			Orders: o, Name: name, Host: k.host.name, Life: w.plan.lifetime,
+			Orders: o, Name: name, Host: k.host.name, Clock: k.host.clock.name, Life: w.plan.lifetime,
 			Loop: k.loop, Shards: k.process, Multi: k.process, Mail: k.process, Logger: k.log, Scale: w.plan.scale, Cache: w.plan.cache, Trace: k,
 			Program: program,
 			Done:    func() { k.loop.Defer(k.exit) },

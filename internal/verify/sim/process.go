@@ -15,13 +15,12 @@ import (
 // A process is one real core on a loop of its own. It meets the world only
 // through its clocks, its mail and its store calls.
 type process struct {
-	w     *world
-	name  string
-	host  *host
-	node  group.Node // that a worker runs; 0 for any other process
-	clock *clock
-	loop  *loop.Loop
-	log   *slog.Logger
+	w    *world
+	name string
+	host *host
+	node group.Node // that a worker runs; 0 for any other process
+	loop *loop.Loop
+	log  *slog.Logger
 
 	network  network
 	slowness slowness // of which only a stutter counts
@@ -46,7 +45,7 @@ type process struct {
 }
 
 func (w *world) spawn(name string, h *host) *process {
-	p := &process{w: w, name: name, host: h, clock: &clock{rate: 1}, loop: loop.New(w.Uint64()), since: w.now, log: slog.New(diary{w: w, name: name})}
+	p := &process{w: w, name: name, host: h, loop: loop.New(w.Uint64()), since: w.now, log: slog.New(diary{w: w, name: name})}
 	p.alarm = event{index: -1, do: p.turn}
 	w.processes = append(w.processes, p)
 	return p
@@ -78,13 +77,13 @@ func (p *process) turn() {
 			p.kill()
 		}
 	}()
-	p.elapsed += time.Duration(float64(p.w.now-p.since) * p.clock.rate)
+	p.elapsed += time.Duration(float64(p.w.now-p.since) * p.host.clock.rate)
 	p.since = p.w.now
 	inbox := p.inbox
 	p.inbox = nil
-	p.loop.Turn(p.elapsed, p.clock.wall(p.w.now), inbox...)
+	p.loop.Turn(p.elapsed, p.host.clock.wall(p.w.now), inbox...)
 	if at, ok := p.loop.Next(); ok && len(p.inbox) == 0 {
-		wait := time.Duration(float64(at-p.elapsed) / p.clock.rate)
+		wait := time.Duration(float64(at-p.elapsed) / p.host.clock.rate)
 		p.w.move(&p.alarm, p.w.now+max(wait, 0)+time.Microsecond)
 	}
 }
@@ -154,26 +153,11 @@ func (p *process) noteTerm(m *member, term uint64) {
 
 func (p *process) String() string { return p.name }
 
-// genesis is the real time at which every run begins, in Unix milliseconds.
-const genesis = 1_800_000_000_000
-
-// A clock runs at some rate against real time, and shows some time of day.
-type clock struct {
-	rate float64
-	skew time.Duration // at the time set
-	set  time.Duration
-}
-
-func (c *clock) ahead(now time.Duration) time.Duration {
-	return c.skew + time.Duration(float64(now-c.set)*(c.rate-1))
-}
-
-func (c *clock) wall(now time.Duration) int64 { return genesis + (now + c.ahead(now)).Milliseconds() }
-
 // A host is a machine: one end of the network.
 type host struct {
 	name  string
 	place places
+	clock *clock // which hosts may share
 
 	slowness    slowness
 	connections map[*host]*connection // by far end, once it is slow
@@ -182,6 +166,7 @@ type host struct {
 func (w *world) newHost(format string, a ...any) *host {
 	h := &host{name: fmt.Sprintf(format, a...), place: 2 << len(w.hosts), connections: map[*host]*connection{}}
 	w.hosts = append(w.hosts, h)
+	h.clock = &clock{name: uint32(len(w.hosts)), rate: 1}
 	return h
 }
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
@@ -20,6 +19,8 @@ type route struct {
 	// ruined says that more records were destroyed than the route can bear. It
 	// may stay down for good, but must still give no wrong answer.
 	ruined bool
+	// misled says that its leader has taken the time from wrong clocks alone.
+	misled bool
 
 	leader     *instance // of the highest term
 	term       uint64
@@ -120,16 +121,6 @@ func (r *route) firstOutcome(c state.Command) (state.Outcome, bool) {
 		return state.Outcome{}, false
 	}
 	return r.latest().scope(c.Scope).complete(outcomeOf(d)), true
-}
-
-// timely reports whether too few clocks have ever been wrong to make a quorum of
-// r. The gateways' count as one, where r may ask them.
-func (w *world) timely(r *route) bool {
-	nodes := uint8(1<<(r.Size()+1) - 1)
-	if r.Size() == 1 {
-		nodes &^= 1
-	}
-	return bits.OnesCount8(w.wrongClocks&nodes) < r.Quorum()
 }
 
 // led reports whether a live worker leads r, with a majority of trusted records

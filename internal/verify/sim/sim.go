@@ -62,14 +62,13 @@ type world struct {
 	over     chan struct{} // closed at the end, for the tasks that still wait
 	messages int           // that workers have sent
 
-	stormy      bool
-	cuts        []*cut
-	mailCuts    []*cut // that only letters meet
-	blocks      []*block
-	hindrances  []*hindrance
-	nemesis     *nemesis                  // nil if the run has a storm instead
-	clocks      [group.MaxNodes + 1]clock // of the workers, by node number; the first is a gateway's
-	wrongClocks uint8                     // those that have gone wrong, as bits
+	stormy     bool
+	cuts       []*cut
+	mailCuts   []*cut // that only letters meet
+	blocks     []*block
+	hindrances []*hindrance
+	nemesis    *nemesis // nil if the run has a storm instead
+	strictTime bool     // a route is not excused for having heard only wrong clocks
 
 	hosts     []*host
 	shards    []*shard
@@ -111,6 +110,7 @@ func Run(seed uint64, opt Options) Result {
 	if seed%followedSeeds == 0 {
 		p.followers = 1 + d.IntN(3)
 	}
+	p.machines = [...]int{0, 0, 0, 5, 3, 2, 1}[seed%7]
 	w := newWorld(d, p, opt)
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
 	for i := range w.keepers {
@@ -134,9 +134,6 @@ func newWorld(d dice, p plan, opt Options) *world {
 		listeners: map[string][]*process{}, held: map[string][]letter{}, members: map[string]*member{}, byID: map[group.ID]*route{},
 		needs: map[state.Root][][]byte{}, pieces: map[string][]byte{},
 	}
-	for i := range w.clocks {
-		w.clocks[i].rate = 1
-	}
 	for i := range group.MaxNodes {
 		s := &shard{host: w.newHost("shard%d", i)}
 		s.restore(nil)
@@ -149,6 +146,9 @@ func newWorld(d dice, p plan, opt Options) *world {
 	}
 	for i := range w.gateways {
 		w.startGateway(i, w.newHost("gateway%d", i+1))
+	}
+	if p.machines > 0 {
+		w.shareClocks(p.machines)
 	}
 	w.startStraggler()
 	w.program = programOf(w.ledger())

@@ -55,6 +55,10 @@ func TestStory(t *testing.T) {
 		{"followers lag behind long answers", followersLagBehindLongAnswers},
 		{"one good program among five", oneGoodProgramAmongFive},
 
+		{"three nodes share a wrong clock", threeNodesShareAWrongClock},
+		{"two nodes and a gateway share a wrong clock", twoNodesAndAGatewayShareAWrongClock},
+		{"the only clock leaps", theOnlyClockLeaps},
+
 		{"unreachable floor", unreachableFloor},
 		{"term reused", termReused},
 		{"leapfrog", leapfrog},

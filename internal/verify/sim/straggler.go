@@ -49,7 +49,7 @@ func (s *straggler) ask(k *instance, op *operation) {
 	request := op.Request
 	request.Group = op.route.ID
 	request.Courier, request.Serial = s.name, uint64(len(s.calls))
-	request.Wall = s.clock.wall(w.now)
+	request.Wall = genesis + w.now.Milliseconds()
 	s.calls = append(s.calls, op)
 	w.passLetter(letter{s.process, k.Slot.Address(), mail.Encode(&request)}, k.process)
 	w.after(2*time.Second, func() { w.try(op, pick(w.dice, w.gateways...)) })

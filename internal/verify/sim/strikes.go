@@ -232,17 +232,3 @@ func outage(w *world, _ target) bool {
 	}
 	return true
 }
-
-func (w *world) setClock(t target, rate float64, jump time.Duration) bool {
-	n := t.member.node
-	if w.plan.wrongClocks&1 != 0 && w.chance(0.3) {
-		n = 0
-	}
-	if w.plan.wrongClocks&(1<<n) == 0 {
-		return false
-	}
-	c := &w.clocks[n]
-	*c = clock{rate, c.ahead(w.now) + jump, w.now}
-	w.wrongClocks |= 1 << n
-	return true
-}

@@ -802,6 +802,40 @@ var guards = []guard{
 		name:  "logged time is the majority's",
 		edits: []edit{{"internal/node/clock.go", "return t, true", "return c.loop.Wall(), true"}},
 	},
+	{
+		name:  "a machine's clock counts once",
+		edits: []edit{{"internal/node/clock.go", "i+1 >= count && seen.size >= machines", "i+1 >= count"}},
+	},
+	{
+		name:  "a courier does not make up for a machine",
+		edits: []edit{{"internal/node/clock.go", "outside.fresh(now) && machines == quorum", "outside.fresh(now)"}},
+		story: "two nodes and a gateway share a wrong clock",
+	},
+	{
+		name:  "nodes on other machines are given time to answer",
+		edits: []edit{{"internal/node/clock.go", "now-max(began, c.forgot) >= health.Doubt ||", "true ||"}},
+		story: "three nodes share a wrong clock",
+	},
+	{
+		name:  "a clock that has leapt is not believed by itself",
+		edits: []edit{{"internal/node/clock.go", "if now < c.trustAt {", "if false {"}},
+		story: "the only clock leaps",
+	},
+	{
+		name:  "a machine whose clock is outvoted starts no worker",
+		edits: []edit{{"internal/platform/launcher/launcher.go", "full || l.outvoted ||", "full ||"}},
+		test:  test{"internal/platform/launcher", "TestAMachineWhoseClockIsOutvotedRunsNoWorker"},
+	},
+	{
+		name:  "logged time that is far ahead runs on",
+		edits: []edit{{"internal/node/loggedtime.go", "l.ahead = at-t > maxLead", "l.ahead = false"}},
+		test:  test{"internal/verify/sim", "TestHoldsEndAfterLoggedTimeHasBeenDraggedAhead"},
+	},
+	{
+		name:  "an idle group logs time that runs on",
+		edits: []edit{{leader, "l.keepTimeLogged()", ""}},
+		test:  test{"internal/verify/sim", "TestHoldsEndAfterLoggedTimeHasBeenDraggedAhead"},
+	},
 
 	// Bandwidth. These guard the promise of a leader within five seconds.
 	{

@@ -1,0 +1,66 @@
+package timecheck
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/platform"
+)
+
+func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
+	const day, older = 24 * time.Hour, -1 // an older program does not tell its time
+	for _, tc := range []struct {
+		name    string
+		clocks  []time.Duration // the first is checked
+		want    time.Duration
+		unknown bool
+	}{
+		{name: "all right", clocks: []time.Duration{0, 0, 0, 0, 0}},
+		{name: "ahead", clocks: []time.Duration{day, 0, 0, 0, 0}, want: day},
+		{name: "behind", clocks: []time.Duration{-2 * time.Second, 0, 0, 0, 0}, want: -2 * time.Second},
+		{name: "a little ahead", clocks: []time.Duration{time.Second, 0, 0, 0, 0}},
+		{name: "ahead, and so is another", clocks: []time.Duration{day, day, 0, 0, 0}, want: day},
+		{name: "two others are ahead", clocks: []time.Duration{0, day, day, 0, 0}},
+		{name: "in the middle", clocks: []time.Duration{0, day, 2 * day, -day, -2 * day}},
+		{name: "ahead of the two that answer", clocks: []time.Duration{day, 0, 0, older, older}, want: day},
+		{name: "one against one", clocks: []time.Duration{0, day, older, older, older}},
+		{name: "two against two", clocks: []time.Duration{0, 0, -day, -day}},
+		{name: "alone", clocks: []time.Duration{day}},
+		{name: "nobody answers", clocks: []time.Duration{day, older, older}, unknown: true},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			control, err := httpjson.NewClient(auth.Security{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer control.Close()
+			var machines []topology.Machine
+			var muxes []*http.ServeMux
+			for i := range tc.clocks {
+				muxes = append(muxes, http.NewServeMux())
+				server := httptest.NewServer(muxes[i])
+				defer server.Close()
+				machines = append(machines, topology.Machine{Host: fmt.Sprint("m", i), Roles: topology.Roles{Shards: 1}, Control: server.Listener.Addr().String()})
+			}
+			for i, skew := range tc.clocks {
+				if skew != older {
+					Checker{
+						Self: machines[i].Host, Topology: func() topology.Topology { return topology.New(machines) }, Control: control,
+						Now: func() time.Time { return time.UnixMilli(1_800_000_000_000).Add(skew) },
+					}.Handle(muxes[i])
+				}
+			}
+			var got int64
+			err = control.Get(t.Context(), machines[0].Control, platform.ClockPath, &got)
+			if got != tc.want.Milliseconds() || (err != nil) != tc.unknown {
+				t.Errorf("got %d ms and %v, want %v", got, err, tc.want)
+			}
+		})
+	}
+}

@@ -1,0 +1,65 @@
+package launcher
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/platform"
+)
+
+func TestAMachineWhoseClockIsOutvotedRunsNoWorker(t *testing.T) {
+	const day = 86_400_000
+	r := newRig(t, Config{})
+	var ahead atomic.Int64
+	ahead.Store(day)
+	r.l.watchClock(func(context.Context) (int64, error) { return ahead.Load(), nil }, func() time.Duration { return time.Duration(ahead.Load()) * time.Millisecond })
+	invoke := func() error { return r.Invoke(t.Context(), payload("stay", 1)) }
+	if err := invoke(); !errors.Is(err, platform.ErrThrottled) {
+		t.Fatalf("with a clock that is wrong from the start, a launch gets %v", err)
+	}
+
+	ahead.Store(0)
+	until(t, "a launch is accepted", func() bool { return invoke() == nil })
+	until(t, "the worker runs", func() bool { return len(r.l.processes()) == 1 })
+
+	ahead.Store(-day)
+	until(t, "the worker is ended, and its keeper told", func() bool { return len(r.exits) == 1 })
+	if err := invoke(); !errors.Is(err, platform.ErrThrottled) {
+		t.Fatalf("after the clock has gone wrong, a launch gets %v", err)
+	}
+}
+
+func TestALeapIsCheckedAtOnceAndSilenceChangesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := new(launcher)
+		l.life, l.end = context.WithCancel(t.Context())
+		defer l.end()
+		var ahead atomic.Int64
+		var silent atomic.Bool
+		l.watchClock(func(context.Context) (int64, error) {
+			if silent.Load() {
+				return 0, errors.New("no answer")
+			}
+			return ahead.Load(), nil
+		}, func() time.Duration { return time.Duration(ahead.Load()) * time.Millisecond })
+		outvotedAfter := func(d time.Duration) bool {
+			time.Sleep(d)
+			synctest.Wait()
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			return l.outvoted
+		}
+		ahead.Store(60_000)
+		if !outvotedAfter(lookEvery) {
+			t.Error("a leap waits for the next regular check")
+		}
+		silent.Store(true)
+		if !outvotedAfter(time.Minute) {
+			t.Error("a wrong clock is believed once nobody answers")
+		}
+	})
+}

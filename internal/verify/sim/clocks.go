@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/node"
+)
+
+// genesis is the real time at which every run begins, in Unix milliseconds.
+const genesis = 1_800_000_000_000
+
+// A clock is a machine's. It runs at some rate against real time, and shows some time of day.
+type clock struct {
+	name  uint32 // see mail.Peer
+	rate  float64
+	skew  time.Duration // at the time set
+	set   time.Duration
+	wrong bool // at some time in the run
+}
+
+func (c *clock) ahead(now time.Duration) time.Duration {
+	return c.skew + time.Duration(float64(now-c.set)*(c.rate-1))
+}
+
+func (c *clock) wall(now time.Duration) int64 { return genesis + (now + c.ahead(now)).Milliseconds() }
+
+// upset makes a clock jump, and gives it a rate.
+func (c *clock) upset(now time.Duration, rate float64, jump time.Duration) {
+	c.rate, c.skew, c.set, c.wrong = rate, c.ahead(now)+jump, now, true
+}
+
+func (c *clock) setRight() { c.rate, c.skew = 1, 0 }
+
+// shareClocks puts the launchers on so many machines, so that a route has several workers to a
+// clock, as it has when other machines are down or avoided. The first gateway is on one of them.
+func (w *world) shareClocks(machines int) {
+	for i, l := range w.launchers {
+		l.host.clock = w.launchers[i%machines].host.clock
+	}
+	w.gateways[0].host.clock = w.launchers[0].host.clock
+}
+
+func (w *world) gatewayClock() *clock { return w.gateways[0].host.clock }
+
+// wrongMachines counts the clocks of workers that have gone wrong.
+func (w *world) wrongMachines() int {
+	var wrong []*clock
+	for _, l := range w.launchers {
+		if c := l.host.clock; c.wrong && !slices.Contains(wrong, c) {
+			wrong = append(wrong, c)
+		}
+	}
+	return len(wrong)
+}
+
+// setClock upsets the clock of the target's machine, or the first gateway's.
+func (w *world) setClock(t target, rate float64, jump time.Duration) bool {
+	c := t.worker.host.clock
+	if w.plan.wrongClocks&1 != 0 && w.chance(0.3) {
+		c = w.gatewayClock()
+	} else if !c.wrong && w.wrongMachines() >= bits.OnesCount8(w.plan.wrongClocks&^1) {
+		return false
+	}
+	c.upset(w.now, rate, jump)
+	return true
+}
+
+// noteFewClocks is told of each path that a node reaches, and reports whether it says that the
+// node has taken the time from one machine or two. If those may all be wrong, nothing in a route can
+// tell. It is for their launchers to find out, which are not simulated.
+func (k *instance) noteFewClocks(r *route, path string) bool {
+	if path != node.PathOneClock && path != node.PathTwoClocks {
+		return false
+	}
+	if k.host.clock.wrong && (path == node.PathOneClock || k.w.wrongMachines() > 1) && !k.w.strictTime {
+		r.misled = true
+	}
+	return true
+}
+
+// timely reports whether too few clocks have ever been wrong to make a quorum of
+// r. The gateways' count as one more, where r may ask them.
+func (w *world) timely(r *route) bool {
+	wrong := w.wrongMachines()
+	if w.gatewayClock().wrong && r.Size() > 1 {
+		wrong++
+	}
+	return wrong < r.Quorum() && !r.misled
+}

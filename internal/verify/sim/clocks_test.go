@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+)
+
+const year = 365 * 24 * time.Hour
+
+// gather restarts some nodes' workers on one machine, whose clock is so far ahead.
+func (s *stage) gather(ahead time.Duration, nodes ...group.Node) *clock {
+	c := s.launchers[nodes[0]].host.clock
+	if ahead != 0 {
+		c.upset(s.now, 1, ahead)
+	}
+	for _, n := range nodes {
+		s.current[n].kill()
+		s.launchers[n].host.clock = c
+		s.start(n)
+	}
+	s.wait(100 * ms)
+	return c
+}
+
+// A majority of the nodes have one wrong clock, and answer their leader sooner than the rest.
+func threeNodesShareAWrongClock(s *stage) {
+	s.strictTime = true
+	s.gather(year, A, B, C)
+	far := s.bar(peer, from(s.current[D], s.current[E]))
+	s.elect(A)
+	opened := s.ask(0, "s1", open)
+	s.wait(100 * ms)
+	far.lift()
+	s.must("a sailing opens", opened)
+}
+
+// Two nodes and their machine's gateway are three clocks that agree, and only one that does not is heard.
+func twoNodesAndAGatewayShareAWrongClock(s *stage) {
+	s.strictTime = true
+	s.gateways[0].host.clock = s.gather(year, A, B)
+	s.bar(peer, from(s.current[D], s.current[E]))
+	s.elect(A)
+	s.try(s.ask(0, "s1", open))
+}
+
+// Every node is on one machine, whose clock is wrong for as long as its launcher may need to find out.
+func theOnlyClockLeaps(s *stage) {
+	s.strictTime = true
+	c := s.gather(0, A, B, C, D, E)
+	s.openSailing()
+	c.upset(s.now, 1, year)
+	s.ask(0, "s1", hold)
+	s.wait(2 * time.Second)
+	c.setRight()
+}
+
+// alone returns a service whose workers and gateway are all on one machine.
+func alone(t *testing.T, lifetime time.Duration) (*service, *clock) {
+	s := newService(t, plan{sizes: []int{5}, machines: 1, lifetime: lifetime})
+	return s, s.gatewayClock()
+}
+
+func newService(t *testing.T, p plan) *service {
+	p.nodesPerWorker, p.keepers, p.scale, p.retention = 1, 1, 1, time.Hour
+	p.coldStart, p.storeDelay, p.mailDelay = 200*ms, delay.Latency{P50: ms, P99: 5 * ms}, ms
+	w := newWorld(newDice(1), p, options())
+	w.startKeeper(0, w.newHost("keeper1"))
+	s := &service{w, t, w.routes[0]}
+	s.r.opened++
+	s.call(open, 2*recovery)
+	return s
+}
+
+// booking makes a call, and returns the booking in its answer.
+func (s *service) booking(c ledger.Command) ledger.Booking {
+	s.t.Helper()
+	s.call(c, recovery)
+	if f := s.result.Failure; f != nil {
+		s.t.Fatal(verdict(f))
+	}
+	o := s.r.operations[len(s.r.operations)-1].outcome
+	a, err := ledger.DecodeAnswer(c, o.Index, o.At, o.Answer)
+	if err != nil || a.Code != ledger.OK {
+		s.t.Fatalf("%v is answered %v, %v", c.Op, a.Code, err)
+	}
+	return a.Booking
+}
+
+func (s *service) stateOf(b ledger.Booking) ledger.State {
+	s.t.Helper()
+	return s.booking(ledger.Command{Op: ledger.ReadBooking, Booking: b.Name}).State
+}
+
+// misstamp has a clock be ahead for one write.
+func (s *service) misstamp(c *clock, by time.Duration) {
+	c.upset(s.now, 1, by)
+	s.booking(hold)
+	c.setRight()
+}
+
+func TestHoldsEndAfterLoggedTimeHasBeenDraggedAhead(t *testing.T) {
+	for name, tc := range map[string]struct{ ttl, early, late, lifetime time.Duration }{
+		"under one leader":                  {ttl: 3 * time.Second, early: time.Second, late: time.Second, lifetime: time.Hour},
+		"an idle route, whose leaders pass": {ttl: 3 * time.Minute, early: time.Second, late: time.Minute, lifetime: time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, c := alone(t, tc.lifetime)
+			s.misstamp(c, year)
+			b := s.booking(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: tc.ttl.Milliseconds()})
+			s.runFor(tc.ttl-tc.early, nil)
+			if got := s.stateOf(b); got != ledger.Held {
+				t.Errorf("a hold for %v is %v, %v before its time", tc.ttl, got, tc.early)
+			}
+			s.runFor(tc.early+tc.late, nil)
+			if got := s.stateOf(b); got != ledger.Expired {
+				t.Errorf("a hold for %v is %v, %v after its time", tc.ttl, got, tc.late)
+			}
+			if f := s.finish().Failure; f != nil {
+				t.Fatal(verdict(f))
+			}
+		})
+	}
+}
+
+func TestTheClocksCatchUpWithLoggedTime(t *testing.T) {
+	s, c := alone(t, time.Hour)
+	s.misstamp(c, 10*time.Second)
+	s.runFor(10*time.Minute, nil)
+	s.booking(hold)
+	if ahead := time.Duration(s.r.latest().at-genesis)*ms - s.now; ahead > clockSlack {
+		t.Errorf("logged time is still %v ahead", ahead)
+	}
+}
+
+// To its processes, a lone machine whose clock is set a year ahead is just like one that was frozen for
+// a year. The holds of that one must expire.
+func TestALoneMachinesWrongClockExpiresNoHold(t *testing.T) {
+	s, c := alone(t, time.Hour)
+	b := s.booking(hold)
+	s.misstamp(c, year)
+	var err error
+	if got := s.stateOf(b); got != ledger.Held {
+		err = fmt.Errorf("a hold for a day is %v after %v", got, s.now.Round(time.Second))
+	}
+	knownissue.Expect(t, "N5", "a hold for a day is expired", err)
+}
+
+// No launcher checks its clock here, as none does on Lambda.
+func TestOneWrongClockOfTheTwoThatAreLeftStopsNoWrite(t *testing.T) {
+	s := newService(t, plan{sizes: []int{3}, lifetime: time.Hour})
+	_, followers := s.roles()
+	s.stopShards(followers[0])
+	for _, k := range s.workers {
+		if k.node == followers[0].node {
+			k.kill()
+			break
+		}
+	}
+	s.machineOf(followers[1]).clock.upset(s.now, 1, -time.Minute)
+	s.runFor(recovery, nil)
+	s.call(hold, patience)
+	var err error
+	if f := s.finish().Failure; f != nil {
+		err = errors.New(verdict(f))
+	}
+	knownissue.Expect(t, "U7", "has no answer after 30s", err)
+}
