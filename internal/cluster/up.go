@@ -103,6 +103,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	mux := http.NewServeMux()
 	mux.Handle("/", &api)
 	member.Handle(mux)
+	timecheck.HandleTime(mux, time.Now)
 
 	tasks, life := errgroup.WithContext(ctx)
 	own, security := m.ports.bind(m.control()), m.links.control

@@ -33,11 +33,15 @@ type Checker struct {
 	Now      func() time.Time
 }
 
-// Handle adds the calls of other machines, and of this one's launchers.
+// HandleTime adds the call of other machines. It needs no instance, so it is answered from the start.
+func HandleTime(mux *http.ServeMux, now func() time.Time) {
+	mux.HandleFunc("GET "+timePath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, now().UnixMilli()) })
+}
+
+// Handle adds the call of this machine's launchers.
 func (c Checker) Handle(mux *http.ServeMux) {
-	mux.HandleFunc("GET "+timePath, func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, c.Now().UnixMilli()) })
 	mux.HandleFunc("GET "+platform.ClockPath, func(w http.ResponseWriter, r *http.Request) {
-		ahead, err := c.Ahead(r.Context())
+		ahead, err := c.ahead(r.Context())
 		if err != nil {
 			httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 			return
@@ -46,46 +50,68 @@ func (c Checker) Handle(mux *http.ServeMux) {
 	})
 }
 
-// Ahead returns by how much this machine's clock is ahead of most witnesses', or behind them if it is
+// ahead returns by how much this machine's clock is ahead of most witnesses', or behind them if it is
 // negative. It is 0 unless most of the clocks that answer, this one included, contradict it the
 // same way. So however far apart they all are, one in the middle is never outvoted.
-func (c Checker) Ahead(ctx context.Context) (time.Duration, error) {
-	others := slices.DeleteFunc(c.Topology().Witnesses(), func(m topology.Machine) bool { return m.Host == c.Self })
-	type answer struct {
-		ahead time.Duration
-		err   error
+//
+// Silence vouches for nothing: if no machine agrees, and some have yet to answer, there is no verdict.
+func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
+	t := c.Topology()
+	others := slices.DeleteFunc(t.Witnesses(), c.isSelf)
+	answers := c.ask(ctx, others)
+	leads, agreed, older, silent := []time.Duration{0}, 0, 0, 0
+	for range others {
+		a := <-answers
+		switch {
+		case fromOlderProgram(a.err):
+			older++
+		case a.err != nil:
+			silent++
+		case a.ahead == 0:
+			agreed++
+			fallthrough
+		default:
+			leads = append(leads, a.ahead)
+		}
+		if 2*(1+agreed) > len(others) && agreed > 0 { // the rest cannot outvote these
+			return 0, nil
+		}
 	}
-	answers := make(chan answer, len(others))
-	for _, m := range others {
+	slices.Sort(leads)
+	ahead := max(leads[(len(leads)-1)/2], 0) + min(leads[len(leads)/2], 0)
+	onlySeed := len(t.Seeds()) == 1 && c.isSelf(t.Seeds()[0]) // it runs without any other
+	if ahead == 0 && agreed+older == 0 && silent > 0 && !onlySeed {
+		return 0, errors.New("no seed or keeper that answers agrees with this machine's clock")
+	}
+	return ahead, nil
+}
+
+// fromOlderProgram reports whether err is how an `up` from before this check answers, in its cluster or not.
+func fromOlderProgram(err error) bool {
+	p, ok := errors.AsType[*httpjson.Problem](err)
+	return ok && (p.Status == http.StatusNotFound || p.Status == http.StatusServiceUnavailable)
+}
+
+func (c Checker) isSelf(m topology.Machine) bool { return m.Host == c.Self }
+
+type answer struct {
+	ahead time.Duration
+	err   error
+}
+
+// ask sends one answer for each machine. A call that is cancelled costs its connection, so
+// those that turn out not to be needed run on.
+func (c Checker) ask(ctx context.Context, machines []topology.Machine) <-chan answer {
+	answers := make(chan answer, len(machines))
+	for _, m := range machines {
 		go func() {
-			// A call that is cancelled costs its connection, so those that are not needed run on.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
 			defer cancel()
 			ahead, err := c.aheadOf(ctx, m)
 			answers <- answer{ahead, err}
 		}()
 	}
-	leads, agreed := []time.Duration{0}, 1
-	for range others {
-		a := <-answers
-		if a.err != nil {
-			continue
-		}
-		if leads = append(leads, a.ahead); a.ahead == 0 {
-			agreed++
-		}
-		if 2*agreed > len(others) { // the rest cannot outvote these
-			return 0, nil
-		}
-	}
-	if len(leads) == 1 && len(others) > 0 {
-		return 0, errors.New("no other machine tells its time")
-	}
-	slices.Sort(leads)
-	if low := leads[(len(leads)-1)/2]; low > 0 {
-		return low, nil
-	}
-	return min(leads[len(leads)/2], 0), nil
+	return answers
 }
 
 // aheadOf returns the least by which this clock differs from a machine's, or 0 if that is tolerable.

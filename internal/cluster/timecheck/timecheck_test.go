@@ -14,7 +14,7 @@ import (
 )
 
 func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
-	const day, older = 24 * time.Hour, -1 // an older program does not tell its time
+	const day, older, down = 24 * time.Hour, -1, -2 // an older program does not tell its time
 	for _, tc := range []struct {
 		name    string
 		clocks  []time.Duration // the first is checked
@@ -32,7 +32,10 @@ func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
 		{name: "one against one", clocks: []time.Duration{0, day, older, older, older}},
 		{name: "two against two", clocks: []time.Duration{0, 0, -day, -day}},
 		{name: "alone", clocks: []time.Duration{day}},
-		{name: "nobody answers", clocks: []time.Duration{day, older, older}, unknown: true},
+		{name: "among older programs", clocks: []time.Duration{0, older, down}},
+		{name: "one agrees, and the rest are down", clocks: []time.Duration{0, 0, down, down, down}},
+		{name: "one differs, and the rest are down", clocks: []time.Duration{day, 0, down, down, down}, unknown: true},
+		{name: "nobody answers", clocks: []time.Duration{day, down, down}, unknown: true},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			control, err := httpjson.NewClient(auth.Security{})
@@ -49,11 +52,14 @@ func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
 				machines = append(machines, topology.Machine{Host: fmt.Sprint("m", i), Roles: topology.Roles{Shards: 1}, Control: server.Listener.Addr().String()})
 			}
 			for i, skew := range tc.clocks {
-				if skew != older {
-					Checker{
-						Self: machines[i].Host, Topology: func() topology.Topology { return topology.New(machines) }, Control: control,
-						Now: func() time.Time { return time.UnixMilli(1_800_000_000_000).Add(skew) },
-					}.Handle(muxes[i])
+				now := func() time.Time { return time.UnixMilli(1_800_000_000_000).Add(skew) }
+				switch skew {
+				case older:
+				case down:
+					muxes[i].HandleFunc("/", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+				default:
+					HandleTime(muxes[i], now)
+					Checker{Self: machines[i].Host, Topology: func() topology.Topology { return topology.New(machines) }, Control: control, Now: now}.Handle(muxes[i])
 				}
 			}
 			var got int64

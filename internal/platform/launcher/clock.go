@@ -6,7 +6,11 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/platform"
 )
 
 // A route whose workers are all on one machine has only that machine's clock, and one entry that is
@@ -20,6 +24,19 @@ const (
 	maxLeap      = 200 * time.Millisecond
 )
 
+func (l *launcher) askUpOfClock() error {
+	up, err := httpjson.NewClient(l.cfg.UpSecurity)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(l.life, up.Close)
+	l.watchClock(func(ctx context.Context) (ahead int64, err error) {
+		err = up.Get(ctx, l.cfg.Up, platform.ClockPath, &ahead)
+		return ahead, err
+	}, leapSince(time.Now()))
+	return nil
+}
+
 // leapSince returns a function that tells how far the wall clock has parted from the monotonic one.
 func leapSince(start time.Time) func() time.Duration {
 	return func() time.Duration {
@@ -29,45 +46,67 @@ func leapSince(start time.Time) func() time.Duration {
 }
 
 // watchClock makes the first check, and leaves the rest to a goroutine. ask returns by how many
-// milliseconds the clock is outvoted. While nobody can say, the last verdict stands.
+// milliseconds the clock is outvoted. While nobody can say, the last verdict stands. Before
+// the first there are no workers, since a clock is likeliest to be wrong just after a boot.
 func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap func() time.Duration) {
-	var checked time.Time
+	l.setClock(unchecked)
+	var checked time.Time   // when the last check began that had a verdict
 	var leapt time.Duration // as of then
-	check := func() bool {
+	check := func() error {
 		ctx, cancel := context.WithTimeout(l.life, checkTimeout)
 		defer cancel()
-		checked, leapt = time.Now(), leap()
+		began, since := time.Now(), leap()
 		ahead, err := ask(ctx)
 		if err == nil {
-			l.noteClock(time.Duration(ahead) * time.Millisecond)
+			checked, leapt = began, since
+			l.noteVerdict(time.Duration(ahead) * time.Millisecond)
 		}
-		return err == nil
+		return err
 	}
 	// The machine's `up` starts its servers a moment before it answers them.
-	for began := time.Now(); !check() && time.Since(began) < 3*lookEvery; {
+	for began := time.Now(); check() != nil && time.Since(began) < 3*lookEvery; {
 		clock.Sleep(l.life, lookEvery)
 	}
 	l.lives.Go(func() {
+		complain := rate.Sometimes{Interval: time.Minute}
 		for clock.Sleep(l.life, lookEvery) {
-			if time.Since(checked) >= checkEvery || (leap()-leapt).Abs() > maxLeap {
-				check()
+			if time.Since(checked) < checkEvery && (leap()-leapt).Abs() <= maxLeap {
+				continue
+			}
+			if err := check(); err != nil && checked.IsZero() {
+				complain.Do(func() { slog.Warn("this machine runs no worker until its clock has been checked", "err", err) })
 			}
 		}
 	})
 }
 
-func (l *launcher) noteClock(ahead time.Duration) {
+// A verdict is what other machines have last said of this one's clock.
+type verdict uint8
+
+const (
+	believed verdict = iota
+	unchecked
+	outvoted
+)
+
+func (l *launcher) noteVerdict(ahead time.Duration) {
+	switch {
+	case ahead == 0 && l.setClock(believed) == outvoted:
+		slog.Warn("this machine's clock agrees with the others' again, so it runs workers")
+	case ahead != 0 && l.setClock(outvoted) != outvoted:
+		slog.Error("this machine runs no worker until its clock is set, because most of the seeds' and keepers' clocks contradict it", "ahead", ahead.Round(time.Second/10))
+	}
+}
+
+// setClock ends every worker unless the clock is believed, and returns the verdict before.
+func (l *launcher) setClock(v verdict) (was verdict) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	was := l.outvoted
-	l.outvoted = ahead != 0
-	switch {
-	case l.outvoted && !was:
-		slog.Error("this machine runs no worker until its clock is set, because most of the seeds' and keepers' clocks contradict it", "ahead", ahead.Round(time.Second/10))
+	was, l.clock = l.clock, v
+	if v != believed {
 		for _, w := range l.workers {
 			w.process.signal(syscall.SIGKILL)
 		}
-	case was && !l.outvoted:
-		slog.Warn("this machine's clock agrees with the others' again, so it runs workers")
 	}
+	return was
 }

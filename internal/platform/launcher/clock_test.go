@@ -3,6 +3,9 @@ package launcher
 import (
 	"context"
 	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -33,6 +36,26 @@ func TestAMachineWhoseClockIsOutvotedRunsNoWorker(t *testing.T) {
 	}
 }
 
+func TestNoWorkerRunsBeforeTheClockIsChecked(t *testing.T) {
+	var answers atomic.Bool
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+platform.ClockPath, func(w http.ResponseWriter, _ *http.Request) {
+		if !answers.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		io.WriteString(w, "0")
+	})
+	up := httptest.NewServer(mux)
+	t.Cleanup(up.Close)
+	r := newRig(t, Config{Up: up.Listener.Addr().String()})
+	invoke := func() error { return r.Invoke(t.Context(), payload("stay", 1)) }
+	if err := invoke(); !errors.Is(err, platform.ErrThrottled) {
+		t.Fatalf("a launch gets %v", err)
+	}
+	answers.Store(true)
+	until(t, "a launch is accepted", func() bool { return invoke() == nil })
+}
+
 func TestALeapIsCheckedAtOnceAndSilenceChangesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := new(launcher)
@@ -51,7 +74,7 @@ func TestALeapIsCheckedAtOnceAndSilenceChangesNothing(t *testing.T) {
 			synctest.Wait()
 			l.mu.Lock()
 			defer l.mu.Unlock()
-			return l.outvoted
+			return l.clock == outvoted
 		}
 		ahead.Store(60_000)
 		if !outvotedAfter(lookEvery) {

@@ -31,17 +31,6 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("launcher: %w", err)
 	}
 	defer l.close()
-	if cfg.Up != "" {
-		up, err := httpjson.NewClient(cfg.UpSecurity)
-		if err != nil {
-			return fmt.Errorf("launcher: %w", err)
-		}
-		defer up.Close()
-		l.watchClock(func(ctx context.Context) (ahead int64, err error) {
-			err = up.Get(ctx, cfg.Up, platform.ClockPath, &ahead)
-			return ahead, err
-		}, leapSince(time.Now()))
-	}
 	return httpjson.Serve(ctx, cfg.Listen, cfg.Security, l.api())
 }
 
@@ -63,7 +52,7 @@ type launcher struct {
 	workers map[string]*worker
 	stats   platform.Stats
 
-	outvoted bool // other machines contradict this one's clock; see clock.go
+	clock verdict
 }
 
 // A worker is one launch of an invocation.
@@ -102,6 +91,12 @@ func newLauncher(cfg Config, sender sender) (*launcher, error) {
 	if !l.nursery.enforced.Seccomp {
 		slog.Warn("this kernel cannot keep workers from listening", "sandbox", l.stats.Sandbox)
 	}
+	if cfg.Up != "" {
+		if err := l.askUpOfClock(); err != nil {
+			l.close()
+			return nil, err
+		}
+	}
 	return l, nil
 }
 
@@ -119,7 +114,7 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	full := l.cfg.Capacity > 0 && l.stats.Starting+len(l.workers) >= l.cfg.Capacity
-	if full || l.outvoted || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
+	if full || l.clock != believed || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
 		l.stats.Throttled++
 		return platform.ErrThrottled
 	}
@@ -211,7 +206,7 @@ func (l *launcher) start(w *worker) (born time.Time, err error) {
 	l.stats.Started++
 	w.PID, w.StartedAt, w.Deadline = w.process.pid, born.UnixMilli(), born.Add(l.cfg.Lifetime).UnixMilli()
 	l.workers[w.ID] = w
-	if l.outvoted { // since it was invoked
+	if l.clock != believed { // it has been outvoted since the invocation
 		w.process.signal(syscall.SIGKILL)
 	}
 	return born, nil
