@@ -77,7 +77,7 @@ func extendCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "extend ROUTE SAILING BOOKING",
 		Short:   "Make a hold last longer",
-		Example: "  mayfly extend route-1 morning b42 --ttl 15m",
+		Example: "  mayfly extend route-1 morning b42-79qo1gfm --ttl 15m",
 	}
 	ttl := cmd.Flags().Duration("ttl", 10*time.Minute, "how long from now the hold lasts, at least")
 	return c.write(cmd, func(ctx context.Context, _ []string, key ...client.Option) error {
@@ -90,7 +90,7 @@ func changeCommand(name, short string, change func(client.Sailing, context.Conte
 	return c.write(&cobra.Command{
 		Use:     name + " ROUTE SAILING BOOKING",
 		Short:   short,
-		Example: "  mayfly " + name + " route-1 morning b42",
+		Example: "  mayfly " + name + " route-1 morning b42-79qo1gfm",
 	}, func(ctx context.Context, _ []string, key ...client.Option) error {
 		return c.show(change(c.sailing, ctx, c.booking, key...))
 	})
@@ -145,7 +145,7 @@ func bookingCommand() *cobra.Command {
 	return c.command(&cobra.Command{
 		Use:     "booking ROUTE SAILING BOOKING",
 		Short:   "Show a booking",
-		Example: "  mayfly booking route-1 morning b42",
+		Example: "  mayfly booking route-1 morning b42-79qo1gfm",
 	}, func(ctx context.Context, _ []string) error {
 		return c.show(c.sailing.Booking(ctx, c.booking))
 	})

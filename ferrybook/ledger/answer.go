@@ -4,6 +4,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ferrybook/mayfly/internal/base/codec"
 )
 
@@ -59,14 +61,26 @@ type Booking struct {
 	ExpiresAt int64
 }
 
-// BookingName returns the name of the booking made by the hold at an index.
+// BookingName returns the name of the booking made by the hold at an index, without its mark.
 func BookingName(index uint64) string {
 	var name [21]byte
 	return string(strconv.AppendUint(append(name[:0], 'b'), index, 10))
 }
 
+const markSeparator = "-"
+
+// mark returns what tells a booking from any other that its index may be given to, after a restore
+// or an accepted loss, or when its route is made again. It takes no right clock: two bookings have
+// one name only if they are for the same customer with the same request, in the same millisecond.
+func mark(hold Command, at int64) string {
+	w := codec.Writer(hold.Encode())
+	w.Int(at)
+	return strconv.FormatUint(xxhash.Sum64(w)>>23, 36) // up to 8 characters
+}
+
 // holdIndex undoes BookingName.
 func holdIndex(name string) uint64 {
+	name, _, _ = strings.Cut(name, markSeparator)
 	index, _ := strconv.ParseUint(strings.TrimPrefix(name, "b"), 10, 64)
 	return index
 }
@@ -126,6 +140,9 @@ func (a Answer) Encode(c Command) []byte {
 		if c.Count > 0 {
 			writeSeats(&w, a.Booking.Seats)
 		}
+		if _, mark, ok := strings.Cut(a.Booking.Name, markSeparator); ok {
+			w.String(mark)
+		}
 	case Sell, Release, Refund, Extend, ReadBooking:
 		w = append(make(codec.Writer, 0, a.Booking.size()), w...)
 		a.Booking.write(&w)
@@ -160,6 +177,9 @@ func DecodeAnswer(c Command, index uint64, at int64, data []byte) (Answer, error
 			seats = readSeats(&r)
 		}
 		a.Booking = newBooking(c, seats, index, at)
+		if r.Len() > 0 {
+			a.Booking.Name += markSeparator + r.String()
+		}
 	case c.Op == Sell, c.Op == Release, c.Op == Refund, c.Op == Extend, c.Op == ReadBooking:
 		a.Booking = readBooking(&r, c.Booking)
 		if r.Len() > 0 {

@@ -60,6 +60,18 @@ func TestFormatOfTheLedger(t *testing.T) {
 		g.Pin(name+": what it does", effect.Bytes())
 	}
 
+	marked := newSailing()
+	marked.Upgrade()
+	marked.do(t, pinnedCommands[1])
+	for _, c := range pinnedCommands[3:5] {
+		a, o := marked.do(t, c)
+		var effect golden.Table
+		effect.Add("answer", o.Index, o.At, o.Answer)
+		effect.Add("which is read as", a.Code, a.Booking.Name, a.Booking.Seats)
+		effect.Add("stored", marked.Values("r", "s")[a.Booking.Name])
+		g.Pin("version 2, a hold for "+c.Customer, effect.Bytes())
+	}
+
 	answers := func(c ledger.Command) golden.Format[ledger.Answer] {
 		return golden.Format[ledger.Answer]{
 			Encode: func(a ledger.Answer) []byte { return a.Encode(c) },

@@ -35,6 +35,9 @@ const Name = "ferrybook"
 // Name returns [Name].
 func (Ledger) Name() string { return Name }
 
+// Versions returns the versions that the ledger has. From version 2 on, a booking's name has a mark.
+func (Ledger) Versions() (oldest, newest int) { return 1, 2 }
+
 // Apply carries out a write.
 func (Ledger) Apply(tx mayfly.Tx, command []byte) []byte { return answer(tx, command, true) }
 
@@ -98,6 +101,9 @@ func hold(tx mayfly.Tx, c Command) (Booking, Code) {
 		return Booking{}, SeatTaken
 	}
 	b := newBooking(c, wanted, tx.Index(), tx.Now())
+	if tx.Version() >= 2 {
+		b.Name += markSeparator + mark(c, tx.Now())
+	}
 	save(tx, s, &Booking{}, &b)
 	tx.Keep()
 	return b, OK

@@ -34,6 +34,7 @@ type Cluster struct {
 
 type route struct {
 	index, first uint64
+	version      int
 	now          int64
 	scopes       map[string]*scope
 	listed       map[string][]byte
@@ -47,12 +48,12 @@ type scope struct {
 	retired bool
 }
 
-// New returns a cluster with empty routes.
+// New returns a cluster with empty routes, at version 1 of the ledger.
 func New(routes ...string) *Cluster {
 	c := &Cluster{routes: map[string]*route{}}
 	c.changed.L = &c.mu
 	for _, name := range routes {
-		c.routes[name] = &route{now: Epoch, scopes: map[string]*scope{}, listed: map[string][]byte{}}
+		c.routes[name] = &route{version: 1, now: Epoch, scopes: map[string]*scope{}, listed: map[string][]byte{}}
 	}
 	return c
 }
@@ -63,6 +64,15 @@ func (c *Cluster) Pass(ms int64) {
 	defer c.mu.Unlock()
 	for _, r := range c.routes {
 		r.index, r.now = r.index+1, r.now+ms
+	}
+}
+
+// Upgrade raises every route to the ledger's newest version.
+func (c *Cluster) Upgrade() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range c.routes {
+		_, r.version = ledger.Ledger{}.Versions()
 	}
 }
 
@@ -179,7 +189,7 @@ type tx struct {
 
 func (t *tx) Scope() string                { return t.name }
 func (t *tx) Index() uint64                { return t.route.index }
-func (t *tx) Version() int                 { return 1 }
+func (t *tx) Version() int                 { return t.route.version }
 func (t *tx) Now() int64                   { return t.route.now }
 func (t *tx) Reached(at int64) bool        { return t.route.now >= at }
 func (t *tx) Put(key string, value []byte) { t.scope.values[key] = value }

@@ -29,6 +29,11 @@ func (m sternFirst) Apply(tx state.Tx, command []byte) []byte {
 	return m.Ledger.Apply(tx, command)
 }
 
+// An olderLedger has only version 1.
+type olderLedger struct{ ledger.Ledger }
+
+func (olderLedger) Versions() (int, int) { return 1, 1 }
+
 var (
 	// newerLedger is the plain ledger at version 1, and differs from it at version 2.
 	newerLedger = sternFirst{name: ledger.Name, from: 2, newest: 2}
@@ -84,7 +89,7 @@ func deployChanged(w *world, t target) bool {
 	return true
 }
 
-// upgrade raises a route's version, after which the plain ledger is too old for it.
+// upgrade raises a route's version, after which the older ledger is too old for it.
 func upgrade(w *world, t target) bool {
 	if !w.plan.deployments {
 		return false

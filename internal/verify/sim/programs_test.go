@@ -243,13 +243,13 @@ func oldProgramAfterAnUpgrade(s *stage) {
 	newer := sternFirst{name: ledger.Name, from: 2, newest: 2}
 	s.r.models[0].machine = newer
 	s.openSailing()
-	for _, m := range []state.Machine{newer, ledger.Ledger{}, newer} {
+	for _, m := range []state.Machine{newer, olderLedger{}, newer} {
 		s.deploy(m)
 		s.must("a seat is held as by version 1", s.ask(0, "s1", hold))
 	}
 	s.must("the version is raised", s.order(mail.Upgrade, 2))
 	s.must("snapshots cover every log", s.covered)
-	s.deploy(ledger.Ledger{})
+	s.deploy(olderLedger{})
 	held := s.refuses("version 2")
 	s.deploy(newer)
 	s.must("the new program carries on", held)
@@ -290,7 +290,7 @@ func newLeaderInTheMiddleOfAnUpgrade(s *stage) {
 	s.bar(tables)
 	s.must("another sailing opens", s.ask(0, "s2", open))
 	s.wait(100 * ms)
-	s.deploy(ledger.Ledger{})
+	s.deploy(olderLedger{})
 	held := s.refuses("version 2")
 	s.deploy(newer)
 	s.must("the new program carries on", held)

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
@@ -87,7 +86,7 @@ func init() { // the strikes lead back to these tables, so they cannot be initia
 		{"snapshot piece lost", losePiece},
 
 		{otherProgram, deployed(otherMachine)},
-		{oldProgram, deployed(ledger.Ledger{})},
+		{oldProgram, deployed(olderLedger{})},
 		{changedProgram, deployChanged},
 		{versionRaised, upgrade},
 
