@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/trail"
 )
 
 // A Code names a kind of refusal. It is what to give [errors.Is].
@@ -28,6 +30,11 @@ const (
 	ErrBadRequest     Code = "bad_request"
 	ErrUnauthorized   Code = "unauthorized"
 )
+
+// ErrRewound means that a route's log no longer has the last entry that [Route.Log] or [Route.Follow]
+// read. The route has been restored from a backup, or its loss has been accepted. Some writes are
+// undone, and others take their indexes.
+var ErrRewound = trail.ErrRewound
 
 // A Problem is a refusal.
 type Problem struct {

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/trail"
 )
 
 // A Route is a handle on one route: its sailings and its log.
@@ -64,7 +67,7 @@ type Entry struct {
 }
 
 // Log yields the route's decided writes, refusals too, in order from an index to
-// where the log ended when it began. An error is the last thing yielded.
+// where the log ended when it began. An error is the last thing yielded, and may be [ErrRewound].
 func (r Route) Log(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		// A busy route never gives an empty page, and any read says how far its log has come.
@@ -95,18 +98,35 @@ func (r Route) entries(ctx context.Context, from uint64, wait time.Duration) ite
 	}
 	return func(yield func(Entry, error) bool) {
 		var id string
-		for next := from; ; {
-			p, err := read[page](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=5000&wait_ms=%d", r.path, next, wait.Milliseconds()))
+		get := func(from uint64, limit int, wait time.Duration) (trail.Page[Entry], error) {
+			p, err := read[page](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=%d&wait_ms=%d", r.path, from, limit, wait.Milliseconds()))
 			id = cmp.Or(id, p.RouteID)
 			if p.RouteID != "" && p.RouteID != id {
 				err = &Problem{Status: http.StatusNotFound, Code: ErrNoSuchRoute, Detail: "the route has been deleted, and another has its name"}
 			}
-			if !yieldAll(yield, p.Entries, err) || len(p.Entries) == 0 && wait == 0 {
-				return
-			}
-			next = p.Next
+			return trail.Page[Entry]{Entries: p.Entries, Next: p.Next}, err
 		}
+		log := trail.Log[Entry]{
+			Read:    func(from uint64) (trail.Page[Entry], error) { return get(from, 5000, 0) },
+			Trimmed: trimmedAt,
+			Index:   func(e Entry) uint64 { return e.Index },
+			Same:    func(a, b Entry) bool { return a.Place == b.Place && a.Sailing == b.Sailing && a.Key == b.Key },
+		}
+		if wait > 0 {
+			log.Wait = func(from uint64) error {
+				_, err := get(from, 1, wait)
+				return err
+			}
+		}
+		log.From(from)(yield)
 	}
+}
+
+func trimmedAt(err error) (first uint64, ok bool) {
+	if p, ok := errors.AsType[*Problem](err); ok && p.Code == ErrLogTrimmed {
+		return p.First, true
+	}
+	return 0, false
 }
 
 // yieldAll yields a page's items or its error, and reports whether to go on.

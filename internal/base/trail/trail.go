@@ -1,0 +1,91 @@
+// Package trail reads a log page by page, and notices if it goes back meanwhile.
+//
+// After a restore or an accepted loss a log gives its indexes out again, so a reader that
+// only counted would skip the new entries, and never learn that the old ones are gone.
+// Each page is therefore read from the last entry that was seen, which must still be there.
+package trail
+
+import (
+	"errors"
+	"iter"
+)
+
+// ErrRewound means that the log no longer has an entry that was read from it.
+var ErrRewound = errors.New("the log has gone back, as after a restore or an accepted loss, and no longer has the last entry that was read")
+
+// A Page is a stretch of a log.
+type Page[E any] struct {
+	Entries []E
+	Next    uint64 // the index after the stretch
+	Last    bool   // there is no need to read on
+}
+
+// A Log is how to read entries of type E.
+type Log[E any] struct {
+	// Read returns the page at an index. It is never stale, and has two entries if the log has.
+	Read func(from uint64) (Page[E], error)
+	// Wait, unless it is nil, returns once there may be an entry at or after an index.
+	Wait func(from uint64) error
+	// Trimmed returns the index at which the log now starts, if err says that it no longer reaches back so far.
+	Trimmed func(err error) (first uint64, ok bool)
+	Index   func(E) uint64
+	Same    func(a, b E) bool
+}
+
+// From yields the entries from an index on. With Wait it follows the log, and without it ends at the
+// last page. An error is the last thing yielded.
+func (l Log[E]) From(from uint64) iter.Seq2[E, error] {
+	return func(yield func(E, error) bool) {
+		// The entry before the first is read too, so that a quiet log has one to be known by.
+		r := reader[E]{Log: l, at: max(from, 2) - 1, next: max(from, 1)}
+		for {
+			page, err := r.read()
+			for _, e := range page.Entries {
+				if l.Index(e) >= from && !yield(e, nil) {
+					return
+				}
+			}
+			if err == nil && l.Wait != nil {
+				err = l.Wait(r.next)
+			}
+			if err != nil {
+				yield(*new(E), err)
+				return
+			}
+			if l.Wait == nil && page.Last {
+				return
+			}
+		}
+	}
+}
+
+type reader[E any] struct {
+	Log[E]
+	seen *E     // the last entry, if there has been one
+	at   uint64 // its index, or else where reading began
+	next uint64 // the log had no later entry before this index
+}
+
+// read returns the entries after the last that was seen.
+func (r *reader[E]) read() (Page[E], error) {
+	page, err := r.Read(r.at)
+	first, trimmed := r.Trimmed(err)
+	switch {
+	case trimmed && first <= r.next: // nothing is missed, but there is nothing to compare
+		page, err = r.Read(first)
+	case err != nil || r.seen == nil:
+	case len(page.Entries) == 0 || !r.Same(page.Entries[0], *r.seen):
+		err = ErrRewound
+	default:
+		page.Entries = page.Entries[1:]
+	}
+	if err != nil {
+		return Page[E]{}, err
+	}
+	if n := len(page.Entries); n > 0 {
+		r.seen, r.at = new(page.Entries[n-1]), r.Index(page.Entries[n-1])
+	}
+	r.next = page.Next
+	page.Last = page.Last || len(page.Entries) == 0
+	return page, nil
+}

@@ -1,0 +1,82 @@
+package trail
+
+import (
+	"errors"
+	"strings"
+	"testing"
+)
+
+// In these logs each letter is an entry, a dot is an index without one, and a dash has been trimmed.
+type entry struct {
+	index  uint64
+	letter byte
+}
+
+type trimmedError uint64
+
+func (trimmedError) Error() string { return "trimmed" }
+
+var errEnd = errors.New("the story ends")
+
+// follow reads a log that becomes the next of the logs each time that its reader waits at the end.
+func follow(from uint64, logs ...string) (seen string, _ error) {
+	l := Log[entry]{
+		Read: func(from uint64) (Page[entry], error) {
+			log := logs[0]
+			if first := uint64(strings.Count(log, "-") + 1); from < first {
+				return Page[entry]{}, trimmedError(first)
+			}
+			page := Page[entry]{Next: from}
+			for ; page.Next <= uint64(len(log)) && len(page.Entries) < 2; page.Next++ {
+				if letter := log[page.Next-1]; letter != '.' {
+					page.Entries = append(page.Entries, entry{page.Next, letter})
+				}
+			}
+			return page, nil
+		},
+		Wait: func(from uint64) error {
+			if from > uint64(len(logs[0])) {
+				if logs = logs[1:]; len(logs) == 0 {
+					return errEnd
+				}
+			}
+			return nil
+		},
+		Trimmed: func(err error) (uint64, bool) { first, ok := err.(trimmedError); return uint64(first), ok },
+		Index:   func(e entry) uint64 { return e.index },
+		Same:    func(a, b entry) bool { return a == b },
+	}
+	for e, err := range l.From(from) {
+		if err != nil {
+			return seen, err
+		}
+		seen += string(e.letter)
+	}
+	return seen, nil
+}
+
+func TestAFollowerSkipsNothingInSilence(t *testing.T) {
+	for _, tc := range []struct {
+		name string
+		from uint64
+		logs []string
+		want string
+		err  error
+	}{
+		{"it grows", 0, []string{"", "ab.c", "ab.c..", "ab.c..def"}, "abcdef", errEnd},
+		{"from the middle", 3, []string{"abcd", "abcde"}, "cde", errEnd},
+		{"from beyond the end", 4, []string{"a", "abc", "abcde"}, "de", errEnd},
+		{"it goes back", 1, []string{"abc", "a"}, "abc", ErrRewound},
+		{"it goes back and grows past the reader", 1, []string{"abc", "awxyz"}, "abc", ErrRewound},
+		{"it goes back before the reader has had an entry", 4, []string{"abc", "awxyz"}, "", ErrRewound},
+		{"it loses only indexes without entries", 1, []string{"ab...", "abwxyz"}, "abwxyz", errEnd},
+		{"what was read is trimmed", 1, []string{"ab..", "--..", "--..cd"}, "abcd", errEnd},
+		{"it is trimmed, and then goes back", 1, []string{"abc", "---", "awxyz"}, "abc", ErrRewound},
+		{"it starts where the reader does", 3, []string{"--cd"}, "cd", errEnd},
+		{"what was not read is trimmed", 1, []string{"ab", "---d"}, "ab", trimmedError(4)},
+	} {
+		if got, err := follow(tc.from, tc.logs...); got != tc.want || err != tc.err {
+			t.Errorf("%s: got %q and %v, want %q and %v", tc.name, got, err, tc.want, tc.err)
+		}
+	}
+}
