@@ -823,8 +823,28 @@ var guards = []guard{
 	},
 	{
 		name:  "a machine whose clock is outvoted starts no worker",
-		edits: []edit{{"internal/platform/launcher/launcher.go", "full || l.outvoted ||", "full ||"}},
+		edits: []edit{{"internal/platform/launcher/launcher.go", "full || l.clock != believed ||", "full ||"}},
 		test:  test{"internal/platform/launcher", "TestAMachineWhoseClockIsOutvotedRunsNoWorker"},
+	},
+	{
+		name:  "a machine starts no worker before its clock is checked",
+		edits: []edit{{"internal/platform/launcher/clock.go", "l.setClock(unchecked)", ""}},
+		test:  test{"internal/platform/launcher", "TestNoWorkerRunsBeforeTheClockIsChecked"},
+	},
+	{
+		name:  "a booking's name has a mark",
+		edits: []edit{{"ferrybook/ledger/ledger.go", "if tx.Version() >= 2 {", "if false {"}},
+		test:  test{"ferrybook/ledger", "TestALostBookingsNameLeadsToNoOther"},
+	},
+	{
+		name:  "a follower checks the last entry that it saw",
+		edits: []edit{{"internal/base/trail/trail.go", " || !r.Same(page.Entries[0], *r.seen)", ""}},
+		test:  test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
+	},
+	{
+		name:  "a write that may be saved is not said to have failed",
+		edits: []edit{{"internal/node/rsm/draft.go", "case refusal != nil && !s.tx.isNew:", "case false:"}},
+		test:  test{"internal/node/rsm", "TestTheRetryOfASavedWriteNeverFailsForReadingTooMuch"},
 	},
 	{
 		name:  "logged time that is far ahead runs on",
