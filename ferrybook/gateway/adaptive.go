@@ -3,7 +3,6 @@ package gateway
 import (
 	"maps"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,7 +77,7 @@ type adaptiveLimit struct {
 	level      time.Duration // the last period's wait
 	undone     time.Time     // when shedding was last given up as useless
 	calm       int           // periods in a row with few refusals
-	rises      int           // periods in a row whose wait has risen
+	rises      int           // periods in a row whose wait and backlog have both risen
 }
 
 // A tally is what has happened since its start.
@@ -101,13 +100,19 @@ func (l *adaptiveLimit) shedding() bool           { return l.quota.Load() != 0 }
 // offer counts a call, and reports whether its route's quota has room for it. A quota's
 // fraction is the chance of one call more, since routes may outnumber the calls that fit.
 func (l *adaptiveLimit) offer(s *share) bool {
-	l.offered.Add(1)
+	n := l.offered.Add(1)
 	quota := l.loadQuota()
-	if quota == 0 || float64(s.inside.Load())+rand.Float64() < quota {
+	if quota == 0 || float64(s.inside.Load())+scatter(n) < quota {
 		return true
 	}
 	l.refused.Add(1)
 	return false
+}
+
+// scatter spreads consecutive numbers evenly between 0 and 1. Unlike dice, it lets a test repeat itself.
+func scatter(n int64) float64 {
+	_, fraction := math.Modf(float64(n) * math.Phi)
+	return fraction
 }
 
 // expire ends the shedding if the answers that it rests on are old. A worker that was
@@ -153,6 +158,12 @@ func (t *tally) add(w tally) {
 	t.offered += w.offered
 	t.refused += w.refused
 	t.answers += w.answers
+}
+
+// backlogRose reports whether enough calls were left unanswered to add the tolerance to a
+// queue's wait. A longer delay shows in the waits well after the backlog has ceased to grow.
+func (t *tally) backlogRose() bool {
+	return float64(t.offered-t.answers) >= float64(t.answers)*tolerance.Seconds()/period.Seconds()
 }
 
 func (l *adaptiveLimit) judgeWindow(now time.Time) {
@@ -215,7 +226,7 @@ func (l *adaptiveLimit) judgePeriod(now time.Time) {
 	change := p.wait - l.level
 	l.level = p.wait
 	l.rises++
-	if change < tolerance {
+	if change < tolerance || !p.backlogRose() {
 		l.rises = 0
 	}
 	l.calm++
@@ -225,13 +236,16 @@ func (l *adaptiveLimit) judgePeriod(now time.Time) {
 	if l.calm >= calmPeriods {
 		l.storeQuota(0)
 	}
+	if !l.shedding() && p.wait < target {
+		l.undone = time.Time{} // all is well, so the next trouble is another
+	}
 	// A wait that stays level is no queue of ours, unless it is the quota that holds it so.
 	switch held := l.calm == 0 && p.wait < l.aim*5/4; {
 	case held:
 		l.aim = max(target, l.aim*4/5) // the queue would hide it, if the store had recovered
 	case p.wait < target:
 		l.aim = target
-	case l.shedding() && now.Sub(l.undone) > undoEvery && change.Abs() < max(tolerance, p.wait/8):
+	case l.futile(p.wait, change) && now.Sub(l.undone) > undoEvery:
 		// Shedding has bought nothing, and what it has cost says nothing of what can be carried.
 		l.storeQuota(0)
 		l.aim, l.throughput, l.undone = p.wait*3/2, l.demand, now
@@ -239,6 +253,11 @@ func (l *adaptiveLimit) judgePeriod(now time.Time) {
 		l.aim = p.wait * 3 / 2
 	}
 	maps.DeleteFunc(l.routes, func(_ *share, answered time.Time) bool { return now.Sub(answered) > silence })
+}
+
+// futile reports whether calls are being refused, and the others' wait stays level far above the aim.
+func (l *adaptiveLimit) futile(wait, change time.Duration) bool {
+	return l.shedding() && wait > l.aim*3/2 && change.Abs() < max(tolerance, wait/8)
 }
 
 // smooth moves an average, which forgets over memory, toward a value that has held for length.

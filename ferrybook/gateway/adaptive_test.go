@@ -191,6 +191,58 @@ func TestSheddingThatBuysNothingIsUndone(t *testing.T) {
 	}
 }
 
+// offerLate offers 1,400 calls a second to a cluster with room for any number, whose calls
+// take about so long. That wanders, as it does when a varying number of hops are late.
+func (m *model) offerLate(wait, length time.Duration) (refusals int) {
+	const step = 100 * time.Millisecond
+	for range length / step {
+		m.store = time.Duration(float64(wait) * (0.85 + 0.3*m.dice.Float64()))
+		refusals += m.offer(1400, step).refusals[0]
+	}
+	return refusals
+}
+
+func TestALateNetworkIsNotOverload(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newModel(seed, 1e9)
+		m.offerLate(25*time.Millisecond, 20*time.Second)
+		if refusals := m.offerLate(600*time.Millisecond, 20*time.Second); refusals > 0 {
+			t.Errorf("seed %d: %d refusals", seed, refusals)
+		}
+	}
+}
+
+// A delay that grows for two seconds cannot be told from a queue, but for trying to shorten it.
+func TestADelayThatWasTakenForOverloadIsSoonFoundOut(t *testing.T) {
+	for seed := range uint64(20) {
+		m := newModel(seed, 1e9)
+		m.offerLate(25*time.Millisecond, 20*time.Second)
+		for wait := range time.Duration(20) {
+			m.offerLate((1+wait)*35*time.Millisecond, 100*time.Millisecond)
+		}
+		m.offerLate(700*time.Millisecond, 4*time.Second)
+		if refusals := m.offerLate(700*time.Millisecond, 20*time.Second); refusals > 0 {
+			t.Errorf("seed %d: %d refusals", seed, refusals)
+		}
+	}
+}
+
+// A stall halves the throughput too, and its calls wait long. Taken for a delay, it would
+// leave the limit aiming at seconds.
+func TestAStallDoesNotEndTheShedding(t *testing.T) {
+	m := newModel(1, 1400, 1400)
+	m.offer(2000, 10*time.Second)
+	m.offer(6000, 3*time.Second)
+	for range 40 {
+		m.free = slices.Repeat([]time.Duration{m.now + 1500*time.Millisecond}, 2)
+		m.offer(6000, 2*time.Second)
+		length := time.Second + time.Duration(m.dice.Int64N(int64(period)))
+		if p99 := m.offer(6000, length).p99(); p99 > 200*time.Millisecond {
+			t.Fatalf("p99 is %v at %v", p99, m.now)
+		}
+	}
+}
+
 // The calls that gathered during an outage come all at once, to workers that are still cold.
 // They do so too at a gateway that has only just started.
 func TestALightLoadIsNotRefusedAfterAnOutage(t *testing.T) {

@@ -220,22 +220,24 @@ func (r *route) destination() *destination { return &r.nodes[r.leader()-1] }
 
 // enter counts a write or read as in flight, if there is room. It must then be ended by tell.
 func (g *Gateway) enter(c *call) error {
-	// A route that has gone silent may use only half of the room, but for one call that
-	// finds out when it is back. Hundreds of them would otherwise leave none for the rest.
-	switch since := c.to.owing.Load(); {
-	case since == nil:
-		c.to.owing.Store(new(c.start))
-	case c.start.Sub(*since) > silence && c.to.calls.inside.Load() > 0 && g.calls.inside.Load() > g.calls.limit/2:
+	if g.crowds(c) || !g.calls.enter(&c.to.calls) {
 		return errOverloaded
 	}
-	if !g.calls.enter(&c.to.calls) {
-		return errOverloaded
+	if c.to.owing.Load() == nil {
+		c.to.owing.Store(new(c.start))
 	}
 	c.via = c.to.destination()
 	c.via.calls.inside.Add(1)
 	g.cluster.expire(c.start)
 	c.via.worker.expire(c.start)
 	return nil
+}
+
+// crowds reports whether c is for a route that has gone silent, while half of the room is taken. Hundreds
+// of those would otherwise leave none for the rest. Each may still have one call, to find out when it is back.
+func (g *Gateway) crowds(c *call) bool {
+	since := c.to.owing.Load()
+	return since != nil && c.start.Sub(*since) > silence && c.to.calls.inside.Load() > 0 && g.calls.inside.Load() > g.calls.limit/2
 }
 
 func (g *Gateway) leave(c *call) {

@@ -182,7 +182,7 @@ func (r *reply) entry(d *state.Decision) error {
 		if a.Code != ledger.Invalid {
 			return errors.Join(unreadable, errUnexpectedStatus)
 		}
-		op = "invalid" // a library client can write any bytes
+		op, c = "invalid", ledger.Command{} // a library client can write any bytes
 	}
 	r.raw("", "{")
 	r.place(d.Index, d.At)

@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // The workers here have room for every call, so a refusal makes no other call faster.
@@ -25,6 +28,13 @@ func TestASlowStoreIsNoLastingOverload(t *testing.T) {
 		{"a store that slows to 600 ms", 1000, 1000, func(w *world) { slowdown(w, 1000, 600*time.Millisecond) }},
 		{"a store that slows to 800 ms", 5000, 5000, func(w *world) { slowdown(w, 5000, 800*time.Millisecond) }},
 		{"twice the calls, which slow the store to 250 ms", 5000, 10_000, func(w *world) { w.steady(250 * time.Millisecond) }},
+		{"the same, for the second time in a quarter of a minute", 5000, 10_000, func(w *world) {
+			w.steady(250 * time.Millisecond)
+			w.offer(10_000, 0, 4*time.Second)
+			w.steady(usual)
+			w.offer(5000, 0, 10*time.Second)
+			w.steady(250 * time.Millisecond)
+		}},
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()
@@ -39,4 +49,18 @@ func TestASlowStoreIsNoLastingOverload(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Until the gateway has tried shedding, a delay that keeps growing looks just like a queue.
+func TestAStoreThatKeepsSlowingOnlyMakesCallsWait(t *testing.T) {
+	w := newWorld(1, 2000, 15)
+	w.offer(1000, 0, 15*time.Second)
+	began := w.now
+	w.store = func() time.Duration { return 25*time.Millisecond + min(w.now-began, 3*time.Second)/4 }
+	w.offer(1000, 0, 10*time.Second)
+	var err error
+	if w.refused > 0 {
+		err = fmt.Errorf("%d calls that fit were refused, over %v", w.refused, w.last-w.first)
+	}
+	knownissue.Expect(t, "G2", "calls that fit were refused", err)
 }
