@@ -29,7 +29,19 @@ type readQueue struct {
 type sharedRead struct {
 	query   state.Command
 	callers []func(state.Outcome, error)
+	gone    int   // how many of them have given up
+	call    *call // nil until it is sent
 }
+
+// leave notes that a caller has given up. If that was the last, it returns the call, if there is one yet.
+func (s *sharedRead) leave() *call {
+	if s.gone++; s.wanted() {
+		return nil
+	}
+	return s.call
+}
+
+func (s *sharedRead) wanted() bool { return s.gone < len(s.callers) }
 
 func (s *sharedRead) finish(o state.Outcome, err error) {
 	for _, done := range s.callers {
@@ -47,14 +59,15 @@ func (s *sharedRead) finish(o state.Outcome, err error) {
 // So that there is something to join, reads wait while earlier ones to their group are
 // under way, until those are as old as Linger. They then share a letter and a confirmation,
 // even if they differ.
-func (c *Courier) read(d *destination, query state.Command, done func(state.Outcome, error)) {
+func (c *Courier) read(d *destination, query state.Command, done func(state.Outcome, error)) *sharedRead {
 	for _, s := range d.reads.unsent {
 		if s.query.Scope == query.Scope && bytes.Equal(s.query.Body, query.Body) {
 			s.callers = append(s.callers, done)
-			return
+			return s
 		}
 	}
-	d.reads.unsent = append(d.reads.unsent, &sharedRead{query, []func(state.Outcome, error){done}})
+	s := &sharedRead{query: query, callers: []func(state.Outcome, error){done}}
+	d.reads.unsent = append(d.reads.unsent, s)
 	switch {
 	case len(d.reads.unsent) == maxUnsent:
 		c.sendReads(d)
@@ -64,15 +77,20 @@ func (c *Courier) read(d *destination, query state.Command, done func(state.Outc
 	default:
 		d.reads.linger.Reset(d.reads.sentAt + c.Linger - c.loop.Now())
 	}
+	return s
 }
 
 // sendReads sends the reads that wait, after which nobody can join them.
 func (c *Courier) sendReads(d *destination) {
 	d.reads.linger.Stop()
 	for _, s := range d.reads.unsent {
+		if !s.wanted() {
+			s.finish(state.Outcome{}, ErrTimeout)
+			continue
+		}
 		d.reads.underWay++
 		d.reads.sentAt = c.loop.Now()
-		c.start(d.Group, mail.Request{Verb: mail.Read, Command: s.query}, s.finish)
+		s.call = c.start(d.Group, mail.Request{Verb: mail.Read, Command: s.query}, s.finish)
 	}
 	clear(d.reads.unsent)
 	d.reads.unsent = d.reads.unsent[:0]

@@ -234,7 +234,7 @@ var guards = []guard{
 			for k := d.owed.first; k != nil; k = k.next {
 				if first := k.done; k.Verb == mail.Read && k.Scope == query.Scope && bytes.Equal(k.Body, query.Body) {
 					k.done = func(o state.Outcome, err error) { first(o, err); done(o, err) }
-					return
+					return nil
 				}
 			}
 			for _, s := range d.reads.unsent {
