@@ -1,6 +1,7 @@
 package mayfly
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -25,6 +27,7 @@ type connection struct {
 
 func connect(card datadir.Card, instance string) (*connection, error) {
 	card.Store.Instance = instance
+	card.NodesPerWorker = cmp.Or(group.NodesPerWorkerIn(instance), card.NodesPerWorker)
 	shards, err := remote.Dial(card.Store) // only for their copies of the catalog
 	if err != nil {
 		return nil, err

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 const (
@@ -247,7 +248,7 @@ func (m *Member) Watch(ctx context.Context) {
 // none, it says why.
 func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	fresh := p.own
-	fresh.Instance, fresh.Began = NewName(), time.Now().UnixMilli()
+	fresh.Instance, fresh.Began = group.InstanceName(NewName(), fresh.NodesPerWorker), time.Now().UnixMilli()
 	next, cause := p.instance(fresh)
 	if next.Instance == fresh.Instance {
 		next = cmp.Or(m.survivor(ctx), fresh)

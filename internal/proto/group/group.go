@@ -4,6 +4,7 @@ package group
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/ferrybook/mayfly/mailbox"
 )
@@ -77,6 +78,19 @@ const MaxNodesPerWorker = 2000
 // CrewOf returns the crew of a group. The catalog has crew 0 to itself.
 func CrewOf(n Number, nodesPerWorker int) Crew {
 	return Crew((int(n) + nodesPerWorker - 1) / nodesPerWorker)
+}
+
+// InstanceName returns the name of an instance of a cluster, given a random one. It ends with the
+// nodes per worker, since a client that follows the cluster to a new instance learns only its name.
+func InstanceName(random string, nodesPerWorker int) string {
+	return random + "-" + strconv.Itoa(nodesPerWorker)
+}
+
+// NodesPerWorkerIn returns what an instance's name says, or 0 if it is from before names did.
+func NodesPerWorkerIn(instance string) int {
+	_, digits, _ := strings.Cut(instance, "-")
+	n, _ := strconv.Atoi(digits)
+	return n
 }
 
 // Crowded reports whether workers of so many nodes have enough mail in common to
