@@ -1,0 +1,18 @@
+# U4. A wrong clock at one accepted loss let one old disk undo later writes
+
+**Showed.** A loss was accepted on a machine that was a day ahead, and then a second one by a right clock. One disk from in between came back. It was found behind, and its log
+was copied to the other four all the same: 94 holds of 106 were lost.
+
+**Cause.** An acceptance takes its term from the clock, so the old disk had the later term. `rejoin.best` let a lost record have the best log.
+
+**Fix.** A rejoin takes no log from a lost record, and a lost record does not keep its own. The records that are not lost are a majority, so it needs none. The model has the rule, and a fault that brings such a disk back.
+
+An acceptance does need those logs. So it provisions the best record first, and a rejoin starts again if a record was marked or provisioned between its two reads.
+A first fix let lost logs count while any record was provisioned. One node that had yet to run would have kept that open.
+
+**Cost.** An acceptance makes three more store calls in a row. Where more than a minority have lost something, and some of them unseen, a lost record's log no longer makes up for them.
+
+By reading, one way is left, and was not reproduced: a *leader* from between the two acceptances, which has been paused or cut off from its shard ever since, has the later term too.
+
+**Test.** `provision.TestADiskFromBeforeAnAcceptedLossUndoesNothing`, `TestAnAcceptanceThatIsCutShortGivesUpNoMoreThanItSaid`, the story *acceptance overtakes a rejoin*,
+and the model's *lost logs are not taken*.
