@@ -145,7 +145,7 @@ func (t *Tree) checkpoint(f *flush) {
 	t.shelf.stamp(t.shelf.begin(root), root.Manifest, m)
 
 	t.writing = true
-	t.shelf.put(t.job, parcels, func() {
+	t.shelf.put(t.job.Write, parcels, func() {
 		t.adopt(m)
 		t.frozen, t.writing = &changes{}, false
 		if stepped {

@@ -155,5 +155,5 @@ func (c *copier) write() {
 		return
 	}
 	c.parcels = nil
-	c.shelf.put(c.job, parcels, c.round)
+	c.shelf.put(c.job.WriteYielding, parcels, c.round)
 }

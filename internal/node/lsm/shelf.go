@@ -155,7 +155,7 @@ func (s *Shelf) arrived(id state.TableID) {
 }
 
 // put writes stamped tables, each in one atomic step, in as few calls as fit.
-func (s *Shelf) put(job *record.Access, parcels []parcel, done func()) {
+func (s *Shelf) put(write func(store.Batch, func()), parcels []parcel, done func()) {
 	pending := 0
 	for len(parcels) > 0 {
 		var batch store.Batch
@@ -170,7 +170,7 @@ func (s *Shelf) put(job *record.Access, parcels []parcel, done func()) {
 		sent := parcels[:n]
 		parcels = parcels[n:]
 		pending++
-		job.Write(batch, func() {
+		write(batch, func() {
 			for _, p := range sent {
 				s.arrived(p.id)
 			}

@@ -76,6 +76,38 @@ func (a *Access) Write(b store.Batch, done func()) {
 	})
 }
 
+// longestYield is the longest that WriteYielding leaves the link to others.
+const longestYield = 8 * time.Second
+
+// WriteYielding is Write for a copy of tables. A refill has thousands of workers send those to
+// one shard, and if each has too little of its link, no write arrives in time. So one that
+// is late waits longer each time, while the shard answers a small call. If that fails
+// too the fault is another, and the write must go as soon as it is over.
+func (a *Access) WriteYielding(b store.Batch, done func()) { a.writeYielding(b, health.Retry, done) }
+
+func (a *Access) writeYielding(b store.Batch, pause time.Duration, done func()) {
+	again := func(pause time.Duration) {
+		a.Loop.After(a.Loop.Jitter(pause), func() { a.writeYielding(b, pause, done) })
+	}
+	began := a.Loop.Now()
+	a.TryWrite(b, func(err error) {
+		switch {
+		case err == nil:
+			done()
+		case a.Loop.Now()-began < health.Stall:
+			again(health.Retry)
+		default:
+			a.TryRead(a.Self, store.Counter(""), func(_ store.Page, err error) {
+				if err != nil {
+					again(health.Retry)
+					return
+				}
+				again(min(2*pause, longestYield))
+			})
+		}
+	})
+}
+
 // TryRead makes one read of n's record. It fills in q.Partition.
 func (a *Access) TryRead(n group.Node, q store.Query, done func(store.Page, error)) {
 	if a.Loop.Closed() {
