@@ -205,3 +205,14 @@ func TestARelayEndsAlthoughARelayedAnswerIsStillOnItsWay(t *testing.T) {
 		t.Fatalf("asked %v, want %v", r.asked, want)
 	}
 }
+
+// A zombie shares its successor's mailbox, and a refusal is quicker than an answer.
+func TestAZombiesRefusalEndsNoCall(t *testing.T) {
+	r := newRig()
+	r.hear(mail.Reply{Verdict: mail.NotLeader, Leader: 1, Term: 5})
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Busy, Leader: 1, Term: 4})
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Answered, Leader: 1, Term: 5})
+	if !slices.Equal(r.outcomes, []error{nil}) {
+		t.Errorf("the call ended with %v", r.outcomes)
+	}
+}
