@@ -156,6 +156,8 @@ func (e *election) hello(from group.Node, reborn bool) {
 	switch {
 	case from == e.m.replica.Leader && reborn:
 		e.leaderLost()
+	case e.m.replica.Canvass(from):
+		e.vote(e.m.cfg.Self) // the newcomer's vote takes as long as the others' did
 	case e.leaderless() && !e.backing():
 		e.campaign.Within(e.campaignDelay()) // the newcomer may complete a quorum
 	}

@@ -26,6 +26,19 @@ type ballot struct {
 
 func (r *Replica) standing(term uint64) bool { return r.Role == raft.StateCandidate && r.Term == term }
 
+// Canvass repeats a candidate's request for n's vote, which Raft itself sends only once. It
+// reports whether this node is a candidate, and lacks that vote.
+func (r *Replica) Canvass(n group.Node) bool {
+	if r.Role != raft.StateCandidate || r.ballot.term == r.Term && r.ballot.votes[n] != 0 {
+		return false
+	}
+	head := r.cfg.Log.Head()
+	m := r.message(raftpb.MsgVote, r.cfg.Record.Self, n, r.Term)
+	m.Index, m.LogTerm = &head.Last, &head.LastTerm
+	r.route(m)
+	return true
+}
+
 func (r *Replica) count(vote *raftpb.Message, epoch wal.Epoch) {
 	if !r.standing(vote.GetTerm()) {
 		return
