@@ -208,6 +208,10 @@ const crashLoopWindow = 3 * health.Absence
 // reclaim starts over in the same worker. If the node has a successor by now,
 // the bid loses to it.
 func (n *Node) reclaim() {
+	if n.handingOver {
+		n.stop() // its successor waits, and would bid the same
+		return
+	}
 	n.reached("claim in place")
 	n.claim(n.access.Claim.Incarnation + 1)
 }

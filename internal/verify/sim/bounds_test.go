@@ -35,6 +35,7 @@ func TestBound(t *testing.T) {
 		})
 	}
 	t.Run("retirement with no heir", func(t *testing.T) { play(t, retirementWithNoHeir) })
+	t.Run("retirement through a restart", func(t *testing.T) { play(t, retirementThroughARestart) })
 	t.Run("mail for two zombies", func(t *testing.T) { play(t, mailForTwoZombies) })
 }
 
@@ -121,6 +122,25 @@ func retirementWithNoHeir(s *stage) {
 		return ok && m.Signal == mail.SignalWarm
 	})
 	a.receive(s.relief(a))
+	left := s.runFor(2100*ms, func() bool { return a.dead })
+	if !left {
+		s.fail(Liveness, "%s still runs 2.1 s after it was asked to hand over", a)
+	}
+	s.start(A)
+}
+
+// The leader's shard restarts while it looks for an heir, so it claims again as a new member.
+// Its successor has been told that the node is coming, and would wait for ever.
+func retirementThroughARestart(s *stage) {
+	a := s.openSailing()
+	s.bar(from(a), func(p *packet) bool {
+		m, ok := p.message.(*mail.Peer)
+		return ok && m.Signal == mail.SignalWarm
+	})
+	a.receive(s.relief(a))
+	s.wait(20 * ms)
+	s.reboot(s.r.member(A).shard)
+	s.ask(0, "s1", hold)
 	left := s.runFor(2100*ms, func() bool { return a.dead })
 	if !left {
 		s.fail(Liveness, "%s still runs 2.1 s after it was asked to hand over", a)
