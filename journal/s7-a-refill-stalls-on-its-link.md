@@ -1,0 +1,14 @@
+# S7. A refill stood still on a narrow link, and the worker's memory grew
+
+**Showed.** With 50 nodes a worker and a link of 200 Mbit/s, a refill stood still for 13 s, and a worker grew to 820 MB. In a model of 2,000
+workers that share a shard's link of 10 Gbit/s, no table arrived at all.
+
+**Cause.** A connection still sent calls that had timed out, and their repeats queued behind them without limit. And each copier repeated its write after
+100 ms, so none of thousands ever had enough of the link to finish in 1.5 s.
+
+**Fix.** A connection is given up if what it writes has not left in 1.5 s. A copier whose write was late waits twice as long each time, up to 8 s, but only
+while the shard answers a small read. After an outage it goes on at once. That part has met only the model.
+
+**Cost.** A copy may go on up to about 8 s late after a time in which its shard answered reads and was too slow for tables.
+
+**Test.** `remote.TestAFloodOfTablesGetsThroughANarrowLink`, `record.TestCopiersThatShareALinkGetThrough` and `TestACopierDoesNotYieldToAnOutage`.
