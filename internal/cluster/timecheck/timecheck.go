@@ -56,8 +56,7 @@ func (c Checker) Handle(mux *http.ServeMux) {
 //
 // Silence vouches for nothing: if no machine agrees, and some have yet to answer, there is no verdict.
 func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
-	t := c.Topology()
-	others := slices.DeleteFunc(t.Witnesses(), c.isSelf)
+	others := slices.DeleteFunc(c.Topology().Witnesses(), func(m topology.Machine) bool { return m.Host == c.Self })
 	answers := c.ask(ctx, others)
 	leads, agreed, older, silent := []time.Duration{0}, 0, 0, 0
 	for range others {
@@ -79,8 +78,7 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 	}
 	slices.Sort(leads)
 	ahead := max(leads[(len(leads)-1)/2], 0) + min(leads[len(leads)/2], 0)
-	onlySeed := len(t.Seeds()) == 1 && c.isSelf(t.Seeds()[0]) // it runs without any other
-	if ahead == 0 && agreed+older == 0 && silent > 0 && !onlySeed {
+	if ahead == 0 && agreed+older == 0 && silent > 0 {
 		return 0, errors.New("no seed or keeper that answers agrees with this machine's clock")
 	}
 	return ahead, nil
@@ -91,8 +89,6 @@ func fromOlderProgram(err error) bool {
 	p, ok := errors.AsType[*httpjson.Problem](err)
 	return ok && (p.Status == http.StatusNotFound || p.Status == http.StatusServiceUnavailable)
 }
-
-func (c Checker) isSelf(m topology.Machine) bool { return m.Host == c.Self }
 
 type answer struct {
 	ahead time.Duration
