@@ -68,6 +68,10 @@ type lane struct {
 	debt  health.Debt
 	// Until this time, or until it hears a letter, the lane sends by every way.
 	searchUntil time.Duration
+	// A lane that has had no connection at all gets them back one by one. Until returnUntil it
+	// does not say which are missing. Each process would name others, and all would copy their letters.
+	connected   bool
+	returnUntil time.Duration
 
 	listeners []*listener
 	chosen    []*server // the memory of the last choice, for the next
@@ -86,6 +90,14 @@ func (ln *lane) reach() int {
 		}
 	}
 	return len(ln.order)
+}
+
+// noteLines is told when one of the post's lines has changed its state.
+func (ln *lane) noteLines(now time.Duration) {
+	was := ln.connected
+	if ln.connected = slices.ContainsFunc(ln.ways, way.isConnected); ln.connected && !was {
+		ln.returnUntil = now + health.Silence
+	}
 }
 
 // search has the lane look for listeners, who may hold another list of servers.
@@ -181,12 +193,12 @@ func (ln *lane) those(wanted func(way) bool, most int) []*server {
 func (ln *lane) markFor(best *server, now time.Duration) mark {
 	m := make([]byte, 0, 64)
 	for _, w := range ln.ways {
-		// A silent server is called slow, so that letters leave it. Left out, it would have them all copied.
-		if !w.isUp() && w.state() != silent {
+		// A server that is only late is called slow, so that letters leave it. Left out, it would have them all copied.
+		if !w.isConnected() && now >= ln.returnUntil {
 			continue
 		}
 		var flags byte
-		if w.server != best && (w.sheds(ln.id, now) || w.state() == silent) {
+		if w.server != best && (w.sheds(ln.id, now) || !w.isUp()) {
 			flags |= flagSlow
 		}
 		if w.server != best && ln.heard < w.slow.witnessed {

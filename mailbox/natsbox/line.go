@@ -29,7 +29,8 @@ const (
 	patience    = 250 * time.Millisecond
 	giveUpAfter = 3 * time.Second
 
-	minRedial = 20 * time.Millisecond
+	// No server comes back sooner than minRedial, and its workers' dials take the cores that it starts on.
+	minRedial = 2 * health.Retry
 	maxRedial = 500 * time.Millisecond
 
 	// maxUnread bounds the letters that have arrived for one listener.
@@ -163,6 +164,7 @@ func (l *line) become(s state) {
 	if changed {
 		for _, ln := range p.lanes {
 			p.fit(ln)
+			ln.noteLines(p.now())
 		}
 	}
 	p.reroute(unsure...)
@@ -202,7 +204,11 @@ func (l *line) publish(c parcel, ln *lane, m mark, now time.Duration) {
 		return
 	}
 	err := l.conn.PublishRequest(l.prefix+c.to.Name+ln.suffix, string(m), c.letter)
-	if errors.Is(err, nats.ErrConnectionClosed) || l.probing && l.state == up {
+	switch {
+	case errors.Is(err, nats.ErrConnectionClosed):
+		l.unsure.keep(c, now)
+	case l.probing && l.state == up && !c.copied:
+		c.copied = true
 		l.unsure.keep(c, now)
 	}
 }

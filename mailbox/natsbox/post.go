@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/nats-io/nats.go"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -88,7 +89,7 @@ func (p *Post) send(to mailbox.Address, letter []byte) {
 	if p.life.Err() != nil {
 		return
 	}
-	p.forward(parcel{to, letter, now}, now)
+	p.forward(parcel{to: to, letter: letter, sent: now}, now)
 	if p.hub {
 		p.planRound(now)
 	}
@@ -104,6 +105,7 @@ func (p *Post) forward(c parcel, now time.Duration) {
 	if len(servers) == 0 {
 		p.waiting.keep(c, now)
 	}
+	c.copied = c.copied || len(servers) > 1
 	for _, s := range servers {
 		s.line.publish(c, ln, m, now)
 	}
@@ -132,6 +134,7 @@ func (p *Post) lane(id mailbox.Lane) *lane {
 		}
 		ln.search(p.now())
 		p.fit(ln)
+		ln.connected = slices.ContainsFunc(ln.ways, way.isConnected)
 		p.lanes[id] = ln
 	}
 	return ln
@@ -204,9 +207,11 @@ func (p *Post) Listen(at mailbox.Address, deliver func(letter []byte)) (stop fun
 			deliver(letter)
 		}
 	})
+	var copies sieve
 	who := &listener{at, func(m *nats.Msg) {
-		p.heed(m)
-		arrive(m.Data)
+		if p.heed(m, &copies) {
+			arrive(m.Data)
+		}
 	}}
 
 	p.mu.Lock()
@@ -255,13 +260,16 @@ func (ln *lane) listen(who *listener) (leave func()) {
 	}
 }
 
-// heed takes note of the mark on a letter.
-func (p *Post) heed(m *nats.Msg) {
+// heed takes note of the mark on a letter, and reports whether the letter passes its listener's sieve.
+func (p *Post) heed(m *nats.Msg, copies *sieve) bool {
+	id, ok := laneOf(m.Subject)
+	d := digest{id, xxhash.Sum64(m.Data)}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if id, ok := laneOf(m.Subject); ok && p.life.Err() == nil {
+	if ok && p.life.Err() == nil {
 		p.lane(id).heed(mark(m.Reply), p.now())
 	}
+	return copies.passes(d, xxhash.Sum64String(m.Subject), p.now())
 }
 
 // Close implements [mailbox.Post]. When it returns, no connection is left.
@@ -304,6 +312,9 @@ type parcel struct {
 	to     mailbox.Address
 	letter []byte
 	sent   time.Duration
+	// copied says that it goes, or has gone, by another server too. A late probe then sends no
+	// further copy: when cores are short every probe is late, and the copies would multiply.
+	copied bool
 }
 
 // A tray keeps copies of letters, up to keepBytes of them.

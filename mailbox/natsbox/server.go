@@ -61,8 +61,9 @@ func (s *server) state() state {
 	return s.line.state
 }
 
-func (s *server) isUp() bool    { return s.state() == up }
-func (s *server) mayWork() bool { return s.state() == up || s.state() == opening }
+func (s *server) isUp() bool        { return s.state() == up }
+func (s *server) isConnected() bool { return s.state() == up || s.state() == silent }
+func (s *server) mayWork() bool     { return s.state() == up || s.state() == opening }
 
 // A shedding is the share of its lanes that a server is spared. It rises quickly while
 // the server is slow, and falls slowly. So one that is merely loaded gives up lanes until
