@@ -64,13 +64,14 @@ type Monitor struct {
 	origin time.Duration
 
 	lateness  health.Latency
-	timer     *loop.Timer // runs while the worker has calls, and during a survey
+	late      time.Duration // the latest
+	timer     *loop.Timer   // runs while the worker has calls, and during a survey
 	due       time.Duration
 	busyUntil time.Duration
 
 	surveyUntil time.Duration // 0 unless one is under way
 	surveyed    time.Duration // when the last one ended, or the worker began
-	explained   time.Duration // the shortest that this worker's lag has been since
+	explained   time.Duration // this worker's lag then
 	// overworked says that this worker became slow just after another was found so, which has
 	// since recovered. So the slowness comes with the leadership, and would go along with it.
 	overworked bool
@@ -168,13 +169,14 @@ func (m *Monitor) schedule() {
 
 func (m *Monitor) sample() {
 	now := m.now()
-	m.lateness.Observe(min(now-m.due, health.Doubt))
+	m.late = min(now-m.due, health.Doubt)
+	m.lateness.Observe(m.late)
 	if m.surveyUntil != 0 && now >= m.surveyUntil {
 		m.judge()
 	}
 	m.checkLag()
 	if m.surveyUntil == 0 && now >= m.busyUntil {
-		m.lateness = health.Latency{}
+		m.lateness, m.late = health.Latency{}, 0
 		return
 	}
 	m.schedule()
@@ -234,12 +236,14 @@ func (m *Monitor) LongestTrip(to group.Node) time.Duration { return m.workers[to
 func (m *Monitor) Lag() time.Duration { return m.lateness.Average() + m.RoundTrip() }
 
 // checkLag starts a survey if this worker's lag is long, and the last survey does not explain it.
+// The explanation holds even if the lag has been short since. Under congestion a lag swings
+// widely, and each swing would start a survey that adds to the congestion.
 func (m *Monitor) checkLag() {
-	lag, stands := m.Lag(), acquittalStands
+	// An average outlasts a congestion. A survey would then judge who had suffered most from that.
+	lag, stands := min(m.Lag(), m.late+m.Delay()), acquittalStands
 	if m.workers[m.cfg.Slot.Node].slow {
 		stands = verdictStands
 	}
-	m.explained = min(m.explained, lag)
 	if m.now() >= m.surveyed+stands {
 		m.explained = 0
 	}

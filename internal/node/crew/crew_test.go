@@ -139,3 +139,28 @@ func TestASurveyEndsAlthoughTheMailTakesLonger(t *testing.T) {
 		t.Errorf("%d surveys a worker", r.surveys/5)
 	}
 }
+
+// Congestion comes in waves, and a survey in each would add to it.
+func TestLagsThatSwingTogetherStartFewSurveys(t *testing.T) {
+	r := newRig()
+	r.lag(func(group.Node) bool { return r.loop.Now()%(6*time.Second) < 4*time.Second })
+	r.run(10 * time.Minute)
+	if r.moves > 0 || r.surveys > 5*15 {
+		t.Errorf("%d changes of leader, and %d surveys a worker", r.moves, r.surveys/5)
+	}
+}
+
+// Bug O6. An average outlasts the congestion. A survey would then find those slow who had suffered most.
+func TestACongestionThatHasPassedStartsNoSurvey(t *testing.T) {
+	r := newRig()
+	for _, m := range r.monitors[1:] {
+		m.surveyed = r.loop.Now() // all rest until the congestion has just passed
+	}
+	r.delay = func(from group.Node) time.Duration { return time.Duration(from) * 30 * ms }
+	r.run(surveyRest - 500*ms)
+	r.delay = func(group.Node) time.Duration { return ms }
+	r.run(time.Minute)
+	if r.surveys > 0 {
+		t.Errorf("%d surveys", r.surveys)
+	}
+}
