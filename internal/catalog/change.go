@@ -25,6 +25,9 @@ const batchSize = 256
 // ErrDeleting means that a name is still held by a group that is being deleted.
 var ErrDeleting = errors.New("it is being deleted, which takes a keeper and most of its shards")
 
+// ErrFull means that new groups would need more workers than Config.MaxWorkers.
+var ErrFull = errors.New("the machine cannot run the workers of more routes")
+
 // Create makes a group of replicas nodes for each name that has none. They run the named
 // state machine, or with an empty name the cluster's first. After ErrInvalid or
 // ErrDeleting nothing has changed.
@@ -55,6 +58,9 @@ func (c *Client) Create(ctx context.Context, machine string, names []string, rep
 			return fmt.Errorf("%s: %w", g.Name, ErrDeleting)
 		}
 	}
+	if err := c.checkRoom(len(missing), replicas); err != nil {
+		return err
+	}
 
 	var err error
 	cr.machine, err = c.resolve(ctx, machine)
@@ -68,6 +74,30 @@ func (c *Client) Create(ctx context.Context, machine string, names []string, rep
 		if err := c.write(ctx, cr.encode()); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkRoom returns ErrFull if so many more groups would need workers beyond the limit.
+func (c *Client) checkRoom(groups, replicas int) error {
+	if c.cfg.MaxWorkers == 0 {
+		return nil
+	}
+	sizes := map[group.Crew]int{group.Catalog.Crew: group.Catalog.Size()}
+	for _, g := range c.Known(Pending, Live) {
+		sizes[g.Crew] = max(sizes[g.Crew], g.Size())
+	}
+	last, needed, added := c.lastNumber(), 0, false
+	for n := range group.Number(groups) {
+		if crew := group.CrewOf(last+1+n, c.cfg.NodesPerWorker); sizes[crew] < replicas {
+			sizes[crew], added = replicas, true
+		}
+	}
+	for _, size := range sizes {
+		needed += size
+	}
+	if added && needed > c.cfg.MaxWorkers {
+		return fmt.Errorf("%w: they would need %d, and it can run %d", ErrFull, needed, c.cfg.MaxWorkers)
 	}
 	return nil
 }

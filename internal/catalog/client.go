@@ -40,6 +40,8 @@ type Source interface {
 // Config is the shape of the cluster.
 type Config struct {
 	NodesPerWorker int `json:"nodes_per_worker"` // 0 means 1
+	// MaxWorkers, if not 0, is the most workers that Create lets the groups need.
+	MaxWorkers int `json:"-"`
 	// ShardHosts and ShardZones say where each store shard is. Only Create needs them, and
 	// there need be no zones.
 	ShardHosts, ShardZones []string `json:"-"`

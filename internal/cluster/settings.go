@@ -65,6 +65,7 @@ type Settings struct {
 	ClusterID           string
 
 	Routes, Replicas, NodesPerWorker int
+	MaxWorkers                       int
 	Worker                           string
 	Functions                        []string
 	Stores                           []string
@@ -98,6 +99,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.Routes, "routes", 20, "create route-1 to route-`N` if they are missing")
 	f.IntVar(&s.Replicas, "replicas", 5, "nodes in a new route's group: 1, 3 or 5; the data folder remembers it")
 	f.IntVar(&s.NodesPerWorker, "nodes-per-worker", 1, "nodes that a worker hosts, each of another route; the data folder remembers it")
+	f.IntVar(&s.MaxWorkers, "max-workers", 0, fmt.Sprintf("the most workers that this machine takes on (default: %d for each core, and one for every %d MB)", workersPerCore, bytesPerWorker>>20))
 	f.StringVar(&s.Worker, "worker", "", "the worker `program` (default: mayfly-worker, beside this one)")
 	f.StringSliceVar(&s.Functions, "lambda", nil, "AWS Lambda `functions` to run the workers on, in place of launchers")
 	f.StringArrayVar(&s.Stores, "store", nil, "`URL` of the shards' store, also read from $"+envStore+"; repeat it to deal the shards over several (default: disk:, which is the data folder)")
@@ -190,7 +192,13 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	if len(s.Functions) > 0 && !f.Changed("launchers") {
 		s.Roles.Launchers = 0
 	}
-	return s.check()
+	if s.MaxWorkers == 0 {
+		s.MaxWorkers = workersThatFit()
+	}
+	if err := s.check(); err != nil {
+		return err
+	}
+	return s.checkWorkers()
 }
 
 // insecure ends the URL of an outside NATS server that is to do without TLS on purpose.
@@ -328,6 +336,7 @@ func (s *Settings) check() error {
 	need(s.Replicas == 1 || s.Replicas == 3 || s.Replicas == 5, "--replicas must be 1, 3 or 5")
 	need(s.NodesPerWorker >= 1, "--nodes-per-worker must be at least 1")
 	need(s.NodesPerWorker <= group.MaxNodesPerWorker, fmt.Sprintf("--nodes-per-worker must be at most %d, or a worker's report would not fit in a letter", group.MaxNodesPerWorker))
+	need(s.MaxWorkers > 0, "--max-workers must not be negative")
 	need(!repeatsAStore(s.Stores), "--store names the same store twice")
 	need(s.Retention > 0, "--log-retention must be above zero")
 	need(1024 <= s.BasePort && s.BasePort <= 65536-topology.PortSpan, fmt.Sprintf("--base-port must be from 1024 to %d", 65536-topology.PortSpan))

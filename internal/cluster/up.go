@@ -173,7 +173,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	r.agent = agent.New(&r.supervisor, control)
 	r.api = admin.New(admin.Config{
 		Control: control, Courier: &r.courier, Shards: &r.shards,
-		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker,
+		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, MaxWorkers: m.clusterWorkers(),
 	}, m.topology)
 	mirror := progress.NewMirror(progress.Config{
 		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,

@@ -138,7 +138,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 	case topology.Launcher:
 		return child, launcher.Config{
 			Listen: listen, Security: l.control, Host: s.Host, Up: m.control(), UpSecurity: l.control.Client(),
-			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart,
+			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart, Capacity: m.launcherCapacity(),
 			Weather: platform.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
 		}
 

@@ -37,6 +37,7 @@ type Config struct {
 	Routes         []string
 	Replicas       int // of a new route
 	NodesPerWorker int
+	MaxWorkers     int // see catalog.Config
 }
 
 // A Server is safe for concurrent use.
@@ -75,7 +76,10 @@ func New(cfg Config, t topology.Topology) *Server {
 
 // SetTopology tells the server that the cluster has changed.
 func (s *Server) SetTopology(t topology.Topology) {
-	cfg := catalog.Config{NodesPerWorker: s.NodesPerWorker, ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards}
+	cfg := catalog.Config{
+		NodesPerWorker: s.NodesPerWorker, MaxWorkers: s.MaxWorkers,
+		ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards,
+	}
 	s.cluster.Store(&cluster{t, catalog.NewClient(s.Courier, cfg)})
 }
 

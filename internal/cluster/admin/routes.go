@@ -185,6 +185,8 @@ func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
 	switch err := s.Create(r.Context(), r.URL.Query().Get("machine"), r.PathValue("route")); {
 	case errors.Is(err, catalog.ErrInvalid):
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", err.Error())
+	case errors.Is(err, catalog.ErrFull):
+		httpjson.Refuse(w, http.StatusConflict, "too_many_workers", err.Error()+": start `mayfly up` with a higher --nodes-per-worker, or see --max-workers")
 	case err != nil:
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 	default:

@@ -22,6 +22,10 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
+// startWithin is how long a worker's program has to read its payload, which is the first thing
+// that the library does. Lambda gives a function as long to initialize.
+const startWithin = 10 * time.Second
+
 // Run serves until ctx is done, and then kills every worker.
 func Run(ctx context.Context, cfg Config) error {
 	post := new(outbox)
@@ -43,6 +47,9 @@ type launcher struct {
 	life    context.Context
 	end     context.CancelFunc
 	lives   sync.WaitGroup
+
+	startWithin      time.Duration
+	sayFull, sayHung rate.Sometimes
 
 	mu      sync.Mutex
 	dice    *rand.Rand
@@ -84,6 +91,10 @@ func newLauncher(cfg Config, sender sender) (*launcher, error) {
 		prefix:  fmt.Sprintf("worker-%s-%08x-", cfg.Host, rand.Uint32()),
 		dice:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		workers: map[string]*worker{},
+
+		startWithin: startWithin,
+		sayFull:     rate.Sometimes{Interval: 10 * time.Second},
+		sayHung:     rate.Sometimes{Interval: 10 * time.Second},
 	}
 	l.life, l.end = context.WithCancel(context.Background())
 	l.stats = platform.Stats{Host: cfg.Host, PID: os.Getpid(), StartedAt: time.Now().UnixMilli(), Sandbox: l.nursery.enforced.String()}
@@ -114,6 +125,11 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	full := l.cfg.Capacity > 0 && l.stats.Starting+len(l.workers) >= l.cfg.Capacity
+	if full {
+		l.sayFull.Do(func() { // a log that nobody reads must not hold the lock
+			go slog.Error("this machine refuses to start more workers: raise --nodes-per-worker, add machines, or see --max-workers", "workers", l.cfg.Capacity)
+		})
+	}
 	if full || l.clock != believed || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
 		l.stats.Throttled++
 		return platform.ErrThrottled
@@ -159,6 +175,7 @@ func (l *launcher) live(w *worker) {
 	}
 	kill := func() { w.process.signal(syscall.SIGKILL) }
 	defer context.AfterFunc(l.life, kill)()
+	defer time.AfterFunc(l.startWithin, func() { l.killIfHung(w) }).Stop()
 	axe := time.AfterFunc(w.allotted-time.Since(born), kill)
 	status, cpu := w.process.wait()
 	axed := !axe.Stop()
@@ -181,6 +198,16 @@ func (l *launcher) live(w *worker) {
 	}
 	l.mu.Unlock()
 	l.announce(w, clean)
+}
+
+// killIfHung ends a worker whose program has not come as far as the library. Nobody will hear
+// of it or fence it, and its keeper goes on launching others, so such workers would pile up.
+func (l *launcher) killIfHung(w *worker) {
+	if w.process.ignoresInput() && w.process.signal(syscall.SIGKILL) {
+		l.sayHung.Do(func() {
+			slog.Error("killed a worker whose program hangs at its start: it has not read its standard input", "program", l.cfg.Worker, "after", l.startWithin)
+		})
+	}
 }
 
 var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvDeadline, "GOMAXPROCS"}

@@ -233,6 +233,39 @@ func TestPausedWorkerOutlivesItsReplacement(t *testing.T) {
 	}
 }
 
+// Bug C7. Each would stay for its lifetime, and hold a place that a mended program needs.
+func TestWorkersWhoseProgramHangsAtItsStartDoNotPileUp(t *testing.T) {
+	program := t.TempDir() + "/hangs"
+	if err := os.WriteFile(program, []byte("#!/bin/sh\nexec sleep 3600\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	r := newRig(t, Config{Worker: program, Capacity: 2})
+	r.l.startWithin = 50 * time.Millisecond
+	for range 3 {
+		r.invoke("first")
+		r.invoke("second")
+		if r.exit().Clean || r.exit().Clean {
+			t.Error("the keeper is told of a clean exit")
+		}
+	}
+}
+
+func TestAWorkerThatHasReadItsPayloadIsNotTakenForHung(t *testing.T) {
+	r := newRig(t, Config{})
+	r.l.startWithin = time.Hour
+	r.invoke("stay")
+	listed := running(t, r.Client, 1)[0]
+	until(t, "it reads", func() bool {
+		info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/0", listed.PID))
+		return len(info) > 0 && !strings.HasPrefix(string(info), "pos:\t0\n")
+	})
+	r.l.mu.Lock()
+	defer r.l.mu.Unlock()
+	if r.l.workers[listed.ID].process.ignoresInput() {
+		t.Error("it would be killed")
+	}
+}
+
 func TestWeather(t *testing.T) {
 	r := newRig(t, Config{Capacity: 4})
 	throttled := func(why string) {

@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"errors"
+	"io"
 	"os"
 	"runtime"
 	"sync"
@@ -60,19 +61,24 @@ func (n *nursery) start(program string, stdin []byte, env func() []string) (*pro
 // A process is a child. Unlike os.Process it is waited for without a thread.
 type process struct {
 	pid, pidfd int
+	input      *os.File // its standard input, whose offset the two share
 
 	mu     sync.Mutex
 	reaped bool // from then on, pid may be someone else's
 }
 
-func (p *process) fork(program string, stdin []byte, env []string) error {
+func (p *process) fork(program string, stdin []byte, env []string) (err error) {
 	fd, err := unix.MemfdCreate("payload", unix.MFD_CLOEXEC)
 	if err != nil {
 		return os.NewSyscallError("memfd_create", err)
 	}
-	input := os.NewFile(uintptr(fd), "payload")
-	defer input.Close()
-	if _, err := input.WriteAt(stdin, 0); err != nil {
+	p.input = os.NewFile(uintptr(fd), "payload")
+	defer func() {
+		if err != nil {
+			p.input.Close()
+		}
+	}()
+	if _, err := p.input.WriteAt(stdin, 0); err != nil {
 		return err
 	}
 	p.pid, err = syscall.ForkExec(program, []string{program}, &syscall.ProcAttr{
@@ -81,6 +87,14 @@ func (p *process) fork(program string, stdin []byte, env []string) error {
 		Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, PidFD: &p.pidfd},
 	})
 	return os.NewSyscallError("fork/exec "+program, err)
+}
+
+// ignoresInput reports whether the process runs, and has read none of its standard input.
+// It lets go of the file, so it can tell only once.
+func (p *process) ignoresInput() bool {
+	defer p.input.Close()
+	offset, err := p.input.Seek(0, io.SeekCurrent)
+	return err == nil && offset == 0
 }
 
 // signal reports whether the process was still there.
@@ -114,5 +128,6 @@ func (p *process) wait() (status syscall.WaitStatus, cpu time.Duration) {
 	var usage syscall.Rusage
 	syscall.Wait4(p.pid, &status, syscall.WNOHANG, &usage)
 	p.reaped = true
+	p.input.Close()
 	return status, time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -1,0 +1,25 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+)
+
+// Bug O3.
+func TestAMachineRefusesRoutesWhoseWorkersItCannotRun(t *testing.T) {
+	t.Parallel()
+	out, err := command(t, nil, "up", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--admin", "127.0.0.1:0", "--routes", "3", "--max-workers", "15")
+	if err == nil || !strings.Contains(out, "needs 20 workers") || !strings.Contains(out, "--nodes-per-worker") {
+		t.Errorf("up says %q, and ends with %v", out, err)
+	}
+
+	// The catalog and two crews fit, and the second of those has room for a route.
+	c := start(t, "--routes", "3", "--nodes-per-worker", "2", "--max-workers", "15")
+	for range 2 {
+		check(t, c.admin("PUT", "/v1/routes/fourth", nil, nil))
+	}
+	if err := c.admin("PUT", "/v1/routes/fifth", nil, nil); err == nil || !strings.Contains(err.Error(), "they would need 20") {
+		t.Errorf("a route beyond the limit: %v", err)
+	}
+	must(c.client().Route("fourth").Sailing("noon").Open(deadline(t), 10))
+}

@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/platform/launcher"
+)
+
+func complete(t *testing.T, flags string) (Settings, error) {
+	var s Settings
+	f := pflag.NewFlagSet("up", pflag.ContinueOnError)
+	s.Bind(f)
+	if err := f.Parse(append(strings.Fields(flags), "--data", t.TempDir())); err != nil {
+		t.Fatal(err)
+	}
+	err := s.Complete(f)
+	return s, err
+}
+
+// Bug O3.
+func TestUpRefusesOnlyWhatTheMachineCannotRun(t *testing.T) {
+	for flags, refused := range map[string]bool{
+		"":                                     false,
+		"--routes 2000 --nodes-per-worker 667": false,
+		"--routes 1000000":                     true,
+		"--routes 1000000 --lambda f":          false,
+		"--routes 3 --max-workers 20":          false,
+		"--routes 3 --max-workers 19":          true,
+	} {
+		if _, err := complete(t, flags); (err != nil) != refused {
+			t.Errorf("up %s: %v", flags, err)
+		}
+	}
+}
+
+// Bugs O3 and C7.
+func TestAMachinesLaunchersShareItsCapacity(t *testing.T) {
+	s, err := complete(t, "--launchers 2 --max-workers 500")
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := &machine{Settings: s}
+	if m.topology, m.self, err = s.survey(); err != nil {
+		t.Fatal(err)
+	}
+	_, cfg := m.configure(m.topology.Servers[topology.Launcher][0])
+	if capacity := cfg.(launcher.Config).Capacity; capacity != 301 {
+		t.Errorf("a launcher may run %d workers, and not half of 500 and their successors", capacity)
+	}
+}
