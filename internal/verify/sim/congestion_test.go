@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // A shop is a service under an open load: the routes take turns at a write, and each write
@@ -15,7 +18,7 @@ type shop struct {
 	waits    []time.Duration          // of this second's writes
 }
 
-func (s *shop) trade(turn int) {
+func (s *shop) sell(turn int) {
 	if s.rate == 0 {
 		return
 	}
@@ -25,12 +28,12 @@ func (s *shop) trade(turn int) {
 		s.answered[r], s.waits = s.now, append(s.waits, s.now-op.beganAt)
 	})
 	s.begin(pick(s.dice, s.routes...).operation("s1", readSeats), pick(s.dice, s.gateways...), func() {})
-	s.after(time.Duration(float64(time.Second)/s.rate), func() { s.trade(turn + 1) })
+	s.after(time.Duration(float64(time.Second)/s.rate), func() { s.sell(turn + 1) })
 }
 
 // second lets one pass. It returns the median wait of its writes, and the longest that any route has been silent.
 func (s *shop) second() (median, silence time.Duration) {
-	letters, elections, launches := s.postOffice.letters, s.elections(), s.started
+	letters, elections, launches := s.postOffice.jobs, s.elections(), s.started
 	s.waits = nil
 	s.runFor(time.Second, nil)
 	median = forever
@@ -40,8 +43,8 @@ func (s *shop) second() (median, silence time.Duration) {
 	for _, r := range s.routes {
 		silence = max(silence, s.now-s.answered[r])
 	}
-	s.t.Logf("%3d writes, median %v; %d letters, queue %v; %d elections, %d launches", len(s.waits), median.Round(ms),
-		s.postOffice.letters-letters, max(s.postOffice.busyUntil-s.now, 0).Round(ms), s.elections()-elections, s.started-launches)
+	s.t.Logf("%3d writes, median %v; %d letters, queues %v and %v; %d elections, %d launches", len(s.waits), median.Round(ms),
+		s.postOffice.jobs-letters, s.postOffice.behind(s.now).Round(ms), s.processor.behind(s.now).Round(ms), s.elections()-elections, s.started-launches)
 	return median, silence
 }
 
@@ -75,11 +78,9 @@ func TestAClusterWithRoomToSpareComesBack(t *testing.T) {
 			t.Parallel()
 			fleet{routes: routes, nodesPerWorker: 1, lifetime: time.Hour, seeds: 3}.serve(t, func(service *service) {
 				s := &shop{service: service, rate: rate, answered: map[*route]time.Duration{}}
-				s.trade(0)
+				s.sell(0)
 				s.runFor(3*time.Second, nil)
-				letters := s.postOffice.letters
-				s.runFor(5*time.Second, nil)
-				s.postOffice.perLetter = time.Duration(float64(5*time.Second) / float64(s.postOffice.letters-letters) / room)
+				s.limitCapacity(room, 0, 5*time.Second)
 				s.second()
 
 				disturb(s)
@@ -90,11 +91,62 @@ func TestAClusterWithRoomToSpareComesBack(t *testing.T) {
 					longest = max(longest, min(silence, s.now-ended))
 				}
 				if longest > recovery || median > 100*ms {
-					t.Errorf("a route was silent for %v, and 15 s later the mail is %v behind", longest.Round(ms), max(s.postOffice.busyUntil-s.now, 0).Round(ms))
+					t.Errorf("a route was silent for %v, and 15 s later the mail is %v behind", longest.Round(ms), s.postOffice.behind(s.now).Round(ms))
 				}
-				s.rate, s.postOffice = 0, postOffice{}
+				s.rate, s.capacity = 0, capacity{}
 				s.runFor(time.Second, nil)
 			})
 		})
 	}
+}
+
+// The same with the processor as the limit, which store calls, timers and new workers need too.
+func TestAClusterWithCoresToSpareComesBack(t *testing.T) {
+	for _, j := range jolts {
+		t.Run(j.name, func(t *testing.T) {
+			t.Parallel()
+			if longest := silenceAfter(t, 2.5, j.hit); longest > recovery {
+				t.Errorf("a route was silent for %v", longest.Round(ms))
+			}
+		})
+	}
+}
+
+// Bug O7. The load takes 70% of the processor, as it does with nearly the most workers that `up` allows.
+func TestABusyMachineRestartsInTime(t *testing.T) {
+	var err error
+	if longest := silenceAfter(t, 1.4, restartAll); longest > recovery {
+		err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
+	}
+	knownissue.Expect(t, "O7", "a route was silent", err)
+}
+
+func restartAll(w *world) {
+	w.killWorkers()
+	for _, s := range w.shards {
+		w.reboot(s)
+	}
+}
+
+// silenceAfter disturbs a shop whose processor has so much room, and returns the longest silence
+// of a route after that. The shop must come back to its usual waits.
+func silenceAfter(t *testing.T, room float64, disturb func(*world)) (longest time.Duration) {
+	fleet{routes: 20, nodesPerWorker: 1, lifetime: time.Hour, seeds: 2}.serve(t, func(service *service) {
+		s := &shop{service: service, rate: 30, answered: map[*route]time.Duration{}}
+		s.sell(0)
+		s.runFor(3*time.Second, nil)
+		s.limitCapacity(0, room, 3*time.Second)
+		disturb(s.world)
+		var median, silence time.Duration
+		for ended := s.now; s.now < ended+20*time.Second; {
+			median, silence = s.second()
+			longest = max(longest, min(silence, s.now-ended))
+		}
+		if median > 100*ms {
+			t.Errorf("20 s later a write takes %v, and the processor is %v behind", median.Round(ms), s.processor.behind(s.now).Round(ms))
+		}
+		s.rate, s.capacity = 0, capacity{}
+		s.runFor(time.Second, nil)
+	})
+	return longest
 }

@@ -40,6 +40,7 @@ func (w *world) startWorker(launcher *process, o invocation.Orders) *instance {
 	k := &instance{process: w.spawn(name, launcher.host), Orders: o, launcher: launcher, machine: w.program[0].Machine}
 	k.node, k.stored = o.Slot.Node, map[*member]uint64{}
 	k.network = network{rate: w.plan.bandwidth, smallFirst: w.plan.smallFirst}
+	k.debt = startJobs
 	w.workers = append(w.workers, k)
 	w.say(name, "starts on %s for %v, to bid %d; relieves: %v", k.host.name, o.Slot, o.Assignments[0].Incarnation, o.Handover)
 

@@ -28,25 +28,7 @@ func (w *world) carry(l letter) {
 		w.director.carry(l)
 		return
 	}
-	w.emit(l.from.host, nil, func() { w.postOffice.pass(w, func() { w.forward(l) }) })
-}
-
-// A postOffice is the capacity of the mailbox servers. They pass on one letter at a time, in
-// order, and each takes them a while. The zero postOffice has no limit.
-type postOffice struct {
-	perLetter time.Duration
-	busyUntil time.Duration
-	letters   int // that were posted
-}
-
-func (o *postOffice) pass(w *world, passed func()) {
-	o.letters++
-	if o.perLetter == 0 {
-		passed()
-		return
-	}
-	o.busyUntil = max(o.busyUntil, w.now) + o.perLetter
-	w.after(o.busyUntil-w.now, passed)
+	w.emit(l.from.host, nil, func() { w.sortLetter(func() { w.forward(l) }) })
 }
 
 // forward is the mailbox service: it does all that its contract allows.

@@ -35,6 +35,11 @@ type process struct {
 	frozen  bool     // the monotonic clock stands still during this pause
 	pending []func() // what it did after a pause struck in the middle of a turn
 
+	// See awaitProcessor.
+	queued   bool
+	servedAt time.Duration
+	debt     int // jobs that its next turn costs besides
+
 	addresses []mailbox.Address
 	deliver   func(letter []byte)
 	ended     func()
@@ -68,6 +73,10 @@ func (p *process) turn() {
 	}
 	if stopped := p.stoppedFor(); stopped > 0 {
 		p.w.move(&p.alarm, p.w.now+stopped)
+		return
+	}
+	if wait := p.awaitProcessor(); wait > 0 {
+		p.w.move(&p.alarm, p.w.now+wait)
 		return
 	}
 	defer func() {

@@ -14,7 +14,8 @@
 // Then everything heals, and each route must
 // answer within five seconds. Then an audit reads it all back. Half the runs have a
 // fourth act, in which a minority's faults stay (linger.go). Either act with faults may have
-// slow parts too (slow.go). Last, an operator rescues the routes that were ruined
+// slow parts too (slow.go). Some runs then jolt a busy cluster whose mail and processor time
+// are limited (capacity.go). Last, an operator rescues the routes that were ruined
 // (aftermath.go). Checks watch
 // throughout: the disks and the mail (watch.go, promises.go), the nodes and the clients
 // against a model (oracle.go), and at the end the clients' history alone
@@ -83,7 +84,7 @@ type world struct {
 	listeners map[string][]*process
 	held      map[string][]letter
 
-	postOffice postOffice
+	capacity
 
 	pastGivenUp bool // by an operator: see aftermath.go
 
@@ -116,7 +117,11 @@ func Run(seed uint64, opt Options) Result {
 	for i := range w.keepers {
 		w.startKeeper(i, w.newHost("keeper%d", i+1))
 	}
-	for _, act := range []func(){w.weather, w.recover, w.audit, w.linger, w.aftermath} {
+	acts := []func(){w.weather, w.recover, w.audit, w.linger, w.aftermath}
+	if seed%rushedSeeds == 0 {
+		acts = slices.Insert(acts, len(acts)-1, w.rush)
+	}
+	for _, act := range acts {
 		if w.result.Failure == nil {
 			act()
 		}
@@ -197,6 +202,11 @@ func (w *world) recover() {
 	if w.plan.quiet {
 		w.awaitLeaders()
 	}
+	w.probe()
+}
+
+// probe demands that each route answers a write in time.
+func (w *world) probe() {
 	var probes []*operation
 	for _, r := range w.viable() {
 		op := r.operation("healed", ledger.Command{Op: ledger.Open, Capacity: 1})

@@ -50,6 +50,9 @@ func NewTally() *Tally {
 	for _, k := range strikes {
 		t.Faults[k.name] = Count{}
 	}
+	for _, j := range jolts {
+		t.Faults[j.name] = Count{}
+	}
 	return t
 }
 
