@@ -27,23 +27,12 @@ func newNursery() *nursery {
 	n := &nursery{forks: make(chan func())}
 	for range min(runtime.GOMAXPROCS(0), 8) {
 		n.enforced = sandbox.Go(func() {
-			yield()
 			for fork := range n.forks {
 				fork()
 			}
 		})
 	}
 	return n
-}
-
-// yield lowers this thread's priority, which the workers that it forks inherit. The kernel shares
-// cores by the thread, so among hundreds of waiting workers a shard or a mailbox server would
-// get next to nothing, though it is what they all wait for.
-func yield() {
-	tid := unix.Gettid()
-	if raw, err := unix.Getpriority(unix.PRIO_PROCESS, tid); err == nil { // which is 20 less the niceness
-		unix.Setpriority(unix.PRIO_PROCESS, tid, 20-raw+10)
-	}
 }
 
 func (n *nursery) close() { close(n.forks) }
