@@ -42,6 +42,10 @@ import (
 const (
 	firstPoll = lastPoll / 10
 	lastPoll  = health.Doubt
+	// witnessPoll is for a suspect that has given all that was asked of it. It is read again only
+	// in case it has become trusted. After a restart of the shards every node waits so, and their
+	// reads would take the cores from the few that they wait for.
+	witnessPoll = health.Stall
 	// stoppedPoll is for a wait that may last for hours, in every group at once.
 	stoppedPoll = health.Tick
 )
@@ -72,6 +76,8 @@ type rejoin struct {
 	Config
 	first  views  // step 1's
 	target uint64 // the term asked for
+	// askAgain is when each node may be asked for it again.
+	askAgain [group.MaxNodes + 1]time.Duration
 }
 
 // Start begins to rejoin. Closing cfg.Record.Loop cancels it.
@@ -91,11 +97,16 @@ func (r *rejoin) begin() {
 		r.copy(best, vs[best].Root, r.begin, func() {
 			r.first, r.target = vs, term+1
 			for _, n := range r.Record.Group.Nodes() {
-				r.AdvanceTerm(n, r.target)
+				r.askForTerm(n)
 			}
 			r.witness()
 		})
 	})
+}
+
+func (r *rejoin) askForTerm(n group.Node) {
+	r.askAgain[n] = r.Record.Loop.Now() + lastPoll
+	r.AdvanceTerm(n, r.target)
 }
 
 func (r *rejoin) witness() {
@@ -162,8 +173,10 @@ func (r *rejoin) gather(done func(views)) {
 				done(vs)
 			case r.majorityLost(vs):
 				job.Loop.After(stoppedPoll, func() { poll(n, wait) })
-			case vs[n].Boot == 0 || !vs[n].Trusted():
+			case vs[n].Boot == 0:
 				job.Loop.After(wait, func() { poll(n, min(wait*3/2, lastPoll)) })
+			case !vs[n].Trusted():
+				job.Loop.After(witnessPoll, func() { poll(n, wait) })
 			}
 		})
 	}
@@ -179,7 +192,9 @@ func (r *rejoin) usable(n group.Node, v wal.View, err error) bool {
 		r.Damaged(n)
 	case err != nil:
 	case v.Term < r.target:
-		r.AdvanceTerm(n, r.target)
+		if r.Record.Loop.Now() >= r.askAgain[n] {
+			r.askForTerm(n)
+		}
 	default:
 		return true
 	}
