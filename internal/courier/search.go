@@ -32,11 +32,41 @@ type search struct {
 	since time.Duration
 }
 
+// A searchTrip times a group's searches, one at a time, until the first reply.
+type searchTrip struct {
+	serial uint64 // 0 unless one is being timed
+	began  time.Duration
+	took   time.Duration // the last
+}
+
+func (t *searchTrip) begin(serial uint64, now time.Duration) {
+	if t.serial == 0 || now > t.began+health.Absence {
+		t.serial, t.began = serial, now
+	}
+}
+
+// replied is told of each reply. One to something later shows that the search was lost.
+func (t *searchTrip) replied(serial uint64, now time.Duration) {
+	if t.serial == 0 || serial < t.serial {
+		return
+	}
+	if t.took = 0; serial == t.serial {
+		t.took = now - t.began
+	}
+	t.serial = 0
+}
+
+// pause returns the least time between two searches. While their replies are late, more would only
+// make them later. It stays under outOfReach, so that followers that answer count as within reach.
+func (t *searchTrip) pause() time.Duration {
+	return min(max(health.Threshold(t.took), findLeaderEvery), 2*health.Doubt)
+}
+
 // findLeader has every node of a group asked who leads. Followers probe their leader on
 // hearing that, and all of them tell this courier when a new one is elected.
 func (c *Courier) findLeader(d *destination) {
 	now := c.loop.Now()
-	if d.queued || now-max(d.searched, d.answered) < findLeaderEvery {
+	if d.queued || now-d.answered < findLeaderEvery || now-d.searched < d.trip.pause() {
 		return
 	}
 	d.queued = true

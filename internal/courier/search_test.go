@@ -89,3 +89,38 @@ func TestWhenAllGroupsAreSilentTheyAreSearchedInTurn(t *testing.T) {
 		t.Errorf("%d groups were searched, by %d letters; want %d, by at most %d", len(f.searches), letters, fleetSize, most)
 	}
 }
+
+// A lateMail is one group that names its leader a second late, and answers no call.
+type lateMail struct {
+	*Courier
+	searches int
+}
+
+func (m *lateMail) Send(to mailbox.Address, letter []byte) {
+	messages, _ := mail.Decode(letter)
+	for _, message := range messages {
+		if r := message.(*mail.Request); r.Verb == mail.FindLeader && to == three.Slot(1).Address() {
+			m.searches++
+			reply := mail.Encode(&mail.Reply{Group: r.Group, Serial: r.Serial, Verdict: mail.NotLeader, Leader: 1, Term: 1, From: 1})
+			m.loop.After(time.Second, func() { m.Deliver(reply) })
+		}
+	}
+}
+
+// Bug O6. A busy group's searches were more mail than its calls, and so kept the mail late.
+func TestAGroupWhoseRepliesAreLateIsSearchedSeldom(t *testing.T) {
+	m := new(lateMail)
+	m.Courier = New(loop.New(1), m)
+	for i := range 100 {
+		m.loop.After(time.Duration(i)*50*time.Millisecond, func() {
+			m.Do(three, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {})
+		})
+	}
+	m.loop.After(2*time.Second, func() { m.searches = 0 })
+	for at, _ := m.loop.Next(); at <= 5*time.Second; at, _ = m.loop.Next() {
+		m.loop.Turn(at, 0)
+	}
+	if m.searches < 3 || m.searches > 6 {
+		t.Errorf("%d searches in three seconds", m.searches)
+	}
+}
