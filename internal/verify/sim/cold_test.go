@@ -18,10 +18,12 @@ func TestAColdLeaderKeepsSelling(t *testing.T) {
 	for name, network := range map[string]struct {
 		smallFirst bool
 		claimed    float64 // how many times its true bandwidth a worker is told that it has
+		// A second, which is more than the worker takes on: the more it is told that it has, the more that is.
+		oldCalls int
 	}{
-		"in order":            {false, 1},
-		"small first":         {true, 1},
-		"slower than claimed": {false, 3},
+		"in order":            {false, 1, 1500},
+		"small first":         {true, 1, 1500},
+		"slower than claimed": {false, 3, 3000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -37,17 +39,14 @@ func TestAColdLeaderKeepsSelling(t *testing.T) {
 				for _, k := range s.workers {
 					k.network.rate, k.network.smallFirst = bandwidth, network.smallFirst
 				}
-				coldLeader(s, leader, past)
+				coldLeader(s, leader, past, network.oldCalls)
 			})
 		})
 	}
 }
 
-func coldLeader(s *stage, leader *instance, past []booking) {
-	const (
-		oldCalls = 1500 // a second, which is more than there is bandwidth for
-		newHolds = 50
-	)
+func coldLeader(s *stage, leader *instance, past []booking, oldCalls int) {
+	const newHolds = 50
 	s.must("a new sailing opens", s.ask(0, "new", ledger.Command{Op: ledger.Open, Capacity: 1000}))
 	s.silence.lift()
 	term, end := s.r.term, s.now+4*time.Second
