@@ -16,7 +16,7 @@ import (
 // A worker costs a machine this much even when it is idle. With half as many again, the workers'
 // timeouts alone take all the cores, no route ever serves, and memory grows until it runs out.
 const (
-	workersPerCore = 340
+	workersPerCore = 260
 	bytesPerWorker = 4 << 20
 )
 
