@@ -108,6 +108,11 @@ func (n *Node) checkAgainstMemory(v wal.View) {
 		n.reached("record found behind")
 		n.log.Lose()
 	}
+	// If the loss is accepted, the group must go on above this term, in which a zombie may still
+	// lead. With every record gone, only a clock would say how high that is.
+	if head := n.log.Head(); head.Lost() && head.Term < n.had.Term() {
+		n.log.SetVote(n.had.Term(), 0)
+	}
 }
 
 // abandon gives up a record that cannot be used, and has it rebuilt from peers.

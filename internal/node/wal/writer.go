@@ -93,6 +93,9 @@ type Mark struct {
 	head Head
 }
 
+// Term returns the term that the record had.
+func (m Mark) Term() uint64 { return m.head.Term }
+
 // Mark returns the confirmed value's mark. It keeps an earlier one for as long as the
 // record has not made up for it: while it is lost, or is yet to be stored as lost.
 func (w *writer) Mark(earlier Mark) Mark {

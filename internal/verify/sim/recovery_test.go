@@ -175,6 +175,21 @@ func snapshotIsGoneForGood(s *stage) {
 	s.goesOnAfterAcceptance()
 }
 
+// A loss was once accepted by a clock that was far ahead. The leader in that term is paused, every
+// disk goes, and a right clock accepts that. The leader may wake at any time.
+func leaderFromBeforeAnAcceptedLoss(s *stage) {
+	s.raise(1e15, A, B, C, D, E)
+	old := s.elect(A)
+	s.bar(either(from(old), to(old)))
+	s.failOver(map[group.Node]*version{A: nil, B: nil, C: nil, D: nil, E: nil})
+	s.r.ruined, s.pastGivenUp = true, true
+	s.wait(3 * time.Second)
+	s.goesOnAfterAcceptance()
+	if term := s.term(B); term <= s.r.term {
+		s.t.Fatalf("UNSAFE: the route goes on in term %d, and a zombie leads term %d", term, s.r.term)
+	}
+}
+
 // markLost marks a node's record as its shard does when its disk is behind, and starts a new worker.
 func (s *stage) markLost(n group.Node) *instance {
 	m := s.r.member(n)

@@ -89,6 +89,7 @@ func TestStory(t *testing.T) {
 		{"log is misread for one start", logIsMisreadForOneStart},
 		{"snapshot is misread for one start", snapshotIsMisreadForOneStart},
 		{"snapshot is gone for good", snapshotIsGoneForGood},
+		{"leader from before an accepted loss", leaderFromBeforeAnAcceptedLoss},
 		{"acceptance overtakes a rejoin", acceptanceOvertakesARejoin},
 	} {
 		t.Run(story.name, func(t *testing.T) {

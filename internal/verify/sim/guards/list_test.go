@@ -1015,6 +1015,11 @@ var guards = []guard{
 		test:  test{"internal/node/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
 	},
 	{
+		name:  "a lost record is given the term that its worker remembers",
+		edits: []edit{{claim, "n.log.SetVote(n.had.Term(), 0)", ""}},
+		story: "leader from before an accepted loss",
+	},
+	{
 		name:  "the best log is provisioned first",
 		edits: []edit{{"internal/node/provision/provision.go", "if !ok || !best.lost() ||", "if true || !ok ||"}},
 		test:  test{"internal/node/provision", "TestAnAcceptanceThatIsCutShortGivesUpNoMoreThanItSaid"},
