@@ -18,6 +18,7 @@ import (
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
@@ -289,17 +290,20 @@ func TestOneBadCallHarmsNoOther(t *testing.T) {
 			t.Errorf("the history has %+v", decision)
 		}
 	}
+	began := time.Now()
 	if _, err := api.Read(deadline(t), "route-1", "s", []byte("panic")); !errors.Is(err, mayfly.ErrPanicked) {
 		t.Errorf("a query that panics: %v", err)
 	}
 	if _, err := api.Write(deadline(t), "route-1", "s", "poison", []byte("panic")); !errors.Is(err, mayfly.ErrPanicked) {
 		t.Errorf("a command that panics: %v", err)
 	}
+	// The client repeats a call that is late, and the machine then panics again.
+	repeats := int(time.Since(began) / health.Retry)
 	eventually(t, "health and status name the command", func() bool {
 		status, _ := c.mayfly("status")
-		code, health := c.request("GET", c.AdminURL()+"/healthz", "")
+		code, verdict := c.request("GET", c.AdminURL()+"/healthz", "")
 		return strings.Contains(status, "route-1 is serving, but") && strings.Contains(status, "poison") &&
-			code == http.StatusServiceUnavailable && strings.Contains(health, "poison")
+			code == http.StatusServiceUnavailable && strings.Contains(verdict, "poison")
 	})
 	must(api.Write(deadline(t), "route-1", "s", "next", nil))
 
@@ -310,7 +314,12 @@ func TestOneBadCallHarmsNoOther(t *testing.T) {
 			t.Errorf("%s: %d %s", route, status, body)
 		}
 	}
-	if counters := c.totals().Counters; counters[admin.WorkersCrashed] > 0 || counters[admin.MachinePanics] != 2 {
-		t.Errorf("%v\n%s", counters, c.Output())
+	panics := strings.Count(c.Output(), "careless is about to panic")
+	if panics < 2 || panics > 2+repeats {
+		t.Errorf("the machine panicked %d times, and there was time for %d repeats", panics, repeats)
+	}
+	eventually(t, "every panic is counted", func() bool { return c.totals().Counters[admin.MachinePanics] >= uint64(panics) })
+	if counters := c.totals().Counters; counters[admin.WorkersCrashed] > 0 || counters[admin.MachinePanics] != uint64(panics) {
+		t.Errorf("the machine panicked %d times: %v\n%s", panics, counters, c.Output())
 	}
 }

@@ -4,6 +4,8 @@ package main
 
 import (
 	"crypto/rand"
+	"fmt"
+	"os"
 	"strconv"
 	"strings"
 
@@ -26,6 +28,7 @@ func (careless) Apply(_ mayfly.Tx, command []byte) []byte {
 	case "guess":
 		return []byte(rand.Text())
 	case "panic":
+		fmt.Fprintln(os.Stderr, "careless is about to panic")
 		panic("as asked")
 	}
 	return nil
