@@ -26,6 +26,7 @@ type schedule struct {
 	timers   timers
 	armed    uint64 // breaks ties between timers, so that runs replay
 	deferred []deferred
+	chores
 }
 
 type deferred struct {
@@ -74,9 +75,9 @@ func (l *Loop) After(d time.Duration, f func()) *Timer {
 }
 
 // Turn is for drivers. It sets the clocks, then runs the events, the timers
-// that are due, and what those deferred.
+// that are due, the chores that wait, and what all those deferred.
 func (l *Loop) Turn(now time.Duration, wall int64, events ...func()) {
-	l.now, l.wall = now, wall
+	l.now, l.wall, l.begun = now, wall, false
 	for _, f := range events {
 		f()
 	}
@@ -85,6 +86,7 @@ func (l *Loop) Turn(now time.Duration, wall int64, events ...func()) {
 			t.f()
 		}
 	}
+	l.resumeChores()
 	for i := 0; i < len(l.deferred); i++ {
 		if d := l.deferred[i]; !d.owner.Closed() {
 			d.f()
@@ -94,8 +96,11 @@ func (l *Loop) Turn(now time.Duration, wall int64, events ...func()) {
 	l.deferred = l.deferred[:0]
 }
 
-// Next is for drivers. It returns when the next timer is due.
+// Next is for drivers. It returns when the next turn is due.
 func (l *Loop) Next() (at time.Duration, ok bool) {
+	if len(l.line) > 0 {
+		return l.now, true
+	}
 	if len(l.timers) == 0 {
 		return 0, false
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -11,12 +12,12 @@ import (
 const (
 	// After a miss the commands behind it are run dry, so that their fetches
 	// overlap: a new leader has a whole tail to apply, and nothing in its cache.
-	lookAhead      = 256
+	lookAhead      = 2048
 	lookAheadEvery = 5 * time.Millisecond
 
-	// replayStride is about how many commands are replayed before the worker reads its mail
-	// again. A leader that ran its whole log in one turn would be taken for dead meanwhile.
-	replayStride = 64
+	// maxReplay is the time that commands may take to run before a snapshot is due, since a
+	// new leader must run them again before it answers anything.
+	maxReplay = 500 * time.Millisecond
 )
 
 // An applier keeps a state in step with the log.
@@ -29,6 +30,11 @@ const (
 type applier struct {
 	*member
 	state *rsm.State
+
+	// The machine may be slow, and its calls many. A leader that ran them all in one turn would
+	// be taken for dead meanwhile, and so would each one after it. So each is a step of a chore.
+	replaying *loop.Chore
+	uncovered time.Duration // see spent
 
 	uncommitted []*execution    // applied and not known to be committed, oldest first
 	roots       []state.Root    // snapshots of such entries, oldest first
@@ -58,9 +64,10 @@ func (m *member) openApplier() *applier {
 	if m.applier == nil {
 		m.copier.stop()
 		a := &applier{member: m, bytesRead: m.report.BytesRead}
+		a.replaying = m.job.Loop.NewChore(a.resume)
 		a.state = rsm.Open(rsm.Config{
 			Shelf: m.tables, Release: m.eligibility.release, Version: m.cfg.Group.Version, Retention: m.cfg.Retention,
-			Wake: a.wake, Checkpointed: a.checkpointed, Panicked: m.eligibility.panicked,
+			Wake: a.wake, Checkpointed: a.checkpointed, Panicked: m.eligibility.panicked, MayReplay: a.replaying.MayStep,
 		}, m.log.Head().Root)
 		m.applier = a
 	}
@@ -84,15 +91,27 @@ func (a *applier) wake() {
 	a.waking = true
 	a.job.Loop.Defer(func() {
 		a.waking = false
-		if a.applier != a {
-			return
-		}
-		if a.leader != nil {
-			a.leader.watchdog.fetched()
-			a.leader.retryFetched()
-		}
-		a.advance()
+		a.resume()
 	})
+}
+
+func (a *applier) resume() {
+	if a.applier != a {
+		return
+	}
+	if a.leader != nil {
+		a.leader.watchdog.fetched()
+		a.leader.retryFetched()
+	}
+	a.advance()
+}
+
+// spent notes that the machine has been running commands since a reading of the stopwatch.
+func (a *applier) spent(since time.Duration) {
+	if a.uncovered += a.job.Loop.Worked() - since; a.uncovered >= maxReplay {
+		a.uncovered = 0
+		a.state.Cover(a.state.LogIndex())
+	}
 }
 
 func (a *applier) checkpointed(root state.Root) {
@@ -123,11 +142,7 @@ func (a *applier) replay() {
 	if a.leader != nil {
 		end = a.leader.termStart
 	}
-	for first := a.state.Index(); !a.broken && a.state.LogIndex() < end; {
-		if a.state.Index()-first >= replayStride {
-			a.job.Loop.After(time.Microsecond, a.wake)
-			return
-		}
+	for !a.broken && a.state.LogIndex() < end && !a.replaying.Waiting() {
 		if a.state.Full() {
 			if a.leader != nil {
 				a.state.Flush()
@@ -143,11 +158,15 @@ func (a *applier) replay() {
 func (a *applier) replayNext() (done bool) {
 	logIndex := a.state.LogIndex() + 1
 	batch := a.batch(logIndex)
+	began := a.job.Loop.Worked()
 	done, err := a.state.Replay(a.log.Term(logIndex), batch, a.noteReplayed)
+	a.spent(began)
 	switch {
 	case err != nil:
 		a.broken = true
 		a.eligibility.fail(logIndex, err)
+	case a.replaying.Waiting():
+		a.reached("replay waits for another turn")
 	case !done:
 		a.reached("apply missed")
 		a.prefetch(logIndex)
@@ -223,7 +242,7 @@ func (a *applier) prefetch(from uint64) {
 			batch.Commands = batch.Commands[a.state.Next():]
 		}
 		for _, c := range batch.Commands {
-			if !a.state.Anticipate(c) {
+			if !a.job.Loop.Spare() || !a.state.Anticipate(c) {
 				return
 			}
 		}

@@ -28,10 +28,6 @@ const (
 	crowdedPacePerCommand = 200 * time.Microsecond
 	crowdedMostPace       = 6 * time.Millisecond
 
-	// stride is how many writes, and how many other calls, a leader runs before it reads its
-	// mail again. If it ran a whole crowd's in one turn, it would be taken for dead meanwhile.
-	stride = 64
-
 	// Beyond these a leader refuses work at once instead of queueing it.
 	maxRequests = 8192
 	maxBacklog  = 1 << 20 // bytes of commands that are not yet answered
@@ -64,9 +60,6 @@ type leader struct {
 
 	work int // since the last tick; see weigh
 
-	turn time.Duration // the last in which mayRun was asked
-	runs int           // of reads and dry runs, in that turn
-
 	commit uint64
 	moved  time.Duration // when commit last rose, or entries began to wait
 	resend *loop.Timer
@@ -89,6 +82,8 @@ type proposer struct {
 	last  time.Duration // when the last entry was proposed
 	pace  time.Duration // from then until the next may be
 	pacer *loop.Timer
+
+	executing *loop.Chore // see applier.replaying
 }
 
 type requestID struct {
@@ -104,7 +99,7 @@ func (m *member) becomeLeader() {
 		term: m.replica.Term, termStart: m.log.Head().Last,
 		began: m.now(), moved: m.now(), requests: map[requestID]bool{},
 	}
-	l.pacer = l.job.Loop.NewTimer(l.propose)
+	l.pacer, l.executing = l.job.Loop.NewTimer(l.propose), l.job.Loop.NewChore(l.propose)
 	_, l.version = m.eligibility.versions()
 	l.resend = l.job.Loop.After(health.Call, l.retransmit)
 	l.watchdog.start(l)
@@ -151,14 +146,6 @@ func (m *member) stepDown() {
 }
 
 func (l *leader) now() time.Duration { return l.node.now() }
-
-// mayRun reports whether this turn has room for one more read or dry run.
-func (l *leader) mayRun() bool {
-	if l.turn != l.now() {
-		l.turn, l.runs = l.now(), 0
-	}
-	return l.runs < stride
-}
 
 func (l *leader) serve(request *mail.Request) {
 	l.work++
@@ -215,8 +202,7 @@ func (l *leader) full(request *mail.Request) bool {
 // admit queues a write for the next entry. While the leader is still replaying, it
 // starts the write's fetches, which then overlap those of the replay.
 func (l *leader) admit(request *mail.Request) {
-	if s := l.applier.state; s.LogIndex() < l.termStart && l.mayRun() {
-		l.runs++
+	if s := l.applier.state; s.LogIndex() < l.termStart && l.job.Loop.Spare() {
 		s.Prefetch(request.Command)
 	}
 	l.next = append(l.next, request)
@@ -277,7 +263,7 @@ func (l *leader) propose() {
 		l.pacer.Reset(health.Call)
 		return
 	}
-	draft := l.applier.state.Draft(timestamp, l.version)
+	draft, began := l.applier.state.Draft(timestamp, l.version), l.job.Loop.Worked()
 	e := l.execute(&draft)
 	if len(e.writes) == 0 && !l.tickDue {
 		return
@@ -288,12 +274,13 @@ func (l *leader) propose() {
 		panic(fmt.Sprintf("the state is at position %d, and its entry would be logged at %d", l.applier.state.LogIndex(), e.logIndex))
 	}
 	l.applier.uncommitted = append(l.applier.uncommitted, e)
+	l.applier.spent(began)
 
 	l.work += entryWork
 	l.tickDue, l.last = false, l.now()
 	l.pace = l.paceAfter(len(e.writes))
-	if len(l.next) > 0 {
-		l.pacer.Reset(time.Microsecond)
+	if len(l.next) > 0 && !l.executing.Waiting() {
+		l.pacer.Reset(0)
 	}
 	if !l.resend.Active() {
 		l.moved = l.now()
@@ -305,8 +292,8 @@ func (l *leader) propose() {
 	l.readIndex.evaluateWaiting()
 }
 
-// execute moves writes from the queue into the draft, until either is exhausted. A
-// write that misses waits for its fetches outside the log, where it holds up nobody.
+// execute moves writes from the queue into the draft, until either is exhausted or the turn's time
+// is up. A write that misses waits for its fetches outside the log, where it holds up nobody.
 //
 // A write that fails stays out of the entry, but its answer waits for the commit like any
 // other. A failure rests on the state, which is stale if this leader has been deposed: its
@@ -315,7 +302,7 @@ func (l *leader) execute(draft *rsm.Draft) *execution {
 	e := &execution{writes: make([]heldWrite, 0, len(l.next)), outcomes: make([]state.Outcome, 0, len(l.next))}
 	e.before = l.applier.state.Index()
 	taken, size := 0, 0
-	for taken < len(l.next) && len(e.writes) < stride && size < replica.MaxAppend && !draft.Full() {
+	for taken < len(l.next) && size < replica.MaxAppend && !draft.Full() && l.executing.MayStep() {
 		request := l.next[taken]
 		taken++
 		o, ok := draft.Add(request.Command)

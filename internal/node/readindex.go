@@ -51,7 +51,8 @@ type readIndex struct {
 	last   time.Duration
 	moved  time.Duration // when confirmed last rose, or reads began to wait
 	timer  *loop.Timer
-	resume *loop.Timer // evaluates the reads that a turn had no room for
+
+	evaluating *loop.Chore // see applier.replaying
 }
 
 type read struct {
@@ -67,13 +68,12 @@ type read struct {
 func (ri *readIndex) start(l *leader) {
 	ri.leader, ri.last = l, -confirmPace
 	ri.timer = l.job.Loop.NewTimer(ri.readTerms)
-	ri.resume = l.job.Loop.NewTimer(ri.evaluateWaiting)
+	ri.evaluating = l.job.Loop.NewChore(ri.evaluateWaiting)
 }
 
 func (ri *readIndex) add(request *mail.Request) {
 	l := ri.leader
-	if s := l.applier.state; request.Verb == mail.Read && s.LogIndex() < l.termStart && l.mayRun() {
-		l.runs++
+	if s := l.applier.state; request.Verb == mail.Read && s.LogIndex() < l.termStart && l.job.Loop.Spare() {
 		s.PrefetchQuery(request.Scope, request.Body) // to overlap the fetches of the replay
 	}
 	// Whatever an earlier leader acknowledged lies before this term's first entry.
@@ -215,11 +215,7 @@ func (ri *readIndex) evaluateWaiting() {
 func (ri *readIndex) evaluate(q *read) bool {
 	l := ri.leader
 	s := l.applier.state
-	if s.LogIndex() < q.need || ri.held >= maxHeld {
-		return false
-	}
-	if !l.mayRun() {
-		ri.resume.Within(time.Microsecond)
+	if s.LogIndex() < q.need || ri.held >= maxHeld || !ri.evaluating.MayStep() {
 		return false
 	}
 	o, until, ok := state.Outcome{Status: state.Decided}, int64(0), true
@@ -232,7 +228,6 @@ func (ri *readIndex) evaluate(q *read) bool {
 	if !ok {
 		return false
 	}
-	l.runs++
 	if o.Status == state.Overloaded {
 		l.answer(q.Request, o) // a refusal tells nothing of the state, so it needs no confirmation
 		return true

@@ -94,6 +94,9 @@ func (w *watchdog) owed() time.Duration {
 // is thus given time to answer.
 func (w *watchdog) check() {
 	l, was := w.leader, w.overdue
+	if l.applier.replaying.Waiting() || l.executing.Waiting() || l.readIndex.evaluating.Waiting() {
+		w.fetched() // its worker is busy with other nodes, and an election would only add to the work
+	}
 	w.overdue = w.owed() >= w.limit()
 	if was && w.overdue {
 		l.node.reached("resigned for want of progress")

@@ -99,7 +99,8 @@ func (t *Tree) swollen() bool { return t.active.size >= t.flushSize()*amplificat
 func (t *Tree) flushDue() bool {
 	a, retention := t.active, t.cfg.Retention.Milliseconds()
 	stale := len(a.history) > 0 && retention > 0 && t.now-a.history[0].at >= retention/4
-	return a.logged >= t.flushSize() || a.logged > 0 && (stale || a.read >= replayBytes) || t.swollen() || t.trimDue()
+	laborious := a.read >= replayBytes || len(a.history) >= replayCommands
+	return a.logged >= t.flushSize() || a.logged > 0 && (stale || laborious) || t.swollen() || t.trimDue()
 }
 
 // Full reports whether the changes that no table holds take so much memory that

@@ -12,6 +12,8 @@ const (
 	replayBlocks = 64
 	// replayBytes is how much it may have read, however short it is.
 	replayBytes = 32 << 20
+	// replayCommands is how many commands it may hold, however short they are.
+	replayCommands = 4096
 
 	// tableKeys is the keys at which a table ends, so that its filter takes under a
 	// millisecond to build, and no more to fetch than two blocks.

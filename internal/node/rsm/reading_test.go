@@ -2,6 +2,7 @@ package rsm_test
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -65,5 +66,23 @@ func TestAReplayDoesNotFetchMoreThanARecoveryHasTimeFor(t *testing.T) {
 	fetched := float64(n.meter.BytesRead - before)
 	if seconds := fetched / record.DefaultBandwidth; seconds > 2 {
 		t.Errorf("the replay of %d commands fetches %.0f MB, which takes a worker %.1f s", len(tail), fetched/1e6, seconds)
+	}
+}
+
+// A new leader may be slower than the one that ran the commands first, so they are counted too.
+func TestAReplayHasFewCommandsHoweverShortTheyAre(t *testing.T) {
+	w := newWorld(t, 1, 1, func(w *world) { w.machine = documents{} })
+	n := w.nodes[0]
+	n.lead()
+	for i := range 300 {
+		batch := state.Batch{Stamp: n.loop.Wall()}
+		for j := range 100 {
+			batch.Commands = append(batch.Commands, state.Command{Scope: "s", ID: strconv.FormatInt(int64(100*i+j), 36), Body: []byte("x")})
+		}
+		n.propose(batch)
+		n.settle()
+		if left := 100 * (n.state.LogIndex() - n.stored.LogIndex); left > 4200 {
+			t.Fatalf("no snapshot covers the last %d commands", left)
+		}
 	}
 }

@@ -28,6 +28,9 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 	}
 	mayDiverge := s.applied.LogIndex < s.mayDiverge
 	for s.next < len(b.Commands) {
+		if s.cfg.MayReplay != nil && !s.cfg.MayReplay() {
+			return false, nil
+		}
 		c := b.Commands[s.next]
 		o, first := s.try(c, s.under(b))
 		if s.tx.txn.Missed() {

@@ -28,6 +28,8 @@ type Config struct {
 	Checkpointed func(state.Root)
 	// Panicked, if set, is told of each call that fails because the machine panicked.
 	Panicked func(*state.Panic)
+	// MayReplay, if set, is asked before each command that Replay runs. A no counts as a miss, but for the Wake.
+	MayReplay func() bool
 }
 
 // A State is a snapshot and the entries applied since. Methods that return

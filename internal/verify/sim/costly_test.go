@@ -1,23 +1,28 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// A costly ledger takes a millisecond of its worker's time for each command. As in a real
-// worker, nothing that a turn has sent leaves before the turn is over.
+// A costly ledger takes some of its worker's time for each call. As in a real worker,
+// nothing that a turn has sent leaves before the turn is over.
 type costly struct {
 	ledger.Ledger
-	worker *instance
-	spent  time.Duration // in this turn
+	worker  *instance
+	cost    time.Duration
+	spent   time.Duration // in this turn
+	longest time.Duration // of its turns
 }
 
-func (m *costly) Apply(tx state.Tx, command []byte) []byte {
+func (m *costly) spend() {
 	if k := m.worker; m.spent == 0 {
 		k.pause(false)
 		k.w.after(0, func() {
@@ -25,46 +30,113 @@ func (m *costly) Apply(tx state.Tx, command []byte) []byte {
 			m.spent = 0
 		})
 	}
-	m.spent += ms
+	m.spent += m.cost
+	m.worker.worked += m.cost
+	m.longest = max(m.longest, m.spent)
+}
+
+func (m *costly) Apply(tx state.Tx, command []byte) []byte {
+	m.spend()
 	return m.Ledger.Apply(tx, command)
 }
 
-// startCostly replaces a node's worker with one that runs a costly ledger.
-func (s *stage) startCostly(old *instance) {
-	m := &costly{}
-	s.program = programOf(m)
-	old.kill()
-	m.worker = s.start(old.Slot.Node)
+func (m *costly) Query(tx state.Tx, query []byte) []byte {
+	m.spend()
+	return m.Ledger.Query(tx, query)
 }
 
-// The log holds 2,000 commands, too few for a snapshot, and the leader is killed. To replay
-// them takes two seconds. A leader that did so in one turn would be deposed meanwhile, and
-// would throw its state away, and so would each one after it.
+// startCostly replaces the workers of some nodes with ones that run a costly ledger.
+func (s *stage) startCostly(cost time.Duration, nodes ...group.Node) (machines []*costly) {
+	for _, n := range nodes {
+		m := &costly{cost: cost}
+		s.program = programOf(m)
+		s.current[n].kill()
+		m.worker = s.start(n)
+		machines = append(machines, m)
+	}
+	return machines
+}
+
+// killAfter has A lead for so many holds, and kills it. The next hold must be answered in time.
+func (s *stage) killAfter(holds int, cost time.Duration) {
+	s.t.Helper()
+	s.openSailing()
+	for range holds / 20 {
+		for range 20 {
+			s.ask(0, "s1", hold)
+		}
+		s.await(recovery, s.r.operations)
+	}
+	s.silence.lift()
+	term, killed := s.r.term, s.now
+	s.startCostly(cost, A)
+	for _, n := range s.r.Nodes() {
+		s.current[n].receive(letter{s.launchers[0], s.r.Slot(n).Address(), mail.Encode(&mail.Gone{Node: A})})
+	}
+	if !s.runFor(time.Minute, s.ask(0, "s1", hold)) {
+		s.t.Fatalf("no answer in a minute without faults, and %d terms have passed", s.r.term-term)
+	}
+	if took := s.now - killed; took > recovery {
+		s.t.Errorf("the first answer took %v", took)
+	}
+	s.r.writes = nil // the audit need not repeat them
+}
+
+// The log holds 2,000 commands, too few for a snapshot, and the leader is killed. To replay them
+// takes its slower peers two seconds. A leader that did so in one turn would be deposed meanwhile,
+// and would throw its state away, and so would each one after it.
 func TestALongReplayDoesNotCostTheLeadership(t *testing.T) {
 	play(t, func(s *stage) {
 		s.plan.scale = 1
-		for _, n := range s.r.Nodes() {
-			s.startCostly(s.current[n])
-		}
-		leader := s.openSailing()
-		for range 100 {
-			for range 20 {
-				s.ask(0, "s1", hold)
-			}
-			s.await(recovery, s.r.operations)
-		}
-		s.silence.lift()
-		term, killed := s.r.term, s.now
-		s.startCostly(leader)
-		for _, n := range s.r.Nodes() {
-			s.current[n].receive(letter{s.launchers[0], s.r.Slot(n).Address(), mail.Encode(&mail.Gone{Node: A})})
-		}
-		if !s.runFor(time.Minute, s.ask(0, "s1", hold)) {
-			t.Fatalf("no answer in a minute without faults, and %d terms have passed", s.r.term-term)
-		}
-		if took := s.now - killed; took > recovery {
-			t.Errorf("the first answer took %v", took)
-		}
-		s.r.writes = nil // the audit need not repeat them
+		s.startCostly(time.Microsecond, A)
+		s.startCostly(ms, B, C, D, E)
+		s.killAfter(2000, ms)
 	})
+}
+
+// These commands are too few and too short for a snapshot, but take eight seconds to run.
+func TestASlowMachineHasAShortReplay(t *testing.T) {
+	play(t, func(s *stage) {
+		s.plan.scale = 1
+		s.startCostly(20*ms, s.r.Nodes()...)
+		s.killAfter(400, 20*ms)
+	})
+}
+
+// Calls come at once that are two seconds of work. A leader that did it in one turn would be
+// deposed meanwhile. The callers would take all their calls to the next, and so on for ever.
+func TestACrowdOfCallsDoesNotCostTheLeadership(t *testing.T) {
+	for name, c := range map[string]struct {
+		crowd int
+		cost  time.Duration
+		call  func(i int) ledger.Command
+	}{
+		"many writes": {2000, ms, func(int) ledger.Command { return hold }},
+		"slow writes": {100, 20 * ms, func(int) ledger.Command { return hold }},
+		"slow reads": {100, 20 * ms, func(i int) ledger.Command {
+			return ledger.Command{Op: ledger.ReadBooking, Booking: fmt.Sprint("b", i)}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.plan.scale = 1
+				machines := s.startCostly(c.cost, s.r.Nodes()...)
+				s.openSailing()
+				s.silence.lift()
+				term, answered := s.r.term, 0
+				for i := range c.crowd {
+					s.begin(s.r.operation("s1", c.call(i)), s.gateways[0], func() { answered++ })
+				}
+				if !s.runFor(30*time.Second, func() bool { return answered == c.crowd }) {
+					t.Fatalf("%d calls of %d are answered after 30 s without faults, and %d terms have passed", answered, c.crowd, s.r.term-term)
+				}
+				for _, m := range machines {
+					if m.longest > health.Doubt/2 {
+						t.Errorf("a turn of %s took %v", m.worker, m.longest)
+					}
+				}
+				s.r.writes = nil // the audit need not repeat them
+			})
+		})
+	}
 }

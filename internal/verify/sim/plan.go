@@ -30,6 +30,7 @@ type plan struct {
 	smallFirst          bool          // see network
 	pageBytes           int           // at which the store ends every page, faults or none, if not 0
 	wakeUp              time.Duration // the longest that a process takes to notice an event
+	stepTime            time.Duration // by which a stopwatch goes on between readings
 
 	calm, stormy time.Duration // how long before the faults start, and how long they last
 	quiet        bool          // no call is made after the faults until there is a leader

@@ -28,6 +28,8 @@ type process struct {
 	// The monotonic clock read elapsed at the world's time since.
 	elapsed, since time.Duration
 
+	worked time.Duration // what its loop's stopwatch reads
+
 	inbox   []func()
 	alarm   event // the next turn
 	dead    bool
@@ -51,9 +53,15 @@ type process struct {
 
 func (w *world) spawn(name string, h *host) *process {
 	p := &process{w: w, name: name, host: h, loop: loop.New(w.Uint64()), since: w.now, log: slog.New(diary{w: w, name: name})}
+	p.loop.Stopwatch = p.stopwatch
 	p.alarm = event{index: -1, do: p.turn}
 	w.processes = append(w.processes, p)
 	return p
+}
+
+func (p *process) stopwatch() time.Duration {
+	p.worked += p.w.plan.stepTime
+	return p.worked
 }
 
 // post has f run in p's next turn. Like a real scheduler, it lets events that

@@ -108,6 +108,9 @@ func Run(seed uint64, opt Options) Result {
 	d := newDice(seed)
 	p := newPlan(d)
 	p.noRiders = seed%2 == 1
+	if seed%16 == 11 {
+		p.stepTime = 13 * ms // so a turn has time for about two calls
+	}
 	if seed%followedSeeds == 0 {
 		p.followers = 1 + d.IntN(3)
 	}
