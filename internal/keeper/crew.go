@@ -48,8 +48,6 @@ type crew struct {
 	sizes  [group.MaxNodes + 1]bool // of the groups
 	slots  [group.MaxNodes]slot
 	moves  moveBackoff
-	// downSince is when it was first found with a group down, or 0 if it has none.
-	downSince time.Duration
 	// Crews that start together, at first or after a storm, must not retire in
 	// step. So the life of a worker that fills a vacancy is cut by this share of the time between two
 	// retirements. Multiples of the golden ratio spread the crews evenly.
@@ -88,7 +86,6 @@ func (k *Keeper) reconcile(c *crew) {
 	for i := range c.slots {
 		k.checkStaff(&c.slots[i], needed[i] || down)
 	}
-	k.checkReach(c, down)
 
 	var reasons [group.MaxNodes]launchReason
 	retires := k.plan(c)
@@ -138,36 +135,6 @@ func (k *Keeper) checkLaunch(s *slot) {
 	s.launch.launcher.host.blame(launchUnheard, now)
 	k.endLaunch(s)
 	s.fail()
-}
-
-// checkReach asks for help with a crew that stays down while one of its shards does not answer
-// this keeper, which then knows neither what to bid nor whether to move a worker.
-func (k *Keeper) checkReach(c *crew, down bool) {
-	now := k.loop.Now()
-	switch {
-	case !down:
-		c.downSince = 0
-	case c.downSince == 0:
-		c.downSince = now
-	}
-	if !down || now < c.downSince+health.Stall {
-		return
-	}
-	// If the others can do no better in twice the time of a recovery, the shard is dead. Asking
-	// all the time would then have every keeper launch every worker of the cluster.
-	const askFor, askEvery = 10 * time.Second, 2 * time.Minute
-	asking := (now-c.downSince)%askEvery < askFor
-	for _, g := range c.groups {
-		if !g.down() {
-			continue
-		}
-		for _, shard := range g.Shards {
-			k.probeShard(shard)
-			if p := k.shards[shard]; asking && p.Owed(now) >= health.StallAfter(p.Typical()) {
-				k.shareWork()
-			}
-		}
-	}
 }
 
 func (c *crew) down() bool { return slices.ContainsFunc(c.groups, (*crewGroup).down) }

@@ -1,10 +1,12 @@
 package keeper
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
 // While it is cut off, every host but its own seems to have failed. None has.
@@ -36,5 +38,23 @@ func TestAKeeperThatWasCutOffSpreadsItsWorkersAsBefore(t *testing.T) {
 	})
 	if crowded > 0 {
 		t.Errorf("a minute after the partition, %d crews were given most of their workers on one host of five", crowded)
+	}
+}
+
+// The keeper's machine has a shard too, which answered nobody else during the cut. The workers'
+// first reports say so, since they have yet to connect again.
+func TestAKeeperThatWasCutOffBlamesNoHostForItsOwnShard(t *testing.T) {
+	for _, cut := range []time.Duration{2 * time.Second, 3 * time.Second, 5 * time.Second, 10 * time.Second} {
+		w := newWorld(t, 50, 1, 5)
+		k := w.steady()
+		k.islanded, k.ownShards = true, []int{0}
+		w.run(cut)
+		k.islanded = false
+		for began := w.now(); w.now() < began+2*time.Second; w.run(100 * ms) {
+			w.each(func(f *fakeWorker) { f.links = []mail.Link{{Shard: 0, Silent: cut + w.now() - began}} })
+			if slices.ContainsFunc(w.launchers, func(l Launcher) bool { return k.fleet.hosts[l.Host].trouble(w.now()) > hostSilent+1 }) {
+				t.Fatalf("%v after a cut of %v, a host is blamed for a dead link", w.now()-began, cut)
+			}
+		}
 	}
 }

@@ -49,6 +49,9 @@ type launcherState struct {
 	resting bool
 	wary    int  // launches left of its probation
 	listing bool // a listing is under way, or just over
+
+	unlisted             bool          // it cannot list its workers
+	answeredAt, failedAt time.Duration // its latest listing, and its latest failure of any kind
 }
 
 func (s *launcherState) load() int { return len(s.workers) + s.starting }
@@ -65,7 +68,7 @@ func (k *Keeper) AddLaunchers(launchers ...Launcher) {
 			if k.fleet.hosts[l.Host] == nil {
 				k.fleet.hosts[l.Host] = new(hostState)
 			}
-			s := &launcherState{Launcher: l, host: k.fleet.hosts[l.Host]}
+			s := &launcherState{Launcher: l, host: k.fleet.hosts[l.Host], answeredAt: -time.Hour, failedAt: -time.Hour}
 			k.fleet.byName[l.Name] = s
 			k.reconsider(s)
 		}
@@ -201,18 +204,13 @@ func (k *Keeper) ask(s *launcherState, o invocation.Orders, done func(error)) {
 // distrust closes a launcher until it answers again. Its workers have probably
 // gone with it, and it cannot say so: they get one roll call.
 func (k *Keeper) distrust(s *launcherState, err error) {
-	known := s.failing
-	if !known {
-		s.failing = true
-		k.fleet.failing++
-	}
-	if 2*k.fleet.failing > len(k.fleet.byName) {
-		k.shareWork()
-	}
-	if known {
+	s.failedAt = k.loop.Now()
+	if s.failing {
 		return
 	}
 	k.opt.Logger.Warn("launcher does not answer", "launcher", s.Name, "err", err)
+	s.failing = true
+	k.fleet.failing++
 	k.reconsider(s)
 	k.listWorkers(s)
 	for _, w := range slices.Clone(s.workers) {
@@ -243,6 +241,7 @@ func (k *Keeper) listWorkers(s *launcherState) {
 			k.distrust(s, err)
 			return
 		}
+		s.answeredAt, s.unlisted = k.loop.Now(), err != nil
 		if s.failing {
 			s.failing = false
 			k.fleet.failing--

@@ -83,6 +83,7 @@ type Keeper struct {
 
 	membership membership
 	isolation  isolation
+	cover      cover
 	queue      queue
 	fleet      fleet
 	shards     map[int]*prober // those that have been in doubt
@@ -98,6 +99,7 @@ func Start(opt Options) *Keeper {
 		groups:     []group.Group{group.Catalog},
 		crews:      map[group.Crew]*crew{},
 		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}},
+		cover:      cover{keepers: map[string]time.Duration{}, shards: map[int]time.Duration{}},
 		shards:     map[int]*prober{},
 		rollOrigin: opt.Loop.Rand().Uint64(),
 	}
@@ -162,7 +164,7 @@ func (k *Keeper) Receive(messages []mail.Message) {
 	for _, m := range messages {
 		switch m := m.(type) {
 		case *mail.Alive:
-			k.heardAlive(m.Keeper)
+			k.heardAlive(m)
 		case *mail.Pulse:
 			k.heardPulse(m)
 		case *mail.Report:

@@ -4,7 +4,6 @@ import (
 	"hash/fnv"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -40,7 +39,6 @@ type membership struct {
 	active    bool          // it has been running, and hearing itself
 	since     time.Duration // when it last became active
 	lastFound time.Duration // when a roll call last turned up a worker
-	quietTill time.Duration // see shareWork
 }
 
 // A crewBucket is one share of the crews. Its loop is nil unless this keeper has it.
@@ -55,7 +53,6 @@ func (k *Keeper) startMembership() {
 	k.membership.keepers = map[string]time.Duration{}
 	k.membership.ticked = k.loop.Now()
 	k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: aliveMailbox})
-	k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: k.ownMailbox()})
 	k.tick()
 }
 
@@ -64,6 +61,7 @@ func (k *Keeper) tick() {
 	k.checkActive()
 	k.checkIsolation()
 	if k.active() {
+		k.checkNeeds()
 		maps.DeleteFunc(m.keepers, func(name string, heard time.Duration) bool {
 			return name != k.opt.Name && k.loop.Now()-max(heard, m.since) > aliveFor
 		})
@@ -82,25 +80,8 @@ func (k *Keeper) tick() {
 func (k *Keeper) announce() {
 	k.membership.lane = (k.membership.lane + 1) % group.Buckets
 	to := mailbox.Address{Lane: aliveLanes + k.membership.lane, Name: aliveMailbox}
-	if k.loop.Now() < k.membership.quietTill {
-		to.Name = k.ownMailbox()
-	}
-	k.out.Send(to, &mail.Alive{Keeper: k.opt.Name})
+	k.out.Send(to, k.alive())
 	k.out.Send(to, &mail.Pulse{Sent: k.loop.Now(), Echo: k.pulseTag()})
-}
-
-func (k *Keeper) ownMailbox() string {
-	return aliveMailbox + "-" + strconv.FormatUint(k.rollOrigin, 36)
-}
-
-// shareWork is for a keeper that cannot reach what its crews need. The fault may lie with its
-// own host, so for a while it announces itself to itself alone. The others then take its buckets
-// as if it had died. It keeps them too, in case they can do no better.
-func (k *Keeper) shareWork() {
-	if k.loop.Now() >= k.membership.quietTill {
-		k.opt.Logger.Warn("keeper lets the others staff its crews too: launchers or shards that they need are out of its reach")
-	}
-	k.membership.quietTill = k.loop.Now() + health.Absence
 }
 
 // heardPulse times the keeper's own letters. That they arrive does not show that they are fresh.
@@ -129,8 +110,8 @@ func (k *Keeper) checkActive() {
 	}
 }
 
-func (k *Keeper) heardAlive(name string) {
-	m := &k.membership
+func (k *Keeper) heardAlive(a *mail.Alive) {
+	m, name := &k.membership, a.Keeper
 	k.checkActive()
 	active := k.active()
 	_, known := m.keepers[name]
@@ -143,6 +124,9 @@ func (k *Keeper) heardAlive(name string) {
 		if !known && active {
 			k.announce() // a newcomer must soon learn that it is not alone
 			k.share()
+		}
+		if active {
+			k.heardNeeds(a)
 		}
 	case !active && !k.standingBack():
 		m.active, m.since, m.ticked = true, k.loop.Now(), k.loop.Now()
@@ -161,7 +145,7 @@ func (k *Keeper) heardAlive(name string) {
 // except buckets of one that has died in the last aliveFor.
 func (k *Keeper) share() {
 	m := &k.membership
-	names := slices.Sorted(maps.Keys(m.keepers))
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(m.keepers)), func(name string) bool { return k.loop.Now() < k.cover.keepers[name] })
 	if slices.Equal(names, m.shared) {
 		return
 	}

@@ -20,7 +20,7 @@ func (k *Keeper) checkLinks(w *worker) {
 	w.cutOff = nil
 	for _, l := range w.Links {
 		k.probeShard(l.Shard)
-		if k.onlyLinkIsDead(l) {
+		if k.onlyLinkIsDead(w, l) {
 			w.cutOff = append(w.cutOff, l.Shard)
 		}
 	}
@@ -56,7 +56,7 @@ func (w *worker) leads() bool {
 
 // onlyLinkIsDead reports whether a link that has just been reported is dead, while its
 // shard is well.
-func (k *Keeper) onlyLinkIsDead(l mail.Link) bool {
+func (k *Keeper) onlyLinkIsDead(w *worker, l mail.Link) bool {
 	// reconnectTime is how long a worker may take to find that a shard is back.
 	const reconnectTime = 2 * store.Timeout
 	p := k.shards[l.Shard]
@@ -64,7 +64,9 @@ func (k *Keeper) onlyLinkIsDead(l mail.Link) bool {
 	dead := l.Silent >= max(store.Timeout, health.StallAfter(p.Typical()))+k.allowance()
 	// The keeper hears of a silence, and begins to probe, a little after it starts.
 	needed := min(l.Silent-health.Stall-health.Doubt, reconnectTime)
-	return dead && p.wellFor(k.loop.Now()) >= needed
+	// While the keeper was cut off from the worker, so was any shard on the keeper's side.
+	now := k.loop.Now()
+	return dead && k.active() && min(p.wellFor(now), now-w.heardAgain, now-k.membership.since) >= needed
 }
 
 // misplaced reports whether it is time to move a slot's worker.

@@ -13,7 +13,8 @@ import (
 // A crewGroup is one of a crew's groups, with what is known of its nodes.
 type crewGroup struct {
 	group.Group
-	nodes [group.MaxNodes]node
+	nodes       [group.MaxNodes]node
+	ailingSince time.Duration // 0 unless it is down, or has a node that is of no use
 }
 
 // down reports whether no node is known to serve the group. It may then need

@@ -24,6 +24,7 @@ type worker struct {
 	state    workerState
 
 	heard        time.Duration // when its latest report came
+	heardAgain   time.Duration // when one last came after a silence
 	deadline     time.Duration // when the platform will kill it
 	forgotten    time.Duration // when the keeper will forget it, unless it is alive
 	rollCall     rollCall      // open while its life is in doubt
@@ -66,6 +67,9 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 		return // overtaken
 	default:
 		k.totals.count(&w.Report, r)
+		if now-w.heard > health.Silence {
+			w.heardAgain = now
+		}
 	}
 	if took, ok := k.sinceRollCall(r.RollCall); ok && r.RollCall != w.RollCall {
 		k.congestion.Observe(took, now)

@@ -172,7 +172,9 @@ type fakeKeeper struct {
 	inbox        []func()
 	paused, dead bool
 	cutOff       bool
-	islanded     bool // it reaches only itself, by mail, and the first launcher
+	ownShards    []int // that it reaches even when islanded
+	lostShards   []int // that do not answer it
+	islanded     bool  // it reaches only itself, by mail, and the first launcher
 }
 
 func (w *world) start(name string) *fakeKeeper {
@@ -246,7 +248,7 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 
 func (k *fakeKeeper) Read(shard int, q store.Query, done func(store.Page, error)) {
 	w := k.world
-	if shard != w.deadShard && !k.islanded {
+	if shard != w.deadShard && (!k.islanded || slices.Contains(k.ownShards, shard)) && !slices.Contains(k.lostShards, shard) {
 		w.later(8*ms, func() { k.do(func() { done(store.Page{Incarnation: w.counters[q.Partition]}, nil) }) })
 	}
 }

@@ -1,0 +1,147 @@
+package keeper
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// A keeper may have its mail, and yet not reach the launchers, or a shard. It then cannot start
+// a worker, or knows neither what to bid nor whether to move one. It cannot tell by itself
+// whether the part is dead or only its own link, but the other keepers can.
+//
+// So its Alive lists what it needs and does not reach. The others try those parts. One that
+// reaches any covers for it: it shares the buckets as if that keeper had died. The first keeps
+// its buckets too, so none is ever left without. If the parts are dead, nobody reaches them, and
+// no launch is made twice.
+//
+// A keeper that was asked, and does not reach the part either, lists it too, so that it is
+// not left with those buckets. That asks nobody, or the questions would never end.
+type cover struct {
+	keepers map[string]time.Duration // until when this keeper covers for each
+
+	// These say until when a part is worth listing.
+	shards    map[int]time.Duration
+	launchers time.Duration
+	asking    bool // for its own crews' sake
+}
+
+// checkNeeds finds what the keeper's crews are waiting for. It is called at each tick.
+func (k *Keeper) checkNeeds() {
+	c, now := &k.cover, k.loop.Now()
+	maps.DeleteFunc(c.keepers, func(_ string, until time.Duration) bool { return now >= until })
+	c.asking = false
+	if 2*k.fleet.failing > len(k.fleet.byName) {
+		k.needLaunchers()
+	}
+	for i := range k.membership.buckets {
+		for _, crew := range k.membership.buckets[i].crews {
+			for j := range crew.slots {
+				if crew.slots[j].launch.failed {
+					k.needLaunchers()
+				}
+			}
+			for _, g := range crew.groups {
+				k.checkGroupNeeds(g)
+			}
+		}
+	}
+}
+
+func (k *Keeper) needLaunchers() {
+	k.cover.asking, k.cover.launchers = true, max(k.cover.launchers, k.loop.Now()+aliveEvery)
+}
+
+// checkGroupNeeds takes a group to need the shard of each node that is of no use, and every
+// shard while it is down. They are probed once that has outlasted a handover.
+func (k *Keeper) checkGroupNeeds(g *crewGroup) {
+	c, now, down, ailing := &k.cover, k.loop.Now(), g.down(), false
+	for i, shard := range g.Shards {
+		if n := &g.nodes[i]; !down && n.canVote() && !n.worker.doubts(shard) {
+			continue
+		}
+		ailing = true
+		c.asking, c.shards[shard] = true, max(c.shards[shard], now+aliveEvery)
+		if g.ailingSince != 0 && now-g.ailingSince >= health.Stall {
+			k.probeShard(shard)
+		}
+	}
+	switch {
+	case !ailing:
+		g.ailingSince = 0
+	case g.ailingSince == 0:
+		g.ailingSince = now
+	}
+}
+
+// doubts reports whether a shard has stopped answering the worker.
+func (w *worker) doubts(shard int) bool {
+	return slices.ContainsFunc(w.Links, func(l mail.Link) bool { return l.Shard == shard })
+}
+
+// alive returns the keeper's announcement. It lists a shard early, since the others must have
+// probed that for a while before they can move a worker.
+func (k *Keeper) alive() *mail.Alive {
+	c, now := &k.cover, k.loop.Now()
+	a := &mail.Alive{Keeper: k.opt.Name}
+	for _, shard := range slices.Sorted(maps.Keys(c.shards)) {
+		if p := k.shards[shard]; now < c.shards[shard] && p != nil && p.timer.Active() && p.Owed(now) >= health.Retry {
+			a.Shards = append(a.Shards, mail.Link{Shard: shard, Silent: p.Owed(now)})
+		}
+	}
+	if now < c.launchers {
+		for name, s := range k.fleet.byName {
+			if s.unreached(now) {
+				a.Launchers = append(a.Launchers, name)
+			}
+		}
+		slices.Sort(a.Launchers)
+	}
+	a.Asking = c.asking && len(a.Shards)+len(a.Launchers) > 0
+	return a
+}
+
+// unreached reports whether a launcher does not answer. One that cannot list its workers is
+// known only by its launches.
+func (s *launcherState) unreached(now time.Duration) bool {
+	return s.failing || s.unlisted && now < s.failedAt+health.Absence
+}
+
+// heardNeeds tries what another keeper does not reach, and covers for it if this one does.
+func (k *Keeper) heardNeeds(a *mail.Alive) {
+	c, now, reaches := &k.cover, k.loop.Now(), false
+	for _, l := range a.Shards {
+		if l.Shard < 0 || l.Shard >= k.isolation.shards {
+			continue
+		}
+		if a.Asking {
+			c.shards[l.Shard] = now + aliveFor
+			k.probeShard(l.Shard)
+		}
+		// A shard that has only just come back will soon answer the other keeper too.
+		p := k.shards[l.Shard]
+		reaches = reaches || p.wellFor(now) >= health.Doubt && l.Silent >= health.StallAfter(p.Typical())
+	}
+	for _, name := range a.Launchers {
+		s := k.fleet.byName[name]
+		if s == nil {
+			continue
+		}
+		if a.Asking {
+			c.launchers = now + aliveFor
+			k.listWorkers(s)
+		}
+		reaches = reaches || !s.unreached(now) && now < s.answeredAt+health.Stall
+	}
+	if !reaches {
+		return
+	}
+	if _, known := c.keepers[a.Keeper]; !known {
+		k.opt.Logger.Warn("keeper covers for another, which does not reach what it needs", "other", a.Keeper, "shards", a.Shards, "launchers", a.Launchers)
+	}
+	c.keepers[a.Keeper] = now + health.Absence
+	k.share()
+}

@@ -1,0 +1,122 @@
+package keeper
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+)
+
+// A walledOff platform is one that its keeper cannot reach, though others can.
+type walledOff struct{ *fakeKeeper }
+
+func (p walledOff) Launch(_ string, _ invocation.Orders, done func(error)) {
+	p.world.later(ms, func() { p.do(func() { done(errDown) }) })
+}
+
+func (p walledOff) ListWorkers(_ string, done func([]string, error)) {
+	p.world.later(ms, func() { p.do(func() { done(nil, errDown) }) })
+}
+
+func TestAKeeperThatReachesNoLauncherLeavesItsCrewsToTheOthers(t *testing.T) {
+	w := newWorld(t, 30, 1, 5)
+	w.lifetime = time.Minute
+	a, _, _ := w.start("a"), w.start("b"), w.start("c")
+	w.until("all staffed", 3*time.Second, w.staffed)
+	w.run(4 * time.Second)
+
+	a.opt.Platform = walledOff{a}
+	w.run(3 * w.lifetime)
+	w.until("all staffed", 5*time.Second, w.staffed)
+
+	a.opt.Platform = a
+	w.until("it has buckets again", 5*time.Second, func() bool { return a.Summary().Buckets > 0 })
+}
+
+// A platform like Lambda is one launcher, which cannot list its workers.
+type withoutCredentials struct{ walledOff }
+
+func (p withoutCredentials) ListWorkers(_ string, done func([]string, error)) {
+	p.world.later(ms, func() { p.do(func() { done(nil, errors.ErrUnsupported) }) })
+}
+
+func (w *world) startKeepers(names ...string) (keepers []*fakeKeeper) {
+	for _, name := range names {
+		keepers = append(keepers, w.start(name))
+	}
+	w.until("all staffed", 3*time.Second, w.staffed)
+	w.run(4 * time.Second)
+	return keepers
+}
+
+func (w *world) killWorkers() { w.each(func(f *fakeWorker) { f.exit(false) }) }
+
+func TestAKeeperThatCannotInvokeTheFunctionLeavesItsCrewsToTheOthers(t *testing.T) {
+	w := newWorld(t, 30, 1, 1)
+	w.lifetime, w.noExits = time.Minute, true
+	a := w.startKeepers("a", "b", "c")[0]
+	a.opt.Platform = withoutCredentials{walledOff{a}}
+	w.run(3 * w.lifetime)
+	if w.timeouts > 0 {
+		t.Errorf("%d workers were not relieved in time", w.timeouts)
+	}
+	w.killWorkers()
+	w.until("all staffed", 5*time.Second, w.staffed)
+}
+
+// Neither keeper has had a report from these nodes or can read their counters, so their bids lose.
+// The groups are up meanwhile, but have no node to spare.
+func TestKeepersThatCannotReadACounterLeaveTheBidToOneThatCan(t *testing.T) {
+	w := newWorld(t, 30, 1, 5)
+	for _, g := range w.groups {
+		w.counters[g.Partition(4)], w.counters[g.Partition(5)] = 1000, 1000
+	}
+	a, b, _ := w.start("a"), w.start("b"), w.start("c")
+	a.lostShards, b.lostShards = []int{3, 4}, []int{3, 4}
+	w.until("all staffed", 5*time.Second, w.staffed)
+}
+
+func TestPartsThatAreDeadMakeNoKeeperCoverForAnother(t *testing.T) {
+	for name, strike := range map[string]func(*world){
+		"a shard that every group needs": func(w *world) { w.deadShard = 0 },
+		"most launchers": func(w *world) {
+			for _, l := range w.launchers[:3] {
+				w.down[l.Name] = true
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 30, 1, 5)
+			keepers := w.startKeepers("a", "b", "c")
+			strike(w)
+			w.killWorkers()
+			for range 200 {
+				w.run(100 * ms)
+				held := 0
+				for _, k := range keepers {
+					held += k.Summary().Buckets
+				}
+				if held != group.Buckets {
+					t.Fatalf("at %v the keepers hold %d buckets, of %d", w.now(), held, group.Buckets)
+				}
+			}
+		})
+	}
+}
+
+// The crews have been down for a while, through no fault of their keeper's. When their shard
+// comes back, that keeper does not reach it, and the counters there have moved on.
+func TestAKeeperIsCoveredForHoweverLongItsCrewsHaveBeenDown(t *testing.T) {
+	w := newWorld(t, 30, 1, 5)
+	a := w.startKeepers("a", "b", "c")[0]
+	w.deadShard = 0
+	w.killWorkers()
+	w.run(30 * time.Second)
+	for _, g := range w.groups {
+		w.counters[g.Partition(1)] += 1000
+	}
+	w.deadShard, a.lostShards = -1, []int{0}
+	w.until("all staffed", 5*time.Second, w.staffed)
+}
