@@ -136,7 +136,7 @@ func (m *member) stepDown() {
 			m.notifyWhenLeaderKnown(w.request.Courier)
 		}
 	}
-	for _, read := range slices.Concat(l.readIndex.waiting, l.readIndex.evaluated) {
+	for _, read := range slices.Concat(l.readIndex.untried, l.readIndex.waiting, l.readIndex.evaluated) {
 		m.notifyWhenLeaderKnown(read.Courier)
 	}
 	for _, w := range l.tail.watches {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -40,7 +41,8 @@ const (
 // are not committed yet. So the answer also waits for the commit of the last of those.
 type readIndex struct {
 	leader    *leader
-	waiting   []read // not yet evaluated, in order of arrival
+	untried   []read // for which the turn had no time
+	waiting   []read // that could not be evaluated
 	evaluated []read // not yet answered
 	held      int    // bytes in their answers
 
@@ -68,7 +70,7 @@ type read struct {
 func (ri *readIndex) start(l *leader) {
 	ri.leader, ri.last = l, -confirmPace
 	ri.timer = l.job.Loop.NewTimer(ri.readTerms)
-	ri.evaluating = l.job.Loop.NewChore(ri.evaluateWaiting)
+	ri.evaluating = l.job.Loop.NewChore(ri.evaluateUntried)
 }
 
 func (ri *readIndex) add(request *mail.Request) {
@@ -88,7 +90,9 @@ func (ri *readIndex) addAfterTick(request *mail.Request) {
 
 func (ri *readIndex) enqueue(q read) {
 	q.number = ri.number()
-	if !ri.evaluate(&q) {
+	if !ri.evaluating.MayStep() {
+		ri.untried = append(ri.untried, q)
+	} else if !ri.evaluate(&q) {
 		ri.waiting = append(ri.waiting, q)
 	}
 	ri.schedule()
@@ -193,21 +197,27 @@ func (ri *readIndex) answer() {
 // evaluateWaiting tries again the reads that could not be evaluated. Some may have
 // had their confirmation meanwhile, and the room that their answers free may let in more.
 func (ri *readIndex) evaluateWaiting() {
-	for len(ri.waiting) > 0 {
-		left := ri.waiting[:0]
-		for _, q := range ri.waiting {
-			if !ri.evaluate(&q) {
-				left = append(left, q)
-			}
-		}
-		clear(ri.waiting[len(left):])
-		ri.waiting = left
+	ri.untried = append(ri.untried, ri.waiting...)
+	ri.waiting = slices.Delete(ri.waiting, 0, len(ri.waiting))
+	ri.evaluateUntried()
+}
 
-		wasFull := ri.held >= maxHeld
-		ri.answer()
-		if !wasFull || ri.held >= maxHeld {
-			return
+func (ri *readIndex) evaluateUntried() {
+	if len(ri.untried) == 0 {
+		return
+	}
+	tried := 0
+	for ; tried < len(ri.untried) && ri.evaluating.MayStep(); tried++ {
+		if q := &ri.untried[tried]; !ri.evaluate(q) {
+			ri.waiting = append(ri.waiting, *q)
 		}
+	}
+	ri.untried = slices.Delete(ri.untried, 0, tried)
+
+	wasFull := ri.held >= maxHeld
+	ri.answer()
+	if wasFull && ri.held < maxHeld {
+		ri.evaluateWaiting()
 	}
 }
 
@@ -215,7 +225,7 @@ func (ri *readIndex) evaluateWaiting() {
 func (ri *readIndex) evaluate(q *read) bool {
 	l := ri.leader
 	s := l.applier.state
-	if s.LogIndex() < q.need || ri.held >= maxHeld || !ri.evaluating.MayStep() {
+	if s.LogIndex() < q.need || ri.held >= maxHeld {
 		return false
 	}
 	o, until, ok := state.Outcome{Status: state.Decided}, int64(0), true
