@@ -31,6 +31,37 @@ type isolation struct {
 	back   time.Duration // when it may judge again
 }
 
+// A solitude tells a keeper that the mail which it hears may be only its own, from a mailbox
+// server on its own host. Every worker then seems dead, and so does each that it launches. If it
+// reaches the launchers and the shards, it would evict them one after another for ever.
+//
+// So once a launch has been given up, and nobody at all has been heard meanwhile, its launches are
+// only probes. They are few, and bid no higher than before, so they evict nobody who has claimed
+// since. A worker reports even if its bid loses, and any letter ends the solitude.
+type solitude struct {
+	heard time.Duration // when the latest letter came that was not its own
+	alone bool
+}
+
+// maxProbes is how many launches a keeper that is alone may be waiting for.
+const maxProbes = 16
+
+func (k *Keeper) heardAnother() {
+	if k.solitude.alone {
+		k.kick()
+	}
+	k.solitude = solitude{heard: k.loop.Now()}
+}
+
+// checkSolitude follows a launch that has been given up. It waits longer than a slot's back-off,
+// so that a probe which was heard is followed by a bid that can win.
+func (k *Keeper) checkSolitude(launched time.Duration) {
+	if s := &k.solitude; !s.alone && s.heard < min(launched, k.loop.Now()-health.Absence) {
+		k.opt.Logger.Warn("keeper evicts no more workers: it hears no mail but its own")
+		s.alone = true
+	}
+}
+
 // addShards notes the shards that a group uses.
 func (b *isolation) addShards(g group.Group) { b.shards = max(b.shards, slices.Max(g.Shards)+1) }
 

@@ -83,6 +83,7 @@ type Keeper struct {
 
 	membership membership
 	isolation  isolation
+	solitude   solitude
 	cover      cover
 	queue      queue
 	fleet      fleet
@@ -168,11 +169,13 @@ func (k *Keeper) Receive(messages []mail.Message) {
 		case *mail.Pulse:
 			k.heardPulse(m)
 		case *mail.Report:
+			k.heardAnother()
 			if s := k.slot(m.Slot); s != nil {
 				k.heardReport(s, m)
 				k.reconcile(s.crew)
 			}
 		case *mail.Exit:
+			k.heardAnother()
 			if s := k.slot(m.Slot); s != nil {
 				k.heardExit(s, m)
 				k.reconcile(s.crew)

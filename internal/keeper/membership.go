@@ -35,6 +35,7 @@ type membership struct {
 
 	lane      mailbox.Lane  // of the last Alive
 	ticked    time.Duration // when that was sent
+	resumed   time.Duration // since when it has been sending them
 	delay     time.Duration // that the latest to come back had taken
 	active    bool          // it has been running, and hearing itself
 	since     time.Duration // when it last became active
@@ -51,7 +52,7 @@ type crewBucket struct {
 
 func (k *Keeper) startMembership() {
 	k.membership.keepers = map[string]time.Duration{}
-	k.membership.ticked = k.loop.Now()
+	k.membership.ticked, k.membership.resumed = k.loop.Now(), k.loop.Now()
 	k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: aliveMailbox})
 	k.tick()
 }
@@ -70,7 +71,9 @@ func (k *Keeper) tick() {
 		k.share() // only to listen, so that its resumeDelay ends with the news already in
 	}
 	m.ticked = k.loop.Now()
-	if !k.standingBack() {
+	if k.standingBack() {
+		m.resumed = k.loop.Now()
+	} else {
 		k.announce()
 	}
 	k.loop.After(aliveEvery, k.tick)
@@ -102,6 +105,13 @@ func (k *Keeper) active() bool {
 	return m.active && k.loop.Now()-min(m.ticked, m.keepers[k.opt.Name]) <= aliveFor
 }
 
+// deaf reports whether the keeper has stopped hearing its own letters, or all others. Its own
+// may still reach the other keepers, who must not leave it any buckets.
+func (k *Keeper) deaf() bool {
+	m := &k.membership
+	return k.solitude.alone || k.loop.Now()-max(m.keepers[k.opt.Name], m.resumed) > aliveFor
+}
+
 // checkActive notes a lapse, before anything happens that would hide it.
 func (k *Keeper) checkActive() {
 	if m := &k.membership; m.active && !k.active() {
@@ -112,6 +122,12 @@ func (k *Keeper) checkActive() {
 
 func (k *Keeper) heardAlive(a *mail.Alive) {
 	m, name := &k.membership, a.Keeper
+	if name != k.opt.Name {
+		k.heardAnother()
+		if a.Deaf {
+			return
+		}
+	}
 	k.checkActive()
 	active := k.active()
 	_, known := m.keepers[name]

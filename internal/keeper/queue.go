@@ -61,6 +61,7 @@ type queue struct {
 	unread, ready [launchReasons]list.List // of *slot
 	reading       int                      // partitions in running counterReads
 	pressing      int                      // launches for a quorum that are not yet accepted
+	launching     int                      // launches that have not been heard from
 	lastStart     time.Duration            // how long the launch that was heard from last had taken
 	lastDeath     time.Duration
 	timer         *loop.Timer
@@ -119,6 +120,7 @@ func (q *queue) count(s *slot, sign int) {
 		q.pressing += sign
 	}
 	if s.launching() {
+		q.launching += sign
 		s.launch.launcher.starting += sign
 	}
 }
@@ -162,7 +164,7 @@ func (k *Keeper) dispatch() {
 		}
 	}
 	for reason := quorum; reason < launchReasons; reason++ {
-		for q.ready[reason].Len() > 0 {
+		for q.ready[reason].Len() > 0 && !(k.solitude.alone && q.launching >= maxProbes) {
 			s := q.ready[reason].Front().Value.(*slot)
 			wait := k.heldUntil(s) - k.loop.Now()
 			if wait > 0 {
@@ -233,7 +235,10 @@ func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 	}
 	for _, g := range s.crew.groups {
 		if n := &g.nodes[s.Node-1]; g.Has(s.Node) {
-			o.Assignments = append(o.Assignments, invocation.Assignment{Group: g.Group, Incarnation: max(n.counter, n.reported) + 1})
+			if !k.solitude.alone {
+				n.bid = max(n.counter, n.reported) + 1
+			}
+			o.Assignments = append(o.Assignments, invocation.Assignment{Group: g.Group, Incarnation: max(n.bid, 1)})
 		}
 	}
 	return o

@@ -26,6 +26,7 @@ func (g *crewGroup) down() bool {
 type node struct {
 	reported store.Incarnation // the highest that any worker has reported
 	counter  store.Incarnation // the highest that was read from the store
+	bid      store.Incarnation // of the latest launch
 	proven   bool              // it has been seen past recovering
 	worker   *worker           // who runs it, or else is about to claim it
 	report   *mail.NodeReport  // that worker's

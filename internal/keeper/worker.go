@@ -79,7 +79,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	w.Report, w.heard, w.deadline = *r, now, min(w.deadline, now+r.Life)
 	k.checkLife(w)
 	s.settle()
-	if w.has > 0 {
+	if w.has > 0 && !w.straggler() { // or a stream of those would keep the slot empty
 		s.knownVacant, s.rollCall = false, rollCall{}
 	}
 	k.release(s)
@@ -223,20 +223,31 @@ func (k *Keeper) markFailed(w *worker, state workerState, how string, count *uin
 }
 
 // release tells a successor that is waiting for a handover, if its predecessor
-// is no longer there to make one.
+// is no longer there to make one, or if a group that is down waits in vain.
 func (k *Keeper) release(s *slot) {
 	alone := func(w *worker) bool { return w.runs < w.has && w.launchedFor.relieves() && s.staff == 1 }
 	if k.loop.Now() < s.busyUntil && slices.ContainsFunc(s.workers, alone) {
 		k.out.Send(s.Address(), &mail.Gone{Node: s.Node})
 		return
 	}
-	// Successors that came twice, late, or from another keeper may be waiting for each other.
-	// A group that is down does not wait for the handover of a node that nobody runs.
 	for _, g := range s.crew.groups {
-		if n := s.node(g.ID); n != nil && n.report != nil && n.report.Incarnation == 0 && n.worker.Age > health.Doubt && g.down() {
+		if n := s.node(g.ID); n != nil && g.down() && n.waitsInVain(s, g.Shard(s.Node)) {
 			k.out.Send(s.Address(), &mail.HandoverDone{Group: g.ID})
 		}
 	}
+}
+
+// waitsInVain reports whether a successor has nothing to gain from waiting for the node's handover.
+// Successors that came twice, late, or from another keeper may be waiting for each other. And a
+// worker that has lost the node's shard is of no use to it, and may not hear its successor either.
+func (n *node) waitsInVain(s *slot, shard int) bool {
+	switch {
+	case n.report == nil:
+		return false
+	case n.report.Incarnation == 0:
+		return n.worker.Age > health.Doubt
+	}
+	return s.staff > 1 && slices.Contains(n.worker.cutOff, shard)
 }
 
 func (k *Keeper) markGone(w *worker, state workerState) {
