@@ -179,7 +179,7 @@ func (w *world) trouble() time.Duration { return w.span(5*ms, 40*time.Second) }
 // what was sent late still arrives.
 func (w *world) heal() {
 	w.say("HEAL", "all faults end")
-	w.stormy, w.cuts, w.mailCuts = false, nil, nil
+	w.stormy, w.cuts, w.mailCuts, w.launchCuts = false, nil, nil, nil
 	w.redeploy()
 	w.speedUp()
 	for len(w.hindrances) > 0 {

@@ -8,8 +8,26 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/delay"
 )
 
+func withThreeKeepers(t *testing.T, seed uint64, size int) *service {
+	w := newWorld(newDice(seed), plan{
+		sizes: []int{size}, nodesPerWorker: 1, keepers: 3, scale: 1, retention: time.Hour, lifetime: time.Minute,
+		coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+	}, options())
+	for i := range w.keepers {
+		w.startKeeper(i, w.newHost("keeper%d", i+1))
+	}
+	s := &service{w, t, w.routes[0]}
+	s.r.opened++
+	s.call(open, 2*recovery)
+	w.runFor(2*time.Second, nil)
+	return s
+}
+
+// keeper returns the one that has the route's bucket.
+func (s *service) keeper() *process { return s.listeners[s.r.Crew.Keeper().Name][0] }
+
 // Two keepers of three are healthy and connected, and so is a majority of the route. The
-// third, which has the route's bucket, still has its mail but has lost some other links.
+// third, which has the route's bucket, has lost some of its links.
 func TestAKeeperWithDeadLinksHoldsUpNoRoute(t *testing.T) {
 	for name, strike := range map[string]func(s *service, keeper *process){
 		"to the launchers, and the workers die": func(s *service, keeper *process) {
@@ -17,6 +35,16 @@ func TestAKeeperWithDeadLinksHoldsUpNoRoute(t *testing.T) {
 				s.cuts = append(s.cuts, &cut{keeper.host.place, l.host.place})
 			}
 			s.runFor(2*time.Minute, nil) // two lives of a worker
+		},
+		"to the launchers, just as the workers die": func(s *service, keeper *process) {
+			for _, l := range s.launchers {
+				s.launchCuts = append(s.launchCuts, &cut{keeper.host.place, l.host.place})
+			}
+			s.killWorkers()
+		},
+		"from the mailbox servers, so that it is heard and hears nothing": func(s *service, keeper *process) {
+			s.mailCuts = append(s.mailCuts, &cut{^places(0), keeper.host.place})
+			s.killWorkers()
 		},
 		"to one shard, after a power cut": func(s *service, keeper *process) {
 			s.cutBothWays(keeper.host, s.shards[0].host)
@@ -37,26 +65,55 @@ func TestAKeeperWithDeadLinksHoldsUpNoRoute(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(10) {
-				w := newWorld(newDice(seed), plan{
-					sizes: []int{5}, nodesPerWorker: 1, keepers: 3, scale: 1, retention: time.Hour, lifetime: time.Minute,
-					coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
-				}, options())
-				for i := range w.keepers {
-					w.startKeeper(i, w.newHost("keeper%d", i+1))
-				}
-				s := &service{w, t, w.routes[0]}
-				s.r.opened++
-				s.call(open, 2*recovery)
-				w.runFor(2*time.Second, nil)
-
-				strike(s, w.listeners[s.r.Crew.Keeper().Name][0])
+				s := withThreeKeepers(t, seed, 5)
+				strike(s, s.keeper())
 				if wait := s.keepCalling(hold, 30*time.Second, 2*recovery); wait > recovery {
 					t.Errorf("seed %d: a write waited %v", seed, wait.Round(ms))
 				}
-				if f := w.finish().Failure; f != nil {
+				if f := s.finish().Failure; f != nil {
 					t.Fatalf("seed %d: %s", seed, verdict(f))
 				}
 			}
 		})
+	}
+}
+
+// The keeper's host has a mailbox server, and is cut off from the other servers and their clients.
+// To that keeper every worker seems dead, and it reaches the launchers and the shards.
+func TestAKeeperThatHearsOnlyItselfStopsEvicting(t *testing.T) {
+	for seed := range uint64(5) {
+		s := withThreeKeepers(t, seed, 5)
+		h := s.keeper().host
+		s.mailCuts = append(s.mailCuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
+		s.keepCalling(hold, recovery, recovery)
+		elections := s.elections()
+		s.keepCalling(hold, recovery, 4*recovery)
+		if more := s.elections() - elections; more > 1 {
+			t.Errorf("seed %d: there were %d more elections", seed, more)
+		}
+		if f := s.finish().Failure; f != nil {
+			t.Fatalf("seed %d: %s", seed, verdict(f))
+		}
+	}
+}
+
+// A worker has lost its shards and its successor's mail, and the route needs its node. The silence
+// counts as a slow store, so the successor is prepared to wait long for the handover.
+func TestASuccessorDoesNotWaitForAWorkerThatHasLostItsShard(t *testing.T) {
+	for seed := range uint64(5) {
+		s := withThreeKeepers(t, seed, 3)
+		_, followers := s.roles()
+		h := s.machineOf(followers[0])
+		s.stopShards(followers[1])
+		for _, l := range s.launchers {
+			if l.host != h {
+				s.mailCuts = append(s.mailCuts, &cut{l.host.place, h.place})
+			}
+		}
+		s.cutBothWays(h, followers[0].shard.host)
+		s.keepCalling(hold, recovery, recovery)
+		if f := s.finish().Failure; f != nil {
+			t.Fatalf("seed %d: %s", seed, verdict(f))
+		}
 	}
 }

@@ -19,10 +19,11 @@ type illness struct {
 	// A worker on a broken machine can be seen to be of no use, and is to be moved.
 	// One with bad mail may look well to its keeper, so it only counts as lost.
 	broken, badMail places
+	gateway         *gateway // that is owed nothing, if any
 	over            bool
 }
 
-// A lastingFault strikes a shard or a workers' machine until the next healing.
+// A lastingFault strikes a shard or a machine until the next healing.
 type lastingFault[T any] struct {
 	name string
 	hit  func(*world, *illness, T)
@@ -64,6 +65,33 @@ var mailFaults = []lastingFault[*host]{
 	}},
 }
 
+// keeperFaults strike one keeper of three.
+var keeperFaults = []lastingFault[*host]{
+	{"for good: keeper has dead links to shards", func(w *world, _ *illness, h *host) { w.cutFromShards(h) }},
+	{"for good: keeper has dead links to launchers", func(w *world, _ *illness, h *host) { w.cutFromLaunchers(h) }},
+	{"for good: keeper has only its mail", func(w *world, _ *illness, h *host) {
+		w.cutFromShards(h)
+		w.cutFromLaunchers(h)
+	}},
+	{"for good: keeper cut off", func(w *world, _ *illness, h *host) {
+		w.cuts = append(w.cuts, w.deadLink(h.place, ^h.place)...)
+	}},
+	{"for good: keeper has only its own mail", func(w *world, _ *illness, h *host) {
+		w.mailCuts = append(w.mailCuts, w.deadLink(h.place, ^h.place)...)
+	}},
+	{"for good: keeper gets or sends no mail", func(w *world, _ *illness, h *host) {
+		w.mailCuts = append(w.mailCuts, w.deadLink(h.place, ^places(0))...)
+	}},
+}
+
+var gatewayFaults = []lastingFault[*gateway]{
+	// It goes on repeating its calls, and asking who leads. The other's calls must not suffer.
+	{"for good: gateway gets or sends no mail", func(w *world, ill *illness, g *gateway) {
+		ill.gateway = g
+		w.mailCuts = append(w.mailCuts, w.deadLink(g.host.place, ^g.host.place)...)
+	}},
+}
+
 // deadLink returns the cuts of a from b, of b from a, or both.
 func (w *world) deadLink(a, b places) []*cut {
 	both := []*cut{{a, b}, {b, a}}
@@ -81,6 +109,10 @@ func (w *world) crashLoop(ill *illness, s *shard) {
 
 func (w *world) loseShards(ill *illness, h *host) {
 	ill.broken |= h.place
+	w.cutFromShards(h)
+}
+
+func (w *world) cutFromShards(h *host) {
 	share := pick(w.dice, 0.3, 0.6, 1)
 	for _, s := range w.shards {
 		if w.chance(share) {
@@ -88,6 +120,26 @@ func (w *world) loseShards(ill *illness, h *host) {
 			w.cuts = append(w.cuts, w.deadLink(h.place, s.host.place)...)
 		}
 	}
+}
+
+// cutFromLaunchers leaves a keeper its mail with the workers there.
+func (w *world) cutFromLaunchers(h *host) {
+	share := pick(w.dice, 0.3, 0.6, 1)
+	for _, l := range w.launchers {
+		if w.chance(share) {
+			w.say("FAULT", "dead link between %s and the launcher on %s", h.name, l.host.name)
+			w.launchCuts = append(w.launchCuts, w.deadLink(h.place, l.host.place)...)
+		}
+	}
+}
+
+// addKeepers brings their number up to three, and lets them share the buckets.
+func (w *world) addKeepers() {
+	for i := len(w.keepers); i < 3; i++ {
+		w.keepers = append(w.keepers, nil)
+		w.startKeeper(i, w.newHost("keeper%d", i+1))
+	}
+	w.runFor(time.Second+w.upto(2*time.Second), nil)
 }
 
 func (w *world) loseMail(ill *illness, h *host) {
@@ -122,6 +174,10 @@ func (w *world) linger() {
 	ill, usual := new(illness), w.plan.storeDelay
 	r := pick(w.dice, w.routes...)
 	w.runFor(recovery, r.led)
+	sickKeeper := w.chance(0.25)
+	if sickKeeper {
+		w.addKeepers()
+	}
 	slow := w.chance(slowShare)
 	switch draw := w.Float64(); {
 	case slow && w.chance(0.5): // the slow parts are all
@@ -132,6 +188,12 @@ func (w *world) linger() {
 		w.sicken(ill, r, r.Size()/2)
 	default:
 		w.sicken(ill, r, w.IntN(r.Size()/2+1)+w.IntN(2))
+	}
+	if owners := w.listeners[r.Crew.Keeper().Name]; sickKeeper && len(owners) > 0 {
+		inflict(w, ill, keeperFaults, owners[0].host, owners[0].name)
+	}
+	if w.chance(0.1) {
+		inflict(w, ill, gatewayFaults, w.gateways[1], w.gateways[1].name)
 	}
 	if slow {
 		w.slowSomeParts(r)
@@ -229,7 +291,7 @@ func (w *world) upset(r *route) {
 //
 // It must if a majority of its records are trusted, on healthy shards, and run from
 // healthy machines or from just one that is broken. Without a majority of trusted
-// records, a rejoin needs every one of them.
+// records, a rejoin needs every one of them, but no mail from a minority.
 func (w *world) owed(r *route, ill *illness) bool {
 	healthy, trusted := 0, 0
 	for _, m := range r.members {
@@ -241,11 +303,11 @@ func (w *world) owed(r *route, ill *illness) bool {
 			trusted++
 		}
 	}
-	spare := trusted - r.Quorum()
+	deaf := w.nodesOn(r, ill.badMail)
+	spare := trusted - r.Quorum() - deaf
 	if spare < 0 && healthy == r.Size() {
-		spare = 0
+		spare = min(r.Size()-r.Quorum()-deaf, 0)
 	}
-	spare -= w.nodesOn(r, ill.badMail)
 	return !r.ruined && spare >= 0 && w.nodesOn(r, ill.broken) <= spare+1
 }
 
@@ -274,8 +336,10 @@ func (w *world) demand(ill *illness, length time.Duration) {
 		if w.now >= next && w.now < end {
 			next += w.upto(2 * every)
 			op := w.invent(pick(w.dice, w.routes...))
-			w.begin(op, pick(w.dice, w.gateways...), func() {})
-			waiting = append(waiting, op)
+			g := pick(w.dice, w.gateways...)
+			if w.begin(op, g, func() {}); g != ill.gateway {
+				waiting = append(waiting, op)
+			}
 		}
 		for i, r := range w.routes {
 			if !w.owed(r, ill) {
@@ -315,7 +379,10 @@ func lastingFaultNames() []string {
 	for _, f := range shardFaults {
 		names = append(names, f.name)
 	}
-	for _, f := range slices.Concat(machineFaults, mailFaults) {
+	for _, f := range slices.Concat(machineFaults, mailFaults, keeperFaults) {
+		names = append(names, f.name)
+	}
+	for _, f := range gatewayFaults {
 		names = append(names, f.name)
 	}
 	for _, f := range slowFaults {

@@ -122,11 +122,12 @@ type fakePlatform struct{ *process }
 func (p fakePlatform) ask(name string, do func(*process) error, done func(error)) {
 	w := p.w
 	l := w.launchers[slices.IndexFunc(w.launchers, func(l *process) bool { return l.name == name })]
+	reaches := func(from, to *host) bool { return w.reaches(from, to) && !severed(w.launchCuts, from, to) }
 	p.act(atSend, func() {
 		w.after(ms, func() {
 			err, delay := errTimeout, time.Second
-			if w.reaches(p.host, l.host) {
-				if outcome := do(l); w.reaches(l.host, p.host) {
+			if reaches(p.host, l.host) {
+				if outcome := do(l); reaches(l.host, p.host) {
 					err, delay = outcome, ms
 				}
 			}

@@ -66,6 +66,7 @@ type world struct {
 	stormy     bool
 	cuts       []*cut
 	mailCuts   []*cut // that only letters meet
+	launchCuts []*cut // that only calls to launchers meet
 	blocks     []*block
 	hindrances []*hindrance
 	nemesis    *nemesis // nil if the run has a storm instead
