@@ -56,6 +56,11 @@ func TestTheExampleFileIsSound(t *testing.T) {
 	if err := errors.Join(err, New(f.Machines).Check(nil)); err != nil {
 		t.Error(err)
 	}
+	for _, kind := range []Kind{Keeper, Mailbox} {
+		if hosts := slices.Compact(New(f.Machines).Hosts(kind)); len(hosts) < 3 {
+			t.Errorf("the loss of two machines may leave no %s: they are on %v", kind, hosts)
+		}
+	}
 }
 
 func TestNoTwoServersOfAMachineShareAPort(t *testing.T) {
