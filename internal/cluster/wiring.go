@@ -144,7 +144,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 
 	case topology.Keeper:
 		cfg := keeperserver.Config{
-			Name: s.ID(), Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
+			Name: s.ID(), Host: s.Host, Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
 			Store: m.store(m.Bandwidth), Table: m.table, Mail: m.mail(),
 			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
 			Riders: !m.hasOutsideStore(), ShardZones: m.topology.Zones(topology.Store),

@@ -133,7 +133,6 @@ func (k *Keeper) checkLaunch(s *slot) {
 	k.opt.Logger.Warn("a launch was never heard from", "slot", s.Slot, "invocation", s.launch.invocation)
 	k.totals.Unheard++
 	s.launch.launcher.host.blame(launchUnheard, now)
-	k.checkSolitude(s.launch.at)
 	k.endLaunch(s)
 	s.fail()
 }

@@ -152,14 +152,17 @@ func (s *slot) nextLauncher() *launcherState {
 }
 
 // A rank is what counts against a launcher, the weightiest first.
-type rank [6]int
+type rank [7]int
 
 // rank weighs a launcher for a slot, given where its peers are. A host that has lately failed
 // is worse than any crowding, and a mere doubt is better. A worker runs in the zone of its
 // shard, so that a lost zone takes the workers and the records of the same nodes, which are a
 // minority. Failing that, a crew is spread evenly over the zones.
 func (k *Keeper) rank(at *launcherState, peers []*launcherState, home string) rank {
-	var abroad, sameZone, sameHost, doubtful int
+	var noProbe, abroad, sameZone, sameHost, doubtful int
+	if at.Host == k.opt.Host && k.alone() {
+		noProbe = 1
+	}
 	if at.Zone != home {
 		abroad = 1
 	}
@@ -175,7 +178,7 @@ func (k *Keeper) rank(at *launcherState, peers []*launcherState, home string) ra
 	if trouble > linkInDoubt/2 {
 		doubtful = 1
 	}
-	return rank{int(math.Round(trouble)), abroad, sameZone, sameHost, doubtful, at.load()}
+	return rank{noProbe, int(math.Round(trouble)), abroad, sameZone, sameHost, doubtful, at.load()}
 }
 
 // ask passes a launch to a launcher, and learns from its answer.

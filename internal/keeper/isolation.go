@@ -29,36 +29,36 @@ type isolation struct {
 	shards int           // how many the groups use
 	since  time.Duration // the first of an unbroken run of ticks that found it isolated, or 0
 	back   time.Duration // when it may judge again
-}
-
-// A solitude tells a keeper that the mail which it hears may be only its own, from a mailbox
-// server on its own host. Every worker then seems dead, and so does each that it launches. If it
-// reaches the launchers and the shards, it would evict them one after another for ever.
-//
-// So once a launch has been given up, and nobody at all has been heard meanwhile, its launches are
-// only probes. They are few, and bid no higher than before, so they evict nobody who has claimed
-// since. A worker reports even if its bid loses, and any letter ends the solitude.
-type solitude struct {
-	heard time.Duration // when the latest letter came that was not its own
-	alone bool
+	heard  time.Duration // see heardAnother
 }
 
 // maxProbes is how many launches a keeper that is alone may be waiting for.
 const maxProbes = 16
 
-func (k *Keeper) heardAnother() {
-	if k.solitude.alone {
-		k.kick()
-	}
-	k.solitude = solitude{heard: k.loop.Now()}
+// alone reports whether the mail that the keeper hears may be only its own host's, from a mailbox
+// server there. Every worker elsewhere then seems dead, and so does each that it launches. If it
+// reaches the launchers and the shards, it would evict them one after another for ever.
+//
+// So its launches are then only probes. They are few, go to other hosts, and outbid nobody whom it
+// has not heard. A worker reports even if its bid loses. That ends the doubt for longer than a
+// slot's back-off, so a bid follows that can win.
+func (k *Keeper) alone() bool {
+	elsewhere := func(s *launcherState) bool { return s.Host != k.opt.Host }
+	return k.loop.Now() >= k.isolation.heard+health.Absence && slices.ContainsFunc(k.fleet.open, elsewhere)
 }
 
-// checkSolitude follows a launch that has been given up. It waits longer than a slot's back-off,
-// so that a probe which was heard is followed by a bid that can win.
-func (k *Keeper) checkSolitude(launched time.Duration) {
-	if s := &k.solitude; !s.alone && s.heard < min(launched, k.loop.Now()-health.Absence) {
-		k.opt.Logger.Warn("keeper evicts no more workers: it hears no mail but its own")
-		s.alone = true
+// heardAnother notes a letter from another keeper, or from a host other than this one's.
+func (k *Keeper) heardAnother() {
+	if k.alone() {
+		k.kick()
+	}
+	k.isolation.heard = k.loop.Now()
+}
+
+// heardOf notes a letter about a launch.
+func (k *Keeper) heardOf(invocation string) {
+	if at := k.fleet.launcherOf(invocation); at == nil || at.Host != k.opt.Host {
+		k.heardAnother()
 	}
 }
 

@@ -54,6 +54,7 @@ type Launcher struct {
 // Options are what a Keeper needs.
 type Options struct {
 	Name      string        // unique among the keepers, and best kept across restarts
+	Host      string        // that it runs on, as a Launcher would name it
 	ColdStart time.Duration // the platform's median
 	Retention time.Duration // for the workers' orders
 	Bandwidth float64       // likewise
@@ -83,7 +84,6 @@ type Keeper struct {
 
 	membership membership
 	isolation  isolation
-	solitude   solitude
 	cover      cover
 	queue      queue
 	fleet      fleet
@@ -105,6 +105,7 @@ func Start(opt Options) *Keeper {
 		rollOrigin: opt.Loop.Rand().Uint64(),
 	}
 	k.isolation.addShards(group.Catalog)
+	k.isolation.heard = k.loop.Now()
 	k.queue.timer = k.loop.NewTimer(k.kick)
 	k.startMembership()
 	return k
@@ -169,13 +170,13 @@ func (k *Keeper) Receive(messages []mail.Message) {
 		case *mail.Pulse:
 			k.heardPulse(m)
 		case *mail.Report:
-			k.heardAnother()
+			k.heardOf(m.Invocation)
 			if s := k.slot(m.Slot); s != nil {
 				k.heardReport(s, m)
 				k.reconcile(s.crew)
 			}
 		case *mail.Exit:
-			k.heardAnother()
+			k.heardOf(m.Invocation)
 			if s := k.slot(m.Slot); s != nil {
 				k.heardExit(s, m)
 				k.reconcile(s.crew)

@@ -109,7 +109,7 @@ func (k *Keeper) active() bool {
 // may still reach the other keepers, who must not leave it any buckets.
 func (k *Keeper) deaf() bool {
 	m := &k.membership
-	return k.solitude.alone || k.loop.Now()-max(m.keepers[k.opt.Name], m.resumed) > aliveFor
+	return k.alone() || k.loop.Now()-max(m.keepers[k.opt.Name], m.resumed) > aliveFor
 }
 
 // checkActive notes a lapse, before anything happens that would hide it.

@@ -164,7 +164,7 @@ func (k *Keeper) dispatch() {
 		}
 	}
 	for reason := quorum; reason < launchReasons; reason++ {
-		for q.ready[reason].Len() > 0 && !(k.solitude.alone && q.launching >= maxProbes) {
+		for q.ready[reason].Len() > 0 && (q.launching < maxProbes || !k.alone()) {
 			s := q.ready[reason].Front().Value.(*slot)
 			wait := k.heldUntil(s) - k.loop.Now()
 			if wait > 0 {
@@ -228,6 +228,7 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 }
 
 func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
+	alone := k.alone()
 	o := invocation.Orders{
 		Invocation: strconv.FormatUint(k.loop.Rand().Uint64(), 36) + launcherMark + at.Name,
 		Slot:       s.Slot, Handover: s.launch.reason.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
@@ -235,10 +236,10 @@ func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 	}
 	for _, g := range s.crew.groups {
 		if n := &g.nodes[s.Node-1]; g.Has(s.Node) {
-			if !k.solitude.alone {
+			if n.bid = max(n.bid, n.reported+1); !alone {
 				n.bid = max(n.counter, n.reported) + 1
 			}
-			o.Assignments = append(o.Assignments, invocation.Assignment{Group: g.Group, Incarnation: max(n.bid, 1)})
+			o.Assignments = append(o.Assignments, invocation.Assignment{Group: g.Group, Incarnation: n.bid})
 		}
 	}
 	return o

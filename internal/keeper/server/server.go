@@ -29,9 +29,10 @@ import (
 
 // Config describes a keeper's process.
 type Config struct {
-	Name     string        `json:"name"`     // unique among the keepers
-	Listen   string        `json:"listen"`   // host:port, for [Client]
-	Security auth.Security `json:"security"` // of that port
+	Name     string        `json:"name"`           // unique among the keepers
+	Host     string        `json:"host,omitempty"` // see keeper.Options
+	Listen   string        `json:"listen"`         // host:port, for [Client]
+	Security auth.Security `json:"security"`       // of that port
 
 	// Store and Mail serve the keeper, and are passed on to every worker.
 	Store remote.Config  `json:"store"`
@@ -82,7 +83,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt()}
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
-			Name: cfg.Name, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, ShardZones: cfg.ShardZones,
+			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, ShardZones: cfg.ShardZones,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload},
 			Logger:   slog.With("keeper", cfg.Name),

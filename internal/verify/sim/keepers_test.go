@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func withThreeKeepers(t *testing.T, seed uint64, size int) *service {
@@ -25,6 +26,16 @@ func withThreeKeepers(t *testing.T, seed uint64, size int) *service {
 
 // keeper returns the one that has the route's bucket.
 func (s *service) keeper() *process { return s.listeners[s.r.Crew.Keeper().Name][0] }
+
+// moveKeeper has that keeper start again on a given host.
+func (s *service) moveKeeper(h *host) *host {
+	old := s.keeper()
+	old.ended = nil
+	old.kill()
+	s.startKeeper(slices.Index(s.keepers, old), h)
+	s.runFor(recovery, nil)
+	return h
+}
 
 // Two keepers of three are healthy and connected, and so is a majority of the route. The
 // third, which has the route's bucket, has lost some of its links.
@@ -81,9 +92,12 @@ func TestAKeeperWithDeadLinksHoldsUpNoRoute(t *testing.T) {
 // The keeper's host has a mailbox server, and is cut off from the other servers and their clients.
 // To that keeper every worker seems dead, and it reaches the launchers and the shards.
 func TestAKeeperThatHearsOnlyItselfStopsEvicting(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(10) {
 		s := withThreeKeepers(t, seed, 5)
 		h := s.keeper().host
+		if seed%2 == 1 { // it has a launcher too, whose workers it hears
+			h = s.moveKeeper(s.launchers[9].host)
+		}
 		s.mailCuts = append(s.mailCuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
 		s.keepCalling(hold, recovery, recovery)
 		elections := s.elections()
@@ -116,4 +130,15 @@ func TestASuccessorDoesNotWaitForAWorkerThatHasLostItsShard(t *testing.T) {
 			t.Fatalf("seed %d: %s", seed, verdict(f))
 		}
 	}
+}
+
+// Every shard is up and so are the launchers, but only a keeper starts workers.
+func TestARouteOutlivesItsWorkersWithoutAKeeper(t *testing.T) {
+	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Minute, seeds: 1}.play(t, func(s *service) {
+		h := s.keeper().host
+		s.cuts = append(s.cuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
+		s.runFor(time.Minute, nil)
+		s.call(hold, recovery)
+	})
+	knownissue.Expect(t, "L10", "has no answer after 5s", err)
 }

@@ -96,7 +96,7 @@ func (w *world) startKeeper(i int, h *host) {
 	}
 	p.post(func() {
 		k := keeper.Start(keeper.Options{
-			Name: p.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Riders: !w.plan.noRiders,
+			Name: p.name, Host: h.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Riders: !w.plan.noRiders,
 			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log,
 		})
 		p.deliver = k.Deliver

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
@@ -37,12 +36,9 @@ func TestARouteOutlastsItsZone(t *testing.T) {
 			w.keepers[i], zoneOf[p.host] = p, fmt.Sprint(i)
 			p.post(func() {
 				opt := keeper.Options{
-					Name: p.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention,
+					Name: p.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, ShardZones: shardZones,
 					Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log,
 				}
-				// By name, so that this builds whether or not a keeper can be told the shards' zones.
-				told, _ := json.Marshal(map[string]any{"ShardZones": shardZones})
-				_ = json.Unmarshal(told, &opt)
 				k := keeper.Start(opt)
 				p.deliver = k.Deliver
 				for _, l := range w.launchers {
