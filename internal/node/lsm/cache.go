@@ -14,6 +14,7 @@ type Cache struct {
 	limit                         int
 	entries                       map[pieceID]*entry
 	probation, protected, indexes segment
+	pins                          pins
 }
 
 // A segment is a list of entries in order of use.

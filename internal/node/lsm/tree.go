@@ -84,6 +84,7 @@ func (f *fetch) await(h *Hold) {
 // evicts. So each try of the call gets further than the last, however small or
 // busy the cache is. The zero Hold is empty.
 type Hold struct {
+	tree     *Tree // if it is a call's, until that ends; see pins
 	pieces   map[pieceID]piece
 	pending  int  // fetches
 	admitted bool // see Txn.objection
@@ -98,7 +99,12 @@ func (h *Hold) keep(id pieceID, p piece) {
 	if h.pieces == nil {
 		h.pieces = map[pieceID]piece{}
 	}
-	h.pieces[id] = p
+	if h.pieces[id] != nil {
+		return
+	}
+	if h.pieces[id] = p; h.tree != nil {
+		h.tree.cache.pins.add(p)
+	}
 }
 
 // Open starts to load root's manifest, and then, in the background and within a
@@ -139,7 +145,14 @@ func (t *Tree) adopt(m *manifest) { t.manifest, t.outgrown = m, m.listed() >= t.
 func (t *Tree) Outgrown() bool { return t.outgrown }
 
 // Close cancels every fetch and job. No callback runs afterwards.
-func (t *Tree) Close() { t.job.Loop.Close() }
+func (t *Tree) Close() {
+	t.job.Loop.Close()
+	for _, h := range slices.Clone(t.cache.pins.calls) {
+		if h.tree == t {
+			h.Release()
+		}
+	}
+}
 
 // Ready reports whether the manifest is loaded.
 func (t *Tree) Ready() bool { return t.manifest != nil }

@@ -63,7 +63,12 @@ func (x *Txn) Missed() bool { return x.missed }
 func (x *Txn) Refusal() error { return x.refusal }
 
 // NewHold returns a hold for the later tries of a call that has missed without one.
-func (x *Txn) NewHold() *Hold { return &Hold{admitted: x.admitted} }
+// It must be released.
+func (x *Txn) NewHold() *Hold {
+	h, ps := &Hold{tree: x.tree, admitted: x.admitted}, &x.tree.cache.pins
+	ps.calls = append(ps.calls, h)
+	return h
+}
 
 // Prefetch runs read for the fetches that it starts. Unless one of them is refused, its
 // misses do not count as the transaction's.
@@ -107,7 +112,7 @@ func (x *Txn) piece(tb *table, n, count int) piece {
 //
 // A call is judged by what others were waiting for when this try began, so one that is
 // alone always has bandwidth. One that has been given a block is let finish, or that
-// bandwidth would be wasted. Indexes get twice the room, since one of them serves many
+// bandwidth would be wasted, unless memory is short. Indexes get twice the room, since one of them serves many
 // calls, and most need nothing more.
 func (x *Txn) objection(indexOnly bool) error {
 	allowance := x.tree.job.Scheduler.Allowance()
@@ -119,7 +124,7 @@ func (x *Txn) objection(indexOnly bool) error {
 		return nil
 	case x.fetched >= maxFetched:
 		return ErrTooMuch
-	case !x.admitted && x.backlog > allowance:
+	case !x.admitted && x.backlog > allowance, !x.tree.cache.pins.roomFor(x.hold, x.backlog):
 		return ErrNoBandwidth
 	}
 	return nil

@@ -29,6 +29,7 @@ func (s *State) attempt(hold *lsm.Hold, run func(*lsm.Txn)) (next *lsm.Hold, ref
 	txn := s.tree.BeginCall(hold)
 	run(txn)
 	if !txn.Missed() || txn.Refusal() != nil {
+		hold.Release()
 		return nil, txn.Refusal()
 	}
 	if hold == nil {

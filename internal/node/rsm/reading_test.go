@@ -2,6 +2,7 @@ package rsm_test
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -13,7 +14,17 @@ import (
 // documents is a machine with values of 256 KB. "new k" makes one, and "see k l" reads some.
 type documents struct{}
 
-func (documents) Query(state.Tx, []byte) []byte { return nil }
+// The query "k n" reads n of them from k on, each only once it has the last.
+func (documents) Query(tx state.Tx, query []byte) []byte {
+	var first, count int
+	_, _ = fmt.Sscan(string(query), &first, &count)
+	for i := range count {
+		if _, ok := tx.Get(fmt.Sprint(first + i)); !ok {
+			break
+		}
+	}
+	return nil
+}
 
 func (documents) Apply(tx state.Tx, command []byte) (answer []byte) {
 	words := strings.Fields(string(command))
@@ -83,6 +94,44 @@ func TestAReplayHasFewCommandsHoweverShortTheyAre(t *testing.T) {
 		n.settle()
 		if left := 100 * (n.state.LogIndex() - n.stored.LogIndex); left > 4200 {
 			t.Fatalf("no snapshot covers the last %d commands", left)
+		}
+	}
+}
+
+// Each query reads 20 MB, one value after another, and keeps it all until it ends.
+func TestWhatCallsKeepInMemoryHasATotal(t *testing.T) {
+	const calls, each, maxAtOnce = 6, 80, 16 << 20 // a call that is refused before then has kept nothing
+	w := newWorld(t, 1, 1, func(w *world) { w.machine = documents{} })
+	n := w.nodes[0]
+	n.lead()
+	for i := range calls * each {
+		n.do("s", fmt.Sprint("new", i), fmt.Sprint("new ", i))
+		n.await("room", func() bool { return !n.state.Full() })
+	}
+	n.settle()
+	n.restart()
+	n.lead()
+	n.settle()
+
+	var waiting []string
+	for i := range calls {
+		waiting = append(waiting, fmt.Sprint(i*each, each))
+	}
+	before, ended := n.meter.BytesRead, false
+	for try := 0; len(waiting) > 0; try++ {
+		waiting = slices.DeleteFunc(waiting, func(query string) bool {
+			o, _, ok := n.state.Query("s", []byte(query))
+			if kept := n.meter.BytesRead - before; !ended && kept > 64<<20 {
+				t.Fatalf("the calls keep %d MB", kept>>20)
+			}
+			ended = ended || ok && n.meter.BytesRead-before > maxAtOnce
+			return ok && o.Status == state.Decided
+		})
+		if try > 10_000 {
+			t.Fatalf("%d calls are never answered", len(waiting))
+		}
+		if n.woken = false; len(waiting) > 0 {
+			n.await("a fetch", func() bool { return n.woken })
 		}
 	}
 }

@@ -241,6 +241,7 @@ func (s *State) Maintain(now int64) {
 	if now/1000 != s.now/1000 {
 		for key, w := range s.waiting {
 			if now-w.tried > abandoned {
+				w.hold.Release()
 				delete(s.waiting, key)
 			}
 		}

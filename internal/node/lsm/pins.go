@@ -1,0 +1,47 @@
+package lsm
+
+import "slices"
+
+// maxPinned is how much the calls of one worker may keep in memory before only the eldest may
+// fetch more. That one always ends, within maxFetched, so a crowd of them does not starve.
+const maxPinned = 32 << 20
+
+// pins counts what the holds of a worker's calls keep, whatever its cache evicts.
+type pins struct {
+	calls  []*Hold       // the eldest first
+	counts map[piece]int // of the calls that keep each
+	size   int
+}
+
+func (ps *pins) add(p piece) {
+	if ps.counts == nil {
+		ps.counts = map[piece]int{}
+	}
+	if ps.counts[p]++; ps.counts[p] == 1 {
+		ps.size += p.weight()
+	}
+}
+
+// roomFor reports whether a call may fetch more, while so many bytes are on their way.
+func (ps *pins) roomFor(h *Hold, awaited int) bool {
+	for len(ps.calls) > 0 && ps.calls[0].tree.job.Loop.Closed() {
+		ps.calls[0].Release()
+	}
+	return ps.size+awaited < maxPinned || len(ps.calls) == 0 || ps.calls[0] == h
+}
+
+// Release is told that a call has ended. h may be nil.
+func (h *Hold) Release() {
+	if h == nil || h.tree == nil {
+		return
+	}
+	ps := &h.tree.cache.pins
+	for _, p := range h.pieces {
+		if ps.counts[p]--; ps.counts[p] == 0 {
+			delete(ps.counts, p)
+			ps.size -= p.weight()
+		}
+	}
+	ps.calls = slices.DeleteFunc(ps.calls, func(other *Hold) bool { return other == h })
+	h.tree, h.pieces = nil, nil
+}
