@@ -18,6 +18,10 @@ const (
 	// maxReplay is the time that commands may take to run before a snapshot is due, since a
 	// new leader must run them again before it answers anything.
 	maxReplay = 500 * time.Millisecond
+	// The nodes of one worker recover together, so they share these too: the time to replay the
+	// groups that it leads, and the bytes of all their logs.
+	workerReplay = 2 * time.Second
+	workerTail   = 96 << 20
 )
 
 // An applier keeps a state in step with the log.
@@ -106,9 +110,14 @@ func (a *applier) resume() {
 	a.advance()
 }
 
-// spent notes that the machine has been running commands since a reading of the stopwatch.
+// spent notes that the machine has been running commands since a reading of the stopwatch,
+// and asks for a snapshot once a recovery would take too long.
 func (a *applier) spent(since time.Duration) {
-	if a.uncovered += a.job.Loop.Worked() - since; a.uncovered >= maxReplay {
+	nodes := max(a.cfg.Siblings, 1)
+	a.uncovered += a.job.Loop.Worked() - since
+	slow := a.uncovered >= min(maxReplay, workerReplay*time.Duration(a.cfg.Group.Size())/time.Duration(nodes))
+	long := a.log.Tail() >= workerTail/nodes && !a.state.Busy() && len(a.roots) == 0
+	if slow || long {
 		a.uncovered = 0
 		a.state.Cover(a.state.LogIndex())
 	}

@@ -2,10 +2,12 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -138,5 +140,39 @@ func TestACrowdOfCallsDoesNotCostTheLeadership(t *testing.T) {
 				s.r.writes = nil // the audit need not repeat them
 			})
 		})
+	}
+}
+
+// One worker leads forty groups of one node. No log is long by itself, but together they take
+// eight seconds to replay.
+func TestASharedWorkerHasAShortReplay(t *testing.T) {
+	const routes, holds = 40, 200
+	w := newWorld(newDice(1), plan{
+		sizes: slices.Repeat([]int{1}, routes), nodesPerWorker: routes, keepers: 1, scale: 1, retention: time.Hour,
+		lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+	}, options())
+	m := &costly{cost: ms}
+	w.program = programOf(m)
+	w.startKeeper(0, w.newHost("keeper1"))
+	callAll := func(c ledger.Command, times int, limit time.Duration) {
+		var ops []*operation
+		for _, r := range w.routes {
+			for range times {
+				ops = append(ops, r.operation("s1", c))
+				w.begin(ops[len(ops)-1], w.gateways[0], func() {})
+			}
+		}
+		w.runFor(time.Second, func() bool { return len(w.workers) > 0 })
+		m.worker = w.workers[0]
+		w.await(limit, ops)
+	}
+	callAll(open, 1, patience)
+	for range holds / 10 {
+		callAll(hold, 10, patience)
+	}
+	w.killWorkers()
+	callAll(hold, 1, recovery-w.plan.coldStart*2)
+	if f := w.finish().Failure; f != nil {
+		t.Fatal(verdict(f))
 	}
 }
