@@ -9,7 +9,8 @@ review found two ways in which one dead link stopped a route for five minutes, u
 
 Half the seeds now end with an act in which faults do not heal ([linger.go](../internal/verify/sim/linger.go)). It comes after
 the audit, so the acts before it are as strict as they were. Shards die, fill up, slow down, lose links or keep restarting.
-Workers' machines lose their shards, their mail, or some of each. Calls go on for 5 to 15 s, and in some runs they are all reads,
+Workers' machines lose their shards, their mail, or some of each. One keeper of three loses its shards, its launchers or its mail, and one gateway
+of two its mail, which excuses only that gateway's calls. Calls go on for 5 to 15 s, and in some runs they are all reads,
 because a write's commit would prove them. In some a leader dies or shards restart on top.
 
 No call may wait 5 s while its route is *owed* an answer. It is owed one if a majority of its records are trusted and on healthy

@@ -91,7 +91,7 @@ func TestAReplayHasFewCommandsHoweverShortTheyAre(t *testing.T) {
 			batch.Commands = append(batch.Commands, state.Command{Scope: "s", ID: strconv.FormatInt(int64(100*i+j), 36), Body: []byte("x")})
 		}
 		n.propose(batch)
-		n.settle()
+		n.await("any checkpoint", func() bool { return !n.state.Busy() })
 		if left := 100 * (n.state.LogIndex() - n.stored.LogIndex); left > 4200 {
 			t.Fatalf("no snapshot covers the last %d commands", left)
 		}

@@ -59,7 +59,7 @@ func (s *stage) startCostly(cost time.Duration, nodes ...group.Node) (machines [
 	return machines
 }
 
-// killAfter has A lead for so many holds, and kills it. The next hold must be answered in time.
+// killAfter kills the leader after so many holds. The next hold must be answered in time.
 func (s *stage) killAfter(holds int, cost time.Duration) {
 	s.t.Helper()
 	s.openSailing()
@@ -70,10 +70,10 @@ func (s *stage) killAfter(holds int, cost time.Duration) {
 		s.await(recovery, s.r.operations)
 	}
 	s.silence.lift()
-	term, killed := s.r.term, s.now
-	s.startCostly(cost, A)
+	term, killed, leader := s.r.term, s.now, s.r.leader.Slot.Node
+	s.startCostly(cost, leader)
 	for _, n := range s.r.Nodes() {
-		s.current[n].receive(letter{s.launchers[0], s.r.Slot(n).Address(), mail.Encode(&mail.Gone{Node: A})})
+		s.current[n].receive(letter{s.launchers[0], s.r.Slot(n).Address(), mail.Encode(&mail.Gone{Node: leader})})
 	}
 	if !s.runFor(time.Minute, s.ask(0, "s1", hold)) {
 		s.t.Fatalf("no answer in a minute without faults, and %d terms have passed", s.r.term-term)

@@ -1,0 +1,12 @@
+# R7. What calls kept in a worker's memory had no total
+
+**Showed.** With 32 to 300 library queries at once that each scan about 25 MB, leaders reached 238 to 292 MB. With 300, none was answered in a minute.
+
+**Cause.** Each call keeps what it has fetched until it ends, up to 32 MiB. Only what was on its way had a total.
+
+**Fix.** The worker [counts](../internal/node/lsm/pins.go) what its calls keep. Beyond 32 MiB only the eldest may fetch more. The others are refused
+as overloaded, let go of what they have, and are repeated by their clients. So the total is about 64 MiB, and one call always ends.
+
+**Cost.** A call that is refused fetches again. While large calls fill the room, small ones that miss the cache are refused too.
+
+**Test.** `rsm.TestWhatCallsKeepInMemoryHasATotal`.
