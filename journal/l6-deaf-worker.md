@@ -7,6 +7,7 @@ excused a rejoin beside a machine with bad mail, and no longer does.
 
 **Fix.** A node whose campaigns fail reads its peers' records once a second, and takes up a suspect's term
 ([election.go](../internal/node/election.go)).
+If it cannot reach the suspect's shard either, its keeper moves it.
 
 That is safe, because it is the step that `SignalAdvanceTerm` already causes, for any term and at any time. Raft lets a node move to a higher term
 whenever it likes: it grants no vote and acknowledges nothing by that, it never lowers its term, and nobody hears of the new one before it is stored.

@@ -40,7 +40,7 @@ func (k *Keeper) checkNeeds() {
 	for i := range k.membership.buckets {
 		for _, crew := range k.membership.buckets[i].crews {
 			for j := range crew.slots {
-				if crew.slots[j].launch.failed {
+				if s := &crew.slots[j]; now < s.erredTill && s.state != content && s.state != starting {
 					k.needLaunchers()
 				}
 			}

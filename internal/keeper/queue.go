@@ -45,7 +45,6 @@ type launch struct {
 	invocation string
 	at         time.Duration
 	launcher   *launcherState
-	failed     bool // the latest answer was neither a yes nor a no
 }
 
 // launching reports whether a worker has been asked for, and not yet heard from.
@@ -258,6 +257,7 @@ func (k *Keeper) launch(s *slot, at *launcherState) {
 			k.totals.Throttled++
 		default:
 			k.totals.LaunchErrors++
+			s.erredTill = k.loop.Now() + health.Absence
 		}
 		if err == nil && reason == relocation && backoff != nil {
 			backoff.moved(k.loop.Now())
@@ -271,7 +271,6 @@ func (k *Keeper) launch(s *slot, at *launcherState) {
 // answered takes a launcher's answer. After an error the slot goes back to the head of the
 // line, with the same bids in case the worker did start.
 func (k *Keeper) answered(s *slot, err error) {
-	s.launch.failed = err != nil && !errors.Is(err, platform.ErrThrottled)
 	if err == nil {
 		k.transition(s, starting, s.launch.reason)
 		return

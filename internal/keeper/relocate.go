@@ -93,17 +93,22 @@ func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 // needsCutOffShard reports whether the worker is of less use to a group for want of its peers'
 // shards. Any other move would only take a voter away for a moment.
 func (w *worker) needsCutOffShard(g *crewGroup) bool {
-	outOfReach := 0 // voters whose records it cannot read
+	outOfReach := 0  // voters whose records it cannot read
+	suspect := false // it cannot read the record of a node that rejoins
 	for i, shard := range g.Shards {
-		if g.nodes[i].canVote() && slices.Contains(w.cutOff, shard) {
+		switch n := &g.nodes[i]; {
+		case !slices.Contains(w.cutOff, shard):
+		case n.canVote():
 			outOfReach++
+		case n.report != nil && n.report.Suspect:
+			suspect = true
 		}
 	}
 	switch r := g.nodes[w.slot.Node-1].report; {
 	case r != nil && r.Suspect:
 		return true // a rejoin may need every record
 	case r != nil && r.Role == mail.Candidate:
-		return outOfReach > 0 // those may be the only voters that hear it
+		return outOfReach > 0 || suspect // those may be the only voters that hear it, or need it to store their term
 	}
 	return g.voters() >= g.Quorum() && g.voters()-outOfReach < g.Quorum()
 }

@@ -50,6 +50,7 @@ type slot struct {
 
 	launched  time.Duration // when the last launch was
 	busyUntil time.Duration // the latest that its handover can still be going on
+	erredTill time.Duration // a launcher has lately answered neither yes nor no
 	failures  int           // launches in a row that came to nothing
 	notBefore time.Duration // the back-off for those
 	moves     moveBackoff

@@ -124,7 +124,9 @@ func (x *Txn) objection(indexOnly bool) error {
 		return nil
 	case x.fetched >= maxFetched:
 		return ErrTooMuch
-	case !x.admitted && x.backlog > allowance, !x.tree.cache.pins.roomFor(x.hold, x.backlog):
+	case !x.admitted && x.backlog > allowance:
+		return ErrNoBandwidth
+	case !x.tree.cache.pins.roomFor(x.hold, x.backlog):
 		return ErrNoBandwidth
 	}
 	return nil
