@@ -146,6 +146,7 @@ func (n *Node) resume() {
 		return
 	}
 	n.reached("rejoin")
+	n.cfg.Crew.Recovering()
 	rejoin.Start(rejoin.Config{
 		Record: n.recordAccess, Log: n.log, Shelf: n.tables, NotBefore: n.rejoinAt,
 		Trouble: n.setTrouble, Reached: n.reached, Done: n.join,

@@ -69,9 +69,10 @@ type Monitor struct {
 	due       time.Duration
 	busyUntil time.Duration
 
-	surveyUntil time.Duration // 0 unless one is under way
-	surveyed    time.Duration // when the last one ended, or the worker began
-	explained   time.Duration // this worker's lag then
+	surveyUntil  time.Duration // 0 unless one is under way
+	surveyed     time.Duration // when the last one ended, or the worker began
+	recoverUntil time.Duration // see Recovering
+	explained    time.Duration // this worker's lag then
 	// overworked says that this worker became slow just after another was found so, which has
 	// since recovered. So the slowness comes with the leadership, and would go along with it.
 	overworked bool
@@ -253,7 +254,13 @@ func (m *Monitor) checkLag() {
 }
 
 // rested reports whether this worker may start a survey, or join one.
-func (m *Monitor) rested() bool { return m.surveyUntil == 0 && m.now() >= m.surveyed+surveyRest }
+func (m *Monitor) rested() bool {
+	return m.surveyUntil == 0 && m.now() >= max(m.surveyed+surveyRest, m.recoverUntil)
+}
+
+// Recovering is told when a node must rejoin. If a shard has restarted, so must hundreds of
+// others. They need the mail to elect their leaders, and that is no time for a survey.
+func (m *Monitor) Recovering() { m.recoverUntil = m.now() + 2*surveyRest }
 
 func (m *Monitor) startSurvey(length time.Duration) {
 	m.surveyUntil = m.now() + length

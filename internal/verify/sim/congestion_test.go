@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,4 +150,26 @@ func silenceAfter(t *testing.T, room float64, disturb func(*world)) (longest tim
 		s.runFor(time.Second, nil)
 	})
 	return longest
+}
+
+// Bug O6. The crews' surveys took a third of the mail just when the elections needed it.
+func TestARestartOfTheShardsStartsNoSurvey(t *testing.T) {
+	fleet{routes: 20, nodesPerWorker: 1, lifetime: time.Hour, seeds: 3}.serve(t, func(service *service) {
+		s := &shop{service: service, rate: 40, answered: map[*route]time.Duration{}}
+		s.sell(0)
+		s.runFor(3*time.Second, nil)
+		s.limitCapacity(2.5, 0, 3*time.Second)
+		for _, shard := range s.shards {
+			s.reboot(shard)
+		}
+		var trace strings.Builder
+		s.trace = &trace
+		s.runFor(3*time.Second, nil)
+		s.trace = nil
+		if pulses := strings.Count(trace.String(), ": pulse"); pulses > 400 {
+			t.Errorf("%d letters carried nothing but a pulse", pulses)
+		}
+		s.rate, s.capacity = 0, capacity{}
+		s.runFor(time.Second, nil)
+	})
 }
