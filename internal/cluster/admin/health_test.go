@@ -145,6 +145,7 @@ func TestDeletedRoutesDoNotFailTheChecks(t *testing.T) {
 		if err := list.Advance(t.Context(), catalog.Deleted, groups[1:]...); err != nil {
 			t.Fatal(err)
 		}
+		list.Refresh(t.Context())
 		if err := s.Ready(t.Context()); err != nil {
 			t.Errorf("the one route that is left serves, and the verdict is: %v", err)
 		}
