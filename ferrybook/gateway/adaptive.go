@@ -42,6 +42,11 @@ const (
 	// If a queue grows again when shedding is given up, it was real after all.
 	undoEvery = 30 * time.Second
 
+	// Calls that have waited so long, while none was answered, were in an outage. Its backlog
+	// is given so many times as long to drain, which is enough if a fifth of the capacity is spare.
+	outageAfter = 500 * time.Millisecond
+	catchUp     = 4
+
 	// A route that has answered nothing for so long is idle or down.
 	silence = 2 * time.Second
 	// So few calls in flight are no queue worth refusing anyone for.
@@ -67,6 +72,7 @@ type adaptiveLimit struct {
 	routes map[*share]time.Time // when each last answered
 	window tally
 	period tally
+	outage outage
 	logs   float64 // the sum of the logarithms of this window's waits
 
 	demand     float64       // calls offered a second, just now
@@ -75,6 +81,7 @@ type adaptiveLimit struct {
 	throughput float64       // calls answered a second, of late
 	aim        time.Duration // the target, or half as much again as the wait that is no queue of ours
 	level      time.Duration // the last period's wait
+	began      time.Time     // when the shedding last did
 	undone     time.Time     // when shedding was last given up as useless
 	calm       int           // periods in a row with few refusals
 	rises      int           // periods in a row whose wait and backlog have both risen
@@ -87,6 +94,29 @@ type tally struct {
 	// A window's wait is the geometric mean, which a few stragglers hardly move.
 	// A period's is that of its fastest window.
 	wait time.Duration
+}
+
+// An outage is the last long gap between two answers.
+//
+// The calls that it has held back come as a surge, but one that ends. A long queue is served in large
+// batches, and so drains soon. Under a quota it is not, and the retries of all whom that refuses cost
+// so much that fewer calls may be answered than usually arrive. Then the backlog never drains.
+type outage struct {
+	answered     time.Time // when the last call was
+	began, ended time.Time
+	drained      time.Time // when its backlog should have gone
+}
+
+// observe takes note of an answered call. A gap in which none waited was only a lull.
+func (o *outage) observe(start, now time.Time) {
+	if now.Sub(o.answered) > outageAfter {
+		o.began, o.ended = o.answered, now
+	}
+	o.answered = now
+	waited := min(o.ended.Sub(o.began), o.ended.Sub(start), patience)
+	if drained := o.ended.Add(catchUp * waited); waited > outageAfter && drained.After(o.drained) {
+		o.drained = drained
+	}
 }
 
 func newAdaptiveLimit() *adaptiveLimit {
@@ -133,6 +163,7 @@ func (l *adaptiveLimit) observe(s *share, start, now time.Time) {
 		w.start, l.period.start = start, start
 	}
 	l.routes[s] = now
+	l.outage.observe(start, now)
 	l.logs += logarithm
 	w.answers++
 	starved := l.shedding() && w.answers >= windowAnswers/4 && now.Sub(w.start) >= period // by the quota itself
@@ -182,9 +213,10 @@ func (l *adaptiveLimit) judgeWindow(now time.Time) {
 		// A change shows only a wait later, so each window corrects a part of the error.
 		quota *= min(math.Sqrt(room/l.inFlight(quota)), 1.2)
 		l.storeQuota(l.fit(min(quota, room), room*3/2))
+	case now.Before(l.outage.drained): // which says nothing of the usual, either
 	case l.overloaded(offered, answered, room):
 		l.storeQuota(l.fit(room, room))
-		l.calm = 0
+		l.calm, l.began = 0, now
 	default:
 		l.usual = smooth(l.usual, answered, length, usualMemory)
 	}
@@ -245,6 +277,8 @@ func (l *adaptiveLimit) judgePeriod(now time.Time) {
 		l.aim = max(target, l.aim*4/5) // the queue would hide it, if the store had recovered
 	case p.wait < target:
 		l.aim = target
+	case l.shedding() && now.Sub(l.began) < p.wait, !l.shedding() && now.Before(l.outage.drained):
+		// These calls were let in without a quota, so their wait may well be a queue's.
 	case l.futile(p.wait, change) && now.Sub(l.undone) > undoEvery:
 		// Shedding has bought nothing, and what it has cost says nothing of what can be carried.
 		l.storeQuota(0)

@@ -291,3 +291,47 @@ func TestAWorkerThatLeadsAgainHasNoOldQuota(t *testing.T) {
 		t.Errorf("refusals %v", r.refusals)
 	}
 }
+
+// outage has the workers stand still, while calls go on arriving or are held back until the end.
+func (m *model) outage(rate float64, length time.Duration, heldBack bool) (during result) {
+	m.free = slices.Repeat([]time.Duration{m.now + length}, len(m.free))
+	if !heldBack {
+		return m.offer(rate, length)
+	}
+	const rush = 500 * time.Millisecond
+	m.offer(rate, 20*time.Millisecond)
+	m.offer(1/length.Seconds(), length)
+	return m.offer(rate*length.Seconds()/rush.Seconds(), rush)
+}
+
+func TestTheBacklogOfAnOutageIsNotRefused(t *testing.T) {
+	for _, heldBack := range []bool{false, true} {
+		for length := time.Second; length <= 4*time.Second; length += time.Second {
+			m := newModel(uint64(length), 1000, 1000)
+			m.offer(1400, 20*time.Second)
+			during := m.outage(1400, length, heldBack)
+			if after := m.offer(1400, 20*time.Second); during.refused() || after.refused() {
+				t.Errorf("out for %v, held back %v: refusals %v, then %v", length, heldBack, during.refusals, after.refusals)
+			}
+		}
+	}
+}
+
+func TestOverloadIsShedAfterALullAndSoonAfterAnOutage(t *testing.T) {
+	m := newModel(1, 1400, 1400)
+	m.offer(2000, 10*time.Second)
+	m.offer(0.1, 5*time.Second)
+	m.offer(2000, 2*time.Second)
+	if p99 := m.offer(6000, 20*time.Second).p99(); p99 > 300*time.Millisecond {
+		t.Errorf("after a lull, p99 is %v", p99)
+	}
+
+	for length := time.Second; length <= 4*time.Second; length += time.Second {
+		m.offer(2000, 30*time.Second)
+		m.outage(2000, length, false)
+		m.offer(6000, catchUp*length+10*time.Second)
+		if p99 := m.offer(6000, 5*time.Second).p99(); p99 > 200*time.Millisecond {
+			t.Errorf("well after an outage of %v, p99 is %v", length, p99)
+		}
+	}
+}
