@@ -1,66 +1,58 @@
 package remote
 
 import (
-	"io"
+	"context"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/memstore"
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
-// narrowLink passes on so many bytes a second to an address, and its answers at once.
-func narrowLink(t *testing.T, to string, rate int) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { l.Close() })
-	pass := func(near net.Conn) {
-		defer near.Close()
-		near.(*net.TCPConn).SetReadBuffer(256 << 10)
-		far, err := net.Dial("tcp", to)
-		if err != nil {
-			return
-		}
-		defer far.Close()
-		go func() { io.Copy(near, far); near.Close() }()
-		for range time.Tick(10 * time.Millisecond) {
-			if _, err := io.CopyN(far, near, int64(rate/100)); err != nil {
-				return
-			}
+// serveSlowly is a shard behind a link that takes so long to carry each call.
+func serveSlowly(socket net.Conn, perCall time.Duration) {
+	defer socket.Close()
+	_, err := wire.Frame(socket, wire.MaxHello)
+	for err == nil {
+		var body []byte
+		if body, err = wire.Frame(socket, wire.MaxCall); err == nil {
+			time.Sleep(perCall)
+			_, err = socket.Write((&wire.Answer{Number: wire.NumberOf(body)}).Append(nil))
 		}
 	}
-	go func() {
-		for {
-			near, err := l.Accept()
-			if err != nil {
-				return
-			}
-			go pass(near)
-		}
-	}()
-	return l.Addr().String()
 }
 
 // A worker's nodes copy tables at once, more than their link to the shard carries in store.Timeout.
 // Each repeats a write that times out. The link is kept busy, and that must be of use to somebody.
 func TestAFloodOfTablesGetsThroughANarrowLink(t *testing.T) {
-	const (
-		nodes, size, rate = 50, 1 << 20, 12 << 20
-		settle, measure   = 4 * store.Timeout, 6 * time.Second
-	)
-	addr, _ := serve(t, memstore.New(), shard.Config{})
-	s := dial(t, Config{Shards: []string{narrowLink(t, addr, rate)}})
-	claim, err := s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1})
-	if err != nil {
-		t.Fatal(err)
+	for _, nodes := range []int{50, 500} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { floodNarrowLink(t, nodes) })
+		})
 	}
-	tables := store.Batch{Puts: []store.Item{{Key: []byte("table"), Value: make([]byte, size)}}}
+}
+
+func floodNarrowLink(t *testing.T, nodes int) {
+	const (
+		perWrite        = time.Second / 12 // as 1 MB takes at 100 Mbit/s
+		settle, measure = 4 * store.Timeout, 6 * time.Second
+	)
+	var links sync.WaitGroup
+	defer links.Wait()
+	s := dial(t, Config{Shards: []string{"shard"}})
+	defer s.Close()
+	s.dial = func(context.Context, string, ...string) (net.Conn, error) {
+		near, far := net.Pipe()
+		links.Go(func() { serveSlowly(far, perWrite) })
+		return near, nil
+	}
+	claim := store.Claim{Partition: "p", Boot: 1, Incarnation: 1}
+	tables := store.Batch{Puts: []store.Item{{Key: []byte("table")}}}
 
 	var stop atomic.Bool
 	var confirmed atomic.Int64
@@ -79,7 +71,7 @@ func TestAFloodOfTablesGetsThroughANarrowLink(t *testing.T) {
 	time.Sleep(settle)
 	confirmed.Store(0)
 	time.Sleep(measure)
-	got, most := confirmed.Load(), int64(measure.Seconds()*rate/size)
+	got, most := confirmed.Load(), int64(measure/perWrite)
 	stop.Store(true)
 	copiers.Wait()
 	if got < most/4 {

@@ -115,7 +115,7 @@ func (c *conn) dial() (net.Conn, error) {
 	time.Sleep(time.Until(c.dialAt))
 	ctx, cancel := context.WithTimeout(context.Background(), store.Timeout)
 	defer cancel()
-	socket, err := c.client.cfg.Security.Dial(ctx, c.client.cfg.Shards[c.shard])
+	socket, err := c.client.dial(ctx, c.client.cfg.Shards[c.shard])
 	if err != nil {
 		return nil, err
 	}

@@ -7,8 +7,10 @@ package remote
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -49,6 +51,7 @@ const (
 // its own goroutines, and must not block.
 type Client struct {
 	cfg      Config
+	dial     func(ctx context.Context, addr string, protocols ...string) (net.Conn, error)
 	throttle *throttle // nil without a cap
 
 	mu     sync.Mutex
@@ -67,7 +70,7 @@ func Dial(cfg Config) (*Client, error) {
 	if _, err := cfg.Security.ClientTLS(); err != nil {
 		return nil, err
 	}
-	return &Client{cfg: cfg, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}, nil
+	return &Client{cfg: cfg, dial: cfg.Security.Dial, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}, nil
 }
 
 // Count returns how many shards there are.
