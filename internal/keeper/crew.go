@@ -20,7 +20,7 @@ const (
 	vacancy                 // it has no worker
 	repair                  // its worker lacks a node
 	relocation              // its worker cannot reach a shard that others can, or is slower than its crew
-	retirement              // its worker is near its deadline
+	retirement              // its worker is near its deadline, or on one host with most of its crew
 	launchReasons
 )
 
@@ -265,7 +265,7 @@ func (k *Keeper) whyRenew(s *slot, retires time.Duration) launchReason {
 		return relocation
 	case lacks && now >= s.launched+health.Stall:
 		return repair
-	case s.holder != nil && now >= max(retires, s.notBefore):
+	case s.holder != nil && now >= s.notBefore && (now >= retires || k.crowded(s)):
 		return retirement
 	}
 	return nothing

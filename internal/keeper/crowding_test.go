@@ -9,6 +9,22 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
+// crowdedCrews counts those that have three workers on one host.
+func (w *world) crowdedCrews() (crowded int) {
+	type place struct {
+		crew     group.Crew
+		launcher string
+	}
+	workers := map[place]int{}
+	w.each(func(f *fakeWorker) {
+		at := place{f.Slot.Crew, f.launcher}
+		if workers[at]++; workers[at] == 3 {
+			crowded++
+		}
+	})
+	return crowded
+}
+
 // While it is cut off, every host but its own seems to have failed. None has.
 func TestAKeeperThatWasCutOffSpreadsItsWorkersAsBefore(t *testing.T) {
 	w := newWorld(t, 50, 1, 5)
@@ -25,18 +41,7 @@ func TestAKeeperThatWasCutOffSpreadsItsWorkersAsBefore(t *testing.T) {
 	}
 	w.until("staffed again", 5*time.Second, w.staffed)
 
-	type place struct {
-		crew     group.Crew
-		launcher string
-	}
-	workers, crowded := map[place]int{}, 0
-	w.each(func(f *fakeWorker) {
-		at := place{f.Slot.Crew, f.launcher}
-		if workers[at]++; workers[at] == 3 {
-			crowded++
-		}
-	})
-	if crowded > 0 {
+	if crowded := w.crowdedCrews(); crowded > 0 {
 		t.Errorf("a minute after the partition, %d crews were given most of their workers on one host of five", crowded)
 	}
 }
@@ -56,5 +61,22 @@ func TestAKeeperThatWasCutOffBlamesNoHostForItsOwnShard(t *testing.T) {
 				t.Fatalf("%v after a cut of %v, a host is blamed for a dead link", w.now()-began, cut)
 			}
 		}
+	}
+}
+
+// Only one launcher was up when the workers were needed. Its machine must not stay a majority.
+func TestCrewsThatStartedOnOneHostAreSpreadAgain(t *testing.T) {
+	w := newWorld(t, 20, 1, 5)
+	for _, l := range w.launchers[1:] {
+		w.down[l.Name] = true
+	}
+	w.start("a")
+	w.until("all staffed", 5*time.Second, w.staffed)
+	clear(w.down)
+	w.until("no host has most of a crew", 15*time.Second, func() bool { return w.crowdedCrews() == 0 })
+	w.run(5 * time.Second)
+	launches := len(w.launches)
+	if w.run(time.Minute); len(w.launches) > launches {
+		t.Errorf("%d more workers were moved after that", len(w.launches)-launches)
 	}
 }

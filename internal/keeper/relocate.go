@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -67,6 +68,29 @@ func (k *Keeper) onlyLinkIsDead(w *worker, l mail.Link) bool {
 	// While the keeper was cut off from the worker, so was any shard on the keeper's side.
 	now := k.loop.Now()
 	return dead && k.active() && min(p.wellFor(now), now-w.heardAgain, now-k.membership.since) >= needed
+}
+
+// crowded reports whether a slot's worker is on one host with most of its crew, as when only one
+// launcher was up, and a host that is in good standing now has fewer. It then retires early.
+func (k *Keeper) crowded(s *slot) bool {
+	at := s.holder.launcher
+	if at == nil || s.holder.Age < health.Absence {
+		return false
+	}
+	peers := s.peerLaunchers()
+	beside := func(at *launcherState) (count int) {
+		for _, peer := range peers {
+			if peer.Host == at.Host {
+				count++
+			}
+		}
+		return count
+	}
+	if 2*beside(at) < len(peers) || beside(at) == 0 || s.crew.down() {
+		return false
+	}
+	next := k.choose(s)
+	return next != nil && beside(next) < beside(at) && math.Round(next.host.trouble(k.loop.Now())) == 0
 }
 
 // misplaced reports whether it is time to move a slot's worker.
