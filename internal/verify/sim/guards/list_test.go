@@ -88,7 +88,7 @@ var guards = []guard{
 	{
 		name:  "a witness that knows better ends a lease",
 		edits: []edit{{witness, "case behind:", "case behind && false:"}},
-		test:  test{"internal/cluster/progress", "TestAShardThatWakesAfterItsReplacementDoesNotAnswer"},
+		test:  test{"internal/cluster/progress", "TestAWitnessThatComesLateIsNotOutvoted"},
 	},
 	{
 		name:  "a full disk's lease needs a witness too",
