@@ -199,6 +199,44 @@ func TestARunThatIsSavedIsNotSavedAgain(t *testing.T) {
 	}
 }
 
+// overloaded is a store that refuses every call which cannot wait its turn, as a limiter does.
+type overloaded struct{ *volume }
+
+func (o overloaded) Write(ctx context.Context, c store.Claim, b store.Batch) error {
+	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+		return errors.New("too many calls are under way")
+	}
+	return o.volume.Write(ctx, c, b)
+}
+
+func TestACountWaitsItsTurnAtAnOverloadedStore(t *testing.T) {
+	newSite(t, withAll)[0].run(overloaded{newVolume(t)}).counts(2)
+}
+
+func TestAShardKeepsItsLeaseForAWhileThoughItsCountIsSlow(t *testing.T) {
+	t.Parallel()
+	disk := newVolume(t)
+	r := newSite(t, withAll)[0].run(disk)
+	isRenewedWithin := func(wait time.Duration) (renewed bool) {
+		disk.before = func(store.Claim, store.Batch) error {
+			for end := time.Now().Add(wait); !renewed && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				renewed = r.lease.Err() == nil
+			}
+			return nil
+		}
+		r.counts(1)
+		return renewed
+	}
+	r.storedAt = time.Now().Add(time.Hour)
+	if !isRenewedWithin(20 * time.Second) {
+		t.Error("its lease waits for the store")
+	}
+	r.storedAt = time.Now().Add(-storePatience)
+	if isRenewedWithin(2 * CountEvery) {
+		t.Error("it keeps its lease however long it does not count")
+	}
+}
+
 // slowToList is a store with so many records that a look at them never ends.
 type slowToList struct{ *memstore.Store }
 

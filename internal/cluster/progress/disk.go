@@ -29,6 +29,8 @@ import (
 const (
 	// CountEvery is how often a shard counts, and how often its witnesses hear of that.
 	CountEvery = time.Second
+	// storePatience is how long a count waits for the store.
+	storePatience = 10 * store.Timeout
 	// refillPoll is the least time between two looks for records that have refilled.
 	refillPoll = 100 * time.Millisecond
 	// wholePoll is the most time between two questions of whether all have.
@@ -97,13 +99,14 @@ type disk struct {
 	cfg    shard.Config
 	up     *httpjson.Client
 
-	claim   store.Claim // on its entry
-	token   uint64      // of its bids
-	reclaim bool        // the next write needs a new claim
-	history History
-	stored  History     // the latest that the store has confirmed, or else the one that the run began with
-	counted uint64      // the highest count that the store has confirmed
-	whole   atomic.Bool // every group has been seen to have its record here
+	claim    store.Claim // on its entry
+	token    uint64      // of its bids
+	reclaim  bool        // the next write needs a new claim
+	history  History
+	stored   History // the latest that the store has confirmed, or else the one that the run began with
+	storedAt time.Time
+	counted  uint64      // the highest count that the store has confirmed
+	whole    atomic.Bool // every group has been seen to have its record here
 }
 
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
@@ -263,26 +266,49 @@ func (d *disk) count(ctx context.Context, lease *shard.Lease, refilled []string)
 func (d *disk) publish(ctx context.Context, lease *shard.Lease) error {
 	// A full disk takes no puts, so it has nothing to count. It still answers reads, so it must
 	// still hear whether it has been replaced.
-	unstored := d.store(ctx)
+	unstored := d.storeUnderLease(ctx, lease)
 	if unstored != nil && !errors.Is(unstored, diskstore.ErrFull) {
 		return fmt.Errorf("its store does not take the count: %w", unstored)
 	}
+	return cmp.Or(d.tell(ctx, lease, d.stored), unstored)
+}
+
+// tell renews the lease if the witnesses note a history, and none knows better.
+func (d *disk) tell(ctx context.Context, lease *shard.Lease, h History) error {
 	began := time.Now()
-	if err := d.call(ctx, countPath, d.stored, nil); err != nil {
-		return err
+	err := d.call(ctx, countPath, h, nil)
+	if err == nil {
+		lease.Renew(began)
 	}
-	lease.Renew(began)
-	return unstored
+	return err
+}
+
+// storeUnderLease is store. If that is slow, it repeats the last count to the witnesses meanwhile, so
+// that an overloaded store is not made a dead one. That ends storePatience after a count was last stored.
+func (d *disk) storeUnderLease(ctx context.Context, lease *shard.Lease) error {
+	waiting, stop := context.WithCancel(ctx)
+	var repeating sync.WaitGroup
+	defer repeating.Wait()
+	defer stop()
+	last, until := d.stored, d.storedAt.Add(storePatience)
+	repeating.Go(func() {
+		for clock.Sleep(waiting, CountEvery) && time.Now().Before(until) {
+			d.tell(waiting, lease, last) // a refusal is repeated to the count that follows
+		}
+	})
+	return d.store(ctx)
 }
 
 // store writes the history to the shard's own store.
 func (d *disk) store(ctx context.Context) error {
+	// An overloaded store refuses the calls that have a deadline, and lets the others wait their turn.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(storePatience, cancel).Stop()
 	began := time.Now()
 	if err := d.renewClaim(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*store.Timeout)
-	defer cancel()
 	// A database can go back under a shard that runs on. The next count would cover that up.
 	isDatabase := d.cfg.Location() != ""
 	if isDatabase {
@@ -299,7 +325,7 @@ func (d *disk) store(ctx context.Context) error {
 		d.reclaim = !errors.Is(err, diskstore.ErrFull)
 		return err
 	}
-	d.stored, d.counted = d.history, d.history.Count()
+	d.stored, d.storedAt, d.counted = d.history, time.Now(), d.history.Count()
 	d.reclaim = isDatabase && time.Since(began) < CountEvery/2 // a slow one needs its time for the lease
 	return nil
 }
@@ -313,8 +339,6 @@ func (d *disk) renewClaim(ctx context.Context) error {
 	if !d.reclaim {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*store.Timeout)
-	defer cancel()
 	claim, err := d.Claim(ctx, store.Bid{Partition: d.claim.Partition, Incarnation: d.claim.Incarnation + 1, Token: d.token})
 	switch {
 	case err != nil:

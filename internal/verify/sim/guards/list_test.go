@@ -92,8 +92,13 @@ var guards = []guard{
 	},
 	{
 		name:  "a full disk's lease needs a witness too",
-		edits: []edit{{counting, "\tbegan := time.Now()\n\tif err := d.call(ctx, countPath, d.stored, nil); err != nil {", "began := time.Now()\nif err := d.call(ctx, countPath, d.stored, nil); err != nil && unstored == nil {"}},
+		edits: []edit{{counting, "return cmp.Or(d.tell(ctx, lease, d.stored), unstored)", "if unstored != nil {\nlease.Renew(time.Now())\nreturn unstored\n}\nreturn d.tell(ctx, lease, d.stored)"}},
 		test:  test{"internal/cluster/progress", "TestAShardThatWakesAfterItsReplacementDoesNotAnswer"},
+	},
+	{
+		name:  "a shard that cannot count loses its lease in the end",
+		edits: []edit{{counting, "time.Now().Before(until)", "!until.IsZero()"}},
+		test:  test{"internal/cluster/progress", "TestAShardKeepsItsLeaseForAWhileThoughItsCountIsSlow"},
 	},
 	{
 		name:  "a witness that cannot save keeps no lease",
