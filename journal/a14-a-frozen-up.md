@@ -4,7 +4,7 @@
 
 **Cause.** A shard served whether or not its counts were noted.
 
-**Fix.** [A2's lease](a2-lease.md). What is sold in its last five seconds is still unwitnessed, as N3 says.
+**Fix.** [A2's lease](a2-lease.md). What is sold in its last five seconds is still unwitnessed, as [N3](n3-the-last-second.md) says.
 
 **Cost.** That of A2.
 

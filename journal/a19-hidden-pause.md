@@ -5,6 +5,18 @@ To do harm, two other records of a route must lack the same writes, and those th
 
 **Cause.** A lease is measured by the machine's own clocks.
 
-**Fix.** None yet.
+**Fix.** None that we could keep. No clock can help, so an answer must depend on a word from outside that was sent after the call came. We built that: each answer waited for a round to all the witnesses,
+which the answers of one shard shared. On five machines with shards and three front machines, all on four cores:
+
+| one run each | with the lease | with a round for each answer |
+|---|--:|--:|
+| holds a second, from eight clients | 784 | 415 |
+| cores used by `up` | 0.03 | 2.0 |
+| holds a second while one front machine's `up` was paused | 774 | 0 |
+
+So one silent witness stopped the cluster, which is worse than the bug. A round could pass over a witness that was silent in the last one. But each witness would still answer hundreds of calls a second for each shard, in place of one,
+which no large cluster could bear, and every booking would wait for `up`.
+
+One cheaper way is left, which we have not tried: a round for each new *connection*, since those in the snapshot are as a rule dead. It would not cover a worker on the same machine, whose connection goes back with it.
 
 **Test.** `progress.TestAMachineGoesBackWithItsMemoryAndItsClocks`, which is expected to fail.
