@@ -14,9 +14,9 @@ values itself, so that the emulator sees only a ticket for each.
 | before | 20 s | failed |
 | with shorter queries | 18 s | failed |
 | and tickets | not run | failed |
-| and the limiter of S10 | 22 s | 35 s |
+| and the limiter of S10 | 18 s | failed |
 
-So the cure is S10's, and what the front saves is small beside the noise.
+So on two idle cores it passed before too, and what the front saves is small beside the noise. **It still needs most of two cores.**
 
 **Cost.** None.
 

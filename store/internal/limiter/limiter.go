@@ -29,12 +29,15 @@ const (
 	// maxWait is how long a call may wait to begin. It leaves most of store.Timeout, so
 	// that the calls which do begin are answered while their callers still listen.
 	maxWait = 250 * time.Millisecond
-	// A call that runs for longer than this is late.
-	late = store.Timeout / 3
+	// A call is late if it ends after store.Timeout. A store that is only slow, and answers within
+	// that, thus loses no place. One comes back for each quick call, and for so many of the rest.
+	quick        = store.Timeout / 3
+	slowPerPlace = 8
 	// maxRun ends a call that a living server never answers, as an old primary does not.
 	maxRun = 12 * time.Second
-	// So many calls may run however late they are, so that one that hangs stops no other.
-	leastCalls = 4
+	// So many calls may run however late they are. They are no long queue, and a store that is only
+	// slow needs them all. No pool of PostgreSQL's is larger, unless its URL says so.
+	leastCalls = 32
 )
 
 // ErrBusy means that a call was refused, and never began.
@@ -48,7 +51,8 @@ type Limiter struct {
 	close  sync.Once
 
 	mu       sync.Mutex
-	withheld int // a late call withholds places, and each timely one gives one back
+	withheld int // a late call withholds places, and timely ones give them back
+	slow     int // calls that were in time, and not quick
 }
 
 // New returns a limiter that runs at most so many calls at once.
@@ -60,6 +64,7 @@ func New(calls int) *Limiter {
 // Do runs a call, and waits for it until ctx is done. The call may outlive Do, so
 // after an error the caller must not touch anything that the call writes.
 func (l *Limiter) Do(ctx context.Context, call func(context.Context) error) error {
+	began := time.Now()
 	if err := l.enter(ctx); err != nil {
 		return err
 	}
@@ -67,7 +72,6 @@ func (l *Limiter) Do(ctx context.Context, call func(context.Context) error) erro
 	go func() {
 		running, cancel := context.WithTimeout(l.life, maxRun)
 		defer cancel()
-		began := time.Now()
 		err := call(running)
 		l.leave(time.Since(began))
 		ended <- err
@@ -106,13 +110,20 @@ func (l *Limiter) enter(ctx context.Context) error {
 func (l *Limiter) leave(took time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if took > late && l.life.Err() == nil && l.mayWithhold() {
+	late := took > store.Timeout
+	if late && l.life.Err() == nil && l.mayWithhold() {
 		l.withheld++ // its own place
 		l.withholdFree()
 		return
 	}
 	<-l.places
-	if took <= late && l.withheld > 0 {
+	if late || l.withheld == 0 {
+		return
+	}
+	if took > quick {
+		l.slow++
+	}
+	if took <= quick || l.slow%slowPerPlace == 0 {
 		l.withheld--
 		<-l.places
 	}

@@ -100,3 +100,37 @@ func TestAStarvedStoreWorksForCallersWhoStillWait(t *testing.T) {
 		}
 	})
 }
+
+// The store takes any number of calls at once. At first it is late with them, as it is while connections are made.
+func TestAStoreThatIsOnlySlowKeepsItsPlaces(t *testing.T) {
+	for _, perCall := range []time.Duration{600 * time.Millisecond, 1400 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const most = 64
+			l := New(most)
+			defer l.Close()
+			round := func(takes time.Duration) int64 {
+				var callers sync.WaitGroup
+				var answered atomic.Int64
+				for range most {
+					callers.Go(func() {
+						if l.Do(within(t, store.Timeout), func(context.Context) error { time.Sleep(takes); return nil }) == nil {
+							answered.Add(1)
+						}
+					})
+				}
+				callers.Wait()
+				return answered.Load()
+			}
+			round(2 * store.Timeout)
+			time.Sleep(2 * store.Timeout)
+			for range 7 {
+				round(perCall)
+			}
+			for range 10 {
+				if answered := round(perCall); answered != most {
+					t.Fatalf("at %v a call, %d of %d were answered", perCall, answered, most)
+				}
+			}
+		})
+	}
+}
