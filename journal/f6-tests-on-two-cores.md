@@ -16,7 +16,7 @@ values itself, so that the emulator sees only a ticket for each.
 | and tickets | not run | failed |
 | and the limiter of S10 | 18 s | failed |
 
-So on two idle cores it passed before too, and what the front saves is small beside the noise. **It still needs most of two cores.**
+On two idle cores it passed before too. On two that it shared with a busy loop it failed before, and now took 31 s (one run each). One core is still too few.
 
 **Cost.** None.
 
