@@ -124,3 +124,19 @@ func TestAGroupWhoseRepliesAreLateIsSearchedSeldom(t *testing.T) {
 		t.Errorf("%d searches in three seconds", m.searches)
 	}
 }
+
+// Bug O6. While the mail stands still, all of them wait in its queue.
+func TestASilentGroupIsSearchedLessAndLess(t *testing.T) {
+	r := newRig()
+	for i := range 40 {
+		r.loop.After(time.Duration(i)*50*time.Millisecond, func() {
+			r.Do(three, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {})
+		})
+	}
+	for at, _ := r.loop.Next(); at <= 2*time.Second; at, _ = r.loop.Next() {
+		r.loop.Turn(at, 0)
+	}
+	if searches := r.nudges / three.Size(); searches < 4 || searches > 8 {
+		t.Errorf("%d searches in two seconds", searches)
+	}
+}

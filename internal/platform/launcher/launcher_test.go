@@ -244,7 +244,7 @@ func TestWorkersWhoseProgramHangsAtItsStartDoNotPileUp(t *testing.T) {
 	for range 3 {
 		r.invoke("first")
 		r.invoke("second")
-		if r.exit().Clean || r.exit().Clean {
+		if one, other := r.exit(), r.exit(); one.Clean || other.Clean {
 			t.Error("the keeper is told of a clean exit")
 		}
 	}

@@ -1,0 +1,19 @@
+# O1. One passing disturbance took a half-busy cluster down, and it stayed down
+
+**Showed.** 100 routes with one node a worker used 1.3 of three cores, and 3,400 letters a second. After a storm, a burst or a restart of the mailbox servers the same load took
+all three cores and 50,000 letters, and hardly a route served. That outlasted the load.
+
+**Cause.** Every timer took lateness for loss, and answered it with more mail: the crews' surveys, letters copied after one late probe, the keeper's replacements, the
+courier's searches and repeats, and heartbeats and campaigns. The simulator could not show it, since mail and processor time were free there.
+
+**Fix.** Those waits stretch with how late answers are just now ([health/congestion.go](../internal/health/congestion.go), `crew.Delay`), a late server is called slow and not missing, and a dead shard is dialled less often.
+[O5](o5-copies.md) and [O6](o6-surveys-and-searches.md) were what remained. The simulator has a [capacity](../internal/verify/sim/capacity.go), in one seed of seven too.
+
+Surveys stay, since without them a slow leader is not found ([slow-workers.md](slow-workers.md)).
+
+We tried a lower priority for workers, and took it out. With 140 routes and the shards killed, the longest silence was 5.1 and 8.0 s at a niceness of 10, and 7.3 and 4.8 s at 0. At 19 it was 5.9 and 6.0 s,
+and the keeper made 80 and 124 launches, where it had made at most 8. Beside other programs it had also cost a seventh of the writes.
+
+**Cost.** A dead worker or leader is given up later while the mail is late. [O7](o7-restart-of-a-busy-machine.md) is still open.
+
+**Test.** `sim.TestAClusterWithRoomToSpareComesBack`, `sim.TestAClusterWithCoresToSpareComesBack`, `natsbox.TestALateProbeHasNobodyCopyItsLetters`.
