@@ -7,9 +7,9 @@ On real processes a wave of 7,000 pulses a second came after the congestion had 
 however late the replies were. And each rejoining node read all five records, and asked again for the term, every 30 to 300 ms.
 
 **Fix.** No survey starts for 4.4 s after a rejoin begins, or unless the latest lag is long too, and what a survey has explained stays explained for a minute. A group's searches are spaced by three times their round trip,
-or by how long one has gone unanswered, up to 600 ms. A rejoin asks a node again after 300 ms, and reads a suspect that has already shown the term every 900 ms. Those 16 seeds then took 2.6 to 4.3 s.
+up to 600 ms, and while one is unanswered only the oldest call starts another. A rejoin asks a node again after 300 ms, and reads a suspect that has already shown the term every 900 ms. Those 16 seeds then took 2.6 to 4.3 s.
 
-**Cost.** A slow worker is found up to 4.4 s later after a rejoin, and for a minute after a congestion only at three times the lag of then. A group whose workers are all new may wait 600 ms for a gateway's next search, and a rejoin as much longer for a suspect that has become trusted.
+**Cost.** A slow worker is found up to 4.4 s later after a rejoin, and for a minute after a congestion only at three times the lag of then. A group may wait 600 ms for a gateway's next search, and a rejoin 600 ms longer for a suspect that has become trusted.
 
 **Test.** `sim.TestARestartOfTheShardsStartsNoSurvey`, `crew.TestLagsThatSwingTogetherStartFewSurveys`, `crew.TestACongestionThatHasPassedStartsNoSurvey`, `courier.TestAGroupWhoseRepliesAreLateIsSearchedSeldom`,
 `courier.TestASilentGroupIsSearchedLessAndLess`. The rejoin's pace has none.
