@@ -139,7 +139,7 @@ func serveCommand() *cobra.Command {
 func runGateway(ctx context.Context, c cluster.GatewayConfig) error {
 	return gateway.Run(ctx, gateway.Config{
 		Listen: c.Listen, Shared: c.Shared, Security: c.Security, Internal: c.Internal, InternalSecurity: c.InternalSecurity,
-		Admin: c.Admin, AdminSecurity: c.AdminSecurity, Mail: c.Mail, Catalog: c.Catalog,
+		Admin: c.Admin, AdminSecurity: c.AdminSecurity, Host: c.Host, Mail: c.Mail, Catalog: c.Catalog,
 	})
 }
 

@@ -39,6 +39,9 @@ type Config struct {
 	Admin         string        `json:"admin,omitempty"`
 	AdminSecurity auth.Security `json:"admin_security"`
 
+	// Host is the name of the gateway's machine in the cluster.
+	Host string `json:"host,omitempty"`
+
 	Mail    natsbox.Config `json:"mail"`
 	Catalog catalog.Config `json:"catalog"`
 	Limits  Limits         `json:"limits,omitzero"`
@@ -112,7 +115,7 @@ func Run(ctx context.Context, cfg Config) error {
 	// The courier outlives ctx, to answer the calls that are draining.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	carrier := courier.NewClient(life, post, cfg.Catalog.NodesPerWorker)
+	carrier := courier.NewClientOn(life, cfg.Host, post, cfg.Catalog.NodesPerWorker)
 	if cfg.Admin != "" {
 		cfg.Catalog.Fallback = copies{admin, cfg.Admin}
 	}

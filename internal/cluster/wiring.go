@@ -167,7 +167,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		return child, GatewayConfig{
 			Listen: d.bind, Shared: shared, Security: l.booking, Internal: control, InternalSecurity: l.control,
 			Admin: m.control(), AdminSecurity: l.control.Client(),
-			Mail: m.mail(), Catalog: catalog.Config{NodesPerWorker: m.NodesPerWorker},
+			Host: s.Host, Mail: m.mail(), Catalog: catalog.Config{NodesPerWorker: m.NodesPerWorker},
 		}
 	}
 	panic("unknown kind of server: " + s.Kind)
@@ -217,6 +217,7 @@ type GatewayConfig struct {
 	InternalSecurity auth.Security  `json:"internal_security"`
 	Admin            string         `json:"admin,omitempty"`
 	AdminSecurity    auth.Security  `json:"admin_security"`
+	Host             string         `json:"host,omitempty"`
 	Mail             natsbox.Config `json:"mail"`
 	Catalog          catalog.Config `json:"catalog"`
 }

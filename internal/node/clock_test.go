@@ -52,7 +52,7 @@ func TestGroupTime(t *testing.T) {
 			l := loop.New(1)
 			l.Turn(time.Hour, tc.own)
 			c := clock{loop: l, group: group.Group{Shards: make([]int, cmp.Or(tc.nodes, 5))}, self: 1}
-			c.overhear(tc.courier)
+			c.overhear(tc.courier, 0)
 			for i, wall := range tc.peers {
 				c.hear(&mail.Peer{From: group.Node(i + 2), Wall: wall, Echo: l.Now() + c.origin - tc.trip})
 			}
@@ -80,7 +80,7 @@ func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 		}
 		l.Turn(time.Hour, before+freeze)
 		if wasAhead == freeze { // neither of its own clocks has moved
-			c.overhear(before + freeze)
+			c.overhear(before+freeze, 0)
 		}
 		hearAll() // letters that waited out the freeze
 		if got, ok := c.now(0); ok {

@@ -40,6 +40,9 @@ func (w *world) startGateway(i int, h *host) {
 	g := &gateway{process: w.spawn(fmt.Sprintf("gateway%d", i+1), h)}
 	w.gateways[i] = g
 	g.courier = courier.New(g.loop, g.process)
+	if w.plan.machines > 0 {
+		g.courier.SetHost(h.clock.name)
+	}
 	g.deliver = g.courier.Deliver
 	g.listen(g.courier.Address())
 	g.ended = func() {

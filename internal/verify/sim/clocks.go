@@ -34,12 +34,11 @@ func (c *clock) upset(now time.Duration, rate float64, jump time.Duration) {
 func (c *clock) setRight() { c.rate, c.skew = 1, 0 }
 
 // shareClocks puts the launchers on so many machines, so that a route has several workers to a
-// clock, as it has when other machines are down or avoided. The first gateway is on one of them.
+// clock, as it has when other machines are down or avoided.
 func (w *world) shareClocks(machines int) {
 	for i, l := range w.launchers {
 		l.host.clock = w.launchers[i%machines].host.clock
 	}
-	w.gateways[0].host.clock = w.launchers[0].host.clock
 }
 
 func (w *world) gatewayClock() *clock { return w.gateways[0].host.clock }
@@ -81,10 +80,10 @@ func (k *instance) noteFewClocks(r *route, path string) bool {
 }
 
 // timely reports whether too few clocks have ever been wrong to make a quorum of
-// r. The gateways' count as one more, where r may ask them.
+// r. The gateways' count as one more, where r may ask them and they are on no launcher's machine.
 func (w *world) timely(r *route) bool {
 	wrong := w.wrongMachines()
-	if w.gatewayClock().wrong && r.Size() > 1 {
+	if w.gatewayClock().wrong && r.Size() > 1 && w.plan.machines == 0 {
 		wrong++
 	}
 	return wrong < r.Quorum() && !r.misled

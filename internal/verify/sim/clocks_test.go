@@ -50,6 +50,29 @@ func twoNodesAndAGatewayShareAWrongClock(s *stage) {
 	s.try(s.ask(0, "s1", open))
 }
 
+// Two machines are wrong alike, and the gateway on one of them is not a third.
+func twoWrongMachinesAndAGatewayOnOne(s *stage) {
+	s.strictTime, s.plan.machines = true, len(s.launchers)
+	s.gateways[0].host.clock = s.gather(year, A)
+	s.gateways[0].kill() // its successor names that machine
+	s.gather(year, B)
+	s.bar(peer, from(s.current[E]))
+	s.elect(A)
+	s.try(s.ask(0, "s1", open))
+}
+
+// A majority of the nodes are on two machines that are wrong alike, and answer sooner than the rest.
+func threeNodesOnTwoWrongMachines(s *stage) {
+	s.strictTime = true
+	s.gather(year, A, B)
+	s.gather(year, C)
+	far := s.bar(peer, from(s.current[D], s.current[E]))
+	s.elect(A)
+	s.ask(0, "s1", open)
+	s.wait(100 * ms)
+	far.lift()
+}
+
 // Every node is on one machine, whose clock is wrong for as long as its launcher may need to find out.
 func theOnlyClockLeaps(s *stage) {
 	s.strictTime = true

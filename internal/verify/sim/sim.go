@@ -153,11 +153,15 @@ func newWorld(d dice, p plan, opt Options) *world {
 		h := w.newHost("host%d", i)
 		w.launchers = append(w.launchers, &process{w: w, name: h.name, host: h})
 	}
-	for i := range w.gateways {
-		w.startGateway(i, w.newHost("gateway%d", i+1))
-	}
 	if p.machines > 0 {
 		w.shareClocks(p.machines)
+	}
+	for i := range w.gateways {
+		h := w.newHost("gateway%d", i+1)
+		if i == 0 && p.machines > 0 {
+			h.clock = w.launchers[0].host.clock
+		}
+		w.startGateway(i, h)
 	}
 	w.startStraggler()
 	w.program = programOf(w.ledger())

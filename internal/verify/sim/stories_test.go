@@ -57,6 +57,8 @@ func TestStory(t *testing.T) {
 
 		{"three nodes share a wrong clock", threeNodesShareAWrongClock},
 		{"two nodes and a gateway share a wrong clock", twoNodesAndAGatewayShareAWrongClock},
+		{"two wrong machines and a gateway on one", twoWrongMachinesAndAGatewayOnOne},
+		{"three nodes on two wrong machines", threeNodesOnTwoWrongMachines},
 		{"the only clock leaps", theOnlyClockLeaps},
 
 		{"unreachable floor", unreachableFloor},

@@ -822,8 +822,18 @@ var guards = []guard{
 		story: "three nodes share a wrong clock",
 	},
 	{
+		name:  "two machines wait for the other clocks too",
+		edits: []edit{{"internal/node/clock.go", "heard.size >= c.group.Quorum() ||", "heard.size > 1 ||"}},
+		story: "three nodes on two wrong machines",
+	},
+	{
+		name:  "a gateway's clock is its machine's",
+		edits: []edit{{"internal/node/member.go", "overhear(r.Wall, r.Host())", "overhear(r.Wall, 0)"}},
+		story: "two wrong machines and a gateway on one",
+	},
+	{
 		name:  "a clock that has leapt is not believed by itself",
-		edits: []edit{{"internal/node/clock.go", "if now < c.trustAt {", "if false {"}},
+		edits: []edit{{"internal/node/clock.go", "if heard.size == 1 && now < c.trustAt {", "if false {"}},
 		story: "the only clock leaps",
 	},
 	{
