@@ -47,6 +47,12 @@ const (
 	outageAfter = 500 * time.Millisecond
 	catchUp     = 4
 
+	// Retries keep an overload up if, for so many periods, they are so many times the usual calls,
+	// and fewer than those are answered. Their backlog is then let in for a while.
+	stormPeriods = 4
+	stormDemand  = 3
+	stormCatchUp = 20 * time.Second
+
 	// A route that has answered nothing for so long is idle or down.
 	silence = 2 * time.Second
 	// So few calls in flight are no queue worth refusing anyone for.
@@ -66,6 +72,8 @@ const (
 type adaptiveLimit struct {
 	quota            atomic.Uint64             // the bits of a float64; zero while nothing is shed
 	offered, refused atomic.Int64              // in this window
+	draining         atomic.Bool               // a backlog is being let in, here or by the cluster's limit
+	cluster          *adaptiveLimit            // of a worker's limit; nil for the cluster's own
 	judged           atomic.Pointer[time.Time] // when the last window ended
 
 	mu     sync.Mutex
@@ -84,6 +92,7 @@ type adaptiveLimit struct {
 	began      time.Time     // when the shedding last did
 	undone     time.Time     // when shedding was last given up as useless
 	calm       int           // periods in a row with few refusals
+	stormy     int           // periods in a row in which retries have kept the overload up
 	rises      int           // periods in a row whose wait and backlog have both risen
 }
 
@@ -119,8 +128,8 @@ func (o *outage) observe(start, now time.Time) {
 	}
 }
 
-func newAdaptiveLimit() *adaptiveLimit {
-	return &adaptiveLimit{routes: map[*share]time.Time{}, aim: target}
+func newAdaptiveLimit(cluster *adaptiveLimit) *adaptiveLimit {
+	return &adaptiveLimit{cluster: cluster, routes: map[*share]time.Time{}, aim: target}
 }
 
 func (l *adaptiveLimit) loadQuota() float64       { return math.Float64frombits(l.quota.Load()) }
@@ -208,12 +217,13 @@ func (l *adaptiveLimit) judgeWindow(now time.Time) {
 	// By Little's law, so many calls in flight wait for as long as is aimed at.
 	room := max(max(l.throughput, answered)*l.aim.Seconds(), leastRoom)
 	quota := l.loadQuota()
+	l.draining.Store(now.Before(l.outage.drained) || l.cluster != nil && l.cluster.draining.Load())
 	switch {
 	case l.shedding():
 		// A change shows only a wait later, so each window corrects a part of the error.
 		quota *= min(math.Sqrt(room/l.inFlight(quota)), 1.2)
 		l.storeQuota(l.fit(min(quota, room), room*3/2))
-	case now.Before(l.outage.drained): // which says nothing of the usual, either
+	case l.draining.Load(): // which says nothing of the usual, either
 	case l.overloaded(offered, answered, room):
 		l.storeQuota(l.fit(room, room))
 		l.calm, l.began = 0, now
@@ -268,6 +278,7 @@ func (l *adaptiveLimit) judgePeriod(now time.Time) {
 	if l.calm >= calmPeriods {
 		l.storeQuota(0)
 	}
+	l.judgeRetries(now)
 	if !l.shedding() && p.wait < target {
 		l.undone = time.Time{} // all is well, so the next trouble is another
 	}
@@ -277,7 +288,7 @@ func (l *adaptiveLimit) judgePeriod(now time.Time) {
 		l.aim = max(target, l.aim*4/5) // the queue would hide it, if the store had recovered
 	case p.wait < target:
 		l.aim = target
-	case l.shedding() && now.Sub(l.began) < p.wait, !l.shedding() && now.Before(l.outage.drained):
+	case l.shedding() && now.Sub(l.began) < p.wait, !l.shedding() && l.draining.Load():
 		// These calls were let in without a quota, so their wait may well be a queue's.
 	case l.futile(p.wait, change) && now.Sub(l.undone) > undoEvery:
 		// Shedding has bought nothing, and what it has cost says nothing of what can be carried.
@@ -287,6 +298,21 @@ func (l *adaptiveLimit) judgePeriod(now time.Time) {
 		l.aim = p.wait * 3 / 2
 	}
 	maps.DeleteFunc(l.routes, func(_ *share, answered time.Time) bool { return now.Sub(answered) > silence })
+}
+
+// judgeRetries ends a shedding that feeds itself: see outage. If the capacity has really
+// fallen, the shedding begins again, and is left alone for a while.
+func (l *adaptiveLimit) judgeRetries(now time.Time) {
+	answered := float64(l.period.answers) / now.Sub(l.period.start).Seconds()
+	l.stormy++
+	if !l.shedding() || answered >= l.usual || l.demand < stormDemand*l.usual {
+		l.stormy = 0
+	}
+	if l.stormy >= stormPeriods && now.Sub(l.outage.drained) > undoEvery {
+		l.storeQuota(0)
+		l.outage.drained = now.Add(stormCatchUp)
+		l.draining.Store(true)
+	}
 }
 
 // futile reports whether calls are being refused, and the others' wait stays level far above the aim.

@@ -24,6 +24,8 @@ type model struct {
 	capacity []float64       // calls a second, by worker
 	free     []time.Duration // when each will have emptied its queue
 	store    time.Duration   // the median wait
+	// refusalCost, if set, is what a refusal takes of its worker's time. Its customer then never gives up.
+	refusalCost time.Duration
 	result
 }
 
@@ -70,7 +72,10 @@ func (m *model) try(r *route, tries int) {
 	}
 	if err != nil {
 		m.refusals[worker]++
-		if tries < 3 {
+		if m.refusalCost > 0 {
+			m.free[worker] = max(m.free[worker], m.now) + m.refusalCost
+			heap.Push(&m.events, event{m.now + 300*time.Millisecond, func() { m.try(r, tries+1) }})
+		} else if tries < 3 {
 			heap.Push(&m.events, event{m.now + time.Duration(tries-1)*75*time.Millisecond, func() { m.try(r, tries+1) }})
 		}
 		return
@@ -332,6 +337,22 @@ func TestOverloadIsShedAfterALullAndSoonAfterAnOutage(t *testing.T) {
 		m.offer(6000, catchUp*length+10*time.Second)
 		if p99 := m.offer(6000, 5*time.Second).p99(); p99 > 200*time.Millisecond {
 			t.Errorf("well after an outage of %v, p99 is %v", length, p99)
+		}
+	}
+}
+
+// The overload is real while other programs have the cores. Afterwards only the refusals keep it up.
+func TestTheBacklogOfAnOverloadDrains(t *testing.T) {
+	for seed := range uint64(10) {
+		m := newModel(seed, 1400, 1400)
+		m.refusalCost = 70 * time.Microsecond
+		m.offer(2000, 20*time.Second)
+		m.capacity = []float64{300, 300}
+		m.offer(2000, 4*time.Second)
+		m.capacity = []float64{1400, 1400}
+		m.offer(2000, 20*time.Second)
+		if r := m.offer(2000, 5*time.Second); r.refused() {
+			t.Errorf("seed %d: still %v refusals, and %d answers a second", seed, r.refusals, len(r.waits)/5)
 		}
 	}
 }

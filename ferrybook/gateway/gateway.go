@@ -110,7 +110,7 @@ func New(b Backend, security auth.Security, limits Limits) *Gateway {
 		calls:       newLimiter(cmp.Or(limits.Calls, defaultCalls)),
 		pages:       newLimiter(maxPages),
 		waits:       newLimiter(maxWaits),
-		cluster:     newAdaptiveLimit(),
+		cluster:     newAdaptiveLimit(nil),
 		connections: listener.NewPool(limits.ofPort()),
 	}
 	g.metrics = newMetrics(g)
@@ -198,7 +198,7 @@ func (g *Gateway) lookUp(ctx context.Context, name string) (*route, error) {
 func (g *Gateway) newRoute(found group.Group) *route {
 	r := &route{Group: found, nodes: make([]destination, found.Size()), leader: g.backend.Leader(found.ID)}
 	for i, n := range found.Nodes() {
-		worker, _ := g.workers.LoadOrStore(found.Slot(n), newAdaptiveLimit())
+		worker, _ := g.workers.LoadOrStore(found.Slot(n), newAdaptiveLimit(g.cluster))
 		r.nodes[i].worker = worker.(*adaptiveLimit)
 	}
 	return r
