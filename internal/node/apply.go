@@ -21,7 +21,7 @@ const (
 	// The nodes of one worker recover together, so they share these too: the time to replay the
 	// groups that it leads, and the bytes of all their logs.
 	workerReplay = 2 * time.Second
-	workerTail   = 96 << 20
+	workerTail   = 48 << 20
 )
 
 // An applier keeps a state in step with the log.

@@ -98,7 +98,7 @@ func (w *watchdog) check() {
 		w.fetched() // its worker is busy with other nodes, and an election would only add to the work
 	}
 	w.overdue = w.owed() >= w.limit()
-	if was && w.overdue {
+	if was && w.overdue && l.node.cfg.Group.Size() > 1 { // a lone node would only begin its replay again
 		l.node.reached("resigned for want of progress")
 		l.resign()
 		return

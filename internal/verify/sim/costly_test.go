@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -143,14 +145,19 @@ func TestACrowdOfCallsDoesNotCostTheLeadership(t *testing.T) {
 	}
 }
 
+// withOneWorker returns a world of so many groups of one node, which all share a worker.
+func withOneWorker(routes int) *world {
+	return newWorld(newDice(1), plan{
+		sizes: slices.Repeat([]int{1}, routes), nodesPerWorker: routes, keepers: 1, scale: 1, retention: time.Hour,
+		lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+	}, options())
+}
+
 // One worker leads forty groups of one node. No log is long by itself, but together they take
 // eight seconds to replay.
 func TestASharedWorkerHasAShortReplay(t *testing.T) {
 	const routes, holds = 40, 200
-	w := newWorld(newDice(1), plan{
-		sizes: slices.Repeat([]int{1}, routes), nodesPerWorker: routes, keepers: 1, scale: 1, retention: time.Hour,
-		lifetime: time.Hour, coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
-	}, options())
+	w := withOneWorker(routes)
 	m := &costly{cost: ms}
 	w.program = programOf(m)
 	w.startKeeper(0, w.newHost("keeper1"))
@@ -174,5 +181,45 @@ func TestASharedWorkerHasAShortReplay(t *testing.T) {
 	callAll(hold, 1, recovery-w.plan.coldStart*2)
 	if f := w.finish().Failure; f != nil {
 		t.Fatal(verdict(f))
+	}
+}
+
+// A new worker reads the logs of all its nodes. If each were as long as a busy route's may be
+// on a worker of its own, that alone would take over two seconds.
+func TestASharedWorkerHasShortLogs(t *testing.T) {
+	const routes, details = 667, 1000
+	w := withOneWorker(routes)
+	w.startKeeper(0, w.newHost("keeper1"))
+	s := &service{w, t, w.routes[0]}
+	s.call(open, patience)
+	for range 300 {
+		s.book(1, details)
+		head := s.r.members[0].head
+		if all := (head.Last - head.Root.LogIndex) * details * routes; all > record.DefaultBandwidth {
+			t.Fatalf("if every log were as long, they would take %d MB", all>>20)
+		}
+	}
+	if f := w.finish().Failure; f != nil {
+		t.Fatal(verdict(f))
+	}
+}
+
+// A node's fetches can wait long behind those of its worker's other nodes. If it has no peer,
+// to resign would only throw away what it has replayed.
+func TestALoneNodeDoesNotResignWhileItWaitsForItsState(t *testing.T) {
+	w := withOneWorker(1)
+	w.plan.scale, w.plan.cache = 1024, 1
+	w.startKeeper(0, w.newHost("keeper1"))
+	s := &service{w, t, w.routes[0]}
+	s.call(open, patience)
+	s.book(20, 1000)
+	s.runFor(time.Second, nil)
+
+	b := &block{worker: s.r.leader.process, out: storeReads, far: everyEnd, fate: refused, room: math.MaxInt}
+	w.blocks = append(w.blocks, b)
+	w.after(2*time.Second, func() { w.lift(b) })
+	wait := s.call(readSeats, recovery)
+	if resigned := w.result.Paths["resigned for want of progress"]; wait < time.Second || resigned > 0 {
+		t.Errorf("the read took %v, and the node resigned %d times", wait, resigned)
 	}
 }
