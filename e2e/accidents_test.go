@@ -445,6 +445,7 @@ func TestAGatewayThatStaysUpKnowsThatTheSeedsAreBehind(t *testing.T) {
 	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\ngateways = 1\n")
 	seeds, gateway := s.foundAll(), s.begin(5)
 	check(t, gateway.WaitReady(deadline(t)))
+	gateway.seesRunOn(0, 1, 2, 3, 4)
 	gateway.allSettled("route-1")
 	killAll(seeds[3:])
 	for _, m := range seeds[:3] {
@@ -485,6 +486,8 @@ func TestAFrontMachineKnowsThatEveryStoreMachineIsBehind(t *testing.T) {
 	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\nkeepers = 1\ngateways = 1\n")
 	stores, front := s.foundAll(), s.begin(5)
 	check(t, front.WaitReady(deadline(t)))
+	front.runsOn() // so that the snapshots are of a cluster in use, with its shards' copies of the routes
+	front.allSettled("route-1")
 	killAll(append(stores, front))
 	for _, m := range stores {
 		copyAll(t, m.Dir, m.Dir+".snapshot")
