@@ -27,6 +27,9 @@ type Model struct {
 	Campaigns int // at most 4
 	Faults    int // restarts, rollbacks and losses
 	Moves     int // at most 5
+
+	// Strays has a random schedule draw disks from before an accepted loss, in place of some empty ones.
+	Strays bool
 }
 
 const (

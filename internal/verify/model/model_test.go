@@ -17,7 +17,7 @@ func roomy(nodes, moves int) Model {
 }
 
 func describe(m Model) string {
-	return fmt.Sprintf("nodes=%d,terms=%d,campaigns=%d,faults=%d,moves=%d", m.Nodes, m.Terms, m.Campaigns, m.Faults, m.Moves)
+	return fmt.Sprintf("nodes=%d,terms=%d,campaigns=%d,faults=%d,moves=%d,strays=%v", m.Nodes, m.Terms, m.Campaigns, m.Faults, m.Moves, m.Strays)
 }
 
 func TestRandomSchedulesBreakNoPromise(t *testing.T) {
@@ -25,7 +25,13 @@ func TestRandomSchedulesBreakNoPromise(t *testing.T) {
 	if *deep {
 		schedules = 4_000_000
 	}
+	var models []Model
 	for _, m := range []Model{roomy(3, 0), roomy(5, 0), roomy(3, maxMoves), roomy(5, maxMoves)} {
+		withStrays := m
+		withStrays.Strays = true
+		models = append(models, m, withStrays)
+	}
+	for _, m := range models {
 		t.Run(describe(m), func(t *testing.T) {
 			t.Parallel()
 			found := m.Sample(*first, schedules)
@@ -115,7 +121,7 @@ func TestNoRuleCanBeRemoved(t *testing.T) {
 			if removal.rule&movingRules != 0 {
 				m.Moves = maxMoves
 			}
-			m.Without = removal.rule
+			m.Without, m.Strays = removal.rule, removal.rule == LostLogsAreNotTaken
 			found := m.Sample(0, 1_000_000)
 			t.Logf("%v after %d schedules: %v", found.Violation, found.Schedules, found.Story)
 			if found.Violation == None {

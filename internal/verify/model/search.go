@@ -176,7 +176,7 @@ func (w *walk) fault() Story {
 	}
 	verbs := [...]verb{restart, rollBack, rollBack, rollBack, rollBackTo, lose, fallBehind}
 	st.verb = verbs[w.dice.IntN(len(verbs))]
-	if st.verb == fallBehind && !w.state.campaigns[st.campaign].won { // which would be only one more empty disk
+	if w.Strays && st.verb == fallBehind && !w.state.campaigns[st.campaign].won { // which would be only one more empty disk
 		st.verb, st.term = stray, w.state.newest.firstTerm()+term(1+w.dice.IntN(w.Terms))
 	}
 	return Story{st}
