@@ -107,6 +107,9 @@ func ReadCopy(ctx context.Context, st store.Store) ([]Entry, error) {
 	}
 }
 
+// InCopies returns the newest entries in the items of some copies, as from a backup.
+func InCopies(items []store.Item) []Entry { return newest(items) }
+
 // Exist reports whether any shard has a copy, and so whether the catalog has ever
 // served. It says no only if every shard has.
 func (c *Copies) Exist(ctx context.Context) (bool, error) {

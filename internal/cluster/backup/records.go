@@ -1,6 +1,9 @@
 package backup
 
 import (
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
@@ -26,11 +29,29 @@ func (all records) note(partition string, it store.Item) {
 	all[partition] = r
 }
 
+// liveGroups returns the catalog and the routes that it lists.
+func liveGroups(entries []catalog.Entry) []group.Group {
+	return append([]group.Group{group.Catalog}, catalog.Groups(entries, catalog.Live)...)
+}
+
+// noteStopped adds to m.Lost the groups that might not come back from the dumps.
+func (m *Manifest) noteStopped(groups []group.Group, dumps []records) {
+	for _, g := range groups {
+		if m.stopped(g, dumps) && !slices.Contains(m.Lost, g.Name) {
+			m.Lost = append(m.Lost, g.Name)
+		}
+	}
+}
+
 // stopped reports whether a group might wait for its disks after a restore. A lost table
 // counts as a lost log does, since the peers may have lost the same one, or have other snapshots.
 func (m *Manifest) stopped(g group.Group, dumps []records) bool {
 	lost := 0
 	for _, n := range g.Nodes() {
+		if g.Shard(n) >= len(m.Shards) {
+			lost++
+			continue
+		}
 		s, r := m.Shards[g.Shard(n)], dumps[g.Shard(n)][g.Partition(n)]
 		if s.Down || s.Dump != nil && (!r.intactHead || r.lostValue) {
 			lost++

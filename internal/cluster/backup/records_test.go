@@ -1,14 +1,22 @@
 package backup
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/shard/dump"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
@@ -45,6 +53,55 @@ func TestARouteIsJudgedByItsDumps(t *testing.T) {
 		if got := m.stopped(g, dumps); got != want {
 			t.Errorf("%s: stopped is %v", conditions, got)
 		}
+	}
+}
+
+// An older program judged the running cluster and not the dumps, so its manifest may list no loss.
+func TestACheckDoesNotTakeTheManifestsWord(t *testing.T) {
+	g := group.Group{Name: "g", ID: 1, Number: 1, Shards: []int{0, 1, 2, 3, 4}}
+	for empty, whole := range map[int]bool{2: true, 3: false} {
+		m, dir, shards := manifestOf("a b c d e"), t.TempDir(), memstore.NewShards(5)
+		inventories, _ := provision.Inspect(t.Context(), shards, group.Catalog, g)
+		inventories[1].Records = inventories[1].Records[empty:]
+		provision.Create(t.Context(), shards, inventories...)
+		must(t, catalog.NewCopies(shards).Save(t.Context(), []catalog.Entry{{Group: g, Stage: catalog.Live, Revision: 1}}))
+		for n := range shards {
+			var plain bytes.Buffer
+			node := group.Node(n + 1)
+			summary, err := dump.Write(&plain, onDisk(t, shards[n].Load(), catalog.CopyPartition, group.Catalog.Partition(node), g.Partition(node)), func(store.Boot) error { return nil })
+			must(t, err)
+			m.Shards[n].Dump = &summary
+			must(t, os.WriteFile(dumpPath(dir, n), zstd.EncodeTo(nil, plain.Bytes()), 0o600))
+		}
+		manifest, err := m.encode()
+		must(t, err)
+		must(t, os.WriteFile(filepath.Join(dir, ManifestFile), manifest, 0o600))
+
+		if m, err := Check(t.Context(), dir); (err == nil) != whole || slices.Equal(m.Lost, []string{"g"}) == whole {
+			t.Errorf("with %d empty records, it has lost %v: %v", empty, m.Lost, err)
+		}
+	}
+}
+
+// onDisk copies some partitions to a store that can be dumped.
+func onDisk(t *testing.T, from store.Store, partitions ...string) *diskstore.Store {
+	st, err := diskstore.Open(t.TempDir())
+	must(t, err)
+	t.Cleanup(func() { st.Close() })
+	for _, name := range partitions {
+		page, err := from.Read(t.Context(), store.Query{Partition: name})
+		must(t, err)
+		claim, err := st.Claim(t.Context(), store.Bid{Partition: name, Incarnation: 1})
+		must(t, err)
+		must(t, st.Write(t.Context(), claim, store.Batch{Puts: page.Items}))
+	}
+	return st
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -31,13 +33,34 @@ func Check(ctx context.Context, dir string) (Manifest, error) {
 	if err != nil {
 		return m, err
 	}
-	if err := m.check(ctx, dir, m.allShards()); err != nil {
+	if err := m.judge(ctx, dir); err != nil {
 		return m, err
 	}
 	if err := m.Incomplete(); err != nil {
 		return m, fmt.Errorf("the backup's files are sound, but it is partial: %w", err)
 	}
 	return m, nil
+}
+
+// judge reads every dump, and adds to m.Lost. An older program may have called a backup whole that is not.
+func (m *Manifest) judge(ctx context.Context, dir string) error {
+	dumps, copies := make([]records, len(m.Shards)), make([][]store.Item, len(m.Shards))
+	err := eachShard(ctx, m.allShards(), func(ctx context.Context, n int) error {
+		dumps[n] = records{}
+		return m.readDump(dir, n, func(r io.Reader) (dump.Summary, error) {
+			return dump.Scan(untilDone{ctx, r}, func(partition string, it store.Item) {
+				dumps[n].note(partition, it)
+				if partition == catalog.CopyPartition {
+					copies[n] = append(copies[n], store.Item{Key: bytes.Clone(it.Key), Value: bytes.Clone(it.Value)})
+				}
+			})
+		})
+	})
+	if err != nil || len(m.allShards()) == 0 {
+		return err
+	}
+	m.noteStopped(liveGroups(catalog.InCopies(slices.Concat(copies...))), dumps)
+	return nil
 }
 
 func (m Manifest) check(ctx context.Context, dir string, shards []int) error {

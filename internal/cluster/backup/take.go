@@ -175,11 +175,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	if err != nil {
 		return err
 	}
-	for _, g := range groups {
-		if m.stopped(g, dumps) && !slices.Contains(m.Lost, g.Name) {
-			m.Lost = append(m.Lost, g.Name)
-		}
-	}
+	m.noteStopped(groups, dumps)
 	return m.refuseLosses(o)
 }
 
@@ -201,7 +197,7 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client) (group
 	if err != nil {
 		return nil, nil, err
 	}
-	groups = append([]group.Group{group.Catalog}, catalog.Groups(entries, catalog.Live)...)
+	groups = liveGroups(entries)
 	for _, g := range groups {
 		if last := slices.Max(g.Shards); last >= shards.Count() {
 			return nil, nil, fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
