@@ -9,4 +9,4 @@
 
 **Cost.** Beside a shard that hangs, creating a route takes up to 1.5 s more. The catalog's loss cannot be accepted while a shard that lacks the list is full.
 
-**Test.** `catalog.TestASlowCopyKeepsARouteFromBeingBornAgain`, `TestACopyThatWasSpreadOutlastsItsShard`, and `backup.TestEveryShardThatIsCopiedIsAskedForItsRoutes`.
+**Test.** `catalog.TestASlowCopyKeepsARouteFromBeingBornAgain`, `TestACopyThatWasSpreadOutlastsItsShard`, `admin.TestEveryShardIsGivenTheListBeforeTheCatalogsLossIsAccepted` and `backup.TestEveryShardThatIsCopiedIsAskedForItsRoutes`.
