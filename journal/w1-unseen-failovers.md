@@ -5,7 +5,7 @@ of routes that were made with three nodes.
 
 **Cause.** Afterwards, that of [A4](a4-worker-forgot-its-record.md). Beforehand, `checkMinorities` told servers apart by their URLs, and looked only at today's `--replicas`.
 
-**Fix.** With A4's fix the first stops its routes, and `up` now refuses the other two. It asks each server for its system identifier and the time of its start, since servers from one image share the first.
+**Fix.** With the fixes for A4 and [A23](a23-too-few-workers-to-stop-a-route.md), the workers write again what the first lacks, or stop its routes, and `up` now refuses the other two. It asks each server for its system identifier and the time of its start, since servers from one image share the first.
 And it reads the copy of the catalog in the minority's own database, and checks the placement of each route.
 
 **Cost.** Where a URL has `failover=minority`, a start makes one more connection to each server, and waits up to 2 s for one that is silent. That one is then known by its address alone.

@@ -97,13 +97,20 @@ func (n *Node) load(again bool) {
 	})
 }
 
-// checkAgainstMemory marks a record as lost if it has gone back since this worker last wrote
-// it. A shard's own count shows that only to within a second.
+// checkAgainstMemory mends a record that has gone back since this worker last wrote it, or else
+// marks it as lost. A shard's own count shows that only to within a second. To mend is the safer:
+// the mark stops a group only if a majority of its workers have lived to make it.
 //
-// The mark need not be waited for. No rejoin counts this record before it has stored
-// a new term, and the value that has the term has the mark too.
+// Neither need be waited for. No rejoin counts this record before it has stored
+// a new term, and the value that has the term has this change too.
 func (n *Node) checkAgainstMemory(v wal.View) {
-	if !v.Lost() && !v.Trusted() && n.log.Lacks(n.had) {
+	switch {
+	case v.Lost() || v.Trusted() || !n.log.Lacks(n.had):
+		n.had = n.had.WithoutLog()
+	case n.log.Mend(n.had):
+		n.access.Logger.Error("the record lacks writes that its shard had confirmed, so they are written again from memory")
+		n.reached("record mended from memory")
+	default:
 		n.access.Logger.Error("the record lacks writes that its shard had confirmed, so it counts as lost")
 		n.reached("record found behind")
 		n.log.Lose()

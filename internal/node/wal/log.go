@@ -125,6 +125,28 @@ func (l *Log) Join(epoch Epoch, term uint64) {
 	l.changed(untouched)
 }
 
+// Mend gives a log that lacks a mark what it has lost, and reports whether it could. The record is
+// then as if its shard had restarted with every write of that worker's.
+//
+// The log must be a prefix of the one in memory, and from the same epoch. Any other may be from after
+// an accepted loss, which the worker has slept through. The snapshot stays, since its tables are on this disk.
+func (l *Log) Mend(m Mark) bool {
+	had, last := m.log, l.head.Last
+	if had == nil || had.head.Joined != l.head.Joined {
+		return false
+	}
+	if last < had.start || last > had.head.Last || had.Term(last) != l.head.LastTerm {
+		return false
+	}
+	if had.head.Term > l.head.Term {
+		l.SetVote(had.head.Term, had.head.Vote)
+	}
+	for i := last + 1; i <= had.head.Last; i++ {
+		l.Append(i, had.Entry(i))
+	}
+	return true
+}
+
 // Lose marks the record as lost, and keeps its log for an operator who accepts that.
 func (l *Log) Lose() {
 	l.head.Joined, l.head.Repair = 0, 0

@@ -228,6 +228,55 @@ func TestDamageIsRefused(t *testing.T) {
 }
 
 // A vote that was cast between two losses must not be confirmed after the second.
+func TestOnlyAPrefixFromTheSameEpochIsMended(t *testing.T) {
+	for name, c := range map[string]struct {
+		since  func(*Log) // what happened after the old disk's moment
+		mended bool
+	}{
+		"more entries": {func(*Log) {}, true},
+		"a snapshot":   {func(l *Log) { l.SetRoot(state.Root{LogIndex: 2, Term: 1}); l.Forget(2) }, true},
+		"a rejoin":     {func(l *Log) { l.Join(8, 2) }, false},
+		"a cut":        {func(l *Log) { l.Append(2, Entry{Term: 2}) }, false},
+		"entries forgotten": {func(l *Log) {
+			l.Append(3, Entry{Term: 2})
+			l.SetRoot(state.Root{LogIndex: 3, Term: 2})
+			l.Forget(3)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := &disk{items: map[string][]byte{}}
+			r := newRig(t, d, 1)
+			r.turn(func() {
+				r.Join(7, 1)
+				r.Append(1, Entry{1, []byte("a")})
+				r.Append(2, Entry{1, []byte("b")})
+			})
+			r.settle()
+			old := maps.Clone(d.items)
+			r.turn(func() {
+				r.SetVote(2, 1)
+				c.since(r.Log)
+				r.Append(r.Head().Last+1, Entry{2, []byte("c")})
+			})
+			r.settle()
+			mark := r.Mark(Mark{})
+
+			d.items = old
+			next := newRig(t, d, 2)
+			next.turn(func() {
+				if !next.Lacks(mark) || next.Mend(mark.WithoutLog()) || next.Mend(mark) != c.mended {
+					t.Fatal("it is misjudged")
+				}
+			})
+			next.settle()
+			stored := newRig(t, d, 3)
+			if h := stored.Head(); c.mended && (h.HardState != r.Head().HardState || h.Root.LogIndex != 0 || h.Last != 3 || string(stored.Entry(3).Data) != "c") {
+				t.Errorf("it is mended to %+v", h)
+			}
+		})
+	}
+}
+
 func TestEachAbandonmentStartsANewEpoch(t *testing.T) {
 	r := filled(t, 1)
 	seen := []Epoch{r.Head().Epoch(1)}

@@ -91,7 +91,11 @@ func (w *writer) Stored() (Version, Head) { return w.confirmed.version, w.confir
 type Mark struct {
 	id   id
 	head Head
+	log  *Log // as it was in memory, which is that value or a later one; it has no writer
 }
+
+// WithoutLog returns a mark that keeps no entries alive, and so mends nothing.
+func (m Mark) WithoutLog() Mark { return Mark{id: m.id, head: m.head} }
 
 // Term returns the term that the record had.
 func (m Mark) Term() uint64 { return m.head.Term }
@@ -102,7 +106,8 @@ func (w *writer) Mark(earlier Mark) Mark {
 	if w.confirmed.head.Lost() || w.Lacks(earlier) {
 		return earlier
 	}
-	return Mark{w.confirmed.id, w.confirmed.head}
+	l := w.log
+	return Mark{w.confirmed.id, w.confirmed.head, &Log{head: l.head, start: l.start, startTerm: l.startTerm, entries: l.entries}}
 }
 
 // Lacks reports whether the log has gone back in time since a mark, by however little. No one

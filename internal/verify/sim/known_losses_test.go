@@ -5,11 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/store"
 )
 
-// This is the story "majority goes back under its workers", but the workers die with the
+// This is the story "majority is mended from memory", but the workers die with the
 // disks. The simulator's shards do not count, so here each rollback is one within a second.
 func TestAMajorityGoesBackAndItsWorkersDie(t *testing.T) {
 	var err error
@@ -53,4 +58,93 @@ func TestARestartBesideADeadShard(t *testing.T) {
 		s.must("a seat is held", held)
 	})
 	knownissue.Expect(t, "L3", "no answer", err)
+}
+
+// Only A, B and C have a booking. The disks of A and B are wiped, and their workers live on. C's
+// goes back unseen, and its worker dies. A and B know of the booking, and cannot stop the route.
+func TestAMajorityGoesBackAndOnlyOtherWorkersKnow(t *testing.T) {
+	var err error
+	if f := perform(t, func(s *stage) {
+		old := s.backup(C)
+		s.openOnBareMajority()
+		s.current[C].kill()
+		s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})
+		s.start(C)
+		s.wait(time.Second)
+	}); f != nil {
+		err = f
+	}
+	knownissue.Expect(t, "A24", "is committed, and only", err)
+}
+
+// This is the story "leader from before an accepted loss", but only the paused leader outlives the
+// disks. It wakes when the others have new workers, and its letters are quicker than its store.
+func TestOnlyAPausedLeaderKnowsTheTerm(t *testing.T) {
+	var err error
+	play(t, func(s *stage) {
+		s.raise(1e15, A, B, C, D, E)
+		appends := s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+		old := s.elect(A)
+		old.pause(false)
+		for _, n := range []group.Node{B, C, D, E} {
+			s.current[n].kill()
+		}
+		s.failOver(map[group.Node]*version{A: nil, B: nil, C: nil, D: nil, E: nil})
+		s.r.ruined, s.pastGivenUp = true, true
+		s.wait(100 * ms)
+		s.goesOnAfterAcceptance()
+		s.candidates = []*instance{s.current[B]}
+		s.must("a sailing opens", s.ask(0, "s1", open))
+		s.wait(100 * ms)
+		saved := s.r.member(B).head
+
+		appends.drop()
+		s.bar(from(old), writes)
+		for _, n := range s.r.Nodes() {
+			s.current[n].kill()
+			s.start(n)
+		}
+		s.wait(100 * ms)
+		old.resume()
+		s.wait(time.Second)
+		for _, m := range s.r.members {
+			if m.head.LastTerm > saved.LastTerm && m.head.Last <= saved.Last {
+				err = errors.New("a saved write has given way to the old leader's entries")
+			}
+		}
+	})
+	knownissue.Expect(t, "A25", "has given way", err)
+}
+
+// slowTables stands for a snapshot of gigabytes: each read of a table takes seconds.
+type slowTables struct{ directShards }
+
+func (d slowTables) Read(shard int, q store.Query, done func(store.Page, error)) {
+	if q.From[0] == logPrefix {
+		d.directShards.Read(shard, q, done)
+		return
+	}
+	d.loop.After(5*time.Second, func() { d.directShards.Read(shard, q, done) })
+}
+
+// This is the story "snapshot is gone for good", but the snapshot takes long to search.
+func TestALogWhoseHugeSnapshotIsGoneIsNotOffered(t *testing.T) {
+	var err error
+	play(t, func(s *stage) {
+		mend := s.misreadSnapshot()
+		l, inspected := loop.New(1), false
+		l.Turn(0, 0, func() {
+			provision.Provisioner{Loop: l, Shards: slowTables{directShards{s.world, l}}}.Inspect(s.r.Group, func(inv provision.Inventory) {
+				if inspected = true; inv.Count(provision.Behind) > 0 {
+					err = errors.New("a log is offered that the route cannot go on from")
+				}
+			})
+		})
+		for !inspected {
+			l.Turn(l.Now()+10*ms, 0, func() {})
+		}
+		mend()
+		s.goesOnAfterAcceptance()
+	})
+	knownissue.Expect(t, "A26", "a log is offered", err)
 }

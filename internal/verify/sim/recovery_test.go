@@ -49,10 +49,18 @@ func (s *stage) saysWhatToDo(n group.Node) {
 
 func puts(p *packet) bool { return writes(p) && len(p.call.batch.Puts) > 0 }
 
+// disksOfAnEarlierEpoch returns the disks of some nodes, and has those rejoin. No worker mends such a disk.
+func (s *stage) disksOfAnEarlierEpoch(nodes ...group.Node) map[group.Node]*version {
+	disks := s.disks(nodes...)
+	s.failOver(disks)
+	s.must("they rejoin", s.trusted(nodes...))
+	return disks
+}
+
 // Only A, B and C have a booking, and their disks go back to just before it. No shard
 // can tell. Their workers can.
 func majorityGoesBackUnderItsWorkers(s *stage) {
-	old := s.disks(A, B, C)
+	old := s.disksOfAnEarlierEpoch(A, B, C)
 	s.openOnBareMajority()
 	real := s.disks(A, B, C)
 	s.failOver(old)
@@ -63,11 +71,18 @@ func majorityGoesBackUnderItsWorkers(s *stage) {
 
 // The same, but the shards restart once more before the workers have stored what they know.
 func shardsRestartAgainBeforeTheMark(s *stage) {
-	old := s.disks(A, B, C)
+	old := s.disksOfAnEarlierEpoch(A, B, C)
 	s.openOnBareMajority()
 	s.wait(100 * ms)
 	real := s.disks(A, B, C)
-	s.failOver(old)
+	s.failOverTwice(old)
+	s.staysDown()
+	s.failOver(real)
+}
+
+// failOverTwice is failOver, and restarts the shards again before their workers have stored anything.
+func (s *stage) failOverTwice(disks map[group.Node]*version) {
+	s.failOver(disks)
 	var marks []*barrier
 	for _, n := range []group.Node{A, B, C} {
 		marks = append(marks, s.bar(from(s.current[n]), puts, func(p *packet) bool {
@@ -81,8 +96,26 @@ func shardsRestartAgainBeforeTheMark(s *stage) {
 	for _, b := range marks {
 		b.drop()
 	}
-	s.staysDown()
-	s.failOver(real)
+}
+
+// The disks are from the epoch in which the booking was made, so the workers write it again.
+func majorityIsMendedFromMemory(s *stage) {
+	old := s.disks(A, B, C)
+	s.openOnBareMajority()
+	s.wait(100 * ms)
+	s.failOverTwice(old)
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+}
+
+// Only A, B and C have a booking, and their disks go back to just before it. C's worker dies
+// with them. Two lost records would not stop the route, and only their workers have the booking.
+func twoWorkersOutliveTheirDisks(s *stage) {
+	old := s.disks(A, B, C)
+	s.openOnBareMajority()
+	s.current[C].kill()
+	s.failOver(old)
+	s.start(C)
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
 }
 
 // misread flips a bit in some items of each record, and starts new workers. It returns what

@@ -88,6 +88,8 @@ func TestStory(t *testing.T) {
 
 		{"majority goes back under its workers", majorityGoesBackUnderItsWorkers},
 		{"shards restart again before the mark", shardsRestartAgainBeforeTheMark},
+		{"majority is mended from memory", majorityIsMendedFromMemory},
+		{"two workers outlive their disks", twoWorkersOutliveTheirDisks},
 		{"log is misread for one start", logIsMisreadForOneStart},
 		{"snapshot is misread for one start", snapshotIsMisreadForOneStart},
 		{"snapshot is gone for good", snapshotIsGoneForGood},

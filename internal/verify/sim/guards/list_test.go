@@ -990,6 +990,21 @@ var guards = []guard{
 		story: "majority goes back under its workers",
 	},
 	{
+		name:  "a worker mends its record from memory",
+		edits: []edit{{claim, "case n.log.Mend(n.had):", "case false:"}},
+		story: "two workers outlive their disks",
+	},
+	{
+		name:  "only a record of the same epoch is mended",
+		edits: []edit{{"internal/node/wal/log.go", "had == nil || had.head.Joined != l.head.Joined", "had == nil"}},
+		test:  test{"internal/node/wal", "TestOnlyAPrefixFromTheSameEpochIsMended"},
+	},
+	{
+		name:  "only a prefix is mended",
+		edits: []edit{{"internal/node/wal/log.go", " || had.Term(last) != l.head.LastTerm", ""}},
+		test:  test{"internal/node/wal", "TestOnlyAPrefixFromTheSameEpochIsMended"},
+	},
+	{
 		name:  "a worker remembers until the record is stored as lost",
 		edits: []edit{{"internal/node/wal/writer.go", " || w.Lacks(earlier) {", " {"}},
 		story: "shards restart again before the mark",
@@ -1053,6 +1068,16 @@ var guards = []guard{
 		name:  "the copies are spread before the catalog's loss is accepted",
 		edits: []edit{{"internal/catalog/client.go", "return copies.Save(ctx, entries)", "return nil"}},
 		test:  test{"internal/catalog", "TestACopyThatWasSpreadOutlastsItsShard"},
+	},
+	{
+		name:  "the list is spread before the catalog's loss is accepted",
+		edits: []edit{{"internal/cluster/admin/losses.go", "err := s.spreadCopies(ctx); err != nil", "err := ctx.Err(); err != nil"}},
+		test:  test{"internal/cluster/admin", "TestEveryShardIsGivenTheListBeforeTheCatalogsLossIsAccepted"},
+	},
+	{
+		name:  "a backup that is checked is judged by its dumps",
+		edits: []edit{{"internal/cluster/backup/restore.go", "err != nil || len(m.allShards()) == 0", "true"}},
+		test:  test{"internal/cluster/backup", "TestACheckDoesNotTakeTheManifestsWord"},
 	},
 	{
 		name:  "a backup's lost values count against it",
