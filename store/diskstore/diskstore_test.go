@@ -330,7 +330,10 @@ func TestSyncsReachTheSystem(t *testing.T) {
 	r, w, err := os.Pipe()
 	check(t, err)
 	defer r.Close()
-	if (osFile{w}).sync() == nil {
+	root, err := os.OpenRoot(t.TempDir())
+	check(t, err)
+	defer root.Close()
+	if err := (osFile{w, root, "pipe"}).sync(); err == nil || errors.Is(err, errEmptied) {
 		t.Error("a file is not synced")
 	}
 	if (&osFolder{self: w}).sync() == nil {

@@ -172,7 +172,7 @@ func (f *osFolder) openFile(name string, flags int) (file, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{opened}, nil
+	return osFile{opened, f.root, name}, nil
 }
 
 func (f *osFolder) rename(from, to string) error { return f.root.Rename(from, to) }
@@ -233,18 +233,26 @@ func (s *Store) watch(f *osFolder) {
 	}
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	folder *os.Root
+	name   string
+}
 
-// sync fails for a file that someone has deleted or replaced. It would take writes, and lose them.
+// sync fails for a file that someone has deleted, moved or replaced. It would take writes, and lose them.
 func (f osFile) sync() error {
 	if err := f.syncData(); err != nil {
 		return err
 	}
-	var info syscall.Stat_t
-	if err := syscall.Fstat(int(f.Fd()), &info); err != nil || info.Nlink > 0 {
+	own, err := f.Stat()
+	if err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: %s", errEmptied, f.Name())
+	named, err := f.folder.Stat(f.name)
+	if errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(named, own) {
+		return fmt.Errorf("%w: %s", errEmptied, f.Name())
+	}
+	return err
 }
 
 func (f osFile) size() (int64, error) {

@@ -91,3 +91,17 @@ func TestOlderFilesThatAreDeletedAreRescued(t *testing.T) {
 		t.Errorf("after a restart it has %d items of %d (%v)", len(page.Items), len(want), err)
 	}
 }
+
+// The file keeps a link, under another name. A new one takes its place, as a rotation of logs makes.
+func TestNoWriteIsConfirmedIntoAFileThatHasBeenMovedAside(t *testing.T) {
+	dir := t.TempDir()
+	s := openReal(t, dir)
+	claim := mustClaim(t, s, "p")
+	for _, path := range filesIn(t, dir, "*.log") {
+		data, err := os.ReadFile(path)
+		check(t, errors.Join(err, os.Rename(path, path+".1"), os.WriteFile(path, data, 0o600)))
+	}
+	if err := s.Write(t.Context(), claim, put("after")); !errors.Is(err, errEmptied) || s.Err() == nil {
+		t.Errorf("the write got %v, and the store has stopped for %v", err, s.Err())
+	}
+}

@@ -1086,7 +1086,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a file with no name confirms no write",
-		edits: []edit{{"store/diskstore/folder.go", "err != nil || info.Nlink > 0 {", "true {"}},
+		edits: []edit{{"store/diskstore/folder.go", "err == nil && !os.SameFile(named, own)", "named == own"}},
 		test:  test{"store/diskstore", "TestNoWriteIsConfirmedIntoAFileThatHasNoName"},
 	},
 	{
