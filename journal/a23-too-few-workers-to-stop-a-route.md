@@ -2,6 +2,7 @@
 
 **Showed.** In the simulator, in a review of the fix for [A4](a4-worker-forgot-its-record.md). A booking was on three disks, which went back to just before it. One of the three workers died.
 The other two marked their records as lost, two lost records stop nothing, and the booking was gone. Both had had it in memory.
+On real processes, five disks lost their last half second and three workers of each route died: 359 holds were lost, and their seats sold again. With the fix, none was.
 
 **Cause.** A worker only marked its record. That helps only if a majority do, and it also stopped routes that had everything on the other two disks.
 
