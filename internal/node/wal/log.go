@@ -132,7 +132,7 @@ func (l *Log) Join(epoch Epoch, term uint64) {
 // an accepted loss, which the worker has slept through. The snapshot stays, since its tables are on this disk.
 func (l *Log) Mend(m Mark) bool {
 	had, last := m.log, l.head.Last
-	if had == nil || had.head.Joined != l.head.Joined {
+	if had == nil || had.head.Joined != l.head.Joined || l.head.Joined == Provisioned { // which names no one epoch
 		return false
 	}
 	if last < had.start || last > had.head.Last || had.Term(last) != l.head.LastTerm {

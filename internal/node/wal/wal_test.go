@@ -277,6 +277,20 @@ func TestOnlyAPrefixFromTheSameEpochIsMended(t *testing.T) {
 	}
 }
 
+// Every accepted loss leaves that in place of an epoch, so it does not show that two logs are of one life.
+func TestAProvisionedRecordIsNotMended(t *testing.T) {
+	before, after := filled(t, 3), filled(t, 0)
+	for _, r := range []*rig{before, after} {
+		r.turn(func() { r.Join(Provisioned, 9) })
+		r.settle()
+	}
+	after.turn(func() {
+		if after.Mend(before.Mark(Mark{})) {
+			t.Error("a log that was given up is back")
+		}
+	})
+}
+
 func TestEachAbandonmentStartsANewEpoch(t *testing.T) {
 	r := filled(t, 1)
 	seen := []Epoch{r.Head().Epoch(1)}
