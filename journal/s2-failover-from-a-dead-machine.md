@@ -10,6 +10,6 @@ a shard makes four in turn. A dial timeout of 300 ms still left 7.8 s, since eac
 given up after 1.5 s of silence. One connection that times out ends all of the pool's. Routes now write again 3.2 to 3.9 s after a
 prompt promotion (five runs), and 1.4 s after a late one (one run).
 
-**Cost.** With several servers in the URL, a network that stalls for 1.5 s costs the connections, where it took 3 s. A server that is over 300 ms away cannot be reached.
+**Cost.** With several servers in the URL, a network that stalls for 1.5 s costs the connections, where it took 3 s. A server that was over 300 ms away could not be reached, which is [S12](s12-a-distant-server.md).
 
 **Test.** `postgres.TestAShardLeavesADeadMachineForTheNextInTime`, which took 18.5 s before, 8.6 s with the dial timeout alone, and 2.3 s now.

@@ -162,7 +162,7 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	cfg.ConnConfig.OnNotice = keepWarning
 	cfg.ConnConfig.DialFunc = limiter.Dialer().DialContext
 	if namesSeveralServers(cfg.ConnConfig) {
-		cfg.ConnConfig.DialFunc = dialOneOfSeveral
+		cfg.ConnConfig.DialFunc = oneOfSeveral.DialContext
 	}
 	cfg.AfterConnect = new(setup).ensure
 	pool, err := pgxpool.NewWithConfig(ctx, cfg)
