@@ -7,7 +7,7 @@
 **Fix.** A read that finds an erased record empty sweeps it, and fails unless the sweep succeeds. The eraser reads until it finds nothing, so a
 shard that dies meanwhile only makes it try again. A write that finds its record erased sweeps up its own upload.
 
-A worker that dies between such a late upload and its write still leaves that one object. Routes that were deleted before this fix keep theirs.
+What a worker leaves that dies between such a late upload and its write is [S11](s11-a-late-upload.md).
 
 **Cost.** A deletion waits for S3, and does not end while that refuses to delete.
 

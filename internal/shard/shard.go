@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -155,6 +156,9 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 		st, err := dynamo.Open(ctx, cfg.URL)
 		if err != nil {
 			return nil, err
+		}
+		if cfg.Number < max(cfg.Stores, 1) { // the first shard of each table
+			st.SweepErasedEvery(time.Hour)
 		}
 		return st, nil
 	}

@@ -3,6 +3,7 @@ package dynamo
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"log/slog"
@@ -10,12 +11,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -127,6 +130,42 @@ func (s *Store) awaitSweep(ctx context.Context, partition string) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// SweepErasedEvery sweeps all erased partitions at that interval, until the store is closed. A writer
+// can upload after its partition's last sweep, and die before it hears that it is fenced.
+func (s *Store) SweepErasedEvery(interval time.Duration) {
+	s.tasks.Go(func() {
+		for clock.Sleep(s.life, interval) {
+			if err := s.sweepErased(s.life); err != nil && s.life.Err() == nil {
+				slog.Warn("cannot sweep the objects of erased partitions", "err", err)
+			}
+		}
+	})
+}
+
+func (s *Store) sweepErased(ctx context.Context) error {
+	list := s3.NewListObjectsV2Paginator(s.bucket.s3, &s3.ListObjectsV2Input{Bucket: s.bucket.name, Delimiter: aws.String("/")})
+	for list.HasMorePages() {
+		page, err := list.NextPage(ctx)
+		if err != nil {
+			return fmt.Errorf("dynamo: %w", err)
+		}
+		for _, found := range page.CommonPrefixes {
+			name, err := hex.DecodeString(strings.TrimSuffix(aws.ToString(found.Prefix), "/"))
+			if err != nil || len(name) == 0 {
+				continue // no partition's folder
+			}
+			h, err := s.table.head(ctx, string(name))
+			if err != nil {
+				return err
+			}
+			if h.Incarnation == store.LastIncarnation {
+				s.sweep(string(name))
+			}
+		}
+	}
+	return nil
 }
 
 // Sweep deletes the objects that a partition's earlier incarnations uploaded and

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
@@ -70,4 +71,36 @@ func TestAnErasedRecordLeavesNoObjects(t *testing.T) {
 		t.Fatalf("a late write got %v", err)
 	}
 	wantNoObjects("after a late write")
+}
+
+// A worker uploads after its record was erased, and dies before the write that would have told it so.
+func TestAnUploadThatOutlivesItsRecordAndItsWriterIsSwept(t *testing.T) {
+	_, process := start(t)
+	s := process()
+	large := store.Batch{Puts: []store.Item{{Key: []byte("k"), Value: make([]byte, maxInline+1)}}}
+	late, living := claim(t, s, "erased", 1), claim(t, s, "living", 1)
+	claim(t, s, "erased", store.LastIncarnation)
+	if err := s.Write(t.Context(), living, large); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.bucket.spill(t.Context(), late, changesOf(large), maxInline); err != nil {
+		t.Fatal(err)
+	}
+	objects := func(partition string) int {
+		list, err := s.bucket.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: s.bucket.name, Prefix: new(folder(partition))})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(list.Contents)
+	}
+
+	process().SweepErasedEvery(10 * time.Millisecond)
+	for began := time.Now(); objects("erased") > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatal("the object is left")
+		}
+	}
+	if n := objects("living"); n != 1 {
+		t.Errorf("a living partition has %d objects", n)
+	}
 }
