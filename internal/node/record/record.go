@@ -79,9 +79,12 @@ func (a *Access) Write(b store.Batch, done func()) {
 // longestYield is the longest that WriteYielding leaves the link to others.
 const longestYield = 8 * time.Second
 
+// smallWrite deletes a key that no record has. Unlike a read or an empty write, it needs the disk.
+var smallWrite = store.Batch{Deletes: [][]byte{{0}}}
+
 // WriteYielding is Write for a copy of tables. A refill has thousands of workers send those to
 // one shard, and if each has too little of its link, no write arrives in time. So one that
-// is late waits longer each time, while the shard answers a small call. If that fails
+// is late waits longer each time, while the shard takes a small one. If that fails
 // too the fault is another, and the write must go as soon as it is over.
 func (a *Access) WriteYielding(b store.Batch, done func()) { a.writeYielding(b, health.Retry, done) }
 
@@ -97,7 +100,7 @@ func (a *Access) writeYielding(b store.Batch, pause time.Duration, done func()) 
 		case a.Loop.Now()-began < health.Stall:
 			again(health.Retry)
 		default:
-			a.TryRead(a.Self, store.Counter(""), func(_ store.Page, err error) {
+			a.TryWrite(smallWrite, func(err error) {
 				if err != nil {
 					again(health.Retry)
 					return

@@ -15,6 +15,7 @@ type sharedLink struct {
 	shards
 	rate     float64 // bytes a second
 	dead     bool
+	hung     bool // the disk is, and reads are answered from memory
 	underWay []*transfer
 }
 
@@ -47,7 +48,7 @@ func (l *sharedLink) carry() {
 	const step = 20 * time.Millisecond
 	loop, share := l.rig.Loop, l.rate*step.Seconds()/float64(len(l.underWay))
 	l.underWay = slices.DeleteFunc(l.underWay, func(t *transfer) bool {
-		if !l.dead {
+		if !l.dead && !l.hung {
 			t.left -= share
 		}
 		switch {
@@ -87,13 +88,18 @@ func TestCopiersThatShareALinkGetThrough(t *testing.T) {
 }
 
 func TestACopierDoesNotYieldToAnOutage(t *testing.T) {
+	t.Run("of the link", func(t *testing.T) { outlast(t, func(l *sharedLink, is bool) { l.dead = is }) })
+	t.Run("of the disk", func(t *testing.T) { outlast(t, func(l *sharedLink, is bool) { l.hung = is }) })
+}
+
+func outlast(t *testing.T, setOut func(*sharedLink, bool)) {
 	for outage := time.Minute; outage < time.Minute+longestYield; outage += time.Second {
 		r, written := newRig(), false
 		l := newSharedLink(r, 1e9)
-		l.dead = true
+		setOut(l, true)
 		r.WriteYielding(tables, func() { written = true })
 		r.pass(outage)
-		l.dead = false
+		setOut(l, false)
 		r.pass(store.Timeout + 300*time.Millisecond)
 		if !written {
 			t.Errorf("the write has not followed an outage of %v", outage)
