@@ -5,7 +5,7 @@
 **Cause.** `courier.Client.Do` returned when its context ended, and the courier repeated the call to each new leader until its own deadline.
 
 **Fix.** The call ends with its context, and a shared read with its last caller's. That alone would bring a new bug: only a call that is late searches for the leader, so callers with less
-patience than that would never find a new one. So when a group's last call is given up, a read of the history's end goes on in its place. It runs no machine.
+patience than that would never find a new one. So when a call is given up, a read of the history's end goes on in its place, one for each group ([G9](g9-impatient-callers-find-no-leader.md)). It runs no machine.
 
 **Cost.** That one small call. A write whose caller has gone is now less likely to take effect, and still may. The gateway's calls are as they were: see [api.md](../docs/api.md#three-kinds-of-answer).
 

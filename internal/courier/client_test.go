@@ -106,3 +106,23 @@ func TestCallersWhoGiveUpBeforeACallIsLateFindANewLeader(t *testing.T) {
 		}
 	})
 }
+
+// There is then always a call under way, and never one that is late.
+func TestACrowdOfImpatientCallersFindsANewLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &stage{leader: 1}
+		c := NewClient(t.Context(), s, 1)
+		if err := try(c, mail.Write, time.Second); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		s.elect(2)
+		for range time.Second / (firstRetry / 8) {
+			go try(c, mail.Write, firstRetry/2)
+			time.Sleep(firstRetry / 8)
+		}
+		if err := try(c, mail.Write, firstRetry/2); err != nil {
+			t.Error("the calls still go to the old leader:", err)
+		}
+	})
+}
