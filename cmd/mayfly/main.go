@@ -20,8 +20,7 @@ func main() {
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
-		fmt.Fprintln(logs.Stderr, "mayfly:", err)
-		os.Exit(1)
+		logs.Fatal("mayfly:", err)
 	}
 }
 

@@ -13,51 +13,72 @@ import (
 const (
 	// patience is how long a line is waited for. So it is as a rule out before its process can end.
 	patience = 200 * time.Millisecond
+	// lastPatience is for the line that says why a process ends. It outlasts a starved machine's delays.
+	lastPatience = 2 * time.Second
 	// maxBacklog bounds the bytes that wait for the reader.
 	maxBacklog = 256 << 10
 )
 
+var stderr = &writer{to: os.Stderr}
+
 // Stderr is where the cluster's processes log.
-var Stderr = NonBlocking(os.Stderr)
+var Stderr io.Writer = stderr
+
+// Fatal writes a last line to Stderr, and exits with status 1.
+func Fatal(a ...any) {
+	fmt.Fprintln(stderr, a...)
+	stderr.wait(lastPatience)
+	os.Exit(1)
+}
 
 // NonBlocking returns a writer of lines to w that goes on when w does not.
 func NonBlocking(w io.Writer) io.Writer { return &writer{to: w} }
 
-// A writer waits for one line at most while its reader is behind. Later ones are
+// A writer waits for its lines until its reader has been behind for too long. Later ones are
 // kept until that has caught up, or else counted and dropped.
 type writer struct {
 	to io.Writer
 
 	mu      sync.Mutex
-	busy    bool // drain is running
+	drained chan struct{} // nil unless drain is running
+	since   time.Time     // when that began
 	backlog []byte
 	dropped int
 }
 
 func (w *writer) Write(line []byte) (int, error) {
-	if drained := w.add(line); drained != nil {
-		select {
-		case <-drained:
-		case <-time.After(patience):
-		}
-	}
+	behind := w.add(line)
+	w.wait(patience - behind)
 	return len(line), nil
 }
 
-// add returns what to wait for, or nil if the reader is behind.
-func (w *writer) add(line []byte) (drained chan struct{}) {
+// add returns for how long the reader has been behind.
+func (w *writer) add(line []byte) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.backlog) >= maxBacklog {
+	if len(w.backlog) < maxBacklog {
+		w.backlog = append(w.backlog, line...)
+	} else {
 		w.dropped++
-		return nil
 	}
-	w.backlog = append(w.backlog, line...)
-	if !w.busy {
-		w.busy, drained = true, make(chan struct{})
-		go w.drain(drained)
+	if w.drained == nil {
+		w.drained, w.since = make(chan struct{}), time.Now()
+		go w.drain(w.drained)
 	}
-	return drained
+	return time.Since(w.since)
+}
+
+// wait returns when every line so far is out, or after limit.
+func (w *writer) wait(limit time.Duration) {
+	w.mu.Lock()
+	drained := w.drained
+	w.mu.Unlock()
+	if drained != nil && limit > 0 {
+		select {
+		case <-drained:
+		case <-time.After(limit):
+		}
+	}
 }
 
 func (w *writer) drain(drained chan struct{}) {
@@ -69,7 +90,7 @@ func (w *writer) drain(drained chan struct{}) {
 	}
 }
 
-// take empties the backlog. If it was empty, the writer is no longer busy.
+// take empties the backlog. If it was empty, the drain is over.
 func (w *writer) take() []byte {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -77,6 +98,9 @@ func (w *writer) take() []byte {
 	if w.dropped > 0 {
 		text = fmt.Appendf(text, "level=WARN msg=\"lines were dropped while the log was not read\" pid=%d lines=%d\n", os.Getpid(), w.dropped)
 	}
-	w.backlog, w.dropped, w.busy = nil, 0, len(text) > 0
+	w.backlog, w.dropped = nil, 0
+	if len(text) == 0 {
+		w.drained = nil
+	}
 	return text
 }

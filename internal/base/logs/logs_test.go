@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,5 +48,31 @@ func TestALogThatIsNotReadCostsOneWaitAndSaysWhatItDropped(t *testing.T) {
 		if len(got) != kept+1 || !strings.HasSuffix(got[kept], fmt.Sprint("lines=", lines-kept)) {
 			t.Errorf("after %d lines come %.200q", kept, got[kept:])
 		}
+	})
+}
+
+// A slowLog takes so long over each line.
+type slowLog struct {
+	each  time.Duration
+	lines atomic.Int64
+}
+
+func (l *slowLog) Write(line []byte) (int, error) {
+	time.Sleep(l.each)
+	l.lines.Add(1)
+	return len(line), nil
+}
+
+// Its process may end as soon as Write returns.
+func TestALineIsWaitedForBesideAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		out := &slowLog{each: time.Millisecond}
+		w := &writer{to: out}
+		go fmt.Fprintln(w, "all is well")
+		synctest.Wait()
+		if fmt.Fprintln(w, "giving up"); out.lines.Load() != 2 {
+			t.Errorf("%d lines of 2 are out", out.lines.Load())
+		}
+		time.Sleep(time.Second)
 	})
 }
