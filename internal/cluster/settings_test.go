@@ -1,10 +1,14 @@
 package cluster
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/spf13/pflag"
+
+	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 )
 
 func TestTLSRefusesAnOutsideLinkThatIsNotVerified(t *testing.T) {
@@ -55,5 +59,19 @@ func TestTLSRefusesAnOutsideLinkThatIsNotVerified(t *testing.T) {
 				t.Errorf("it was refused: %v", err)
 			}
 		})
+	}
+}
+
+// An empty authority or certificate would mean a link without TLS.
+func TestAnEmptyAuthorityOrCertificateIsRefused(t *testing.T) {
+	empty := filepath.Join(t.TempDir(), "empty.pem")
+	if err := os.WriteFile(empty, nil, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	for flag, s := range map[string]Settings{"--nats-ca": {NATSCA: empty}, "--tls-cert": {CertFile: empty, KeyFile: empty}} {
+		m := &machine{Settings: s}
+		if _, err := m.makeLinks(keyring.New(keyring.NewSecret(), true)); err == nil || !strings.Contains(err.Error(), "is empty") {
+			t.Errorf("%s: %v", flag, err)
+		}
 	}
 }

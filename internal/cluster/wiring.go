@@ -46,7 +46,9 @@ func (m *machine) makeLinks(k *keyring.Keyring) (l links, err error) {
 			return ""
 		}
 		var data []byte
-		data, err = os.ReadFile(path)
+		if data, err = os.ReadFile(path); err == nil && len(data) == 0 {
+			err = fmt.Errorf("%s is empty", path) // which would turn a link's TLS off
+		}
 		return string(data)
 	}
 	public := func(tokenVariable string, d door) auth.Security {
