@@ -1,42 +1,56 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // A stallingLog takes nothing while it is locked.
-type stallingLog struct{ sync.Mutex }
+type stallingLog struct {
+	sync.Mutex
+	stalled atomic.Bool
+}
 
 func (l *stallingLog) Write(p []byte) (int, error) {
-	l.Lock()
+	if !l.TryLock() {
+		l.stalled.Store(true)
+		l.Lock()
+	}
 	defer l.Unlock()
 	return len(p), nil
 }
 
-// `up`, its servers and their workers all write to one pipe.
-func TestTheClusterMendsItselfWhileNobodyReadsItsLog(t *testing.T) {
-	t.Parallel()
+// startUnread starts a cluster, and fills the one pipe that `up`, its servers and their workers all write to.
+func startUnread(t *testing.T) cluster {
 	var log stallingLog
 	c := startWith(t, spawn.Options{Log: &log, Flags: []string{"--routes", "1", "--log-level", "debug"}})
 	log.Lock()
-	defer log.Unlock()
+	t.Cleanup(log.Unlock)
 	pipe, err := syscall.Open(fmt.Sprintf("/proc/%d/fd/2", c.PID()), syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
 	check(t, err)
 	defer syscall.Close(pipe)
 	eventually(t, "the pipe stays full", func() bool {
-		n := 0
+		n, stalled := 0, log.stalled.Load()
 		for err := error(nil); err == nil; n++ {
 			_, err = syscall.Write(pipe, []byte("\n"))
 		}
-		return n == 1
+		return stalled && n == 1
 	})
+	return c
+}
 
+func TestTheClusterMendsItselfWhileNobodyReadsItsLog(t *testing.T) {
+	t.Parallel()
+	c := startUnread(t)
 	shard := c.process("store-0")
 	for _, p := range append(c.processes(admin.KindWorker), shard) {
 		syscall.Kill(p.PID, syscall.SIGKILL) // a worker may have left by itself
@@ -45,6 +59,20 @@ func TestTheClusterMendsItselfWhileNobodyReadsItsLog(t *testing.T) {
 		pid := c.process(shard.ID).PID
 		return pid != 0 && pid != shard.PID
 	})
-	_, err = c.client().Route("route-1").Sailing("noon").Open(deadline(t), 8)
+	_, err := c.client().Route("route-1").Sailing("noon").Open(deadline(t), 8)
 	check(t, err)
+}
+
+// The Go runtime writes its report of a crash by itself, and waits until that is done.
+func TestAServerThatCrashesIsRestartedWhileNobodyReadsTheLog(t *testing.T) {
+	t.Parallel()
+	c := startUnread(t)
+	shard := c.process("store-0")
+	check(t, syscall.Kill(shard.PID, syscall.SIGQUIT))
+	time.Sleep(5 * time.Second)
+	var err error
+	if alive(shard.PID) {
+		err = errors.New("the shard that crashed has not ended")
+	}
+	knownissue.Expect(t, "C13", "has not ended", err)
 }
