@@ -8,4 +8,5 @@
 
 **Cost.** A few bytes more in each subject. Older programs take the name as it comes, and a client that meets an older name keeps to its card.
 
-**Test.** `e2e.TestALibraryClientFollowsAChangeOfNodesPerWorker`.
+**Test.** `e2e.TestALibraryClientFollowsAChangeOfNodesPerWorker`. By hand, five machines under load went from 52f117e to this program one by one, were restarted together, went back one by one,
+and were restarted with both programs. A library client of each program was answered after every step, and no hold was lost.

@@ -53,6 +53,35 @@ func Own(addr string) (Reservation, error) {
 		defer picked.Release()
 		addr = picked.Address
 	}
+	r, err := own(addr)
+	twin := twinOf(addr)
+	if err != nil || twin == "" {
+		return r, err
+	}
+	switch other, err := own(twin); {
+	case errors.Is(err, ErrInUse):
+		r.Release()
+		return Reservation{}, err
+	case err == nil: // or else the machine has no IPv6
+		r = r.with(other)
+	}
+	return r, nil
+}
+
+// twinOf returns where clients look first for a server that listens at addr, if that is elsewhere.
+func twinOf(addr string) string {
+	host, number, _ := net.SplitHostPort(addr)
+	if at, err := net.ResolveTCPAddr("tcp", addr); host != "localhost" || err != nil || at.IP.To4() == nil {
+		return ""
+	}
+	return net.JoinHostPort("::1", number)
+}
+
+func (r Reservation) with(other Reservation) Reservation {
+	return Reservation{r.Address, func() { r.Release(); other.Release() }}
+}
+
+func own(addr string) (Reservation, error) {
 	l, err := listen(addr)
 	if err != nil {
 		return Reservation{}, err
@@ -74,7 +103,11 @@ func Extend(addr string) Reservation {
 	if at.IP == nil || at.IP.IsUnspecified() {
 		at.IP = net.IPv6unspecified // which takes in IPv4, as a listener's does
 	}
-	return Reservation{addr, hold(at, unix.SO_REUSEPORT)}
+	r := Reservation{addr, hold(at, unix.SO_REUSEPORT)}
+	if twin := twinOf(addr); twin != "" {
+		return r.with(Extend(twin))
+	}
+	return r
 }
 
 func listen(addr string) (*net.TCPListener, error) {

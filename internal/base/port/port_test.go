@@ -3,6 +3,7 @@ package port
 import (
 	"errors"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -77,4 +78,28 @@ func visit(t *testing.T, addr string) {
 		t.Fatal(err)
 	}
 	conn.Close()
+}
+
+// A client of localhost tries ::1 first, and the server listens only at 127.0.0.1.
+func TestLocalhostIsOwnedOnBothOfItsAddresses(t *testing.T) {
+	owned, err := Own("localhost:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer owned.Release()
+	other, err := Own("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer other.Release()
+	extended := Extend(strings.Replace(other.Address, "127.0.0.1", "localhost", 1))
+	defer extended.Release()
+	for _, r := range []Reservation{owned, extended} {
+		addr := strings.Replace(r.Address, "localhost", "[::1]", 1)
+		if l, err := net.Listen("tcp", addr); err == nil {
+			l.Close()
+			t.Errorf("a stranger could listen at %s", addr)
+		}
+		visit(t, r.Address)
+	}
 }
