@@ -14,6 +14,17 @@ Surveys stay, since without them a slow leader is not found ([slow-workers.md](s
 We tried a lower priority for workers, and took it out. With 140 routes and the shards killed, the longest silence was 5.1 and 8.0 s at a niceness of 10, and 7.3 and 4.8 s at 0. At 19 it was 5.9 and 6.0 s,
 and the keeper made 80 and 124 launches, where it had made at most 8. Beside other programs it had also cost a seventh of the writes.
 
+The longest silence of any route, in seconds, in the worse of two runs on three Xeon cores. Every run came back.
+
+| disturbance | 100 routes, 150 writes/s | 140 routes, 210 writes/s |
+|---|--:|--:|
+| three workers in ten are killed | 1.3 | 2.7 |
+| four times the load for 5 s | 1.0 | 1.6 |
+| other programs take the cores for 5 s | 3.1 | 4.3 |
+| the mailbox servers are killed | 1.3 | 2.3 |
+| the shards are killed | 3.1 | **6.8** |
+| everything restarts | **5.5** | **8.2** |
+
 **Cost.** A dead worker or leader is given up later while the mail is late. [O7](o7-restart-of-a-busy-machine.md) is still open.
 
 **Test.** `sim.TestAClusterWithRoomToSpareComesBack`, `sim.TestAClusterWithCoresToSpareComesBack`, `natsbox.TestALateProbeHasNobodyCopyItsLetters`.
