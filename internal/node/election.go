@@ -273,6 +273,10 @@ func (e *election) admit(from group.Node, msg *raftpb.Message) bool {
 		return false // its vote would never arrive
 	case msg.GetTerm() <= m.replica.Term:
 		return true // to be told of the newer term
+	case m.leader != nil && msg.GetTerm()-1 > m.replica.Term:
+		// The sender is in a later term, and would say so if it heard this leader. A rejoin may wait for that.
+		m.replica.AdvanceTerm(msg.GetTerm() - 1)
+		return false
 	case m.leader != nil:
 		m.replica.Restarted(from) // it has lost sight of its leader
 		return false

@@ -38,3 +38,37 @@ func TestADeafWorkerHoldsUpNoRejoin(t *testing.T) {
 		}
 	}
 }
+
+// The leader of three reaches no peer, and hears just one. The other's shard restarts. Its rejoin
+// needs the leader to store a term, and the peer that is heard keeps the leader from feeling alone.
+func TestALeaderThatHearsOnePeerHoldsUpNoRejoin(t *testing.T) {
+	for seed := range uint64(100) {
+		w := newWorld(newDice(seed), plan{
+			sizes: []int{3}, nodesPerWorker: 1, keepers: 1, scale: 1, retention: time.Hour, lifetime: 10 * time.Minute,
+			coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+		}, options())
+		w.startKeeper(0, w.newHost("keeper1"))
+		s := &service{w, t, w.routes[0]}
+		s.r.opened++
+		s.call(open, 2*recovery)
+		w.runFor(2*time.Second+w.upto(time.Second), nil)
+
+		leader, suspect := s.r.leader.host, s.r.member(s.r.leader.Slot.Node%3+1)
+		w.mailCuts = append(w.mailCuts, &cut{s.machineOf(suspect).place, leader.place})
+		for _, l := range w.launchers {
+			if l.host != leader {
+				w.mailCuts = append(w.mailCuts, &cut{leader.place, l.host.place})
+			}
+		}
+		for _, g := range w.gateways[:seed%2*2] {
+			w.mailCuts = append(w.mailCuts, &cut{g.host.place, leader.place})
+		}
+		w.reboot(suspect.shard)
+		if wait := s.call(hold, time.Minute); wait > recovery {
+			t.Errorf("seed %d: a write waited %v", seed, wait.Round(ms))
+		}
+		if f := w.finish().Failure; f != nil && f.Check != Liveness {
+			t.Fatalf("seed %d: %s", seed, verdict(f))
+		}
+	}
+}
