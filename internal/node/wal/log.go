@@ -139,7 +139,7 @@ func (l *Log) Mend(m Mark) bool {
 		return false
 	}
 	if had.head.Term > l.head.Term {
-		l.SetVote(had.head.Term, had.head.Vote)
+		l.SetVote(had.head.Term, 0) // a successor may have voted otherwise, and a suspect needs no vote
 	}
 	for i := last + 1; i <= had.head.Last; i++ {
 		l.Append(i, had.Entry(i))

@@ -270,7 +270,7 @@ func TestOnlyAPrefixFromTheSameEpochIsMended(t *testing.T) {
 			})
 			next.settle()
 			stored := newRig(t, d, 3)
-			if h := stored.Head(); c.mended && (h.HardState != r.Head().HardState || h.Root.LogIndex != 0 || h.Last != 3 || string(stored.Entry(3).Data) != "c") {
+			if h := stored.Head(); c.mended && (h.HardState != HardState{Term: 2, Joined: 7} || h.Root.LogIndex != 0 || h.Last != 3 || string(stored.Entry(3).Data) != "c") {
 				t.Errorf("it is mended to %+v", h)
 			}
 		})

@@ -40,7 +40,8 @@ func TestADeafWorkerHoldsUpNoRejoin(t *testing.T) {
 }
 
 // The leader of three reaches no peer, and hears just one. The other's shard restarts. Its rejoin
-// needs the leader to store a term, and the peer that is heard keeps the leader from feeling alone.
+// needs the leader to store a term, and the peer that is heard keeps the leader from resigning.
+// In odd seeds no call reaches the leader either.
 func TestALeaderThatHearsOnePeerHoldsUpNoRejoin(t *testing.T) {
 	for seed := range uint64(100) {
 		w := newWorld(newDice(seed), plan{
