@@ -231,7 +231,7 @@ func (k *Keeper) release(s *slot) {
 		return
 	}
 	for _, g := range s.crew.groups {
-		if n := s.node(g.ID); n != nil && g.down() && n.waitsInVain(s, g.Shard(s.Node)) {
+		if n := s.node(g.ID); n != nil && g.down() && n.waitsInVain(s) {
 			k.out.Send(s.Address(), &mail.HandoverDone{Group: g.ID})
 		}
 	}
@@ -239,15 +239,15 @@ func (k *Keeper) release(s *slot) {
 
 // waitsInVain reports whether a successor has nothing to gain from waiting for the node's handover.
 // Successors that came twice, late, or from another keeper may be waiting for each other. And a
-// worker that has lost the node's shard is of no use to it, and may not hear its successor either.
-func (n *node) waitsInVain(s *slot, shard int) bool {
+// worker that has lost a shard is of little use to the group, and may not hear its successor either.
+func (n *node) waitsInVain(s *slot) bool {
 	switch {
 	case n.report == nil:
 		return false
 	case n.report.Incarnation == 0:
 		return n.worker.Age > health.Doubt
 	}
-	return s.staff > 1 && slices.Contains(n.worker.cutOff, shard)
+	return s.staff > 1 && len(n.worker.cutOff) > 0
 }
 
 func (k *Keeper) markGone(w *worker, state workerState) {

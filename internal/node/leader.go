@@ -443,6 +443,7 @@ func (l *leader) resign() {
 		}
 	}
 	l.member.noteResignation()
+	l.member.election.readTerms() // the followers that it has missed may be rejoining
 	l.replica.Resign()
 }
 

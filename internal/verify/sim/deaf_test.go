@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -71,5 +72,31 @@ func TestALeaderThatHearsOnePeerHoldsUpNoRejoin(t *testing.T) {
 		if f := w.finish().Failure; f != nil && f.Check != Liveness {
 			t.Fatalf("seed %d: %s", seed, verdict(f))
 		}
+	}
+}
+
+// A worker's machine keeps only its keeper and its own shard, and two other shards restart. The
+// rejoins need its node, so it must be moved. There is no time for it to be slow to find that
+// its peers' shards are out of reach, nor for its successor to wait for a handover.
+func TestAWorkerThatHasLostItsPeersHoldsUpNoRejoin(t *testing.T) {
+	for name, victim := range map[string]int{"the leader": 0, "a follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			serve(t, 10*time.Minute, func(s *service) {
+				leader, others := s.roles()
+				others = append([]*member{leader}, others...)
+				lost := others[victim]
+				others = slices.Delete(others, victim, victim+1)
+				deaf := s.machineOf(lost)
+				for _, l := range s.launchers {
+					if l.host != deaf {
+						s.mailCuts = append(s.mailCuts, &cut{l.host.place, deaf.place}, &cut{deaf.place, l.host.place})
+					}
+				}
+				s.unlink(lost, others...)
+				s.reboot(others[2].shard)
+				s.reboot(others[3].shard)
+				s.call(hold, recovery)
+			})
+		})
 	}
 }
