@@ -30,6 +30,8 @@ type isolation struct {
 	since  time.Duration // the first of an unbroken run of ticks that found it isolated, or 0
 	back   time.Duration // when it may judge again
 	heard  time.Duration // see heardAnother
+
+	company bool // it has heard another keeper, at some time
 }
 
 // maxProbes is how many launches a keeper that is alone may be waiting for.
@@ -44,7 +46,13 @@ const maxProbes = 16
 // slot's back-off, so a bid follows that can win.
 func (k *Keeper) alone() bool {
 	elsewhere := func(s *launcherState) bool { return s.Host != k.opt.Host }
-	return k.loop.Now() >= k.isolation.heard+health.Absence && slices.ContainsFunc(k.fleet.open, elsewhere)
+	return k.loop.Now() >= k.isolation.heard+health.Absence && slices.ContainsFunc(k.fleet.open, elsewhere) && !k.decidesForTwo()
+}
+
+// decidesForTwo reports whether the keeper runs on one of only two hosts with launchers, and knows of
+// no other keeper. Its own host is then no smaller a side than the other, and must be used if that one fails.
+func (k *Keeper) decidesForTwo() bool {
+	return !k.isolation.company && len(k.fleet.hosts) == 2 && k.fleet.hosts[k.opt.Host] != nil
 }
 
 // heardAnother notes a letter from another keeper, or from a host other than this one's.

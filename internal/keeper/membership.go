@@ -124,6 +124,7 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 	m, name := &k.membership, a.Keeper
 	if name != k.opt.Name {
 		k.heardAnother()
+		k.isolation.company = true
 		if a.Deaf {
 			return
 		}

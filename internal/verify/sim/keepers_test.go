@@ -111,6 +111,29 @@ func TestAKeeperThatHearsOnlyItselfStopsEvicting(t *testing.T) {
 	}
 }
 
+// The only keeper shares a machine with one launcher of two, and the other machine loses its mail.
+// The keeper then hears only its own host, but that is where the workers belong.
+func TestTheOnlyKeeperOfTwoMachinesUsesItsOwn(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(newDice(seed), plan{
+			sizes: []int{5}, nodesPerWorker: 1, keepers: 1, scale: 1, retention: time.Hour, lifetime: 30 * time.Second,
+			coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+		}, options())
+		w.launchers = w.launchers[:2]
+		w.startKeeper(0, w.launchers[0].host)
+		s := &service{w, t, w.routes[0]}
+		s.r.opened++
+		s.call(open, 2*recovery)
+		other := w.launchers[1].host
+		w.mailCuts = append(w.mailCuts, &cut{other.place, ^other.place}, &cut{^other.place, other.place})
+		w.runFor(2*w.plan.lifetime, nil)
+		s.call(hold, recovery)
+		if f := w.finish().Failure; f != nil {
+			t.Errorf("seed %d: %s", seed, verdict(f))
+		}
+	}
+}
+
 // A worker has lost its shards and its successor's mail, and the route needs its node. The silence
 // counts as a slow store, so the successor is prepared to wait long for the handover.
 func TestASuccessorDoesNotWaitForAWorkerThatHasLostItsShard(t *testing.T) {
