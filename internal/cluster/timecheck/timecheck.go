@@ -7,7 +7,9 @@ package timecheck
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"time"
@@ -58,12 +60,10 @@ func (c Checker) Handle(mux *http.ServeMux) {
 func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 	others := slices.DeleteFunc(c.Topology().Witnesses(), func(m topology.Machine) bool { return m.Host == c.Self })
 	answers := c.ask(ctx, others)
-	leads, agreed, older, silent := []time.Duration{0}, 0, 0, 0
+	leads, agreed, silent := []time.Duration{0}, 0, 0
 	for range others {
 		a := <-answers
 		switch {
-		case fromOlderProgram(a.err):
-			older++
 		case a.err != nil:
 			silent++
 		case a.ahead == 0:
@@ -78,16 +78,10 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 	}
 	slices.Sort(leads)
 	ahead := max(leads[(len(leads)-1)/2], 0) + min(leads[len(leads)/2], 0)
-	if ahead == 0 && agreed+older == 0 && silent > 0 {
+	if ahead == 0 && agreed == 0 && silent > 0 {
 		return 0, errors.New("no seed or keeper that answers agrees with this machine's clock")
 	}
 	return ahead, nil
-}
-
-// fromOlderProgram reports whether err is how an `up` from before this check answers, in its cluster or not.
-func fromOlderProgram(err error) bool {
-	p, ok := errors.AsType[*httpjson.Problem](err)
-	return ok && (p.Status == http.StatusNotFound || p.Status == http.StatusServiceUnavailable)
 }
 
 type answer struct {
@@ -113,17 +107,37 @@ func (c Checker) ask(ctx context.Context, machines []topology.Machine) <-chan an
 // aheadOf returns the least by which this clock differs from a machine's, or 0 if that is tolerable.
 // A slow answer thus never counts against either.
 func (c Checker) aheadOf(ctx context.Context, m topology.Machine) (time.Duration, error) {
-	var milliseconds int64
 	before := c.Now()
-	if err := c.Control.Get(ctx, m.Control, timePath, &milliseconds); err != nil {
+	earliest, latest, err := c.timeOf(ctx, m)
+	if err != nil {
 		return 0, err
 	}
-	theirs := time.UnixMilli(milliseconds)
-	if ahead := before.Sub(theirs); ahead > tolerance {
+	if ahead := before.Sub(latest); ahead > tolerance {
 		return ahead, nil
 	}
-	if ahead := c.Now().Sub(theirs); ahead < -tolerance {
+	if ahead := c.Now().Sub(earliest); ahead < -tolerance {
 		return ahead, nil
 	}
 	return 0, nil
+}
+
+// timeOf returns bounds on what a machine's clock showed as it answered. An `up` from before
+// this check refuses the call, but its refusal is dated to the second.
+func (c Checker) timeOf(ctx context.Context, m topology.Machine) (earliest, latest time.Time, err error) {
+	resp, err := c.Control.Open(ctx, http.MethodGet, m.Control, timePath, nil)
+	if err != nil {
+		return earliest, latest, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, 1<<10))
+	if err != nil {
+		return earliest, latest, err
+	}
+	if resp.StatusCode != http.StatusOK {
+		earliest, err = http.ParseTime(resp.Header.Get("Date"))
+		return earliest, earliest.Add(time.Second), err
+	}
+	var milliseconds int64
+	err = json.Unmarshal(body, &milliseconds)
+	return time.UnixMilli(milliseconds), time.UnixMilli(milliseconds), err
 }

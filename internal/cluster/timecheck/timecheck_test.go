@@ -14,7 +14,7 @@ import (
 )
 
 func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
-	const day, older, down = 24 * time.Hour, -1, -2 // an older program does not tell its time
+	const day, older, down = 24 * time.Hour, -1, -2 // an older program, whose clock is right, only dates its refusal
 	for _, tc := range []struct {
 		name    string
 		clocks  []time.Duration // the first is checked
@@ -28,8 +28,11 @@ func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
 		{name: "ahead, and so is another", clocks: []time.Duration{day, day, 0, 0, 0}, want: day},
 		{name: "two others are ahead", clocks: []time.Duration{0, day, day, 0, 0}},
 		{name: "in the middle", clocks: []time.Duration{0, day, 2 * day, -day, -2 * day}},
-		{name: "ahead of the two that answer", clocks: []time.Duration{day, 0, 0, older, older}, want: day},
-		{name: "one against one", clocks: []time.Duration{0, day, older, older, older}},
+		{name: "ahead of the two that answer", clocks: []time.Duration{day, 0, 0, down, down}, want: day},
+		{name: "ahead of older programs", clocks: []time.Duration{day, older, older, older, older}, want: day},
+		{name: "behind older programs", clocks: []time.Duration{-day - time.Second, older, older}, want: -day},
+		{name: "a little ahead of older programs", clocks: []time.Duration{1400 * time.Millisecond, older, older}},
+		{name: "one other is ahead, and the rest are older", clocks: []time.Duration{0, day, older, older, older}},
 		{name: "two against two", clocks: []time.Duration{0, 0, -day, -day}},
 		{name: "alone", clocks: []time.Duration{day}},
 		{name: "among older programs", clocks: []time.Duration{0, older, down}},
@@ -54,7 +57,11 @@ func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
 			for i, skew := range tc.clocks {
 				now := func() time.Time { return time.UnixMilli(1_800_000_000_000).Add(skew) }
 				switch skew {
-				case older:
+				case older: // just before a whole second, so that its date is as early as can be
+					muxes[i].HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+						w.Header().Set("Date", now().UTC().Format(http.TimeFormat))
+						http.NotFound(w, r)
+					})
 				case down:
 					muxes[i].HandleFunc("/", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 				default:
