@@ -40,6 +40,10 @@ func (l Log[E]) From(from uint64) iter.Seq2[E, error] {
 		r := reader[E]{Log: l, at: max(from, 2) - 1, next: max(from, 1)}
 		for {
 			page, err := r.read()
+			for back := uint64(1); err == nil && r.unanchored(); back = min(back, 1<<59) * 16 {
+				r.at -= min(back, r.at-1)
+				page, err = r.read()
+			}
 			for _, e := range page.Entries {
 				if l.Index(e) >= from && !yield(e, nil) {
 					return
@@ -61,15 +65,21 @@ func (l Log[E]) From(from uint64) iter.Seq2[E, error] {
 
 type reader[E any] struct {
 	Log[E]
-	seen *E     // the last entry, if there has been one
-	at   uint64 // its index, or else where reading began
-	next uint64 // the log had no later entry before this index
+	seen   *E     // the last entry, if there has been one
+	at     uint64 // its index, or else where reading began
+	next   uint64 // the log had no later entry before this index
+	oldest bool   // nothing before at can be read
 }
+
+// unanchored reports whether a follower has no entry to know the log by, and may find one further
+// back. Not every index has an entry, so the one before its first may have none.
+func (r *reader[E]) unanchored() bool { return r.Wait != nil && r.seen == nil && r.at > 1 && !r.oldest }
 
 // read returns the entries after the last that was seen.
 func (r *reader[E]) read() (Page[E], error) {
 	page, err := r.Read(r.at)
 	first, trimmed := r.Trimmed(err)
+	r.oldest = trimmed
 	switch {
 	case trimmed && first <= r.next: // nothing is missed, but there is nothing to compare
 		page, err = r.Read(first)
