@@ -3,6 +3,7 @@ package launcher
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,12 +17,15 @@ import (
 // A route whose workers are all on one machine has only that machine's clock, and one entry that is
 // stamped too far ahead ends every hold. So a launcher has its clock checked before its first
 // worker, now and then, and at once if it leaps. While it is outvoted it runs no worker. A node
-// that sees the leap waits longer than the check takes before it believes the clock.
+// that sees the leap waits longer than leapGrace before it believes the clock. One that starts
+// afterwards cannot see it, so none starts until there is a new verdict.
 const (
 	checkEvery   = 2 * time.Second
 	checkTimeout = 1500 * time.Millisecond
 	lookEvery    = 100 * time.Millisecond // for a leap
 	maxLeap      = 200 * time.Millisecond
+	greatLeap    = 1500 * time.Millisecond // after which a verdict no longer stands
+	leapGrace    = 1800 * time.Millisecond // for a new one, before the workers are ended
 )
 
 func (l *launcher) askUpOfClock() error {
@@ -46,20 +50,25 @@ func leapSince(start time.Time) func() time.Duration {
 }
 
 // watchClock makes the first check, and leaves the rest to a goroutine. ask returns by how many
-// milliseconds the clock is outvoted. While nobody can say, the last verdict stands. Before
-// the first there are no workers, since a clock is likeliest to be wrong just after a boot.
+// milliseconds the clock is outvoted. While nobody can say, the last verdict stands, unless the
+// clock leaps. Before the first there are no workers, since a clock is likeliest to be wrong just after a boot.
 func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap func() time.Duration) {
 	l.setClock(unchecked)
-	var checked time.Time   // when the last check began that had a verdict
-	var leapt time.Duration // as of then
+	var checked time.Time  // when the last check began that had a verdict
+	var leapt atomic.Int64 // as of then
+	since := func() time.Duration { return (leap() - time.Duration(leapt.Load())).Abs() }
+	l.mu.Lock()
+	l.hasLeapt = func() bool { return since() > greatLeap }
+	l.mu.Unlock()
 	check := func() error {
 		ctx, cancel := context.WithTimeout(l.life, checkTimeout)
 		defer cancel()
-		began, since := time.Now(), leap()
+		began, offset := time.Now(), leap()
 		ahead, err := ask(ctx)
 		if err == nil {
-			checked, leapt = began, since
 			l.noteVerdict(time.Duration(ahead) * time.Millisecond)
+			checked = began
+			leapt.Store(int64(offset))
 		}
 		return err
 	}
@@ -70,7 +79,7 @@ func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap fun
 	l.lives.Go(func() {
 		complain := rate.Sometimes{Interval: time.Minute}
 		for clock.Sleep(l.life, lookEvery) {
-			if time.Since(checked) < checkEvery && (leap()-leapt).Abs() <= maxLeap {
+			if time.Since(checked) < checkEvery && since() <= maxLeap {
 				continue
 			}
 			if err := check(); err != nil && checked.IsZero() {
@@ -78,6 +87,27 @@ func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap fun
 			}
 		}
 	})
+	l.lives.Go(l.watchLeaps)
+}
+
+// watchLeaps ends the workers if a leap goes without a verdict, before their nodes believe the clock.
+func (l *launcher) watchLeaps() {
+	for clock.Sleep(l.life, lookEvery) {
+		for seen, ended := time.Now(), false; l.hasLeapt() && clock.Sleep(l.life, lookEvery); {
+			if !ended && time.Since(seen) >= leapGrace {
+				ended = true
+				l.mu.Lock()
+				l.killWorkers()
+				l.mu.Unlock()
+				slog.Error("this machine runs no worker until its clock is set, or confirmed by a seed or keeper, because it has leapt")
+			}
+		}
+	}
+}
+
+// clockIsGood reports whether a worker may start. The caller has the lock.
+func (l *launcher) clockIsGood() bool {
+	return l.clock == believed && (l.hasLeapt == nil || !l.hasLeapt())
 }
 
 // A verdict is what other machines have last said of this one's clock.
@@ -104,9 +134,13 @@ func (l *launcher) setClock(v verdict) (was verdict) {
 	defer l.mu.Unlock()
 	was, l.clock = l.clock, v
 	if v != believed {
-		for _, w := range l.workers {
-			w.process.signal(syscall.SIGKILL)
-		}
+		l.killWorkers()
 	}
 	return was
+}
+
+func (l *launcher) killWorkers() {
+	for _, w := range l.workers {
+		w.process.signal(syscall.SIGKILL)
+	}
 }

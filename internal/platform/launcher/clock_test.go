@@ -56,6 +56,31 @@ func TestNoWorkerRunsBeforeTheClockIsChecked(t *testing.T) {
 	until(t, "a launch is accepted", func() bool { return invoke() == nil })
 }
 
+func TestALeapThatNobodyCanJudgeEndsTheWorkers(t *testing.T) {
+	r := newRig(t, Config{})
+	var leap atomic.Int64
+	var silent atomic.Bool
+	r.l.watchClock(func(context.Context) (int64, error) {
+		if silent.Load() {
+			return 0, errors.New("no answer")
+		}
+		return 0, nil
+	}, func() time.Duration { return time.Duration(leap.Load()) })
+	invoke := func() error { return r.Invoke(t.Context(), payload("stay", 1)) }
+	until(t, "a launch is accepted", func() bool { return invoke() == nil })
+	until(t, "the worker runs", func() bool { return len(r.l.processes()) == 1 })
+
+	silent.Store(true)
+	leap.Store(int64(time.Hour))
+	if err := invoke(); !errors.Is(err, platform.ErrThrottled) {
+		t.Fatalf("just after the leap, a launch gets %v", err)
+	}
+	until(t, "the worker is ended, and its keeper told", func() bool { return len(r.exits) == 1 })
+
+	silent.Store(false)
+	until(t, "a launch is accepted once the leap is confirmed", func() bool { return invoke() == nil })
+}
+
 func TestALeapIsCheckedAtOnceAndSilenceChangesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := new(launcher)

@@ -59,7 +59,8 @@ type launcher struct {
 	workers map[string]*worker
 	stats   platform.Stats
 
-	clock verdict
+	clock    verdict
+	hasLeapt func() bool // since that verdict; nil if the clock is not checked
 }
 
 // A worker is one launch of an invocation.
@@ -130,7 +131,7 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 			go slog.Error("this machine refuses to start more workers: raise --nodes-per-worker, add machines, or see --max-workers", "workers", l.cfg.Capacity)
 		})
 	}
-	if full || l.clock != believed || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
+	if full || !l.clockIsGood() || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
 		l.stats.Throttled++
 		return platform.ErrThrottled
 	}
@@ -233,7 +234,7 @@ func (l *launcher) start(w *worker) (born time.Time, err error) {
 	l.stats.Started++
 	w.PID, w.StartedAt, w.Deadline = w.process.pid, born.UnixMilli(), born.Add(l.cfg.Lifetime).UnixMilli()
 	l.workers[w.ID] = w
-	if l.clock != believed { // it has been outvoted since the invocation
+	if !l.clockIsGood() { // it has leapt or been outvoted since the invocation
 		w.process.signal(syscall.SIGKILL)
 	}
 	return born, nil

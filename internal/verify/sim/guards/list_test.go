@@ -838,13 +838,33 @@ var guards = []guard{
 	},
 	{
 		name:  "a machine whose clock is outvoted starts no worker",
-		edits: []edit{{"internal/platform/launcher/launcher.go", "full || l.clock != believed ||", "full ||"}},
+		edits: []edit{{"internal/platform/launcher/launcher.go", "full || !l.clockIsGood() ||", "full ||"}},
 		test:  test{"internal/platform/launcher", "TestAMachineWhoseClockIsOutvotedRunsNoWorker"},
 	},
 	{
 		name:  "a machine starts no worker before its clock is checked",
 		edits: []edit{{"internal/platform/launcher/clock.go", "l.setClock(unchecked)", ""}},
 		test:  test{"internal/platform/launcher", "TestNoWorkerRunsBeforeTheClockIsChecked"},
+	},
+	{
+		name:  "a leap without a verdict ends the workers",
+		edits: []edit{{"internal/platform/launcher/clock.go", "l.lives.Go(l.watchLeaps)", ""}},
+		test:  test{"internal/platform/launcher", "TestALeapThatNobodyCanJudgeEndsTheWorkers"},
+	},
+	{
+		name:  "no worker starts between a leap and its verdict",
+		edits: []edit{{"internal/platform/launcher/clock.go", "(l.hasLeapt == nil || !l.hasLeapt())", "true"}},
+		test:  test{"internal/platform/launcher", "TestALeapThatNobodyCanJudgeEndsTheWorkers"},
+	},
+	{
+		name:  "an older program's clock counts",
+		edits: []edit{{"internal/cluster/timecheck/timecheck.go", "if resp.StatusCode != http.StatusOK {", "if false {"}},
+		test:  test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
+	},
+	{
+		name:  "a follower finds an entry to know the log by",
+		edits: []edit{{"internal/base/trail/trail.go", "err == nil && r.unanchored();", "false;"}},
+		test:  test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
 	},
 	{
 		name:  "a booking's name has a mark",
