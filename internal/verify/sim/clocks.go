@@ -41,6 +41,13 @@ func (w *world) shareClocks(machines int) {
 	}
 }
 
+func (p *process) clock() *clock {
+	if p.w.plan.nodeClocks && p.node != 0 {
+		return &p.w.nodeClocks[p.node]
+	}
+	return p.host.clock
+}
+
 func (w *world) gatewayClock() *clock { return w.gateways[0].host.clock }
 
 // wrongMachines counts the clocks of workers that have gone wrong.
@@ -54,12 +61,27 @@ func (w *world) wrongMachines() int {
 	return len(wrong)
 }
 
+// wrongClocks counts those that have gone wrong, and that r's workers may have read.
+func (w *world) wrongClocks(r *route) int {
+	wrong := w.wrongMachines()
+	for _, n := range r.Nodes() {
+		if w.nodeClocks[n].wrong {
+			wrong++
+		}
+	}
+	return wrong
+}
+
 // setClock upsets the clock of the target's machine, or the first gateway's.
 func (w *world) setClock(t target, rate float64, jump time.Duration) bool {
-	c := t.worker.host.clock
+	c := t.worker.clock()
+	may := c.wrong || w.wrongMachines() < bits.OnesCount8(w.plan.wrongClocks&^1)
+	if w.plan.nodeClocks {
+		may = w.plan.wrongClocks&(1<<t.member.node) != 0
+	}
 	if w.plan.wrongClocks&1 != 0 && w.chance(0.3) {
 		c = w.gatewayClock()
-	} else if !c.wrong && w.wrongMachines() >= bits.OnesCount8(w.plan.wrongClocks&^1) {
+	} else if !may {
 		return false
 	}
 	c.upset(w.now, rate, jump)
@@ -82,7 +104,7 @@ func (k *instance) noteFewClocks(r *route, path string) bool {
 // timely reports whether too few clocks have ever been wrong to make a quorum of
 // r. The gateways' count as one more, where r may ask them and they are on no launcher's machine.
 func (w *world) timely(r *route) bool {
-	wrong := w.wrongMachines()
+	wrong := w.wrongClocks(r)
 	if w.gatewayClock().wrong && r.Size() > 1 && w.plan.machines == 0 {
 		wrong++
 	}

@@ -3,8 +3,13 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/delay"
@@ -82,6 +87,27 @@ func theOnlyClockLeaps(s *stage) {
 	s.ask(0, "s1", hold)
 	s.wait(2 * time.Second)
 	c.setRight()
+}
+
+// TestSeeds excuses a route that has heard only wrong machines. Those of its seeds that may upset
+// a clock run again here, where nothing is excused while most of a route's nodes have right clocks.
+func TestSeedsWithAClockForEachNode(t *testing.T) {
+	opt := options()
+	opt.NodeClocks = true
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := uint64(1); seed <= uint64(*seeds); seed++ {
+		if !slices.ContainsFunc(newPlan(newDice(seed)).strikes, func(s *strike) bool { return strings.HasPrefix(s.name, "clock") }) {
+			continue
+		}
+		runs.Go(func() error {
+			if f := Run(seed, opt).Failure; f != nil && f.Check.Safety() {
+				t.Errorf("seed %d: %s", seed, verdict(f))
+			}
+			return nil
+		})
+	}
+	runs.Wait()
 }
 
 // alone returns a service whose workers and gateway are all on one machine.

@@ -191,6 +191,9 @@ func (w *world) heal() {
 	for _, h := range w.hosts {
 		h.clock.setRight()
 	}
+	for n := range w.nodeClocks {
+		w.nodeClocks[n].setRight()
+	}
 	for _, p := range slices.Clone(w.processes) {
 		p.resume()
 	}

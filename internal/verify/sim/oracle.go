@@ -106,7 +106,7 @@ func (w *world) commit(r *route, e wal.Entry) {
 	m = m.tick(m.index, m.at)
 	m.machine, m.version = r.machineIn(e.Term), max(m.version, b.Version)
 	at := max(m.at, b.Stamp)
-	w.count(stampedByWrongClocks, at > 0 && w.timely(r) && (w.wrongMachines() > 0 || w.gatewayClock().wrong))
+	w.count(stampedByWrongClocks, at > 0 && w.timely(r) && (w.wrongClocks(r) > 0 || w.gatewayClock().wrong))
 	if ahead := time.Duration(at-genesis)*ms - w.now; at > 0 && ahead > clockSlack && w.timely(r) {
 		w.fail(LoggedTime, "the time of %s is dragged %v ahead", r.Name, ahead)
 	}

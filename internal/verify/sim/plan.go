@@ -48,6 +48,7 @@ type plan struct {
 	budget      int              // of strikes at moments
 	wrongClocks uint8            // a bit for each machine whose clock may go wrong; bit 0 is for a gateway's
 	machines    int              // whose clocks the launchers share; 0 if each has its own
+	nodeClocks  bool             // see Options.NodeClocks; wrongClocks then has a bit for each node number
 
 	// A run with hindrances has a nemesis in place of the storm and the temptations.
 	hindrances, harms []*strike

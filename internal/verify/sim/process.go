@@ -94,13 +94,13 @@ func (p *process) turn() {
 			p.kill()
 		}
 	}()
-	p.elapsed += time.Duration(float64(p.w.now-p.since) * p.host.clock.rate)
+	p.elapsed += time.Duration(float64(p.w.now-p.since) * p.clock().rate)
 	p.since = p.w.now
 	inbox := p.inbox
 	p.inbox = nil
-	p.loop.Turn(p.elapsed, p.host.clock.wall(p.w.now), inbox...)
+	p.loop.Turn(p.elapsed, p.clock().wall(p.w.now), inbox...)
 	if at, ok := p.loop.Next(); ok && len(p.inbox) == 0 {
-		wait := time.Duration(float64(at-p.elapsed) / p.host.clock.rate)
+		wait := time.Duration(float64(at-p.elapsed) / p.clock().rate)
 		p.w.move(&p.alarm, p.w.now+max(wait, 0)+time.Microsecond)
 	}
 }

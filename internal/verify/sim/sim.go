@@ -48,6 +48,9 @@ type Options struct {
 	Trace io.Writer // is told of every event up to the failure, if not nil
 	// Ignore lists checks that do not end the run. It shows what a breach leads to.
 	Ignore []Check
+	// NodeClocks gives each node number a clock, and tells no worker its machine, as on Lambda.
+	// No route is then excused for having heard too few.
+	NodeClocks bool
 }
 
 // A world is one run.
@@ -69,8 +72,9 @@ type world struct {
 	launchCuts []*cut // that only calls to launchers meet
 	blocks     []*block
 	hindrances []*hindrance
-	nemesis    *nemesis // nil if the run has a storm instead
-	strictTime bool     // a route is not excused for having heard only wrong clocks
+	nemesis    *nemesis                  // nil if the run has a storm instead
+	nodeClocks [group.MaxNodes + 1]clock // see Options.NodeClocks
+	strictTime bool                      // a route is not excused for having heard only wrong clocks
 
 	hosts     []*host
 	shards    []*shard
@@ -115,7 +119,9 @@ func Run(seed uint64, opt Options) Result {
 	if seed%followedSeeds == 0 {
 		p.followers = 1 + d.IntN(3)
 	}
-	p.machines = [...]int{0, 0, 0, 5, 3, 2, 1}[seed%7]
+	if p.nodeClocks = opt.NodeClocks; !p.nodeClocks {
+		p.machines = [...]int{0, 0, 0, 5, 3, 2, 1}[seed%7]
+	}
 	w := newWorld(d, p, opt)
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
 	for i := range w.keepers {
@@ -142,6 +148,9 @@ func newWorld(d dice, p plan, opt Options) *world {
 		gateways:  make([]*gateway, 2),
 		listeners: map[string][]*process{}, held: map[string][]letter{}, members: map[string]*member{}, byID: map[group.ID]*route{},
 		needs: map[state.Root][][]byte{}, pieces: map[string][]byte{},
+	}
+	for n := range w.nodeClocks {
+		w.nodeClocks[n].setRight()
 	}
 	for i := range group.MaxNodes {
 		s := &shard{host: w.newHost("shard%d", i)}
