@@ -26,4 +26,4 @@ a call to each seed and keeper every two seconds. A leader from before this chan
 **Test.** The simulator's clocks belong to machines, which workers and a gateway share in four seeds of seven. The stories "three nodes share a wrong clock",
 "two nodes and a gateway share a wrong clock" and "the only clock leaps"; `timecheck.TestOnlyMostOfTheClocksOutvoteOne`;
 `launcher.TestAMachineWhoseClockIsOutvotedRunsNoWorker` and `TestNoWorkerRunsBeforeTheClockIsChecked`. Each rule has a guard. The simulator has no
-launcher's check, so its seeds excuse a route whose leader has heard only wrong clocks.
+launcher's check, so its seeds excuse a route whose leader has heard only wrong clocks. `sim.TestSeedsWithAClockForEachNode` runs them as they were before, with no excuse.
