@@ -14,6 +14,6 @@ whenever it likes: it grants no vote and acknowledges nothing by that, it never 
 So it does not matter if the record that was read is stale or rolled back. Nor does the rejoin rely on who asked. It goes on only once it has itself
 read the term in a witness set. A wrong term can cost an election, and only a node without a leader reads any.
 
-**Cost.** Five small reads a second for each node that has no leader.
+**Cost.** Five small reads a second for each node that has no leader, and [fewer on a slow store](s14-reading-terms-on-a-slow-store.md).
 
 **Test.** `sim.TestADeafWorkerHoldsUpNoRejoin`.

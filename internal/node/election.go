@@ -20,6 +20,8 @@ const (
 	stagger = health.Call / 2
 	// A candidate stores its own vote before it asks for others.
 	preVoteCalls = 2
+	// readTermsCalls is the least time between two rounds of readTerms, in store calls.
+	readTermsCalls = 8
 	// electionWait is the time for an election on a usual store.
 	electionWait = health.ElectionCalls * health.Call
 )
@@ -31,6 +33,7 @@ const (
 type election struct {
 	m          *member
 	heard      time.Duration // from the leader
+	termsRead  time.Duration // see readTerms
 	leaderGone bool
 	former     group.Node // the last leader known
 	tries      int        // campaigns since then
@@ -108,9 +111,14 @@ func (e *election) tick() {
 }
 
 // readTerms takes up the terms of suspect records. A peer that rejoins may be waiting
-// for this node to store it, and its mail may not arrive.
+// for this node to store it, and its mail may not arrive. On a slow store it leaves an
+// election its time first, and between rounds: the votes need the store's connections more.
 func (e *election) readTerms() {
 	m := e.m
+	if m.now() < max(e.heard, e.termsRead)+readTermsCalls*m.cfg.Shard.Typical() {
+		return
+	}
+	e.termsRead = m.now()
 	for _, n := range m.cfg.Group.Nodes() {
 		wal.PeekHardState(m.job, n, func(v wal.View, err error) {
 			if err == nil && !v.Trusted() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/store"
@@ -15,6 +16,9 @@ type shard struct {
 
 	// Each of these troubles lasts until the time given.
 	down, hung, slow, full time.Duration
+
+	calls int             // that have been sent to it
+	pool  []time.Duration // when each of its connections to a database is free, if it has those
 }
 
 // All of these mean that the outcome is unknown.
@@ -227,6 +231,13 @@ func (w *world) dial(c *call) {
 	if w.befalls(storeSlow) {
 		delay = w.span(20*ms, 2*time.Second)
 	}
+	c.shard.calls++
+	wait, admitted := c.shard.admit(w.now, delay)
+	if !admitted {
+		c.answer(c.failure(errRefused), wait)
+		return
+	}
+	delay += wait
 	there := w.upto(delay)
 	back := delay - there
 	timeout := w.now + store.Timeout
@@ -251,6 +262,20 @@ func (w *world) dial(c *call) {
 			w.passCall(c, false, timeout, func() { w.serve(c, back, timeout) })
 		})
 	})
+}
+
+// admit finds a call a connection, as the limiter of an outside store does, and returns how long it waits.
+func (s *shard) admit(now, length time.Duration) (wait time.Duration, ok bool) {
+	const patience = 250 * ms
+	if len(s.pool) == 0 {
+		return 0, true
+	}
+	slices.Sort(s.pool)
+	if wait = max(s.pool[0]-now, 0); wait > patience {
+		return patience, false
+	}
+	s.pool[0] = now + wait + length
+	return wait, true
 }
 
 func (w *world) serve(c *call, back, timeout time.Duration) {

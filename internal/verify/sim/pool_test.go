@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+)
+
+// A shard's 12 connections carry ten such calls a second, for all its groups. An election needs those.
+func TestAGroupWithNoLeaderLeavesASlowStoreItsConnections(t *testing.T) {
+	serve(t, time.Hour, func(s *service) {
+		s.plan.storeDelay = delay.Latency{P50: 1200 * ms, P99: 1220 * ms}
+		s.keepCalling(hold, 2*recovery, 2*recovery)
+		s.keepers[0].pause(false)
+		s.mailCuts = append(s.mailCuts, &cut{^places(0), ^places(0)})
+		s.runFor(2*recovery, nil)
+
+		const seconds = 30
+		before := s.shards[0].calls
+		s.runFor(seconds*time.Second, nil)
+		if n := s.shards[0].calls - before; n > 3*seconds {
+			t.Errorf("one shard had %d calls in %d s", n, seconds)
+		}
+	})
+}
+
+func TestASlowDatabaseStillElects(t *testing.T) {
+	const call = 1400 * ms
+	err := fleet{routes: 3, nodesPerWorker: 1, lifetime: time.Hour, seeds: 5}.play(t, func(s *service) {
+		s.plan.storeDelay = delay.Latency{P50: call, P99: call + 20*ms}
+		for _, sh := range s.shards {
+			sh.pool = make([]time.Duration, 12)
+		}
+		s.r.leader.kill()
+		s.call(hold, 15*call) // ten for a leader, and five for the write
+		for _, sh := range s.shards {
+			sh.pool = nil
+		}
+	})
+	knownissue.Expect(t, "S15", "has no answer after 21s", err)
+}
