@@ -1,6 +1,6 @@
 # S12. With S2's fix, a PostgreSQL that was over 300 ms away could never be reached
 
-**Showed.** If the URL named several servers, every dial to such a one timed out, for as long as it stayed that far away.
+**Showed.** By reading, and then in a test with a made-up dialer: if the URL named several servers, every dial to such a one timed out.
 
 **Cause.** [S2](s2-failover-from-a-dead-machine.md)'s fix gave each server 300 ms, and so took a distant one for dead.
 

@@ -7,6 +7,7 @@ In the simulator, with three routes, 11 connections a shard and the leaders kill
 
 **Fix.** A node leaves eight store calls' time after it last heard a leader, and between two rounds. On a usual store that is less than the second. Two seeds of those 20 now wait a minute:
 the pool is too small with or without these reads, which is [S15](s15-a-pool-that-runs-out.md).
+The real routes made 31 and 32 holds in a minute (two runs).
 
 **Cost.** On a slow store, a rejoin that waits for a deaf worker takes up to eight calls longer.
 
