@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -344,8 +345,8 @@ func TestAClusterIsFoundedWithoutEveryMachine(t *testing.T) {
 	c.routeWith(func(shards []string) bool { return slices.Contains(shards, "store-5") })
 	c.allSettled("route-1")
 	c.keepDead("store-1")
-	check(t, c.admin("PUT", "/v1/routes/later", nil, nil))
 	c.keepDead("store-2")
+	check(t, c.admin("PUT", "/v1/routes/later", nil, nil))
 	c.isNoRoute("unknown") // which only the catalog can say
 	crowd.audit()
 }
@@ -446,6 +447,7 @@ func TestAGatewayThatStaysUpKnowsThatTheSeedsAreBehind(t *testing.T) {
 	seeds, gateway := s.foundAll(), s.begin(5)
 	check(t, gateway.WaitReady(deadline(t)))
 	gateway.seesRunOn(0, 1, 2, 3, 4)
+	gateway.group("route-1")
 	gateway.allSettled("route-1")
 	killAll(seeds[3:])
 	for _, m := range seeds[:3] {
@@ -486,7 +488,8 @@ func TestAFrontMachineKnowsThatEveryStoreMachineIsBehind(t *testing.T) {
 	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\nkeepers = 1\ngateways = 1\n")
 	stores, front := s.foundAll(), s.begin(5)
 	check(t, front.WaitReady(deadline(t)))
-	front.runsOn() // so that the snapshots are of a cluster in use, with its shards' copies of the routes
+	front.seesRunOn(0, 1, 2, 3, 4)
+	front.group("route-1") // keepers know of no other routes than those in the shards' copies, once the catalog stops
 	front.allSettled("route-1")
 	killAll(append(stores, front))
 	for _, m := range stores {
@@ -511,20 +514,39 @@ func TestAFrontMachineKnowsThatEveryStoreMachineIsBehind(t *testing.T) {
 func TestAShardWhoseUpIsFrozenStopsAnsweringAndSaysWhy(t *testing.T) {
 	t.Parallel()
 	machines := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")).foundAll()
-	c, frozen := machines[0], machines[4]
+	c := machines[0]
 	check(t, c.WaitReady(deadline(t)))
 	crowd := gather(t, c.client(), "route-1")
-	check(t, syscall.Kill(frozen.PID(), syscall.SIGSTOP))
-	defer syscall.Kill(frozen.PID(), syscall.SIGCONT)
-	eventually(t, "status says why store-4 is out", func() bool {
-		out, _ := command(t, nil, "status", "--admin", c.Admin)
-		return strings.Contains(out, "store-4: it answers no calls until a witness has noted how far it has come: its machine's `up` does not answer")
-	})
+	freeze := func(shards ...int) {
+		for _, n := range shards {
+			check(t, syscall.Kill(machines[n].PID(), syscall.SIGSTOP))
+			t.Cleanup(func() { syscall.Kill(machines[n].PID(), syscall.SIGCONT) })
+		}
+		eventually(t, fmt.Sprint("status says why these shards are out: ", shards), func() bool {
+			out, _ := command(t, nil, "status", "--admin", c.Admin)
+			return !slices.ContainsFunc(shards, func(n int) bool {
+				return !strings.Contains(out, fmt.Sprintf("store-%d: it answers no calls until a witness has noted how far it has come: its machine's `up` does not answer", n))
+			})
+		})
+	}
+	freeze(4)
 	crowd.progress()
 
-	check(t, syscall.Kill(frozen.PID(), syscall.SIGCONT))
-	frozen.says("the shard's lease has lapsed")
-	frozen.says("the shard's lease holds again")
+	t.Log("three such shards confirm nothing")
+	freeze(2, 3)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if err := c.holdSeat(ctx, "route-1", "eve"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("no witness hears of most of the shards, and a call got %v", err)
+	}
+
+	for _, frozen := range machines[2:] {
+		check(t, syscall.Kill(frozen.PID(), syscall.SIGCONT))
+	}
+	for _, frozen := range machines[2:] {
+		frozen.says("the shard's lease has lapsed")
+		frozen.says("the shard's lease holds again")
+	}
 	c.allSettled("route-1")
 	crowd.audit()
 }

@@ -10,3 +10,4 @@
 **Cost.** A start takes up to a second longer if front machines were up first, and ten if one is up and can never join.
 
 **Test.** `progress.TestADiskWaitsForAWitnessThatIsUpAndHasYetToJoin` and `e2e.TestAFrontMachineKnowsThatEveryStoreMachineIsBehind`.
+The latter failed now and then, though all five disks were found out. Its snapshots were taken before the shards' copies of the catalog listed the route, so no keeper knew of it. It now waits for those.

@@ -8,4 +8,4 @@
 
 **Cost.** That of A2.
 
-**Test.** `e2e.TestAShardWhoseUpIsFrozenStopsAnsweringAndSaysWhy`.
+**Test.** `e2e.TestAShardWhoseUpIsFrozenStopsAnsweringAndSaysWhy`. At first it asked only what `status` says. It now freezes three, and demands that nothing is confirmed.
