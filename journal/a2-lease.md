@@ -9,7 +9,7 @@ The seeds' folders were read-only, or a lone machine's was, and older disks then
 and is judged. A witness that cannot save notes nothing. On PostgreSQL the count is read back first. `mayfly status` and the log say why a lease has lapsed.
 
 A review of the first form of this found four more holes. A full disk renewed its own lease, so it would have answered reads after it was replaced. A witness whose save hung went on noting.
-Rows that went back between the read and the write of one count were covered up: the count's claim is now raised before the read, which fences that write, unless the database is too slow to spare the call.
+Rows that went back between the read and the write of one count were covered up: the count's claim is now raised before the read, which fences that write ([on a slow database too](a30-a-slow-database-goes-back.md)).
 And a machine with most of the records stopped when the one other witness died, so with one or two seeds a seed's own folder is enough. See also [A16](a16-a-look-held-up-the-count.md), [A17](a17-a-count-that-lands-late.md) and [A18](a18-a-late-witness.md).
 
 **Cost.** Every route stops 5 s after a lone machine's `up` hangs, or three of five do, or all control ports are blocked. They were back 1.5 to 2.6 s after that ended. Two of five cost nothing.

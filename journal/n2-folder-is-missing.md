@@ -7,4 +7,6 @@
 **Fix.** None, while a lone machine's first start needs no second command: and with that command, an operator can make the same mistake. `up` says when it founds a cluster.
 With `--cluster-id` it never does, so give that from the second start on.
 
+A second reader checked this. It rests on two things that we keep by choice: `up` founds a lone machine's cluster unasked, and leaves no mark outside its data folder.
+
 **Test.** `e2e.TestALoneMachinesWholeFolderIsMissing`, which is expected to fail.

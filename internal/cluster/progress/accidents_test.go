@@ -69,7 +69,6 @@ func TestADatabaseThatGoesBackUnderItsBootIsFoundOut(t *testing.T) {
 			r := m.run(db)
 			rows := db.data.Load().Restart()
 			r.counts(3)
-			r.reclaim = true // as it is, unless this machine is very slow
 			if when == "within a count" {
 				db.before = func(store.Claim, store.Batch) error { db.data.Store(rows); return nil }
 			} else {
@@ -98,6 +97,46 @@ func TestACountThatLandsLateDoesNotPutItsStoreBehind(t *testing.T) {
 	land()
 	r.counts(1)
 	m.run(db.copy()).mustBeIntact()
+}
+
+// The rows go back between the read and the write of a count, on a database that is slow all along.
+func TestASlowDatabaseThatGoesBackWithinACountIsFoundOut(t *testing.T) {
+	t.Parallel()
+	m, db := newSite(t, withAll)[0], newVolume(t)
+	m.shard.URL = databaseURL
+	db.before = func(store.Claim, store.Batch) error { time.Sleep(CountEvery / 2); return nil }
+	r := m.run(db)
+	rows := db.data.Load().Restart()
+	r.counts(2)
+	db.before = func(store.Claim, store.Batch) error { db.data.Store(rows); return nil }
+	if err := r.step(); !errors.Is(err, store.ErrFenced) {
+		t.Fatalf("the shard goes on, with %v", err)
+	}
+	m.run(db.copy()).mustBeLost()
+}
+
+// claimed is a volume that does something before each claim.
+type claimed struct {
+	*volume
+	first func()
+}
+
+func (c claimed) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
+	c.first()
+	return c.volume.Claim(ctx, b)
+}
+
+func TestADatabaseThatGoesBackWhileItIsJudgedIsFoundOut(t *testing.T) {
+	m, db := newSite(t, withAll)[0], newVolume(t)
+	m.shard.URL = databaseURL
+	r := m.run(db)
+	rows := db.data.Load().Restart()
+	r.counts(3)
+	r = golden.Must(m.judge(claimed{db, func() { db.data.Store(rows) }}))
+	if err := r.step(); !errors.Is(err, store.ErrRestarted) {
+		t.Fatalf("the shard goes on, with %v", err)
+	}
+	m.run(db.copy()).mustBeLost()
 }
 
 func TestAFailoverURLDoesNotExcuseARestore(t *testing.T) {
@@ -279,6 +318,57 @@ func TestAFrontMachineIsAWitnessOfEveryShard(t *testing.T) {
 	}
 }
 
+// overhears has a machine that is no witness do what it does in the course of five seconds.
+func (m *machine) overhears() {
+	if m.shard.Admin != "" {
+		m.run(newVolume(m.t))
+		return
+	}
+	for turn := range 5 {
+		m.mirror.Load().listen(m.t.Context(), turn)
+	}
+}
+
+// Every witness goes back to a snapshot, and another machine stays up or restarts.
+func TestAnyMachineKnowsThatTheSeedsAreBehind(t *testing.T) {
+	for name, other := range map[string]topology.Roles{"a shard": withShard, "a launcher": withLauncher} {
+		for _, how := range []string{"stays up", "restarts", "has yet to join"} {
+			t.Run(name+" that "+how, func(t *testing.T) {
+				site, newest := newSite(t, fiveAnd(other)...), newVolume(t)
+				r := site[1].run(newest)
+				old, revert := newest.copy(), snapshot(site[:5]...)
+				r.counts(3)
+				site[5].overhears()
+				revert()
+				if how != "stays up" {
+					powerOff(site[5])
+					powerOn(site[5])
+				}
+				powerOn(site[:5]...)
+				if how == "has yet to join" {
+					site[5].joining.Store(true)
+					site[1].mirror.Load().started = time.Now().Add(time.Hour)
+					site[1].staysDown(old, "it waits to hear from [m5]")
+					site[5].joining.Store(false)
+				}
+				site[1].isFoundOut(old, newest.copy())
+			})
+		}
+	}
+}
+
+// Many machines were last in a copy of the cluster, and one more is dead.
+func TestMachinesThatAreNoWitnessesKeepNoGoodDiskOut(t *testing.T) {
+	site, disk := newSite(t, fiveAnd(slices.Repeat([]topology.Roles{withLauncher}, 7)...)...), newVolume(t)
+	site[1].run(disk)
+	powerOff(site...)
+	powerOn(site[:11]...)
+	for _, m := range site[5:11] {
+		m.mirror.Load().hear(report{1: {{Boot: store.NewBoot(), Count: 100}}})
+	}
+	site[1].run(disk.copy()).mustBeIntact()
+}
+
 // The seeds have drawn a new instance, and the machine that knows better is on its way into it.
 func TestADiskWaitsForAWitnessThatIsUpAndHasYetToJoin(t *testing.T) {
 	site := newSite(t, fiveAnd(withKeeper)...)
@@ -417,6 +507,18 @@ func TestADiskGoesBackWithEveryWitnessThatAnswers(t *testing.T) {
 		powerOn(site[:5]...)
 		knownissue.Expect(t, "N1", "an old disk serves", site[0].run(old).servesOldData())
 	})
+}
+
+// The machine that stays up hears only of the seeds' shards.
+func TestAShardBeyondTheSeedsGoesBackWithEveryWitness(t *testing.T) {
+	site, disk := newSite(t, fiveAnd(withShard, withLauncher)...), newVolume(t)
+	r := site[5].run(disk)
+	old, revert := disk.copy(), snapshot(site[:6]...)
+	r.counts(3)
+	site[6].overhears()
+	revert()
+	powerOn(site[:6]...)
+	knownissue.Expect(t, "A32", "an old disk serves", site[5].run(old).servesOldData())
 }
 
 // snapshotMemory copies a machine while its shard runs. resume puts the copy in its place.

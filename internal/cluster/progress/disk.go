@@ -146,7 +146,7 @@ func (d *disk) admit(ctx context.Context) error {
 		return err
 	}
 	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))
-	d.stored = d.history
+	d.stored, d.counted = d.history, found.History.Count()
 	d.whole.Store(d.lister == nil)
 	d.claim, err = d.Claim(ctx, store.Bid{Partition: partitionOf(d.cfg.Number), Incarnation: page.Incarnation + 1, Token: d.token})
 	return err
@@ -305,7 +305,6 @@ func (d *disk) store(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(storePatience, cancel).Stop()
-	began := time.Now()
 	if err := d.renewClaim(ctx); err != nil {
 		return err
 	}
@@ -326,7 +325,7 @@ func (d *disk) store(ctx context.Context) error {
 		return err
 	}
 	d.stored, d.storedAt, d.counted = d.history, time.Now(), d.history.Count()
-	d.reclaim = isDatabase && time.Since(began) < CountEvery/2 // a slow one needs its time for the lease
+	d.reclaim = isDatabase
 	return nil
 }
 

@@ -7,10 +7,11 @@
 // a disk has seen another. No write of a record waits for a count, but a shard whose counts
 // go unnoted soon stops answering (see [shard.Lease]).
 //
-// Before a shard serves, its disk is judged by what the witnesses know. One that is behind
-// has its records marked as lost, and package rejoin does the rest: a minority refills, and
-// a majority waits. One that has run where the witnesses did not see it is refused, because
-// the log of a copy of the cluster could win an election here.
+// Before a shard serves, its disk is judged by what the witnesses know, and a seed's also by
+// what the other machines have overheard. One that is behind has its records marked as lost,
+// and package rejoin does the rest: a minority refills, and a majority waits. One that has run
+// where the witnesses did not see it is refused, because the log of a copy of the cluster could
+// win an election here.
 //
 // This file is the rule, and is pure. disk.go is the shard's part, and witness.go is `up`'s.
 package progress

@@ -28,10 +28,11 @@ import (
 // ports, and shards that count when they are told to. Every route needs every shard.
 
 var (
-	withShard   = topology.Roles{Shards: 1}
-	withKeeper  = topology.Roles{Keepers: 1}
-	withGateway = topology.Roles{Gateways: 1}
-	withAll     = topology.Roles{Shards: 1, Keepers: 1, Gateways: 1}
+	withShard    = topology.Roles{Shards: 1}
+	withKeeper   = topology.Roles{Keepers: 1}
+	withGateway  = topology.Roles{Gateways: 1}
+	withLauncher = topology.Roles{Launchers: 1}
+	withAll      = topology.Roles{Shards: 1, Keepers: 1, Gateways: 1}
 )
 
 // fiveAnd returns the roles of five seeds, of which the first has a keeper and a gateway, and of some more machines.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -33,7 +34,7 @@ const (
 
 const (
 	askTimeout = time.Second
-	// joinPatience is how long a machine that has just joined waits for a witness that is up, and has not.
+	// joinPatience is how long a machine that has just joined waits for another that is up, and has not.
 	joinPatience = 10 * time.Second
 	// saveTimeout is how long a save may hang before the machine stops counting as a witness.
 	saveTimeout = 10 * time.Second
@@ -146,13 +147,29 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 // Run saves what the mirror has been told, until ctx is done.
 func (m *Mirror) Run(ctx context.Context) {
 	var failing bool
-	for clock.Sleep(ctx, CountEvery) {
+	for turn := rand.IntN(len(m.cfg.Topology().Machines)); clock.Sleep(ctx, CountEvery); turn++ {
+		m.listen(ctx, turn)
 		err := m.Save()
 		if err != nil && !failing {
 			slog.Error("the data folder cannot note how far the shards have come", "err", err)
 		}
 		failing = err != nil
 	}
+}
+
+// listen hears how far one seed's shards have come, unless the machine learns that from counts.
+func (m *Mirror) listen(ctx context.Context, turn int) {
+	t := m.cfg.Topology()
+	seeds := t.Seeds()
+	if len(seeds) > 0 && len(t.ShardsOn(m.cfg.Self)) == 0 && !isAmong(t.Witnesses(), m.cfg.Self) {
+		m.overhear(ask[report](ctx, m, []topology.Machine{seeds[turn%len(seeds)]}, mirrorPath, report{})[0].answer)
+	}
+}
+
+// overhear takes what a witness says of its own shards. An answer may have been overtaken.
+func (m *Mirror) overhear(r report) {
+	maps.DeleteFunc(r, func(number int, h History) bool { return h.Count() <= m.recall(number).History.Count() })
+	m.hear(r)
 }
 
 // Save returns nil once all that the mirror has been told is on its disk.
@@ -259,12 +276,10 @@ func (m *Mirror) count(ctx context.Context, r report) error {
 	maps.Copy(m.own, r)
 	m.mu.Unlock()
 
-	replies := ask[report](ctx, m, mirrorPath, r)
+	replies := ask[report](ctx, m, m.otherWitnesses(), mirrorPath, r)
 	var noted, behind bool
 	for _, reply := range replies {
-		// So a machine is a witness of those that it can call, though they cannot call it. An answer may be overtaken.
-		maps.DeleteFunc(reply.answer, func(number int, h History) bool { return h.Count() <= m.recall(number).History.Count() })
-		m.hear(reply.answer)
+		m.overhear(reply.answer) // so a machine is a witness of those that it can call, though they cannot call it
 		noted, behind = noted || reply.err == nil, behind || isBehind(reply.err)
 	}
 	switch {
@@ -304,19 +319,27 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 		return Verdict{}, err
 	}
 	t, own := m.cfg.Topology(), m.recall(number)
-	answers, silent := m.askWitnesses(ctx, number)
+	// Only the shard's own machine cannot have missed a count. A witness that has stayed up may have
+	// been cut off, and a silent one may be the only one that has not gone back in time.
+	_, stayedUp := m.ownReport()[number]
+	var tips []Witness
+	var joining []string
+	var asking sync.WaitGroup
+	if !stayedUp {
+		asking.Go(func() { tips, joining = m.askBystanders(ctx, number, r[number]) })
+	}
+	answers, silent := m.askMachines(ctx, m.otherWitnesses(), number)
+	asking.Wait()
 
 	alone := len(t.Seeds()) == 1 && isAmong(t.Seeds(), m.cfg.Self)
 	if len(answers) == 0 && !alone {
 		return Verdict{}, errSilent(hosts(silent), "no other witness answers")
 	}
-	witnesses := append([]Witness{{Host: m.cfg.Self, History: own.History, Vouches: alone, FirstHand: own.FirstHand}}, answers...)
+	witnesses := append([]Witness{{Host: m.cfg.Self, History: own.History, Vouches: alone, FirstHand: own.FirstHand}}, slices.Concat(answers, tips)...)
 	used := r[number].heldRecords() || slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.heldRecords() })
 	v, err := Judge(r[number], witnesses, m.cfg.Trusted)
-	// Only the shard's own machine cannot have missed a count. A witness that has stayed up may have
-	// been cut off, and a silent one may be the only one that has not gone back in time.
-	if _, stayedUp := m.ownReport()[number]; used && !stayedUp {
-		v.Unheard = m.awaited(silent)
+	if used && !stayedUp {
+		v.Unheard = append(m.awaited(silent), joining...)
 	}
 	if err != nil && len(v.Unheard) > 0 {
 		return Verdict{}, errSilent(v.Unheard, "those that answer do not know its last run")
@@ -340,8 +363,7 @@ func (m *Mirror) awaited(silent []reply[recollection]) (awaited []string) {
 	keepers := t.Hosts(topology.Keeper)
 	noKeeper := !slices.ContainsFunc(keepers, func(host string) bool { return !slices.Contains(quiet, host) })
 	for _, w := range silent {
-		_, isUp := errors.AsType[*httpjson.Problem](w.err)
-		if isAmong(t.Seeds(), w.host) || isUp && time.Since(m.started) < joinPatience || noKeeper && slices.Contains(keepers, w.host) {
+		if isAmong(t.Seeds(), w.host) || w.isUp() && time.Since(m.started) < joinPatience || noKeeper && slices.Contains(keepers, w.host) {
 			awaited = append(awaited, w.host)
 		}
 	}
@@ -355,7 +377,7 @@ func (m *Mirror) CountUsed(ctx context.Context, shards []int) int {
 	var asking sync.WaitGroup
 	for _, number := range shards {
 		asking.Go(func() {
-			answers, _ := m.askWitnesses(ctx, number)
+			answers, _ := m.askMachines(ctx, m.otherWitnesses(), number)
 			if m.recall(number).History.heldRecords() || slices.ContainsFunc(answers, func(w Witness) bool { return w.History.heldRecords() }) {
 				used.Add(1)
 			}
@@ -365,9 +387,24 @@ func (m *Mirror) CountUsed(ctx context.Context, shards []int) int {
 	return int(used.Load())
 }
 
-// askWitnesses returns what the other witnesses remember of a shard, and those that do not say.
-func (m *Mirror) askWitnesses(ctx context.Context, number int) (answers []Witness, silent []reply[recollection]) {
-	for _, r := range ask[recollection](ctx, m, recallPath, report{number: nil}) {
+// askBystanders asks the machines that are no witnesses about a seed's disk, in case every witness has gone
+// back with it. They are many, and may be long out of date. So they have no vote: only one counts that
+// knows the disk's last run, and what came after it. joining has those that are up, and cannot say yet.
+func (m *Mirror) askBystanders(ctx context.Context, number int, disk History) (tips []Witness, joining []string) {
+	t, last := m.cfg.Topology(), disk.latest()
+	if last.Count == 0 || !isAmong(t.Seeds(), m.cfg.Self) {
+		return nil, nil
+	}
+	witnesses := t.Witnesses()
+	bystanders := slices.DeleteFunc(slices.Clone(t.Machines), func(b topology.Machine) bool { return isAmong(witnesses, b.Host) })
+	answers, silent := m.askMachines(ctx, bystanders, number)
+	tips = slices.DeleteFunc(answers, func(w Witness) bool { return !w.History.explains(last) || !disk.lacks(w.History).heldRecords() })
+	return tips, hosts(slices.DeleteFunc(silent, func(r reply[recollection]) bool { return !r.isUp() || time.Since(m.started) >= joinPatience }))
+}
+
+// askMachines returns what some machines remember of a shard, and those that do not say.
+func (m *Mirror) askMachines(ctx context.Context, machines []topology.Machine, number int) (answers []Witness, silent []reply[recollection]) {
+	for _, r := range ask[recollection](ctx, m, machines, recallPath, report{number: nil}) {
 		if r.err != nil {
 			silent = append(silent, r)
 			continue
@@ -384,6 +421,12 @@ type reply[T any] struct {
 	err    error
 }
 
+// isUp reports whether the machine has refused the call, as one does that has yet to join.
+func (r reply[T]) isUp() bool {
+	_, refused := errors.AsType[*httpjson.Problem](r.err)
+	return refused
+}
+
 func hosts[T any](replies []reply[T]) (hosts []string) {
 	for _, r := range replies {
 		hosts = append(hosts, r.host)
@@ -391,11 +434,14 @@ func hosts[T any](replies []reply[T]) (hosts []string) {
 	return hosts
 }
 
-// ask calls all the other witnesses at once.
-func ask[T any](ctx context.Context, m *Mirror, path string, r report) []reply[T] {
+func (m *Mirror) otherWitnesses() []topology.Machine {
+	return slices.DeleteFunc(m.cfg.Topology().Witnesses(), func(w topology.Machine) bool { return w.Host == m.cfg.Self })
+}
+
+// ask calls some machines at once.
+func ask[T any](ctx context.Context, m *Mirror, others []topology.Machine, path string, r report) []reply[T] {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	others := slices.DeleteFunc(m.cfg.Topology().Witnesses(), func(w topology.Machine) bool { return w.Host == m.cfg.Self })
 	replies := make([]reply[T], len(others))
 	var asking sync.WaitGroup
 	for i, w := range others {

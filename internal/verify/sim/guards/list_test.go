@@ -81,6 +81,21 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestHowManySeedsADiskWaitsFor"},
 	},
 	{
+		name:  "a database's first count is read back too",
+		edits: []edit{{counting, "d.history, found.History.Count()", "d.history, 0"}},
+		test:  test{"internal/cluster/progress", "TestADatabaseThatGoesBackWhileItIsJudgedIsFoundOut"},
+	},
+	{
+		name:  "a seed's disk is judged by every machine that knows better",
+		edits: []edit{{witness, "slices.Concat(answers, tips)", "slices.Concat(answers, tips[:0])"}},
+		test:  test{"internal/cluster/progress", "TestAnyMachineKnowsThatTheSeedsAreBehind"},
+	},
+	{
+		name:  "a machine that is no witness has no vote",
+		edits: []edit{{witness, "!w.History.explains(last) || ", ""}},
+		test:  test{"internal/cluster/progress", "TestMachinesThatAreNoWitnessesKeepNoGoodDiskOut"},
+	},
+	{
 		name:  "a shard answers only under its lease",
 		edits: []edit{{"internal/shard/call.go", "if !c.loop.lease.holds() {", "if false {"}},
 		test:  test{"internal/shard", "TestAShardAnswersOnlyUnderItsLease"},
@@ -137,7 +152,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a disk waits for every seed",
-		edits: []edit{{witness, "if isAmong(t.Seeds(), w.host) || isUp", "if isAmong(t.Seeds(), w.host) && len(silent) > 1 || isUp"}},
+		edits: []edit{{witness, "if isAmong(t.Seeds(), w.host) || w.isUp()", "if isAmong(t.Seeds(), w.host) && len(silent) > 1 || w.isUp()"}},
 		test:  test{"internal/cluster/progress", "TestADiskWaitsForTheOneSeedThatKnowsBetter"},
 	},
 	{
@@ -167,7 +182,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a witness hears of those that it calls",
-		edits: []edit{{witness, "m.hear(reply.answer)", ""}},
+		edits: []edit{{witness, "m.overhear(reply.answer)", ""}},
 		test:  test{"internal/cluster/progress", "TestASeedIsAWitnessOfThoseThatItCanCall"},
 	},
 	{
