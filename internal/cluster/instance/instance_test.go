@@ -257,6 +257,39 @@ func TestAnInstanceLastsUntilEverySeedHasStopped(t *testing.T) {
 	}
 }
 
+// The first seed comes up just after the second has found it silent, so each takes itself for the one to draw.
+func TestOfTwoSeedsThatDrawAtOnceTheLaterGivesWayBeforeItStarts(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)[:5]
+	control, _ := httpjson.NewClient(auth.Security{})
+	defer control.Close()
+	boot := func(b *box) (*Member, func() poll) {
+		m := New(Config{Self: b.host, Topology: fileOf(boxes), State: State{Cluster: "ours"}, Control: control})
+		b.member.Store(m)
+		return m, func() poll { return m.poll(t.Context(), fileOf(boxes).Seeds()) }
+	}
+	draws := func(m *Member, p poll) {
+		eventually(t, func() error { return m.settle(t.Context(), p) })
+		time.Sleep(2 * time.Millisecond) // since instances are dated to the millisecond
+	}
+	quorate := func(ask func() poll) (p poll) {
+		eventually(t, func() error { p = ask(); return p.confirmation() })
+		return p
+	}
+	for _, b := range boxes[2:] {
+		boot(b)
+	}
+	second, ask := boot(boxes[1])
+	seenBySecond := quorate(ask)
+	first, ask := boot(boxes[0])
+	seenByFirst := quorate(ask)
+	draws(second, seenBySecond)
+	draws(first, seenByFirst)
+	if a, b := boxes[0].state(), boxes[1].state(); a != b || a.Instance == "" {
+		t.Errorf("they start in %+v and %+v", a, b)
+	}
+}
+
 func TestSeedsGoBackOnlyToTheInstanceThatTheyWereIn(t *testing.T) {
 	t.Parallel()
 	boxes := newBoxes(t)

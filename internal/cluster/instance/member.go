@@ -248,14 +248,22 @@ func (m *Member) Watch(ctx context.Context) {
 // none, it says why.
 func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	fresh := p.own
-	fresh.Instance, fresh.Began = group.InstanceName(NewName(), fresh.NodesPerWorker), time.Now().UnixMilli()
+	fresh.Instance = group.InstanceName(NewName(), fresh.NodesPerWorker)
 	next, cause := p.instance(fresh)
-	if next.Instance == fresh.Instance {
-		next = cmp.Or(m.survivor(ctx), fresh)
+	draws := next.Instance == fresh.Instance
+	if draws {
+		survivor := m.survivor(ctx)
+		fresh.Began = time.Now().UnixMilli()
+		next = cmp.Or(survivor, fresh)
 	}
 	own := p.own
 	own.Instance, own.Began = next.Instance, next.Began
 	m.setState(own)
+	if draws {
+		// Another seed may have drawn since the poll. The later of the two sees that now, before it starts anything.
+		_, t := m.snapshot()
+		return m.settle(ctx, m.poll(ctx, t.Seeds()))
+	}
 	return cause
 }
 
