@@ -6,7 +6,7 @@
 
 **Fix.** It waits for every seed, and for any one keeper's machine. That costs nothing, since no route runs without one.
 
-**Cost.** A power cut beside a dead keeper's machine took 5.2 and 5.7 s, where it had taken 4.9, since each question waits a second for that machine.
+**Cost.** A power cut beside a dead keeper's machine took 5.2 and 5.7 s, where it had taken 4.9, since each question waited a second for that machine. [A33](a33-a-dead-witness-at-every-step.md) mends that.
 
 And this gives something up. If the only machine that knows better has no shard and is silent, an old disk is let in. We judge that it must be: all that can be seen is then just as after
 a power cut beside a dead machine, which is a minority's fault and may stop nothing. So it is a case of [N1](n1-all-who-knew-went-back.md). We narrowed it to what really looks so:

@@ -422,6 +422,36 @@ func TestADiskWaitsForOneKeepersMachineAndNoMore(t *testing.T) {
 	site[0].run(disk.copy()).mustBeIntact()
 }
 
+// A dead machine refuses no connections, so only a timeout ends a call to it.
+func TestADeadWitnessIsWaitedForOnlyOnce(t *testing.T) {
+	t.Parallel()
+	site := newSite(t, fiveAnd(withKeeper)...)
+	dead, mirror := site[5], site[0].mirror.Load()
+	round := func() []reply[recollection] {
+		return ask[recollection](t.Context(), mirror, mirror.otherWitnesses(), recallPath, report{0: nil})
+	}
+	alive := make(chan struct{})
+	revive := sync.OnceFunc(func() { close(alive) })
+	defer revive()
+	dead.hold.Store(new(func() { <-alive }))
+	until := func(what string, is func() bool) {
+		for limit := time.Now().Add(20 * time.Second); !is(); {
+			if time.Now().After(limit) {
+				t.Fatal(what)
+			}
+		}
+	}
+	until("every round waits for it", func() bool {
+		began := time.Now()
+		round()
+		return time.Since(began) < askTimeout
+	})
+
+	dead.hold.Store(new(func() { time.Sleep(2 * mutePatience) }))
+	revive()
+	until("it is back, if slow, and is not heard", func() bool { return round()[4].err == nil })
+}
+
 // The shard has restarted so often since the snapshots that the one good seed has forgotten the old run.
 func TestOldFoldersDoNotOutvoteASeedThatHasSeenManyRestarts(t *testing.T) {
 	site, newest := newSite(t, fiveAnd()...), newVolume(t)

@@ -50,6 +50,7 @@ type machine struct {
 	mirror  atomic.Pointer[Mirror] // nil while it is off
 	cutOff  atomic.Bool            // nobody can call it, but for its own shard
 	joining atomic.Bool
+	hold    atomic.Pointer[func()] // is called before each answer
 }
 
 // newSite starts machines m0, m1 and so on, with empty folders.
@@ -78,6 +79,9 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 }
 
 func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if hold := m.hold.Load(); hold != nil {
+		(*hold)()
+	}
 	mirror := m.mirror.Load()
 	switch {
 	case mirror == nil, m.cutOff.Load() && (r.URL.Path == recallPath || r.URL.Path == mirrorPath):

@@ -34,6 +34,8 @@ const (
 
 const (
 	askTimeout = time.Second
+	// mutePatience is how long a machine is waited for whose last call timed out.
+	mutePatience = 100 * time.Millisecond
 	// joinPatience is how long a machine that has just joined waits for another that is up, and has not.
 	joinPatience = 10 * time.Second
 	// saveTimeout is how long a save may hang before the machine stops counting as a witness.
@@ -98,6 +100,7 @@ type Mirror struct {
 	cfg     Config
 	started time.Time
 	saving  sync.Mutex // is taken before mu
+	mute    sync.Map   // whether the last call timed out, by host
 
 	mu         sync.Mutex
 	remembered report
@@ -438,18 +441,46 @@ func (m *Mirror) otherWitnesses() []topology.Machine {
 	return slices.DeleteFunc(m.cfg.Topology().Witnesses(), func(w topology.Machine) bool { return w.Host == m.cfg.Self })
 }
 
-// ask calls some machines at once.
-func ask[T any](ctx context.Context, m *Mirror, others []topology.Machine, path string, r report) []reply[T] {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	replies := make([]reply[T], len(others))
-	var asking sync.WaitGroup
-	for i, w := range others {
-		replies[i].host = w.Host
-		asking.Go(func() {
-			replies[i].err = m.cfg.Control.Do(ctx, http.MethodPost, w.Control, path, r, &replies[i].answer)
-		})
+// ask calls some machines at once. Those whose last call timed out are hardly waited for once another has
+// answered, or a dead one would cost each step of a start a second. The calls run on, so one that is back
+// is waited for from the next round, as if it had come a moment later.
+func ask[T any](ctx context.Context, m *Mirror, machines []topology.Machine, path string, r report) []reply[T] {
+	arrivals := make(chan reply[T], len(machines))
+	arrived, awaited := map[string]reply[T]{}, map[string]bool{}
+	for _, w := range machines {
+		if mute, _ := m.mute.Load(w.Host); mute != true {
+			awaited[w.Host] = true
+		}
+		go func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
+			defer cancel()
+			got := reply[T]{host: w.Host}
+			got.err = m.cfg.Control.Do(ctx, http.MethodPost, w.Control, path, r, &got.answer)
+			m.mute.Store(w.Host, got.err != nil && ctx.Err() != nil)
+			arrivals <- got
+		}()
 	}
-	asking.Wait()
+
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	var answered bool
+	for range machines {
+		select {
+		case <-waiting.Done():
+		case got := <-arrivals:
+			arrived[got.host], answered = got, answered || got.err == nil
+			if delete(awaited, got.host); answered && len(awaited) == 0 {
+				defer time.AfterFunc(mutePatience, stop).Stop()
+			}
+		}
+	}
+	replies := make([]reply[T], len(machines))
+	for i, w := range machines {
+		got, ok := arrived[w.Host]
+		if !ok {
+			got = reply[T]{host: w.Host, err: context.DeadlineExceeded}
+		}
+		replies[i] = got
+	}
 	return replies
 }
