@@ -7,6 +7,6 @@ latency, which the dead link had stretched.
 
 **Fix.** While a group is down, the keeper releases the successor of a worker that has lost that node's shard, as it does in [L4](l4-twins.md).
 
-**Cost.** None: that worker could store nothing.
+**Cost.** None: that worker could store nothing. [L11](l11-leader-without-peers.md) widens the rule to any shard.
 
 **Test.** `sim.TestASuccessorDoesNotWaitForAWorkerThatHasLostItsShard`.
