@@ -114,6 +114,7 @@ func (r result) p99() time.Duration {
 }
 
 func TestThreeTimesTheLoadEveryTime(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 1400, 1400, 1400, 1400)
 	m.offer(4000, 10*time.Second)
 	for range 3 {
@@ -129,6 +130,7 @@ func TestThreeTimesTheLoadEveryTime(t *testing.T) {
 }
 
 func TestBurstsAndStallsAreNotRefused(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		m := newModel(seed, 1400, 1400, 1400, 1400)
 		m.offer(4000, 10*time.Second)
@@ -159,6 +161,7 @@ func TestBurstsAndStallsAreNotRefused(t *testing.T) {
 // A pause every second would find the quota small, and so keep it small, if any
 // refusal at all were a sign of overload.
 func TestPausesAfterAnOverloadAreNotRefused(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 1400, 1400, 1400, 1400)
 	m.offer(4000, 10*time.Second)
 	m.offer(12_000, 5*time.Second)
@@ -171,6 +174,7 @@ func TestPausesAfterAnOverloadAreNotRefused(t *testing.T) {
 }
 
 func TestOnlyAnOverloadedWorkersCallsAreRefused(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 1400, 1400, 1400, 1400)
 	m.offer(4000, 10*time.Second)
 	m.capacity[3] = 800
@@ -184,6 +188,7 @@ func TestOnlyAnOverloadedWorkersCallsAreRefused(t *testing.T) {
 // Here a round takes 150 ms however many calls share it, once more than a few do.
 // Refusing some would make none of the others faster.
 func TestSheddingThatBuysNothingIsUndone(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 1e9)
 	m.store = 10 * time.Millisecond
 	m.offer(20_000, 5*time.Second)
@@ -208,6 +213,7 @@ func (m *model) offerLate(wait, length time.Duration) (refusals int) {
 }
 
 func TestALateNetworkIsNotOverload(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		m := newModel(seed, 1e9)
 		m.offerLate(25*time.Millisecond, 20*time.Second)
@@ -219,6 +225,7 @@ func TestALateNetworkIsNotOverload(t *testing.T) {
 
 // A delay that grows for two seconds cannot be told from a queue, but for trying to shorten it.
 func TestADelayThatWasTakenForOverloadIsSoonFoundOut(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		m := newModel(seed, 1e9)
 		m.offerLate(25*time.Millisecond, 20*time.Second)
@@ -235,6 +242,7 @@ func TestADelayThatWasTakenForOverloadIsSoonFoundOut(t *testing.T) {
 // A stall halves the throughput too, and its calls wait long. Taken for a delay, it would
 // leave the limit aiming at seconds.
 func TestAStallDoesNotEndTheShedding(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 1400, 1400)
 	m.offer(2000, 10*time.Second)
 	m.offer(6000, 3*time.Second)
@@ -251,6 +259,7 @@ func TestAStallDoesNotEndTheShedding(t *testing.T) {
 // The calls that gathered during an outage come all at once, to workers that are still cold.
 // They do so too at a gateway that has only just started.
 func TestALightLoadIsNotRefusedAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	const rate, rush = 80, 400 * time.Millisecond
 	for _, uptime := range []time.Duration{0, time.Minute} {
 		for outage := 2 * time.Second; outage <= 20*time.Second; outage += 2 * time.Second {
@@ -268,6 +277,7 @@ func TestALightLoadIsNotRefusedAfterAnOutage(t *testing.T) {
 
 // A gateway that has been kept from its sockets finds a rush of calls there.
 func TestTheRushAfterTheGatewaysOwnPauseIsNotRefused(t *testing.T) {
+	t.Parallel()
 	const rate, pause, rush = 4000, 300 * time.Millisecond, 60 * time.Millisecond
 	for seed := range uint64(5) {
 		m := newModel(seed, 1400, 1400, 1400, 1400)
@@ -282,6 +292,7 @@ func TestTheRushAfterTheGatewaysOwnPauseIsNotRefused(t *testing.T) {
 }
 
 func TestAWorkerThatLeadsAgainHasNoOldQuota(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 1400, 1400, 1400, 1400)
 	m.offer(4000, 10*time.Second)
 	m.capacity[0] = 500
@@ -310,6 +321,7 @@ func (m *model) outage(rate float64, length time.Duration, heldBack bool) (durin
 }
 
 func TestTheBacklogOfAnOutageIsNotRefused(t *testing.T) {
+	t.Parallel()
 	for _, heldBack := range []bool{false, true} {
 		for length := time.Second; length <= 4*time.Second; length += time.Second {
 			m := newModel(uint64(length), 1000, 1000)
@@ -323,6 +335,7 @@ func TestTheBacklogOfAnOutageIsNotRefused(t *testing.T) {
 }
 
 func TestOverloadIsShedAfterALullAndSoonAfterAnOutage(t *testing.T) {
+	t.Parallel()
 	m := newModel(1, 1400, 1400)
 	m.offer(2000, 10*time.Second)
 	m.offer(0.1, 5*time.Second)
@@ -343,6 +356,7 @@ func TestOverloadIsShedAfterALullAndSoonAfterAnOutage(t *testing.T) {
 
 // The overload is real while other programs have the cores. Afterwards only the refusals keep it up.
 func TestTheBacklogOfAnOverloadDrains(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		m := newModel(seed, 1400, 1400)
 		m.refusalCost = 70 * time.Microsecond

@@ -121,6 +121,7 @@ func peak(seed uint64) *world {
 }
 
 func TestNoHealthyRouteIsRefused(t *testing.T) {
+	t.Parallel()
 	slowdown := func(w *world, from, to, over time.Duration) {
 		began := w.now
 		w.store = func() time.Duration {

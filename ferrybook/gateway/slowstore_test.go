@@ -11,6 +11,7 @@ import (
 // The workers here have room for every call, so a refusal makes no other call faster.
 // A gateway may mistake the change for a queue, but 5 s later it must know better.
 func TestASlowStoreIsNoLastingOverload(t *testing.T) {
+	t.Parallel()
 	const usual = 25 * time.Millisecond
 	slowdown := func(w *world, rate float64, to time.Duration) {
 		const over = 3 * time.Second
@@ -53,6 +54,7 @@ func TestASlowStoreIsNoLastingOverload(t *testing.T) {
 
 // Until the gateway has tried shedding, a delay that keeps growing looks just like a queue.
 func TestAStoreThatKeepsSlowingOnlyMakesCallsWait(t *testing.T) {
+	t.Parallel()
 	w := newWorld(1, 2000, 15)
 	w.offer(1000, 0, 15*time.Second)
 	began := w.now
