@@ -9,3 +9,4 @@
 **Cost.** A new connection for each 2,000 calls that were given up and are still waiting. The gateway's own limit on calls in flight still bounds them all.
 
 **Test.** `gateway.TestCallsThatWereGivenUpHoldUpNoOtherRoute`.
+On a real cluster, beside 550 cancelled long polls a second on the same connection, none of 275 holds failed.

@@ -9,3 +9,4 @@
 **Cost.** The log has a new `op`.
 
 **Test.** `gateway.TestACommandThatIsNotTheLedgersLeavesTheLogReadable`.
+On a real cluster the page with a stray write is a 200.

@@ -18,3 +18,6 @@ A long queue has a level wait, which the limit would take for a slow store's, an
 and refused customers keep trying, calls are queued for 20 s in every 50. The room of 12,288 calls still bounds the queue.
 
 **Test.** `gateway.TestTheBacklogOfAnOutageIsNotRefused` and `TestTheBacklogOfAnOverloadDrains`, with `TestOverloadIsShedAfterALullAndSoonAfterAnOutage` for the other side.
+
+Later `collapse.sh` was run with and without the two rules. After cores that were taken, a burst that fits, killed mailbox servers and a stop of 4 s, both came back alike. Under four times a load of 1,800 writes a second,
+neither rule came into play in two runs of two, and p99 stayed near 200 ms or below. Heavier bursts with retries stalled the generator itself: in those four pairs the rules did better once, worse once and alike twice, which ranks nothing.
