@@ -30,8 +30,9 @@ const (
 	// connections is the size of the pool, unless the URL has pool_max_conns.
 	connections = 8
 	// serverConnections is how many the shards on one server may have together. It
-	// leaves room under PostgreSQL's default limit of 100.
-	serverConnections = 64
+	// leaves room under PostgreSQL's default limit of 100. Five shards get 13 each, of
+	// which their counts take one when the server is slow.
+	serverConnections = 65
 )
 
 // session holds the settings of every connection.

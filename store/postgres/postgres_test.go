@@ -196,7 +196,7 @@ func TestShardsShareTheirServersConnections(t *testing.T) {
 		shards, want int
 	}{
 		{"postgres://h/db", 1, 32},
-		{"postgres://h/db?sslmode=disable", 5, 12},
+		{"postgres://h/db?sslmode=disable", 5, 13},
 		{"postgres://h/db", 20, 8},
 		{"postgres://h/db?pool_max_conns=3", 1, 3},
 	} {

@@ -8,7 +8,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// A shard's 12 connections carry ten such calls a second, for all its groups. An election needs those.
+// The 12 connections that a shard's count leaves carry ten such calls a second, for all its groups. An election needs those.
 func TestAGroupWithNoLeaderLeavesASlowStoreItsConnections(t *testing.T) {
 	serve(t, time.Hour, func(s *service) {
 		s.plan.storeDelay = delay.Latency{P50: 1200 * ms, P99: 1220 * ms}
