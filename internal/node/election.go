@@ -20,8 +20,8 @@ const (
 	stagger = health.Call / 2
 	// A candidate stores its own vote before it asks for others.
 	preVoteCalls = 2
-	// readTermsCalls is the least time between two rounds of readTerms, in store calls.
-	readTermsCalls = 8
+	// readTermsCalls is the least time between two rounds of readTerms, in store calls, if each takes over health.Doubt.
+	readTermsCalls = 12
 	// electionWait is the time for an election on a usual store.
 	electionWait = health.ElectionCalls * health.Call
 )
@@ -115,7 +115,7 @@ func (e *election) tick() {
 // election its time first, and between rounds: the votes need the store's connections more.
 func (e *election) readTerms() {
 	m := e.m
-	if m.now() < max(e.heard, e.termsRead)+readTermsCalls*m.cfg.Shard.Typical() {
+	if call := m.cfg.Shard.Typical(); call > health.Doubt && m.now() < max(e.heard, e.termsRead)+readTermsCalls*call {
 		return
 	}
 	e.termsRead = m.now()
