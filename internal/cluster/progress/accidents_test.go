@@ -357,6 +357,21 @@ func TestAnyMachineKnowsThatTheSeedsAreBehind(t *testing.T) {
 	}
 }
 
+// An operator has restored the seeds, which leaves them no memory, and has left another machine as it was.
+func TestAMachineThatIsNoWitnessDoesNotUndoARestore(t *testing.T) {
+	site, disk := newSite(t, fiveAnd(withShard)...), newVolume(t)
+	r := site[1].run(disk)
+	backup := disk.copy()
+	r.counts(3)
+	site[5].overhears()
+	powerOff(site[:5]...)
+	for _, m := range site[:5] {
+		os.Remove(filepath.Join(m.dir, datadir.ProgressFile))
+	}
+	powerOn(site[:5]...)
+	site[1].run(backup).mustBeIntact()
+}
+
 // Many machines were last in a copy of the cluster, and one more is dead.
 func TestMachinesThatAreNoWitnessesKeepNoGoodDiskOut(t *testing.T) {
 	site, disk := newSite(t, fiveAnd(slices.Repeat([]topology.Roles{withLauncher}, 7)...)...), newVolume(t)

@@ -328,7 +328,7 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	var tips []Witness
 	var joining []string
 	var asking sync.WaitGroup
-	if !stayedUp {
+	if !stayedUp && len(own.History) > 0 { // a folder that an operator has restored has none
 		asking.Go(func() { tips, joining = m.askBystanders(ctx, number, r[number]) })
 	}
 	answers, silent := m.askMachines(ctx, m.otherWitnesses(), number)
