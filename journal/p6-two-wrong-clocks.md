@@ -7,7 +7,7 @@
 **Fix.** A gateway's courier has its machine in its name, which older programs take as any other, and that machine counts once. A leader waits 300 ms for nodes that may be
 elsewhere whenever it has heard fewer machines than a quorum.
 
-**Cost.** Two against two is a tie, and writes wait ([U7](u7-tie-of-clocks.md)). With three machines up and one of them wrong, a gateway on one of them no longer breaks the tie, so writes wait
+**Cost.** Two against two is a tie, and writes wait ([U7](u7-tie-of-clocks.md)) unless [P8](p8-two-vouch-for-each-other.md)'s fix ends it. With three machines up and one of them wrong, a gateway on one of them no longer breaks the tie, so writes wait
 until the wrong machine's launcher has given up its workers. A library client still counts as a machine of its own.
 
 **Test.** The stories "two wrong machines and a gateway on one" and "three nodes on two wrong machines".

@@ -25,6 +25,11 @@ const (
 	// tolerance is less than the doubt at which a route's writes wait.
 	tolerance  = 1500 * time.Millisecond
 	askTimeout = time.Second
+
+	// quorum is how many clocks have a right one among them, as in a route of five nodes.
+	quorum = 3
+	// maxDrift is more than clocks that have not leapt can have parted by when that is first seen.
+	maxDrift = 2 * tolerance
 )
 
 // A Checker is one machine's part in the comparison.
@@ -53,35 +58,48 @@ func (c Checker) Handle(mux *http.ServeMux) {
 }
 
 // ahead returns by how much this machine's clock is ahead of most witnesses', or behind them if it is
-// negative. It is 0 unless most of the clocks that answer, this one included, contradict it the
-// same way. So however far apart they all are, one in the middle is never outvoted.
-//
-// Silence vouches for nothing: if no machine agrees, and some have yet to answer, there is no verdict.
+// negative. It is 0 if they vouch for it.
 func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 	others := slices.DeleteFunc(c.Topology().Witnesses(), func(m topology.Machine) bool { return m.Host == c.Self })
+	if len(others) == 0 {
+		return 0, nil
+	}
 	answers := c.ask(ctx, others)
-	leads, agreed, silent := []time.Duration{0}, 0, 0
+	leads, agreeing := []time.Duration{0}, 1
 	for range others {
 		a := <-answers
-		switch {
-		case a.err != nil:
-			silent++
-		case a.ahead == 0:
-			agreed++
-			fallthrough
-		default:
-			leads = append(leads, a.ahead)
+		if a.err != nil {
+			continue
 		}
-		if 2*(1+agreed) > len(others) && agreed > 0 { // the rest cannot outvote these
+		if leads = append(leads, a.ahead); a.ahead == 0 {
+			agreeing++
+		}
+		if agreeing >= quorum && 2*agreeing > len(others) { // the rest cannot outvote these
 			return 0, nil
 		}
 	}
+	return judge(leads)
+}
+
+// judge is given a clock's lead on each that has answered, itself included. It is outvoted if most of them
+// contradict it the same way. It is vouched for if a quorum is no earlier and a quorum no later, as the
+// middle one of five is, however far apart they are.
+//
+// Otherwise there is no verdict, which stops only a machine that has just started or whose clock has
+// leapt. That would miss two that drift off together, so a tie that may have come so goes against both sides.
+func judge(leads []time.Duration) (time.Duration, error) {
 	slices.Sort(leads)
-	ahead := max(leads[(len(leads)-1)/2], 0) + min(leads[len(leads)/2], 0)
-	if ahead == 0 && agreed == 0 && silent > 0 {
-		return 0, errors.New("no seed or keeper that answers agrees with this machine's clock")
+	n := len(leads)
+	if ahead := max(leads[(n-1)/2], 0) + min(leads[n/2], 0); ahead != 0 {
+		return ahead, nil
 	}
-	return ahead, nil
+	if n >= quorum && leads[quorum-1] <= 0 && leads[n-quorum] >= 0 {
+		return 0, nil
+	}
+	if tied := leads[(n-1)/2] + leads[n/2]; n > quorum && tied.Abs() < maxDrift {
+		return tied, nil
+	}
+	return 0, errors.New("too few seeds and keepers that answer agree with this machine's clock")
 }
 
 type answer struct {

@@ -99,7 +99,7 @@ func (l *launcher) watchLeaps() {
 				l.mu.Lock()
 				l.killWorkers()
 				l.mu.Unlock()
-				slog.Error("this machine runs no worker until its clock is set, or confirmed by a seed or keeper, because it has leapt")
+				slog.Error("this machine runs no worker until its clock is set, or confirmed by the seeds and keepers, because it has leapt")
 			}
 		}
 	}

@@ -89,6 +89,21 @@ func theOnlyClockLeaps(s *stage) {
 	c.setRight()
 }
 
+// The same with two machines, whose clocks leap together.
+func theOnlyTwoClocksLeap(s *stage) {
+	s.strictTime = true
+	clocks := []*clock{s.gather(0, A, B, C), s.gather(0, D, E)}
+	s.openSailing()
+	for _, c := range clocks {
+		c.upset(s.now, 1, year)
+	}
+	s.ask(0, "s1", hold)
+	s.wait(2 * time.Second)
+	for _, c := range clocks {
+		c.setRight()
+	}
+}
+
 // TestSeeds excuses a route that has heard only wrong machines. Those of its seeds that may upset
 // a clock run again here, where nothing is excused while most of a route's nodes have right clocks.
 func TestSeedsWithAClockForEachNode(t *testing.T) {
@@ -199,6 +214,22 @@ func TestALoneMachinesWrongClockExpiresNoHold(t *testing.T) {
 		err = fmt.Errorf("a hold for a day is %v after %v", got, s.now.Round(time.Second))
 	}
 	knownissue.Expect(t, "N5", "a hold for a day is expired", err)
+}
+
+// Only three machines are up, so the launchers of these two get no verdict, and see no leap. To them
+// it is just as if the third had drifted.
+func TestTwoOfThreeMachinesThatDriftAlikeExpireNoHold(t *testing.T) {
+	s := newService(t, plan{sizes: []int{5}, machines: 2, lifetime: time.Hour})
+	b := s.booking(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: time.Minute.Milliseconds()})
+	for _, l := range s.launchers[:2] {
+		l.host.clock.upset(s.now, 1.3, 0)
+	}
+	s.runFor(50*time.Second, nil)
+	var err error
+	if got := s.stateOf(b); got != ledger.Held {
+		err = fmt.Errorf("a hold for a minute is %v after 50 s", got)
+	}
+	knownissue.Expect(t, "U12", "a hold for a minute is expired", err)
 }
 
 // No launcher checks its clock here, as none does on Lambda.

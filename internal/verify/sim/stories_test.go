@@ -60,6 +60,7 @@ func TestStory(t *testing.T) {
 		{"two wrong machines and a gateway on one", twoWrongMachinesAndAGatewayOnOne},
 		{"three nodes on two wrong machines", threeNodesOnTwoWrongMachines},
 		{"the only clock leaps", theOnlyClockLeaps},
+		{"the only two clocks leap", theOnlyTwoClocksLeap},
 
 		{"unreachable floor", unreachableFloor},
 		{"term reused", termReused},

@@ -848,7 +848,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a clock that has leapt is not believed by itself",
-		edits: []edit{{"internal/node/clock.go", "if heard.size == 1 && now < c.trustAt {", "if false {"}},
+		edits: []edit{{"internal/node/clock.go", "if heard.size < max(c.group.Quorum(), 2) && now < c.trustAt {", "if false {"}},
 		story: "the only clock leaps",
 	},
 	{
@@ -880,6 +880,16 @@ var guards = []guard{
 		name:  "a follower finds an entry to know the log by",
 		edits: []edit{{"internal/base/trail/trail.go", "err == nil && r.unanchored();", "false;"}},
 		test:  test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
+	},
+	{
+		name:  "two clocks that have leapt are not believed by themselves",
+		edits: []edit{{"internal/node/clock.go", "heard.size < max(c.group.Quorum(), 2)", "heard.size == 1"}},
+		story: "the only two clocks leap",
+	},
+	{
+		name:  "two machines do not vouch for each other",
+		edits: []edit{{"internal/cluster/timecheck/timecheck.go", "quorum = 3", "quorum = 2"}},
+		test:  test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
 	},
 	{
 		name:  "a booking's name has a mark",
