@@ -125,7 +125,7 @@ func (l *launcher) close() {
 func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	full := l.cfg.Capacity > 0 && l.stats.Starting+len(l.workers) >= l.cfg.Capacity
+	full := l.cfg.Capacity > 0 && l.stats.Starting+len(l.workers) >= l.cfg.Capacity && !l.killOneStopped()
 	if full {
 		l.sayFull.Do(func() { // a log that nobody reads must not hold the lock
 			go slog.Error("this machine refuses to start more workers: raise --nodes-per-worker, add machines, or see --max-workers", "workers", l.cfg.Capacity)
@@ -142,6 +142,17 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 		l.launch(orders, payload)
 	}
 	return nil
+}
+
+// killOneStopped makes room, and reports whether it could. A stopped worker serves nobody and cannot
+// leave, so it would keep its successor out for the rest of its lifetime. To kill a worker is always safe.
+func (l *launcher) killOneStopped() bool {
+	for _, w := range l.workers {
+		if w.process.stopped() {
+			return w.process.signal(syscall.SIGKILL)
+		}
+	}
+	return false
 }
 
 // launch draws a worker's fate, and sets it going.

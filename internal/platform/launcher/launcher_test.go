@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -264,6 +265,34 @@ func TestAWorkerThatHasReadItsPayloadIsNotTakenForHung(t *testing.T) {
 	if r.l.workers[listed.ID].process.ignoresInput() {
 		t.Error("it would be killed")
 	}
+}
+
+// Bug O8. They would hold their places until their lifetimes ended.
+func TestPausedWorkersMakeRoomForTheirSuccessors(t *testing.T) {
+	r := newRig(t, Config{Capacity: 3})
+	for range 3 {
+		r.invoke("stay")
+	}
+	paused := running(t, r.Client, 3)[1:]
+	for _, w := range paused {
+		r.must(syscall.Kill(w.PID, syscall.SIGSTOP)) // behind the launcher's back
+		until(t, "it stops", func() bool { return r.l.stopped(w.ID) })
+	}
+	for range paused {
+		r.invoke("stay")
+		if exit := r.exit(); exit.Worker != paused[0].ID && exit.Worker != paused[1].ID {
+			t.Errorf("%s was killed, and was not paused", exit.Worker)
+		}
+	}
+	if err := r.Invoke(t.Context(), payload("stay", 1)); !errors.Is(err, platform.ErrThrottled) {
+		t.Errorf("with none paused, a full launcher answers %v", err)
+	}
+}
+
+func (l *launcher) stopped(id string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.workers[id].process.stopped()
 }
 
 func TestWeather(t *testing.T) {

@@ -86,6 +86,14 @@ func (p *process) ignoresInput() bool {
 	return err == nil && offset == 0
 }
 
+// stopped reports whether a signal has stopped the process, whoever sent it.
+func (p *process) stopped() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var info unix.Siginfo
+	return !p.reaped && unix.Waitid(unix.P_PID, p.pid, &info, unix.WSTOPPED|unix.WNOWAIT|unix.WNOHANG, nil) == nil && info.Signo != 0
+}
+
 // signal reports whether the process was still there.
 func (p *process) signal(s syscall.Signal) bool {
 	p.mu.Lock()
