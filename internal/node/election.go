@@ -221,8 +221,10 @@ func (e *election) vote(candidate group.Node) {
 }
 
 // timeout lengthens a wait by the mail's round trip, and as campaigns fail in case that is wrong.
+// It has a limit, since nodes that wait send no mail, and so cannot see that it is quick again.
 func (e *election) timeout(d time.Duration) time.Duration {
-	return min(d+d*time.Duration(e.tries)/4, health.Stall) + max(e.m.cfg.Crew.RoundTrip(), 2*e.m.cfg.Crew.Delay())
+	late := max(e.m.cfg.Crew.RoundTrip(), 2*e.m.cfg.Crew.Delay())
+	return min(min(d+d*time.Duration(e.tries)/4, health.Stall)+late, health.Silence)
 }
 
 func (e *election) startCampaign() {

@@ -31,6 +31,13 @@ func (c *counter) behind(now time.Duration) time.Duration { return max(c.busyUnt
 type capacity struct {
 	postOffice counter // the mailbox servers, whose jobs are letters
 	processor  counter // whose jobs are turns, and the events in them
+	// mostWorkers, if not 0, is how many the launchers have room for.
+	mostWorkers int
+	coldWorkers int // that have been launched, and have yet to start
+}
+
+func (w *world) launchersFull() bool {
+	return w.mostWorkers > 0 && len(w.workers)+w.coldWorkers >= w.mostWorkers
 }
 
 // startJobs is what it costs the processor to start a worker, and to connect it.

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
@@ -171,5 +173,93 @@ func TestARestartOfTheShardsStartsNoSurvey(t *testing.T) {
 		}
 		s.rate, s.capacity = 0, capacity{}
 		s.runFor(time.Second, nil)
+	})
+}
+
+// Bug O9. Nodes that wait for a campaign send no mail, so they do not see that it is quick again.
+func TestAnElectionFollowsSoonAfterTheMailIsQuickAgain(t *testing.T) {
+	fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 100}.serve(t, func(s *service) {
+		s.plan.storeDelay = delay.Latency{P50: ms, P99: 5 * ms}
+		over := false
+		s.trade(s.r, &over)
+		s.runFor(time.Second, nil)
+		s.limitCapacity(3, 3, 2*time.Second)
+		s.postOffice.busyUntil = s.now + 2*time.Second
+		s.runFor(patience, func() bool { return s.postOffice.behind(s.now) == 0 })
+		s.capacity = capacity{}
+		s.call(hold, 2*time.Second)
+		over = true
+	})
+}
+
+// Bug O10. All that was sent meanwhile is passed on first, and answered, though nobody waits for it any more.
+func TestABusyClusterComesBackInTimeFromALongStopOfItsMail(t *testing.T) {
+	var err error
+	fleet{routes: 10, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1}.serve(t, func(service *service) {
+		s := &shop{service: service, rate: 20, answered: map[*route]time.Duration{}}
+		s.sell(0)
+		s.runFor(3*time.Second, nil)
+		s.limitCapacity(2.5, 0, 3*time.Second)
+		s.postOffice.busyUntil = s.now + 5*time.Second
+		s.runFor(5*time.Second+recovery-time.Second, nil)
+		if _, silence := s.second(); silence > recovery {
+			err = fmt.Errorf("a route is still silent, and the mail is %v behind", s.postOffice.behind(s.now).Round(ms))
+		}
+		s.rate = 0
+		if !s.runFor(patience, func() bool { return s.postOffice.behind(s.now) == 0 }) {
+			t.Error("the mail never catches up")
+		}
+		s.capacity = capacity{}
+		s.runFor(time.Second, nil)
+	})
+	knownissue.Expect(t, "O10", "still silent", err)
+}
+
+// Bug O11. Six routes would fit. But the keeper starts three workers of each, and a new record needs all five.
+func TestSomeRoutesServeWhenTheLaunchersHaveNoRoomForAll(t *testing.T) {
+	w := newWorld(newDice(1), plan{
+		sizes: slices.Repeat([]int{5}, 10), nodesPerWorker: 1, keepers: 1, scale: 1,
+		retention: time.Hour, lifetime: time.Hour, mailDelay: ms,
+	}, options())
+	w.mostWorkers = 30
+	w.startKeeper(0, w.newHost("keeper1"))
+	var calls []*operation
+	for _, r := range w.routes {
+		r.opened++
+		op := r.operation("s1", open)
+		w.begin(op, w.gateways[0], func() {})
+		calls = append(calls, op)
+	}
+	var err error
+	if !w.runFor(3*recovery, func() bool { return slices.ContainsFunc(calls, func(op *operation) bool { return op.answered }) }) {
+		err = fmt.Errorf("no route serves, with %d workers", len(w.workers))
+	}
+	w.mostWorkers = 0
+	w.recover()
+	if f := w.finish().Failure; f != nil {
+		t.Fatal(verdict(f))
+	}
+	knownissue.Expect(t, "O11", "no route serves, with 30 workers", err)
+}
+
+// Bug O6. After a restart every node waits so, on the cores that the last ones need.
+func TestNodesThatWaitToRejoinReadSeldom(t *testing.T) {
+	play(t, func(s *stage) {
+		s.current[E].kill()
+		dead := s.bar(s.reads(E))
+		for _, n := range []group.Node{A, B, C, D} {
+			s.current[n].kill()
+			s.restart(n)
+		}
+		s.wait(2 * time.Second)
+		var trace strings.Builder
+		s.trace = &trace
+		s.wait(9 * time.Second)
+		s.trace = nil
+		if reads := strings.Count(trace.String(), " reads "); reads > 240 {
+			t.Errorf("four nodes made %d reads in 9 s", reads)
+		}
+		dead.drop()
+		s.start(E)
 	})
 }

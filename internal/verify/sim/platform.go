@@ -144,7 +144,7 @@ func (p fakePlatform) Launch(name string, o invocation.Orders, done func(error))
 		switch {
 		case o.Slot.Crew == group.Catalog.Crew && w.catalog == nil:
 			return nil
-		case w.befalls(launchThrottled):
+		case w.launchersFull(), w.befalls(launchThrottled):
 			return platform.ErrThrottled
 		case w.befalls(launchLost):
 			return nil
@@ -154,7 +154,11 @@ func (p fakePlatform) Launch(name string, o invocation.Orders, done func(error))
 			if w.befalls(launchLate) {
 				delay = w.span(100*ms, 10*time.Second)
 			}
-			w.after(delay, func() { w.startWorker(l, o) })
+			w.coldWorkers++
+			w.after(delay, func() {
+				w.coldWorkers--
+				w.startWorker(l, o)
+			})
 		}
 		return nil
 	}, done)
