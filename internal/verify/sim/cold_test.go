@@ -18,12 +18,13 @@ func TestAColdLeaderKeepsSelling(t *testing.T) {
 	for name, network := range map[string]struct {
 		smallFirst bool
 		claimed    float64 // how many times its true bandwidth a worker is told that it has
-		// A second, which is more than the worker takes on: the more it is told that it has, the more that is.
-		oldCalls int
+		oldCalls   int     // a second
+		tooMany    bool    // for the worker to take on, however quick its election is
 	}{
-		"in order":            {false, 1, 1500},
-		"small first":         {true, 1, 1500},
-		"slower than claimed": {false, 3, 3000},
+		"in order":                            {false, 1, 1500, true},
+		"small first":                         {true, 1, 1500, true},
+		"slower than claimed":                 {false, 3, 1500, false},
+		"slower than claimed, and overloaded": {false, 3, 3000, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -39,13 +40,13 @@ func TestAColdLeaderKeepsSelling(t *testing.T) {
 				for _, k := range s.workers {
 					k.network.rate, k.network.smallFirst = bandwidth, network.smallFirst
 				}
-				coldLeader(s, leader, past, network.oldCalls)
+				coldLeader(s, leader, past, network.oldCalls, network.tooMany)
 			})
 		})
 	}
 }
 
-func coldLeader(s *stage, leader *instance, past []booking, oldCalls int) {
+func coldLeader(s *stage, leader *instance, past []booking, oldCalls int, tooMany bool) {
 	const newHolds = 50
 	s.must("a new sailing opens", s.ask(0, "new", ledger.Command{Op: ledger.Open, Capacity: 1000}))
 	s.silence.lift()
@@ -83,7 +84,7 @@ func coldLeader(s *stage, leader *instance, past []booking, oldCalls int) {
 	if median > 50*ms || longest > 2*time.Second || s.r.term != term+1 {
 		s.t.Errorf("new holds were held up, or the route used %d terms and not one", s.r.term-term)
 	}
-	if decided < oldCalls || refusals == 0 {
+	if decided < oldCalls || tooMany && refusals == 0 {
 		s.t.Error("old calls were starved, or never refused")
 	}
 	s.start(A)
