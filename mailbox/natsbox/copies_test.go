@@ -1,6 +1,7 @@
 package natsbox
 
 import (
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -112,5 +113,29 @@ func TestLinesThatComeBackOneByOneHaveNobodyCopyItsLetters(t *testing.T) {
 	follower.tell(leader, 0, now)
 	if _, heard := leader.tell(follower, 0, now); !heard {
 		t.Error("the leader does not find the way")
+	}
+}
+
+// Bug O5. Hundreds of workers dial a server that has died, on the cores that it needs to start again.
+func TestAServerThatHasGoneIsNotDialledAgainAtOnce(t *testing.T) {
+	t.Parallel()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	cfg, _ := servers(t, 1, auth.Security{})
+	cfg.valves = map[string]string{cfg.Servers[0].URL: "nats://" + l.Addr().String()}
+	began := time.Now()
+	dial(t, cfg).Send(bob, []byte("hello"))
+	for range 2 {
+		conn, err := l.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		conn.Close()
+	}
+	if took := time.Since(began); took < health.Retry {
+		t.Errorf("two dials in %v", took)
 	}
 }

@@ -255,6 +255,17 @@ func TestDeadShardFailsFastAndIsFoundAgain(t *testing.T) {
 	}
 }
 
+// Bug O1. Every worker dials it, on the cores that it needs to start again.
+func TestDeadShardIsDialledLessAndLess(t *testing.T) {
+	c, began := dial(t, Config{Shards: []string{"127.0.0.1:1"}}), time.Now()
+	for range 6 {
+		c.ping()
+	}
+	if took := time.Since(began); took < 2*lastRedial {
+		t.Errorf("six dials in %v", took)
+	}
+}
+
 func TestSilenceEndsTheCallAndTheConnection(t *testing.T) {
 	t.Parallel()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
