@@ -27,4 +27,4 @@ The longest silence of any route, in seconds, in the worse of two runs on three 
 
 **Cost.** A dead worker or leader is given up later while the mail is late. [O7](o7-restart-of-a-busy-machine.md) is still open.
 
-**Test.** `sim.TestAClusterWithRoomToSpareComesBack`, `sim.TestAClusterWithCoresToSpareComesBack`, `natsbox.TestALateProbeHasNobodyCopyItsLetters`.
+**Test.** `sim.TestAClusterWithRoomToSpareComesBack`, `sim.TestAClusterWithCoresToSpareComesBack`, `natsbox.TestALateProbeHasNobodyCopyItsLetters`, `remote.TestDeadShardIsDialledLessAndLess`.

@@ -11,4 +11,4 @@ The first redial waits 100 to 200 ms, and not 10 to 20.
 
 **Cost.** A hash and an entry in a map for each letter received, which we did not measure. A new worker that cannot reach a server says so up to 1.3 s later, though others leave that server at once. The format is the same.
 
-**Test.** `natsbox.TestALetterThatGoesBySeveralServersIsDeliveredOnce`, `TestALateProbeRepeatsALetterOnlyOnce`, `TestLinesThatComeBackOneByOneHaveNobodyCopyItsLetters`. The redial has none.
+**Test.** `natsbox.TestALetterThatGoesBySeveralServersIsDeliveredOnce`, `TestALateProbeRepeatsALetterOnlyOnce`, `TestLinesThatComeBackOneByOneHaveNobodyCopyItsLetters`, `TestAServerThatHasGoneIsNotDialledAgainAtOnce`.

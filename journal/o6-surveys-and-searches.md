@@ -12,4 +12,4 @@ up to 600 ms, and while one is unanswered only the oldest call starts another. A
 **Cost.** A slow worker is found up to 4.4 s later after a rejoin, and for a minute after a congestion only at three times the lag of then. A group may wait 600 ms for a gateway's next search, and a rejoin 600 ms longer for a suspect that has become trusted.
 
 **Test.** `sim.TestARestartOfTheShardsStartsNoSurvey`, `crew.TestLagsThatSwingTogetherStartFewSurveys`, `crew.TestACongestionThatHasPassedStartsNoSurvey`, `courier.TestAGroupWhoseRepliesAreLateIsSearchedSeldom`,
-`courier.TestASilentGroupIsSearchedLessAndLess`. The rejoin's pace has none.
+`courier.TestASilentGroupIsSearchedLessAndLess`, `sim.TestNodesThatWaitToRejoinReadSeldom`.

@@ -1,0 +1,11 @@
+# O8. Paused workers filled the launcher, and kept their successors out
+
+**Showed.** 705 workers on three cores were stopped with SIGSTOP for 20 s. The launcher started 232 successors and was full. 84 routes of 140 stayed down until the pause ended, and the last for 9.9 s more.
+
+**Cause.** [O3](o3-too-many-workers.md)'s capacity counts every process, and a stopped one cannot leave.
+
+**Fix.** A full launcher kills a stopped worker for each that it is asked to start. In the same case every route then wrote within 1.8 s of the pause's end.
+
+**Cost.** A full launcher asks the kernel about each of its workers before it refuses. A worker that hangs without being stopped still holds its place.
+
+**Test.** `launcher.TestPausedWorkersMakeRoomForTheirSuccessors`.
