@@ -11,7 +11,7 @@ import (
 // These bound the log of a follower whose copies lag. A majority that is so far behind
 // slows the leader down to the pace of their copies.
 const (
-	maxFollowerTail = 3 << 20 // bytes of log, so that the whole of it fits one store write
+	maxFollowerTail = wal.MaxTail // bytes of log
 	// maxReplayWeight is in bytes of state, which the node would have to work out and store
 	// again before it could serve as leader.
 	maxReplayWeight = 32 << 20

@@ -19,6 +19,10 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
+// MaxTail bounds Tail, with room for the appends that are on their way. The whole
+// of a log must fit one store write, since that is how a rejoin copies it.
+const MaxTail = 3 << 20
+
 // A Version counts the changes made to a Log.
 type Version uint64
 
@@ -137,6 +141,9 @@ func (l *Log) Mend(m Mark) bool {
 	}
 	if last < had.start || last > had.head.Last || had.Term(last) != l.head.LastTerm {
 		return false
+	}
+	if l.tail+weigh(had.entries[last-had.start:]...) > MaxTail {
+		return false // memory reaches back behind its own snapshot, and this one is older still
 	}
 	if had.head.Term > l.head.Term {
 		l.SetVote(had.head.Term, 0) // a successor may have voted otherwise, and a suspect needs no vote

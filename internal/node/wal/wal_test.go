@@ -353,3 +353,37 @@ func FuzzValue(f *testing.F) {
 		}
 	})
 }
+
+// Memory reaches back behind the snapshot, and the old disk's snapshot is older still. Between them
+// they may have more entries than one write takes, and a peer that rejoins must store them in one.
+func TestAMendedLogFitsOneWrite(t *testing.T) {
+	const size = store.MaxBatch / 32
+	for _, c := range []struct {
+		kept, lost int
+		mended     bool
+	}{{8, 8, true}, {1, 40, false}, {15, 20, false}} {
+		d := &disk{items: map[string][]byte{}}
+		r := newRig(t, d, 1)
+		grow := func(entries int) {
+			for range entries {
+				r.turn(func() { r.Append(r.Head().Last+1, Entry{1, make([]byte, size)}) })
+				r.settle()
+			}
+		}
+		r.turn(func() { r.Join(7, 1) })
+		grow(c.kept)
+		old := maps.Clone(d.items)
+		for range c.lost {
+			r.turn(func() { r.SetRoot(state.Root{LogIndex: r.Head().Last, Term: 1}) })
+			grow(1)
+		}
+		mark := r.Mark(Mark{})
+
+		d.items = old
+		next, mended := newRig(t, d, 2), false
+		next.turn(func() { mended = next.Mend(mark); next.Rewrite() })
+		if err := d.flight[0].Check(); err != nil || mended != c.mended {
+			t.Errorf("%d entries after %d: mended is %v, and the log's write gets %v", c.lost, c.kept, mended, err)
+		}
+	}
+}
