@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
@@ -40,7 +41,9 @@ func (c *Census) IsGone(root state.Root, done func(gone bool)) {
 				end(lacks(err))
 				return
 			}
-			c.findEach(job, slices.Collect(m.tables()), end)
+			tables := slices.Collect(m.tables())
+			findSuspects(job, tables, end)
+			c.findEach(job, tables, end)
 		})
 	})
 }
@@ -57,6 +60,29 @@ func (c *Census) findEach(job *record.Access, tables []table, end func(gone bool
 		c.found[tables[0].id] = true
 		c.findEach(job, tables[1:], end)
 	}, end)
+}
+
+// findSuspects looks out of turn for the tables of which a store says that it has lost a piece. A
+// huge snapshot takes too long to read through. The store's word is only a hint, as in mend.
+func findSuspects(job *record.Access, tables []table, end func(gone bool)) {
+	q := store.Query{From: []byte(store.LossPrefix), KeysOnly: true, MaxBytes: 1}
+	for _, n := range job.Group.Nodes() {
+		job.TryRead(n, q, func(p store.Page, err error) {
+			if err != nil || len(p.Items) == 0 {
+				return
+			}
+			key, lost := bytes.CutPrefix(p.Items[0].Key, []byte(store.LossPrefix))
+			i := slices.IndexFunc(tables, func(t table) bool { return lost && isPiece(key, t.id) })
+			if i < 0 {
+				return
+			}
+			find(job, tables[i].whole(), func([]store.Item) {}, func(allLack bool) {
+				if allLack {
+					end(true)
+				}
+			})
+		})
+	}
 }
 
 // find looks for a span in every partition. If it fails, it says whether all of them lack it.

@@ -14,7 +14,7 @@ func (s *Shelf) mend(key []byte) {
 		return
 	}
 	for id := range s.stock {
-		if bytes.Equal(key, pieceKey(id, int(key[len(key)-1]))) {
+		if isPiece(key, id) {
 			s.Check(id)
 		}
 	}

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"bytes"
 	"encoding/binary"
 	"sync"
 
@@ -50,6 +51,11 @@ func nameKey(id state.TableID) []byte {
 }
 
 func pieceKey(id state.TableID, n int) []byte { return tableKey(id, piecePrefix, byte(n)) }
+
+// isPiece reports whether a key is that of one of a table's pieces.
+func isPiece(key []byte, id state.TableID) bool {
+	return len(key) > 0 && bytes.Equal(key, pieceKey(id, int(key[len(key)-1])))
+}
 
 func parseName(key []byte) (id state.TableID, ok bool) {
 	key, err := codec.Open(key, version, nil)

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// spoiltDisks have lost one piece of a table, and say so if they are asked, as a diskstore does.
+type spoiltDisks struct {
+	directShards
+	lost  []byte
+	delay time.Duration // of each read of a table
+}
+
+func (d spoiltDisks) Read(shard int, q store.Query, done func(store.Page, error)) {
+	d.directShards.Read(shard, q, func(p store.Page, err error) {
+		p.Items = slices.Clone(p.Items)
+		for i, it := range p.Items {
+			if bytes.Equal(it.Key, d.lost) {
+				p.Items[i].Value = []byte(store.LostValue)
+			}
+		}
+		switch {
+		case q.AsksForLoss():
+			p.Items = slices.Insert(p.Items, 0, store.Item{Key: append([]byte(store.LossPrefix), d.lost...)})
+			done(p, err)
+		case q.From[0] == logPrefix:
+			done(p, err)
+		default:
+			d.loop.After(d.delay, func() { done(p, err) })
+		}
+	})
+}
+
+// Whichever piece the disks have lost, a search that cannot read the whole snapshot in its time
+// must offer the same logs as one that can.
+func TestATableThatTheDisksKnowToBeLostIsSearchedFirst(t *testing.T) {
+	play(t, func(s *stage) {
+		s.openSailing()
+		for range 100 {
+			s.must("a seat is held", s.ask(0, "s1", hold))
+			s.wait(100 * ms)
+		}
+		s.misreadSnapshot()()
+		offered := func(lost []byte, delay time.Duration) int {
+			l, logs := loop.New(1), -1
+			l.Turn(0, 0, func() {
+				p := provision.Provisioner{Loop: l, Shards: spoiltDisks{directShards{s.world, l}, lost, delay}}
+				p.Inspect(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
+			})
+			for logs < 0 {
+				l.Turn(l.Now()+10*ms, 0, func() {})
+			}
+			return logs
+		}
+		pieces, _ := s.r.member(A).items()
+		needed := 0
+		for _, it := range pieces {
+			quick, slow := offered(it.Key, 0), offered(it.Key, 400*ms)
+			if slow != quick {
+				t.Errorf("without %s, %d logs are offered, and %d can be used", describeKey(it.Key), slow, quick)
+			}
+			if quick == 0 {
+				needed++
+			}
+		}
+		if needed == 0 {
+			t.Error("the snapshot needs none of the pieces")
+		}
+		s.goesOnAfterAcceptance()
+	})
+}
