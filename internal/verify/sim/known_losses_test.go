@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -77,40 +75,20 @@ func TestAMajorityGoesBackAndOnlyOtherWorkersKnow(t *testing.T) {
 	knownissue.Expect(t, "A24", "is committed, and only", err)
 }
 
-// This is the story "leader from before an accepted loss", but only the paused leader outlives the
-// disks. It wakes when the others have new workers, and its letters are quicker than its store.
-func TestOnlyAPausedLeaderKnowsTheTerm(t *testing.T) {
+// This is the story "only a paused leader knows the term", but one disk from shortly before that
+// term turns up. Its rejoin takes the route so near the zombie's term that the rest is no leap.
+func TestAnOldDiskBringsARouteNearAPausedLeadersTerm(t *testing.T) {
 	var err error
 	play(t, func(s *stage) {
-		s.raise(1e15, A, B, C, D, E)
-		appends := s.bar(from(s.current[A]), raft(raftpb.MsgApp))
-		old := s.elect(A)
-		old.pause(false)
-		for _, n := range []group.Node{B, C, D, E} {
-			s.current[n].kill()
-		}
-		s.failOver(map[group.Node]*version{A: nil, B: nil, C: nil, D: nil, E: nil})
-		s.r.ruined, s.pastGivenUp = true, true
-		s.wait(100 * ms)
-		s.goesOnAfterAcceptance()
-		s.candidates = []*instance{s.current[B]}
-		s.must("a sailing opens", s.ask(0, "s1", open))
-		s.wait(100 * ms)
-		saved := s.r.member(B).head
-
-		appends.drop()
-		s.bar(from(old), writes)
-		for _, n := range s.r.Nodes() {
-			s.current[n].kill()
-			s.start(n)
-		}
-		s.wait(100 * ms)
-		old.resume()
-		s.wait(time.Second)
-		for _, m := range s.r.members {
-			if m.head.LastTerm > saved.LastTerm && m.head.Last <= saved.Last {
-				err = errors.New("a saved write has given way to the old leader's entries")
-			}
+		s.raise(1e15-10, A, B, C, D, E)
+		disk := s.disks(E)
+		zombie := s.forgetLeader()
+		s.current[E].kill()
+		s.failOver(disk)
+		s.markLost(E)
+		s.must("E rejoins", s.trusted(E))
+		if s.yieldsTo(zombie) {
+			err = errors.New("a saved write has given way to the old leader's entries")
 		}
 	})
 	knownissue.Expect(t, "A25", "has given way", err)
@@ -127,7 +105,7 @@ func (d slowTables) Read(shard int, q store.Query, done func(store.Page, error))
 	d.loop.After(5*time.Second, func() { d.directShards.Read(shard, q, done) })
 }
 
-// This is the story "snapshot is gone for good", but the snapshot takes long to search.
+// This is the story "snapshot is gone for good", but the snapshot takes long to search, and no store says what it has lost.
 func TestALogWhoseHugeSnapshotIsGoneIsNotOffered(t *testing.T) {
 	var err error
 	play(t, func(s *stage) {

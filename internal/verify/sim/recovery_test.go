@@ -223,6 +223,60 @@ func leaderFromBeforeAnAcceptedLoss(s *stage) {
 	}
 }
 
+// forgetLeader pauses a leader in a term that is far ahead of the time. Then every disk and every
+// other worker goes, and the loss is accepted.
+func (s *stage) forgetLeader() *instance {
+	s.raise(1e15, A, B, C, D, E)
+	appends := s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+	old := s.elect(A)
+	old.pause(false)
+	appends.drop()
+	for _, n := range []group.Node{B, C, D, E} {
+		s.current[n].kill()
+	}
+	s.failOver(map[group.Node]*version{A: nil, B: nil, C: nil, D: nil, E: nil})
+	s.r.ruined, s.pastGivenUp = true, true
+	s.wait(100 * ms)
+	s.goesOnAfterAcceptance()
+	return old
+}
+
+// yieldsTo saves a write, and reports whether some record gives it up for a paused leader's entries.
+// That wakes when the others have new workers, and its letters are quicker than its store.
+func (s *stage) yieldsTo(old *instance) bool {
+	s.candidates = []*instance{s.current[B]}
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.wait(100 * ms)
+	saved := s.r.member(B).head
+
+	s.bar(from(old), writes)
+	for _, n := range s.r.Nodes() {
+		s.current[n].kill()
+		s.start(n)
+	}
+	s.wait(100 * ms)
+	old.resume()
+	s.wait(time.Second)
+	return slices.ContainsFunc(s.r.members, func(m *member) bool {
+		return m.head.LastTerm > saved.LastTerm && m.head.Last <= saved.Last
+	})
+}
+
+// This is the story "leader from before an accepted loss", but only the paused leader outlives the disks.
+func onlyAPausedLeaderKnowsTheTerm(s *stage) {
+	if s.yieldsTo(s.forgetLeader()) {
+		s.t.Fatal("UNSAFE: a saved write has given way to the old leader's entries")
+	}
+}
+
+// E misses a rightful leap of the term. No record is a suspect, so only the leader's letters tell of it.
+func followerMissesALeap(s *stage) {
+	s.raise(1e15, A, B, C, D)
+	s.elect(A)
+	s.must("a sailing opens", s.ask(0, "s1", open))
+	s.must("E follows", func() bool { return s.r.member(E).head.LastTerm == s.r.term })
+}
+
 // markLost marks a node's record as its shard does when its disk is behind, and starts a new worker.
 func (s *stage) markLost(n group.Node) *instance {
 	m := s.r.member(n)

@@ -95,6 +95,8 @@ func TestStory(t *testing.T) {
 		{"snapshot is misread for one start", snapshotIsMisreadForOneStart},
 		{"snapshot is gone for good", snapshotIsGoneForGood},
 		{"leader from before an accepted loss", leaderFromBeforeAnAcceptedLoss},
+		{"only a paused leader knows the term", onlyAPausedLeaderKnowsTheTerm},
+		{"follower misses a leap", followerMissesALeap},
 		{"acceptance overtakes a rejoin", acceptanceOvertakesARejoin},
 	} {
 		t.Run(story.name, func(t *testing.T) {

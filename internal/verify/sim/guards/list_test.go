@@ -1050,6 +1050,16 @@ var guards = []guard{
 		test:  test{"internal/node/wal", "TestOnlyAPrefixFromTheSameEpochIsMended"},
 	},
 	{
+		name:  "a mended log fits one write",
+		edits: []edit{{"internal/node/wal/log.go", "l.tail+weigh(had.entries[last-had.start:]...) > MaxTail", "false"}},
+		test:  test{"internal/node/wal", "TestAMendedLogFitsOneWrite"},
+	},
+	{
+		name:  "a leap of the term is not taken from a letter",
+		edits: []edit{{"internal/node/member.go", "term <= m.replica.Term+maxTermLeap", "true"}},
+		story: "only a paused leader knows the term",
+	},
+	{
 		name:  "a worker remembers until the record is stored as lost",
 		edits: []edit{{"internal/node/wal/writer.go", " || w.Lacks(earlier) {", " {"}},
 		story: "shards restart again before the mark",
