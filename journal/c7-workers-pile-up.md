@@ -7,6 +7,6 @@
 **Fix.** A worker leaves if it has reached no mailbox server in 10 s. The launcher kills one that has not read its payload by then, which it sees from the offset of the file that they share. And launchers have a
 [capacity](o3-too-many-workers.md). Behind the firewall the count now stays at 75 to 82.
 
-**Cost.** A program that takes over 10 s before it calls the library never starts. One that hangs after that is bounded only by the capacity, and holds its place until its lifetime ends.
+**Cost.** At first a program that took over 10 s to call the library never started, which was [C17](c17-a-slow-program.md). One that hangs after that call is bounded only by the capacity, and holds its place until its lifetime ends.
 
 **Test.** `process.TestAWorkerThatNeverReachesTheMailLeaves`, `launcher.TestWorkersWhoseProgramHangsAtItsStartDoNotPileUp`.

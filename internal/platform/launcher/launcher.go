@@ -214,12 +214,26 @@ func (l *launcher) live(w *worker) {
 
 // killIfHung ends a worker whose program has not come as far as the library. Nobody will hear
 // of it or fence it, and its keeper goes on launching others, so such workers would pile up.
+// The oldest of a slot is spared, since the program may only be slow.
 func (l *launcher) killIfHung(w *worker) {
-	if w.process.ignoresInput() && w.process.signal(syscall.SIGKILL) {
+	if w.process.ignoresInput() && l.olderIsStarting(w) && w.process.signal(syscall.SIGKILL) {
 		l.sayHung.Do(func() {
 			slog.Error("killed a worker whose program hangs at its start: it has not read its standard input", "program", l.cfg.Worker, "after", l.startWithin)
 		})
 	}
+}
+
+// olderIsStarting reports whether an older worker of the same slot has yet to read its payload.
+func (l *launcher) olderIsStarting(w *worker) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, other := range l.workers {
+		older := other.StartedAt < w.StartedAt || other.StartedAt == w.StartedAt && other.PID < w.PID
+		if older && other.Slot == w.Slot && other.process.ignoresInput() {
+			return true
+		}
+	}
+	return false
 }
 
 var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvDeadline, "GOMAXPROCS"}

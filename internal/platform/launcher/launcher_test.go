@@ -240,14 +240,33 @@ func TestWorkersWhoseProgramHangsAtItsStartDoNotPileUp(t *testing.T) {
 	if err := os.WriteFile(program, []byte("#!/bin/sh\nexec sleep 3600\n"), 0o700); err != nil {
 		t.Fatal(err)
 	}
-	r := newRig(t, Config{Worker: program, Capacity: 2})
+	r := newRig(t, Config{Worker: program, Capacity: 3})
 	r.l.startWithin = 50 * time.Millisecond
+	r.invoke("oldest")
+	oldest := running(t, r.Client, 1)[0]
 	for range 3 {
 		r.invoke("first")
 		r.invoke("second")
 		if one, other := r.exit(), r.exit(); one.Clean || other.Clean {
 			t.Error("the keeper is told of a clean exit")
 		}
+	}
+	if left := running(t, r.Client, 1)[0]; left.ID != oldest.ID {
+		t.Errorf("%s is left, and not %s", left.ID, oldest.ID)
+	}
+}
+
+// Bug C17.
+func TestAProgramThatStartsSlowlyComesToRun(t *testing.T) {
+	program := t.TempDir() + "/slow"
+	if err := os.WriteFile(program, []byte("#!/bin/sh\nsleep 0.5\nexec wc -c >&2\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	r := newRig(t, Config{Worker: program})
+	r.l.startWithin = time.Millisecond
+	r.invoke("slow")
+	if !r.exit().Clean {
+		t.Error("it was killed before it had read its payload")
 	}
 }
 

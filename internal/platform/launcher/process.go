@@ -79,10 +79,12 @@ func (p *process) fork(program string, stdin []byte, env []string) (err error) {
 }
 
 // ignoresInput reports whether the process runs, and has read none of its standard input.
-// It lets go of the file, so it can tell only once.
+// Once it has, the file is let go.
 func (p *process) ignoresInput() bool {
-	defer p.input.Close()
 	offset, err := p.input.Seek(0, io.SeekCurrent)
+	if offset > 0 {
+		p.input.Close()
+	}
 	return err == nil && offset == 0
 }
 
