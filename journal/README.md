@@ -1,7 +1,7 @@
 # Journal
 
 One file for each key decision: the problem and how we knew, the options with their numbers and commits,
-why one won, and what we got wrong. Start with the first.
+why one won, and what we got wrong. Start with the first. [The bugs](#bugs) since `52f117e` have a file each.
 
 | file | decision |
 |---|---|
@@ -49,4 +49,170 @@ why one won, and what we got wrong. Start with the first.
 | [search.md](search.md) | making the seeds find subtle bugs; seeds to detection for every guard |
 | [soak.md](soak.md) | what millions of seeds found with faults that stay |
 | [load-generator.md](load-generator.md) | open-loop load and the checker; how they flattered, and a heavier day |
-| [bugs.md](bugs.md) | every bug that a test found, and the test that now guards it |
+| [bugs.md](bugs.md) | every bug that a test found up to `52f117e`, and the test that now guards it |
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix, what that cost, and its test. Those that the fixes for others brought are among them.
+[costs.md](costs.md) has what the fixes cost together.
+
+### Open, worst first
+
+- [N1](n1-all-who-knew-went-back.md) Disks go back, and so has everyone who knew better
+- [A32](a32-beyond-the-seeds.md) A machine that is no witness hears only of the seeds' shards
+- [N2](n2-folder-is-missing.md) A lone machine whose data folder is missing founds an empty ledger
+- [N3](n3-the-last-second.md) Most disks lose their last second, and the workers go too
+- [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
+- [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
+- [A19](a19-hidden-pause.md) A machine whose memory and clocks go back keeps its lease for a second
+- [N5](n5-only-clock.md) A lone machine's wrong clock expires its holds
+- [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name can lead to another customer's booking
+- [U12](u12-two-of-three-drift.md) Two clocks that drift off together expire holds early, if only three machines are up
+- [A25](a25-only-a-paused-leader-knows-the-term.md) A paused leader from a wrong clock's term can undo writes that follow an accepted loss
+- [A26](a26-a-huge-snapshot-is-gone.md) An accepted loss offers a log whose huge snapshot is on no disk
+- [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
+- [O11](o11-no-room-for-all.md) When the launchers have no room for all the routes, even those that would fit may not serve
+- [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
+- [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
+- [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
+- [S15](s15-a-pool-that-runs-out.md) A slow PostgreSQL stops routes, though it answers within 1.5 s
+- [G2](g2-refusals-on-a-slow-store.md) A slow store made the gateway refuse nine calls in ten
+- [C13](c13-a-crash-report-waits-for-the-log.md) A server that crashes is not restarted while nobody reads the log
+- [W3](w3-a-busy-routes-history.md) A busy route keeps less of its log than `--log-retention`
+- [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
+- [O10](o10-long-stop-of-the-mail.md) A busy cluster can take over five seconds to come back from a stop of all its mailbox servers
+
+### Fixed: lost data and wrong answers
+
+- [U1](u1-one-wrong-clock.md) One machine's wrong clock expired every hold of a route, and its seats were sold again
+- [P6](p6-two-wrong-clocks.md) Two wrong clocks of five, and a machine down, expired holds early
+- [P8](p8-two-vouch-for-each-other.md) Two wrong machines vouched for each other
+- [U9](u9-leap-without-a-verdict.md) A clock that leapt while it could not be checked expired holds
+- [U10](u10-older-seeds-vouched.md) Seeds with the older program vouched for any clock
+- [U3](u3-time-stands-still.md) Once logged time was ahead, no hold expired until the clocks had caught up
+- [A1](a1-replaced-seed.md) A replaced seed and its successor both ran one shard
+- [A2](a2-lease.md) A shard served though its witnesses knew better, or noted nothing
+- [A3](a3-witnesses-not-asked.md) A machine that knew better was not asked, not waited for, or outvoted
+- [A4](a4-worker-forgot-its-record.md) A worker knew what its record held, and forgot it when the shard restarted
+- [A5](a5-misread-once.md) A value that was misread once cost the whole route
+- [A6](a6-file-with-no-name.md) A shard confirmed writes into a file that had no name
+- [A7](a7-init-on-empty-seeds.md) `init` founded a second ledger while the seeds that knew were down
+- [A8](a8-failover-accept-loss.md) `failover=accept-loss` also ignored a restore that the witnesses had seen
+- [A9](a9-unreadable-and-behind.md) A record whose newest value was unreadable was not marked as behind
+- [A11](a11-a-witness-yet-to-join.md) Old disks were let in before the machine that knew better had joined
+- [A12](a12-a-cut-one-way.md) Seeds that could call the others, and not be called, learned nothing
+- [A13](a13-a-gateway-knew.md) A machine with only a gateway outlived every witness, and was not one
+- [A14](a14-a-frozen-up.md) Shards sold seats while their `up` was frozen, and no witness heard of it
+- [A15](a15-a-deleted-stamp.md) A stamp that was deleted under a running shard cost it its records
+- [A18](a18-a-late-witness.md) A witness that came late and knew better was outvoted
+- [A20](a20-abandoned-and-trusted.md) A record that its shard had given up passed for a trusted one
+- [A21](a21-mark-forgotten-in-a-crash-loop.md) A second restart of the shard made a worker forget that its record was behind
+- [A22](a22-shard-added-to-a-minority.md) A shard could be added to a server that was to hold only a minority
+- [A23](a23-too-few-workers-to-stop-a-route.md) Two workers knew that their disks had gone back, and the route went on without their writes
+- [A30](a30-a-slow-database-goes-back.md) A count covered up that its database had gone back
+- [A31](a31-a-bystander-knew.md) The seeds went back beside a machine that stayed up, and nobody asked it
+- [A40](a40-a-mended-log-was-too-long.md) A log that was mended from memory could be too long for any write
+- [W1](w1-unseen-failovers.md) A PostgreSQL failover that lacked under a second lost holds in silence
+- [T1](t1-full-disk-without-a-count.md) A full disk confirmed writes that no witness heard of
+- [S4](s4-backup-called-whole.md) A backup was called whole, and its route did not come back
+- [S6](s6-table-restored-in-place.md) A DynamoDB table that was restored under its own name sold seats twice
+- [G1](g1-reused-names.md) After a restore, a lost booking's name led to another customer's booking
+- [G4](g4-follower-skips.md) A follower skipped the start of a log that had begun again, and was not told
+- [U11](u11-follower-without-an-entry.md) A follower that had yet to see an entry skipped a rewound log in silence
+- [U2](u2-slow-copies.md) Accepting the catalog's loss emptied routes that only slow shards listed
+- [U4](u4-old-disk-in-a-later-term.md) A wrong clock at one accepted loss let one old disk undo later writes
+- [P1](p1-refilled-too-soon.md) The runbook called a disk refilled when nothing was refilling it
+- [C2](c2-two-clusters-on-one-port.md) Two clusters shared one booking port, and a seat went to two customers
+- [R4](r4-retry-told-it-failed.md) The retry of a saved write was told that it had failed
+- [C5](c5-metrics-without-pending-routes.md) The metrics left out a route that waits for its records
+- [C6](c6-checks-after-deletions.md) `/readyz` and `/healthz` failed for good once many of `--routes` were deleted
+- [F4](f4-no-catalog.md) The admin port said that there is no `$catalog` while one keeper handed it to another
+
+### Fixed: security
+
+- [C3](c3-a-port-taken-by-another-user.md) Another user took a server's port, and was sent the control token
+- [C8](c8-outside-links-in-the-clear.md) `--tls` left an outside NATS or PostgreSQL in the clear
+- [C10](c10-false-sentences-on-security.md) Three sentences of security.md were false
+- [C15](c15-an-empty-authority.md) An empty `--nats-ca` or `--tls-cert` turned TLS off
+- [C16](c16-localhost-has-two-addresses.md) With `--admin localhost:8081`, another listener was sent the admin token
+
+### Fixed: hangs
+
+- [O1](o1-collapse.md) One passing disturbance took a half-busy cluster down, and it stayed down
+- [O3](o3-too-many-workers.md) With too many workers for the cores nothing ever served, and memory grew
+- [O4](o4-endless-relay.md) A relay that congestion had started never ended on a busy route
+- [O5](o5-copies.md) After the mailbox servers had restarted, copies of letters multiplied
+- [O6](o6-surveys-and-searches.md) Surveys, searches and polls still slowed a recovery
+- [O8](o8-paused-workers-fill-the-launcher.md) Paused workers filled the launcher, and kept their successors out
+- [O9](o9-late-election.md) A route waited seconds for an election after the mail was quick again
+- [R1](r1-long-replay.md) A group whose log took over a second to replay never had a leader again
+- [R2](r2-crowd-of-calls.md) A crowd of calls deposed leader after leader, and none was answered
+- [L1](l1-keeper-with-dead-links.md) One keeper with dead links stopped its routes for good, beside two healthy keepers
+- [C1](c1-keeper-without-launchers.md) A keeper that reached no launcher kept its routes, and they stayed down
+- [C4](c4-route-never-serves.md) A route was created with 200 and never served, if one keeper could not reach the shards
+- [P2](p2-crowding-after-a-cut.md) A keeper that had been cut off put all five workers of its routes on its own machine
+- [P5](p5-crowding-stays.md) A crew that had started on one machine stayed there
+- [L6](l6-deaf-worker.md) A worker that heard no peer held up a rejoin, with every shard up
+- [L7](l7-deaf-keeper.md) A keeper that was heard, and heard nothing, kept its routes and did nothing for them
+- [L8](l8-deaf-predecessor.md) A successor waited for a worker that had lost its shard and did not hear it
+- [L9](l9-keeper-alone.md) A keeper that heard only itself evicted every worker, twice a second
+- [L12](l12-keeper-of-two.md) The only keeper of two machines would not use its own
+- [S5](s5-full-disk-and-a-restart.md) One full disk kept every route down after a restart
+- [S3](s3-a-refill-stalls-on-its-disk.md) A refill onto an ordinary disk wrote the same tables over and over
+- [S7](s7-a-refill-stalls-on-its-link.md) A refill stood still on a narrow link, and the worker's memory grew
+- [S1](s1-dead-sessions.md) PostgreSQL kept dead shards' sessions for two hours, and then let nobody in
+- [S10](s10-a-starved-store.md) A starved outside store worked only for callers who had gone
+- [S12](s12-a-distant-server.md) With S2's fix, a PostgreSQL that was over 300 ms away could never be reached
+- [C7](c7-workers-pile-up.md) Workers that were never heard piled up
+- [C17](c17-a-slow-program.md) With C7's fix, a worker program that took over ten seconds to start never ran
+- [C11](c11-a-log-that-nobody-reads.md) Nothing was mended while the log was not read
+- [G3](g3-cancelled-calls.md) Calls that a client had given up blocked its calls to healthy routes
+- [G6](g6-a-crowd-of-followers.md) Many followers of one log stalled every route of their gateway
+- [G7](g7-a-log-without-end.md) `mayfly log`, `Route.Log` and `Client.History` did not end on a busy route
+- [G9](g9-impatient-callers-find-no-leader.md) A crowd of impatient callers never looked for the new leader
+- [U5](u5-two-inits.md) Two `init` founded two clusters, and no machine ever started
+- [U6](u6-nodes-per-worker.md) A library client never got an answer after `nodes-per-worker` was changed
+- [T2](t2-a-dead-keepers-machine.md) With A3's fix, one dead keeper's machine stopped every route after a restart
+- [T3](t3-slow-folders.md) With A2's fix, a shard that restarted never served while the witnesses' folders were slow
+- [A16](a16-a-look-held-up-the-count.md) With A2's fix, a shard on a slow store lost its lease
+- [A17](a17-a-count-that-lands-late.md) With A2's fix, a count that landed late made a whole database pass for an old one
+- [A27](a27-a-leader-that-hears-one-peer.md) A leader that reached no peer, and heard one, held up a rejoin for good
+- [X1](x1-a-handover-through-a-restart.md) A leader whose shard restarted during its handover never left
+
+### Fixed: other broken promises
+
+- [A33](a33-a-dead-witness-at-every-step.md) With the lease, a power cut beside a dead keeper's machine took over five seconds
+- [C12](c12-unknown-parameters.md) The admin port's reads took parameters that they ignored
+- [C14](c14-a-last-line-lost.md) The line that says why a process ends could be lost
+- [F1](f1-crews-replaced-for-a-new-mailbox-server.md) A keeper that restarted for a new mailbox server replaced whole crews of healthy workers
+- [G5](g5-many-dead-routes.md) Many dead routes took the room of the healthy ones
+- [G8](g8-a-stray-command.md) One stray library write made a route's log answer 500
+- [L2](l2-lost-zone.md) Losing one zone of three stopped routes for up to 13 s
+- [L4](l4-twins.md) Duplicate successors waited for a node that nobody ran
+- [L11](l11-leader-without-peers.md) A leader that had lost its peers and their shards held up their rejoins for seven seconds
+- [L13](l13-backlog-as-congestion.md) Calls that had been lost passed for congestion, and were repeated one at a time
+- [O2](o2-the-backlog-of-an-outage.md) The backlog of an outage was refused over and over
+- [P7](p7-two-seeds-draw-at-once.md) After a power cut one seed started in an instance of its own
+- [R3](r3-unbounded-replay.md) Nothing bounded what a replay had to fetch, or how long it ran
+- [R5](r5-report-of-panics.md) A report of many panics did not fit a letter
+- [R6](r6-shared-replay.md) A worker with many nodes took over five seconds to serve them all
+- [R7](r7-pinned-memory.md) What calls kept in a worker's memory had no total
+- [S2](s2-failover-from-a-dead-machine.md) A PostgreSQL failover took 13 to 20 s if the old primary's machine was dead
+- [S8](s8-objects-of-a-deleted-route.md) A deleted route's objects stayed in S3 for ever
+- [S9](s9-a-lost-value-in-a-copy.md) A lost value in a shard's copy of the routes was never repaired
+- [S11](s11-a-late-upload.md) An upload that came after its route's deletion could stay in S3 for ever
+- [S13](s13-yielding-to-a-hung-disk.md) With S7's fix, a copy went on up to 12 s after its disk had stopped hanging
+- [S14](s14-reading-terms-on-a-slow-store.md) With L6's fix, a group that had no leader used up a slow database's connections
+- [T5](t5-tripled-launches.md) With the first fix for L1, one route that was down tripled every launch in the cluster
+- [W2](w2-calls-that-outlive-their-callers.md) A call went on killing workers for 9.5 s after its caller had gone
+- [X2](x2-a-newcomer-is-not-asked.md) A candidate never asked a worker that had started after it stood
+- [X3](x3-a-zombies-refusal.md) A zombie's refusal ended a call that its successor would have answered
+
+### Fixed: tests
+
+- [F2](f2-exact-indexes.md) The test of the lock example demanded exact indexes
+- [F3](f3-disks-lost-at-different-times.md) The test of a backup of missing disks lost its three disks at different times
+- [F5](f5-load-tests-starve-each-other.md) The packages that load real processes starved each other
+- [F6](f6-tests-on-two-cores.md) `make test` failed on two cores
+- [F7](f7-a-panic-that-is-repeated.md) The test of a bad call demanded exactly two panics
+- [T4](t4-guards-uncaught.md) With O1's fix two guards were no longer caught
