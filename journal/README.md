@@ -191,6 +191,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [L4](l4-twins.md) Duplicate successors waited for a node that nobody ran
 - [L11](l11-leader-without-peers.md) A leader that had lost its peers and their shards held up their rejoins for seven seconds
 - [L13](l13-backlog-as-congestion.md) Calls that had been lost passed for congestion, and were repeated one at a time
+- [L20](l20-paused-workers-killed.md) With O8's first fix, a full launcher killed paused workers
 - [O2](o2-the-backlog-of-an-outage.md) The backlog of an outage was refused over and over
 - [P7](p7-two-seeds-draw-at-once.md) After a power cut one seed started in an instance of its own
 - [R3](r3-unbounded-replay.md) Nothing bounded what a replay had to fetch, or how long it ran

@@ -4,7 +4,7 @@
 
 **Cause.** [O3](o3-too-many-workers.md)'s capacity counts every process, and a stopped one cannot leave.
 
-**Fix.** A full launcher kills a stopped worker for each that it is asked to start. In the same case every route then wrote within 1.8 s of the pause's end.
+**Fix.** Stopped workers do not count. At first a full launcher killed them, which was [L20](l20-paused-workers-killed.md).
 
 **Cost.** A full launcher asks the kernel about each of its workers before it refuses. A worker that hangs without being stopped still holds its place.
 

@@ -125,7 +125,7 @@ func (l *launcher) close() {
 func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	full := l.cfg.Capacity > 0 && l.stats.Starting+len(l.workers) >= l.cfg.Capacity && !l.killOneStopped()
+	full := l.isFull()
 	if full {
 		l.sayFull.Do(func() { // a log that nobody reads must not hold the lock
 			go slog.Error("this machine refuses to start more workers: raise --nodes-per-worker, add machines, or see --max-workers", "workers", l.cfg.Capacity)
@@ -144,15 +144,20 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	return nil
 }
 
-// killOneStopped makes room, and reports whether it could. A stopped worker serves nobody and cannot
-// leave, so it would keep its successor out for the rest of its lifetime. To kill a worker is always safe.
-func (l *launcher) killOneStopped() bool {
+// isFull reports whether there is no room for another worker. A stopped one takes no processor and cannot
+// leave, so it does not keep its successor out. It does keep its memory, so only so many are overlooked.
+func (l *launcher) isFull() bool {
+	excess := l.stats.Starting + len(l.workers) - l.cfg.Capacity
+	if l.cfg.Capacity == 0 || excess < 0 {
+		return false
+	}
+	stopped := 0
 	for _, w := range l.workers {
 		if w.process.stopped() {
-			return w.process.signal(syscall.SIGKILL)
+			stopped++
 		}
 	}
-	return false
+	return excess >= min(stopped, l.cfg.Capacity)
 }
 
 // launch draws a worker's fate, and sets it going.

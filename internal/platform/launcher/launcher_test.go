@@ -286,32 +286,48 @@ func TestAWorkerThatHasReadItsPayloadIsNotTakenForHung(t *testing.T) {
 	}
 }
 
-// Bug O8. They would hold their places until their lifetimes ended.
+// Bugs O8 and L20. They would hold their places until their lifetimes ended, and must not be killed for them.
 func TestPausedWorkersMakeRoomForTheirSuccessors(t *testing.T) {
 	r := newRig(t, Config{Capacity: 3})
-	for range 3 {
-		r.invoke("stay")
-	}
-	paused := running(t, r.Client, 3)[1:]
-	for _, w := range paused {
-		r.must(syscall.Kill(w.PID, syscall.SIGSTOP)) // behind the launcher's back
-		until(t, "it stops", func() bool { return r.l.stopped(w.ID) })
-	}
-	for range paused {
-		r.invoke("stay")
-		if exit := r.exit(); exit.Worker != paused[0].ID && exit.Worker != paused[1].ID {
-			t.Errorf("%s was killed, and was not paused", exit.Worker)
+	invoke := func(n int) {
+		for range n {
+			r.invoke("stay")
 		}
 	}
-	if err := r.Invoke(t.Context(), payload("stay", 1)); !errors.Is(err, platform.ErrThrottled) {
-		t.Errorf("with none paused, a full launcher answers %v", err)
+	pause := func(workers []platform.Process) {
+		for _, w := range workers {
+			r.must(syscall.Kill(w.PID, syscall.SIGSTOP)) // behind the launcher's back
+			until(t, "it stops", func() bool { return r.l.stopped(w.ID) })
+		}
 	}
+	refused := func(when string) {
+		if err := r.Invoke(t.Context(), payload("stay", 1)); !errors.Is(err, platform.ErrThrottled) {
+			t.Errorf("%s, a launcher answers %v", when, err)
+		}
+	}
+
+	invoke(3)
+	first := running(t, r.Client, 3)
+	refused("with three that run")
+	pause(first[1:])
+	invoke(2)
+	refused("with two paused, and three that run")
+	for _, w := range first[1:] {
+		if !r.l.stopped(w.ID) {
+			t.Fatalf("%s was paused, and has been killed", w.ID)
+		}
+	}
+
+	pause(running(t, r.Client, 5))
+	invoke(1)
+	refused("with twice its capacity")
 }
 
 func (l *launcher) stopped(id string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.workers[id].process.stopped()
+	w := l.workers[id]
+	return w != nil && w.process.stopped()
 }
 
 func TestWeather(t *testing.T) {
