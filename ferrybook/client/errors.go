@@ -32,8 +32,8 @@ const (
 )
 
 // ErrRewound means that a route's log no longer has the last entry that [Route.Log] or [Route.Follow]
-// read. The route has been restored from a backup, or its loss has been accepted. Some writes are
-// undone, and others take their indexes.
+// read, or has a new one behind them. The route has been restored from a backup, or its loss has been
+// accepted. Some writes are undone, and others take their indexes.
 var ErrRewound = trail.ErrRewound
 
 // A Problem is a refusal.

@@ -10,8 +10,8 @@ import (
 	"iter"
 )
 
-// ErrRewound means that the log no longer has an entry that was read from it.
-var ErrRewound = errors.New("the log has gone back, as after a restore or an accepted loss, and no longer has the last entry that was read")
+// ErrRewound means that the log no longer has an entry that was read from it, or has a new one behind the reader.
+var ErrRewound = errors.New("the log has gone back, as after a restore or an accepted loss, since it was last read")
 
 // A Page is a stretch of a log.
 type Page[E any] struct {
@@ -38,11 +38,16 @@ func (l Log[E]) From(from uint64) iter.Seq2[E, error] {
 	return func(yield func(E, error) bool) {
 		// The entry before the first is read too, so that a quiet log has one to be known by.
 		r := reader[E]{Log: l, at: max(from, 2) - 1, next: max(from, 1)}
-		for {
+		// passed is the furthest that reading has come.
+		for passed := uint64(0); ; passed = max(passed, r.next) {
 			page, err := r.read()
 			for back := uint64(1); err == nil && r.unanchored(); back = min(back, 1<<59) * 16 {
 				r.at -= min(back, r.at-1)
 				page, err = r.read()
+			}
+			// An index that had no entry has one now, and it would be left out for coming before from.
+			if len(page.Entries) > 0 && l.Index(page.Entries[0]) < min(passed, from) {
+				page, err = Page[E]{}, ErrRewound
 			}
 			for _, e := range page.Entries {
 				if l.Index(e) >= from && !yield(e, nil) {

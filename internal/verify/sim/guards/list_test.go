@@ -882,6 +882,11 @@ var guards = []guard{
 		test:  test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
 	},
 	{
+		name:  "a follower notices a new entry behind it",
+		edits: []edit{{"internal/base/trail/trail.go", "< min(passed, from) {", "< min(passed, 0) {"}},
+		test:  test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
+	},
+	{
 		name:  "two clocks that have leapt are not believed by themselves",
 		edits: []edit{{"internal/node/clock.go", "heard.size < max(c.group.Quorum(), 2)", "heard.size == 1"}},
 		story: "the only two clocks leap",
