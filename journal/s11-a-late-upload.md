@@ -8,4 +8,4 @@
 
 **Cost.** A read of the table each hour for each record that has objects. Such an upload stays until that shard has run for an hour.
 
-**Test.** `dynamo.TestAnUploadThatOutlivesItsRecordAndItsWriterIsSwept`.
+**Test.** `dynamo.TestAnUploadThatOutlivesItsRecordAndItsWriterIsSwept`, and `shard.TestTheFirstShardOfATableSweepsItsBucket`.

@@ -127,6 +127,9 @@ type mortal interface {
 	Err() error
 }
 
+// sweepErasedEvery is a variable for a test's sake.
+var sweepErasedEvery = time.Hour
+
 // Open opens the store that cfg names. It stamps one that is empty, and refuses
 // one that is another shard's or an older version's.
 func Open(ctx context.Context, cfg Config) (store.Store, error) {
@@ -158,7 +161,7 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 			return nil, err
 		}
 		if cfg.Number < max(cfg.Stores, 1) { // the first shard of each table
-			st.SweepErasedEvery(time.Hour)
+			st.SweepErasedEvery(sweepErasedEvery)
 		}
 		return st, nil
 	}
