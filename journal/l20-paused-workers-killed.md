@@ -6,7 +6,8 @@
 
 **Fix.** A launcher overlooks stopped workers, up to as many as its capacity, and kills none. In the same case all 475 lived, and all 94 routes wrote during the pause.
 After it they wrote within 2.2 s, where they had taken 1.5 s, and by then the woken workers had left (one run each, on a busy machine).
+Nor is a worker that is paused before it has read its payload taken for one that [hangs](c17-a-slow-program.md).
 
 **Cost.** While workers are paused, a machine may hold twice as many processes, with their memory. If more than a launcher's capacity are paused at once, the rest do keep successors out.
 
-**Test.** `launcher.TestPausedWorkersMakeRoomForTheirSuccessors`.
+**Test.** `launcher.TestPausedWorkersMakeRoomForTheirSuccessors` and `TestAWorkerThatIsPausedAtItsStartIsNotTakenForHung`.

@@ -219,14 +219,19 @@ func (l *launcher) live(w *worker) {
 
 // killIfHung ends a worker whose program has not come as far as the library. Nobody will hear
 // of it or fence it, and its keeper goes on launching others, so such workers would pile up.
-// The oldest of a slot is spared, since the program may only be slow.
 func (l *launcher) killIfHung(w *worker) {
-	if w.process.ignoresInput() && l.olderIsStarting(w) && w.process.signal(syscall.SIGKILL) {
+	if l.isHung(w) && w.process.signal(syscall.SIGKILL) {
 		l.sayHung.Do(func() {
 			slog.Error("killed a worker whose program hangs at its start: it has not read its standard input", "program", l.cfg.Worker, "after", l.startWithin)
 		})
 	}
 }
+
+// isHung spares the oldest such worker of a slot, since the program may only be slow.
+func (l *launcher) isHung(w *worker) bool { return w.starting() && l.olderIsStarting(w) }
+
+// starting reports whether the worker has yet to read its payload, and not because it is paused.
+func (w *worker) starting() bool { return w.process.ignoresInput() && !w.process.stopped() }
 
 // olderIsStarting reports whether an older worker of the same slot has yet to read its payload.
 func (l *launcher) olderIsStarting(w *worker) bool {
@@ -234,7 +239,7 @@ func (l *launcher) olderIsStarting(w *worker) bool {
 	defer l.mu.Unlock()
 	for _, other := range l.workers {
 		older := other.StartedAt < w.StartedAt || other.StartedAt == w.StartedAt && other.PID < w.PID
-		if older && other.Slot == w.Slot && other.process.ignoresInput() {
+		if older && other.Slot == w.Slot && other.starting() {
 			return true
 		}
 	}

@@ -270,6 +270,33 @@ func TestAProgramThatStartsSlowlyComesToRun(t *testing.T) {
 	}
 }
 
+// Bug L20. Nor does one that is paused stand in for the others of its slot.
+func TestAWorkerThatIsPausedAtItsStartIsNotTakenForHung(t *testing.T) {
+	program := t.TempDir() + "/hangs"
+	if err := os.WriteFile(program, []byte("#!/bin/sh\nexec sleep 3600\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for paused, name := range []string{"the older", "the younger"} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Config{Worker: program})
+			r.l.startWithin = time.Hour
+			r.invoke("older")
+			running(t, r.Client, 1)
+			r.invoke("younger")
+			both := running(t, r.Client, 2)
+			r.must(syscall.Kill(both[paused].PID, syscall.SIGSTOP))
+			until(t, "it stops", func() bool { return r.l.stopped(both[paused].ID) })
+
+			r.l.mu.Lock()
+			younger := r.l.workers[both[1].ID]
+			r.l.mu.Unlock()
+			if r.l.isHung(younger) {
+				t.Error("the younger would be killed")
+			}
+		})
+	}
+}
+
 func TestAWorkerThatHasReadItsPayloadIsNotTakenForHung(t *testing.T) {
 	r := newRig(t, Config{})
 	r.l.startWithin = time.Hour
