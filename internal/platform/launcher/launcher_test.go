@@ -23,6 +23,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
@@ -268,6 +269,20 @@ func TestAProgramThatStartsSlowlyComesToRun(t *testing.T) {
 	if !r.exit().Clean {
 		t.Error("it was killed before it had read its payload")
 	}
+}
+
+// Bug L21. It is spared as the oldest of its slot, and nothing tells the launcher that the next would start.
+func TestAWorkerThatHungAtItsStartMakesRoom(t *testing.T) {
+	program := t.TempDir() + "/hangs"
+	if err := os.WriteFile(program, []byte("#!/bin/sh\nexec sleep 3600\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	r := newRig(t, Config{Worker: program, Capacity: 1})
+	r.l.startWithin = time.Millisecond
+	r.invoke("hung")
+	running(t, r.Client, 1)
+	time.Sleep(200 * r.l.startWithin)
+	knownissue.Expect(t, "L21", platform.ErrThrottled.Error(), r.Invoke(t.Context(), payload("next", 1)))
 }
 
 // Bug L20. Nor does one that is paused stand in for the others of its slot.
