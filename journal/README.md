@@ -183,6 +183,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 ### Fixed: other broken promises
 
 - [A33](a33-a-dead-witness-at-every-step.md) With the lease, a power cut beside a dead keeper's machine took over five seconds
+- [A50](a50-a-new-entry-behind-the-follower.md) A follower left out the entries that a rewound log put before its first index
 - [C12](c12-unknown-parameters.md) The admin port's reads took parameters that they ignored
 - [C14](c14-a-last-line-lost.md) The line that says why a process ends could be lost
 - [F1](f1-crews-replaced-for-a-new-mailbox-server.md) A keeper that restarted for a new mailbox server replaced whole crews of healthy workers
@@ -217,4 +218,5 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [F5](f5-load-tests-starve-each-other.md) The packages that load real processes starved each other
 - [F6](f6-tests-on-two-cores.md) `make test` failed on two cores
 - [F7](f7-a-panic-that-is-repeated.md) The test of a bad call demanded exactly two panics
+- [F8](f8-a-reservation-that-held-nothing.md) A port that had been reserved was sometimes in use
 - [T4](t4-guards-uncaught.md) With O1's fix two guards were no longer caught

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 	"sync"
 	"syscall"
 
@@ -28,16 +29,10 @@ var ErrInUse = errors.New("the port is in use")
 
 // Reserve reserves addr (host:port), or any free port of the host if its port is 0.
 // It keeps out nobody who asks for the port by number: see [Own].
-func Reserve(addr string) (Reservation, error) {
-	l, err := listen(addr)
-	if err != nil {
-		return Reservation{}, err
-	}
-	bound := l.Addr().(*net.TCPAddr)
-	l.Close()
-	host, _, _ := net.SplitHostPort(addr)
-	return Reservation{net.JoinHostPort(host, fmt.Sprint(bound.Port)), hold(bound, unix.SO_REUSEADDR)}, nil
-}
+//
+// Its one socket never listens. A listener that is closed lives on in any child that is being
+// started, and would keep out both a second socket that is to hold the port and the server.
+func Reserve(addr string) (Reservation, error) { return hold(addr, unix.SO_REUSEADDR) }
 
 // Own is Reserve for a port that nobody else may take meanwhile: no other user, and no other
 // caller of Own. Only a server of the same user that sets SO_REUSEPORT can listen there.
@@ -96,14 +91,10 @@ func own(addr string) (Reservation, error) {
 // Extend keeps others from a port that the caller owns on another of the machine's
 // addresses too, as far as they have not taken it there already.
 func Extend(addr string) Reservation {
-	at, err := net.ResolveTCPAddr("tcp", addr)
+	r, err := hold(addr, unix.SO_REUSEPORT)
 	if err != nil {
-		return Reservation{addr, func() {}}
+		r = Reservation{addr, func() {}}
 	}
-	if at.IP == nil || at.IP.IsUnspecified() {
-		at.IP = net.IPv6unspecified // which takes in IPv4, as a listener's does
-	}
-	r := Reservation{addr, hold(at, unix.SO_REUSEPORT)}
 	if twin := twinOf(addr); twin != "" {
 		return r.with(Extend(twin))
 	}
@@ -139,19 +130,50 @@ func stopListening(l *net.TCPListener) error {
 
 // hold binds a socket to addr and never listens on it. Linux then passes the
 // port over when it picks one for an outgoing connection, of which thousands of
-// workers make many, yet lets a listener with the same option share it. Failing to
-// hold the port only loses that protection.
-func hold(addr *net.TCPAddr, option int) (release func()) {
-	family := syscall.AF_INET6
-	var sa syscall.Sockaddr = &syscall.SockaddrInet6{Port: addr.Port, Addr: [16]byte(addr.IP.To16())}
-	if ip := addr.IP.To4(); ip != nil {
-		family, sa = syscall.AF_INET, &syscall.SockaddrInet4{Port: addr.Port, Addr: [4]byte(ip)}
-	}
-	fd, err := syscall.Socket(family, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+// workers make many, yet lets a listener with the same option share it.
+func hold(addr string, option int) (Reservation, error) {
+	at, err := net.ResolveTCPAddr("tcp", addr)
 	if err != nil {
-		return func() {}
+		return Reservation{}, err
 	}
-	syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, option, 1)
-	syscall.Bind(fd, sa)
-	return sync.OnceFunc(func() { syscall.Close(fd) })
+	fd, number := -1, 0
+	if at.IP == nil || at.IP.IsUnspecified() {
+		at.IP = net.IPv4zero
+		fd, number, err = bind(net.IPv6unspecified, at.Port, option) // which takes in IPv4, as a listener's does
+	}
+	if fd < 0 && !errors.Is(err, syscall.EADDRINUSE) {
+		fd, number, err = bind(at.IP, at.Port, option)
+	}
+	if errors.Is(err, syscall.EADDRINUSE) {
+		err = ErrInUse
+	}
+	if err != nil {
+		return Reservation{}, fmt.Errorf("%s: %w", addr, err)
+	}
+	host, _, _ := net.SplitHostPort(addr)
+	return Reservation{net.JoinHostPort(host, strconv.Itoa(number)), sync.OnceFunc(func() { syscall.Close(fd) })}, nil
+}
+
+// bind returns a bound socket, or -1, and the number of its port.
+func bind(ip net.IP, number, option int) (fd, bound int, err error) {
+	family := syscall.AF_INET6
+	var sa syscall.Sockaddr = &syscall.SockaddrInet6{Port: number, Addr: [16]byte(ip.To16())}
+	if ip := ip.To4(); ip != nil {
+		family, sa = syscall.AF_INET, &syscall.SockaddrInet4{Port: number, Addr: [4]byte(ip)}
+	}
+	if fd, err = syscall.Socket(family, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0); err != nil {
+		return -1, 0, err
+	}
+	err = errors.Join(syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, option, 1), syscall.Bind(fd, sa))
+	if err == nil {
+		sa, err = syscall.Getsockname(fd)
+	}
+	if err != nil {
+		syscall.Close(fd)
+		return -1, 0, err
+	}
+	if sa, ok := sa.(*syscall.SockaddrInet4); ok {
+		return fd, sa.Port, nil
+	}
+	return fd, sa.(*syscall.SockaddrInet6).Port, nil
 }

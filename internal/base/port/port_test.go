@@ -1,9 +1,12 @@
 package port
 
 import (
+	"context"
 	"errors"
 	"net"
+	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -101,5 +104,32 @@ func TestLocalhostIsOwnedOnBothOfItsAddresses(t *testing.T) {
 			t.Errorf("a stranger could listen at %s", addr)
 		}
 		visit(t, r.Address)
+	}
+}
+
+// Bug F8. A child has a copy of each of its parent's sockets from its fork until its exec.
+func TestAPortIsReservedWhileChildrenAreStarted(t *testing.T) {
+	var starting sync.WaitGroup
+	defer starting.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range 4 {
+		starting.Go(func() {
+			for ctx.Err() == nil {
+				exec.Command("true").Run()
+			}
+		})
+	}
+	for range 5000 {
+		r, err := Reserve("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		l, err := net.Listen("tcp", r.Address)
+		r.Release()
+		if err != nil {
+			t.Fatalf("its server cannot listen: %v", err)
+		}
+		l.Close()
 	}
 }
