@@ -72,6 +72,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A26](a26-a-huge-snapshot-is-gone.md) An accepted loss offers a log whose huge snapshot is on no disk
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
 - [O11](o11-no-room-for-all.md) When the launchers have no room for all the routes, even those that would fit may not serve
+- [L22](l22-the-last-keeper-of-two.md) With launchers and keepers on just two machines, routes stop if one of them loses its mail
 - [L21](l21-hung-workers-keep-their-places.md) Workers whose program hung at its start keep others out until their lifetimes end
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another

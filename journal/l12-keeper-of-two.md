@@ -8,6 +8,6 @@ the other machine. Before that fix it had blamed that machine, and used its own.
 
 **Fix.** Such a keeper is not [alone](../internal/keeper/isolation.go), unless it has ever heard another keeper.
 
-**Cost.** On two machines with a keeper each, one that starts while their mail is cut is not held back as in L9.
+**Cost.** On two machines with a keeper each, one that starts while their mail is cut is not held back as in L9. If it has heard the other, the bug remains: that is [L22](l22-the-last-keeper-of-two.md).
 
 **Test.** `sim.TestTheOnlyKeeperOfTwoMachinesUsesItsOwn`.

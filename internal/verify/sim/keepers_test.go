@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -132,6 +133,38 @@ func TestTheOnlyKeeperOfTwoMachinesUsesItsOwn(t *testing.T) {
 			t.Errorf("seed %d: %s", seed, verdict(f))
 		}
 	}
+}
+
+// Bug L22. The keeper that is left has heard another, so it cannot rule out that it is the one cut off.
+func TestTheLastKeeperOfTwoMachinesUsesItsOwn(t *testing.T) {
+	w := newWorld(newDice(1), plan{
+		sizes: []int{5}, nodesPerWorker: 1, keepers: 2, scale: 1, retention: time.Hour, lifetime: 30 * time.Second,
+		coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+	}, options())
+	w.launchers = w.launchers[:2]
+	for i, l := range w.launchers {
+		w.startKeeper(i, l.host)
+	}
+	s := &service{w, t, w.routes[0]}
+	s.r.opened++
+	s.call(open, 2*recovery)
+	w.runFor(3*time.Second, nil)
+	other := w.launchers[1].host
+	w.mailCuts = []*cut{{other.place, ^places(0)}, {^places(0), other.place}}
+	w.runFor(2*w.plan.lifetime, nil)
+
+	var err error
+	op := s.r.operation("s1", hold)
+	w.begin(op, w.gateways[0], func() {})
+	if !w.runFor(recovery, func() bool { return op.answered }) {
+		err = errors.New("the route has stopped")
+	}
+	w.mailCuts = nil
+	s.call(hold, recovery)
+	if f := w.finish().Failure; f != nil {
+		t.Fatal(verdict(f))
+	}
+	knownissue.Expect(t, "L22", "the route has stopped", err)
 }
 
 // A worker has lost its shards and its successor's mail, and the route needs its node. The silence
