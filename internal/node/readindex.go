@@ -147,6 +147,7 @@ func (ri *readIndex) readTerms() {
 	witness := func(v wal.View, err error) {
 		switch waiting--; {
 		case err != nil || !v.Trusted():
+		case v.Term+maxTermLeap < l.term: // it may be from after an accepted loss that this leader slept through
 		case v.Term > l.term:
 			l.replica.AdvanceTerm(v.Term)
 			return

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -223,14 +224,20 @@ func leaderFromBeforeAnAcceptedLoss(s *stage) {
 	}
 }
 
-// forgetLeader pauses a leader in a term that is far ahead of the time. Then every disk and every
-// other worker goes, and the loss is accepted.
+// forgetLeader pauses a leader in a term that is far ahead of the time, and has it forgotten.
 func (s *stage) forgetLeader() *instance {
 	s.raise(1e15, A, B, C, D, E)
 	appends := s.bar(from(s.current[A]), raft(raftpb.MsgApp))
 	old := s.elect(A)
 	old.pause(false)
 	appends.drop()
+	s.forget(old)
+	return old
+}
+
+// forget pauses A's worker. Then every disk and every other worker goes, and the loss is accepted.
+func (s *stage) forget(old *instance) {
+	old.pause(false)
 	for _, n := range []group.Node{B, C, D, E} {
 		s.current[n].kill()
 	}
@@ -238,7 +245,6 @@ func (s *stage) forgetLeader() *instance {
 	s.r.ruined, s.pastGivenUp = true, true
 	s.wait(100 * ms)
 	s.goesOnAfterAcceptance()
-	return old
 }
 
 // yieldsTo saves a write, and reports whether some record gives it up for a paused leader's entries.
@@ -266,6 +272,30 @@ func (s *stage) yieldsTo(old *instance) bool {
 func onlyAPausedLeaderKnowsTheTerm(s *stage) {
 	if s.yieldsTo(s.forgetLeader()) {
 		s.t.Fatal("UNSAFE: a saved write has given way to the old leader's entries")
+	}
+}
+
+// The forgotten leader is asked for a read, and its reads are quicker than its writes. Every record
+// is trusted and shows no later term than its own.
+func forgottenLeaderIsAskedForARead(s *stage) {
+	s.raise(1e15, A, B, C, D, E)
+	old := s.openSailing()
+	s.wait(time.Second)
+	s.forget(old)
+	s.candidates = []*instance{s.current[B]}
+	s.must("a second sailing opens", s.ask(1, "s2", open))
+
+	s.bar(from(old), writes)
+	s.bar(s.through(0), not(either(from(old), to(old))))
+	terms := s.bar(from(old), s.reads(A, B, C, D, E))
+	read := s.r.operation("s2", readSeats)
+	s.begin(read, s.gateways[0], func() {})
+	s.wait(5 * ms)
+	old.resume()
+	s.must("A reads the terms", func() bool { return len(terms.kept) >= s.r.Size() })
+	terms.lift()
+	if s.try(func() bool { return read.answered }) && ledger.Code(read.outcome.Answer[0]) != ledger.OK {
+		s.t.Fatal("UNSAFE: a read does not show a sailing that was opened before it")
 	}
 }
 

@@ -96,6 +96,7 @@ func TestStory(t *testing.T) {
 		{"snapshot is gone for good", snapshotIsGoneForGood},
 		{"leader from before an accepted loss", leaderFromBeforeAnAcceptedLoss},
 		{"only a paused leader knows the term", onlyAPausedLeaderKnowsTheTerm},
+		{"forgotten leader is asked for a read", forgottenLeaderIsAskedForARead},
 		{"follower misses a leap", followerMissesALeap},
 		{"acceptance overtakes a rejoin", acceptanceOvertakesARejoin},
 	} {

@@ -1065,6 +1065,11 @@ var guards = []guard{
 		story: "only a paused leader knows the term",
 	},
 	{
+		name:  "a record that is a leap behind proves no read",
+		edits: []edit{{read, "v.Term+maxTermLeap < l.term", "false"}},
+		story: "forgotten leader is asked for a read",
+	},
+	{
 		name:  "a worker remembers until the record is stored as lost",
 		edits: []edit{{"internal/node/wal/writer.go", " || w.Lacks(earlier) {", " {"}},
 		story: "shards restart again before the mark",

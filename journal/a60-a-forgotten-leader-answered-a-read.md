@@ -1,0 +1,15 @@
+# A60. A leader that slept through an accepted loss answered a stale read
+
+**Showed.** In the simulator, in the case of [A25](a25-only-a-paused-leader-knows-the-term.md) and with its fix in. A sailing was opened after the acceptance. The paused leader woke, its reads were quicker than
+its writes, and it answered that there was no such sailing. In the usual terms, which an acceptance goes above, it did not.
+
+**Cause.** A read is proved by a majority of trusted records that show no later term. The route had gone on in a far *earlier* term, so all five did.
+
+**Fix.** A record that is over 1,000 terms behind the leader proves nothing. A rightful leader's voters have all stored its term.
+
+**What is left.** By reading, a route that comes within 1,000 terms of the zombie's, as in A25. To count only the leader's very term would narrow that to one term, but would
+also delay reads beside any follower that has yet to store it. That was not tried.
+
+**Cost.** A node that has missed a rightful leap counts towards reads only once it has stored the term.
+
+**Test.** The story *forgotten leader is asked for a read*.
