@@ -551,6 +551,32 @@ func TestAShardWhoseUpIsFrozenStopsAnsweringAndSaysWhy(t *testing.T) {
 	crowd.audit()
 }
 
+// Bug A34. A lone machine's `up` is the only witness of its shards.
+func TestALoneMachineServesWhileItsUpIsFrozen(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	route := c.client().Route("route-1")
+	open := func(ctx context.Context, sailing string) error {
+		_, err := route.Sailing(sailing).Open(ctx, 8)
+		return err
+	}
+	check(t, open(deadline(t), "before"))
+	check(t, syscall.Kill(c.PID(), syscall.SIGSTOP))
+	t.Cleanup(func() { syscall.Kill(c.PID(), syscall.SIGCONT) })
+
+	var err error
+	for i := 0; i < 30 && err == nil; i++ {
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		err = open(ctx, fmt.Sprint("frozen-", i))
+		cancel()
+	}
+	check(t, syscall.Kill(c.PID(), syscall.SIGCONT))
+	check(t, open(deadline(t), "after"))
+	c.says("the shard's lease has lapsed")
+	knownissue.Expect(t, "A34", "deadline exceeded", err)
+}
+
 // seatIsSoldAgain returns an error if a seat that was held can be held again.
 func (c cluster) seatIsSoldAgain(route string) error {
 	if c.holdSeat(deadline(c.t), route, "bob") == nil {

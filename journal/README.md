@@ -69,12 +69,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name can lead to another customer's booking
 - [U12](u12-two-of-three-drift.md) Two clocks that drift off together expire holds early, if only three machines are up
 - [A25](a25-only-a-paused-leader-knows-the-term.md) A paused leader from a wrong clock's term can undo writes that follow an accepted loss
-- [A60](a60-a-forgotten-leader-answered-a-read.md) A leader that slept through an accepted loss answered a stale read
 - [A26](a26-a-huge-snapshot-is-gone.md) An accepted loss offers a log whose huge snapshot is on no disk
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
 - [O11](o11-no-room-for-all.md) When the launchers have no room for all the routes, even those that would fit may not serve
 - [L22](l22-the-last-keeper-of-two.md) With launchers and keepers on just two machines, routes stop if one of them loses its mail
 - [L21](l21-hung-workers-keep-their-places.md) Workers whose program hung at its start keep others out until their lifetimes end
+- [A34](a34-a-lone-up-that-hangs.md) With A2's fix, a lone machine's routes stop five seconds after its `up` hangs
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
@@ -115,6 +115,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A30](a30-a-slow-database-goes-back.md) A count covered up that its database had gone back
 - [A31](a31-a-bystander-knew.md) The seeds went back beside a machine that stayed up, and nobody asked it
 - [A40](a40-a-mended-log-was-too-long.md) A log that was mended from memory could be too long for any write
+- [A50](a50-a-new-entry-behind-the-follower.md) A follower left out the entries that a rewound log put before its first index
+- [A60](a60-a-forgotten-leader-answered-a-read.md) A leader that slept through an accepted loss answered a stale read
 - [W1](w1-unseen-failovers.md) A PostgreSQL failover that lacked under a second lost holds in silence
 - [T1](t1-full-disk-without-a-count.md) A full disk confirmed writes that no witness heard of
 - [S4](s4-backup-called-whole.md) A backup was called whole, and its route did not come back
@@ -185,7 +187,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 ### Fixed: other broken promises
 
 - [A33](a33-a-dead-witness-at-every-step.md) With the lease, a power cut beside a dead keeper's machine took over five seconds
-- [A50](a50-a-new-entry-behind-the-follower.md) A follower left out the entries that a rewound log put before its first index
 - [C12](c12-unknown-parameters.md) The admin port's reads took parameters that they ignored
 - [C14](c14-a-last-line-lost.md) The line that says why a process ends could be lost
 - [F1](f1-crews-replaced-for-a-new-mailbox-server.md) A keeper that restarted for a new mailbox server replaced whole crews of healthy workers

@@ -20,11 +20,11 @@ So the tail may be a tenth longer at p99, and more beyond it, but the ranges ove
 
 ## What is refused that was not
 
-- A shard stops answering when no witness notes its count ([A2](a2-lease.md)), and after a full stop it waits for a dead seed ([A3](a3-witnesses-not-asked.md)).
+- A shard stops answering when no witness notes its count ([A2](a2-lease.md), [A34](a34-a-lone-up-that-hangs.md)), and after a full stop it waits for a dead seed ([A3](a3-witnesses-not-asked.md)).
 - `mayfly init` needs all five seeds ([A7](a7-init-on-empty-seeds.md)).
 - A machine whose clock the others contradict, or cannot confirm, runs no worker ([U1](u1-one-wrong-clock.md), [P8](p8-two-vouch-for-each-other.md)).
 - With `--tls`, an outside NATS or PostgreSQL must be verified, unless its URL says otherwise ([C8](c8-outside-links-in-the-clear.md)).
-- A machine takes on no more workers than `--max-workers` ([O3](o3-too-many-workers.md)).
+- A machine takes on no more workers than `--max-workers` ([O3](o3-too-many-workers.md)), and as many again that are paused ([L20](l20-paused-workers-killed.md)).
 - The admin port's reads refuse parameters that they do not take ([C12](c12-unknown-parameters.md)).
 
 ## What has another form
