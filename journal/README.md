@@ -70,6 +70,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [U12](u12-two-of-three-drift.md) Two clocks that drift off together expire holds early, if only three machines are up
 - [A25](a25-only-a-paused-leader-knows-the-term.md) A paused leader from a wrong clock's term can undo writes that follow an accepted loss
 - [A26](a26-a-huge-snapshot-is-gone.md) An accepted loss offers a log whose huge snapshot is on no disk
+- [O12](o12-paused-workers.md) A machine that is nearly full of workers can stay down after they have all been paused
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
 - [O11](o11-no-room-for-all.md) When the launchers have no room for all the routes, even those that would fit may not serve
 - [L22](l22-the-last-keeper-of-two.md) With launchers and keepers on just two machines, routes stop if one of them loses its mail

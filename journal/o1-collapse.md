@@ -14,17 +14,25 @@ Surveys stay, since without them a slow leader is not found ([slow-workers.md](s
 We tried a lower priority for workers, and took it out. With 140 routes and the shards killed, the longest silence was 5.1 and 8.0 s at a niceness of 10, and 7.3 and 4.8 s at 0. At 19 it was 5.9 and 6.0 s,
 and the keeper made 80 and 124 launches, where it had made at most 8. Beside other programs it had also cost a seventh of the writes.
 
-The longest silence of any route, in seconds, in the worse of two runs on three Xeon cores. Every run came back.
+The longest silence of any route, in seconds, in the worst of five runs on three Xeon cores, and in brackets how many runs missed the 5 s. The rest of the machine was busy with other tests.
+The first two rows are of `e1b7bf6`, and the others of `ca9bfc3`.
 
-| disturbance | 100 routes, 150 writes/s | 140 routes, 210 writes/s |
-|---|--:|--:|
-| three workers in ten are killed | 1.3 | 2.7 |
-| four times the load for 5 s | 1.0 | 1.6 |
-| other programs take the cores for 5 s | 3.1 | 4.3 |
-| the mailbox servers are killed | 1.3 | 2.3 |
-| the shards are killed | 3.1 | **6.8** |
-| everything restarts | **5.5** | **8.2** |
+| disturbance | 100 routes, 150 writes/s | 140 routes, 210 writes/s | what is open |
+|---|--:|--:|---|
+| three workers in ten are killed | 2.5 | 4.8 | |
+| the mailbox servers are killed | 2.8 | **7.2** (2) | [O10](o10-long-stop-of-the-mail.md) |
+| the mailbox servers are paused for 5 s | 2.9 | **5.9** (3) | O10 |
+| four times the load for 5 s | 1.5 | 2.3 | |
+| everything is paused for 5 s | 2.5 | 3.1 | |
+| other programs take the cores for 5 s | 3.6 | **5.8** (2) | [O7](o7-restart-of-a-busy-machine.md) |
+| the shards are paused for 5 s | 2.0 | **6.2** (2) | O7 |
+| every worker is killed | 4.5 | **8.4** (5) | O7 |
+| the shards are killed | **6.0** (2) | **15.4** (5) | O7 |
+| everything restarts | **7.4** (5) | **14.7** (5) | O7 |
+| every worker is paused for 5 s | 4.3 | **over 25** (5), and **three runs stayed down** | [O12](o12-paused-workers.md) |
 
-**Cost.** A dead worker or leader is given up later while the mail is late. [O7](o7-restart-of-a-busy-machine.md) is still open.
+Founding took at most 7.4 and 10.7 s. We have not traced the pauses' and kills' misses one by one, but listed them with the issues that they resemble.
+
+**Cost.** A dead worker or leader is given up later while the mail is late. O7, O10 and O12 are still open.
 
 **Test.** `sim.TestAClusterWithRoomToSpareComesBack`, `sim.TestAClusterWithCoresToSpareComesBack`, `natsbox.TestALateProbeHasNobodyCopyItsLetters`, `remote.TestDeadShardIsDialledLessAndLess`.

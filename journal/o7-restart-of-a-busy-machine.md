@@ -1,6 +1,7 @@
 # O7. A machine with very many workers for its cores takes over five seconds to restart
 
 **Showed.** With 705 workers on three cores, the last route wrote 7.0 and 8.2 s after a restart of everything, and 4.9 and 6.8 s after one of the shards alone. With 505 workers a restart of everything took 5.1 and 5.5 s.
+[Later runs](o1-collapse.md), beside other work, took up to 15.4 s.
 
 **Cause.** The cores are full throughout. The servers take a second or two, and three cores then start at most about 200 workers a second. Every record is suspect, so a route needs all five workers, a rejoin and an election.
 
