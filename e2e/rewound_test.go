@@ -2,14 +2,19 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"iter"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
-// The route keeps its ID, as after a restore, and gives the same indexes to other writes.
+// The route keeps its ID, as after a restore.
 func TestAfterAnAcceptedLossOldNamesLeadNowhereAndFollowersAreTold(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1", "--replicas", "1", "--store-latency", "0,0")
@@ -44,6 +49,69 @@ func TestAfterAnAcceptedLossOldNamesLeadNowhereAndFollowersAreTold(t *testing.T)
 	if err := byLibrary(); !errors.Is(err, mayfly.ErrRewound) {
 		t.Errorf("the library's follower gets %v", err)
 	}
+}
+
+// At version 1 of the ledger a booking's name is only its index.
+func TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "data")
+	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(oldFolders, "v1", "data"))))
+	c := beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "0", "--shards", "5", "--replicas", "1", "--random-kills", "0", "--store-latency", "0,0"}})
+	check(t, c.WaitReady(deadline(t)))
+	ask := func(method, route string) {
+		if status, body := c.request(method, c.AdminURL()+"/v1/routes/"+route, ""); status >= 300 {
+			t.Fatalf("%s %s: %s", method, route, body)
+		}
+	}
+	last, sailings := map[string]uint64{}, 0
+	book := func(route, when string) {
+		t.Helper()
+		sailings++
+		sailing := c.client().Route(route).Sailing(fmt.Sprint("s", sailings))
+		must(sailing.Open(deadline(t), 20))
+		b := must(sailing.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada"}))
+		if b.Name != ledger.BookingName(b.Index) {
+			t.Fatalf("%s is not a name of version 1", b.Name)
+		}
+		if b.Index <= last[route] || b.Index >= 1<<53 {
+			t.Errorf("%s, %s has index %d, after %d", when, route, b.Index, last[route])
+		}
+		if got := must(sailing.Sell(deadline(t), b.Name)); got.Customer != "ada" {
+			t.Errorf("%s, the sale of %s is answered %+v", when, b.Name, got)
+		}
+		last[route] = b.Index
+	}
+	ask("PUT", "isles")
+	ask("PUT", "firth")
+	book("isles", "at first")
+	book("firth", "at first")
+	if last["isles"] > 100 {
+		t.Errorf("a route with no past begins at %d", last["isles"])
+	}
+	ask("DELETE", "firth")
+	ask("PUT", "firth")
+	book("firth", "in a second life")
+
+	runbook := rehearsal{t, t.TempDir(), []string{"D=" + c.Dir, "B=backup"}}
+	runbook.run("Backup", 0)
+	ask("PUT", "sound")
+	routes := []string{"isles", "firth", "sound"}
+	for _, route := range routes {
+		book(route, "after the backup")
+	}
+	c.Kill()
+	runbook.run("Restore", 0)
+	check(t, c.Restart(deadline(t)))
+	check(t, c.WaitReady(deadline(t)))
+	ask("PUT", "sound")
+	for _, route := range routes {
+		book(route, "after the restore")
+	}
+
+	c.wipe(shardsOf(c.route("isles"))...)
+	c.waitsForDisks("isles")
+	c.mustAcceptLoss("The loss is accepted", "isles")
+	book("isles", "after an accepted loss")
 }
 
 // pull returns a function that takes a follower one entry on.

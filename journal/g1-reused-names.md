@@ -11,7 +11,6 @@ The other way was to let the index leap. But that helps only where Mayfly knows 
 and the leap needs a right clock to differ between two restores of one backup. It would also need a new kind of log entry.
 
 **Cost.** Names are about nine characters longer, in the ledger's keys and commands too. A new cluster starts at version 2, which older programs cannot run or read.
-An existing cluster needs `mayfly upgrade ferrybook 2`, and has the bug until then ([U8](u8-names-at-version-1.md)). Indexes still go back, and so do the
-tokens of `examples/locks`.
+An existing cluster needs `mayfly upgrade ferrybook 2`, and until then only the leap protects it, which has since been built too ([U8](u8-names-at-version-1.md)).
 
 **Test.** `ledger.TestALostBookingsNameLeadsToNoOther` and `e2e.TestAfterAnAcceptedLossOldNamesLeadNowhereAndFollowersAreTold`.

@@ -1,25 +1,25 @@
-# U8. At version 1 of the ledger, a lost booking's name can lead to another customer's booking
+# U8. At version 1 of the ledger, a lost booking's name could lead to another customer's booking
 
-This is open. It is what is left of [G1](g1-reused-names.md).
+This is fixed wherever Mayfly knows that a route has gone back, and open where it does not. It is what was left of [G1](g1-reused-names.md).
 
-**Showed.** As G1, on a route that has not been upgraded, which includes any that is restored from a backup from before version 2.
+**Showed.** As G1, on a route that had not been upgraded, which includes any that is restored from a backup from before version 2. Indexes and lock tokens came again at any version.
 
 **Cause.** Version 1 names a booking by its index. What a version does can never change, since the log has a digest of it. Nor may Mayfly raise the version unasked,
-since until `mayfly upgrade` the older program must be able to take over again. A route that was made at version 1 also goes back to it if it loses everything.
+since until `mayfly upgrade` the older program must be able to take over again.
 
-**What was weighed.** `accept-loss` could order the upgrade itself. But the route serves the writes that wait before that order reaches it, and an older gateway cannot read the new answers.
+**Fix.** The index [leaps](../internal/node/floor.go). A leader whose index is below 1,024 times the time of the last such event first logs an entry that lifts it there, and takes a snapshot.
 
-**What is left to try.** Let the index leap, which would also keep a lock's tokens growing, and keep any follower from skipping new entries. None of this has been written.
+- An accepted loss already made the time the route's term.
+- So does the creation of a route whose name has been used before, or of any route once the catalog's own index has leapt.
+- `restore` writes the time in the data folder's card, so it serves outside stores too. The seeds hand it to machines that were not restored, and keepers to workers.
 
-1. An accepted loss already lifts the term to the time in milliseconds. `restore` would do the same to each record.
-2. A leader in such a term, whose index is below a floor worked out from it, first logs an entry that lifts the index to that floor, and takes a snapshot. The floor must stay under 2^53, for JSON.
-3. The leap goes into the entry's digest. An older program then refuses to replay it, and can still go on from the snapshot.
-4. The history, its trimming, `Tail`, the simulator's model and the checkers must all bear such a gap.
+The floor stands in the place of the entry's digest. An older program therefore refuses the entry, and does not go on with other indexes.
 
-That leaves a route that is made again, a snapshot of a whole machine, and two restores of one backup by a clock that was set back.
+**What is left.** At version 1 a name can still come again if nobody knows of the loss ([N1](n1-all-who-knew-went-back.md) to [N4](n4-memory-goes-back.md)), or if the event is dated by a clock that is behind the one
+that dated the last. All that the programs then read is what they read the first time. Only a leap at every election would need no knowledge, and no older program could run beside that.
 
-**Fix.** `mayfly upgrade ferrybook 2`. It is enough to run it after the restore, before clients are let in: no old name is given out from then on.
+**Cost.** After such an event indexes, and names, have sixteen digits. An older program cannot lead between a leap and its snapshot, and makes no leap itself. A route that had a loss accepted under an
+older program leaps when it is upgraded. A quiet route in a lifted term leaps again every 512 elections.
 
-**Cost.** None.
-
-**Test.** `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.
+**Test.** `e2e.TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife`, `sim.TestSeedsWhoseIndexesLeap`, `rsm.TestTheHistoryAndTheReceiptsOutlastALeapOfTheIndex` and
+`server.TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm`. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.

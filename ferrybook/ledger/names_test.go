@@ -42,6 +42,7 @@ func TestALostBookingsNameLeadsToNoOther(t *testing.T) {
 	}
 }
 
+// The index does not leap here, as it does not when nobody knows that the route has gone back.
 func TestALostBookingsNameLeadsToNoOtherAtVersion1(t *testing.T) {
 	knownissue.Expect(t, "U8", "gives back grace's seat", refundLostBooking(t, false, "grace", 1000))
 }

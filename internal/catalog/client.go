@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -57,8 +59,9 @@ type Config struct {
 // at most one read on its way however many callers wait, so a flood of unknown
 // names cannot swamp the catalog's group. It is safe for concurrent use.
 type Client struct {
-	courier Courier
-	cfg     Config
+	courier  Courier
+	cfg      Config
+	wentBack atomic.Bool // the catalog's index has leapt, as after a restore or an accepted loss
 
 	mu       sync.RWMutex
 	list     list
@@ -185,6 +188,16 @@ func (c *Client) Entries() []Entry {
 		c.sorted = c.list.entries()
 	}
 	return c.sorted
+}
+
+// Reborn returns a function that reports whether an earlier group may have had a group's name. Any
+// may, once the catalog itself has gone back. The client must have been refreshed.
+func (c *Client) Reborn() func(group.Group) bool {
+	first := map[string]group.ID{}
+	for _, e := range slices.Backward(c.Entries()) {
+		first[e.Name] = e.ID
+	}
+	return func(g group.Group) bool { return first[g.Name] != g.ID || c.wentBack.Load() }
 }
 
 // Stage returns the stage at which the client knows a group, or 0.
@@ -335,6 +348,9 @@ func (c *Client) call(ctx context.Context, verb mail.Verb, command state.Command
 	o, err := c.courier.Do(ctx, group.Catalog, mail.Request{Verb: verb, Command: command})
 	if err == nil && o.Status != state.Decided {
 		err = fmt.Errorf("unexpected status %d", o.Status)
+	}
+	if state.HasLeapt(o.Index) {
+		c.wentBack.Store(true)
 	}
 	return o.Answer, err
 }

@@ -34,6 +34,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		return err
 	}
 	m.cluster, m.founding, m.lastInstance = cmp.Or(card.Cluster, m.ClusterID), card.Founding, card.LastInstance
+	m.restored = card.Restored
 	if m.ClusterID != "" && m.ClusterID != m.cluster {
 		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, m.cluster)
 	}
@@ -153,7 +154,7 @@ func (m *machine) identifyTable(ctx context.Context) error {
 func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Member {
 	return instance.New(instance.Config{
 		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance,
-		State: instance.State{Cluster: m.cluster, Stamped: m.stamped, NodesPerWorker: m.NodesPerWorker},
+		State: instance.State{Cluster: m.cluster, Stamped: m.stamped, Restored: m.restored, NodesPerWorker: m.NodesPerWorker},
 		Remember: func(ctx context.Context, cluster string, drawn bool) error {
 			m.cluster, m.founding = cluster, drawn
 			if err := m.checkStores(ctx, datadir.Card{}); err != nil {
@@ -240,7 +241,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	if err != nil {
 		return err
 	}
-	m.instance, m.links.control.Instance = state.Instance, state.Instance
+	m.instance, m.links.control.Instance, m.restored = state.Instance, state.Instance, state.Restored
 	return nil
 }
 

@@ -149,7 +149,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 			Name: s.ID(), Host: s.Host, Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
 			Store: m.store(m.Bandwidth), Table: m.table, Mail: m.mail(),
 			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
-			Riders: !m.hasOutsideStore(), ShardZones: m.topology.Zones(topology.Store),
+			Riders: !m.hasOutsideStore(), Restored: m.restored, ShardZones: m.topology.Zones(topology.Store),
 		}
 		for _, s := range m.topology.Servers[topology.Launcher] {
 			cfg.Launchers = append(cfg.Launchers, keeper.Launcher{Name: s.Address, Host: s.Host, Zone: s.Zone})

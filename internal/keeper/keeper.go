@@ -59,6 +59,7 @@ type Options struct {
 	Retention time.Duration // for the workers' orders
 	Bandwidth float64       // likewise
 	Riders    bool          // likewise
+	Restored  int64         // likewise
 	// ShardZones is the zone of each shard, if the cluster has zones.
 	ShardZones []string
 

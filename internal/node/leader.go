@@ -264,8 +264,11 @@ func (l *leader) propose() {
 		return
 	}
 	draft, began := l.applier.state.Draft(timestamp, l.version), l.job.Loop.Worked()
-	e := l.execute(&draft)
-	if len(e.writes) == 0 && !l.tickDue {
+	e := &execution{before: l.applier.state.Index()}
+	if floor := l.floor(); floor != 0 {
+		l.node.reached("the index leaps")
+		draft.Leap(floor)
+	} else if e = l.execute(&draft); len(e.writes) == 0 && !l.tickDue {
 		return
 	}
 	batch := draft.Close(l.term)

@@ -1,7 +1,7 @@
 // Package trail reads a log page by page, and notices if it goes back meanwhile.
 //
-// After a restore or an accepted loss a log gives its indexes out again, so a reader that
-// only counted would skip the new entries, and never learn that the old ones are gone.
+// After a restore or an accepted loss a reader that only counted would never learn that entries
+// are gone. If the log gives their indexes out again, it would skip the new ones too.
 // Each page is therefore read from the last entry that was seen, which must still be there.
 package trail
 

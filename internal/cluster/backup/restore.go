@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -145,7 +146,7 @@ func Restore(ctx context.Context, dir string, m Manifest, t Target) (card datadi
 
 // card returns the card of the restored cluster.
 func (m Manifest) card(t Target) (datadir.Card, error) {
-	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil}
+	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil, Restored: time.Now().UnixMilli()}
 	for _, s := range m.Shards {
 		card.Stores = append(card.Stores, s.Store)
 	}

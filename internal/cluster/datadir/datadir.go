@@ -51,6 +51,8 @@ type Card struct {
 	Cluster string `json:"cluster"` // the ID that its shards are stamped with
 	// Founding says that this machine drew that ID, and has yet to create the catalog's records.
 	Founding bool `json:"founding,omitempty"`
+	// Restored is when the cluster was last restored from a backup, in Unix milliseconds, or 0.
+	Restored int64 `json:"restored,omitempty"`
 	// LastInstance is the last that the machine was in. Store names one only while it still is.
 	LastInstance string `json:"last_instance,omitempty"`
 	// Path is where the folder was when `up` last ran in it. A restored one has none.

@@ -22,7 +22,7 @@ func TestFormatOfTheCard(t *testing.T) {
 	path := filepath.Join(dir, CardFile)
 	f := golden.Must(Lock(dir))
 	defer f.Unlock()
-	golden.Format[Card]{
+	file := golden.Format[Card]{
 		Encode: func(card Card) []byte {
 			if err := f.WriteCard(card); err != nil {
 				t.Fatal(err)
@@ -35,7 +35,8 @@ func TestFormatOfTheCard(t *testing.T) {
 			}
 			return ReadCard(dir)
 		},
-	}.Pin(g, "cluster.json", Card{
+	}
+	file.Pin(g, "cluster.json", Card{
 		Format: 3, Cluster: "cluster", Founding: true, LastInstance: "instance",
 		Path: "/var/lib/mayfly", Listen: "host-1:8080", Admin: "host-1:8081",
 		Mail: natsbox.Config{
@@ -54,4 +55,5 @@ func TestFormatOfTheCard(t *testing.T) {
 		NodesPerWorker: 20, Replicas: 5, ShardHosts: []string{"host-1"}, ShardZones: []string{"north"}, Stores: []string{"disk"}, Alone: true,
 		ShardControls: []string{"host-1:12300"}, SecretFile: "/etc/mayfly/secret",
 	})
+	file.Pin(g, "a restored cluster.json", Card{Format: 3, Cluster: "cluster", Restored: 1_800_000_000_000})
 }

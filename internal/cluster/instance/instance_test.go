@@ -489,3 +489,13 @@ func TestNoTwoMachinesAreGivenOneShard(t *testing.T) {
 		t.Error("it may run that shard")
 	}
 }
+
+func TestAMachineLearnsOfItsClustersRestoreFromTheSeeds(t *testing.T) {
+	p := pollOf(-1, "ours", "ours/x5 ours/x5 - ours/x5 other/y9")
+	p.answers[1].Restored, p.answers[4].Restored = 3, 8
+	m := New(Config{State: p.own})
+	m.settle(t.Context(), p)
+	if got, _ := m.snapshot(); got.Restored != 3 {
+		t.Errorf("its state is %+v", got)
+	}
+}

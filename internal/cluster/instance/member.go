@@ -257,7 +257,7 @@ func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 		next = cmp.Or(survivor, fresh)
 	}
 	own := p.own
-	own.Instance, own.Began = next.Instance, next.Began
+	own.Instance, own.Began, own.Restored = next.Instance, next.Began, p.restored()
 	m.setState(own)
 	if draws {
 		// Another seed may have drawn since the poll. The later of the two sees that now, before it starts anything.

@@ -35,6 +35,8 @@ type State struct {
 	// Stamped says that the machine's stores belong to some cluster, even if it
 	// does not know its own.
 	Stamped bool `json:"stamped"`
+	// Restored is as in datadir.Card. A machine that was not restored itself learns it from the seeds.
+	Restored int64 `json:"restored,omitempty"`
 
 	Instance string `json:"instance"` // empty while it is in none
 	Began    int64  `json:"began"`    // when Instance was drawn, in Unix milliseconds
@@ -217,4 +219,15 @@ func (p poll) errSilent() error {
 		return errors.New("the other machines have yet to learn the cluster's ID")
 	}
 	return fmt.Errorf("no answer from %v, which must be up, share this machine's secret, and be able to reach it", silent)
+}
+
+// restored returns the latest restore that this machine or a seed of its cluster knows of.
+func (p poll) restored() int64 {
+	latest := p.own.Restored
+	for _, a := range p.answers {
+		if a != nil && a.Cluster == p.own.Cluster {
+			latest = max(latest, a.Restored)
+		}
+	}
+	return latest
 }

@@ -49,6 +49,10 @@ func Provision(ctx context.Context, c *catalog.Client, disks Disks, pending []gr
 		stillPending[g.ID] = true
 	}
 	inventories = slices.DeleteFunc(inventories, func(inv provision.Inventory) bool { return !stillPending[inv.Group.ID] })
+	reborn := c.Reborn()
+	for i := range inventories {
+		inventories[i].Reborn = reborn(inventories[i].Group)
+	}
 
 	errs, err := disks.Initialize(ctx, inventories...)
 	if err != nil {

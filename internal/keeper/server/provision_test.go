@@ -18,6 +18,7 @@ import (
 // A listing is the catalog's state machine, run in place. It is its own courier and its own Tx.
 type listing struct {
 	state.Tx
+	index  uint64
 	scope  string
 	values map[string][]byte
 }
@@ -29,7 +30,7 @@ func (l *listing) Do(_ context.Context, _ group.Group, r mail.Request) (state.Ou
 		run = machine.Apply
 	}
 	l.scope = r.Scope
-	return state.Outcome{Status: state.Decided, Answer: run(l, r.Body)}, nil
+	return state.Outcome{Status: state.Decided, Index: l.index, Answer: run(l, r.Body)}, nil
 }
 
 func (l *listing) Scope() string                 { return l.scope }
@@ -99,5 +100,26 @@ func TestAGroupThatIsNoLongerPendingIsNotCreated(t *testing.T) {
 	b.check(err)
 	if n := b.inspect(b.pending[0]).Count(provision.Intact); n > 0 {
 		t.Errorf("%d records were born again", n)
+	}
+}
+
+// The term is what lifts a group's indexes above those of any that had its name.
+func TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm(t *testing.T) {
+	for past, want := range map[string]bool{"none": false, "it was deleted": true, "the catalog went back": true} {
+		b := newBirth(t)
+		switch past {
+		case "it was deleted":
+			b.check(b.client.Advance(t.Context(), catalog.Erased, b.pending...))
+			b.check(b.client.Create(t.Context(), "", []string{"route"}, 5))
+		case "the catalog went back":
+			b.listing.index = state.Floor(1_800_000_000_000)
+		}
+		b.check(b.client.Refresh(t.Context()))
+		pending := b.client.Known(catalog.Pending)
+		_, err := Provision(t.Context(), b.client, b.disks, pending)
+		b.check(err)
+		if term := b.inspect(pending[0]).Term(); state.Floor(term) != 0 != want {
+			t.Errorf("%s: the group begins in term %d", past, term)
+		}
 	}
 }

@@ -44,10 +44,11 @@ type Config struct {
 	LauncherSecurity auth.Security     `json:"launcher_security"`
 
 	NodesPerWorker int           `json:"nodes_per_worker"`
-	ColdStart      time.Duration `json:"cold_start"` // the launchers' median
-	Retention      time.Duration `json:"retention"`  // of each group's history
-	Bandwidth      float64       `json:"bandwidth"`  // of each worker, in bytes a second; 0 if not known
-	Riders         bool          `json:"riders"`     // see invocation.Orders
+	ColdStart      time.Duration `json:"cold_start"`         // the launchers' median
+	Retention      time.Duration `json:"retention"`          // of each group's history
+	Bandwidth      float64       `json:"bandwidth"`          // of each worker, in bytes a second; 0 if not known
+	Riders         bool          `json:"riders"`             // see invocation.Orders
+	Restored       int64         `json:"restored,omitempty"` // likewise
 }
 
 // Run runs a keeper over the stand-in platform until ctx is done.
@@ -83,7 +84,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt()}
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
-			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, ShardZones: cfg.ShardZones,
+			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Restored: cfg.Restored, ShardZones: cfg.ShardZones,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload},
 			Logger:   slog.With("keeper", cfg.Name),

@@ -56,6 +56,8 @@ func (r Record) lost() bool { return r.Condition != Intact && r.Condition != Unr
 type Inventory struct {
 	Group   group.Group
 	Records []Record // in order of node
+	// Reborn tells Create that another group may have had this one's name.
+	Reborn bool
 }
 
 // Count returns how many records are in any of the conditions.
@@ -188,7 +190,11 @@ func (p Provisioner) Create(inv Inventory, done func(error)) {
 		p.Loop.Defer(func() { done(nil) })
 		return
 	}
-	p.initialize(inv, 0, done)
+	var term uint64
+	if inv.Reborn {
+		term = uint64(p.Loop.Wall()) // so its indexes begin above the other's: see node/floor.go
+	}
+	p.initialize(inv, term, done)
 }
 
 // AcceptLoss lets a group that has stopped go on from the best log that is left, or

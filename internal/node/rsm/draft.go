@@ -69,6 +69,9 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 // Full reports whether the entry should take no more commands.
 func (d *Draft) Full() bool { return d.Weight+d.answered >= maxDraftMemory }
 
+// Leap makes the entry one that takes the index to a floor. No command may be added, before or after.
+func (d *Draft) Leap(floor uint64) { d.state.digest = digest(floor) }
+
 // Close ends the entry, and returns it. The State must have loaded its snapshot, as it
 // has once any command has been added or any entry replayed.
 func (d *Draft) Close(term uint64) state.Batch {

@@ -46,7 +46,7 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 		}
 		decided(s.take(b, c, o, first))
 	}
-	if uint64(s.digest) != b.Digest && !mayDiverge {
+	if len(b.Commands) > 0 && uint64(s.digest) != b.Digest && !mayDiverge {
 		return false, s.divergence(b)
 	}
 	if b.Stamp == 0 {
@@ -59,9 +59,6 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 // divergence describes the entry b, all of whose commands have been run.
 func (s *State) divergence(b state.Batch) error {
 	n := len(b.Commands)
-	if n == 0 {
-		return fmt.Errorf("%w, after index %d", ErrDiverged, s.applied.Index)
-	}
 	first := fmt.Sprintf("the command with ID %q in scope %q, at index %d", b.Commands[0].ID, b.Commands[0].Scope, s.applied.Index+1-uint64(n))
 	if n == 1 {
 		return fmt.Errorf("%w, for %s", ErrDiverged, first)

@@ -194,6 +194,10 @@ func (s *State) finish(term uint64, b state.Batch) {
 	if len(b.Commands) == 0 && b.Stamp != 0 {
 		s.step(b)
 	}
+	if b.Leap() != 0 {
+		s.applied.Index = max(s.applied.Index, b.Leap())
+		s.Cover(s.applied.LogIndex + 1) // an older program can go on from the snapshot
+	}
 	size := entryOverhead
 	for _, c := range b.Commands {
 		size += c.Size()

@@ -24,5 +24,9 @@ func TestFormatOfThePayload(t *testing.T) {
 		Version: 1, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}, Riders: true},
 	})
+	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload after a restore", Payload{
+		Version: 1, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
+		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}, Restored: 1_800_000_000_000},
+	})
 	g.Pin("the environment", golden.Table{{EnvWorker, EnvHost, EnvDeadline, EnvLogLevel}}.Bytes())
 }

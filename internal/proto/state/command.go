@@ -28,7 +28,7 @@ type Batch struct {
 	// falls along the log.
 	Version uint32
 	// Digest sums up what the commands answered and wrote when the leader that
-	// logged them ran them. Whoever runs them again must arrive at the same.
+	// logged them ran them. Whoever runs them again must arrive at the same. See also Leap.
 	Digest uint64
 	// Weight is about how many bytes they added to the state and its history, which whoever
 	// runs them again must hold and store. It decides no outcome.

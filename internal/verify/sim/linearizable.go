@@ -125,7 +125,7 @@ func specification(logged []*model) porcupine.Model {
 					return false, before
 				}
 				m = m.tick(got.Index, got.At)
-				set := logged[min(got.Index, uint64(len(logged)-1))]
+				set := modelAt(logged, got.Index)
 				m.machine, m.version = set.machine, set.version
 			}
 			var want state.Outcome

@@ -122,7 +122,7 @@ func (w *world) commit(r *route, e wal.Entry) {
 	}
 	if len(b.Commands) == 0 && b.Stamp != 0 {
 		w.reach("a tick is logged")
-		m = m.tick(m.index+1, at)
+		m = m.tick(max(m.index+1, b.Leap()), at)
 		r.models = append(r.models, m)
 	}
 	r.log = append(r.log, entry{e, outcomes, m})
@@ -149,8 +149,8 @@ func (w *world) checkAnswer(op *operation) {
 		}
 	case op.Verb == mail.Write:
 		want, _ = r.firstOutcome(op.Command)
-	case got.Index < uint64(len(r.models)):
-		want = r.models[got.Index].query(op.Command)
+	case modelAt(r.models, got.Index).index == got.Index:
+		want = modelAt(r.models, got.Index).query(op.Command)
 	}
 	w.count(writeAnswered, got.Status == state.Decided && op.Verb == mail.Write)
 	w.count(readAnswered, got.Status == state.Decided && op.Verb == mail.Read)
@@ -170,7 +170,7 @@ func (w *world) checkAnswer(op *operation) {
 		w.fail(LoggedTime, "%v is stamped %v before it began", op, time.Duration(passed-got.At)*ms+clockSlack)
 	}
 	if op.Verb == mail.Read && got.At < passed {
-		if later := r.models[got.Index].tick(got.Index, passed).query(op.Command); !bytes.Equal(later.Answer, got.Answer) {
+		if later := modelAt(r.models, got.Index).tick(got.Index, passed).query(op.Command); !bytes.Equal(later.Answer, got.Answer) {
 			w.fail(LoggedTime, "%v shows a hold that expired over %v before it began", op, clockSlack)
 		}
 	}

@@ -95,9 +95,13 @@ func (w *world) startKeeper(i int, h *host) {
 		w.after(w.span(10*ms, time.Second), func() { w.startKeeper(i, h) })
 	}
 	p.post(func() {
+		var restored int64
+		if w.leaps {
+			restored = genesis + w.now.Milliseconds()
+		}
 		k := keeper.Start(keeper.Options{
 			Name: p.name, Host: h.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Riders: !w.plan.noRiders,
-			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log,
+			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log, Restored: restored,
 		})
 		p.deliver = k.Deliver
 		for _, l := range w.launchers {

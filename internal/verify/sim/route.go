@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -29,7 +30,7 @@ type route struct {
 
 	chosen    wal.Head         // the last entry that a majority has stored in its own term
 	log       []entry          // committed, by log index; log[0] is the empty state
-	models    []*model         // by index
+	models    []*model         // in order of index
 	decisions []state.Decision // in order
 }
 
@@ -111,6 +112,11 @@ func (w *world) viable() []*route {
 }
 
 func (r *route) member(n group.Node) *member { return r.members[n-1] }
+
+// modelAt returns the last of the models that is not beyond an index.
+func modelAt(models []*model, index uint64) *model {
+	return models[sort.Search(len(models), func(i int) bool { return models[i].index > index })-1]
+}
 
 func (r *route) latest() *model { return r.models[len(r.models)-1] }
 

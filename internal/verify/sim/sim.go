@@ -51,6 +51,8 @@ type Options struct {
 	// NodeClocks gives each node number a clock, and tells no worker its machine, as on Lambda.
 	// No route is then excused for having heard too few.
 	NodeClocks bool
+	// Leaps has each keeper say that the cluster was restored as it started, so that the indexes leap.
+	Leaps bool
 }
 
 // A world is one run.
@@ -74,6 +76,7 @@ type world struct {
 	hindrances []*hindrance
 	nemesis    *nemesis                  // nil if the run has a storm instead
 	nodeClocks [group.MaxNodes + 1]clock // see Options.NodeClocks
+	leaps      bool                      // see Options.Leaps
 	strictTime bool                      // a route is not excused for having heard only wrong clocks
 
 	hosts     []*host
@@ -123,6 +126,7 @@ func Run(seed uint64, opt Options) Result {
 		p.machines = [...]int{0, 0, 0, 5, 3, 2, 1}[seed%7]
 	}
 	w := newWorld(d, p, opt)
+	w.leaps = opt.Leaps
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
 	for i := range w.keepers {
 		w.startKeeper(i, w.newHost("keeper%d", i+1))

@@ -717,7 +717,7 @@ var guards = []guard{
 	// Programs.
 	{
 		name:  "a replay must match the digest",
-		edits: []edit{{"internal/node/rsm/replay.go", "if uint64(s.digest) != b.Digest && !mayDiverge {", "if false {"}},
+		edits: []edit{{"internal/node/rsm/replay.go", "uint64(s.digest) != b.Digest && !mayDiverge {", "false {"}},
 		story: "program changes without a version",
 	},
 	{
@@ -895,6 +895,16 @@ var guards = []guard{
 		name:  "two machines do not vouch for each other",
 		edits: []edit{{"internal/cluster/timecheck/timecheck.go", "quorum = 3", "quorum = 2"}},
 		test:  test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
+	},
+	{
+		name:  "the index leaps after a restore",
+		edits: []edit{{"internal/node/floor.go", "max(l.term, uint64(l.node.cfg.Restored))", "l.term"}},
+		test:  test{"internal/verify/sim", "TestSeedsWhoseIndexesLeap"},
+	},
+	{
+		name:  "a route's second life begins in a lifted term",
+		edits: []edit{{"internal/node/provision/provision.go", "if inv.Reborn {", "if false {"}},
+		test:  test{"internal/keeper/server", "TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm"},
 	},
 	{
 		name:  "a booking's name has a mark",
