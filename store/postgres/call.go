@@ -129,7 +129,12 @@ func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 			continue
 		}
 		if unsafe != nil {
+			s.approved.Store(&approval{}) // the last arrangement must be vetted again, should it come back
+			s.vetting.proven.Store(nil)
 			return approval{}, s.refuse(unsafe)
+		}
+		if err := s.vetting.vet(ctx, c, a); err != nil {
+			return approval{}, err
 		}
 		approved := approval{text, a.waits()}
 		s.approved.Store(&approved)

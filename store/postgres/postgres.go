@@ -62,6 +62,7 @@ type Store struct {
 	failover Failover
 	boots    boots
 	approved atomic.Pointer[approval]
+	vetting  *vetting
 	refusal  atomic.Value // the text of the last; nil until the first review
 }
 
@@ -170,7 +171,7 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
-	s := &Store{pool: pool, calls: limiter.New(int(cfg.MaxConns)), failover: failover, boots: boots{draw: failover != Synchronous}}
+	s := &Store{pool: pool, calls: limiter.New(int(cfg.MaxConns)), failover: failover, vetting: newVetting(), boots: boots{draw: failover != Synchronous}}
 	s.approved.Store(&approval{})
 	if err := s.query(ctx, "SELECT boot()", nil, new(int64)); err != nil {
 		s.Close()

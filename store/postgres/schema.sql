@@ -206,6 +206,7 @@ BEGIN
       'synchronous_commit', current_setting('synchronous_commit'),
       'synchronous_standby_names', current_setting('synchronous_standby_names'),
       'physical', array_agg(application_name ORDER BY application_name) FILTER (WHERE datid IS NULL),
+      'senders', json_object_agg(sender.pid, application_name ORDER BY sender.pid) FILTER (WHERE datid IS NULL),
       'logical', array_agg(application_name ORDER BY application_name) FILTER (WHERE datid IS NOT NULL),
       'note', (SELECT json_build_object('timeline', timeline, 'names', names) FROM mayfly_server.standbys WHERE one))
     FROM pg_stat_get_wal_senders() AS sender, pg_stat_get_activity(sender.pid));

@@ -44,6 +44,8 @@ type arrangement struct {
 	Physical     []string `json:"physical"` // the names of those who stream the log now
 	Logical      []string `json:"logical"`
 	Note         *note    `json:"note"`
+
+	Senders map[int]string `json:"senders"` // Physical again, by the process that serves each
 }
 
 // A note is the row of the table mayfly_server.standbys.

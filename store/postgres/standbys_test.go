@@ -85,6 +85,7 @@ func newPair(t *testing.T, options string) *pair {
 	t.Parallel()
 	p := &pair{t: t, primary: pgtest.New(t), standby: pgtest.Reserve(t), options: "&user=plain" + options}
 	p.primary.Exec("CREATE USER plain", "GRANT CREATE ON DATABASE postgres TO plain", "ALTER USER plain SET client_min_messages = error")
+	p.primary.Set("wal_keep_size", "64MB") // or the checkpoint of a base backup may cut the standby off
 	p.store = p.open(p.primary)
 	p.claim = mustClaim(t, p.store, 1)
 	p.standby.CopyFrom(p.primary, "spare")
@@ -321,4 +322,50 @@ func TestAStandbyThatWasNotWaitedForIsRefusedThoughItHasTheNote(t *testing.T) {
 	lagging.Set("synchronous_standby_names", "")
 	_, err := Open(t.Context(), lagging.URL+p.options, "shard")
 	p.wantRefusal(err, `commits waited only for "spare"`)
+}
+
+// Every session shows a new synchronous_standby_names at once, but commits wait only when the
+// checkpointer has read it. One that is syncing a large file does that late.
+func TestNothingIsAcknowledgedUntilCommitsReallyWait(t *testing.T) {
+	p := newPair(t, "")
+	p.attach()
+	p.wantRefusal(p.write("attached"), `"spare" is asynchronous`)
+	p.standby.Await("EXISTS (SELECT FROM mayfly_server.standbys WHERE names = '{spare}')")
+	for range 2 { // the second time, the store has approved of this very arrangement before
+		resume := p.primary.Pause("checkpointer")
+		p.primary.Set("synchronous_standby_names", "spare")
+		resumeSender := p.primary.Pause("walsender")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := p.store.Claim(ctx, store.Bid{Partition: "q", Incarnation: 1})
+		cancel()
+		resume()
+		resumeSender()
+		if err == nil {
+			t.Fatal("a claim was acknowledged, and the standby has been sent nothing")
+		}
+		p.claim = mustClaim(t, p.store, p.claim.Incarnation+1)
+		p.save("synchronous")
+
+		p.primary.Set("synchronous_standby_names", "")
+		p.primary.Exec("CHECKPOINT")
+		p.wantRefusal(p.write("asynchronous"), `"spare" is asynchronous`)
+	}
+}
+
+// Nothing shows that the second is another server, and the first can still be promoted. But a
+// shard's witnesses hear of each boot before it answers, so they will find that one behind.
+func TestASecondStandbyOfOneNameEndsTheBoot(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	twin := pgtest.Reserve(t)
+	twin.CopyFrom(p.primary, "spare")
+	p.save("a backup is no standby")
+	p.standby.Stop()
+	twin.Start()
+	p.primary.Await("EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
+	if err := decided(t, func() error { return p.write("lost") }); !errors.Is(err, store.ErrRestarted) {
+		t.Fatalf("a write that only the second standby has got %v", err)
+	}
+	p.claim = mustClaim(t, p.store, p.claim.Incarnation+1)
+	p.save("under the next boot")
 }

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -198,6 +199,18 @@ func (s *Server) Crash() {
 		time.Sleep(5 * time.Millisecond)
 	}
 	s.await()
+}
+
+// Pause stops the server's one process of a backend_type, until resume is called or the test ends.
+func (s *Server) Pause(backendType string) (resume func()) {
+	ctx, c := context.Background(), s.connect()
+	defer c.Close(ctx)
+	var pid int
+	s.must(c.QueryRow(ctx, "SELECT pid FROM pg_stat_activity WHERE backend_type = $1", backendType).Scan(&pid))
+	s.must(syscall.Kill(pid, syscall.SIGSTOP))
+	resume = sync.OnceFunc(func() { syscall.Kill(pid, syscall.SIGCONT) })
+	s.t.Cleanup(resume)
+	return resume
 }
 
 func (s *Server) connect() *pgx.Conn {

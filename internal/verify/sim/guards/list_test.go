@@ -474,6 +474,16 @@ var guards = []guard{
 		test:  test{"store/postgres", "TestAMultiCallThatFailsHasNoPartThatSucceeds"},
 	},
 	{
+		name:  "a commit is seen to wait for the standby before any is confirmed",
+		edits: []edit{{"store/postgres/vetting.go", "err != nil || waits {", "err != nil || true {"}},
+		test:  test{"store/postgres", "TestNothingIsAcknowledgedUntilCommitsReallyWait"},
+	},
+	{
+		name:  "a standby that attaches again ends the boot",
+		edits: []edit{{"store/postgres/vetting.go", "v.senders != nil && !maps.Equal(senders, v.senders)", "false"}},
+		test:  test{"store/postgres", "TestASecondStandbyOfOneNameEndsTheBoot"},
+	},
+	{
 		name:  "a multi-read that PostgreSQL fails is not empty",
 		edits: []edit{{"store/postgres/multi.go", "{{Err: err}}", "{{Err: ctx.Err()}}"}},
 		test:  test{"store/postgres", "TestAMultiCallThatFailsHasNoPartThatSucceeds"},

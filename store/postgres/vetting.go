@@ -1,0 +1,100 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+)
+
+const (
+	// proveWithin bounds one look for a commit that waits, and peekEvery is how often it looks.
+	proveWithin = time.Second
+	peekEvery   = time.Millisecond
+)
+
+// A vetting covers what an arrangement does not show: whether commits have begun to wait
+// as its settings say, and whether a standby is the server that last had its name.
+type vetting struct {
+	turn    chan struct{}               // holds a token while a call vets
+	proven  atomic.Pointer[arrangement] // under which a commit has been seen to wait
+	senders map[int]string              // of the noted standbys, when last any were attached; nil at first
+}
+
+func newVetting() *vetting { return &vetting{turn: make(chan struct{}, 1)} }
+
+// vet comes between the judgment that an arrangement is safe and the first call under it.
+func (v *vetting) vet(ctx context.Context, c *pgx.Conn, a arrangement) error {
+	select {
+	case v.turn <- struct{}{}:
+		defer func() { <-v.turn }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if len(a.Note.Names) == 0 {
+		v.proven.Store(nil)
+		v.senders = nil
+		return nil
+	}
+	if p := v.proven.Load(); p == nil || p.Timeline != a.Timeline || p.StandbyNames != a.StandbyNames {
+		if err := awaitWaitingCommit(ctx, c); err != nil {
+			return fmt.Errorf("no commit has been seen to wait for the standby (a CHECKPOINT makes them): %w", err)
+		}
+		v.proven.Store(&a)
+	}
+	return v.noteSenders(ctx, c, a)
+}
+
+// noteSenders ends the boot if a standby has attached again. It may be another server of that
+// name, and the first could then be promoted with the note and without what follows. A shard
+// answers under a boot only once a witness knows of it, so that server would be found behind.
+// At the store's opening there is no need, since the shard is about to tell its witnesses anyway.
+func (v *vetting) noteSenders(ctx context.Context, c *pgx.Conn, a arrangement) error {
+	senders := map[int]string{}
+	maps.Copy(senders, a.Senders)
+	maps.DeleteFunc(senders, func(_ int, name string) bool { return !slices.Contains(a.Note.Names, name) })
+	if len(senders) == 0 && v.senders != nil {
+		return nil // commits wait, and nobody answers
+	}
+	if v.senders != nil && !maps.Equal(senders, v.senders) {
+		if _, err := c.Exec(ctx, "UPDATE nonce SET value = gen_random_uuid()"); err != nil {
+			return err
+		}
+	}
+	v.senders = senders
+	return nil
+}
+
+// awaitWaitingCommit returns nil once c's server has been seen to hold a commit for a standby.
+// Sessions show a new synchronous_standby_names at once, but no commit waits until the checkpointer
+// has read it too. No plain role can ask whether it has, but any can watch its own sessions.
+func awaitWaitingCommit(ctx context.Context, c *pgx.Conn) error {
+	committer, err := pgx.ConnectConfig(ctx, c.Config())
+	if err != nil {
+		return err
+	}
+	committing, stop := context.WithTimeout(ctx, proveWithin)
+	defer stop() // which cancels a commit that still waits
+	pid := committer.PgConn().PID()
+	go func() {
+		defer stop()
+		defer committer.Close(context.Background())
+		for {
+			if _, err := committer.Exec(committing, "SELECT pg_logical_emit_message(true, 'mayfly', '')"); err != nil {
+				return
+			}
+		}
+	}()
+	for ; committing.Err() == nil; time.Sleep(peekEvery) {
+		var waits bool
+		const sql = "SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE wait_event = 'SyncRep')"
+		if err := c.QueryRow(ctx, sql, int32(pid)).Scan(&waits); err != nil || waits {
+			return err
+		}
+	}
+	return committing.Err()
+}
