@@ -23,10 +23,12 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -36,6 +38,8 @@ const (
 	// how long it may then send nothing.
 	openTimeout  = 10 * time.Second
 	stallTimeout = time.Minute
+	// catalogTimeout is time enough for the catalog to elect a leader. A backup can do without it.
+	catalogTimeout = 5 * time.Second
 	// chunk is the most that is read from a shard in one turn at the rate limit.
 	chunk = 64 << 10
 )
@@ -154,7 +158,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	defer shards.Close()
 	var groups []group.Group
 	if len(sources) > 0 {
-		groups, m.Lost, err = m.findLosses(ctx, shards)
+		groups, m.Lost, err = m.findLosses(ctx, shards, askCatalog(ctx, card))
 		if err != nil {
 			return err
 		}
@@ -192,12 +196,17 @@ func (m *Manifest) refuseLosses(o Options) error {
 //
 // It fails if a route has a record beyond the shards that are being copied. A machine's
 // cluster file may be behind those of the others.
-func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client) (groups []group.Group, lost []string, _ error) {
+func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed []catalog.Entry) (groups []group.Group, lost []string, _ error) {
 	entries, err := m.listRoutes(ctx, shards)
 	if err != nil {
 		return nil, nil, err
 	}
 	groups = liveGroups(entries)
+	for _, g := range catalog.Groups(listed, catalog.Live) {
+		if !slices.ContainsFunc(groups, func(known group.Group) bool { return known.ID == g.ID }) {
+			groups = append(groups, g)
+		}
+	}
 	for _, g := range groups {
 		if last := slices.Max(g.Shards); last >= shards.Count() {
 			return nil, nil, fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
@@ -218,6 +227,21 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client) (group
 		}
 	}
 	return groups, lost, err
+}
+
+// askCatalog returns the catalog's own list, or nothing if it does not answer. The copies lag, and a
+// route that they lack may be in the last of the dumps, with no records in the first.
+func askCatalog(ctx context.Context, card datadir.Card) []catalog.Entry {
+	post, err := natsbox.Dial(card.Mail.In(card.Store.Instance))
+	if err != nil {
+		return nil
+	}
+	defer post.Close()
+	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
+	defer cancel()
+	c := catalog.NewClient(courier.NewClient(ctx, post, 1), catalog.Config{NodesPerWorker: card.NodesPerWorker})
+	c.Refresh(ctx)
+	return c.Entries()
 }
 
 // listRoutes reads the copy of the catalog on every shard that is being copied. A route that
