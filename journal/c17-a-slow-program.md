@@ -6,6 +6,6 @@
 
 **Fix.** The launcher spares the oldest such worker of each slot. The same cluster was then ready after 25 s.
 
-**Cost.** A program that hangs leaves one process for each slot on each machine, until its lifetime ends. Those can fill a launcher, which is [L21](l21-hung-workers-keep-their-places.md).
+**Cost.** A program that hangs leaves one process for each slot on each machine, until it is mended. At first those could fill a launcher for their whole lives, which was [L21](l21-hung-workers-keep-their-places.md).
 
-**Test.** `launcher.TestAProgramThatStartsSlowlyComesToRun`. C7's test now has a third worker, the oldest, and demands that it alone is left.
+**Test.** `launcher.TestAProgramThatStartsSlowlyComesToRun`. C7's test now has a third worker, the oldest, and demands that it alone is left. `TestAMendedProgramGetsEveryPlace` demands that it goes too.

@@ -22,9 +22,13 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
-// startWithin is how long a worker's program has to read its payload, which is the first thing
-// that the library does. Lambda gives a function as long to initialize.
-const startWithin = 10 * time.Second
+const (
+	// startWithin is how long a worker's program has to read its payload, which is the first thing
+	// that the library does. Lambda gives a function as long to initialize.
+	startWithin = 10 * time.Second
+	// trials is how many workers a full launcher starts in that time, to see whether a program is mended.
+	trials = 10
+)
 
 // Run serves until ctx is done, and then kills every worker.
 func Run(ctx context.Context, cfg Config) error {
@@ -58,6 +62,7 @@ type launcher struct {
 	serial  int
 	workers map[string]*worker
 	stats   platform.Stats
+	triedAt time.Time // see mayTry
 
 	clock    verdict
 	hasLeapt func() bool // since that verdict; nil if the clock is not checked
@@ -72,6 +77,7 @@ type worker struct {
 	coldStart time.Duration
 	told      time.Duration // the lifetime that it is told of
 	allotted  time.Duration // the age at which it is killed
+	trial     bool          // it was let in beyond the capacity; see mayTry
 }
 
 func newLauncher(cfg Config, sender sender) (*launcher, error) {
@@ -125,7 +131,12 @@ func (l *launcher) close() {
 func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	full := l.isFull()
+	full, trial := l.isFull(), false
+	if full {
+		l.killOvertaken()
+		trial = l.mayTry()
+		full = !trial
+	}
 	if full {
 		l.sayFull.Do(func() { // a log that nobody reads must not hold the lock
 			go slog.Error("this machine refuses to start more workers: raise --nodes-per-worker, add machines, or see --max-workers", "workers", l.cfg.Capacity)
@@ -136,10 +147,10 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 		return platform.ErrThrottled
 	}
 	l.stats.Invoked++
-	l.launch(orders, payload)
+	l.launch(orders, payload, trial)
 	if l.dice.Float64() < l.weather.Duplicates {
 		l.stats.Duplicated++
-		l.launch(orders, payload)
+		l.launch(orders, payload, trial)
 	}
 	return nil
 }
@@ -161,11 +172,11 @@ func (l *launcher) isFull() bool {
 }
 
 // launch draws a worker's fate, and sets it going.
-func (l *launcher) launch(orders invocation.Orders, payload []byte) {
+func (l *launcher) launch(orders invocation.Orders, payload []byte, trial bool) {
 	l.serial++
 	w := &worker{
 		Process: platform.Process{ID: l.prefix + strconv.Itoa(l.serial), Host: l.cfg.Host, Slot: orders.Slot, Invocation: orders.Invocation},
-		payload: payload, coldStart: l.cfg.coldStart().Draw(l.dice), told: l.cfg.Lifetime, allotted: l.cfg.Lifetime,
+		payload: payload, coldStart: l.cfg.coldStart().Draw(l.dice), told: l.cfg.Lifetime, allotted: l.cfg.Lifetime, trial: trial,
 	}
 	if l.weather.Abrupt {
 		w.told += 24 * time.Hour
@@ -225,10 +236,51 @@ func (l *launcher) killIfHung(w *worker) {
 			slog.Error("killed a worker whose program hangs at its start: it has not read its standard input", "program", l.cfg.Worker, "after", l.startWithin)
 		})
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.killOvertaken()
 }
 
 // isHung spares the oldest such worker of a slot, since the program may only be slow.
-func (l *launcher) isHung(w *worker) bool { return w.starting() && l.olderIsStarting(w) }
+func (l *launcher) isHung(w *worker) bool { return w.starting() && (w.trial || l.olderIsStarting(w)) }
+
+// killOvertaken ends the workers that were spared, once another that began startWithin later
+// has read its payload. They are not merely slow.
+func (l *launcher) killOvertaken() {
+	var newest int64
+	for _, w := range l.workers {
+		if w.StartedAt > newest && w.process.readInput() {
+			newest = w.StartedAt
+		}
+	}
+	for _, w := range l.workers {
+		if l.overdue(w, newest) {
+			w.process.signal(syscall.SIGKILL)
+		}
+	}
+}
+
+// overdue reports whether a worker is still starting, and had had its time by a moment in Unix milliseconds.
+func (l *launcher) overdue(w *worker, at int64) bool {
+	return w.StartedAt+l.startWithin.Milliseconds() <= at && w.starting()
+}
+
+// mayTry reports whether a full launcher is to start a worker all the same. Workers that were spared
+// may hold every place, and only a later one can overtake them. Such trials are few, and are never
+// spared. One that starts in time pays for its place with that of an overdue worker.
+func (l *launcher) mayTry() bool {
+	now := time.Now()
+	if now.Sub(l.triedAt) < l.startWithin/trials {
+		return false
+	}
+	for _, w := range l.workers {
+		if !w.trial && l.overdue(w, now.UnixMilli()) {
+			l.triedAt = now
+			return true
+		}
+	}
+	return false
+}
 
 // starting reports whether the worker has yet to read its payload, and not because it is paused.
 func (w *worker) starting() bool { return w.process.ignoresInput() && !w.process.stopped() }

@@ -23,7 +23,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
@@ -271,7 +270,7 @@ func TestAProgramThatStartsSlowlyComesToRun(t *testing.T) {
 	}
 }
 
-// Bug L21. It is spared as the oldest of its slot, and nothing tells the launcher that the next would start.
+// Bug L21. It is spared as the oldest of its slot, and only a later one can show that the program is mended.
 func TestAWorkerThatHungAtItsStartMakesRoom(t *testing.T) {
 	program := t.TempDir() + "/hangs"
 	if err := os.WriteFile(program, []byte("#!/bin/sh\nexec sleep 3600\n"), 0o700); err != nil {
@@ -282,7 +281,82 @@ func TestAWorkerThatHungAtItsStartMakesRoom(t *testing.T) {
 	r.invoke("hung")
 	running(t, r.Client, 1)
 	time.Sleep(200 * r.l.startWithin)
-	knownissue.Expect(t, "L21", platform.ErrThrottled.Error(), r.Invoke(t.Context(), payload("next", 1)))
+	r.invoke("next")
+}
+
+// hangingProgram returns a program that hangs at its start, and a function that has later runs do something else.
+func hangingProgram(t *testing.T) (program string, replace func(script string)) {
+	program = t.TempDir() + "/program"
+	replace = func(script string) {
+		if err := os.WriteFile(program+".sh", []byte(script), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	replace("exec sleep 3600")
+	if err := os.WriteFile(program, []byte("#!/bin/sh\n. $0.sh\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	return program, replace
+}
+
+// hang starts a worker for each of so many slots, and waits until all have come to the program's sleep.
+func (r *rig) hang(slots int) []platform.Process {
+	for i := range slots {
+		p := payload("hung", 1)
+		p.Orders.Slot.Node = group.Node(i + 1)
+		r.must(r.Invoke(r.t.Context(), p))
+	}
+	hung := running(r.t, r.Client, slots)
+	for _, w := range hung {
+		until(r.t, "it hangs", func() bool {
+			name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", w.PID))
+			return string(name) == "sleep\n"
+		})
+	}
+	return hung
+}
+
+// Bugs C7 and L21. A mended program gets every place, and no worker that hung is left.
+func TestAMendedProgramGetsEveryPlace(t *testing.T) {
+	for name, capacity := range map[string]int{"full": 3, "with room": 0} {
+		t.Run(name, func(t *testing.T) {
+			program, replace := hangingProgram(t)
+			r := newRig(t, Config{Worker: program, Capacity: capacity})
+			r.l.startWithin = 200 * time.Millisecond
+			r.hang(3)
+			time.Sleep(r.l.startWithin)
+			replace("read payload; exec sleep 3600")
+			until(t, "only mended workers run", func() bool {
+				list := r.l.processes()
+				mended := slices.DeleteFunc(slices.Clone(list), func(p platform.Process) bool { return p.Invocation == "hung" })
+				if len(mended) < 3 {
+					r.Invoke(t.Context(), payload("mended", 1))
+				}
+				return len(mended) >= 3 && len(list) == len(mended)
+			})
+		})
+	}
+}
+
+// The workers that try whether the program is mended are few, and take no place from one that may only be slow.
+func TestAFullLauncherTriesAHangingProgramWithFewWorkers(t *testing.T) {
+	program, _ := hangingProgram(t)
+	r := newRig(t, Config{Worker: program, Capacity: 2})
+	r.l.startWithin = 100 * time.Millisecond
+	spared := r.hang(2)
+	began, tried := time.Now(), 0
+	until(t, "it has tried 30 times", func() bool {
+		p := payload("trial", 1)
+		p.Orders.Slot.Node = 3
+		if r.Invoke(t.Context(), p) == nil {
+			tried++
+		}
+		return tried == 30
+	})
+	if most := 1 + int(time.Since(began)*trials/r.l.startWithin); tried > most {
+		t.Errorf("%d were let in, and not %d at most", tried, most)
+	}
+	until(t, "only the first two are left", func() bool { return slices.Equal(r.l.processes(), spared) })
 }
 
 // Bug L20. Nor does one that is paused stand in for the others of its slot.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -50,7 +51,8 @@ func (n *nursery) start(program string, stdin []byte, env func() []string) (*pro
 // A process is a child. Unlike os.Process it is waited for without a thread.
 type process struct {
 	pid, pidfd int
-	input      *os.File // its standard input, whose offset the two share
+	input      *os.File    // its standard input, whose offset the two share
+	read       atomic.Bool // that offset has been seen to move
 
 	mu     sync.Mutex
 	reaped bool // from then on, pid may be someone else's
@@ -83,10 +85,14 @@ func (p *process) fork(program string, stdin []byte, env []string) (err error) {
 func (p *process) ignoresInput() bool {
 	offset, err := p.input.Seek(0, io.SeekCurrent)
 	if offset > 0 {
+		p.read.Store(true)
 		p.input.Close()
 	}
 	return err == nil && offset == 0
 }
+
+// readInput reports whether the process has been seen to read its standard input.
+func (p *process) readInput() bool { return !p.ignoresInput() && p.read.Load() }
 
 // stopped reports whether a signal has stopped the process, whoever sent it.
 func (p *process) stopped() bool {
