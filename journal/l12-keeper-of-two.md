@@ -6,8 +6,8 @@ lives of a worker, in ten seeds of ten.
 **Cause.** The fix for [L9](l9-keeper-alone.md). The keeper heard only its own host, so it took itself to be the one cut off, and sent every launch to
 the other machine. Before that fix it had blamed that machine, and used its own.
 
-**Fix.** Such a keeper is not [alone](../internal/keeper/isolation.go), unless it has ever heard another keeper.
+**Fix.** Such a keeper is not [alone](../internal/keeper/isolation.go), unless it has a rival.
 
-**Cost.** On two machines with a keeper each, one that starts while their mail is cut is not held back as in L9. If it has heard the other, the bug remains: that is [L22](l22-the-last-keeper-of-two.md).
+**Cost.** At first any keeper that it had ever heard counted as a rival, which left [L22](l22-the-last-keeper-of-two.md).
 
 **Test.** `sim.TestTheOnlyKeeperOfTwoMachinesUsesItsOwn`.

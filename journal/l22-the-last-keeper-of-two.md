@@ -1,12 +1,14 @@
-# L22. With launchers and keepers on just two machines, routes stop if one of them loses its mail
+# L22. With launchers and keepers on just two machines, routes stopped if one of them lost its mail
 
 **Showed.** In the simulator, with a launcher and a keeper on each of two machines, one lost all its mail. Two lives of a worker later, a write had no answer in 20 s, in ten seeds of ten.
 It had one within 2 s of the mail's return. At `52f117e` the route went on.
 
-**Cause.** [L9](l9-keeper-alone.md)'s fix. The sound keeper hears only its own host, and sends every launch to the other machine. [L12](l12-keeper-of-two.md)'s fix exempts it only if it has never heard another keeper.
+**Cause.** [L9](l9-keeper-alone.md)'s fix. The sound keeper hears only its own host, and sent every launch to the other machine. [L12](l12-keeper-of-two.md)'s fix exempted it only if it had never heard another keeper.
 
-**Fix.** **None: it is open.** To exempt both would bring L9 back for two machines that each have a mailbox server. A keeper that is alone might instead send some of its few launches to its own host. We have not tried that.
+**Fix.** What matters is whether the other keeper is still at work, and the store shows that. A keeper on one of two machines uses its own until it finds a counter
+[above its own bid](../internal/keeper/isolation.go). Then it holds back for a minute, as in L9.
 
-**Cost.** None.
+**Cost.** If each of the two has a mailbox server and the mail between them is cut, they evict each other's workers for a moment once a minute. In two minutes, with workers that live 30 s,
+there were 9 to 14 elections, against 7 to 11 before, and over 110 if neither holds back. If the other keeper then stops, the last may hold back for the rest of its minute.
 
-**Test.** `sim.TestTheLastKeeperOfTwoMachinesUsesItsOwn`, which is expected to fail.
+**Test.** `sim.TestTheLastKeeperOfTwoMachinesUsesItsOwn`, `sim.TestTheKeepersOfTwoMachinesDoNotEvictEachOthersWorkersForEver`.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	// With the roll call that follows, this outlasts a mailbox line's redial. It
 	// all comes out of the five seconds in which a group must be back.
 	resumeDelay = health.Tick
+	// rivalFor is how long a keeper believes in a rival that has outbid it.
+	rivalFor = time.Minute
 )
 
 // An isolation tells a keeper on the small side of a partition that it is there.
@@ -30,8 +33,7 @@ type isolation struct {
 	since  time.Duration // the first of an unbroken run of ticks that found it isolated, or 0
 	back   time.Duration // when it may judge again
 	heard  time.Duration // see heardAnother
-
-	company bool // it has heard another keeper, at some time
+	rival  time.Duration // until when it leaves the deciding to a keeper that it does not hear
 }
 
 // maxProbes is how many launches a keeper that is alone may be waiting for.
@@ -44,15 +46,26 @@ const maxProbes = 16
 // So its launches are then only probes. They are few, go to other hosts, and outbid nobody whom it
 // has not heard. A worker reports even if its bid loses. That ends the doubt for longer than a
 // slot's back-off, so a bid follows that can win.
-func (k *Keeper) alone() bool {
+func (k *Keeper) alone() bool { return k.hearsNoOther() && !k.decidesForTwo() }
+
+// hearsNoOther reports whether no letter has lately come from the other hosts, though one starts workers.
+func (k *Keeper) hearsNoOther() bool {
 	elsewhere := func(s *launcherState) bool { return s.Host != k.opt.Host }
-	return k.loop.Now() >= k.isolation.heard+health.Absence && slices.ContainsFunc(k.fleet.open, elsewhere) && !k.decidesForTwo()
+	return k.loop.Now() >= k.isolation.heard+health.Absence && slices.ContainsFunc(k.fleet.open, elsewhere)
 }
 
 // decidesForTwo reports whether the keeper runs on one of only two hosts with launchers, and knows of
-// no other keeper. Its own host is then no smaller a side than the other, and must be used if that one fails.
+// no rival. Its own host is then no smaller a side than the other, and must be used if that one fails.
 func (k *Keeper) decidesForTwo() bool {
-	return !k.isolation.company && len(k.fleet.hosts) == 2 && k.fleet.hosts[k.opt.Host] != nil
+	return k.loop.Now() >= k.isolation.rival && len(k.fleet.hosts) == 2 && k.fleet.hosts[k.opt.Host] != nil
+}
+
+// checkRival looks at a node's counter. If that has passed a bid which the keeper made while it heard
+// no other host, then another keeper is at work there, and the two would evict each other's workers for ever.
+func (k *Keeper) checkRival(s *slot, n *node, counter store.Incarnation) {
+	if s.launched >= k.isolation.heard+health.Absence && counter > max(n.bid, n.counter) {
+		k.isolation.rival = k.loop.Now() + rivalFor
+	}
 }
 
 // heardAnother notes a letter from another keeper, or from a host other than this one's.
@@ -60,7 +73,7 @@ func (k *Keeper) heardAnother() {
 	if k.alone() {
 		k.kick()
 	}
-	k.isolation.heard = k.loop.Now()
+	k.isolation.heard, k.isolation.rival = k.loop.Now(), 0
 }
 
 // heardOf notes a letter about a launch.

@@ -109,7 +109,7 @@ func (k *Keeper) active() bool {
 // may still reach the other keepers, who must not leave it any buckets.
 func (k *Keeper) deaf() bool {
 	m := &k.membership
-	return k.alone() || k.loop.Now()-max(m.keepers[k.opt.Name], m.resumed) > aliveFor
+	return k.hearsNoOther() || k.loop.Now()-max(m.keepers[k.opt.Name], m.resumed) > aliveFor
 }
 
 // checkActive notes a lapse, before anything happens that would hide it.
@@ -124,7 +124,6 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 	m, name := &k.membership, a.Keeper
 	if name != k.opt.Name {
 		k.heardAnother()
-		k.isolation.company = true
 		if a.Deaf {
 			return
 		}

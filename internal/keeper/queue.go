@@ -212,6 +212,7 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 			}
 			// On a slow store every answer is too late for its own counterRead, but serves the next.
 			n := &g.nodes[s.Node-1]
+			k.checkRival(s, n, p.Incarnation)
 			n.counter = max(n.counter, p.Incarnation)
 			if v.loop.Closed() || v.answered[i] {
 				return

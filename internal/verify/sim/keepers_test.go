@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -135,9 +134,9 @@ func TestTheOnlyKeeperOfTwoMachinesUsesItsOwn(t *testing.T) {
 	}
 }
 
-// Bug L22. The keeper that is left has heard another, so it cannot rule out that it is the one cut off.
-func TestTheLastKeeperOfTwoMachinesUsesItsOwn(t *testing.T) {
-	w := newWorld(newDice(1), plan{
+// onTwoMachines returns a route whose launchers and keepers share two machines.
+func onTwoMachines(t *testing.T, seed uint64) *service {
+	w := newWorld(newDice(seed), plan{
 		sizes: []int{5}, nodesPerWorker: 1, keepers: 2, scale: 1, retention: time.Hour, lifetime: 30 * time.Second,
 		coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
 	}, options())
@@ -149,22 +148,43 @@ func TestTheLastKeeperOfTwoMachinesUsesItsOwn(t *testing.T) {
 	s.r.opened++
 	s.call(open, 2*recovery)
 	w.runFor(3*time.Second, nil)
-	other := w.launchers[1].host
-	w.mailCuts = []*cut{{other.place, ^places(0)}, {^places(0), other.place}}
-	w.runFor(2*w.plan.lifetime, nil)
+	return s
+}
 
-	var err error
-	op := s.r.operation("s1", hold)
-	w.begin(op, w.gateways[0], func() {})
-	if !w.runFor(recovery, func() bool { return op.answered }) {
-		err = errors.New("the route has stopped")
+// Bug L22. The keeper that is left has heard another, so it cannot rule out that it is the one cut off.
+func TestTheLastKeeperOfTwoMachinesUsesItsOwn(t *testing.T) {
+	for seed := range uint64(10) {
+		s := onTwoMachines(t, seed)
+		other := s.launchers[seed%2].host
+		s.mailCuts = []*cut{{other.place, ^places(0)}, {^places(0), other.place}}
+		s.runFor(2*s.plan.lifetime, nil)
+		s.call(hold, recovery)
+		s.mailCuts = nil
+		s.call(hold, recovery)
+		if f := s.finish().Failure; f != nil {
+			t.Fatalf("seed %d: %s", seed, verdict(f))
+		}
 	}
-	w.mailCuts = nil
-	s.call(hold, recovery)
-	if f := w.finish().Failure; f != nil {
-		t.Fatal(verdict(f))
+}
+
+// Bug L9 on two machines. Each has a mailbox server, so each keeper hears its own workers and no others.
+func TestTheKeepersOfTwoMachinesDoNotEvictEachOthersWorkersForEver(t *testing.T) {
+	for seed := range uint64(10) {
+		s := onTwoMachines(t, seed)
+		h := s.launchers[1].host
+		s.mailCuts = []*cut{{h.place, ^h.place}, {^h.place, h.place}}
+		s.runFor(2*recovery, nil)
+		before := s.elections()
+		s.runFor(4*s.plan.lifetime, nil)
+		if more := s.elections() - before; more > 20 { // eight or so come of the workers' ends
+			t.Errorf("seed %d: there were %d more elections", seed, more)
+		}
+		s.mailCuts = nil
+		s.call(hold, recovery)
+		if f := s.finish().Failure; f != nil {
+			t.Fatalf("seed %d: %s", seed, verdict(f))
+		}
 	}
-	knownissue.Expect(t, "L22", "the route has stopped", err)
 }
 
 // A worker has lost its shards and its successor's mail, and the route needs its node. The silence
