@@ -4,7 +4,7 @@
 //	secret        the root of all credentials, unless --secret-file names another
 //	cluster.json  the Card: which cluster this is, its shape, and how to reach it
 //	ca.pem        with --tls, the authority that vouches for its ports
-//	progress      how far its shards have come, and on a witness how far all have
+//	progress      how far the cluster's shards have come
 //	restoring     says that `mayfly restore` has begun, and has not finished
 //	store-N/      shard N's stamp and records
 package datadir

@@ -379,7 +379,7 @@ func TestMachinesThatAreNoWitnessesKeepNoGoodDiskOut(t *testing.T) {
 	powerOff(site...)
 	powerOn(site[:11]...)
 	for _, m := range site[5:11] {
-		m.mirror.Load().hear(report{1: {{Boot: store.NewBoot(), Count: 100}}})
+		m.mirror.Store(NewMirror(m.cfg, report{1: {{Boot: store.NewBoot(), Count: 100}}}))
 	}
 	site[1].run(disk.copy()).mustBeIntact()
 }
@@ -554,7 +554,7 @@ func TestADiskGoesBackWithEveryWitnessThatAnswers(t *testing.T) {
 	})
 }
 
-// The machine that stays up hears only of the seeds' shards.
+// The one machine that stays up has only a launcher.
 func TestAShardBeyondTheSeedsGoesBackWithEveryWitness(t *testing.T) {
 	site, disk := newSite(t, fiveAnd(withShard, withLauncher)...), newVolume(t)
 	r := site[5].run(disk)
@@ -563,7 +563,126 @@ func TestAShardBeyondTheSeedsGoesBackWithEveryWitness(t *testing.T) {
 	site[6].overhears()
 	revert()
 	powerOn(site[:6]...)
-	knownissue.Expect(t, "A32", "an old disk serves", site[5].run(old).servesOldData())
+	if err := site[5].run(old).servesOldData(); err != nil {
+		t.Error(err)
+	}
+}
+
+// Every machine goes back but one that is no witness. It has called nobody since the snapshots.
+func TestEveryMachineIsToldOfEveryShard(t *testing.T) {
+	for name, n := range map[string]int{"a seed's": 1, "another": 5} {
+		t.Run(name, func(t *testing.T) {
+			site := newSite(t, fiveAnd(withShard, withLauncher)...)
+			reverted := site[:max(5, n+1)]
+			old, newest := goBack(site[n], reverted...)
+			powerOn(reverted...)
+			site[n].isFoundOut(old, newest)
+		})
+	}
+}
+
+// A launcher's machine can call the others, and cannot be called until they have gone back.
+func TestAMachineWithoutAShardHearsOfThoseThatItCanCall(t *testing.T) {
+	site, newest := newSite(t, fiveAnd(withShard, withLauncher)...), newVolume(t)
+	r := site[5].run(newest)
+	old, revert := newest.copy(), snapshot(site[:6]...)
+	cutOff(true, site[6])
+	r.counts(3)
+	for turn := range 6 {
+		site[6].mirror.Load().listen(t.Context(), turn)
+	}
+	revert()
+	cutOff(false, site[6])
+	powerOn(site[:6]...)
+	site[5].isFoundOut(old, newest.copy())
+}
+
+// The only machine that knows better is no witness, and was out of reach when the old disk was let in.
+func TestAnyMachineThatComesLateIsHeard(t *testing.T) {
+	for _, how := range []string{"has stayed up", "has restarted"} {
+		t.Run("it "+how, func(t *testing.T) {
+			site, disk := newSite(t, fiveAnd(withLauncher)...), newVolume(t)
+			r, late := site[1].run(disk), site[5]
+			old, revert := disk.copy(), snapshot(site[:5]...)
+			if how == "has stayed up" {
+				r = site[1].run(disk.copy()) // so that its history might be a copy's
+			}
+			r.counts(3)
+			late.overhears()
+			revert()
+			if how == "has restarted" {
+				powerOff(late)
+				powerOn(late)
+			}
+
+			cutOff(true, late)
+			powerOn(site[:5]...)
+			r = site[1].run(old)
+			cutOff(false, late)
+			if err := r.step(); !errors.Is(err, store.ErrRestarted) {
+				t.Fatalf("the shard goes on, with %v", err)
+			}
+			r = site[1].run(old.copy())
+			r.mustBeLost()
+			if got, want := late.mirror.Load().recall(1).History.last(), r.history.last(); got.Boot != want.Boot {
+				t.Errorf("it knows of %v, and refuses %v", got, want)
+			}
+		})
+	}
+}
+
+// It is left out of a restore. It then follows the restored shard, and so can tell when that goes back.
+func TestAMachineThatMissedARestoreKnowsWhatCameAfterIt(t *testing.T) {
+	for _, how := range []string{"is up", "comes late"} {
+		t.Run("it "+how, func(t *testing.T) {
+			site, disk := newSite(t, fiveAnd(withLauncher)...), newVolume(t)
+			r, left := site[1].run(disk), site[5]
+			backup := disk.copy()
+			r.counts(3)
+			left.overhears()
+			powerOff(site[:5]...)
+			for _, m := range site[:5] {
+				os.Remove(filepath.Join(m.dir, datadir.ProgressFile))
+			}
+			powerOn(site[:5]...)
+			cutOff(how == "comes late", left)
+			site[1].run(backup)
+			cutOff(false, left)
+			disk = backup.copy()
+			r = site[1].run(disk)
+			r.mustBeIntact()
+
+			old, revert := disk.copy(), snapshot(site[:5]...)
+			r.counts(5)
+			left.overhears()
+			revert()
+			powerOn(site[:5]...)
+			site[1].isFoundOut(old, disk.copy())
+		})
+	}
+}
+
+// An older program refuses a count with a field that it does not know.
+func TestAWitnessIsNotToldOfARestore(t *testing.T) {
+	site, disk := newSite(t, fiveAnd(withLauncher)...), newVolume(t)
+	site[1].run(disk)
+	for _, m := range site {
+		m.mirror.Store(NewMirror(m.cfg, report{}))
+	}
+	site[1].run(disk.copy())
+	for i, want := range map[int]bool{0: false, 5: true} {
+		if h := site[i].mirror.Load().recall(1).History; h[0].Restored != want {
+			t.Errorf("m%d has been told %v", i, h)
+		}
+	}
+}
+
+// Its word keeps no lease, since no disk would wait for it.
+func TestAShardThatOnlyALauncherHearsStopsAnswering(t *testing.T) {
+	site := newSite(t, fiveAnd(withLauncher)...)
+	r := site[0].run(newVolume(t))
+	cutOff(true, site[1:5]...)
+	says(t, r.step(), "see that one of [m1 m2 m3 m4] is up")
 }
 
 // snapshotMemory copies a machine while its shard runs. resume puts the copy in its place.

@@ -2,13 +2,13 @@
 // count as lost.
 //
 // A disk cannot know that it is an old one. So a shard counts the seconds that it has
-// served, in its own store, and then tells witnesses: its own machine, the seeds, and the machines
-// with a keeper or a gateway. The disk is always written first, so a witness that knows more than
-// a disk has seen another. No write of a record waits for a count, but a shard whose counts
-// go unnoted soon stops answering (see [shard.Lease]).
+// served, in its own store, and then tells every machine. The disk is always written first, so a
+// machine that knows more than a disk has seen another. A shard soon stops answering (see
+// [shard.Lease]) unless its counts are noted by witnesses: the seeds, and the machines with a keeper
+// or a gateway. Only those are waited for, and have a vote.
 //
-// Before a shard serves, its disk is judged by what the witnesses know, and a seed's also by
-// what the other machines have overheard. One that is behind has its records marked as lost,
+// Before a shard serves, its disk is judged by what every machine that answers
+// knows. One that is behind has its records marked as lost,
 // and package rejoin does the rest: a minority refills, and a majority waits. One that has run
 // where the witnesses did not see it is refused, because the log of a copy of the cluster could
 // win an election here.
@@ -33,6 +33,9 @@ type Run struct {
 	Count uint64 `json:"count"`
 	// Ended says that the same disk went on from exactly Count, under another boot.
 	Ended bool `json:"ended,omitempty"`
+	// Restored says that the disk went on from here when no witness remembered the shard, as after
+	// `mayfly restore`. An operator has thus given up whatever else followed.
+	Restored bool `json:"restored,omitempty"`
 	// Partial says that the disk was still refilling, and has had only the records in Holds.
 	// An empty stand-in thus takes nothing from the real disk but what it has refilled.
 	Partial bool     `json:"partial,omitempty"`
@@ -122,6 +125,19 @@ func (h History) outran(disk History) bool {
 	})
 }
 
+// predates reports whether a machine with this history has heard nothing of a disk since that was last restored.
+func (h History) predates(disk History) bool {
+	for _, r := range slices.Backward(disk) {
+		if r.Restored {
+			return true
+		}
+		if h.index(r.Boot) >= 0 {
+			break
+		}
+	}
+	return false
+}
+
 // A Witness is what one machine remembers of a shard.
 type Witness struct {
 	Host    string
@@ -148,6 +164,8 @@ type Verdict struct {
 	Heard History `json:"heard"`
 	// Unheard names the witnesses that may know better. The disk then serves only if no group depends on it.
 	Unheard []string `json:"unheard,omitempty"`
+	// Restored says that the disk has held records, and no witness that answers remembers that.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // Judge decides whether a disk may serve. With trusted, one that is only ahead may.
@@ -183,6 +201,7 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 	case len(informed) > 0 && last.Count > 0 && !vouched && !trusted:
 		return Verdict{}, refusal(ErrAhead, last, informed)
 	}
+	v.Restored = len(informed) == 0 && disk.heldRecords()
 	return v, nil
 }
 
@@ -210,6 +229,9 @@ func (v Verdict) Begin(disk History, boot store.Boot) History {
 	next := Run{Boot: boot, Partial: own.Partial || len(v.Missed) > 0 || len(disk) == 0}
 
 	h := merge(disk, slices.Concat(v.Missed, v.Heard))
+	if v.Restored {
+		h[h.index(disk.latest().Boot)].Restored = true
+	}
 	switch i := h.index(own.Boot); {
 	case i < 0 || h[i].Count != own.Count: // the disk is empty, or the run went on without it
 	case own.Count == 0:

@@ -24,10 +24,10 @@ import (
 )
 
 // Each call has a report as its body. A shard makes the first two of its own `up`, and
-// that makes the others of the witnesses.
+// that makes the others of every other machine.
 const (
 	judgePath  = "/v1/progress/judge"  // answers with a Verdict
-	countPath  = "/v1/progress/count"  // has the histories remembered here and by the witnesses
+	countPath  = "/v1/progress/count"  // has the histories remembered here and by the other machines
 	recallPath = "/v1/progress/recall" // answers with a recollection of the one shard
 	mirrorPath = "/v1/progress/mirror" // has the histories remembered, and answers with those of the witness's own shards
 )
@@ -64,12 +64,29 @@ func (r report) onlyShard() (int, error) {
 	return slices.Collect(maps.Keys(r))[0], nil
 }
 
+// withoutRestores returns a report for a witness. That has no use for the mark, and an older program would refuse it.
+func (r report) withoutRestores() report {
+	plain := report{}
+	for number, h := range r {
+		plain[number] = slices.Clone(h)
+		for i := range h {
+			plain[number][i].Restored = false
+		}
+	}
+	return plain
+}
+
 // A recollection is what one machine knows of a shard.
 type recollection struct {
 	History History `json:"history"`
 	// FirstHand says that the shard has told it so since the machine started. Otherwise it is
 	// from the data folder, which may have gone back in time.
 	FirstHand bool `json:"first_hand,omitempty"`
+}
+
+// knowsBetter reports whether a machine has seen work that a disk lacks, and not in a copy of the cluster.
+func (r recollection) knowsBetter(disk History) bool {
+	return disk.lacks(r.History).heldRecords() && (r.FirstHand || r.History.outran(disk) || r.History.explains(disk.latest()))
 }
 
 // Recall returns the histories that a data folder remembers, by shard.
@@ -160,12 +177,13 @@ func (m *Mirror) Run(ctx context.Context) {
 	}
 }
 
-// listen hears how far one seed's shards have come, unless the machine learns that from counts.
+// listen hears how far one machine's shards have come, in case that cannot call this one. A machine
+// with a shard learns it from the answers to its own counts.
 func (m *Mirror) listen(ctx context.Context, turn int) {
 	t := m.cfg.Topology()
-	seeds := t.Seeds()
-	if len(seeds) > 0 && len(t.ShardsOn(m.cfg.Self)) == 0 && !isAmong(t.Witnesses(), m.cfg.Self) {
-		m.overhear(ask[report](ctx, m, []topology.Machine{seeds[turn%len(seeds)]}, mirrorPath, report{})[0].answer)
+	if hosts := slices.Compact(t.Hosts(topology.Store)); len(hosts) > 0 && !slices.Contains(hosts, m.cfg.Self) {
+		other, _ := t.Machine(hosts[turn%len(hosts)])
+		m.overhear(ask[report](ctx, m, []topology.Machine{other}, mirrorPath, report{})[0].answer)
 	}
 }
 
@@ -224,7 +242,7 @@ func (m *Mirror) hear(r report) (err error) {
 	defer m.mu.Unlock()
 	for number, h := range r {
 		known := m.remembered[number]
-		if h.lacks(known).heldRecords() && (m.firstHand[number] || known.outran(h) || known.explains(h.latest())) {
+		if (recollection{known, m.firstHand[number]}).knowsBetter(h) && !m.isLeftOut(m.cfg.Self, known, h) {
 			err = errBehind
 			continue
 		}
@@ -234,6 +252,11 @@ func (m *Mirror) hear(r report) (err error) {
 		m.remembered[number], m.firstHand[number], m.unsaved = h, true, true
 	}
 	return err
+}
+
+// isLeftOut reports whether a machine that is no witness knows only what a restore has given up.
+func (m *Mirror) isLeftOut(host string, known, disk History) bool {
+	return known.predates(disk) && !isAmong(m.cfg.Topology().Witnesses(), host)
 }
 
 // remember is hear for a caller that relies on it. A new run is saved before it returns, and it
@@ -279,12 +302,14 @@ func (m *Mirror) count(ctx context.Context, r report) error {
 	maps.Copy(m.own, r)
 	m.mu.Unlock()
 
-	replies := ask[report](ctx, m, m.otherWitnesses(), mirrorPath, r)
-	var noted, behind bool
+	replies := ask[report](ctx, m, m.others(), mirrorPath, r)
+	var behind bool
 	for _, reply := range replies {
 		m.overhear(reply.answer) // so a machine is a witness of those that it can call, though they cannot call it
-		noted, behind = noted || reply.err == nil, behind || isBehind(reply.err)
+		behind = behind || isBehind(reply.err)
 	}
+	replies, _ = byRank(m.cfg.Topology(), replies)
+	noted := slices.ContainsFunc(replies, func(r reply[report]) bool { return r.err == nil })
 	switch {
 	case behind:
 		return errBehind
@@ -325,37 +350,39 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	// Only the shard's own machine cannot have missed a count. A witness that has stayed up may have
 	// been cut off, and a silent one may be the only one that has not gone back in time.
 	_, stayedUp := m.ownReport()[number]
-	var tips []Witness
-	var joining []string
-	var asking sync.WaitGroup
-	if !stayedUp && len(own.History) > 0 { // a folder that an operator has restored has none
-		asking.Go(func() { tips, joining = m.askBystanders(ctx, number, r[number]) })
-	}
-	answers, silent := m.askMachines(ctx, m.otherWitnesses(), number)
-	asking.Wait()
+	ofWitnesses, ofOthers := byRank(t, ask[recollection](ctx, m, m.others(), recallPath, report{number: nil}))
+	answers, silent := testimony(ofWitnesses)
 
 	alone := len(t.Seeds()) == 1 && isAmong(t.Seeds(), m.cfg.Self)
 	if len(answers) == 0 && !alone {
 		return Verdict{}, errSilent(hosts(silent), "no other witness answers")
 	}
-	witnesses := append([]Witness{{Host: m.cfg.Self, History: own.History, Vouches: alone, FirstHand: own.FirstHand}}, slices.Concat(answers, tips)...)
-	used := r[number].heldRecords() || slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.heldRecords() })
+	witnesses := append([]Witness{{Host: m.cfg.Self, History: own.History, Vouches: alone, FirstHand: own.FirstHand}}, answers...)
 	v, err := Judge(r[number], witnesses, m.cfg.Trusted)
+	if alone && errors.Is(err, ErrAhead) && m.mostAreAhead(number) { // then it is the one witness that is old
+		v, err = Judge(r[number], witnesses, true)
+	}
+	if v.Restored {
+		ofOthers = nil
+	}
+	tips, joining := m.tips(ofOthers, r[number])
+	used := r[number].heldRecords() || slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.heldRecords() })
 	if used && !stayedUp {
 		v.Unheard = append(m.awaited(silent), joining...)
 	}
 	if err != nil && len(v.Unheard) > 0 {
 		return Verdict{}, errSilent(v.Unheard, "those that answer do not know its last run")
 	}
-	if !alone || !errors.Is(err, ErrAhead) {
-		return v, err
-	}
+	v.Missed = merge(v.Missed, tips)
+	return v, err
+}
 
-	// A lone machine has one witness. If most of its disks have gone on without it, that is an old one.
+// mostAreAhead is told that a shard's disk has gone on without the machine, and reports whether most have.
+func (m *Mirror) mostAreAhead(number int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.ahead[number] = true
-	return Judge(r[number], witnesses, 2*len(m.ahead) > len(m.cfg.Topology().Servers[topology.Store]))
+	return 2*len(m.ahead) > len(m.cfg.Topology().Servers[topology.Store])
 }
 
 // awaited returns the silent witnesses that a disk waits for. Those are the seeds, and for a while any
@@ -366,7 +393,7 @@ func (m *Mirror) awaited(silent []reply[recollection]) (awaited []string) {
 	keepers := t.Hosts(topology.Keeper)
 	noKeeper := !slices.ContainsFunc(keepers, func(host string) bool { return !slices.Contains(quiet, host) })
 	for _, w := range silent {
-		if isAmong(t.Seeds(), w.host) || w.isUp() && time.Since(m.started) < joinPatience || noKeeper && slices.Contains(keepers, w.host) {
+		if isAmong(t.Seeds(), w.host) || m.isJoining(w) || noKeeper && slices.Contains(keepers, w.host) {
 			awaited = append(awaited, w.host)
 		}
 	}
@@ -380,7 +407,7 @@ func (m *Mirror) CountUsed(ctx context.Context, shards []int) int {
 	var asking sync.WaitGroup
 	for _, number := range shards {
 		asking.Go(func() {
-			answers, _ := m.askMachines(ctx, m.otherWitnesses(), number)
+			answers, _ := testimony(ask[recollection](ctx, m, m.otherWitnesses(), recallPath, report{number: nil}))
 			if m.recall(number).History.heldRecords() || slices.ContainsFunc(answers, func(w Witness) bool { return w.History.heldRecords() }) {
 				used.Add(1)
 			}
@@ -390,24 +417,29 @@ func (m *Mirror) CountUsed(ctx context.Context, shards []int) int {
 	return int(used.Load())
 }
 
-// askBystanders asks the machines that are no witnesses about a seed's disk, in case every witness has gone
-// back with it. They are many, and may be long out of date. So they have no vote: only one counts that
-// knows the disk's last run, and what came after it. joining has those that are up, and cannot say yet.
-func (m *Mirror) askBystanders(ctx context.Context, number int, disk History) (tips []Witness, joining []string) {
-	t, last := m.cfg.Topology(), disk.latest()
-	if last.Count == 0 || !isAmong(t.Seeds(), m.cfg.Self) {
-		return nil, nil
+// tips returns the runs that a disk lacks, by the word of machines that are no witnesses. Those are many, and
+// may be long out of date. So they have no vote: only one counts that would refuse the disk's counts.
+// joining has those that cannot say yet.
+func (m *Mirror) tips(replies []reply[recollection], disk History) (missed History, joining []string) {
+	for _, r := range replies {
+		switch known := r.answer; {
+		case m.isJoining(r):
+			joining = append(joining, r.host)
+		case r.err == nil && known.knowsBetter(disk) && !m.isLeftOut(r.host, known.History, disk):
+			missed = merge(missed, disk.lacks(known.History))
+		}
 	}
-	witnesses := t.Witnesses()
-	bystanders := slices.DeleteFunc(slices.Clone(t.Machines), func(b topology.Machine) bool { return isAmong(witnesses, b.Host) })
-	answers, silent := m.askMachines(ctx, bystanders, number)
-	tips = slices.DeleteFunc(answers, func(w Witness) bool { return !w.History.explains(last) || !disk.lacks(w.History).heldRecords() })
-	return tips, hosts(slices.DeleteFunc(silent, func(r reply[recollection]) bool { return !r.isUp() || time.Since(m.started) >= joinPatience }))
+	return missed, joining
 }
 
-// askMachines returns what some machines remember of a shard, and those that do not say.
-func (m *Mirror) askMachines(ctx context.Context, machines []topology.Machine, number int) (answers []Witness, silent []reply[recollection]) {
-	for _, r := range ask[recollection](ctx, m, machines, recallPath, report{number: nil}) {
+// isJoining reports whether a machine is up, and may yet follow this one into its instance.
+func (m *Mirror) isJoining(r reply[recollection]) bool {
+	return r.isUp() && time.Since(m.started) < joinPatience
+}
+
+// testimony returns what some witnesses remember of a shard, and those that do not say.
+func testimony(replies []reply[recollection]) (answers []Witness, silent []reply[recollection]) {
+	for _, r := range replies {
 		if r.err != nil {
 			silent = append(silent, r)
 			continue
@@ -417,7 +449,7 @@ func (m *Mirror) askMachines(ctx context.Context, machines []topology.Machine, n
 	return answers, silent
 }
 
-// A reply is the outcome of a call to one witness.
+// A reply is the outcome of a call to one machine.
 type reply[T any] struct {
 	host   string
 	answer T
@@ -437,6 +469,23 @@ func hosts[T any](replies []reply[T]) (hosts []string) {
 	return hosts
 }
 
+// byRank parts the replies of the witnesses from those of the other machines.
+func byRank[T any](t topology.Topology, replies []reply[T]) (ofWitnesses, ofOthers []reply[T]) {
+	witnesses := t.Witnesses()
+	for _, r := range replies {
+		if isAmong(witnesses, r.host) {
+			ofWitnesses = append(ofWitnesses, r)
+		} else {
+			ofOthers = append(ofOthers, r)
+		}
+	}
+	return ofWitnesses, ofOthers
+}
+
+func (m *Mirror) others() []topology.Machine {
+	return slices.DeleteFunc(slices.Clone(m.cfg.Topology().Machines), func(w topology.Machine) bool { return w.Host == m.cfg.Self })
+}
+
 func (m *Mirror) otherWitnesses() []topology.Machine {
 	return slices.DeleteFunc(m.cfg.Topology().Witnesses(), func(w topology.Machine) bool { return w.Host == m.cfg.Self })
 }
@@ -447,7 +496,12 @@ func (m *Mirror) otherWitnesses() []topology.Machine {
 func ask[T any](ctx context.Context, m *Mirror, machines []topology.Machine, path string, r report) []reply[T] {
 	arrivals := make(chan reply[T], len(machines))
 	arrived, awaited := map[string]reply[T]{}, map[string]bool{}
+	witnesses, plain := m.cfg.Topology().Witnesses(), r.withoutRestores()
 	for _, w := range machines {
+		r := r
+		if isAmong(witnesses, w.Host) {
+			r = plain
+		}
 		if mute, _ := m.mute.Load(w.Host); mute != true {
 			awaited[w.Host] = true
 		}

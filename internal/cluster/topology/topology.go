@@ -187,7 +187,7 @@ func (t Topology) Seeds() (seeds []Machine) {
 	return seeds
 }
 
-// Witnesses returns the machines that remember how far each shard has come: the seeds, and those with
+// Witnesses returns the machines whose word on how far a shard has come is relied on: the seeds, and those with
 // a keeper or a gateway. The seeds alone would not do, since they go back in time with their own shards.
 func (t Topology) Witnesses() (witnesses []Machine) {
 	seeds := t.Seeds()

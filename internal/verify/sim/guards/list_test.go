@@ -86,13 +86,28 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestADatabaseThatGoesBackWhileItIsJudgedIsFoundOut"},
 	},
 	{
-		name:  "a seed's disk is judged by every machine that knows better",
-		edits: []edit{{witness, "slices.Concat(answers, tips)", "slices.Concat(answers, tips[:0])"}},
+		name:  "a disk is judged by every machine that knows better",
+		edits: []edit{{witness, "merge(v.Missed, tips)", "merge(v.Missed, tips[:0])"}},
 		test:  test{"internal/cluster/progress", "TestAnyMachineKnowsThatTheSeedsAreBehind"},
 	},
 	{
+		name:  "every machine is told of every count",
+		edits: []edit{{witness, "m.others(), mirrorPath", "m.otherWitnesses(), mirrorPath"}},
+		test:  test{"internal/cluster/progress", "TestEveryMachineIsToldOfEveryShard"},
+	},
+	{
+		name:  "only a witness keeps a lease",
+		edits: []edit{{witness, "replies, _ = byRank(", "_, _ = byRank("}},
+		test:  test{"internal/cluster/progress", "TestAShardThatOnlyALauncherHearsStopsAnswering"},
+	},
+	{
+		name:  "a restore overrules only what came before it",
+		edits: []edit{{progress, "if h.index(r.Boot) >= 0 {", "if false {"}},
+		test:  test{"internal/cluster/progress", "TestAMachineThatMissedARestoreKnowsWhatCameAfterIt"},
+	},
+	{
 		name:  "a machine that is no witness has no vote",
-		edits: []edit{{witness, "!w.History.explains(last) || ", ""}},
+		edits: []edit{{witness, "known.knowsBetter(disk) && ", ""}},
 		test:  test{"internal/cluster/progress", "TestMachinesThatAreNoWitnessesKeepNoGoodDiskOut"},
 	},
 	{
@@ -152,7 +167,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a disk waits for every seed",
-		edits: []edit{{witness, "if isAmong(t.Seeds(), w.host) || w.isUp()", "if isAmong(t.Seeds(), w.host) && len(silent) > 1 || w.isUp()"}},
+		edits: []edit{{witness, "if isAmong(t.Seeds(), w.host) ||", "if isAmong(t.Seeds(), w.host) && len(silent) > 1 ||"}},
 		test:  test{"internal/cluster/progress", "TestADiskWaitsForTheOneSeedThatKnowsBetter"},
 	},
 	{
