@@ -551,7 +551,7 @@ func TestAShardWhoseUpIsFrozenStopsAnsweringAndSaysWhy(t *testing.T) {
 	crowd.audit()
 }
 
-// Bug A34. A lone machine's `up` is the only witness of its shards.
+// A lone machine's folder is the only witness of its shards, and `up` is what writes it as a rule.
 func TestALoneMachineServesWhileItsUpIsFrozen(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1")
@@ -573,8 +573,7 @@ func TestALoneMachineServesWhileItsUpIsFrozen(t *testing.T) {
 	}
 	check(t, syscall.Kill(c.PID(), syscall.SIGCONT))
 	check(t, open(deadline(t), "after"))
-	c.says("the shard's lease has lapsed")
-	knownissue.Expect(t, "A34", "deadline exceeded", err)
+	check(t, err)
 }
 
 // seatIsSoldAgain returns an error if a seat that was held can be held again.

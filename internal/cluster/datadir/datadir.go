@@ -5,6 +5,7 @@
 //	cluster.json  the Card: which cluster this is, its shape, and how to reach it
 //	ca.pem        with --tls, the authority that vouches for its ports
 //	progress      how far the cluster's shards have come
+//	progress.*    how far one has come since, if `up` was hanging
 //	restoring     says that `mayfly restore` has begun, and has not finished
 //	store-N/      shard N's stamp and records
 package datadir
@@ -31,6 +32,7 @@ const (
 	CardFile      = "cluster.json"
 	CAFile        = "ca.pem"
 	ProgressFile  = "progress"
+	NotePrefix    = ProgressFile + "."
 	RestoringFile = "restoring"
 )
 
@@ -142,6 +144,9 @@ func Lock(path string) (*Folder, error) {
 
 // Unlock lets go of the folder.
 func (f *Folder) Unlock() { f.dir.Close() }
+
+// Path returns where the folder is.
+func (f *Folder) Path() string { return f.dir.Name() }
 
 // WriteCard replaces the card.
 func (f *Folder) WriteCard(card Card) error {

@@ -3,6 +3,7 @@ package progress
 import (
 	"context"
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -215,6 +216,74 @@ func TestAMachineWithMostRecordsNeedsNoOtherWitness(t *testing.T) {
 			r.counts(1)
 		})
 	}
+}
+
+// freeze has a machine's `up` take no call until wake is called. Those that it has been sent are then lost.
+func (m *machine) freeze() (wake func()) {
+	awake := make(chan struct{})
+	m.hold.Store(new(func() { <-awake; panic(http.ErrAbortHandler) }))
+	wake = sync.OnceFunc(func() { m.hold.Store(nil); close(awake) })
+	m.t.Cleanup(wake)
+	return wake
+}
+
+func TestAShardNotesItsCountsWhileItsOnlyWitnessHangs(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"wakes", "is killed"} {
+		t.Run("it "+how, func(t *testing.T) {
+			t.Parallel()
+			m, newest := newSite(t, withAll)[0], newVolume(t)
+			r := m.run(newest)
+			m.mirror.Load().Save()
+			old, wake := newest.copy(), m.freeze()
+			r.counts(1)
+			if wake(); how == "is killed" {
+				powerOn(m)
+			}
+			m.isFoundOut(old, newest.copy())
+			if m.mirror.Load().Save(); len(notes(m.dir)) > 0 {
+				t.Error("the note is kept for good")
+			}
+		})
+	}
+}
+
+func TestAShardWhoseUpHangsAnswersOnlyWhileItCanSave(t *testing.T) {
+	t.Parallel()
+	m := newSite(t, withAll)[0]
+	r := m.run(newVolume(t))
+	m.freeze()
+	os.Mkdir(filepath.Join(m.dir, datadir.NotePrefix+"store-0.new"), 0o700)
+	says(t, r.step(), "`up` does not answer", "its data folder cannot be written")
+}
+
+// One machine has every shard, and another a gateway.
+func TestAShardWhoseUpHangsTellsTheOtherMachinesItself(t *testing.T) {
+	t.Parallel()
+	t.Run("which find an old disk out", func(t *testing.T) {
+		t.Parallel()
+		site, newest := newSite(t, withAll, withGateway), newVolume(t)
+		r := site[0].run(newest)
+		old, revert, wake := newest.copy(), snapshot(site[0]), site[0].freeze()
+		r.counts(1)
+		revert()
+		for path := range notes(site[0].dir) {
+			os.Remove(path)
+		}
+		wake()
+		powerOn(site[0])
+		site[0].isFoundOut(old, newest.copy())
+	})
+	t.Run("which know that it has been replaced", func(t *testing.T) {
+		t.Parallel()
+		site := newSite(t, withAll, withGateway)
+		r := site[0].run(newVolume(t))
+		site[0].run(newVolume(t)).count(t.Context(), new(shard.Lease), []string{route.Partition(1)})
+		site[0].freeze()
+		if err := r.step(); !errors.Is(err, store.ErrRestarted) {
+			t.Fatalf("it goes on, with %v", err)
+		}
+	})
 }
 
 // A new run must be saved, which takes longer than its caller waits.

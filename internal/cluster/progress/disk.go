@@ -107,6 +107,9 @@ type disk struct {
 	storedAt time.Time
 	counted  uint64      // the highest count that the store has confirmed
 	whole    atomic.Bool // every group has been seen to have its record here
+
+	mandate *mandate // from the last receipt
+	deputy  *Mirror  // does `up`'s part while that hangs
 }
 
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
@@ -161,7 +164,11 @@ func (d *disk) redundancy(ctx context.Context) (r shard.Redundancy, err error) {
 func (d *disk) call(ctx context.Context, path string, h History, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*askTimeout)
 	defer cancel()
-	err := d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, report{d.cfg.Number: h}, answer)
+	return explain(d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, report{d.cfg.Number: h}, answer))
+}
+
+// explain returns what the outcome of a call to `up` means for the shard.
+func explain(err error) error {
 	if isBehind(err) {
 		return fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)
 	}
@@ -276,11 +283,28 @@ func (d *disk) publish(ctx context.Context, lease *shard.Lease) error {
 // tell renews the lease if the witnesses note a history, and none knows better.
 func (d *disk) tell(ctx context.Context, lease *shard.Lease, h History) error {
 	began := time.Now()
-	err := d.call(ctx, countPath, h, nil)
+	given, err := d.announce(ctx, h)
 	if err == nil {
+		d.mandate = given.Mandate
 		lease.Renew(began)
 	}
 	return err
+}
+
+// announce has a history noted, through `up` as a rule.
+func (d *disk) announce(ctx context.Context, h History) (given receipt, err error) {
+	if d.mandate == nil {
+		err = d.call(ctx, countPath, h, &given)
+		return given, err
+	}
+	brief, cancel := context.WithTimeout(ctx, deputyPatience)
+	defer cancel()
+	err = d.call(brief, countPath, h, &given)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return d.deputize(ctx, h)
+	}
+	d.deputy = nil // `up` may have other machines in its file by the next time
+	return given, err
 }
 
 // storeUnderLease is store. If that is slow, it repeats the last count to the witnesses meanwhile, so

@@ -27,7 +27,7 @@ import (
 // that makes the others of every other machine.
 const (
 	judgePath  = "/v1/progress/judge"  // answers with a Verdict
-	countPath  = "/v1/progress/count"  // has the histories remembered here and by the other machines
+	countPath  = "/v1/progress/count"  // has the histories remembered here and by the other machines, and answers with a receipt
 	recallPath = "/v1/progress/recall" // answers with a recollection of the one shard
 	mirrorPath = "/v1/progress/mirror" // has the histories remembered, and answers with those of the witness's own shards
 )
@@ -91,8 +91,15 @@ func (r recollection) knowsBetter(disk History) bool {
 
 // Recall returns the histories that a data folder remembers, by shard.
 func Recall(dir string) map[int]History {
+	found := notes(dir) // first, since a note goes once the file has what it says
+	histories := readReport(filepath.Join(dir, datadir.ProgressFile))
+	histories.takeNotes(found)
+	return histories
+}
+
+func readReport(path string) report {
 	histories := report{}
-	sealed, err := os.ReadFile(filepath.Join(dir, datadir.ProgressFile))
+	sealed, err := os.ReadFile(path)
 	if err == nil {
 		err = unseal(sealed, datadir.ProgressFile, &histories)
 	}
@@ -156,7 +163,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 		})
 	}
 	handle(judgePath, func(ctx context.Context, r report) (any, error) { return m.judge(ctx, r) })
-	handle(countPath, func(ctx context.Context, r report) (any, error) { return nil, m.count(ctx, r) })
+	handle(countPath, func(ctx context.Context, r report) (any, error) { return m.count(ctx, r) })
 	handle(recallPath, func(_ context.Context, r report) (any, error) {
 		number, err := r.onlyShard()
 		return m.recall(number), err
@@ -211,6 +218,9 @@ func (m *Mirror) Save() error {
 	if errors.Is(err, syscall.ENOSPC) {
 		// Logs fill every machine's disk on the same day, and all the witnesses would stand still.
 		err = m.cfg.Folder.Overwrite(datadir.ProgressFile, sealed)
+	}
+	if err == nil {
+		dropNotes(m.cfg.Folder.Path(), all)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -291,34 +301,51 @@ func (r report) beginsARun(saved report) bool {
 	return false
 }
 
+// A receipt says that a count has been noted.
+type receipt struct {
+	Mandate *mandate `json:"mandate,omitempty"`
+}
+
 // count takes the word of one of the machine's own shards. It succeeds if a witness that can
-// vouch for the shard has noted it, and none that answers knows better.
-func (m *Mirror) count(ctx context.Context, r report) error {
+// vouch for the shard has noted it, and no machine that answers knows better.
+func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 	own := m.remember(r)
 	if isBehind(own) {
-		return own
+		return given, own
 	}
 	m.mu.Lock()
 	maps.Copy(m.own, r)
 	m.mu.Unlock()
 
-	replies := ask[report](ctx, m, m.others(), mirrorPath, r)
-	var behind bool
-	for _, reply := range replies {
-		m.overhear(reply.answer) // so a machine is a witness of those that it can call, though they cannot call it
-		behind = behind || isBehind(reply.err)
+	replies, err := m.tellOthers(ctx, r)
+	if err != nil {
+		return given, err
 	}
-	replies, _ = byRank(m.cfg.Topology(), replies)
+	t := m.cfg.Topology()
+	if m.isOwnWitness() {
+		given.Mandate = &mandate{Self: m.cfg.Self, Folder: m.cfg.Folder.Path(), Machines: t.Machines}
+	}
+	replies, _ = byRank(t, replies)
 	noted := slices.ContainsFunc(replies, func(r reply[report]) bool { return r.err == nil })
 	switch {
-	case behind:
-		return errBehind
 	case noted, own == nil && m.isOwnWitness():
-		return nil
+		return given, nil
 	case m.isOwnWitness():
-		return fmt.Errorf("%s: %w", m.cfg.Self, own)
+		return given, fmt.Errorf("%s: %w", m.cfg.Self, own)
 	}
-	return fmt.Errorf("see that one of %v is up, can be reached, and can write its data folder (%s: %w)", hosts(replies), replies[0].host, replies[0].err)
+	return given, fmt.Errorf("see that one of %v is up, can be reached, and can write its data folder (%s: %w)", hosts(replies), replies[0].host, replies[0].err)
+}
+
+// tellOthers tells every other machine of a count, and fails if one of them knows better.
+func (m *Mirror) tellOthers(ctx context.Context, r report) (replies []reply[report], err error) {
+	replies = ask[report](ctx, m, m.others(), mirrorPath, r)
+	for _, reply := range replies {
+		m.overhear(reply.answer) // so a machine is a witness of those that it can call, though they cannot call it
+		if isBehind(reply.err) {
+			err = errBehind
+		}
+	}
+	return replies, err
 }
 
 // isOwnWitness reports whether the machine's own folder is enough to keep its shards' leases. With
@@ -345,6 +372,9 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	number, err := r.onlyShard()
 	if err != nil {
 		return Verdict{}, err
+	}
+	if m.isOwnWitness() {
+		m.readNotes()
 	}
 	t, own := m.cfg.Topology(), m.recall(number)
 	// Only the shard's own machine cannot have missed a count. A witness that has stayed up may have

@@ -96,6 +96,16 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestEveryMachineIsToldOfEveryShard"},
 	},
 	{
+		name:  "a shard whose up hangs notes its counts",
+		edits: []edit{{witness, "histories.takeNotes(found)", "_ = found"}},
+		test:  test{"internal/cluster/progress", "TestAShardNotesItsCountsWhileItsOnlyWitnessHangs"},
+	},
+	{
+		name:  "an up that wakes reads those notes",
+		edits: []edit{{witness, "\t\tm.readNotes()\n", ""}},
+		test:  test{"internal/cluster/progress", "TestAShardNotesItsCountsWhileItsOnlyWitnessHangs"},
+	},
+	{
 		name:  "only a witness keeps a lease",
 		edits: []edit{{witness, "replies, _ = byRank(", "_, _ = byRank("}},
 		test:  test{"internal/cluster/progress", "TestAShardThatOnlyALauncherHearsStopsAnswering"},
@@ -117,7 +127,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a witness that knows better ends a lease",
-		edits: []edit{{witness, "case behind:", "case behind && false:"}},
+		edits: []edit{{witness, "if isBehind(reply.err) {", "if false {"}},
 		test:  test{"internal/cluster/progress", "TestAWitnessThatComesLateIsNotOutvoted"},
 	},
 	{
