@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ferrybook/mayfly/store/wire"
 )
 
 func TestAShardAnswersOnlyUnderItsLease(t *testing.T) {
@@ -30,6 +32,45 @@ func TestAShardAnswersOnlyUnderItsLease(t *testing.T) {
 		r.lease.Renew(time.Now())
 		if err := c.do(bid(3)).Err; err != nil {
 			t.Errorf("under a new lease: %v", err)
+		}
+	})
+}
+
+func TestAnAnswerWaitsUntilItsCallIsCleared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 0)
+		r.lease = new(Lease)
+		r.lease.Renew(time.Now())
+		r.lease.Screen(true)
+		c := r.connect()
+		waits := func(call wire.Call) {
+			t.Helper()
+			before := r.lease.Calls()
+			c.send(call)
+			r.pass(ms)
+			<-r.lease.Waiting()
+			r.lease.Clear(before)
+			if r.pass(time.Second); c.heard.Len() > 0 {
+				t.Fatal("it is answered on a word that was asked for before it came")
+			}
+		}
+		waits(bid(1))
+		r.lease.Clear(r.lease.Calls())
+		if err := c.await().Err; err != nil {
+			t.Errorf("once it is cleared: %v", err)
+		}
+
+		waits(read)
+		r.lease.Screen(false)
+		if err := c.await().Err; err != nil {
+			t.Errorf("once there is nobody to ask: %v", err)
+		}
+
+		r.lease.Screen(true)
+		waits(read)
+		time.Sleep(leaseTime)
+		if a := c.await(); a.Err == nil || a.Page.Incarnation != 0 {
+			t.Errorf("after its lease: %+v", a)
 		}
 	})
 }

@@ -7,7 +7,11 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/rawio"
+	"github.com/ferrybook/mayfly/store/wire"
 )
+
+// clearPoll is how often an answer that waits to be cleared under the lease is looked at.
+const clearPoll = 500 * time.Microsecond
 
 // A loop is the one goroutine that reads, times and answers all of a shard's
 // calls. While there is traffic it runs once a tick and sleeps deaf in between,
@@ -105,12 +109,18 @@ func (l *loop) advance() {
 // runAgenda starts the calls whose moment has come, and answers those whose delay is over.
 func (l *loop) runAgenda(now time.Duration) {
 	for len(l.agenda) > 0 && l.agenda[0].at <= now {
-		if c := heap.Pop(&l.agenda).(*call); c.finished {
-			l.answer(c.conn, &c.answer)
-			l.release(c)
-		} else {
+		switch c := heap.Pop(&l.agenda).(*call); {
+		case !c.finished:
 			l.inStore++
 			c.start()
+		case l.lease.IsClear(c.turn):
+			l.answer(c.conn, &c.answer)
+			l.release(c)
+		case l.lease.holds():
+			l.agenda.add(now+clearPoll, c)
+		default: // it may have taken effect, as after any such error
+			l.answer(c.conn, &wire.Answer{Number: c.request.Number, Err: errLapsed})
+			l.release(c)
 		}
 	}
 }

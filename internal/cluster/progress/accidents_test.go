@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard"
@@ -759,7 +760,14 @@ func (m *machine) snapshotMemory(r *running, v *volume) (resume func() *running)
 	data, remembered := v.data.Load().Restart(), report{m.shard.Number: slices.Clone(r.history)}
 	again := &running{t: m.t, disk: &disk{
 		Store: v, lister: v, cfg: r.cfg, up: r.up, claim: r.claim, history: r.history, stored: r.stored, counted: r.counted,
+		told: r.told, lookout: lookout{read: r.lookout.read, noted: r.lookout.noted},
 	}}
+	for _, c := range r.lookout.all() {
+		r.lookout.mu.Lock()
+		again.lookout.clocks = append(again.lookout.clocks, new(*c))
+		r.lookout.mu.Unlock()
+	}
+	again.lease.Screen(!r.lease.IsClear(r.lease.Admit()))
 	return func() *running {
 		v.data.Store(data)
 		mirror := NewMirror(m.cfg, report{})
@@ -793,20 +801,143 @@ func TestAMachineGoesBackWithItsMemory(t *testing.T) {
 	})
 }
 
-// The witnesses know better and can be reached. But to the machine's clocks, no time has passed since its last count.
-func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
+// It is resumed with its network down, and stays so for longer than it went back.
+func TestAShardThatNobodyHearsDoesNotCountPastThoseWhoKnow(t *testing.T) {
 	site, v := newSite(t, fiveAnd()...), newVolume(t)
 	r := site[1].run(v)
 	resume := site[1].snapshotMemory(r, v)
 	r.counts(3)
 	r = resume()
+	cutOff(true, site...)
+	for range 5 {
+		says(t, r.step(), "see that one of")
+	}
+	cutOff(false, site...)
+	if err := r.servesOldData(); err != nil {
+		t.Error(err)
+	}
+}
+
+// A second cluster must not take its database for one that is idle.
+func TestAShardThatNobodyHearsIsStillSeenInItsStore(t *testing.T) {
+	t.Parallel()
+	site, db := newSite(t, fiveAnd()...), newVolume(t)
+	r := site[1].run(db)
+	cutOff(true, site...)
+	r.step()
+	var counting sync.WaitGroup
+	defer counting.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	counting.Go(func() {
+		for clock.Sleep(ctx, CountEvery/10) {
+			r.step()
+		}
+	})
+	if err := CheckIdle(ctx, db, site[1].shard, nil, true); !errors.Is(err, ErrInUse) {
+		t.Error(err)
+	}
+}
+
+// answers reports whether the shard would answer a call that comes now, before its next count. With
+// rounds, its lookout may have the last count repeated.
+func (r *running) answers(rounds bool) bool {
+	call := r.lease.Admit()
+	return r.lease.Err() == nil && (r.lease.IsClear(call) || r.lookout.look(r.t.Context()) ||
+		rounds && r.repeat(r.t.Context(), &r.lease) == nil && r.lease.IsClear(call))
+}
+
+// settle has the shard read its clocks and count, until it answers by those alone.
+func (r *running) settle() {
+	r.t.Helper()
+	for limit := time.Now().Add(20 * time.Second); time.Now().Before(limit); {
+		unread := slices.DeleteFunc(r.lookout.all(), func(c *otherClock) bool { return r.lookout.vouches(r.t.Context(), c) != nil })
+		if len(unread) == 0 && r.answers(false) {
+			return
+		}
+		r.counts(1)
+	}
+	r.t.Fatal("no clock vouches for the shard")
+}
+
+// goBackUnseen has a shard's machine go back a minute with its memory and its clocks. So do the clocks of some others.
+func goBackUnseen(site []*machine, own *machine, with ...*machine) *running {
+	v := newVolume(own.t)
+	r := own.run(v)
+	r.settle()
+	resume := own.snapshotMemory(r, v)
+	r.counts(3)
+	r = resume()
+	for _, m := range site {
+		if m != own && !slices.Contains(with, m) {
+			m.ahead.Store(int64(time.Minute))
+		}
+	}
 	r.lease.Renew(time.Now())
-	var err error
-	if r.lease.Err() == nil && r.isIntact() {
-		err = errors.New("an old disk serves until its next count")
+	return r
+}
+
+// The witnesses know better and can be reached. But to the machine's clocks, no time has passed since its last count.
+func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
+	story := func(t *testing.T, r *running, calls int) (err error) {
+		for ; calls > 0 && err == nil; calls-- {
+			if r.answers(true) && r.isIntact() {
+				err = errors.New("an old disk serves until its next count")
+			}
+		}
+		if r.servesOldData() != nil {
+			t.Fatal("it serves after that too")
+		}
+		return err
 	}
-	if r.servesOldData() != nil {
-		t.Fatal("it serves after that too")
+	t.Run("alone", func(t *testing.T) {
+		site := newSite(t, fiveAnd()...)
+		if err := story(t, goBackUnseen(site, site[1]), 10); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("before it had read another clock", func(t *testing.T) {
+		site := newSite(t, fiveAnd()...)
+		r := goBackUnseen(site, site[1])
+		for _, c := range r.lookout.clocks {
+			*c = otherClock{Machine: c.Machine}
+		}
+		if err := story(t, r, 10); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("and the clocks that it knows are out of reach", func(t *testing.T) {
+		site := newSite(t, fiveAnd(withLauncher, withLauncher, withLauncher, withLauncher)...)
+		r := goBackUnseen(site, site[1])
+		cutOff(true, site[5:]...)
+		if err := story(t, r, 10); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("with the machines whose clocks it reads", func(t *testing.T) {
+		site := newSite(t, fiveAnd(withLauncher, withLauncher, withLauncher, withLauncher)...)
+		knownissue.Expect(t, "A19", "until its next count", story(t, goBackUnseen(site, site[1], site[5:]...), 100))
+	})
+}
+
+func TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOtherClocks(t *testing.T) {
+	t.Parallel()
+	site := newSite(t, fiveAnd(withGateway)...)
+	r := site[1].run(newVolume(t))
+	must := func(what string) {
+		t.Helper()
+		if r.lease.Renew(time.Now()); !r.answers(true) {
+			t.Fatal("it does not answer", what)
+		}
+		r.settle()
 	}
-	knownissue.Expect(t, "A19", "until its next count", err)
+	must("before it has read them")
+	for _, m := range site {
+		m.ahead.Store(int64(-time.Hour))
+	}
+	must("once they have been set")
+	site[5].freeze()
+	must("while the first hangs")
+	powerOff(site[0], site[2], site[3])
+	must("by the last")
 }

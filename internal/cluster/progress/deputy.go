@@ -36,8 +36,8 @@ func (d *disk) deputize(ctx context.Context, h History) (receipt, error) {
 	if err := stamp.WriteFile(given.Folder, name, seal(r, datadir.ProgressFile)); err != nil {
 		return receipt{}, fmt.Errorf("its machine's `up` does not answer, and its data folder cannot be written: %w", err)
 	}
-	_, err := d.deputy.tellOthers(ctx, r)
-	return receipt{Mandate: given}, explain(err)
+	replies, err := d.deputy.tellOthers(ctx, r)
+	return receipt{Clocks: d.deputy.chooseClocks(replies), Mandate: given}, explain(err)
 }
 
 // notes returns what shards have noted in a data folder, by the path of each note.

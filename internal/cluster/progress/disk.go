@@ -20,6 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/timecheck"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
@@ -106,15 +107,22 @@ type disk struct {
 	stored   History // the latest that the store has confirmed, or else the one that the run began with
 	storedAt time.Time
 	counted  uint64      // the highest count that the store has confirmed
+	unnoted  bool        // the last count has failed
 	whole    atomic.Bool // every group has been seen to have its record here
 
-	mandate *mandate // from the last receipt
-	deputy  *Mirror  // does `up`'s part while that hangs
+	lookout lookout
+
+	telling sync.Mutex // is held for a round, so that none overtakes another
+	refusal error      // of a round, after which there is no other
+	told    History    // in the last round
+	mandate *mandate   // from the last receipt
+	deputy  *Mirror    // does `up`'s part while that hangs
 }
 
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
 	d := &disk{Store: st, cfg: cfg, up: up, token: rand.Uint64()}
 	d.lister, _ = st.(store.Lister)
+	d.lookout.read = timecheck.Checker{Control: up}.TimeOf
 	return d
 }
 
@@ -235,6 +243,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	// A look at every record can take longer than the lease lasts, so no count waits for one.
 	refills, first := make(chan []string), d.history
 	looking.Go(func() { d.watchRefills(ctx, first, refills) })
+	looking.Go(func() { d.lookout.run(ctx, lease, func() error { return d.repeat(ctx, lease) }) })
 
 	var refilled []string
 	for {
@@ -261,13 +270,19 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 
 // count takes the history one step on, and tells the witnesses of it once it is on the disk.
 func (d *disk) count(ctx context.Context, lease *shard.Lease, refilled []string) error {
-	if d.history.last().Count == 0 {
+	// A shard that has gone back with its memory could otherwise count past those who know that,
+	// while they are out of its reach. It serves nothing meanwhile, so it has nothing to count.
+	stalled := d.unnoted && lease.Err() != nil
+	if d.history.last().Count == 0 || stalled {
+		d.reclaim = d.reclaim || stalled && d.cfg.Dir == "" // which shows that an outside store is in use
 		if err := d.publish(ctx, lease); err != nil {
 			return err
 		}
 	}
 	d.history = d.history.Advance(refilled, d.whole.Load())
-	return d.publish(ctx, lease)
+	err := d.publish(ctx, lease)
+	d.unnoted = err != nil
+	return err
 }
 
 func (d *disk) publish(ctx context.Context, lease *shard.Lease) error {
@@ -280,15 +295,49 @@ func (d *disk) publish(ctx context.Context, lease *shard.Lease) error {
 	return cmp.Or(d.tell(ctx, lease, d.stored), unstored)
 }
 
-// tell renews the lease if the witnesses note a history, and none knows better.
+// tell renews the lease if the witnesses note a history, and no machine knows better.
 func (d *disk) tell(ctx context.Context, lease *shard.Lease, h History) error {
+	d.telling.Lock()
+	defer d.telling.Unlock()
+	d.told = h
 	began := time.Now()
-	given, err := d.announce(ctx, h)
+	err := d.round(ctx, lease)
 	if err == nil {
-		d.mandate = given.Mandate
 		lease.Renew(began)
 	}
 	return err
+}
+
+// repeat has the last history noted again, for the calls that wait. It renews no lease, since the store may be stuck.
+func (d *disk) repeat(ctx context.Context, lease *shard.Lease) error {
+	calls := lease.Calls()
+	d.telling.Lock()
+	defer d.telling.Unlock()
+	if lease.IsClear(calls) || lease.Err() != nil {
+		return lease.Err()
+	}
+	return d.round(ctx, lease)
+}
+
+// round has d.told noted, which clears the calls that came before. Later ones wait for the lookout,
+// unless no other machine answers.
+func (d *disk) round(ctx context.Context, lease *shard.Lease) error {
+	if d.refusal != nil {
+		return d.refusal
+	}
+	began, calls := time.Now(), lease.Calls()
+	given, err := d.announce(ctx, d.told)
+	if errors.Is(err, errBehind) {
+		d.refusal = err
+	}
+	if err != nil {
+		return err
+	}
+	d.mandate = given.Mandate
+	d.lookout.follow(began, given.Clocks)
+	lease.Screen(len(given.Clocks) > 0)
+	lease.Clear(calls)
+	return nil
 }
 
 // announce has a history noted, through `up` as a rule.
@@ -438,11 +487,13 @@ func CheckIdle(ctx context.Context, st store.Store, cfg shard.Config, remembered
 		return err
 	}
 	clock.Sleep(ctx, 5*CountEvery/2)
-	second, _, err := readEntry(ctx, st, cfg.Number)
+	second, later, err := readEntry(ctx, st, cfg.Number)
 	switch {
 	case err != nil:
 		return err
 	case second.History.Count() != first.History.Count():
+		return ErrInUse
+	case later.Incarnation != page.Incarnation: // it waits for a witness
 		return ErrInUse
 	case wantCopy && (first.Boot == page.Boot || first.Location != "" && first.Location == cfg.Location()):
 		return ErrOriginal

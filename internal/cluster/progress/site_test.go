@@ -11,10 +11,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/timecheck"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -51,6 +53,7 @@ type machine struct {
 	cutOff  atomic.Bool            // nobody can call it, but for its own shard
 	joining atomic.Bool
 	hold    atomic.Pointer[func()] // is called before each answer
+	ahead   atomic.Int64           // its clock, in nanoseconds
 }
 
 // newSite starts machines m0, m1 and so on, with empty folders.
@@ -84,7 +87,7 @@ func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	mirror := m.mirror.Load()
 	switch {
-	case mirror == nil, m.cutOff.Load() && (r.URL.Path == recallPath || r.URL.Path == mirrorPath):
+	case mirror == nil, m.cutOff.Load() && (r.URL.Path == recallPath || r.URL.Path == mirrorPath || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
 		panic(http.ErrAbortHandler)
 	case m.joining.Load():
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", "")
@@ -93,6 +96,7 @@ func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		mux := http.NewServeMux()
 		mirror.Handle(mux)
+		timecheck.HandleTime(mux, func() time.Time { return time.Now().Add(time.Duration(m.ahead.Load())) })
 		mux.ServeHTTP(w, r)
 	}
 }

@@ -303,7 +303,8 @@ func (r report) beginsARun(saved report) bool {
 
 // A receipt says that a count has been noted.
 type receipt struct {
-	Mandate *mandate `json:"mandate,omitempty"`
+	Clocks  []topology.Machine `json:"clocks,omitempty"` // for the shard's lookout
+	Mandate *mandate           `json:"mandate,omitempty"`
 }
 
 // count takes the word of one of the machine's own shards. It succeeds if a witness that can
@@ -322,6 +323,7 @@ func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 		return given, err
 	}
 	t := m.cfg.Topology()
+	given.Clocks = m.chooseClocks(replies)
 	if m.isOwnWitness() {
 		given.Mandate = &mandate{Self: m.cfg.Self, Folder: m.cfg.Folder.Path(), Machines: t.Machines}
 	}

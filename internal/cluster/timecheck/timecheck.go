@@ -126,7 +126,7 @@ func (c Checker) ask(ctx context.Context, machines []topology.Machine) <-chan an
 // A slow answer thus never counts against either.
 func (c Checker) aheadOf(ctx context.Context, m topology.Machine) (time.Duration, error) {
 	before := c.Now()
-	earliest, latest, err := c.timeOf(ctx, m)
+	earliest, latest, err := c.TimeOf(ctx, m)
 	if err != nil {
 		return 0, err
 	}
@@ -139,9 +139,9 @@ func (c Checker) aheadOf(ctx context.Context, m topology.Machine) (time.Duration
 	return 0, nil
 }
 
-// timeOf returns bounds on what a machine's clock showed as it answered. An `up` from before
+// TimeOf returns bounds on what a machine's clock showed as it answered. An `up` from before
 // this check refuses the call, but its refusal is dated to the second.
-func (c Checker) timeOf(ctx context.Context, m topology.Machine) (earliest, latest time.Time, err error) {
+func (c Checker) TimeOf(ctx context.Context, m topology.Machine) (earliest, latest time.Time, err error) {
 	resp, err := c.Control.Open(ctx, http.MethodGet, m.Control, timePath, nil)
 	if err != nil {
 		return earliest, latest, err

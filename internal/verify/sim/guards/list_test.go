@@ -106,6 +106,31 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestAShardNotesItsCountsWhileItsOnlyWitnessHangs"},
 	},
 	{
+		name:  "an answer waits until its call is cleared",
+		edits: []edit{{"internal/shard/loop.go", "case l.lease.IsClear(c.turn):", "case true:"}},
+		test:  test{"internal/shard", "TestAnAnswerWaitsUntilItsCallIsCleared"},
+	},
+	{
+		name:  "a shard's calls are screened while another machine answers",
+		edits: []edit{{counting, "lease.Screen(len(given.Clocks) > 0)", ""}},
+		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
+	},
+	{
+		name:  "another clock's leap clears no call",
+		edits: []edit{{"internal/cluster/progress/lookout.go", " || !l.leapt.Before(l.noted)", ""}},
+		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
+	},
+	{
+		name:  "nor does a clock that was not read before",
+		edits: []edit{{"internal/cluster/progress/lookout.go", "!c.since.Before(l.noted) || ", ""}},
+		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
+	},
+	{
+		name:  "a shard that nobody hears does not count on",
+		edits: []edit{{counting, "stalled := d.unnoted &&", "stalled := false && d.unnoted &&"}},
+		test:  test{"internal/cluster/progress", "TestAShardThatNobodyHearsDoesNotCountPastThoseWhoKnow"},
+	},
+	{
 		name:  "only a witness keeps a lease",
 		edits: []edit{{witness, "replies, _ = byRank(", "_, _ = byRank("}},
 		test:  test{"internal/cluster/progress", "TestAShardThatOnlyALauncherHearsStopsAnswering"},
