@@ -1,24 +1,32 @@
-# A19. A machine whose memory and clocks go back keeps its lease for a second
+# A19. A machine whose memory and clocks went back kept its lease for a second
 
-**Showed.** By reading, and in a test. It is resumed from a snapshot of its memory, and its clocks hide the pause. Its shard answers with old records until its next count is refused, up to a second later.
+**Fixed for one machine. Open for several that go back together.**
+
+**Showed.** By reading, and in a test. It is resumed from a snapshot of its memory, and its clocks hide the pause. Its shard answered with old records until its next count was refused, up to a second later.
 To do harm, two other records of a route must lack the same writes, and those that have them must be out of the route's reach within that second.
 
-**Cause.** A lease is measured by the machine's own clocks.
+**Cause.** A lease was measured by the machine's own clocks alone.
 
-**Fix.** None that we could keep. No clock can help, so an answer must depend on a word from outside that was sent after the call came. We built that: each answer waited for a round to all the witnesses,
-which the answers of one shard shared. On five machines with shards and three front machines, all on four cores:
+**Fix.** An answer must depend on a word from outside that was asked for after the call came. But that word need not come from one who knows better: the pause shows on *any* other machine's clock.
+So each answer waits until the shard has read one, and has found that it has kept pace with its own since before the last count was noted. The calls of 2 ms share a reading, which is taken while the store works.
+Up to four clocks stand in for each other, 10 ms apart, those of machines without shards first. If one has leapt by over 250 ms, or none answers, the calls wait until the last count has been noted again, which any machine that
+knows better refuses. A machine that no other answers reads no clock. We had no hypervisor to try this on: the tests copy a shard's state, and move the other clocks.
 
-| one run each | with the lease | with a round for each answer |
+**Cost.** Five machines with shards and three front machines, all on four cores, with eight clients that each wait for their answer. One run each:
+
+| | before | after |
 |---|--:|--:|
-| holds a second, from eight clients | 784 | 415 |
-| cores used by `up` | 0.03 | 2.0 |
-| holds a second while one front machine's `up` was paused | 774 | 0 |
+| holds a second, with no delay added to the store | 1,177 | 780 |
+| cores | 1.4 | 2.7 |
+| holds a second, with store calls of 10 ms, and 80 at p99 | 506 | 515 |
+| cores | 1.4 | 2.0 |
+| the same while three machines' `up`s were paused for 4 s | 522 | 533 |
 
-So one silent witness stopped the cluster, which is worse than the bug. A round could pass over a witness that was silent in the last one. But each witness would still answer hundreds of calls a second for each shard, in place of one,
-which no large cluster could bear, and every booking would wait for `up`.
+A lone machine pays nothing. We have not measured a large cluster under load.
 
-We also built a round for each new *connection*, since those in the snapshot are as a rule dead. It must wait for a witness that has just fallen silent, and that is when successors connect.
-When a machine and every worker died, routes were back in 3.1, 1.8 and 3.3 s, against 1.9, 1.0 and 2.3. On a PostgreSQL with 1.2 s a round trip a route was silent for 12.4 s, against 4.3, in one run each.
-Nor does it cover a worker on the same machine, whose connection goes back with it. So it would slow every failover from a dead machine and leave the bug, and we dropped it.
+**What is left.** If the machine whose clock is read has gone back too, the two agree, and the shard answers until its next count. Any set of machines short of all can go back together, so to close that, each answer must wait for
+every machine. We built such a round, to the witnesses alone. It made 415 holds a second in place of 784, and none while one front machine's `up` was paused, so one silent machine stopped the cluster. A round that passes over
+a silent machine has the same hole again, if that is the one that knows. We also built a round for each new connection. It slowed every failover from a dead machine by a second, and missed a worker on the same machine.
 
-**Test.** `progress.TestAMachineGoesBackWithItsMemoryAndItsClocks`, which is expected to fail.
+**Test.** `progress.TestAMachineGoesBackWithItsMemoryAndItsClocks`, of which the last case is expected to fail. It had asked only whether the lease held, and now asks whether a call would be answered.
+Also `progress.TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOtherClocks` and `shard.TestAnAnswerWaitsUntilItsCallIsCleared`.

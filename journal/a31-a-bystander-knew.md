@@ -8,7 +8,7 @@ The documents counted this under [N1](n1-all-who-knew-went-back.md), which no pr
 **Fix.** A machine that is no witness and has no shard asks one seed a second how far that seed's shards have come. After a seed has restarted, its disks are also judged by every other machine.
 Those have no vote, so folders that are long out of date keep no disk out: one counts only if it knows the disk's last run, and what came after it. Both cases then stop the routes,
 as they do if the sixth machine restarts too, or has only a mailbox server. They are not asked if the seed's folder remembers nothing, as after `mayfly restore`: at first they were, and a machine
-that a second restore left out stopped every route. [A32](a32-beyond-the-seeds.md) is what remains.
+that a second restore left out stopped every route. The fix of [A32](a32-beyond-the-seeds.md) and [A35](a35-a-machine-that-missed-a-restore.md) has since taken the place of this one.
 
 **Cost.** One call and one small sync a second on each such machine. A seed that starts calls every machine, and waits a second for one that is dead. If a route needs its shard, it also waits
 up to ten seconds for one that is up and has yet to join. We have not measured this on a large cluster.

@@ -1,12 +1,16 @@
-# A34. With A2's fix, a lone machine's routes stop five seconds after its `up` hangs
+# A34. With A2's fix, a lone machine's routes stopped five seconds after its `up` hung
 
 **Showed.** In the check of the promises, on `6eed90e`. With `up` stopped by SIGSTOP, no route took a write for 15.3 s, and writes were back 0.8 s after it woke. At `52f117e` the longest gap was 0.3 s.
-With one `up` of five machines stopped it is 0.3 s still.
 
-**Cause.** A shard renews [its lease](a2-lease.md) through its own machine's `up`, which on a lone machine is also the only witness.
+**Cause.** A shard renewed [its lease](a2-lease.md) only through its own machine's `up`, which on a lone machine also wrote the only witness's file.
 
-**Fix.** **None: it is open.** The lease stays, since to serve with no witness [lost writes](a14-a-frozen-up.md). A shard might call the other witnesses by itself, which would help five machines and not one. We have not tried that.
+**Fix.** The witness is the data folder, and not the process. Where a machine's own folder is enough, which is with one or two seeds, `up` says so in its answer to each count. If it then leaves one unanswered for 1.5 s,
+the shard saves the count in `progress.store-N` beside `progress`, and tells every other machine itself. So no work goes [unwitnessed](a14-a-frozen-up.md), and a machine that knows better still stops the shard.
+`up` reads those notes when it starts and before it judges a disk, and removes each once it has saved a later count.
 
-**Cost.** None.
+With three seeds or more, a shard whose `up` hangs still stops, as A14's test demands. That is one of a minority, unless three hang at once, which stays a cost of A2.
 
-**Test.** `e2e.TestALoneMachineServesWhileItsUpIsFrozen`, which is expected to fail.
+**Cost.** A new file, which an older program ignores. While `up` hangs, a count takes 1.5 s, or 2.5 s beside a dead machine. A shard that dies meanwhile is not restarted, as before.
+
+**Test.** `e2e.TestALoneMachineServesWhileItsUpIsFrozen`, which was expected to fail, and no longer looks for the lapse in the log. In `progress`: `TestAShardNotesItsCountsWhileItsOnlyWitnessHangs`,
+`TestAShardWhoseUpHangsAnswersOnlyWhileItCanSave` and `TestAShardWhoseUpHangsTellsTheOtherMachinesItself`.

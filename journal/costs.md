@@ -20,7 +20,8 @@ So the tail may be a tenth longer at p99, and more beyond it, but the ranges ove
 
 ## What is refused that was not
 
-- A shard stops answering when no witness notes its count ([A2](a2-lease.md), [A34](a34-a-lone-up-that-hangs.md)), and after a full stop it waits for a dead seed ([A3](a3-witnesses-not-asked.md)).
+- A shard stops answering when no witness notes its count ([A2](a2-lease.md)), and after a full stop it waits for a dead seed ([A3](a3-witnesses-not-asked.md)).
+- Any machine that has seen a shard come further stops it ([A32](a32-beyond-the-seeds.md)), and on several machines each answer waits for a look at another's clock ([A19](a19-hidden-pause.md)).
 - `mayfly init` needs all five seeds ([A7](a7-init-on-empty-seeds.md)).
 - A machine whose clock the others contradict, or cannot confirm, runs no worker ([U1](u1-one-wrong-clock.md), [P8](p8-two-vouch-for-each-other.md)).
 - With `--tls`, an outside NATS or PostgreSQL must be verified, unless its URL says otherwise ([C8](c8-outside-links-in-the-clear.md)).

@@ -6,7 +6,7 @@ so those three are a majority that lacks the writes.
 **Cause.** Take the history in which A was paused at the snapshot, and B and C then failed. A, D and E have the same memory and the same disks in both. In that one they are a healthy majority,
 and must serve.
 
-**Fix.** None is possible. If A reaches any witness that knows better, [it stops](a2-lease.md), so a machine with a keeper or a gateway on its side is as a rule enough.
+**Fix.** None is possible. If A reaches any machine that knows better, [it stops](a2-lease.md), so a machine with a keeper or a gateway on its side is as a rule enough.
 
 A second reader checked this. It assumes that the hypervisor says nothing. Some tell their guests of a snapshot by a generation ID, which Mayfly does not read, and we had none to try it on.
 
