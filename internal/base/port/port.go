@@ -19,6 +19,7 @@ import (
 type Reservation struct {
 	Address string // host:port
 	release func()
+	fd      int // of one that hold has made
 }
 
 // Release gives the port back.
@@ -46,6 +47,8 @@ func Own(addr string) (Reservation, error) {
 			return Reservation{}, err
 		}
 		defer picked.Release()
+		// The socket lives on in any child that is being started, where it must not keep out Extend.
+		defer unix.SetsockoptInt(picked.fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 		addr = picked.Address
 	}
 	r, err := own(addr)
@@ -73,7 +76,7 @@ func twinOf(addr string) string {
 }
 
 func (r Reservation) with(other Reservation) Reservation {
-	return Reservation{r.Address, func() { r.Release(); other.Release() }}
+	return Reservation{Address: r.Address, release: func() { r.Release(); other.Release() }}
 }
 
 func own(addr string) (Reservation, error) {
@@ -85,7 +88,7 @@ func own(addr string) (Reservation, error) {
 		l.Close()
 		return Reservation{}, err
 	}
-	return Reservation{addr, func() { l.Close() }}, nil
+	return Reservation{Address: addr, release: func() { l.Close() }}, nil
 }
 
 // Extend keeps others from a port that the caller owns on another of the machine's
@@ -93,7 +96,7 @@ func own(addr string) (Reservation, error) {
 func Extend(addr string) Reservation {
 	r, err := hold(addr, unix.SO_REUSEPORT)
 	if err != nil {
-		r = Reservation{addr, func() {}}
+		r = Reservation{Address: addr, release: func() {}}
 	}
 	if twin := twinOf(addr); twin != "" {
 		return r.with(Extend(twin))
@@ -151,7 +154,7 @@ func hold(addr string, option int) (Reservation, error) {
 		return Reservation{}, fmt.Errorf("%s: %w", addr, err)
 	}
 	host, _, _ := net.SplitHostPort(addr)
-	return Reservation{net.JoinHostPort(host, strconv.Itoa(number)), sync.OnceFunc(func() { syscall.Close(fd) })}, nil
+	return Reservation{net.JoinHostPort(host, strconv.Itoa(number)), sync.OnceFunc(func() { syscall.Close(fd) }), fd}, nil
 }
 
 // bind returns a bound socket, or -1, and the number of its port.

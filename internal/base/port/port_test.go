@@ -1,13 +1,14 @@
 package port
 
 import (
-	"context"
 	"errors"
 	"net"
 	"os/exec"
 	"strings"
 	"sync"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 )
@@ -107,19 +108,39 @@ func TestLocalhostIsOwnedOnBothOfItsAddresses(t *testing.T) {
 	}
 }
 
-// Bug F8. A child has a copy of each of its parent's sockets from its fork until its exec.
-func TestAPortIsReservedWhileChildrenAreStarted(t *testing.T) {
+// startChildren keeps starting programs until the test ends. A child has a copy of each of its
+// parent's sockets from its fork until its exec.
+func startChildren(t *testing.T) {
 	var starting sync.WaitGroup
-	defer starting.Wait()
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
+	t.Cleanup(starting.Wait)
 	for range 4 {
 		starting.Go(func() {
-			for ctx.Err() == nil {
+			for t.Context().Err() == nil {
 				exec.Command("true").Run()
 			}
 		})
 	}
+}
+
+// Bug A37.
+func TestAPortIsExtendedWhileChildrenAreStarted(t *testing.T) {
+	startChildren(t)
+	for range 5000 {
+		owned, err := Own("127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		extended, err := hold(owned.Address, unix.SO_REUSEPORT) // as Extend does, which hides a failure
+		if owned.Release(); err != nil {
+			t.Fatal(err)
+		}
+		extended.Release()
+	}
+}
+
+// Bug F8.
+func TestAPortIsReservedWhileChildrenAreStarted(t *testing.T) {
+	startChildren(t)
 	for range 5000 {
 		r, err := Reserve("127.0.0.1:0")
 		if err != nil {
