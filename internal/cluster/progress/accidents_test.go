@@ -101,6 +101,26 @@ func TestACountThatLandsLateDoesNotPutItsStoreBehind(t *testing.T) {
 	m.run(db.copy()).mustBeIntact()
 }
 
+// The same while its lease holds, so that the next write has a later count.
+func TestACountThatLandsLateUnderALeaseIsFenced(t *testing.T) {
+	m, db := newSite(t, withAll)[0], newVolume(t)
+	m.shard.URL = databaseURL
+	r := m.run(db)
+	var land func() error
+	db.before = func(c store.Claim, b store.Batch) error {
+		db.before, land = nil, func() error { return db.Write(t.Context(), c, b) }
+		return context.DeadlineExceeded
+	}
+	says(t, r.step(), "its store does not take the count")
+	r.lease.Renew(time.Now().Add(time.Hour))
+	if err := r.count(t.Context(), &r.lease, nil); err != nil {
+		t.Fatal(err)
+	}
+	if err := land(); !errors.Is(err, store.ErrFenced) {
+		t.Errorf("the late write got %v", err)
+	}
+}
+
 // The rows go back between the read and the write of a count, on a database that is slow all along.
 func TestASlowDatabaseThatGoesBackWithinACountIsFoundOut(t *testing.T) {
 	t.Parallel()
@@ -238,6 +258,9 @@ func TestAShardNotesItsCountsWhileItsOnlyWitnessHangs(t *testing.T) {
 			m.mirror.Load().Save()
 			old, wake := newest.copy(), m.freeze()
 			r.counts(1)
+			if got := Recall(m.dir)[0].Count(); got != r.counted {
+				t.Errorf("the shard has counted to %d, and the folder says %d", r.counted, got)
+			}
 			if wake(); how == "is killed" {
 				powerOn(m)
 			}
@@ -744,6 +767,17 @@ func TestAWitnessIsNotToldOfARestore(t *testing.T) {
 		if h := site[i].mirror.Load().recall(1).History; h[0].Restored != want {
 			t.Errorf("m%d has been told %v", i, h)
 		}
+	}
+}
+
+func TestAFrontMachinesWordKeepsALease(t *testing.T) {
+	for name, front := range map[string]topology.Roles{"a keeper": withKeeper, "a gateway": withGateway} {
+		t.Run(name, func(t *testing.T) {
+			site := newSite(t, fiveAnd(front)...)
+			r := site[0].run(newVolume(t))
+			cutOff(true, site[1:5]...)
+			r.counts(1)
+		})
 	}
 }
 

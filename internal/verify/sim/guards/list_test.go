@@ -188,17 +188,17 @@ var guards = []guard{
 	{
 		name:  "a count that may land late is fenced",
 		edits: []edit{{counting, "d.reclaim = !errors.Is(err, diskstore.ErrFull)", ""}},
-		test:  test{"internal/cluster/progress", "TestACountThatLandsLateDoesNotPutItsStoreBehind"},
+		test:  test{"internal/cluster/progress", "TestACountThatLandsLateUnderALeaseIsFenced"},
 	},
 	{
 		name:  "a keeper's machine is a witness",
 		edits: []edit{{"internal/cluster/topology/topology.go", "m.Count(Keeper)+m.Count(Gateway) > 0", "m.Count(Gateway) > 0"}},
-		test:  test{"internal/cluster/progress", "TestAFrontMachineIsAWitnessOfEveryShard"},
+		test:  test{"internal/cluster/progress", "TestAFrontMachinesWordKeepsALease"},
 	},
 	{
 		name:  "a gateway's machine is a witness",
 		edits: []edit{{"internal/cluster/topology/topology.go", "m.Count(Keeper)+m.Count(Gateway) > 0", "m.Count(Keeper) > 0"}},
-		test:  test{"internal/cluster/progress", "TestAFrontMachineIsAWitnessOfEveryShard"},
+		test:  test{"internal/cluster/progress", "TestAFrontMachinesWordKeepsALease"},
 	},
 	{
 		name:  "a disk waits for every seed",
