@@ -1,12 +1,14 @@
-# O11. When the launchers have no room for all the routes, even those that would fit may not serve
+# O11. When the launchers had no room for all the routes, even those that would fit did not serve
 
 **Showed.** In the simulator, ten new routes with room for 30 workers: none served. A lone machine that was restarted with 20 routes and `--max-workers 50` was not ready in 12 s, and logged what to do. With `--nodes-per-worker 10` it was ready in 2.3 s.
 
 **Cause.** A keeper starts three workers of each crew first, which is right while the records are trusted. New records, and those of a machine that has restarted, need all five.
 [O3](o3-too-many-workers.md)'s refusal covers only routes that a lone machine is asked to create.
 
-**Fix.** None was tried. Without the capacity, such a machine thrashes and runs out of memory.
+**Fix.** A launcher's refusal now says whether it is full. When crews that serve nothing have waited five seconds at full launchers, their keeper [completes as many as it can](../internal/keeper/room.go),
+the catalog's first. It asks the workers of the rest to leave, and those crews then get only the places that nobody else wants. Of twenty routes with room for ten, ten served in the simulator with one keeper, and seven to twelve with three.
 
-**Cost.** Routes are down until an operator acts.
+**Cost.** The routes that fit wait those five seconds, and the others wait for an operator. Each keeper may be left with a crew that it cannot complete. A full launcher has no room for a handover, so its workers run to the ends of their lives.
+Lambda and older launchers do not say that they are full, and nothing changes there.
 
-**Test.** `sim.TestSomeRoutesServeWhenTheLaunchersHaveNoRoomForAll`, which is expected to fail.
+**Test.** `sim.TestSomeRoutesServeWhenTheLaunchersHaveNoRoomForAll`, `sim.TestTheRoutesThatFitServeAndGoOnServing`, `launcher.TestAFullLauncherSaysSo`.

@@ -10,6 +10,6 @@
 On three cores 1,005 workers were founded in 13 s, and 1,225 thrashed. Held to 937 of 1,505, the machine kept to 2.3 GB and answered.
 
 **Cost.** Between 260 and about 335 workers a core, a cluster that could have run now needs the flag. Of several machines none knows the others' size, so routes are not refused there: those beyond
-the launchers' room wait. A new route needs all five workers and a keeper starts three of each first, so when we founded far too many at once, none served ([O11](o11-no-room-for-all.md)).
+the launchers' room wait. At first, when we founded far too many at once, none served ([O11](o11-no-room-for-all.md)).
 
 **Test.** `e2e.TestAMachineRefusesRoutesWhoseWorkersItCannotRun`, `cluster.TestUpRefusesOnlyWhatTheMachineCannotRun`, `cluster.TestAMachinesLaunchersShareItsCapacity`.

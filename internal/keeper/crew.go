@@ -21,15 +21,16 @@ const (
 	repair                  // its worker lacks a node
 	relocation              // its worker cannot reach a shard that others can, or is slower than its crew
 	retirement              // its worker is near its deadline, or on one host with most of its crew
+	reserve                 // it has no worker, and its crew is set aside; see shortage
 	launchReasons
 )
 
 func (w launchReason) String() string {
-	return [launchReasons]string{"nothing", "quorum", "vacancy", "mending", "relocation", "retirement"}[w]
+	return [launchReasons]string{"nothing", "quorum", "vacancy", "mending", "relocation", "retirement", "reserve"}[w]
 }
 
 // relieves reports whether the new worker will find an old one to take over from.
-func (w launchReason) relieves() bool { return w >= repair }
+func (w launchReason) relieves() bool { return repair <= w && w <= retirement }
 
 const (
 	// handoverNode is the time to allow for each node of a handover.
@@ -48,6 +49,7 @@ type crew struct {
 	sizes  [group.MaxNodes + 1]bool // of the groups
 	slots  [group.MaxNodes]slot
 	moves  moveBackoff
+	aside  bool // see shortage
 	// Crews that start together, at first or after a storm, must not retire in
 	// step. So the life of a worker that fills a vacancy is cut by this share of the time between two
 	// retirements. Multiples of the golden ratio spread the crews evenly.
@@ -82,6 +84,7 @@ func (k *Keeper) reconcile(c *crew) {
 		k.sweep(&c.slots[i])
 		k.checkLaunch(&c.slots[i])
 	}
+	c.aside = c.aside && !c.serves()
 	needed, down := k.neededForQuorum(c), c.down()
 	for i := range c.slots {
 		k.checkStaff(&c.slots[i], needed[i] || down)
@@ -211,9 +214,13 @@ func (k *Keeper) fill(c *crew, needed [group.MaxNodes]bool, reasons *[group.MaxN
 		if !s.empty() || !s.knownVacant || k.loop.Now() < s.notBefore {
 			continue
 		}
-		reasons[i] = vacancy
-		if needed[i] {
+		switch {
+		case c.aside:
+			reasons[i] = reserve
+		case needed[i]:
 			reasons[i] = quorum
+		default:
+			reasons[i] = vacancy
 		}
 	}
 }
@@ -296,7 +303,7 @@ func (k *Keeper) plan(c *crew) (retires [group.MaxNodes]time.Duration) {
 		lead := min(k.lead(w.slot), lifetime*2/5)
 		share := (lifetime - lead) / time.Duration(slots)
 		held, step, retires[i] = append(held, i), min(step, share), w.deadline-lead
-		if w.launchedFor == quorum || w.launchedFor == vacancy {
+		if w.launchedFor == quorum || w.launchedFor == vacancy || w.launchedFor == reserve {
 			retires[i] -= time.Duration(c.phase * float64(share))
 		}
 	}

@@ -187,6 +187,9 @@ func (k *Keeper) ask(s *launcherState, o invocation.Orders, done func(error)) {
 	k.reconsider(s)
 	k.opt.Platform.Launch(s.Name, o, func(err error) {
 		s.asking--
+		if errors.Is(err, platform.ErrFull) {
+			k.shortage.refused(k.loop.Now())
+		}
 		switch {
 		case err == nil:
 			s.wary = max(s.wary-1, 0)

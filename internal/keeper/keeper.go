@@ -88,6 +88,7 @@ type Keeper struct {
 	cover      cover
 	queue      queue
 	fleet      fleet
+	shortage   shortage
 	shards     map[int]*prober // those that have been in doubt
 	rollOrigin uint64          // of its roll calls' numbers, so that no other keeper's pass for them
 	congestion health.Congestion

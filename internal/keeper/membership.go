@@ -63,6 +63,7 @@ func (k *Keeper) tick() {
 	k.checkIsolation()
 	if k.active() {
 		k.checkNeeds()
+		k.checkRoom()
 		maps.DeleteFunc(m.keepers, func(name string, heard time.Duration) bool {
 			return name != k.opt.Name && k.loop.Now()-max(heard, m.since) > aliveFor
 		})

@@ -76,7 +76,7 @@ type Totals struct {
 func (t *Totals) launched(why launchReason) {
 	counts := [launchReasons]*uint64{
 		quorum: &t.ForQuorum, vacancy: &t.ForVacancy, repair: &t.ForRepair,
-		relocation: &t.ForRelocation, retirement: &t.ForRetirement,
+		relocation: &t.ForRelocation, retirement: &t.ForRetirement, reserve: &t.ForVacancy,
 	}
 	*counts[why]++
 }

@@ -82,6 +82,9 @@ func (c *Client) do(ctx context.Context, method, path string, in, out any) error
 	if p, ok := errors.AsType[*httpjson.Problem](err); ok {
 		switch p.Code {
 		case CodeThrottled:
+			if p.Detail == ErrFull.Error() { // an older keeper would take another code for a failure
+				return ErrFull
+			}
 			return ErrThrottled
 		case CodeNoWorker:
 			return ErrNoWorker

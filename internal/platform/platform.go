@@ -14,6 +14,8 @@ var (
 	// ErrThrottled means that the platform is rationing starts. Nothing was
 	// started: ask again later, or elsewhere.
 	ErrThrottled = errors.New("launch: throttled")
+	// ErrFull is the ErrThrottled of a launcher that has no room until some worker ends.
+	ErrFull = fmt.Errorf("%w: no room for another worker", ErrThrottled)
 	// ErrNoWorker means that the launcher has no such process, or no longer.
 	ErrNoWorker = errors.New("launch: no such worker")
 )

@@ -144,6 +144,9 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	}
 	if full || !l.clockIsGood() || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
 		l.stats.Throttled++
+		if full {
+			return platform.ErrFull
+		}
 		return platform.ErrThrottled
 	}
 	l.stats.Invoked++

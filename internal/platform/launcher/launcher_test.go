@@ -284,6 +284,20 @@ func TestAWorkerThatHungAtItsStartMakesRoom(t *testing.T) {
 	r.invoke("next")
 }
 
+// Bug O11. A keeper waits for a ration, and makes room at a launcher that is full.
+func TestAFullLauncherSaysSo(t *testing.T) {
+	for want, cfg := range map[error]Config{
+		platform.ErrFull:      {Capacity: 1},
+		platform.ErrThrottled: {Weather: platform.Weather{Burst: 1}},
+	} {
+		r := newRig(t, cfg)
+		r.invoke("stay")
+		if err := r.Invoke(t.Context(), payload("stay", 1)); err != want || !errors.Is(err, platform.ErrThrottled) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+}
+
 // hangingProgram returns a program that hangs at its start, and a function that has later runs do something else.
 func hangingProgram(t *testing.T) (program string, replace func(script string)) {
 	program = t.TempDir() + "/program"

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
@@ -236,7 +237,7 @@ func TestABusyClusterComesBackInTimeFromALongStopOfItsMail(t *testing.T) {
 	knownissue.Expect(t, "O10", "still silent", err)
 }
 
-// Bug O11. Six routes would fit. But the keeper starts three workers of each, and a new record needs all five.
+// Bug O11. Six routes would fit. But the keeper starts three workers of each first, and a new record needs all five.
 func TestSomeRoutesServeWhenTheLaunchersHaveNoRoomForAll(t *testing.T) {
 	w := newWorld(newDice(1), plan{
 		sizes: slices.Repeat([]int{5}, 10), nodesPerWorker: 1, keepers: 1, scale: 1,
@@ -260,7 +261,50 @@ func TestSomeRoutesServeWhenTheLaunchersHaveNoRoomForAll(t *testing.T) {
 	if f := w.finish().Failure; f != nil {
 		t.Fatal(verdict(f))
 	}
-	knownissue.Expect(t, "O11", "no route serves, with 30 workers", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// Bug O11. Of twenty routes, ten fit. Each keeper may be left with a crew that it cannot complete.
+func TestTheRoutesThatFitServeAndGoOnServing(t *testing.T) {
+	for _, keepers := range []int{1, 3} {
+		w := newWorld(newDice(1), plan{
+			sizes: slices.Repeat([]int{5}, 20), nodesPerWorker: 1, keepers: keepers, scale: 1, retention: time.Hour, lifetime: 40 * time.Second,
+			coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+		}, options())
+		w.mostWorkers = 50
+		for i := range keepers {
+			w.startKeeper(i, w.newHost("keeper%d", i+1))
+		}
+		check := func(when string, c ledger.Command) {
+			var calls []*operation
+			for _, r := range w.routes {
+				calls = append(calls, r.operation("s1", c))
+				w.begin(calls[len(calls)-1], w.gateways[0], func() {})
+			}
+			w.runFor(3*recovery, nil)
+			if calls = slices.DeleteFunc(calls, func(op *operation) bool { return !op.answered }); len(calls) < 10-keepers {
+				t.Errorf("with %d keepers, %d routes serve %s", keepers, len(calls), when)
+			}
+		}
+		for _, r := range w.routes {
+			r.opened++
+		}
+		check("at first", open)
+		w.runFor(w.plan.lifetime, nil)
+		check("once their workers have ended", hold)
+		for _, sh := range w.shards {
+			w.reboot(sh)
+		}
+		check("after a restart of the shards", hold)
+
+		w.mostWorkers = 0
+		w.recover()
+		if f := w.finish().Failure; f != nil {
+			t.Fatal(verdict(f))
+		}
+	}
 }
 
 // Bug O6. After a restart every node waits so, on the cores that the last ones need.

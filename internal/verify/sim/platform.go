@@ -148,7 +148,9 @@ func (p fakePlatform) Launch(name string, o invocation.Orders, done func(error))
 		switch {
 		case o.Slot.Crew == group.Catalog.Crew && w.catalog == nil:
 			return nil
-		case w.launchersFull(), w.befalls(launchThrottled):
+		case w.launchersFull():
+			return platform.ErrFull
+		case w.befalls(launchThrottled):
 			return platform.ErrThrottled
 		case w.befalls(launchLost):
 			return nil

@@ -1,0 +1,123 @@
+package keeper
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// shortageAfter is how long a crew waits at full launchers before the keeper concludes that they have no
+// room for all. Duplicates and predecessors fill them too, but have left by then.
+const shortageAfter = 5 * health.Tick
+
+// A shortage is a spell in which launchers say that they are full.
+//
+// Their places may all be held by crews that are short of workers, and serve nothing. A record that
+// is new or suspect needs every worker of its crew. So the keeper completes as many such crews as it can
+// with the places of the others. Those are set aside: they get only the places that nobody else wants.
+type shortage struct {
+	since, latest time.Duration // its first refusal and its last
+	settled       time.Duration // when the keeper last shared out the places
+}
+
+func (s *shortage) refused(now time.Duration) {
+	if !s.lasts(now) {
+		s.since = now
+	}
+	s.latest = now
+}
+
+func (s *shortage) lasts(now time.Duration) bool { return s.latest != 0 && now < s.latest+health.Tick }
+
+// checkRoom is called at each tick.
+func (k *Keeper) checkRoom() {
+	s, now := &k.shortage, k.loop.Now()
+	if !s.lasts(now) || now < s.since+shortageAfter || now < s.settled+health.Absence {
+		return
+	}
+	s.settled = now
+	stuck := k.stuckCrews()
+
+	// The first few can be completed with the places of the rest.
+	wanted, held, fit := 0, 0, 0
+	for _, c := range stuck {
+		held += c.staffed()
+	}
+	for _, c := range stuck {
+		if held -= c.staffed(); wanted+c.lacks() > held {
+			break
+		}
+		wanted += c.lacks()
+		fit++
+	}
+	for i, c := range slices.Backward(stuck) {
+		c.aside = i >= fit && c.id != group.Catalog.Crew
+		if c.aside && wanted > 0 && c.staffed() > 0 {
+			wanted -= c.staffed()
+			k.dismiss(c)
+		}
+		k.reconcile(c)
+	}
+}
+
+// stuckCrews returns the crews that serve nothing, and have long waited for a place. The catalog's comes
+// first, since every call needs it, and then those that have the most workers.
+func (k *Keeper) stuckCrews() (stuck []*crew) {
+	for _, c := range k.crews {
+		waits := func(s slot) bool {
+			return s.unplaced() && s.state != content && k.loop.Now() >= s.launch.wanted+shortageAfter
+		}
+		if !c.serves() && slices.ContainsFunc(c.slots[:], waits) {
+			stuck = append(stuck, c)
+		}
+	}
+	slices.SortFunc(stuck, func(a, b *crew) int {
+		return cmp.Or(cmp.Compare(min(a.id, 1), min(b.id, 1)), cmp.Compare(b.staffed(), a.staffed()), cmp.Compare(a.id, b.id))
+	})
+	return stuck
+}
+
+// dismiss asks a crew's workers to leave, as a successor would.
+func (k *Keeper) dismiss(c *crew) {
+	k.opt.Logger.Warn("the launchers have no room for all routes: a crew that cannot serve gives up its workers", "crew", c.id)
+	for i := range c.slots {
+		s := &c.slots[i]
+		if s.staff == 0 {
+			continue
+		}
+		leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{}}
+		for _, g := range c.groups {
+			if n := s.node(g.ID); n != nil {
+				leave.Upto[g.ID] = n.reported + 1
+			}
+		}
+		k.out.Send(s.Address(), leave)
+	}
+}
+
+// unplaced reports whether a slot has nodes, and no place at a launcher.
+func (s *slot) unplaced() bool { return s.size > 0 && s.staff == 0 && s.state != starting }
+
+func (c *crew) serves() bool {
+	return slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return !g.down() })
+}
+
+// staffed returns how many of the crew's slots have a worker.
+func (c *crew) staffed() int { return c.count(func(s *slot) bool { return s.staff > 0 }) }
+
+// lacks returns how many need a place.
+func (c *crew) lacks() int { return c.count((*slot).unplaced) }
+
+func (c *crew) count(is func(*slot) bool) (n int) {
+	for i := range c.slots {
+		if is(&c.slots[i]) {
+			n++
+		}
+	}
+	return n
+}
