@@ -11,8 +11,7 @@ simulator never gave a keeper a fault that stays.
 list its workers, like Lambda, is judged by its launches. A quarter of the seeds with lasting faults now have three keepers and strike one, and a
 tenth strike a gateway. `deploy/cluster.toml` has three keepers, and mailboxes on three machines.
 
-**Cost.** `Alive` has new members, which an older keeper ignores, so that one covers for nobody: in a real rolling upgrade, four routes of nine
-waited for the last keeper's. While a keeper is covered for, some of its launches
+**Cost.** `Alive` has new members, which an older keeper ignores, which was [L23](l23-an-old-keeper-covers-for-nobody.md). While a keeper is covered for, some of its launches
 are made twice.
 
 **Test.** `sim.TestAKeeperWithDeadLinksHoldsUpNoRoute`, `keeper.TestAKeeperThatReachesNoLauncherLeavesItsCrewsToTheOthers`,

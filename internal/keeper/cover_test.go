@@ -2,6 +2,8 @@ package keeper
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,4 +121,57 @@ func TestAKeeperIsCoveredForHoweverLongItsCrewsHaveBeenDown(t *testing.T) {
 	}
 	w.deadShard, a.lostShards = -1, []int{0}
 	w.until("all staffed", 5*time.Second, w.staffed)
+}
+
+// Bug L23. The others have yet to be upgraded, and read nothing of an Alive but the name.
+func TestAnOldKeeperTakesOverFromANewOneWithDeadLinks(t *testing.T) {
+	for name, strike := range map[string]func(*fakeKeeper){
+		"to the launchers": func(k *fakeKeeper) { k.opt.Platform = walledOff{k} },
+		"to a shard": func(k *fakeKeeper) {
+			k.lostShards = []int{0}
+			for _, g := range k.world.groups {
+				k.world.counters[g.Partition(1)] += 1000
+			}
+		},
+		"from the mail": func(k *fakeKeeper) {
+			for name, listeners := range k.world.listeners {
+				k.world.listeners[name] = deleted(slices.Clone(listeners), k)
+			}
+		},
+	} {
+		for old := 1; old <= 2; old++ {
+			t.Run(fmt.Sprint(name, ", old keepers: ", old), func(t *testing.T) {
+				w := newWorld(t, 30, 1, 5)
+				keepers := w.startKeepers("a", "b", "c")
+				for _, k := range keepers[:old] {
+					k.old = true
+				}
+				w.run(time.Second)
+				strike(keepers[2])
+				w.killWorkers()
+				w.until("all staffed", 5*time.Second, w.staffed)
+			})
+		}
+	}
+}
+
+// A machine is down at each step of an upgrade, and the routes do without it.
+func TestKeepersOfBothKindsShareTheCrewsWhileAShardIsDown(t *testing.T) {
+	w := newWorld(t, 30, 1, 5)
+	keepers := w.startKeepers("a", "b", "c")
+	keepers[0].old = true
+	w.deadShard, w.down[w.launchers[4].Name] = 4, true
+	w.each(func(f *fakeWorker) {
+		if f.Slot.Node == 5 {
+			f.exit(false)
+		}
+	})
+	w.run(10 * time.Second)
+	held := 0
+	for _, k := range keepers {
+		held += k.Summary().Buckets
+	}
+	if held != group.Buckets {
+		t.Errorf("the keepers hold %d buckets, of %d", held, group.Buckets)
+	}
 }

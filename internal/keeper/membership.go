@@ -84,7 +84,9 @@ func (k *Keeper) tick() {
 func (k *Keeper) announce() {
 	k.membership.lane = (k.membership.lane + 1) % group.Buckets
 	to := mailbox.Address{Lane: aliveLanes + k.membership.lane, Name: aliveMailbox}
-	k.out.Send(to, k.alive())
+	if a := k.alive(); !k.hides(a) {
+		k.out.Send(to, a)
+	}
 	k.out.Send(to, &mail.Pulse{Sent: k.loop.Now(), Echo: k.pulseTag()})
 }
 
@@ -92,6 +94,7 @@ func (k *Keeper) announce() {
 func (k *Keeper) heardPulse(p *mail.Pulse) {
 	if p.Echo == k.pulseTag() {
 		k.membership.delay = k.loop.Now() - p.Sent
+		k.heardAlive(&mail.Alive{Keeper: k.opt.Name}) // it may have sent none
 	}
 }
 

@@ -152,14 +152,34 @@ func (w *world) post(f func()) {
 	}
 }
 
-func (w *world) tell(to mailbox.Address, m mail.Message) {
+func (w *world) tell(to mailbox.Address, m mail.Message) { w.carry(nil, to, []mail.Message{m}) }
+
+// carry posts a letter, from a keeper or with nil from anyone else.
+func (w *world) carry(from *fakeKeeper, to mailbox.Address, letter []mail.Message) {
 	w.post(func() {
 		for _, k := range w.listeners[to.Name] {
-			if alive, _ := m.(*mail.Alive); !k.cutOff && (!k.islanded || alive != nil && alive.Keeper == k.opt.Name) {
-				k.do(func() { k.Receive([]mail.Message{m}) })
+			if !k.cutOff && (!k.islanded || from == k) {
+				k.do(func() { k.Receive(k.understood(letter)) })
 			}
 		}
 	})
+}
+
+// understood returns as much of a letter as the keeper's program can read, or write.
+func (k *fakeKeeper) understood(letter []mail.Message) (known []mail.Message) {
+	if !k.old {
+		return letter
+	}
+	for _, m := range letter {
+		switch m := m.(type) {
+		case *mail.Pulse:
+		case *mail.Alive:
+			known = append(known, &mail.Alive{Keeper: m.Keeper})
+		default:
+			known = append(known, m)
+		}
+	}
+	return known
 }
 
 // A fakeKeeper is a real keeper on a loop of its own, so that it can be paused.
@@ -172,6 +192,7 @@ type fakeKeeper struct {
 	inbox        []func()
 	paused, dead bool
 	cutOff       bool
+	old          bool  // its program is from before keepers covered for each other
 	ownShards    []int // that it reaches even when islanded
 	lostShards   []int // that do not answer it
 	islanded     bool  // it reaches only itself, by mail, and the first launcher
@@ -220,14 +241,13 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 	if err != nil {
 		w.Fatal(err)
 	}
-	var s group.Slot
-	if to.Name != aliveMailbox {
-		s = group.Slot{Crew: group.Crew(to.Lane), Node: group.Node(to.Name[len(to.Name)-1] - '0')}
+	if to.Name == aliveMailbox {
+		w.carry(k, to, k.understood(messages))
+		return
 	}
+	s := group.Slot{Crew: group.Crew(to.Lane), Node: group.Node(to.Name[len(to.Name)-1] - '0')}
 	for _, m := range messages {
 		switch m := m.(type) {
-		case *mail.Alive:
-			w.tell(to, m)
 		case *mail.HandoverDone:
 			w.released++
 		case *mail.Gone:
