@@ -144,7 +144,7 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 	}
 	if full || !l.clockIsGood() || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
 		l.stats.Throttled++
-		if full {
+		if full && !l.anyStarting() {
 			return platform.ErrFull
 		}
 		return platform.ErrThrottled
@@ -169,6 +169,8 @@ func (l *launcher) isFull() bool {
 	for _, w := range l.workers {
 		if w.process.stopped() {
 			stopped++
+		} else if w.trial && w.process.ignoresInput() {
+			excess-- // or trials, which are never spared, would take the places of those that may be
 		}
 	}
 	return excess >= min(stopped, l.cfg.Capacity)
@@ -288,13 +290,24 @@ func (l *launcher) mayTry() bool {
 // starting reports whether the worker has yet to read its payload, and not because it is paused.
 func (w *worker) starting() bool { return w.process.ignoresInput() && !w.process.stopped() }
 
+// anyStarting reports whether some worker has yet to read its payload. While a program is slow or hangs, its
+// duplicates fill a launcher that has room for every slot, and the keeper is not to conclude that it lacks that.
+func (l *launcher) anyStarting() bool {
+	for _, w := range l.workers {
+		if w.starting() {
+			return true
+		}
+	}
+	return false
+}
+
 // olderIsStarting reports whether an older worker of the same slot has yet to read its payload.
 func (l *launcher) olderIsStarting(w *worker) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, other := range l.workers {
 		older := other.StartedAt < w.StartedAt || other.StartedAt == w.StartedAt && other.PID < w.PID
-		if older && other.Slot == w.Slot && other.starting() {
+		if older && other.Slot == w.Slot && !other.trial && other.starting() {
 			return true
 		}
 	}

@@ -284,17 +284,46 @@ func TestAWorkerThatHungAtItsStartMakesRoom(t *testing.T) {
 	r.invoke("next")
 }
 
-// Bug O11. A keeper waits for a ration, and makes room at a launcher that is full.
+// Bug O11. A keeper gives up workers only for a launcher that is full of those that have started.
 func TestAFullLauncherSaysSo(t *testing.T) {
-	for want, cfg := range map[error]Config{
-		platform.ErrFull:      {Capacity: 1},
-		platform.ErrThrottled: {Weather: platform.Weather{Burst: 1}},
+	hangs, _ := hangingProgram(t)
+	for _, c := range []struct {
+		cfg  Config
+		want error
+	}{
+		{Config{Capacity: 1}, platform.ErrFull},
+		{Config{Capacity: 1, Worker: hangs}, platform.ErrThrottled},
+		{Config{Weather: platform.Weather{Burst: 1}}, platform.ErrThrottled},
 	} {
-		r := newRig(t, cfg)
+		r := newRig(t, c.cfg)
+		r.l.startWithin = time.Hour
 		r.invoke("stay")
-		if err := r.Invoke(t.Context(), payload("stay", 1)); err != want || !errors.Is(err, platform.ErrThrottled) {
-			t.Errorf("got %v, want %v", err, want)
-		}
+		running(t, r.Client, 1)
+		until(t, fmt.Sprint("it answers ", c.want), func() bool { return r.Invoke(t.Context(), payload("stay", 1)) == c.want })
+	}
+}
+
+// Bug L24. A slow program never starts as a trial, so it needs the places that come free.
+func TestATrialTakesNoPlaceFromASlowProgram(t *testing.T) {
+	program, _ := hangingProgram(t)
+	r := newRig(t, Config{Worker: program, Capacity: 1})
+	r.l.startWithin = time.Hour
+	first := r.hang(1)[0]
+	r.l.mu.Lock()
+	r.l.workers[first.ID].StartedAt -= time.Hour.Milliseconds()
+	r.l.mu.Unlock()
+	r.invoke("trial")
+	running(t, r.Client, 2)
+	r.must(r.Signal(t.Context(), first.ID, platform.Kill))
+	running(t, r.Client, 1)
+
+	r.invoke("slow")
+	slow := running(t, r.Client, 2)[1]
+	r.l.mu.Lock()
+	w := r.l.workers[slow.ID]
+	r.l.mu.Unlock()
+	if r.l.isHung(w) {
+		t.Error("it would be killed")
 	}
 }
 
