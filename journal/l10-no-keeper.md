@@ -4,7 +4,15 @@
 
 **Cause.** Only a keeper starts workers, and workers end after ten minutes.
 
-**Fix.** None. Nodes cannot launch their successors without becoming keepers, with the platform's credentials. One keeper that reaches what the route
+**Fix.** None. The platform ends every worker, so something must find the vacancy, fix a bid and ask for another. Whatever does that is a keeper, and the bug comes back once that too is out of reach.
+These were thought through, and not built:
+
+- *Let workers live on while no keeper is heard.* The lifetime is the platform's, and a storm would end them anyway.
+- *Have a launcher start an ended worker again.* Its orders hold a bid that has been used, so it loses, and must: that is how duplicates are told apart. With a fresh bid it would evict the successor that a keeper has started.
+- *Have nodes launch their successors.* Each would need the platform's credentials, which workers are denied, and a storm that takes a whole crew still needs a keeper.
+- *Run a keeper beside every launcher.* The cluster's file can already say so.
+
+One keeper that reaches what the route
 needs is now enough ([L1](l1-keeper-with-dead-links.md)), a lost zone needs none at first ([L2](l2-lost-zone.md)), and `deploy/cluster.toml` has
 three.
 

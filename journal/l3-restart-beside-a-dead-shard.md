@@ -6,14 +6,25 @@
 
 **Cause.** With fewer than three trusted records, a rejoin must read all five, and each must store a new term.
 
-**Fix.** None that is safe was found. A booking may be on the missing record and on two that have gone back unseen, which promise 1 allows, and four records cannot tell that from a plain restart. These were thought through:
+**Fix.** None is possible for a power cut. Take two histories of a route on the machines A to E, which are the same up to some moment.
+
+1. All five lose power at that moment. A, B, C and D come back.
+2. C and D lose power at that moment. A, B and E sell a seat, as promise 5 says they must. Then they lose power too. C and D come back, and so do A and B, from snapshots of that moment, as promise 1 allows.
+
+The four machines hold the same bytes in both, and no process is left. Whatever they answer in the first they answer in the second, where it sells the seat again. That is so for any protocol.
+Witnesses do not help: those on A and B have gone back too, and those on C and D heard nothing. One on a sixth machine may have lost power with C and D. If it stayed up, the sale may have come [between two counts](n3-the-last-second.md).
+
+We let four records of five suffice. The route then came back in the first history, and in the second the simulator found a committed entry lost. These were thought through too:
 
 - *Trust a disk whose count the witnesses confirm.* It may still lack its [last second](n3-the-last-second.md), which is harmless today on two disks.
 - *Trust a record whose worker finds it as it left it.* That worker may be a zombie, and the disk may have lost just what its successor wrote.
 - *Let a full disk be a witness without storing the term.* It may have room a moment later, and its node then acknowledges in the old term.
+- *Have four nodes store each write.* Then a route stops with two down. If it falls back to three, that is the second history again.
+
+A planned stop is another matter, since shards could agree on their last state before they go. That would be a new protocol, it would not help after a power cut, and we have not built it.
 
 A wrong answer is worse than a wait. `mayfly status` and the runbook now name the way out, which is to make room, or to start an empty machine in the dead one's place. A full disk with a few MB left [no longer counts](s5-full-disk-and-a-restart.md).
 
 **Cost.** None.
 
-**Test.** `sim.TestARestartBesideADeadShard`, which is expected to fail, and then takes the way out; `admin.TestSuspectsThatWaitForAShardNameTheWayOut`.
+**Test.** `sim.TestARestartBesideADeadShard`, which is expected to fail, and then takes the way out; `sim.TestFourDisksCannotTellAPowerCutFromALostBooking`, which plays the second history; `admin.TestSuspectsThatWaitForAShardNameTheWayOut`.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"testing"
 	"time"
 
@@ -56,6 +57,39 @@ func TestARestartBesideADeadShard(t *testing.T) {
 		s.must("a seat is held", held)
 	})
 	knownissue.Expect(t, "L3", "no answer", err)
+}
+
+// This is why L3 stays. The four that come back hold just what a power cut would have left them,
+// and the fifth has a booking that they lack. No more than two disks have lost anything.
+func TestFourDisksCannotTellAPowerCutFromALostBooking(t *testing.T) {
+	play(t, func(s *stage) {
+		s.openSailing()
+		afterAPowerCut := s.disks(A, B, C, D)
+
+		s.current[C].kill()
+		s.current[D].kill()
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		for _, n := range []group.Node{A, B, E} {
+			s.current[n].kill()
+		}
+		dead := s.bar(s.reads(E))
+		s.rollBack(A, afterAPowerCut[A])
+		s.rollBack(B, afterAPowerCut[B])
+		s.restart(C)
+		s.restart(D)
+		if !maps.Equal(s.disks(A, B, C, D), afterAPowerCut) {
+			t.Fatal("the two histories have left different disks")
+		}
+
+		s.silence.drop()
+		held := s.ask(0, "s1", hold)
+		if s.runFor(recovery, held) {
+			t.Error("four records have answered, and none of them has the booking")
+		}
+		dead.drop()
+		s.restart(E)
+		s.must("another seat is held", held)
+	})
 }
 
 // Only A, B and C have a booking. The disks of A and B are wiped, and their workers live on. C's
