@@ -5,7 +5,7 @@
 **Cause.** A keeper starts three workers of each crew first, which is right while the records are trusted. New records, and those of a machine that has restarted, need all five.
 [O3](o3-too-many-workers.md)'s refusal covers only routes that a lone machine is asked to create.
 
-**Fix.** A launcher's refusal now says whether it is full of workers that have started. When crews that serve nothing have waited five seconds at full launchers, their keeper [completes as many as it can](../internal/keeper/room.go),
+**Fix.** A launcher's refusal now says whether it is full of workers that have started. When crews that lack the workers to serve have waited five seconds at full launchers, their keeper [completes as many as it can](../internal/keeper/room.go),
 the catalog's first. It asks the workers of the rest to leave, and those crews then get only the places that nobody else wants. Of twenty routes with room for ten, ten served in the simulator with one keeper, and seven to twelve with three.
 On the lone machine, which has room for eleven beside the catalog, nine served after 10 s and eleven after 14 s.
 

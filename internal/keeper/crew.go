@@ -49,7 +49,9 @@ type crew struct {
 	sizes  [group.MaxNodes + 1]bool // of the groups
 	slots  [group.MaxNodes]slot
 	moves  moveBackoff
-	aside  bool // see shortage
+	// See shortage.
+	aside    bool
+	viableAt time.Duration
 	// Crews that start together, at first or after a storm, must not retire in
 	// step. So the life of a worker that fills a vacancy is cut by this share of the time between two
 	// retirements. Multiples of the golden ratio spread the crews evenly.
@@ -84,7 +86,9 @@ func (k *Keeper) reconcile(c *crew) {
 		k.sweep(&c.slots[i])
 		k.checkLaunch(&c.slots[i])
 	}
-	c.aside = c.aside && !c.serves()
+	if c.viable() {
+		c.aside, c.viableAt = false, k.loop.Now()
+	}
 	needed, down := k.neededForQuorum(c), c.down()
 	for i := range c.slots {
 		k.checkStaff(&c.slots[i], needed[i] || down)

@@ -65,14 +65,14 @@ func (k *Keeper) checkRoom() {
 	}
 }
 
-// stuckCrews returns the crews that serve nothing, and have long waited for a place. The catalog's comes
+// stuckCrews returns the crews that have long been unable to serve, and waited for a place. The catalog's comes
 // first, since every call needs it, and then those that have the most workers.
 func (k *Keeper) stuckCrews() (stuck []*crew) {
 	for _, c := range k.crews {
 		waits := func(s slot) bool {
 			return s.unplaced() && s.state != content && k.loop.Now() >= s.launch.wanted+shortageAfter
 		}
-		if !c.serves() && slices.ContainsFunc(c.slots[:], waits) {
+		if k.loop.Now() >= c.viableAt+shortageAfter && slices.ContainsFunc(c.slots[:], waits) {
 			stuck = append(stuck, c)
 		}
 	}
@@ -103,8 +103,17 @@ func (k *Keeper) dismiss(c *crew) {
 // unplaced reports whether a slot has nodes, and no place at a launcher.
 func (s *slot) unplaced() bool { return s.size > 0 && s.staff == 0 && s.state != starting }
 
-func (c *crew) serves() bool {
-	return slices.ContainsFunc(c.groups, func(g *crewGroup) bool { return !g.down() })
+// viable reports whether some group has the workers that it needs. If that is down, more would not help.
+func (c *crew) viable() bool {
+	return slices.ContainsFunc(c.groups, func(g *crewGroup) bool {
+		sound := 0
+		for _, n := range g.nodes {
+			if n.report != nil && !n.report.Suspect {
+				sound++
+			}
+		}
+		return sound >= g.Quorum()
+	})
 }
 
 // staffed returns how many of the crew's slots have a worker.

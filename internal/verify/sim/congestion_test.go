@@ -307,6 +307,65 @@ func TestTheRoutesThatFitServeAndGoOnServing(t *testing.T) {
 	}
 }
 
+// Bug L25. The launchers have room for four workers a route, as after the loss of a machine, and every route serves.
+// A fault that passes makes none of them need its fifth.
+func TestRoutesThatFitWithFewerWorkersKeepThem(t *testing.T) {
+	for name, strike := range map[string]func(*world){
+		"the shards are away": func(w *world) {
+			for _, sh := range w.shards {
+				w.cuts = append(w.cuts, &cut{sh.host.place, ^places(0)})
+			}
+			for _, r := range w.routes {
+				w.begin(r.operation("s1", hold), w.gateways[0], func() {})
+			}
+			w.runFor(3*recovery, nil)
+			w.cuts = nil
+		},
+		"half of the workers die": func(w *world) {
+			most := w.mostWorkers
+			w.mostWorkers = 1 // and their places are slow to come free
+			for _, k := range slices.Clone(w.workers) {
+				if k.node <= B {
+					k.kill()
+				}
+			}
+			w.runFor(3*time.Second, nil)
+			w.mostWorkers = most
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(newDice(1), plan{
+				sizes: slices.Repeat([]int{5}, 10), nodesPerWorker: 1, keepers: 1, scale: 1, retention: time.Hour, lifetime: time.Hour, mailDelay: ms,
+			}, options())
+			w.startKeeper(0, w.newHost("keeper1"))
+			for _, r := range w.routes {
+				r.opened++
+				(&service{w, t, r}).call(open, 2*recovery)
+			}
+			w.runFor(recovery, nil)
+			w.mostWorkers = 40
+			for _, k := range slices.Clone(w.workers) {
+				if k.node == E {
+					k.kill()
+				}
+			}
+			w.runFor(2*recovery, nil)
+			before := slices.Clone(w.workers)
+			strike(w)
+			for _, r := range w.routes {
+				(&service{w, t, r}).call(hold, recovery)
+			}
+			if sent := slices.DeleteFunc(before, func(k *instance) bool { return !k.clean }); len(sent) > 0 {
+				t.Errorf("%d workers were sent away", len(sent))
+			}
+			w.mostWorkers = 0
+			if f := w.finish().Failure; f != nil {
+				t.Fatal(verdict(f))
+			}
+		})
+	}
+}
+
 // Bug O6. After a restart every node waits so, on the cores that the last ones need.
 func TestNodesThatWaitToRejoinReadSeldom(t *testing.T) {
 	play(t, func(s *stage) {
