@@ -120,8 +120,8 @@ table, so each of these would mean copying 200 MB.
   gave 8 to 11 MB against 10 to 15, and no faster answer (three kills each), so it was not kept. That was a
   mistake: heavier traffic on the past stopped the route ([cold-leader.md](cold-leader.md)).
 - The manifest lists every table of the history, in a few bytes each, and is written whole at each
-  checkpoint. Flushes grow with it, to at most 384 KB of log. Beyond 150,000 such tables the history is
-  trimmed before its time. A route that is hot for days needs a manifest in two tiers. [growth.md](growth.md)
+  checkpoint. Flushes grow with it, to at most 384 KB of log. Beyond 160,000 such tables it lists
+  [bundles](w3-a-busy-routes-history.md) of them. [growth.md](growth.md)
   has the other bounds.
 
 ## Filling routes

@@ -1,16 +1,23 @@
 # W3. A busy route keeps less of its log than `--log-retention`
 
-**Showed.** From about 95 writes of 1 KB a second, the log call answers 410 `log_trimmed` for entries that are younger than a week. At 2,000 a second it keeps
-8 hours. Bookings and retries are not affected.
+**Showed.** From about 95 writes of 1 KB a second, the log call answered 410 `log_trimmed` for entries that were younger than a week. At 2,000 a second it kept
+8 hours. Bookings and retries were not affected.
 
-**Cause.** A snapshot's manifest lists every table of the history, and is written again at every flush. So the list is cut at 150,000, which is about 59 GB of log.
+**Cause.** A snapshot's manifest listed every table of the history, and is written again at every flush. So the list was cut at 150,000, which is about 59 GB of log.
+Without the cut, a week at 2,000 writes a second is 3 million tables: 62 ms of the loop for each of five flushes a second, and 127 MB of memory.
 
-**Fix.** **None: it is open.** We measured the list without its cap. A week at 2,000 writes a second is 3 million tables: 24 MB before compression and 62 ms
-of the loop for each flush, of which there are five a second, and 127 MB of memory for the list alone. That would stop the route. Larger tables would give
-a few times as much, since one must fit a store call. To refuse writes at the cap would stop a route's sales for days.
+**Fix.** Beyond 160,000 entries, a leader moves up to 1,024 at a time to a [bundle](../internal/node/lsm/bundle.go), which is written once and read when wanted. Those 3 million take 3,000 entries.
+A partition gets a bundle only after all its volumes, and then drops their names, so that no listing, shelf or copier knows them all. A shorter history is stored as before.
 
-A fix needs a manifest whose old parts are written once and read when wanted, and a shelf and a copier that do not know every table. That is a new format.
+**Cost.**
 
-**Cost.** None.
+- A new format. Earlier versions cannot read a manifest that lists a bundle: they say `cannot read a table`, and such a route cannot go back to them. A route that they had filled takes 10,000 more tables first,
+  which is half an hour at 2,000 writes a second. End a rolling upgrade within that.
+- A read of bundled history may take one more store call.
+- A bundle is trimmed only once all of it has expired, and its space comes back two claims later. One that no partition can read leaves its volumes there until the route is deleted.
+- The store must hold the whole retention: 1.2 TB before compression, for each node of such a route.
+- A bound on memory remains, at 300,000 entries. By arithmetic that takes over 100 TB, or 300,000 leaders that each wrote within the retention.
 
-**Test.** `lsm.TestABusyRouteKeepsItsHistoryForTheWholeRetention`, which is expected to fail.
+**Test.** In `lsm`, `TestABusyRouteKeepsItsHistoryForTheWholeRetention` and `TestBundlesKeepTheListOfALongHistoryShort`, which count at the real sizes and store nothing.
+In `rsm`, with bundles of four: `TestABundledHistoryAgreesWithModelThroughFaults`, `TestABundledHistoryIsCopiedByManyWorkersAndNotListed` and `TestABundledVolumeIsRepairedAndMissedByACensus`.
+No real cluster has been run with 63 GB of history.

@@ -56,9 +56,19 @@ func (c *Census) findEach(job *record.Access, tables []table, end func(gone bool
 		end(false)
 		return
 	}
-	find(job, tables[0].whole(), func([]store.Item) {
-		c.found[tables[0].id] = true
-		c.findEach(job, tables[1:], end)
+	find(job, tables[0].whole(), func(pieces []store.Item) {
+		id := tables[0].id
+		if !isBundle(id) {
+			c.found[id] = true
+			c.findEach(job, tables[1:], end)
+			return
+		}
+		b, err := openBundle(pieces[0], id)
+		if err != nil {
+			end(lacks(err))
+			return
+		}
+		c.findEach(job, append(b.tables(), tables[1:]...), end)
 	}, end)
 }
 
@@ -72,15 +82,24 @@ func findSuspects(job *record.Access, tables []table, end func(gone bool)) {
 				return
 			}
 			key, lost := bytes.CutPrefix(p.Items[0].Key, []byte(store.LossPrefix))
-			i := slices.IndexFunc(tables, func(t table) bool { return lost && isPiece(key, t.id) })
-			if i < 0 {
+			i := slices.IndexFunc(tables, func(t table) bool { return isPiece(key, t.id) || covers(t.id, tableOf(key)) })
+			if !lost || i < 0 {
 				return
 			}
-			find(job, tables[i].whole(), func([]store.Item) {}, func(allLack bool) {
+			failed := func(allLack bool) {
 				if allLack {
 					end(true)
 				}
-			})
+			}
+			find(job, tables[i].whole(), func(pieces []store.Item) {
+				if !covers(tables[i].id, tableOf(key)) {
+					return
+				}
+				if b, err := openBundle(pieces[0], tables[i].id); err == nil {
+					volume := b.table(tableOf(key))
+					find(job, volume.whole(), func([]store.Item) {}, failed)
+				}
+			}, failed)
 		})
 	}
 }

@@ -21,6 +21,7 @@ type upkeep struct {
 	nextFlush time.Duration // see limits.pause
 	step      *step
 	salvage   *salvage
+	series    state.TableID     // the last volume that it has made in a series
 	planned   *manifest         // the last that was searched for a step
 	merges    [maxLevels]*merge // kept between steps, for what they have read ahead
 }
@@ -137,7 +138,7 @@ func (t *Tree) checkpoint(f *flush) {
 			tables = append(tables, t.step.draft)
 		}
 	}
-	var parcels []parcel
+	parcels := t.bundleOne(m)
 	for _, d := range slices.Concat(history, tables) {
 		parcels = append(parcels, d.parcel)
 	}

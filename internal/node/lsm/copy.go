@@ -44,7 +44,10 @@ type copier struct {
 	done    func(error)
 
 	lacking []table
-	parcels []parcel // read and not yet written
+	parcels []parcel        // read and not yet written
+	bundles []table         // that it lacks, and has yet to read
+	waiting []parcel        // bundles that are written once nothing else is lacking
+	covered []state.TableID // the volumes that are copied for those
 }
 
 func (c *copier) end(err error) {
@@ -84,11 +87,21 @@ func (c *copier) plan(head store.Item, m *manifest) {
 		c.parcels = []parcel{{id, []store.Item{head}}}
 	}
 	for t := range m.tables() {
-		if !s.stock[t.id].present {
+		switch {
+		case s.stock[t.id].present:
+		case isBundle(t.id):
+			c.bundles = append(c.bundles, t)
+		default:
 			c.lacking = append(c.lacking, t)
 		}
 	}
-	if s.deleted[id] || slices.ContainsFunc(c.lacking, func(t table) bool { return s.deleted[t.id] }) {
+	c.proceed()
+}
+
+// proceed starts on what is lacking, unless that takes a new claim.
+func (c *copier) proceed() {
+	s, id := c.shelf, c.root.Manifest
+	if s.deleted[id] || slices.ContainsFunc(slices.Concat(c.lacking, c.bundles), func(t table) bool { return s.deleted[t.id] }) {
 		c.job.Loop.Close()
 		s.cfg.Reclaim()
 		return
@@ -150,10 +163,42 @@ func (c *copier) round() {
 
 func (c *copier) write() {
 	parcels := c.parcels
-	if len(parcels) == 0 {
+	switch {
+	case len(parcels) > 0:
+		c.parcels = nil
+		c.shelf.put(c.job.WriteYielding, parcels, c.round)
+	case len(c.waiting) > 0:
+		c.shelf.put(c.job.WriteYielding, c.waiting, func() {
+			c.shelf.unname(c.covered) // a long copy is not tidied meanwhile
+			c.waiting, c.covered = nil, nil
+			c.write()
+		})
+	case len(c.bundles) > 0:
+		c.readBundles()
+	default:
 		c.end(nil)
-		return
 	}
-	c.parcels = nil
-	c.shelf.put(c.job.WriteYielding, parcels, c.round)
+}
+
+// readBundles reads the next few bundles, and starts on what the shelf lacks of their volumes.
+func (c *copier) readBundles() {
+	tables := c.bundles[:min(len(c.bundles), roundTables)]
+	c.bundles = c.bundles[len(tables):]
+	for _, t := range tables {
+		c.read(t.whole(), c.sources, func(pieces []store.Item) {
+			b, err := openBundle(pieces[0], t.id)
+			if err != nil {
+				c.end(fmt.Errorf("snapshot: bundle %v: %w", t.id, err))
+				return
+			}
+			for _, v := range b.tables() {
+				if !c.shelf.stock[v.id].present {
+					c.lacking, c.covered = append(c.lacking, v), append(c.covered, v.id)
+				}
+			}
+			if c.waiting = append(c.waiting, parcel{t.id, pieces}); len(c.waiting) == len(tables) {
+				c.proceed()
+			}
+		})
+	}
 }

@@ -63,7 +63,7 @@ func (t *Tree) flushNotes(f *flush) {
 		b.add(r, true)
 		done.add(r)
 		if b.full() || len(f.notes) == 0 {
-			d := b.finish(t.shelf)
+			d := b.finishAs(t.nameVolume)
 			f.volumes = append(f.volumes, volume{d.id, n.index, n.at, d.size>>10 + 1})
 			f.history = append(f.history, d)
 			*b = builder{limits: t.limits.ofHistory()}

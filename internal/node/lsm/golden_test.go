@@ -57,6 +57,10 @@ func TestFormatOfPlainBytes(t *testing.T) {
 
 	g.Unwritten("lsm.manifest.parts", "lsm.manifest.stored", "lsm.table.history")
 	golden.Format[*manifest]{Encode: (*manifest).encode, Decode: decodeManifest}.Pin(g, "a manifest", pinnedManifest())
+
+	series := &bundle{[]volume{{state.TableID{Maker: 8, Serial: 1, Pieces: 2}, 1000, 5000, 4}, {state.TableID{Maker: 8, Serial: 2, Pieces: 3}, 3000, 9000, 40}}}
+	name := state.TableID{Maker: 8, Serial: 0x8000_0002, Pieces: 1}
+	golden.Format[*bundle]{Encode: (*bundle).encode, Decode: func(sample []byte) (*bundle, error) { return decodeBundle(sample, name) }}.Pin(g, "a bundle", series)
 }
 
 func TestFormatOfKeysAndHashes(t *testing.T) {
@@ -116,6 +120,11 @@ func TestFormatOfPieces(t *testing.T) {
 	sealed := g.Pin("a piece", dumpParcels(pack(pinnedID, [][]byte{[]byte(literal)})))
 	if plain, err := unpack(pieceIn(sealed, pinnedID, 0)); err != nil || string(plain) != "plain" {
 		t.Errorf("the piece is read as %q, %v", plain, err)
+	}
+
+	sealed = g.Pin("the head of a manifest that lists bundles", dumpParcels(packAs(bundledVersion, pinnedID, [][]byte{[]byte(literal)})))
+	if plain, err := unpack(pieceIn(sealed, pinnedID, 0)); err != nil || string(plain) != "plain" {
+		t.Errorf("the head is read as %q, %v", plain, err)
 	}
 
 	const rows = 150

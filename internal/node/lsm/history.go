@@ -32,8 +32,10 @@ func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		t := x.tree
 		src := func(tb *table, n int) piece { return x.piece(tb, n, readAhead) }
-		for volumes := t.manifest.from(from); len(volumes) > 0; volumes = volumes[1:] {
-			for c := (cursor{tables: []table{volumes[0].table()}, from: indexKey(from)}); ; c.i++ {
+		var reached uint64
+		for _, v := range x.volumesFrom(from) {
+			reached = v.last
+			for c := (cursor{tables: []table{v.table()}, from: indexKey(from)}); ; c.i++ {
 				if !c.load(src) {
 					return
 				}
@@ -44,6 +46,9 @@ func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {
 					return
 				}
 			}
+		}
+		if len(t.manifest.from(max(from, reached+1))) > 0 {
+			return // a bundle is not here
 		}
 		for _, notes := range [][]note{t.frozen.history, t.active.history} {
 			for _, n := range notesFrom(notes, from) {
@@ -57,7 +62,7 @@ func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {
 
 // Anticipate starts to fetch the history from one index to another, or about size bytes of it.
 func (x *Txn) Anticipate(from, last uint64, size int) {
-	for _, v := range x.tree.manifest.from(from) {
+	for _, v := range x.volumesFrom(from) {
 		tb := v.table()
 		for n := range min(int(tb.id.Pieces), readAhead) { // some may be here, and others not
 			x.piece(&tb, n, readAhead-n)
@@ -85,17 +90,23 @@ func notesFrom(notes []note, index uint64) []note {
 // Noted returns the history's item at an index, or nil if there is none or it has been trimmed.
 func (x *Txn) Noted(at uint64) []byte {
 	t := x.tree
-	volumes := t.manifest.from(at)
 	switch {
 	case at <= t.manifest.trimmed:
 		return nil
-	case len(volumes) == 0:
+	case len(t.manifest.from(at)) == 0:
 		return t.unflushedNote(at)
 	}
-	tb, key := volumes[0].table(), indexKey(at)
+	for before, v := range x.volumesFrom(at) {
+		return x.notedIn(v, before, at)
+	}
+	return nil
+}
+
+func (x *Txn) notedIn(v volume, before, at uint64) []byte {
+	tb, key := v.table(), indexKey(at)
 	index, _ := x.piece(&tb, 0, 1).(*index)
 	if index == nil {
-		x.piece(&tb, t.likelyBlock(volumes, at), 1) // as a rule this saves a round trip
+		x.piece(&tb, x.tree.likelyBlock(v, before, at), 1) // as a rule this saves a round trip
 		x.followIndex(tb, key)
 		return nil
 	}
@@ -143,14 +154,8 @@ func (t *Tree) unflushedNote(index uint64) []byte {
 	return nil
 }
 
-// likelyBlock returns the piece of volumes[0] that would hold an index if all its notes
-// were of one size. The volumes are the manifest's last.
-func (t *Tree) likelyBlock(volumes []volume, index uint64) int {
-	m, v := t.manifest, volumes[0]
-	before := m.trimmed
-	if earlier := len(m.volumes) - len(volumes); earlier > 0 {
-		before = m.volumes[earlier-1].last
-	}
+// likelyBlock returns the piece of v that would hold an index if all its notes were of one size.
+func (t *Tree) likelyBlock(v volume, before, index uint64) int {
 	each := float64(v.kilobytes<<10) / float64(v.last-before)
 	block := float64(t.limits.ofHistory().block) + each/2 // a block ends after the note that fills it
 	n := int(float64(index-before-1) * each / block)

@@ -4,9 +4,12 @@ import "time"
 
 const (
 	maxLevels = 12
-	// maxVolumes keeps a manifest within a worker's memory. A history that needs
-	// more volumes, some 50 GB, is trimmed before its time.
-	maxVolumes = 150_000
+	// maxVolumes keeps a manifest within a worker's memory. Bundles keep the list shorter, unless the history
+	// has over 100 TB, or 300,000 leaders have written it. Only then is it trimmed before its time.
+	maxVolumes = 300_000
+	// bundleFrom is above the 150,000 at which earlier versions trimmed, and they can read
+	// no bundle. That leaves an upgrade half an hour on the busiest route, before the first is written.
+	bundleFrom = 160_000
 	// A new leader applies the log after the snapshot again, and must fetch every
 	// block that it read. A log that has read so many is flushed without a pause.
 	replayBlocks = 64
@@ -28,27 +31,29 @@ const (
 
 // limits are the sizes and times that shape a snapshot. None bears on safety.
 type limits struct {
-	scale  int
-	block  int           // plain bytes at which a block ends
-	table  int           // plain bytes at which a table ends
-	part   int           // plain bytes in one part of a manifest
-	listed int           // bytes of manifest, for tables of state, at which the tree is outgrown
-	fanIn  int           // runs of one level that make a merge due
-	flush  int           // bytes of log that make a flush due
-	pause  time.Duration // between flushes, unless the log has grown a lot
-	grace  time.Duration // that peers have to read a table that nothing needs
+	scale   int
+	block   int           // plain bytes at which a block ends
+	table   int           // plain bytes at which a table ends
+	part    int           // plain bytes in one part of a manifest
+	listed  int           // bytes of manifest, for tables of state, at which the tree is outgrown
+	volumes int           // entries in the list of the history, beyond which they are bundled
+	series  int           // volumes in a bundle, at most
+	fanIn   int           // runs of one level that make a merge due
+	flush   int           // bytes of log that make a flush due
+	pause   time.Duration // between flushes, unless the log has grown a lot
+	grace   time.Duration // that peers have to read a table that nothing needs
 }
 
 func scaled(scale int) limits {
 	if scale <= 1 {
 		return limits{
-			scale: 1, block: 16 << 10, table: 1 << 20, part: 1 << 20, listed: 8 << 20,
+			scale: 1, block: 16 << 10, table: 1 << 20, part: 1 << 20, listed: 8 << 20, volumes: bundleFrom, series: 1024,
 			fanIn: 8, flush: 64 << 10, pause: 15 * time.Second, grace: 10 * time.Second,
 		}
 	}
 	block := max(32<<10/scale, 1)
 	return limits{
-		scale: scale, block: block, table: 4 * block, part: max(4*block, 512), listed: 256 << 10,
+		scale: scale, block: block, table: 4 * block, part: max(4*block, 512), listed: 256 << 10, volumes: bundleFrom, series: 4,
 		fanIn: 3, flush: 2 * block, grace: max(10*time.Second/time.Duration(scale), 500*time.Millisecond),
 	}
 }

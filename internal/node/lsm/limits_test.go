@@ -2,16 +2,16 @@ package lsm
 
 import (
 	"encoding/binary"
-	"fmt"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -91,12 +91,42 @@ func TestABusyRouteKeepsItsHistoryForTheWholeRetention(t *testing.T) {
 		tree.now += 1000 / perSecond
 		tree.manifest.volumes = append(tree.manifest.volumes, volume{last: uint64(i + 1), at: tree.now})
 	}
-	var err error
 	if expired := tree.manifest.expired(tree.horizon()); len(expired) > 0 {
 		age := time.Duration(tree.now-expired[len(expired)-1].at) * time.Millisecond
-		err = fmt.Errorf("the history is given up early, after %v of %v", age, retention)
+		t.Errorf("the history is given up early, after %v of %v", age, retention)
 	}
-	knownissue.Expect(t, "W3", "given up early", err)
+}
+
+// The same route for a day, which is more volumes than a manifest may list.
+func TestBundlesKeepTheListOfALongHistoryShort(t *testing.T) {
+	const perSecond, retention = 5, 168 * time.Hour
+	access := &record.Access{Loop: loop.New(1)}
+	tree := Open(TreeConfig{Shelf: NewShelf(Config{Record: access}, state.Root{}), Retention: retention}, state.Root{})
+	tree.now = retention.Milliseconds()
+	var made uint64
+	for range 24 * time.Hour / (100 * time.Second) { // 500 flushes at a time, to be quick
+		m := tree.manifest.clone()
+		for range 100 * perSecond {
+			made, tree.now = made+1, tree.now+1000/perSecond
+			m.volumes = append(m.volumes, volume{tree.nameVolume(2), made, tree.now, 1})
+		}
+		tree.bundleOne(m)
+		tree.manifest = m
+		if expired := m.expired(tree.horizon()); len(expired) > 0 || len(m.volumes) > bundleFrom {
+			t.Fatalf("of %d volumes, the manifest lists %d, and gives up %d", made, len(m.volumes), len(expired))
+		}
+	}
+}
+
+// An earlier version would delete the volumes that only a bundle lists.
+func TestOnlyAManifestWithBundlesIsClosedToEarlierVersions(t *testing.T) {
+	s := &Shelf{limits: scaled(1)}
+	for id, want := range map[state.TableID]error{{Serial: 2, Pieces: 1}: nil, {Serial: bundleBit | 2, Pieces: 1}: codec.ErrVersion} {
+		head := (&manifest{volumes: []volume{{id: id}}}).pack(s.name(1), s)[0].pieces[0]
+		if _, err := codec.Open(head.Value, version, head.Key); !errors.Is(err, want) {
+			t.Errorf("with table %v: %v", id, err)
+		}
+	}
 }
 
 func TestNamesDoNotRepeatWhenSerialsRunOut(t *testing.T) {

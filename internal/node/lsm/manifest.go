@@ -22,7 +22,7 @@ type Progress struct {
 type manifest struct {
 	Progress
 	runs    []run    // oldest first, so levels never rise along the list
-	volumes []volume // the history, oldest first
+	volumes []volume // the history, oldest first; some may be bundles
 	trimmed uint64   // the last index that the history has given up
 
 	// These are known once it has been packed or read.
@@ -98,7 +98,7 @@ func (m *manifest) clone() *manifest {
 	return &c
 }
 
-// tables yields every table that the manifest needs, the shortest-lived first.
+// tables yields every table that the manifest lists, the shortest-lived first.
 func (m *manifest) tables() iter.Seq[table] {
 	return func(yield func(table) bool) {
 		for _, id := range m.parts {
@@ -177,15 +177,20 @@ func (m *manifest) encode() []byte {
 			w.Uint(uint64(t.dead))
 		}
 	}
+	writeVolumes(&w, m.volumes, id)
+	return w
+}
+
+// writeVolumes writes a list that runs to the end. id is the last that was written.
+func writeVolumes(w *codec.Writer, volumes []volume, id state.TableID) {
 	var prev volume
-	for _, v := range m.volumes {
-		writeID(&w, v.id, &id)
+	for _, v := range volumes {
+		writeID(w, v.id, &id)
 		w.Uint(v.last - prev.last)
 		w.Int(v.at - prev.at)
 		w.Uint(uint64(v.kilobytes))
 		prev = v
 	}
-	return w
 }
 
 func decodeManifest(plain []byte) (*manifest, error) {
@@ -204,12 +209,17 @@ func decodeManifest(plain []byte) (*manifest, error) {
 		}
 		m.runs = append(m.runs, run)
 	}
+	m.volumes = readVolumes(&r, id)
+	return m, r.Err()
+}
+
+func readVolumes(r *codec.Reader, id state.TableID) (volumes []volume) {
 	var v volume
 	for r.Len() > 0 {
-		v = volume{readID(&r, &id), v.last + r.Uint(), v.at + r.Int(), readSize(&r)}
-		m.volumes = append(m.volumes, v)
+		v = volume{readID(r, &id), v.last + r.Uint(), v.at + r.Int(), readSize(r)}
+		volumes = append(volumes, v)
 	}
-	return m, r.Err()
+	return volumes
 }
 
 func readSize(r *codec.Reader) int { return int(uint32(r.Uint())) }
@@ -234,7 +244,11 @@ func (m *manifest) pack(id state.TableID, s *Shelf) (parcels []parcel) {
 			name.Encode(&head)
 		}
 	}
-	parcels = append(parcels, pack(id, [][]byte{compress(head)}))
+	sealed := byte(version)
+	if slices.ContainsFunc(m.volumes, func(v volume) bool { return isBundle(v.id) }) {
+		sealed = bundledVersion
+	}
+	parcels = append(parcels, packAs(sealed, id, [][]byte{compress(head)}))
 	for _, p := range parcels {
 		m.stored += len(p.pieces[0].Value)
 	}
@@ -321,7 +335,17 @@ func Keys(r state.Root, get func(key []byte) []byte) (keys [][]byte, err error) 
 		return nil, err
 	}
 	keys = [][]byte{pieceKey(r.Manifest, 0)}
-	for t := range m.tables() {
+	tables := slices.Collect(m.tables())
+	for _, v := range m.volumes {
+		if isBundle(v.id) {
+			b, err := openBundle(item(v.id), v.id)
+			if err != nil {
+				return nil, err
+			}
+			tables = append(tables, b.tables()...)
+		}
+	}
+	for _, t := range tables {
 		for n := range int(t.id.Pieces) {
 			keys = append(keys, pieceKey(t.id, n))
 		}

@@ -18,4 +18,7 @@ func (s *Shelf) mend(key []byte) {
 			s.Check(id)
 		}
 	}
+	if id := tableOf(key); s.bundles().cover(id, s.stamped) {
+		s.Check(id)
+	}
 }

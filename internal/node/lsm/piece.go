@@ -3,6 +3,7 @@ package lsm
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"sync"
 
 	"github.com/klauspost/compress/s2"
@@ -18,12 +19,16 @@ import (
 //	"p" ID 0    its index
 //	"p" ID i    block i-1 of its rows
 //
-// A manifest is a table with piece 0 alone.
+// A manifest is a table with piece 0 alone, and so is a bundle.
 const (
 	namePrefix  = 'n'
 	piecePrefix = 'p'
 
-	version   = 1
+	version = 1
+	// bundledVersion seals a manifest that lists bundles. A program that knew none would take
+	// their volumes for garbage.
+	bundledVersion = 2
+
 	maxPieces = store.MaxOps - 1
 	maxPlain  = 8 << 20 // bytes in a piece before compression
 )
@@ -57,6 +62,14 @@ func isPiece(key []byte, id state.TableID) bool {
 	return len(key) > 0 && bytes.Equal(key, pieceKey(id, int(key[len(key)-1])))
 }
 
+// tableOf returns the maker and serial in a piece's key, or zeros if it is none.
+func tableOf(key []byte) state.TableID {
+	if len(key) != 14 || key[0] != piecePrefix {
+		return state.TableID{}
+	}
+	return state.TableID{Maker: binary.BigEndian.Uint64(key[1:]), Serial: binary.BigEndian.Uint32(key[9:])}
+}
+
 func parseName(key []byte) (id state.TableID, ok bool) {
 	key, err := codec.Open(key, version, nil)
 	if err != nil || len(key) != 14 {
@@ -73,7 +86,9 @@ type parcel struct {
 }
 
 // pack seals compressed pieces under the keys of table id.
-func pack(id state.TableID, compressed [][]byte) parcel {
+func pack(id state.TableID, compressed [][]byte) parcel { return packAs(version, id, compressed) }
+
+func packAs(version byte, id state.TableID, compressed [][]byte) parcel {
 	p := parcel{id, make([]store.Item, len(compressed))}
 	for n, body := range compressed {
 		key := pieceKey(id, n)
@@ -95,13 +110,21 @@ func compress(plain []byte) []byte {
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 func verify(it store.Item) error {
-	_, err := codec.Open(it.Value, version, it.Key)
+	_, err := unseal(it)
 	return err
+}
+
+func unseal(it store.Item) ([]byte, error) {
+	body, err := codec.Open(it.Value, version, it.Key)
+	if errors.Is(err, codec.ErrVersion) {
+		return codec.Open(it.Value, bundledVersion, it.Key)
+	}
+	return body, err
 }
 
 // unpack returns the plain bytes of a piece.
 func unpack(it store.Item) ([]byte, error) {
-	body, err := codec.Open(it.Value, version, it.Key)
+	body, err := unseal(it)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +138,7 @@ func unpack(it store.Item) ([]byte, error) {
 	return plain, nil
 }
 
-// A piece is an index or a block, decoded.
+// A piece is an index, a block or a bundle, decoded.
 type piece interface{ weight() int }
 
 func decodePiece(n int, it store.Item, id state.TableID) (piece, error) {
@@ -123,6 +146,8 @@ func decodePiece(n int, it store.Item, id state.TableID) (piece, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case isBundle(id):
+		return decodeBundle(plain, id)
 	case n == 0:
 		return decodeIndex(plain, int(id.Pieces)-1)
 	default:

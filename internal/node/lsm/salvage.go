@@ -16,7 +16,7 @@ import (
 // So every snapshot has either a note or the rows that stand for it. A leader that dies
 // in between loses the rows and the mark alike, and the next one starts over.
 
-// A salvage is the showing of one volume.
+// A salvage is the showing of one volume, or of the next stretch of a bundle.
 type salvage struct {
 	last    uint64 // the volume's last index
 	hold    Hold
@@ -33,6 +33,9 @@ func (m *manifest) expired(before int64) []volume {
 func (m *manifest) trim(index uint64) {
 	for len(m.volumes) > 0 && m.volumes[0].last <= index {
 		m.trimmed, m.volumes = m.volumes[0].last, m.volumes[1:]
+	}
+	if len(m.volumes) > 0 && isBundle(m.volumes[0].id) {
+		m.trimmed = max(m.trimmed, index) // it may take several leaders to show it all
 	}
 }
 
@@ -85,7 +88,7 @@ func (t *Tree) salvageStride() {
 	}
 	x.apply()
 	t.active.salvaged = reached
-	if reached < s.last && !t.swollen() {
+	if reached < s.last && !t.swollen() && len(s.hold.pieces) <= maxPieces {
 		t.yield(t.salvageStride)
 		return
 	}

@@ -226,9 +226,20 @@ func (s *Shelf) Check(id state.TableID) {
 	limit := max(checkEvery, checkCalls*s.access.Latency.Typical())
 	job.Loop.After(limit, func() { s.checking = false; job.Loop.Close() })
 	s.loadManifest(job, root.Manifest, func(m *manifest) {
+		read := func(t table) { s.load(job, t.whole(), record.Background, func([]store.Item) {}) }
 		for t := range m.tables() {
-			if t.id == id {
-				s.load(job, t.whole(), record.Background, func([]store.Item) {})
+			switch {
+			case t.id == id:
+				read(t)
+			case covers(t.id, id):
+				s.load(job, t.whole(), record.Background, func(pieces []store.Item) {
+					if len(pieces) == 0 {
+						return
+					}
+					if b, err := openBundle(pieces[0], t.id); err == nil {
+						read(b.table(id))
+					}
+				})
 			}
 		}
 	})

@@ -9,7 +9,6 @@ package lsm
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -26,6 +25,8 @@ type Config struct {
 	// Scale divides every size threshold, so that tests reach deep merges with
 	// little data. Zero means 1.
 	Scale int
+	// BundleFrom, if not zero, is the length from which the list of the history is bundled. It too is for tests.
+	BundleFrom int
 	// Lost is told, once, that a table of the node's own snapshot is damaged or
 	// missing and that no peer has it. The node must rebuild its record.
 	Lost func(error)
@@ -61,10 +62,12 @@ type Shelf struct {
 
 	// deleted is every table whose delete was sent under this claim. The
 	// delete may land again at any time, so the table is never counted on again.
-	deleted   map[state.TableID]bool
-	repairing map[state.TableID]bool
-	checking  bool
-	lost      bool
+	deleted    map[state.TableID]bool
+	held       map[uint64]bool // the series that were bundled or unbundled under this claim
+	unbundling bool
+	repairing  map[state.TableID]bool
+	checking   bool
+	lost       bool
 
 	listed   bool
 	listers  []func()      // waiting for the listing under way
@@ -106,10 +109,12 @@ func NewShelf(cfg Config, root state.Root) *Shelf {
 		maker:     loop.Rand().Uint64(),
 		stock:     map[state.TableID]stock{},
 		deleted:   map[state.TableID]bool{},
+		held:      map[uint64]bool{},
 		repairing: map[state.TableID]bool{},
 		unread:    root.Manifest,
 		nextScan:  never,
 	}
+	s.limits.volumes = cmp.Or(cfg.BundleFrom, s.limits.volumes)
 	s.nextList = loop.Now() + loop.Jitter(s.limits.grace/2)
 	s.begin(root)
 	return s
@@ -117,7 +122,7 @@ func NewShelf(cfg Config, root state.Root) *Shelf {
 
 // name returns a name that no table has had.
 func (s *Shelf) name(pieces int) state.TableID {
-	if s.serial == math.MaxUint32 {
+	if s.serial >= bundleBit-1 {
 		s.maker, s.serial = s.access.Loop.Rand().Uint64(), 0
 	}
 	s.serial++
@@ -145,8 +150,10 @@ func (s *Shelf) stamp(edition uint64, id state.TableID, m *manifest) {
 
 // needs reports whether a table may belong to the stored root or a later one.
 func (s *Shelf) needs(id state.TableID) bool {
-	return !s.deleted[id] && (validID(s.unread) || s.stock[id].stamp >= s.editions[0].number)
+	return !s.deleted[id] && (validID(s.unread) || s.stamped(id) || s.bundles().cover(id, s.stamped))
 }
+
+func (s *Shelf) stamped(id state.TableID) bool { return s.stock[id].stamp >= s.editions[0].number }
 
 func (s *Shelf) arrived(id state.TableID) {
 	st := s.stock[id]
@@ -164,6 +171,9 @@ func (s *Shelf) put(write func(store.Batch, func()), parcels []parcel, done func
 			p := parcels[n]
 			if n > 0 && (len(batch.Puts)+tableOps(p.id) > store.MaxOps || batch.Size()+p.size() > store.MaxBatch/2) {
 				break
+			}
+			if isBundle(p.id) {
+				s.held[p.id.Maker] = true
 			}
 			batch.Puts = append(append(batch.Puts, store.Item{Key: nameKey(p.id)}), p.pieces...)
 		}
@@ -263,7 +273,7 @@ func (s *Shelf) Tidy() {
 	case validID(s.unread):
 		s.readFirst()
 	default:
-		s.delete(s.garbage(now))
+		s.discard(s.garbage(now))
 	}
 }
 
@@ -301,7 +311,7 @@ func (s *Shelf) garbage(now time.Duration) (due []state.TableID) {
 		ripe = ripe || st.doom+s.limits.grace/4 <= now
 		s.nextScan = min(s.nextScan, st.doom+s.limits.grace/4)
 	}
-	if !ripe {
+	if !ripe || !s.listed { // an earlier claim may have left a bundle of them
 		return nil
 	}
 	slices.SortFunc(due, func(a, b state.TableID) int {

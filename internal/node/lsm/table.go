@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // A block is a stretch of a table's rows, in key order.
@@ -279,14 +280,16 @@ type draft struct {
 }
 
 // finish ends the table and has the shelf name it.
-func (b *builder) finish(s *Shelf) *draft {
+func (b *builder) finish(s *Shelf) *draft { return b.finishAs(s.name) }
+
+func (b *builder) finishAs(name func(pieces int) state.TableID) *draft {
 	b.endFamily()
 	b.endBlock()
 	x := b.index
 	if b.filtered {
 		x.filter = newFilter(b.hashes)
 	}
-	id := s.name(1 + len(b.blocks))
+	id := name(1 + len(b.blocks))
 	return &draft{
 		table:  table{id: id, first: b.first, last: x.lasts[len(x.lasts)-1], size: b.size, largest: b.largest},
 		parcel: pack(id, slices.Insert(b.compressed, 0, compress(x.encode()))),

@@ -55,7 +55,7 @@ func (t *Tree) planWarming() {
 	for _, v := range slices.Backward(t.manifest.volumes) {
 		tb := v.table()
 		pieces := history / tb.whole().each
-		if pieces <= 0 {
+		if pieces <= 0 || isBundle(v.id) {
 			return
 		}
 		history -= tb.size

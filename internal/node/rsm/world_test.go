@@ -41,6 +41,7 @@ type world struct {
 	page      int     // the most bytes that a read asks for, if not 0
 	hung      map[int]bool
 	scale     int
+	bundled   int // see lsm.Config.BundleFrom
 	cache     int
 	retention time.Duration
 	machine   state.Machine
@@ -176,7 +177,7 @@ func (n *node) restart() {
 	}
 	n.state, n.lost = nil, nil
 	n.shelf = lsm.NewShelf(lsm.Config{
-		Record: n.access, Cache: lsm.NewCache(n.cache), Scale: n.scale,
+		Record: n.access, Cache: lsm.NewCache(n.cache), Scale: n.scale, BundleFrom: n.bundled,
 		Lost: func(err error) { n.lost = err }, Reclaim: n.restart,
 	}, n.stored)
 	var tidy func()

@@ -1024,13 +1024,28 @@ var guards = []guard{
 	{
 		name: "a deleted table is not copied again",
 		edits: []edit{{"internal/node/lsm/copy.go",
-			"if s.deleted[id] || slices.ContainsFunc(c.lacking, func(t table) bool { return s.deleted[t.id] }) {", "if false {"}},
+			"if s.deleted[id] || slices.ContainsFunc(slices.Concat(c.lacking, c.bundles), func(t table) bool { return s.deleted[t.id] }) {", "if false {"}},
 		test: test{"internal/node/rsm", "TestADeletedTableIsNotCopiedUnderTheSameClaim"},
 	},
 	{
 		name:  "a table whose delete failed is not counted on",
 		edits: []edit{{"internal/node/lsm/shelf.go", "st.present = !s.deleted[id]", "st.present = true"}},
 		test:  test{"internal/node/rsm", "TestATableWhoseDeleteFailedIsNotCountedOn"},
+	},
+	{
+		name:  "a volume stays while a bundle covers it",
+		edits: []edit{{"internal/node/lsm/bundle.go", "case bs.cover(id, known), s.held", "case bs.cover(id, known) && false, s.held"}},
+		test:  test{"internal/node/rsm", "TestABundledHistoryAgreesWithModelThroughFaults"},
+	},
+	{
+		name:  "a bundle is copied with its volumes",
+		edits: []edit{{"internal/node/lsm/copy.go", "case isBundle(t.id):", "case false:"}},
+		test:  test{"internal/node/rsm", "TestABundledHistoryAgreesWithModelThroughFaults"},
+	},
+	{
+		name:  "a claim that has bundled or unbundled a series deletes none of it",
+		edits: []edit{{"internal/node/lsm/bundle.go", "s.held[id.Maker] && !s.deleted[id]:", "false:"}},
+		test:  test{"internal/node/rsm", "TestABundledHistoryAgreesWithModelThroughFaults"},
 	},
 
 	// Rejoining.
