@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
@@ -29,7 +27,7 @@ func (l *stallingLog) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// startUnread starts a cluster, and fills the one pipe that `up`, its servers and their workers all write to.
+// startUnread starts a cluster, and fills the one pipe that the lines of `up`, its servers and their workers all go to.
 func startUnread(t *testing.T) cluster {
 	var log stallingLog
 	c := startWith(t, spawn.Options{Log: &log, Flags: []string{"--routes", "1", "--log-level", "debug"}})
@@ -70,9 +68,17 @@ func TestAServerThatCrashesIsRestartedWhileNobodyReadsTheLog(t *testing.T) {
 	shard := c.process("store-0")
 	check(t, syscall.Kill(shard.PID, syscall.SIGQUIT))
 	time.Sleep(5 * time.Second)
-	var err error
 	if alive(shard.PID) {
-		err = errors.New("the shard that crashed has not ended")
+		t.Error("the shard that crashed has not ended")
 	}
-	knownissue.Expect(t, "C13", "has not ended", err)
+}
+
+// Nor may `up` linger, since whatever restarts it waits for that.
+func TestUpEndsWhenItCrashesWhileNobodyReadsTheLog(t *testing.T) {
+	t.Parallel()
+	c := startUnread(t)
+	shard := c.process("store-0")
+	check(t, syscall.Kill(c.PID(), syscall.SIGQUIT))
+	eventually(t, "up has ended, and taken its servers with it", func() bool { return !alive(shard.PID) })
+	c.Kill() // to wait for it
 }

@@ -1,13 +1,12 @@
-# C13. A server that crashes is not restarted while nobody reads the log
+# C13. A server that crashed was not restarted while nobody read the log
 
-**Open.** It is a [known issue](../README.md#known-issues).
+**Showed.** With the pipe of `up`'s standard error full, a shard was sent SIGQUIT. Five seconds later it had not ended, so nothing had restarted it. `up` itself did not end either.
 
-**Showed.** With the pipe of `up`'s standard error full, a shard was sent SIGQUIT. Five seconds later it had not ended, so nothing had restarted it.
+**Cause.** The Go runtime writes its report of a crash straight to the pipe, and so does a worker program that prints by itself. [C11](c11-a-log-that-nobody-reads.md)'s writer saw neither.
 
-**Cause.** The Go runtime writes its report of a crash straight to the pipe, and so does a worker program that prints by itself. [C11](c11-a-log-that-nobody-reads.md)'s writer sees neither.
+**Fix.** `up` gives each server a [pipe of its own](../internal/base/logs/direct.go), which a launcher's workers share. It always reads that, and passes the lines to C11's writer. If the log is a plain file, they write to it as before.
+`up`'s own standard error, if it is a pipe or a socket, is set to fail when it is full. The runtime then goes on, and C11's writer tries again.
 
-**Fix.** None, and none was tried. `up` could give its servers a pipe of its own and pass their lines on. Their last lines would then die with `up`, and its own report would still wait.
+**Cost.** Unless the log is a file, each line passes through `up`, and those on their way are lost if it is killed. A report of a crash is cut short while the log is not read. A terminal that is stopped still holds up `up`'s own.
 
-**Cost.** Until the log is read, the server counts as one that hangs.
-
-**Test.** `e2e.TestAServerThatCrashesIsRestartedWhileNobodyReadsTheLog` is expected to fail.
+**Test.** `e2e.TestAServerThatCrashesIsRestartedWhileNobodyReadsTheLog` and `e2e.TestUpEndsWhenItCrashesWhileNobodyReadsTheLog`, and for a socket `logs.TestACrashDoesNotWaitForASocket`.

@@ -43,6 +43,7 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 			}
 			os.Setenv(invocation.EnvLogLevel, s.LogLevel.String())
 			logAs("up")
+			logs.NeverWait()
 			out, began := logs.NonBlocking(cmd.OutOrStdout()), time.Now()
 			return cluster.Up(cmd.Context(), s, cluster.Events{
 				Started: func(info cluster.Info) { announce(out, info) },

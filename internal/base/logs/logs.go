@@ -3,10 +3,12 @@ package logs
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -85,8 +87,20 @@ func (w *writer) drain(drained chan struct{}) {
 	defer close(drained)
 	for text := w.take(); len(text) > 0; text = w.take() {
 		for line := range bytes.Lines(text) { // one by one, since other processes share the pipe
-			w.to.Write(line) // there is nowhere to report a failure
+			w.put(line)
 		}
+	}
+}
+
+// put waits for a reader that is behind: see NeverWait. There is nowhere to report another failure.
+func (w *writer) put(line []byte) {
+	for {
+		n, err := w.to.Write(line)
+		if !errors.Is(err, syscall.EAGAIN) {
+			return
+		}
+		line = line[n:]
+		time.Sleep(5 * time.Millisecond)
 	}
 }
 

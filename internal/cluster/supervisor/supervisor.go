@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/logs"
 )
 
 const (
@@ -111,6 +113,7 @@ func (s *Supervisor) Signal(id string, sig syscall.Signal, down time.Duration) b
 type child struct {
 	spec           Spec
 	quit, finished chan struct{}
+	flush          func() // waits for the output of its last run
 
 	mu        sync.Mutex
 	status    Status
@@ -120,7 +123,7 @@ type child struct {
 }
 
 func start(spec Spec) *child {
-	c := &child{spec: spec, quit: make(chan struct{}), finished: make(chan struct{}), status: Status{ID: spec.ID}}
+	c := &child{spec: spec, flush: func() {}, quit: make(chan struct{}), finished: make(chan struct{}), status: Status{ID: spec.ID}}
 	go c.supervise()
 	return c
 }
@@ -138,6 +141,7 @@ func (c *child) supervise() {
 		}
 		select {
 		case <-c.quit:
+			c.flush()
 			return
 		case <-time.After(wait):
 		}
@@ -170,6 +174,14 @@ func (c *child) launch() (*exec.Cmd, error) {
 	cmd := exec.Command(c.spec.Args[0], c.spec.Args[1:]...)
 	cmd.Env = append(os.Environ(), c.spec.Env...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = bytes.NewReader(c.spec.Input), os.Stderr, os.Stderr
+	if !logs.IsFile() {
+		out, flush, err := logs.ForChild()
+		if err != nil {
+			return nil, err
+		}
+		defer out.Close()
+		cmd.Stdout, cmd.Stderr, c.flush = out, out, flush
+	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err := cmd.Start(); err != nil {
 		return nil, err
