@@ -36,11 +36,24 @@ func codeOf(err error) string {
 	return ""
 }
 
-// query runs a statement that returns one row, and waits for its commit. The statement
+// A statement returns one row.
+type statement struct {
+	sql           string
+	args, results []any
+}
+
+// query runs a statement, and waits for its commit. The statement
 // may outlive ctx, so after an error the caller must leave the results alone.
 func (s *Store) query(ctx context.Context, sql string, args []any, results ...any) error {
+	return s.transact(ctx, func() []statement { return []statement{{sql, args, results}} })
+}
+
+// transact is query for the statements of one transaction, which it asks for once that may begin.
+func (s *Store) transact(ctx context.Context, statements func() []statement) error {
 	err := s.calls.Do(ctx, func(ctx context.Context) error {
-		err := s.runAdmitted(ctx, sql, args, results)
+		began := time.Now()
+		err := s.runAdmitted(ctx, statements())
+		s.pace.observe(time.Since(began))
 		if errors.Is(err, syscall.ETIMEDOUT) {
 			s.pool.Reset() // each of the other connections would take as long to find the server dead
 		}
@@ -55,14 +68,14 @@ func (s *Store) query(ctx context.Context, sql string, args []any, results ...an
 	return fmt.Errorf("postgres: %w", err)
 }
 
-// runAdmitted runs a statement, and again after a review if the arrangement has changed.
-func (s *Store) runAdmitted(ctx context.Context, sql string, args, results []any) error {
+// runAdmitted runs statements, and again after a review if the arrangement has changed.
+func (s *Store) runAdmitted(ctx context.Context, statements []statement) error {
 	c, err := s.pool.Acquire(ctx)
 	if err != nil {
 		return err
 	}
 	defer c.Release()
-	err = run(ctx, c.Conn(), *s.approved.Load(), sql, args, results)
+	err = run(ctx, c.Conn(), *s.approved.Load(), statements)
 	if codeOf(err) != codeRearranged {
 		return err
 	}
@@ -70,15 +83,17 @@ func (s *Store) runAdmitted(ctx context.Context, sql string, args, results []any
 	if err != nil {
 		return err
 	}
-	return run(ctx, c.Conn(), approved, sql, args, results)
+	return run(ctx, c.Conn(), approved, statements)
 }
 
-// run runs a statement in one transaction with admit, in one round trip.
-func run(ctx context.Context, c *pgx.Conn, approved approval, sql string, args, results []any) error {
+// run runs statements in one transaction with admit, in one round trip.
+func run(ctx context.Context, c *pgx.Conn, approved approval, statements []statement) error {
 	var loaded time.Time
 	var batch pgx.Batch
 	batch.Queue("SELECT admit($1, $2)", approved.text, approved.waits).QueryRow(func(row pgx.Row) error { return row.Scan(&loaded) })
-	batch.Queue(sql, args...).QueryRow(func(row pgx.Row) error { return row.Scan(results...) })
+	for _, st := range statements {
+		batch.Queue(st.sql, st.args...).QueryRow(func(row pgx.Row) error { return row.Scan(st.results...) })
+	}
 	delete(c.PgConn().CustomData(), warningKey)
 	if err := c.SendBatch(ctx, &batch).Close(); err != nil || !approved.waits {
 		return err

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"github.com/ferrybook/mayfly/store"
@@ -21,12 +20,21 @@ func (s *Store) MultiWrite(ctx context.Context, writes []store.Write) []error {
 	return errs
 }
 
-// writeAll lays the parts' keys end to end, since PostgreSQL has no ragged arrays. Part i
-// has those after ends[i], up to ends[i+1].
 func (s *Store) writeAll(ctx context.Context, writes []store.Write) ([]string, error) {
 	if err := store.CheckWrites(writes); err != nil {
 		return nil, err
 	}
+	l := load{writes: writes}
+	if o, shared, err := s.share(ctx, l); shared {
+		return o.verdicts, err
+	}
+	o, err := s.carry(ctx, func() load { return l })
+	return o.verdicts, err
+}
+
+// writing lays the parts' keys end to end, since PostgreSQL has no ragged arrays. Part i
+// has those after ends[i], up to ends[i+1].
+func (s *Store) writing(writes []store.Write, verdicts *[]string) statement {
 	var (
 		names, keys, values, deletes [][]byte
 		boots                        []int64
@@ -45,15 +53,8 @@ func (s *Store) writeAll(ctx context.Context, writes []store.Write) ([]string, e
 		putEnds = append(putEnds, len(keys))
 		deleteEnds = append(deleteEnds, len(deletes))
 	}
-	var verdicts []string
 	args := []any{names, boots, incarnations, putEnds, keys, values, deleteEnds, deletes}
-	if err := s.query(ctx, "SELECT write_all($1, $2, $3, $4, $5, $6, $7, $8)", args, &verdicts); err != nil {
-		return nil, err
-	}
-	if len(verdicts) != len(writes) {
-		return nil, fmt.Errorf("postgres: %d verdicts on %d writes", len(verdicts), len(writes))
-	}
-	return verdicts, nil
+	return statement{"SELECT write_all($1, $2, $3, $4, $5, $6, $7, $8)", args, []any{verdicts}}
 }
 
 // MultiRead carries out all the reads in one statement.
@@ -69,6 +70,16 @@ func (s *Store) readAll(ctx context.Context, queries []store.Query) ([]store.Res
 	if err := store.CheckQueries(queries); err != nil {
 		return nil, err
 	}
+	l := load{queries: queries}
+	if o, shared, err := s.share(ctx, l); shared {
+		return o.pages, err
+	}
+	o, err := s.carry(ctx, func() load { return l })
+	return o.pages, err
+}
+
+// reading returns the statement for some reads, and what gives their pages once that has run.
+func (s *Store) reading(queries []store.Query) (statement, func() []store.Result) {
 	var (
 		names, lows, highs [][]byte
 		lastOnly, keysOnly []bool
@@ -90,16 +101,31 @@ func (s *Store) readAll(ctx context.Context, queries []store.Query) ([]store.Res
 		keys, values [][]byte
 	)
 	args := []any{names, lows, highs, lastOnly, keysOnly, rooms}
-	if err := s.query(ctx, "SELECT * FROM read_all($1, $2, $3, $4, $5, $6)", args, &boot, &incarnations, &more, &counts, &keys, &values); err != nil {
-		return nil, err
-	}
-	results := make([]store.Result, len(queries))
-	for i, n := range counts {
-		results[i].Page = store.Page{
-			Boot: s.boot(store.Boot(boot)), Incarnation: store.Incarnation(incarnations[i]),
-			Items: itemsOf(keys[:n], values[:n]), More: more[i],
+	st := statement{"SELECT * FROM read_all($1, $2, $3, $4, $5, $6)", args, []any{&boot, &incarnations, &more, &counts, &keys, &values}}
+	return st, func() []store.Result {
+		results := make([]store.Result, len(counts))
+		for i, n := range counts {
+			results[i].Page = store.Page{
+				Boot: s.boot(store.Boot(boot)), Incarnation: store.Incarnation(incarnations[i]),
+				Items: itemsOf(keys[:n], values[:n]), More: more[i],
+			}
+			keys, values = keys[n:], values[n:]
 		}
-		keys, values = keys[n:], values[n:]
+		return results
 	}
-	return results, nil
+}
+
+// claiming takes its locks in the order in which write_all does.
+func claiming(bids []store.Bid, boots *[]uint64) statement {
+	var (
+		names                [][]byte
+		incarnations, tokens []uint64
+	)
+	for _, b := range bids {
+		names, incarnations, tokens = append(names, []byte(b.Partition)), append(incarnations, uint64(b.Incarnation)), append(tokens, b.Token)
+	}
+	const sql = `SELECT array_agg(boot ORDER BY place) FROM (SELECT place, claim(name, bid, bidder) AS boot FROM (
+		SELECT * FROM unnest($1::bytea[], $2::numeric[], $3::numeric[]) WITH ORDINALITY AS b(name, bid, bidder, place)
+		ORDER BY lock_of(name), place) AS sorted) AS claimed`
+	return statement{sql, []any{names, incarnations, tokens}, []any{boots}}
 }

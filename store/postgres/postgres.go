@@ -1,7 +1,7 @@
 // Package postgres is a store in one schema of a PostgreSQL database, version 14
 // or later.
 //
-// Every call is one transaction, in which the boot and the fence are checked
+// Every call is within one transaction, in which the boot and the fence are checked
 // together with the write. The statements, and the argument for them, are in
 // schema.sql. What a failover may do to them is in standbys.go.
 package postgres
@@ -59,6 +59,9 @@ var session = map[string]string{
 type Store struct {
 	pool     *pgxpool.Pool
 	calls    *limiter.Limiter // runs as many at once as the pool has connections
+	pace     pace
+	claims   line
+	others   line
 	failover Failover
 	boots    boots
 	approved atomic.Pointer[approval]
@@ -112,8 +115,8 @@ func Locate(url string) (string, error) {
 	return strings.Join(slices.Compact(servers), ",") + "/" + c.Database, nil
 }
 
-// SizePool returns the URL for a shard that is one of so many on its server. A call has a
-// connection to itself, so the pool's size bounds the calls that a shard can make.
+// SizePool returns the URL for a shard that is one of so many on its server. A call to a quick
+// server has a connection to itself, so the pool's size bounds the calls that a shard can make.
 func SizePool(url string, shards int) string {
 	if strings.Contains(url, "pool_max_conns") {
 		return url
@@ -172,6 +175,7 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
 	s := &Store{pool: pool, calls: limiter.New(int(cfg.MaxConns)), failover: failover, vetting: newVetting(), boots: boots{draw: failover != Synchronous}}
+	s.pace.connections, s.pace.slow = int(cfg.MaxConns), slowCall
 	s.approved.Store(&approval{})
 	if err := s.query(ctx, "SELECT boot()", nil, new(int64)); err != nil {
 		s.Close()
@@ -190,8 +194,8 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	if err := b.Check(); err != nil {
 		return store.Claim{}, err
 	}
-	var boot uint64
-	if err := s.query(ctx, "SELECT claim($1, $2, $3)", []any{[]byte(b.Partition), uint64(b.Incarnation), b.Token}, &boot); err != nil {
+	boot, err := s.claim(ctx, b)
+	if err != nil {
 		return store.Claim{}, err
 	}
 	if boot == 0 {
@@ -200,9 +204,30 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	return store.Claim{Partition: b.Partition, Boot: s.boot(store.Boot(boot)), Incarnation: b.Incarnation}, nil
 }
 
+// claim returns the boot, or 0 if the bid loses.
+func (s *Store) claim(ctx context.Context, b store.Bid) (uint64, error) {
+	if o, shared, err := s.share(ctx, load{bids: []store.Bid{b}}); shared {
+		if err != nil {
+			return 0, err
+		}
+		return o.boots[0], nil
+	}
+	var boot uint64
+	if err := s.query(ctx, "SELECT claim($1, $2, $3)", []any{[]byte(b.Partition), uint64(b.Incarnation), b.Token}, &boot); err != nil {
+		return 0, err
+	}
+	return boot, nil
+}
+
 func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) error {
 	if err := c.Check(b); err != nil {
 		return err
+	}
+	if o, shared, err := s.share(ctx, load{writes: []store.Write{{Claim: c, Batch: b}}}); shared {
+		if err != nil {
+			return err
+		}
+		return errorOf(o.verdicts[0])
 	}
 	keys, values := make([][]byte, len(b.Puts)), make([][]byte, len(b.Puts))
 	for i, it := range b.Puts {
@@ -241,6 +266,12 @@ func upperBound(q store.Query) []byte {
 func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 	if err := q.Check(); err != nil {
 		return store.Page{}, err
+	}
+	if o, shared, err := s.share(ctx, load{queries: []store.Query{q}}); shared {
+		if err != nil {
+			return store.Page{}, err
+		}
+		return o.pages[0].Page, nil
 	}
 	var page store.Page
 	var keys, values [][]byte

@@ -27,8 +27,17 @@ func TestAGroupWithNoLeaderLeavesASlowStoreItsConnections(t *testing.T) {
 }
 
 func TestASlowDatabaseStillElects(t *testing.T) {
-	const call = 1400 * ms
-	err := fleet{routes: 3, nodesPerWorker: 1, lifetime: time.Hour, seeds: 5}.play(t, func(s *service) {
+	if err := electOnAPool(t, 1400*ms); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestADatabaseAtTheEdgeOfTheTimeoutStillElects(t *testing.T) {
+	knownissue.Expect(t, "S15", "has no answer after", electOnAPool(t, 1470*ms))
+}
+
+func electOnAPool(t *testing.T, call time.Duration) error {
+	return fleet{routes: 3, nodesPerWorker: 1, lifetime: time.Hour, seeds: 5}.play(t, func(s *service) {
 		s.plan.storeDelay = delay.Latency{P50: call, P99: call + 20*ms}
 		for _, sh := range s.shards {
 			sh.pool = make([]time.Duration, 12)
@@ -39,5 +48,4 @@ func TestASlowDatabaseStillElects(t *testing.T) {
 			sh.pool = nil
 		}
 	})
-	knownissue.Expect(t, "S15", "has no answer after 21s", err)
 }

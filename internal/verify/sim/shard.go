@@ -17,8 +17,9 @@ type shard struct {
 	// Each of these troubles lasts until the time given.
 	down, hung, slow, full time.Duration
 
-	calls int             // that have been sent to it
-	pool  []time.Duration // when each of its connections to a database is free, if it has those
+	calls  int              // that have been sent to it
+	pool   []time.Duration  // when each of its connections to a database is free, if it has those
+	begins [2]time.Duration // when its latest shared transaction does: of reads and writes, and of claims
 }
 
 // All of these mean that the outcome is unknown.
@@ -232,7 +233,7 @@ func (w *world) dial(c *call) {
 		delay = w.span(20*ms, 2*time.Second)
 	}
 	c.shard.calls++
-	wait, admitted := c.shard.admit(w.now, delay)
+	wait, admitted := c.shard.admit(w.now, delay, c.bid != nil)
 	if !admitted {
 		c.answer(c.failure(errRefused), wait)
 		return
@@ -264,18 +265,28 @@ func (w *world) dial(c *call) {
 	})
 }
 
-// admit finds a call a connection, as the limiter of an outside store does, and returns how long it waits.
-func (s *shard) admit(now, length time.Duration) (wait time.Duration, ok bool) {
+// admit finds a call a connection, as package postgres does on a slow server, and returns how long it waits.
+// The calls that are waiting share the next transaction, and those begin at even intervals.
+func (s *shard) admit(now, length time.Duration, claim bool) (wait time.Duration, ok bool) {
 	const patience = 250 * ms
 	if len(s.pool) == 0 {
 		return 0, true
 	}
-	slices.Sort(s.pool)
-	if wait = max(s.pool[0]-now, 0); wait > patience {
-		return patience, false
+	last := &s.begins[0]
+	if claim {
+		last = &s.begins[1]
 	}
-	s.pool[0] = now + wait + length
-	return wait, true
+	if *last > now {
+		return *last - now, true
+	}
+	slices.Sort(s.pool)
+	due := max(*last+length/time.Duration(len(s.pool)), now)
+	if s.pool[0] > due+patience {
+		return due + patience - now, false
+	}
+	*last = max(due, s.pool[0])
+	s.pool[0] = *last + length
+	return *last - now, true
 }
 
 func (w *world) serve(c *call, back, timeout time.Duration) {
