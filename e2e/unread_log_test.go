@@ -28,9 +28,10 @@ func (l *stallingLog) Write(p []byte) (int, error) {
 }
 
 // startUnread starts a cluster, and fills the one pipe that the lines of `up`, its servers and their workers all go to.
-func startUnread(t *testing.T) cluster {
-	var log stallingLog
-	c := startWith(t, spawn.Options{Log: &log, Flags: []string{"--routes", "1", "--log-level", "debug"}})
+func startUnread(t *testing.T) cluster { return startUnreadBy(t, new(stallingLog)) }
+
+func startUnreadBy(t *testing.T, log *stallingLog) cluster {
+	c := startWith(t, spawn.Options{Log: log, Flags: []string{"--routes", "1", "--log-level", "debug"}})
 	log.Lock()
 	t.Cleanup(log.Unlock)
 	pipe, err := syscall.Open(fmt.Sprintf("/proc/%d/fd/2", c.PID()), syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0)
@@ -76,9 +77,12 @@ func TestAServerThatCrashesIsRestartedWhileNobodyReadsTheLog(t *testing.T) {
 // Nor may `up` linger, since whatever restarts it waits for that.
 func TestUpEndsWhenItCrashesWhileNobodyReadsTheLog(t *testing.T) {
 	t.Parallel()
-	c := startUnread(t)
+	var log stallingLog
+	c := startUnreadBy(t, &log)
 	shard := c.process("store-0")
 	check(t, syscall.Kill(c.PID(), syscall.SIGQUIT))
 	eventually(t, "up has ended, and taken its servers with it", func() bool { return !alive(shard.PID) })
-	c.Kill() // to wait for it
+	log.Unlock()
+	defer log.Lock()
+	c.Kill() // to wait for it, which takes its output being read
 }
