@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
@@ -287,6 +289,30 @@ func TestEmptyDataFoldersFoundNothing(t *testing.T) {
 	}
 	s.beginAll()
 	gateway.seatIsTaken("route-1")
+}
+
+// Bug K2.
+func TestInitTakesNothingThatItWouldIgnore(t *testing.T) {
+	t.Parallel()
+	machines := newSite(t, fiveMachines(t, "routes = 0", "mailboxes = 1")).beginAll()
+	c := machines[0]
+	refusesWhatIsMore := func() {
+		t.Helper()
+		for path, body := range map[string]any{"/v1/init": map[string]bool{"dry_run": true}, "/v1/init?dry_run=1": nil} {
+			var problem *httpjson.Problem
+			eventually(t, "the machine answers", func() bool {
+				err := c.admin(http.MethodPost, path, body, nil)
+				return err == nil || errors.As(err, &problem)
+			})
+			if problem == nil || problem.Status != http.StatusBadRequest {
+				t.Fatalf("%s with %v: %v", path, body, problem)
+			}
+		}
+	}
+	refusesWhatIsMore()
+	c.found()
+	check(t, c.WaitReady(deadline(t)))
+	refusesWhatIsMore()
 }
 
 // The founder goes back to a snapshot from just after `init`, and no volume is mounted.

@@ -209,7 +209,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	var cause atomic.Value
 	var answering sync.Mutex // so that `mayfly init` has its answer before this server makes way
 	explain := http.NewServeMux()
-	explain.Handle("POST "+admin.InitPath, admin.Guard(m.links.admin, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	explain.Handle("POST "+admin.InitPath, admin.Guard(m.links.admin, admin.Init(func(w http.ResponseWriter, r *http.Request) {
 		answering.Lock()
 		defer answering.Unlock()
 		member.ServeFound(w, r)

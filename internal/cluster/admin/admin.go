@@ -99,7 +99,7 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	api.HandleFunc("POST /v1/state-machines/upgrade", s.postUpgrade)
 	api.HandleFunc("GET /v1/losses", s.getLosses)
 	api.HandleFunc("POST /v1/losses/accept", s.acceptLosses)
-	api.HandleFunc("POST "+InitPath, refuseInit)
+	api.Handle("POST "+InitPath, Init(refuseInit))
 	api.Handle("GET /v1/processes", &s.processes)
 	api.Handle("GET /v1/totals", &s.totals)
 	api.Handle("GET /metrics", s.metrics())
@@ -132,6 +132,15 @@ func Guard(security auth.Security, next http.Handler) http.Handler {
 
 // InitPath is where `mayfly init` is posted. A machine that waits for it has no Server yet.
 const InitPath = "/v1/init"
+
+// Init passes a call of InitPath on, unless it has a parameter or a body, which would be ignored.
+func Init(next http.HandlerFunc) http.Handler {
+	return strictly(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if httpjson.NoBody(w, r) {
+			next(w, r)
+		}
+	}))
+}
 
 func refuseInit(w http.ResponseWriter, _ *http.Request) {
 	httpjson.Refuse(w, http.StatusConflict, "not_founded", "the cluster exists already")
