@@ -22,7 +22,7 @@ knows better refuses. A machine that no other answers reads no clock. We had no 
 | cores | 1.4 | 2.0 |
 | the same while three machines' `up`s were paused for 4 s | 522 | 533 |
 
-A lone machine pays nothing. We have not measured a large cluster under load.
+When two machines of five hung, routes were silent for 3.1 and 2.2 s, against 2.6 and 2.1. A lone machine pays nothing. We have not measured a large cluster under load.
 
 **What is left.** If the machine whose clock is read has gone back too, the two agree, and the shard answers until its next count. Any set of machines short of all can go back together, so to close that, each answer must wait for
 every machine. We built such a round, to the witnesses alone. It made 415 holds a second in place of 784, and none while one front machine's `up` was paused, so one silent machine stopped the cluster. A round that passes over

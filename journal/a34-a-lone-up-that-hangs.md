@@ -4,13 +4,13 @@
 
 **Cause.** A shard renewed [its lease](a2-lease.md) only through its own machine's `up`, which on a lone machine also wrote the only witness's file.
 
-**Fix.** The witness is the data folder, and not the process. Where a machine's own folder is enough, which is with one or two seeds, `up` says so in its answer to each count. If it then leaves one unanswered for 1.5 s,
-the shard saves the count in `progress.store-N` beside `progress`, and tells every other machine itself. So no work goes [unwitnessed](a14-a-frozen-up.md), and a machine that knows better still stops the shard.
+**Fix.** The witness is the data folder, and not the process. A lone machine's `up` names that folder in its answer to each count. If it then leaves one unanswered for 1.5 s,
+the shard saves the count in `progress.store-N` beside `progress`. There is no other machine to tell, so no work goes [unwitnessed](a14-a-frozen-up.md).
 `up` reads those notes when it starts and before it judges a disk, and removes each once it has saved a later count.
 
-With three seeds or more, a shard whose `up` hangs still stops, as A14's test demands. That is one of a minority, unless three hang at once, which stays a cost of A2.
+On several machines, a shard whose `up` hangs still stops, as A14's test demands. That is one of a minority, unless three hang at once, which stays a cost of A2.
 
-**Cost.** A new file, which an older program ignores. While `up` hangs, a count takes 1.5 s, or 2.5 s beside a dead machine. A shard that dies meanwhile is not restarted, as before.
+**Cost.** A new file, which an older program ignores. While `up` hangs, a count takes 1.5 s. A shard that dies meanwhile is not restarted, as before.
 
 **Test.** `e2e.TestALoneMachineServesWhileItsUpIsFrozen`, which was expected to fail, and no longer looks for the lapse in the log. In `progress`: `TestAShardNotesItsCountsWhileItsOnlyWitnessHangs`,
-`TestAShardWhoseUpHangsAnswersOnlyWhileItCanSave` and `TestAShardWhoseUpHangsTellsTheOtherMachinesItself`.
+`TestAShardWhoseUpHangsAnswersOnlyWhileItCanSave` and `TestOnlyALoneMachinesShardDoesWithoutItsUp`.

@@ -281,33 +281,13 @@ func TestAShardWhoseUpHangsAnswersOnlyWhileItCanSave(t *testing.T) {
 	says(t, r.step(), "`up` does not answer", "its data folder cannot be written")
 }
 
-// One machine has every shard, and another a gateway.
-func TestAShardWhoseUpHangsTellsTheOtherMachinesItself(t *testing.T) {
+// A note would be witnessed by none of the other machines.
+func TestOnlyALoneMachinesShardDoesWithoutItsUp(t *testing.T) {
 	t.Parallel()
-	t.Run("which find an old disk out", func(t *testing.T) {
-		t.Parallel()
-		site, newest := newSite(t, withAll, withGateway), newVolume(t)
-		r := site[0].run(newest)
-		old, revert, wake := newest.copy(), snapshot(site[0]), site[0].freeze()
-		r.counts(1)
-		revert()
-		for path := range notes(site[0].dir) {
-			os.Remove(path)
-		}
-		wake()
-		powerOn(site[0])
-		site[0].isFoundOut(old, newest.copy())
-	})
-	t.Run("which know that it has been replaced", func(t *testing.T) {
-		t.Parallel()
-		site := newSite(t, withAll, withGateway)
-		r := site[0].run(newVolume(t))
-		site[0].run(newVolume(t)).count(t.Context(), new(shard.Lease), []string{route.Partition(1)})
-		site[0].freeze()
-		if err := r.step(); !errors.Is(err, store.ErrRestarted) {
-			t.Fatalf("it goes on, with %v", err)
-		}
-	})
+	site := newSite(t, withAll, withGateway)
+	r := site[0].run(newVolume(t))
+	site[0].freeze()
+	says(t, r.step(), "`up` does not answer")
 }
 
 // A new run must be saved, which takes longer than its caller waits.

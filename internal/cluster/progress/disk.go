@@ -115,8 +115,7 @@ type disk struct {
 	telling sync.Mutex // is held for a round, so that none overtakes another
 	refusal error      // of a round, after which there is no other
 	told    History    // in the last round
-	mandate *mandate   // from the last receipt
-	deputy  *Mirror    // does `up`'s part while that hangs
+	folder  string     // from the last receipt
 }
 
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
@@ -172,11 +171,7 @@ func (d *disk) redundancy(ctx context.Context) (r shard.Redundancy, err error) {
 func (d *disk) call(ctx context.Context, path string, h History, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*askTimeout)
 	defer cancel()
-	return explain(d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, report{d.cfg.Number: h}, answer))
-}
-
-// explain returns what the outcome of a call to `up` means for the shard.
-func explain(err error) error {
+	err := d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, report{d.cfg.Number: h}, answer)
 	if isBehind(err) {
 		return fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)
 	}
@@ -333,7 +328,7 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease) error {
 	if err != nil {
 		return err
 	}
-	d.mandate = given.Mandate
+	d.folder = given.Folder
 	d.lookout.follow(began, given.Clocks)
 	lease.Screen(len(given.Clocks) > 0)
 	lease.Clear(calls)
@@ -342,17 +337,16 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease) error {
 
 // announce has a history noted, through `up` as a rule.
 func (d *disk) announce(ctx context.Context, h History) (given receipt, err error) {
-	if d.mandate == nil {
-		err = d.call(ctx, countPath, h, &given)
-		return given, err
+	brief := ctx
+	if d.folder != "" {
+		var cancel func()
+		brief, cancel = context.WithTimeout(ctx, notePatience)
+		defer cancel()
 	}
-	brief, cancel := context.WithTimeout(ctx, deputyPatience)
-	defer cancel()
 	err = d.call(brief, countPath, h, &given)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return d.deputize(ctx, h)
+	if d.folder != "" && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		return receipt{Folder: d.folder}, d.note(h)
 	}
-	d.deputy = nil // `up` may have other machines in its file by the next time
 	return given, err
 }
 

@@ -303,8 +303,9 @@ func (r report) beginsARun(saved report) bool {
 
 // A receipt says that a count has been noted.
 type receipt struct {
-	Clocks  []topology.Machine `json:"clocks,omitempty"` // for the shard's lookout
-	Mandate *mandate           `json:"mandate,omitempty"`
+	Clocks []topology.Machine `json:"clocks,omitempty"` // for the shard's lookout
+	// Folder is where the shard may note its counts while `up` hangs. Only a lone machine gives one.
+	Folder string `json:"folder,omitempty"`
 }
 
 // count takes the word of one of the machine's own shards. It succeeds if a witness that can
@@ -324,8 +325,8 @@ func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 	}
 	t := m.cfg.Topology()
 	given.Clocks = m.chooseClocks(replies)
-	if m.isOwnWitness() {
-		given.Mandate = &mandate{Self: m.cfg.Self, Folder: m.cfg.Folder.Path(), Machines: t.Machines}
+	if len(t.Machines) == 1 {
+		given.Folder = m.cfg.Folder.Path()
 	}
 	replies, _ = byRank(t, replies)
 	noted := slices.ContainsFunc(replies, func(r reply[report]) bool { return r.err == nil })

@@ -101,6 +101,11 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestAShardNotesItsCountsWhileItsOnlyWitnessHangs"},
 	},
 	{
+		name:  "only a lone machine's shard does without its up",
+		edits: []edit{{witness, "if len(t.Machines) == 1 {", "if true {"}},
+		test:  test{"internal/cluster/progress", "TestOnlyALoneMachinesShardDoesWithoutItsUp"},
+	},
+	{
 		name:  "an up that wakes reads those notes",
 		edits: []edit{{witness, "\t\tm.readNotes()\n", ""}},
 		test:  test{"internal/cluster/progress", "TestAShardNotesItsCountsWhileItsOnlyWitnessHangs"},

@@ -1,7 +1,6 @@
 package progress
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,32 +11,18 @@ import (
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
-// deputyPatience is how long a shard waits for its `up` to take a count, if it may do without.
-const deputyPatience = 3 * askTimeout / 2
+// notePatience is how long a lone machine's shard waits for its `up` to take a count.
+const notePatience = 3 * askTimeout / 2
 
-// A mandate lets a shard do its `up`'s part while that hangs. It is given only where the machine's own
-// folder is witness enough, since there one process would otherwise stop most of a route's records.
-type mandate struct {
-	Self     string             `json:"self"`
-	Folder   string             `json:"folder"`
-	Machines []topology.Machine `json:"machines"`
-}
-
-// deputize does with a count all that `up` would have: it is saved in the data folder, and every
-// other machine is told, and may refuse it. The note is a file of the shard's own, since `up` may
-// wake at any moment and write an older count to its.
-func (d *disk) deputize(ctx context.Context, h History) (receipt, error) {
-	given, r := d.mandate, report{d.cfg.Number: h}
-	if d.deputy == nil {
-		t := topology.New(given.Machines)
-		d.deputy = NewMirror(Config{Self: given.Self, Topology: func() topology.Topology { return t }, Control: d.up}, report{})
-	}
+// note saves a count in the data folder of a lone machine whose `up` hangs. That folder is the only
+// witness, and there is no other machine to tell. The note is a file of the shard's own, since `up`
+// may wake at any moment and write an older count to its.
+func (d *disk) note(h History) error {
 	name := datadir.NotePrefix + topology.ID(topology.Store, d.cfg.Number)
-	if err := stamp.WriteFile(given.Folder, name, seal(r, datadir.ProgressFile)); err != nil {
-		return receipt{}, fmt.Errorf("its machine's `up` does not answer, and its data folder cannot be written: %w", err)
+	if err := stamp.WriteFile(d.folder, name, seal(report{d.cfg.Number: h}, datadir.ProgressFile)); err != nil {
+		return fmt.Errorf("its machine's `up` does not answer, and its data folder cannot be written: %w", err)
 	}
-	replies, err := d.deputy.tellOthers(ctx, r)
-	return receipt{Clocks: d.deputy.chooseClocks(replies), Mandate: given}, explain(err)
+	return nil
 }
 
 // notes returns what shards have noted in a data folder, by the path of each note.
