@@ -21,6 +21,9 @@ var ErrUnsafeFailover = errors.New("refusing to run")
 type approval struct {
 	text  string
 	waits bool
+	// loaded is the time of the last reload that it covers, if commits wait. After a later one they
+	// may not, though the settings read the same: they may have been otherwise in between.
+	loaded time.Time
 }
 
 // codeRearranged is the error of the SQL function admit.
@@ -90,7 +93,8 @@ func (s *Store) runAdmitted(ctx context.Context, statements []statement) error {
 func run(ctx context.Context, c *pgx.Conn, approved approval, statements []statement) error {
 	var loaded time.Time
 	var batch pgx.Batch
-	batch.Queue("SELECT admit($1, $2)", approved.text, approved.waits).QueryRow(func(row pgx.Row) error { return row.Scan(&loaded) })
+	const admit = "SELECT admit(CASE WHEN $2 AND pg_conf_load_time() > $3 THEN '' ELSE $1 END, $2)"
+	batch.Queue(admit, approved.text, approved.waits, approved.loaded).QueryRow(func(row pgx.Row) error { return row.Scan(&loaded) })
 	for _, st := range statements {
 		batch.Queue(st.sql, st.args...).QueryRow(func(row pgx.Row) error { return row.Scan(st.results...) })
 	}
@@ -129,10 +133,10 @@ func keepWarning(c *pgconn.PgConn, n *pgconn.Notice) {
 func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 	for {
 		var text string
-		if err := c.QueryRow(ctx, "SELECT arrangement()").Scan(&text); err != nil {
+		var a arrangement
+		if err := c.QueryRow(ctx, "SELECT arrangement(), pg_conf_load_time()").Scan(&text, &a.loaded); err != nil {
 			return approval{}, err
 		}
-		var a arrangement
 		if err := json.Unmarshal([]byte(text), &a); err != nil {
 			return approval{}, err
 		}
@@ -144,14 +148,12 @@ func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 			continue
 		}
 		if unsafe != nil {
-			s.approved.Store(&approval{}) // the last arrangement must be vetted again, should it come back
-			s.vetting.proven.Store(nil)
 			return approval{}, s.refuse(unsafe)
 		}
 		if err := s.vetting.vet(ctx, c, a); err != nil {
 			return approval{}, err
 		}
-		approved := approval{text, a.waits()}
+		approved := approval{text, a.waits(), a.loaded}
 		s.approved.Store(&approved)
 		s.refusal.Store("")
 		return approved, nil

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // This file decides whether a failover could lose an acknowledged write.
@@ -46,6 +47,8 @@ type arrangement struct {
 	Note         *note    `json:"note"`
 
 	Senders map[int]string `json:"senders"` // Physical again, by the process that serves each
+
+	loaded time.Time // when the session that showed it last read the settings
 }
 
 // A note is the row of the table mayfly_server.standbys.

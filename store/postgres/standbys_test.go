@@ -369,3 +369,23 @@ func TestASecondStandbyOfOneNameEndsTheBoot(t *testing.T) {
 	p.claim = mustClaim(t, p.store, p.claim.Incarnation+1)
 	p.save("under the next boot")
 }
+
+// The checkpointer has read an empty setting, and no call has.
+func TestASettingThatWentAwayUnseenIsNotBelieved(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	p.fillPool()
+	p.primary.Set("synchronous_standby_names", "")
+	p.primary.Exec("CHECKPOINT")
+	resume := p.primary.Pause("checkpointer")
+	p.primary.Set("synchronous_standby_names", "spare")
+	resumeSender := p.primary.Pause("walsender")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := p.store.Write(ctx, p.claim, put("unsent")); err == nil {
+		t.Error("a write was acknowledged, and the standby has been sent nothing")
+	}
+	resume()
+	resumeSender()
+	p.save("synchronous")
+}

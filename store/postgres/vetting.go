@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,9 +19,9 @@ const (
 // A vetting covers what an arrangement does not show: whether commits have begun to wait
 // as its settings say, and whether a standby is the server that last had its name.
 type vetting struct {
-	turn    chan struct{}               // holds a token while a call vets
-	proven  atomic.Pointer[arrangement] // under which a commit has been seen to wait
-	senders map[int]string              // of the noted standbys, when last any were attached; nil at first
+	turn    chan struct{}  // holds a token while a call vets
+	proven  arrangement    // the last under which a commit has been seen to wait
+	senders map[int]string // of the noted standbys, when last any were attached; nil at first
 }
 
 func newVetting() *vetting { return &vetting{turn: make(chan struct{}, 1)} }
@@ -36,15 +35,14 @@ func (v *vetting) vet(ctx context.Context, c *pgx.Conn, a arrangement) error {
 		return ctx.Err()
 	}
 	if len(a.Note.Names) == 0 {
-		v.proven.Store(nil)
 		v.senders = nil
 		return nil
 	}
-	if p := v.proven.Load(); p == nil || p.Timeline != a.Timeline || p.StandbyNames != a.StandbyNames {
+	if p := v.proven; p.Timeline != a.Timeline || p.StandbyNames != a.StandbyNames || a.loaded.After(p.loaded) {
 		if err := awaitWaitingCommit(ctx, c); err != nil {
 			return fmt.Errorf("no commit has been seen to wait for the standby (a CHECKPOINT makes them): %w", err)
 		}
-		v.proven.Store(&a)
+		v.proven = a
 	}
 	return v.noteSenders(ctx, c, a)
 }
