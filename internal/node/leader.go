@@ -48,12 +48,13 @@ type leader struct {
 	began     time.Duration
 	replayed  bool // it has applied and committed all that earlier leaders logged
 
-	requests  map[requestID]bool // all that wait, so that a repeat adds nothing
-	proposer                     // of the writes among them
-	readIndex readIndex          // of the reads
-	tail      tail               // the requests that wait for new decisions, which are not among them
-	watchdog  watchdog
-	handover  *handover // while it looks for a transferee, or waits for one to win
+	requests   map[requestID]bool // all that wait, so that a repeat adds nothing
+	proposer                      // of the writes among them
+	readIndex  readIndex          // of the reads
+	tail       tail               // the requests that wait for new decisions, which are not among them
+	watchdog   watchdog
+	neighbours neighbours
+	handover   *handover // while it looks for a transferee, or waits for one to win
 
 	ahead bool    // logged time is far ahead of the clocks; see loggedTime
 	lead  reading // from which it runs on
@@ -102,6 +103,7 @@ func (m *member) becomeLeader() {
 	l.pacer, l.executing = l.job.Loop.NewTimer(l.propose), l.job.Loop.NewChore(l.propose)
 	_, l.version = m.eligibility.versions()
 	l.resend = l.job.Loop.After(health.Call, l.retransmit)
+	l.neighbours.timer = l.job.Loop.NewTimer(l.serveNeighbours)
 	l.watchdog.start(l)
 	l.readIndex.start(l)
 	l.tail.start(l)
@@ -127,6 +129,9 @@ func (m *member) stepDown() {
 	m.cfg.Crew.Load[m.cfg.Self] -= m.demand
 	for _, request := range slices.Concat(l.next, l.awaitingFetch) {
 		m.notifyWhenLeaderKnown(request.Courier)
+	}
+	for _, a := range l.neighbours.waiting {
+		m.notifyWhenLeaderKnown(a.request.Courier)
 	}
 	for _, w := range l.awaitingQuote {
 		m.notifyWhenLeaderKnown(w.request.Courier)

@@ -534,6 +534,16 @@ var guards = []guard{
 		test:  test{"store/postgres", "TestNothingIsAcknowledgedUntilCommitsReallyWait"},
 	},
 	{
+		name:  "a request from the leader's own machine waits for the peers' clocks",
+		edits: []edit{{"internal/node/neighbours.go", "case c.confirmSince(first.at):", "case true:"}},
+		test:  test{"internal/verify/sim", "TestAFrozenMachineStampsNothingLate"},
+	},
+	{
+		name:  "after any reload a commit is seen to wait again",
+		edits: []edit{{"store/postgres/vetting.go", " || a.loaded.After(p.loaded)", ""}},
+		test:  test{"store/postgres", "TestASettingThatWentAwayUnseenIsNotBelieved"},
+	},
+	{
 		name:  "a standby that attaches again ends the boot",
 		edits: []edit{{"store/postgres/vetting.go", "v.senders != nil && !maps.Equal(senders, v.senders)", "false"}},
 		test:  test{"store/postgres", "TestASecondStandbyOfOneNameEndsTheBoot"},
