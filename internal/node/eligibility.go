@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -90,7 +91,9 @@ func (e *eligibility) lastStamped() uint64 {
 }
 
 // fail takes the node out of the running, because its state is not the group's. It
-// steps down at the end of the turn: it may be in the middle of a step of Raft.
+// lets go of that after the turn: it may be in the middle of a step of Raft. A leader serves nothing
+// more, but first gives its followers time to get its log. One of them may be able to lead, and
+// could not be elected with a shorter one.
 func (e *eligibility) fail(logIndex uint64, err error) {
 	m := e.m
 	m.reached("replay failed")
@@ -99,7 +102,11 @@ func (e *eligibility) fail(logIndex uint64, err error) {
 	e.retryAt = m.now() + e.backoff
 	e.report()
 	broken := m.applier
-	m.job.Loop.Defer(func() {
+	var grace time.Duration
+	if m.leader != nil {
+		grace = health.Doubt + m.StoreLatency()
+	}
+	m.job.Loop.After(grace, func() {
 		if m.applier != broken {
 			return
 		}
