@@ -91,5 +91,5 @@ replaced; now it stays, out of reach of a gateway that has only the secondary. H
 
 ## Left as it is
 
-- Two workers with no mailbox server in common cannot talk, and nobody moves either. They cost their route one node.
+- Two workers with no mailbox server in common cannot talk, and cost their route one node. One is moved only if the route [has none to spare](m5-no-mailbox-server-in-common.md).
 - A partition that cuts off three launchers' machines and a keeper together stopped some routes for 4.9 s, before and after these changes.

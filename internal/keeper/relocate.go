@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -49,6 +50,41 @@ func (k *Keeper) checkSpeed(w *worker) {
 		k.opt.Logger.Warn("a worker is slower than the rest of its crew", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host)
 		k.hostOf(w).blame(workerSlow, now)
 	}
+}
+
+// checkVotes follows each report. Two workers with no mailbox server in common each look well to
+// the keeper. That matters only if dead shards have left a group no vote to spare, and then it elects nobody.
+func (k *Keeper) checkVotes(w *worker) {
+	now := k.loop.Now()
+	if !slices.ContainsFunc(w.slot.crew.groups, w.standsInVain) {
+		w.standing, w.apart = 0, false
+		return
+	}
+	w.standing = cmp.Or(w.standing, now)
+	election := health.Silence + health.Calls(health.LoadCalls+health.ElectionCalls, w.StoreLatency)
+	if !w.apart && now >= w.standing+election+k.allowance() {
+		w.apart = true
+		k.opt.Logger.Warn("a worker gets no votes from a majority that could give them", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host)
+		k.hostOf(w).blame(workerSlow, now)
+	}
+}
+
+// standsInVain reports whether the worker's node is a candidate, in a bare majority whose
+// nodes give no reason for having no leader.
+func (w *worker) standsInVain(g *crewGroup) bool {
+	own := &g.nodes[w.slot.Node-1]
+	if own.worker != w || !own.canVote() || own.report.Role != mail.Candidate || g.voters() != g.Quorum() {
+		return false
+	}
+	shardSilent := false
+	for i := range g.Size() {
+		n := &g.nodes[i]
+		if n.canVote() && (n.report.Role == mail.Leader || n.report.Trouble != "") {
+			return false
+		}
+		shardSilent = shardSilent || n.report != nil && n.report.ShardSilent
+	}
+	return shardSilent
 }
 
 func (w *worker) leads() bool {
@@ -104,10 +140,10 @@ func (k *Keeper) misplaced(s *slot) bool {
 func (k *Keeper) reasonToMove(s *slot) (b *moveBackoff) {
 	for _, w := range s.workers {
 		switch {
-		case w.has == 0, len(w.cutOff) == 0 && !w.lagging, k.beingRelieved(w):
+		case w.has == 0, len(w.cutOff) == 0 && !w.lagging && !w.apart, k.beingRelieved(w):
 		case slices.ContainsFunc(w.cutOff, s.storesOn):
 			return &s.moves
-		case w.lagging || slices.ContainsFunc(s.crew.groups, w.needsCutOffShard):
+		case w.lagging || w.apart || slices.ContainsFunc(s.crew.groups, w.needsCutOffShard):
 			b = &s.crew.moves
 		}
 	}

@@ -33,6 +33,8 @@ type worker struct {
 	cutOff       []int         // the shards that answer the keeper, and not it
 	quickAt      time.Duration // when it last was not slow, or had leaders to make it so
 	lagging      bool          // it has been slow for long since
+	standing     time.Duration // since when one of its nodes has stood in vain, or 0
+	apart        bool          // that is longer than any election takes
 
 	has, runs   int          // nodes; see slot.settle
 	launchedFor launchReason // nothing, unless this keeper was expecting it
@@ -85,6 +87,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	k.release(s)
 	k.checkLinks(w)
 	k.checkSpeed(w)
+	k.checkVotes(w)
 	if w == s.holder && w.Age > crashLoopAge {
 		s.failures, s.notBefore, w.missed = 0, 0, false
 	}
