@@ -10,4 +10,4 @@ to go on.
 
 **Cost.** A zone runs as many workers as it has records, however many launchers it has.
 
-**Test.** `sim.TestARouteOutlastsItsZone`. The random seeds still have no zones.
+**Test.** `sim.TestARouteOutlastsItsZone`, and `sim.TestSeedsWithZones` for the placement under every other fault.

@@ -1,12 +1,14 @@
 package natsbox
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
@@ -320,4 +322,22 @@ func TestWhoeverSharesAServerKeepsInTouch(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A gateway has lost the three servers of a lane, and a worker has lost none. Both could reach the other three.
+func TestWhoeverHasLostAWholeHandIsStillHeard(t *testing.T) {
+	const id = 1
+	gateway, worker := newParty(fleet(6, 1, 0)), newParty(fleet(6, 1, 0))
+	for _, i := range gateway.dealer.hand(id) {
+		gateway.servers[i].line.state = down
+	}
+	err := errors.New("the worker hears nothing")
+	for now := time.Duration(0); now < 10*time.Second; now += health.Tick {
+		gateway.lane(id).search(now)
+		if _, heard := gateway.tell(worker, id, now); heard {
+			err = nil
+		}
+		worker.tell(gateway, id, now)
+	}
+	knownissue.Expect(t, "M7", "the worker hears nothing", err)
 }

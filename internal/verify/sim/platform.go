@@ -84,6 +84,21 @@ func (w *world) reportExit(k *instance, clean bool) {
 	w.after(ms, func() { w.carry(letter{k.launcher, k.Slot.Crew.Keeper(), mail.Encode(exit)}) })
 }
 
+// zone returns the zone of the launcher or the shard of a number.
+func (w *world) zone(number int) string {
+	if w.zones == 0 {
+		return ""
+	}
+	return fmt.Sprint("zone", number%w.zones)
+}
+
+func (w *world) shardZones() (zones []string) {
+	for i := range len(w.shards) * min(w.zones, 1) {
+		zones = append(zones, w.zone(i))
+	}
+	return zones
+}
+
 // startKeeper runs the real keeper, and another when that one dies.
 func (w *world) startKeeper(i int, h *host) {
 	p := w.spawn(fmt.Sprintf("keeper%d", i+1), h)
@@ -102,10 +117,11 @@ func (w *world) startKeeper(i int, h *host) {
 		k := keeper.Start(keeper.Options{
 			Name: p.name, Host: h.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Riders: !w.plan.noRiders,
 			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log, Restored: restored,
+			ShardZones: w.shardZones(),
 		})
 		p.deliver = k.Deliver
-		for _, l := range w.launchers {
-			k.AddLaunchers(keeper.Launcher{Name: l.name, Host: l.host.name})
+		for i, l := range w.launchers {
+			k.AddLaunchers(keeper.Launcher{Name: l.name, Host: l.host.name, Zone: w.zone(i)})
 		}
 		if w.catalog != nil {
 			w.followCatalog(i, k, w.newCatalogClient(p))

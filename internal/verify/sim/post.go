@@ -57,10 +57,15 @@ func (w *world) forward(l letter) {
 // arrive hands a letter to everyone who listens at its address.
 func (w *world) arrive(l letter) {
 	for _, p := range w.listeners[l.to.Name] {
-		if w.reaches(l.from.host, p.host) && !severed(w.mailCuts, l.from.host, p.host) {
+		if w.reaches(l.from.host, p.host) && !severed(w.mailCuts, l.from.host, p.host) && !laneLost(l, p.host) {
 			w.passLetter(l, p)
 		}
 	}
+}
+
+// laneLost reports whether just one end of a letter has lost its lane's servers, and gone on to the spares.
+func laneLost(l letter, to *host) bool {
+	return slices.Contains(l.from.host.lostLanes, l.to.Lane) != slices.Contains(to.lostLanes, l.to.Lane)
 }
 
 func (p *process) receive(l letter) {

@@ -178,6 +178,8 @@ type host struct {
 
 	slowness    slowness
 	connections map[*host]*connection // by far end, once it is slow
+
+	lostLanes []mailbox.Lane // see laneLost
 }
 
 func (w *world) newHost(format string, a ...any) *host {

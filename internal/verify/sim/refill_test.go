@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // A record that refills ends its group's term. No write may wait a second for that,
@@ -26,4 +30,37 @@ func TestARefillCostsOneShortPause(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two nodes have missed three megabytes, and then two of the others lose their disks. The third has all
+// that was saved, and leads. The workers' bandwidth is cut to make that as if a gigabyte were missing.
+func TestARouteWritesWhileItsMajorityIsCopied(t *testing.T) {
+	var err error
+	play(t, func(s *stage) {
+		s.plan.scale = 1
+		s.replace(s.current[A:]...)
+		away := s.bar(peer, to(s.current[D], s.current[E]))
+		s.elect(C)
+		s.sellAll(60, 50)
+		s.must("a new sailing opens", s.ask(0, "new", open))
+		s.plan.bandwidth = 75e6 * 3 / 1000
+		for _, n := range []group.Node{A, B} {
+			s.current[n].kill()
+			s.wipe(n)
+		}
+		away.drop()
+		s.replace(s.current[D], s.current[E])
+		s.silence.lift()
+		began, held := s.now, s.ask(0, "new", hold)
+		if !s.runFor(recovery, held) {
+			err = errors.New("a write waits over five seconds")
+		}
+		if !s.runFor(2*time.Minute, held) {
+			t.Error("the route does not come back")
+		}
+		t.Logf("the write waited %v", s.now-began)
+		s.runFor(time.Minute, s.trusted(A, B))
+		s.r.bookings, s.r.writes, s.r.opened = nil, nil, 0 // the audit need not read it all again
+	})
+	knownissue.Expect(t, "M8", "a write waits over five seconds", err)
 }

@@ -53,6 +53,8 @@ type Options struct {
 	NodeClocks bool
 	// Leaps has each keeper say that the cluster was restored as it started, so that the indexes leap.
 	Leaps bool
+	// Zones deals the launchers and the shards over so many zones, and tells the keepers.
+	Zones int
 }
 
 // A world is one run.
@@ -77,6 +79,7 @@ type world struct {
 	nemesis    *nemesis                  // nil if the run has a storm instead
 	nodeClocks [group.MaxNodes + 1]clock // see Options.NodeClocks
 	leaps      bool                      // see Options.Leaps
+	zones      int                       // see Options
 	strictTime bool                      // a route is not excused for having heard only wrong clocks
 
 	hosts     []*host
@@ -126,7 +129,7 @@ func Run(seed uint64, opt Options) Result {
 		p.machines = [...]int{0, 0, 0, 5, 3, 2, 1}[seed%7]
 	}
 	w := newWorld(d, p, opt)
-	w.leaps = opt.Leaps
+	w.leaps, w.zones = opt.Leaps, opt.Zones
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
 	for i := range w.keepers {
 		w.startKeeper(i, w.newHost("keeper%d", i+1))

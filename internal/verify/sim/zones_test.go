@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -9,6 +10,17 @@ import (
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
+
+// TestSeeds has no zones. Here workers follow their shards' zones, under all the same faults and checks.
+func TestSeedsWithZones(t *testing.T) {
+	opt := options()
+	opt.Zones = 3
+	Sweep(t.Context(), Range{1, *seeds / 10}, runtime.GOMAXPROCS(0), opt, func(seed uint64, r Result) {
+		if f := r.Failure; f != nil {
+			t.Errorf("seed %d: %s", seed, verdict(f))
+		}
+	})
+}
 
 // Each of three zones has a keeper, six launchers and at most two of the route's shards.
 func TestARouteOutlastsItsZone(t *testing.T) {
