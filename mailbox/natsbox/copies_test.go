@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
 
@@ -137,5 +138,32 @@ func TestAServerThatHasGoneIsNotDialledAgainAtOnce(t *testing.T) {
 	}
 	if took := time.Since(began); took < health.Retry {
 		t.Errorf("two dials in %v", took)
+	}
+}
+
+// Bug O12. While no route had a leader, each of a gateway's letters woke its listener three times.
+func TestAHubCopiesFewOfItsLettersToASilentLane(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 3, auth.Security{})
+	a := dial(t, cfg)
+	a.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: "hub"}, func([]byte) {})
+	for server := range 3 {
+		await(t, a, server, up)
+	}
+
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	now := a.now() + time.Minute
+	a.lane(bob.Lane).debt.Ask(0)
+	for range 50 {
+		a.forward(parcel{to: bob, letter: []byte("anyone?"), sent: now}, now)
+		now += time.Millisecond
+	}
+	var sent uint64
+	for _, s := range a.servers {
+		sent += s.line.conn.Stats().OutMsgs
+	}
+	if sent != 52 {
+		t.Errorf("50 letters went %d times, and only the first should go by all three servers", sent)
 	}
 }

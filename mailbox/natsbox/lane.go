@@ -68,6 +68,7 @@ type lane struct {
 	debt  health.Debt
 	// Until this time, or until it hears a letter, the lane sends by every way.
 	searchUntil time.Duration
+	sought      map[string]time.Duration // see mayCopy
 	// A lane that has had no connection at all gets them back one by one. Until returnUntil it
 	// does not say which are missing. Each process would name others, and all would copy their letters.
 	connected   bool
@@ -103,9 +104,22 @@ func (ln *lane) noteLines(now time.Duration) {
 // search has the lane look for listeners, who may hold another list of servers.
 func (ln *lane) search(now time.Duration) { ln.searchUntil = now + heedFor }
 
+// mayCopy reports whether it is time to look for a listener again. One answer is enough. And if
+// the listeners are silent for want of cores, each copy takes some more.
+func (ln *lane) mayCopy(name string, now time.Duration) bool {
+	if now < ln.sought[name] {
+		return false
+	}
+	if ln.sought == nil {
+		ln.sought = map[string]time.Duration{}
+	}
+	ln.sought[name] = now + health.Stall
+	return true
+}
+
 // heed takes note of a letter that has arrived.
 func (ln *lane) heed(m mark, now time.Duration) {
-	ln.heard, ln.searchUntil = now, 0
+	ln.heard, ln.searchUntil, ln.sought = now, 0, nil
 	ln.debt.Pay()
 	if m == "" {
 		return

@@ -98,8 +98,8 @@ func (p *Post) send(to mailbox.Address, letter []byte) {
 func (p *Post) forward(c parcel, now time.Duration) {
 	ln := p.lane(c.to.Lane)
 	ln.debt.Ask(now)
-	if p.hub && ln.debt.Owed(now) > health.Stall { // a worker's letters often need no answer
-		ln.search(now)
+	if p.hub && ln.debt.Owed(now) > health.Stall && ln.mayCopy(c.to.Name, now) { // a worker's letters often need no answer
+		ln.searchUntil = max(ln.searchUntil, now+time.Nanosecond) // for this letter alone
 	}
 	servers, m := ln.choose(now)
 	if len(servers) == 0 {
