@@ -154,7 +154,7 @@ func (n *Node) resume() {
 	}
 	n.reached("rejoin")
 	n.cfg.Crew.Recovering()
-	rejoin.Start(rejoin.Config{
+	n.peerArrived = rejoin.Start(rejoin.Config{
 		Record: n.recordAccess, Log: n.log, Shelf: n.tables, NotBefore: n.rejoinAt,
 		Trouble: n.setTrouble, Reached: n.reached, Done: n.join,
 		AdvanceTerm: func(to group.Node, term uint64) {
@@ -248,7 +248,7 @@ func (n *Node) drop() {
 		n.had = n.log.Mark(n.had)
 	}
 	n.life.Close()
-	n.access, n.log = nil, nil
+	n.access, n.log, n.wakingUntil = nil, nil, 0
 }
 
 func (n *Node) stop() {

@@ -46,6 +46,8 @@ type election struct {
 	stood   time.Duration            // when this node last asked for pre-votes
 	granted [group.MaxNodes + 1]bool // who has had its pre-vote, since anything changed
 
+	reading [group.MaxNodes + 1]bool // whose records readTerms waits for
+
 	probing  *loop.Timer
 	campaign *loop.Timer
 }
@@ -113,6 +115,7 @@ func (e *election) tick() {
 // readTerms takes up the terms of suspect records. A peer that rejoins may be waiting
 // for this node to store it, and its mail may not arrive. On a slow store it leaves an
 // election its time first, and between rounds: the votes need the store's connections more.
+// When a machine is short of cores every node is without a leader, so it reads no more than it must.
 func (e *election) readTerms() {
 	m := e.m
 	if call := m.cfg.Shard.Typical(); call > health.Doubt && m.now() < max(e.heard, e.termsRead)+readTermsCalls*call {
@@ -120,7 +123,12 @@ func (e *election) readTerms() {
 	}
 	e.termsRead = m.now()
 	for _, n := range m.cfg.Group.Nodes() {
+		if n == m.cfg.Self || e.reading[n] || m.peers[n].heardSince(m.now()-health.Tick) {
+			continue
+		}
+		e.reading[n] = true
 		wal.PeekHardState(m.job, n, func(v wal.View, err error) {
+			e.reading[n] = false
 			if err == nil && !v.Trusted() {
 				m.replica.AdvanceTerm(v.Term)
 			}
@@ -236,9 +244,13 @@ func (e *election) startCampaign() {
 		e.campaign.Reset(m.job.Loop.Jitter(min(wait, health.Doubt)))
 		return
 	}
-	e.campaign.Reset(m.job.Loop.Jitter(e.timeout(health.Retry)))
+	// Each campaign that fails doubles the wait. If the mail or the cores are what it lacked,
+	// then so did every other group's, and their campaigns are what keeps those short.
+	e.campaign.Reset(m.job.Loop.Jitter(e.timeout(health.Retry << min(e.tries, 4))))
 	if m.electable() {
-		e.tries++
+		if e.tries++; e.tries > 1 {
+			m.cfg.Crew.Recovering()
+		}
 		e.backed, e.stood = backing{m.cfg.Self, m.now(), health.Retry + m.cfg.Crew.RoundTrip(), 0}, m.now()
 		m.replica.Campaign()
 	}

@@ -22,6 +22,7 @@ type links struct {
 	multi   store.MultiShards // nil if the store has no multi-calls
 	loop    *loop.Loop
 	changed func()  // told that the report has news
+	failed  func()  // told that a write has failed
 	byShard []*link // nil where no call has gone yet
 }
 
@@ -37,6 +38,7 @@ type link struct {
 	// Probes go where the latest calls went.
 	partition string
 	claim     store.Claim
+	probes    int // that are under way
 }
 
 func (ls *links) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
@@ -132,7 +134,9 @@ func (l *link) inDoubt() bool { return l.calls.Owed(l.now()) >= 2*health.Doubt }
 func (l *link) begin(partition string) {
 	l.partition = partition
 	l.calls.Ask(l.now())
-	l.timer.Within(health.Doubt)
+	if !l.timer.Active() {
+		l.timer.Reset(health.Doubt)
+	}
 }
 
 func (l *link) beginWrite(partition string) (began time.Duration) {
@@ -157,6 +161,8 @@ func (l *link) end(answered bool) {
 func (l *link) endWrite(began time.Duration, answered bool) {
 	if answered {
 		l.writes.Answered(min(l.now()-began, store.Timeout))
+	} else {
+		l.links.failed()
 	}
 	l.end(answered)
 	if answered && l.writes.Falling() {
@@ -168,22 +174,38 @@ func (l *link) endWrite(began time.Duration, answered bool) {
 // so that one lost call does not condemn a link that works.
 func (l *link) overdue() {
 	now := l.now()
-	l.timer.Reset(health.Doubt - l.calls.Owed(now)%health.Doubt)
+	l.timer.Reset(l.interval() - l.calls.Owed(now)%health.Doubt)
 	if l.inDoubt() && l.calls.Owed(now) <= health.Absence {
 		l.links.changed() // after that the regular reports will do
 	}
 	if l.calls.Owed(now) >= health.Doubt {
-		l.links.Read(l.shard, store.Counter(l.partition), func(store.Page, error) {})
+		l.probes++
+		l.links.Read(l.shard, store.Counter(l.partition), func(store.Page, error) { l.probes-- })
 	}
 	if l.writes.Owed(now) >= l.writes.HedgeAfter(health.Doubt) {
 		l.probeWrites()
 	}
 }
 
+// interval grows while earlier probes are still under way. A shard that is short of cores owes all its
+// workers an answer, and their probes and reports would take the rest. The keeper may condemn the link
+// once it has been silent for store.Timeout, so a probe goes just before that, and a report just after.
+func (l *link) interval() time.Duration {
+	switch owed := max(l.calls.Owed(l.now()), l.writes.Owed(l.now())); {
+	case l.probes == 0:
+	case owed >= store.Timeout:
+		return health.Stall
+	case owed < store.Timeout-2*health.Doubt:
+		return 2 * health.Doubt
+	}
+	return health.Doubt
+}
+
 // probeWrites makes an empty write, which changes nothing whether or not its claim still
 // stands. Until there is a claim, the bids that the nodes repeat do as well.
 func (l *link) probeWrites() {
 	if l.claim.Incarnation != 0 {
-		l.links.Write(l.shard, l.claim, store.Batch{}, func(error) {})
+		l.probes++
+		l.links.Write(l.shard, l.claim, store.Batch{}, func(error) { l.probes-- })
 	}
 }

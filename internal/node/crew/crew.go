@@ -140,6 +140,9 @@ func (m *Monitor) Receive(p *mail.Pulse) {
 		}
 		w.measured, w.trip = now, max(now-sent-p.Held, 0)
 		w.roundTrip.Observe(min(w.trip, health.Doubt))
+		if w.trip > health.Stall { // the mail has stopped, which is not slowness
+			m.Recovering()
+		}
 	}
 	if p.Survey != 0 {
 		w.surveying = now
@@ -258,9 +261,9 @@ func (m *Monitor) rested() bool {
 	return m.surveyUntil == 0 && m.now() >= max(m.surveyed+surveyRest, m.recoverUntil)
 }
 
-// Recovering is told when a node must rejoin. If a shard has restarted, so must hundreds of
-// others. They need the mail to elect their leaders, and that is no time for a survey.
-func (m *Monitor) Recovering() { m.recoverUntil = m.now() + 2*surveyRest }
+// Recovering is told when a node must rejoin, has failed to write or to be elected, or was paused. So may
+// hundreds of others. They need the mail to elect their leaders, and that is no time for a survey.
+func (m *Monitor) Recovering() { m.recoverUntil, m.surveyUntil = m.now()+2*surveyRest, 0 }
 
 func (m *Monitor) startSurvey(length time.Duration) {
 	m.surveyUntil = m.now() + length

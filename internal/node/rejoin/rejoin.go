@@ -32,6 +32,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -44,7 +45,8 @@ const (
 	lastPoll  = health.Doubt
 	// witnessPoll is for a suspect that has given all that was asked of it. It is read again only
 	// in case it has become trusted. After a restart of the shards every node waits so, and their
-	// reads would take the cores from the few that they wait for.
+	// reads would take the cores from the few that they wait for. It is also the longest wait
+	// for a record that has yet to show the term, whose worker says when it has come.
 	witnessPoll = health.Stall
 	// stoppedPoll is for a wait that may last for hours, in every group at once.
 	stoppedPoll = health.Tick
@@ -78,10 +80,30 @@ type rejoin struct {
 	target uint64 // the term asked for
 	// askAgain is when each node may be asked for it again.
 	askAgain [group.MaxNodes + 1]time.Duration
+	polls    [group.MaxNodes + 1]poll
 }
 
-// Start begins to rejoin. Closing cfg.Record.Loop cancels it.
-func Start(cfg Config) { (&rejoin{Config: cfg}).begin() }
+// A poll is the wait to read again a record that is no witness yet.
+type poll struct {
+	timer *loop.Timer // nil until there has been one
+	next  time.Duration
+}
+
+// Start begins to rejoin. Closing cfg.Record.Loop cancels it. arrived is to be told when
+// a node's worker says that it has started or rejoins, and only makes the rejoin quicker.
+func Start(cfg Config) (arrived func(group.Node)) {
+	r := &rejoin{Config: cfg}
+	r.begin()
+	return r.arrived
+}
+
+func (r *rejoin) arrived(n group.Node) {
+	p := &r.polls[n]
+	p.next = min(p.next, 3*firstPoll)
+	if p.timer != nil && p.timer.Active() {
+		p.timer.Within(firstPoll)
+	}
+}
 
 func (r *rejoin) begin() {
 	r.target = 0
@@ -159,29 +181,32 @@ func (r *rejoin) gather(done func(views)) {
 	var (
 		job  = r.Record.Job()
 		vs   views
-		poll func(n group.Node, wait time.Duration)
+		read func(n group.Node)
 	)
-	poll = func(n group.Node, wait time.Duration) {
+	read = func(n group.Node) {
 		wal.Peek(job, n, func(v wal.View, err error) {
 			if r.usable(n, v, err) {
 				vs[n] = v
 			}
 			r.Trouble(r.explain(vs))
-			switch {
+			switch p, again := &r.polls[n], func() { read(n) }; {
 			case r.suffice(vs):
 				job.Loop.Close()
 				done(vs)
 			case r.majorityLost(vs):
-				job.Loop.After(stoppedPoll, func() { poll(n, wait) })
+				job.Loop.After(stoppedPoll, again)
+			case vs[n].Boot == 0 && err != nil:
+				p.timer, p.next = job.Loop.After(min(p.next, lastPoll), again), min(2*p.next, lastPoll)
 			case vs[n].Boot == 0:
-				job.Loop.After(wait, func() { poll(n, min(wait*3/2, lastPoll)) })
+				p.timer, p.next = job.Loop.After(p.next, again), min(3*p.next, witnessPoll)
 			case !vs[n].Trusted():
-				job.Loop.After(witnessPoll, func() { poll(n, wait) })
+				job.Loop.After(witnessPoll, again)
 			}
 		})
 	}
 	for _, n := range r.Record.Group.Nodes() {
-		poll(n, firstPoll)
+		r.polls[n] = poll{next: firstPoll}
+		read(n)
 	}
 }
 

@@ -16,6 +16,7 @@ type plan struct {
 	sizes          []int // of each group
 	nodesPerWorker int
 	noRiders       bool // as on PostgreSQL and DynamoDB
+	wary           bool // workers notice their long pauses, as real ones do; without it zombies do their worst
 	keepers        int
 	catalog        bool // the routes are created through one, while faults last
 	deployments    bool // workers may be started with other programs

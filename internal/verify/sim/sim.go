@@ -128,6 +128,7 @@ func Run(seed uint64, opt Options) Result {
 	if p.nodeClocks = opt.NodeClocks; !p.nodeClocks {
 		p.machines = [...]int{0, 0, 0, 5, 3, 2, 1}[seed%7]
 	}
+	p.wary = seed%4 == 3
 	w := newWorld(d, p, opt)
 	w.leaps, w.zones = opt.Leaps, opt.Zones
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
