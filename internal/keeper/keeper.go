@@ -56,6 +56,7 @@ type Options struct {
 	Name      string        // unique among the keepers, and best kept across restarts
 	Host      string        // that it runs on, as a Launcher would name it
 	ColdStart time.Duration // the platform's median
+	Elastic   bool          // the platform has cores for any number of starts at once; see window.go
 	Retention time.Duration // for the workers' orders
 	Bandwidth float64       // likewise
 	Riders    bool          // likewise

@@ -69,7 +69,7 @@ func (k *Keeper) tick() {
 		})
 		k.share()
 	} else if k.standingBack() && !k.isolated() {
-		k.share() // only to listen, so that its resumeDelay ends with the news already in
+		k.comeHome()
 	}
 	m.ticked = k.loop.Now()
 	if k.standingBack() {
@@ -78,6 +78,23 @@ func (k *Keeper) tick() {
 		k.announce()
 	}
 	k.loop.After(aliveEvery, k.tick)
+}
+
+// comeHome only listens, so that the resumeDelay ends with the news already in. Less
+// of that is left than passes between two reports, so it asks for them.
+func (k *Keeper) comeHome() {
+	m := &k.membership
+	listening := m.shared != nil
+	if k.share(); listening {
+		return
+	}
+	for i := range m.buckets {
+		for _, c := range m.buckets[i].crews {
+			for n := range c.slots {
+				k.callRoll(&c.slots[n], new(rollCall))
+			}
+		}
+	}
 }
 
 // announce moves on a lane each time, so that no one server carries them all.

@@ -61,7 +61,8 @@ type queue struct {
 	reading       int                      // partitions in running counterReads
 	pressing      int                      // launches for a quorum that are not yet accepted
 	launching     int                      // launches that have not been heard from
-	lastStart     time.Duration            // how long the launch that was heard from last had taken
+	window        window
+	lastStart     time.Duration // how long the launch that was heard from last had taken
 	lastDeath     time.Duration
 	timer         *loop.Timer
 	kicked        bool
@@ -171,10 +172,24 @@ func (k *Keeper) dispatch() {
 				return
 			}
 			launcher := k.choose(s)
-			if launcher == nil {
-				return // whatever opens a launcher kicks the queue
+			if launcher == nil || k.windowFull() {
+				return // whatever opens a launcher or the window kicks the queue
 			}
 			k.launch(s, launcher)
+			q.bringForward(s.crew)
+		}
+	}
+	if q.launching == 0 {
+		q.window = window{} // the storm is over
+	}
+}
+
+// bringForward puts first the launches that a crew still needs for its quorum. Otherwise, after a
+// storm, every crew gets its last worker at the very end, and the others campaign in vain until then.
+func (q *queue) bringForward(c *crew) {
+	for i := range c.slots {
+		if s := &c.slots[i]; s.state == ready && s.launch.reason == quorum {
+			q.ready[quorum].MoveToFront(s.launch.place)
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 type rollCall struct {
 	open        bool
 	first, last time.Duration // when it was asked
+	grace       time.Duration // until when a repeat that was put off may yet be answered
 }
 
 // callRoll asks a slot's workers to report, or asks again if it is time to.
@@ -26,6 +27,10 @@ func (k *Keeper) callRoll(s *slot, r *rollCall) {
 		r.open, r.first = true, now
 	case now < r.last+max(2*health.Retry, k.allowance()):
 		return
+	case now > r.last+4*health.Retry:
+		// The allowance has put this off. If that has just run out, so has the time for an answer, and
+		// all whose roll call was lost in the congestion would be given up as soon as it is over.
+		r.grace = now + health.Doubt
 	}
 	r.last = now
 	k.out.Send(s.Address(), &mail.RollCall{Number: k.rollOrigin + uint64(now)})
@@ -46,6 +51,8 @@ func (k *Keeper) sinceRollCall(number uint64) (since time.Duration, ok bool) {
 // allowance returns what to add to every wait for a worker. To replace one that is merely as
 // slow as the rest, or as the keeper's own mail, would make them all slower.
 func (k *Keeper) allowance() time.Duration {
-	late := max(k.congestion.Allowance(k.loop.Now()), health.Threshold(k.membership.delay))
+	m, now := &k.membership, k.loop.Now()
+	overdue := now - m.keepers[k.opt.Name] - 2*aliveEvery // one of its letters may be lost, but the next is late
+	late := max(k.congestion.Allowance(now), health.Threshold(max(m.delay, overdue)))
 	return max(late-health.Retry, 0) // the usual waits have that much to spare
 }

@@ -71,6 +71,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 		k.totals.count(&w.Report, r)
 		if now-w.heard > health.Silence {
 			w.heardAgain = now
+			k.awaitReturn(w)
 		}
 	}
 	if took, ok := k.sinceRollCall(r.RollCall); ok && r.RollCall != w.RollCall {
@@ -93,6 +94,14 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	}
 	if had > 0 && s.staff == 0 && w.Age < crashLoopAge {
 		s.fail()
+	}
+}
+
+// awaitReturn gives a worker that was given up, and speaks again, the time to answer a roll call
+// before its successor is launched.
+func (k *Keeper) awaitReturn(w *worker) {
+	if s := w.slot; w.state == silent && s.empty() {
+		s.notBefore = max(s.notBefore, k.loop.Now()+health.Stall+k.allowance())
 	}
 }
 
@@ -119,6 +128,7 @@ func (k *Keeper) meet(s *slot, r *mail.Report) *worker {
 	case s.awaits(r.Invocation):
 		w.launchedFor = s.launch.reason
 		k.queue.lastStart = now - s.launch.at
+		k.noteStart(k.queue.lastStart)
 		k.congestion.Observe(max(k.queue.lastStart-k.opt.ColdStart, 0), now)
 		k.endLaunch(s)
 	case s.rollCall.open:
@@ -181,7 +191,7 @@ func (k *Keeper) examine(w *worker) {
 	if w.launcherDown || overdue && w.missedByPeers() {
 		timeout = health.Doubt // the keeper's is not the only evidence
 	}
-	if now < w.rollCall.first+timeout+k.allowance() {
+	if now < max(w.rollCall.first+timeout+k.allowance(), w.rollCall.grace) {
 		return
 	}
 	k.markFailed(w, silent, "fell silent", &k.totals.Silent)

@@ -39,15 +39,16 @@ type world struct {
 	born      int
 
 	// Faults.
-	loss       float64
-	duplicates bool
-	noExits    bool // and no census, as on Lambda
-	crashing   bool
-	swallow    int // launches to accept and never start
-	deadShard  int
-	down       map[string]bool
-	rationed   bool
-	ration     int
+	loss                  float64
+	duplicates            bool
+	noExits               bool // and no census, as on Lambda
+	crashing              bool
+	swallow               int // launches to accept and never start
+	deadShard             int
+	down                  map[string]bool
+	rationed              bool
+	ration                int
+	perStart, startsUntil time.Duration // the cores start one worker after another
 
 	// What happened.
 	launches []launchRecord
@@ -145,6 +146,15 @@ func (w *world) worker(crew group.Crew, n group.Node) *fakeWorker {
 }
 
 func (w *world) later(d time.Duration, f func()) { w.loop.After(w.loop.Jitter(d), f) }
+
+func (w *world) onCores(start func()) {
+	if w.perStart == 0 {
+		start()
+		return
+	}
+	w.startsUntil = max(w.startsUntil, w.now()) + w.perStart
+	w.loop.After(w.startsUntil-w.now(), start)
+}
 
 func (w *world) post(f func()) {
 	if w.loop.Rand().Float64() >= w.loss {
@@ -293,7 +303,7 @@ func (k *fakeKeeper) Launch(launcher string, o invocation.Orders, done func(erro
 		default:
 			w.ration--
 			w.launches = append(w.launches, launchRecord{o, w.now(), launcher})
-			w.later(coldStart, func() { w.spawn(launcher, o) })
+			w.later(coldStart, func() { w.onCores(func() { w.spawn(launcher, o) }) })
 			if w.duplicates {
 				w.later(coldStart, func() { w.spawn(launcher, o) })
 			}

@@ -81,13 +81,14 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	defer post.Close()
 
 	tasks, ctx := errgroup.WithContext(ctx)
+	_, machines := invoker.(*standIn)
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt()}
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
 			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Restored: cfg.Restored, ShardZones: cfg.ShardZones,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
-			Platform: loopPlatform{ctx, p.runner, invoker, payload},
-			Logger:   slog.With("keeper", cfg.Name),
+			Platform: loopPlatform{ctx, p.runner, invoker, payload}, Elastic: !machines,
+			Logger: slog.With("keeper", cfg.Name),
 		})
 		p.keeper.AddLaunchers(cfg.Launchers...)
 	})

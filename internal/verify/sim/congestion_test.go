@@ -125,14 +125,11 @@ func TestABusyMachineRestartsInTime(t *testing.T) {
 	knownissue.Expect(t, "O7", "a route was silent", err)
 }
 
-// Bug O12. The old workers and their successors must then run at once. The simulator misses the
-// five seconds only with less room than real processes need to stay down.
+// Bug O12. The old workers and their successors must then run at once.
 func TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers(t *testing.T) {
-	var err error
 	if longest := silenceAfter(t, 1.2, pauseWorkers); longest > recovery {
-		err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
+		t.Errorf("a route was silent for %v", longest.Round(ms))
 	}
-	knownissue.Expect(t, "O12", "a route was silent", err)
 }
 
 func pauseWorkers(w *world) {

@@ -1,0 +1,43 @@
+package keeper
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+)
+
+// A launcher accepts launches far faster than its machine can start them. Hundreds of processes that
+// start at once take the cores from the servers that they must connect to, so none gets anywhere until
+// the last has started. And if their predecessors were only paused, it is too late to call them off.
+//
+// So launches have a window, like TCP's: only so many may be unheard at once. It widens with each that
+// starts promptly, and narrows with each that does not. The rest wait in the queue, in order of need.
+
+// leastWindow is the window for each launcher, when a storm begins.
+const leastWindow = 44
+
+// A window is what the present storm has shown of the launchers' speed.
+type window struct {
+	widened  int
+	quickest time.Duration // start, or 0
+}
+
+// windowFull reports whether the next launch must wait for one to be heard from, or given up.
+func (k *Keeper) windowFull() bool {
+	q := &k.queue
+	return !k.opt.Elastic && q.launching >= leastWindow*len(k.fleet.byName)+q.window.widened
+}
+
+// noteStart is told how long a launch took to be heard from. It goes by the quickest,
+// so that a program which is always slow to start does not keep the window shut.
+func (k *Keeper) noteStart(took time.Duration) {
+	w := &k.queue.window
+	if w.quickest == 0 || took < w.quickest {
+		w.quickest = took
+	}
+	if took < w.quickest+k.opt.ColdStart+health.Retry/2 {
+		w.widened++
+	} else {
+		w.widened = max(w.widened-1, 0)
+	}
+}

@@ -1,0 +1,91 @@
+package keeper
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// Bug O12. The machine starts 125 workers a second, and was asked for all 705 at once.
+func TestWorkersThatComeBackCallOffMostOfTheirSuccessors(t *testing.T) {
+	w := newWorld(t, 140, 1, 1)
+	w.steady()
+	w.perStart = 8 * ms
+	w.each(func(f *fakeWorker) { f.paused = true })
+	w.run(4 * time.Second)
+	born := w.born
+	if len(w.launches) < 100 {
+		t.Fatalf("only %d launches during the pause", len(w.launches))
+	}
+	w.each(func(f *fakeWorker) {
+		f.paused = false
+		f.report()
+		f.checkFence()
+	})
+	w.run(10 * time.Second)
+	if late := w.born - born; late > 100 || !w.staffed() {
+		t.Errorf("%d successors started after the pause; all staffed: %v", late, w.staffed())
+	}
+}
+
+// Bug O7. A crew's launches stood as far apart as the news of its deaths.
+func TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother(t *testing.T) {
+	w := newWorld(t, 140, 1, 1)
+	w.steady()
+	w.perStart = 8 * ms
+	w.each(func(f *fakeWorker) { w.loop.After(time.Duration(f.Slot.Node)*20*ms, func() { f.exit(false) }) })
+	w.run(2 * time.Second)
+	quorate := 0
+	for _, g := range w.groups {
+		if w.running(g) >= 3 {
+			quorate++
+		}
+	}
+	if quorate < 50 {
+		t.Errorf("%d starts have given %d groups a quorum", w.born-705, quorate)
+	}
+	w.until("all staffed", 5*time.Second, w.staffed)
+}
+
+func TestTheWindowWidensWhileWorkersStartPromptly(t *testing.T) {
+	w := newWorld(t, 1000, 1, 1)
+	w.steady()
+	w.each(func(f *fakeWorker) { f.exit(false) })
+	w.until("every quorum", 2500*ms, w.quorate)
+}
+
+// Bug O12. In a congestion the answer to a roll call comes long after the first word.
+func TestAWorkerThatSpeaksAgainIsGivenTimeToAnswer(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	k := w.steady()
+	f := w.worker(1, 2)
+	f.paused, w.rationed, w.ration = true, true, 0
+	w.run(4 * time.Second)
+	k.do(func() { k.Receive([]mail.Message{f.describe()}) })
+	w.rationed = false
+	w.run(600 * ms)
+	w.wantLaunches(0)
+	w.until("a successor, since no answer comes", time.Second, w.staffed)
+}
+
+// Bug O13. The allowance put off both the repeat and the verdict, and its end brought both at once.
+func TestWorkersWhoseRollCallWasLostInACongestionAreAskedAgain(t *testing.T) {
+	w := newWorld(t, 20, 1, 1)
+	k := w.steady()
+	answers := func(count int, took time.Duration) {
+		k.do(func() {
+			for range count {
+				k.congestion.Observe(took, w.now())
+			}
+		})
+	}
+	for i := range 40 {
+		w.each(func(f *fakeWorker) { f.paused = i < 20 })
+		answers(50, 2*time.Second)
+		w.run(100 * ms)
+	}
+	answers(50_000, ms)
+	w.run(3 * time.Second)
+	w.wantLaunches(0)
+}
