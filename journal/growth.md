@@ -47,5 +47,5 @@ worker's memory. Rows that say *new* were unbounded, or could pass their limit.
 
 - Tombstones, and the receipts of scopes that are never retired, stay in tables for ever, as the promises require.
 - A group that has stopped because its machine diverged takes no snapshot, and each election adds a few bytes to its log.
-  By arithmetic, it would take months of that to outgrow one write.
+  That was [420 entries an hour](admitted-limits.md) in the simulator. By arithmetic, it would take months to outgrow one write.
 - A follower that keeps failing to catch up collects no garbage until it has.
