@@ -240,12 +240,16 @@ func (s *Shelf) listRange(from, to []byte) {
 }
 
 // cutsAfter returns keys that part the names after a table's into ranges: ever longer ones of
-// the same maker's, and then all the other makers'.
+// the same maker's, and then the other makers', in sixteenths. Makers are drawn at random.
 func cutsAfter(last state.TableID, page int) (cuts [][]byte) {
 	for pages := uint32(2); pages <= 128; pages *= 4 {
 		cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker, Serial: last.Serial + pages*uint32(page)}))
 	}
-	return append(cuts, nameKey(state.TableID{Maker: last.Maker + 1}))
+	cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker + 1}))
+	for part := last.Maker>>60 + 1; part < 16; part++ {
+		cuts = append(cuts, nameKey(state.TableID{Maker: part << 60}))
+	}
+	return cuts
 }
 
 // Stored says that the node's record now points at root for certain, and will

@@ -12,9 +12,9 @@
 //     an earlier term can be committed from here on without being in one of them.
 //     A set that needs suspects counts only if no epoch has changed since step 1:
 //     otherwise a slow reader could see more losses than ever stood at one time.
-//  4. Take the most up-to-date log of that set, with its snapshot, and store it in
-//     one write that also marks the record as trusted. The log of a record that is
-//     known to be lost is never taken, nor kept.
+//  4. Take the most up-to-date log of that set, and store it in one write that also
+//     marks the record as trusted. Its snapshot comes too, unless the node's own is of
+//     a prefix of that log. The log of a record that is known to be lost is never taken, nor kept.
 //
 // A set of every record holds each committed entry only if at most a minority has
 // lost anything. So it does not count while a majority is known to be lost, being
@@ -116,7 +116,11 @@ func (r *rejoin) begin() {
 		// Raising the term costs the group an election, and a worker may die
 		// long before a large snapshot is copied. So the bulk is copied first.
 		best, term := r.best(vs)
-		r.copy(best, vs[best].Root, r.begin, func() {
+		root := vs[best].Root
+		if r.Log.Reaches(root) {
+			root = state.Root{} // as a rule its own will do
+		}
+		r.copy(best, root, r.begin, func() {
 			r.first, r.target = vs, term+1
 			for _, n := range r.Record.Group.Nodes() {
 				r.askForTerm(n)
@@ -152,6 +156,11 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 	case best == 0:
 		r.finish(term)
 	case from != 0 && r.offersLog(vs, from) && loaded.IsUpToDate(vs[best].Head):
+		if r.Log.Follow(loaded) {
+			r.Reached("rejoin keeps its snapshot")
+			r.finish(term)
+			return
+		}
 		r.copy(from, loaded.Root, r.witness, func() {
 			r.Reached("rejoin copies a log")
 			r.Log.Reset(loaded.Root, loaded.Entries)

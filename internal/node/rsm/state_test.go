@@ -219,6 +219,26 @@ func TestShortPagesDoNotMakeAListingLong(t *testing.T) {
 	}
 }
 
+func TestManyMakersDoNotMakeAListingLong(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, small)
+	n := w.nodes[0]
+	const makers = 100
+	for i := range makers {
+		n.lead()
+		n.grow(fmt.Sprint("s", i), 1)
+		n.restart()
+	}
+	w.page = 1
+	began := w.loop.Now()
+	if err := n.copy(n); err != nil { // which lacks nothing
+		t.Fatal(err)
+	}
+	if took := w.loop.Now() - began; took > makers*10*time.Millisecond {
+		t.Errorf("the listing took %v, or a store call for each maker", took)
+	}
+}
+
 func TestADeletedTableIsNotCopiedUnderTheSameClaim(t *testing.T) {
 	t.Parallel()
 	w, n := grown(t, 200)

@@ -118,6 +118,42 @@ func (l *Log) replace(root state.Root, entries []Entry) {
 	l.head.LastTerm = l.Term(l.head.Last)
 }
 
+// Reaches reports whether the log, as far as it can tell alone, holds all that a snapshot does.
+func (l *Log) Reaches(root state.Root) bool {
+	if l.head.Lost() || root.LogIndex > l.head.Last {
+		return false
+	}
+	return root.LogIndex < l.head.Root.LogIndex || l.Term(root.LogIndex) == root.Term
+}
+
+// Follow is Reset to another record's log, but under this one's own snapshot, so that none need be
+// copied. It reports whether it could.
+//
+// The two logs must share the entry at which the later of their snapshots ends. Then they share
+// all before it, and the result is the other's log, entry for entry.
+func (l *Log) Follow(other Record) bool {
+	own, rest := l.head.Root, other.Entries
+	if !l.Reaches(other.Root) || own.LogIndex > other.Last {
+		return false
+	}
+	var entries []Entry
+	if own.LogIndex > other.Root.LogIndex {
+		covered := own.LogIndex - other.Root.LogIndex
+		if rest[covered-1].Term != own.Term {
+			return false
+		}
+		rest = rest[covered:]
+	}
+	for i := own.LogIndex + 1; i <= other.Root.LogIndex; i++ {
+		entries = append(entries, l.Entry(i))
+	}
+	if entries = append(entries, rest...); weigh(entries...) > MaxTail/2 {
+		return false // it would soon need the other's snapshot anyway
+	}
+	l.Reset(own, entries)
+	return true
+}
+
 // Rewrite stores the record afresh, in a value that needs no other.
 func (l *Log) Rewrite() { l.changed(0) }
 

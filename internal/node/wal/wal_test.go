@@ -387,3 +387,47 @@ func TestAMendedLogFitsOneWrite(t *testing.T) {
 		}
 	}
 }
+
+// Each log here is its entries' terms, with a bar where its snapshot ends.
+func TestALogFollowsOnlyOneThatItMeets(t *testing.T) {
+	parse := func(terms string) (r Record) {
+		for _, c := range terms {
+			if c == '|' {
+				r.Root, r.Entries = state.Root{LogIndex: r.Last, Term: r.LastTerm}, nil
+				continue
+			}
+			r.Last, r.LastTerm = r.Last+1, uint64(c-'0')
+			r.Entries = append(r.Entries, Entry{Term: r.LastTerm, Data: fmt.Append(nil, r.Last, r.LastTerm)})
+		}
+		return r
+	}
+	for _, c := range []struct{ own, other, want string }{
+		{"1|12", "1|133", "1|133"},
+		{"1|124", "112|33", "1|1233"},
+		{"112|2", "1|1233", "112|33"},
+		{"|1", "1|2", "|12"},
+		{"1|12", "113|3", ""}, // it has another entry where the other's snapshot ends
+		{"112|", "1|133", ""}, // the other has, where its own does
+		{"1|1", "112|3", ""},  // it ends before the other's snapshot
+		{"1111|", "1|2", ""},  // the other ends before its own
+		{"lost", "1|133", ""}, // its terms may be from before an accepted loss
+	} {
+		r := newRig(t, &disk{items: map[string][]byte{}}, 1)
+		own, followed := parse("1|12"), false
+		r.turn(func() {
+			if c.own != "lost" {
+				own = parse(c.own)
+				r.Join(Provisioned, 9)
+			}
+			r.Reset(own.Root, own.Entries)
+			followed = r.Follow(parse(c.other))
+		})
+		want := own
+		if c.want != "" {
+			want = parse(c.want)
+		}
+		if followed != (c.want != "") || r.Head().Root != want.Root || fmt.Sprint(r.entries) != fmt.Sprint(want.Entries) {
+			t.Errorf("%s after %s: %v, with %+v and %v", c.own, c.other, followed, r.Head().Root, r.entries)
+		}
+	}
+}

@@ -45,7 +45,7 @@ func TestRecoveryMakesFewCallsInARow(t *testing.T) {
 	}
 }
 
-// A suspect copies a snapshot even if it has lost nothing, and lists its tables before and after.
+// A suspect that has lost nothing need copy no snapshot, nor list its tables for that.
 func TestARejoinThatHasLostNothingIsQuick(t *testing.T) {
 	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 5}.play(t, func(s *service) {
 		s.plan.scale = 1024
@@ -61,6 +61,32 @@ func TestARejoinThatHasLostNothingIsQuick(t *testing.T) {
 			s.reboot(m.shard)
 		}
 		for _, m := range slices.Clone(followers[:3]) {
+			s.workerOf(m).kill()
+		}
+		s.call(hold, recovery)
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// The majority needs a new worker that is behind. It must list its tables, and copy a snapshot.
+func TestAFollowerThatMustCopyIsQuick(t *testing.T) {
+	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 5}.play(t, func(s *service) {
+		s.plan.scale = 1024
+		for range 40 { // the tables have many makers
+			s.replaceWorkers()
+			s.book(3, 40)
+		}
+		_, followers := s.roles()
+		for _, m := range followers[:2] {
+			m.shard.down = s.now + time.Hour
+		}
+		s.book(80, 40)
+		s.plan.pageBytes = 1
+		s.slowDown(lagging, s.hosts...)
+		for i, m := range followers[:2] {
+			m.shard.down, followers[2+i].shard.down = 0, s.now+time.Minute
 			s.workerOf(m).kill()
 		}
 		s.call(hold, recovery)

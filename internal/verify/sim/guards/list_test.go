@@ -1065,6 +1065,21 @@ var guards = []guard{
 
 	// Rejoining.
 	{
+		name:  "a suspect keeps its snapshot only if its log has the end of the other's",
+		edits: []edit{{"internal/node/wal/log.go", "l.Term(root.LogIndex) == root.Term\n}\n\n// Follow", "true\n}\n\n// Follow"}},
+		test:  test{"internal/node/wal", "TestALogFollowsOnlyOneThatItMeets"},
+	},
+	{
+		name:  "a suspect keeps its snapshot only if the other's log has the end of that",
+		edits: []edit{{"internal/node/wal/log.go", "if rest[covered-1].Term != own.Term {", "if false {"}},
+		test:  test{"internal/node/wal", "TestALogFollowsOnlyOneThatItMeets"},
+	},
+	{
+		name:  "a lost record does not keep its snapshot",
+		edits: []edit{{"internal/node/wal/log.go", "if l.head.Lost() || root.LogIndex > l.head.Last {", "if root.LogIndex > l.head.Last {"}},
+		test:  test{"internal/node/wal", "TestALogFollowsOnlyOneThatItMeets"},
+	},
+	{
 		name:    "a restarted record is suspect",
 		edits:   []edit{{"internal/node/wal/value.go", "Epoch(uint64(boot) ^ s.Repair)", "Epoch(2 ^ s.Repair)"}},
 		despite: []sim.Check{sim.OneVote},
