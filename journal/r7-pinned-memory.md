@@ -8,7 +8,8 @@
 as overloaded, let go of what they have, and are repeated by their clients. So the total is about 64 MiB, and one call always ends.
 
 **Cost.** A call that is refused fetches again. While large calls fill the room, small ones that miss the cache are refused too. A crowd of large
-calls is served about one at a time, and slowly, since the rest use up the bandwidth.
+calls is served about one at a time, and slowly, since the rest use up the bandwidth. That is an overload, in which the promises allow refusals. Its lasting after
+the crowd had gone was a bug: [W4](w4-abandoned-reads-kept-the-room.md).
 
 **Test.** `rsm.TestWhatCallsKeepInMemoryHasATotal`. On real processes, with 32 and then 300 scans of 25 MB at once for 15 s, no worker passed 108 MB. Six
 scans were answered, and then one. Small writes that missed the cache waited up to 2.7 s. Before the fix a worker passed 450 MB, no scan of the 300

@@ -8,4 +8,4 @@
 
 **Cost.** A read of the table each hour for each record that has objects. Such an upload stays until that shard has run for an hour.
 
-**Test.** `dynamo.TestAnUploadThatOutlivesItsRecordAndItsWriterIsSwept`, and `shard.TestTheFirstShardOfATableSweepsItsBucket`.
+**Test.** `dynamo.TestAnUploadThatOutlivesItsRecordAndItsWriterIsSwept`, and `shard.TestTheFirstShardOfATableSweepsItsBucket`. Each fails with its part of the fix taken out.

@@ -30,6 +30,9 @@ func (ps *pins) roomFor(h *Hold, awaited int) bool {
 	return ps.size+awaited < maxPinned || len(ps.calls) == 0 || ps.calls[0] == h
 }
 
+// Crowds reports whether the calls of h's worker keep so much that only the eldest may fetch.
+func (h *Hold) Crowds() bool { return h.tree != nil && h.tree.cache.pins.size >= maxPinned }
+
 // Release is told that a call has ended. h may be nil.
 func (h *Hold) Release() {
 	if h == nil || h.tree == nil {

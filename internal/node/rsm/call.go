@@ -11,9 +11,11 @@ import (
 type waiter struct {
 	hold  *lsm.Hold
 	tried int64
+	idle  bool // at the turn of a second it had all that it asked for, and it has not been tried since
 }
 
-// abandoned is how many milliseconds after its last try a read is forgotten.
+// abandoned is how many milliseconds after its last try a read is forgotten. While others
+// are refused for want of room, one that has been idle for a second is: its caller has gone.
 const abandoned = 5000
 
 // attempt makes one try of a client's call, under the hold of its earlier tries if it
@@ -59,7 +61,7 @@ func (s *State) read(name func() string, run func(*lsm.Txn) state.Outcome) (o st
 	}
 	hold, refusal := s.attempt(earlier.hold, func(txn *lsm.Txn) { o = run(txn) })
 	if hold != nil {
-		s.waiting[name()] = waiter{hold, s.now}
+		s.waiting[name()] = waiter{hold: hold, tried: s.now}
 		return state.Outcome{}, false
 	}
 	if earlier.hold != nil {

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -133,5 +134,42 @@ func TestWhatCallsKeepInMemoryHasATotal(t *testing.T) {
 		if n.woken = false; len(waiting) > 0 {
 			n.await("a fetch", func() bool { return n.woken })
 		}
+	}
+}
+
+// The callers of some large queries give up. Nothing tries those again, and they fill the room.
+func TestQueriesThatWereGivenUpSoonLeaveRoomForOthers(t *testing.T) {
+	t.Parallel()
+	const calls, each = 2, 100
+	w := newWorld(t, 1, 1, func(w *world) { w.machine = documents{} })
+	n := w.nodes[0]
+	n.lead()
+	for i := range calls * each {
+		n.do("s", fmt.Sprint("new", i), fmt.Sprint("new ", i))
+		n.await("room", func() bool { return !n.state.Full() })
+	}
+	n.settle()
+	n.restart()
+	n.lead()
+	n.settle()
+	fetch := func(call int, bytes uint64) {
+		for before := n.meter.BytesRead; n.meter.BytesRead-before < bytes; w.sleep(time.Millisecond) {
+			n.state.Maintain(w.loop.Wall())
+			if o, _, ok := n.state.Query("s", fmt.Append(nil, call*each, each)); ok {
+				t.Fatalf("query %d has ended: %+v", call, o)
+			}
+		}
+	}
+	fetch(0, 1<<20)
+	fetch(1, 18<<20)
+	fetch(0, 18<<20) // the eldest may always fetch more
+
+	began := w.loop.Now()
+	for n.query("s", fmt.Append(nil, each-1, 1)).Status != state.Decided {
+		w.sleep(100 * time.Millisecond)
+		n.state.Maintain(w.loop.Wall())
+	}
+	if took := w.loop.Now() - began; took > 3*time.Second {
+		t.Errorf("a small query was refused for %v", took)
 	}
 }

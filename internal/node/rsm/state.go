@@ -244,10 +244,13 @@ func (s *State) query(txn *lsm.Txn, scope string, query []byte) state.Outcome {
 func (s *State) Maintain(now int64) {
 	if now/1000 != s.now/1000 {
 		for key, w := range s.waiting {
-			if now-w.tried > abandoned {
+			if now-w.tried > abandoned || w.idle && w.hold.Crowds() {
 				w.hold.Release()
 				delete(s.waiting, key)
+				continue
 			}
+			w.idle = !w.hold.Waiting()
+			s.waiting[key] = w
 		}
 	}
 	s.now = now
