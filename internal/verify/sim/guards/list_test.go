@@ -1039,7 +1039,7 @@ var guards = []guard{
 	{
 		name: "a deleted table is not copied again",
 		edits: []edit{{"internal/node/lsm/copy.go",
-			"if s.deleted[id] || slices.ContainsFunc(slices.Concat(c.lacking, c.bundles), func(t table) bool { return s.deleted[t.id] }) {", "if false {"}},
+			"if s.deleted[id] || slices.ContainsFunc(slices.Concat(c.lacking, c.bundles), func(t table) bool { return s.deleted[t.id] }) {", "if _ = id; false {"}},
 		test: test{"internal/node/rsm", "TestADeletedTableIsNotCopiedUnderTheSameClaim"},
 	},
 	{
