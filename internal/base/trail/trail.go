@@ -37,7 +37,7 @@ type Log[E any] struct {
 func (l Log[E]) From(from uint64) iter.Seq2[E, error] {
 	return func(yield func(E, error) bool) {
 		// The entry before the first is read too, so that a quiet log has one to be known by.
-		r := reader[E]{Log: l, at: max(from, 2) - 1, next: max(from, 1)}
+		r := reader[E]{Log: l, from: from, at: max(from, 2) - 1, next: max(from, 1)}
 		// passed is the furthest that reading has come.
 		for passed := uint64(0); ; passed = max(passed, r.next) {
 			page, err := r.read()
@@ -56,6 +56,9 @@ func (l Log[E]) From(from uint64) iter.Seq2[E, error] {
 			}
 			if err == nil && l.Wait != nil {
 				err = l.Wait(r.next)
+				if _, trimmed := l.Trimmed(err); trimmed {
+					err = nil // the next read finds out whether anything is missed
+				}
 			}
 			if err != nil {
 				yield(*new(E), err)
@@ -70,6 +73,7 @@ func (l Log[E]) From(from uint64) iter.Seq2[E, error] {
 
 type reader[E any] struct {
 	Log[E]
+	from   uint64 // the first index that is wanted
 	seen   *E     // the last entry, if there has been one
 	at     uint64 // its index, or else where reading began
 	next   uint64 // the log had no later entry before this index
@@ -86,7 +90,7 @@ func (r *reader[E]) read() (Page[E], error) {
 	first, trimmed := r.Trimmed(err)
 	r.oldest = trimmed
 	switch {
-	case trimmed && first <= r.next: // nothing is missed, but there is nothing to compare
+	case trimmed && first <= max(r.next, r.from): // nothing is missed, but there is nothing to compare
 		page, err = r.Read(first)
 	case err != nil || r.seen == nil:
 	case len(page.Entries) == 0 || !r.Same(page.Entries[0], *r.seen):

@@ -40,6 +40,9 @@ func follow(from uint64, logs ...string) (seen string, _ error) {
 					return errEnd
 				}
 			}
+			if first := uint64(strings.Count(logs[0], "-") + 1); from < first {
+				return trimmedError(first)
+			}
 			return nil
 		},
 		Trimmed: func(err error) (uint64, bool) { first, ok := err.(trimmedError); return uint64(first), ok },
@@ -81,6 +84,8 @@ func TestAFollowerSkipsNothingInSilence(t *testing.T) {
 		{"what was read is trimmed", 1, []string{"ab..", "--..", "--..cd"}, "abcd", errEnd},
 		{"it is trimmed, and then goes back", 1, []string{"abc", "---", "awxyz"}, "abc", ErrRewound},
 		{"it starts where the reader does", 3, []string{"--cd"}, "cd", errEnd},
+		{"what comes before the reader's first index is trimmed", 7, []string{"a..", "-----bcd"}, "cd", errEnd},
+		{"the same, and its first index too", 7, []string{"a..", "-------d"}, "", trimmedError(8)},
 		{"what was not read is trimmed", 1, []string{"ab", "---d"}, "ab", trimmedError(4)},
 	} {
 		if got, err := follow(tc.from, tc.logs...); got != tc.want || err != tc.err {
