@@ -1,25 +1,31 @@
-# N5. A lone machine's wrong clock expires its holds
+# N5. A machine's only clock expires its holds
 
-This is open, and on a lone machine no program can close it.
+This is fixed in a cluster, and for a great leap on a lone machine. The rest is open, and no program can close it.
 
-**Showed.** A lone machine's clock was a year ahead, and 327 holds for a day expired. Their seats can then be sold again, and the log may be trimmed.
+**Showed.** A lone machine's clock was a year ahead, and 327 holds for a day expired. In a cluster, one machine had all the workers, and its launcher was paused while its clock was a year ahead:
+of 1,469 holds for a day 774 expired, and 695 seats were given twice.
 
-**Cause.** There is nobody to ask.
+**Cause.** A lone machine has nobody to ask. In a cluster only the launcher asks, and a leader took its silence for agreement after 2.2 s.
 
-**What was tried.** A process that lives through a jump sees the wall clock part from the monotonic one. So a leader now stamps nothing for 2.2 s after
-its only clock has leapt, and the first case, in which the clock is wrong for two seconds, loses no hold. It cannot wait much longer, or ignore the leap, because of
-these pairs of histories. In each, everything that the programs can read is the same.
+**Fix.** The launcher posts each good verdict on a [board](../internal/proto/vouch/vouch.go), a few bytes of memory that its workers share. It says how the clock was then set against the time since boot, which nobody can set.
+A leader that hears too few machines [reads that](../internal/node/word.go).
 
-| the holds must stay | the holds must have expired, and a write is due in 5 s |
+- It stamps nothing by a clock that has leapt since, or by a single one that no other machine has agreed with for 10 s. After 2 s of that the node leaves, and its keeper replaces it elsewhere. In the cluster's case no hold expired, and sales stopped for under 6 s.
+- A lone machine's launcher does not vouch for a leap of over ten minutes ahead. Its workers, new ones too, go on by the time from before the leap. A suspension is no leap.
+
+**What is left.** In each of these pairs of histories of a lone machine, everything that the programs can read is the same, the last stamp on disk too.
+
+| the holds must stay | the holds must have expired |
 |---|---|
-| The clock is set a day ahead. | The virtual machine is frozen for a day. Its monotonic clock stands still, and its wall clock is set right when it wakes. |
 | It reboots at once, with a clock that is a day ahead. | It is off for a day. |
+| All its clocks run fast. | They are right. |
+| The clock is set a minute ahead. | The virtual machine is frozen for a minute, and its clock is set right when it wakes. |
 
-A machine of a cluster is in the same case if it has all of a route's workers and its launcher is stalled, since only the launcher asks other machines. That part could be closed,
-if a leader's wait ended on its launcher's word and not after 2.2 s. A launcher has no way yet to tell a worker anything.
+The last pair holds for a leap of any size, so the ten minutes are a choice. Short leaps are nearly always right, and to doubt them would leave `at` behind for good after each migration of a virtual machine.
+Have the clock set before `up` starts, or run a cluster of several machines. Holds that are made afterwards do end ([U3](u3-time-stands-still.md)).
 
-**Fix.** None. Have the clock set before `up` starts, or run a cluster of several machines. Holds that are made afterwards do end ([U3](u3-time-stands-still.md)).
+**Cost.** A lone machine that was rightly set over ten minutes ahead keeps the old time, and says so in its log, until `up` is restarted. Meanwhile `at` is behind and older holds end late, and at the restart all that are due by the right time end at once.
+A route on one machine takes no write for 2.2 s after a leap of over 1.8 s. One whose launcher or `up` is stalled for 10 s moves, and until then can be off by 10 s of drift. Workers have one more open file, and under an older launcher they go without.
 
-**Cost.** A route that is on one machine takes no write for 2.2 s after that machine's clock has leapt by over 1.8 s, even if it was right to.
-
-**Test.** `sim.TestALoneMachinesWrongClockExpiresNoHold` is expected to fail.
+**Test.** `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`, `sim.TestALeapOfALoneMachinesClockExpiresNoHold`, `launcher.TestOnlyAGoodVerdictOnALeapIsPosted` and `TestAWorkerCanReadItsLaunchersWord`.
+For what is left, `sim.TestALoneMachinesWrongClockExpiresNoHold` is expected to fail.

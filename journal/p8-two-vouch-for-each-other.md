@@ -10,6 +10,6 @@ inferred from the 2.2 s, which is how long a leader doubts its only clock. A lea
 Two that drift apart from two have no leap to tell them which they are, so a tie of under 3 s goes against all four. A leader whose clock has leapt waits whenever it hears fewer machines than a quorum.
 
 **Cost.** A launcher starts only once three clocks agree. So with two machines down and one clock wrong, a restart of the other two stops every route ([U7](u7-tie-of-clocks.md)). They could not tell that
-from being the two wrong ones themselves. [U12](u12-two-of-three-drift.md) is what is left.
+from being the two wrong ones themselves. [U12](u12-two-of-three-drift.md) was what was left.
 
 **Test.** `timecheck.TestOnlyMostOfTheClocksOutvoteOne`, and the story "the only two clocks leap".

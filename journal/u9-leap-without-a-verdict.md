@@ -8,6 +8,6 @@ it, so it would not have waited at all.
 
 **Fix.** A leap of over 1.5 s voids the verdict. The launcher starts no worker until it has a new one, or the clock is back, and ends its workers if that takes 1.8 s. No hold expired in the same case.
 
-**Cost.** A machine whose clock leaps rightly, as after a freeze, loses its workers if its `up`, or all but one of the seeds and keepers, is then silent for 1.8 s. A launcher that is itself stalled ends nothing: see [N5](n5-only-clock.md).
+**Cost.** A machine whose clock leaps rightly, as after a freeze, loses its workers if its `up`, or all but one of the seeds and keepers, is then silent for 1.8 s. For a launcher that is itself stalled, see [N5](n5-only-clock.md).
 
 **Test.** `launcher.TestALeapThatNobodyCanJudgeEndsTheWorkers`.

@@ -63,6 +63,23 @@ func TestGroupTime(t *testing.T) {
 	}
 }
 
+func TestACourierMovesTheTimeOnOnlyFromAThirdMachine(t *testing.T) {
+	const right, day = 1_800_000_000_000, 86_400_000
+	for _, tc := range []struct {
+		own, peer, courier uint32 // their machines
+		want               int64
+	}{{1, 2, 3, right}, {1, 2, 2, 0}, {1, 2, 0, 0}, {1, 0, 3, 0}} {
+		l := loop.New(1)
+		l.Turn(time.Hour, right-day)
+		c := clock{loop: l, group: group.Group{Shards: make([]int, 3)}, self: 1, host: tc.own}
+		c.overhear(right, tc.courier)
+		c.hear(&mail.Peer{From: 2, Wall: right, Host: tc.peer, Echo: l.Now() + c.origin})
+		if got, _ := c.now(0); got != tc.want {
+			t.Errorf("%+v: got %d", tc, got)
+		}
+	}
+}
+
 func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 	const before, freeze = 1_800_000_000_000, 30_000
 	for _, wasAhead := range []int64{0, 10 * freeze, freeze} { // and is set right during the freeze

@@ -21,6 +21,9 @@ const (
 // find its clock to be ahead. The answer is 0 unless they outvote it.
 const ClockPath = "/v1/clock"
 
+// CodeClockTied is the code of a refusal to say, although some other machine agrees with the clock.
+const CodeClockTied = "clock_tied"
+
 // A Client calls one launcher. It is safe for concurrent use.
 type Client struct {
 	addr string

@@ -6,12 +6,14 @@
 package timecheck
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
@@ -28,7 +30,8 @@ const (
 
 	// quorum is how many clocks have a right one among them, as in a route of five nodes.
 	quorum = 3
-	// maxDrift is more than clocks that have not leapt can have parted by when that is first seen.
+	// maxDrift is more than clocks that have not leapt can have parted by when that is first seen. They
+	// may part by a second more for each second in which they are not compared.
 	maxDrift = 2 * tolerance
 )
 
@@ -38,6 +41,15 @@ type Checker struct {
 	Topology func() topology.Topology
 	Control  *httpjson.Client
 	Now      func() time.Time
+
+	past *past
+}
+
+// A past is what earlier comparisons have shown.
+type past struct {
+	mu      sync.Mutex
+	vouched time.Time       // when this clock last was
+	wrong   map[string]bool // the machines that differed from it then, or have leapt away since
 }
 
 // HandleTime adds the call of other machines. It needs no instance, so it is answered from the start.
@@ -47,13 +59,17 @@ func HandleTime(mux *http.ServeMux, now func() time.Time) {
 
 // Handle adds the call of this machine's launchers.
 func (c Checker) Handle(mux *http.ServeMux) {
+	c.past = &past{wrong: map[string]bool{}}
 	mux.HandleFunc("GET "+platform.ClockPath, func(w http.ResponseWriter, r *http.Request) {
 		ahead, err := c.ahead(r.Context())
-		if err != nil {
+		switch {
+		case errors.Is(err, errTied):
+			httpjson.Refuse(w, http.StatusServiceUnavailable, platform.CodeClockTied, err.Error())
+		case err != nil:
 			httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
-			return
+		default:
+			httpjson.Answer(w, ahead.Milliseconds())
 		}
-		httpjson.Answer(w, ahead.Milliseconds())
 	})
 }
 
@@ -65,44 +81,97 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 		return 0, nil
 	}
 	answers := c.ask(ctx, others)
+	var heard []answer
 	leads, agreeing := []time.Duration{0}, 1
-	for range others {
+	for left := len(others); left > 0; left-- {
 		a := <-answers
 		if a.err != nil {
 			continue
 		}
-		if leads = append(leads, a.ahead); a.ahead == 0 {
+		if heard, leads = append(heard, a), append(leads, a.ahead); a.ahead == 0 {
 			agreeing++
 		}
 		if agreeing >= quorum && 2*agreeing > len(others) { // the rest cannot outvote these
+			c.past.noteVouched(c.Now(), heard...)
+			go c.past.noteLate(c.Now(), answers, left-1)
 			return 0, nil
 		}
 	}
-	return judge(leads)
+	if ahead, decided := judge(leads); decided {
+		if ahead == 0 {
+			c.past.noteVouched(c.Now(), heard...)
+		}
+		return ahead, nil
+	}
+	// No verdict stops only a machine that has just started or whose clock has leapt. That would miss two
+	// that drift off together, so a tie that may have come so goes against both sides.
+	if len(leads) >= quorum {
+		if ahead := c.past.drift(c.Now(), heard); ahead != 0 {
+			return ahead, nil
+		}
+	}
+	if agreeing > 1 {
+		return 0, errTied
+	}
+	return 0, errors.New("no seed or keeper that answers agrees with this machine's clock")
 }
+
+var errTied = errors.New("too few seeds and keepers that answer agree with this machine's clock")
 
 // judge is given a clock's lead on each that has answered, itself included. It is outvoted if most of them
 // contradict it the same way. It is vouched for if a quorum is no earlier and a quorum no later, as the
 // middle one of five is, however far apart they are.
-//
-// Otherwise there is no verdict, which stops only a machine that has just started or whose clock has
-// leapt. That would miss two that drift off together, so a tie that may have come so goes against both sides.
-func judge(leads []time.Duration) (time.Duration, error) {
+func judge(leads []time.Duration) (ahead time.Duration, decided bool) {
 	slices.Sort(leads)
 	n := len(leads)
 	if ahead := max(leads[(n-1)/2], 0) + min(leads[n/2], 0); ahead != 0 {
-		return ahead, nil
+		return ahead, true
 	}
-	if n >= quorum && leads[quorum-1] <= 0 && leads[n-quorum] >= 0 {
-		return 0, nil
+	return 0, n >= quorum && leads[quorum-1] <= 0 && leads[n-quorum] >= 0
+}
+
+// noteVouched notes the answers of a comparison that this clock has passed.
+func (p *past) noteVouched(at time.Time, answers ...answer) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if at.Before(p.vouched) {
+		return
 	}
-	if tied := leads[(n-1)/2] + leads[n/2]; n > quorum && tied.Abs() < maxDrift {
-		return tied, nil
+	p.vouched = at
+	for _, a := range answers {
+		p.wrong[a.host] = a.ahead != 0
 	}
-	return 0, errors.New("too few seeds and keepers that answer agree with this machine's clock")
+}
+
+// noteLate is noteVouched for the answers that the verdict did not wait for.
+func (p *past) noteLate(at time.Time, answers <-chan answer, count int) {
+	for range count {
+		if a := <-answers; a.err == nil {
+			p.noteVouched(at, a)
+		}
+	}
+}
+
+// drift returns this clock's lead on a machine that may be right, or 0 if it has none. A machine is
+// wrong if it was so when this one was vouched for, or is further off than this one can have drifted since.
+func (p *past) drift(now time.Time, answers []answer) (ahead time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	most := maxDrift
+	if !p.vouched.IsZero() {
+		most += now.Sub(p.vouched)
+	}
+	for _, a := range answers {
+		p.wrong[a.host] = a.ahead != 0 && p.wrong[a.host] || a.ahead.Abs() >= most
+		if !p.wrong[a.host] {
+			ahead = cmp.Or(ahead, a.ahead)
+		}
+	}
+	return ahead
 }
 
 type answer struct {
+	host  string
 	ahead time.Duration
 	err   error
 }
@@ -116,7 +185,7 @@ func (c Checker) ask(ctx context.Context, machines []topology.Machine) <-chan an
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
 			defer cancel()
 			ahead, err := c.aheadOf(ctx, m)
-			answers <- answer{ahead, err}
+			answers <- answer{m.Host, ahead, err}
 		}()
 	}
 	return answers

@@ -2,23 +2,28 @@ package launcher
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
 // A route whose workers are all on one machine has only that machine's clock, and one entry that is
 // stamped too far ahead ends every hold. So a launcher has its clock checked before its first
 // worker, now and then, and at once if it leaps. While it is outvoted it runs no worker. A node
 // that sees the leap waits longer than leapGrace before it believes the clock. One that starts
-// afterwards cannot see it, so none starts until there is a new verdict.
+// afterwards cannot see it, so none starts until there is a new verdict. In case the launcher is
+// stalled, it also posts each good verdict where its workers read it: see package vouch.
 const (
 	checkEvery   = 2 * time.Second
 	checkTimeout = 1500 * time.Millisecond
@@ -34,11 +39,46 @@ func (l *launcher) askUpOfClock() error {
 		return err
 	}
 	context.AfterFunc(l.life, up.Close)
-	l.watchClock(func(ctx context.Context) (ahead int64, err error) {
+	fd, err := unix.MemfdCreate("board", unix.MFD_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("memfd_create", err)
+	}
+	l.nursery.board = os.NewFile(uintptr(fd), "board")
+	board, err := vouch.Create(l.nursery.board, l.cfg.Alone)
+	if err != nil {
+		return err
+	}
+	if l.cfg.Alone && l.cfg.Offset != 0 {
+		board.Post(l.cfg.Offset)
+	}
+	ask := func(ctx context.Context) (ahead int64, err error) {
 		err = up.Get(ctx, l.cfg.Up, platform.ClockPath, &ahead)
 		return ahead, err
-	}, leapSince(time.Now()))
+	}
+	l.watchClock(posting(board, vouch.Offset, ask), leapSince(time.Now()))
 	return nil
+}
+
+// posting returns a function that asks for a verdict, and posts it if it is good.
+func posting(board *vouch.Board, offset func() int64, ask func(context.Context) (int64, error)) func(context.Context) (int64, error) {
+	complain := rate.Sometimes{Interval: time.Minute}
+	return func(ctx context.Context) (int64, error) {
+		before := offset()
+		ahead, err := ask(ctx)
+		problem, refused := errors.AsType[*httpjson.Problem](err)
+		switch moved := time.Duration(offset()-before) * time.Millisecond; {
+		case moved.Abs() > maxLeap:
+			return 0, errors.New("the clock has leapt while it was being checked")
+		case refused && problem.Code == platform.CodeClockTied:
+			board.Renew()
+		case err == nil && ahead == 0 && !board.Post(before):
+			complain.Do(func() { // a log that nobody reads must not hold up the verdict
+				go slog.Error("this machine's clock has leapt far ahead, and holds go on by the time that it kept before: set the clock back, or if it is right, restart `mayfly up`",
+					"ahead", time.Since(time.UnixMilli(board.Word().Time)).Round(time.Second))
+			})
+		}
+		return ahead, err
+	}
 }
 
 // leapSince returns a function that tells how far the wall clock has parted from the monotonic one.

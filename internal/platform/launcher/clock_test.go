@@ -6,12 +6,16 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
 func TestAMachineWhoseClockIsOutvotedRunsNoWorker(t *testing.T) {
@@ -110,4 +114,60 @@ func TestALeapIsCheckedAtOnceAndSilenceChangesNothing(t *testing.T) {
 			t.Error("a wrong clock is believed once nobody answers")
 		}
 	})
+}
+
+func TestAWorkerCanReadItsLaunchersWord(t *testing.T) {
+	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "0") }))
+	t.Cleanup(up.Close)
+	r := newRig(t, Config{Up: up.Listener.Addr().String(), Alone: true})
+	until(t, "a launch is accepted", func() bool { return r.Invoke(t.Context(), payload("read the board", 1)) == nil })
+	if !r.exit().Clean {
+		t.Error("the worker found no word, or a wrong one")
+	}
+}
+
+func TestALoneLauncherThatRestartsAfterALeapKeepsTheTimeOfItsUp(t *testing.T) {
+	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "0") }))
+	t.Cleanup(up.Close)
+	r := newRig(t, Config{Up: up.Listener.Addr().String(), Alone: true, Offset: vouch.Offset() - time.Hour.Milliseconds()})
+	until(t, "a launch is accepted", func() bool { return r.Invoke(t.Context(), payload("leave", 1)) == nil })
+	board, err := vouch.Open(int(r.l.nursery.board.Fd()))
+	r.must(err)
+	if behind := time.Since(time.UnixMilli(board.Word().Time)); behind.Round(time.Hour) != time.Hour {
+		t.Errorf("the word is %v behind the clock", behind)
+	}
+}
+
+func TestOnlyAGoodVerdictOnALeapIsPosted(t *testing.T) {
+	const day = 86_400_000
+	for name, tc := range map[string]struct {
+		ahead, meanwhile int64
+		err              error
+		posted           bool
+	}{
+		"vouched for":           {posted: true},
+		"outvoted":              {ahead: day},
+		"a tie":                 {err: &httpjson.Problem{Code: platform.CodeClockTied}},
+		"no answer":             {err: errors.New("no answer")},
+		"set right in the call": {meanwhile: -day},
+	} {
+		f, err := os.Create(filepath.Join(t.TempDir(), "board"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer f.Close()
+		board, err := vouch.Create(f, false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		board.Post(vouch.Offset())
+		offset := vouch.Offset() + day
+		posting(board, func() int64 { return offset }, func(context.Context) (int64, error) {
+			offset += tc.meanwhile
+			return tc.ahead, tc.err
+		})(t.Context())
+		if ahead := time.Until(time.UnixMilli(board.Word().Time)); ahead > time.Hour != tc.posted {
+			t.Errorf("%s: the word is %v ahead", name, ahead)
+		}
+	}
 }

@@ -314,7 +314,7 @@ func (l *launcher) olderIsStarting(w *worker) bool {
 	return false
 }
 
-var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvDeadline, "GOMAXPROCS"}
+var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvDeadline, invocation.EnvBoard, "GOMAXPROCS"}
 
 func (l *launcher) start(w *worker) (born time.Time, err error) {
 	w.process, err = l.nursery.start(l.cfg.Worker, w.payload, func() []string {

@@ -23,6 +23,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
@@ -37,6 +38,11 @@ func TestMain(m *testing.M) {
 		switch p.Orders.Invocation {
 		case "stay":
 			time.Sleep(time.Hour)
+		case "read the board":
+			fd, _ := strconv.Atoi(os.Getenv(invocation.EnvBoard))
+			if b, err := vouch.Open(fd); err == nil && b.Word().Alone && time.Since(time.UnixMilli(b.Word().Time)).Abs() < time.Minute {
+				os.Exit(0)
+			}
 		case "leave":
 			os.Exit(0)
 		case "try the walls":

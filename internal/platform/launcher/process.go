@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrybook/mayfly/internal/platform/launcher/sandbox"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
 
 // A nursery is the threads that all workers are forked from. A worker inherits
@@ -22,7 +24,10 @@ import (
 type nursery struct {
 	forks    chan func()
 	enforced sandbox.Enforced
+	board    *os.File // if not nil, each worker has it open as boardFile
 }
+
+const boardFile = 3
 
 func newNursery() *nursery {
 	n := &nursery{forks: make(chan func())}
@@ -36,7 +41,10 @@ func newNursery() *nursery {
 	return n
 }
 
-func (n *nursery) close() { close(n.forks) }
+func (n *nursery) close() {
+	close(n.forks)
+	n.board.Close()
+}
 
 // start starts a program. Its standard input is a file in memory, so nothing
 // has to stay and feed it, and its output is the launcher's own standard error,
@@ -44,7 +52,7 @@ func (n *nursery) close() { close(n.forks) }
 func (n *nursery) start(program string, stdin []byte, env func() []string) (*process, error) {
 	p := &process{pidfd: -1}
 	done := make(chan error)
-	n.forks <- func() { done <- p.fork(program, stdin, env()) }
+	n.forks <- func() { done <- p.fork(program, stdin, env(), n.board) }
 	return p, <-done
 }
 
@@ -58,7 +66,7 @@ type process struct {
 	reaped bool // from then on, pid may be someone else's
 }
 
-func (p *process) fork(program string, stdin []byte, env []string) (err error) {
+func (p *process) fork(program string, stdin []byte, env []string, board *os.File) (err error) {
 	fd, err := unix.MemfdCreate("payload", unix.MFD_CLOEXEC)
 	if err != nil {
 		return os.NewSyscallError("memfd_create", err)
@@ -72,9 +80,13 @@ func (p *process) fork(program string, stdin []byte, env []string) (err error) {
 	if _, err := p.input.WriteAt(stdin, 0); err != nil {
 		return err
 	}
+	files := []uintptr{uintptr(fd), uintptr(syscall.Stderr), uintptr(syscall.Stderr)}
+	if board != nil {
+		files, env = append(files, board.Fd()), append(env, invocation.EnvBoard+"="+strconv.Itoa(boardFile))
+	}
 	p.pid, err = syscall.ForkExec(program, []string{program}, &syscall.ProcAttr{
 		Env:   env,
-		Files: []uintptr{uintptr(fd), uintptr(syscall.Stderr), uintptr(syscall.Stderr)},
+		Files: files,
 		Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, PidFD: &p.pidfd},
 	})
 	return os.NewSyscallError("fork/exec "+program, err)

@@ -29,4 +29,5 @@ func TestFormatOfThePayload(t *testing.T) {
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}, Restored: 1_800_000_000_000},
 	})
 	g.Pin("the environment", golden.Table{{EnvWorker, EnvHost, EnvDeadline, EnvLogLevel}}.Bytes())
+	g.Pin("the board's variable", []byte(EnvBoard))
 }

@@ -59,6 +59,7 @@ const (
 	EnvWorker   = "MAYFLY_WORKER"   // the process's name
 	EnvHost     = "MAYFLY_HOST"     // its host's name
 	EnvDeadline = "MAYFLY_DEADLINE" // when it will be killed, in Unix milliseconds
+	EnvBoard    = "MAYFLY_BOARD"    // the number of the open file that holds a vouch.Board, if there is one
 )
 
 // EnvLogLevel sets how much a worker logs: debug, info, warn (the default) or error.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/node"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
 // genesis is the real time at which every run begins, in Unix milliseconds.
@@ -17,7 +18,8 @@ type clock struct {
 	rate  float64
 	skew  time.Duration // at the time set
 	set   time.Duration
-	wrong bool // at some time in the run
+	wrong bool              // at some time in the run
+	word  func() vouch.Word // of its launcher, where a test plays that part
 }
 
 func (c *clock) ahead(now time.Duration) time.Duration {

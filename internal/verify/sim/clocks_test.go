@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
@@ -203,12 +204,37 @@ func TestTheClocksCatchUpWithLoggedTime(t *testing.T) {
 	}
 }
 
-// To its processes, a lone machine whose clock is set a year ahead is just like one that was frozen for
+// playLauncher restarts the workers on a clock, under a launcher that gives its word on it.
+func (s *service) playLauncher(c *clock, word func() vouch.Word) {
+	c.word = word
+	for _, k := range slices.Clone(s.workers) {
+		k.kill()
+	}
+	s.runFor(recovery, nil)
+}
+
+func TestALeapOfALoneMachinesClockExpiresNoHold(t *testing.T) {
+	s, c := alone(t, time.Minute)
+	s.playLauncher(c, func() vouch.Word { return vouch.Word{Time: genesis + s.now.Milliseconds(), Alone: true} })
+	s.strictTime = true
+	long, short := s.booking(hold), s.booking(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: time.Minute.Milliseconds()})
+	c.upset(s.now, 1, year)
+	s.booking(hold)
+	s.runFor(2*time.Minute, nil) // workers come that have not seen the leap
+	s.booking(hold)
+	if l, sh := s.stateOf(long), s.stateOf(short); l != ledger.Held || sh != ledger.Expired {
+		t.Errorf("after two minutes a hold for a day is %v, and one for a minute %v", l, sh)
+	}
+}
+
+// To its processes, a lone machine that starts with a clock a year ahead is just like one that was off for
 // a year. The holds of that one must expire.
 func TestALoneMachinesWrongClockExpiresNoHold(t *testing.T) {
 	s, c := alone(t, time.Hour)
 	b := s.booking(hold)
-	s.misstamp(c, year)
+	c.upset(s.now, 1, year)
+	s.playLauncher(c, func() vouch.Word { return vouch.Word{Time: c.wall(s.now), Alone: true} })
+	s.misstamp(c, 0)
 	var err error
 	if got := s.stateOf(b); got != ledger.Held {
 		err = fmt.Errorf("a hold for a day is %v after %v", got, s.now.Round(time.Second))
@@ -216,25 +242,53 @@ func TestALoneMachinesWrongClockExpiresNoHold(t *testing.T) {
 	knownissue.Expect(t, "N5", "a hold for a day is expired", err)
 }
 
-// Only three machines are up, so the launchers of these two get no verdict, and see no leap. To them
-// it is just as if the third had drifted.
-func TestTwoOfThreeMachinesThatDriftAlikeExpireNoHold(t *testing.T) {
-	s := newService(t, plan{sizes: []int{5}, machines: 2, lifetime: time.Hour})
-	b := s.booking(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: time.Minute.Milliseconds()})
-	for _, l := range s.launchers[:2] {
-		l.host.clock.upset(s.now, 1.3, 0)
+// One machine of a cluster has all the workers. Its launcher stalls, and its clock goes wrong and stays so.
+func TestOneMachineWithAStalledLauncherExpiresNoHold(t *testing.T) {
+	for name, fault := range map[string]struct {
+		rate float64
+		jump time.Duration
+	}{"it leaps": {1, year}, "it leaps back": {1, -year}, "it drifts": {1.15, 0}} {
+		t.Run(name, func(t *testing.T) {
+			s, c := alone(t, time.Hour)
+			stalled := forever
+			s.playLauncher(c, func() vouch.Word {
+				if s.now < stalled {
+					return vouch.Word{Time: c.wall(s.now)}
+				}
+				return vouch.Word{Time: c.wall(s.now) - fault.jump.Milliseconds(), Age: s.now - stalled}
+			})
+			b := s.booking(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: time.Minute.Milliseconds()})
+			began := s.now
+			for i, l := range s.launchers {
+				if slices.ContainsFunc(s.workers, func(k *instance) bool { return k.launcher == l }) {
+					s.launchCuts = append(s.launchCuts, &cut{^places(0), l.host.place})
+				} else {
+					l.host.clock = &clock{name: uint32(100 + i), rate: 1} // the other machines are back
+				}
+			}
+			stalled = s.now
+			c.upset(s.now, fault.rate, fault.jump)
+			longest := s.keepCalling(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: ledger.MinTTL}, patience, 40*time.Second)
+			t.Log("the longest wait is", longest)
+			s.runFor(began+57*time.Second-s.now, nil)
+			if got := s.stateOf(b); got != ledger.Held {
+				t.Errorf("a hold for a minute is %v after 57 s", got)
+			}
+			s.runFor(6*time.Second, nil)
+			if got := s.stateOf(b); got != ledger.Expired {
+				t.Errorf("a hold for a minute is %v after 63 s", got)
+			}
+		})
 	}
-	s.runFor(50*time.Second, nil)
-	var err error
-	if got := s.stateOf(b); got != ledger.Held {
-		err = fmt.Errorf("a hold for a minute is %v after 50 s", got)
-	}
-	knownissue.Expect(t, "U12", "a hold for a minute is expired", err)
 }
 
-// No launcher checks its clock here, as none does on Lambda.
-func TestOneWrongClockOfTheTwoThatAreLeftStopsNoWrite(t *testing.T) {
+// tie takes one node of three down, and sets another's clock back. No launcher checks it, as none does on Lambda.
+func tie(t *testing.T, courierIsNamed bool) error {
 	s := newService(t, plan{sizes: []int{3}, lifetime: time.Hour})
+	if g := s.gateways[0]; courierIsNamed {
+		g.courier.SetHost(g.host.clock.name)
+		g.listen(g.courier.Address())
+	}
 	_, followers := s.roles()
 	s.stopShards(followers[0])
 	for _, k := range s.workers {
@@ -246,9 +300,19 @@ func TestOneWrongClockOfTheTwoThatAreLeftStopsNoWrite(t *testing.T) {
 	s.machineOf(followers[1]).clock.upset(s.now, 1, -time.Minute)
 	s.runFor(recovery, nil)
 	s.call(hold, patience)
-	var err error
 	if f := s.finish().Failure; f != nil {
-		err = errors.New(verdict(f))
+		return errors.New(verdict(f))
 	}
-	knownissue.Expect(t, "U7", "has no answer after 30s", err)
+	return nil
+}
+
+func TestAGatewayOnAThirdMachineEndsATieOfTwoClocks(t *testing.T) {
+	if err := tie(t, true); err != nil {
+		t.Error(err)
+	}
+}
+
+// The courier is a library client's, which may be on either node's machine.
+func TestOneWrongClockOfTheTwoThatAreLeftStopsNoWrite(t *testing.T) {
+	knownissue.Expect(t, "U7", "has no answer after 30s", tie(t, false))
 }

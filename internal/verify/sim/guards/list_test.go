@@ -923,7 +923,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a clock that has leapt is not believed by itself",
-		edits: []edit{{"internal/node/clock.go", "if heard.size < max(c.group.Quorum(), 2) && now < c.trustAt {", "if false {"}},
+		edits: []edit{{"internal/node/clock.go", "if c.tooFew(heard) && now < c.trustAt {", "if false {"}},
 		story: "the only clock leaps",
 	},
 	{
@@ -970,6 +970,36 @@ var guards = []guard{
 		name:  "two machines do not vouch for each other",
 		edits: []edit{{"internal/cluster/timecheck/timecheck.go", "quorum = 3", "quorum = 2"}},
 		test:  test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
+	},
+	{
+		name:  "a leap needs the launcher's word",
+		edits: []edit{{"internal/node/word.go", "case max(ahead, -ahead) > maxDoubt, sole", "case sole"}},
+		test:  test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
+	},
+	{
+		name:  "a launcher's word on the only clock grows old",
+		edits: []edit{{"internal/node/word.go", "w.Age > wordLife", "false"}},
+		test:  test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
+	},
+	{
+		name:  "a lone machine does not believe a great leap",
+		edits: []edit{{"internal/node/word.go", "instead = w.Time //", "believed = true //"}},
+		test:  test{"internal/verify/sim", "TestALeapOfALoneMachinesClockExpiresNoHold"},
+	},
+	{
+		name:  "two of three clocks may have drifted",
+		edits: []edit{{"internal/cluster/timecheck/timecheck.go", "if len(leads) >= quorum {", "if len(leads) > quorum {"}},
+		test:  test{"internal/cluster/timecheck", "TestTwoOfThreeMachinesThatDriftAlikeExpireNoHold"},
+	},
+	{
+		name:  "clocks drift while they are not compared",
+		edits: []edit{{"internal/cluster/timecheck/timecheck.go", "most += now.Sub(p.vouched)", ""}},
+		test:  test{"internal/cluster/timecheck", "TestADriftThatNobodySawIsFoundWhenTheThirdMachineIsBack"},
+	},
+	{
+		name:  "a courier is a third clock only if all machines are named",
+		edits: []edit{{"internal/node/clock.go", "quorum == 2 && named", "quorum == 2 && (named || true)"}},
+		test:  test{"internal/node", "TestACourierMovesTheTimeOnOnlyFromAThirdMachine"},
 	},
 	{
 		name:  "the index leaps after a restore",

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
+)
+
+const (
+	// wordLife is how long one machine's clock will do after another machine has last agreed with it.
+	// That bounds what it can gain unseen, if it drifts while its launcher or its `up` is stalled.
+	wordLife = 10 * time.Second
+	// wordPatience is how long a node waits for its launcher's word, before it leaves its place to a
+	// worker on another machine.
+	wordPatience = 2 * time.Second
+)
+
+// consult asks the launcher's word on this machine's clock. It reports whether that may be believed, and if
+// not, the time to go by instead, or 0. sole says that no other machine's clock is there to compare.
+func (c *clock) consult(sole bool) (instead int64, believed bool) {
+	if c.word == nil {
+		return 0, true
+	}
+	w := c.word()
+	switch ahead := c.loop.Wall() - w.Time; {
+	case w.Alone && ahead > vouch.MaxLoneLeap.Milliseconds():
+		instead = w.Time // nobody will ever check the leap, and holds that end late do less harm
+	case max(ahead, -ahead) > maxDoubt, sole && !w.Alone && w.Age > wordLife:
+		c.unvouched = cmp.Or(c.unvouched, c.loop.Now())
+		return 0, false
+	default:
+		believed = true
+	}
+	c.unvouched = 0
+	return instead, believed
+}
+
+// stranded reports whether the node has long been without its launcher's word. After a leap any node
+// is, since its clock would tie with the others'. A word that is only old strands those that have needed it.
+func (c *clock) stranded() bool {
+	now := c.loop.Now()
+	c.consult(c.unvouched != 0 && c.machines(now) <= 1)
+	return c.unvouched != 0 && now-c.unvouched >= wordPatience
+}

@@ -1,0 +1,126 @@
+// Package vouch is how a launcher tells its workers which clock has been checked.
+//
+// A route that is heard on too few machines has only their launchers' word for the time. A launcher
+// ends its workers if the clock is found wrong, but one that is stalled ends nothing. So it also
+// keeps its word on a board, a few bytes of memory that its workers share, and they read it for themselves.
+package vouch
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// MaxLoneLeap is the furthest that a lone machine's clock may leap ahead and be believed. Nobody can
+// say whether it was set wrong or the machine was frozen, and short leaps are nearly always right.
+const MaxLoneLeap = 10 * time.Minute
+
+// A Word is what a launcher has last said.
+type Word struct {
+	// Time is what the clock that was checked would show now if it had not been set since, in Unix milliseconds.
+	Time int64
+	// Age is how long ago another machine last agreed with it.
+	Age time.Duration
+	// Alone says that there is no other machine.
+	Alone bool
+}
+
+// A Board holds a launcher's Word. It has one writer.
+type Board struct {
+	cells   *cells
+	highest int64 // of the offsets that have been posted
+}
+
+// cells is the shared memory. Programs of different versions read it, so it may only grow.
+type cells struct {
+	magic, alone atomic.Int64
+	offset       atomic.Int64 // of the clock from sinceBoot
+	agreed       atomic.Int64 // by sinceBoot
+}
+
+const (
+	magic = 0x6d6179666c790001
+	size  = int(unsafe.Sizeof(cells{}))
+)
+
+// Create makes a board in an empty file.
+func Create(f *os.File, alone bool) (*Board, error) {
+	if err := f.Truncate(int64(size)); err != nil {
+		return nil, err
+	}
+	b, err := mapBoard(int(f.Fd()), unix.PROT_READ|unix.PROT_WRITE)
+	if err != nil {
+		return nil, err
+	}
+	if alone {
+		b.cells.alone.Store(1)
+	}
+	b.cells.magic.Store(magic)
+	return b, nil
+}
+
+var errNoBoard = errors.New("the file is not a launcher's board")
+
+// Open returns the board in an open file, to read.
+func Open(fd int) (*Board, error) {
+	var stat unix.Stat_t
+	if err := unix.Fstat(fd, &stat); err != nil || stat.Size < int64(size) {
+		return nil, errNoBoard
+	}
+	b, err := mapBoard(fd, unix.PROT_READ)
+	if err != nil || b.cells.magic.Load() != magic {
+		return nil, errNoBoard
+	}
+	return b, nil
+}
+
+func mapBoard(fd, protection int) (*Board, error) {
+	memory, err := unix.Mmap(fd, 0, size, protection, unix.MAP_SHARED)
+	if err != nil {
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	return &Board{cells: (*cells)(unsafe.Pointer(&memory[0]))}, nil
+}
+
+// sinceBoot reads, in milliseconds, a clock that all processes share and nobody can set.
+func sinceBoot() int64 {
+	var t unix.Timespec
+	unix.ClockGettime(bootClock, &t) // it fails only for a clock that does not exist
+	return t.Nano() / int64(time.Millisecond)
+}
+
+// Offset names the present setting of the machine's clock. It changes only when the clock leaps.
+func Offset() int64 {
+	for { // a process that is held up between the two readings would see a leap
+		before, wall := sinceBoot(), time.Now().UnixMilli()
+		if sinceBoot()-before <= 5 {
+			return wall - before
+		}
+	}
+}
+
+// Post vouches for the clock at an Offset. It reports false, and the last word stands, if a lone
+// machine's clock has leapt too far for that.
+func (b *Board) Post(offset int64) bool {
+	c := b.cells
+	if c.alone.Load() != 0 && b.highest != 0 && offset-b.highest > MaxLoneLeap.Milliseconds() {
+		return false
+	}
+	b.highest = max(b.highest, offset)
+	c.offset.Store(offset)
+	b.Renew()
+	return true
+}
+
+// Renew notes that another machine agrees with the clock.
+func (b *Board) Renew() { b.cells.agreed.Store(sinceBoot()) }
+
+// Word returns what was last posted.
+func (b *Board) Word() Word {
+	c, now := b.cells, sinceBoot()
+	return Word{Time: now + c.offset.Load(), Age: time.Duration(now-c.agreed.Load()) * time.Millisecond, Alone: c.alone.Load() != 0}
+}
