@@ -25,7 +25,7 @@ The last pair holds for a leap of any size, so the ten minutes are a choice. Sho
 Have the clock set before `up` starts, or run a cluster of several machines. Holds that are made afterwards do end ([U3](u3-time-stands-still.md)).
 
 **Cost.** A lone machine that was rightly set over ten minutes ahead keeps the old time, and says so in its log, until `up` is restarted. Meanwhile `at` is behind and older holds end late, and at the restart all that are due by the right time end at once.
-A route on one machine takes no write for 2.2 s after a leap of over 1.8 s. One whose launcher or `up` is stalled for 10 s moves, and until then can be off by 10 s of drift. Workers have one more open file, and under an older launcher they go without.
+A route on one machine takes no write for 2.2 s after a leap of over 1.8 s. One whose launcher or `up` is stalled for 10 s moves, and until then can be off by 10 s of drift. A launcher whose clock no other machine has agreed with for that long starts no worker. Workers have one more open file, and under an older launcher they go without.
 
 **Test.** `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`, `sim.TestALeapOfALoneMachinesClockExpiresNoHold`, `launcher.TestOnlyAGoodVerdictOnALeapIsPosted` and `TestAWorkerCanReadItsLaunchersWord`.
 For what is left, `sim.TestALoneMachinesWrongClockExpiresNoHold` is expected to fail.

@@ -7,14 +7,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
-const (
-	// wordLife is how long one machine's clock will do after another machine has last agreed with it.
-	// That bounds what it can gain unseen, if it drifts while its launcher or its `up` is stalled.
-	wordLife = 10 * time.Second
-	// wordPatience is how long a node waits for its launcher's word, before it leaves its place to a
-	// worker on another machine.
-	wordPatience = 2 * time.Second
-)
+// wordPatience is how long a node waits for its launcher's word, before it leaves its place to a
+// worker on another machine.
+const wordPatience = 2 * time.Second
 
 // consult asks the launcher's word on this machine's clock. It reports whether that may be believed, and if
 // not, the time to go by instead, or 0. sole says that no other machine's clock is there to compare.
@@ -26,7 +21,7 @@ func (c *clock) consult(sole bool) (instead int64, believed bool) {
 	switch ahead := c.loop.Wall() - w.Time; {
 	case w.Alone && ahead > vouch.MaxLoneLeap.Milliseconds():
 		instead = w.Time // nobody will ever check the leap, and holds that end late do less harm
-	case max(ahead, -ahead) > maxDoubt, sole && !w.Alone && w.Age > wordLife:
+	case max(ahead, -ahead) > maxDoubt, sole && w.Old():
 		c.unvouched = cmp.Or(c.unvouched, c.loop.Now())
 		return 0, false
 	default:

@@ -51,6 +51,7 @@ func (l *launcher) askUpOfClock() error {
 	if l.cfg.Alone && l.cfg.Offset != 0 {
 		board.Post(l.cfg.Offset)
 	}
+	l.word = board.Word
 	ask := func(ctx context.Context) (ahead int64, err error) {
 		err = up.Get(ctx, l.cfg.Up, platform.ClockPath, &ahead)
 		return ahead, err
@@ -147,6 +148,9 @@ func (l *launcher) watchLeaps() {
 
 // clockIsGood reports whether a worker may start. The caller has the lock.
 func (l *launcher) clockIsGood() bool {
+	if l.word != nil && l.word().Old() {
+		return false // a node that has left for that reason must be replaced elsewhere
+	}
 	return l.clock == believed && (l.hasLeapt == nil || !l.hasLeapt())
 }
 

@@ -138,6 +138,14 @@ func TestALoneLauncherThatRestartsAfterALeapKeepsTheTimeOfItsUp(t *testing.T) {
 	}
 }
 
+func TestALauncherWhoseWordIsOldStartsNoWorker(t *testing.T) {
+	for word, want := range map[vouch.Word]bool{{Age: time.Second}: true, {Age: time.Minute}: false, {Age: time.Minute, Alone: true}: true} {
+		if l := (&launcher{word: func() vouch.Word { return word }}); l.clockIsGood() != want {
+			t.Errorf("with the word %+v, that a worker may start is %v", word, !want)
+		}
+	}
+}
+
 func TestOnlyAGoodVerdictOnALeapIsPosted(t *testing.T) {
 	const day = 86_400_000
 	for name, tc := range map[string]struct {

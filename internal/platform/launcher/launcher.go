@@ -20,6 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
 const (
@@ -65,7 +66,8 @@ type launcher struct {
 	triedAt time.Time // see mayTry
 
 	clock    verdict
-	hasLeapt func() bool // since that verdict; nil if the clock is not checked
+	hasLeapt func() bool       // since that verdict; nil if the clock is not checked
+	word     func() vouch.Word // what its workers read; likewise
 }
 
 // A worker is one launch of an invocation.

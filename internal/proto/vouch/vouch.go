@@ -29,6 +29,13 @@ type Word struct {
 	Alone bool
 }
 
+// life is how long one machine's clock will do after another machine has last agreed with it. That
+// bounds what it can gain unseen, if it drifts while its launcher or its `up` is stalled.
+const life = 10 * time.Second
+
+// Old reports whether the word no longer answers for a clock that a route has nothing to compare with.
+func (w Word) Old() bool { return !w.Alone && w.Age > life }
+
 // A Board holds a launcher's Word. It has one writer.
 type Board struct {
 	cells   *cells

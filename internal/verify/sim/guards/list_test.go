@@ -978,7 +978,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a launcher's word on the only clock grows old",
-		edits: []edit{{"internal/node/word.go", "w.Age > wordLife", "false"}},
+		edits: []edit{{"internal/node/word.go", "sole && w.Old()", "false"}},
 		test:  test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
 	},
 	{
