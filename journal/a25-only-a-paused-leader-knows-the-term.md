@@ -1,19 +1,19 @@
-# A25. A paused leader from a wrong clock's term can undo writes that follow an accepted loss
-
-**Open,** in part. The case that showed it is fixed.
+# A25. A paused leader from a wrong clock's term undid writes that followed an accepted loss
 
 **Showed.** In the simulator. A route was in a term far ahead of the time, and its leader was paused. Every disk and every other worker went, the loss was accepted, and a write was saved. The leader woke before its store
-could fence it, and a follower that had just started put the old entries in that write's place.
+could fence it, and a follower that had just started put the old entries in that write's place. Asked for a read, the same leader said that a sailing which had been opened since did not exist.
 
-**Cause.** With nothing left to read, an acceptance takes its term from the clock, and the zombie's was higher. This is what the fix for [U4](u4-old-disk-in-a-later-term.md) leaves.
+**Cause.** With nothing left to read, an acceptance takes its term from the clock, and the zombie's was higher. This is what the fix for [U4](u4-old-disk-in-a-later-term.md) left.
+A first fix refused to take a leap of over 1,000 terms from a letter, or to [prove a read](a60-a-forgotten-leader-answered-a-read.md) across one. But an old disk or a late letter could bring the route near the zombie's term, or to that very term.
 
-**Fix.** A node drops a letter of Raft's whose term is over 1,000 above its own, and takes the term from the sender's record. A rightful term is there, and the zombie's is not. To drop a letter is always safe.
-That left the zombie's reads, which is [A60](a60-a-forgotten-leader-answered-a-read.md).
+**Fix.** An acceptance begins an *era*, with 40 random bits in its name. It writes that to every record, the intact ones first. Raft's letters name their sender's era, and a node drops those of another. A record of another era proves no read.
+A rejoin takes its era from the records that are not lost. So it no longer matters how a route comes by its terms, nor what any clock says.
 
-**What is left.** The route may come that near the zombie's term by other means: a disk from shortly before it turns up and rejoins, which a test shows; or a rejoin's letter from that time comes late, or the clock gives such a term.
-The zombie's own disk does it with no rejoin, since that record shows its term. To believe only a trusted sender's record was tried, and the write still gave way: a node that has no leader takes the terms of suspects too.
-To check every rise of the term would put a read into each election, and still leave the zombie's very term. Left to try: mail that names the acceptance that its term belongs to, which changes the protocol and the record.
+An older program leaves the era out of what it writes, and two acceptances at once may draw two. So a node that is mailed a higher era reads the sender's record, and takes it from there.
+It names that era only once it has stored it, which a zombie cannot.
 
-**Cost.** A node that has missed a rightful leap follows one read and one letter later.
+**Cost.** An acceptance fences the workers of all the route's nodes, and not only of the lost ones, and makes three more store calls in a row. Letters and records are up to seven bytes longer after it.
+Older programs read both. Their own letters name no era and are believed, under the rule of the 1,000 terms, and their acceptances begin none. So the fix holds once they are gone.
+Until then, reads on a route that has had an acceptance may have to be proved by an entry.
 
-**Test.** The stories *only a paused leader knows the term* and *follower misses a leap*. `sim.TestAnOldDiskBringsARouteNearAPausedLeadersTerm` is expected to fail.
+**Test.** `sim.TestAnOldDiskBringsARouteNearAPausedLeadersTerm`, and the stories in `eras_test.go`: *old disk and a forgotten leader's read*, *forgotten leader's very term*, *survivors hear a forgotten leader* and six more.

@@ -7,9 +7,8 @@ its writes, and it answered that there was no such sailing. In the usual terms, 
 
 **Fix.** A record that is over 1,000 terms behind the leader proves nothing. A rightful leader's voters have all stored its term.
 
-**What is left.** By reading, a route that comes within 1,000 terms of the zombie's, as in A25. To count only the leader's very term would narrow that to one term, but would
-also delay reads beside any follower that has yet to store it. That was not tried.
+That left a route that comes within 1,000 terms of the zombie's, which the eras of A25 have closed. The rule stays for a loss that an older program accepts.
 
 **Cost.** A node that has missed a rightful leap counts towards reads only once it has stored the term.
 
-**Test.** The story *forgotten leader is asked for a read*.
+**Test.** The stories *forgotten leader is asked for a read* and *acceptance begins no era before a read*.

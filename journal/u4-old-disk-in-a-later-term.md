@@ -13,7 +13,7 @@ A first fix let lost logs count while any record was provisioned. One node that 
 **Cost.** An acceptance makes three more store calls in a row. Where more than a minority have lost something, and some of them unseen, a lost record's log no longer makes up for them.
 
 A paused *leader* from between the two acceptances has the later term too. So a worker that finds its record lost stores the term that it remembers, and the acceptance goes above that.
-That leaves one way, which is [A25](a25-only-a-paused-leader-knows-the-term.md): all five disks go, and so do the other four workers before the shards are back, while that leader stays paused until after the acceptance. Most of that has since been closed.
+That leaves one way, which is [A25](a25-only-a-paused-leader-knows-the-term.md): all five disks go, and so do the other four workers before the shards are back, while that leader stays paused until after the acceptance. That has since been closed.
 
 **Test.** `provision.TestADiskFromBeforeAnAcceptedLossUndoesNothing`, `TestAnAcceptanceThatIsCutShortGivesUpNoMoreThanItSaid`, the stories *acceptance overtakes a rejoin* and *leader from before an accepted loss*,
 and the model's *lost logs are not taken*.

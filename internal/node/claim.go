@@ -188,6 +188,7 @@ func (n *Node) stored() {
 	switch {
 	case n.phase == joined:
 		n.tables.Stored(head.Root)
+		n.member.enterEra(head)
 		n.member.replica.Stored()
 	case n.phase == abandoning && version == n.log.Version():
 		n.reclaim() // to start from a clean slate, tables and all

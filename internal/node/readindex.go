@@ -147,7 +147,8 @@ func (ri *readIndex) readTerms() {
 	witness := func(v wal.View, err error) {
 		switch waiting--; {
 		case err != nil || !v.Trusted():
-		case v.Term+maxTermLeap < l.term: // it may be from after an accepted loss that this leader slept through
+		case v.Era != l.member.era: // it may be from after an accepted loss that this leader slept through
+		case v.Term+maxTermLeap < l.term: // or after one that an older program accepted
 		case v.Term > l.term:
 			l.replica.AdvanceTerm(v.Term)
 			return

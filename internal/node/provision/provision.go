@@ -52,6 +52,8 @@ type Record struct {
 
 func (r Record) lost() bool { return r.Condition != Intact && r.Condition != Unreachable }
 
+func (r Record) intact() bool { return r.Condition == Intact }
+
 // An Inventory describes each record of a group.
 type Inventory struct {
 	Group   group.Group
@@ -95,6 +97,14 @@ func (inv Inventory) Term() (term uint64) {
 		term = max(term, r.Term)
 	}
 	return term
+}
+
+// era returns the highest era in any record.
+func (inv Inventory) era() (era wal.Era) {
+	for _, r := range inv.Records {
+		era = max(era, r.Era)
+	}
+	return era
 }
 
 // Covers reports whether a majority of the records are intact, and the snapshot of each
@@ -194,37 +204,49 @@ func (p Provisioner) Create(inv Inventory, done func(error)) {
 	if inv.Reborn {
 		term = uint64(p.Loop.Wall()) // so its indexes begin above the other's: see node/floor.go
 	}
-	p.initialize(inv, term, done)
+	p.initialize(inv, term, 0, done)
 }
 
 // AcceptLoss lets a group that has stopped go on from the best log that is left, or
 // from nothing. It does nothing to any other group. After an error the caller
 // starts again from Inspect.
 //
-// The lost records may have held any term, and a zombie or a disk that turns up
-// later may still show it. So the group goes on from a term that none of them can
-// have reached, and the new log beats the old one. That term is the time in
-// milliseconds, or well above the terms that are left if the clock has not passed those.
+// The lost records may have held any term, and a zombie may still lead in it. So the group
+// goes on in a new era, in which no such worker is heard. Its term is above those that are left,
+// so that the new log beats the old one. It is the time in milliseconds, if the clock has passed them.
 func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 	if !inv.Stopped() {
 		p.Loop.Defer(func() { done(nil) })
 		return
 	}
 	term := max(inv.Term()+termMargin, uint64(p.Loop.Wall()))
+	era := inv.era().Next(p.Loop.Rand().Uint64())
+	// The intact records go first, while the group cannot go on. One that was left in
+	// the old era could take a zombie's entries later, and win an election with them.
+	p.enterEra(inv, era, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		p.initializeBestFirst(inv, term, era, done)
+	})
+}
+
+func (p Provisioner) initializeBestFirst(inv Inventory, term uint64, era wal.Era, done func(error)) {
 	best, ok := inv.Best()
 	if !ok || !best.lost() || inv.Count(Unreachable) > 0 {
-		p.initialize(inv, term, done)
+		p.initialize(inv, term, era, done)
 		return
 	}
 	// A rejoin takes no log from a lost record, and may begin as soon as one record
 	// has stopped being so. That one must be the best, in case the rest are cut short.
-	p.initializeRecord(inv.Group, best, term, func(err error) {
+	p.initializeRecord(inv.Group, best, term, era, func(err error) {
 		if err != nil {
 			done(fmt.Errorf("node %d: %w", best.Node, err))
 			return
 		}
 		inv.Records = slices.DeleteFunc(slices.Clone(inv.Records), func(r Record) bool { return r.Node == best.Node })
-		p.initialize(inv, term, done)
+		p.initialize(inv, term, era, done)
 	})
 }
 
@@ -234,20 +256,32 @@ const termMargin = 1000
 // ErrUnreachable means that nothing was written, because a shard did not answer.
 var ErrUnreachable = errors.New("one of its shards does not answer")
 
-func (p Provisioner) initialize(inv Inventory, term uint64, done func(error)) {
-	lost := slices.DeleteFunc(slices.Clone(inv.Records), func(r Record) bool { return !r.lost() })
+func (p Provisioner) initialize(inv Inventory, term uint64, era wal.Era, done func(error)) {
+	p.change(inv, Record.lost, func(r Record, done func(error)) { p.initializeRecord(inv.Group, r, term, era, done) }, done)
+}
+
+// enterEra puts the intact records in an era.
+func (p Provisioner) enterEra(inv Inventory, era wal.Era, done func(error)) {
+	p.change(inv, Record.intact, func(r Record, done func(error)) {
+		p.claim(inv.Group, r, done, func(a *record.Access, end func(error)) { markEra(a, era, end) })
+	}, done)
+}
+
+// change changes some of the records side by side, and returns the first error.
+func (p Provisioner) change(inv Inventory, which func(Record) bool, do func(Record, func(error)), done func(error)) {
+	chosen := slices.DeleteFunc(slices.Clone(inv.Records), func(r Record) bool { return !which(r) })
 	switch {
 	case inv.Count(Unreachable) > 0:
 		p.Loop.Defer(func() { done(ErrUnreachable) })
 		return
-	case len(lost) == 0:
+	case len(chosen) == 0:
 		p.Loop.Defer(func() { done(nil) })
 		return
 	}
 	var first error
-	waiting := len(lost)
-	for _, r := range lost {
-		p.initializeRecord(inv.Group, r, term, func(err error) {
+	waiting := len(chosen)
+	for _, r := range chosen {
+		do(r, func(err error) {
 			if err != nil {
 				first = cmp.Or(first, fmt.Errorf("node %d: %w", r.Node, err))
 			}
@@ -264,8 +298,13 @@ var ErrMisread = errors.New("its log reads back only now and then, so look at th
 
 var errTimeout = errors.New("the store does not confirm the write")
 
-// initializeRecord claims a record as a worker would, and stores it as not lost.
-func (p Provisioner) initializeRecord(g group.Group, seen Record, term uint64, done func(error)) {
+// initializeRecord stores a record as not lost.
+func (p Provisioner) initializeRecord(g group.Group, seen Record, term uint64, era wal.Era, done func(error)) {
+	p.claim(g, seen, done, func(a *record.Access, end func(error)) { markProvisioned(a, term, era, seen, end) })
+}
+
+// claim claims a record as a worker would, and then has it written.
+func (p Provisioner) claim(g group.Group, seen Record, done func(error), write func(a *record.Access, end func(error))) {
 	a := p.access(g, seen.Node)
 	end := func(err error) {
 		a.Loop.Close()
@@ -282,12 +321,30 @@ func (p Provisioner) initializeRecord(g group.Group, seen Record, term uint64, d
 			end(store.ErrRestarted) // this may be another disk than the one inspected
 		default:
 			a.Claim = c
-			markProvisioned(a, term, seen, end)
+			write(a, end)
 		}
 	})
 }
 
-func markProvisioned(a *record.Access, term uint64, seen Record, end func(error)) {
+var errEmptied = errors.New("its record has become empty")
+
+// markEra reads only the head, so it gives up no log that is misread.
+func markEra(a *record.Access, era wal.Era, end func(error)) {
+	a.TryRead(a.Self, wal.Newest(a.Claim.Partition), func(p store.Page, err error) {
+		if err != nil || len(p.Items) == 0 {
+			end(cmp.Or(err, errEmptied))
+			return
+		}
+		value, err := wal.MarkEra(a.Claim, p.Items[0], era)
+		if err != nil {
+			end(err)
+			return
+		}
+		a.TryWrite(store.Batch{Puts: []store.Item{value}}, end)
+	})
+}
+
+func markProvisioned(a *record.Access, term uint64, era wal.Era, seen Record, end func(error)) {
 	wal.Load(a, a.Self, func(r wal.Record, err error) {
 		if seen.snapshotLost {
 			r.Former = nil
@@ -318,6 +375,7 @@ func markProvisioned(a *record.Access, term uint64, seen Record, end func(error)
 		} else if salvaged {
 			log.Reset(former.Root, former.Entries)
 		}
+		log.SetEra(era)
 		log.Join(wal.Provisioned, max(term, former.Term))
 		a.Loop.After(store.Timeout, func() { end(errTimeout) })
 	})

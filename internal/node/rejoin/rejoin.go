@@ -14,7 +14,7 @@
 //     otherwise a slow reader could see more losses than ever stood at one time.
 //  4. Take the most up-to-date log of that set, and store it in one write that also
 //     marks the record as trusted. Its snapshot comes too, unless the node's own is of
-//     a prefix of that log. The log of a record that is known to be lost is never taken, nor kept.
+//     a prefix of that log. The log of a record that is known to be lost is never taken, nor kept, nor is its era.
 //
 // A set of every record holds each committed entry only if at most a minority has
 // lost anything. So it does not count while a majority is known to be lost, being
@@ -154,17 +154,17 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 	best, term := r.best(vs)
 	switch {
 	case best == 0:
-		r.finish(term)
+		r.finish(vs, term)
 	case from != 0 && r.offersLog(vs, from) && loaded.IsUpToDate(vs[best].Head):
 		if r.Log.Follow(loaded) {
 			r.Reached("rejoin keeps its snapshot")
-			r.finish(term)
+			r.finish(vs, term)
 			return
 		}
 		r.copy(from, loaded.Root, r.witness, func() {
 			r.Reached("rejoin copies a log")
 			r.Log.Reset(loaded.Root, loaded.Entries)
-			r.finish(term)
+			r.finish(vs, term)
 		})
 	default:
 		// The whole record is a newer view of it, and takes the older one's place.
@@ -179,10 +179,21 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 	}
 }
 
-func (r *rejoin) finish(term uint64) {
+func (r *rejoin) finish(vs views, term uint64) {
+	r.Log.SetEra(r.era(vs))
 	head := r.Log.Head()
 	r.Log.Join(head.Epoch(r.Record.Claim.Boot), max(term, r.target, head.Term))
 	r.Done()
+}
+
+// era returns the group's era. A lost record's may be from before any number of accepted losses.
+func (r *rejoin) era(vs views) (era wal.Era) {
+	for _, n := range r.Record.Group.Nodes() {
+		if r.offersLog(vs, n) {
+			era = max(era, vs[n].Era)
+		}
+	}
+	return era
 }
 
 // gather reads records until it has a witness set whose members show the target.

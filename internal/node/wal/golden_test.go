@@ -38,6 +38,7 @@ func TestFormatOfValues(t *testing.T) {
 		base: id{8, 650}, from: 1011, entries: []Entry{{Term: 298, Data: []byte("entry")}, {Term: 299}},
 	}})
 	items.Pin(g, "a provisioned record", keyed{id{1, 2}, value{Head: Head{HardState: HardState{Joined: Provisioned}}, from: 1}})
+	items.Pin(g, "a record after an accepted loss", keyed{id{1, 2}, value{Head: Head{HardState: HardState{Term: 300, Joined: Provisioned, Era: 0x01d1d2d3d4d5}}, from: 1}})
 
 	var epoch golden.Table
 	epoch.Add("under the boot 0xf00f", hardState.Epoch(0xf00f))

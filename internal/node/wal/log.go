@@ -165,15 +165,26 @@ func (l *Log) Join(epoch Epoch, term uint64) {
 	l.changed(untouched)
 }
 
+// SetEra puts the record in an era.
+func (l *Log) SetEra(era Era) {
+	if era != l.head.Era {
+		l.head.Era = era
+		l.changed(untouched)
+	}
+}
+
 // Mend gives a log that lacks a mark what it has lost, and reports whether it could. The record is
 // then as if its shard had restarted with every write of that worker's.
 //
-// The log must be a prefix of the one in memory, and from the same epoch. Any other may be from after
+// The log must be a prefix of the one in memory, and from the same epoch and era. Any other may be from after
 // an accepted loss, which the worker has slept through. The snapshot stays, since its tables are on this disk.
 func (l *Log) Mend(m Mark) bool {
 	had, last := m.log, l.head.Last
 	if had == nil || had.head.Joined != l.head.Joined || l.head.Joined == Provisioned { // which names no one epoch
 		return false
+	}
+	if had.head.Era != l.head.Era {
+		return false // an acceptance leaves the epoch of an intact record as it was
 	}
 	if last < had.start || last > had.head.Last || had.Term(last) != l.head.LastTerm {
 		return false

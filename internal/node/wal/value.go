@@ -27,12 +27,26 @@ type Epoch uint64
 // to rejoin. Such a record is suspect, but it is not lost.
 const Provisioned Epoch = 1
 
+// An Era names a stretch of a group's life between two accepted losses. The first is 0.
+//
+// Such a loss may take every trace of a term with it, so no term tells a zombie from before
+// the loss from a leader after it. An era does, by its random part. The rest counts up from
+// the records that were left, so of two records that are not lost, the later has the higher.
+type Era uint64
+
+// Next returns an era after e, given a random number.
+func (e Era) Next(random uint64) Era {
+	const randomBits = 40
+	return (e>>randomBits+1)<<randomBits | Era(random>>(64-randomBits))
+}
+
 // A HardState is what a node has promised, and whether it may be believed.
 type HardState struct {
 	Term   uint64
 	Vote   group.Node
 	Joined Epoch  // in which the node last rejoined, or Provisioned; 0 if the record is lost
 	Repair uint64 // drawn anew each time the record is abandoned as damaged
+	Era    Era    // means nothing if the record is lost; an older program sets it back to 0
 }
 
 // Epoch returns the record's epoch under a boot of its shard.
@@ -105,7 +119,7 @@ func sealName(partition string, key []byte) []byte {
 
 // A value starts with its standing, under a checksum of its own, so that the proof of a read
 // can fetch just that. maxHardState is the most bytes that this takes.
-const maxHardState = 1 + 2*binary.MaxVarintLen64 + 1 + 8 + codec.SealSize
+const maxHardState = 1 + 3*binary.MaxVarintLen64 + 1 + 8 + codec.SealSize
 
 func (s HardState) seal(w codec.Writer, name []byte) codec.Writer {
 	body := make(codec.Writer, 0, maxHardState)
@@ -113,6 +127,9 @@ func (s HardState) seal(w codec.Writer, name []byte) codec.Writer {
 	body.Byte(byte(s.Vote))
 	body.Fixed(uint64(s.Joined))
 	body.Uint(s.Repair)
+	if s.Era != 0 {
+		body.Uint(uint64(s.Era)) // older programs stop before it
+	}
 	w.Bytes(codec.Seal(body, version, name))
 	return w
 }
@@ -123,7 +140,11 @@ func openHardState(r *codec.Reader, name []byte) (HardState, error) {
 		return HardState{}, err
 	}
 	inner := codec.NewReader(body)
-	return HardState{inner.Uint(), group.Node(inner.Byte()), Epoch(inner.Fixed()), inner.Uint()}, inner.Err()
+	s := HardState{Term: inner.Uint(), Vote: group.Node(inner.Byte()), Joined: Epoch(inner.Fixed()), Repair: inner.Uint()}
+	if inner.Len() > 0 {
+		s.Era = Era(inner.Uint())
+	}
+	return s, inner.Err()
 }
 
 func (v *value) item(partition string, at id) store.Item {
@@ -209,4 +230,17 @@ func MarkLost(c store.Claim, newest store.Item, repair uint64) (store.Item, erro
 	head.Joined, head.Repair = 0, 0
 	lost := value{Head: head, base: base}
 	return lost.item(c.Partition, id{c.Incarnation, 1}), nil
+}
+
+// MarkEra returns the value that puts a record in an era and changes nothing else, given its
+// newest value. It is written under c.
+func MarkEra(c store.Claim, newest store.Item, era Era) (store.Item, error) {
+	head, err := DecodeHead(c.Partition, newest)
+	if err != nil {
+		return store.Item{}, err
+	}
+	base, _ := parseKey(newest.Key) // DecodeHead has checked it
+	head.Era = era
+	marked := value{Head: head, base: base}
+	return marked.item(c.Partition, id{c.Incarnation, 1}), nil
 }

@@ -125,7 +125,9 @@ func TestAnOldDiskBringsARouteNearAPausedLeadersTerm(t *testing.T) {
 			err = errors.New("a saved write has given way to the old leader's entries")
 		}
 	})
-	knownissue.Expect(t, "A25", "has given way", err)
+	if err != nil {
+		t.Fatal("UNSAFE: ", err)
+	}
 }
 
 // slowTables stands for a snapshot of gigabytes: each read of a table takes seconds.

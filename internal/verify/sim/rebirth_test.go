@@ -113,11 +113,7 @@ func (s *stage) loseMajority() {
 	s.openSailing()
 	s.unmount(A, B, C)
 	s.wait(time.Second)
-	s.acceptLoss(s.r)
-	for _, n := range []group.Node{A, B, C} {
-		s.start(n)
-	}
-	s.must("all rejoin", s.trusted(A, B, C, D, E))
+	s.goesOnAfterAcceptance()
 }
 
 // The three new records are a majority, and A needs no other vote than theirs.

@@ -282,6 +282,11 @@ func forgottenLeaderIsAskedForARead(s *stage) {
 	old := s.openSailing()
 	s.wait(time.Second)
 	s.forget(old)
+	s.readsFrom(old)
+}
+
+// readsFrom opens a second sailing, and asks a paused leader for it.
+func (s *stage) readsFrom(old *instance) {
 	s.candidates = []*instance{s.current[B]}
 	s.must("a second sailing opens", s.ask(1, "s2", open))
 
@@ -324,6 +329,7 @@ func (s *stage) markLost(n group.Node) *instance {
 
 // A booking is left only on A and B, which count as lost. D rejoins, and has read them for
 // the second time when C is found lost too. An operator accepts that, and then D reads C.
+// The acceptance does not fence D, as it has yet to fence a lost record's worker, and as an older program's never does.
 func acceptanceOvertakesARejoin(s *stage) {
 	backup := s.backup(C)
 	s.openOnBareMajority()
@@ -337,9 +343,14 @@ func acceptanceOvertakesARejoin(s *stage) {
 	s.must("A and B store D's term", func() bool { return s.term(D) > s.r.term && s.term(A) == s.term(D) && s.term(B) == s.term(D) })
 	s.bar(from(d), s.reads(A, B))
 	s.bar(from(s.markLost(C)))
-	s.acceptLoss(s.r)
+	s.withProvisioner(func(p provision.Provisioner) {
+		p.Inspect(s.r.Group, func(inv provision.Inventory) {
+			inv.Records = slices.Delete(inv.Records, int(D)-1, int(D))
+			p.AcceptLoss(inv, func(error) {})
+		})
+	})
 	s.try(s.trusted(D))
-	for _, n := range []group.Node{A, B, C} {
+	for _, n := range []group.Node{A, B, C, E} {
 		s.start(n)
 	}
 }

@@ -1206,13 +1206,43 @@ var guards = []guard{
 	},
 	{
 		name:  "a leap of the term is not taken from a letter",
-		edits: []edit{{"internal/node/member.go", "term <= m.replica.Term+maxTermLeap", "true"}},
-		story: "only a paused leader knows the term",
+		edits: []edit{{"internal/node/era.go", "term <= m.replica.Term+maxTermLeap", "true"}},
+		story: "acceptance begins no era",
 	},
 	{
 		name:  "a record that is a leap behind proves no read",
 		edits: []edit{{read, "v.Term+maxTermLeap < l.term", "false"}},
-		story: "forgotten leader is asked for a read",
+		story: "acceptance begins no era before a read",
+	},
+	{
+		name:  "a letter from another era is dropped",
+		edits: []edit{{"internal/node/era.go", "if !p.HasEra || era == m.era {", "if true {"}},
+		test:  test{"internal/verify/sim", "TestAnOldDiskBringsARouteNearAPausedLeadersTerm"},
+	},
+	{
+		name:  "a record of another era proves no read",
+		edits: []edit{{read, "case v.Era != l.member.era:", "case false:"}},
+		story: "old disk and a forgotten leader's read",
+	},
+	{
+		name:  "an era is drawn at random",
+		edits: []edit{{"internal/node/provision/provision.go", "Next(p.Loop.Rand().Uint64())", "Next(0)"}},
+		story: "leader from between two acceptances",
+	},
+	{
+		name:  "a lost record does not keep its era",
+		edits: []edit{{rejoin, "r.Log.SetEra(r.era(vs))", "r.Log.SetEra(max(r.era(vs), r.Log.Head().Era))"}},
+		story: "old disk of a higher era",
+	},
+	{
+		name:  "an era is stored before it is named",
+		edits: []edit{{"internal/node/era.go", "m.log.SetEra(v.Era)", "m.log.SetEra(v.Era)\nm.era = v.Era"}},
+		story: "forgotten leader reads the era",
+	},
+	{
+		name:  "an acceptance puts the intact records in its era",
+		edits: []edit{{"internal/node/provision/provision.go", "p.change(inv, Record.intact,", "p.change(inv, func(Record) bool { return false },"}},
+		story: "survivors hear a forgotten leader",
 	},
 	{
 		name:  "a worker remembers until the record is stored as lost",
