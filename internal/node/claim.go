@@ -91,7 +91,7 @@ func (n *Node) load(again bool) {
 				n.abandon(err)
 				return
 			}
-			n.checkAgainstMemory(r.View)
+			n.checkAgainstMemory(r)
 			n.resume()
 		}
 	})
@@ -101,11 +101,14 @@ func (n *Node) load(again bool) {
 // marks it as lost. A shard's own count shows that only to within a second. To mend is the safer:
 // the mark stops a group only if a majority of its workers have lived to make it.
 //
-// Neither need be waited for. No rejoin counts this record before it has stored
+// A record that is lost, by that mark or any other, is given a memo of what it held.
+//
+// None of this need be waited for. No rejoin counts this record before it has stored
 // a new term, and the value that has the term has this change too.
-func (n *Node) checkAgainstMemory(v wal.View) {
+func (n *Node) checkAgainstMemory(r wal.Record) {
 	switch {
-	case v.Lost() || v.Trusted() || !n.log.Lacks(n.had):
+	case r.Lost():
+	case r.Trusted() || !n.log.Lacks(n.had):
 		n.had = n.had.WithoutLog()
 	case n.log.Mend(n.had):
 		n.access.Logger.Error("the record lacks writes that its shard had confirmed, so they are written again from memory")
@@ -114,6 +117,9 @@ func (n *Node) checkAgainstMemory(v wal.View) {
 		n.access.Logger.Error("the record lacks writes that its shard had confirmed, so it counts as lost")
 		n.reached("record found behind")
 		n.log.Lose()
+	}
+	if n.log.Head().Lost() {
+		n.log.Remember(n.had, r.Memos)
 	}
 	// If the loss is accepted, the group must go on above this term, in which a zombie may still
 	// lead. With every record gone, only a clock would say how high that is.
@@ -178,6 +184,7 @@ func (n *Node) join() {
 	if n.report.BytesToVote == 0 {
 		n.report.BytesToVote = n.report.BytesRead
 	}
+	n.had = n.had.WithoutLog()
 	n.member = newMember(n)
 	n.phase = joined
 	n.cfg.Changed()

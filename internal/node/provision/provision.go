@@ -60,6 +60,8 @@ type Inventory struct {
 	Records []Record // in order of node
 	// Reborn tells Create that another group may have had this one's name.
 	Reborn bool
+
+	gap bool // a memo shows that the intact records lack a committed entry
 }
 
 // Count returns how many records are in any of the conditions.
@@ -80,8 +82,10 @@ func (inv Inventory) NoteLostSnapshot(n group.Node, by store.Incarnation) {
 	}
 }
 
-// Stopped reports whether so many records are lost that the group waits for them.
-func (inv Inventory) Stopped() bool { return inv.Count(Empty, Behind, Damaged) >= inv.Group.Quorum() }
+// Stopped reports whether so much is lost that the group waits for its disks.
+func (inv Inventory) Stopped() bool {
+	return inv.gap || inv.Count(Empty, Behind, Damaged) >= inv.Group.Quorum()
+}
 
 // Used reports whether some record shows that the group has run. It is then not
 // new, whatever else says so.
@@ -148,7 +152,7 @@ func (p Provisioner) Inspect(g group.Group, done func(Inventory)) {
 			case inv.Stopped():
 				p.checkSalvage(inv, done)
 			default:
-				done(inv)
+				p.checkMemos(inv, done)
 			}
 		})
 	}
@@ -204,7 +208,7 @@ func (p Provisioner) Create(inv Inventory, done func(error)) {
 	if inv.Reborn {
 		term = uint64(p.Loop.Wall()) // so its indexes begin above the other's: see node/floor.go
 	}
-	p.initialize(inv, term, 0, done)
+	p.initialize(inv, Record.lost, term, 0, done)
 }
 
 // AcceptLoss lets a group that has stopped go on from the best log that is left, or
@@ -221,32 +225,33 @@ func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 	}
 	term := max(inv.Term()+termMargin, uint64(p.Loop.Wall()))
 	era := inv.era().Next(p.Loop.Rand().Uint64())
-	// The intact records go first, while the group cannot go on. One that was left in
-	// the old era could take a zombie's entries later, and win an election with them.
-	p.enterEra(inv, era, func(err error) {
-		if err != nil {
+
+	// A rejoin may begin as soon as any of these steps has ended the wait, and the rest may be cut short.
+	// It takes no log from a lost record, so the best is the first to stop being so. The intact
+	// records go before that: one that was left in the old era could take a zombie's entries later.
+	rest := inv
+	steps := []step{func(done func(error)) { p.enterEra(inv, era, done) }}
+	if best, ok := inv.Best(); ok && best.lost() {
+		isBest := func(r Record) bool { return r.Node == best.Node }
+		rest.Records = slices.DeleteFunc(slices.Clone(inv.Records), isBest)
+		steps = append(steps, func(done func(error)) { p.initialize(inv, isBest, term, era, done) })
+	}
+	if inv.gap {
+		slices.Reverse(steps) // the new era alone ends this wait
+	}
+	inTurn(append(steps, func(done func(error)) { p.initialize(rest, Record.lost, term, era, done) }), done)
+}
+
+type step func(done func(error))
+
+// inTurn takes steps until one fails.
+func inTurn(steps []step, done func(error)) {
+	steps[0](func(err error) {
+		if err != nil || len(steps) == 1 {
 			done(err)
 			return
 		}
-		p.initializeBestFirst(inv, term, era, done)
-	})
-}
-
-func (p Provisioner) initializeBestFirst(inv Inventory, term uint64, era wal.Era, done func(error)) {
-	best, ok := inv.Best()
-	if !ok || !best.lost() || inv.Count(Unreachable) > 0 {
-		p.initialize(inv, term, era, done)
-		return
-	}
-	// A rejoin takes no log from a lost record, and may begin as soon as one record
-	// has stopped being so. That one must be the best, in case the rest are cut short.
-	p.initializeRecord(inv.Group, best, term, era, func(err error) {
-		if err != nil {
-			done(fmt.Errorf("node %d: %w", best.Node, err))
-			return
-		}
-		inv.Records = slices.DeleteFunc(slices.Clone(inv.Records), func(r Record) bool { return r.Node == best.Node })
-		p.initialize(inv, term, era, done)
+		inTurn(steps[1:], done)
 	})
 }
 
@@ -256,8 +261,11 @@ const termMargin = 1000
 // ErrUnreachable means that nothing was written, because a shard did not answer.
 var ErrUnreachable = errors.New("one of its shards does not answer")
 
-func (p Provisioner) initialize(inv Inventory, term uint64, era wal.Era, done func(error)) {
-	p.change(inv, Record.lost, func(r Record, done func(error)) { p.initializeRecord(inv.Group, r, term, era, done) }, done)
+// initialize stores some of the records as not lost.
+func (p Provisioner) initialize(inv Inventory, which func(Record) bool, term uint64, era wal.Era, done func(error)) {
+	p.change(inv, which, func(r Record, done func(error)) {
+		p.claim(inv.Group, r, done, func(a *record.Access, end func(error)) { markProvisioned(a, term, era, r, end) })
+	}, done)
 }
 
 // enterEra puts the intact records in an era.
@@ -297,11 +305,6 @@ func (p Provisioner) change(inv Inventory, which func(Record) bool, do func(Reco
 var ErrMisread = errors.New("its log reads back only now and then, so look at the disk")
 
 var errTimeout = errors.New("the store does not confirm the write")
-
-// initializeRecord stores a record as not lost.
-func (p Provisioner) initializeRecord(g group.Group, seen Record, term uint64, era wal.Era, done func(error)) {
-	p.claim(g, seen, done, func(a *record.Access, end func(error)) { markProvisioned(a, term, era, seen, end) })
-}
 
 // claim claims a record as a worker would, and then has it written.
 func (p Provisioner) claim(g group.Group, seen Record, done func(error), write func(a *record.Access, end func(error))) {

@@ -21,6 +21,10 @@
 // empty, damaged or behind. Nothing that a node writes changes that: the group waits
 // until the disks are back, or until package provision says otherwise.
 //
+// A record may also have lost something unseen, and then a majority may have. So a set of
+// every record includes the lost ones' memos (see [wal.Memo]). The log is extended from those,
+// and the set does not count while one shows that a committed entry is in no log.
+//
 // A forgotten vote is dealt with elsewhere: see the ballot in package replica.
 package rejoin
 
@@ -81,6 +85,11 @@ type rejoin struct {
 	// askAgain is when each node may be asked for it again.
 	askAgain [group.MaxNodes + 1]time.Duration
 	polls    [group.MaxNodes + 1]poll
+
+	// Since step 1: which lost records have been searched for memos, and what was found.
+	searched [group.MaxNodes + 1]bool
+	memos    []wal.Memo
+	gap      string // what an operator is told while one of them shows a gap
 }
 
 // A poll is the wait to read again a record that is no witness yet.
@@ -106,7 +115,8 @@ func (r *rejoin) arrived(n group.Node) {
 }
 
 func (r *rejoin) begin() {
-	r.target = 0
+	r.target, r.memos = 0, nil
+	clear(r.searched[:])
 	r.gather(func(vs views) {
 		if r.trustedMajority(vs) && r.Record.Loop.Now() < r.NotBefore {
 			r.Reached("rejoin waits for its shard to stay up")
@@ -151,6 +161,16 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 		r.begin()
 		return
 	}
+	if n := r.unsearched(vs); n != 0 {
+		r.search(vs, n)
+		return
+	}
+	if r.gap = r.explainGap(vs); r.gap != "" {
+		r.Reached("rejoin finds a committed entry in no log")
+		r.Trouble(r.gap)
+		r.Record.Loop.After(stoppedPoll, r.witness)
+		return
+	}
 	best, term := r.best(vs)
 	switch {
 	case best == 0:
@@ -181,8 +201,15 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 
 func (r *rejoin) finish(vs views, term uint64) {
 	r.Log.SetEra(r.era(vs))
+	for _, m := range r.memosOf(vs) {
+		if r.Log.Extend(m) {
+			r.Reached("rejoin takes entries from a memo")
+			term = max(term, m.LastTerm)
+		}
+	}
 	head := r.Log.Head()
 	r.Log.Join(head.Epoch(r.Record.Claim.Boot), max(term, r.target, head.Term))
+	r.Trouble("")
 	r.Done()
 }
 
@@ -284,15 +311,20 @@ func (r *rejoin) lost(vs views) (nodes []group.Node) {
 // explain tells an operator why the group waits for its disks, if it does.
 func (r *rejoin) explain(vs views) string {
 	if !r.majorityLost(vs) {
-		return ""
+		return r.gap
 	}
+	return r.describeLost(vs) + ", so acknowledged writes may be missing: " + advice
+}
+
+const advice = "bring the disks back, or see `mayfly accept-loss`"
+
+func (r *rejoin) describeLost(vs views) string {
 	g := r.Record.Group
 	var shards []string
 	for _, n := range r.lost(vs) {
 		shards = append(shards, fmt.Sprint("store-", g.Shard(n)))
 	}
-	return fmt.Sprintf("%d of its %d records are empty or damaged, or on disks that are behind (%s), so acknowledged writes may be missing: "+
-		"bring the disks back, or see `mayfly accept-loss`", len(shards), g.Size(), strings.Join(shards, ", "))
+	return fmt.Sprintf("%d of its %d records are empty or damaged, or on disks that are behind (%s)", len(shards), g.Size(), strings.Join(shards, ", "))
 }
 
 // sameEpochs reports whether nothing has befallen any record since step 1, but to rejoin.

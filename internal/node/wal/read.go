@@ -63,6 +63,7 @@ type Record struct {
 	Entries []Entry
 	// Former is what an abandoned record held before, if that reads back now.
 	Former *Record
+	Memos  []Memo // of a lost record
 
 	values []kept // all that are in the store, oldest first
 }
@@ -120,6 +121,9 @@ func (l *loader) onwards(from []byte) {
 		if err == nil && r.Abandoned() {
 			r.Former = former(l.job.Group.Partition(l.node), l.items)
 		}
+		if err == nil && r.Lost() {
+			r.Memos = memos(l.job.Group.Partition(l.node), l.items)
+		}
 		l.end(r, err)
 	})
 }
@@ -127,7 +131,7 @@ func (l *loader) onwards(from []byte) {
 // former assembles the values that an abandoned record keeps until it has rejoined.
 func former(partition string, items []store.Item) *Record {
 	for i, it := range slices.Backward(items) {
-		if head, err := DecodeHead(partition, it); err == nil && head.Abandoned() {
+		if head, err := DecodeHead(partition, it); err == nil && head.Abandoned() || isMemo(it) {
 			continue
 		}
 		if r, err := Assemble(partition, items[:i+1]); err == nil {

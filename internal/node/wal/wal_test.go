@@ -236,6 +236,7 @@ func TestOnlyAPrefixFromTheSameEpochIsMended(t *testing.T) {
 		"more entries": {func(*Log) {}, true},
 		"a snapshot":   {func(l *Log) { l.SetRoot(state.Root{LogIndex: 2, Term: 1}); l.Forget(2) }, true},
 		"a rejoin":     {func(l *Log) { l.Join(8, 2) }, false},
+		"an era":       {func(l *Log) { l.SetEra(5) }, false},
 		"a cut":        {func(l *Log) { l.Append(2, Entry{Term: 2}) }, false},
 		"entries forgotten": {func(l *Log) {
 			l.Append(3, Entry{Term: 2})

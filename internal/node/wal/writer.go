@@ -55,6 +55,7 @@ type writer struct {
 	issued    []issue // after confirmed, oldest first
 	values    []kept  // not yet deleted, oldest first
 	sequence  uint64
+	memo      *store.Batch // goes with each value, until one is confirmed
 
 	// Changes that no value carries yet.
 	dirty   bool
@@ -167,6 +168,9 @@ func (w *writer) issue() {
 	from = max(from, l.head.Root.LogIndex+1)
 	v := value{Head: l.head, base: w.confirmed.id, entries: l.entries[from-l.First():]}
 	w.newest = store.Batch{Puts: []store.Item{v.item(w.access.Claim.Partition, at)}}
+	if w.memo != nil && w.newest.Size()+w.memo.Size() <= store.MaxBatch {
+		w.newest.Puts = append(w.newest.Puts, w.memo.Puts...)
+	}
 
 	w.newest.Hedged = true
 	w.send()
@@ -230,7 +234,7 @@ func (w *writer) confirm(sequence uint64) {
 	for _, v := range w.issued[:i+1] {
 		whole = whole || v.touched == 0
 	}
-	w.confirmed = w.issued[i]
+	w.confirmed, w.memo = w.issued[i], nil
 	w.issued = w.issued[:copy(w.issued, w.issued[i+1:])]
 	if len(w.issued) == 0 {
 		w.newest = store.Batch{}
@@ -256,6 +260,9 @@ func (w *writer) trim(whole bool) {
 	}
 	var keys [][]byte
 	for v := w.values[0]; v.id != w.confirmed.id && (whole || v.last <= head.Root.LogIndex); v = w.values[0] {
+		if v.sequence == memoSequence && head.Lost() {
+			break
+		}
 		keys, w.values = append(keys, v.key()), w.values[1:]
 	}
 	for len(keys) > 0 {

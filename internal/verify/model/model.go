@@ -30,6 +30,8 @@ type Model struct {
 
 	// Strays has a random schedule draw disks from before an accepted loss, in place of some empty ones.
 	Strays bool
+	// Memos lets a rejoin take the log of any leader there has been, which is more than any memo could offer.
+	Memos bool
 }
 
 const (

@@ -17,7 +17,7 @@ func roomy(nodes, moves int) Model {
 }
 
 func describe(m Model) string {
-	return fmt.Sprintf("nodes=%d,terms=%d,campaigns=%d,faults=%d,moves=%d,strays=%v", m.Nodes, m.Terms, m.Campaigns, m.Faults, m.Moves, m.Strays)
+	return fmt.Sprintf("nodes=%d,terms=%d,campaigns=%d,faults=%d,moves=%d,strays=%v,memos=%v", m.Nodes, m.Terms, m.Campaigns, m.Faults, m.Moves, m.Strays, m.Memos)
 }
 
 func TestRandomSchedulesBreakNoPromise(t *testing.T) {
@@ -30,6 +30,10 @@ func TestRandomSchedulesBreakNoPromise(t *testing.T) {
 		withStrays := m
 		withStrays.Strays = true
 		models = append(models, m, withStrays)
+		if withMemos := withStrays; m.Moves == 0 {
+			withMemos.Memos = true
+			models = append(models, withMemos)
+		}
 	}
 	for _, m := range models {
 		t.Run(describe(m), func(t *testing.T) {
@@ -46,11 +50,13 @@ func TestRandomSchedulesBreakNoPromise(t *testing.T) {
 func TestNoStateBreaksAPromise(t *testing.T) {
 	models := []Model{
 		{Nodes: 3, Terms: 1, Campaigns: 1, Faults: 1},
+		{Nodes: 3, Terms: 1, Campaigns: 1, Faults: 1, Memos: true},
 		{Nodes: 3, Terms: 1, Campaigns: 1, Moves: 1},
 	}
 	if *deep {
 		models = []Model{
 			{Nodes: 3, Terms: 2, Campaigns: 2, Faults: 1},
+			{Nodes: 3, Terms: 2, Campaigns: 2, Faults: 1, Memos: true},
 			{Nodes: 3, Terms: 2, Campaigns: 2, Moves: 1},
 			{Nodes: 3, Terms: 1, Campaigns: 1, Faults: 1, Moves: 1},
 			{Nodes: 5, Terms: 1, Campaigns: 1, Moves: 1},

@@ -114,6 +114,16 @@ func (m *Model) ask(s *state, r uint8) bool {
 	return true
 }
 
+// recall has a rejoin find a leader's log in a memo. That a memo may also stop the group is left out.
+func (m *Model) recall(s *state, r uint8, c campaign) bool {
+	j := &s.records[r].rejoin
+	if j.phase != joining || !c.won {
+		return false
+	}
+	j.best, j.highest = max(j.best, c.log.with(c.term)), max(j.highest, c.term)
+	return true
+}
+
 // join is the one write that makes a record trusted.
 func (m *Model) join(s *state, r uint8) bool {
 	rec := &s.records[r]

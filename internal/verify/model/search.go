@@ -208,7 +208,11 @@ func (w *walk) rejoining(r uint8, g generation) Story {
 			plot = append(plot, Step{verb: witness, record: r, witness: other})
 		}
 	}
-	return append(plot, Step{verb: ask, record: r}, Step{verb: join, record: r})
+	plot = append(plot, Step{verb: ask, record: r})
+	if w.Memos && w.chance(0.5) {
+		plot = append(plot, Step{verb: recall, record: r, campaign: uint8(w.dice.IntN(w.Campaigns))})
+	}
+	return append(plot, Step{verb: join, record: r})
 }
 
 // election has r stand, or carries on with an earlier campaign. As a rule, only a bare majority hears of it.

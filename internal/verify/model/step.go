@@ -32,6 +32,7 @@ const (
 	lose
 	fallBehind
 	stray
+	recall
 	move
 )
 
@@ -53,6 +54,7 @@ var phrases = [...]string{
 	lose:        "{record} is lost",
 	fallBehind:  "{record} is behind at {campaign}",
 	stray:       "{record} strays from {term}",
+	recall:      "{record} recalls {campaign}",
 	move:        "{record} moves",
 }
 
@@ -90,6 +92,9 @@ func (m *Model) Steps() (steps []Step) {
 		for c := range uint8(m.Campaigns) {
 			for _, v := range []verb{vote, acknowledge, rollBackTo, fallBehind} {
 				steps = append(steps, Step{verb: v, record: r, campaign: c})
+			}
+			if m.Memos {
+				steps = append(steps, Step{verb: recall, record: r, campaign: c})
 			}
 		}
 		for g := range generation(m.Moves + 1) {
@@ -143,6 +148,8 @@ func (m *Model) apply(s *state, st Step) bool {
 		return m.rollBack(s, r, *c, st.verb == fallBehind)
 	case stray:
 		return m.stray(s, r, st.term)
+	case recall:
+		return m.recall(s, r, *c)
 	default:
 		return m.move(s, r)
 	}

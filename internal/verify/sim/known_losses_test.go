@@ -93,7 +93,7 @@ func TestFourDisksCannotTellAPowerCutFromALostBooking(t *testing.T) {
 }
 
 // Only A, B and C have a booking. The disks of A and B are wiped, and their workers live on. C's
-// goes back unseen, and its worker dies. A and B know of the booking, and cannot stop the route.
+// goes back unseen, and its worker dies. Only the workers of A and B know of the booking.
 func TestAMajorityGoesBackAndOnlyOtherWorkersKnow(t *testing.T) {
 	var err error
 	if f := perform(t, func(s *stage) {
@@ -102,6 +102,28 @@ func TestAMajorityGoesBackAndOnlyOtherWorkersKnow(t *testing.T) {
 		s.current[C].kill()
 		s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})
 		s.start(C)
+		s.wait(time.Second)
+	}); f != nil {
+		err = f
+	}
+	if err != nil {
+		t.Fatal("UNSAFE: ", err)
+	}
+}
+
+// The same, but the workers of A and B die too. Only the gateway that passed the answer on is left, and nobody asks it.
+func TestAMajorityGoesBackAndOnlyAGatewayKnows(t *testing.T) {
+	var err error
+	if f := perform(t, func(s *stage) {
+		old := s.backup(C)
+		s.openOnBareMajority()
+		for _, n := range []group.Node{A, B, C} {
+			s.current[n].kill()
+		}
+		s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})
+		for _, n := range []group.Node{A, B, C} {
+			s.start(n)
+		}
 		s.wait(time.Second)
 	}); f != nil {
 		err = f

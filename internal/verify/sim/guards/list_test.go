@@ -1181,7 +1181,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a worker remembers what its record held",
-		edits: []edit{{claim, "n.checkAgainstMemory(r.View)", ""}},
+		edits: []edit{{claim, "n.checkAgainstMemory(r)", ""}},
 		story: "majority goes back under its workers",
 	},
 	{
@@ -1203,6 +1203,46 @@ var guards = []guard{
 		name:  "a mended log fits one write",
 		edits: []edit{{"internal/node/wal/log.go", "l.tail+weigh(had.entries[last-had.start:]...) > MaxTail", "false"}},
 		test:  test{"internal/node/wal", "TestAMendedLogFitsOneWrite"},
+	},
+	{
+		name:  "a lost record is given a memo",
+		edits: []edit{{claim, "n.log.Remember(n.had, r.Memos)", ""}},
+		story: "only followers remember",
+	},
+	{
+		name:  "a worker remembers until its memo is stored",
+		edits: []edit{{claim, "case r.Lost():", "case r.Lost():\ndefer func() { n.had = n.had.WithoutLog() }()"}},
+		story: "shards restart again before the memo",
+	},
+	{
+		name:  "a memo stays while its record is lost",
+		edits: []edit{{"internal/node/wal/writer.go", "v.sequence == memoSequence && head.Lost()", "false"}},
+		story: "memo outlives its worker",
+	},
+	{
+		name:  "a gap that a memo shows stops the route",
+		edits: []edit{{rejoin, `r.gap != "" {`, "false {"}},
+		story: "memo shows a gap",
+	},
+	{
+		name:  "a memo from before an accepted loss does not count",
+		edits: []edit{{"internal/node/wal/memo.go", "!v.Lost() && v.Era == m.Era", "true"}},
+		test:  test{"internal/node/wal", "TestAMemoCountsOnlyInItsEra"},
+	},
+	{
+		name:  "a memo extends only a log that it joins",
+		edits: []edit{{"internal/node/wal/memo.go", " || l.Term(seam) != m.term(seam)", ""}},
+		test:  test{"internal/node/wal", "TestALogIsExtendedFromAMemo"},
+	},
+	{
+		name:  "a memo never makes a log less up to date",
+		edits: []edit{{"internal/node/wal/memo.go", "n == 0 || l.head.IsUpToDate(", "n == 0 || false && l.head.IsUpToDate("}},
+		test:  test{"internal/node/wal", "TestALogIsExtendedFromAMemo"},
+	},
+	{
+		name:  "a record of another era is not mended",
+		edits: []edit{{"internal/node/wal/log.go", "had.head.Era != l.head.Era", "false"}},
+		test:  test{"internal/node/wal", "TestOnlyAPrefixFromTheSameEpochIsMended"},
 	},
 	{
 		name:  "a leap of the term is not taken from a letter",
@@ -1291,7 +1331,7 @@ var guards = []guard{
 	},
 	{
 		name:  "the best log is provisioned first",
-		edits: []edit{{"internal/node/provision/provision.go", "if !ok || !best.lost() ||", "if true || !ok ||"}},
+		edits: []edit{{"internal/node/provision/provision.go", "ok && best.lost() {", "ok && false {"}},
 		test:  test{"internal/node/provision", "TestAnAcceptanceThatIsCutShortGivesUpNoMoreThanItSaid"},
 	},
 	{

@@ -1,0 +1,45 @@
+package rejoin
+
+import (
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// unsearched returns a lost witness whose memos have yet to be read, or 0. A trusted majority needs
+// none: each of its members has been through a rejoin since it last lost anything.
+func (r *rejoin) unsearched(vs views) group.Node {
+	for _, n := range r.lost(vs) {
+		if !r.searched[n] && !r.trustedMajority(vs) {
+			return n
+		}
+	}
+	return 0
+}
+
+// search reads the memos of n, which has shown the term and so has stored its worker's. If it has
+// rejoined meanwhile they may be gone. But then it has used them, and offers its log.
+func (r *rejoin) search(vs views, n group.Node) {
+	wal.Load(r.Record, n, func(rec wal.Record, err error) {
+		if !r.usable(n, rec.View, err) {
+			r.later(r.witness)
+			return
+		}
+		vs[n], r.searched[n], r.memos = rec.View, true, append(r.memos, rec.Memos...)
+		r.choose(vs, 0, wal.Record{})
+	})
+}
+
+// memosOf returns the memos that belong to the witness set in vs.
+func (r *rejoin) memosOf(vs views) []wal.Memo {
+	return slices.DeleteFunc(slices.Clone(r.memos), func(m wal.Memo) bool { return r.trustedMajority(vs) || !m.Counts(vs[:]) })
+}
+
+// explainGap tells an operator that a memo shows a gap, if one does.
+func (r *rejoin) explainGap(vs views) string {
+	if !slices.ContainsFunc(r.memosOf(vs), func(m wal.Memo) bool { return m.ShowsGap(vs[:]) }) {
+		return ""
+	}
+	return r.describeLost(vs) + ", and the rest lack acknowledged writes that a worker remembered: " + advice
+}

@@ -1,0 +1,105 @@
+package wal
+
+import (
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Memo is the log that a worker had in memory when it found its record lost. It lies beside that
+// record's own log until the record has rejoined. It has no snapshot: its root only
+// names the entry before its first, which a snapshot has covered, and so is committed.
+//
+// It cannot make up for the loss, since a later worker may have promised more. But it is a log that
+// the group has had, and a rejoin may take any such log that is more up to date than its witnesses'.
+// If the disks have lost more than is seen, that saves what the worker had acknowledged.
+type Memo struct {
+	Head    // only its era and its log mean anything
+	Entries []Entry
+}
+
+// memoSequence is the sequence of a memo's value. A writer's own count from 1, and
+// none has a memo for its base. So to an older program it is garbage.
+const memoSequence = 0
+
+// Remember stores a mark's log as a memo, in the same write as the next change, unless one of the
+// record's memos has it. The log must be lost, and just opened.
+func (l *Log) Remember(m Mark, stored []Memo) {
+	had := m.log
+	if had == nil || had.head.Last == 0 {
+		return
+	}
+	if slices.ContainsFunc(stored, func(m Memo) bool { return m.Era == had.head.Era && m.IsUpToDate(had.head) }) {
+		return
+	}
+	start := had.start // memory reaches back behind its snapshot, and the other disks may lack that too
+	if weigh(had.entries...) > MaxTail {
+		start = had.head.Root.LogIndex
+	}
+	memo := value{Head: had.head, entries: had.entries[start-had.start:]}
+	memo.HardState, memo.Root = HardState{Era: had.head.Era}, state.Root{LogIndex: start, Term: had.Term(start)}
+	at := id{l.access.Claim.Incarnation, memoSequence}
+	l.memo = &store.Batch{Puts: []store.Item{memo.item(l.access.Claim.Partition, at)}}
+	l.values = append(l.values, kept{id: at})
+	l.changed(untouched)
+}
+
+func isMemo(it store.Item) bool {
+	at, err := parseKey(it.Key)
+	return err == nil && at.sequence == memoSequence
+}
+
+// memos returns those among a record's values that read back.
+func memos(partition string, items []store.Item) (all []Memo) {
+	for _, it := range items {
+		if !isMemo(it) {
+			continue
+		}
+		if v, err := decode(partition, it); err == nil && v.from == v.Root.LogIndex+1 {
+			all = append(all, Memo{v.Head, v.entries})
+		}
+	}
+	return all
+}
+
+// Counts reports whether no loss has been accepted since the memo was made, given all the group's records.
+func (m Memo) Counts(records []View) bool {
+	return slices.ContainsFunc(records, func(v View) bool { return !v.Lost() && v.Era == m.Era })
+}
+
+// ShowsGap reports whether the memo counts, and every record that is not lost ends before its root.
+// That is committed, so a majority of the records have lost something, and the memo cannot supply it.
+func (m Memo) ShowsGap(records []View) bool {
+	committed := Head{Last: m.Root.LogIndex, LastTerm: m.Root.Term}
+	return m.Counts(records) && !slices.ContainsFunc(records, func(v View) bool { return !v.Lost() && v.IsUpToDate(committed) })
+}
+
+// term returns the term at a log index from the root's to Last.
+func (m Memo) term(logIndex uint64) uint64 {
+	if logIndex == m.Root.LogIndex {
+		return m.Root.Term
+	}
+	return m.Entries[logIndex-m.Root.LogIndex-1].Term
+}
+
+// Extend takes a memo's log if it is more up to date, and reports whether it did. The snapshot stays, since
+// its tables are on this disk. Two logs that share an entry share all before it, so this one supplies
+// the entries up to the memo's root. It takes no more than fits one write.
+func (l *Log) Extend(m Memo) bool {
+	root := l.head.Root
+	seam := max(root.LogIndex, m.Root.LogIndex)
+	if seam > min(l.head.Last, m.Last) || l.Term(seam) != m.term(seam) {
+		return false
+	}
+	entries := slices.Concat(l.entries[root.LogIndex-l.start:seam-l.start], m.Entries[seam-m.Root.LogIndex:])
+	for size, room := weigh(entries...), max(MaxTail, weigh(m.Entries...)); size > room; entries = entries[:len(entries)-1] {
+		size -= weigh(entries[len(entries)-1])
+	}
+	n := len(entries)
+	if n == 0 || l.head.IsUpToDate(Head{Last: root.LogIndex + uint64(n), LastTerm: entries[n-1].Term}) {
+		return false
+	}
+	l.Reset(root, entries)
+	return true
+}

@@ -1,0 +1,91 @@
+package wal
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// memoOf returns a memo of entries in some terms, after a root.
+func memoOf(root state.Root, terms ...uint64) Memo {
+	m := Memo{Head: Head{Root: root, Last: root.LogIndex, LastTerm: root.Term}}
+	for _, term := range terms {
+		m.Entries, m.Last, m.LastTerm = append(m.Entries, Entry{Term: term}), m.Last+1, term
+	}
+	return m
+}
+
+func TestALogIsExtendedFromAMemo(t *testing.T) {
+	own := memoOf(state.Root{LogIndex: 2, Term: 1}, 1, 2, 2)
+	for name, c := range map[string]struct {
+		memo Memo
+		want []uint64 // the terms after the root
+	}{
+		"from before the snapshot": {memoOf(state.Root{}, 1, 1, 1, 2, 2, 2), []uint64{1, 2, 2, 2}},
+		"from within the log":      {memoOf(state.Root{LogIndex: 4, Term: 2}, 2, 3), []uint64{1, 2, 2, 3}},
+		"shorter, in a later term": {memoOf(state.Root{LogIndex: 3, Term: 1}, 3), []uint64{1, 3}},
+		"longer, in an older term": {memoOf(state.Root{LogIndex: 3, Term: 1}, 1, 1, 1), []uint64{1, 2, 2}},
+		"from beyond the log":      {memoOf(state.Root{LogIndex: 6, Term: 2}, 2), []uint64{1, 2, 2}},
+		"from another log":         {memoOf(state.Root{LogIndex: 4, Term: 3}, 3), []uint64{1, 2, 2}},
+		"within the snapshot":      {memoOf(state.Root{}, 1), []uint64{1, 2, 2}},
+	} {
+		r := filled(t, 0)
+		r.turn(func() {
+			r.Reset(own.Root, slices.Clone(own.Entries))
+			r.Extend(c.memo)
+		})
+		r.settle()
+		stored := newRig(t, r.disk, 2)
+		var got []uint64
+		for _, e := range stored.entries {
+			got = append(got, e.Term)
+		}
+		if !slices.Equal(got, c.want) || stored.Head().Root != own.Root {
+			t.Errorf("a memo %s leaves %v after %v", name, got, stored.Head().Root)
+		}
+	}
+}
+
+func TestAMemoCountsOnlyInItsEra(t *testing.T) {
+	m := memoOf(state.Root{LogIndex: 4, Term: 2}, 2)
+	m.Era = 5
+	view := func(joined Epoch, era Era, last uint64) View {
+		return View{Head: Head{HardState: HardState{Joined: joined, Era: era}, Last: last, LastTerm: 2}}
+	}
+	for name, c := range map[string]struct {
+		records     []View
+		counts, gap bool
+	}{
+		"a record has its root":      {[]View{view(7, 5, 3), view(7, 5, 4)}, true, false},
+		"only a lost record has":     {[]View{view(7, 5, 3), view(0, 5, 4)}, true, true},
+		"the loss has been accepted": {[]View{view(7, 6, 3), view(0, 5, 3)}, false, false},
+	} {
+		if m.Counts(c.records) != c.counts || m.ShowsGap(c.records) != c.gap {
+			t.Errorf("the memo is misjudged when %s", name)
+		}
+	}
+}
+
+func TestAMemoStaysUntilItsRecordHasRejoined(t *testing.T) {
+	before := filled(t, 3)
+	before.turn(func() { before.Join(7, 1) })
+	before.settle()
+	r := filled(t, 0)
+	stored := func() []Memo { return memos(partition, r.disk.list()) }
+	for incarnation := range 3 {
+		r = newRig(t, r.disk, r.access.Claim.Incarnation+1)
+		r.turn(func() { r.Remember(before.Mark(Mark{}), stored()); r.SetVote(uint64(2+incarnation), 0) })
+		r.settle()
+		r.turn(r.Rewrite)
+		r.settle()
+		if all := stored(); len(all) != 1 || len(all[0].Entries) != 3 || r.Head().Last != 0 {
+			t.Fatalf("the memos are %+v, beside %+v", all, r.Head())
+		}
+	}
+	r.turn(func() { r.Rewrite(); r.Join(8, 9) })
+	r.settle()
+	if len(r.disk.items) != 1 {
+		t.Errorf("%d values are left", len(r.disk.items))
+	}
+}

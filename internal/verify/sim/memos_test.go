@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// In the stories in this file only A, B and C have a booking. Two of their disks are wiped, and the
+// third goes back unseen and loses its worker. That is too few lost records to stop the route.
+
+// The leader's worker is the one that dies, so nobody is left who knows that the booking was committed.
+func onlyFollowersRemember(s *stage) {
+	old := s.backup(A)
+	s.openOnBareMajority()
+	s.current[A].kill()
+	s.failOver(map[group.Node]*version{A: old, B: nil, C: nil})
+	s.start(A)
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+}
+
+// The workers of A and B die as soon as they have written anything, and their successors write more.
+func memoOutlivesItsWorker(s *stage) {
+	old := s.backup(C)
+	s.openOnBareMajority()
+	s.current[C].kill()
+	reading := s.bar(s.reads(C))
+	s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})
+	s.must("A and B store their terms", func() bool { return s.term(A) > 0 && s.term(B) > 0 })
+	s.current[A].kill()
+	s.current[B].kill()
+	reading.drop()
+	s.start(A)
+	s.start(B)
+	s.start(C)
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+}
+
+// The empty shards restart once more before the workers have stored anything.
+func shardsRestartAgainBeforeTheMemo(s *stage) {
+	old := s.backup(C)
+	s.openOnBareMajority()
+	s.current[C].kill()
+	s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})
+	var memos []*barrier
+	for _, n := range []group.Node{A, B} {
+		memos = append(memos, s.bar(from(s.current[n]), puts, func(p *packet) bool { return p.call.claim.Boot == s.r.member(n).shard.boot }))
+	}
+	s.must("both have read their records", func() bool { return memos[0].holds() && memos[1].holds() })
+	s.failOver(s.disks(A, B))
+	memos[0].drop()
+	memos[1].drop()
+	s.start(C)
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+}
+
+// stopForAGap is such a loss, after the workers have forgotten the booking's entry for a snapshot. The route
+// must stop, and stay so when those workers have gone. It returns the disks that have the booking.
+func (s *stage) stopForAGap() map[group.Node]*version {
+	old := s.backup(C)
+	s.openOnBareMajority()
+	for range 10 {
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		s.wait(300 * ms)
+	}
+	real := s.disks(A, B, C)
+	s.current[C].kill()
+	s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})
+	s.start(C)
+	s.wait(2 * time.Second)
+	for _, n := range s.r.Nodes() {
+		s.current[n].kill()
+		s.start(n)
+	}
+	s.staysDown()
+	s.saysWhatToDo(A)
+	s.saysWhatToDo(C)
+	return real
+}
+
+func memoShowsAGap(s *stage) {
+	s.failOver(s.stopForAGap())
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+	s.wait(2 * time.Second)
+	if s.trouble[A] != "" || s.trouble[C] != "" {
+		s.t.Errorf("the nodes still say %q", s.trouble)
+	}
+}
+
+func gapIsAccepted(s *stage) {
+	s.stopForAGap()
+	s.r.ruined, s.pastGivenUp = true, true
+	s.goesOnAfterAcceptance()
+	s.candidates = []*instance{s.current[D]}
+	s.must("a sailing opens", s.ask(0, "s2", open))
+}
+
+// After that acceptance A's disk is back, with its memo, and every shard restarts. The route has
+// never reached the memo's root again, and must go on all the same.
+func memoFromBeforeAnAcceptance(s *stage) {
+	s.stopForAGap()
+	disk := s.disks(A)
+	s.r.ruined, s.pastGivenUp = true, true
+	s.goesOnAfterAcceptance()
+	s.current[A].kill()
+	s.failOver(s.disks(B, C, D, E))
+	s.failOver(disk)
+	s.start(A)
+	if !s.try(s.trusted(A, B, C, D, E)) {
+		s.t.Fatal("the route waits for a loss that has been accepted")
+	}
+}
+
+// Only a minority lose anything: every shard restarts, and the leader's comes back empty. Its memo has an
+// entry that nobody else has, and the snapshot that it had is on no disk. No operator is needed.
+func memoOfAnOrdinaryLoss(s *stage) {
+	s.bar(not(from(s.current[A])), tables)
+	a := s.openSailing()
+	for range 10 {
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		s.wait(300 * ms)
+	}
+	appends := s.bar(from(a), raft(raftpb.MsgApp))
+	s.ask(0, "s1", hold)
+	s.wait(50 * ms)
+	reading := s.bar(s.reads(E))
+	for _, n := range []group.Node{B, C, D, E} {
+		s.reboot(s.r.member(n).shard)
+	}
+	s.failOver(map[group.Node]*version{A: nil})
+	s.must("A stores its memo", func() bool { return s.term(A) > 0 })
+	s.withProvisioner(func(p provision.Provisioner) {
+		p.Inspect(s.r.Group, func(inv provision.Inventory) {
+			if inv.Stopped() {
+				s.t.Error("an operator is offered a loss")
+			}
+		})
+	})
+	appends.drop()
+	reading.lift()
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+}
