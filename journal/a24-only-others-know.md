@@ -1,27 +1,26 @@
 # A24. A disk lost its last second with its worker, and only other processes knew of the writes
 
-**Open.**
+**Open,** where only a gateway knows. It is fixed where a worker does.
 
 **Showed.** In the simulator, in a check of the argument for [N3](n3-the-last-second.md). A booking was on three disks. Two were wiped under workers that ran on. The third went back to just before the booking, and its worker died. The route went on without it.
 
-**Cause.** A worker speaks only for its own record, and two lost records stop nothing. A gateway that has passed an acknowledgment on is not asked either.
+**Cause.** A worker spoke only for its own record, and two lost records stop nothing. [A23](a23-too-few-workers-to-stop-a-route.md) has it mend that record, but it cannot if the disk is empty.
+Nor may it call such a record whole again: it may be a zombie, whose successor had promised more.
 
-**Fix.** [A23](a23-too-few-workers-to-stop-a-route.md) closed the case in which a worker can mend its record. It cannot if the disk is empty, or from before entries that a snapshot has replaced in memory.
-To mend a record that is known to be lost would bring back [U4](u4-old-disk-in-a-later-term.md).
+**Tried.** A first patch had such a worker hold up every rejoin while it looked for its last committed entry, and then tell the suspects by mail to mark themselves as lost. It misfired in seed 729: a worker that an acceptance
+had just fenced found its entry on none of the new records, and denounced them. It could not tell an accepted loss from an unseen one. It also hung on that worker's life and on its links to other shards, and needed the entry to be known as committed.
 
-**Tried.** [A patch](a24-denounce.patch) against `d990fec`, of 47 lines. A worker whose record is lost withholds every rejoin's term until it has seen some record with the last entry that it knows to be committed.
-If two reads in the same epochs show none, it tells the suspects to mark themselves as lost. The case above then became a stop that outlasted the workers, and ended with nothing lost when the disks came back.
-The route also stopped when the leader's worker was the one that died. Seeds 1 to 2,000 passed.
+**Fix.** The worker stores its log as a *memo* beside the lost record, in the same write as its first change, so before any rejoin can count that record. The record stays lost.
+A rejoin that needs every record reads the memos, and extends its log from any that is more up to date. Any log that the group has had is safe to take so, which the model checks. The route then goes on with the booking, and needs no operator.
 
-It is not in, since a letter then takes other nodes' records out of a rejoin, and it has these faults:
+A memo begins after an entry that a snapshot has covered. If no other log reaches that entry, a majority has lost it: the route stops and says so, and `accept-loss` lists it. A minority's loss cannot bring that about.
+A memo names its [era](a25-only-a-paused-leader-knows-the-term.md), and counts for nothing after an acceptance.
 
-- The only seed in which it fired, 729, was a mistake. A worker that an acceptance had just fenced found its entry on none of the provisioned records, and denounced them. That can stop the route again.
-- By reading, a suspect that is marked in the middle of its rejoin drops its own log, and does not count itself among the lost.
-- By reading, a worker that cannot read some shard holds up every rejoin that needs its record.
+**What is left.** A gateway that passed the answer on is not asked. No rule can wait for it: gateways come and go unlisted, a silent one looks like a dead one, and a route must have a leader five seconds after a power cut that took them all.
+One that does answer could only narrow the loss, since any other gateway may be served first. It would have to be told each answer's place in the log, and be able to stop a route. That has not been built.
+A worker that is paused until it is replaced leaves no memo either. And by reading, a rejoin takes no more of a memo than makes 3 MB of log.
 
-**Left to try.** That patch, with a worker that forgets its entry when it sees a provisioned record, a marked suspect that starts its rejoin again, and the rule in the model. It would still not ask a gateway,
-nor help if the worker dies before its letters arrive.
+**Cost.** One write of the log when a worker finds its record lost, and that worker keeps its old entries until it has rejoined. A rejoin without a trusted majority reads each lost record whole, once.
+Older programs neither write nor read memos.
 
-**Cost.** None.
-
-**Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, which is expected to fail.
+**Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`. `sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` is expected to fail.

@@ -1,17 +1,15 @@
-# A26. An accepted loss offers a log whose huge snapshot is on no disk
+# A26. An accepted loss offered a log whose huge snapshot was on no disk
 
-**Open,** where no store says what it has lost.
-
-**Showed.** In the simulator, with tables that take five seconds to read. No disk had them, and the inspection offered the logs all the same. By reading, the route then gives its records up again after each acceptance.
+**Showed.** In the simulator, with tables that take five seconds to read. No disk had them, and the inspection offered the logs all the same. By reading, the route then gave its records up again after each acceptance.
 
 **Cause.** The fix for [A5](a5-misread-once.md) searches for ten seconds, and counts the rest of a snapshot as there. To count the rest as gone would empty a route that was only misread, which is worse.
+A first fix looked out of turn for the tables that a store says it has lost. But only a shard's own disk says so, and that search had the same ten seconds.
 
-**Fix.** A shard's own disk names a value that it knows to be lost, and it learns of one when a node fails to read it. The search now asks each store, and looks for those tables out of turn. A table is still gone only if every partition lacks it.
+**Fix.** A node that gives up its record for want of a table names that table in the record. The inspection reads the manifest, and the tables that any record or store names, with no limit but each call's own.
+Only the search of the other tables ends after ten seconds. A name is a hint: a table is still gone only if every partition lacks it.
 
-**What is left.** PostgreSQL and DynamoDB name no losses, and no store names a key that is missing. A shard names one loss of a partition at a time, and forgets them when it restarts, so it may take another acceptance.
-Nor does this help if a few reads take the ten seconds, as in the first case. A longer search would only move the limit, since the whole call has a minute.
-Left to try: a search that outlasts the call, or a record that says which table its node could not read.
+If the named table reads back and another is gone, the route stops on that one after the acceptance, and names it. So each acceptance gets further.
 
-**Cost.** One more read of each partition for each log that is salvaged. Where the bug remains, the route must be restored, or deleted and created again.
+**Cost.** An inspection may take a few more store calls than fit its ten seconds, for each log that is salvaged. An older program names no table.
 
-**Test.** `sim.TestATableThatTheDisksKnowToBeLostIsSearchedFirst`, with simulated disks. `sim.TestALogWhoseHugeSnapshotIsGoneIsNotOffered` is expected to fail.
+**Test.** `sim.TestALogWhoseHugeSnapshotIsGoneIsNotOffered`, `TestATableThatTheNodesHaveMissedIsSearchedFirst` and `TestATableThatTheDisksKnowToBeLostIsSearchedFirst`.

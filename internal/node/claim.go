@@ -140,6 +140,9 @@ func (n *Node) abandon(cause error) {
 	n.leave()
 	n.phase = abandoning
 	n.log.Abandon()
+	if lost := (*lsm.LostError)(nil); errors.As(cause, &lost) {
+		n.log.Blame(lost.Table)
+	}
 }
 
 // resume goes on from a record that is all in the store.
@@ -148,7 +151,7 @@ func (n *Node) resume() {
 	n.recordAccess = n.access.Job()
 	n.tables = lsm.NewShelf(lsm.Config{
 		Record: n.recordAccess, Cache: n.cfg.Cache, Scale: n.cfg.Scale, Lost: n.abandon, Reclaim: n.reclaim,
-		RewriteLog: n.log.Rewrite,
+		RewriteLog: n.log.Rewrite, Missing: n.log.Missing(),
 		Lacking: func(to group.Node, id state.TableID) {
 			n.send(to, mail.Peer{Signal: mail.SignalLacking, Table: id})
 		},

@@ -3,6 +3,7 @@ package lsm
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -12,13 +13,21 @@ import (
 
 // A Census finds out whether a group's partitions, between them, still hold a snapshot.
 // It changes nothing. Closing its Access's Loop cancels it.
+//
+// A huge snapshot takes too long to read through. So only its manifest and its suspect tables are
+// looked for however long that takes. A suspicion is a hint, and such a table is searched like any other.
 type Census struct {
-	access *record.Access
-	found  map[state.TableID]bool // snapshots share most of their tables
+	access   *record.Access
+	deadline time.Duration          // for the other tables
+	blamed   []state.TableID        // by the nodes
+	found    map[state.TableID]bool // snapshots share most of their tables
 }
 
-// NewCensus returns a census of a's group.
-func NewCensus(a *record.Access) *Census { return &Census{a, map[state.TableID]bool{}} }
+// NewCensus returns a census of a's group, whose nodes have failed to read some tables. Of the
+// rest, those that it has not read within a limit count as there.
+func NewCensus(a *record.Access, limit time.Duration, blamed []state.TableID) *Census {
+	return &Census{a, a.Loop.Now() + limit, blamed, map[state.TableID]bool{}}
+}
 
 // IsGone reports whether every partition has said that it lacks one of a snapshot's tables.
 // A shard that does not answer may have it, so then the snapshot is not gone.
@@ -42,25 +51,33 @@ func (c *Census) IsGone(root state.Root, done func(gone bool)) {
 				return
 			}
 			tables := slices.Collect(m.tables())
-			findSuspects(job, tables, end)
-			c.findEach(job, tables, end)
+			c.listSuspects(job, func(suspects []state.TableID) {
+				isSuspect := func(t table) bool {
+					return slices.ContainsFunc(suspects, func(id state.TableID) bool { return leadsTo(t.id, id) })
+				}
+				c.findEach(job, tables, isSuspect, end, func() {
+					job.Loop.After(max(c.deadline-job.Loop.Now(), 0), func() { end(false) })
+					c.findEach(job, tables, func(table) bool { return true }, end, func() { end(false) })
+				})
+			})
 		})
 	})
 }
 
-func (c *Census) findEach(job *record.Access, tables []table, end func(gone bool)) {
-	for len(tables) > 0 && c.found[tables[0].id] {
+// findEach looks for the tables that are wanted, in bundles too. It calls end if it fails to find one, and otherwise found.
+func (c *Census) findEach(job *record.Access, tables []table, wanted func(table) bool, end func(gone bool), found func()) {
+	for len(tables) > 0 && (c.found[tables[0].id] || !wanted(tables[0])) {
 		tables = tables[1:]
 	}
 	if len(tables) == 0 {
-		end(false)
+		found()
 		return
 	}
 	find(job, tables[0].whole(), func(pieces []store.Item) {
 		id := tables[0].id
 		if !isBundle(id) {
 			c.found[id] = true
-			c.findEach(job, tables[1:], end)
+			c.findEach(job, tables[1:], wanted, end, found)
 			return
 		}
 		b, err := openBundle(pieces[0], id)
@@ -68,38 +85,24 @@ func (c *Census) findEach(job *record.Access, tables []table, end func(gone bool
 			end(lacks(err))
 			return
 		}
-		c.findEach(job, append(b.tables(), tables[1:]...), end)
+		c.findEach(job, append(b.tables(), tables[1:]...), wanted, end, found)
 	}, end)
 }
 
-// findSuspects looks out of turn for the tables of which a store says that it has lost a piece. A
-// huge snapshot takes too long to read through. The store's word is only a hint, as in mend.
-func findSuspects(job *record.Access, tables []table, end func(gone bool)) {
-	q := store.Query{From: []byte(store.LossPrefix), KeysOnly: true, MaxBytes: 1}
+// listSuspects lists the tables that a node has blamed, or of which a store says that it has lost a piece.
+func (c *Census) listSuspects(job *record.Access, done func([]state.TableID)) {
+	suspects := slices.Clone(c.blamed)
+	q, waiting := store.Query{From: []byte(store.LossPrefix), KeysOnly: true, MaxBytes: 1}, job.Group.Size()
 	for _, n := range job.Group.Nodes() {
 		job.TryRead(n, q, func(p store.Page, err error) {
-			if err != nil || len(p.Items) == 0 {
-				return
-			}
-			key, lost := bytes.CutPrefix(p.Items[0].Key, []byte(store.LossPrefix))
-			i := slices.IndexFunc(tables, func(t table) bool { return isPiece(key, t.id) || covers(t.id, tableOf(key)) })
-			if !lost || i < 0 {
-				return
-			}
-			failed := func(allLack bool) {
-				if allLack {
-					end(true)
+			if err == nil && len(p.Items) > 0 {
+				if key, lost := bytes.CutPrefix(p.Items[0].Key, []byte(store.LossPrefix)); lost {
+					suspects = append(suspects, tableOf(key))
 				}
 			}
-			find(job, tables[i].whole(), func(pieces []store.Item) {
-				if !covers(tables[i].id, tableOf(key)) {
-					return
-				}
-				if b, err := openBundle(pieces[0], tables[i].id); err == nil {
-					volume := b.table(tableOf(key))
-					find(job, volume.whole(), func([]store.Item) {}, failed)
-				}
-			}, failed)
+			if waiting--; waiting == 0 {
+				done(suspects)
+			}
 		})
 	}
 }

@@ -88,7 +88,7 @@ func (c *copier) plan(head store.Item, m *manifest) {
 	}
 	for t := range m.tables() {
 		switch {
-		case s.stock[t.id].present:
+		case s.holds(t.id):
 		case isBundle(t.id):
 			c.bundles = append(c.bundles, t)
 		default:
@@ -97,6 +97,14 @@ func (c *copier) plan(head store.Item, m *manifest) {
 	}
 	c.proceed()
 }
+
+// holds reports whether a copy may count on a table, or on a bundle and all its volumes.
+func (s *Shelf) holds(id state.TableID) bool {
+	return s.stock[id].present && !leadsTo(id, s.cfg.Missing)
+}
+
+// leadsTo reports whether one table is another, or is its bundle.
+func leadsTo(id, other state.TableID) bool { return id == other || covers(id, other) }
 
 // proceed starts on what is lacking, unless that takes a new claim.
 func (c *copier) proceed() {
@@ -192,7 +200,7 @@ func (c *copier) readBundles() {
 				return
 			}
 			for _, v := range b.tables() {
-				if !c.shelf.stock[v.id].present {
+				if !c.shelf.holds(v.id) {
 					c.lacking, c.covered = append(c.lacking, v), append(c.covered, v.id)
 				}
 			}

@@ -310,9 +310,21 @@ func (s *Shelf) refetch(id state.TableID, cause error, round int) {
 func (s *Shelf) lose(id state.TableID, cause error) {
 	if !s.lost {
 		s.lost = true
-		s.cfg.Lost(fmt.Errorf("snapshot: table %v: %w, and no peer has it", id, cause))
+		s.cfg.Lost(&LostError{id, cause})
 	}
 }
+
+// A LostError says which table of a node's snapshot neither it nor any peer can read.
+type LostError struct {
+	Table state.TableID
+	cause error
+}
+
+func (e *LostError) Error() string {
+	return fmt.Sprintf("snapshot: table %v: %v, and no peer has it", e.Table, e.cause)
+}
+
+func (e *LostError) Unwrap() error { return e.cause }
 
 // loadManifest reads a manifest of the node's own, as load does.
 func (s *Shelf) loadManifest(job *record.Access, id state.TableID, done func(*manifest)) {

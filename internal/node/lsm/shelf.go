@@ -40,6 +40,9 @@ type Config struct {
 	Lacking func(peer group.Node, id state.TableID)
 	// RewriteLog is told that the store has lost a value which is no part of a table.
 	RewriteLog func()
+	// Missing is the table for want of which the record was abandoned, if it was. Its name may
+	// still be listed, but a copy of a snapshot must fetch it.
+	Missing state.TableID
 }
 
 // A Shelf is the tables in one node's partition. It uses keys below "w".
@@ -183,6 +186,9 @@ func (s *Shelf) put(write func(store.Batch, func()), parcels []parcel, done func
 		write(batch, func() {
 			for _, p := range sent {
 				s.arrived(p.id)
+				if p.id == s.cfg.Missing {
+					s.cfg.Missing = state.TableID{}
+				}
 			}
 			if pending--; pending == 0 {
 				done()

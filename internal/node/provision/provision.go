@@ -48,6 +48,7 @@ type Record struct {
 
 	salvaged     bool // its log is the one from before it was abandoned
 	snapshotLost bool
+	missing      state.TableID // see wal.Record
 }
 
 func (r Record) lost() bool { return r.Condition != Intact && r.Condition != Unreachable }
@@ -162,7 +163,7 @@ func inspectRecord(a *record.Access, done func(Record)) {
 	load := func() {
 		wal.Load(a, a.Self, func(r wal.Record, err error) {
 			r, salvaged := salvage(r)
-			done(Record{View: r.View, Node: a.Self, Condition: condition(r.View, err), salvaged: salvaged})
+			done(Record{View: r.View, Node: a.Self, Condition: condition(r.View, err), salvaged: salvaged, missing: r.Missing})
 		})
 	}
 	// A node marks its damaged log in the head, unless it has no peer to rebuild it from.

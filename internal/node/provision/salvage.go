@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // A node gives up a record that it cannot read, but the values stay. They may only have been
@@ -22,7 +23,7 @@ func salvage(r wal.Record) (_ wal.Record, salvaged bool) {
 	return r, true
 }
 
-// censusTime is how long the snapshots of one group are searched. What is left then counts as there.
+// censusTime is how long the snapshots of one group are searched for a table that nobody has missed.
 const censusTime = 10 * time.Second
 
 // checkSalvage takes back the salvaged logs whose snapshots are on no disk. The group
@@ -33,8 +34,11 @@ func (p Provisioner) checkSalvage(inv Inventory, done func(Inventory)) {
 		a.Loop.Close()
 		done(inv)
 	}
-	a.Loop.After(censusTime, end)
-	census := lsm.NewCensus(a)
+	var blamed []state.TableID
+	for _, r := range inv.Records {
+		blamed = append(blamed, r.missing)
+	}
+	census := lsm.NewCensus(a, censusTime, blamed)
 	var check func(rest []Record)
 	check = func(rest []Record) {
 		switch {

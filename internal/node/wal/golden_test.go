@@ -43,6 +43,7 @@ func TestFormatOfValues(t *testing.T) {
 		Head: Head{HardState: HardState{Era: 5}, Root: state.Root{LogIndex: 1000, Term: 290}, Last: 1001, LastTerm: 298},
 		from: 1001, entries: []Entry{{Term: 298, Data: []byte("entry")}},
 	}})
+	items.Pin(g, "abandoned for want of a table", keyed{id{3, 4}, value{Head: Head{HardState: HardState{Term: 300, Repair: 0x1111}}, from: 1, missing: root.Manifest}})
 
 	var epoch golden.Table
 	epoch.Add("under the boot 0xf00f", hardState.Epoch(0xf00f))

@@ -37,13 +37,15 @@ type Log struct {
 	entries          []Entry
 	tail             int // bytes in the entries after the root
 
+	missing state.TableID // see Record.Missing
+
 	writer
 }
 
 // Open takes over a record that was loaded after a's claim was won. It calls
 // stored each time more of it is confirmed.
 func Open(a *record.Access, r Record, stored func()) *Log {
-	l := &Log{head: r.Head}
+	l := &Log{head: r.Head, missing: r.Missing}
 	l.replace(r.Root, r.Entries)
 	l.writer.open(l, a, r, stored)
 	return l
@@ -213,6 +215,12 @@ func (l *Log) Abandon() {
 	l.head.Joined, l.head.Repair = 0, l.access.Loop.Rand().Uint64()|1
 	l.Reset(state.Root{}, nil)
 }
+
+// Blame names the table for want of which the record has just been abandoned.
+func (l *Log) Blame(table state.TableID) { l.missing = table }
+
+// Missing returns the table that was blamed, or else the zero name.
+func (l *Log) Missing() state.TableID { return l.missing }
 
 // Forget frees the memory of the entries up to a log index that the root covers.
 func (l *Log) Forget(logIndex uint64) {

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -63,7 +64,9 @@ type Record struct {
 	Entries []Entry
 	// Former is what an abandoned record held before, if that reads back now.
 	Former *Record
-	Memos  []Memo // of a lost record
+	// Missing is the table for want of which it was abandoned, if it was.
+	Missing state.TableID
+	Memos   []Memo // of a lost record
 
 	values []kept // all that are in the store, oldest first
 }
@@ -199,7 +202,7 @@ func Assemble(partition string, items []store.Item) (Record, error) {
 	if err != nil {
 		return r, err
 	}
-	r.Head, r.values[i].last = v.Head, v.Last
+	r.Head, r.Missing, r.values[i].last = v.Head, v.missing, v.Last
 	var (
 		backward []Entry
 		want     = v.Last // the highest log index still missing

@@ -111,6 +111,7 @@ type value struct {
 	base    id
 	from    uint64
 	entries []Entry
+	missing state.TableID // see Record.Missing
 }
 
 func sealName(partition string, key []byte) []byte {
@@ -165,6 +166,9 @@ func (v *value) item(partition string, at id) store.Item {
 		w.Uint(e.Term)
 		w.Bytes(e.Data)
 	}
+	if v.Abandoned() && v.missing != (state.TableID{}) {
+		v.missing.Encode(&w) // older programs stop before it
+	}
 	return store.Item{Key: key, Value: codec.Seal(w, version, name)}
 }
 
@@ -209,6 +213,9 @@ func decode(partition string, it store.Item) (value, error) {
 	v.from = v.Last + 1 - n
 	for range n {
 		v.entries = append(v.entries, Entry{r.Uint(), r.Bytes()})
+	}
+	if r.Len() > 0 {
+		v.missing = state.DecodeTableID(&r)
 	}
 	return v, r.Err()
 }

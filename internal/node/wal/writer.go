@@ -166,7 +166,7 @@ func (w *writer) issue() {
 		from = min(from, earlier.touched)
 	}
 	from = max(from, l.head.Root.LogIndex+1)
-	v := value{Head: l.head, base: w.confirmed.id, entries: l.entries[from-l.First():]}
+	v := value{Head: l.head, base: w.confirmed.id, entries: l.entries[from-l.First():], missing: l.missing}
 	w.newest = store.Batch{Puts: []store.Item{v.item(w.access.Claim.Partition, at)}}
 	if w.memo != nil && w.newest.Size()+w.memo.Size() <= store.MaxBatch {
 		w.newest.Puts = append(w.newest.Puts, w.memo.Puts...)

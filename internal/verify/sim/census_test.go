@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -72,6 +73,53 @@ func TestATableThatTheDisksKnowToBeLostIsSearchedFirst(t *testing.T) {
 		}
 		if needed == 0 {
 			t.Error("the snapshot needs none of the pieces")
+		}
+		s.goesOnAfterAcceptance()
+	})
+}
+
+// Every disk has lost a table, and none says so. Its manifest is whole. The route must stop, and then there is no time
+// to read the rest. The nodes' word must be enough to have the table looked for, and never enough to give it up.
+func TestATableThatTheNodesHaveMissedIsSearchedFirst(t *testing.T) {
+	play(t, func(s *stage) {
+		s.openSailing()
+		for range 20 {
+			s.must("a seat is held", s.ask(0, "s1", hold))
+			s.wait(100 * ms)
+		}
+		s.wait(2 * time.Second)
+		var manifest [][]byte
+		a := s.r.member(A)
+		if _, err := lsm.Keys(a.head.Root, func(key []byte) []byte {
+			manifest = append(manifest, key)
+			return a.partition().get(key)
+		}); err != nil {
+			t.Fatal(err)
+		}
+		mend := s.misread(func(pieces, _ []store.Item) []store.Item {
+			return slices.DeleteFunc(slices.Clone(pieces), func(it store.Item) bool {
+				return slices.ContainsFunc(manifest, func(key []byte) bool { return bytes.Equal(key, it.Key) })
+			})
+		})
+		s.staysDown()
+		s.saysWhatToDo(A)
+		offered := func() int {
+			l, logs := loop.New(1), -1
+			l.Turn(0, 0, func() {
+				p := provision.Provisioner{Loop: l, Shards: slowTables{directShards{s.world, l}}}
+				p.Inspect(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
+			})
+			for logs < 0 {
+				l.Turn(l.Now()+10*ms, 0, func() {})
+			}
+			return logs
+		}
+		if n := offered(); n > 0 {
+			t.Errorf("%d logs are offered that the route cannot go on from", n)
+		}
+		mend()
+		if n := offered(); n < s.r.Quorum() {
+			t.Errorf("only %d logs are offered, though the table was only misread", n)
 		}
 		s.goesOnAfterAcceptance()
 	})

@@ -182,5 +182,7 @@ func TestALogWhoseHugeSnapshotIsGoneIsNotOffered(t *testing.T) {
 		mend()
 		s.goesOnAfterAcceptance()
 	})
-	knownissue.Expect(t, "A26", "a log is offered", err)
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -614,7 +614,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a new worker remembers its vote",
-		edits: []edit{{"internal/node/wal/log.go", "l := &Log{head: r.Head}", "r.Vote = 0\nl := &Log{head: r.Head}"}},
+		edits: []edit{{"internal/node/wal/log.go", "l := &Log{head: r.Head,", "r.Vote = 0\nl := &Log{head: r.Head,"}},
 	},
 	{
 		name:  "a value carries all that is unconfirmed",
@@ -1187,7 +1187,7 @@ var guards = []guard{
 	{
 		name:  "a worker mends its record from memory",
 		edits: []edit{{claim, "case n.log.Mend(n.had):", "case false:"}},
-		story: "two workers outlive their disks",
+		test:  test{"internal/verify/sim", "TestStory/majority is mended from memory"},
 	},
 	{
 		name:  "only a record of the same epoch is mended",
@@ -1303,6 +1303,21 @@ var guards = []guard{
 		name:  "a snapshot that is still on the disks is not given up",
 		edits: []edit{{"internal/node/provision/salvage.go", "if gone {", "if gone || rest[0].Root.LogIndex > 0 {"}},
 		story: "snapshot is misread for one start",
+	},
+	{
+		name:  "a record names the table that its node missed",
+		edits: []edit{{claim, "n.log.Blame(lost.Table)", ""}},
+		test:  test{"internal/verify/sim", "TestATableThatTheNodesHaveMissedIsSearchedFirst"},
+	},
+	{
+		name:  "a rejoin does not count on the table that its node missed",
+		edits: []edit{{"internal/node/lsm/copy.go", " && !leadsTo(id, s.cfg.Missing)", ""}},
+		test:  test{"internal/verify/sim", "TestATableThatTheNodesHaveMissedIsSearchedFirst"},
+	},
+	{
+		name:  "the table that a node missed is searched however long that takes",
+		edits: []edit{{"internal/node/lsm/census.go", "slices.Clone(c.blamed)", "[]state.TableID{}"}},
+		test:  test{"internal/verify/sim", "TestATableThatTheNodesHaveMissedIsSearchedFirst"},
 	},
 	{
 		name:  "a log whose snapshot is gone is not offered",
