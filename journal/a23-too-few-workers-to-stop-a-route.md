@@ -10,7 +10,7 @@ On real processes, five disks lost their last half second and three workers of e
 It does so only if the disk's log is a prefix of its own, from the same epoch, so a worker that has slept through an accepted loss brings nothing back to a disk that has been through it. Otherwise it marks the record, as before.
 A first fix restored the vote too, and a seed found a zombie storing one that its successor had cast otherwise. Only the term is restored. Nor did it bound the log, which is [A40](a40-a-mended-log-was-too-long.md).
 
-**Cost.** A worker keeps its entries in memory while its shard is away. A failover that lagged now shows only as an error in the launchers' logs. A mended record no longer counts towards a stop, which bears on [A24](a24-only-others-know.md).
+**Cost.** A worker keeps its entries in memory while its shard is away. A failover that lagged now shows only as an error in the launchers' logs. A mended record no longer counts towards a stop. For a record that cannot be mended, see [A24](a24-only-others-know.md).
 
 **Test.** The stories *two workers outlive their disks* and *majority is mended from memory*, and `wal.TestOnlyAPrefixFromTheSameEpochIsMended`.
 The stories of A4 and A21 now use disks from before a rejoin, which no worker mends, and demand the same stop.

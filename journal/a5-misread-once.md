@@ -9,6 +9,6 @@ of its snapshot (`lsm.Census`), since the route could then never go on. If it re
 A first fix told a lost snapshot by the clock: it did not try a log whose term was under a day old. That would have emptied any route that had had a loss accepted that day.
 
 **Cost.** It still takes an operator: a node cannot tell such a record from one that was also [behind](a9-unreadable-and-behind.md). Inspecting a route that has stopped this way reads
-its snapshot, for ten seconds at most. What is not read by then counts as there, so a huge route that has really lost a table, on stores that do not say so, is offered its log every time, and must be restored or deleted. That is [A26](a26-a-huge-snapshot-is-gone.md).
+its snapshot, for ten seconds at most. What is not read by then counts as there, so a huge route that had really lost a table was offered its log every time, until the fix for [A26](a26-a-huge-snapshot-is-gone.md).
 
 **Test.** The stories *log is misread for one start*, *snapshot is misread for one start* and *snapshot is gone for good*, and `provision.TestALogThatIsMisreadAgainIsNotEmptied`.

@@ -96,7 +96,7 @@ func (e *election) campaignDelay() (wait time.Duration) {
 		n = next(n)
 	}
 	for ; n != m.cfg.Self; n = next(n) {
-		if p := &m.peers[n]; p.heardSince(0) || e.former != n && !p.gone {
+		if p := &m.peers[n]; !p.rejoining && (p.heardSince(0) || e.former != n && !p.gone) {
 			wait += stagger + m.cfg.Crew.RoundTrip()/2
 		}
 	}
