@@ -21,6 +21,6 @@ One that does answer could only narrow the loss, since any other gateway may be 
 A worker that is paused until it is replaced leaves no memo either. And by reading, a rejoin takes no more of a memo than makes 3 MB of log.
 
 **Cost.** One write of the log when a worker finds its record lost, and that worker keeps its old entries until it has rejoined. A rejoin without a trusted majority reads each lost record whole, once.
-Older programs neither write nor read memos.
+Older programs neither write nor read memos, and an acceptance does not draw on them.
 
 **Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`. `sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` is expected to fail.

@@ -9,11 +9,11 @@ A first fix refused to take a leap of over 1,000 terms from a letter, or to [pro
 **Fix.** An acceptance begins an *era*, with 40 random bits in its name. It writes that to every record, the intact ones first. Raft's letters name their sender's era, and a node drops those of another. A record of another era proves no read.
 A rejoin takes its era from the records that are not lost. So it no longer matters how a route comes by its terms, nor what any clock says.
 
-An older program leaves the era out of what it writes, and two acceptances at once may draw two. So a node that is mailed a higher era reads the sender's record, and takes it from there.
+An older program leaves the era out of what it writes, and two acceptances at once may draw two. So a node that is mailed a higher era, or finds no leader, reads its peers' records, and takes it from there.
 It names that era only once it has stored it, which a zombie cannot.
 
 **Cost.** An acceptance fences the workers of all the route's nodes, and not only of the lost ones, and makes three more store calls in a row. Letters and records are up to seven bytes longer after it.
 Older programs read both. Their own letters name no era and are believed, under the rule of the 1,000 terms, and their acceptances begin none. So the fix holds once they are gone.
 Until then, reads on a route that has had an acceptance may have to be proved by an entry.
 
-**Test.** `sim.TestAnOldDiskBringsARouteNearAPausedLeadersTerm`, and the stories in `eras_test.go`: *old disk and a forgotten leader's read*, *forgotten leader's very term*, *survivors hear a forgotten leader* and six more.
+**Test.** `sim.TestAnOldDiskBringsARouteNearAPausedLeadersTerm`, and the stories in `eras_test.go`: *old disk and a forgotten leader's read*, *forgotten leader's very term*, *survivors hear a forgotten leader* and seven more.

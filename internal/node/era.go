@@ -19,13 +19,16 @@ func (m *member) inEra(p *mail.Peer) bool {
 	}
 	m.reached("a letter is from another era")
 	if era > m.era {
-		m.consult(p.From, func(v wal.View) {
-			if !v.Lost() && v.Era > m.log.Head().Era {
-				m.log.SetEra(v.Era)
-			}
-		})
+		m.consult(p.From, m.learnEra)
 	}
 	return false
+}
+
+// learnEra stores the era of a peer's record, if that is later.
+func (m *member) learnEra(v wal.View) {
+	if !v.Lost() && v.Era > m.log.Head().Era {
+		m.log.SetEra(v.Era)
+	}
 }
 
 // enterEra takes up the log's era once the store has it. A zombie can read the group's era too, but cannot store it.

@@ -116,6 +116,13 @@ func recordsWithoutTheEra(s *stage) {
 	s.must("a sailing opens", s.ask(0, "s1", open))
 }
 
+// The same, but those that have the era never stand, so no letter names it. C needs their votes.
+func onlyRecordsNameTheEra(s *stage) {
+	s.bar(from(s.current[D], s.current[E]), peer)
+	s.setEra(1<<41, A, B)
+	s.elect(C)
+}
+
 // The loss is accepted by an older program, so only the leap of the term gives the zombie away.
 func acceptanceBeginsNoEra(s *stage) {
 	old := s.forgetLeader()

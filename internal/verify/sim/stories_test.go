@@ -111,6 +111,7 @@ func TestStory(t *testing.T) {
 		{"forgotten leader reads the era", forgottenLeaderReadsTheEra},
 		{"survivors hear a forgotten leader", survivorsHearAForgottenLeader},
 		{"records without the era", recordsWithoutTheEra},
+		{"only records name the era", onlyRecordsNameTheEra},
 		{"acceptance begins no era", acceptanceBeginsNoEra},
 		{"acceptance begins no era before a read", acceptanceBeginsNoEraBeforeARead},
 		{"follower misses a leap", followerMissesALeap},
