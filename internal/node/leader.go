@@ -483,6 +483,9 @@ func (l *leader) tick() {
 		l.resign()
 		return
 	}
+	if !l.quorumActive(health.Silence) {
+		l.member.election.readTerms() // the followers that it misses may be rejoining, and waiting for it
+	}
 	l.beat = l.now()
 	l.replica.Heartbeat()
 	l.maintain()

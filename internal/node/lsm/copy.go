@@ -103,8 +103,10 @@ func (s *Shelf) holds(id state.TableID) bool {
 	return s.stock[id].present && !leadsTo(id, s.cfg.Missing)
 }
 
-// leadsTo reports whether one table is another, or is its bundle.
-func leadsTo(id, other state.TableID) bool { return id == other || covers(id, other) }
+// leadsTo reports whether one table is another, or is its bundle. It does not look at Pieces, which a key does not tell.
+func leadsTo(id, other state.TableID) bool {
+	return id.Maker == other.Maker && id.Serial == other.Serial || covers(id, other)
+}
 
 // proceed starts on what is lacking, unless that takes a new claim.
 func (c *copier) proceed() {

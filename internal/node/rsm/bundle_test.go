@@ -148,7 +148,7 @@ func TestABundledVolumeIsRepairedAndMissedByACensus(t *testing.T) {
 	}
 	isGone := func() (gone bool) {
 		over := false
-		lsm.NewCensus(n.access).IsGone(n.stored, func(g bool) { gone, over = g, true })
+		lsm.NewCensus(n.access, time.Hour, nil).IsGone(n.stored, func(g bool) { gone, over = g, true })
 		w.await("a census", func() bool { return over })
 		return gone
 	}

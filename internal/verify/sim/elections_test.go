@@ -60,3 +60,21 @@ func TestNobodyWaitsForARejoiningNodeToStand(t *testing.T) {
 		}
 	})
 }
+
+// The leader hears no peer, and three shards restart, so their rejoins need it to store a term. It
+// must find that out from their records before it resigns, which a stray letter can put off.
+func TestALeaderThatHearsNoPeerSoonStoresARejoinsTerm(t *testing.T) {
+	play(t, func(s *stage) {
+		a := s.openSailing()
+		beats := s.bar(from(a), raft(raftpb.MsgHeartbeat))
+		s.must("A sends heartbeats", beats.holds)
+		beats.lift()
+		s.wait(10 * ms)
+		s.bar(to(a), peer)
+		term := s.term(A)
+		s.failOver(s.disks(B, C, D))
+		if !s.runFor(health.Silence+health.Tick, func() bool { return s.term(A) > term }) {
+			t.Error("the rejoins still wait for A")
+		}
+	})
+}
