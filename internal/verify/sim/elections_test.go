@@ -72,7 +72,9 @@ func TestALeaderThatHearsNoPeerSoonStoresARejoinsTerm(t *testing.T) {
 		s.wait(10 * ms)
 		s.bar(to(a), peer)
 		term := s.term(A)
-		s.failOver(s.disks(B, C, D))
+		s.restart(B)
+		s.restart(C)
+		s.restart(D)
 		if !s.runFor(health.Silence+health.Tick, func() bool { return s.term(A) > term }) {
 			t.Error("the rejoins still wait for A")
 		}

@@ -1245,6 +1245,11 @@ var guards = []guard{
 		test:  test{"internal/node/wal", "TestOnlyAPrefixFromTheSameEpochIsMended"},
 	},
 	{
+		name:  "a leader that misses its majority reads the terms",
+		edits: []edit{{"internal/node/leader.go", "if !l.quorumActive(health.Silence) {", "if false {"}},
+		test:  test{"internal/verify/sim", "TestALeaderThatHearsNoPeerSoonStoresARejoinsTerm"},
+	},
+	{
 		name:  "a leap of the term is not taken from a letter",
 		edits: []edit{{"internal/node/era.go", "term <= m.replica.Term+maxTermLeap", "true"}},
 		story: "acceptance begins no era",
