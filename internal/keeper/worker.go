@@ -252,7 +252,7 @@ func (k *Keeper) release(s *slot) {
 
 // waitsInVain reports whether a successor has nothing to gain from waiting for the node's handover.
 // Successors that came twice, late, or from another keeper may be waiting for each other. And a
-// worker that has lost a shard is of little use to the group, and may not hear its successor either.
+// worker that has lost a shard or its peers is of little use to the group, and may not hear its successor either.
 func (n *node) waitsInVain(s *slot) bool {
 	switch {
 	case n.report == nil:
@@ -260,7 +260,7 @@ func (n *node) waitsInVain(s *slot) bool {
 	case n.report.Incarnation == 0:
 		return n.worker.Age > health.Doubt
 	}
-	return s.staff > 1 && len(n.worker.cutOff) > 0
+	return s.staff > 1 && (len(n.worker.cutOff) > 0 || n.worker.apart)
 }
 
 func (k *Keeper) markGone(w *worker, state workerState) {
