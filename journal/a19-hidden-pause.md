@@ -9,7 +9,7 @@ To do harm, two other records of a route must lack the same writes, and those th
 
 **Fix.** An answer must depend on a word from outside that was asked for after the call came. But that word need not come from one who knows better: the pause shows on *any* other machine's clock.
 So each answer waits until the shard has read one, and has found that it has kept pace with its own since before the last count was noted. The calls of 2 ms share a reading, which is taken while the store works.
-Up to four clocks stand in for each other, 10 ms apart, those of machines without shards first. If one has leapt by over 250 ms, or none answers, the calls wait until the last count has been noted again, which any machine that
+Up to four clocks stand in for each other, 10 ms apart, those of machines without shards first, and [the last of one with shards](a39-slow-clocks.md). If one has leapt by over 250 ms, or none answers, the calls wait until the last count has been noted again, which any machine that
 knows better refuses. A machine that no other answers reads no clock. We had no hypervisor to try this on: the tests copy a shard's state, and move the other clocks.
 
 **Cost.** Five machines with shards and three front machines, all on four cores, with eight clients that each wait for their answer. One run each:

@@ -7,8 +7,8 @@
 **Fix.** Its refusal [is now heard](a32-beyond-the-seeds.md), so after a revert the disk is judged again and takes in what the machine knew. A restore must not be undone so. A disk that goes on when no witness remembers its shard
 marks that place in its history. A machine that is no witness, and knows of no run after the mark, is overruled and follows the shard from there.
 
-**Cost.** A history may have the member `restored`. Witnesses are not sent it, since an older program would refuse the count. Restores by `e938bad` left no mark: if one kept the cluster's ID, and a machine was left out of it,
-remove that machine's `progress` before the upgrade, or the routes will wait for `mayfly accept-loss`. We have not run that case. Rolling upgrades of seven machines
+**Cost.** A history may have the member `restored`. An older program refuses it, so such a witness is told without it. See also [A51](a51-an-older-restore.md), on restores that left no mark,
+and [A52](a52-a-mark-that-was-lost.md). Rolling upgrades of seven machines
 from `52f117e` and `e938bad`, and back, lost nothing and stopped no route for over 0.6 s.
 
-**Test.** `progress.TestAMachineThatMissedARestoreKnowsWhatCameAfterIt` and `TestAnyMachineThatComesLateIsHeard`, which failed without the fix, and `TestAWitnessIsNotToldOfARestore`.
+**Test.** `progress.TestAMachineThatMissedARestoreKnowsWhatCameAfterIt` and `TestAnyMachineThatComesLateIsHeard`, which failed without the fix, and `TestAnOlderWitnessIsNotToldOfARestore`.

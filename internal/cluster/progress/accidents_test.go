@@ -3,12 +3,14 @@ package progress
 import (
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -736,13 +738,17 @@ func TestAMachineThatMissedARestoreKnowsWhatCameAfterIt(t *testing.T) {
 }
 
 // An older program refuses a count with a field that it does not know.
-func TestAWitnessIsNotToldOfARestore(t *testing.T) {
-	site, disk := newSite(t, fiveAnd(withLauncher)...), newVolume(t)
-	site[1].run(disk)
-	for _, m := range site {
-		m.mirror.Store(NewMirror(m.cfg, report{}))
+func TestAnOlderWitnessIsNotToldOfARestore(t *testing.T) {
+	site, disk := newSite(t, fiveAnd(withLauncher, withLauncher)...), newVolume(t)
+	r := site[1].run(disk)
+	backup := disk.copy()
+	r.counts(20)
+	leaveOut(site)
+	powerOn(site[6])
+	for _, m := range slices.Concat(site[:1], site[2:5], site[6:]) {
+		m.older.Store(true)
 	}
-	site[1].run(disk.copy())
+	site[1].run(backup).mustBeIntact()
 	for i, want := range map[int]bool{0: false, 5: true} {
 		if h := site[i].mirror.Load().recall(1).History; h[0].Restored != want {
 			t.Errorf("m%d has been told %v", i, h)
@@ -861,6 +867,13 @@ func (r *running) answers(rounds bool) bool {
 		rounds && r.repeat(r.t.Context(), &r.lease) == nil && r.lease.IsClear(call))
 }
 
+// clocksAmong returns the machines whose clocks the shard reads.
+func (r *running) clocksAmong(site []*machine) []*machine {
+	return slices.DeleteFunc(slices.Clone(site), func(m *machine) bool {
+		return !slices.ContainsFunc(r.lookout.all(), func(c *otherClock) bool { return c.Host == m.cfg.Self })
+	})
+}
+
 // settle has the shard read its clocks and count, until it answers by those alone.
 func (r *running) settle() {
 	r.t.Helper()
@@ -874,8 +887,8 @@ func (r *running) settle() {
 	r.t.Fatal("no clock vouches for the shard")
 }
 
-// goBackUnseen has a shard's machine go back a minute with its memory and its clocks. So do the clocks of some others.
-func goBackUnseen(site []*machine, own *machine, with ...*machine) *running {
+// goBackUnseen has a shard's machine go back a minute with its memory and its clocks.
+func goBackUnseen(site []*machine, own *machine) *running {
 	v := newVolume(own.t)
 	r := own.run(v)
 	r.settle()
@@ -883,7 +896,7 @@ func goBackUnseen(site []*machine, own *machine, with ...*machine) *running {
 	r.counts(3)
 	r = resume()
 	for _, m := range site {
-		if m != own && !slices.Contains(with, m) {
+		if m != own {
 			m.ahead.Store(int64(time.Minute))
 		}
 	}
@@ -923,14 +936,18 @@ func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
 	t.Run("and the clocks that it knows are out of reach", func(t *testing.T) {
 		site := newSite(t, fiveAnd(withLauncher, withLauncher, withLauncher, withLauncher)...)
 		r := goBackUnseen(site, site[1])
-		cutOff(true, site[5:]...)
+		cutOff(true, r.clocksAmong(site)...)
 		if err := story(t, r, 10); err != nil {
 			t.Error(err)
 		}
 	})
 	t.Run("with the machines whose clocks it reads", func(t *testing.T) {
 		site := newSite(t, fiveAnd(withLauncher, withLauncher, withLauncher, withLauncher)...)
-		knownissue.Expect(t, "A19", "until its next count", story(t, goBackUnseen(site, site[1], site[5:]...), 100))
+		r := goBackUnseen(site, site[1])
+		for _, m := range r.clocksAmong(site) {
+			m.ahead.Store(0)
+		}
+		knownissue.Expect(t, "A19", "until its next count", story(t, r, 100))
 	})
 }
 
@@ -954,4 +971,144 @@ func TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOtherClocks(t *testing
 	must("while the first hangs")
 	powerOff(site[0], site[2], site[3])
 	must("by the last")
+}
+
+// The machines without shards are apt to ail together, as under a flood of calls.
+func TestAShardAnswersWhileEveryFrontMachineHangs(t *testing.T) {
+	t.Parallel()
+	site := newSite(t, fiveAnd(withGateway, withGateway, withGateway, withGateway)...)
+	r := site[1].run(newVolume(t))
+	r.settle()
+	for _, m := range site[5:] {
+		m.freeze()
+	}
+	if r.lease.Renew(time.Now()); !r.answers(false) {
+		t.Error("it waits for a round, and that for the machines that hang")
+	}
+}
+
+// Every other machine is slow, and not so slow that it counts as silent.
+func TestSlowClocksDelayACallByOneReading(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const delay = askTimeout - 100*time.Millisecond
+		var lease shard.Lease
+		lease.Screen(true)
+		l := &lookout{read: func(ctx context.Context, _ topology.Machine) (_, _ time.Time, _ error) {
+			clock.Sleep(ctx, delay)
+			return time.Now(), time.Now(), nil
+		}}
+		round := func() error {
+			began, calls := time.Now(), lease.Calls()
+			clock.Sleep(t.Context(), delay)
+			l.follow(began, []topology.Machine{{Host: "m1"}})
+			lease.Clear(calls)
+			return nil
+		}
+		round()
+		l.vouches(t.Context(), l.all()[0])
+		time.Sleep(time.Millisecond)
+		round()
+		go l.run(t.Context(), &lease, round)
+
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		for i := range 100 {
+			time.Sleep(37 * time.Millisecond)
+			calls.Go(func() {
+				call := lease.Admit()
+				if time.Sleep(delay + 2*mutePatience); !lease.IsClear(call) {
+					t.Errorf("call %d still waits", i)
+				}
+			})
+		}
+	})
+}
+
+// leaveOut has every machine but the last stop, and start again without its memory, as after a restore.
+func leaveOut(site []*machine) {
+	restored := site[:len(site)-1]
+	powerOff(site...)
+	for _, m := range restored {
+		os.Remove(filepath.Join(m.dir, datadir.ProgressFile))
+	}
+	powerOn(restored...)
+}
+
+// In each story a launcher's machine misses a restore, and comes back much later.
+func TestAMachineThatMissedARestoreStopsNothing(t *testing.T) {
+	begin := func(t *testing.T) (site []*machine, disk, backup *volume) {
+		site, disk = newSite(t, fiveAnd(withLauncher)...), newVolume(t)
+		r := site[1].run(disk)
+		backup = disk.copy()
+		r.counts(20)
+		leaveOut(site)
+		return site, disk, backup
+	}
+	comesBack := func(site []*machine, r *running, disk *volume) {
+		powerOn(site[5])
+		r.counts(1)
+		site[1].run(disk.copy()).mustBeIntact()
+	}
+	t.Run("by an older program", func(t *testing.T) {
+		site, _, backup := begin(t)
+		r := site[1].run(backup)
+		unmarked := report{1: r.history}.withoutRestores()
+		value := seal(map[string]any{"history": unmarked[1]}, r.claim.Partition)
+		if err := backup.Write(t.Context(), r.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
+			t.Fatal(err)
+		}
+		for _, m := range site[:5] {
+			m.mirror.Store(NewMirror(m.cfg, maps.Clone(unmarked)))
+		}
+		powerOn(site[5])
+		disk := backup.copy()
+		r = site[1].run(disk)
+		r.mustBeIntact()
+		comesBack(site, r, disk)
+	})
+	t.Run("of a database's rows, under their boot", func(t *testing.T) {
+		site, db, backup := begin(t)
+		db.data.Store(backup.data.Load())
+		comesBack(site, site[1].run(db), db)
+	})
+	t.Run("and the shard's machine is replaced", func(t *testing.T) {
+		site, _, backup := begin(t)
+		site[1].run(backup)
+		site[1].mirror.Store(NewMirror(site[1].cfg, report{}))
+		disk := volumeOf(memstore.NewShards(1)[0].Load())
+		r := site[1].run(disk)
+		powerOn(site[5])
+		r.counts(1)
+	})
+}
+
+// The first start of this program overrules nobody whom the last would have heard.
+func TestAnOlderProgramsDiskIsFoundOutByAnyMachine(t *testing.T) {
+	site, disk := newSite(t, fiveAnd(withLauncher)...), newVolume(t)
+	site[1].run(disk)
+	disk = disk.copy()
+	r := site[1].run(disk)
+	old, revert := disk.copy(), snapshot(site[:5]...)
+	value := seal(map[string]any{"history": r.history}, r.claim.Partition)
+	claim := golden.Must(old.Claim(t.Context(), store.Bid{Partition: r.claim.Partition, Incarnation: r.claim.Incarnation + 1}))
+	if err := old.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
+		t.Fatal(err)
+	}
+	r.counts(3)
+	revert()
+	powerOn(site[:5]...)
+	site[1].isFoundOut(old, disk.copy())
+}
+
+// Bug A38. The other machines are well, and would note the count.
+func TestAShardOfSeveralMachinesServesWhileItsUpHangs(t *testing.T) {
+	t.Parallel()
+	site := newSite(t, fiveAnd()...)
+	r := site[1].run(newVolume(t))
+	site[1].freeze()
+	err := r.step()
+	if told := site[0].mirror.Load().recall(1).History.Count(); err == nil && told < r.counted {
+		t.Fatal("it serves, and no witness hears of that")
+	}
+	knownissue.Expect(t, "A38", "`up` does not answer", err)
 }

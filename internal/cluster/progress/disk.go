@@ -44,14 +44,17 @@ type entry struct {
 	// Location is where an outside store was when the entry was written, and Boot is the boot that it had.
 	Location string     `json:"location,omitempty"`
 	Boot     store.Boot `json:"boot,omitempty"`
+	// Marks says that the program which wrote it marks restores in the history.
+	Marks bool `json:"marks,omitempty"`
 }
 
 // nextRun returns the boot under which the store is to count. An outside store keeps its boot when
 // its shard restarts, and the run goes on. But one that has been displaced meanwhile needs a run
-// of its own: counting on in the old one would pass for work that its successor lacks.
+// of its own: counting on in the old one would pass for work that its successor lacks. So does one
+// that has been restored, since the mark is on the run that it ends.
 func (e entry) nextRun(boot store.Boot, v Verdict) store.Boot {
 	switch {
-	case len(v.Missed) > 0:
+	case len(v.Missed) > 0, v.Restored:
 		return store.NewBoot()
 	case e.Boot == boot:
 		return e.History.last().Boot
@@ -138,6 +141,9 @@ func (d *disk) admit(ctx context.Context) error {
 	found, page, err := readEntry(ctx, d, d.cfg.Number)
 	if err != nil {
 		return err
+	}
+	if !found.Marks {
+		found.History.presumeRestore()
 	}
 	var v Verdict
 	if err := d.call(ctx, judgePath, found.History, &v); err != nil {
@@ -386,7 +392,7 @@ func (d *disk) store(ctx context.Context) error {
 			return fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)
 		}
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot}, d.claim.Partition)
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, true}, d.claim.Partition)
 	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
 		d.reclaim = !errors.Is(err, diskstore.ErrFull)
 		return err

@@ -23,6 +23,7 @@ func TestFormatOfHistories(t *testing.T) {
 	g.Pin("where shard 3 keeps its own", golden.Table{{partitionOf(3), string(entryKey)}}.Bytes())
 	sealed[entry](partitionOf(3)).Reads(g, "its own", entry{History: h, Location: "db1:5432/mayfly"})
 	sealed[entry](partitionOf(3)).Pin(g, "its own, with a boot", entry{History: h, Location: "db1:5432/mayfly", Boot: 7})
+	sealed[entry](partitionOf(3)).Pin(g, "its own, from a program that marks restores", entry{History: h, Boot: 7, Marks: true})
 	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's", report{3: h})
 	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's, after a restore", report{3: {{Boot: 7, Count: 100, Ended: true, Restored: true}, {Boot: 8}}})
 	golden.JSON[recollection]().Pin(g, "a seed's answer", recollection{History: h, FirstHand: true})

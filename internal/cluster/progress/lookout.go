@@ -27,7 +27,8 @@ const (
 )
 
 // chooseClocks returns some of the machines that have noted a count. Those without shards come first, since they
-// are the least likely to be in a snapshot with one. Each machine has another order, which spreads the load.
+// are the least likely to be in a snapshot with one. But they may all be overloaded at once, so the last is of the
+// other kind. Each machine has another order, which spreads the load.
 func (m *Mirror) chooseClocks(replies []reply[report]) (clocks []topology.Machine) {
 	t := m.cfg.Topology()
 	for _, r := range replies {
@@ -41,7 +42,10 @@ func (m *Mirror) chooseClocks(replies []reply[report]) (clocks []topology.Machin
 	slices.SortFunc(clocks, func(a, b topology.Machine) int {
 		return cmp.Or(cmp.Compare(min(a.Shards, 1), min(b.Shards, 1)), cmp.Compare(lot(a), lot(b)))
 	})
-	return clocks[:min(len(clocks), maxClocks)]
+	if len(clocks) > maxClocks {
+		return slices.Delete(clocks, maxClocks-1, len(clocks)-1)
+	}
+	return clocks
 }
 
 // A lookout finds out that its shard's machine has been resumed from a snapshot of its memory.
@@ -89,8 +93,18 @@ func (l *lookout) all() []*otherClock {
 	return slices.Clone(l.clocks)
 }
 
-// run clears the calls that wait under a lease, until ctx is done. It calls repeat if no clock vouches for them.
+// run clears the calls that wait under a lease, until ctx is done. It calls repeat if no clock soon vouches for them.
+// Neither a slow look nor a slow round holds up the next look, or a call would wait for several in turn.
 func (l *lookout) run(ctx context.Context, lease *shard.Lease, repeat func() error) {
+	var repeating sync.WaitGroup
+	defer repeating.Wait()
+	doubts := make(chan struct{}, 1)
+	defer close(doubts)
+	repeating.Go(func() {
+		for range doubts {
+			repeat() // a refusal is repeated to the count that follows
+		}
+	})
 	for tick := time.Tick(CountEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -100,16 +114,38 @@ func (l *lookout) run(ctx context.Context, lease *shard.Lease, repeat func() err
 				go l.vouches(ctx, c)
 			}
 		case <-lease.Waiting():
-			pause, calls := time.Now().Add(lookEvery), lease.Calls()
-			switch {
-			case lease.IsClear(calls):
-			case l.look(ctx):
-				lease.Clear(calls)
-			case repeat() != nil: // a refusal is repeated to the count that follows
-				pause = time.Now().Add(mutePatience)
+			began, pause := time.Now(), lookEvery
+			if !l.clearsSoon(ctx, lease) {
+				pause = mutePatience
+				select {
+				case doubts <- struct{}{}:
+				default:
+				}
 			}
-			clock.Sleep(ctx, time.Until(pause))
+			clock.Sleep(ctx, pause-time.Since(began))
 		}
+	}
+}
+
+// clearsSoon reports whether a look soon clears the calls that have come. One that is late still clears them.
+func (l *lookout) clearsSoon(ctx context.Context, lease *shard.Lease) bool {
+	calls := lease.Calls()
+	if lease.IsClear(calls) {
+		return true
+	}
+	cleared := make(chan bool, 1)
+	go func() {
+		vouched := l.look(ctx)
+		if vouched {
+			lease.Clear(calls)
+		}
+		cleared <- vouched
+	}()
+	select {
+	case vouched := <-cleared:
+		return vouched
+	case <-time.After(mutePatience):
+		return false
 	}
 }
 
@@ -118,11 +154,11 @@ func (l *lookout) look(ctx context.Context) bool {
 	clocks := l.all()
 	vouching := make(chan *otherClock, len(clocks)) // nil for one that does not
 	for asked, answered := 0, 0; answered < len(clocks); {
-		wait := mutePatience
+		var next <-chan time.Time
 		if asked < len(clocks) {
 			c := clocks[asked]
 			go func() { vouching <- l.vouches(ctx, c) }()
-			asked, wait = asked+1, nextClockAfter
+			asked, next = asked+1, time.After(nextClockAfter)
 		}
 		select {
 		case c := <-vouching:
@@ -130,10 +166,7 @@ func (l *lookout) look(ctx context.Context) bool {
 				l.prefer(c)
 				return true
 			}
-		case <-time.After(wait):
-			if wait == mutePatience {
-				return false
-			}
+		case <-next:
 		}
 	}
 	return false

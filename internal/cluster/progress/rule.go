@@ -138,6 +138,14 @@ func (h History) predates(disk History) bool {
 	return false
 }
 
+// presumeRestore marks a history from a program that marked no restores. Any of its runs may have ended in
+// one. So, as under that program, a machine that is no witness is heard only if it knows of the latest.
+func (h History) presumeRestore() {
+	if i := h.index(h.latest().Boot); i > 0 {
+		h[i-1].Restored = true
+	}
+}
+
 // A Witness is what one machine remembers of a shard.
 type Witness struct {
 	Host    string

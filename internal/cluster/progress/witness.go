@@ -64,7 +64,7 @@ func (r report) onlyShard() (int, error) {
 	return slices.Collect(maps.Keys(r))[0], nil
 }
 
-// withoutRestores returns a report for a witness. That has no use for the mark, and an older program would refuse it.
+// withoutRestores returns a report for an older program, which refuses the mark.
 func (r report) withoutRestores() report {
 	plain := report{}
 	for number, h := range r {
@@ -523,18 +523,24 @@ func (m *Mirror) otherWitnesses() []topology.Machine {
 	return slices.DeleteFunc(m.cfg.Topology().Witnesses(), func(w topology.Machine) bool { return w.Host == m.cfg.Self })
 }
 
+// post makes one call of a machine. A witness that refuses the mark of a restore is told without it. Any other
+// such machine is left untold, since it may have missed that restore, and would then refuse every count.
+func (m *Mirror) post(ctx context.Context, to topology.Machine, path string, r report, answer any) error {
+	err := m.cfg.Control.Do(ctx, http.MethodPost, to.Control, path, r, answer)
+	problem, refused := errors.AsType[*httpjson.Problem](err)
+	if refused && problem.Status == http.StatusBadRequest && isAmong(m.cfg.Topology().Witnesses(), to.Host) {
+		return m.cfg.Control.Do(ctx, http.MethodPost, to.Control, path, r.withoutRestores(), answer)
+	}
+	return err
+}
+
 // ask calls some machines at once. Those whose last call timed out are hardly waited for once another has
 // answered, or a dead one would cost each step of a start a second. The calls run on, so one that is back
 // is waited for from the next round, as if it had come a moment later.
 func ask[T any](ctx context.Context, m *Mirror, machines []topology.Machine, path string, r report) []reply[T] {
 	arrivals := make(chan reply[T], len(machines))
 	arrived, awaited := map[string]reply[T]{}, map[string]bool{}
-	witnesses, plain := m.cfg.Topology().Witnesses(), r.withoutRestores()
 	for _, w := range machines {
-		r := r
-		if isAmong(witnesses, w.Host) {
-			r = plain
-		}
 		if mute, _ := m.mute.Load(w.Host); mute != true {
 			awaited[w.Host] = true
 		}
@@ -542,7 +548,7 @@ func ask[T any](ctx context.Context, m *Mirror, machines []topology.Machine, pat
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
 			defer cancel()
 			got := reply[T]{host: w.Host}
-			got.err = m.cfg.Control.Do(ctx, http.MethodPost, w.Control, path, r, &got.answer)
+			got.err = m.post(ctx, w, path, r, &got.answer)
 			m.mute.Store(w.Host, got.err != nil && ctx.Err() != nil)
 			arrivals <- got
 		}()

@@ -146,6 +146,11 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestAMachineThatMissedARestoreKnowsWhatCameAfterIt"},
 	},
 	{
+		name:  "an upgrade overrules no machine that knows a disk's latest run",
+		edits: []edit{{progress, "h[i-1].Restored = true", "h[i].Restored = true"}},
+		test:  test{"internal/cluster/progress", "TestAnOlderProgramsDiskIsFoundOutByAnyMachine"},
+	},
+	{
 		name:  "a machine that is no witness has no vote",
 		edits: []edit{{witness, "known.knowsBetter(disk) && ", ""}},
 		test:  test{"internal/cluster/progress", "TestMachinesThatAreNoWitnessesKeepNoGoodDiskOut"},
