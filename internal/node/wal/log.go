@@ -132,10 +132,10 @@ func (l *Log) Reaches(root state.Root) bool {
 // copied. It reports whether it could.
 //
 // The two logs must share the entry at which the later of their snapshots ends. Then they share
-// all before it, and the result is the other's log, entry for entry.
+// all before it, and the result is the other's log, entry for entry. Across eras, terms are not trusted to show that.
 func (l *Log) Follow(other Record) bool {
 	own, rest := l.head.Root, other.Entries
-	if !l.Reaches(other.Root) || own.LogIndex > other.Last {
+	if other.Era != l.head.Era || !l.Reaches(other.Root) || own.LogIndex > other.Last {
 		return false
 	}
 	var entries []Entry

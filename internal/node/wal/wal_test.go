@@ -407,16 +407,20 @@ func TestALogFollowsOnlyOneThatItMeets(t *testing.T) {
 		{"1|124", "112|33", "1|1233"},
 		{"112|2", "1|1233", "112|33"},
 		{"|1", "1|2", "|12"},
-		{"1|12", "113|3", ""}, // it has another entry where the other's snapshot ends
-		{"112|", "1|133", ""}, // the other has, where its own does
-		{"1|1", "112|3", ""},  // it ends before the other's snapshot
-		{"1111|", "1|2", ""},  // the other ends before its own
-		{"lost", "1|133", ""}, // its terms may be from before an accepted loss
+		{"1|12", "113|3", ""},  // it has another entry where the other's snapshot ends
+		{"112|", "1|133", ""},  // the other has, where its own does
+		{"1|1", "112|3", ""},   // it ends before the other's snapshot
+		{"1111|", "1|2", ""},   // the other ends before its own
+		{"lost", "1|133", ""},  // its terms may be from before an accepted loss
+		{"later", "1|133", ""}, // it is of another era
 	} {
 		r := newRig(t, &disk{items: map[string][]byte{}}, 1)
 		own, followed := parse("1|12"), false
 		r.turn(func() {
-			if c.own != "lost" {
+			if c.own == "later" {
+				r.Join(Provisioned, 9)
+				r.SetEra(1)
+			} else if c.own != "lost" {
 				own = parse(c.own)
 				r.Join(Provisioned, 9)
 			}
