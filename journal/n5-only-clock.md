@@ -10,7 +10,7 @@ of 1,469 holds for a day 774 expired, and 695 seats were given twice.
 **Fix.** The launcher posts each good verdict on a [board](../internal/proto/vouch/vouch.go), a few bytes of memory that its workers share. It says how the clock was then set against the time since boot, which nobody can set.
 A leader that hears too few machines [reads that](../internal/node/word.go).
 
-- It stamps nothing by a clock that has leapt since, or by a single one that no other machine has agreed with for 10 s. After 2 s of that the node leaves, and its keeper replaces it elsewhere. In the cluster's case no hold expired, and sales stopped for under 6 s.
+- It stamps nothing by a clock that has leapt since, or by a single one that no other machine has agreed with for 10 s. After 2 s of that, or of a tie under so old a word, the node leaves, and its keeper replaces it elsewhere. In the cluster's case no hold expired, and sales stopped for under 6 s.
 - A lone machine's launcher does not vouch for a leap of over ten minutes ahead. Its workers, new ones too, go on by the time from before the leap. A suspension is no leap.
 
 **What is left.** In each of these pairs of histories of a lone machine, everything that the programs can read is the same, the last stamp on disk too.

@@ -12,7 +12,7 @@ import (
 const wordPatience = 2 * time.Second
 
 // consult asks the launcher's word on this machine's clock. It reports whether that may be believed, and if
-// not, the time to go by instead, or 0. sole says that no other machine's clock is there to compare.
+// not, the time to go by instead, or 0. sole says that no other machine's clock bears this one out.
 func (c *clock) consult(sole bool) (instead int64, believed bool) {
 	if c.word == nil {
 		return 0, true
@@ -34,7 +34,6 @@ func (c *clock) consult(sole bool) (instead int64, believed bool) {
 // stranded reports whether the node has long been without its launcher's word. After a leap any node
 // is, since its clock would tie with the others'. A word that is only old strands those that have needed it.
 func (c *clock) stranded() bool {
-	now := c.loop.Now()
-	c.consult(c.unvouched != 0 && c.machines(now) <= 1)
-	return c.unvouched != 0 && now-c.unvouched >= wordPatience
+	c.consult(c.unvouched != 0)
+	return c.unvouched != 0 && c.loop.Now()-c.unvouched >= wordPatience
 }
