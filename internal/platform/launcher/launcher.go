@@ -274,10 +274,11 @@ func (l *launcher) overdue(w *worker, at int64) bool {
 
 // mayTry reports whether a full launcher is to start a worker all the same. Workers that were spared
 // may hold every place, and only a later one can overtake them. Such trials are few, and are never
-// spared. One that starts in time pays for its place with that of an overdue worker.
+// spared. One that starts in time pays for its place with that of an overdue worker. But a worker
+// may be stopped, or beyond the reach of a signal, so their number has a limit too.
 func (l *launcher) mayTry() bool {
 	now := time.Now()
-	if now.Sub(l.triedAt) < l.startWithin/trials {
+	if now.Sub(l.triedAt) < l.startWithin/trials || l.stats.Starting+len(l.workers) >= l.cfg.Capacity+trials {
 		return false
 	}
 	for _, w := range l.workers {

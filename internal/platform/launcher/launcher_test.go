@@ -408,6 +408,24 @@ func TestAFullLauncherTriesAHangingProgramWithFewWorkers(t *testing.T) {
 	until(t, "only the first two are left", func() bool { return slices.Equal(r.l.processes(), spared) })
 }
 
+// Bug L29. The later workers stop themselves, so they are neither killed nor overtake the first.
+func TestTrialsThatDoNotEndAreFew(t *testing.T) {
+	program, replace := hangingProgram(t)
+	r := newRig(t, Config{Worker: program, Capacity: 1})
+	r.l.startWithin = time.Hour
+	first := r.hang(1)[0]
+	replace("kill -STOP $$")
+	for range 3 * trials {
+		r.l.mu.Lock()
+		r.l.workers[first.ID].StartedAt, r.l.triedAt = 1, time.Time{}
+		r.l.mu.Unlock()
+		r.Invoke(t.Context(), payload("trial", 1))
+	}
+	if n := r.l.getStats().Invoked; n > 2+trials { // one that is stopped is overlooked
+		t.Errorf("%d workers were let in", n)
+	}
+}
+
 // Bug L20. Nor does one that is paused stand in for the others of its slot.
 func TestAWorkerThatIsPausedAtItsStartIsNotTakenForHung(t *testing.T) {
 	program := t.TempDir() + "/hangs"
