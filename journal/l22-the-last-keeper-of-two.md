@@ -11,4 +11,7 @@ It had one within 2 s of the mail's return. At `52f117e` the route went on.
 **Cost.** If each of the two has a mailbox server and the mail between them is cut, they evict each other's workers for a moment once a minute. In two minutes, with workers that live 30 s,
 there were 9 to 14 elections, against 7 to 11 before, and over 110 if neither holds back. If the other keeper then stops, the last may hold back for the rest of its minute.
 
+**Only in the simulator.** We tried to run this on real processes, and `up` refused the cluster's file: launchers must be on five machines or more, as at `52f117e`. So no cluster can have this bug, or L12, or the fix's cost.
+Should that ever be allowed, a part is left: if the machine that is cut off has a mailbox server and no gateway, the sound keeper may be the one that holds back. In ten seeds of ten some write then waited for over a minute.
+
 **Test.** `sim.TestTheLastKeeperOfTwoMachinesUsesItsOwn`, `sim.TestTheKeepersOfTwoMachinesDoNotEvictEachOthersWorkersForEver`.

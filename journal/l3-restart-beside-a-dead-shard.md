@@ -18,10 +18,14 @@ We let four records of five suffice. The route then came back in the first histo
 
 - *Trust a disk whose count the witnesses confirm.* It may still lack its [last second](n3-the-last-second.md), which is harmless today on two disks.
 - *Trust a record whose worker finds it as it left it.* That worker may be a zombie, and the disk may have lost just what its successor wrote.
-- *Let a full disk be a witness without storing the term.* It may have room a moment later, and its node then acknowledges in the old term.
+- *Let a full disk be a witness without storing the term.* It may have room a moment later, and its node then acknowledges in the old term. That holds even if its record is suspect, since its own rejoin may have read the others already and lack only its last write.
 - *Have four nodes store each write.* Then a route stops with two down. If it falls back to three, that is the second history again.
 
 A planned stop is another matter, since shards could agree on their last state before they go. That would be a new protocol, it would not help after a power cut, and we have not built it.
+A mark on the disk that says "stopped cleanly" would not do: a snapshot taken during the stop has it too.
+
+A second reader found the argument sound, and no small fix for the other cases. A restart beside two dead machines has the same pair of histories: the one that restarts may have sold a seat with those two, and then gone back.
+Beside one dead machine, a rolling restart that waits for each shard to catch up leaves three trusted records, and goes on. And a shard already keeps a file that it gives up for room, so the full case takes another program that goes on filling the disk.
 
 A wrong answer is worse than a wait. `mayfly status` and the runbook now name the way out, which is to make room, or to start an empty machine in the dead one's place. A full disk with a few MB left [no longer counts](s5-full-disk-and-a-restart.md).
 
