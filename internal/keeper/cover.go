@@ -92,7 +92,7 @@ func (w *worker) doubts(shard int) bool {
 // probed that for a while before they can move a worker.
 func (k *Keeper) alive() *mail.Alive {
 	c, now := &k.cover, k.loop.Now()
-	a := &mail.Alive{Keeper: k.opt.Name, Deaf: k.deaf()}
+	a := &mail.Alive{Keeper: k.opt.Name, Deaf: k.deaf(), Short: k.short()}
 	for _, shard := range slices.Sorted(maps.Keys(c.shards)) {
 		if p := k.shards[shard]; now < c.shards[shard] && p != nil && p.timer.Active() && p.Owed(now) >= health.Retry {
 			a.Shards = append(a.Shards, mail.Link{Shard: shard, Silent: p.Owed(now)})
@@ -137,6 +137,9 @@ func (s *launcherState) unreached(now time.Duration) bool {
 // heardNeeds tries what another keeper does not reach, and covers for it if this one does.
 func (k *Keeper) heardNeeds(a *mail.Alive) {
 	c, now, reaches := &k.cover, k.loop.Now(), false
+	if a.Short {
+		k.shortage.othersUntil = now + aliveFor
+	}
 	for _, l := range a.Shards {
 		if l.Shard < 0 || l.Shard >= k.isolation.shards {
 			continue

@@ -17,20 +17,23 @@ type launchReason uint8
 const (
 	nothing    launchReason = iota
 	quorum                  // it has no worker, and its groups cannot do without
+	reserve                 // likewise, but its crew is set aside; see shortage
 	vacancy                 // it has no worker
 	repair                  // its worker lacks a node
 	relocation              // its worker cannot reach a shard that others can, or is slower than its crew
 	retirement              // its worker is near its deadline, or on one host with most of its crew
-	reserve                 // it has no worker, and its crew is set aside; see shortage
 	launchReasons
 )
 
 func (w launchReason) String() string {
-	return [launchReasons]string{"nothing", "quorum", "vacancy", "mending", "relocation", "retirement", "reserve"}[w]
+	return [launchReasons]string{"nothing", "quorum", "reserve", "vacancy", "mending", "relocation", "retirement"}[w]
 }
 
+// pressing reports whether the crew cannot serve without the new worker.
+func (w launchReason) pressing() bool { return w == quorum || w == reserve }
+
 // relieves reports whether the new worker will find an old one to take over from.
-func (w launchReason) relieves() bool { return repair <= w && w <= retirement }
+func (w launchReason) relieves() bool { return w >= repair }
 
 const (
 	// handoverNode is the time to allow for each node of a handover.
@@ -50,8 +53,9 @@ type crew struct {
 	slots  [group.MaxNodes]slot
 	moves  moveBackoff
 	// See shortage.
-	aside    bool
-	viableAt time.Duration
+	chosen, aside bool
+	viableAt      time.Duration
+	enoughAt      time.Duration // when it last served, or lacked even a majority
 	// Crews that start together, at first or after a storm, must not retire in
 	// step. So the life of a worker that fills a vacancy is cut by this share of the time between two
 	// retirements. Multiples of the golden ratio spread the crews evenly.
@@ -86,10 +90,8 @@ func (k *Keeper) reconcile(c *crew) {
 		k.sweep(&c.slots[i])
 		k.checkLaunch(&c.slots[i])
 	}
-	if c.viable() {
-		c.aside, c.viableAt = false, k.loop.Now()
-	}
 	needed, down := k.neededForQuorum(c), c.down()
+	k.checkViable(c, down)
 	for i := range c.slots {
 		k.checkStaff(&c.slots[i], needed[i] || down)
 	}
@@ -219,11 +221,11 @@ func (k *Keeper) fill(c *crew, needed [group.MaxNodes]bool, reasons *[group.MaxN
 			continue
 		}
 		switch {
-		case c.aside:
+		case needed[i] && c.aside:
 			reasons[i] = reserve
-		case needed[i]:
+		case needed[i], c.chosen && c.suspect():
 			reasons[i] = quorum
-		default:
+		case !k.yields(c):
 			reasons[i] = vacancy
 		}
 	}

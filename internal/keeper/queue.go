@@ -116,7 +116,7 @@ func (q *queue) count(s *slot, sign int) {
 	if s.state == reading {
 		q.reading += sign * s.launch.counters.size
 	}
-	if s.launch.reason == quorum && s.state != starting {
+	if s.launch.reason.pressing() && s.state != starting {
 		q.pressing += sign
 	}
 	if s.launching() {
@@ -188,8 +188,8 @@ func (k *Keeper) dispatch() {
 // storm, every crew gets its last worker at the very end, and the others campaign in vain until then.
 func (q *queue) bringForward(c *crew) {
 	for i := range c.slots {
-		if s := &c.slots[i]; s.state == ready && s.launch.reason == quorum {
-			q.ready[quorum].MoveToFront(s.launch.place)
+		if s := &c.slots[i]; s.state == ready && s.launch.reason.pressing() {
+			q.line(s).MoveToFront(s.launch.place)
 		}
 	}
 }
@@ -200,7 +200,7 @@ func (q *queue) bringForward(c *crew) {
 func (k *Keeper) heldUntil(s *slot) time.Duration {
 	latest := s.launch.wanted + 2*health.Doubt
 	switch {
-	case s.launch.reason == quorum:
+	case s.launch.reason.pressing():
 		return 0
 	case k.queue.pressing > 0:
 		return latest

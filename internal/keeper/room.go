@@ -19,10 +19,11 @@ const shortageAfter = 5 * health.Tick
 //
 // Their places may all be held by crews that are short of workers, and serve nothing. A record that
 // is new or suspect needs every worker of its crew. So the keeper completes as many such crews as it can
-// with the places of the others. Those are set aside: they get only the places that nobody else wants.
+// with the places of the others. Those are set aside: they get only the places that no other crew needs to serve.
 type shortage struct {
 	since, latest time.Duration // its first refusal and its last
 	settled       time.Duration // when the keeper last shared out the places
+	othersUntil   time.Duration // until when another keeper counts as short
 }
 
 func (s *shortage) refused(now time.Duration) {
@@ -34,9 +35,34 @@ func (s *shortage) refused(now time.Duration) {
 
 func (s *shortage) lasts(now time.Duration) bool { return s.latest != 0 && now < s.latest+health.Tick }
 
+// short reports whether a launch for a quorum waits at full launchers. Each keeper has a queue of its
+// own, so the others must be told, or they would give the places to crews that serve without them.
+func (k *Keeper) short() bool { return k.shortage.lasts(k.loop.Now()) && k.queue.pressing > 0 }
+
+// yields reports whether a crew is to leave the places beyond its majority to another keeper's crews.
+// It does not if a majority has proved to be too few.
+func (k *Keeper) yields(c *crew) bool {
+	now := k.loop.Now()
+	return now < k.shortage.othersUntil && now < c.enoughAt+health.Absence && !c.suspect()
+}
+
+// checkViable is called whenever a crew is reconciled.
+func (k *Keeper) checkViable(c *crew, down bool) {
+	viable := c.viable()
+	if viable {
+		c.chosen, c.aside, c.viableAt = false, false, k.loop.Now()
+	}
+	if !viable || !down {
+		c.enoughAt = k.loop.Now()
+	}
+}
+
 // checkRoom is called at each tick.
 func (k *Keeper) checkRoom() {
 	s, now := &k.shortage, k.loop.Now()
+	if k.windowFull() {
+		s.since = now // some launcher has room, and the crews wait only for their turn
+	}
 	if !s.lasts(now) || now < s.since+shortageAfter || now < s.settled+health.Absence {
 		return
 	}
@@ -56,7 +82,8 @@ func (k *Keeper) checkRoom() {
 		fit++
 	}
 	for i, c := range slices.Backward(stuck) {
-		c.aside = i >= fit && c.id != group.Catalog.Crew
+		c.chosen = i < fit || c.id == group.Catalog.Crew
+		c.aside = !c.chosen
 		if c.aside && wanted > 0 && c.staffed() > 0 {
 			wanted -= c.staffed()
 			k.dismiss(c)
@@ -119,8 +146,22 @@ func (c *crew) viable() bool {
 // staffed returns how many of the crew's slots have a worker.
 func (c *crew) staffed() int { return c.count(func(s *slot) bool { return s.staff > 0 }) }
 
-// lacks returns how many need a place.
-func (c *crew) lacks() int { return c.count((*slot).unplaced) }
+// lacks returns how many must get a place before the crew can serve. A majority will do, unless a record is suspect.
+func (c *crew) lacks() int {
+	lacks := c.count((*slot).unplaced)
+	if c.suspect() {
+		return lacks
+	}
+	spare := (c.count(func(s *slot) bool { return s.size > 0 }) - 1) / 2
+	return max(lacks-spare, 0)
+}
+
+// suspect reports whether a worker has said that some record of the crew is.
+func (c *crew) suspect() bool {
+	return slices.ContainsFunc(c.groups, func(g *crewGroup) bool {
+		return slices.ContainsFunc(g.nodes[:], func(n node) bool { return n.report != nil && n.report.Suspect })
+	})
+}
 
 func (c *crew) count(is func(*slot) bool) (n int) {
 	for i := range c.slots {

@@ -46,17 +46,20 @@ type world struct {
 	swallow               int // launches to accept and never start
 	deadShard             int
 	down                  map[string]bool
+	full                  map[string]bool
+	suspect               bool // every record
 	rationed              bool
 	ration                int
 	perStart, startsUntil time.Duration // the cores start one worker after another
 
 	// What happened.
-	launches []launchRecord
-	gone     map[group.Slot]int // by receiver
-	released int                // Gones and HandoverDones to the slot itself
-	timeouts int
-	censuses int
-	busy     time.Duration // real time spent in keepers
+	launches  []launchRecord
+	gone      map[group.Slot]int // by receiver
+	released  int                // Gones and HandoverDones to the slot itself
+	dismissed int                // requests to hand over
+	timeouts  int
+	censuses  int
+	busy      time.Duration // real time spent in keepers
 }
 
 type launchRecord struct {
@@ -258,6 +261,8 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 	s := group.Slot{Crew: group.Crew(to.Lane), Node: group.Node(to.Name[len(to.Name)-1] - '0')}
 	for _, m := range messages {
 		switch m := m.(type) {
+		case *mail.HandoverRequest:
+			w.dismissed++
 		case *mail.HandoverDone:
 			w.released++
 		case *mail.Gone:
@@ -296,6 +301,8 @@ func (k *fakeKeeper) Launch(launcher string, o invocation.Orders, done func(erro
 		switch {
 		case !k.reaches(launcher):
 			err = errDown
+		case w.full[launcher]:
+			err = platform.ErrFull
 		case w.rationed && w.ration == 0:
 			err = platform.ErrThrottled
 		case w.swallow > 0:
@@ -386,7 +393,7 @@ func (f *fakeWorker) claim(a invocation.Assignment) {
 	}
 	for i := range f.nodes {
 		if n := &f.nodes[i]; n.Group == a.Group.ID {
-			if n.Incarnation, n.Role = a.Incarnation, mail.Follower; f.Slot.Node == 1 {
+			if n.Incarnation, n.Role, n.Suspect = a.Incarnation, mail.Follower, w.suspect; f.Slot.Node == 1 && !w.suspect {
 				n.Role, n.Serving = mail.Leader, true
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -360,6 +361,48 @@ func TestRoutesThatFitWithFewerWorkersKeepThem(t *testing.T) {
 				t.Fatal(verdict(f))
 			}
 		})
+	}
+}
+
+// Bugs L26 and L27. Machines are lost, and after twelve seconds some are back, with room for a majority of each route.
+func TestEveryRouteGetsItsMajorityBeforeAnyGetsMore(t *testing.T) {
+	for _, keepers := range []int{1, 3} {
+		for _, left := range []int{1, 17} {
+			w := newWorld(newDice(1), plan{
+				sizes: slices.Repeat([]int{5}, 10), nodesPerWorker: 1, keepers: keepers, scale: 1, retention: time.Hour, lifetime: time.Hour,
+				coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
+			}, options())
+			for i := range keepers {
+				w.startKeeper(i, w.newHost("keeper%d", i+1))
+			}
+			for _, r := range w.routes {
+				r.opened++
+				(&service{w, t, r}).call(open, 2*recovery)
+			}
+			w.runFor(recovery, nil)
+			w.mostWorkers = left
+			byNode := slices.SortedStableFunc(slices.Values(w.workers), func(a, b *instance) int { return cmp.Compare(a.node, b.node) })
+			for _, k := range byNode[left:] {
+				k.kill()
+			}
+			w.runFor(12*time.Second, nil)
+
+			w.mostWorkers = 30
+			var calls []*operation
+			for _, r := range w.routes {
+				calls = append(calls, r.operation("s1", hold))
+				w.begin(calls[len(calls)-1], w.gateways[0], func() {})
+			}
+			w.runFor(recovery, nil)
+			if calls = slices.DeleteFunc(calls, func(op *operation) bool { return op.answered }); len(calls) > 0 {
+				t.Errorf("with %d keepers, and %d workers left, %d routes stay down", keepers, left, len(calls))
+			}
+			w.mostWorkers = 0
+			w.recover()
+			if f := w.finish().Failure; f != nil {
+				t.Fatal(verdict(f))
+			}
+		}
 	}
 }
 
