@@ -75,3 +75,20 @@ func TestAMinorityMayFailOverToAnAsynchronousStandby(t *testing.T) {
 	c.keepDead("store-2")
 	crowd.audit()
 }
+
+// A new boot would leave the route four suspects, which cannot rejoin without the fifth record.
+func TestAStandbyThatAttachesAgainBesideADeadShardStopsNoRoute(t *testing.T) {
+	t.Parallel()
+	c, primary, standby := startOnPair(t)
+	crowd := gather(t, c.client(), "route-1")
+	primary.Set("synchronous_standby_names", "spare")
+	standby.Start()
+	primary.Await(streaming)
+	crowd.progress()
+	c.keepDead(c.settled("route-1").Nodes[0].StoreShard)
+	standby.Stop()
+	standby.Start()
+	primary.Await(streaming)
+	crowd.progress()
+	crowd.audit()
+}

@@ -5,11 +5,11 @@ All six routes sold on, and 24 and 26 holds were lost in two runs. With Mayfly l
 
 **Cause.** The first had the note and the name, so it passed for the standby that commits had waited for. It lacked less than a count, so no witness knew better.
 
-**Fix.** A plain role cannot tell two standbys apart, but it can see that another process serves the name. A shard then ends its boot before it answers ([vetting.go](../store/postgres/vetting.go)), and
-its witnesses hear of the next before anything is confirmed under it. In the same case all five shards are now found behind, and the routes wait for the right server.
+**Fix.** A plain role cannot tell two standbys apart, but it can see that another process serves the name ([vetting.go](../store/postgres/vetting.go)). A shard then answers nothing until it has
+counted again, and its witnesses have saved that ([disk.go](../internal/cluster/progress/disk.go)). In the same case the shards are now found behind, and the routes wait for the right server.
+At first the shard took a new boot, which caused [M9](m9-a-standby-came-back-beside-a-dead-shard.md).
 
-**Cost.** Every route rejoins whenever a standby attaches again, also if it is the same one. Bookings went on 1.6 s after the standby was started, where they had after 0.5 s.
+**Cost.** Bookings went on 0.7 to 1.2 s after the standby was started, where they had after 0.5 s. Each attachment, and each start of a shard that has a standby, takes one of the 64 runs that a history lists.
 If the wrong server is promoted while the workers live, they used to write again what it lacked; now the routes wait then too.
-A standby with no slot and no `wal_keep_size` can be cut off by a checkpoint, so the tests' primary now has that setting.
 
-**Test.** `postgres.TestASecondStandbyOfOneNameEndsTheBoot`.
+**Test.** `postgres.TestASecondStandbyOfOneNameIsCountedBeforeAnyAnswer`, `shard.TestAnAnswerWaitsUntilANewStandbyIsCovered`, `progress.TestAStandbyThatHasBeenReplacedIsFoundBehind`.

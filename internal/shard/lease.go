@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // leaseTime is how long a shard answers after it told its witnesses of a count that they have noted.
@@ -28,7 +29,37 @@ type Lease struct {
 	calls, cleared atomic.Uint64 // calls are numbered as they come
 	makeWaiting    sync.Once
 	waiting        chan struct{}
+
+	attachments func() uint64 // of the store's standbys; nil if it can have none
+	covered     atomic.Uint64
 }
+
+// A Replicated store may have standbys, which it cannot tell apart. See [postgres.Store.Attachments].
+type Replicated interface{ Attachments() uint64 }
+
+// NewLease returns a lease on a store, which has lapsed.
+func NewLease(st store.Store) *Lease {
+	l := new(Lease)
+	if r, ok := st.(Replicated); ok {
+		l.attachments = r.Attachments
+	}
+	return l
+}
+
+// Attachments returns how often a standby has attached to the store.
+func (l *Lease) Attachments() uint64 {
+	if l.attachments == nil {
+		return 0
+	}
+	return l.attachments()
+}
+
+// Cover is told that the witnesses have saved a count which was stored after so many attachments.
+// Any earlier standby lacks that count, and would be found behind if it were promoted.
+func (l *Lease) Cover(attachments uint64) { l.covered.Store(attachments) }
+
+// IsCovered reports whether that holds for all attachments so far. Answers wait until it does.
+func (l *Lease) IsCovered() bool { return l == nil || l.covered.Load() == l.Attachments() }
 
 // Screen says whether each answer must wait for Clear. The lease is measured by the machine's own
 // clocks, which go back with it if it is resumed from a snapshot of its memory.

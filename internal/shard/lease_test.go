@@ -94,3 +94,21 @@ func TestALeaseIsLoggedWhenItLapsesAndWhenItIsBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerWaitsUntilANewStandbyIsCovered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 0)
+		r.lease = &Lease{attachments: func() uint64 { return 2 }}
+		r.lease.Renew(time.Now())
+		r.lease.Cover(1)
+		c := r.connect()
+		c.send(bid(1))
+		if r.pass(time.Second); c.heard.Len() > 0 {
+			t.Fatal("it is answered, and the standby before could be promoted unnoticed")
+		}
+		r.lease.Cover(2)
+		if err := c.await().Err; err != nil {
+			t.Errorf("once it is covered: %v", err)
+		}
+	})
+}

@@ -113,7 +113,7 @@ func (l *loop) runAgenda(now time.Duration) {
 		case !c.finished:
 			l.inStore++
 			c.start()
-		case l.lease.IsClear(c.turn):
+		case l.lease.IsClear(c.turn) && l.lease.IsCovered():
 			l.answer(c.conn, &c.answer)
 			l.release(c)
 		case l.lease.holds():

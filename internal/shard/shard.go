@@ -112,7 +112,7 @@ func serve(ctx context.Context, cfg Config, st store.Store, gate Gate) error {
 			return err
 		}
 		s := NewServer(st, cfg)
-		s.lease = new(Lease)
+		s.lease = NewLease(st)
 		g.Go(func() error { return httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, s.Control()) })
 		g.Go(func() error { return keep(ctx, s.lease) })
 		g.Go(func() error { s.lease.watch(ctx, slog.With("shard", cfg.Number)); return nil })
@@ -120,6 +120,8 @@ func serve(ctx context.Context, cfg Config, st store.Store, gate Gate) error {
 	})
 	return g.Wait()
 }
+
+var _ Replicated = (*pinned)(nil)
 
 // A mortal store can stop for good, and is cured by starting the shard again.
 type mortal interface {

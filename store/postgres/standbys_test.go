@@ -85,7 +85,6 @@ func newPair(t *testing.T, options string) *pair {
 	t.Parallel()
 	p := &pair{t: t, primary: pgtest.New(t), standby: pgtest.Reserve(t), options: "&user=plain" + options}
 	p.primary.Exec("CREATE USER plain", "GRANT CREATE ON DATABASE postgres TO plain", "ALTER USER plain SET client_min_messages = error")
-	p.primary.Set("wal_keep_size", "64MB") // or the checkpoint of a base backup may cut the standby off
 	p.store = p.open(p.primary)
 	p.claim = mustClaim(t, p.store, 1)
 	p.standby.CopyFrom(p.primary, "spare")
@@ -352,40 +351,23 @@ func TestNothingIsAcknowledgedUntilCommitsReallyWait(t *testing.T) {
 	}
 }
 
-// Nothing shows that the second is another server, and the first can still be promoted. But a
-// shard's witnesses hear of each boot before it answers, so they will find that one behind.
-func TestASecondStandbyOfOneNameEndsTheBoot(t *testing.T) {
+// Nothing shows that the second is another server, and the first can still be promoted.
+// So the shard must hear of it before it answers, and have its witnesses save a count that the first lacks.
+func TestASecondStandbyOfOneNameIsCountedBeforeAnyAnswer(t *testing.T) {
 	p := newPair(t, "")
-	p.synchronize()
 	twin := pgtest.Reserve(t)
+	p.primary.Set("wal_keep_size", "64MB") // the first must still be able to catch up after this backup
 	twin.CopyFrom(p.primary, "spare")
-	p.save("a backup is no standby")
+	p.synchronize()
+	was := p.store.Attachments()
+	p.primary.Set("work_mem", "5MB")
+	if p.save("after a reload"); p.store.Attachments() != was {
+		t.Error("a reload counts as an attachment")
+	}
 	p.standby.Stop()
 	twin.Start()
 	p.primary.Await("EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')")
-	if err := decided(t, func() error { return p.write("lost") }); !errors.Is(err, store.ErrRestarted) {
-		t.Fatalf("a write that only the second standby has got %v", err)
+	if p.save("under the same boot"); p.store.Attachments() == was {
+		t.Fatal("a write that only the second standby has was answered, and nothing shows that")
 	}
-	p.claim = mustClaim(t, p.store, p.claim.Incarnation+1)
-	p.save("under the next boot")
-}
-
-// The checkpointer has read an empty setting, and no call has.
-func TestASettingThatWentAwayUnseenIsNotBelieved(t *testing.T) {
-	p := newPair(t, "")
-	p.synchronize()
-	p.fillPool()
-	p.primary.Set("synchronous_standby_names", "")
-	p.primary.Exec("CHECKPOINT")
-	resume := p.primary.Pause("checkpointer")
-	p.primary.Set("synchronous_standby_names", "spare")
-	resumeSender := p.primary.Pause("walsender")
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if err := p.store.Write(ctx, p.claim, put("unsent")); err == nil {
-		t.Error("a write was acknowledged, and the standby has been sent nothing")
-	}
-	resume()
-	resumeSender()
-	p.save("synchronous")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -21,7 +22,9 @@ const (
 type vetting struct {
 	turn    chan struct{}  // holds a token while a call vets
 	proven  arrangement    // the last under which a commit has been seen to wait
-	senders map[int]string // of the noted standbys, when last any were attached; nil at first
+	senders map[int]string // of the noted standbys, when last any were attached
+
+	attachments atomic.Uint64
 }
 
 func newVetting() *vetting { return &vetting{turn: make(chan struct{}, 1)} }
@@ -35,7 +38,6 @@ func (v *vetting) vet(ctx context.Context, c *pgx.Conn, a arrangement) error {
 		return ctx.Err()
 	}
 	if len(a.Note.Names) == 0 {
-		v.senders = nil
 		return nil
 	}
 	if p := v.proven; p.Timeline != a.Timeline || p.StandbyNames != a.StandbyNames || a.loaded.After(p.loaded) {
@@ -44,28 +46,24 @@ func (v *vetting) vet(ctx context.Context, c *pgx.Conn, a arrangement) error {
 		}
 		v.proven = a
 	}
-	return v.noteSenders(ctx, c, a)
-}
-
-// noteSenders ends the boot if a standby has attached again. It may be another server of that
-// name, and the first could then be promoted with the note and without what follows. A shard
-// answers under a boot only once a witness knows of it, so that server would be found behind.
-// At the store's opening there is no need, since the shard is about to tell its witnesses anyway.
-func (v *vetting) noteSenders(ctx context.Context, c *pgx.Conn, a arrangement) error {
-	senders := map[int]string{}
-	maps.Copy(senders, a.Senders)
-	maps.DeleteFunc(senders, func(_ int, name string) bool { return !slices.Contains(a.Note.Names, name) })
-	if len(senders) == 0 && v.senders != nil {
-		return nil // commits wait, and nobody answers
-	}
-	if v.senders != nil && !maps.Equal(senders, v.senders) {
-		if _, err := c.Exec(ctx, "UPDATE nonce SET value = gen_random_uuid()"); err != nil {
-			return err
-		}
-	}
-	v.senders = senders
+	v.noteSenders(a)
 	return nil
 }
+
+// noteSenders counts it if a standby has attached. While none is attached commits wait, and nobody is answered.
+func (v *vetting) noteSenders(a arrangement) {
+	senders := maps.Clone(a.Senders)
+	maps.DeleteFunc(senders, func(_ int, name string) bool { return !slices.Contains(a.Note.Names, name) })
+	if len(senders) > 0 && !maps.Equal(senders, v.senders) {
+		v.senders = senders
+		v.attachments.Add(1)
+	}
+}
+
+// Attachments counts the times that a standby has attached. It rises before any call is answered
+// that the newcomer has confirmed. That may be another server than the last of its name, which could
+// then be promoted with the note and without what follows. The caller must see that this would be found out.
+func (s *Store) Attachments() uint64 { return s.vetting.attachments.Load() }
 
 // awaitWaitingCommit returns nil once c's server has been seen to hold a commit for a standby.
 // Sessions show a new synchronous_standby_names at once, but no commit waits until the checkpointer

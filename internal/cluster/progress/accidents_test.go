@@ -1112,3 +1112,27 @@ func TestAShardOfSeveralMachinesServesWhileItsUpHangs(t *testing.T) {
 	}
 	knownissue.Expect(t, "A38", "`up` does not answer", err)
 }
+
+// A replicated is a volume to which a standby has attached once.
+type replicated struct{ *volume }
+
+func (replicated) Attachments() uint64 { return 1 }
+
+// A standby takes another's place between two counts. The shard answers, every machine loses power
+// before its next save, and the first standby is promoted.
+func TestAStandbyThatHasBeenReplacedIsFoundBehind(t *testing.T) {
+	for name, roles := range map[string][]topology.Roles{"one machine": {withAll}, "five": fiveAnd()} {
+		t.Run(name, func(t *testing.T) {
+			site, primary := newSite(t, roles...), newVolume(t)
+			r := site[0].run(primary)
+			snapshot(site...)
+			first, lease := primary.copy(), shard.NewLease(replicated{primary})
+			if err := r.countAndCover(t.Context(), lease, nil); err != nil || !lease.IsCovered() {
+				t.Fatalf("the shard does not answer: %v", err)
+			}
+			second := primary.copy()
+			powerOn(site...) // with only what they have saved
+			site[0].isFoundOut(first, second)
+		})
+	}
+}

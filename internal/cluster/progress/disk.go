@@ -249,7 +249,9 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	var refilled []string
 	for {
 		due := time.After(CountEvery)
-		switch err := d.count(ctx, lease, refilled); {
+		switch err := d.countAndCover(ctx, lease, refilled); {
+		case err == nil && !lease.IsCovered(): // a standby has attached meanwhile, and answers wait
+			continue
 		case err == nil:
 			refilled = nil
 		case errors.Is(err, store.ErrFenced):
@@ -267,6 +269,22 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 			refilled = append(refilled, more...)
 		}
 	}
+}
+
+// countAndCover counts. If a standby has attached, it then begins another run and counts again, since
+// witnesses save a new run before they answer, and other counts only later. The store keeps its boot,
+// for it has lost nothing: a new one would have every route rejoin, which one dead shard prevents.
+func (d *disk) countAndCover(ctx context.Context, lease *shard.Lease, refilled []string) error {
+	covered, attachments := lease.IsCovered(), lease.Attachments()
+	if err := d.count(ctx, lease, refilled); err != nil || covered {
+		return err
+	}
+	d.history = d.history.Renew(store.NewBoot())
+	err := d.count(ctx, lease, nil)
+	if err == nil {
+		lease.Cover(attachments)
+	}
+	return err
 }
 
 // count takes the history one step on, and tells the witnesses of it once it is on the disk.

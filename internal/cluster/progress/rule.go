@@ -256,6 +256,14 @@ func (v Verdict) Begin(disk History, boot store.Boot) History {
 	return h[max(0, len(h)-maxRuns):]
 }
 
+// Renew returns the history with which a disk that is serving goes on in another run.
+func (h History) Renew(boot store.Boot) History {
+	own := h.last()
+	next := append(slices.Clone(h), Run{Boot: boot, Partial: own.Partial, Holds: own.Holds})
+	next[len(h)-1].Ended = true
+	return next[max(0, len(next)-maxRuns):]
+}
+
 // merge returns the runs of both histories in order of count, each as far as either knows it.
 func merge(a, b History) History {
 	all := slices.Concat(a, b)

@@ -112,7 +112,7 @@ var guards = []guard{
 	},
 	{
 		name:  "an answer waits until its call is cleared",
-		edits: []edit{{"internal/shard/loop.go", "case l.lease.IsClear(c.turn):", "case true:"}},
+		edits: []edit{{"internal/shard/loop.go", "case l.lease.IsClear(c.turn) &&", "case true &&"}},
 		test:  test{"internal/shard", "TestAnAnswerWaitsUntilItsCallIsCleared"},
 	},
 	{
@@ -549,9 +549,19 @@ var guards = []guard{
 		test:  test{"store/postgres", "TestASettingThatWentAwayUnseenIsNotBelieved"},
 	},
 	{
-		name:  "a standby that attaches again ends the boot",
-		edits: []edit{{"store/postgres/vetting.go", "v.senders != nil && !maps.Equal(senders, v.senders)", "false"}},
-		test:  test{"store/postgres", "TestASecondStandbyOfOneNameEndsTheBoot"},
+		name:  "a standby that attaches again is counted",
+		edits: []edit{{"store/postgres/vetting.go", "!maps.Equal(senders, v.senders)", "v.senders == nil"}},
+		test:  test{"store/postgres", "TestASecondStandbyOfOneNameIsCountedBeforeAnyAnswer"},
+	},
+	{
+		name:  "answers wait until a new standby is covered",
+		edits: []edit{{"internal/shard/loop.go", " && l.lease.IsCovered():", ":"}},
+		test:  test{"internal/shard", "TestAnAnswerWaitsUntilANewStandbyIsCovered"},
+	},
+	{
+		name:  "the count that covers a new standby is saved at once",
+		edits: []edit{{"internal/cluster/progress/disk.go", "d.history = d.history.Renew(store.NewBoot())", ""}},
+		test:  test{"internal/cluster/progress", "TestAStandbyThatHasBeenReplacedIsFoundBehind"},
 	},
 	{
 		name:  "a multi-read that PostgreSQL fails is not empty",
