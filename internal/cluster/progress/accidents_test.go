@@ -283,6 +283,25 @@ func TestAShardWhoseUpHangsAnswersOnlyWhileItCanSave(t *testing.T) {
 	says(t, r.step(), "`up` does not answer", "its data folder cannot be written")
 }
 
+// An operator has set the file aside under another name, so that it is forgotten.
+func TestAFileThatIsSetAsideIsNoNote(t *testing.T) {
+	m, disk := newSite(t, withAll)[0], newVolume(t)
+	r := m.run(disk)
+	old := disk.copy()
+	r.counts(3)
+	powerOff(m)
+	file := filepath.Join(m.dir, datadir.ProgressFile)
+	os.Rename(file, file+".old")
+	powerOn(m)
+	r = m.run(old)
+	r.mustBeIntact()
+	r.counts(5)
+	powerOff(m)
+	if _, err := os.Stat(file + ".old"); err != nil {
+		t.Error(err)
+	}
+}
+
 // A note would be witnessed by none of the other machines.
 func TestOnlyALoneMachinesShardDoesWithoutItsUp(t *testing.T) {
 	t.Parallel()

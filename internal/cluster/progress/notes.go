@@ -30,8 +30,8 @@ func notes(dir string) map[string]report {
 	found := map[string]report{}
 	entries, _ := os.ReadDir(dir)
 	for _, e := range entries {
-		if name := e.Name(); strings.HasPrefix(name, datadir.NotePrefix) && !strings.HasSuffix(name, ".new") {
-			path := filepath.Join(dir, name)
+		if id, ok := strings.CutPrefix(e.Name(), datadir.NotePrefix); ok && topology.IsID(topology.Store, id) {
+			path := filepath.Join(dir, e.Name())
 			found[path] = readReport(path)
 		}
 	}
