@@ -29,4 +29,4 @@ every machine. We built such a round, to the witnesses alone. It made 415 holds 
 a silent machine has the same hole again, if that is the one that knows. We also built a round for each new connection. It slowed every failover from a dead machine by a second, and missed a worker on the same machine.
 
 **Test.** `progress.TestAMachineGoesBackWithItsMemoryAndItsClocks`, of which the last case is expected to fail. It had asked only whether the lease held, and now asks whether a call would be answered.
-Also `progress.TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOtherClocks` and `shard.TestAnAnswerWaitsUntilItsCallIsCleared`.
+Also `progress.TestALookoutClearsNoCallOnceAClockHasLeapt`, `progress.TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOtherClocks` and `shard.TestAnAnswerWaitsUntilItsCallIsCleared`.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -1039,6 +1040,33 @@ func TestSlowClocksDelayACallByOneReading(t *testing.T) {
 					t.Errorf("call %d still waits", i)
 				}
 			})
+		}
+	})
+}
+
+// The stories above make each look and round themselves. Here the lookout runs, and every round is refused.
+func TestALookoutClearsNoCallOnceAClockHasLeapt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			lease  shard.Lease
+			hidden atomic.Int64
+		)
+		lease.Screen(true)
+		l := &lookout{read: func(context.Context, topology.Machine) (_, _ time.Time, _ error) {
+			now := time.Now().Add(time.Duration(hidden.Load()))
+			return now, now, nil
+		}}
+		clocks := []topology.Machine{{Host: "m1"}}
+		l.follow(time.Now(), clocks)
+		go l.run(t.Context(), &lease, func() error { return errBehind })
+		time.Sleep(3 * CountEvery / 2)
+		l.follow(time.Now(), clocks)
+		for _, leap := range []time.Duration{0, time.Minute, time.Minute} {
+			hidden.Store(int64(leap))
+			call := lease.Admit()
+			if time.Sleep(2 * CountEvery); lease.IsClear(call) != (leap == 0) {
+				t.Errorf("with %v hidden, the call is cleared: %t", leap, lease.IsClear(call))
+			}
 		}
 	})
 }

@@ -126,7 +126,12 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
 	},
 	{
-		name:  "nor does a clock that was not read before",
+		name:  "only a look that finds no leap clears calls",
+		edits: []edit{{"internal/cluster/progress/lookout.go", "if vouched {", "if true {"}},
+		test:  test{"internal/cluster/progress", "TestALookoutClearsNoCallOnceAClockHasLeapt"},
+	},
+	{
+		name:  "a clock that was not read before clears no call",
 		edits: []edit{{"internal/cluster/progress/lookout.go", "!c.since.Before(l.noted) || ", ""}},
 		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
 	},
