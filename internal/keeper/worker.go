@@ -110,6 +110,9 @@ func (k *Keeper) awaitReturn(w *worker) {
 func (k *Keeper) checkLife(w *worker) {
 	switch {
 	case k.answers(&w.Report, w.rollCall):
+		if w.state == silent {
+			k.shortage.since = k.loop.Now() // the rest of those that hold the places may be about to wake too
+		}
 		w.state, w.rollCall, w.launcherDown = alive, rollCall{}, false
 	case w.state == silent:
 		if k.loop.Now() > w.rollCall.first+health.Stall+k.allowance() {

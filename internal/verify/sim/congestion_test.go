@@ -319,6 +319,13 @@ func TestRoutesThatFitWithFewerWorkersKeepThem(t *testing.T) {
 			w.runFor(3*recovery, nil)
 			w.cuts = nil
 		},
+		"the workers are paused, and wake one by one": func(w *world) { // bug L30
+			for _, k := range w.workers {
+				k.pause(true)
+				w.after(w.span(9*time.Second, 14*time.Second), k.resume)
+			}
+			w.runFor(14*time.Second, nil)
+		},
 		"half of the workers die": func(w *world) {
 			most := w.mostWorkers
 			w.mostWorkers = 1 // and their places are slow to come free
@@ -404,6 +411,42 @@ func TestEveryRouteGetsItsMajorityBeforeAnyGetsMore(t *testing.T) {
 			}
 		}
 	}
+}
+
+// Bug L31. A shard is dead, and the launchers have room for three workers a route, which would do.
+func TestTheRoutesFitBesideADeadShard(t *testing.T) {
+	w := newWorld(newDice(1), plan{
+		sizes: slices.Repeat([]int{5}, 10), nodesPerWorker: 1, keepers: 1, scale: 1, retention: time.Hour, lifetime: time.Hour, mailDelay: ms,
+	}, options())
+	w.startKeeper(0, w.newHost("keeper1"))
+	for _, r := range w.routes {
+		r.opened++
+		(&service{w, t, r}).call(open, 2*recovery)
+	}
+	w.runFor(recovery, nil)
+	w.mostWorkers, w.shards[0].down = 30, forever
+	for _, k := range slices.Clone(w.workers) {
+		k.kill()
+	}
+	var calls []*operation
+	for _, r := range w.routes {
+		calls = append(calls, r.operation("s1", hold))
+		w.begin(calls[len(calls)-1], w.gateways[0], func() {})
+	}
+	w.runFor(3*recovery, nil)
+	var err error
+	if calls = slices.DeleteFunc(calls, func(op *operation) bool { return op.answered }); len(calls) > 0 {
+		err = fmt.Errorf("%d routes stay down", len(calls))
+	}
+
+	w.mostWorkers = 0
+	for _, r := range w.routes {
+		(&service{w, t, r}).call(hold, recovery)
+	}
+	if f := w.finish().Failure; f != nil {
+		t.Fatal(verdict(f))
+	}
+	knownissue.Expect(t, "L31", "routes stay down", err)
 }
 
 // Bug O6. After a restart every node waits so, on the cores that the last ones need.
