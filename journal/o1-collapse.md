@@ -33,6 +33,6 @@ The first two rows are of `e1b7bf6`, and the others of `ca9bfc3`.
 
 Founding took at most 7.4 and 10.7 s. We have not traced the pauses' and kills' misses one by one, but listed them with the issues that they resemble.
 
-**Cost.** A dead worker or leader is given up later while the mail is late. O7, O10 and O12 are still open.
+**Cost.** A dead worker or leader is given up later while the mail is late. O7 and O10 are still open. [O12](o12-paused-workers.md) has since been fixed, and [O7](o7-restart-of-a-busy-machine.md) has later measurements.
 
 **Test.** `sim.TestAClusterWithRoomToSpareComesBack`, `sim.TestAClusterWithCoresToSpareComesBack`, `natsbox.TestALateProbeHasNobodyCopyItsLetters`, `remote.TestDeadShardIsDialledLessAndLess`.

@@ -7,6 +7,10 @@ In the simulator, whose servers keep every letter, it took 23 s with 2.5 times t
 
 **Fix.** None. Three ways to shorten the wait between campaigns ([O9](o9-late-election.md)) made no difference to the 23 s. Letters do not say how old they are, so a listener cannot drop the stale ones.
 
+[O12](o12-paused-workers.md)'s fixes then nearly halved what an idle worker sends during the stop, from 53 letters to 29, and the simulator's 23 s became about 14. **It is still open.** Three tenths of that backlog are the gateways' searches,
+which go every 600 ms for each route. To space them further would delay every recovery from a partition, and by our count would not be enough, so we did not build it.
+With 705 workers on three cores, the last route then wrote 4.5 and **5.9 s** after a stop of 5 s, and 4.4 s after the servers were killed.
+
 **Cost.** Delay only.
 
-**Test.** `sim.TestABusyClusterComesBackInTimeFromALongStopOfItsMail`, which is expected to fail.
+**Test.** `sim.TestABusyClusterComesBackInTimeFromALongStopOfItsMail`, which is expected to fail. For what was removed, `sim.TestNodesThatHearNobodyCampaignSeldom`.

@@ -1,13 +1,22 @@
-# O12. A machine that is nearly full of workers can stay down after they have all been paused
+# O12. A machine that was nearly full of workers could stay down after they had all been paused
 
-**Showed.** With 705 workers on three cores, all stopped for 5 s under load, every route missed the 5 s in five runs of five. Three runs were still down when they ended, 25 s after the pause, and the others took 9 and 13 s.
-At `52f117e` three runs of three stayed down. With 505 workers the worst was 4.3 s.
+**Showed.** With 705 workers on three cores, all stopped for 5 s under load, three runs of five were still down 25 s after the pause. At `52f117e` it was three of three.
 
-**Cause.** Not traced. This is what is left of [the collapse](o1-collapse.md). The keeper launches successors during the pause, so 1,100 to 1,260 processes then share the cores.
-In the run that we looked at, the launcher did not answer, and 53 new workers left because they had reached no mailbox server.
+**Cause.** We traced it with a profiler, and with counters for each kind of letter and call. Two things fed it.
 
-**Fix.** **None: it is open,** and none has been tried. A launcher that starts fewer successors while so many workers are paused is the first thing to try.
+- The keeper asked for all 705 successors at once. They could not be called off, so 1,200 processes shared the cores when the pause ended.
+- The kernel gives a server no more of the cores than any one worker that has something to do. In a run that stayed down, the workers took 2.0 to 2.5 cores and the three mailbox servers together 0.04 to 0.26.
+  And a worker that got no answer had more to do than one that did. In another run they made 12,000 reads a second where 800 is usual, and sent 7,000 pre-votes and 8,000 pulses for surveys. Calls timed out, connections were made again, and zombies were slow to learn that they were fenced.
 
-**Cost.** None.
+**Fix.** Launches have a [window](../internal/keeper/window.go), which widens while workers start promptly. A crew's launches for its quorum go together, and a worker that speaks again is given time to answer before it is replaced.
+A worker that wakes from a pause of over about two seconds drops its mail until its shard has answered. Campaigns, probes of a shard and a rejoin's reads back off, and a node does not read the terms of peers that it hears.
+No survey runs during a recovery. A gateway or keeper copies a letter to a silent listener only once in 900 ms. [O13](o13-lost-roll-calls.md) was found on the way.
 
-**Test.** `sim.TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers`, which is expected to fail. It shows a miss of the 5 s, with less room than the real runs had. The simulator does not stay down.
+Six runs, beside other work, then all came back, in 3.6, 3.8, 4.0, 4.4, 5.0 and **7.5 s**. That miss of the 5 s is listed under [O7](o7-restart-of-a-busy-machine.md), which has the other disturbances too.
+
+**Cost.** A storm of over 44 launches for each launcher takes a cold start more for each doubling. Lambda has no window. After an outage of over a second, a campaign or a probe may come up to 0.9 s later, and a rejoin whose mail is lost 0.6 s later.
+A slow worker is found up to 4.4 s later after a failed write or campaign. No format has changed. We did not measure the steady state.
+
+**Test.** `sim.TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers`, `TestWorkersThatGetNoAnswersAskLittle`, `TestZombiesThatWakeFromALongPauseHardlyMail`, `keeper.TestWorkersThatComeBackCallOffMostOfTheirSuccessors`,
+`TestAWorkerThatSpeaksAgainIsGivenTimeToAnswer`, `natsbox.TestAHubCopiesFewOfItsLettersToASilentLane`. The simulator shows the late recovery and each kind of waste, but never stayed down. The rule about surveys has no test of its own.
+In three seeds of four its workers do not notice their pauses, so that zombies still do their worst.

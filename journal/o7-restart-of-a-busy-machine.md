@@ -8,6 +8,24 @@
 **Fix.** None. We cut the mail and the polls that were wasted meanwhile ([O5](o5-copies.md), [O6](o6-surveys-and-searches.md)). That took a restart from 10.6 s. Starting the workers is itself much of the five seconds, and refusing such
 clusters would refuse many that otherwise work. Shared workers have far fewer processes to start.
 
+[O12](o12-paused-workers.md)'s fixes then removed more waste, and a rejoin now reads a record whose worker has not come less and less often, and at once when that worker speaks. **It is still open.**
+These are all the runs since, with 140 routes on three cores. The rest of the machine was very busy, and the steady load took 1.7 to 2.0 of the cores.
+
+| disturbance | longest silence, in seconds |
+|---|---|
+| three workers in ten are killed | 2.5 |
+| everything is paused for 5 s | 1.2 |
+| the shards are paused for 5 s | 2.7 |
+| every worker is paused for 5 s | 3.6, 3.8, 4.0, 4.4, 5.0, **7.5** |
+| every worker is killed | **5.3** (a build with counters), **7.1, 7.8** |
+| the shards are killed | **7.8** |
+| everything restarts | **13.1** |
+| other programs take the cores for 5 s | **13.7**. In a second run the load did not fit before the disturbance. `e938bad`, run between the two, was not back when its run ended after 16 s |
+
+In a traced restart, before the keeper had its window, the first 1.6 s went to the servers and the keeper's roll call. Starting 705 workers then filled the cores for 3.5 s, the last rejoins took 1.5 s, and the elections and the waiting calls 2.5 s.
+Not all of that is necessary: nodes that waited for their crews still made 5,000 reads a second. After the shards were killed, workers dialled them 4,500 times in the first second, and left them a twentieth of a core to start on.
+Starting whole crews first when all records are suspect, and dialling less, have not been tried.
+
 **Cost.** Delay only.
 
-**Test.** `sim.TestABusyMachineRestartsInTime`, which is expected to fail.
+**Test.** `sim.TestABusyMachineRestartsInTime`, which is expected to fail. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.
