@@ -162,6 +162,9 @@ func (n *Node) resume() {
 		return
 	}
 	n.reached("rejoin")
+	if n.restarted == 0 {
+		n.noteRestart() // its shard has restarted under an earlier worker, which may have seen a crash loop
+	}
 	n.cfg.Crew.Recovering()
 	n.peerArrived = rejoin.Start(rejoin.Config{
 		Record: n.recordAccess, Log: n.log, Shelf: n.tables, NotBefore: n.rejoinAt,

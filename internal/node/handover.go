@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -30,7 +32,8 @@ func (m *member) retire() {
 	}
 	m.retiring = true
 	// A transferee's election might need this node's vote, and only a successor could store it.
-	if m.leader == nil || m.cfg.Group.Size() == 1 || m.stalled() {
+	// A candidate stays to the end of its election, or the group would need another.
+	if m.leader == nil && m.replica.Role != raft.StateCandidate || m.cfg.Group.Size() == 1 || m.stalled() {
 		m.stop()
 		return
 	}
@@ -40,7 +43,7 @@ func (m *member) retire() {
 		}
 		return health.Handover(m.StoreLatency())
 	})
-	if m.leader.handover == nil {
+	if m.leader != nil && m.leader.handover == nil {
 		m.leader.handOver()
 	}
 }

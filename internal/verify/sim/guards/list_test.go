@@ -1547,7 +1547,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a retiring leader hands over",
-		edits: []edit{{handover, "if m.leader == nil || m.cfg.Group.Size() == 1 || m.stalled() {", "if true {"}},
+		edits: []edit{{handover, "if m.leader == nil && m.replica.Role != raft.StateCandidate || m.cfg.Group.Size() == 1 || m.stalled() {", "if _ = raft.None; true {"}},
 		bound: "handover",
 	},
 	{
