@@ -164,7 +164,7 @@ func (k *Keeper) neededForQuorum(c *crew) (needed [group.MaxNodes]bool) {
 			}
 		}
 		for i := 0; i < size && short > 0; i++ {
-			if s := &c.slots[i]; s.empty() && !needed[i] && k.loop.Now() >= s.notBefore {
+			if s := &c.slots[i]; s.empty() && !needed[i] && k.mayFill(s) {
 				needed[i] = true
 				short--
 			}
@@ -217,7 +217,7 @@ func (k *Keeper) listening(s *slot) time.Duration {
 func (k *Keeper) fill(c *crew, needed [group.MaxNodes]bool, reasons *[group.MaxNodes]launchReason) {
 	for i := range c.slots {
 		s := &c.slots[i]
-		if !s.empty() || !s.knownVacant || k.loop.Now() < s.notBefore {
+		if !s.empty() || !s.knownVacant || !k.mayFill(s) {
 			continue
 		}
 		switch {

@@ -43,6 +43,7 @@ type slot struct {
 
 	knownVacant bool          // if it has no staff, the keeper saw them die or has asked
 	rollCall    rollCall      // asks whether it has staff after all
+	spoke       time.Duration // when a worker that was given up spoke again, or 0; see awaitReturn
 	lacksSince  time.Duration // 0 unless it is lacking
 
 	state  slotState

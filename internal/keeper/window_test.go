@@ -89,3 +89,20 @@ func TestWorkersWhoseRollCallWasLostInACongestionAreAskedAgain(t *testing.T) {
 	w.run(3 * time.Second)
 	w.wantLaunches(0)
 }
+
+// Bug A45. A keeper that wakes finds the last words of a dead worker, before it has heard its own mail again.
+func TestAKeepersPauseDoesNotPutOffASuccessor(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	k := w.steady()
+	f := w.worker(1, 2)
+	f.paused, w.rationed, w.ration = true, true, 0
+	w.run(4 * time.Second)
+	k.paused = true
+	last := f.describe()
+	k.do(func() { k.Receive([]mail.Message{last}) })
+	f.vanish()
+	w.run(10 * time.Second)
+	k.paused, w.rationed = false, false
+	k.do(func() {})
+	w.until("a successor", 2*time.Second, w.staffed)
+}

@@ -83,7 +83,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	k.checkLife(w)
 	s.settle()
 	if w.has > 0 && !w.straggler() { // or a stream of those would keep the slot empty
-		s.knownVacant, s.rollCall = false, rollCall{}
+		s.knownVacant, s.rollCall, s.spoke = false, rollCall{}, 0
 	}
 	k.release(s)
 	k.checkLinks(w)
@@ -101,8 +101,15 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 // before its successor is launched.
 func (k *Keeper) awaitReturn(w *worker) {
 	if s := w.slot; w.state == silent && s.empty() {
-		s.notBefore = max(s.notBefore, k.loop.Now()+health.Stall+k.allowance())
+		s.spoke = k.loop.Now()
 	}
+}
+
+// mayFill reports whether an empty slot's waits are over. The allowance is the present one: when
+// the worker spoke, the keeper may just have woken, and have taken its own pause for late mail.
+func (k *Keeper) mayFill(s *slot) bool {
+	now := k.loop.Now()
+	return now >= s.notBefore && (s.spoke == 0 || now >= s.spoke+health.Stall+k.allowance())
 }
 
 // checkLife takes a report for a sign of life, unless that is in doubt. Then only an answer
