@@ -8,4 +8,4 @@
 
 **Cost.** None was seen.
 
-**Test.** `sim.TestTwoWorkersWithNoMailboxServerInCommon`, as long as one of its seeds places the successor so.
+**Test.** `keeper.TestTheSuccessorOfAWorkerThatGetsNoVotesWaitsForNoHandover`.

@@ -296,3 +296,21 @@ func TestACandidateThatCannotReadAVotersRecordIsMoved(t *testing.T) {
 	f.nodes[0].Role = mail.Candidate
 	w.wantMoved(f)
 }
+
+// Bug A44. The successor may be on a machine that the old worker cannot hear, and the group has nothing to hand over.
+func TestTheSuccessorOfAWorkerThatGetsNoVotesWaitsForNoHandover(t *testing.T) {
+	w := newWorld(t, 1, 1, 10)
+	w.steady()
+	w.swallow = 100
+	for _, n := range []group.Node{1, 2} {
+		r := &w.worker(1, n).nodes[0]
+		r.Role, r.Serving, r.ShardSilent = mail.Recovering, false, true
+	}
+	old := w.worker(1, 3)
+	old.nodes[0].Role = mail.Candidate
+	w.until("it is moved", 2*health.Absence, func() bool { return w.swallow < 100 })
+	w.spawn("launcher-0", invocation.Orders{Slot: old.Slot, Handover: true})
+	w.workers[old.Slot][1].nodes = []mail.NodeReport{{Group: 1, Role: mail.Recovering}}
+	w.workers[old.Slot][1].report()
+	w.until("its successor is told", 100*ms, func() bool { return w.released > 0 })
+}

@@ -231,7 +231,7 @@ func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 	// It takes no log from a lost record, so the best is the first to stop being so. The intact
 	// records go before that: one that was left in the old era could take a zombie's entries later.
 	rest := inv
-	steps := []step{func(done func(error)) { p.enterEra(inv, era, done) }}
+	steps := []step{func(done func(error)) { p.enterEra(inv, term, era, done) }}
 	if best, ok := inv.Best(); ok && best.lost() {
 		isBest := func(r Record) bool { return r.Node == best.Node }
 		rest.Records = slices.DeleteFunc(slices.Clone(inv.Records), isBest)
@@ -269,10 +269,11 @@ func (p Provisioner) initialize(inv Inventory, which func(Record) bool, term uin
 	}, done)
 }
 
-// enterEra puts the intact records in an era.
-func (p Provisioner) enterEra(inv Inventory, era wal.Era, done func(error)) {
+// enterEra puts the intact records in an era. They take its term with it: where the era alone ends the
+// wait, the group may go on before any other record is written, and its indexes leap by the term.
+func (p Provisioner) enterEra(inv Inventory, term uint64, era wal.Era, done func(error)) {
 	p.change(inv, Record.intact, func(r Record, done func(error)) {
-		p.claim(inv.Group, r, done, func(a *record.Access, end func(error)) { markEra(a, era, end) })
+		p.claim(inv.Group, r, done, func(a *record.Access, end func(error)) { markEra(a, term, era, end) })
 	}, done)
 }
 
@@ -333,13 +334,13 @@ func (p Provisioner) claim(g group.Group, seen Record, done func(error), write f
 var errEmptied = errors.New("its record has become empty")
 
 // markEra reads only the head, so it gives up no log that is misread.
-func markEra(a *record.Access, era wal.Era, end func(error)) {
+func markEra(a *record.Access, term uint64, era wal.Era, end func(error)) {
 	a.TryRead(a.Self, wal.Newest(a.Claim.Partition), func(p store.Page, err error) {
 		if err != nil || len(p.Items) == 0 {
 			end(cmp.Or(err, errEmptied))
 			return
 		}
-		value, err := wal.MarkEra(a.Claim, p.Items[0], era)
+		value, err := wal.MarkEra(a.Claim, p.Items[0], term, era)
 		if err != nil {
 			end(err)
 			return

@@ -239,15 +239,18 @@ func MarkLost(c store.Claim, newest store.Item, repair uint64) (store.Item, erro
 	return lost.item(c.Partition, id{c.Incarnation, 1}), nil
 }
 
-// MarkEra returns the value that puts a record in an era and changes nothing else, given its
-// newest value. It is written under c.
-func MarkEra(c store.Claim, newest store.Item, era Era) (store.Item, error) {
+// MarkEra returns the value that puts a record in an era, and in a term if it has not come
+// so far, given its newest value. It is written under c.
+func MarkEra(c store.Claim, newest store.Item, term uint64, era Era) (store.Item, error) {
 	head, err := DecodeHead(c.Partition, newest)
 	if err != nil {
 		return store.Item{}, err
 	}
 	base, _ := parseKey(newest.Key) // DecodeHead has checked it
 	head.Era = era
+	if term > head.Term {
+		head.Term, head.Vote = term, 0
+	}
 	marked := value{Head: head, base: base}
 	return marked.item(c.Partition, id{c.Incarnation, 1}), nil
 }

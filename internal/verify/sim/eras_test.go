@@ -19,7 +19,7 @@ func (s *stage) setEra(era wal.Era, nodes ...group.Node) {
 		s.current[n].kill()
 		fence := store.Fence{Incarnation: m.partition().fence.Incarnation + 1}
 		_, values := m.items()
-		mark, err := wal.MarkEra(store.Claim{Partition: m.name, Incarnation: fence.Incarnation}, values[len(values)-1], era)
+		mark, err := wal.MarkEra(store.Claim{Partition: m.name, Incarnation: fence.Incarnation}, values[len(values)-1], 0, era)
 		if err != nil {
 			s.t.Fatal(err)
 		}

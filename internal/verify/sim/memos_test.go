@@ -98,6 +98,26 @@ func gapIsAccepted(s *stage) {
 	s.must("a sailing opens", s.ask(0, "s2", open))
 }
 
+// The acceptance is cut short when only the intact records are in its era. That ends the wait, so there is nothing
+// left to accept. The term must have leapt all the same, or the lost bookings' indexes would be given out again.
+func gapsAcceptanceIsCutShort(s *stage) {
+	s.stopForAGap()
+	s.r.ruined, s.pastGivenUp = true, true
+	s.withProvisioner(func(p provision.Provisioner) {
+		p.Inspect(s.r.Group, func(inv provision.Inventory) {
+			inv.Records = inv.Records[C-1:]
+			p.AcceptLoss(inv, func(error) {})
+		})
+	})
+	for _, n := range []group.Node{C, D, E} {
+		s.start(n)
+	}
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+	if term := s.term(D); term < s.r.term+1000 {
+		s.t.Fatalf("UNSAFE: the route goes on from a loss in term %d, so its indexes do not leap", term)
+	}
+}
+
 // After that acceptance A's disk is back, with its memo, and every shard restarts. The route has
 // never reached the memo's root again, and must go on all the same.
 func memoFromBeforeAnAcceptance(s *stage) {

@@ -1265,6 +1265,11 @@ var guards = []guard{
 		test:  test{"internal/node/wal", "TestOnlyAPrefixFromTheSameEpochIsMended"},
 	},
 	{
+		name:  "an intact record takes an acceptance's term with its era",
+		edits: []edit{{"internal/node/wal/value.go", "if term > head.Term {", "if false {"}},
+		story: "gap's acceptance is cut short",
+	},
+	{
 		name:  "a leader that misses its majority reads the terms",
 		edits: []edit{{"internal/node/leader.go", "if !l.quorumActive(health.Silence) {", "if false {"}},
 		test:  test{"internal/verify/sim", "TestALeaderThatHearsNoPeerSoonStoresARejoinsTerm"},
