@@ -1,6 +1,6 @@
 # N5. A machine's only clock expires its holds
 
-This is fixed in a cluster, and for a great leap on a lone machine. The rest is open, and no program can close it.
+This is fixed in a cluster. On a lone machine it is open, and no program can close it.
 
 **Showed.** A lone machine's clock was a year ahead, and 327 holds for a day expired. In a cluster, one machine had all the workers, and its launcher was paused while its clock was a year ahead:
 of 1,469 holds for a day 774 expired, and 695 seats were given twice.
@@ -9,9 +9,7 @@ of 1,469 holds for a day 774 expired, and 695 seats were given twice.
 
 **Fix.** The launcher posts each good verdict on a [board](../internal/proto/vouch/vouch.go), a few bytes of memory that its workers share. It says how the clock was then set against the time since boot, which nobody can set.
 A leader that hears too few machines [reads that](../internal/node/word.go).
-
-- It stamps nothing by a clock that has leapt since, or by a single one that no other machine has agreed with for 10 s. After 2 s of that, or of a tie under so old a word, the node leaves, and its keeper replaces it elsewhere. In the cluster's case no hold expired, and sales stopped for under 6 s.
-- A lone machine's launcher does not vouch for a leap of over ten minutes ahead. Its workers, new ones too, go on by the time from before the leap. A suspension is no leap.
+It stamps nothing by a clock that has leapt since, or by a single one that no other machine has agreed with for 10 s. After 2 s of that, or of a tie under so old a word, the node leaves, and its keeper replaces it elsewhere. In the cluster's case no hold expired, and sales stopped for under 6 s.
 
 **What is left.** In each of these pairs of histories of a lone machine, everything that the programs can read is the same, the last stamp on disk too.
 
@@ -21,11 +19,10 @@ A leader that hears too few machines [reads that](../internal/node/word.go).
 | All its clocks run fast. | They are right. |
 | The clock is set a minute ahead. | The virtual machine is frozen for a minute, and its clock is set right when it wakes. |
 
-The last pair holds for a leap of any size, so the ten minutes are a choice. Short leaps are nearly always right, and to doubt them would leave `at` behind for good after each migration of a virtual machine.
+The last pair holds for a leap of any size. Not to believe a leap of over ten minutes was built, and [taken out again](u20-frozen-lone-machine.md).
 Have the clock set before `up` starts, or run a cluster of several machines. Holds that are made afterwards do end ([U3](u3-time-stands-still.md)).
 
-**Cost.** A lone machine that was rightly set over ten minutes ahead keeps the old time, and says so in its log, until `up` is restarted. Meanwhile `at` is behind and older holds end late, and at the restart all that are due by the right time end at once.
-A route on one machine takes no write for 2.2 s after a leap of over 1.8 s. One whose launcher or `up` is stalled for 10 s moves, and until then can be off by 10 s of drift. A launcher whose clock no other machine has agreed with for that long starts no worker. Workers have one more open file, and under an older launcher they go without.
+**Cost.** A route on one machine takes no write for 2.2 s after a leap of over 1.8 s. One whose launcher or `up` is stalled for 10 s moves, and until then can be off by 10 s of drift. A launcher whose clock no other machine has agreed with for that long starts [only one node of a route](u21-paused-ups.md). Workers have one more open file, and under an older launcher they go without.
 
-**Test.** `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`, `sim.TestALeapOfALoneMachinesClockExpiresNoHold`, `launcher.TestOnlyAGoodVerdictOnALeapIsPosted` and `TestAWorkerCanReadItsLaunchersWord`.
+**Test.** `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`, `launcher.TestOnlyAGoodVerdictOnALeapIsPosted` and `TestAWorkerCanReadItsLaunchersWord`.
 For what is left, `sim.TestALoneMachinesWrongClockExpiresNoHold` is expected to fail.

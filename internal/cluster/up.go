@@ -31,7 +31,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/timecheck"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/proto/vouch"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
@@ -70,7 +69,6 @@ type machine struct {
 	booking, admin door
 	links          links
 	databases      map[string]database // by URL
-	clockOffset    int64               // see launcher.Config
 
 	cluster      string     // its ID; empty until it is known
 	stamped      bool       // its stores are in use, though the ID is not known
@@ -84,7 +82,7 @@ type machine struct {
 // Up runs this machine's servers until ctx is done. If it fails to start them,
 // it has changed nothing.
 func Up(ctx context.Context, s Settings, on Events) error {
-	m := &machine{Settings: s, clockOffset: vouch.Offset()}
+	m := &machine{Settings: s}
 	defer func() {
 		if m.ports.release(); m.folder != nil {
 			m.folder.Unlock()

@@ -140,7 +140,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 	case topology.Launcher:
 		return child, launcher.Config{
 			Listen: listen, Security: l.control, Host: s.Host, Up: m.control(), UpSecurity: l.control.Client(),
-			Alone: len(m.topology.Machines) == 1, Offset: m.clockOffset,
+			Alone:  len(m.topology.Machines) == 1,
 			Worker: m.Worker, Lifetime: m.Lifetime, ColdStart: m.ColdStart, Capacity: m.launcherCapacity(),
 			Weather: platform.Weather{RandomKills: m.RandomKills, Duplicates: m.Duplicates},
 		}

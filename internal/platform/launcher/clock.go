@@ -39,30 +39,33 @@ func (l *launcher) askUpOfClock() error {
 		return err
 	}
 	context.AfterFunc(l.life, up.Close)
-	fd, err := unix.MemfdCreate("board", unix.MFD_CLOEXEC)
-	if err != nil {
-		return os.NewSyscallError("memfd_create", err)
-	}
-	l.nursery.board = os.NewFile(uintptr(fd), "board")
-	board, err := vouch.Create(l.nursery.board, l.cfg.Alone)
-	if err != nil {
-		return err
-	}
-	if l.cfg.Alone && l.cfg.Offset != 0 {
-		board.Post(l.cfg.Offset)
-	}
-	l.word = board.Word
 	ask := func(ctx context.Context) (ahead int64, err error) {
 		err = up.Get(ctx, l.cfg.Up, platform.ClockPath, &ahead)
 		return ahead, err
 	}
-	l.watchClock(posting(board, vouch.Offset, ask), leapSince(time.Now()))
+	if !l.cfg.Alone {
+		board, err := l.makeBoard()
+		if err != nil {
+			return err
+		}
+		l.word, ask = board.Word, posting(board, vouch.Offset, ask)
+	}
+	l.watchClock(ask, leapSince(time.Now()))
 	return nil
+}
+
+// makeBoard makes the board that each worker inherits.
+func (l *launcher) makeBoard() (*vouch.Board, error) {
+	fd, err := unix.MemfdCreate("board", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	l.nursery.board = os.NewFile(uintptr(fd), "board")
+	return vouch.Create(l.nursery.board)
 }
 
 // posting returns a function that asks for a verdict, and posts it if it is good.
 func posting(board *vouch.Board, offset func() int64, ask func(context.Context) (int64, error)) func(context.Context) (int64, error) {
-	complain := rate.Sometimes{Interval: time.Minute}
 	return func(ctx context.Context) (int64, error) {
 		before := offset()
 		ahead, err := ask(ctx)
@@ -72,11 +75,8 @@ func posting(board *vouch.Board, offset func() int64, ask func(context.Context) 
 			return 0, errors.New("the clock has leapt while it was being checked")
 		case refused && problem.Code == platform.CodeClockTied:
 			board.Renew()
-		case err == nil && ahead == 0 && !board.Post(before):
-			complain.Do(func() { // a log that nobody reads must not hold up the verdict
-				go slog.Error("this machine's clock has leapt far ahead, and holds go on by the time that it kept before: set the clock back, or if it is right, restart `mayfly up`",
-					"ahead", time.Since(time.UnixMilli(board.Word().Time)).Round(time.Second))
-			})
+		case err == nil && ahead == 0:
+			board.Post(before)
 		}
 		return ahead, err
 	}

@@ -119,27 +119,26 @@ func TestALeapIsCheckedAtOnceAndSilenceChangesNothing(t *testing.T) {
 func TestAWorkerCanReadItsLaunchersWord(t *testing.T) {
 	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "0") }))
 	t.Cleanup(up.Close)
-	r := newRig(t, Config{Up: up.Listener.Addr().String(), Alone: true})
+	r := newRig(t, Config{Up: up.Listener.Addr().String()})
 	until(t, "a launch is accepted", func() bool { return r.Invoke(t.Context(), payload("read the board", 1)) == nil })
 	if !r.exit().Clean {
 		t.Error("the worker found no word, or a wrong one")
 	}
 }
 
-func TestALoneLauncherThatRestartsAfterALeapKeepsTheTimeOfItsUp(t *testing.T) {
+// Its clock leaps when it is set right after a freeze. Workers that kept to an earlier word would stamp behind (U20).
+func TestALoneMachinesWorkersGoByItsClock(t *testing.T) {
 	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "0") }))
 	t.Cleanup(up.Close)
-	r := newRig(t, Config{Up: up.Listener.Addr().String(), Alone: true, Offset: vouch.Offset() - time.Hour.Milliseconds()})
-	until(t, "a launch is accepted", func() bool { return r.Invoke(t.Context(), payload("leave", 1)) == nil })
-	board, err := vouch.Open(int(r.l.nursery.board.Fd()))
-	r.must(err)
-	if behind := time.Since(time.UnixMilli(board.Word().Time)); behind.Round(time.Hour) != time.Hour {
-		t.Errorf("the word is %v behind the clock", behind)
+	r := newRig(t, Config{Up: up.Listener.Addr().String(), Alone: true})
+	until(t, "a launch is accepted", func() bool { return r.Invoke(t.Context(), payload("read the board", 1)) == nil })
+	if r.exit().Clean {
+		t.Error("the worker is given a word to keep to")
 	}
 }
 
 func TestALauncherWhoseWordIsOldStartsNoWorker(t *testing.T) {
-	for word, want := range map[vouch.Word]bool{{Age: time.Second}: true, {Age: time.Minute}: false, {Age: time.Minute, Alone: true}: true} {
+	for word, want := range map[vouch.Word]bool{{Age: time.Second}: true, {Age: time.Minute}: false} {
 		if l := (&launcher{word: func() vouch.Word { return word }}); l.clockIsGood() != want {
 			t.Errorf("with the word %+v, that a worker may start is %v", word, !want)
 		}
@@ -164,7 +163,7 @@ func TestOnlyAGoodVerdictOnALeapIsPosted(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer f.Close()
-		board, err := vouch.Create(f, false)
+		board, err := vouch.Create(f)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -28,8 +28,6 @@ type Config struct {
 	UpSecurity auth.Security `json:"up_security,omitzero"`
 	// Alone says that there is no other machine to check it by.
 	Alone bool `json:"alone,omitempty"`
-	// Offset, if not 0, is the [vouch.Offset] at which `up` started. By it a launcher that restarts knows of a leap.
-	Offset int64 `json:"offset,omitempty"`
 
 	// Worker is the path of the only program that the launcher starts.
 	Worker   string        `json:"worker"`

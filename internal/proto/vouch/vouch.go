@@ -3,6 +3,8 @@
 // A route that is heard on too few machines has only their launchers' word for the time. A launcher
 // ends its workers if the clock is found wrong, but one that is stalled ends nothing. So it also
 // keeps its word on a board, a few bytes of memory that its workers share, and they read it for themselves.
+//
+// A lone machine has no board. Nobody can say whether its clock was set wrong or the machine was frozen.
 package vouch
 
 import (
@@ -15,18 +17,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// MaxLoneLeap is the furthest that a lone machine's clock may leap ahead and be believed. Nobody can
-// say whether it was set wrong or the machine was frozen, and short leaps are nearly always right.
-const MaxLoneLeap = 10 * time.Minute
-
 // A Word is what a launcher has last said.
 type Word struct {
 	// Time is what the clock that was checked would show now if it had not been set since, in Unix milliseconds.
 	Time int64
 	// Age is how long ago another machine last agreed with it.
 	Age time.Duration
-	// Alone says that there is no other machine.
-	Alone bool
 }
 
 // life is how long one machine's clock will do after another machine has last agreed with it. That
@@ -34,19 +30,16 @@ type Word struct {
 const life = 10 * time.Second
 
 // Old reports whether the word no longer answers for a clock that a route has nothing to compare with.
-func (w Word) Old() bool { return !w.Alone && w.Age > life }
+func (w Word) Old() bool { return w.Age > life }
 
 // A Board holds a launcher's Word. It has one writer.
-type Board struct {
-	cells   *cells
-	highest int64 // of the offsets that have been posted
-}
+type Board struct{ cells *cells }
 
 // cells is the shared memory. Programs of different versions read it, so it may only grow.
 type cells struct {
-	magic, alone atomic.Int64
-	offset       atomic.Int64 // of the clock from sinceBoot
-	agreed       atomic.Int64 // by sinceBoot
+	magic  atomic.Int64
+	offset atomic.Int64 // of the clock from sinceBoot
+	agreed atomic.Int64 // by sinceBoot
 }
 
 const (
@@ -55,16 +48,13 @@ const (
 )
 
 // Create makes a board in an empty file.
-func Create(f *os.File, alone bool) (*Board, error) {
+func Create(f *os.File) (*Board, error) {
 	if err := f.Truncate(int64(size)); err != nil {
 		return nil, err
 	}
 	b, err := mapBoard(int(f.Fd()), unix.PROT_READ|unix.PROT_WRITE)
 	if err != nil {
 		return nil, err
-	}
-	if alone {
-		b.cells.alone.Store(1)
 	}
 	b.cells.magic.Store(magic)
 	return b, nil
@@ -110,17 +100,10 @@ func Offset() int64 {
 	}
 }
 
-// Post vouches for the clock at an Offset. It reports false, and the last word stands, if a lone
-// machine's clock has leapt too far for that.
-func (b *Board) Post(offset int64) bool {
-	c := b.cells
-	if c.alone.Load() != 0 && b.highest != 0 && offset-b.highest > MaxLoneLeap.Milliseconds() {
-		return false
-	}
-	b.highest = max(b.highest, offset)
-	c.offset.Store(offset)
+// Post vouches for the clock at an Offset.
+func (b *Board) Post(offset int64) {
+	b.cells.offset.Store(offset)
 	b.Renew()
-	return true
 }
 
 // Renew notes that another machine agrees with the clock.
@@ -129,5 +112,5 @@ func (b *Board) Renew() { b.cells.agreed.Store(sinceBoot()) }
 // Word returns what was last posted.
 func (b *Board) Word() Word {
 	c, now := b.cells, sinceBoot()
-	return Word{Time: now + c.offset.Load(), Age: time.Duration(now-c.agreed.Load()) * time.Millisecond, Alone: c.alone.Load() != 0}
+	return Word{Time: now + c.offset.Load(), Age: time.Duration(now-c.agreed.Load()) * time.Millisecond}
 }

@@ -213,28 +213,12 @@ func (s *service) playLauncher(c *clock, word func() vouch.Word) {
 	s.runFor(recovery, nil)
 }
 
-func TestALeapOfALoneMachinesClockExpiresNoHold(t *testing.T) {
-	s, c := alone(t, time.Minute)
-	s.playLauncher(c, func() vouch.Word { return vouch.Word{Time: genesis + s.now.Milliseconds(), Alone: true} })
-	s.strictTime = true
-	long, short := s.booking(hold), s.booking(ledger.Command{Op: ledger.Hold, Count: 1, Customer: "c", TTL: time.Minute.Milliseconds()})
-	c.upset(s.now, 1, year)
-	s.booking(hold)
-	s.runFor(2*time.Minute, nil) // workers come that have not seen the leap
-	s.booking(hold)
-	if l, sh := s.stateOf(long), s.stateOf(short); l != ledger.Held || sh != ledger.Expired {
-		t.Errorf("after two minutes a hold for a day is %v, and one for a minute %v", l, sh)
-	}
-}
-
-// To its processes, a lone machine that starts with a clock a year ahead is just like one that was off for
+// To its processes, a lone machine whose clock is set a year ahead is just like one that was frozen for
 // a year. The holds of that one must expire.
 func TestALoneMachinesWrongClockExpiresNoHold(t *testing.T) {
 	s, c := alone(t, time.Hour)
 	b := s.booking(hold)
-	c.upset(s.now, 1, year)
-	s.playLauncher(c, func() vouch.Word { return vouch.Word{Time: c.wall(s.now), Alone: true} })
-	s.misstamp(c, 0)
+	s.misstamp(c, year)
 	var err error
 	if got := s.stateOf(b); got != ledger.Held {
 		err = fmt.Errorf("a hold for a day is %v after %v", got, s.now.Round(time.Second))

@@ -993,18 +993,13 @@ var guards = []guard{
 	},
 	{
 		name:  "a leap needs the launcher's word",
-		edits: []edit{{"internal/node/word.go", "case max(ahead, -ahead) > maxDoubt, sole", "case sole"}},
+		edits: []edit{{"internal/node/word.go", "max(ahead, -ahead) > maxDoubt ||", "false && ahead > 0 ||"}},
 		test:  test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
 	},
 	{
 		name:  "a launcher's word on the only clock grows old",
 		edits: []edit{{"internal/node/word.go", "sole && w.Old()", "false"}},
 		test:  test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
-	},
-	{
-		name:  "a lone machine does not believe a great leap",
-		edits: []edit{{"internal/node/word.go", "instead = w.Time //", "believed = true //"}},
-		test:  test{"internal/verify/sim", "TestALeapOfALoneMachinesClockExpiresNoHold"},
 	},
 	{
 		name:  "two of three clocks may have drifted",
