@@ -62,6 +62,9 @@ func (w *world) acceptLoss(r *route) (stopped bool) {
 			p.AcceptLoss(inv, func(error) {})
 		})
 	})
+	if stopped && r.latest().index < state.Floor(uint64(genesis+w.now.Milliseconds())) { // or else U8
+		r.acceptedAt = w.now
+	}
 	if stopped {
 		w.say("OPERATOR", "accepts the loss of %s", r.Name)
 		w.reach("an operator accepts a loss")

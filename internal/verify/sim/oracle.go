@@ -110,6 +110,7 @@ func (w *world) commit(r *route, e wal.Entry) {
 	if ahead := time.Duration(at-genesis)*ms - w.now; at > 0 && ahead > clockSlack && w.timely(r) {
 		w.fail(LoggedTime, "the time of %s is dragged %v ahead", r.Name, ahead)
 	}
+	w.checkLeap(r, e.Term, b)
 	var outcomes []state.Outcome
 	for _, c := range b.Commands {
 		next, o := m.tick(m.index+1, at).apply(c)
@@ -129,10 +130,31 @@ func (w *world) commit(r *route, e wal.Entry) {
 	w.checkSurvival(r)
 }
 
+// checkLeap lets an index be skipped only up to the floor of a restore, or of the entry's own term.
+func (w *world) checkLeap(r *route, term uint64, b state.Batch) {
+	to := b.Leap()
+	isDue := func(time uint64) bool { return to == state.Floor(time) && to > r.latest().index }
+	if to != 0 && !isDue(term) && !slices.ContainsFunc(w.restores, isDue) {
+		w.fail(EqualLogs, "the index of %s leaps from %d to %d in term %d for no reason", r.Name, r.latest().index, to, term)
+	}
+}
+
+// checkIndexIsNew sees that a write after an accepted loss gets no index that was given out before.
+func (w *world) checkIndexIsNew(op *operation) {
+	r, got := op.route, op.outcome
+	if r.acceptedAt == 0 || op.beganAt < r.acceptedAt || op.Verb != mail.Write || got.Status != state.Decided {
+		return
+	}
+	if _, isOld := r.firstOutcome(op.Command); !isOld && got.Index <= r.latest().index {
+		w.fail(EqualLogs, "after an accepted loss %v gets index %d, and %d had been given out", op, got.Index, r.latest().index)
+	}
+}
+
 // checkAnswer is told of each answer that a client gets.
 func (w *world) checkAnswer(op *operation) {
 	r, got := op.route, op.outcome
 	if w.pastGivenUp {
+		w.checkIndexIsNew(op)
 		return
 	}
 	if op.lists() {

@@ -113,6 +113,7 @@ func (w *world) startKeeper(i int, h *host) {
 		var restored int64
 		if w.leaps {
 			restored = genesis + w.now.Milliseconds()
+			w.restores = append(w.restores, uint64(restored))
 		}
 		k := keeper.Start(keeper.Options{
 			Name: p.name, Host: h.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Riders: !w.plan.noRiders,

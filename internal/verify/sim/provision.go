@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"time"
-
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -25,7 +23,7 @@ func (w *world) provision(r *route) {
 // withProvisioner runs the real provisioner to its end, in no time and with no fault.
 func (w *world) withProvisioner(use func(provision.Provisioner)) {
 	l := loop.New(uint64(w.steps))
-	l.Turn(0, (time.Hour + w.now).Milliseconds(), func() { use(provision.Provisioner{Loop: l, Shards: directShards{w, l}}) })
+	l.Turn(0, genesis+w.now.Milliseconds(), func() { use(provision.Provisioner{Loop: l, Shards: directShards{w, l}}) })
 }
 
 // directShards reaches the disks at once, and answers later in the same turn.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -22,6 +23,8 @@ type route struct {
 	ruined bool
 	// misled says that its leader has taken the time from wrong clocks alone.
 	misled bool
+	// acceptedAt is when an operator last accepted its loss, or 0.
+	acceptedAt time.Duration
 
 	leader     *instance // of the highest term
 	term       uint64

@@ -97,7 +97,8 @@ type world struct {
 
 	capacity
 
-	pastGivenUp bool // by an operator: see aftermath.go
+	restores    []uint64 // the times that keepers have been told
+	pastGivenUp bool     // by an operator: see aftermath.go
 
 	routes  []*route
 	catalog *directory         // nil if the keepers are handed the routes
