@@ -14,6 +14,6 @@ So such a tie now [goes against](../internal/cluster/timecheck/timecheck.go) the
 
 To go on by the slowest clock would not do. If that is the wrong one, holds are stamped behind, and end early once it is outvoted.
 
-**Cost.** With two of five machines down and no other keeper's or gateway's, one clock that drifts 1.5 s off stops every worker, until it is set or a fourth machine is back ([U7](u7-tie-of-clocks.md)).
+**Cost.** With two of five machines down and no other keeper's or gateway's, one clock that drifts 1.5 s off, or leaps by under 5 s, stops every worker, until it is set or a fourth machine is back ([U7](u7-tie-of-clocks.md)).
 
 **Test.** `timecheck.TestTwoOfThreeMachinesThatDriftAlikeExpireNoHold`, `TestADriftThatNobodySawIsFoundWhenTheThirdMachineIsBack` and `TestAThirdClockThatMustBeTheWrongOneStopsNeitherOfTheOthers`. The first replaces the simulator's test of that name, which had no launcher and no third clock.

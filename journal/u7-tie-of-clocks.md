@@ -20,4 +20,4 @@ So any stamp is wrong in one of the two histories, and only waiting is right in 
 
 **Cost.** None beyond U1's, P8's and U12's.
 
-**Test.** `sim.TestAGatewayOnAThirdMachineEndsATieOfTwoClocks` and `node.TestACourierMovesTheTimeOnOnlyFromAThirdMachine`. `sim.TestOneWrongClockOfTheTwoThatAreLeftStopsNoWrite` is expected to fail.
+**Test.** `sim.TestAGatewayOnAThirdMachineEndsATieOfTwoClocks` and `node.TestACourierMovesTheTimeOnOnlyFromAThirdMachine`. `sim.TestOneWrongClockOfTheTwoThatAreLeftStopsNoWrite` and `timecheck.TestOneClockOfThreeThatDriftsStopsNeitherOfTheOthers` are expected to fail.

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
 func TestGroupTime(t *testing.T) {
@@ -76,6 +77,34 @@ func TestACourierMovesTheTimeOnOnlyFromAThirdMachine(t *testing.T) {
 		c.hear(&mail.Peer{From: 2, Wall: right, Host: tc.peer, Echo: l.Now() + c.origin})
 		if got, _ := c.now(0); got != tc.want {
 			t.Errorf("%+v: got %d", tc, got)
+		}
+	}
+}
+
+// The launcher's `up` is paused. That is no reason to leave a route whose machines check each other.
+func TestAnOldWordStrandsOnlyANodeThatCannotDoWithoutIt(t *testing.T) {
+	const right, minute = 1_800_000_000_000, 60_000
+	for name, tc := range map[string]struct {
+		first, then []int64 // by how much the peers that answer are ahead
+		want        bool
+	}{
+		"the second peer answers late": {[]int64{0}, []int64{0, 0}, false},
+		"there is no majority":         {[]int64{0}, []int64{0}, false},
+		"a tie ends":                   {[]int64{0, minute}, []int64{0, minute, 0}, false},
+		"a tie lasts":                  {[]int64{0, minute}, []int64{0, minute}, true},
+	} {
+		l := loop.New(1)
+		c := clock{loop: l, group: group.Group{Shards: make([]int, 5)}, self: 1, host: 1}
+		c.word = func() vouch.Word { return vouch.Word{Time: l.Wall(), Age: time.Minute} }
+		for i, peers := range [][]int64{tc.first, tc.then, tc.then, tc.then} {
+			l.Turn(time.Hour+time.Duration(i)*time.Second, right+int64(i)*1000)
+			for p, ahead := range peers {
+				c.hear(&mail.Peer{From: group.Node(2 + p), Host: uint32(2 + p), Wall: l.Wall() + ahead, Echo: l.Now() + c.origin})
+			}
+			c.now(0)
+		}
+		if got := c.stranded(); got != tc.want {
+			t.Errorf("%s: that the node leaves is %v", name, got)
 		}
 	}
 }

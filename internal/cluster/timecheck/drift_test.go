@@ -12,6 +12,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
 
@@ -88,6 +89,19 @@ func TestTwoOfThreeMachinesThatDriftAlikeExpireNoHold(t *testing.T) {
 			}
 		}
 	}
+}
+
+// To this machine it is just as in the test above, with a rate of 0.77.
+func TestOneClockOfThreeThatDriftsStopsNeitherOfTheOthers(t *testing.T) {
+	f := newFleet(t)
+	f.pass(0, 1, 1, 1)
+	f.wantVouched(t)
+	f.pass(6*time.Second, 1, 1, 1.3)
+	var err error
+	if ahead, _ := f.checker.ahead(t.Context()); ahead != 0 {
+		err = fmt.Errorf("a right clock is found %v ahead, and loses its workers", ahead)
+	}
+	knownissue.Expect(t, "U7", "loses its workers", err)
 }
 
 func TestADriftThatNobodySawIsFoundWhenTheThirdMachineIsBack(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
@@ -148,10 +150,22 @@ func (l *launcher) watchLeaps() {
 
 // clockIsGood reports whether a worker may start. The caller has the lock.
 func (l *launcher) clockIsGood() bool {
-	if l.word != nil && l.word().Old() {
-		return false // a node that has left for that reason must be replaced elsewhere
-	}
 	return l.clock == believed && (l.hasLeapt == nil || !l.hasLeapt())
+}
+
+// wordWillDo reports whether a worker may start under the word that it would read. A node that has left
+// for an old word must be replaced elsewhere. But a route that is spread out checks its own clocks, so
+// one node of each may start even then, unless it is the only one. The caller has the lock.
+func (l *launcher) wordWillDo(orders invocation.Orders) bool {
+	if l.word == nil || !l.word().Old() {
+		return true
+	}
+	for _, w := range l.workers {
+		if w.Slot.Crew == orders.Slot.Crew && w.Slot.Node != orders.Slot.Node {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(orders.Assignments, func(a invocation.Assignment) bool { return a.Group.Size() == 1 })
 }
 
 // A verdict is what other machines have last said of this one's clock.

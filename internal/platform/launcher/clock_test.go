@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
@@ -137,11 +138,33 @@ func TestALoneMachinesWorkersGoByItsClock(t *testing.T) {
 	}
 }
 
-func TestALauncherWhoseWordIsOldStartsNoWorker(t *testing.T) {
-	for word, want := range map[vouch.Word]bool{{Age: time.Second}: true, {Age: time.Minute}: false} {
-		if l := (&launcher{word: func() vouch.Word { return word }}); l.clockIsGood() != want {
-			t.Errorf("with the word %+v, that a worker may start is %v", word, !want)
-		}
+func TestALauncherWhoseWordIsOldStartsOnlyOneNodeOfARoute(t *testing.T) {
+	for name, tc := range map[string]struct {
+		age   time.Duration
+		slot  group.Slot
+		nodes int
+		want  error
+	}{
+		"a second node, under a new word": {time.Second, group.Slot{Crew: slot.Crew, Node: slot.Node + 1}, 5, nil},
+		"a second node":                   {time.Minute, group.Slot{Crew: slot.Crew, Node: slot.Node + 1}, 5, platform.ErrThrottled},
+		"a successor":                     {time.Minute, slot, 5, nil},
+		"a node of another route":         {time.Minute, group.Slot{Crew: slot.Crew + 1, Node: slot.Node + 1}, 5, nil},
+		"a route's only node":             {time.Minute, group.Slot{Crew: slot.Crew + 1, Node: 1}, 1, platform.ErrThrottled},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Config{})
+			r.l.setWeather(platform.Weather{Mute: true})
+			r.invoke("stay")
+			running(t, r.Client, 1)
+			r.l.mu.Lock()
+			r.l.word = func() vouch.Word { return vouch.Word{Age: tc.age} }
+			r.l.mu.Unlock()
+			p := payload("stay", 1)
+			p.Orders.Slot, p.Orders.Assignments[0].Group.Shards = tc.slot, make([]int, tc.nodes)
+			if err := r.Invoke(t.Context(), p); !errors.Is(err, tc.want) {
+				t.Errorf("got %v, want %v", err, tc.want)
+			}
+		})
 	}
 }
 

@@ -144,7 +144,7 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 			go slog.Error("this machine refuses to start more workers: raise --nodes-per-worker, add machines, or see --max-workers", "workers", l.cfg.Capacity)
 		})
 	}
-	if full || !l.clockIsGood() || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
+	if full || !l.clockIsGood() || !l.wordWillDo(orders) || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
 		l.stats.Throttled++
 		if full && !l.anyStarting() {
 			return platform.ErrFull

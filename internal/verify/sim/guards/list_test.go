@@ -1002,6 +1002,11 @@ var guards = []guard{
 		test:  test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
 	},
 	{
+		name:  "a launcher whose word is old gathers no route",
+		edits: []edit{{"internal/platform/launcher/launcher.go", "!l.wordWillDo(orders) ||", ""}},
+		test:  test{"internal/platform/launcher", "TestALauncherWhoseWordIsOldStartsOnlyOneNodeOfARoute"},
+	},
+	{
 		name:  "two of three clocks may have drifted",
 		edits: []edit{{"internal/cluster/timecheck/timecheck.go", "if len(leads) >= quorum {", "if len(leads) > quorum {"}},
 		test:  test{"internal/cluster/timecheck", "TestTwoOfThreeMachinesThatDriftAlikeExpireNoHold"},
