@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 // A launcher accepts launches far faster than its machine can start them. Hundreds of processes that
@@ -13,8 +14,13 @@ import (
 // So launches have a window, like TCP's: only so many may be unheard at once. It widens with each that
 // starts promptly, and narrows with each that does not. The rest wait in the queue, in order of need.
 
-// leastWindow is the window for each launcher, when a storm begins.
-const leastWindow = 44
+// When a storm begins, the window holds what the machines can start in usualStart. That is leastWindow for each
+// launcher, or one in windowShare of the workers if that is more, since machines that run more have more cores.
+const (
+	leastWindow = 44
+	windowShare = 16
+	usualStart  = 2 * health.Retry
+)
 
 // A window is what the present storm has shown of the launchers' speed.
 type window struct {
@@ -24,8 +30,11 @@ type window struct {
 
 // windowFull reports whether the next launch must wait for one to be heard from, or given up.
 func (k *Keeper) windowFull() bool {
-	q := &k.queue
-	return !k.opt.Elastic && q.launching >= leastWindow*len(k.fleet.byName)+q.window.widened
+	w := &k.queue.window
+	least := max(leastWindow*len(k.fleet.byName), len(k.crews)*group.MaxNodes/windowShare)
+	// A start that is slow at the best of times waits for something other than cores, so more can be under way.
+	stretch := float64(max(usualStart, k.opt.ColdStart, w.quickest)) / float64(usualStart)
+	return !k.opt.Elastic && k.queue.launching >= int(stretch*float64(least))+w.widened
 }
 
 // noteStart is told how long a launch took to be heard from. It goes by the quickest,
@@ -35,7 +44,7 @@ func (k *Keeper) noteStart(took time.Duration) {
 	if w.quickest == 0 || took < w.quickest {
 		w.quickest = took
 	}
-	if took < w.quickest+k.opt.ColdStart+health.Retry/2 {
+	if took < 2*w.quickest+k.opt.ColdStart+health.Retry/2 {
 		w.widened++
 	} else {
 		w.widened = max(w.widened-1, 0)

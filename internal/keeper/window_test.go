@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
@@ -53,6 +54,26 @@ func TestTheWindowWidensWhileWorkersStartPromptly(t *testing.T) {
 	w.steady()
 	w.each(func(f *fakeWorker) { f.exit(false) })
 	w.until("every quorum", 2500*ms, w.quorate)
+}
+
+// Bug O14. The cores are idle, so the window can only do harm. The rest of the five seconds is for the elections.
+func TestSlowStartsDoNotKeepTheWindowShut(t *testing.T) {
+	for name, c := range map[string]struct {
+		routes, launchers int
+		told, takes       time.Duration
+	}{
+		"a long cold start":     {400, 3, time.Second, time.Second},
+		"a slow program":        {140, 1, coldStart, 550 * ms},
+		"one very big launcher": {1500, 1, 400 * ms, 400 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, c.routes, 1, c.launchers)
+			k := w.steady()
+			k.opt.ColdStart, w.slowStart = c.told, c.takes
+			w.each(func(f *fakeWorker) { f.exit(false) })
+			w.until("every quorum", 3500*ms, w.quorate)
+		})
+	}
 }
 
 // Bug O12. In a congestion the answer to a roll call comes long after the first word.
@@ -105,4 +126,24 @@ func TestAKeepersPauseDoesNotPutOffASuccessor(t *testing.T) {
 	k.paused, w.rationed = false, false
 	k.do(func() {})
 	w.until("a successor", 2*time.Second, w.staffed)
+}
+
+// Bug O13. The mail is held up for less than makes the keeper stand back, and no letter has yet come to say how late it is.
+func TestNoWorkerIsGivenUpWhileTheKeepersOwnLetterIsOverdue(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	k := w.steady()
+	f := w.worker(1, 2)
+	f.paused = true
+	w.until("a roll call", health.Absence, func() bool { return k.crews[1].slots[1].holder.rollCall.open })
+	w.run(100 * ms)
+	w.until("the keeper's letter", aliveEvery, func() bool { return w.now() < k.membership.keepers[k.opt.Name]+20*ms })
+	w.mailStops, f.paused = w.now()+850*ms, false // until after the verdict is due
+	w.run(850 * ms)
+	if !k.active() {
+		t.Fatal("the keeper has stood back")
+	}
+	w.run(3 * time.Second)
+	if k.totals.Silent > 0 {
+		t.Error("the worker was given up")
+	}
 }

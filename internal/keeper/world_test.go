@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/platform"
@@ -40,6 +41,7 @@ type world struct {
 
 	// Faults.
 	loss                  float64
+	mailStops             time.Duration // until when
 	duplicates            bool
 	noExits               bool // and no census, as on Lambda
 	crashing              bool
@@ -51,6 +53,7 @@ type world struct {
 	rationed              bool
 	ration                int
 	perStart, startsUntil time.Duration // the cores start one worker after another
+	slowStart             time.Duration // the median wait before a start, if that is not coldStart
 
 	// What happened.
 	launches  []launchRecord
@@ -150,6 +153,15 @@ func (w *world) worker(crew group.Crew, n group.Node) *fakeWorker {
 
 func (w *world) later(d time.Duration, f func()) { w.loop.After(w.loop.Jitter(d), f) }
 
+// afterColdStart gives a slow start the long tail that a launcher does.
+func (w *world) afterColdStart(start func()) {
+	if w.slowStart == 0 {
+		w.later(coldStart, start)
+		return
+	}
+	w.loop.After(delay.Latency{P50: w.slowStart, P99: w.slowStart * 5 / 2}.Draw(w.loop.Rand()), start)
+}
+
 func (w *world) onCores(start func()) {
 	if w.perStart == 0 {
 		start()
@@ -160,7 +172,9 @@ func (w *world) onCores(start func()) {
 }
 
 func (w *world) post(f func()) {
-	if w.loop.Rand().Float64() >= w.loss {
+	if w.now() < w.mailStops {
+		w.loop.After(w.mailStops-w.now(), func() { w.post(f) })
+	} else if w.loop.Rand().Float64() >= w.loss {
 		w.later(2*ms, f)
 	}
 }
@@ -310,7 +324,7 @@ func (k *fakeKeeper) Launch(launcher string, o invocation.Orders, done func(erro
 		default:
 			w.ration--
 			w.launches = append(w.launches, launchRecord{o, w.now(), launcher})
-			w.later(coldStart, func() { w.onCores(func() { w.spawn(launcher, o) }) })
+			w.afterColdStart(func() { w.onCores(func() { w.spawn(launcher, o) }) })
 			if w.duplicates {
 				w.later(coldStart, func() { w.spawn(launcher, o) })
 			}

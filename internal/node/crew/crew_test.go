@@ -164,3 +164,32 @@ func TestACongestionThatHasPassedStartsNoSurvey(t *testing.T) {
 		t.Errorf("%d surveys", r.surveys)
 	}
 }
+
+// Bug O12. One survey in a crew is ten times its usual mail, and every crew has the same cause.
+func TestARecoveryEndsASurveyAndPutsOffTheNext(t *testing.T) {
+	r := newRig()
+	r.lag(func(n group.Node) bool { return n == 2 })
+	for r.monitors[2].surveyUntil == 0 {
+		r.run(50 * ms)
+	}
+	for _, m := range r.monitors[1:] {
+		m.Recovering()
+	}
+	if r.run(surveyRest + surveyFor); r.surveys > 0 {
+		t.Errorf("%d surveys during the recovery", r.surveys)
+	}
+	if r.run(5 * time.Second); !r.monitors[1].Slow(2) {
+		t.Error("the slow worker is not found after it")
+	}
+}
+
+// Bug O12. The letters of a stop all come at once, and their round trips say nothing of the workers.
+func TestAStopOfTheMailStartsNoSurvey(t *testing.T) {
+	r := newRig()
+	resumes := r.loop.Now() + 2*time.Second
+	r.delay = func(group.Node) time.Duration { return max(resumes-r.loop.Now(), 0) + ms }
+	r.run(time.Minute)
+	if r.surveys > 0 {
+		t.Errorf("%d surveys", r.surveys)
+	}
+}
