@@ -14,11 +14,11 @@ had just fenced found its entry on none of the new records, and denounced them. 
 A rejoin that needs every record reads the memos, and extends its log from any that is more up to date. Any log that the group has had is safe to take so, which the model checks. The route then goes on with the booking, and needs no operator.
 
 A memo begins after an entry that a snapshot has covered. If no other log reaches that entry, a majority has lost it: the route stops and says so, and `accept-loss` lists it. A minority's loss cannot bring that about.
-A memo names its [era](a25-only-a-paused-leader-knows-the-term.md), and counts for nothing after an acceptance.
+It stops too for a memo that is [too large to take](a47-a-memo-was-taken-in-part.md). A memo names its [era](a25-only-a-paused-leader-knows-the-term.md), and counts for nothing after an acceptance.
 
 **What is left.** A gateway that passed the answer on is not asked. No rule can wait for it: gateways come and go unlisted, a silent one looks like a dead one, and a route must have a leader five seconds after a power cut that took them all.
 One that does answer could only narrow the loss, since any other gateway may be served first. It would have to be told each answer's place in the log, and be able to stop a route. That has not been built.
-A worker that is paused until it is replaced leaves no memo either. And by reading, a rejoin takes no more of a memo than makes 3 MB of log.
+A worker that is paused until it is replaced leaves no memo either.
 
 **Cost.** One write of the log when a worker finds its record lost, and that worker keeps its old entries until it has rejoined. A rejoin without a trusted majority reads each lost record whole, once.
 Older programs neither write nor read memos, and an acceptance does not draw on them.

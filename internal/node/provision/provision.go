@@ -62,7 +62,7 @@ type Inventory struct {
 	// Reborn tells Create that another group may have had this one's name.
 	Reborn bool
 
-	gap bool // a memo shows that the intact records lack a committed entry
+	gap bool // a memo has shown that the intact records lack what may be committed, and cannot be given it
 }
 
 // Count returns how many records are in any of the conditions.
@@ -233,9 +233,9 @@ func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 	rest := inv
 	steps := []step{func(done func(error)) { p.enterEra(inv, term, era, done) }}
 	if best, ok := inv.Best(); ok && best.lost() {
-		isBest := func(r Record) bool { return r.Node == best.Node }
-		rest.Records = slices.DeleteFunc(slices.Clone(inv.Records), isBest)
-		steps = append(steps, func(done func(error)) { p.initialize(inv, isBest, term, era, done) })
+		isFirst := func(r Record) bool { return r.Node == best.Node }
+		rest.Records = slices.DeleteFunc(slices.Clone(inv.Records), isFirst)
+		steps = append(steps, func(done func(error)) { p.initialize(inv, isFirst, term, era, done) })
 	}
 	if inv.gap {
 		slices.Reverse(steps) // the new era alone ends this wait

@@ -46,8 +46,8 @@ func (b bed) withLogs(use func(as []*record.Access, logs []*wal.Log, done func()
 	})
 }
 
-// rejoin has every record that is not trusted rejoin.
-func (b bed) rejoin() {
+// rejoin has every record that is not trusted rejoin. It gives up if one says why the group waits.
+func (b bed) rejoin() (trouble string) {
 	b.withLogs(func(as []*record.Access, logs []*wal.Log, done func()) {
 		waiting := 0
 		for i, a := range as {
@@ -62,7 +62,13 @@ func (b bed) rejoin() {
 						logs[n-1].SetVote(term, 0)
 					}
 				},
-				Damaged: func(group.Node) {}, Trouble: func(string) {}, Reached: func(string) {},
+				Damaged: func(group.Node) {}, Reached: func(string) {},
+				Trouble: func(reason string) {
+					if trouble == "" && reason != "" {
+						trouble = reason
+						done()
+					}
+				},
 				Done: func() {
 					if waiting--; waiting == 0 {
 						done()
@@ -71,6 +77,7 @@ func (b bed) rejoin() {
 			})
 		}
 	})
+	return trouble
 }
 
 // A loss was once accepted by a clock that was far ahead, and later another by a right one. So a
@@ -109,6 +116,59 @@ func TestADiskFromBeforeAnAcceptedLossUndoesNothing(t *testing.T) {
 			for _, r := range b.inspect().Records {
 				if !r.Trusted() || r.Last != want.Last || r.LastTerm != want.LastTerm {
 					t.Errorf("node %d has entry %d of term %d, and the group had entry %d of term %d", r.Node, r.Last, r.LastTerm, want.Last, want.LastTerm)
+				}
+			}
+		})
+	}
+}
+
+// Bug A47. Only a worker's memory has the last entries. It begins within the other logs, whose snapshot is
+// older. If the two are more than a log can hold, the group must wait, and not go on without some.
+func TestAMemoIsTakenWholeOrTheGroupWaits(t *testing.T) {
+	const size, shared = wal.MaxTail/6 - 100, 4
+	for name, last := range map[string]uint64{"it fits": 6, "it does not": 7} {
+		t.Run(name, func(t *testing.T) {
+			b := newBed(t, 5)
+			var had wal.Mark
+			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+				for _, l := range logs {
+					l.Join(2, 1) // the epoch of an earlier boot
+					for i := range uint64(shared) {
+						l.Append(i+1, wal.Entry{Term: 1, Data: make([]byte, size)})
+					}
+				}
+				done()
+			})
+			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+				logs[0].SetRoot(state.Root{LogIndex: shared, Term: 1})
+				logs[0].Forget(shared)
+				for i := uint64(shared); i < last; i++ {
+					logs[0].Append(i+1, wal.Entry{Term: 1, Data: make([]byte, size)})
+				}
+				had = logs[0].Mark(wal.Mark{})
+				done()
+			})
+			b.wipe(1)
+			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+				logs[0].Remember(had, nil)
+				done()
+			})
+
+			stopped, trouble := b.inspect().Stopped(), b.rejoin()
+			if stopped != (trouble != "") || stopped && last*size < wal.MaxTail {
+				t.Fatalf("the nodes say %q, and an operator is offered a loss: %v", trouble, stopped)
+			}
+			want := last
+			if stopped {
+				if err := b.accept(); err != nil {
+					t.Fatal(err)
+				}
+				b.rejoin()
+				want = shared
+			}
+			for _, r := range b.inspect().Records {
+				if !r.Trusted() || r.Last != want {
+					t.Errorf("node %d goes on from entry %d, and not %d", r.Node, r.Last, want)
 				}
 			}
 		})

@@ -36,10 +36,13 @@ func (r *rejoin) memosOf(vs views) []wal.Memo {
 	return slices.DeleteFunc(slices.Clone(r.memos), func(m wal.Memo) bool { return r.trustedMajority(vs) || !m.Counts(vs[:]) })
 }
 
-// explainGap tells an operator that a memo shows a gap, if one does.
-func (r *rejoin) explainGap(vs views) string {
-	if !slices.ContainsFunc(r.memosOf(vs), func(m wal.Memo) bool { return m.ShowsGap(vs[:]) }) {
-		return ""
-	}
-	return r.describeLost(vs) + ", and the rest lack acknowledged writes that a worker remembered: " + advice
+func (r *rejoin) someMemo(vs views, is func(wal.Memo) bool) bool {
+	return slices.ContainsFunc(r.memosOf(vs), is)
+}
+
+// waitForDisks tells an operator why a memo stops the group, and reads the records again later.
+func (r *rejoin) waitForDisks(vs views, why string) {
+	r.gap = r.describeLost(vs) + ", and " + why + ": " + advice
+	r.Trouble(r.gap)
+	r.Record.Loop.After(stoppedPoll, r.witness)
 }

@@ -23,7 +23,8 @@
 //
 // A record may also have lost something unseen, and then a majority may have. So a set of
 // every record includes the lost ones' memos (see [wal.Memo]). The log is extended from those,
-// and the set does not count while one shows that a committed entry is in no log.
+// and the set does not count while one shows that a committed entry is in no log, or is the
+// most up to date and cannot be taken.
 //
 // A forgotten vote is dealt with elsewhere: see the ballot in package replica.
 package rejoin
@@ -89,7 +90,7 @@ type rejoin struct {
 	// Since step 1: which lost records have been searched for memos, and what was found.
 	searched [group.MaxNodes + 1]bool
 	memos    []wal.Memo
-	gap      string // what an operator is told while one of them shows a gap
+	gap      string // what an operator is told while one of them stops the group
 }
 
 // A poll is the wait to read again a record that is no witness yet.
@@ -165,18 +166,21 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 		r.search(vs, n)
 		return
 	}
-	if r.gap = r.explainGap(vs); r.gap != "" {
-		r.Reached("rejoin finds a committed entry in no log")
-		r.Trouble(r.gap)
-		r.Record.Loop.After(stoppedPoll, r.witness)
-		return
-	}
+	r.gap = ""
 	best, term := r.best(vs)
+	hasBest := best != 0 && from != 0 && r.offersLog(vs, from) && loaded.IsUpToDate(vs[best].Head)
 	switch {
+	case r.someMemo(vs, func(m wal.Memo) bool { return m.ShowsGap(vs[:]) }):
+		r.Reached("rejoin finds a committed entry in no log")
+		r.waitForDisks(vs, "the rest lack acknowledged writes that a worker remembered")
+	case best == 0 && r.someMemo(vs, r.Log.CannotTake), hasBest && r.someMemo(vs, loaded.CannotTake):
+		r.waitForDisks(vs, "the rest cannot take the writes that a worker remembered, which may be acknowledged")
 	case best == 0:
 		r.finish(vs, term)
-	case from != 0 && r.offersLog(vs, from) && loaded.IsUpToDate(vs[best].Head):
-		if r.Log.Follow(loaded) {
+	case hasBest:
+		// Under its own snapshot, which may be older, a memo might not fit.
+		extended := r.someMemo(vs, func(m wal.Memo) bool { return !loaded.IsUpToDate(m.Head) })
+		if !extended && r.Log.Follow(loaded) {
 			r.Reached("rejoin keeps its snapshot")
 			r.finish(vs, term)
 			return

@@ -83,23 +83,38 @@ func (m Memo) term(logIndex uint64) uint64 {
 	return m.Entries[logIndex-m.Root.LogIndex-1].Term
 }
 
-// Extend takes a memo's log if it is more up to date, and reports whether it did. The snapshot stays, since
-// its tables are on this disk. Two logs that share an entry share all before it, so this one supplies
-// the entries up to the memo's root. It takes no more than fits one write.
+// Extend takes a memo's log if it is more up to date, and reports whether it did. The
+// snapshot stays, since its tables are on this disk.
 func (l *Log) Extend(m Memo) bool {
+	entries, ok := l.splice(m)
+	if !ok || l.head.IsUpToDate(m.Head) {
+		return false
+	}
+	l.Reset(l.head.Root, entries)
+	return true
+}
+
+// CannotTake reports whether a memo is more up to date than the log, and yet does not extend it.
+func (l *Log) CannotTake(m Memo) bool {
+	_, ok := l.splice(m)
+	return !ok && !l.head.IsUpToDate(m.Head)
+}
+
+// CannotTake is [Log.CannotTake] for a record's log.
+func (r Record) CannotTake(m Memo) bool {
+	var l Log
+	l.replace(r.Root, r.Entries)
+	return l.CannotTake(m)
+}
+
+// splice returns a memo's log from this one's root on, if the two join and it fits one write. Two logs
+// that share an entry share all before it, so this one supplies the entries up to the memo's root.
+func (l *Log) splice(m Memo) (_ []Entry, ok bool) {
 	root := l.head.Root
 	seam := max(root.LogIndex, m.Root.LogIndex)
 	if seam > min(l.head.Last, m.Last) || l.Term(seam) != m.term(seam) {
-		return false
+		return nil, false
 	}
 	entries := slices.Concat(l.entries[root.LogIndex-l.start:seam-l.start], m.Entries[seam-m.Root.LogIndex:])
-	for size, room := weigh(entries...), max(MaxTail, weigh(m.Entries...)); size > room; entries = entries[:len(entries)-1] {
-		size -= weigh(entries[len(entries)-1])
-	}
-	n := len(entries)
-	if n == 0 || l.head.IsUpToDate(Head{Last: root.LogIndex + uint64(n), LastTerm: entries[n-1].Term}) {
-		return false
-	}
-	l.Reset(root, entries)
-	return true
+	return entries, weigh(entries...) <= max(MaxTail, weigh(m.Entries...))
 }

@@ -47,6 +47,19 @@ func TestALogIsExtendedFromAMemo(t *testing.T) {
 	}
 }
 
+// The log's last term is that of the memo's root or later, so its head shows no gap.
+func TestAMemoThatIsAheadAndDoesNotJoinTheLogIsNotPassedOver(t *testing.T) {
+	own := memoOf(state.Root{LogIndex: 2, Term: 1}, 1, 3)
+	r := Record{View: View{Head: own.Head}, Entries: own.Entries}
+	committed := state.Root{LogIndex: 4, Term: 2}
+	if !r.CannotTake(memoOf(committed, 4)) {
+		t.Error("the log passes for one that has all of the memo")
+	}
+	if r.CannotTake(memoOf(committed, 2)) || r.CannotTake(memoOf(state.Root{LogIndex: 3, Term: 1}, 2, 4)) {
+		t.Error("a memo that is behind, or that joins the log, would stop the group")
+	}
+}
+
 func TestAMemoCountsOnlyInItsEra(t *testing.T) {
 	m := memoOf(state.Root{LogIndex: 4, Term: 2}, 2)
 	m.Era = 5

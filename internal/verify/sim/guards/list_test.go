@@ -1159,9 +1159,9 @@ var guards = []guard{
 	},
 	{
 		name: "a rejoin reads the logs after that",
-		edits: []edit{{rejoin, "\tbest, term := r.best(vs)\n\tswitch {", `_, term := r.best(vs)
+		edits: []edit{{rejoin, "\tbest, term := r.best(vs)\n\thasBest :=", `_, term := r.best(vs)
 			best, _ := r.best(r.first)
-			switch {`}},
+			hasBest :=`}},
 		story: "acknowledgment forgotten",
 	},
 	{
@@ -1179,7 +1179,7 @@ var guards = []guard{
 	{
 		name: "the loaded log is judged again",
 		edits: []edit{
-			{rejoin, "from != 0 && r.offersLog(vs, from) && loaded.IsUpToDate(vs[best].Head):", "from != 0:"},
+			{rejoin, "from != 0 && r.offersLog(vs, from) && loaded.IsUpToDate(vs[best].Head)", "from != 0"},
 			{rejoin, "\t\t\tvs[best] = rec.View\n", ""},
 		},
 		story: "best witness wiped before its load",
@@ -1241,8 +1241,13 @@ var guards = []guard{
 	},
 	{
 		name:  "a gap that a memo shows stops the route",
-		edits: []edit{{rejoin, `r.gap != "" {`, "false {"}},
+		edits: []edit{{rejoin, "return m.ShowsGap(vs[:])", "return false"}, {"internal/node/wal/memo.go", "return !ok && ", "return false && !ok && "}},
 		story: "memo shows a gap",
+	},
+	{
+		name:  "a memo that cannot be taken stops the route",
+		edits: []edit{{"internal/node/wal/memo.go", "return !ok && ", "return false && !ok && "}},
+		test:  test{"internal/node/provision", "TestAMemoIsTakenWholeOrTheGroupWaits"},
 	},
 	{
 		name:  "a memo from before an accepted loss does not count",
@@ -1256,7 +1261,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a memo never makes a log less up to date",
-		edits: []edit{{"internal/node/wal/memo.go", "n == 0 || l.head.IsUpToDate(", "n == 0 || false && l.head.IsUpToDate("}},
+		edits: []edit{{"internal/node/wal/memo.go", "!ok || l.head.IsUpToDate(m.Head)", "!ok"}},
 		test:  test{"internal/node/wal", "TestALogIsExtendedFromAMemo"},
 	},
 	{

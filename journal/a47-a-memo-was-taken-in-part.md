@@ -1,0 +1,15 @@
+# A47. A rejoin took part of a memo, and went on without the rest
+
+**Showed.** In a test of rejoins on stores in memory. Only a worker had the last three entries of a log, and stored them in a [memo](a24-only-others-know.md). With the other records' entries they made over 3 MB.
+Every node went on with two of them, and nobody was told. By reading, so did a rejoin whose log the memo did not join, if its head showed no gap.
+
+**Cause.** A log must fit one write, so the rejoin cut the memo short. Only a memo whose *root* was beyond every log stopped the route.
+
+**Fix.** A memo is taken whole or not at all. If one is more up to date than the best log and cannot be taken, the route stops and says so, and `accept-loss` lists it.
+
+**Cost.** No record says whether a memo's last entries were acknowledged. So, by reading, one lost disk can now stop a route: if its worker lives, no majority is trusted, and that worker has entries that reached
+no other disk, which with the best log's make over 3 MB. A leader keeps its own log to 2 MB, so that disk must lag in copying snapshots too. An acceptance then loses nothing that was acknowledged.
+
+An inspection of a route with a lost record and no trusted majority reads all its records whole, and not only the lost ones.
+
+**Test.** `provision.TestAMemoIsTakenWholeOrTheGroupWaits` and `wal.TestAMemoThatIsAheadAndDoesNotJoinTheLogIsNotPassedOver`.
