@@ -128,6 +128,9 @@ func acceptanceBeginsNoEra(s *stage) {
 	old := s.forgetLeader()
 	s.setEra(0, A, B, C, D, E)
 	s.mustNotYieldTo(old)
+	if s.term(B) > 1e15 { // a snapshot may have kept the saved write from harm
+		s.t.Fatal("UNSAFE: B follows the old leader")
+	}
 }
 
 func acceptanceBeginsNoEraBeforeARead(s *stage) {

@@ -343,14 +343,48 @@ func acceptanceOvertakesARejoin(s *stage) {
 	s.must("A and B store D's term", func() bool { return s.term(D) > s.r.term && s.term(A) == s.term(D) && s.term(B) == s.term(D) })
 	s.bar(from(d), s.reads(A, B))
 	s.bar(from(s.markLost(C)))
-	s.withProvisioner(func(p provision.Provisioner) {
-		p.Inspect(s.r.Group, func(inv provision.Inventory) {
-			inv.Records = slices.Delete(inv.Records, int(D)-1, int(D))
-			p.AcceptLoss(inv, func(error) {})
-		})
-	})
+	s.acceptLossWithoutFencing(D)
 	s.try(s.trusted(D))
 	for _, n := range []group.Node{A, B, C, E} {
 		s.start(n)
 	}
+}
+
+// The same, but only A has the booking, and D has searched A's record for memos before the acceptance. So
+// it does not read that again. Its search of B's fails, and sends it back for another witness set.
+func acceptanceOvertakesASearchForMemos(s *stage) {
+	backup := s.backup(C)
+	s.openOnBareMajority()
+	s.wait(20 * ms)
+	stall := func(k *instance) { s.bar(from(k), s.reads(A, B, C, D, E), not(loads)) }
+	stall(s.markLost(A))
+	s.current[B].kill()
+	stall(s.wipe(B))
+	s.current[C].kill()
+	s.failOver(map[group.Node]*version{C: backup})
+	stall(s.start(C))
+	d := s.restart(D)
+	search := s.bar(from(d), s.reads(B), loads)
+	s.must("D has searched A", search.holds)
+	search.drop()
+	late := s.bar(from(d), s.reads(C))
+	s.must("D reads the records again", late.holds)
+	s.wait(10 * ms)
+	s.bar(from(d), s.reads(A))
+	s.bar(from(s.markLost(C)))
+	s.acceptLossWithoutFencing(D)
+	late.drop()
+	s.try(s.trusted(D))
+	for _, n := range []group.Node{A, B, C, E} {
+		s.start(n)
+	}
+}
+
+func (s *stage) acceptLossWithoutFencing(n group.Node) {
+	s.withProvisioner(func(p provision.Provisioner) {
+		p.Inspect(s.r.Group, func(inv provision.Inventory) {
+			inv.Records = slices.Delete(inv.Records, int(n)-1, int(n))
+			p.AcceptLoss(inv, func(error) {})
+		})
+	})
 }

@@ -117,6 +117,7 @@ func TestStory(t *testing.T) {
 		{"acceptance begins no era before a read", acceptanceBeginsNoEraBeforeARead},
 		{"follower misses a leap", followerMissesALeap},
 		{"acceptance overtakes a rejoin", acceptanceOvertakesARejoin},
+		{"acceptance overtakes a search for memos", acceptanceOvertakesASearchForMemos},
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()

@@ -1387,7 +1387,7 @@ var guards = []guard{
 	{
 		name:  "a rejoin that an acceptance overtakes starts again",
 		edits: []edit{{rejoin, "if v.Joined != r.first[n].Joined && !v.Trusted() {", "if false {"}},
-		story: "acceptance overtakes a rejoin",
+		story: "acceptance overtakes a search for memos",
 	},
 	{
 		name:  "a slow copy of the catalog is waited for",
