@@ -10,7 +10,8 @@ went from one maker's tables to the next's.
 key, so what it returns was the record at that moment. A listing now reads the makers in sixteen ranges at once.
 
 A suspect [keeps its own snapshot](../internal/node/wal/log.go) if its log and the witness's share the entry at which the later snapshot ends. Logs that share an entry share all before it,
-so the result is the witness's log, entry for entry. That is the step `join` of the [model](rejoin.md#the-model), which knows no snapshots, and so needed no change. A record that is known to be lost keeps nothing.
+so the result is the witness's log, entry for entry. A record that is known to be lost keeps nothing, nor does one of another era.
+The [model](rejoin.md#the-model)'s `join` now splices the two logs in that way, and demands the witness's. It finds a violation if a lost record may do so too.
 
 **What is left.** Two seeds were traced:
 
@@ -21,5 +22,5 @@ And a node that is far behind copies 32 tables a round, however small they are. 
 
 **Cost.** More reads at once from a store that gives short pages. A node that has rejoined may have an older snapshot than its peers, as any follower may, until it has copied the leader's.
 
-**Test.** `sim.TestRecoveryMakesFewCallsInARow`, `sim.TestARejoinThatHasLostNothingIsQuick`, `wal.TestALogFollowsOnlyOneThatItMeets` and `rsm.TestManyMakersDoNotMakeAListingLong`.
+**Test.** `sim.TestRecoveryMakesFewCallsInARow`, `sim.TestARejoinThatHasLostNothingIsQuick`, `wal.TestALogFollowsOnlyOneThatItMeets`, `wal.TestEveryLogThatFollowsAnotherBecomesIt` (every two logs of up to five entries) and `rsm.TestManyMakersDoNotMakeAListingLong`.
 `sim.TestAFollowerThatMustCopyIsQuick` is expected to fail.

@@ -56,5 +56,5 @@ that cannot recover. It is written by hand from the code, and nothing but care k
 | random | five nodes; the same | nothing in 4 million, of 351 million steps |
 | every state | three nodes; 2 terms, 2 campaigns, 1 fault | nothing in 3.6 million states |
 
-Each of its 15 rules of rejoining is then taken out in turn, and the search must find a violation, which it shortens and prints. Fourteen fall within 4,100 schedules. The comparison of epochs between the two reads took 83,481, and
+Each of its 16 rules of rejoining is then taken out in turn, and the search must find a violation, which it shortens and prints. Fifteen fall within 4,100 schedules. The comparison of epochs between the two reads took 83,481, and
 that was luck: with fewer campaigns, 900,000 schedules missed it. So a flaw of that depth can hide from a million schedules, and `make test` plays that one as a story. With three nodes we never saw that rule matter.

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -435,4 +436,79 @@ func TestALogFollowsOnlyOneThatItMeets(t *testing.T) {
 			t.Errorf("%s after %s: %v, with %+v and %v", c.own, c.other, followed, r.Head().Root, r.entries)
 		}
 	}
+}
+
+// Every two logs of up to five entries in three terms that Raft could make, with every snapshot of each, and
+// whatever memory keeps behind that. This is the step join of package model: the other's log, entry for entry.
+func TestEveryLogThatFollowsAnotherBecomesIt(t *testing.T) {
+	path := func(log []Entry) (terms []byte) {
+		for _, e := range log {
+			terms = append(terms, byte(e.Term))
+		}
+		return terms
+	}
+	logs := [][]Entry{nil}
+	for i := 0; len(logs[i]) < 5; i++ {
+		for term := uint64(1); term <= 3; term++ {
+			if n := len(logs[i]); n == 0 || logs[i][n-1].Term <= term {
+				logs = append(logs, append(slices.Clone(logs[i]), Entry{term, append(path(logs[i]), byte(term))}))
+			}
+		}
+	}
+	same := func(a, b Entry) bool { return bytes.Equal(a.Data, b.Data) } // and so is all before them
+	r, followed := newRig(t, &disk{items: map[string][]byte{}}, 1), 0
+	try := func(own, other []Entry, forgotten, ownEnd, otherEnd int) {
+		r.Join(Provisioned, 9)
+		r.Reset(cut(own, forgotten).Root, slices.Clone(own[forgotten:]))
+		r.SetRoot(cut(own, ownEnd).Root)
+		seam, want := max(ownEnd, otherEnd), own
+		meets := seam <= min(len(own), len(other)) && slices.EqualFunc(own[:seam], other[:seam], same)
+		if meets {
+			want, followed = other, followed+1
+		}
+		did, head := r.Follow(cut(other, otherEnd)), cut(want, ownEnd).Head
+		got := slices.Concat(own[:r.start], r.entries)
+		if did != meets || !slices.EqualFunc(got, want, same) || r.Tail() != weigh(want[ownEnd:]...) ||
+			r.head.Root != cut(own, ownEnd).Root || r.head.Last != head.Last || r.head.LastTerm != head.LastTerm {
+			t.Fatalf("%v, with a snapshot of %d, after %v, with one of %d: %v, %v", own, ownEnd, other, otherEnd, did, got)
+		}
+	}
+	r.turn(func() {
+		for _, own := range logs {
+			for _, other := range logs {
+				if !obeyLogMatching(own, other) {
+					continue
+				}
+				for ownEnd := range len(own) + 1 {
+					for otherEnd := range len(other) + 1 {
+						for forgotten := range ownEnd + 1 {
+							try(own, other, forgotten, ownEnd, otherEnd)
+						}
+					}
+				}
+			}
+		}
+	})
+	t.Log(followed, "followed")
+}
+
+// cut returns the record of a log whose snapshot covers so many entries.
+func cut(log []Entry, covered int) (r Record) {
+	if r.Last, r.Entries = uint64(len(log)), log[covered:]; r.Last > 0 {
+		r.LastTerm = log[r.Last-1].Term
+	}
+	if covered > 0 {
+		r.Root = state.Root{LogIndex: uint64(covered), Term: log[covered-1].Term}
+	}
+	return r
+}
+
+// obeyLogMatching reports whether two logs have one term at a position only if they agree before it.
+func obeyLogMatching(a, b []Entry) bool {
+	for i := range min(len(a), len(b)) {
+		if a[i].Term == b[i].Term && !bytes.Equal(a[i].Data, b[i].Data) {
+			return false
+		}
+	}
+	return true
 }

@@ -11,9 +11,11 @@
 //     node that it was for, and a record may be asked to store any higher term.
 //   - A campaign outlives its worker, so every candidate and leader may be a zombie.
 //   - A worker may be started with any placement that has ever named its record.
-//   - A leader adds one entry, and a follower takes its log whole. Snapshots, pre-votes,
-//     timers and accepted losses are left out. But a disk from before such a loss may turn
+//   - A leader adds one entry, and a follower takes its log whole. Pre-votes, timers and
+//     accepted losses are left out. But a disk from before such a loss may turn
 //     up, with a log that the group never had, in any term.
+//   - A snapshot is only a prefix of a log, and may end at any entry. A suspect keeps its own
+//     whenever its log and the witness's share an entry.
 package model
 
 import "math/bits"
@@ -58,6 +60,7 @@ const (
 	LogIsCopied                   // from the best witness
 	LogIsFromSecondRead           // and not from the first
 	LostLogsAreNotTaken           // from a witness, nor kept by the record itself
+	LostSnapshotsAreNotKept       // under a witness's log
 	VotesAreConfirmed             // by reading their epochs, once a majority has arrived
 	OwnVoteIsConfirmed            // among them
 	OnlyAMinorityRollsBack        // unseen; this one is assumed, and cannot be enforced
@@ -99,6 +102,12 @@ type log uint64
 
 func (l log) with(t term) log   { return l | 1<<t }
 func (l log) holds(t term) bool { return l.with(t) == l }
+
+// follow returns other, but with l's own entries up to the last that the two share.
+func (l log) follow(other log) log {
+	prefix := log(1)<<bits.Len64(uint64(l&other)) - 1
+	return l&prefix | other&^prefix
+}
 
 // A set holds records or nodes.
 type set uint16
@@ -154,10 +163,11 @@ const (
 	StaleRead                // a leader confirms a read that began after a later term's commit
 	TwoLiveRecords           // a new record is trusted, and a placement from before it can still elect
 	Stuck                    // the faults have stopped, and a record can never rejoin
+	MixedLog                 // a suspect's own snapshot has left it with another log than the one that it took
 )
 
 func (v Violation) String() string {
-	return [...]string{"no violation", "two leaders", "a lost write", "a stale read", "two live records", "a stuck group"}[v]
+	return [...]string{"no violation", "two leaders", "a lost write", "a stale read", "two live records", "a stuck group", "a mixed log"}[v]
 }
 
 func (m *Model) start() (s state) {

@@ -101,6 +101,7 @@ var removals = []struct {
 	{LogIsCopied, "the log is copied", 5, false},
 	{LogIsFromSecondRead, "the log is from the second read", 5, false},
 	{LostLogsAreNotTaken, "lost logs are not taken", 5, false},
+	{LostSnapshotsAreNotKept, "lost snapshots are not kept", 3, false},
 	{VotesAreConfirmed, "votes are confirmed", 3, false},
 	{OwnVoteIsConfirmed, "the own vote is confirmed", 3, false},
 	{OnlyAMinorityRollsBack, "only a minority rolls back", 5, false},
@@ -127,7 +128,7 @@ func TestNoRuleCanBeRemoved(t *testing.T) {
 			if removal.rule&movingRules != 0 {
 				m.Moves = maxMoves
 			}
-			m.Without, m.Strays = removal.rule, removal.rule == LostLogsAreNotTaken
+			m.Without, m.Strays = removal.rule, removal.rule&(LostLogsAreNotTaken|LostSnapshotsAreNotKept) != 0
 			found := m.Sample(0, 1_000_000)
 			t.Logf("%v after %d schedules: %v", found.Violation, found.Schedules, found.Story)
 			if found.Violation == None {

@@ -131,11 +131,17 @@ func (m *Model) join(s *state, r uint8) bool {
 	if j.phase != joining {
 		return false
 	}
+	kept := rec.log
+	if rec.lost && m.has(LostSnapshotsAreNotKept) {
+		kept = 0
+	}
 	if !m.offersLog(rec) {
 		rec.log = 0
 	}
-	if m.has(LogIsCopied) {
-		rec.log = max(rec.log, j.best)
+	if m.has(LogIsCopied) && j.best > rec.log {
+		if rec.log = kept.follow(j.best); rec.log != j.best {
+			s.violation = MixedLog
+		}
 	}
 	*rec = record{node: rec.node, born: rec.born, log: rec.log, term: max(rec.term, j.highest), trusted: true}
 	return true
