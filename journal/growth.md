@@ -28,7 +28,7 @@ worker's memory. Rows that say *new* were unbounded, or could pass their limit.
 | retired scopes in the manifest | *new:* none are listed | `rsm.TestTheManifestDoesNotGrowWithRetirements` |
 | the manifest, against one write and one piece | *new:* above 1 MB it is stored in parts | `lsm.TestAManifestOfAnySizeIsStoredAndReadBack`, `rsm.TestALargeManifestIsStoredInPartsAndCopiedAndRepaired` |
 | its list of tables, in memory | *new:* at 8 MB the group takes only retirements, and says so. By arithmetic that is 100 GB of Ferrybook's rows, or 3 GB with the longest keys | `rsm.TestAnOutgrownStateTakesOnlyRetirementsUntilItHasShrunk` |
-| its list of the history's tables | beyond 160,000 they are [bundled](w3-a-busy-routes-history.md). At 300,000 entries even so, the oldest are salvaged and trimmed before their time | `lsm.TestTheHistoryIsTrimmedBeforeItsListOutgrowsMemory` |
+| its list of the history's tables | beyond 160,000 they are [bundled](w3-a-busy-routes-history.md), 1,024 to an entry | `lsm.TestBundlesKeepTheListOfALongHistoryShort` |
 | a table's pieces and bytes | a table ends at 1 MB or 10,000 keys, so it has some 65 pieces of the 95 allowed | `lsm.TestATableOfAnyRowsFitsOneWrite` |
 | scopes in a table's index | *new:* only those of 8 KB or more are listed | the same |
 | what a follower copies at once | *new:* about 2 MB. It was a count of pieces, or 24 MB with large values | none of its own |

@@ -12,12 +12,13 @@ A partition gets a bundle only after all its volumes, and then drops their names
 **Cost.**
 
 - A new format. Earlier versions cannot read a manifest that lists a bundle: they say `cannot read a table`, and such a route cannot go back to them. A route that they had filled takes 10,000 more tables first,
-  which is half an hour at 2,000 writes a second. End a rolling upgrade within that.
+  which is half an hour at 2,000 writes a second. End a rolling upgrade within that. By a reading of their code, they then delete nothing of such a snapshot, and do not count it as lost.
 - A read of bundled history may take one more store call.
 - A bundle is trimmed only once all of it has expired, and its space comes back two claims later. One that no partition can read leaves its volumes there until the route is deleted.
 - The store must hold the whole retention: 1.2 TB before compression, for each node of such a route.
-- A bound on memory remains, at 300,000 entries. By arithmetic that takes over 100 TB, or 300,000 leaders that each wrote within the retention.
+- Nothing bounds the list. It grows by an entry for each 400 MB, or for each leader that wrote within the retention, and each 300,000 add about 6 ms to a flush. A first form still trimmed at that length.
 
 **Test.** In `lsm`, `TestABusyRouteKeepsItsHistoryForTheWholeRetention` and `TestBundlesKeepTheListOfALongHistoryShort`, which count at the real sizes and store nothing.
+`TestNoLengthOfItsListTrimsAHistory` replaces a test that demanded the early trim.
 In `rsm`, with bundles of four: `TestABundledHistoryAgreesWithModelThroughFaults`, `TestABundledHistoryIsCopiedByManyWorkersAndNotListed` and `TestABundledVolumeIsRepairedAndMissedByACensus`.
 No real cluster has been run with 63 GB of history.

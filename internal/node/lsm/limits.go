@@ -4,9 +4,6 @@ import "time"
 
 const (
 	maxLevels = 12
-	// maxVolumes keeps a manifest within a worker's memory. Bundles keep the list shorter, unless the history
-	// has over 100 TB, or 300,000 leaders have written it. Only then is it trimmed before its time.
-	maxVolumes = 300_000
 	// bundleFrom is above the 150,000 at which earlier versions trimmed, and they can read
 	// no bundle. That leaves an upgrade half an hour on the busiest route, before the first is written.
 	bundleFrom = 160_000

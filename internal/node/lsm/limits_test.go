@@ -54,7 +54,8 @@ func TestAManifestOfAnySizeIsStoredAndReadBack(t *testing.T) {
 		random.Read(key)
 		m.runs[0].tables = append(m.runs[0].tables, table{id: s.name(2), first: key, last: key})
 	}
-	for i := range maxVolumes {
+	const volumes = 300_000
+	for i := range volumes {
 		m.volumes = append(m.volumes, volume{id: s.name(2), last: uint64(i)})
 	}
 	root, items := state.Root{LogIndex: 1, Manifest: s.name(1)}, map[string][]byte{}
@@ -65,20 +66,19 @@ func TestAManifestOfAnySizeIsStoredAndReadBack(t *testing.T) {
 		items[string(p.pieces[0].Key)] = p.pieces[0].Value
 	}
 	keys, err := Keys(root, func(key []byte) []byte { return items[string(key)] })
-	if want := len(items) + 2*len(m.runs[0].tables) + 2*maxVolumes; err != nil || len(keys) != want {
+	if want := len(items) + 2*len(m.runs[0].tables) + 2*volumes; err != nil || len(keys) != want {
 		t.Errorf("it names %d pieces of %d: %v", len(keys), want, err)
 	}
 }
 
-func TestTheHistoryIsTrimmedBeforeItsListOutgrowsMemory(t *testing.T) {
+// Bundles cannot shorten a list in which each volume is another leader's.
+func TestNoLengthOfItsListTrimsAHistory(t *testing.T) {
 	m := &manifest{}
-	for i := range maxVolumes + 3 {
-		m.volumes = append(m.volumes, volume{last: uint64(i + 1), at: 1})
+	for i := range 1_000_000 {
+		m.volumes = append(m.volumes, volume{last: uint64(i + 1), at: int64(i)})
 	}
-	expired := m.expired(0)
-	m.trim(expired[len(expired)-1].last)
-	if len(m.volumes) != maxVolumes || m.trimmed != 3 {
-		t.Errorf("%d volumes are left, from index %d", len(m.volumes), m.trimmed+1)
+	if expired := m.expired(3); len(expired) != 3 {
+		t.Errorf("%d volumes are given up, and 3 are old", len(expired))
 	}
 }
 
@@ -97,7 +97,7 @@ func TestABusyRouteKeepsItsHistoryForTheWholeRetention(t *testing.T) {
 	}
 }
 
-// The same route for a day, which is more volumes than a manifest may list.
+// The same route for a day, which is more volumes than a manifest should list.
 func TestBundlesKeepTheListOfALongHistoryShort(t *testing.T) {
 	const perSecond, retention = 5, 168 * time.Hour
 	access := &record.Access{Loop: loop.New(1)}

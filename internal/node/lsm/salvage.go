@@ -26,7 +26,7 @@ type salvage struct {
 // expired returns the volumes that the history need not keep.
 func (m *manifest) expired(before int64) []volume {
 	old := sort.Search(len(m.volumes), func(i int) bool { return m.volumes[i].at >= before })
-	return m.volumes[:max(old, len(m.volumes)-maxVolumes)]
+	return m.volumes[:old]
 }
 
 // trim drops the volumes that end at or before an index.
