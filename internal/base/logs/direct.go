@@ -50,16 +50,16 @@ func modeOfStderr() os.FileMode {
 	return info.Mode()
 }
 
-// NeverWait makes a direct write to this process's standard error fail if that is a full pipe or socket.
+// NeverWait makes a direct write to this process's standard error fail if that is a full pipe or socket, or a stopped terminal.
 // Stderr tries such a write again. It is for the process that has no parent to call ForChild.
 func NeverWait() {
 	switch modeOfStderr().Type() {
 	case os.ModeSocket:
 		// A socket holds few small writes, so even a reader that keeps up needs a moment.
 		syscall.SetsockoptTimeval(syscall.Stderr, syscall.SOL_SOCKET, syscall.SO_SNDTIMEO, &syscall.Timeval{Usec: 1000})
-	case os.ModeNamedPipe:
-		// If the pipe can be opened anew, its other writers are left as they are.
-		if fd, err := syscall.Open("/proc/self/fd/2", syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_CLOEXEC, 0); err == nil {
+	case os.ModeNamedPipe, os.ModeDevice | os.ModeCharDevice:
+		// If it can be opened anew, its other writers are left as they are.
+		if fd, err := syscall.Open("/proc/self/fd/2", syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_NOCTTY|syscall.O_CLOEXEC, 0); err == nil {
 			syscall.Dup3(fd, syscall.Stderr, 0)
 			syscall.Close(fd)
 		}
