@@ -8,4 +8,5 @@
 
 **Cost.** The successor of a candidate may wait as long as a leader's. That seed's call is now answered, but only 10 ms within the limit.
 
-**Test.** That seed, which fails with neither change, and with only the first. Neither has a story of its own, so other changes may take the seed elsewhere.
+**Test.** That seed, which fails with neither change, and with only the first. Each has a story that fails without it: `sim.TestANewWorkerCountsTheRestartOfItsShard` and `TestACandidateThatIsRetiredWinsAndHandsOver`.
+`TestACandidateThatIsRetiredDoesNotWaitForEver` is for the cost.

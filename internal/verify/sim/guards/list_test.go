@@ -1556,6 +1556,16 @@ var guards = []guard{
 		bound: "failover from a hung disk",
 	},
 	{
+		name:  "a retired candidate ends its election",
+		edits: []edit{{handover, "m.replica.Role != raft.StateCandidate ||", "raft.None == 0 ||"}},
+		test:  test{"internal/verify/sim", "TestACandidateThatIsRetiredWinsAndHandsOver"},
+	},
+	{
+		name:  "a new worker counts its shard's restart",
+		edits: []edit{{"internal/node/claim.go", "if n.restarted == 0 {", "if false {"}},
+		test:  test{"internal/verify/sim", "TestANewWorkerCountsTheRestartOfItsShard"},
+	},
+	{
 		name:  "a retiring leader hands over",
 		edits: []edit{{handover, "if m.leader == nil && m.replica.Role != raft.StateCandidate || m.cfg.Group.Size() == 1 || m.stalled() {", "if _ = raft.None; true {"}},
 		bound: "handover",

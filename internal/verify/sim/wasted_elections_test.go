@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// retireCandidate has A stand, and tells its worker to hand over while the barrier keeps its votes.
+func (s *stage) retireCandidate() (a *instance, votes *barrier) {
+	a = s.current[A]
+	votes = s.bar(to(a), raft(raftpb.MsgVoteResp))
+	s.stand(A)
+	bid := s.r.member(A).partition().fence.Incarnation + 1
+	ask := &mail.HandoverRequest{Invocation: "successor", Upto: map[group.ID]store.Incarnation{s.r.ID: bid}}
+	a.receive(letter{s.launchers[0], s.r.Slot(A).Address(), mail.Encode(ask)})
+	s.wait(50 * ms)
+	return a, votes
+}
+
+// letsGo matches a worker's word to its successor that a node has stopped.
+func letsGo(p *packet) bool { _, ok := p.message.(*mail.HandoverDone); return ok }
+
+// Nobody else may ask for a pre-vote, so only a handover gives the group its next leader.
+func TestACandidateThatIsRetiredWinsAndHandsOver(t *testing.T) {
+	play(t, func(s *stage) {
+		a, votes := s.retireCandidate()
+		done := s.bar(from(a), letsGo)
+		votes.lift()
+		s.must("A leads", s.leads(a))
+		s.must("another leads", func() bool { return s.r.leader != a })
+		s.must("A lets go", done.holds)
+		s.start(A)
+	})
+}
+
+func TestACandidateThatIsRetiredDoesNotWaitForEver(t *testing.T) {
+	play(t, func(s *stage) {
+		a, _ := s.retireCandidate()
+		if done := s.bar(from(a), letsGo); !s.runFor(health.Handover(ms), done.holds) {
+			t.Error("the successor has waited longer than for a leader")
+		}
+		s.start(A)
+	})
+}
+
+// The first restart was under an earlier worker. The second then makes a crash loop, and costs no election yet.
+func TestANewWorkerCountsTheRestartOfItsShard(t *testing.T) {
+	play(t, func(s *stage) {
+		s.current[B].kill()
+		s.restart(B)
+		s.must("B rejoins", s.trusted(B))
+		s.openSailing()
+		b, term := s.r.member(B), s.term(A)
+		was := b.partition().fence.Incarnation
+		s.reboot(b.shard)
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		s.must("B claims again", func() bool { return b.partition().fence.Incarnation > was })
+		if s.wait(health.Absence - time.Second); s.term(A) != term {
+			t.Errorf("the term has gone from %d to %d", term, s.term(A))
+		}
+		s.must("B rejoins", s.trusted(B))
+	})
+}
