@@ -74,19 +74,26 @@ type lane struct {
 	connected   bool
 	returnUntil time.Duration
 
+	beckoning bool                      // a beckon is planned
+	beckoned  map[*server]time.Duration // until when; nil unless the lane heeds beckons
+
 	listeners []*listener
 	chosen    []*server // the memory of the last choice, for the next
 	mark      mark
 }
 
-// reach returns how many ways the lane needs: its hand, and spares until two may work.
+// reach returns how many ways the lane needs: its hand, and spares until two may work and it has
+// all that it is beckoned to.
 func (ln *lane) reach() int {
-	working := 0
+	working, beckoned := 0, 0
 	for i, s := range ln.order {
 		if s.mayWork() {
 			working++
 		}
-		if i+1 >= handSize && working >= 2 {
+		if ln.isBeckonedTo(s) {
+			beckoned++
+		}
+		if i+1 >= handSize && working >= 2 && beckoned == len(ln.beckoned) {
 			return i + 1
 		}
 	}
@@ -166,7 +173,9 @@ func (ln *lane) choose(now time.Duration) ([]*server, mark) {
 
 	best := ln.best(now, way.isUp)
 	other := ln.best(now, func(w way) bool { return w.isUp() && !w.unfit.stands(ln.heard) })
-	wanted := func(w way) bool { return w.server == best || w.server == other }
+	wanted := func(w way) bool {
+		return w.server == best || w.server == other || w.isUp() && ln.isBeckonedTo(w.server)
+	}
 	if now < ln.searchUntil || other == nil {
 		wanted = way.isUp
 	}

@@ -325,6 +325,7 @@ func TestWhoeverSharesAServerKeepsInTouch(t *testing.T) {
 }
 
 // A gateway has lost the three servers of a lane, and a worker has lost none. Both could reach the other three.
+// There is no other hub here, to pass a beckon on.
 func TestWhoeverHasLostAWholeHandIsStillHeard(t *testing.T) {
 	const id = 1
 	gateway, worker := newParty(fleet(6, 1, 0)), newParty(fleet(6, 1, 0))

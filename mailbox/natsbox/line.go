@@ -165,6 +165,7 @@ func (l *line) become(s state) {
 		for _, ln := range p.lanes {
 			p.fit(ln)
 			ln.noteLines(p.now())
+			p.planBeckon(ln)
 		}
 	}
 	p.reroute(unsure...)
@@ -176,7 +177,7 @@ func (l *line) subscribe(who *listener) {
 		return
 	}
 	// This fails only if the connection has ended, and the next one subscribes again.
-	if sub, err := l.conn.Subscribe(l.prefix+who.at.Name+laneSuffix(who.at.Lane), who.handle); err == nil {
+	if sub, err := l.conn.QueueSubscribe(l.prefix+who.at.Name+laneSuffix(who.at.Lane), who.queue, who.handle); err == nil {
 		sub.SetPendingLimits(-1, maxUnread)
 		l.listeners[who] = sub
 	}

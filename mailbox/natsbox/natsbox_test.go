@@ -203,6 +203,33 @@ func TestAnyTwoServersKeepALaneOpen(t *testing.T) {
 	in.Reach(t, from, bob, "by the first again")
 }
 
+func TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 6, auth.Security{})
+	cutOff := cfg
+	for i := range handSize {
+		var v *valve
+		cutOff, v = behindValve(t, cutOff, i)
+		v.kill()
+	}
+	gateway, worker := dial(t, cutOff), dial(t, cfg)
+	everywhere := func(name string) mailbox.Address { return mailbox.Address{Lane: mailbox.AnyLane, Name: name} }
+	toAlice, toBob := mailboxtest.Listen(gateway, everywhere(alice.Name)), listen(t, worker, bob)
+	mailboxtest.Listen(dial(t, cfg), everywhere("keeper"))
+	successor := func() *Post { p := dial(t, cfg); listen(t, p, bob); return p }
+	toBob.Reach(t, gateway, bob, "a call")
+	toAlice.Reach(t, worker, alice, "its answer")
+	toAlice.Reach(t, successor(), alice, "the report of a worker that it has never written to")
+
+	gateway.Close()
+	mailboxtest.Until(t, "the spares are let go", func() bool {
+		worker.mu.Lock()
+		defer worker.mu.Unlock()
+		worker.forgetBeckons(worker.lane(0), worker.now()+comeFor)
+		return !slices.ContainsFunc(worker.servers[handSize:], func(s *server) bool { return s.line != nil })
+	})
+}
+
 // Alice's list lacks the two servers that Bob likes best.
 func TestHoldersOfTwoListsHearEachOther(t *testing.T) {
 	t.Parallel()

@@ -97,6 +97,7 @@ func (p *Post) send(to mailbox.Address, letter []byte) {
 
 func (p *Post) forward(c parcel, now time.Duration) {
 	ln := p.lane(c.to.Lane)
+	p.forgetBeckons(ln, now)
 	ln.debt.Ask(now)
 	if p.hub && ln.debt.Owed(now) > health.Stall && ln.mayCopy(c.to.Name, now) { // a worker's letters often need no answer
 		ln.searchUntil = max(ln.searchUntil, now+time.Nanosecond) // for this letter alone
@@ -136,6 +137,7 @@ func (p *Post) lane(id mailbox.Lane) *lane {
 		p.fit(ln)
 		ln.connected = slices.ContainsFunc(ln.ways, way.isConnected)
 		p.lanes[id] = ln
+		p.planBeckon(ln)
 	}
 	return ln
 }
@@ -194,6 +196,7 @@ func laneOf(subject string) (mailbox.Lane, bool) {
 type listener struct {
 	at     mailbox.Address
 	handle nats.MsgHandler
+	queue  string // of those who name one, only one gets each letter
 }
 
 // Listen implements [mailbox.Post]. It panics on a name that is not valid.
@@ -208,7 +211,7 @@ func (p *Post) Listen(at mailbox.Address, deliver func(letter []byte)) (stop fun
 		}
 	})
 	var copies sieve
-	who := &listener{at, func(m *nats.Msg) {
+	who := &listener{at: at, handle: func(m *nats.Msg) {
 		if p.heed(m, &copies) {
 			arrive(m.Data)
 		}
@@ -222,7 +225,11 @@ func (p *Post) Listen(at mailbox.Address, deliver func(letter []byte)) (stop fun
 	case at.Lane == mailbox.AnyLane:
 		leave = p.listenEverywhere(who)
 	default:
-		leave = p.lane(at.Lane).listen(who)
+		ln := p.lane(at.Lane)
+		if ln.beckoned == nil && len(p.servers) > handSize {
+			p.heedBeckons(ln)
+		}
+		leave = ln.listen(who)
 	}
 	return func() {
 		stopped.Store(true)
@@ -238,6 +245,9 @@ func (p *Post) listenEverywhere(who *listener) (leave func()) {
 			p.hold(s, 0)
 		}
 		s.line.subscribe(who)
+	}
+	if !p.hub && len(p.servers) > handSize {
+		p.passOnBeckons()
 	}
 	p.hub = true
 	return func() {

@@ -1,0 +1,110 @@
+package natsbox
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nats-io/nats.go"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// A hub that alone has lost a lane's hand sends by a spare, where the lane's listeners are not.
+// But the other hubs are. So it beckons there, one of them passes that on by the hand, and the
+// listeners use the spare as well for a time. All of these letters hold the spare's tag.
+const (
+	// No mailbox can have these names.
+	toHubs = "~beckon"
+	toLane = "~come"
+
+	// A beckon reaches one hub at random, which may have lost the hand too.
+	beckonEvery = health.Doubt
+	// comeFor is how long a beckon is heeded. Meanwhile the lane's letters are copied.
+	comeFor = 5 * time.Second
+)
+
+// stranded reports whether the lane has lost its whole hand, and has a spare.
+func (ln *lane) stranded() bool {
+	present := func(w way) bool { return w.state() != down }
+	return len(ln.ways) > handSize && ln.connected && !slices.ContainsFunc(ln.ways[:handSize], present)
+}
+
+// planBeckon has a hub beckon for as long as a lane is stranded. It does not wait for a letter
+// to send, since a keeper may only be listening.
+func (p *Post) planBeckon(ln *lane) {
+	if !p.hub || ln.beckoning || !ln.stranded() {
+		return
+	}
+	ln.beckoning = true
+	time.AfterFunc(beckonEvery, func() { p.beckon(ln) })
+}
+
+func (p *Post) beckon(ln *lane) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life.Err() != nil {
+		return
+	}
+	if now := p.now(); ln.stranded() && now >= ln.returnUntil { // before that, the hand may be on its way back too
+		spares, _ := ln.choose(now)
+		for _, s := range spares {
+			ln.signal(s, toHubs, []byte(s.tag), now)
+		}
+	}
+	ln.beckoning = false
+	p.planBeckon(ln)
+}
+
+func (ln *lane) signal(by *server, name string, tag []byte, now time.Duration) {
+	by.line.publish(parcel{to: mailbox.Address{Lane: ln.id, Name: name}, letter: tag, sent: now, copied: true}, ln, "", now)
+}
+
+// beckons returns a listener that has each beckon at an address dealt with, under the post's lock.
+func (p *Post) beckons(at mailbox.Address, deal func(ln *lane, tag []byte)) *listener {
+	return &listener{at: at, handle: func(m *nats.Msg) {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if id, ok := laneOf(m.Subject); ok && p.life.Err() == nil {
+			deal(p.lane(id), m.Data)
+		}
+	}}
+}
+
+// passOnBeckons has a new hub take its turn at that.
+func (p *Post) passOnBeckons() {
+	who := p.beckons(mailbox.Address{Lane: mailbox.AnyLane, Name: toHubs}, func(ln *lane, tag []byte) {
+		for _, w := range ln.ways[:handSize] {
+			if w.isUp() {
+				ln.signal(w.server, toLane, tag, p.now())
+			}
+		}
+	})
+	who.queue = toHubs
+	for _, s := range p.servers {
+		s.line.subscribe(who)
+	}
+}
+
+// heedBeckons has a lane that is listened on go where it is beckoned.
+func (p *Post) heedBeckons(ln *lane) {
+	ln.beckoned = map[*server]time.Duration{}
+	ln.listen(p.beckons(mailbox.Address{Lane: ln.id, Name: toLane}, func(ln *lane, tag []byte) {
+		if i := slices.IndexFunc(ln.order, func(s *server) bool { return s.tag == string(tag) }); i >= 0 {
+			ln.beckoned[ln.order[i]] = p.now() + comeFor
+			p.fit(ln)
+		}
+	}))
+}
+
+// forgetBeckons lets go of the spares that nobody has asked for lately.
+func (p *Post) forgetBeckons(ln *lane, now time.Duration) {
+	for s, until := range ln.beckoned {
+		if now >= until {
+			delete(ln.beckoned, s)
+			p.fit(ln)
+		}
+	}
+}
+
+func (ln *lane) isBeckonedTo(s *server) bool { return ln.beckoned[s] != 0 }
