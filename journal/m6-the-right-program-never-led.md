@@ -7,5 +7,6 @@
 **Fix.** Such a leader answers nothing, as before, but stays for 300 ms and a store call ([eligibility.go](../internal/node/eligibility.go)).
 
 **Cost.** Each wrong program's turn is that much longer. With four of them, 8 seeds of 200 took over 5 s, and the longest 7 s. That is a fault of the majority, and it has not stopped.
+With two wrong programs among the followers, and the leader killed, the longest wait in 100 seeds was 1.7 s.
 
 **Test.** `sim.TestTheOnlyRightProgramGetsTheLogThatItNeedsToLead`.

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // The leader's machine is frozen for half a minute, and neither of its clocks shows that. Nobody is elected
@@ -36,4 +39,32 @@ func TestAFrozenMachineStampsNothingLate(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The same, but the gateway is on a machine of its own, which is frozen along with the leader's.
+func TestTwoFrozenMachinesStampNothingLate(t *testing.T) {
+	const freeze = 30 * time.Second
+	f := perform(t, func(s *stage) {
+		s.strictTime = true
+		clocks := []*clock{s.gather(0, A), s.gateways[0].host.clock}
+		frozen := []*process{s.openSailing().process, s.gateways[0].process}
+		s.must("a seat is held", s.ask(0, "s1", hold))
+
+		for _, p := range frozen {
+			p.pause(true)
+		}
+		lost := s.bar(peer, to(s.current[A]))
+		s.wait(freeze)
+		lost.drop()
+		for i, p := range frozen {
+			clocks[i].upset(s.now, 1, -freeze)
+			p.resume()
+		}
+		s.try(s.ask(0, "s1", hold))
+	})
+	var err error
+	if f != nil {
+		err = errors.New(verdict(f))
+	}
+	knownissue.Expect(t, "M10", "before it began", err)
 }
