@@ -9,7 +9,7 @@ To do harm, two other records of a route must lack the same writes, and those th
 
 **Fix.** An answer must depend on a word from outside that was asked for after the call came. But that word need not come from one who knows better: the pause shows on *any* other machine's clock.
 So each answer waits until the shard has read one, and has found that it has kept pace with its own since before the last count was noted. The calls of 2 ms share a reading, which is taken while the store works.
-Up to four clocks stand in for each other, 10 ms apart, those of machines without shards first, and [the last of one with shards](a39-slow-clocks.md). If one has leapt by over 250 ms, or none answers, the calls wait until the last count has been noted again, which any machine that
+Up to four clocks stand in for each other, 10 ms apart, those of machines without shards first. If those [have been slow](a54-a-clock-within-the-snapshot.md), the last is of one with shards. If one has leapt by over 250 ms, or none answers, the calls wait until the last count has been noted again, which any machine that
 knows better refuses. A machine that no other answers reads no clock. We had no hypervisor to try this on: the tests copy a shard's state, and move the other clocks.
 
 **Cost.** Five machines with shards and three front machines, all on four cores, with eight clients that each wait for their answer. One run each:
@@ -24,9 +24,10 @@ knows better refuses. A machine that no other answers reads no clock. We had no 
 
 When two machines of five hung, routes were silent for 3.1 and 2.2 s, against 2.6 and 2.1. A lone machine pays nothing. We have not measured a large cluster under load.
 
-**What is left.** If the machine whose clock is read has gone back too, the two agree, and the shard answers until its next count. Any set of machines short of all can go back together, so to close that, each answer must wait for
+**What is left.** If the machine whose clock is read has gone back too, the two agree, and the shard answers until its next count, or a reading that shows the leap. With fewer than four machines without shards, that can be a shard's clock, which stands in for theirs after 10 to 30 ms.
+Any set of machines short of all can go back together, so to close that, each answer must wait for
 every machine. We built such a round, to the witnesses alone. It made 415 holds a second in place of 784, and none while one front machine's `up` was paused, so one silent machine stopped the cluster. A round that passes over
 a silent machine has the same hole again, if that is the one that knows. We also built a round for each new connection. It slowed every failover from a dead machine by a second, and missed a worker on the same machine.
 
-**Test.** `progress.TestAMachineGoesBackWithItsMemoryAndItsClocks`, of which the last case is expected to fail. It had asked only whether the lease held, and now asks whether a call would be answered.
+**Test.** `progress.TestAMachineGoesBackWithItsMemoryAndItsClocks`, of which the last two cases are expected to fail. It had asked only whether the lease held, and now asks whether a call would be answered.
 Also `progress.TestALookoutClearsNoCallOnceAClockHasLeapt`, `progress.TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOtherClocks` and `shard.TestAnAnswerWaitsUntilItsCallIsCleared`.

@@ -6,9 +6,9 @@ Two routes took 10 holds in 8 s, and one took none for 5.2 s. `e938bad` took 440
 **Cause.** Every shard read only those four clocks. It gave a reading up after 130 ms, and threw it away when it came. It then asked every machine, which waited for the slow ones too, and read no clock meanwhile.
 So a store call waited for two such rounds, which is longer than its caller does.
 
-**Fix.** The last of a shard's four clocks is that of a machine with shards. A late reading still clears its calls, and neither it nor a round holds up the next. The same case took 369 holds, with no gap over 0.11 s.
-When the four hung, the longest gap was 0.06 s in place of 1.2.
+**Fix.** Once a shard's four clocks [have been slow](a54-a-clock-within-the-snapshot.md), the last is that of a machine with shards. A late reading still clears its calls, and neither it nor a round holds up the next.
+The same case took 298 holds, with no gap over 0.9 s.
 
 **Cost.** While all four of its clocks are slow, a shard's calls still wait for one reading, and it may have some ten under way to each.
 
-**Test.** In `progress`: `TestAShardAnswersWhileEveryFrontMachineHangs` and `TestSlowClocksDelayACallByOneReading`, which failed without the fix.
+**Test.** In `progress`: `TestAShardDoesWithoutFrontMachinesThatHaveBeenSlow` and `TestSlowClocksDelayACallByOneReading`, which failed without the fix.

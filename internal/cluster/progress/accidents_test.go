@@ -776,6 +776,26 @@ func TestAnOlderWitnessIsNotToldOfARestore(t *testing.T) {
 	}
 }
 
+// Bug A55. The program's file has been replaced, and the shard restarts before its `up` does.
+func TestAShardServesUnderAnOlderUp(t *testing.T) {
+	site, disk := newSite(t, fiveAnd()...), newVolume(t)
+	site[1].run(disk)
+	disk = disk.copy()
+	r := site[1].run(disk)
+	value := seal(map[string]any{"history": r.history}, r.claim.Partition)
+	if err := disk.Write(t.Context(), r.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range site {
+		m.older.Store(true)
+	}
+	old, disk := disk.copy(), disk.copy()
+	r = site[1].run(disk)
+	r.mustBeIntact()
+	r.counts(3)
+	site[1].isFoundOut(old, disk.copy())
+}
+
 func TestAFrontMachinesWordKeepsALease(t *testing.T) {
 	for name, front := range map[string]topology.Roles{"a keeper": withKeeper, "a gateway": withGateway} {
 		t.Run(name, func(t *testing.T) {
@@ -961,6 +981,28 @@ func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
 			t.Error(err)
 		}
 	})
+	// Bug A54. Its connections to the others are stale, and those within the snapshot are not.
+	t.Run("with every shard's machine, and the others are slow to answer", func(t *testing.T) {
+		site := newSite(t, fiveAnd(withLauncher, withLauncher, withLauncher, withLauncher)...)
+		site[1].mirror.Load().slowAfter = time.Hour // however busy the test's own machine is
+		r := goBackUnseen(site, site[1])
+		for _, m := range site[:5] {
+			m.ahead.Store(0)
+		}
+		slowDown(site[5:]...)
+		if err := story(t, r, 1); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("with those whose clocks stand in for one that hangs", func(t *testing.T) {
+		site := newSite(t, fiveAnd(withLauncher)...)
+		r := goBackUnseen(site, site[1])
+		for _, m := range site[:5] {
+			m.ahead.Store(0)
+		}
+		site[5].freeze()
+		knownissue.Expect(t, "A19", "until its next count", story(t, r, 100))
+	})
 	t.Run("with the machines whose clocks it reads", func(t *testing.T) {
 		site := newSite(t, fiveAnd(withLauncher, withLauncher, withLauncher, withLauncher)...)
 		r := goBackUnseen(site, site[1])
@@ -993,10 +1035,19 @@ func TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOtherClocks(t *testing
 	must("by the last")
 }
 
+// slowDown has machines answer late, and not so late that they count as silent.
+func slowDown(machines ...*machine) {
+	delay := func() { time.Sleep(3 * mutePatience / 2) }
+	for _, m := range machines {
+		m.hold.Store(&delay)
+	}
+}
+
 // The machines without shards are apt to ail together, as under a flood of calls.
-func TestAShardAnswersWhileEveryFrontMachineHangs(t *testing.T) {
+func TestAShardDoesWithoutFrontMachinesThatHaveBeenSlow(t *testing.T) {
 	t.Parallel()
 	site := newSite(t, fiveAnd(withGateway, withGateway, withGateway, withGateway)...)
+	slowDown(site[5:]...)
 	r := site[1].run(newVolume(t))
 	r.settle()
 	for _, m := range site[5:] {

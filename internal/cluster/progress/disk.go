@@ -173,11 +173,15 @@ func (d *disk) redundancy(ctx context.Context) (r shard.Redundancy, err error) {
 	return r, err
 }
 
-// call tells the shard's `up` of a history.
+// call tells the shard's `up` of a history. That may be an older program, whose file has been replaced.
 func (d *disk) call(ctx context.Context, path string, h History, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*askTimeout)
 	defer cancel()
-	err := d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, report{d.cfg.Number: h}, answer)
+	r := report{d.cfg.Number: h}
+	err := d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, r, answer)
+	if refusesMarks(err) {
+		err = d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, r.withoutRestores(), answer)
+	}
 	if isBehind(err) {
 		return fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)
 	}

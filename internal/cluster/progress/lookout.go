@@ -24,11 +24,15 @@ const (
 	nextClockAfter = 10 * time.Millisecond
 	// maxLeap is how far another clock may move against the shard's between two readings.
 	maxLeap = 250 * time.Millisecond
+	// slowFor is how long a machine counts as slow after a call that was.
+	slowFor = 10 * time.Second
 )
 
 // chooseClocks returns some of the machines that have noted a count. Those without shards come first, since they
-// are the least likely to be in a snapshot with one. But they may all be overloaded at once, so the last is of the
-// other kind. Each machine has another order, which spreads the load.
+// are the least likely to be in a snapshot with one. Each machine has another order, which spreads the load.
+//
+// They may all be overloaded at once, and the last is then of the other kind. But only once they have been slow to
+// note a count: to a machine that has just been resumed, every one that was not in its snapshot may seem slow.
 func (m *Mirror) chooseClocks(replies []reply[report]) (clocks []topology.Machine) {
 	t := m.cfg.Topology()
 	for _, r := range replies {
@@ -42,10 +46,15 @@ func (m *Mirror) chooseClocks(replies []reply[report]) (clocks []topology.Machin
 	slices.SortFunc(clocks, func(a, b topology.Machine) int {
 		return cmp.Or(cmp.Compare(min(a.Shards, 1), min(b.Shards, 1)), cmp.Compare(lot(a), lot(b)))
 	})
-	if len(clocks) > maxClocks {
+	if len(clocks) > maxClocks && !slices.ContainsFunc(clocks[:maxClocks], m.isPrompt) {
 		return slices.Delete(clocks, maxClocks-1, len(clocks)-1)
 	}
-	return clocks
+	return clocks[:min(len(clocks), maxClocks)]
+}
+
+func (m *Mirror) isPrompt(other topology.Machine) bool {
+	at, was := m.slowAt.Load(other.Host)
+	return !was || time.Since(at.(time.Time)) > slowFor
 }
 
 // A lookout finds out that its shard's machine has been resumed from a snapshot of its memory.

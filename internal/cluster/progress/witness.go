@@ -64,6 +64,12 @@ func (r report) onlyShard() (int, error) {
 	return slices.Collect(maps.Keys(r))[0], nil
 }
 
+// refusesMarks reports whether a call has failed as it does if an older program is told of a restore.
+func refusesMarks(err error) bool {
+	problem, ok := errors.AsType[*httpjson.Problem](err)
+	return ok && problem.Status == http.StatusBadRequest
+}
+
 // withoutRestores returns a report for an older program, which refuses the mark.
 func (r report) withoutRestores() report {
 	plain := report{}
@@ -126,6 +132,9 @@ type Mirror struct {
 	saving  sync.Mutex // is taken before mu
 	mute    sync.Map   // whether the last call timed out, by host
 
+	slowAfter time.Duration // how long a call may take
+	slowAt    sync.Map      // when one last took longer, by host
+
 	mu         sync.Mutex
 	remembered report
 	firstHand  map[int]bool
@@ -139,7 +148,7 @@ type Mirror struct {
 
 // NewMirror returns a mirror that knows what Recall has found.
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
-	return &Mirror{cfg: cfg, started: time.Now(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{}}
+	return &Mirror{cfg: cfg, started: time.Now(), slowAfter: mutePatience, remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{}}
 }
 
 // Handle adds the mirror's calls to mux. The caller guards them.
@@ -527,8 +536,7 @@ func (m *Mirror) otherWitnesses() []topology.Machine {
 // such machine is left untold, since it may have missed that restore, and would then refuse every count.
 func (m *Mirror) post(ctx context.Context, to topology.Machine, path string, r report, answer any) error {
 	err := m.cfg.Control.Do(ctx, http.MethodPost, to.Control, path, r, answer)
-	problem, refused := errors.AsType[*httpjson.Problem](err)
-	if refused && problem.Status == http.StatusBadRequest && isAmong(m.cfg.Topology().Witnesses(), to.Host) {
+	if refusesMarks(err) && isAmong(m.cfg.Topology().Witnesses(), to.Host) {
 		return m.cfg.Control.Do(ctx, http.MethodPost, to.Control, path, r.withoutRestores(), answer)
 	}
 	return err
@@ -547,8 +555,11 @@ func ask[T any](ctx context.Context, m *Mirror, machines []topology.Machine, pat
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
 			defer cancel()
-			got := reply[T]{host: w.Host}
+			got, began := reply[T]{host: w.Host}, time.Now()
 			got.err = m.post(ctx, w, path, r, &got.answer)
+			if time.Since(began) > m.slowAfter {
+				m.slowAt.Store(w.Host, time.Now())
+			}
 			m.mute.Store(w.Host, got.err != nil && ctx.Err() != nil)
 			arrivals <- got
 		}()

@@ -131,6 +131,11 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestALookoutClearsNoCallOnceAClockHasLeapt"},
 	},
 	{
+		name:  "a shard's machine stands in for four without shards only once they have been slow",
+		edits: []edit{{"internal/cluster/progress/lookout.go", " && !slices.ContainsFunc(clocks[:maxClocks], m.isPrompt)", ""}},
+		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
+	},
+	{
 		name:  "a clock that was not read before clears no call",
 		edits: []edit{{"internal/cluster/progress/lookout.go", "!c.since.Before(l.noted) || ", ""}},
 		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
