@@ -291,6 +291,9 @@ func (k *Keeper) answered(s *slot, err error) {
 		k.transition(s, starting, s.launch.reason)
 		return
 	}
+	if errors.Is(err, platform.ErrFull) {
+		k.shortage.keepsOut(s.launch, k.loop.Now())
+	}
 	k.transition(s, ready, s.launch.reason)
 	k.queue.line(s).MoveToFront(s.launch.place)
 	k.reconcile(s.crew) // the worker may no longer be wanted

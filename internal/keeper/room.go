@@ -23,6 +23,7 @@ const shortageAfter = 5 * health.Tick
 type shortage struct {
 	since, latest time.Duration // its first refusal and its last
 	settled       time.Duration // when the keeper last shared out the places
+	shortUntil    time.Duration // until when this keeper counts as short
 	othersUntil   time.Duration // until when another keeper counts as short
 }
 
@@ -33,11 +34,19 @@ func (s *shortage) refused(now time.Duration) {
 	s.latest = now
 }
 
+// keepsOut is told of a launch that a full launcher has refused. Another may have room, so it counts
+// only if it has waited for longer than it takes to read its counters and ask the next.
+func (s *shortage) keepsOut(l launch, now time.Duration) {
+	if l.reason.pressing() && now >= l.wanted+health.Doubt+health.Retry {
+		s.shortUntil = now + health.Tick
+	}
+}
+
 func (s *shortage) lasts(now time.Duration) bool { return s.latest != 0 && now < s.latest+health.Tick }
 
 // short reports whether a launch for a quorum waits at full launchers. Each keeper has a queue of its
 // own, so the others must be told, or they would give the places to crews that serve without them.
-func (k *Keeper) short() bool { return k.shortage.lasts(k.loop.Now()) && k.queue.pressing > 0 }
+func (k *Keeper) short() bool { return k.loop.Now() < k.shortage.shortUntil && k.queue.pressing > 0 }
 
 // yields reports whether a crew is to leave the places beyond its majority to another keeper's crews.
 // It does not if a majority has proved to be too few.

@@ -15,3 +15,26 @@ func TestCrewsThatWaitOnlyForTheWindowKeepTheirWorkers(t *testing.T) {
 		t.Errorf("%d workers were sent away", w.dismissed)
 	}
 }
+
+// Bug L32. One launcher of three is full, a shard is dead, and some routes crash their workers. There is room for all.
+func TestOneFullLauncherKeepsNoCrewToItsMajority(t *testing.T) {
+	w := newWorld(t, 100, 1, 3)
+	for _, name := range []string{"a", "b", "c"} {
+		w.start(name)
+	}
+	w.until("all staffed", 30*time.Second, w.staffed)
+	w.run(5 * time.Second)
+	w.full, w.deadShard = map[string]bool{w.launchers[0].Name: true}, 4
+	for _, g := range w.groups[:30] {
+		w.crashingCrews = append(w.crashingCrews, g.Crew)
+		for _, n := range g.Nodes() {
+			w.worker(g.Crew, n).exit(false)
+		}
+	}
+	w.run(10 * time.Second)
+	for _, g := range w.groups[90:] {
+		w.worker(g.Crew, 2).exit(false)
+		w.worker(g.Crew, 3).exit(false)
+		w.until("both replaced", 2*time.Second, func() bool { return w.running(g) == 5 })
+	}
+}

@@ -45,6 +45,7 @@ type world struct {
 	duplicates            bool
 	noExits               bool // and no census, as on Lambda
 	crashing              bool
+	crashingCrews         []group.Crew
 	swallow               int // launches to accept and never start
 	deadShard             int
 	down                  map[string]bool
@@ -372,7 +373,7 @@ func (w *world) spawn(launcher string, o invocation.Orders) {
 	w.born++
 	f := &fakeWorker{Orders: o, world: w, loop: w.loop.Child(), name: fmt.Sprint("worker-", w.born), launcher: launcher, born: w.now()}
 	w.workers[o.Slot] = append(w.workers[o.Slot], f)
-	if w.crashing {
+	if w.crashing || slices.Contains(w.crashingCrews, o.Slot.Crew) {
 		f.exit(false)
 		return
 	}
