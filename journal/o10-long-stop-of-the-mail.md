@@ -11,6 +11,10 @@ In the simulator, whose servers keep every letter, it took 23 s with 2.5 times t
 which go every 600 ms for each route. To space them further would delay every recovery from a partition, and by our count would not be enough, so we did not build it.
 With 705 workers on three cores, the last route then wrote 4.5 and **5.9 s** after a stop of 5 s, and 4.4 s after the servers were killed.
 
+A short stop can leave a backlog too. In seed 1508811885129829 at `e938bad`, the mail stopped for half a second as a worker retired. There was no election, and calls were answered after a second or two, but the mail was still
+0.24 s behind after 5 s. The seed had measured its load over two seconds with few writes, which left it little room. A write then took long enough for its gateway to repeat it and search for the leader,
+and about half of the writes that the leader got were such repeats.
+
 **Cost.** Delay only.
 
 **Test.** `sim.TestABusyClusterComesBackInTimeFromALongStopOfItsMail`, which is expected to fail. For what was removed, `sim.TestNodesThatHearNobodyCampaignSeldom`.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Every shard restarts and is up. One worker hears its keeper and none of its peers. A rejoin
@@ -99,4 +100,31 @@ func TestAWorkerThatHasLostItsPeersHoldsUpNoRejoin(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug K5. Machines go deaf with two shards and three workers, one of which the route now needs. What they send gets
+// out for a while yet, as it does over TCP. About one seed in a hundred is late, and the first ends the test.
+func TestARouteOutlastsDeafMachinesAndAStorm(t *testing.T) {
+	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 3000}.play(t, func(s *service) {
+		s.keepCalling(hold, recovery, time.Second+s.upto(time.Second))
+		leader, others := s.roles()
+		s.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		deaf := leader.shard.host.place | others[2].shard.host.place
+		for _, m := range []*member{leader, others[0], others[1]} {
+			deaf |= s.machineOf(m).place
+		}
+		s.cuts = append(s.cuts, &cut{^deaf, deaf})
+		s.after(2200*ms, func() { s.cuts = append(s.cuts, &cut{deaf, ^deaf}) })
+		s.after(900*ms, func() {
+			for _, k := range slices.Clone(s.workers) {
+				if slices.Contains(others[1:3], s.r.member(k.Slot.Node)) {
+					k.kill()
+				}
+			}
+		})
+		if wait := s.call(hold, 2*recovery); wait > recovery {
+			s.fail(Liveness, "the write was late: %v", wait)
+		}
+	})
+	knownissue.Expect(t, "K5", "the write was late", err)
 }
