@@ -194,7 +194,8 @@ func oldTermsProveALaterRead(s *stage) {
 	var answers []func()
 	for _, p := range terms.kept {
 		reply := p.call.land()
-		answers = append(answers, func() { p.call.answer(reply, 0) })
+		p.call.answered = true // or it would time out, if the election is slow
+		answers = append(answers, func() { old.post(reply) })
 	}
 	old.pause(false) // or it would give up on the terms, and log an entry
 	s.depose(old)
