@@ -7,9 +7,7 @@ Every node went on with two of them, and nobody was told. By reading, so did a r
 
 **Fix.** A memo is taken whole or not at all. If one is more up to date than the best log and cannot be taken, the route stops and says so, and `accept-loss` lists it.
 
-**Cost.** No record says whether a memo's last entries were acknowledged. So, by reading, one lost disk can now stop a route: if its worker lives, no majority is trusted, and that worker has entries that reached
-no other disk, which with the best log's make over 3 MB. A leader keeps its own log to 2 MB, so that disk must lag in copying snapshots too. An acceptance then loses nothing that was acknowledged.
-
+**Cost.** No record says whether a memo's last entries were acknowledged, so the route may stop though they were not: see [A48](a48-a-large-memo-stops-a-route.md).
 An inspection of a route with a lost record and no trusted majority reads all its records whole, and not only the lost ones.
 
 **Test.** `provision.TestAMemoIsTakenWholeOrTheGroupWaits` and `wal.TestAMemoThatIsAheadAndDoesNotJoinTheLogIsNotPassedOver`.

@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -122,40 +124,49 @@ func TestADiskFromBeforeAnAcceptedLossUndoesNothing(t *testing.T) {
 	}
 }
 
+// largeEntry is a size of which a log can hold six.
+const largeEntry = wal.MaxTail/6 - 100
+
+// withLargeMemo returns a group of suspects that have four large entries. The first has lost
+// its disk, and has a memo of the entries from there up to last.
+func withLargeMemo(t *testing.T, last uint64) bed {
+	const shared = 4
+	b := newBed(t, 5)
+	var had wal.Mark
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		for _, l := range logs {
+			l.Join(2, 1) // the epoch of an earlier boot
+			for i := range uint64(shared) {
+				l.Append(i+1, wal.Entry{Term: 1, Data: make([]byte, largeEntry)})
+			}
+		}
+		done()
+	})
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		logs[0].SetRoot(state.Root{LogIndex: shared, Term: 1})
+		logs[0].Forget(shared)
+		for i := uint64(shared); i < last; i++ {
+			logs[0].Append(i+1, wal.Entry{Term: 1, Data: make([]byte, largeEntry)})
+		}
+		had = logs[0].Mark(wal.Mark{})
+		done()
+	})
+	b.wipe(1)
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		logs[0].Remember(had, nil)
+		done()
+	})
+	return b
+}
+
 // Bug A47. Only a worker's memory has the last entries. It begins within the other logs, whose snapshot is
 // older. If the two are more than a log can hold, the group must wait, and not go on without some.
 func TestAMemoIsTakenWholeOrTheGroupWaits(t *testing.T) {
-	const size, shared = wal.MaxTail/6 - 100, 4
 	for name, last := range map[string]uint64{"it fits": 6, "it does not": 7} {
 		t.Run(name, func(t *testing.T) {
-			b := newBed(t, 5)
-			var had wal.Mark
-			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
-				for _, l := range logs {
-					l.Join(2, 1) // the epoch of an earlier boot
-					for i := range uint64(shared) {
-						l.Append(i+1, wal.Entry{Term: 1, Data: make([]byte, size)})
-					}
-				}
-				done()
-			})
-			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
-				logs[0].SetRoot(state.Root{LogIndex: shared, Term: 1})
-				logs[0].Forget(shared)
-				for i := uint64(shared); i < last; i++ {
-					logs[0].Append(i+1, wal.Entry{Term: 1, Data: make([]byte, size)})
-				}
-				had = logs[0].Mark(wal.Mark{})
-				done()
-			})
-			b.wipe(1)
-			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
-				logs[0].Remember(had, nil)
-				done()
-			})
-
+			b := withLargeMemo(t, last)
 			stopped, trouble := b.inspect().Stopped(), b.rejoin()
-			if stopped != (trouble != "") || stopped && last*size < wal.MaxTail {
+			if stopped != (trouble != "") || stopped && last*largeEntry < wal.MaxTail {
 				t.Fatalf("the nodes say %q, and an operator is offered a loss: %v", trouble, stopped)
 			}
 			want := last
@@ -164,7 +175,7 @@ func TestAMemoIsTakenWholeOrTheGroupWaits(t *testing.T) {
 					t.Fatal(err)
 				}
 				b.rejoin()
-				want = shared
+				want = 4
 			}
 			for _, r := range b.inspect().Records {
 				if !r.Trusted() || r.Last != want {
@@ -173,4 +184,13 @@ func TestAMemoIsTakenWholeOrTheGroupWaits(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The disks are as in that test. But the memo's entries had reached no other disk, so nothing was acknowledged or lost.
+func TestOneLostDiskStopsNoGroupHoweverLargeItsMemo(t *testing.T) {
+	var err error
+	if trouble := withLargeMemo(t, 7).rejoin(); trouble != "" {
+		err = errors.New(trouble)
+	}
+	knownissue.Expect(t, "A48", "cannot take the writes", err)
 }
