@@ -55,6 +55,8 @@ type Options struct {
 	Leaps bool
 	// Zones deals the launchers and the shards over so many zones, and tells the keepers.
 	Zones int
+	// Wary has the workers of every seed notice their long pauses, as real ones do.
+	Wary bool
 }
 
 // A world is one run.
@@ -129,7 +131,7 @@ func Run(seed uint64, opt Options) Result {
 	if p.nodeClocks = opt.NodeClocks; !p.nodeClocks {
 		p.machines = [...]int{0, 0, 0, 5, 3, 2, 1}[seed%7]
 	}
-	p.wary = seed%4 == 3
+	p.wary = opt.Wary || seed%4 == 3
 	w := newWorld(d, p, opt)
 	w.leaps, w.zones = opt.Leaps, opt.Zones
 	w.say("PLAN", "seed %d: %v", seed, w.plan)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -49,6 +50,17 @@ func TestNodesThatHearNobodyCampaignSeldom(t *testing.T) {
 		each := (s.postOffice.jobs - before) / len(s.workers)
 		if each > 40 {
 			t.Errorf("a worker has sent %d letters", each)
+		}
+	})
+}
+
+// In TestSeeds only a quarter of the seeds have workers that notice their pauses, and none of those has riders.
+func TestSeedsWithWaryWorkers(t *testing.T) {
+	opt := options()
+	opt.Wary = true
+	Sweep(t.Context(), Range{1, *seeds / 10}, runtime.GOMAXPROCS(0), opt, func(seed uint64, r Result) {
+		if f := r.Failure; f != nil {
+			t.Errorf("seed %d: %s", seed, verdict(f))
 		}
 	})
 }
