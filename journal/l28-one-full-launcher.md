@@ -8,4 +8,4 @@
 
 **Cost.** A true shortage is acted on only once the launches that were accepted have been heard from.
 
-**Test.** `keeper.TestCrewsThatWaitOnlyForTheWindowKeepTheirWorkers`.
+**Test.** `keeper.TestCrewsThatWaitOnlyForTheWindowKeepTheirWorkers`. Since [O15](o15-window-for-the-dead.md) a restart does not wait for the window, so it is `TestCrewsWhoseWorkersHangAndThatWaitForTheWindowKeepTheSuccessors` that fails without the rule.

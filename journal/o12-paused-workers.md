@@ -14,9 +14,9 @@ No survey runs during a recovery. A gateway or keeper copies a letter to a silen
 
 Six runs, beside other work, then all came back, in 3.6, 3.8, 4.0, 4.4, 5.0 and **7.5 s**. That miss of the 5 s is listed under [O7](o7-restart-of-a-busy-machine.md), which has the other disturbances too.
 
-**Cost.** A storm of over 44 launches for each launcher takes a cold start more for each doubling ([O14](o14-window-and-slow-starts.md) has the times). Lambda has no window. After an outage of over a second, a campaign or a probe may come up to 0.9 s later, and a rejoin whose mail is lost 0.6 s later.
+**Cost.** A storm of over 44 launches for each launcher takes a cold start more for each doubling ([O14](o14-window-and-slow-starts.md) has the times, and since [O15](o15-window-for-the-dead.md) the successors of dead workers do not wait). Lambda has no window. After an outage of over a second, a campaign or a probe may come up to 0.9 s later, and a rejoin whose mail is lost 0.6 s later.
 A slow worker is found up to 4.4 s later after a failed write or campaign. No format has changed. We did not measure the steady state.
 
 **Test.** `sim.TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers`, `TestWorkersThatGetNoAnswersAskLittle`, `TestZombiesThatWakeFromALongPauseHardlyMail`, `keeper.TestWorkersThatComeBackCallOffMostOfTheirSuccessors`,
 `TestAWorkerThatSpeaksAgainIsGivenTimeToAnswer`, `natsbox.TestAHubCopiesFewOfItsLettersToASilentLane`. The simulator shows the late recovery and each kind of waste, but never stayed down. For surveys, `crew.TestARecoveryEndsASurveyAndPutsOffTheNext` and `TestAStopOfTheMailStartsNoSurvey`.
-In three seeds of four its workers do not notice their pauses, so that zombies still do their worst.
+In three seeds of four its workers do not notice their pauses, so that zombies still do their worst. `sim.TestSeedsWithWaryWorkers` runs the first tenth again with workers that do.

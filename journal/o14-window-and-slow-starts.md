@@ -2,7 +2,7 @@
 
 **Showed.** In the keeper's test world, with a launcher's spread of cold starts and no limit on cores, every worker was killed. The table has the seconds until every route had a quorum of workers again.
 
-| routes, launchers | a start takes | no window | [O12](o12-paused-workers.md)'s | now |
+| routes, launchers | a start takes | no window | [O12](o12-paused-workers.md)'s | with this fix |
 |---|---|---|---|---|
 | 2,000, 5 | the usual 200 ms | 0.6 | 1.6 | 1.2 |
 | 2,000, 5 | `--cold-start 500ms` | 1.2 | 3.7 | 2.0 |
@@ -18,6 +18,6 @@ so with a wide spread the window narrowed as often as it widened.
 
 **Fix.** The window begins at a sixteenth of the workers if that is more, and is stretched by the cold start, or by the quickest start if that is longer. A start may take twice as long as the quickest and be prompt.
 
-**Cost.** A machine that is short of cores is asked for somewhat more workers at once. A storm still takes longer than with no window, as the table shows.
+**Cost.** A machine that is short of cores is asked for somewhat more workers at once. A storm still takes longer than with no window, as the table shows. Since [O15](o15-window-for-the-dead.md) that holds only for workers that hang or are cut off.
 
 **Test.** `keeper.TestSlowStartsDoNotKeepTheWindowShut`.

@@ -172,7 +172,7 @@ func (k *Keeper) dispatch() {
 				return
 			}
 			launcher := k.choose(s)
-			if launcher == nil || k.windowFull() {
+			if launcher == nil || s.mayWake() && k.windowFull() {
 				return // whatever opens a launcher or the window kicks the queue
 			}
 			k.launch(s, launcher)

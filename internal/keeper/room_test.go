@@ -38,3 +38,15 @@ func TestOneFullLauncherKeepsNoCrewToItsMajority(t *testing.T) {
 		w.until("both replaced", 2*time.Second, func() bool { return w.running(g) == 5 })
 	}
 }
+
+// Bug L28. One of two machines is full, and the workers hang, so that the window holds their successors back.
+func TestCrewsWhoseWorkersHangAndThatWaitForTheWindowKeepTheSuccessors(t *testing.T) {
+	w := newWorld(t, 200, 1, 2)
+	w.steady()
+	w.suspect, w.perStart, w.full = true, 12*ms, map[string]bool{w.launchers[0].Name: true}
+	w.each(func(f *fakeWorker) { f.paused = true })
+	w.until("all staffed", 30*time.Second, w.staffed)
+	if w.dismissed > 0 {
+		t.Errorf("%d workers were sent away", w.dismissed)
+	}
+}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
@@ -11,8 +12,8 @@ import (
 // start at once take the cores from the servers that they must connect to, so none gets anywhere until
 // the last has started. And if their predecessors were only paused, it is too late to call them off.
 //
-// So launches have a window, like TCP's: only so many may be unheard at once. It widens with each that
-// starts promptly, and narrows with each that does not. The rest wait in the queue, in order of need.
+// So the successors of silent workers have a window, like TCP's: only so many launches may be unheard at once. It widens
+// with each that starts promptly, and narrows with each that does not. The rest wait in the queue, in order of need.
 
 // When a storm begins, the window holds what the machines can start in usualStart. That is leastWindow for each
 // launcher, or one in windowShare of the workers if that is more, since machines that run more have more cores.
@@ -26,6 +27,12 @@ const (
 type window struct {
 	widened  int
 	quickest time.Duration // start, or 0
+}
+
+// mayWake reports whether a slot's worker was only given up. The successors of the dead do not wait for the window.
+// None of them will be called off, and the first crews to serve would take the cores that the last need to start.
+func (s *slot) mayWake() bool {
+	return slices.ContainsFunc(s.workers, func(w *worker) bool { return w.state == silent })
 }
 
 // windowFull reports whether the next launch must wait for one to be heard from, or given up.

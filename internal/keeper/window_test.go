@@ -30,12 +30,26 @@ func TestWorkersThatComeBackCallOffMostOfTheirSuccessors(t *testing.T) {
 	}
 }
 
+// Bug O15. On real cores, the crews that were started first served, and left too little for the last to start on.
+func TestTheSuccessorsOfDeadWorkersDoNotWaitForTheWindow(t *testing.T) {
+	w := newWorld(t, 140, 1, 1)
+	w.steady()
+	w.perStart = 8 * ms
+	w.each(func(f *fakeWorker) { f.exit(false) })
+	w.until("705 launches", time.Second, func() bool { return len(w.launches) >= 705 })
+}
+
+func (w *world) untilALaunch() {
+	w.until("a launch", 3*time.Second, func() bool { return len(w.launches) > 0 })
+}
+
 // Bug O7. A crew's launches stood as far apart as the news of its deaths.
 func TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother(t *testing.T) {
 	w := newWorld(t, 140, 1, 1)
 	w.steady()
 	w.perStart = 8 * ms
-	w.each(func(f *fakeWorker) { w.loop.After(time.Duration(f.Slot.Node)*20*ms, func() { f.exit(false) }) })
+	w.each(func(f *fakeWorker) { w.loop.After(time.Duration(f.Slot.Node)*20*ms, func() { f.paused = true }) })
+	w.untilALaunch()
 	w.run(2 * time.Second)
 	quorate := 0
 	for _, g := range w.groups {
@@ -70,7 +84,8 @@ func TestSlowStartsDoNotKeepTheWindowShut(t *testing.T) {
 			w := newWorld(t, c.routes, 1, c.launchers)
 			k := w.steady()
 			k.opt.ColdStart, w.slowStart = c.told, c.takes
-			w.each(func(f *fakeWorker) { f.exit(false) })
+			w.each(func(f *fakeWorker) { f.paused = true })
+			w.untilALaunch()
 			w.until("every quorum", 3500*ms, w.quorate)
 		})
 	}
