@@ -24,6 +24,11 @@ func (s *Store) writeAll(ctx context.Context, writes []store.Write) ([]string, e
 	if err := store.CheckWrites(writes); err != nil {
 		return nil, err
 	}
+	end, err := s.repeats.await(ctx, writes)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	l := load{writes: writes}
 	if o, shared, err := s.share(ctx, l); shared {
 		return o.verdicts, err

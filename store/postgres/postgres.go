@@ -60,6 +60,7 @@ type Store struct {
 	pool     *pgxpool.Pool
 	calls    *limiter.Limiter // runs as many at once as the pool has connections
 	pace     pace
+	repeats  repeats
 	claims   line
 	others   line
 	failover Failover
@@ -176,6 +177,7 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	}
 	s := &Store{pool: pool, calls: limiter.New(int(cfg.MaxConns)), failover: failover, vetting: newVetting(), boots: boots{draw: failover != Synchronous}}
 	s.pace.connections, s.pace.slow = int(cfg.MaxConns), slowCall
+	s.repeats.pace.connections, s.repeats.pace.slow, s.repeats.ended = int(cfg.MaxConns), slowCall, map[row]chan struct{}{}
 	s.approved.Store(&approval{})
 	if err := s.query(ctx, "SELECT boot()", nil, new(int64)); err != nil {
 		s.Close()
@@ -223,7 +225,13 @@ func (s *Store) Write(ctx context.Context, c store.Claim, b store.Batch) error {
 	if err := c.Check(b); err != nil {
 		return err
 	}
-	if o, shared, err := s.share(ctx, load{writes: []store.Write{{Claim: c, Batch: b}}}); shared {
+	writes := []store.Write{{Claim: c, Batch: b}}
+	end, err := s.repeats.await(ctx, writes)
+	if err != nil {
+		return err
+	}
+	defer end()
+	if o, shared, err := s.share(ctx, load{writes: writes}); shared {
 		if err != nil {
 			return err
 		}

@@ -58,6 +58,7 @@ func TestConformanceOfSharedTransactions(t *testing.T) {
 	open := func(t *testing.T) store.Store {
 		s := mustOpen(t, pg.URL, t.Name())
 		s.pace.slow = 0
+		s.repeats.pace.slow = 0
 		for range s.pace.took {
 			s.pace.observe(time.Millisecond)
 		}
