@@ -162,7 +162,7 @@ func (n *Node) resume() {
 		return
 	}
 	n.reached("rejoin")
-	if n.restarted == 0 {
+	if n.restarted == 0 && head.Joined != wal.Provisioned {
 		n.noteRestart() // its shard has restarted under an earlier worker, which may have seen a crash loop
 	}
 	n.cfg.Crew.Recovering()

@@ -68,3 +68,18 @@ func TestANewWorkerCountsTheRestartOfItsShard(t *testing.T) {
 		s.must("B rejoins", s.trusted(B))
 	})
 }
+
+// A new group's records rejoin too, though no shard has restarted. The first restart is then no crash loop.
+func TestAGroupsFirstRejoinIsNoRestart(t *testing.T) {
+	play(t, func(s *stage) {
+		s.openSailing()
+		b := s.r.member(B)
+		was := b.partition().fence.Incarnation
+		s.reboot(b.shard)
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		s.must("B claims again", func() bool { return b.partition().fence.Incarnation > was })
+		if !s.runFor(time.Second, s.trusted(B)) {
+			t.Error("B puts off its rejoin")
+		}
+	})
+}

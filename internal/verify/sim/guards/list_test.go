@@ -1567,7 +1567,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a new worker counts its shard's restart",
-		edits: []edit{{"internal/node/claim.go", "if n.restarted == 0 {", "if false {"}},
+		edits: []edit{{"internal/node/claim.go", "if n.restarted == 0 && head.Joined != wal.Provisioned {", "if false {"}},
 		test:  test{"internal/verify/sim", "TestANewWorkerCountsTheRestartOfItsShard"},
 	},
 	{
