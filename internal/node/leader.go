@@ -56,6 +56,9 @@ type leader struct {
 	neighbours neighbours
 	handover   *handover // while it looks for a transferee, or waits for one to win
 
+	disputes    map[requestID]mail.Place // the requests that name an entry which the log lacks: see hearsay.go
+	discredited bool
+
 	ahead bool    // logged time is far ahead of the clocks; see loggedTime
 	lead  reading // from which it runs on
 
@@ -98,7 +101,7 @@ func (m *member) becomeLeader() {
 	l := &leader{
 		node: m.Node, member: m, job: m.job.Job(), replica: m.replica, log: m.log, applier: m.openApplier(),
 		term: m.replica.Term, termStart: m.log.Head().Last,
-		began: m.now(), moved: m.now(), requests: map[requestID]bool{},
+		began: m.now(), moved: m.now(), requests: map[requestID]bool{}, disputes: map[requestID]mail.Place{},
 	}
 	l.pacer, l.executing = l.job.Loop.NewTimer(l.propose), l.job.Loop.NewChore(l.propose)
 	_, l.version = m.eligibility.versions()
@@ -180,6 +183,7 @@ func (l *leader) serve(request *mail.Request) {
 // await notes a request that will be given to answer, unless the leader steps down first.
 func (l *leader) await(request *mail.Request) {
 	l.requests[idOf(request)] = true
+	l.noteDispute(request)
 	l.watchdog.asked(request)
 }
 
@@ -346,6 +350,8 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 	if request.Verb == mail.Write {
 		l.backlog -= request.Size()
 	}
+	lacking, disputed := l.disputes[idOf(request)]
+	delete(l.disputes, idOf(request))
 	delete(l.requests, idOf(request))
 	l.watchdog.answered(request)
 	if o.Status == state.Overloaded {
@@ -353,11 +359,15 @@ func (l *leader) answer(request *mail.Request, o state.Outcome) {
 		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
 		return
 	}
+	if disputed || l.discredited {
+		l.discredit(lacking)
+		return
+	}
 	if !l.applier.answered {
 		l.applier.answered = true
 		l.node.report.BytesToAnswer = l.node.report.BytesRead - l.applier.bytesRead
 	}
-	l.member.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o})
+	l.member.reply(request, mail.Reply{Verdict: mail.Answered, Outcome: o, Committed: l.committed()})
 }
 
 // acknowledge answers the writes of an entry that is committed. This is the moment at

@@ -111,7 +111,7 @@ func TestAMajorityGoesBackAndOnlyOtherWorkersKnow(t *testing.T) {
 	}
 }
 
-// The same, but the workers of A and B die too. Only the gateway that passed the answer on is left, and nobody asks it.
+// The same, but the workers of A and B die too. Only the gateway that passed the answer on is left, and it makes no call.
 func TestAMajorityGoesBackAndOnlyAGatewayKnows(t *testing.T) {
 	var err error
 	if f := perform(t, func(s *stage) {

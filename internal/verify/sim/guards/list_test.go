@@ -1240,6 +1240,16 @@ var guards = []guard{
 		story: "shards restart again before the memo",
 	},
 	{
+		name:  "a leader answers no courier that knows of an entry which it lacks",
+		edits: []edit{{leader, "l.noteDispute(request)", ""}},
+		test:  test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteStopsTheRoute"},
+	},
+	{
+		name:  "the followers of such a leader mark their records as lost",
+		edits: []edit{{"internal/node/member.go", "m.markBehind()", ""}},
+		test:  test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteStopsTheRoute"},
+	},
+	{
 		name:  "a memo stays while its record is lost",
 		edits: []edit{{"internal/node/wal/writer.go", "v.sequence == memoSequence && head.Lost()", "false"}},
 		story: "memo outlives its worker",

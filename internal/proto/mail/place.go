@@ -1,0 +1,52 @@
+package mail
+
+import "github.com/ferrybook/mayfly/internal/base/codec"
+
+// A Place names an entry that a group has committed. The zero Place names none.
+type Place struct {
+	// Entries are comparable only if these are the same, since a restore or an accepted loss may undo any.
+	Restored int64
+	Era      uint64
+
+	Term, LogIndex uint64
+}
+
+// Comparable reports whether no restore or accepted loss is known to lie between two places.
+func (p Place) Comparable(other Place) bool {
+	return p.Restored == other.Restored && p.Era == other.Era
+}
+
+// Before reports whether p comes before another place in one log.
+func (p Place) Before(other Place) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.LogIndex < other.LogIndex
+}
+
+// A request's or a reply's place follows it as a kind of its own, which older programs skip.
+func (p Place) encode(w *codec.Writer) {
+	if p == (Place{}) {
+		return
+	}
+	body := make(codec.Writer, 0, 40)
+	body.Int(p.Restored)
+	body.Uint(p.Era)
+	body.Uint(p.Term)
+	body.Uint(p.LogIndex)
+	w.Byte(byte(kindPlace))
+	w.Bytes(body)
+}
+
+// decodePlace gives a place to the last of the messages.
+func decodePlace(r *codec.Reader, messages []Message) {
+	body := codec.NewReader(r.Bytes())
+	p := Place{Restored: body.Int(), Era: body.Uint(), Term: body.Uint(), LogIndex: body.Uint()}
+	if body.Err() != nil || len(messages) == 0 {
+		r.Fail()
+		return
+	}
+	switch m := messages[len(messages)-1].(type) {
+	case *Request:
+		m.Committed = p
+	case *Reply:
+		m.Committed = p
+	}
+}
