@@ -175,6 +175,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	r.api = admin.New(admin.Config{
 		Control: control, Courier: &r.courier, Shards: &r.shards,
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, MaxWorkers: m.clusterWorkers(),
+		Restored: m.restored,
 	}, m.topology)
 	mirror := progress.NewMirror(progress.Config{
 		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,

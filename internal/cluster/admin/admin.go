@@ -37,7 +37,8 @@ type Config struct {
 	Routes         []string
 	Replicas       int // of a new route
 	NodesPerWorker int
-	MaxWorkers     int // see catalog.Config
+	MaxWorkers     int   // see catalog.Config
+	Restored       int64 // see datadir.Card
 }
 
 // A Server is safe for concurrent use.

@@ -197,6 +197,9 @@ const tries = 5
 // goOn provisions the records that the groups have lost.
 func (s *Server) goOn(ctx context.Context, losses []provision.Inventory) error {
 	for try := 1; ; try++ {
+		for i := range losses {
+			losses[i].Restored = s.Restored
+		}
 		errs, err := provision.AcceptLoss(ctx, s.Shards, losses...)
 		if err != nil {
 			return err

@@ -45,6 +45,8 @@ type Manifest struct {
 	Shards         []Shard   `json:"shards"` // by number
 	// Lost names the routes of which a majority of the records were lost, or on shards that were down.
 	Lost []string `json:"lost,omitempty"`
+	// Restored is as in the cluster's datadir.Card.
+	Restored int64 `json:"restored,omitempty"`
 
 	checksum string // set by ReadManifest
 }

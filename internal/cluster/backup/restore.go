@@ -21,6 +21,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
@@ -120,7 +122,7 @@ func Restore(ctx context.Context, dir string, m Manifest, t Target) (card datadi
 		return card, err
 	}
 	own := slices.DeleteFunc(m.allShards(), func(n int) bool { return card.ShardHosts[n] != t.Self })
-	if err := m.check(ctx, dir, own); err != nil {
+	if card.Restored, err = m.date(ctx, dir, own); err != nil {
 		return card, err
 	}
 	data, err := lockEmpty(t.Data)
@@ -144,9 +146,25 @@ func Restore(ctx context.Context, dir string, m Manifest, t Target) (card datadi
 	return card, os.Remove(filepath.Join(t.Data, datadir.RestoringFile))
 }
 
+// date checks some shards' dumps, and returns the time of their restore. That is after each event
+// which they or the manifest show, whatever the clock says. The seeds agree on the latest of their dates.
+func (m Manifest) date(ctx context.Context, dir string, shards []int) (int64, error) {
+	terms := make([]uint64, len(m.Shards))
+	err := eachShard(ctx, shards, func(ctx context.Context, n int) error {
+		return m.readDump(dir, n, func(r io.Reader) (dump.Summary, error) {
+			return dump.Scan(untilDone{ctx, r}, func(partition string, it store.Item) {
+				if term := provision.TermOf(partition, it); state.IsTime(term) {
+					terms[n] = max(terms[n], term)
+				}
+			})
+		})
+	})
+	return int64(state.Date(time.Now().UnixMilli(), append(terms, uint64(m.Restored))...)), err
+}
+
 // card returns the card of the restored cluster.
 func (m Manifest) card(t Target) (datadir.Card, error) {
-	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil, Restored: time.Now().UnixMilli()}
+	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil}
 	for _, s := range m.Shards {
 		card.Stores = append(card.Stores, s.Store)
 	}

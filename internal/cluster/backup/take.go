@@ -71,7 +71,7 @@ func Take(ctx context.Context, data, into string, o Options) (m Manifest, err er
 	}
 	defer target.Unlock()
 
-	m = Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker}
+	m = Manifest{Cluster: card.Cluster, Began: time.Now().UTC(), Replicas: card.Replicas, NodesPerWorker: card.NodesPerWorker, Restored: card.Restored}
 	for n, host := range card.ShardHosts {
 		m.Shards = append(m.Shards, Shard{Host: host, Store: card.Stores[n]})
 	}

@@ -151,7 +151,7 @@ func (j *catalogJobs) provision(ctx context.Context) error {
 	if err != nil || len(pending) == 0 {
 		return err
 	}
-	created, err := Provision(ctx, j.catalog, shardDisks{j.shards}, pending)
+	created, err := Provision(ctx, j.catalog, shardDisks{j.shards, j.restored}, pending)
 	if created > 0 {
 		j.poked.send()
 	}

@@ -20,13 +20,19 @@ type Disks interface {
 	Initialize(ctx context.Context, groups ...provision.Inventory) ([]error, error)
 }
 
-type shardDisks struct{ shards store.Shards }
+type shardDisks struct {
+	shards   store.Shards
+	restored int64 // see Config
+}
 
 func (d shardDisks) Inspect(ctx context.Context, groups ...group.Group) ([]provision.Inventory, error) {
 	return provision.Inspect(ctx, d.shards, groups...)
 }
 
 func (d shardDisks) Initialize(ctx context.Context, groups ...provision.Inventory) ([]error, error) {
+	for i := range groups {
+		groups[i].Restored = d.restored
+	}
 	return provision.Create(ctx, d.shards, groups...)
 }
 

@@ -60,7 +60,7 @@ type birth struct {
 }
 
 func newBirth(t *testing.T) birth {
-	b := birth{T: t, listing: &listing{values: map[string][]byte{}}, disks: shardDisks{memstore.NewShards(5)}}
+	b := birth{T: t, listing: &listing{values: map[string][]byte{}}, disks: shardDisks{shards: memstore.NewShards(5)}}
 	b.client = catalog.NewClient(b.listing, catalog.Config{ShardHosts: []string{"a", "b", "c", "d", "e"}})
 	b.check(b.client.Create(t.Context(), "", []string{"route"}, 5))
 	b.check(b.client.Refresh(t.Context()))

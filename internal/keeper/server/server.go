@@ -82,7 +82,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	_, machines := invoker.(*standIn)
-	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt()}
+	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt(), restored: cfg.Restored}
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
 			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Restored: cfg.Restored, ShardZones: cfg.ShardZones,
@@ -109,6 +109,8 @@ type process struct {
 	poked  prompt // to read the catalog
 	// pending counts the groups whose records are being created. The core is not told of those.
 	pending atomic.Int64
+
+	restored int64 // see Config
 }
 
 func (p *process) listen(at mailbox.Address) (stop func()) {

@@ -32,6 +32,18 @@ func JudgeItem(partition string, it store.Item) (ofLog, intact bool) {
 	return true, intact
 }
 
+// TermOf returns the term in an item, or 0 unless it is a value of a log, and reads back.
+func TermOf(partition string, it store.Item) uint64 {
+	if !wal.IsValue(it.Key) {
+		return 0
+	}
+	head, err := wal.DecodeHead(partition, it)
+	if err != nil {
+		return 0
+	}
+	return head.Term
+}
+
 func showsIntact(partition string, newest store.Page) (bool, error) {
 	if len(newest.Items) == 0 || newest.Incarnation == store.LastIncarnation { // empty, or being erased
 		return false, nil

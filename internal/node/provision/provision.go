@@ -61,6 +61,8 @@ type Inventory struct {
 	Records []Record // in order of node
 	// Reborn tells Create that another group may have had this one's name.
 	Reborn bool
+	// Restored is as in invocation.Orders. A second life or an accepted loss is dated after it.
+	Restored int64
 
 	gap bool // a memo has shown that the intact records lack what may be committed, and cannot be given it
 }
@@ -207,7 +209,7 @@ func (p Provisioner) Create(inv Inventory, done func(error)) {
 	}
 	var term uint64
 	if inv.Reborn {
-		term = uint64(p.Loop.Wall()) // so its indexes begin above the other's: see node/floor.go
+		term = p.date(inv) // so its indexes begin above the other's: see node/floor.go
 	}
 	p.initialize(inv, Record.lost, term, 0, done)
 }
@@ -224,7 +226,7 @@ func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 		p.Loop.Defer(func() { done(nil) })
 		return
 	}
-	term := max(inv.Term()+termMargin, uint64(p.Loop.Wall()))
+	term := max(inv.Term()+termMargin, p.date(inv))
 	era := inv.era().Next(p.Loop.Rand().Uint64())
 
 	// A rejoin may begin as soon as any of these steps has ended the wait, and the rest may be cut short.
@@ -241,6 +243,11 @@ func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 		slices.Reverse(steps) // the new era alone ends this wait
 	}
 	inTurn(append(steps, func(done func(error)) { p.initialize(rest, Record.lost, term, era, done) }), done)
+}
+
+// date returns the time, or a later one if the clock is behind an earlier event of the group's.
+func (p Provisioner) date(inv Inventory) uint64 {
+	return state.Date(p.Loop.Wall(), inv.Term(), uint64(inv.Restored))
 }
 
 type step func(done func(error))

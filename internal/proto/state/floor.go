@@ -16,6 +16,34 @@ func Floor(time uint64) uint64 {
 	return min(time, lastTime) * indexesPerMillisecond
 }
 
+// IsTime reports whether a term is a time that a later one can pass, and so may date an event.
+func IsTime(term uint64) bool { return term >= firstTime && term < lastTime }
+
+// Date returns the time to give an event, by a clock and the times of the earlier events that are known.
+//
+// A clock that is behind one of those does not say how long ago that was. The event is then dated
+// far enough after it for over 10^12 indexes. The clock still moves the date, so that two events which know
+// only of the same earlier one, such as two restores of a backup, do not begin at the same index.
+func Date(now int64, earlier ...uint64) uint64 {
+	const (
+		skew   = 10_000 // within which the clock is taken to be right, and the last event to have only just been
+		stride = 1 << 30
+	)
+	date, last := uint64(max(now, 0)), uint64(0)
+	for _, t := range earlier {
+		if IsTime(t) {
+			last = max(last, t)
+		}
+	}
+	switch {
+	case date >= last:
+		return date
+	case date+skew >= last:
+		return last + 1000
+	}
+	return last + stride + date%stride
+}
+
 // HasLeapt reports whether an index is from after a leap to a Floor.
 func HasLeapt(index uint64) bool { return index >= Floor(firstTime) }
 

@@ -1037,6 +1037,16 @@ var guards = []guard{
 		test:  test{"internal/keeper/server", "TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm"},
 	},
 	{
+		name:  "an accepted loss is dated after the events before it",
+		edits: []edit{{"internal/proto/state/floor.go", "case date >= last:", "case true:"}},
+		test:  test{"internal/node/provision", "TestAClockThatIsBehindGivesNoIndexOutAgain"},
+	},
+	{
+		name:  "a restore is dated after the events that its backup shows",
+		edits: []edit{{"internal/proto/state/floor.go", "case date >= last:", "case true:"}},
+		test:  test{"internal/cluster/backup", "TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows"},
+	},
+	{
 		name:  "a booking's name has a mark",
 		edits: []edit{{"ferrybook/ledger/ledger.go", "if tx.Version() >= 2 {", "if false {"}},
 		test:  test{"ferrybook/ledger", "TestALostBookingsNameLeadsToNoOther"},
