@@ -29,5 +29,17 @@ Any set of machines short of all can go back together, so to close that, each an
 every machine. We built such a round, to the witnesses alone. It made 415 holds a second in place of 784, and none while one front machine's `up` was paused, so one silent machine stopped the cluster. A round that passes over
 a silent machine has the same hole again, if that is the one that knows. We also built a round for each new connection. It slowed every failover from a dead machine by a second, and missed a worker on the same machine.
 
+**A second reading.** The argument stands, as a bound on cost. Let a shard answer some call without having asked a machine K since the call came.
+
+1. Every machine but K is resumed from a snapshot taken just before that call, with its clocks. K has noted later counts, and would say so if asked.
+2. There was no snapshot, and the machines have simply run on to that call.
+
+The shard, and all whom it asks, have the same memory, clocks and disks in both, unless K happens to speak first. It answers in the second, so it answers in the first. K can be any machine, so each answer must ask every machine.
+It must also wait for one that has long been silent, since that memory may be the snapshot's, and K back since. If it waits without end, one dead machine stops the cluster, against promise 5. If it gives up after a time, every store call takes
+that long while any machine is down, and a K that is slower still is [N4](n4-memory-goes-back.md), which nothing can fix.
+
+So this does not show that no fix is possible. A round with a time limit would leave only N4, at the price of a call from every shard to every machine for each batch of answers. That was not built: the round above, to fewer machines, had halved the
+holds a second on eight. A gateway that outlives the snapshot, and has passed on a lost write, now stops the route with its next call ([A24](a24-only-others-know.md)). That is by reading.
+
 **Test.** `progress.TestAMachineGoesBackWithItsMemoryAndItsClocks`, of which the last two cases are expected to fail. It had asked only whether the lease held, and now asks whether a call would be answered.
 Also `progress.TestALookoutClearsNoCallOnceAClockHasLeapt`, `progress.TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOtherClocks` and `shard.TestAnAnswerWaitsUntilItsCallIsCleared`.

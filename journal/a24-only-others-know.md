@@ -1,6 +1,6 @@
 # A24. A disk lost its last second with its worker, and only other processes knew of the writes
 
-**Open,** where only a gateway knows. It is fixed where a worker does.
+**Fixed** where a worker knows, and from the first call of a gateway that knows. **Open** before that call, where no fix is possible.
 
 **Showed.** In the simulator, in a check of the argument for [N3](n3-the-last-second.md). A booking was on three disks. Two were wiped under workers that ran on. The third went back to just before the booking, and its worker died. The route went on without it.
 
@@ -16,11 +16,22 @@ A rejoin that needs every record reads the memos, and extends its log from any t
 A memo begins after an entry that a snapshot has covered. If no other log reaches that entry, a majority has lost it: the route stops and says so, and `accept-loss` lists it. A minority's loss cannot bring that about.
 It stops too for a memo that is [too large to take](a47-a-memo-was-taken-in-part.md). A memo names its [era](a25-only-a-paused-leader-knows-the-term.md), and counts for nothing after an acceptance.
 
-**What is left.** A gateway that passed the answer on is not asked. No rule can wait for it: gateways come and go unlisted, a silent one looks like a dead one, and a route must have a leader five seconds after a power cut that took them all.
-One that does answer could only narrow the loss, since any other gateway may be served first. It would have to be told each answer's place in the log, and be able to stop a route. That has not been built.
-A worker that is paused until it is replaced leaves no memo either.
+**Where only a gateway knows.** Each answer [names an entry](../internal/node/hearsay.go) that is committed, and each request the latest that its courier has been told of. A leader that lacks it is as a rule a zombie, so nothing is done
+until the request would be answered. By then the leader has confirmed that it still led after the request came, which shows that a majority has lost the entry. It gives no answer, and it and its followers mark their records as lost.
+The route stops as for any other loss, until the disks are back or the loss is accepted. Entries are not compared across a restore, an era, or 500 terms, which an older program's acceptance may have put between them.
+The request itself may have taken effect, as may any that is not answered.
+
+**What is left.** Other gateways are served until that call. Take a history in which the booking is lost and its gateway is paused, and one in which the booking never reached a disk and that gateway died. The same disks are wiped in both. Every
+other process reads the same bytes and gets the same mail, and in the second the route must serve within five seconds. So no rule can wait for a gateway.
+
+These could be narrowed, and are not. An idle gateway does not call by itself, and nor do calls that only wait at the log's end count. Once a later leader's snapshot has covered the entry's position, and it is out of memory, the log no longer shows
+what was there. Nor does it if the same term was won again and has come as far.
+A worker that is paused until it is replaced leaves no memo. And by reading, a rejoin takes no more of a memo than makes 3 MB of log.
 
 **Cost.** One write of the log when a worker finds its record lost, and that worker keeps its old entries until it has rejoined. A rejoin without a trusted majority reads each lost record whole, once.
 Older programs neither write nor read memos, and an acceptance does not draw on them.
+Requests and answers are about 8 to 30 bytes longer. Older programs skip those bytes, and stop no route.
 
-**Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`. `sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` is expected to fail.
+**Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`.
+For gateways, `sim.TestAGatewayThatKnowsOfALostWriteStopsTheRoute` and `sim.TestAGatewayDoesNotDisputeAnAcceptedLoss`. Every seed fails if a route that has lost nothing is stopped so. We have not staged that loss with real processes.
+`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows`, whose gateway makes no call, is expected to fail.

@@ -15,11 +15,19 @@ since until `mayfly upgrade` the older program must be able to take over again.
 
 The floor stands in the place of the entry's digest. An older program therefore refuses the entry, and does not go on with other indexes.
 
-**What is left.** At version 1 a name can still come again if nobody knows of the loss ([N1](n1-all-who-knew-went-back.md) to [N4](n4-memory-goes-back.md)), or if the event is dated by a clock that is behind the one
-that dated the last. All that the programs then read is what they read the first time. Only a leap at every election would need no knowledge, and no older program could run beside that.
+**A clock that is behind** the one that dated the last event made no leap, or too short a one. An event is now [dated](../internal/proto/state/floor.go) after every earlier one that shows: in the terms of the records that are left, in the card, or
+in a backup's dumps and manifest. Such a clock cannot say how long ago that was, so the date is put 12 to 25 days after it, which is over 10^12 indexes.
+
+**What is left.** At version 1 a name can still come again if nobody knows of the loss ([N1](n1-all-who-knew-went-back.md) to [N4](n4-memory-goes-back.md)), or if the clock is behind and nothing shows the last event: the backup is from before it,
+or every record that had its term is gone. All that the programs then read is what they read in a history without that event, so no date that they choose is sure to be later. Only a leap at every election would need no knowledge, and no older program could run beside that.
+
+An event while an older program still runs may bring no leap.
+Three narrow cases could be told, and are not. A deleted route's term is erased with it, and the catalog does not keep it for the next life. A backup of an outside store has no dumps to show terms, and an older program's has no time of a restore.
+And a clock that reads within 10 s before the last event, or just after it, is believed: if it is really behind, the leap may fall short of what was given out since.
 
 **Cost.** After such an event indexes, and names, have sixteen digits. An older program cannot lead between a leap and its snapshot, and makes no leap itself. A route that had a loss accepted under an
-older program leaps when it is upgraded. A quiet route in a lifted term leaps again every 512 elections.
+older program leaps when it is upgraded. A quiet route in a lifted term leaps again every 512 elections. A backup's manifest has one more member, which older programs ignore.
 
 **Test.** `e2e.TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife`, `sim.TestSeedsWhoseIndexesLeap`, `rsm.TestTheHistoryAndTheReceiptsOutlastALeapOfTheIndex` and
-`server.TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm`. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.
+`server.TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm`.
+For clocks that are behind, `provision.TestAClockThatIsBehindGivesNoIndexOutAgain` and `backup.TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows`. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.
