@@ -371,3 +371,23 @@ func TestASecondStandbyOfOneNameIsCountedBeforeAnyAnswer(t *testing.T) {
 		t.Fatal("a write that only the second standby has was answered, and nothing shows that")
 	}
 }
+
+// The checkpointer has read an empty setting, and no call has.
+func TestASettingThatWentAwayUnseenIsNotBelieved(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	p.fillPool()
+	p.primary.Set("synchronous_standby_names", "")
+	p.primary.Exec("CHECKPOINT")
+	resume := p.primary.Pause("checkpointer")
+	p.primary.Set("synchronous_standby_names", "spare")
+	resumeSender := p.primary.Pause("walsender")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := p.store.Write(ctx, p.claim, put("unsent")); err == nil {
+		t.Error("a write was acknowledged, and the standby has been sent nothing")
+	}
+	resume()
+	resumeSender()
+	p.save("synchronous")
+}
