@@ -12,6 +12,7 @@ key, so what it returns was the record at that moment. A listing now reads the m
 A suspect [keeps its own snapshot](../internal/node/wal/log.go) if its log and the witness's share the entry at which the later snapshot ends. Logs that share an entry share all before it,
 so the result is the witness's log, entry for entry. A record that is known to be lost keeps nothing, nor does one of another era.
 The [model](rejoin.md#the-model)'s `join` now splices the two logs in that way, and demands the witness's. It finds a violation if a lost record may do so too.
+With eras and memos merged, 11,343 fresh seeds kept a snapshot 37,677 times. None broke a check of safety, and one, which was not traced, missed the 5 s.
 
 **What is left.** Two seeds were traced:
 

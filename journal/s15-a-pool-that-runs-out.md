@@ -21,7 +21,7 @@ Claims share their own, and take their locks in the order that writes do. On rea
 Slow commits hold their locks, which a late answer does not. So that was tried too, with a trigger that sleeps at each commit, and ten routes. At 0.8 s each saved 16 or 17 writes in 15 s, against 11 to 15 before.
 At 0.6 s, with every worker killed, all were back in 14 s, and before not within 40 s. The server logged no deadlock.
 
-**What is left.** A call waits up to a thirteenth of the server's time for its turn. In the simulator, 1.40 s elects in time and 1.43 s does not, with 3 routes or 30. To wait for nothing, a call
+**What is left.** A call waits up to a thirteenth of the server's time for its turn. In the simulator, 1.40 s elects in time and 1.43 s does not, with 3 routes or 30. On real processes, three routes whose workers had all been killed took [50 s at 1.4 s](s18-a-claim-takes-two-calls.md). To wait for nothing, a call
 needs a connection of its own, or must be sent behind another on the same one. That would help with a distant server, but double the wait where it is the commits that are slow. We have not built it.
 
 **Cost.** On a slow server, that wait, and one error fails all the calls of a transaction. On a quick one, nothing.

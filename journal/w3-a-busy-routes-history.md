@@ -21,4 +21,5 @@ A partition gets a bundle only after all its volumes, and then drops their names
 **Test.** In `lsm`, `TestABusyRouteKeepsItsHistoryForTheWholeRetention` and `TestBundlesKeepTheListOfALongHistoryShort`, which count at the real sizes and store nothing.
 `TestNoLengthOfItsListTrimsAHistory` replaces a test that demanded the early trim.
 In `rsm`, with bundles of four: `TestABundledHistoryAgreesWithModelThroughFaults`, `TestABundledHistoryIsCopiedByManyWorkersAndNotListed` and `TestABundledVolumeIsRepairedAndMissedByACensus`.
+Once, 9,529 fresh seeds of the simulator were run with bundles from the fourth volume on. None broke a check of safety, and four missed the 5 s.
 No real cluster has been run with 63 GB of history.

@@ -106,7 +106,7 @@ type pinned struct {
 	boot    store.Boot
 	stopped chan struct{}
 	stop    func()
-	granted sync.Map // the incarnation that was last claimed, by partition
+	granted sync.Map // the bid that last won, by partition
 }
 
 var errUnpinned = errors.New("the database has restarted or been replaced, and is yet to be checked")
@@ -151,15 +151,20 @@ func (p *pinned) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	if err != nil {
 		return store.Claim{}, err
 	}
-	if known && page.Incarnation < granted.(store.Incarnation) { // it has gone back, and kept its boot
+	if known && page.Incarnation < granted.(store.Bid).Incarnation { // it has gone back, and kept its boot
 		p.stop()
 		return store.Claim{}, errUnpinned
+	}
+	// On a slow server two calls outlast the bidder's patience, so the read alone answers a repeat.
+	// That bid has won, and only a higher one could have taken its place.
+	if granted == b && page.Incarnation == b.Incarnation {
+		return store.Claim{Partition: b.Partition, Boot: p.boot, Incarnation: b.Incarnation}, nil
 	}
 	claim, err := p.Store.Claim(ctx, b)
 	if err := p.check(claim.Boot, err); err != nil {
 		return store.Claim{}, err
 	}
-	p.granted.Store(b.Partition, claim.Incarnation)
+	p.granted.Store(b.Partition, b)
 	return claim, nil
 }
 

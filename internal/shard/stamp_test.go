@@ -104,3 +104,34 @@ func TestADatabaseIsCheckedAgainWhenItChangesUnderAShard(t *testing.T) {
 		t.Errorf("it was not stamped: %v", err)
 	}
 }
+
+// A bid takes a read and a claim, which on a slow server outlast the bidder's patience. So its repeat must take only one.
+func TestARepeatOfABidThatHasWonTakesOneCall(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	cfg := Config{URL: db.URL, Cluster: "ours"}
+	st, neighbour := mustOpen(t, cfg), mustOpen(t, cfg)
+	defer st.Close()
+	defer neighbour.Close()
+	bid := store.Bid{Partition: "p", Incarnation: 1, Token: 1}
+	first, err := st.Claim(t.Context(), bid)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := st.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 1, Token: 2}); !errors.Is(err, store.ErrFenced) {
+		t.Errorf("a rival's bid got %v", err)
+	}
+
+	db.Exec(`ALTER TABLE mayfly_shard_0.fences ADD CONSTRAINT no_second_claim CHECK (token <> 1) NOT VALID`)
+	if again, err := st.Claim(t.Context(), bid); err != nil || again != first {
+		t.Errorf("the repeat got %v, %v", again, err)
+	}
+	db.Exec(`ALTER TABLE mayfly_shard_0.fences DROP CONSTRAINT no_second_claim`)
+
+	if _, err := neighbour.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 2}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := st.Claim(t.Context(), bid); !errors.Is(err, store.ErrFenced) {
+		t.Errorf("a repeat after a higher bid got %v", err)
+	}
+}

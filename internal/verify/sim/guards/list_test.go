@@ -608,6 +608,11 @@ var guards = []guard{
 		test: test{"internal/courier", "TestAGroupThatIsMadeAgainIsAnother"},
 	},
 	{
+		name:  "a repeat of a bid wins only while no higher one has",
+		edits: []edit{{"internal/shard/stamp.go", "granted == b && page.Incarnation == b.Incarnation", "granted == b"}},
+		test:  test{"internal/shard", "TestARepeatOfABidThatHasWonTakesOneCall"},
+	},
+	{
 		name:  "a multi-read checks the stamp too",
 		edits: []edit{{"internal/shard/stamp.go", "p.check(r.Page.Boot, r.Err)", "r.Err"}},
 		test:  test{"internal/shard", "TestADatabaseIsCheckedAgainWhenItChangesUnderAShard"},
