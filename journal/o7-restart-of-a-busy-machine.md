@@ -9,7 +9,7 @@
 clusters would refuse many that otherwise work. Shared workers have far fewer processes to start.
 
 [O12](o12-paused-workers.md)'s fixes then removed more waste, and a rejoin now reads a record whose worker has not come less and less often, and at once when that worker speaks. **It is still open.**
-These are all the runs since, with 140 routes on three cores. The rest of the machine was very busy, and the steady load took 1.7 to 2.0 of the cores.
+These are the first runs since, with 140 routes on three cores. The rest of the machine was very busy, and the steady load took 1.7 to 2.0 of the cores.
 
 | disturbance | longest silence, in seconds |
 |---|---|
@@ -21,6 +21,9 @@ These are all the runs since, with 140 routes on three cores. The rest of the ma
 | the shards are killed | **7.8** |
 | everything restarts | **13.1** |
 | other programs take the cores for 5 s | **13.7**. In a second run the load did not fit before the disturbance. `e938bad`, run between the two, was not back when its run ended after 16 s |
+
+The window made kills and restarts slower, and no longer applies to them: [O15](o15-window-for-the-dead.md) has those runs. In later runs of the same size, other programs took the cores and the silence was 3.5 s (`e938bad`: **5.6**),
+and a pause of every worker took **5.3 and 7.7 s** while builds shared the cores. With 100 routes, a kill of the shards took **5.7 and 5.8 s** (`e938bad`: **6.6**).
 
 In a traced restart, before the keeper had its window, the first 1.6 s went to the servers and the keeper's roll call. Starting 705 workers then filled the cores for 3.5 s, the last rejoins took 1.5 s, and the elections and the waiting calls 2.5 s.
 Not all of that is necessary: nodes that waited for their crews still made 5,000 reads a second. After the shards were killed, workers dialled them 4,500 times in the first second, and left them a twentieth of a core to start on.
