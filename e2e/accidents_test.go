@@ -817,9 +817,13 @@ func TestShardsRestartWhileASeedIsDead(t *testing.T) {
 	for _, id := range []string{"store-0", "store-1"} {
 		was := c.process(id).PID
 		revive := c.keepDead(id)
+		route, catalog := c.route("route-1"), c.route("$catalog")
 		revive()
 		eventually(t, id+" has restarted", func() bool { return !slices.Contains([]int{0, was}, c.process(id).PID) })
 		crowd.progress()
+		// The other three records can make that progress. To restart one of them too soon is known issue L3.
+		c.rejoined(route, id)
+		c.rejoined(catalog, id)
 	}
 	crowd.audit()
 }

@@ -207,6 +207,17 @@ func (c cluster) refilled(name string, was admin.Route, shard string) {
 	})
 }
 
+// rejoined is refilled for a route that cannot settle, since another of its shards is dead.
+func (c cluster) rejoined(was admin.Route, shard string) {
+	c.t.Helper()
+	i := slices.Index(shardsOf(was), shard)
+	eventually(c.t, was.Route+" has rejoined on "+shard, func() bool {
+		now := c.route(was.Route)
+		n := now.Nodes[i]
+		return now.Serving && n.Term == now.Term && n.Incarnation > was.Nodes[i].Incarnation && (n.Role == "follower" || n.Role == "leader")
+	})
+}
+
 func (c cluster) http() *http.Client {
 	tls, err := auth.Security{CA: c.CA()}.ClientTLS()
 	check(c.t, err)

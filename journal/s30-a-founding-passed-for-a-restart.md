@@ -10,3 +10,7 @@ Meanwhile the route served from its other three records, so the test restarted t
 **Cost.** None.
 
 **Test.** `sim.TestAGroupsFirstRejoinIsNoRestart`.
+
+**The end-to-end test had a race of its own.** It restarted the second shard once ten more seats were held, which the other three records can do alone. With this fix the first had rejoined only 0.1 to 0.5 s earlier as a rule, and
+on busy cores one run of 24 stayed down. When the first shard was paused for a second as it started, four runs of six did. The test now also waits until that shard's records have rejoined, and passed six of six with the pause.
+Its faults, its load and its limits are as they were.
