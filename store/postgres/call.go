@@ -24,6 +24,8 @@ type approval struct {
 	// loaded is the time of the last reload that it covers, if commits wait. After a later one they
 	// may not, though the settings read the same: they may have been otherwise in between.
 	loaded time.Time
+	// lacksStandby says that one is away. If a commit ends all the same, one has come, though it may have gone again.
+	lacksStandby bool
 }
 
 // codeRearranged is the error of the SQL function admit.
@@ -113,7 +115,7 @@ func run(ctx context.Context, c *pgx.Conn, approved approval, statements []state
 	if err := c.QueryRow(ctx, "SELECT arrangement() = $1 AND pg_conf_load_time() = $2", approved.text, loaded).Scan(&same); err != nil {
 		return err
 	}
-	if !same {
+	if !same || approved.lacksStandby {
 		return errors.New("the standby may lack the commit: the server's settings or standbys changed meanwhile")
 	}
 	return nil
@@ -153,7 +155,7 @@ func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 		if err := s.vetting.vet(ctx, c, a); err != nil {
 			return approval{}, err
 		}
-		approved := approval{text, a.waits(), a.loaded}
+		approved := approval{text, a.waits(), a.loaded, a.lacksStandby()}
 		s.approved.Store(&approved)
 		s.refusal.Store("")
 		return approved, nil

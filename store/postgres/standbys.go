@@ -67,6 +67,11 @@ var notStandby = regexp.MustCompile(`^(pg_basebackup|pg_receivewal|barman|nofail
 // waits reports whether commits wait for some other server.
 func (a arrangement) waits() bool { return a.StandbyNames != "" && a.Commit != "local" }
 
+// lacksStandby reports whether a standby in the note is not attached.
+func (a arrangement) lacksStandby() bool {
+	return slices.ContainsFunc(a.Note.Names, func(name string) bool { return !slices.Contains(a.Physical, name) })
+}
+
 // standbyName returns the name under which the server streamed the log while it was a
 // standby, unless its primary_conninfo gave another.
 func (a arrangement) standbyName() string { return cmp.Or(a.Name, "walreceiver") }

@@ -391,3 +391,32 @@ func TestASettingThatWentAwayUnseenIsNotBelieved(t *testing.T) {
 	resumeSender()
 	p.save("synchronous")
 }
+
+// A meanwhile is a result that does something as it arrives.
+type meanwhile func()
+
+func (m meanwhile) Scan(any) error { m(); return nil }
+
+// Bug M21. A standby attaches, confirms a commit and is gone again, all between the call's two looks at the arrangement.
+func TestAStandbyThatNoCallHasSeenConfirmsNothing(t *testing.T) {
+	p := newPair(t, "")
+	p.synchronize()
+	detach := func() {
+		p.standby.Stop()
+		p.primary.Await("NOT EXISTS (SELECT FROM pg_stat_replication)")
+	}
+	detach()
+	was := p.store.Attachments()
+	answer, confirmed, gone := make(chan error, 1), make(chan struct{}), make(chan struct{})
+	go func() {
+		answer <- p.store.query(t.Context(), "SELECT 1", nil, meanwhile(func() { close(confirmed); <-gone }))
+	}()
+	p.primary.Await("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')")
+	p.standby.Start()
+	<-confirmed
+	detach()
+	close(gone)
+	if err := <-answer; err == nil && p.store.Attachments() == was {
+		t.Error("the call was answered, and nothing shows which standby has confirmed it")
+	}
+}
