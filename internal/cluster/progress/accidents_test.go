@@ -1234,3 +1234,25 @@ func TestAStandbyThatHasBeenReplacedIsFoundBehind(t *testing.T) {
 		})
 	}
 }
+
+// Bug M20. Each witness takes longer to save a new run than the shard waits.
+func TestAStandbyIsCoveredThoughSavesAreSlow(t *testing.T) {
+	t.Parallel()
+	site, primary := newSite(t, fiveAnd()...), newVolume(t)
+	r, lease := site[0].run(primary), shard.NewLease(replicated{primary})
+	tryWhileSavesWait := func() error {
+		for _, m := range site[1:] {
+			mirror := m.mirror.Load()
+			mirror.saving.Lock()
+			defer mirror.Save()
+			defer mirror.saving.Unlock()
+		}
+		return r.countAndCover(t.Context(), lease, nil)
+	}
+	if tryWhileSavesWait() == nil || lease.IsCovered() {
+		t.Fatal("the shard answers, and no other witness has saved its count")
+	}
+	if err := tryWhileSavesWait(); err != nil || !lease.IsCovered() {
+		t.Fatalf("the next try waits for another save: %v", err)
+	}
+}

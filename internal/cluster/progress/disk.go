@@ -111,6 +111,7 @@ type disk struct {
 	storedAt time.Time
 	counted  uint64      // the highest count that the store has confirmed
 	unnoted  bool        // the last count has failed
+	renewed  uint64      // how often a standby had attached before the count that ended the last run
 	whole    atomic.Bool // every group has been seen to have its record here
 
 	lookout lookout
@@ -278,12 +279,16 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 // countAndCover counts. If a standby has attached, it then begins another run and counts again, since
 // witnesses save a new run before they answer, and other counts only later. The store keeps its boot,
 // for it has lost nothing: a new one would have every route rejoin, which one dead shard prevents.
+//
+// A save may take longer than the shard waits, so the next try goes on with the same run.
 func (d *disk) countAndCover(ctx context.Context, lease *shard.Lease, refilled []string) error {
 	covered, attachments := lease.IsCovered(), lease.Attachments()
 	if err := d.count(ctx, lease, refilled); err != nil || covered {
 		return err
 	}
-	d.history = d.history.Renew(store.NewBoot())
+	if d.renewed != attachments {
+		d.history, d.renewed = d.history.Renew(store.NewBoot()), attachments
+	}
 	err := d.count(ctx, lease, nil)
 	if err == nil {
 		lease.Cover(attachments)

@@ -564,13 +564,18 @@ var guards = []guard{
 		test:  test{"store/postgres", "TestASecondStandbyOfOneNameIsCountedBeforeAnyAnswer"},
 	},
 	{
+		name:  "a standby that no call has seen confirms nothing",
+		edits: []edit{{"store/postgres/call.go", " || approved.lacksStandby", ""}},
+		test:  test{"store/postgres", "TestAStandbyThatNoCallHasSeenConfirmsNothing"},
+	},
+	{
 		name:  "answers wait until a new standby is covered",
 		edits: []edit{{"internal/shard/loop.go", " && l.lease.IsCovered():", ":"}},
 		test:  test{"internal/shard", "TestAnAnswerWaitsUntilANewStandbyIsCovered"},
 	},
 	{
 		name:  "the count that covers a new standby is saved at once",
-		edits: []edit{{"internal/cluster/progress/disk.go", "d.history = d.history.Renew(store.NewBoot())", ""}},
+		edits: []edit{{"internal/cluster/progress/disk.go", "d.renewed != attachments", "false"}},
 		test:  test{"internal/cluster/progress", "TestAStandbyThatHasBeenReplacedIsFoundBehind"},
 	},
 	{
