@@ -31,31 +31,50 @@ func TestACrashDoesNotWaitForASocket(t *testing.T) {
 	crash(t, socket)
 }
 
-// Ctrl-S stops one.
+// Ctrl-S stops one. Where no terminal can be made, another device shows that a write would not wait.
 func TestACrashDoesNotWaitForATerminal(t *testing.T) {
 	if os.Getenv("LOGS_TEST_CRASH") != "" {
 		NeverWait()
+		if flags, err := unix.FcntlInt(uintptr(syscall.Stderr), unix.F_GETFL, 0); err != nil || flags&unix.O_NONBLOCK == 0 {
+			os.Exit(1)
+		}
 		panic("a crash")
 	}
-	master, err := os.OpenFile("/dev/ptmx", os.O_RDWR|syscall.O_NOCTTY, 0)
+	device, err := stoppedTerminal(t)
 	if err != nil {
-		t.Fatal(err)
+		t.Logf("%s stands in for a terminal: %v", os.DevNull, err)
+		if device, err = openDevice(t, os.DevNull); err != nil {
+			t.Fatal(err)
+		}
 	}
-	defer master.Close()
+	crash(t, device)
+}
+
+func stoppedTerminal(t *testing.T) (*os.File, error) {
+	master, err := openDevice(t, "/dev/ptmx")
+	if err != nil {
+		return nil, err
+	}
 	n, err := unix.IoctlGetInt(int(master.Fd()), unix.TIOCGPTN)
 	if err = errors.Join(err, unix.IoctlSetPointerInt(int(master.Fd()), unix.TIOCSPTLCK, 0)); err != nil {
-		t.Fatal(err)
+		return nil, err
 	}
-	fd, err := syscall.Open(fmt.Sprint("/dev/pts/", n), syscall.O_WRONLY|syscall.O_NOCTTY|syscall.O_CLOEXEC, 0)
+	terminal, err := openDevice(t, fmt.Sprint("/dev/pts/", n))
 	if err != nil {
-		t.Fatal(err)
+		return nil, err
 	}
-	terminal := os.NewFile(uintptr(fd), "log")
-	defer terminal.Close()
-	if err := unix.IoctlSetInt(fd, unix.TCXONC, unix.TCOOFF); err != nil {
-		t.Fatal(err)
+	return terminal, unix.IoctlSetInt(int(terminal.Fd()), unix.TCXONC, unix.TCOOFF)
+}
+
+// openDevice opens one so that writes wait, as a shell does.
+func openDevice(t *testing.T, path string) (*os.File, error) {
+	fd, err := syscall.Open(path, syscall.O_RDWR|syscall.O_NOCTTY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
 	}
-	crash(t, terminal)
+	f := os.NewFile(uintptr(fd), path)
+	t.Cleanup(func() { f.Close() })
+	return f, nil
 }
 
 // crash runs the test again in a process that is to crash, and must end.
