@@ -58,12 +58,20 @@ func (l *launcher) askUpOfClock() error {
 
 // makeBoard makes the board that each worker inherits.
 func (l *launcher) makeBoard() (*vouch.Board, error) {
-	fd, err := unix.MemfdCreate("board", unix.MFD_CLOEXEC)
+	fd, err := unix.MemfdCreate("board", unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
 	if err != nil {
 		return nil, os.NewSyscallError("memfd_create", err)
 	}
 	l.nursery.board = os.NewFile(uintptr(fd), "board")
-	return vouch.Create(l.nursery.board)
+	board, err := vouch.Create(l.nursery.board)
+	if err != nil {
+		return nil, err
+	}
+	// From here on only the launcher's own mapping can change it, or one worker could vouch for a clock to all.
+	if _, err := unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_FUTURE_WRITE|unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL); err != nil {
+		slog.Warn("this kernel cannot keep workers from changing the launcher's word on the clock", "err", err)
+	}
+	return board, nil
 }
 
 // posting returns a function that asks for a verdict, and posts it if it is good.

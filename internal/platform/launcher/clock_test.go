@@ -127,6 +127,17 @@ func TestAWorkerCanReadItsLaunchersWord(t *testing.T) {
 	}
 }
 
+// The other workers go by it too.
+func TestAWorkerCannotChangeItsLaunchersWord(t *testing.T) {
+	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "0") }))
+	t.Cleanup(up.Close)
+	r := newRig(t, Config{Up: up.Listener.Addr().String()})
+	until(t, "a launch is accepted", func() bool { return r.Invoke(t.Context(), payload("spoil the board", 1)) == nil })
+	if !r.exit().Clean {
+		t.Error("the worker can write to the board")
+	}
+}
+
 // Its clock leaps when it is set right after a freeze. Workers that kept to an earlier word would stamp behind (U20).
 func TestALoneMachinesWorkersGoByItsClock(t *testing.T) {
 	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "0") }))

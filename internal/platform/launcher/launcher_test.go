@@ -43,6 +43,12 @@ func TestMain(m *testing.M) {
 			if b, err := vouch.Open(fd); err == nil && time.Since(time.UnixMilli(b.Word().Time)).Abs() < time.Minute {
 				os.Exit(0)
 			}
+		case "spoil the board":
+			_, write := syscall.Pwrite(boardFile, make([]byte, 8), 8)
+			_, mmap := syscall.Mmap(boardFile, 0, 8, syscall.PROT_WRITE, syscall.MAP_SHARED)
+			if errors.Is(write, os.ErrPermission) && errors.Is(mmap, os.ErrPermission) && syscall.Ftruncate(boardFile, 0) != nil {
+				os.Exit(0)
+			}
 		case "leave":
 			os.Exit(0)
 		case "try the walls":
