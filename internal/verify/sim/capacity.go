@@ -31,6 +31,7 @@ func (c *counter) behind(now time.Duration) time.Duration { return max(c.busyUnt
 type capacity struct {
 	postOffice counter // the mailbox servers, whose jobs are letters
 	processor  counter // whose jobs are turns, and the events in them
+	table      *table  // nil if the store has no limit
 	// mostWorkers, if not 0, is how many the launchers have room for.
 	mostWorkers int
 	coldWorkers int // that have been launched, and have yet to start

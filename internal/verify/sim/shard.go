@@ -260,7 +260,7 @@ func (w *world) dial(c *call) {
 	}
 	w.after(there, func() {
 		w.emitCall(c, c.from.host, c.shard.host, timeout, func() {
-			w.passCall(c, false, timeout, func() { w.serve(c, back, timeout) })
+			w.passCall(c, false, timeout, func() { w.awaitTable(c, timeout, func() { w.serve(c, back, timeout) }) })
 		})
 	})
 }
