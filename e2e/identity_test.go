@@ -108,6 +108,7 @@ func TestAShardInTheWrongPlaceIsRefused(t *testing.T) {
 	other.Kill()
 	c := start(t, "--shards", "6")
 	crowd := gather(t, c.client(), "route-1")
+	c.allSettled("route-1") // a record that has yet to join could not do so beside two dead shards
 	shard := func(c cluster, id string) string { return filepath.Join(c.Dir, id) }
 
 	t.Log("under a running cluster")
