@@ -51,7 +51,8 @@ const (
 	// witnessPoll is for a suspect that has given all that was asked of it. It is read again only
 	// in case it has become trusted. After a restart of the shards every node waits so, and their
 	// reads would take the cores from the few that they wait for. It is also the longest wait
-	// for a record that has yet to show the term, whose worker says when it has come.
+	// for a suspect that has yet to show the term, whose worker says when it has come.
+	// A trusted record's worker is there already, and says nothing when it stores the term.
 	witnessPoll = health.Stall
 	// stoppedPoll is for a wait that may last for hours, in every group at once.
 	stoppedPoll = health.Tick
@@ -246,7 +247,7 @@ func (r *rejoin) gather(done func(views)) {
 				done(vs)
 			case r.majorityLost(vs):
 				job.Loop.After(stoppedPoll, again)
-			case vs[n].Boot == 0 && err != nil:
+			case vs[n].Boot == 0 && (err != nil || v.Trusted()):
 				p.timer, p.next = job.Loop.After(min(p.next, lastPoll), again), min(2*p.next, lastPoll)
 			case vs[n].Boot == 0:
 				p.timer, p.next = job.Loop.After(p.next, again), min(3*p.next, witnessPoll)

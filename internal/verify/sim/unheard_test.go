@@ -4,7 +4,9 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
@@ -27,4 +29,22 @@ func TestARejoinNeedsADamagedRecordWhoseWorkerHearsNoPeer(t *testing.T) {
 		}
 	})
 	knownissue.Expect(t, "A49", "still wait", err)
+}
+
+// B rejoins, and its letters that ask for a newer term are held up for a while. Its peers
+// do not say when they have stored that term, so B must keep reading their records.
+func TestARejoinSoonSeesATermThatWasStoredLate(t *testing.T) {
+	for _, held := range []time.Duration{time.Second, 1300 * ms, 1600 * ms} {
+		play(t, func(s *stage) {
+			s.elect(A)
+			late := s.bar(raises)
+			s.restart(B)
+			s.must("B asks for a term", late.holds)
+			s.wait(held)
+			late.lift()
+			if !s.runFor(health.Doubt+health.Call, s.trusted(B)) {
+				t.Errorf("after letters that took %v, B is slow to see the term", held)
+			}
+		})
+	}
 }
