@@ -179,6 +179,9 @@ func (e *election) hello(from group.Node, reborn bool) {
 		e.vote(e.m.cfg.Self) // the newcomer's vote takes as long as the others' did
 	case e.leaderless() && !e.backing():
 		e.campaign.Within(e.campaignDelay()) // the newcomer may complete a quorum
+	case e.m.replica.Role == raft.StatePreCandidate && e.backed.candidate == e.m.cfg.Self:
+		// It has missed the round that is under way, and the next may have backed off.
+		e.campaign.Within(e.backed.usual + e.campaignDelay())
 	}
 }
 

@@ -83,3 +83,25 @@ func TestAGroupsFirstRejoinIsNoRestart(t *testing.T) {
 		}
 	})
 }
+
+// A has long stood in vain, so it seldom stands. The worker that completes its majority
+// starts just too late for one round of pre-votes, and must not have to wait for the next.
+func TestANewcomerThatJustMissedACampaignGetsAnother(t *testing.T) {
+	play(t, func(s *stage) {
+		for _, n := range []group.Node{C, D, E} {
+			s.current[n].kill()
+		}
+		a := s.current[A]
+		s.candidates = append(s.candidates, a)
+		s.wait(5 * time.Second)
+		round := s.bar(from(a), raft(raftpb.MsgPreVote))
+		s.must("A stands", round.holds)
+		round.lift()
+		s.start(C)
+		if !s.runFor(health.Doubt, s.leads(a)) {
+			t.Error("A does not stand again for the newcomer")
+		}
+		s.start(D)
+		s.start(E)
+	})
+}
