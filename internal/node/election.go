@@ -2,11 +2,13 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/replica"
@@ -22,6 +24,8 @@ const (
 	preVoteCalls = 2
 	// readTermsCalls is the least time between two rounds of readTerms, in store calls, if each takes over health.Doubt.
 	readTermsCalls = 12
+	// checkOwnAfter is how many campaigns must have failed before readTerms looks at the node's own record too.
+	checkOwnAfter = 3
 	// electionWait is the time for an election on a usual store.
 	electionWait = health.ElectionCalls * health.Call
 )
@@ -122,6 +126,9 @@ func (e *election) readTerms() {
 		return
 	}
 	e.termsRead = m.now()
+	if e.tries > checkOwnAfter {
+		e.checkOwnRecord()
+	}
 	for _, n := range m.cfg.Group.Nodes() {
 		if n == m.cfg.Self || e.reading[n] || m.peers[n].heardSince(m.now()-health.Tick) {
 			continue
@@ -137,6 +144,23 @@ func (e *election) readTerms() {
 			}
 		})
 	}
+}
+
+// checkOwnRecord writes this node's record again if its newest value is damaged. A peer that
+// rejoins may be waiting to read it, and the letter that says so may not arrive.
+func (e *election) checkOwnRecord() {
+	m, self := e.m, e.m.cfg.Self
+	if e.reading[self] {
+		return
+	}
+	e.reading[self] = true
+	wal.Peek(m.job, self, func(_ wal.View, err error) {
+		e.reading[self] = false
+		if errors.Is(err, codec.ErrDamaged) {
+			m.reached("record rewritten")
+			m.log.Rewrite()
+		}
+	})
 }
 
 func (e *election) probeLeader() {

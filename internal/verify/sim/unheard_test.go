@@ -1,19 +1,16 @@
 package sim
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // A's newest value is damaged under its worker, which gets no mail from its peers. Two other
-// shards restart. Their rejoins need A's record, and only a letter would have A write it again.
+// shards restart. Their rejoins need A's record, and their letters that say so do not arrive.
 func TestARejoinNeedsADamagedRecordWhoseWorkerHearsNoPeer(t *testing.T) {
-	var err error
 	play(t, func(s *stage) {
 		m := s.r.member(A)
 		_, values := m.items()
@@ -25,10 +22,9 @@ func TestARejoinNeedsADamagedRecordWhoseWorkerHearsNoPeer(t *testing.T) {
 		s.restart(B)
 		s.restart(C)
 		if !s.runFor(2*recovery, s.trusted(B)) {
-			err = errors.New("the rejoins still wait")
+			t.Error("the rejoins still wait")
 		}
 	})
-	knownissue.Expect(t, "A49", "still wait", err)
 }
 
 // B rejoins, and its letters that ask for a newer term are held up for a while. Its peers
