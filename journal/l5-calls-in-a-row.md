@@ -12,12 +12,14 @@ key, so what it returns was the record at that moment. A listing now reads the m
 A suspect [keeps its own snapshot](../internal/node/wal/log.go) if its log and the witness's share the entry at which the later snapshot ends. Logs that share an entry share all before it,
 so the result is the witness's log, entry for entry. A record that is known to be lost keeps nothing, nor does one of another era.
 The [model](rejoin.md#the-model)'s `join` now splices the two logs in that way, and demands the witness's. It finds a violation if a lost record may do so too.
-With eras and memos merged, 11,343 fresh seeds kept a snapshot 37,677 times. None broke a check of safety, and one, which was not traced, missed the 5 s.
+With eras and memos merged, 11,343 fresh seeds kept a snapshot 37,677 times. None broke a check of safety, and one missed the 5 s, which was [L40](l40-a-rejoin-looked-too-seldom.md).
 
-**What is left.** Two seeds were traced:
+**What is left.** Three seeds were traced:
 
 - 3698025959897946, at `ca9bfc3`. With the fix switched on at the call that misses, its rejoin ends 1.9 s sooner, and it still misses. All three workers then reach the end of an 8 s life in turn, and one that hears nobody holds each successor's vote back once.
 - 2288381479642427, one of 5,660 fresh seeds with the fix. The leader replays 30 entries with a cache of a few kilobytes, and fetches the same pieces again and again, at 0.12 s a round.
+- 931502427134681, at `c249750`, with two shards out of reach and every host slow. The leader is killed. The keeper moves three workers whose links to one of those shards are dead, among them the next leader and the candidate after it, so a leader stays only after 3 s.
+  For the other 2 s it fetches the same few pieces again and again for a list of the sailings, while it answers other calls.
 
 And a node that is far behind copies 32 tables a round, however small they are. With 40 makers and tiny tables that took up to 10.4 s, and takes 6.4 s now. We found no general fix for these.
 

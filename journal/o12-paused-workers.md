@@ -14,7 +14,7 @@ No survey runs during a recovery. A gateway or keeper copies a letter to a silen
 
 Six runs, beside other work, then all came back, in 3.6, 3.8, 4.0, 4.4, 5.0 and **7.5 s**. That miss of the 5 s is listed under [O7](o7-restart-of-a-busy-machine.md), which has the other disturbances too.
 
-**Cost.** A storm of over 44 launches for each launcher takes a cold start more for each doubling ([O14](o14-window-and-slow-starts.md) has the times, and since [O15](o15-window-for-the-dead.md) the successors of dead workers do not wait). Lambda has no window. After an outage of over a second, a campaign or a probe may come up to 0.9 s later, and a rejoin whose mail is lost 0.6 s later.
+**Cost.** A storm of over 44 launches for each launcher takes a cold start more for each doubling ([O14](o14-window-and-slow-starts.md) has the times, and since [O15](o15-window-for-the-dead.md) the successors of dead workers do not wait). Lambda has no window. After an outage of over a second, a campaign or a probe may come up to 0.9 s later, and a rejoin that waits for a suspect whose mail is lost 0.6 s later. [L40](l40-a-rejoin-looked-too-seldom.md) and [L41](l41-a-newcomer-missed-the-campaign.md) took back some of that.
 A slow worker is found up to 4.4 s later after a failed write or campaign. No format has changed. We did not measure the steady state.
 
 **Test.** `sim.TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers`, `TestWorkersThatGetNoAnswersAskLittle`, `TestZombiesThatWakeFromALongPauseHardlyMail`, `keeper.TestWorkersThatComeBackCallOffMostOfTheirSuccessors`,
