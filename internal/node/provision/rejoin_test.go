@@ -194,3 +194,43 @@ func TestOneLostDiskStopsNoGroupHoweverLargeItsMemo(t *testing.T) {
 	}
 	knownissue.Expect(t, "A48", "cannot take the writes", err)
 }
+
+// Bug A47. Two workers leave memos. The first led term 3 unheard. The second's begins after an entry
+// of term 2, which the disks have and the first had replaced, and has what was committed in term 4.
+func TestAnOlderMemoDoesNotShutOutANewerOne(t *testing.T) {
+	b := newBed(t, 5)
+	var had [2]wal.Mark
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		for i, l := range logs {
+			l.Join(2, 4) // the epoch of an earlier boot
+			l.Append(1, wal.Entry{Term: 1})
+			if i > 0 {
+				l.Append(2, wal.Entry{Term: 2})
+			}
+		}
+		done()
+	})
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		logs[0].Append(2, wal.Entry{Term: 3})
+		logs[1].Append(3, wal.Entry{Term: 4})
+		logs[1].SetRoot(state.Root{LogIndex: 2, Term: 2})
+		logs[1].Forget(2)
+		had[0], had[1] = logs[0].Mark(wal.Mark{}), logs[1].Mark(wal.Mark{})
+		done()
+	})
+	b.wipe(1)
+	b.wipe(2)
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		logs[0].Remember(had[0], nil)
+		logs[1].Remember(had[1], nil)
+		done()
+	})
+	if trouble := b.rejoin(); trouble != "" {
+		t.Error(trouble)
+	}
+	for _, r := range b.inspect().Records {
+		if r.Last != 3 || r.LastTerm != 4 {
+			t.Errorf("node %d (trusted: %v) has a log up to entry %d of term %d", r.Node, r.Trusted(), r.Last, r.LastTerm)
+		}
+	}
+}

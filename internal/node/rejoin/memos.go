@@ -36,6 +36,17 @@ func (r *rejoin) memosOf(vs views) []wal.Memo {
 	return slices.DeleteFunc(slices.Clone(r.memos), func(m wal.Memo) bool { return r.trustedMajority(vs) || !m.Counts(vs[:]) })
 }
 
+// bestMemo returns the most up to date of those. A lesser one is never taken first: it could
+// replace the entry at which this one joins the log.
+func (r *rejoin) bestMemo(vs views) (best wal.Memo, ok bool) {
+	for _, m := range r.memosOf(vs) {
+		if !ok || !best.IsUpToDate(m.Head) {
+			best, ok = m, true
+		}
+	}
+	return best, ok
+}
+
 func (r *rejoin) someMemo(vs views, is func(wal.Memo) bool) bool {
 	return slices.ContainsFunc(r.memosOf(vs), is)
 }

@@ -206,11 +206,9 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 
 func (r *rejoin) finish(vs views, term uint64) {
 	r.Log.SetEra(r.era(vs))
-	for _, m := range r.memosOf(vs) {
-		if r.Log.Extend(m) {
-			r.Reached("rejoin takes entries from a memo")
-			term = max(term, m.LastTerm)
-		}
+	if m, ok := r.bestMemo(vs); ok && r.Log.Extend(m) {
+		r.Reached("rejoin takes entries from a memo")
+		term = max(term, m.LastTerm)
 	}
 	head := r.Log.Head()
 	r.Log.Join(head.Epoch(r.Record.Claim.Boot), max(term, r.target, head.Term))

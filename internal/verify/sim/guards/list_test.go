@@ -1285,6 +1285,11 @@ var guards = []guard{
 		test:  test{"internal/node/provision", "TestAMemoIsTakenWholeOrTheGroupWaits"},
 	},
 	{
+		name:  "the most up to date memo is the one that is taken",
+		edits: []edit{{"internal/node/rejoin/memos.go", "!ok || !best.IsUpToDate(m.Head)", "!ok"}},
+		test:  test{"internal/node/provision", "TestAnOlderMemoDoesNotShutOutANewerOne"},
+	},
+	{
 		name:  "a memo from before an accepted loss does not count",
 		edits: []edit{{"internal/node/wal/memo.go", "!v.Lost() && v.Era == m.Era", "true"}},
 		test:  test{"internal/node/wal", "TestAMemoCountsOnlyInItsEra"},
