@@ -30,8 +30,9 @@ A worker that is paused until it is replaced leaves no memo. And by reading, a r
 
 **Cost.** One write of the log when a worker finds its record lost, and that worker keeps its old entries until it has rejoined. A rejoin without a trusted majority reads each lost record whole, once.
 Older programs neither write nor read memos, and an acceptance does not draw on them.
+Any entry counts, even one with no write. So if the first disks come back and the route goes on by itself, a gateway that was answered meanwhile, if only to a read, stops it once more. We saw that in the simulator. An acceptance ends it.
 Requests and answers are about 8 to 30 bytes longer. Older programs skip those bytes, and stop no route.
 
 **Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`.
-For gateways, `sim.TestAGatewayThatKnowsOfALostWriteStopsTheRoute` and `sim.TestAGatewayDoesNotDisputeAnAcceptedLoss`. Every seed fails if a route that has lost nothing is stopped so. We have not staged that loss with real processes.
+For gateways, `sim.TestAGatewayThatKnowsOfALostWriteStopsTheRoute` and `sim.TestAGatewayDoesNotDisputeAnAcceptedLoss`. Every seed fails if a route that has lost nothing is stopped so. With real processes, `e2e.TestAGatewayThatKnowsOfALostBookingStopsItsRoute`.
 `sim.TestAMajorityGoesBackAndOnlyAGatewayKnows`, whose gateway makes no call, is expected to fail.

@@ -18,9 +18,10 @@ The floor stands in the place of the entry's digest. An older program therefore 
 **A clock that is behind** the one that dated the last event made no leap, or too short a one. An event is now [dated](../internal/proto/state/floor.go) after every earlier one that shows: in the terms of the records that are left, in the card, or
 in a backup's dumps and manifest. Such a clock cannot say how long ago that was, so the date is put 12 to 25 days after it, which is over 10^12 indexes.
 
-**What is left.** At version 1 a name can still come again if nobody knows of the loss ([N1](n1-all-who-knew-went-back.md) to [N4](n4-memory-goes-back.md)), or if the clock is behind and nothing shows the last event: the backup is from before it,
+**What is left.** At version 1 a name can still come again if nobody knows of the loss ([N1](n1-all-who-knew-went-back.md) to [N4](n4-memory-goes-back.md)), or if the clock is behind the last event's date, which may itself have been put ahead, and nothing shows that event: the backup is from before it,
 or every record that had its term is gone. All that the programs then read is what they read in a history without that event, so no date that they choose is sure to be later. Only a leap at every election would need no knowledge, and no older program could run beside that.
 
+A route's dates run out in 2213, where its indexes would near 2^53: after some 3,600 events in a row that were each put ahead, or over 500 from a clock that read 2179 or later.
 An event while an older program still runs may bring no leap.
 Three narrow cases could be told, and are not. A deleted route's term is erased with it, and the catalog does not keep it for the next life. A backup of an outside store has no dumps to show terms, and an older program's has no time of a restore.
 And a clock that reads within 10 s before the last event, or just after it, is believed: if it is really behind, the leap may fall short of what was given out since.
@@ -30,4 +31,4 @@ older program leaps when it is upgraded. A quiet route in a lifted term leaps ag
 
 **Test.** `e2e.TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife`, `sim.TestSeedsWhoseIndexesLeap`, `rsm.TestTheHistoryAndTheReceiptsOutlastALeapOfTheIndex` and
 `server.TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm`.
-For clocks that are behind, `provision.TestAClockThatIsBehindGivesNoIndexOutAgain` and `backup.TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows`. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.
+For clocks that are behind, `provision.TestAClockThatIsBehindGivesNoIndexOutAgain` and `backup.TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows`. `e2e.TestEachEventIsDatedAfterTheRestoreInTheCard` follows the card's date into a backup, a new route and an acceptance. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.

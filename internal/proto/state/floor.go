@@ -24,12 +24,18 @@ func IsTime(term uint64) bool { return term >= firstTime && term < lastTime }
 // A clock that is behind one of those does not say how long ago that was. The event is then dated
 // far enough after it for over 10^12 indexes. The clock still moves the date, so that two events which know
 // only of the same earlier one, such as two restores of a backup, do not begin at the same index.
+//
+// Whatever the clock says, the date is a time, and leaves room for hundreds of later ones.
 func Date(now int64, earlier ...uint64) uint64 {
 	const (
 		skew   = 10_000 // within which the clock is taken to be right, and the last event to have only just been
 		stride = 1 << 30
+		late   = lastTime - 1024*stride
 	)
-	date, last := uint64(max(now, 0)), uint64(0)
+	date, last := uint64(max(now, 0)), uint64(firstTime)
+	if date >= late {
+		date = late + date%stride
+	}
 	for _, t := range earlier {
 		if IsTime(t) {
 			last = max(last, t)

@@ -1052,6 +1052,11 @@ var guards = []guard{
 		test:  test{"internal/node/provision", "TestAClockThatIsBehindGivesNoIndexOutAgain"},
 	},
 	{
+		name:  "a clock in the far future leaves room for later dates",
+		edits: []edit{{"internal/proto/state/floor.go", "if date >= late {", "if false {"}},
+		test:  test{"internal/proto/state", "TestNoClockGivesAnIndexAgainOrOneThatIsTooLarge"},
+	},
+	{
 		name:  "a restore is dated after the events that its backup shows",
 		edits: []edit{{"internal/proto/state/floor.go", "case date >= last:", "case true:"}},
 		test:  test{"internal/cluster/backup", "TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows"},

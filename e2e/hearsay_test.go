@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+// A route's records all go back under shards that notice nothing, and its workers die. Only the gateway knows better.
+func TestAGatewayThatKnowsOfALostBookingStopsItsRoute(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--store-latency", "0,0")
+	c.settled("route-1")
+	goBack := c.remember("route-1")
+	c.seatIsFree("route-1")
+	c.seatIsFree("route-2")
+
+	var revivals []func()
+	for _, p := range c.processes(admin.KindKeeper) {
+		revivals = append(revivals, c.keepDead(p.ID))
+	}
+	eventually(t, "no worker is left", func() bool {
+		workers := slices.DeleteFunc(c.processes(admin.KindWorker), func(p admin.Process) bool { return p.PID <= 0 || !alive(p.PID) })
+		for _, p := range workers {
+			syscall.Kill(p.PID, syscall.SIGKILL)
+		}
+		return len(workers) == 0
+	})
+	goBack()
+	for _, revive := range revivals {
+		revive()
+	}
+	c.settled("route-1")
+
+	ctx, cancel := context.WithCancel(t.Context())
+	sold := make(chan error, 1)
+	go func() { sold <- c.holdSeat(ctx, "route-1", "bob") }()
+	c.waitsForDisks("route-1")
+	cancel()
+	if err := <-sold; !errors.Is(err, context.Canceled) {
+		t.Fatalf("a seat that was held got %v", err)
+	}
+	c.says("a gateway has had an answer from an entry that the route's log lacks")
+	c.seatIsTaken("route-2")
+
+	c.mustAcceptLoss("The loss is accepted", "route-1")
+	c.seatIsFree("route-1")
+}
+
+// remember reads a route's records. The function that it returns puts them back, while no worker runs.
+func (c cluster) remember(route string) (goBack func()) {
+	g, shards := c.group(route), must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	c.t.Cleanup(func() { shards.Close() })
+	var undos []func()
+	for _, n := range g.Nodes() {
+		shard, partition := g.Shard(n), g.Partition(n)
+		read := func() store.Page {
+			return must(store.Await(deadline(c.t), func(done func(store.Page, error)) {
+				shards.Read(shard, store.Query{Partition: partition}, done)
+			}))
+		}
+		old := read()
+		undos = append(undos, func() {
+			now := read()
+			claim := must(store.Await(deadline(c.t), func(done func(store.Claim, error)) {
+				shards.Claim(shard, store.Bid{Partition: partition, Incarnation: now.Incarnation + 1, Token: 1}, done)
+			}))
+			for _, it := range now.Items {
+				check(c.t, store.AwaitWrite(deadline(c.t), shards, shard, claim, store.Batch{Deletes: [][]byte{it.Key}}))
+			}
+			check(c.t, store.AwaitWrite(deadline(c.t), shards, shard, claim, store.Batch{Puts: old.Items}))
+		})
+	}
+	return func() {
+		for _, undo := range undos {
+			undo()
+		}
+	}
+}
+
+// The card's date is a year ahead of the clock, as after a restore by a clock that was.
+func TestEachEventIsDatedAfterTheRestoreInTheCard(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--replicas", "1", "--store-latency", "0,0")
+	c.Kill()
+	card, folder := must(datadir.ReadCard(c.Dir)), must(datadir.Lock(c.Dir))
+	card.Restored = time.Now().AddDate(1, 0, 0).UnixMilli()
+	check(t, folder.WriteCard(card))
+	folder.Unlock()
+	check(t, c.Restart(deadline(t)))
+	check(t, c.WaitReady(deadline(t)))
+
+	runbook := rehearsal{t, t.TempDir(), []string{"D=" + c.Dir, "B=backup"}}
+	runbook.run("Backup", 0) // in which no term is a time
+
+	check(t, c.admin("PUT", "/v1/routes/isles", nil, nil))
+	if term := c.settled("isles").Term; term <= uint64(card.Restored) {
+		t.Errorf("a new route is dated %d, and the restore %d", term, card.Restored)
+	}
+
+	c.wipe(shardsOf(c.route("route-1"))...)
+	c.waitsForDisks("route-1")
+	c.mustAcceptLoss("The loss is accepted", "route-1")
+	if term := c.settled("route-1").Term; term <= uint64(card.Restored) {
+		t.Errorf("an accepted loss is dated %d, and the restore %d", term, card.Restored)
+	}
+
+	c.Kill()
+	runbook.run("Restore", 0)
+	if next := must(datadir.ReadCard(c.Dir)).Restored; next <= card.Restored {
+		t.Errorf("a second restore is dated %d, and the first %d", next, card.Restored)
+	}
+}
