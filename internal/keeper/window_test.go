@@ -63,11 +63,30 @@ func TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother(t *testing.T) {
 	w.until("all staffed", 5*time.Second, w.staffed)
 }
 
+// Bugs O7 and O15. With no window, the launches that quorums need must still be the first. They take 3.4 s of the cores.
+func TestAfterAKillEveryCrewGetsItsQuorumBeforeTheRest(t *testing.T) {
+	w := newWorld(t, 140, 1, 1)
+	w.steady()
+	w.perStart = 8 * ms
+	w.each(func(f *fakeWorker) { w.loop.After(time.Duration(f.Slot.Node)*20*ms, func() { f.exit(false) }) })
+	w.run(2 * time.Second)
+	took := w.until("every quorum", 2*time.Second, w.quorate)
+	w.until("all staffed", 5*time.Second-took, w.staffed)
+}
+
 func TestTheWindowWidensWhileWorkersStartPromptly(t *testing.T) {
 	w := newWorld(t, 1000, 1, 1)
 	w.steady()
 	w.each(func(f *fakeWorker) { f.exit(false) })
 	w.until("every quorum", 2500*ms, w.quorate)
+
+	// Only the successors of workers that hang have a window.
+	w.until("all staffed", 5*time.Second, w.staffed)
+	w.run(10 * time.Second)
+	w.launches = nil
+	w.each(func(f *fakeWorker) { f.paused = true })
+	w.untilALaunch()
+	w.until("every quorum again", 2500*ms, w.quorate)
 }
 
 // Bug O14. The cores are idle, so the window can only do harm. The rest of the five seconds is for the elections.
