@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func TestGroupTime(t *testing.T) {
@@ -133,6 +135,35 @@ func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 			t.Errorf("the time is %d ms behind", before+freeze-got)
 		}
 	}
+}
+
+// No clock of the leader's or the courier's shows the freeze, and answers from before it come at the worst time.
+func TestLettersFromBeforeAHiddenFreezeSetNoTime(t *testing.T) {
+	const before, freeze, arrival = 1_800_000_000_000, 30_000, time.Hour + 10*time.Millisecond
+	var err error
+	l := loop.New(1)
+	l.Turn(time.Hour, before)
+	c := clock{loop: l, group: group.Catalog, self: 1, host: 1}
+	c.overhear(before, 0)
+	hear := func(wall int64, echo time.Duration, nodes ...group.Node) {
+		for _, n := range nodes {
+			c.hear(&mail.Peer{From: n, Wall: wall, Echo: echo + c.origin})
+		}
+	}
+	hear(before, time.Hour, 2, 3, 4, 5)
+	l.Turn(arrival, before+10)
+	c.overhear(before+10, 0)
+	confirmed := c.confirmSince(arrival)
+	for i, late := range [][]group.Node{{3, 4, 5}, {4, 5}, {2, 3, 4, 5}} {
+		n := group.Node(i + 2)
+		hear(before+freeze, arrival, n)
+		confirmed = confirmed || c.confirmSince(arrival)
+		hear(before, time.Hour, late...)
+		if got, ok := c.now(0); confirmed && ok && got < before+freeze {
+			err = fmt.Errorf("the time is %d ms behind, with %d nodes heard", before+freeze-got, n)
+		}
+	}
+	knownissue.Expect(t, "M10", "ms behind", err)
 }
 
 func TestAnEchoForAnotherWorkerIsNotFresh(t *testing.T) {
