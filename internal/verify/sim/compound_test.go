@@ -33,3 +33,24 @@ func TestARouteOutlastsFaultsThatAreFoundInTurn(t *testing.T) {
 	}
 	knownissue.Expect(t, "L42", "has no answer after 5s", err)
 }
+
+// The worker of a route of one node loses its link to its shard, just as its keeper stops getting mail.
+// The keeper that takes over has not watched that shard for as long as the link has been silent.
+func TestADeadLinkIsSoonFoundAfterATakeover(t *testing.T) {
+	var err error
+	for seed := uint64(0); seed < 20 && err == nil; seed++ {
+		s := withThreeKeepers(t, seed, 5, 1)
+		s.runFor(recovery+s.upto(recovery), nil)
+		only, keeper := s.r.members[0], s.keeper().host.place
+		s.unlink(only, only)
+		s.mailCuts = append(s.mailCuts, &cut{^places(0), keeper})
+		took := s.call(hold, 3*recovery)
+		if f := s.finish().Failure; f != nil {
+			t.Fatalf("seed %d: %s", seed, verdict(f))
+		}
+		if took > recovery {
+			err = errors.New("a hold has no answer after 5s")
+		}
+	}
+	knownissue.Expect(t, "L43", "has no answer after 5s", err)
+}

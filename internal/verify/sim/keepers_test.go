@@ -9,15 +9,16 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-func withThreeKeepers(t *testing.T, seed uint64, size int) *service {
+// withThreeKeepers returns a service that calls the last of its routes.
+func withThreeKeepers(t *testing.T, seed uint64, sizes ...int) *service {
 	w := newWorld(newDice(seed), plan{
-		sizes: []int{size}, nodesPerWorker: 1, keepers: 3, scale: 1, retention: time.Hour, lifetime: time.Minute,
+		sizes: sizes, nodesPerWorker: 1, keepers: 3, scale: 1, retention: time.Hour, lifetime: time.Minute,
 		coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
 	}, options())
 	for i := range w.keepers {
 		w.startKeeper(i, w.newHost("keeper%d", i+1))
 	}
-	s := &service{w, t, w.routes[0]}
+	s := &service{w, t, w.routes[len(sizes)-1]}
 	s.r.opened++
 	s.call(open, 2*recovery)
 	w.runFor(2*time.Second, nil)
