@@ -61,3 +61,16 @@ that seed passes. In 9100012674 a leader on a slow shard was elected again after
 - About one seed in 100,000 takes over 15 s, and the slowest that passed took 2 min 38 s on a busy VM. Those that we profiled have the smallest tables, and spend half their time in the check that a record
   holds every piece of its snapshot. Walking both lists in order, in place of a search for each piece, was no faster. On a slower machine such a seed could pass the soak's limit of five minutes.
 - A few calls in a million still wait between 4 and 5 s. The misses that we read mostly had two or three faults, which were found one after another.
+
+## Since e938bad
+
+| code | seeds | missed the 5 s | broke safety |
+|---|--:|--:|--:|
+| `e938bad` | 149,829 | 2 | 0 |
+| six builds while the next fixes went in | 44,531 | 7 | 0 |
+| `648d1e9` | 7,811 | 0 | 0 |
+| as at `a14377c` | 30,731 | 1 | 0 |
+
+Three of the seven came from those fixes: one from [A45](a45-a-keepers-pause-put-off-a-launch.md), and two from [L40](l40-a-rejoin-looked-too-seldom.md), of which one also needed [S30](s30-a-founding-passed-for-a-restart.md).
+The others were [A49](a49-a-damaged-record-is-not-told.md), [L42](l42-faults-found-in-turn.md), and two of [L5](l5-calls-in-a-row.md). The last row's is [L43](l43-a-dead-link-after-a-takeover.md).
+That row is too short to show that the rate is back where it was.
