@@ -1,4 +1,4 @@
-# K6. A DynamoDB table with little room to spare can stay overloaded after it was slow (open)
+# K6. A DynamoDB table with little room to spare stayed overloaded after it was slow (partly open)
 
 **Showed.** At `fa1cb86`, on the emulators of DynamoDB and Lambda, behind a queue that passed 600 requests a second. Three routes wrote well. The queue then passed 150 a second for 12 s, and 600 again. With `--lifetime 40s` it stayed
 0.4 to 0.65 s behind for the 30 s that were watched, and routes wrote on and off. With `--lifetime 10m` all wrote again within 9 s. That is one run of each. A real table refuses what is over its limit, and that was not tried.
@@ -15,14 +15,25 @@ So it is older than `648d1e9`, and short lives are not needed. In the simulator 
 
 **Cause.** A read is three requests in a row, and a call runs on when its caller has gone. With the table 2 s behind, every call times out, and of its 600 requests a second:
 
-- About 300 are the leaders' reads of the terms, 15 to a round. A leader keeps up to eight rounds under way, and starts more as those time out.
-- About 110 are the workers' probes, and 80 the keeper's probes and reads of counters. These ask for no item, and yet take three requests.
+- About 300 are the leaders' reads of the terms, 15 to a round. A leader kept up to eight rounds under way, and started more as those time out.
+- About 110 are the workers' probes, and 80 the keeper's probes and reads of counters. These ask for no item, and yet took three requests.
 - About 50 are writes. With short lives, successors add up to 60 bids.
 
 The limiter does not help: it leaves each process 32 calls, and on Lambda each worker has its own.
 
-**Fix.** None yet.
+**Fix.** `store.Counter` now has an empty range, so DynamoDB answers it with one request. And a leader whose shard takes 0.9 s or more keeps one round under way, not eight. Neither was enough alone:
 
-**Cost.** Delay only.
+| requests a second | lifetime | only the counter | only the rounds | both |
+|---|---|---|---|---|
+| 600 | 10 min | 3 to 9 s | 6 to 8 s | 1 to 2 s |
+| 600 | 40 s | 1 to 7 s | 6 to 9 s | 1 to 2 s |
+| 500 | 40 s | 3 to 11 s | 10 to 16 s | 2 to 4 s |
 
-**Test.** `sim.TestRoutesComeBackInTimeWhenATableIsQuickAgain` is expected to fail.
+On the emulators, in one run on busy cores, every route came back and went on writing, and the queue drained. **But that still took too long:** 12 to 15 s from the change of the limit. For the first 5.6 s of those the queue kept its old pace,
+so it is 6 to 10 s. The load there draws about 700 requests a second when it may, and workers still piled up, from 20 to 77. The simulator's workers do not, since they need no table to start. With 400 requests a second it takes 6 to 8 s.
+
+To try next: end a read of DynamoDB between its requests once its caller has gone; space out a successor's bids while they time out; and find why workers pile up on Lambda, where each must ask the table before it can report.
+
+**Cost.** While its leader's shard is that slow, a read that arrives during a round waits for a later round or an entry, which by the timers can be two or three calls more. That was not measured. What is left is delay only.
+
+**Test.** `sim.TestRoutesComeBackInTimeWhenATableIsQuickAgain` and `dynamo.TestACounterIsReadWithOneRequest`. `sim.TestRoutesComeBackInTimeWhenAFullTableIsQuickAgain` is expected to fail.

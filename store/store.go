@@ -81,8 +81,9 @@ func Key(partition string, key []byte) Query {
 }
 
 // Counter returns the smallest query: for a partition's counter, and no item.
+// Its range is empty, so a store need not look for any.
 func Counter(partition string) Query {
-	return Query{Partition: partition, From: []byte{0}, To: []byte{0, 0}, KeysOnly: true}
+	return Query{Partition: partition, From: []byte{0}, To: []byte{0}, KeysOnly: true}
 }
 
 // After returns the first key that sorts after key.

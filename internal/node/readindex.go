@@ -137,7 +137,7 @@ func (ri *readIndex) readTerms() {
 		l.node.reached("read proved by an entry")
 		l.logTick()
 	}
-	if ri.rounds == maxRounds {
+	if ri.rounds >= ri.roundLimit() {
 		return
 	}
 	ri.rounds++
@@ -169,6 +169,15 @@ func (ri *readIndex) readTerms() {
 	for _, n := range g.Nodes() {
 		wal.PeekHardState(l.job, n, witness)
 	}
+}
+
+// roundLimit returns how many rounds may be under way. A store that is far behind would
+// answer a second no sooner than the first, and the repeats would keep it behind.
+func (ri *readIndex) roundLimit() int {
+	if ri.leader.node.storeDelay() >= health.Stall {
+		return 1
+	}
+	return maxRounds
 }
 
 func (ri *readIndex) confirm(upto uint64) {

@@ -112,3 +112,27 @@ func TestCallsThatNeedTheBucketFailWithoutIt(t *testing.T) {
 	}
 	wantItems(t, process(), saved)
 }
+
+// counting is a transport that counts its requests.
+type counting struct {
+	http.RoundTripper
+	requests atomic.Int64
+}
+
+func (c *counting) RoundTrip(r *http.Request) (*http.Response, error) {
+	c.requests.Add(1)
+	return c.RoundTripper.RoundTrip(r)
+}
+
+// Bug K6. Workers and keepers probe with this read just when the table is behind.
+func TestACounterIsReadWithOneRequest(t *testing.T) {
+	_, process := start(t)
+	claim(t, process(), "p", 7)
+	s := process()
+	transport := &counting{RoundTripper: s.http.Transport}
+	s.http.Transport = transport
+	page, err := s.Read(t.Context(), store.Counter("p"))
+	if n := transport.requests.Load(); err != nil || page.Incarnation != 7 || n != 1 {
+		t.Errorf("read counter %d with %d requests: %v", page.Incarnation, n, err)
+	}
+}

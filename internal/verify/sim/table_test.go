@@ -9,28 +9,35 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// Bug K6. The load needs under 400 requests a second. But while the table is behind, the leaders
-// repeat their reads of the terms, workers and keepers probe, and successors bid, and that keeps it behind.
+// Bug K6. The load needs under 400 requests a second. But once the table was behind,
+// the leaders' repeated reads of the terms, and the probes of workers and keepers, kept it so.
 func TestRoutesComeBackInTimeWhenATableIsQuickAgain(t *testing.T) {
 	for _, lifetime := range []time.Duration{40 * time.Second, time.Hour} {
 		t.Run(lifetime.String(), func(t *testing.T) {
-			var err error
-			if longest := silenceAfterASlowTable(t, lifetime); longest > recovery {
-				err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
+			if longest := silenceAfterASlowTable(t, 600, lifetime); longest > recovery {
+				t.Errorf("a route was silent for %v", longest.Round(ms))
 			}
-			knownissue.Expect(t, "K6", "a route was silent", err)
 		})
 	}
 }
 
-// silenceAfterASlowTable has a table of 600 requests a second serve 150 for a while. It returns the
-// longest silence of a route after that.
-func silenceAfterASlowTable(t *testing.T, lifetime time.Duration) (longest time.Duration) {
+// Bug K6, what is left. The table has little to spare for the calls whose callers have gone.
+func TestRoutesComeBackInTimeWhenAFullTableIsQuickAgain(t *testing.T) {
+	var err error
+	if longest := silenceAfterASlowTable(t, 400, 40*time.Second); longest > recovery {
+		err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
+	}
+	knownissue.Expect(t, "K6", "a route was silent", err)
+}
+
+// silenceAfterASlowTable has a table of so many requests a second serve a quarter of them for a while.
+// It returns the longest silence of a route after that.
+func silenceAfterASlowTable(t *testing.T, requests int, lifetime time.Duration) (longest time.Duration) {
 	fleet{routes: 4, nodesPerWorker: 1, lifetime: lifetime, seeds: 2}.serve(t, func(service *service) {
 		s := &shop{service: service, rate: 15, answered: map[*route]time.Duration{}}
 		s.plan.storeDelay, s.table = delay.Latency{P50: 5 * ms, P99: 20 * ms}, new(table)
-		watch := func(requests, length time.Duration) (longest time.Duration) {
-			s.table.perRequest = time.Second / requests
+		watch := func(requests int, length time.Duration) (longest time.Duration) {
+			s.table.perRequest = time.Second / time.Duration(requests)
 			for began := s.now; s.now < began+length && s.result.Failure == nil; {
 				_, silence := s.second()
 				longest = max(longest, min(silence, s.now-began))
@@ -39,11 +46,11 @@ func silenceAfterASlowTable(t *testing.T, lifetime time.Duration) (longest time.
 			return longest
 		}
 		s.sell(0)
-		if silence := watch(600, 9*time.Second); silence > 2*time.Second {
+		if silence := watch(requests, 9*time.Second); silence > 2*time.Second {
 			t.Errorf("the table is too small for the load: a route was silent for %v", silence.Round(ms))
 		}
-		watch(150, 12*time.Second)
-		longest = max(longest, watch(600, 30*time.Second))
+		watch(requests/4, 12*time.Second)
+		longest = max(longest, watch(requests, 30*time.Second))
 		s.rate, s.table = 0, nil
 		s.runFor(recovery, nil)
 	})
