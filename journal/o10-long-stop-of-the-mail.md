@@ -10,6 +10,7 @@ In the simulator, whose servers keep every letter, it took 23 s with 2.5 times t
 [O12](o12-paused-workers.md)'s fixes then nearly halved what an idle worker sends during the stop, from 53 letters to 29, and the simulator's 23 s became about 14. **It is still open.** Three tenths of that backlog are the gateways' searches,
 which go every 600 ms for each route. To space them further would delay every recovery from a partition, and by our count would not be enough, so we did not build it.
 With 705 workers on three cores, the last route then wrote 4.5 and **5.9 s** after a stop of 5 s, and 4.4 s after the servers were killed.
+At `d089379`, three runs of each took 2.7, 4.3 and 4.5 s after the stop, and 2.2, 3.8 and 4.8 s after the kill. That leaves little room.
 
 A short stop can leave a backlog too. In seed 1508811885129829 at `e938bad`, the mail stopped for half a second as a worker retired. There was no election, and calls were answered after a second or two, but the mail was still
 0.24 s behind after 5 s. The seed had measured its load over two seconds with few writes, which left it little room. A write then took long enough for its gateway to repeat it and search for the leader,

@@ -23,7 +23,20 @@ These are the first runs since, with 140 routes on three cores. The rest of the 
 | other programs take the cores for 5 s | **13.7**. In a second run the load did not fit before the disturbance. `e938bad`, run between the two, was not back when its run ended after 16 s |
 
 The window made kills and restarts slower, and no longer applies to them: [O15](o15-window-for-the-dead.md) has those runs. In later runs of the same size, other programs took the cores and the silence was 3.5 s (`e938bad`: **5.6**),
-and a pause of every worker took **5.3 and 7.7 s** while builds shared the cores. With 100 routes, a kill of the shards took **5.7 and 5.8 s** (`e938bad`: **6.6**).
+and a pause of every worker took **5.3 and 7.7 s** while builds shared the cores. After the second, waits were not steadily back to normal when the run ended, 25 s later. With 100 routes, a kill of the shards took **5.7 and 5.8 s** (`e938bad`: **6.6**).
+
+These are all the runs of `d089379`, which has O15's fix, in one series: 140 routes and 210 writes a second on three cores, with other tests on the rest of the machine. None stayed down. [O10](o10-long-stop-of-the-mail.md) has those of the mail.
+
+| disturbance | longest silence, in seconds |
+|---|---|
+| three workers in ten are killed | 3.9, 4.4, 4.8 |
+| every worker is killed | **6.3, 7.2, 7.4** |
+| every worker is paused for 5 s | 3.7, 3.8, 4.2, 4.7, **6.4** |
+| half are killed, and the rest paused for 5 s | 4.5 |
+| all are paused for 5 s, and half are killed after 3 s | 4.6 |
+| all are paused for 5 s, and then killed | **5.7** |
+| all are paused for 5 s, and the keeper is killed as that begins | 3.2, 4.6, **6.7, 7.9** |
+| other programs take the cores for 5 s | 3.2, 3.3, **8.9** |
 
 In a traced restart, before the keeper had its window, the first 1.6 s went to the servers and the keeper's roll call. Starting 705 workers then filled the cores for 3.5 s, the last rejoins took 1.5 s, and the elections and the waiting calls 2.5 s.
 Not all of that is necessary: nodes that waited for their crews still made 5,000 reads a second. After the shards were killed, workers dialled them 4,500 times in the first second, and left them a twentieth of a core to start on.
@@ -31,4 +44,4 @@ Starting whole crews first when all records are suspect, and dialling less, have
 
 **Cost.** Delay only.
 
-**Test.** `sim.TestABusyMachineRestartsInTime`, which is expected to fail. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.
+**Test.** `sim.TestABusyMachineRestartsInTime`, which is expected to fail. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and, for workers that hang, `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.
