@@ -6,6 +6,6 @@
 
 **Fix.** A clock before 1972 counts as behind an event of that year. One in 2179 or later is read as one in the 12 days from then, which leaves room for over 500 later events.
 
-**Cost.** None with a right clock. A date that an older program put beyond 2213 stays, and that route leaps no more.
+**Cost.** None with a right clock. By reading, dates from a clock before 1972 or from 2179 on wrap every 12 days, so an event that does not know of the last may be dated before it. A date that an older program put beyond 2213 stays, and that route leaps no more.
 
 **Test.** `state.TestNoClockGivesAnIndexAgainOrOneThatIsTooLarge`. We have not set a real process's clock so.

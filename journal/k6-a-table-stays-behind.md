@@ -34,6 +34,7 @@ so it is 6 to 10 s. The load there draws about 700 requests a second when it may
 
 To try next: end a read of DynamoDB between its requests once its caller has gone; space out a successor's bids while they time out; and find why workers pile up on Lambda, where each must ask the table before it can report.
 
-**Cost.** While its leader's shard is that slow, a read that arrives during a round waits for a later round or an entry, which by the timers can be two or three calls more. That was not measured. What is left is delay only.
+**Cost.** While its leader's shard is that slow, a read that arrives during a round waits for a later round or an entry.
+In the simulator, with calls of 0.95, 1.2 and 1.5 s, the median of 320 reads went from 1.0, 1.2 and 1.7 s to 1.4, 1.8 and 4.0 s. All were answered. The slowest took 4, 6 and 25 s before, and 4, 5 and 26 s after. What is left is delay only.
 
 **Test.** `sim.TestRoutesComeBackInTimeWhenATableIsQuickAgain` and `dynamo.TestACounterIsReadWithOneRequest`. `sim.TestRoutesComeBackInTimeWhenAFullTableIsQuickAgain` is expected to fail.
