@@ -59,32 +59,33 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 ### Open, worst first
 
 - [N1](n1-all-who-knew-went-back.md) Disks go back, and so has everyone who knew better
-- [A32](a32-beyond-the-seeds.md) A machine that is no witness hears only of the seeds' shards
 - [N2](n2-folder-is-missing.md) A lone machine whose data folder is missing founds an empty ledger
 - [N3](n3-the-last-second.md) Most disks lose their last second, and the workers go too
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
-- [A19](a19-hidden-pause.md) A machine whose memory and clocks go back keeps its lease for a second
-- [N5](n5-only-clock.md) A lone machine's wrong clock expires its holds
-- [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name can lead to another customer's booking
-- [U12](u12-two-of-three-drift.md) Two clocks that drift off together expire holds early, if only three machines are up
-- [A25](a25-only-a-paused-leader-knows-the-term.md) A paused leader from a wrong clock's term can undo writes that follow an accepted loss
-- [A26](a26-a-huge-snapshot-is-gone.md) An accepted loss offers a log whose huge snapshot is on no disk
-- [O12](o12-paused-workers.md) A machine that is nearly full of workers can stay down after they have all been paused
+- [A19](a19-hidden-pause.md) A machine whose memory and clocks went back kept its lease for a second
+- [N5](n5-only-clock.md) A machine's only clock expires its holds
+- [M10](m10-two-frozen-machines.md) A leader and a gateway that are frozen together stamp a hold too early
+- [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name could lead to another customer's booking
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
-- [O11](o11-no-room-for-all.md) When the launchers have no room for all the routes, even those that would fit may not serve
-- [L22](l22-the-last-keeper-of-two.md) With launchers and keepers on just two machines, routes stop if one of them loses its mail
-- [L21](l21-hung-workers-keep-their-places.md) Workers whose program hung at its start keep others out until their lifetimes end
-- [A34](a34-a-lone-up-that-hangs.md) With A2's fix, a lone machine's routes stop five seconds after its `up` hangs
+- [A38](a38-three-ups-that-hang.md) On several machines, routes stop five seconds after most of their shards' `up`s hang
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
+- [A48](a48-a-large-memo-stops-a-route.md) One lost disk can stop a route whose logs are nearly full
+- [L31](l31-places-of-no-use.md) At full launchers, a route can stay down while others have workers to spare
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
-- [S15](s15-a-pool-that-runs-out.md) A slow PostgreSQL stops routes, though it answers within 1.5 s
+- [S15](s15-a-pool-that-runs-out.md) A slow PostgreSQL stopped routes, though it answered within 1.5 s
 - [G2](g2-refusals-on-a-slow-store.md) A slow store made the gateway refuse nine calls in ten
-- [C13](c13-a-crash-report-waits-for-the-log.md) A server that crashes is not restarted while nobody reads the log
-- [W3](w3-a-busy-routes-history.md) A busy route keeps less of its log than `--log-retention`
+- [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage can keep a busy cluster down
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
 - [O10](o10-long-stop-of-the-mail.md) A busy cluster can take over five seconds to come back from a stop of all its mailbox servers
+- [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
+- [K5](k5-deaf-machines-and-a-storm.md) Deaf machines and a storm at once can stop a route for a little over five seconds
+- [L43](l43-a-dead-link-after-a-takeover.md) A keeper that takes over is three seconds late to move a worker with a dead link
+- [L42](l42-faults-found-in-turn.md) Faults that are found one after another take over five seconds on a slow network
+- [K6](k6-a-table-stays-behind.md) A DynamoDB table with little room to spare stayed overloaded after it was slow
+- [K4](k4-late-reports-after-a-takeover.md) A keeper that has just taken over believes a dead worker's late report
+- [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 
 ### Fixed: lost data and wrong answers
 
@@ -118,6 +119,22 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A40](a40-a-mended-log-was-too-long.md) A log that was mended from memory could be too long for any write
 - [A50](a50-a-new-entry-behind-the-follower.md) A follower left out the entries that a rewound log put before its first index
 - [A60](a60-a-forgotten-leader-answered-a-read.md) A leader that slept through an accepted loss answered a stale read
+- [A25](a25-only-a-paused-leader-knows-the-term.md) A paused leader from a wrong clock's term undid writes that followed an accepted loss
+- [A32](a32-beyond-the-seeds.md) A machine that was no witness heard only of the seeds' shards
+- [A35](a35-a-machine-that-missed-a-restore.md) A machine that had missed a revert or a restore never heard of the shard again
+- [A36](a36-counting-past-those-who-know.md) A machine that had gone back with its memory counted past those who knew
+- [A46](a46-an-acceptance-without-its-term.md) A route could go on from an accepted loss without the leap of its indexes
+- [A47](a47-a-memo-was-taken-in-part.md) A rejoin took part of a memo, and went on without the rest
+- [A54](a54-a-clock-within-the-snapshot.md) With A39's fix, shards that went back together answered by each other's clocks
+- [A80](a80-a-clock-with-no-date.md) A clock that read before 1972, or after 2213, let indexes come again
+- [U12](u12-two-of-three-drift.md) Two clocks that drifted off together expired holds early, if only three machines were up
+- [U20](u20-frozen-lone-machine.md) A lone machine that had been frozen stamped by the old time, and its new holds ended early
+- [M1](m1-commits-that-did-not-wait-yet.md) Writes were confirmed before commits had begun to wait for the standby
+- [M2](m2-two-standbys-of-one-name.md) A second standby took the first one's name, and the first was promoted
+- [M21](m21-a-standby-that-came-and-went.md) A standby that came and went within one call was not counted
+- [M3](m3-created-as-a-backup-began.md) A backup was called whole, and a route that was created as it began came back stopped
+- [M4](m4-a-frozen-machine-stamped-late.md) A frozen machine stamped a hold half a minute before it was asked for
+- [W3](w3-a-busy-routes-history.md) A busy route keeps less of its log than `--log-retention`
 - [W1](w1-unseen-failovers.md) A PostgreSQL failover that lacked under a second lost holds in silence
 - [T1](t1-full-disk-without-a-count.md) A full disk confirmed writes that no witness heard of
 - [S4](s4-backup-called-whole.md) A backup was called whole, and its route did not come back
@@ -141,6 +158,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [C10](c10-false-sentences-on-security.md) Three sentences of security.md were false
 - [C15](c15-an-empty-authority.md) An empty `--nats-ca` or `--tls-cert` turned TLS off
 - [C16](c16-localhost-has-two-addresses.md) With `--admin localhost:8081`, another listener was sent the admin token
+- [U30](u30-a-worker-could-write-the-board.md) A worker could write to its launcher's board
 
 ### Fixed: hangs
 
@@ -182,23 +200,64 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [T3](t3-slow-folders.md) With A2's fix, a shard that restarted never served while the witnesses' folders were slow
 - [A16](a16-a-look-held-up-the-count.md) With A2's fix, a shard on a slow store lost its lease
 - [A17](a17-a-count-that-lands-late.md) With A2's fix, a count that landed late made a whole database pass for an old one
+- [A26](a26-a-huge-snapshot-is-gone.md) An accepted loss offered a log whose huge snapshot was on no disk
 - [A27](a27-a-leader-that-hears-one-peer.md) A leader that reached no peer, and heard one, held up a rejoin for good
 - [X1](x1-a-handover-through-a-restart.md) A leader whose shard restarted during its handover never left
+- [A34](a34-a-lone-up-that-hangs.md) With A2's fix, a lone machine's routes stopped five seconds after its `up` hung
+- [A39](a39-slow-clocks.md) With A19's fix, four slow machines without shards all but stopped every route
+- [A41](a41-a-table-that-nobody-can-read.md) A route whose table was damaged on every disk elected leaders without end
+- [A49](a49-a-damaged-record-is-not-told.md) A rejoin waited for a damaged record whose worker it could not mail
+- [A51](a51-an-older-restore.md) After an upgrade, one machine that had missed an earlier restore stopped every route
+- [A52](a52-a-mark-that-was-lost.md) The mark of a restore could be lost, and a machine that had missed it then put good disks behind
+- [A53](a53-a-file-set-aside.md) A `progress` that had been renamed was read as a shard's note
+- [A55](a55-a-new-shard-under-an-old-up.md) With A51's fix, a shard that restarted in the middle of an upgrade stayed down
+- [U21](u21-paused-ups.md) Routes stopped while the `up`s of their launchers were paused
+- [O11](o11-no-room-for-all.md) When the launchers had no room for all the routes, even those that would fit did not serve
+- [O12](o12-paused-workers.md) A machine that was nearly full of workers could stay down after they had all been paused
+- [L21](l21-hung-workers-keep-their-places.md) Workers whose program hung at its start kept others out until their lifetimes ended
+- [L22](l22-the-last-keeper-of-two.md) With launchers and keepers on just two machines, routes stopped if one of them lost its mail
+- [L23](l23-an-old-keeper-covers-for-nobody.md) During an upgrade, an old keeper did not cover for a new one with dead links
+- [L24](l24-trials-and-a-slow-program.md) With the first fixes for L21 and O11, a slow program did not come to run on a machine that it filled
+- [L25](l25-workers-sent-away.md) O11's first fix sent away the workers of routes that were down for a moment
+- [L26](l26-set-aside-for-good.md) With O11's fix, routes stayed down when there was room again for a majority of each
+- [L27](l27-keepers-race-for-places.md) One keeper's spare workers took the places that another's routes needed
+- [L29](l29-trials-without-end.md) With L21's fix, a launcher could grow without bound again
+- [L30](l30-woken-and-sent-away.md) With O11's fix, workers that woke from a pause were sent away
+- [M5](m5-no-mailbox-server-in-common.md) Two workers with no mailbox server in common stopped a route
+- [M6](m6-the-right-program-never-led.md) The one worker with the right program could never lead
+- [M9](m9-a-standby-came-back-beside-a-dead-shard.md) A standby's restart beside one dead shard stopped the routes
+- [M20](m20-a-new-run-at-every-try.md) With M9's fix, slow saves kept a shard with a standby from ever answering
+- [S17](s17-repeats-that-wait-in-the-server.md) Repeats of a slow write took PostgreSQL's connections
+- [S18](s18-a-claim-takes-two-calls.md) No new worker could claim on a PostgreSQL that took over 0.75 s a call
+- [C13](c13-a-crash-report-waits-for-the-log.md) A server that crashed was not restarted while nobody read the log
 
 ### Fixed: other broken promises
 
 - [A33](a33-a-dead-witness-at-every-step.md) With the lease, a power cut beside a dead keeper's machine took over five seconds
+- [A37](a37-a-port-that-was-not-extended.md) A port that `up` had picked was sometimes not kept on its second address
+- [A42](a42-an-election-that-a-rejoin-overtakes.md) An election that a rejoin overtook came up to a second late
+- [A43](a43-a-deaf-leader-and-a-stray-letter.md) A rejoin waited four seconds for a leader that heard no peer
+- [A44](a44-a-successor-on-the-far-side.md) A worker that was moved away from a cut waited for a handover across it
+- [A45](a45-a-keepers-pause-put-off-a-launch.md) A keeper that woke from a pause left a slot empty for three times as long
 - [C12](c12-unknown-parameters.md) The admin port's reads took parameters that they ignored
 - [C14](c14-a-last-line-lost.md) The line that says why a process ends could be lost
 - [F1](f1-crews-replaced-for-a-new-mailbox-server.md) A keeper that restarted for a new mailbox server replaced whole crews of healthy workers
 - [G5](g5-many-dead-routes.md) Many dead routes took the room of the healthy ones
 - [G8](g8-a-stray-command.md) One stray library write made a route's log answer 500
+- [K2](k2-init-ignored-its-body.md) `POST /v1/init` ignored what it was given
 - [L2](l2-lost-zone.md) Losing one zone of three stopped routes for up to 13 s
 - [L4](l4-twins.md) Duplicate successors waited for a node that nobody ran
 - [L11](l11-leader-without-peers.md) A leader that had lost its peers and their shards held up their rejoins for seven seconds
 - [L13](l13-backlog-as-congestion.md) Calls that had been lost passed for congestion, and were repeated one at a time
 - [L20](l20-paused-workers-killed.md) With O8's first fix, a full launcher killed paused workers
+- [L28](l28-one-full-launcher.md) A keeper sent workers away though a launcher had room
+- [L32](l32-short-with-room-to-spare.md) With L27's fix, routes were kept to three workers though there was room for all
+- [L40](l40-a-rejoin-looked-too-seldom.md) A rejoin was up to 0.9 s late to see a term that it had asked for
+- [L41](l41-a-newcomer-missed-the-campaign.md) A worker that just missed a campaign waited a second for the next
 - [O2](o2-the-backlog-of-an-outage.md) The backlog of an outage was refused over and over
+- [O13](o13-lost-roll-calls.md) Half of a machine's workers were replaced just after it had recovered
+- [O14](o14-window-and-slow-starts.md) After a storm, launches waited for the window although the cores were idle
+- [O15](o15-window-for-the-dead.md) The window made the recovery from a storm longer
 - [P7](p7-two-seeds-draw-at-once.md) After a power cut one seed started in an instance of its own
 - [R3](r3-unbounded-replay.md) Nothing bounded what a replay had to fetch, or how long it ran
 - [R5](r5-report-of-panics.md) A report of many panics did not fit a letter
@@ -210,8 +269,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [S11](s11-a-late-upload.md) An upload that came after its route's deletion could stay in S3 for ever
 - [S13](s13-yielding-to-a-hung-disk.md) With S7's fix, a copy went on up to 12 s after its disk had stopped hanging
 - [S14](s14-reading-terms-on-a-slow-store.md) With L6's fix, a group that had no leader used up a slow database's connections
+- [S16](s16-two-elections-thrown-away.md) A crash loop and a retirement each threw an election away
+- [S30](s30-a-founding-passed-for-a-restart.md) A route's founding passed for a restart of its shards
 - [T5](t5-tripled-launches.md) With the first fix for L1, one route that was down tripled every launch in the cluster
+- [U13](u13-needless-trimmed.md) A follower from beyond the log's end was told that the log was trimmed
 - [W2](w2-calls-that-outlive-their-callers.md) A call went on killing workers for 9.5 s after its caller had gone
+- [W4](w4-abandoned-reads-kept-the-room.md) Large reads whose callers had gone kept small calls out
 - [X2](x2-a-newcomer-is-not-asked.md) A candidate never asked a worker that had started after it stood
 - [X3](x3-a-zombies-refusal.md) A zombie's refusal ended a call that its successor would have answered
 

@@ -18,12 +18,27 @@ All six were valid, and every answer was right.
 
 So the tail may be a tenth longer at p99, and more beyond it, but the ranges overlap. The full peak of 40,000 was not run, nor was any cluster of several machines.
 
+The same was run again after more fixes, on a VM that had cores stolen from it. **Three of the six runs were invalid,** because the generator was late: one of `52f117e`, and two of `9a68e62`. Every answer was right in all six.
+
+| each valid run | `52f117e` | `9a68e62` |
+|---|--:|--:|
+| write p50, ms | 23.0, 23.9 | 26.5 |
+| write p99, ms | 38.9, 42.5 | 52.2 |
+| write p99.9, ms | 55, 69 | 77 |
+| cores | 17.8, 18.5 | 19.9 |
+
+That suggests a tenth more processor time and a p99 that is a quarter longer, but it rests on one run. In the invalid runs the cores were alike, at 19.6 to 19.9.
+
+**Several machines pay more,** and have been measured only at a small size. [A19](a19-hidden-pause.md)'s look at another clock took a third off the holds a second, on a store with no delay.
+[M4](m4-a-frozen-machine-stamped-late.md) more than doubles the mail of a call whose leader is on the gateway's own machine. [A32](a32-beyond-the-seeds.md) took 120 idle machines' `up`s from 0.9 to 2.5 cores in all.
+
 ## What is refused that was not
 
 - A shard stops answering when no witness notes its count ([A2](a2-lease.md)), and after a full stop it waits for a dead seed ([A3](a3-witnesses-not-asked.md)).
 - Any machine that has seen a shard come further stops it ([A32](a32-beyond-the-seeds.md)), and on several machines each answer waits for a look at another's clock ([A19](a19-hidden-pause.md)).
 - `mayfly init` needs all five seeds ([A7](a7-init-on-empty-seeds.md)).
 - A machine whose clock the others contradict, or cannot confirm, runs no worker ([U1](u1-one-wrong-clock.md), [P8](p8-two-vouch-for-each-other.md)).
+- A route stops if a gateway knows of a write that it lacks ([A24](a24-only-others-know.md)), or if no disk can read one of its tables ([A41](a41-a-table-that-nobody-can-read.md)).
 - With `--tls`, an outside NATS or PostgreSQL must be verified, unless its URL says otherwise ([C8](c8-outside-links-in-the-clear.md)).
 - A machine takes on no more workers than `--max-workers` ([O3](o3-too-many-workers.md)), and as many again that are paused ([L20](l20-paused-workers-killed.md)).
 - The admin port's reads refuse parameters that they do not take ([C12](c12-unknown-parameters.md)).
@@ -32,3 +47,5 @@ So the tail may be a tenth longer at p99, and more beyond it, but the ranges ove
 
 - Version 2 of the ledger has longer booking names ([G1](g1-reused-names.md)), and a page of the log has `route_id` ([G4](g4-follower-skips.md)).
 - An instance's name ends in its `nodes-per-worker` ([U6](u6-nodes-per-worker.md)), and keepers' letters have more optional members ([L1](l1-keeper-with-dead-links.md)).
+- Indexes leap, to 16 digits, after a restore, an accepted loss or a route's second life ([U8](u8-names-at-version-1.md)). Records and letters carry an era after an accepted loss ([A25](a25-only-a-paused-leader-knows-the-term.md)).
+- A very long history is listed in bundles, which older programs cannot read ([W3](w3-a-busy-routes-history.md)).
