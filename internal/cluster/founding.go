@@ -60,7 +60,7 @@ func (s *latestShards) set(cfg remote.Config) error {
 		return err
 	}
 	if old := s.client.Swap(client); old != nil {
-		old.Close()
+		time.AfterFunc(2*store.Timeout, func() { old.Close() }) // once its calls have ended
 	}
 	return nil
 }
