@@ -242,6 +242,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [C12](c12-unknown-parameters.md) The admin port's reads took parameters that they ignored
 - [C14](c14-a-last-line-lost.md) The line that says why a process ends could be lost
 - [F1](f1-crews-replaced-for-a-new-mailbox-server.md) A keeper that restarted for a new mailbox server replaced whole crews of healthy workers
+- [F9](f9-a-change-of-the-file-ended-calls.md) A change of the cluster file ended `up`'s calls to the shards
 - [G5](g5-many-dead-routes.md) Many dead routes took the room of the healthy ones
 - [G8](g8-a-stray-command.md) One stray library write made a route's log answer 500
 - [K2](k2-init-ignored-its-body.md) `POST /v1/init` ignored what it was given
