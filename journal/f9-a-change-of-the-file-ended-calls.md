@@ -1,10 +1,10 @@
 # F9. A change of the cluster file ended `up`'s calls to the shards
 
-**Showed.** `e2e.TestAStartWithAFileThatDropsOrMovesShardsLosesNothing` failed in one run of three. It adds a machine and creates a route, and that got 503, `client closed`.
+**Showed.** `e2e.TestAStartWithAFileThatDropsOrMovesShardsLosesNothing` failed in one run of three. It creates a route just after the founding, and that got 503, `client closed`.
 
-**Cause.** `up` makes a new client for the shards when the file changes, and closed the old one at once, with its calls under way.
+**Cause.** `up` makes a new client for the shards whenever it takes up the file, which it also does two seconds after it begins to follow it. It closed the old one at once, with its calls under way.
 
-**Fix.** The old client is closed once its calls have had time to end.
+**Fix.** The old client is closed once its calls have had time to end. By reading, a change of the mailbox servers still ends `up`'s calls to the catalog, with an error after which they may be sent again.
 
 **Cost.** Its connections stay for three seconds more.
 

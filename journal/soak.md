@@ -74,5 +74,5 @@ that seed passes. In 9100012674 a leader on a slow shard was elected again after
 
 Three of the seven came from those fixes: one from [A45](a45-a-keepers-pause-put-off-a-launch.md), and two from [L40](l40-a-rejoin-looked-too-seldom.md), of which one also needed [S30](s30-a-founding-passed-for-a-restart.md).
 The others were [A49](a49-a-damaged-record-is-not-told.md), [L42](l42-faults-found-in-turn.md), and two of [L5](l5-calls-in-a-row.md). That of `a14377c` is [L43](l43-a-dead-link-after-a-takeover.md).
-That of `9a68e62`, seed 1769852049946491, has not been traced: a worker is killed while one machine has lost some of its mail, one node is slow and another stutters.
+That of `9a68e62`, seed 1769852049946491, is L5 again: a new leader on a slow store spends 2.85 s on a replay that fetches from 50 tiny tables.
 Those two rows are too short to show that the rate is back where it was.
