@@ -1,34 +1,33 @@
-# M10. A leader and a gateway that are frozen together stamp a hold too early
-
-**Open.** A fix is built, as [a patch](m10-two-frozen-machines.patch), and is not in, because its checks were not finished.
+# M10. A leader and a gateway that were frozen together stamped a hold too early
 
 **Showed.** In the simulator. It is [M4](m4-a-frozen-machine-stamped-late.md), but the gateway has a machine of its own, which is frozen for the same 30 s and hides that too. A hold was stamped 30 s before it began.
-A test of the clock alone shows that M4's fix has a hole as well: answers from before the freeze, which come after the new ones, set the time back by 30 s.
 
-**Cause.** The leader lets a request from another machine pass, since that machine's clock would give a freeze away. This one does not. And a reading counts even if a newer one has overtaken it.
+**Cause.** The leader let a request from another machine pass, since that machine's clock would give a freeze away. This one did not.
+
+**Fix.** M4's test of the courier's machine is gone. Every call [waits](../internal/node/lobby.go) until a quorum of clocks has been read since it came, unless the time rests on one machine. Five things came with that:
+
+- Answers from before the freeze could still arrive after the new ones, and set the time back by 30 s, in M4's case too. A reading that has been overtaken no longer counts. If a peer is well ahead, the call waits until the new readings tell the time by themselves.
+- A leader with too few readings waits too, since the ones on their way may be from before the freeze.
+- A quorum of nodes may be on the two frozen machines. So while the new readings are from fewer machines than the old, and than a quorum, the rest are given 300 ms.
+- To spare the mail, a round goes only to the peers that last answered first, as many as make a quorum of machines. It goes to all if they take 80 ms more than the mail does, or do not settle the time.
+  Only peers that have answered this leader are chosen: a first form asked the leader that had just handed over, and `TestBound/handover` failed.
+- The wait counts for the watchdog. Without that, a leader that heard no peer resigned later, and M5's test missed its five seconds. It does not count once a quorum has answered:
+  in seed 1923, leader after leader resigned while it waited for the only other machine, whose node was rejoining.
 
 **Why the commit's own round will not do.** A proposed entry may be committed whatever the leader learns next, so its write cannot be truly refused or stamped again. A follower cannot tell its stamp from that of a late letter, and one that declined by
 its own clock would stop a bare majority if that clock were wrong. Reads send no mail to followers at all. Nothing of that kind was built.
 
-**The patch.** Every call waits until a quorum of clocks has been read since it came, unless the time rests on one machine. Overtaken readings do not count. If a peer is well ahead, the new readings must tell the time by themselves.
-Both tests pass with it. It also mends what the wait broke:
+**Cost.** None on a lone machine. On several, and on Lambda, every call takes a round trip and a millisecond more, and four letters unless it shares a round with others, or eight if its route is on two machines.
+In the simulator, quiet routes with 40 writes and 40 reads took 1,060 letters for 745, and a write 21 ms for 18. Asking every peer took 1,470. **So mailbox servers that were sized for the old mail have less room.**
+The first call after a chosen peer has stopped waits 80 ms. If too few peers answer, or their clocks are tied, a call waits up to 1.5 s, a read too. The figures in docs/scale.md are from before.
 
-| what failed | why | in the patch |
-|---|---|---|
-| O7's and O10's tests showed no bug | their capacity is a multiple of what the load needs, so more mail meant more capacity | they run on one machine, and show their bugs again |
-| the story *memo outlives its worker* | the extra heartbeat gave a follower its first snapshot, so its memo showed a gap | the story holds that copy back |
-| K5's test | after a quick write, its second cut came after the healing | it waits for the cut |
-| M5's test | the watchdog did not count the wait, so a leader that heard no peer stayed too long | it counts |
-| seeds 1923 and 2429 | then leader after leader resigned, while a majority on one machine waited for another machine | it does not count once a quorum has answered |
-| 13 guards were not missed | in their stories a leader is cut off, and held the call before it reached the guard | stories are also played on one clock, and all 13 are missed again |
+**Other tests.** The simulator sets a busy cluster's capacity as a multiple of what its load needs. So the extra mail also raised the capacity, which is why an earlier trial hid O7 and O10. Their tests now run on one machine,
+which has the old mail and so the old capacity, and O7 and O10 show again. O12's and the one with cores to spare run both ways. The tests of room in the mail stay on several machines, with the same multiple of the larger load.
+In the story *memo outlives its worker*, the extra heartbeat gave a follower its first snapshot before the disks were lost, so its memo showed a gap, and the route stopped. The story now holds that copy back.
+In 13 stories or more, a leader that was cut off from its peers held the call here, so the story no longer reached its guard. Each story but those of clocks is now played on one clock as well.
+K5's test could make its second cut after the healing, when a write was quick, and now waits for it.
 
-An early form also missed the five seconds in seed 1181, with no leader from 1.2 s to 4.6 s while two nodes rejoined and two workers were moved. The wait had no part that we could see, and that delay was not mended.
+With an earlier form of the fix, seed 1181 missed the five seconds under faults that stay. Two shards' restarts came to light only after those began, two workers were moved, and there was no leader from 1.2 s to 4.6 s. The wait for the time
+had no part that we could see. The seed has run otherwise since, and that delay was not mended.
 
-**Checked.** Before the fixes of L40 and L41, which reshuffle the seeds: the whole `sim` package with its 4,000 seeds, the stories on one clock, and 98 guards. After them: the 4,000 seeds, the stories, and the tests of O7, O10, K5 and freezes. All passed.
-
-**Left to do.** The rest of the `sim` package on the present code, the other guards (34 use the simulator or `node`, and any may be masked as those 13 were), `e2e`, the race detector, and any run with real processes.
-
-**Cost.** None now. With the patch, none on a lone machine. On several, and on Lambda, each call takes a round trip and a millisecond more, and up to eight letters. That about doubles the mail of many quiet routes: in the simulator, from 755 letters to 1,470 for 40 writes.
-If too few clocks answer, a call waits up to 1.5 s. Asking only as many peers as make a quorum would halve the extra mail, and was not built.
-
-**Test.** `sim.TestTwoFrozenMachinesStampNothingLate` and `node.TestLettersFromBeforeAHiddenFreezeSetNoTime`, which are expected to fail.
+**Test.** `sim.TestTwoFrozenMachinesStampNothingLate`, `node.TestLettersFromBeforeAHiddenFreezeSetNoTime` and `TestAQuorumOfNodesOnTwoFrozenMachinesConfirmsNoTime`. `sim.TestACallAsksOnlyAQuorumTheTime` bounds the cost.

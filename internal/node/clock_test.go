@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func TestGroupTime(t *testing.T) {
@@ -140,30 +138,59 @@ func TestAFrozenMachineAsksTheTimeAgain(t *testing.T) {
 // No clock of the leader's or the courier's shows the freeze, and answers from before it come at the worst time.
 func TestLettersFromBeforeAHiddenFreezeSetNoTime(t *testing.T) {
 	const before, freeze, arrival = 1_800_000_000_000, 30_000, time.Hour + 10*time.Millisecond
-	var err error
+	for _, hadReadings := range []bool{true, false} {
+		l := loop.New(1)
+		l.Turn(time.Hour, before)
+		c := clock{loop: l, group: group.Catalog, self: 1, host: 1}
+		c.overhear(before, 0)
+		hear := func(wall int64, echo time.Duration, nodes ...group.Node) {
+			for _, n := range nodes {
+				c.hear(&mail.Peer{From: n, Wall: wall, Echo: echo + c.origin})
+			}
+		}
+		if hadReadings {
+			hear(before, time.Hour, 2, 3, 4, 5)
+		}
+		l.Turn(arrival, before+10)
+		c.overhear(before+10, 0)
+		confirmed := c.confirmSince(arrival)
+		for i, late := range [][]group.Node{{3, 4, 5}, {4, 5}, {2, 3, 4, 5}} {
+			n := group.Node(i + 2)
+			hear(before+freeze, arrival, n)
+			confirmed = confirmed || c.confirmSince(arrival)
+			hear(before, time.Hour, late...)
+			if got, ok := c.now(0); confirmed && ok && got < before+freeze {
+				t.Errorf("the time is %d ms behind, with %d nodes heard", before+freeze-got, n)
+			}
+		}
+		if _, ok := c.now(0); !ok || !confirmed {
+			t.Error("the time is unknown, though three right clocks have told it")
+		}
+	}
+}
+
+// Three nodes are on the two machines that were frozen, and they answer first.
+func TestAQuorumOfNodesOnTwoFrozenMachinesConfirmsNoTime(t *testing.T) {
+	const before, freeze, arrival = 1_800_000_000_000, 30_000, time.Hour + 10*time.Millisecond
 	l := loop.New(1)
 	l.Turn(time.Hour, before)
 	c := clock{loop: l, group: group.Catalog, self: 1, host: 1}
-	c.overhear(before, 0)
+	hosts := [...]uint32{2: 1, 3: 2, 4: 3, 5: 4}
 	hear := func(wall int64, echo time.Duration, nodes ...group.Node) {
 		for _, n := range nodes {
-			c.hear(&mail.Peer{From: n, Wall: wall, Echo: echo + c.origin})
+			c.hear(&mail.Peer{From: n, Wall: wall, Echo: echo + c.origin, Host: hosts[n]})
 		}
 	}
 	hear(before, time.Hour, 2, 3, 4, 5)
 	l.Turn(arrival, before+10)
-	c.overhear(before+10, 0)
-	confirmed := c.confirmSince(arrival)
-	for i, late := range [][]group.Node{{3, 4, 5}, {4, 5}, {2, 3, 4, 5}} {
-		n := group.Node(i + 2)
-		hear(before+freeze, arrival, n)
-		confirmed = confirmed || c.confirmSince(arrival)
-		hear(before, time.Hour, late...)
-		if got, ok := c.now(0); confirmed && ok && got < before+freeze {
-			err = fmt.Errorf("the time is %d ms behind, with %d nodes heard", before+freeze-got, n)
-		}
+	hear(before+10, arrival, 2, 3)
+	if c.confirmSince(arrival) {
+		t.Fatal("the call goes on, though no right clock has had time to answer")
 	}
-	knownissue.Expect(t, "M10", "ms behind", err)
+	hear(before+freeze, arrival, 4, 5)
+	if got, ok := c.now(0); c.confirmSince(arrival) && ok && got < before+freeze {
+		t.Errorf("the time is %d ms behind", before+freeze-got)
+	}
 }
 
 func TestAnEchoForAnotherWorkerIsNotFresh(t *testing.T) {

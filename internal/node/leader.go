@@ -48,13 +48,13 @@ type leader struct {
 	began     time.Duration
 	replayed  bool // it has applied and committed all that earlier leaders logged
 
-	requests   map[requestID]bool // all that wait, so that a repeat adds nothing
-	proposer                      // of the writes among them
-	readIndex  readIndex          // of the reads
-	tail       tail               // the requests that wait for new decisions, which are not among them
-	watchdog   watchdog
-	neighbours neighbours
-	handover   *handover // while it looks for a transferee, or waits for one to win
+	requests  map[requestID]bool // all that wait, so that a repeat adds nothing
+	proposer                     // of the writes among them
+	readIndex readIndex          // of the reads
+	tail      tail               // the requests that wait for new decisions, which are not among them
+	watchdog  watchdog
+	lobby     lobby
+	handover  *handover // while it looks for a transferee, or waits for one to win
 
 	disputes    map[requestID]mail.Place // the requests that name an entry which the log lacks: see hearsay.go
 	discredited bool
@@ -106,7 +106,7 @@ func (m *member) becomeLeader() {
 	l.pacer, l.executing = l.job.Loop.NewTimer(l.propose), l.job.Loop.NewChore(l.propose)
 	_, l.version = m.eligibility.versions()
 	l.resend = l.job.Loop.After(health.Call, l.retransmit)
-	l.neighbours.timer = l.job.Loop.NewTimer(l.serveNeighbours)
+	l.lobby.timer = l.job.Loop.NewTimer(l.serveLobby)
 	l.watchdog.start(l)
 	l.readIndex.start(l)
 	l.tail.start(l)
@@ -133,7 +133,7 @@ func (m *member) stepDown() {
 	for _, request := range slices.Concat(l.next, l.awaitingFetch) {
 		m.notifyWhenLeaderKnown(request.Courier)
 	}
-	for _, a := range l.neighbours.waiting {
+	for _, a := range l.lobby.waiting {
 		m.notifyWhenLeaderKnown(a.request.Courier)
 	}
 	for _, w := range l.awaitingQuote {

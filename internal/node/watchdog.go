@@ -64,9 +64,16 @@ func (w *watchdog) asked(r *mail.Request) {
 
 // answered notes that such a call has had its answer, or a refusal.
 func (w *watchdog) answered(r *mail.Request) {
+	w.account(r).progress(w.leader.now())
+	w.left(r)
+}
+
+// left undoes one asked. By itself that is no progress: a call that leaves the lobby has still to be answered.
+func (w *watchdog) left(r *mail.Request) {
 	a := w.account(r)
-	a.waiting--
-	a.progress(w.leader.now())
+	if a.waiting--; a.waiting == 0 {
+		a.Pay()
+	}
 	if w.reads.waiting+w.writes.waiting == 0 {
 		w.overdue = false
 		w.timer.Stop()
@@ -96,6 +103,9 @@ func (w *watchdog) check() {
 	l, was := w.leader, w.overdue
 	if l.applier.replaying.Waiting() || l.executing.Waiting() || l.readIndex.evaluating.Waiting() {
 		w.fetched() // its worker is busy with other nodes, and an election would only add to the work
+	}
+	if l.awaitsStragglers() {
+		w.fetched() // a successor would wait for the same clocks, from the start
 	}
 	w.overdue = w.owed() >= w.limit()
 	if was && w.overdue && l.node.cfg.Group.Size() > 1 { // a lone node would only begin its replay again

@@ -14,6 +14,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -68,6 +69,7 @@ type Replica struct {
 	ballot     ballot
 	installing state.Root // the root behind a snapshot that Raft may ask to store
 	notified   Status
+	only       []group.Node // whom the heartbeats now being sent are for, if not all
 
 	early      []*raftpb.Message
 	earlyTimer *loop.Timer
@@ -231,10 +233,12 @@ func (r *Replica) Propose(data []byte) {
 	r.drain(false)
 }
 
-// Heartbeat sends a leader's heartbeats. Their answers make it resend what was lost.
-func (r *Replica) Heartbeat() {
+// Heartbeat sends a leader's heartbeats, to all peers if none is named. Their answers make it resend what was lost.
+func (r *Replica) Heartbeat(only ...group.Node) {
+	r.only = only
 	r.raw.Tick()
 	r.drain(false)
+	r.only = nil
 }
 
 // Restarted tells a leader that what it had in flight to n is lost.
@@ -337,6 +341,7 @@ func (r *Replica) drain(probing bool) {
 				for _, response := range m.Responses {
 					r.route(response)
 				}
+			case m.GetType() == raftpb.MsgHeartbeat && r.only != nil && !slices.Contains(r.only, group.Node(m.GetTo())):
 			case m.GetType() != raftpb.MsgApp || len(m.Entries) > 0 || probing:
 				r.route(m)
 			}

@@ -110,7 +110,7 @@ func TestAClusterWithCoresToSpareComesBack(t *testing.T) {
 	for _, j := range jolts {
 		t.Run(j.name, func(t *testing.T) {
 			t.Parallel()
-			if longest := silenceAfter(t, 2.5, j.hit); longest > recovery {
+			if longest := max(silenceAfter(t, apart, 2.5, j.hit), silenceAfter(t, lone, 2.5, j.hit)); longest > recovery {
 				t.Errorf("a route was silent for %v", longest.Round(ms))
 			}
 		})
@@ -120,7 +120,7 @@ func TestAClusterWithCoresToSpareComesBack(t *testing.T) {
 // Bug O7. The load takes 70% of the processor, as it does with nearly the most workers that `up` allows.
 func TestABusyMachineRestartsInTime(t *testing.T) {
 	var err error
-	if longest := silenceAfter(t, 1.4, restartAll); longest > recovery {
+	if longest := silenceAfter(t, lone, 1.4, restartAll); longest > recovery {
 		err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
 	}
 	knownissue.Expect(t, "O7", "a route was silent", err)
@@ -128,7 +128,7 @@ func TestABusyMachineRestartsInTime(t *testing.T) {
 
 // Bug O12. The old workers and their successors must then run at once.
 func TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers(t *testing.T) {
-	if longest := silenceAfter(t, 1.2, pauseWorkers); longest > recovery {
+	if longest := max(silenceAfter(t, apart, 1.2, pauseWorkers), silenceAfter(t, lone, 1.2, pauseWorkers)); longest > recovery {
 		t.Errorf("a route was silent for %v", longest.Round(ms))
 	}
 }
@@ -151,10 +151,14 @@ func restartAll(w *world) {
 	}
 }
 
+// Values of plan.machines. Workers that are apart ask each other the time, so the same load needs more,
+// and a capacity that is a multiple of that is greater too.
+const apart, lone = 0, 1
+
 // silenceAfter disturbs a shop whose processor has so much room, and returns the longest silence
 // of a route after that. The shop must come back to its usual waits.
-func silenceAfter(t *testing.T, room float64, disturb func(*world)) (longest time.Duration) {
-	fleet{routes: 20, nodesPerWorker: 1, lifetime: time.Hour, seeds: 2}.serve(t, func(service *service) {
+func silenceAfter(t *testing.T, machines int, room float64, disturb func(*world)) (longest time.Duration) {
+	fleet{routes: 20, nodesPerWorker: 1, lifetime: time.Hour, seeds: 2, machines: machines}.serve(t, func(service *service) {
 		s := &shop{service: service, rate: 30, answered: map[*route]time.Duration{}}
 		s.sell(0)
 		s.runFor(3*time.Second, nil)
@@ -215,7 +219,7 @@ func TestAnElectionFollowsSoonAfterTheMailIsQuickAgain(t *testing.T) {
 // Bug O10. All that was sent meanwhile is passed on first, and answered, though nobody waits for it any more.
 func TestABusyClusterComesBackInTimeFromALongStopOfItsMail(t *testing.T) {
 	var err error
-	fleet{routes: 10, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1}.serve(t, func(service *service) {
+	fleet{routes: 10, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1, machines: lone}.serve(t, func(service *service) {
 		s := &shop{service: service, rate: 20, answered: map[*route]time.Duration{}}
 		s.sell(0)
 		s.runFor(3*time.Second, nil)

@@ -124,6 +124,8 @@ func TestARouteOutlastsDeafMachinesAndAStorm(t *testing.T) {
 		})
 		if wait := s.call(hold, 2*recovery); wait > recovery {
 			s.fail(Liveness, "the write was late: %v", wait)
+		} else if wait <= 2200*ms {
+			s.runFor(2201*ms-wait, nil) // or the second cut would come after the healing, and stay
 		}
 	})
 	knownissue.Expect(t, "K5", "the write was late", err)

@@ -67,12 +67,19 @@ func play(t *testing.T, story func(*stage)) {
 }
 
 // perform is play, but returns the first check that fails.
-func perform(t *testing.T, story func(*stage)) *Failure {
+func perform(t *testing.T, story func(*stage)) *Failure { return performOn(t, false, story) }
+
+// performOn can give all the workers one clock. A leader then serves a call without asking its peers
+// the time, so the call gets as far as it can in a story that keeps their letters from it.
+func performOn(t *testing.T, oneClock bool, story func(*stage)) *Failure {
 	opt := options()
 	if *traced {
 		opt.Trace = os.Stdout
 	}
 	w := newWorld(newDice(1), plan{sizes: []int{5}, nodesPerWorker: 1, scale: 16384, retention: time.Hour, lifetime: time.Hour}, opt)
+	if oneClock {
+		w.shareClocks(1)
+	}
 	s := &stage{world: w, t: t, r: w.routes[0]}
 	w.director = s
 	s.silence = s.bar(raft(raftpb.MsgPreVote), func(p *packet) bool {

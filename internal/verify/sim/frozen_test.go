@@ -1,11 +1,12 @@
 package sim
 
 import (
-	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/base/delay"
 )
 
 // The leader's machine is frozen for half a minute, and neither of its clocks shows that. Nobody is elected
@@ -44,7 +45,7 @@ func TestAFrozenMachineStampsNothingLate(t *testing.T) {
 // The same, but the gateway is on a machine of its own, which is frozen along with the leader's.
 func TestTwoFrozenMachinesStampNothingLate(t *testing.T) {
 	const freeze = 30 * time.Second
-	f := perform(t, func(s *stage) {
+	play(t, func(s *stage) {
 		s.strictTime = true
 		clocks := []*clock{s.gather(0, A), s.gateways[0].host.clock}
 		frozen := []*process{s.openSailing().process, s.gateways[0].process}
@@ -62,9 +63,30 @@ func TestTwoFrozenMachinesStampNothingLate(t *testing.T) {
 		}
 		s.try(s.ask(0, "s1", hold))
 	})
-	var err error
-	if f != nil {
-		err = errors.New(verdict(f))
-	}
-	knownissue.Expect(t, "M10", "before it began", err)
+}
+
+// A call's round of heartbeats goes to two peers of four, and soon to the rest if one of those has stopped.
+func TestACallAsksOnlyAQuorumTheTime(t *testing.T) {
+	serve(t, time.Hour, func(s *service) {
+		const calls = 50
+		s.plan.storeDelay = delay.Latency{P50: 10 * ms, P99: 10 * ms}
+		s.keepCalling(hold, time.Second, time.Second)
+		var trace strings.Builder
+		s.trace = &trace
+		for range calls {
+			s.call(readSeats, 100*ms)
+		}
+		s.trace = nil
+		if beats := strings.Count(trace.String(), "MsgHeartbeat "); beats < 2*calls || beats > 3*calls {
+			t.Errorf("%d calls took %d heartbeats", calls, beats)
+		}
+
+		followers := slices.DeleteFunc(slices.Clone(s.workers), func(k *instance) bool { return k == s.r.leader })
+		for _, k := range followers {
+			k.pause(false)
+			s.call(hold, 150*ms)
+			s.call(hold, 50*ms)
+			k.resume()
+		}
+	})
 }

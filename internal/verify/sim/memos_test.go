@@ -25,7 +25,9 @@ func onlyFollowersRemember(s *stage) {
 // The workers of A and B die as soon as they have written anything, and their successors write more.
 func memoOutlivesItsWorker(s *stage) {
 	old := s.backup(C)
+	copying := s.bar(from(s.current[B]), s.reads(A)) // with the first snapshot, B's memo would show a gap
 	s.openOnBareMajority()
+	copying.drop()
 	s.current[C].kill()
 	reading := s.bar(s.reads(C))
 	s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,6 +123,12 @@ func TestStory(t *testing.T) {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()
 			play(t, story.tell)
+			if strings.Contains(story.name, "clock") || strings.Contains(story.name, "wrong machines") {
+				return
+			}
+			if f := performOn(t, true, story.tell); f != nil {
+				t.Fatal(verdict(f))
+			}
 		})
 	}
 }

@@ -549,9 +549,29 @@ var guards = []guard{
 		test:  test{"store/postgres", "TestNothingIsAcknowledgedUntilCommitsReallyWait"},
 	},
 	{
-		name:  "a request from the leader's own machine waits for the peers' clocks",
-		edits: []edit{{"internal/node/neighbours.go", "case c.confirmSince(first.at):", "case true:"}},
+		name:  "a request waits for the peers' clocks",
+		edits: []edit{{"internal/node/lobby.go", "case c.confirmSince(first.at):", "case true:"}},
 		test:  test{"internal/verify/sim", "TestAFrozenMachineStampsNothingLate"},
+	},
+	{
+		name:  "a request from another machine waits for them too",
+		edits: []edit{{"internal/node/lobby.go", "if r.Verb.Waits() ||", "if r.Verb.Waits() || r.Host() != l.node.clock.host ||"}},
+		test:  test{"internal/verify/sim", "TestTwoFrozenMachinesStampNothingLate"},
+	},
+	{
+		name:  "a reading that has been overtaken does not count",
+		edits: []edit{{"internal/node/clock.go", " && sent >= r.asked", ""}},
+		test:  test{"internal/node", "TestLettersFromBeforeAHiddenFreezeSetNoTime"},
+	},
+	{
+		name:  "the new readings are from a quorum of machines",
+		edits: []edit{{"internal/node/lobby.go", "if newer.machines(now) < min(c.machines(now), c.group.Quorum()) {", "if false {"}},
+		test:  test{"internal/node", "TestAQuorumOfNodesOnTwoFrozenMachinesConfirmsNoTime"},
+	},
+	{
+		name:  "a leader that lacks readings waits for new ones",
+		edits: []edit{{"internal/node/lobby.go", "c.nodes(now) >= c.group.Quorum() && ", ""}},
+		test:  test{"internal/node", "TestLettersFromBeforeAHiddenFreezeSetNoTime"},
 	},
 	{
 		name:  "after any reload a commit is seen to wait again",
