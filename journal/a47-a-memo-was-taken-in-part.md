@@ -10,7 +10,7 @@ Every node went on with two of them, and nobody was told. By reading, so did a r
 That left a hole, which a second test showed. Each of two memos was judged against the best log, and then they were taken in turn. The older replaced the entry at which the newer joined, so
 that one was passed over in silence. It takes two lost records, and two more that went back unseen. A rejoin now takes only the most up to date memo.
 
-**Cost.** No record says whether a memo's last entries were acknowledged, so the route may stop though they were not: see [A48](a48-a-large-memo-stops-a-route.md).
+**Cost.** No record says whether a memo's last entries were acknowledged, so the route could stop though they were not. That was [A48](a48-a-large-memo-stops-a-route.md), since whose fix no memo is too large.
 An inspection of a route with a lost record and no trusted majority reads all its records whole, and not only the lost ones.
 
-**Test.** `provision.TestAMemoIsTakenWholeOrTheGroupWaits`, `provision.TestAnOlderMemoDoesNotShutOutANewerOne` and `wal.TestAMemoThatIsAheadAndDoesNotJoinTheLogIsNotPassedOver`.
+**Test.** `provision.TestAMemoIsTakenWholeOrTheGroupWaits`, `provision.TestAMemoThatDoesNotJoinTheLogStopsTheGroup`, `provision.TestAnOlderMemoDoesNotShutOutANewerOne` and `wal.TestAMemoThatIsAheadAndDoesNotJoinTheLogIsNotPassedOver`.

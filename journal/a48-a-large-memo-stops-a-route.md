@@ -1,13 +1,22 @@
-# A48. One lost disk can stop a route whose logs are nearly full
+# A48. One lost disk could stop a route whose logs were nearly full
 
-**Open.** It is the price of the fix for [A47](a47-a-memo-was-taken-in-part.md), which lost acknowledged writes in silence.
+It was the price of the fix for [A47](a47-a-memo-was-taken-in-part.md), which lost acknowledged writes in silence.
 
 **Showed.** In a test of rejoins on stores in memory, and in no seed. One record was lost and the rest were suspects. Its memo had entries that, with the best log's, made over 3 MB. The route waited for an operator.
 
-**Cause.** The disks look the same whether those entries reached no other disk, or two others that went back unseen. So the route must take them or stop, and a log must fit one write.
+**Cause.** The disks look the same whether those entries reached no other disk, or two others that went back unseen. So the route must take them or stop, and a log had to fit one write.
 
-A leader keeps its log to 2 MB, and its unanswered commands to 1 MB. So, by reading, the other disk whose log is most up to date must lag in copying snapshots (a shorter log's newer snapshot does not help), at the moment when most shards restart and the leader's comes back empty.
+**Fix.** It no longer has to, and a rejoin takes a memo of any size. A value with over 3 MB of entries is [sent in parts](../internal/node/wal/parts.go): earlier values, which are its bases, and which land first.
+The record is what its newest value says, so each part lands together with a later value that repeats the confirmed one. The record thus still changes all at once, when the last value lands, and the rules and the model of a rejoin are as they were.
+No reader has changed.
 
-**Tried.** Taking as much as fits, which was A47. A log of several writes has not been built: a rejoin, a repair and an acceptance each rest on replacing a log in one.
+With room for only 600 bytes in a value, so that ordinary runs use parts, 3,723 fresh seeds passed. In one run of the simulator at real sizes, the followers could copy no snapshot until their logs were full, and then every shard restarted and the leader's
+came back empty. All rejoined with 4.18 MB of log, and the route took a write. That run takes 7 s, and is not among the tests.
 
-**Test.** `provision.TestOneLostDiskStopsNoGroupHoweverLargeItsMemo` is expected to fail.
+**Cost.** One more round trip for each further 3 MB, after the writes before it have landed. By reading, there are two more costs until the next snapshot, and the leader takes no command before that:
+
+- A log that no write holds leaves no memo, if that disk is lost too.
+- A worker of an older program reads such a record, but panics if it has to copy or rewrite it.
+
+**Test.** `provision.TestOneLostDiskStopsNoGroupHoweverLargeItsMemo`, `provision.TestALogThatNoWriteHoldsIsTakenAndCopied`, `wal.TestRecoveryAtEveryStepOfALogInParts`, `wal.TestALongLogIsStoredThoughWritesFail` and
+`wal.TestAPartIsNotTakenForWhatAnAbandonedRecordHeld`. Five guards remove one rule each.

@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -160,7 +158,7 @@ func withLargeMemo(t *testing.T, last uint64) bed {
 }
 
 // Bug A47. Only a worker's memory has the last entries. It begins within the other logs, whose snapshot is
-// older. If the two are more than a log can hold, the group must wait, and not go on without some.
+// older. However much the two make, the group must not go on without some.
 func TestAMemoIsTakenWholeOrTheGroupWaits(t *testing.T) {
 	for name, last := range map[string]uint64{"it fits": 6, "it does not": 7} {
 		t.Run(name, func(t *testing.T) {
@@ -186,13 +184,66 @@ func TestAMemoIsTakenWholeOrTheGroupWaits(t *testing.T) {
 	}
 }
 
-// The disks are as in that test. But the memo's entries had reached no other disk, so nothing was acknowledged or lost.
-func TestOneLostDiskStopsNoGroupHoweverLargeItsMemo(t *testing.T) {
-	var err error
-	if trouble := withLargeMemo(t, 7).rejoin(); trouble != "" {
-		err = errors.New(trouble)
+// Bug A47. The memo begins after an entry of term 2, where the disks have one of term 3. So their heads show no gap.
+func TestAMemoThatDoesNotJoinTheLogStopsTheGroup(t *testing.T) {
+	b := newBed(t, 5)
+	var had wal.Mark
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		for _, l := range logs {
+			l.Join(2, 4) // the epoch of an earlier boot
+			l.Reset(state.Root{}, []wal.Entry{{Term: 1}, {Term: 3}})
+		}
+		done()
+	})
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		logs[0].Reset(state.Root{LogIndex: 2, Term: 2}, []wal.Entry{{Term: 4}})
+		had = logs[0].Mark(wal.Mark{})
+		done()
+	})
+	b.wipe(1)
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		logs[0].Remember(had, nil)
+		done()
+	})
+	if stopped, trouble := b.inspect().Stopped(), b.rejoin(); !stopped || trouble == "" {
+		t.Fatalf("the nodes say %q, and an operator is offered a loss: %v", trouble, stopped)
 	}
-	knownissue.Expect(t, "A48", "cannot take the writes", err)
+	if err := b.accept(); err != nil {
+		t.Fatal(err)
+	}
+	if trouble := b.rejoin(); trouble != "" {
+		t.Error(trouble)
+	}
+}
+
+// Bug A48. The log and the memo make over 3 MB. But the memo's entries had reached no other disk, so nothing was acknowledged or lost.
+func TestOneLostDiskStopsNoGroupHoweverLargeItsMemo(t *testing.T) {
+	if trouble := withLargeMemo(t, 7).rejoin(); trouble != "" {
+		t.Error(trouble)
+	}
+}
+
+// Bug A48. The log and the memo make 5 MB, which no write holds. A disk that is lost later is refilled with that too.
+func TestALogThatNoWriteHoldsIsTakenAndCopied(t *testing.T) {
+	const last = 10
+	b := withLargeMemo(t, last)
+	for range 2 {
+		if b.inspect().Stopped() {
+			t.Fatal("an operator is offered a loss")
+		}
+		if trouble := b.rejoin(); trouble != "" {
+			t.Fatal(trouble)
+		}
+		b.withLogs(func(as []*record.Access, logs []*wal.Log, done func()) {
+			for i, l := range logs {
+				if head := l.Head(); head.Joined != head.Epoch(as[i].Claim.Boot) || head.Last != last || l.Tail() <= store.MaxBatch {
+					t.Errorf("node %d has %d bytes, and the head %+v", i+1, l.Tail(), head)
+				}
+			}
+			done()
+		})
+		b.wipe(2)
+	}
 }
 
 // Bug A47. Two workers leave memos. The first led term 3 unheard. The second's begins after an entry

@@ -12,7 +12,7 @@
 //     an earlier term can be committed from here on without being in one of them.
 //     A set that needs suspects counts only if no epoch has changed since step 1:
 //     otherwise a slow reader could see more losses than ever stood at one time.
-//  4. Take the most up-to-date log of that set, and store it in one write that also
+//  4. Take the most up-to-date log of that set, and store it in one step that also
 //     marks the record as trusted. Its snapshot comes too, unless the node's own is of
 //     a prefix of that log. The log of a record that is known to be lost is never taken, nor kept, nor is its era.
 //

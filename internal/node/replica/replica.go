@@ -36,7 +36,7 @@ const (
 	// the leader back to probing, a store round trip at a time, so it waits a
 	// little for the ones before it.
 	// Those that wait are let in together, whatever the log's size by then, so
-	// their bytes are bounded too: the whole log must fit one store write.
+	// their bytes are bounded too: the whole log should fit one store write.
 	maxEarly      = 64
 	maxEarlyBytes = 2 * MaxAppend
 	earlyWait     = 60 * time.Millisecond

@@ -19,8 +19,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// MaxTail bounds Tail, with room for the appends that are on their way. The whole
-// of a log must fit one store write, since that is how a rejoin copies it.
+// MaxTail bounds Tail, with room for the appends that are on their way, so that a log fits one store
+// write, and so does its memo. Only a rejoin that takes a memo goes far beyond it: see parts.go.
 const MaxTail = 3 << 20
 
 // A Version counts the changes made to a Log.
@@ -156,7 +156,7 @@ func (l *Log) Follow(other Record) bool {
 	return true
 }
 
-// Rewrite stores the record afresh, in a value that needs no other.
+// Rewrite stores the record afresh, in values that need no earlier one.
 func (l *Log) Rewrite() { l.changed(0) }
 
 // Join marks the record as rejoined in an epoch, at a term, with no vote cast.

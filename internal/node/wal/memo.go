@@ -107,7 +107,7 @@ func (r Record) CannotTake(m Memo) bool {
 	return l.CannotTake(m)
 }
 
-// splice returns a memo's log from this one's root on, if the two join and it fits one write. Two logs
+// splice returns a memo's log from this one's root on, if the two join. Two logs
 // that share an entry share all before it, so this one supplies the entries up to the memo's root.
 func (l *Log) splice(m Memo) (_ []Entry, ok bool) {
 	root := l.head.Root
@@ -115,6 +115,5 @@ func (l *Log) splice(m Memo) (_ []Entry, ok bool) {
 	if seam > min(l.head.Last, m.Last) || l.Term(seam) != m.term(seam) {
 		return nil, false
 	}
-	entries := slices.Concat(l.entries[root.LogIndex-l.start:seam-l.start], m.Entries[seam-m.Root.LogIndex:])
-	return entries, weigh(entries...) <= max(MaxTail, weigh(m.Entries...))
+	return slices.Concat(l.entries[root.LogIndex-l.start:seam-l.start], m.Entries[seam-m.Root.LogIndex:]), true
 }

@@ -85,7 +85,12 @@ func (r *rig) state() string {
 
 // Whatever lands, in whatever order, recovery yields a state that the log really
 // had, and none older than what was reported as stored.
-func TestRecoveryAtEveryStep(t *testing.T) {
+func TestRecoveryAtEveryStep(t *testing.T) { recoverAtEveryStep(t, MaxTail) }
+
+// Bug A48. The same holds if a value has room for only two entries.
+func TestRecoveryAtEveryStepOfALogInParts(t *testing.T) { recoverAtEveryStep(t, 25) }
+
+func recoverAtEveryStep(t *testing.T, room int) {
 	for seed := range uint64(300) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		d := &disk{items: map[string][]byte{}}
@@ -98,6 +103,7 @@ func TestRecoveryAtEveryStep(t *testing.T) {
 				r = newRig(t, d, incarnation)
 				had = map[string]Version{r.state(): 0}
 			}
+			r.room = room
 			r.turn(func() { r.act(rng, step) })
 			had[r.state()] = r.Version()
 
@@ -128,6 +134,8 @@ func (r *rig) act(rng *rand.Rand, step int) {
 		r.Forget(within - rng.Uint64N(2))
 	case n < 15: // a rejoin may go back to an older snapshot
 		r.Reset(state.Root{LogIndex: 1 + rng.Uint64N(head.Last+5), Term: head.Term}, []Entry{entry})
+	case n < 16 && r.room < MaxTail:
+		r.Rewrite()
 	case len(r.disk.flight) > 0:
 		i := rng.IntN(len(r.disk.flight))
 		w := r.disk.flight[i]

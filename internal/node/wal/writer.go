@@ -38,6 +38,7 @@ type kept struct {
 // An issue is a value that is not yet confirmed.
 type issue struct {
 	id
+	first   id // of its first part, or else its own
 	head    Head
 	version Version
 	touched uint64        // the lowest log index changed since the value before
@@ -55,6 +56,7 @@ type writer struct {
 	issued    []issue // after confirmed, oldest first
 	values    []kept  // not yet deleted, oldest first
 	sequence  uint64
+	room      int          // for entries in one value: MaxTail, but in tests
 	memo      *store.Batch // goes with each value, until one is confirmed
 
 	// Changes that no value carries yet.
@@ -63,8 +65,9 @@ type writer struct {
 	touched uint64
 	since   time.Duration
 
-	newest       store.Batch // the last of issued
-	calls, bytes int         // in flight
+	newest       store.Batch   // the last of issued
+	parts        []store.Batch // that have yet to land before it is sent
+	calls, bytes int           // in flight
 	resume       time.Duration
 	hurry        bool
 	patience     time.Duration
@@ -73,7 +76,7 @@ type writer struct {
 }
 
 func (w *writer) open(l *Log, a *record.Access, r Record, stored func()) {
-	*w = writer{log: l, access: a, notify: stored, values: r.values, touched: untouched}
+	*w = writer{log: l, access: a, notify: stored, values: r.values, room: MaxTail, touched: untouched}
 	w.confirmed.head = r.Head
 	if n := len(r.values); n > 0 {
 		w.confirmed.id = r.values[n-1].id
@@ -155,18 +158,16 @@ func (w *writer) issue() {
 	if len(w.values) >= maxValues {
 		w.touched = 0
 	}
-	l := w.log
-	w.sequence++
-	at := id{w.access.Claim.Incarnation, w.sequence}
-	w.issued = append(w.issued, issue{at, l.head, w.version, w.touched, w.since})
-	w.values = append(w.values, kept{at, l.head.Last})
-
-	from := l.head.Last + 1
-	for _, earlier := range w.issued {
-		from = min(from, earlier.touched)
+	if w.mustWait() {
+		w.repeat.Within(w.patience)
+		return
 	}
-	from = max(from, l.head.Root.LogIndex+1)
-	v := value{Head: l.head, base: w.confirmed.id, entries: l.entries[from-l.First():], missing: l.missing}
+	l := w.log
+	v := value{Head: l.head, base: w.confirmed.id, entries: w.unconfirmed(), missing: l.missing}
+	first := id{w.access.Claim.Incarnation, w.sequence + 1}
+	w.parts = w.split(&v)
+	at := w.next(l.head.Last)
+	w.issued = append(w.issued, issue{at, first, l.head, w.version, w.touched, w.since})
 	w.newest = store.Batch{Puts: []store.Item{v.item(w.access.Claim.Partition, at)}}
 	if w.memo != nil && w.newest.Size()+w.memo.Size() <= store.MaxBatch {
 		w.newest.Puts = append(w.newest.Puts, w.memo.Puts...)
@@ -183,6 +184,24 @@ func (w *writer) issue() {
 	w.repeat.Reset(w.patience)
 }
 
+// unconfirmed returns the entries from the first that has changed since the confirmed value.
+func (w *writer) unconfirmed() []Entry {
+	l := w.log
+	from := min(l.head.Last+1, w.touched)
+	for _, earlier := range w.issued {
+		from = min(from, earlier.touched)
+	}
+	return l.entries[max(from, l.head.Root.LogIndex+1)-l.First():]
+}
+
+// next names a new value, whose entries end at a log index.
+func (w *writer) next(last uint64) id {
+	w.sequence++
+	at := id{w.access.Claim.Incarnation, w.sequence}
+	w.values = append(w.values, kept{at, last})
+	return at
+}
+
 // Hurry says whether the group can ill afford to wait for this log, so that a slow write is
 // worth repeating sooner.
 func (w *writer) Hurry(hurry bool) { w.hurry = hurry }
@@ -196,7 +215,7 @@ func (w *writer) firstRepeat() time.Duration {
 
 func (w *writer) again() {
 	switch {
-	case w.dirty:
+	case w.dirty && !w.mustWait():
 		w.issue()
 	case len(w.issued) > 0:
 		if w.mayCall() {
@@ -208,14 +227,22 @@ func (w *writer) again() {
 }
 
 func (w *writer) send() {
-	sequence, size := w.sequence, w.newest.Size()
+	batch, sequence, parts := w.newest, w.sequence, len(w.parts)
+	if parts > 0 {
+		batch = w.parts[0]
+	}
+	size := batch.Size()
 	w.calls++
 	w.bytes += size
-	w.access.TryWrite(w.newest, func(err error) {
+	w.access.TryWrite(batch, func(err error) {
 		w.calls--
 		w.bytes -= size
 		if err != nil {
 			w.resume = w.access.Loop.Now() + health.Retry
+			return
+		}
+		if parts > 0 {
+			w.partLanded(sequence, parts)
 			return
 		}
 		w.confirm(sequence)
@@ -250,7 +277,7 @@ func (w *writer) confirm(sequence uint64) {
 //
 // Recovery starts from the confirmed value or a later one, and steps to a base
 // only for an entry after its root, so never to a value that ends at or before
-// the confirmed root, and never past a value that holds the whole log.
+// the confirmed root, and never past a value that, with its parts, holds the whole log.
 // A key is never put again with other bytes, so a late delete does no harm, and
 // a put that lands after its delete is garbage for the next incarnation.
 func (w *writer) trim(whole bool) {
@@ -259,8 +286,9 @@ func (w *writer) trim(whole bool) {
 		return
 	}
 	var keys [][]byte
-	for v := w.values[0]; v.id != w.confirmed.id && (whole || v.last <= head.Root.LogIndex); v = w.values[0] {
-		if v.sequence == memoSequence && head.Lost() {
+	for v := w.values[0]; v.id != w.confirmed.id; v = w.values[0] {
+		whole = whole && v.id != w.confirmed.first
+		if !whole && v.last > head.Root.LogIndex || v.sequence == memoSequence && head.Lost() {
 			break
 		}
 		keys, w.values = append(keys, v.key()), w.values[1:]

@@ -1307,7 +1307,32 @@ var guards = []guard{
 	{
 		name:  "a memo that cannot be taken stops the route",
 		edits: []edit{{"internal/node/wal/memo.go", "return !ok && ", "return false && !ok && "}},
-		test:  test{"internal/node/provision", "TestAMemoIsTakenWholeOrTheGroupWaits"},
+		test:  test{"internal/node/provision", "TestAMemoThatDoesNotJoinTheLogStopsTheGroup"},
+	},
+	{
+		name:  "a part of a value lands under a cover",
+		edits: []edit{{"internal/node/wal/parts.go", "partAt), cover.item(partition, coverAt)}", "partAt), cover.item(partition, coverAt)}[:1]"}},
+		test:  test{"internal/node/wal", "TestRecoveryAtEveryStepOfALogInParts"},
+	},
+	{
+		name:  "a cover hides no value",
+		edits: []edit{{"internal/node/wal/parts.go", "return len(w.issued) > 0 &&", "return len(w.parts) > 0 &&"}},
+		test:  test{"internal/node/wal", "TestRecoveryAtEveryStepOfALogInParts"},
+	},
+	{
+		name:  "a value waits for each of its parts",
+		edits: []edit{{"internal/node/wal/parts.go", "left == len(w.parts) {", "len(w.parts) > 0 {"}},
+		test:  test{"internal/node/wal", "TestRecoveryAtEveryStepOfALogInParts"},
+	},
+	{
+		name:  "a value's parts are not trimmed",
+		edits: []edit{{"internal/node/wal/writer.go", "whole = whole && v.id != w.confirmed.first", ""}},
+		test:  test{"internal/node/wal", "TestRecoveryAtEveryStepOfALogInParts"},
+	},
+	{
+		name:  "a part is not salvaged as a record",
+		edits: []edit{{"internal/node/wal/parts.go", "part.Repair, part.Last = 1,", "part.Repair, part.Last = 0,"}},
+		test:  test{"internal/node/wal", "TestAPartIsNotTakenForWhatAnAbandonedRecordHeld"},
 	},
 	{
 		name:  "the most up to date memo is the one that is taken",
