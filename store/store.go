@@ -133,10 +133,14 @@ type Store interface {
 // Timeout is how long a call through [Shards] waits for its shard.
 const Timeout = 1500 * time.Millisecond
 
+// Grace is how much longer it may wait for a shard that is not known to be quick. A shard whose
+// store takes nearly all of Timeout also keeps each call waiting for its turn on a connection.
+const Grace = Timeout / 4
+
 // Shards reaches every shard of a cluster, by number, without blocking. Each
 // call ends in exactly one call of done, never before the method has returned
 // to a caller on the same goroutine, and with an unknown outcome if the shard
-// stays silent for [Timeout].
+// stays silent for [Timeout], or at most [Grace] longer.
 type Shards interface {
 	Claim(shard int, b Bid, done func(Claim, error))
 	Write(shard int, c Claim, b Batch, done func(error))

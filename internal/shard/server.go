@@ -169,10 +169,11 @@ type starter interface {
 // blocking makes a starter of any store.
 type blocking struct{ store.Store }
 
-// start gives a call until well after its caller has stopped waiting.
+// start gives a call until well after its caller has stopped waiting. A claim needs that: it is two calls
+// of a database, and its bidder hears of it at a repeat.
 func (blocking) start(call func(context.Context)) {
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), 2*store.Timeout)
+		ctx, cancel := context.WithTimeout(context.Background(), 2*(store.Timeout+store.Grace))
 		defer cancel()
 		call(ctx)
 	}()

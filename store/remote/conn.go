@@ -18,7 +18,9 @@ const (
 	// linger is how long a connection with no call is kept.
 	linger = time.Minute
 	// sweep is the least time between two searches for overdue calls.
-	sweep      = 10 * time.Millisecond
+	sweep = 10 * time.Millisecond
+	// quick is how soon a shard must answer, for its calls to need no store.Grace.
+	quick      = store.Timeout / 2
 	readBuffer = 16 << 10
 	// maxKept is the largest write buffer that is kept for reuse. A multi-call fits.
 	maxKept = 128 << 10
@@ -39,8 +41,9 @@ type conn struct {
 	unsent  []byte
 	number  uint64 // of the latest call
 	pending map[uint64]pending
-	heard   time.Time   // when the shard last answered
-	timer   *time.Timer // for the oldest pending call, or else for linger
+	heard   time.Time     // when the shard last answered
+	grace   time.Duration // for its calls: none after a quick answer, so that a link which dies is given up no later
+	timer   *time.Timer   // for the oldest pending call, or else for linger
 }
 
 type pending struct {
@@ -58,6 +61,7 @@ func newConn(client *Client, shard int, dialAt time.Time) *conn {
 		wake:    make(chan struct{}, 1),
 		unsent:  hello.Append(nil),
 		pending: map[uint64]pending{},
+		grace:   store.Grace,
 	}
 }
 
@@ -144,7 +148,7 @@ func (c *conn) receive(socket net.Conn) error {
 		if a.Number == 0 {
 			return fmt.Errorf("turned away: %w", a.Err)
 		}
-		done, ok := c.settle(a.Number)
+		done, ok := c.settle(a.Number, a.Err == nil)
 		switch {
 		case !ok: // it has timed out
 		case c.client.throttle.pass(len(body)):
@@ -163,12 +167,18 @@ func (c *conn) everAnswered() bool {
 }
 
 // settle takes an answered call off the pending ones.
-func (c *conn) settle(number uint64) (done callback, ok bool) {
+func (c *conn) settle(number uint64, succeeded bool) (done callback, ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.heard = time.Now()
 	p, ok := c.pending[number]
 	delete(c.pending, number)
+	switch {
+	case !ok || c.heard.Sub(p.sent) > quick:
+		c.grace = store.Grace
+	case succeeded: // a slow shard is quick to refuse
+		c.grace = 0
+	}
 	if ok && len(c.pending) == 0 {
 		c.timer.Reset(linger)
 	}
@@ -187,7 +197,7 @@ func (c *conn) expire() {
 		fatal = errIdle
 	}
 	for number, p := range c.pending {
-		if left := store.Timeout - now.Sub(p.sent); left > 0 {
+		if left := store.Timeout + c.grace - now.Sub(p.sent); left > 0 {
 			next = min(next, max(left, sweep))
 			continue
 		}

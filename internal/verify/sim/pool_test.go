@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // The 12 connections that a shard's count leaves carry ten such calls a second, for all its groups. An election needs those.
@@ -33,7 +32,9 @@ func TestASlowDatabaseStillElects(t *testing.T) {
 }
 
 func TestADatabaseAtTheEdgeOfTheTimeoutStillElects(t *testing.T) {
-	knownissue.Expect(t, "S15", "has no answer after", electOnAPool(t, 1470*ms))
+	if err := electOnAPool(t, 1470*ms); err != nil {
+		t.Error(err)
+	}
 }
 
 func electOnAPool(t *testing.T, call time.Duration) error {

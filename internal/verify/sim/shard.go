@@ -241,7 +241,11 @@ func (w *world) dial(c *call) {
 	delay += wait
 	there := w.upto(delay)
 	back := delay - there
-	timeout := w.now + store.Timeout
+	patience := store.Timeout
+	if len(c.shard.pool) > 0 {
+		patience += store.Grace // its callers know it as slow. Other shards get the least that the contract allows
+	}
+	timeout := w.now + patience
 	switch {
 	case w.befalls(storeFails):
 		c.answer(c.failure(errRefused), delay)
@@ -253,10 +257,10 @@ func (w *world) dial(c *call) {
 		c.answer(c.failure(errRefused), delay)
 		there = delay + w.upto(20*time.Second)
 	case w.befalls(storeCallLost), !w.reaches(c.from.host, c.shard.host):
-		c.answer(c.failure(errTimeout), store.Timeout)
+		c.answer(c.failure(errTimeout), patience)
 		return
-	case there > store.Timeout:
-		c.answer(c.failure(errTimeout), store.Timeout)
+	case there > patience:
+		c.answer(c.failure(errTimeout), patience)
 	}
 	w.after(there, func() {
 		w.emitCall(c, c.from.host, c.shard.host, timeout, func() {
