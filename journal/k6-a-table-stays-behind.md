@@ -1,4 +1,4 @@
-# K6. A DynamoDB table with little room to spare stayed overloaded after it was slow (partly open)
+# K6. A DynamoDB table with little room to spare stayed overloaded after it was slow
 
 **Showed.** At `fa1cb86`, on the emulators of DynamoDB and Lambda, behind a queue that passed 600 requests a second. Three routes wrote well. The queue then passed 150 a second for 12 s, and 600 again. With `--lifetime 40s` it stayed
 0.4 to 0.65 s behind for the 30 s that were watched, and routes wrote on and off. With `--lifetime 10m` all wrote again within 9 s. That is one run of each. A real table refuses what is over its limit, and that was not tried.
@@ -29,12 +29,23 @@ The limiter does not help: it leaves each process 32 calls, and on Lambda each w
 | 600 | 40 s | 1 to 7 s | 6 to 9 s | 1 to 2 s |
 | 500 | 40 s | 3 to 11 s | 10 to 16 s | 2 to 4 s |
 
-On the emulators, in one run on busy cores, every route came back and went on writing, and the queue drained. **But that still took too long:** 12 to 15 s from the change of the limit. For the first 5.6 s of those the queue kept its old pace,
+On the emulators, in one run on busy cores, every route came back and went on writing, and the queue drained. But that still took too long: 12 to 15 s from the change of the limit. For the first 5.6 s of those the queue kept its old pace,
 so it is 6 to 10 s. The load there draws about 700 requests a second when it may, and workers still piled up, from 20 to 77. The simulator's workers do not, since they need no table to start. With 400 requests a second it takes 6 to 8 s.
 
-To try next: end a read of DynamoDB between its requests once its caller has gone; space out a successor's bids while they time out; and find why workers pile up on Lambda, where each must ask the table before it can report.
+To end a read between its requests, once its caller has gone, left that at 6 s. Bids, probes and writes were together still repeated 170 times a second, so the queue grew for as long as the table served fewer.
+
+So the queue is now bounded where requests are made. A process that has had no answer in time for 1.5 s makes [one request every 0.9 s](../internal/health/breaker.go), and refuses the rest, until one is answered in time. The simulator's table uses the same code:
+
+| requests a second | lifetime 40 s | lifetime 1 h |
+|---|---|---|
+| 400 | 2.0 s | 1 s |
+| 500 | 1.4 s | 2 s |
+| 600 | 1.0 s | 1 s |
+
+Those are the longest silences of two seeds. The run on the emulators has not been repeated.
 
 **Cost.** While its leader's shard is that slow, a read that arrives during a round waits for a later round or an entry.
-In the simulator, with calls of 0.95, 1.2 and 1.5 s, the median of 320 reads went from 1.0, 1.2 and 1.7 s to 1.4, 1.8 and 4.0 s. All were answered. The slowest took 4, 6 and 25 s before, and 4, 5 and 26 s after. What is left is delay only.
+In the simulator, with calls of 0.95, 1.2 and 1.5 s, the median of 320 reads went from 1.0, 1.2 and 1.7 s to 1.4, 1.8 and 4.0 s. All were answered. The slowest took 4, 6 and 25 s before, and 4, 5 and 26 s after.
+A process whose requests were lost, and not answered late, may find up to 0.9 s later that the table is back.
 
-**Test.** `sim.TestRoutesComeBackInTimeWhenATableIsQuickAgain` and `dynamo.TestACounterIsReadWithOneRequest`. `sim.TestRoutesComeBackInTimeWhenAFullTableIsQuickAgain` is expected to fail.
+**Test.** `sim.TestRoutesComeBackInTimeWhenATableIsQuickAgain`, `sim.TestRoutesComeBackInTimeWhenAFullTableIsQuickAgain`, `dynamo.TestACounterIsReadWithOneRequest` and `dynamo.TestManyProcessesLeaveASlowTableAShortQueue`.

@@ -88,7 +88,7 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 	transport.DialContext = limiter.Dialer().DialContext
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxRequests
 	s := &Store{http: &http.Client{Transport: transport}, requests: limiter.New(maxRequests), reads: limiter.New(maxRequests), writers: map[string]*writer{}}
-	cfg.HTTPClient = sender{s.http, s.requests}
+	cfg.HTTPClient = newSender(s.http, s.requests)
 	if at.endpoint != "" {
 		cfg.BaseEndpoint = &at.endpoint
 	}

@@ -3,9 +3,14 @@ package dynamo
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
+	"sync"
+	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/internal/limiter"
 )
 
@@ -18,11 +23,26 @@ const maxRequests = 256
 type sender struct {
 	client   *http.Client
 	requests *limiter.Limiter
+
+	// The limiter leaves each process some requests however late they are, and on Lambda every worker is one.
+	mu      sync.Mutex
+	breaker health.Breaker
+	opened  time.Time
 }
 
-func (s sender) Do(r *http.Request) (*http.Response, error) {
+func newSender(client *http.Client, requests *limiter.Limiter) *sender {
+	return &sender{client: client, requests: requests, breaker: health.Breaker{Patience: store.Timeout}, opened: time.Now()}
+}
+
+var errBehind = fmt.Errorf("none has been answered in time of late: %w", limiter.ErrBusy)
+
+func (s *sender) Do(r *http.Request) (*http.Response, error) {
+	if !s.admit() {
+		return nil, errBehind
+	}
 	var answer *http.Response
 	err := s.requests.Do(r.Context(), func(ctx context.Context) (err error) {
+		defer s.ended(time.Now())
 		answer, err = s.exchange(ctx, r)
 		return err
 	})
@@ -32,9 +52,21 @@ func (s sender) Do(r *http.Request) (*http.Response, error) {
 	return answer, nil
 }
 
+func (s *sender) admit() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.breaker.Admit(time.Since(s.opened))
+}
+
+func (s *sender) ended(began time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.breaker.Ended(time.Since(began))
+}
+
 // exchange reads the whole answer, so that the connection can be used again though
 // nobody is left to read it.
-func (s sender) exchange(ctx context.Context, r *http.Request) (*http.Response, error) {
+func (s *sender) exchange(ctx context.Context, r *http.Request) (*http.Response, error) {
 	r = r.WithContext(ctx)
 	// The SDK closes a request's body as soon as it stops waiting, and its WriteTo then
 	// fails with io.EOF. If net/http has yet to check for the body's end, it takes that

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox"
@@ -23,7 +24,8 @@ type process struct {
 	log  *slog.Logger
 
 	network  network
-	slowness slowness // of which only a stutter counts
+	breaker  health.Breaker // of its requests to the table, if there is one
+	slowness slowness       // of which only a stutter counts
 
 	// The monotonic clock read elapsed at the world's time since.
 	elapsed, since time.Duration

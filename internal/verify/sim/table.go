@@ -1,6 +1,10 @@
 package sim
 
-import "time"
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/store"
+)
 
 // A table holds every shard, as on DynamoDB, and serves one request at a time, in order.
 // Unlike a counter's, its speed may change for the requests that already wait.
@@ -20,7 +24,8 @@ func (w *world) awaitTable(c *call, timeout time.Duration, served func()) {
 		return
 	}
 	w.after(max(timeout-w.now, 0), func() { c.answer(c.failure(errTimeout), 0) })
-	w.askTable(w.table, c.requests(), served)
+	c.from.breaker.Patience = store.Timeout
+	w.askTable(w.table, c, c.requests(), served)
 }
 
 // requests returns the least that package dynamo makes for a call. It reads rows between two heads.
@@ -31,12 +36,21 @@ func (c *call) requests() int {
 	return 1
 }
 
-func (w *world) askTable(t *table, requests int, served func()) {
+// askTable makes the requests that a call has left, unless its process's breaker refuses one, as in package dynamo.
+func (w *world) askTable(t *table, c *call, requests int, served func()) {
 	if requests == 0 {
 		served()
 		return
 	}
-	t.waiting = append(t.waiting, func() { w.askTable(t, requests-1, served) })
+	began, breaker := w.now, &c.from.breaker
+	if !breaker.Admit(began) {
+		c.answer(c.failure(errRefused), 0)
+		return
+	}
+	t.waiting = append(t.waiting, func() {
+		breaker.Ended(w.now - began)
+		w.askTable(t, c, requests-1, served)
+	})
 	if len(t.waiting) == 1 {
 		w.runTable(t)
 	}

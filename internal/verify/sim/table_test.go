@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug K6. The load needs under 400 requests a second. But once the table was behind,
@@ -21,13 +19,11 @@ func TestRoutesComeBackInTimeWhenATableIsQuickAgain(t *testing.T) {
 	}
 }
 
-// Bug K6, what is left. The table has little to spare for the calls whose callers have gone.
+// Bug K6. The table has little to spare for the calls whose callers have gone.
 func TestRoutesComeBackInTimeWhenAFullTableIsQuickAgain(t *testing.T) {
-	var err error
 	if longest := silenceAfterASlowTable(t, 400, 40*time.Second); longest > recovery {
-		err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
+		t.Errorf("a route was silent for %v", longest.Round(ms))
 	}
-	knownissue.Expect(t, "K6", "a route was silent", err)
 }
 
 // silenceAfterASlowTable has a table of so many requests a second serve a quarter of them for a while.
