@@ -66,6 +66,14 @@ func play(t *testing.T, story func(*stage)) {
 	}
 }
 
+// playBothWays plays a story with a clock for each worker, and again with one for all.
+func playBothWays(t *testing.T, story func(*stage)) {
+	play(t, story)
+	if f := performOn(t, true, story); f != nil {
+		t.Fatal(verdict(f))
+	}
+}
+
 // perform is play, but returns the first check that fails.
 func perform(t *testing.T, story func(*stage)) *Failure { return performOn(t, false, story) }
 

@@ -135,7 +135,7 @@ func TestAMajorityGoesBackAndOnlyAGatewayKnows(t *testing.T) {
 // term turns up. Its rejoin takes the route so near the zombie's term that the rest is no leap.
 func TestAnOldDiskBringsARouteNearAPausedLeadersTerm(t *testing.T) {
 	var err error
-	play(t, func(s *stage) {
+	playBothWays(t, func(s *stage) {
 		s.raise(1e15-10, A, B, C, D, E)
 		disk := s.disks(E)
 		zombie := s.forgetLeader()

@@ -122,12 +122,10 @@ func TestStory(t *testing.T) {
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()
-			play(t, story.tell)
 			if strings.Contains(story.name, "clock") || strings.Contains(story.name, "wrong machines") {
-				return
-			}
-			if f := performOn(t, true, story.tell); f != nil {
-				t.Fatal(verdict(f))
+				play(t, story.tell)
+			} else {
+				playBothWays(t, story.tell)
 			}
 		})
 	}
