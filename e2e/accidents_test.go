@@ -536,41 +536,44 @@ func TestAFrontMachineKnowsThatEveryStoreMachineIsBehind(t *testing.T) {
 	front.waitsForDisks("route-1")
 }
 
-// While `up` is frozen, no witness hears of its shard's work.
-func TestAShardWhoseUpIsFrozenStopsAnsweringAndSaysWhy(t *testing.T) {
+// Bugs A14 and A38. While `up` is frozen, its shard must tell the witnesses itself.
+func TestShardsWhoseUpsAreFrozenAnswerOnlyWhileAWitnessHearsThem(t *testing.T) {
 	t.Parallel()
 	machines := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")).foundAll()
 	c := machines[0]
 	check(t, c.WaitReady(deadline(t)))
+	c.allSettled("route-1")
 	crowd := gather(t, c.client(), "route-1")
-	freeze := func(shards ...int) {
-		for _, n := range shards {
-			check(t, syscall.Kill(machines[n].PID(), syscall.SIGSTOP))
-			t.Cleanup(func() { syscall.Kill(machines[n].PID(), syscall.SIGCONT) })
+	freeze := func(machines ...cluster) {
+		for _, m := range machines {
+			check(t, syscall.Kill(m.PID(), syscall.SIGSTOP))
+			t.Cleanup(func() { syscall.Kill(m.PID(), syscall.SIGCONT) })
 		}
-		eventually(t, fmt.Sprint("status says why these shards are out: ", shards), func() bool {
-			out, _ := command(t, nil, "status", "--admin", c.Admin)
-			return !slices.ContainsFunc(shards, func(n int) bool {
-				return !strings.Contains(out, fmt.Sprintf("store-%d: it answers no calls until a witness has noted how far it has come: its machine's `up` does not answer", n))
-			})
-		})
 	}
-	freeze(4)
+	t.Log("three such shards serve on, for longer than a lease, and the others hear of it")
+	freeze(machines[2:]...)
+	before := progress.Recall(c.Dir)
+	eventually(t, "a witness notes their counts", func() bool {
+		now := progress.Recall(c.Dir)
+		return !slices.ContainsFunc([]int{2, 3, 4}, func(n int) bool { return now[n].Count() < before[n].Count()+6 })
+	})
 	crowd.progress()
 
-	t.Log("three such shards confirm nothing")
-	freeze(2, 3)
+	t.Log("once no witness hears them, they confirm nothing")
+	freeze(machines[:2]...)
+	time.Sleep(6 * time.Second) // the lease, which no `up` is left to report on
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if err := c.holdSeat(ctx, "route-1", "eve"); !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("no witness hears of most of the shards, and a call got %v", err)
+		t.Fatalf("no witness hears of the shards, and a call got %v", err)
 	}
 
-	for _, frozen := range machines[2:] {
+	for _, frozen := range machines {
 		check(t, syscall.Kill(frozen.PID(), syscall.SIGCONT))
 	}
-	for _, frozen := range machines[2:] {
+	for _, frozen := range machines {
 		frozen.says("the shard's lease has lapsed")
+		frozen.says("its machine's `up` does not answer")
 		frozen.says("the shard's lease holds again")
 	}
 	c.allSettled("route-1")

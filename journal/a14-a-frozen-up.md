@@ -8,4 +8,4 @@
 
 **Cost.** That of A2.
 
-**Test.** `e2e.TestAShardWhoseUpIsFrozenStopsAnsweringAndSaysWhy`. At first it asked only what `status` says. It now freezes three, and demands that nothing is confirmed.
+**Test.** `e2e.TestShardsWhoseUpsAreFrozenAnswerOnlyWhileAWitnessHearsThem`. Since [A38](a38-three-ups-that-hang.md) such shards tell the witnesses themselves. So it demands that those hear of them, and that nothing is confirmed once none can.

@@ -8,9 +8,9 @@
 the shard saves the count in `progress.store-N` beside `progress`. There is no other machine to tell, so no work goes [unwitnessed](a14-a-frozen-up.md).
 `up` reads those notes when it starts and before it judges a disk, and removes each once it has saved a later count.
 
-On several machines, a shard whose `up` hangs still stops, as A14's test demands. That is one of a minority, unless three hang at once, which is [A38](a38-three-ups-that-hang.md).
+On several machines, a shard must also tell the others, which is [A38](a38-three-ups-that-hang.md).
 
 **Cost.** A new file, which an older program ignores. While `up` hangs, a count takes 1.5 s. A shard that dies meanwhile is not restarted, as before.
 
 **Test.** `e2e.TestALoneMachineServesWhileItsUpIsFrozen`, which was expected to fail, and no longer looks for the lapse in the log. In `progress`: `TestAShardNotesItsCountsWhileItsOnlyWitnessHangs`,
-`TestAShardWhoseUpHangsAnswersOnlyWhileItCanSave` and `TestOnlyALoneMachinesShardDoesWithoutItsUp`.
+`TestAShardWhoseUpHangsAnswersOnlyWhileItCanSave` and `TestOnlyALoneMachinesShardDoesWithoutAnyUp`.

@@ -1,12 +1,25 @@
-# A38. On several machines, routes stop five seconds after most of their shards' `up`s hang
+# A38. On several machines, routes stopped five seconds after most of their shards' `up`s hung
 
-**Open.** It is what [A34](a34-a-lone-up-that-hangs.md)'s fix left.
+**Fixed while one witness's `up` runs. Open if all hang.** It is what [A34](a34-a-lone-up-that-hangs.md)'s fix left.
 
-**Showed.** `e2e.TestAShardWhoseUpIsFrozenStopsAnsweringAndSaysWhy` stops three `up`s of five with SIGSTOP. Their shards and workers are well, and no write is confirmed until they go on. Nothing is lost.
+**Showed.** With three `up`s of five stopped by SIGSTOP, no write was confirmed until they went on. Their shards and workers were well. Nothing was lost.
 
-**Cause.** A shard tells the other machines of its counts only through its own `up`, and answers only while they [hear of them](a2-lease.md). `52f117e` served on, and [lost writes](a14-a-frozen-up.md) by it.
+**Cause.** A shard told the other machines of its counts only through its own `up`, and answers only while they [hear of them](a2-lease.md). `52f117e` served on, and [lost writes](a14-a-frozen-up.md) by it.
 
-**Fix.** None has been built. The shard could tell the other machines itself. But it is `up` that follows the cluster file, and stops a machine's servers once the seeds have disowned it.
-A machine whose `up` hangs looks dead, and is apt to be replaced. Its shard would count on against its successor.
+**Fix.** If `up` leaves a count unanswered for 1.5 s, the shard does its work. It notes the count in its own data folder, so that `up` has missed none when it wakes, and tells every machine that `up` last named.
+As before, a witness must note it, and none may know better.
 
-**Test.** `progress.TestAShardOfSeveralMachinesServesWhileItsUpHangs`, which is expected to fail.
+`up` also stops a machine's servers once the seeds have disowned it, and a machine whose `up` hangs is apt to be replaced. So a machine refuses such a count if its cluster file gives the shard to another,
+or if it has found another process at that address. One witness that refuses stops the shard until its `up` is back, where `up` itself would need two or three.
+
+With real processes, three `up`s hung for 20 s, and the longest gap was 0.34 s. We also replaced a machine whose `up` hung, by restarting the rest with a new file. Its shard stopped, and none of 1,796 holds was lost.
+
+**Cost.** A new call between machines. While any machine that answers has an older program, a shard whose `up` hangs stops as before. A count takes 1.5 s longer while `up` hangs.
+Such a shard still answers, so a change of the cluster file that leaves it out is refused until its machine is stopped, as at `52f117e`.
+
+**What is left.** If the `up` of every witness hangs, nobody can note a count. The shards would have to be witnesses of each other, which we have not built.
+A route of one node still needs [a launcher whose `up` runs](u21-paused-ups.md).
+
+**Test.** `progress.TestAShardOfSeveralMachinesServesWhileItsUpHangs`, which was expected to fail, and `e2e.TestShardsWhoseUpsAreFrozenAnswerOnlyWhileAWitnessHearsThem`.
+In `progress`: `TestAnUpThatWakesKnowsWhatItsShardToldTheOthers`, `TestAShardWhoseUpHangsStopsWhereItsUpWouldHaveStoppedIt` and `TestAShardThatIsDisownedCountsNoMoreUntilItsUpIsBack`.
+`TestAShardServesWhileEveryWitnessHangs` is expected to fail.

@@ -29,13 +29,13 @@ The same was run again after more fixes, on a VM that had cores stolen from it. 
 
 That suggests a tenth more processor time and a p99 that is a quarter longer, but it rests on one run. In the invalid runs the cores were alike, at 19.6 to 19.9.
 
-**Several machines pay more,** and have been measured only at a small size. [A19](a19-hidden-pause.md)'s look at another clock took a third off the holds a second, on a store with no delay.
+**Several machines pay more,** and have been measured only at a small size. [A19](a19-hidden-pause.md)'s first fix took a third off the holds a second, on a store with no delay. Its second, which asks every machine, took two fifths off the rest, and five sixths while one machine was silent.
 [M4](m4-a-frozen-machine-stamped-late.md) more than doubles the mail of a call whose leader is on the gateway's own machine. [A32](a32-beyond-the-seeds.md) took 120 idle machines' `up`s from 0.9 to 2.5 cores in all.
 
 ## What is refused that was not
 
 - A shard stops answering when no witness notes its count ([A2](a2-lease.md)), and after a full stop it waits for a dead seed ([A3](a3-witnesses-not-asked.md)).
-- Any machine that has seen a shard come further stops it ([A32](a32-beyond-the-seeds.md)), and on several machines each answer waits for a look at another's clock ([A19](a19-hidden-pause.md)).
+- Any machine that has seen a shard come further stops it ([A32](a32-beyond-the-seeds.md)), and on several machines each answer waits until every other has been asked ([A19](a19-hidden-pause.md)).
 - `mayfly init` needs all five seeds ([A7](a7-init-on-empty-seeds.md)).
 - A machine whose clock the others contradict, or cannot confirm, runs no worker ([U1](u1-one-wrong-clock.md), [P8](p8-two-vouch-for-each-other.md)).
 - A route stops if a gateway knows of a write that it lacks ([A24](a24-only-others-know.md)), or if no disk can read one of its tables ([A41](a41-a-table-that-nobody-can-read.md)).

@@ -8,6 +8,8 @@ and must serve.
 
 **Fix.** None is possible. If A reaches any machine that knows better, [it stops](a2-lease.md), so a machine with a keeper or a gateway on its side is as a rule enough.
 
+If its clocks hide the pause, *reaching* a machine means that it [answers in time](a19-hidden-pause.md).
+
 A second reader checked this. It assumes that the hypervisor says nothing. Some tell their guests of a snapshot by a generation ID, which Mayfly does not read, and we had none to try it on.
 
-**Test.** `progress.TestAMachineGoesBackWithItsMemory`, of which one half is expected to fail.
+**Test.** `progress.TestAMachineGoesBackWithItsMemory`, of which one half is expected to fail, as is the last case of `TestALookoutClearsNoCallOnceAMachineKnowsBetter`.

@@ -179,7 +179,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	}, m.topology)
 	mirror := progress.NewMirror(progress.Config{
 		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,
-		Trusted: m.ClusterID != "",
+		Trusted: m.ClusterID != "", Nonce: r.member.Nonce(), IsReplaced: r.member.IsReplaced,
 	}, progress.Recall(m.Data))
 	defer mirror.Save() // once the shards have stopped
 	m.lastInstance = m.instance

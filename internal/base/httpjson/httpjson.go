@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -111,6 +112,7 @@ type Client struct {
 	scheme   string
 	token    string
 	instance string
+	repeats  bool // see Polling
 }
 
 // NewClient returns a client that presents the link's token.
@@ -124,7 +126,19 @@ func NewClient(s auth.Security) (*Client, error) {
 		scheme = "https://"
 	}
 	transport := &http.Transport{TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute}
-	return &Client{&http.Client{Transport: transport}, scheme, s.Token, s.Instance}, nil
+	return &Client{http: &http.Client{Transport: transport}, scheme: scheme, token: s.Token, instance: s.Instance}, nil
+}
+
+// Polling returns a client on the same link, with connections of its own, for calls that are frequent and
+// may be repeated. It repeats one whose idle connection turns out to be broken. And it gives up
+// connecting after a time, where net/http would go on for minutes after the call has ended.
+func (c *Client) Polling(patience time.Duration) *Client {
+	transport := c.http.Transport.(*http.Transport).Clone()
+	transport.DialContext = (&net.Dialer{Timeout: patience}).DialContext
+	transport.TLSHandshakeTimeout = patience
+	polling := *c
+	polling.http, polling.repeats = &http.Client{Transport: transport}, true
+	return &polling
 }
 
 // Close drops the client's idle connections.
@@ -175,6 +189,9 @@ func (c *Client) Open(ctx context.Context, method, addr, path string, body io.Re
 	}
 	if c.instance != "" {
 		req.Header.Set(instanceHeader, c.instance)
+	}
+	if c.repeats {
+		req.Header["Idempotency-Key"] = nil // which tells net/http so, and is not sent
 	}
 	return c.http.Do(req)
 }

@@ -422,6 +422,25 @@ func TestAMachineThatHasBeenReplacedLeaves(t *testing.T) {
 	old.staysOut("does not lead to this machine")
 }
 
+// A shard whose `up` hangs goes by this.
+func TestTheSeedsKnowWhenAnotherProcessHasAMachinesAddress(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	foundAll(t, boxes)
+	seed, b := boxes[0].member.Load(), boxes[3]
+	first := b.member.Load().Nonce()
+	if seed.IsReplaced(b.host, first) {
+		t.Fatal("a machine that runs counts as replaced")
+	}
+	b.start(boxes)
+	eventually(t, func() error {
+		if !seed.IsReplaced(b.host, first) || seed.IsReplaced(b.host, b.member.Load().Nonce()) {
+			return errors.New("the seed does not tell the two apart")
+		}
+		return nil
+	})
+}
+
 // The new file has reached two of the other seeds. The old machine and the new must not both run.
 func TestASeedAndItsSuccessorAreNeverBothLetIn(t *testing.T) {
 	t.Parallel()

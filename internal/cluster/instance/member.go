@@ -389,6 +389,19 @@ func (m *Member) logDispute(host, dispute string) {
 	}
 }
 
+// Nonce returns what tells this process from any other that has the same name.
+func (m *Member) Nonce() string { return m.nonce }
+
+// IsReplaced reports whether another process than the one with a nonce was last found at a host's address.
+// A majority of the seeds has called a machine back before it runs a shard, so they know.
+func (m *Member) IsReplaced(host, nonce string) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	machine, _ := m.topology.Machine(host)
+	last, found := m.found[machine.Control]
+	return found && last != nonce
+}
+
 // callBack reports whether the process that asks is the one that this machine's
 // cluster file means by its name.
 func (m *Member) callBack(ctx context.Context, q question) (bool, error) {

@@ -9,9 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -304,11 +302,12 @@ func TestAFileThatIsSetAsideIsNoNote(t *testing.T) {
 }
 
 // A note would be witnessed by none of the other machines.
-func TestOnlyALoneMachinesShardDoesWithoutItsUp(t *testing.T) {
+func TestOnlyALoneMachinesShardDoesWithoutAnyUp(t *testing.T) {
 	t.Parallel()
 	site := newSite(t, withAll, withGateway)
 	r := site[0].run(newVolume(t))
 	site[0].freeze()
+	site[1].freeze()
 	says(t, r.step(), "`up` does not answer")
 }
 
@@ -820,13 +819,10 @@ func (m *machine) snapshotMemory(r *running, v *volume) (resume func() *running)
 	data, remembered := v.data.Load().Restart(), report{m.shard.Number: slices.Clone(r.history)}
 	again := &running{t: m.t, disk: &disk{
 		Store: v, lister: v, cfg: r.cfg, up: r.up, claim: r.claim, history: r.history, stored: r.stored, counted: r.counted,
-		told: r.told, lookout: lookout{read: r.lookout.read, noted: r.lookout.noted},
+		others: r.others, lookout: newLookout(r.cfg.Number, r.others),
 	}}
-	for _, c := range r.lookout.all() {
-		r.lookout.mu.Lock()
-		again.lookout.clocks = append(again.lookout.clocks, new(*c))
-		r.lookout.mu.Unlock()
-	}
+	again.lookout.told.Store(r.lookout.told.Load())
+	again.lookout.given.Store(r.lookout.given.Load())
 	again.lease.Screen(!r.lease.IsClear(r.lease.Admit()))
 	return func() *running {
 		v.data.Store(data)
@@ -899,140 +895,112 @@ func TestAShardThatNobodyHearsIsStillSeenInItsStore(t *testing.T) {
 	}
 }
 
-// answers reports whether the shard would answer a call that comes now, before its next count. With
-// rounds, its lookout may have the last count repeated.
-func (r *running) answers(rounds bool) bool {
+// answers reports whether the shard would answer a call that comes now, before its next count.
+func (r *running) answers() bool {
 	call := r.lease.Admit()
-	return r.lease.Err() == nil && (r.lease.IsClear(call) || r.lookout.look(r.t.Context()) ||
-		rounds && r.repeat(r.t.Context(), &r.lease) == nil && r.lease.IsClear(call))
+	r.lookout.clear(r.t.Context(), &r.lease)
+	return r.lease.Err() == nil && r.lease.IsClear(call)
 }
 
-// clocksAmong returns the machines whose clocks the shard reads.
-func (r *running) clocksAmong(site []*machine) []*machine {
-	return slices.DeleteFunc(slices.Clone(site), func(m *machine) bool {
-		return !slices.ContainsFunc(r.lookout.all(), func(c *otherClock) bool { return c.Host == m.cfg.Self })
-	})
-}
-
-// settle has the shard read its clocks and count, until it answers by those alone.
-func (r *running) settle() {
-	r.t.Helper()
-	for limit := time.Now().Add(20 * time.Second); time.Now().Before(limit); {
-		unread := slices.DeleteFunc(r.lookout.all(), func(c *otherClock) bool { return r.lookout.vouches(r.t.Context(), c) != nil })
-		if len(unread) == 0 && r.answers(false) {
-			return
-		}
-		r.counts(1)
-	}
-	r.t.Fatal("no clock vouches for the shard")
-}
-
-// goBackUnseen has a shard's machine go back a minute with its memory and its clocks.
-func goBackUnseen(site []*machine, own *machine) *running {
+// goBackUnseen has a shard's machine go back with its memory and its clocks, and some others with it.
+func goBackUnseen(own *machine, with ...*machine) *running {
 	v := newVolume(own.t)
 	r := own.run(v)
-	r.settle()
-	resume := own.snapshotMemory(r, v)
+	resume, remembered := own.snapshotMemory(r, v), report{own.shard.Number: r.history}
 	r.counts(3)
-	r = resume()
-	for _, m := range site {
-		if m != own {
-			m.ahead.Store(int64(time.Minute))
-		}
+	for _, m := range with {
+		mirror := NewMirror(m.cfg, report{})
+		mirror.hear(remembered)
+		m.mirror.Store(mirror)
 	}
+	r = resume()
+	r.lookout.patience = time.Hour // however busy the test's own machine is
 	r.lease.Renew(time.Now())
 	return r
 }
 
-// The witnesses know better and can be reached. But to the machine's clocks, no time has passed since its last count.
+// Bug A19. Some machine knows better and can be reached. But to the shard's clocks, no time has passed since its last count.
 func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
-	story := func(t *testing.T, r *running, calls int) (err error) {
-		for ; calls > 0 && err == nil; calls-- {
-			if r.answers(true) && r.isIntact() {
-				err = errors.New("an old disk serves until its next count")
+	story := func(t *testing.T, r *running) {
+		for range 100 {
+			if r.answers() && r.isIntact() {
+				t.Fatal("an old disk serves until its next count")
 			}
 		}
 		if r.servesOldData() != nil {
-			t.Fatal("it serves after that too")
+			t.Fatal("it serves after that")
 		}
-		return err
 	}
+	nine := fiveAnd(withLauncher, withLauncher, withLauncher, withLauncher)
 	t.Run("alone", func(t *testing.T) {
-		site := newSite(t, fiveAnd()...)
-		if err := story(t, goBackUnseen(site, site[1]), 10); err != nil {
-			t.Error(err)
-		}
+		story(t, goBackUnseen(newSite(t, fiveAnd()...)[1]))
 	})
-	t.Run("before it had read another clock", func(t *testing.T) {
-		site := newSite(t, fiveAnd()...)
-		r := goBackUnseen(site, site[1])
-		for _, c := range r.lookout.clocks {
-			*c = otherClock{Machine: c.Machine}
-		}
-		if err := story(t, r, 10); err != nil {
-			t.Error(err)
-		}
+	t.Run("and the machines without shards are out of reach", func(t *testing.T) {
+		site := newSite(t, nine...)
+		r := goBackUnseen(site[1])
+		cutOff(true, site[5:]...)
+		story(t, r)
 	})
-	t.Run("and the clocks that it knows are out of reach", func(t *testing.T) {
-		site := newSite(t, fiveAnd(withLauncher, withLauncher, withLauncher, withLauncher)...)
-		r := goBackUnseen(site, site[1])
-		cutOff(true, r.clocksAmong(site)...)
-		if err := story(t, r, 10); err != nil {
-			t.Error(err)
-		}
+	t.Run("and every machine is out of reach", func(t *testing.T) {
+		site := newSite(t, fiveAnd()...)
+		r := goBackUnseen(site[1])
+		cutOff(true, site...)
+		story(t, r)
 	})
 	// Bug A54. Its connections to the others are stale, and those within the snapshot are not.
 	t.Run("with every shard's machine, and the others are slow to answer", func(t *testing.T) {
-		site := newSite(t, fiveAnd(withLauncher, withLauncher, withLauncher, withLauncher)...)
-		site[1].mirror.Load().slowAfter = time.Hour // however busy the test's own machine is
-		r := goBackUnseen(site, site[1])
-		for _, m := range site[:5] {
-			m.ahead.Store(0)
-		}
+		site := newSite(t, nine...)
+		r := goBackUnseen(site[1], site[:5]...)
 		slowDown(site[5:]...)
-		if err := story(t, r, 1); err != nil {
-			t.Error(err)
-		}
+		story(t, r)
 	})
-	t.Run("with those whose clocks stand in for one that hangs", func(t *testing.T) {
+	t.Run("with all but one seed, while the machine without shards hangs", func(t *testing.T) {
 		site := newSite(t, fiveAnd(withLauncher)...)
-		r := goBackUnseen(site, site[1])
-		for _, m := range site[:5] {
-			m.ahead.Store(0)
-		}
+		r := goBackUnseen(site[1], site[:4]...)
 		site[5].freeze()
-		knownissue.Expect(t, "A19", "until its next count", story(t, r, 100))
+		story(t, r)
 	})
-	t.Run("with the machines whose clocks it reads", func(t *testing.T) {
-		site := newSite(t, fiveAnd(withLauncher, withLauncher, withLauncher, withLauncher)...)
-		r := goBackUnseen(site, site[1])
-		for _, m := range r.clocksAmong(site) {
-			m.ahead.Store(0)
+	t.Run("with all but any one machine", func(t *testing.T) {
+		for _, knows := range []int{0, 2, 3, 4, 5, 6, 7, 8} {
+			site := newSite(t, nine...)
+			story(t, goBackUnseen(site[1], slices.Concat(site[:knows], site[knows+1:])...))
 		}
-		knownissue.Expect(t, "A19", "until its next count", story(t, r, 100))
+	})
+	t.Run("with all but one, whose connection is broken", func(t *testing.T) {
+		site := newSite(t, fiveAnd(withLauncher)...)
+		r := goBackUnseen(site[1], site[:5]...)
+		if _, err := r.lookout.recall(t.Context(), site[5].cfg.Topology().Machines[5], Run{}); err != nil {
+			t.Fatal(err)
+		}
+		site[5].hold.Store(new(func() { site[5].hold.Store(nil); panic(http.ErrAbortHandler) }))
+		story(t, r)
 	})
 }
 
-func TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOtherClocks(t *testing.T) {
+// eventuallyAnswers allows for a test's machine that is so busy that every question of a look times out.
+func (r *running) eventuallyAnswers(when string) {
+	r.t.Helper()
+	for range 3 {
+		if r.lease.Renew(time.Now()); r.answers() {
+			return
+		}
+	}
+	r.t.Fatal("it does not answer", when)
+}
+
+func TestAShardThatHasNotGoneBackAnswersWhateverBefallsTheOthers(t *testing.T) {
 	t.Parallel()
 	site := newSite(t, fiveAnd(withGateway)...)
 	r := site[1].run(newVolume(t))
-	must := func(what string) {
-		t.Helper()
-		if r.lease.Renew(time.Now()); !r.answers(true) {
-			t.Fatal("it does not answer", what)
-		}
-		r.settle()
-	}
-	must("before it has read them")
-	for _, m := range site {
-		m.ahead.Store(int64(-time.Hour))
-	}
-	must("once they have been set")
+	r.eventuallyAnswers("at first")
+	powerOff(site[0])
+	r.counts(2)
+	powerOn(site[0])
+	r.eventuallyAnswers("once a machine is back that has missed some counts")
 	site[5].freeze()
-	must("while the first hangs")
+	r.eventuallyAnswers("while one hangs")
 	powerOff(site[0], site[2], site[3])
-	must("by the last")
+	r.eventuallyAnswers("by the last")
 }
 
 // slowDown has machines answer late, and not so late that they count as silent.
@@ -1041,85 +1009,6 @@ func slowDown(machines ...*machine) {
 	for _, m := range machines {
 		m.hold.Store(&delay)
 	}
-}
-
-// The machines without shards are apt to ail together, as under a flood of calls.
-func TestAShardDoesWithoutFrontMachinesThatHaveBeenSlow(t *testing.T) {
-	t.Parallel()
-	site := newSite(t, fiveAnd(withGateway, withGateway, withGateway, withGateway)...)
-	slowDown(site[5:]...)
-	r := site[1].run(newVolume(t))
-	r.settle()
-	for _, m := range site[5:] {
-		m.freeze()
-	}
-	if r.lease.Renew(time.Now()); !r.answers(false) {
-		t.Error("it waits for a round, and that for the machines that hang")
-	}
-}
-
-// Every other machine is slow, and not so slow that it counts as silent.
-func TestSlowClocksDelayACallByOneReading(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const delay = askTimeout - 100*time.Millisecond
-		var lease shard.Lease
-		lease.Screen(true)
-		l := &lookout{read: func(ctx context.Context, _ topology.Machine) (_, _ time.Time, _ error) {
-			clock.Sleep(ctx, delay)
-			return time.Now(), time.Now(), nil
-		}}
-		round := func() error {
-			began, calls := time.Now(), lease.Calls()
-			clock.Sleep(t.Context(), delay)
-			l.follow(began, []topology.Machine{{Host: "m1"}})
-			lease.Clear(calls)
-			return nil
-		}
-		round()
-		l.vouches(t.Context(), l.all()[0])
-		time.Sleep(time.Millisecond)
-		round()
-		go l.run(t.Context(), &lease, round)
-
-		var calls sync.WaitGroup
-		defer calls.Wait()
-		for i := range 100 {
-			time.Sleep(37 * time.Millisecond)
-			calls.Go(func() {
-				call := lease.Admit()
-				if time.Sleep(delay + 2*mutePatience); !lease.IsClear(call) {
-					t.Errorf("call %d still waits", i)
-				}
-			})
-		}
-	})
-}
-
-// The stories above make each look and round themselves. Here the lookout runs, and every round is refused.
-func TestALookoutClearsNoCallOnceAClockHasLeapt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var (
-			lease  shard.Lease
-			hidden atomic.Int64
-		)
-		lease.Screen(true)
-		l := &lookout{read: func(context.Context, topology.Machine) (_, _ time.Time, _ error) {
-			now := time.Now().Add(time.Duration(hidden.Load()))
-			return now, now, nil
-		}}
-		clocks := []topology.Machine{{Host: "m1"}}
-		l.follow(time.Now(), clocks)
-		go l.run(t.Context(), &lease, func() error { return errBehind })
-		time.Sleep(3 * CountEvery / 2)
-		l.follow(time.Now(), clocks)
-		for _, leap := range []time.Duration{0, time.Minute, time.Minute} {
-			hidden.Store(int64(leap))
-			call := lease.Admit()
-			if time.Sleep(2 * CountEvery); lease.IsClear(call) != (leap == 0) {
-				t.Errorf("with %v hidden, the call is cleared: %t", leap, lease.IsClear(call))
-			}
-		}
-	})
 }
 
 // leaveOut has every machine but the last stop, and start again without its memory, as after a restore.
@@ -1144,6 +1033,7 @@ func TestAMachineThatMissedARestoreStopsNothing(t *testing.T) {
 	}
 	comesBack := func(site []*machine, r *running, disk *volume) {
 		powerOn(site[5])
+		r.eventuallyAnswers("once it is back")
 		r.counts(1)
 		site[1].run(disk.copy()).mustBeIntact()
 	}
@@ -1198,17 +1088,88 @@ func TestAnOlderProgramsDiskIsFoundOutByAnyMachine(t *testing.T) {
 	site[1].isFoundOut(old, disk.copy())
 }
 
-// Bug A38. The other machines are well, and would note the count.
+// Bug A38. The other machines are well, and note the count.
 func TestAShardOfSeveralMachinesServesWhileItsUpHangs(t *testing.T) {
+	t.Parallel()
+	site := newSite(t, fiveAnd(withLauncher)...)
+	r := site[1].run(newVolume(t))
+	site[1].freeze()
+	r.counts(1)
+	for _, i := range []int{0, 5} {
+		if told := site[i].mirror.Load().recall(1).History.Count(); told < r.counted {
+			t.Errorf("it serves, and m%d does not hear of that", i)
+		}
+	}
+}
+
+// What is left of bug A38. The other machines' shards are well, and are no witnesses.
+func TestAShardServesWhileEveryWitnessHangs(t *testing.T) {
 	t.Parallel()
 	site := newSite(t, fiveAnd()...)
 	r := site[1].run(newVolume(t))
-	site[1].freeze()
-	err := r.step()
-	if told := site[0].mirror.Load().recall(1).History.Count(); err == nil && told < r.counted {
-		t.Fatal("it serves, and no witness hears of that")
+	for _, m := range site {
+		m.freeze()
 	}
-	knownissue.Expect(t, "A38", "`up` does not answer", err)
+	knownissue.Expect(t, "A38", "`up` does not answer", r.step())
+}
+
+// A machine whose `up` has stayed up waits for no silent seed, so it must have missed no count.
+func TestAnUpThatWakesKnowsWhatItsShardToldTheOthers(t *testing.T) {
+	t.Parallel()
+	site, newest := newSite(t, fiveAnd()...), newVolume(t)
+	r := site[1].run(newest)
+	old, wake := newest.copy(), site[1].freeze()
+	cutOff(true, site[2:]...)
+	r.counts(1)
+	wake()
+	cutOff(false, site...)
+	powerOff(site[0])
+	site[1].isFoundOut(old, newest.copy())
+}
+
+func TestAShardWhoseUpHangsStopsWhereItsUpWouldHaveStoppedIt(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct {
+		befall func(site []*machine)
+		want   string
+	}{
+		"only a launcher hears it": {func(site []*machine) { cutOff(true, site[:5]...) }, "none of [m0 m2 m3 m4] notes its counts"},
+		"another has its address":  {func(site []*machine) { site[0].successor.Store(new("m1")) }, "m0 takes no count"},
+		"a program is older":       {func(site []*machine) { site[5].older.Store(true) }, "m5 takes no count"},
+		"a file gives it to another": {func(site []*machine) {
+			cfg, machines := site[0].cfg, slices.Clone(site[0].cfg.Topology().Machines)
+			machines[1].Host = "spare"
+			cfg.Topology = func() topology.Topology { return topology.New(machines) }
+			site[0].mirror.Store(NewMirror(cfg, report{}))
+		}, "m0 takes no count"},
+		"a machine knows better": {func(site []*machine) {
+			mirror := site[5].mirror.Load()
+			mirror.hear(report{1: mirror.recall(1).History.Advance(nil, true).Advance(nil, true)})
+		}, errBehind.Error()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site := newSite(t, fiveAnd(withLauncher)...)
+			r := site[1].run(newVolume(t))
+			site[1].freeze()
+			story.befall(site)
+			says(t, r.step(), story.want)
+		})
+	}
+}
+
+// Its counts would have the machines that have yet to hear of its successor refuse that.
+func TestAShardThatIsDisownedCountsNoMoreUntilItsUpIsBack(t *testing.T) {
+	t.Parallel()
+	site := newSite(t, fiveAnd()...)
+	r := site[1].run(newVolume(t))
+	wake := site[1].freeze()
+	site[0].successor.Store(new("m1"))
+	says(t, r.step(), "m0 takes no count")
+	powerOff(site[0])
+	says(t, r.step(), "m0 takes no count")
+	wake()
+	r.counts(1)
 }
 
 // A replicated is a volume to which a standby has attached once.

@@ -20,7 +20,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
-	"github.com/ferrybook/mayfly/internal/cluster/timecheck"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
@@ -102,6 +101,7 @@ type disk struct {
 	lister store.Lister // nil if the store is none
 	cfg    shard.Config
 	up     *httpjson.Client
+	others *httpjson.Client // for the other machines
 
 	claim    store.Claim // on its entry
 	token    uint64      // of its bids
@@ -114,18 +114,17 @@ type disk struct {
 	renewed  uint64      // how often a standby had attached before the count that ended the last run
 	whole    atomic.Bool // every group has been seen to have its record here
 
-	lookout lookout
+	lookout *lookout
 
-	telling sync.Mutex // is held for a round, so that none overtakes another
-	refusal error      // of a round, after which there is no other
-	told    History    // in the last round
-	folder  string     // from the last receipt
+	telling  sync.Mutex // is held for a round, so that none overtakes another
+	disowned error      // why the shard may not speak for its `up` until that answers again
+	mute     sync.Map   // see gather
 }
 
 func newDisk(st store.Store, cfg shard.Config, up *httpjson.Client) *disk {
-	d := &disk{Store: st, cfg: cfg, up: up, token: rand.Uint64()}
+	d := &disk{Store: st, cfg: cfg, up: up, others: up.Polling(askTimeout), token: rand.Uint64()}
 	d.lister, _ = st.(store.Lister)
-	d.lookout.read = timecheck.Checker{Control: up}.TimeOf
+	d.lookout = newLookout(cfg.Number, d.others)
 	return d
 }
 
@@ -184,7 +183,7 @@ func (d *disk) call(ctx context.Context, path string, h History, answer any) err
 		err = d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, r.withoutRestores(), answer)
 	}
 	if isBehind(err) {
-		return fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)
+		return errRestart
 	}
 	if problem, ok := errors.AsType[*httpjson.Problem](err); ok {
 		return errors.New(problem.Detail)
@@ -242,6 +241,7 @@ func (d *disk) partitions(ctx context.Context) ([]string, error) {
 // keepCounting counts until ctx is done, or the store is no longer the one that was judged. It
 // rides out any other failure, but the shard answers only while its counts are being noted.
 func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
+	defer d.others.Close()
 	var looking sync.WaitGroup
 	defer looking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -249,7 +249,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	// A look at every record can take longer than the lease lasts, so no count waits for one.
 	refills, first := make(chan []string), d.history
 	looking.Go(func() { d.watchRefills(ctx, first, refills) })
-	looking.Go(func() { d.lookout.run(ctx, lease, func() error { return d.repeat(ctx, lease) }) })
+	looking.Go(func() { d.lookout.run(ctx, lease) })
 
 	var refilled []string
 	for {
@@ -327,58 +327,41 @@ func (d *disk) publish(ctx context.Context, lease *shard.Lease) error {
 func (d *disk) tell(ctx context.Context, lease *shard.Lease, h History) error {
 	d.telling.Lock()
 	defer d.telling.Unlock()
-	d.told = h
+	if d.lookout.behind.Load() {
+		return errRestart
+	}
+	d.lookout.told.Store(&h)
 	began := time.Now()
-	err := d.round(ctx, lease)
-	if err == nil {
-		lease.Renew(began)
-	}
-	return err
-}
-
-// repeat has the last history noted again, for the calls that wait. It renews no lease, since the store may be stuck.
-func (d *disk) repeat(ctx context.Context, lease *shard.Lease) error {
-	calls := lease.Calls()
-	d.telling.Lock()
-	defer d.telling.Unlock()
-	if lease.IsClear(calls) || lease.Err() != nil {
-		return lease.Err()
-	}
-	return d.round(ctx, lease)
-}
-
-// round has d.told noted, which clears the calls that came before. Later ones wait for the lookout,
-// unless no other machine answers.
-func (d *disk) round(ctx context.Context, lease *shard.Lease) error {
-	if d.refusal != nil {
-		return d.refusal
-	}
-	began, calls := time.Now(), lease.Calls()
-	given, err := d.announce(ctx, d.told)
+	given, err := d.announce(ctx, h)
 	if errors.Is(err, errBehind) {
-		d.refusal = err
+		d.lookout.behind.Store(true)
 	}
 	if err != nil {
 		return err
 	}
-	d.folder = given.Folder
-	d.lookout.follow(began, given.Clocks)
-	lease.Screen(len(given.Clocks) > 0)
-	lease.Clear(calls)
+	d.lookout.given.Store(&given)
+	lease.Screen(len(given.Others) > 0)
+	lease.Renew(began)
 	return nil
 }
 
 // announce has a history noted, through `up` as a rule.
 func (d *disk) announce(ctx context.Context, h History) (given receipt, err error) {
-	brief := ctx
-	if d.folder != "" {
+	last, brief := *d.lookout.given.Load(), ctx
+	if last.Folder != "" || last.Proxy != nil {
 		var cancel func()
 		brief, cancel = context.WithTimeout(ctx, notePatience)
 		defer cancel()
 	}
 	err = d.call(brief, countPath, h, &given)
-	if d.folder != "" && errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		return receipt{Folder: d.folder}, d.note(h)
+	hangs := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
+	switch {
+	case err == nil:
+		d.disowned = nil
+	case hangs && last.Folder != "":
+		return last, d.note(last.Folder, h)
+	case hangs && last.Proxy != nil:
+		return last, d.tellDirectly(ctx, h, last)
 	}
 	return given, err
 }
@@ -416,7 +399,7 @@ func (d *disk) store(ctx context.Context) error {
 			return err
 		}
 		if found.History.Count() < d.counted {
-			return fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)
+			return errRestart
 		}
 	}
 	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, true}, d.claim.Partition)
@@ -494,6 +477,9 @@ func (d *disk) awaitWhole(ctx context.Context) {
 		d.whole.Store(err == nil && r.Refilled)
 	}
 }
+
+// errRestart has the shard start again, and be judged.
+var errRestart = fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)
 
 var (
 	// ErrInUse means that another process is serving a shard from the same outside store.

@@ -1,218 +1,161 @@
 package progress
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"hash/crc32"
-	"log/slog"
+	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard"
 )
 
 const (
-	// maxClocks is how many other machines' clocks a shard may read.
-	maxClocks = 4
-	// lookEvery is the least time between two looks. The calls that come meanwhile share the next.
-	lookEvery = 2 * time.Millisecond
-	// nextClockAfter is how long a clock has to answer before the next is read too.
-	nextClockAfter = 10 * time.Millisecond
-	// maxLeap is how far another clock may move against the shard's between two readings.
-	maxLeap = 250 * time.Millisecond
-	// slowFor is how long a machine counts as slow after a call that was.
+	// Looks are lookEvery apart, and lookEach more for each machine. The calls that come meanwhile share
+	// the next. So a shard asks under 4,000 questions a second, however large the cluster.
+	lookEvery = 4 * time.Millisecond
+	lookEach  = 250 * time.Microsecond
+	// lookPatience is how long a look waits for a machine, and slowPatience for one that has been slower than that.
+	lookPatience = 250 * time.Millisecond
+	slowPatience = 20 * time.Millisecond
+	// slowFor is how long a machine counts as slow, unless it answers in time.
 	slowFor = 10 * time.Second
 )
 
-// chooseClocks returns some of the machines that have noted a count. Those without shards come first, since they
-// are the least likely to be in a snapshot with one. Each machine has another order, which spreads the load.
-//
-// They may all be overloaded at once, and the last is then of the other kind. But only once they have been slow to
-// note a count: to a machine that has just been resumed, every one that was not in its snapshot may seem slow.
-func (m *Mirror) chooseClocks(replies []reply[report]) (clocks []topology.Machine) {
-	t := m.cfg.Topology()
-	for _, r := range replies {
-		if other, listed := t.Machine(r.host); listed && r.err == nil {
-			clocks = append(clocks, other)
-		}
-	}
-	lot := func(other topology.Machine) uint32 {
-		return crc32.ChecksumIEEE(fmt.Append(nil, m.cfg.Self, other.Host)) * 0x9e3779b1
-	}
-	slices.SortFunc(clocks, func(a, b topology.Machine) int {
-		return cmp.Or(cmp.Compare(min(a.Shards, 1), min(b.Shards, 1)), cmp.Compare(lot(a), lot(b)))
-	})
-	if len(clocks) > maxClocks && !slices.ContainsFunc(clocks[:maxClocks], m.isPrompt) {
-		return slices.Delete(clocks, maxClocks-1, len(clocks)-1)
-	}
-	return clocks[:min(len(clocks), maxClocks)]
-}
-
-func (m *Mirror) isPrompt(other topology.Machine) bool {
-	at, was := m.slowAt.Load(other.Host)
-	return !was || time.Since(at.(time.Time)) > slowFor
-}
-
 // A lookout finds out that its shard's machine has been resumed from a snapshot of its memory.
 //
-// The machine's own clocks may hide that, and its lease then seems to hold. Another machine's clock
-// does not: it has leapt ahead. So a call is answered only once such a clock has been read after the call
-// came, and has kept pace with the shard's since before the last count was noted. Failing that, the
-// answer waits until that count has been noted again, which any machine that knows better refuses.
+// The machine's own clocks may hide that, and its lease then seems to hold. Any other machines may have
+// gone back with it, and see nothing amiss. So a call is answered only once every other machine has been
+// asked, after the call came, whether it has seen the shard come further.
 //
-// It does not matter what time the other clock shows. One that is set costs a round, and no more.
+// A dead machine must not stop the cluster, so each has only a limited time to say so. One that has
+// been silent is asked all the same, since that may be the snapshot's memory of it.
 type lookout struct {
-	read func(context.Context, topology.Machine) (earliest, latest time.Time, err error)
+	recall   func(context.Context, topology.Machine, Run) (recollection, error)
+	patience time.Duration
 
-	mu     sync.Mutex
-	clocks []*otherClock // the first is read first
-	noted  time.Time     // when the shard began to tell of the last count that was noted
-	leapt  time.Time     // when a clock was last seen to leap
+	told   atomic.Pointer[History] // the latest that any machine may have been told
+	given  atomic.Pointer[receipt] // the latest
+	behind atomic.Bool             // some machine knows better, and that is for good
+	slowAt sync.Map                // when a look last gave up on it, by host
 }
 
-// An otherClock is what is known of another machine's clock.
-type otherClock struct {
-	topology.Machine
-	since time.Time // when it was first read
-	// It then showed a time within these bounds, as the last reading has it.
-	earliest, latest time.Time
-}
-
-// follow is told that a count was noted, when its round began, and which clocks to read from now on.
-func (l *lookout) follow(began time.Time, machines []topology.Machine) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	clocks := make([]*otherClock, len(machines))
-	for i, m := range machines {
-		clocks[i] = &otherClock{Machine: m}
-		if known := slices.IndexFunc(l.clocks, func(c *otherClock) bool { return c.Machine == m }); known >= 0 {
-			clocks[i] = l.clocks[known]
-		}
+// newLookout returns the lookout of a shard, which has nobody to ask until it is given a receipt.
+func newLookout(number int, control *httpjson.Client) *lookout {
+	l := &lookout{patience: lookPatience}
+	l.given.Store(&receipt{})
+	l.recall = func(ctx context.Context, of topology.Machine, own Run) (known recollection, err error) {
+		err = control.Do(ctx, http.MethodPost, of.Control, recallPath, report{number: {own}}, &known)
+		return known, err
 	}
-	l.clocks, l.noted = clocks, began
+	return l
 }
 
-func (l *lookout) all() []*otherClock {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return slices.Clone(l.clocks)
-}
-
-// run clears the calls that wait under a lease, until ctx is done. It calls repeat if no clock soon vouches for them.
-// Neither a slow look nor a slow round holds up the next look, or a call would wait for several in turn.
-func (l *lookout) run(ctx context.Context, lease *shard.Lease, repeat func() error) {
-	var repeating sync.WaitGroup
-	defer repeating.Wait()
-	doubts := make(chan struct{}, 1)
-	defer close(doubts)
-	repeating.Go(func() {
-		for range doubts {
-			repeat() // a refusal is repeated to the count that follows
-		}
-	})
-	for tick := time.Tick(CountEvery); ; {
+// run clears the calls that wait under a lease, until ctx is done. A slow look hardly
+// holds up the next, or a call would wait for two in turn.
+func (l *lookout) run(ctx context.Context, lease *shard.Lease) {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick: // so that each can stand in for the first
-			for _, c := range l.all() {
-				go l.vouches(ctx, c)
-			}
 		case <-lease.Waiting():
-			began, pause := time.Now(), lookEvery
-			if !l.clearsSoon(ctx, lease) {
-				pause = mutePatience
-				select {
-				case doubts <- struct{}{}:
-				default:
-				}
-			}
-			clock.Sleep(ctx, pause-time.Since(began))
+		case <-time.After(CountEvery): // for those that a look has left waiting
 		}
-	}
-}
-
-// clearsSoon reports whether a look soon clears the calls that have come. One that is late still clears them.
-func (l *lookout) clearsSoon(ctx context.Context, lease *shard.Lease) bool {
-	calls := lease.Calls()
-	if lease.IsClear(calls) {
-		return true
-	}
-	cleared := make(chan bool, 1)
-	go func() {
-		vouched := l.look(ctx)
-		if vouched {
-			lease.Clear(calls)
-		}
-		cleared <- vouched
-	}()
-	select {
-	case vouched := <-cleared:
-		return vouched
-	case <-time.After(mutePatience):
-		return false
-	}
-}
-
-// look reports whether some clock vouches that no time has been hidden. As a rule it reads only one.
-func (l *lookout) look(ctx context.Context) bool {
-	clocks := l.all()
-	vouching := make(chan *otherClock, len(clocks)) // nil for one that does not
-	for asked, answered := 0, 0; answered < len(clocks); {
-		var next <-chan time.Time
-		if asked < len(clocks) {
-			c := clocks[asked]
-			go func() { vouching <- l.vouches(ctx, c) }()
-			asked, next = asked+1, time.After(nextClockAfter)
-		}
+		began, ended := time.Now(), make(chan struct{})
+		go func() {
+			defer close(ended)
+			l.clear(ctx, lease)
+		}()
 		select {
-		case c := <-vouching:
-			if answered++; c != nil {
-				l.prefer(c)
+		case <-ended:
+		case <-time.After(mutePatience):
+		}
+		clock.Sleep(ctx, lookEvery+lookEach*time.Duration(len(l.given.Load().Others))-time.Since(began))
+	}
+}
+
+// clear lets the calls that have come be answered, if a look allows it. Otherwise they wait for the next.
+func (l *lookout) clear(ctx context.Context, lease *shard.Lease) {
+	calls := lease.Calls()
+	if !lease.IsClear(calls) && l.look(ctx) {
+		lease.Clear(calls)
+	}
+}
+
+// look asks every other machine. It reports whether one has answered, each has had its time, and none knows better.
+func (l *lookout) look(ctx context.Context) bool {
+	others := l.given.Load().Others
+	arrivals := make(chan reply[recollection], len(others))
+	due := map[string]time.Time{} // by host, until it answers or fails
+	for _, m := range others {
+		due[m.Host] = time.Now().Add(l.patienceWith(m.Host))
+		go func() { arrivals <- reply[recollection]{host: m.Host, err: l.ask(ctx, m)} }()
+	}
+	for answered := false; !l.behind.Load(); {
+		if len(due) == 0 {
+			return answered
+		}
+		var overdue <-chan time.Time
+		if answered {
+			left := time.Until(latest(due))
+			if left <= 0 {
+				l.giveUpOn(due)
 				return true
 			}
-		case <-next:
+			overdue = time.After(left)
+		}
+		select {
+		case got := <-arrivals:
+			answered = answered || got.succeeded()
+			delete(due, got.host)
+		case <-overdue:
 		}
 	}
 	return false
 }
 
-// prefer has a clock read first until the next count, so that one which is slow or dead delays few calls.
-func (l *lookout) prefer(c *otherClock) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if i := slices.Index(l.clocks, c); i > 0 {
-		l.clocks[0], l.clocks[i] = c, l.clocks[0]
+func (l *lookout) giveUpOn(due map[string]time.Time) {
+	for host := range due {
+		l.slowAt.Store(host, time.Now())
 	}
 }
 
-// vouches reads a clock, and returns it if it shows that no time has been hidden since the last count was noted.
-func (l *lookout) vouches(ctx context.Context, c *otherClock) *otherClock {
+func latest(times map[string]time.Time) (last time.Time) {
+	for _, t := range times {
+		if t.After(last) {
+			last = t
+		}
+	}
+	return last
+}
+
+func (l *lookout) patienceWith(host string) time.Duration {
+	if at, was := l.slowAt.Load(host); was && time.Since(at.(time.Time)) < slowFor {
+		return slowPatience
+	}
+	return l.patience
+}
+
+// ask finds out whether a machine would refuse the shard's counts. An answer that is too late for its look still stops the rest.
+func (l *lookout) ask(ctx context.Context, m topology.Machine) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	asked := time.Now()
-	earliest, latest, err := l.read(ctx, c.Machine)
+	began, own := time.Now(), l.told.Load().last()
+	known, err := l.recall(ctx, m, Run{Boot: own.Boot, Count: own.Count})
+	if time.Since(began) < l.patience {
+		l.slowAt.Delete(m.Host)
+	}
 	if err != nil {
-		return nil
+		return err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	now, isNew := time.Now(), c.since.IsZero()
-	if isNew {
-		c.since = now
+	told := *l.told.Load() // the shard may have counted meanwhile
+	isLeftOut := known.History.predates(told) && !slices.Contains(l.given.Load().Witnesses, m.Host)
+	if known.knowsBetter(told) && !isLeftOut {
+		l.behind.Store(true)
 	}
-	earliest, latest = earliest.Add(c.since.Sub(now)), latest.Add(c.since.Sub(asked))
-	if leap := max(earliest.Sub(c.latest), c.earliest.Sub(latest)); !isNew && leap > maxLeap {
-		slog.Warn("another machine's clock has leapt, or this machine was paused", "machine", c.Host, "by", leap)
-		l.leapt = now
-	}
-	c.earliest, c.latest = earliest, latest
-	if !c.since.Before(l.noted) || !l.leapt.Before(l.noted) {
-		return nil
-	}
-	return c
+	return nil
 }

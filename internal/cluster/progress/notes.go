@@ -11,15 +11,14 @@ import (
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
-// notePatience is how long a lone machine's shard waits for its `up` to take a count.
+// notePatience is how long a shard waits for its `up` to take a count, if it can do without.
 const notePatience = 3 * askTimeout / 2
 
-// note saves a count in the data folder of a lone machine whose `up` hangs. That folder is the only
-// witness, and there is no other machine to tell. The note is a file of the shard's own, since `up`
-// may wake at any moment and write an older count to its.
-func (d *disk) note(h History) error {
+// note saves a count in the data folder of a machine whose `up` hangs, so that the shard's own machine
+// misses none. The note is a file of the shard's own, since `up` may wake at any moment and write an older count to its.
+func (d *disk) note(folder string, h History) error {
 	name := datadir.NotePrefix + topology.ID(topology.Store, d.cfg.Number)
-	if err := stamp.WriteFile(d.folder, name, seal(report{d.cfg.Number: h}, datadir.ProgressFile)); err != nil {
+	if err := stamp.WriteFile(folder, name, seal(report{d.cfg.Number: h}, datadir.ProgressFile)); err != nil {
 		return fmt.Errorf("its machine's `up` does not answer, and its data folder cannot be written: %w", err)
 	}
 	return nil

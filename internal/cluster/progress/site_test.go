@@ -13,12 +13,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/cluster/timecheck"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -56,7 +54,8 @@ type machine struct {
 	joining atomic.Bool
 	older   atomic.Bool            // its program refuses the mark of a restore
 	hold    atomic.Pointer[func()] // is called before each answer
-	ahead   atomic.Int64           // its clock, in nanoseconds
+	// successor is a host at whose address it has found another `up`.
+	successor atomic.Pointer[string]
 }
 
 // newSite starts machines m0, m1 and so on, with empty folders.
@@ -68,6 +67,7 @@ func newSite(t *testing.T, roles ...topology.Roles) (site []*machine) {
 	for i, r := range roles {
 		m := &machine{t: t, dir: t.TempDir()}
 		m.cfg = Config{Self: fmt.Sprint("m", i), Control: client, Folder: golden.Must(datadir.Lock(m.dir)), Topology: func() topology.Topology { return all }}
+		m.cfg.IsReplaced = func(host, _ string) bool { h := m.successor.Load(); return h != nil && *h == host }
 		t.Cleanup(m.cfg.Folder.Unlock)
 		server := httptest.NewServer(m)
 		t.Cleanup(server.Close)
@@ -92,10 +92,12 @@ func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	switch {
-	case mirror == nil, m.cutOff.Load() && (r.URL.Path == recallPath || r.URL.Path == mirrorPath || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
+	case mirror == nil, m.cutOff.Load() && (r.URL.Path == recallPath || r.URL.Path == mirrorPath || r.URL.Path == directPath || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
 		panic(http.ErrAbortHandler)
 	case m.joining.Load():
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", "")
+	case m.older.Load() && r.URL.Path == directPath:
+		http.NotFound(w, r)
 	case m.older.Load() && bytes.Contains(body, []byte("restored")):
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "")
 	case strings.HasPrefix(r.URL.Path, shard.RedundancyPath):
@@ -103,7 +105,6 @@ func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	default:
 		mux := http.NewServeMux()
 		mirror.Handle(mux)
-		timecheck.HandleTime(mux, func() time.Time { return time.Now().Add(time.Duration(m.ahead.Load())) })
 		mux.ServeHTTP(w, r)
 	}
 }
@@ -215,6 +216,7 @@ type running struct {
 // judge starts the machine's shard on a store, as far as the gate.
 func (m *machine) judge(st store.Store) (*running, error) {
 	d := newDisk(st, m.shard, m.cfg.Control)
+	m.t.Cleanup(d.others.Close)
 	return &running{disk: d, t: m.t}, d.admit(m.t.Context())
 }
 

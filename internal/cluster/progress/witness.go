@@ -23,13 +23,14 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
 
-// Each call has a report as its body. A shard makes the first two of its own `up`, and
-// that makes the others of every other machine.
+// Each call but the last has a report as its body. A shard makes the first two of its own `up`, and
+// that makes the next two of every other machine. So does the shard's lookout the third.
 const (
 	judgePath  = "/v1/progress/judge"  // answers with a Verdict
 	countPath  = "/v1/progress/count"  // has the histories remembered here and by the other machines, and answers with a receipt
 	recallPath = "/v1/progress/recall" // answers with a recollection of the one shard
 	mirrorPath = "/v1/progress/mirror" // has the histories remembered, and answers with those of the witness's own shards
+	directPath = "/v1/progress/direct" // is a shard's own call of every other machine while its `up` hangs
 )
 
 const (
@@ -95,6 +96,15 @@ func (r recollection) knowsBetter(disk History) bool {
 	return disk.lacks(r.History).heldRecords() && (r.FirstHand || r.History.outran(disk) || r.History.explains(disk.latest()))
 }
 
+// beyond returns nothing if the asker has named its run, and the machine has seen no more than that.
+// A history can be long, and a lookout asks often.
+func (r recollection) beyond(asker History) recollection {
+	if own, seen := asker.last(), r.History.last(); len(asker) > 0 && seen.Boot == own.Boot && r.History.Count() <= own.Count {
+		return recollection{}
+	}
+	return r
+}
+
 // Recall returns the histories that a data folder remembers, by shard.
 func Recall(dir string) map[int]History {
 	found := notes(dir) // first, since a note goes once the file has what it says
@@ -123,6 +133,9 @@ type Config struct {
 	Folder   *datadir.Folder
 	// Trusted says that an operator vouches for the disks that are ahead.
 	Trusted bool
+	// Nonce tells this `up` from any other under its name, and IsReplaced reports whether another has been found under a name.
+	Nonce      string
+	IsReplaced func(host, nonce string) bool
 }
 
 // A Mirror is one machine's part as a witness. It also has its own shards judged.
@@ -130,10 +143,7 @@ type Mirror struct {
 	cfg     Config
 	started time.Time
 	saving  sync.Mutex // is taken before mu
-	mute    sync.Map   // whether the last call timed out, by host
-
-	slowAfter time.Duration // how long a call may take
-	slowAt    sync.Map      // when one last took longer, by host
+	mute    sync.Map   // see gather
 
 	mu         sync.Mutex
 	remembered report
@@ -148,36 +158,39 @@ type Mirror struct {
 
 // NewMirror returns a mirror that knows what Recall has found.
 func NewMirror(cfg Config, remembered map[int]History) *Mirror {
-	return &Mirror{cfg: cfg, started: time.Now(), slowAfter: mutePatience, remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{}}
+	return &Mirror{cfg: cfg, started: time.Now(), remembered: remembered, firstHand: map[int]bool{}, own: report{}, ahead: map[int]bool{}}
 }
 
 // Handle adds the mirror's calls to mux. The caller guards them.
 func (m *Mirror) Handle(mux *http.ServeMux) {
-	handle := func(path string, answer func(context.Context, report) (any, error)) {
+	handle := func(path string, serve func(context.Context, report) (any, error)) {
 		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 			var body report
-			if !httpjson.Decode(w, r, &body) {
-				return
+			if httpjson.Decode(w, r, &body) {
+				result, err := serve(r.Context(), body)
+				answer(w, result, err)
 			}
-			result, err := answer(r.Context(), body)
-			if isBehind(err) {
-				httpjson.Refuse(w, http.StatusConflict, codeBehind, err.Error())
-				return
-			}
-			if err != nil {
-				httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
-				return
-			}
-			httpjson.Answer(w, result)
 		})
 	}
 	handle(judgePath, func(ctx context.Context, r report) (any, error) { return m.judge(ctx, r) })
 	handle(countPath, func(ctx context.Context, r report) (any, error) { return m.count(ctx, r) })
 	handle(recallPath, func(_ context.Context, r report) (any, error) {
 		number, err := r.onlyShard()
-		return m.recall(number), err
+		return m.recall(number).beyond(r[number]), err
 	})
 	handle(mirrorPath, func(_ context.Context, r report) (any, error) { return m.ownReport(), m.remember(r) })
+	mux.HandleFunc("POST "+directPath, m.serveDirect)
+}
+
+func answer(w http.ResponseWriter, result any, err error) {
+	switch {
+	case isBehind(err):
+		httpjson.Refuse(w, http.StatusConflict, codeBehind, err.Error())
+	case err != nil:
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
+	default:
+		httpjson.Answer(w, result)
+	}
 }
 
 // Run saves what the mirror has been told, until ctx is done.
@@ -312,9 +325,27 @@ func (r report) beginsARun(saved report) bool {
 
 // A receipt says that a count has been noted.
 type receipt struct {
-	Clocks []topology.Machine `json:"clocks,omitempty"` // for the shard's lookout
-	// Folder is where the shard may note its counts while `up` hangs. Only a lone machine gives one.
+	// Others are the machines that the shard's lookout asks. An older program reads their clocks.
+	Others    []topology.Machine `json:"clocks,omitempty"`
+	Witnesses []string           `json:"witnesses,omitempty"` // among those
+	// Folder is where the shard may note its counts while `up` hangs, and need do no more. Only a lone machine gives one.
 	Folder string `json:"folder,omitempty"`
+	Proxy  *proxy `json:"proxy,omitempty"` // any other gives this
+}
+
+// receipt returns the receipt for a count, given the other machines' replies.
+func (m *Mirror) receipt(replies []reply[report]) receipt {
+	switch {
+	case len(m.cfg.Topology().Machines) == 1:
+		return receipt{Folder: m.cfg.Folder.Path()}
+	case !slices.ContainsFunc(replies, reply[report].succeeded): // its own folder is enough, and a look would find nobody
+		return receipt{}
+	}
+	given := receipt{Others: m.others(), Proxy: &proxy{m.cfg.Folder.Path(), sender{m.cfg.Self, m.cfg.Nonce}}}
+	for _, w := range m.otherWitnesses() {
+		given.Witnesses = append(given.Witnesses, w.Host)
+	}
+	return given
 }
 
 // count takes the word of one of the machine's own shards. It succeeds if a witness that can
@@ -332,13 +363,9 @@ func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 	if err != nil {
 		return given, err
 	}
-	t := m.cfg.Topology()
-	given.Clocks = m.chooseClocks(replies)
-	if len(t.Machines) == 1 {
-		given.Folder = m.cfg.Folder.Path()
-	}
-	replies, _ = byRank(t, replies)
-	noted := slices.ContainsFunc(replies, func(r reply[report]) bool { return r.err == nil })
+	given = m.receipt(replies)
+	replies, _ = byRank(m.cfg.Topology(), replies)
+	noted := slices.ContainsFunc(replies, reply[report].succeeded)
 	switch {
 	case noted, own == nil && m.isOwnWitness():
 		return given, nil
@@ -385,9 +412,7 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
-	if m.isOwnWitness() {
-		m.readNotes()
-	}
+	m.readNotes()
 	t, own := m.cfg.Topology(), m.recall(number)
 	// Only the shard's own machine cannot have missed a count. A witness that has stayed up may have
 	// been cut off, and a silent one may be the only one that has not gone back in time.
@@ -498,6 +523,8 @@ type reply[T any] struct {
 	err    error
 }
 
+func (r reply[T]) succeeded() bool { return r.err == nil }
+
 // isUp reports whether the machine has refused the call, as one does that has yet to join.
 func (r reply[T]) isUp() bool {
 	_, refused := errors.AsType[*httpjson.Problem](r.err)
@@ -542,25 +569,29 @@ func (m *Mirror) post(ctx context.Context, to topology.Machine, path string, r r
 	return err
 }
 
-// ask calls some machines at once. Those whose last call timed out are hardly waited for once another has
-// answered, or a dead one would cost each step of a start a second. The calls run on, so one that is back
-// is waited for from the next round, as if it had come a moment later.
+// ask makes one call of some machines at once.
 func ask[T any](ctx context.Context, m *Mirror, machines []topology.Machine, path string, r report) []reply[T] {
+	return gather(ctx, &m.mute, machines, func(ctx context.Context, to topology.Machine, answer *T) error {
+		return m.post(ctx, to, path, r, answer)
+	})
+}
+
+// gather calls some machines at once. Those whose last call timed out are hardly waited for once another has
+// answered, or a dead one would cost each step of a start a second. The calls run on, so one that is back
+// is waited for from the next round, as if it had come a moment later. mute says which those are, by host.
+func gather[T any](ctx context.Context, mute *sync.Map, machines []topology.Machine, call func(context.Context, topology.Machine, *T) error) []reply[T] {
 	arrivals := make(chan reply[T], len(machines))
 	arrived, awaited := map[string]reply[T]{}, map[string]bool{}
 	for _, w := range machines {
-		if mute, _ := m.mute.Load(w.Host); mute != true {
+		if is, _ := mute.Load(w.Host); is != true {
 			awaited[w.Host] = true
 		}
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), askTimeout)
 			defer cancel()
-			got, began := reply[T]{host: w.Host}, time.Now()
-			got.err = m.post(ctx, w, path, r, &got.answer)
-			if time.Since(began) > m.slowAfter {
-				m.slowAt.Store(w.Host, time.Now())
-			}
-			m.mute.Store(w.Host, got.err != nil && ctx.Err() != nil)
+			got := reply[T]{host: w.Host}
+			got.err = call(ctx, w, &got.answer)
+			mute.Store(w.Host, got.err != nil && ctx.Err() != nil)
 			arrivals <- got
 		}()
 	}

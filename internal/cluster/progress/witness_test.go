@@ -28,7 +28,9 @@ func TestHowManySeedsADiskWaitsFor(t *testing.T) {
 		return topology.Machine{Host: host, Control: control, Roles: topology.Roles{Shards: 1}}
 	}
 	all := topology.New([]topology.Machine{machine("own", ""), machine("up", seed.Listener.Addr().String()), machine("silent", "127.0.0.1:1")})
-	m := NewMirror(Config{Self: "own", Control: client, Topology: func() topology.Topology { return all }}, report{0: h})
+	folder := golden.Must(datadir.Lock(t.TempDir()))
+	defer folder.Unlock()
+	m := NewMirror(Config{Self: "own", Control: client, Folder: folder, Topology: func() topology.Topology { return all }}, report{0: h})
 	if v, err := m.judge(t.Context(), report{0: h}); err != nil || len(v.Unheard) != 1 {
 		t.Errorf("on a machine that has just started: %v, %v", v, err)
 	}

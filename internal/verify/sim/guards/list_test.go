@@ -18,6 +18,8 @@ const (
 	relay       = "internal/node/relay.go"
 	progress    = "internal/cluster/progress/rule.go"
 	counting    = "internal/cluster/progress/disk.go"
+	lookout     = "internal/cluster/progress/lookout.go"
+	direct      = "internal/cluster/progress/direct.go"
 	witness     = "internal/cluster/progress/witness.go"
 	leader      = "internal/node/leader.go"
 	tx          = "internal/node/rsm/tx.go"
@@ -101,13 +103,13 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestAShardNotesItsCountsWhileItsOnlyWitnessHangs"},
 	},
 	{
-		name:  "only a lone machine's shard does without its up",
-		edits: []edit{{witness, "if len(t.Machines) == 1 {", "if true {"}},
-		test:  test{"internal/cluster/progress", "TestOnlyALoneMachinesShardDoesWithoutItsUp"},
+		name:  "only a lone machine's shard does without any up",
+		edits: []edit{{witness, "case len(m.cfg.Topology().Machines) == 1:", "case true:"}},
+		test:  test{"internal/cluster/progress", "TestOnlyALoneMachinesShardDoesWithoutAnyUp"},
 	},
 	{
 		name:  "an up that wakes reads those notes",
-		edits: []edit{{witness, "\t\tm.readNotes()\n", ""}},
+		edits: []edit{{witness, "\tm.readNotes()\n", ""}},
 		test:  test{"internal/cluster/progress", "TestAShardNotesItsCountsWhileItsOnlyWitnessHangs"},
 	},
 	{
@@ -117,28 +119,58 @@ var guards = []guard{
 	},
 	{
 		name:  "a shard's calls are screened while another machine answers",
-		edits: []edit{{counting, "lease.Screen(len(given.Clocks) > 0)", ""}},
+		edits: []edit{{counting, "lease.Screen(len(given.Others) > 0)", ""}},
 		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
 	},
 	{
-		name:  "another clock's leap clears no call",
-		edits: []edit{{"internal/cluster/progress/lookout.go", " || !l.leapt.Before(l.noted)", ""}},
+		name:  "a look asks every machine",
+		edits: []edit{{lookout, "range others {", "range others[:min(len(others), 4)] {"}},
 		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
 	},
 	{
-		name:  "only a look that finds no leap clears calls",
-		edits: []edit{{"internal/cluster/progress/lookout.go", "if vouched {", "if true {"}},
-		test:  test{"internal/cluster/progress", "TestALookoutClearsNoCallOnceAClockHasLeapt"},
+		name:  "only a look that finds nothing clears calls",
+		edits: []edit{{lookout, "&& l.look(ctx) {", "&& (l.look(ctx) || true) {"}},
+		test:  test{"internal/cluster/progress", "TestALookoutClearsNoCallOnceAMachineKnowsBetter"},
 	},
 	{
-		name:  "a shard's machine stands in for four without shards only once they have been slow",
-		edits: []edit{{"internal/cluster/progress/lookout.go", " && !slices.ContainsFunc(clocks[:maxClocks], m.isPrompt)", ""}},
+		name:  "a look needs an answer",
+		edits: []edit{{lookout, "return answered\n", "return true\n"}},
 		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
 	},
 	{
-		name:  "a clock that was not read before clears no call",
-		edits: []edit{{"internal/cluster/progress/lookout.go", "!c.since.Before(l.noted) || ", ""}},
+		name:  "a machine that has been silent is still waited for",
+		edits: []edit{{lookout, "return slowPatience", "return 0"}},
+		test:  test{"internal/cluster/progress", "TestALookoutClearsNoCallOnceAMachineKnowsBetter"},
+	},
+	{
+		name:  "a broken connection hides no machine from a look",
+		edits: []edit{{"internal/base/httpjson/httpjson.go", "if c.repeats {", "if false {"}},
 		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
+	},
+	{
+		name:  "only a witness keeps the lease of a shard whose up hangs",
+		edits: []edit{{direct, "case isWitness && r.err == nil:", "case r.err == nil:"}},
+		test:  test{"internal/cluster/progress", "TestAShardWhoseUpHangsStopsWhereItsUpWouldHaveStoppedIt"},
+	},
+	{
+		name:  "a shard whose up hangs stops if a machine knows better",
+		edits: []edit{{direct, "case isBehind(r.err):", "case false:"}},
+		test:  test{"internal/cluster/progress", "TestAShardWhoseUpHangsStopsWhereItsUpWouldHaveStoppedIt"},
+	},
+	{
+		name:  "a shard whose up hangs stops once it is replaced",
+		edits: []edit{{direct, ", m.cfg.IsReplaced(from.Host, from.Nonce):", ":"}},
+		test:  test{"internal/cluster/progress", "TestAShardWhoseUpHangsStopsWhereItsUpWouldHaveStoppedIt"},
+	},
+	{
+		name:  "a shard whose up hangs stops once a file gives it to another",
+		edits: []edit{{direct, "from.Host), number), ", "from.Host), number) && false, "}},
+		test:  test{"internal/cluster/progress", "TestAShardWhoseUpHangsStopsWhereItsUpWouldHaveStoppedIt"},
+	},
+	{
+		name:  "a shard that does without its up notes its counts at home too",
+		edits: []edit{{direct, "d.note(given.Proxy.Folder, h)", "error(nil)"}},
+		test:  test{"internal/cluster/progress", "TestAnUpThatWakesKnowsWhatItsShardToldTheOthers"},
 	},
 	{
 		name:  "a shard that nobody hears does not count on",

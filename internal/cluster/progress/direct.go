@@ -1,0 +1,86 @@
+package progress
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+)
+
+const codeDisowned = "disowned"
+
+// A proxy lets a shard of one of several machines speak for its `up`, while that hangs.
+type proxy struct {
+	Folder string `json:"folder"`
+	Sender sender `json:"sender"`
+}
+
+// A sender is the `up` that started a shard.
+type sender struct {
+	Host  string `json:"host"`
+	Nonce string `json:"nonce"`
+}
+
+// A directCount is the body of a call to directPath.
+type directCount struct {
+	Sender sender `json:"sender"`
+	Report report `json:"report"`
+}
+
+// tellDirectly does what the shard's `up` would have: it has a count noted in the machine's
+// own folder, and tells every other machine.
+//
+// It is also `up` that stops a machine's shards once the seeds have disowned it, and one that hangs is
+// apt to be replaced. So each machine checks that, and the shard gives up until its `up` is back
+// if a single witness objects. `up` would have held out against one.
+func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error {
+	if d.disowned != nil {
+		return d.disowned
+	}
+	if err := d.note(given.Proxy.Folder, h); err != nil {
+		return err
+	}
+	count := directCount{given.Proxy.Sender, report{d.cfg.Number: h}}
+	replies := gather(ctx, &d.mute, given.Others, func(ctx context.Context, to topology.Machine, _ *struct{}) error {
+		return d.others.Do(ctx, http.MethodPost, to.Control, directPath, count, nil)
+	})
+	unnoted := fmt.Errorf("its machine's `up` does not answer, and none of %v notes its counts, so see that they are not paused or starved", given.Witnesses)
+	for _, r := range replies {
+		problem, refused := errors.AsType[*httpjson.Problem](r.err)
+		isWitness := slices.Contains(given.Witnesses, r.host)
+		switch {
+		case isBehind(r.err):
+			return errRestart
+		case refused && (problem.Status == http.StatusNotFound || isWitness && problem.Code == codeDisowned): // an older program would be left untold
+			d.disowned = fmt.Errorf("its machine's `up` does not answer, and %s takes no count from the shard itself: %w", r.host, problem)
+		case isWitness && r.err == nil:
+			unnoted = nil
+		}
+	}
+	if d.disowned != nil {
+		return d.disowned
+	}
+	return unnoted
+}
+
+// serveDirect takes the word of another machine's shard, unless this machine would disown its `up`.
+func (m *Mirror) serveDirect(w http.ResponseWriter, r *http.Request) {
+	var count directCount
+	if !httpjson.Decode(w, r, &count) {
+		return
+	}
+	from := count.Sender
+	number, err := count.Report.onlyShard()
+	switch {
+	case err != nil:
+		answer(w, nil, err)
+	case !slices.Contains(m.cfg.Topology().ShardsOn(from.Host), number), m.cfg.IsReplaced(from.Host, from.Nonce):
+		httpjson.Refuse(w, http.StatusForbidden, codeDisowned, "its cluster file leads to another machine for that shard")
+	default:
+		answer(w, struct{}{}, m.remember(count.Report))
+	}
+}
