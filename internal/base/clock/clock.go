@@ -8,6 +8,9 @@ import (
 
 // Sleep reports whether d passed before ctx was done.
 func Sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 { // timers that are already due can crash the race detector under testing/synctest
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 		return false
