@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -55,12 +56,15 @@ func TestAGatewayThatKnowsOfALostBookingStopsItsRoute(t *testing.T) {
 	c.seatIsFree("route-1")
 }
 
-// remember reads a route's records. The function that it returns puts them back, while no worker runs.
-func (c cluster) remember(route string) (goBack func()) {
+// remember reads the records of some of a route's nodes, or of all. The function that it returns puts them back, while their workers do not run.
+func (c cluster) remember(route string, nodes ...group.Node) (goBack func()) {
 	g, shards := c.group(route), must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
 	c.t.Cleanup(func() { shards.Close() })
+	if len(nodes) == 0 {
+		nodes = g.Nodes()
+	}
 	var undos []func()
-	for _, n := range g.Nodes() {
+	for _, n := range nodes {
 		shard, partition := g.Shard(n), g.Partition(n)
 		read := func() store.Page {
 			return must(store.Await(deadline(c.t), func(done func(store.Page, error)) {

@@ -103,6 +103,7 @@ type disk struct {
 	up     *httpjson.Client
 	others *httpjson.Client // for the other machines
 
+	rebooted bool        // the store has not counted under its boot, and so has not served
 	claim    store.Claim // on its entry
 	token    uint64      // of its bids
 	reclaim  bool        // the next write needs a new claim
@@ -158,6 +159,7 @@ func (d *disk) admit(ctx context.Context) error {
 			return errSilent(v.Unheard, r.Needed)
 		}
 	}
+	d.rebooted = found.Boot != page.Boot
 	if err := d.markLosses(ctx, found.History, v); err != nil {
 		return err
 	}
@@ -210,13 +212,17 @@ func (d *disk) markLosses(ctx context.Context, found History, v Verdict) error {
 	if err != nil {
 		return err
 	}
+	mark := provision.MarkLost
+	if d.rebooted {
+		mark = provision.MarkLostInPlace
+	}
 	var marked atomic.Bool
 	marks, marking := errgroup.WithContext(ctx)
 	marks.SetLimit(32)
 	for _, p := range partitions {
 		if v.Loses(p) {
 			marks.Go(func() error {
-				wasIntact, err := provision.MarkLost(marking, d, p)
+				wasIntact, err := mark(marking, d, p)
 				if wasIntact {
 					marked.Store(true)
 				}

@@ -59,18 +59,8 @@ func showsIntact(partition string, newest store.Page) (bool, error) {
 // log stays, for an operator who accepts the loss. Nobody else may be writing to the store.
 func MarkLost(ctx context.Context, st store.Store, partition string) (wasIntact bool, _ error) {
 	page, err := st.Read(ctx, wal.Newest(partition))
-	if err != nil {
+	if err != nil || !needsMark(partition, page) {
 		return false, err
-	}
-	if len(page.Items) == 0 || !wal.IsValue(page.Items[0].Key) {
-		return false, nil
-	}
-	if page.Incarnation == store.LastIncarnation { // a record that is being erased counts for nothing
-		return false, nil
-	}
-	// A head that does not read back is marked too: it may read again after another restart.
-	if head, err := wal.DecodeHead(partition, page.Items[0]); err == nil && head.Lost() {
-		return false, nil
 	}
 	claim, err := st.Claim(ctx, store.Bid{Partition: partition, Incarnation: page.Incarnation + 1, Token: rand.Uint64()})
 	if err != nil {
@@ -81,4 +71,34 @@ func MarkLost(ctx context.Context, st store.Store, partition string) (wasIntact 
 		return true, err
 	}
 	return true, st.Write(ctx, claim, store.Batch{Puts: []store.Item{value}})
+}
+
+// MarkLostInPlace is MarkLost for a store that has yet to serve under its boot, which has therefore fenced every
+// worker. It makes no claim. That would take the incarnation for which the record's worker is about to bid, and so
+// end a worker that may be the last to have what the disks have lost: see [wal.Memo].
+func MarkLostInPlace(ctx context.Context, st store.Store, partition string) (wasIntact bool, _ error) {
+	page, err := st.Read(ctx, wal.Newest(partition))
+	if err != nil || !needsMark(partition, page) {
+		return false, err
+	}
+	value, err := wal.MarkLostInPlace(partition, page.Items[0], rand.Uint64())
+	if err != nil {
+		return true, err
+	}
+	present := store.Claim{Partition: partition, Boot: page.Boot, Incarnation: page.Incarnation}
+	return true, st.Write(ctx, present, store.Batch{Puts: []store.Item{value}})
+}
+
+func needsMark(partition string, newest store.Page) bool {
+	if len(newest.Items) == 0 || !wal.IsValue(newest.Items[0].Key) {
+		return false
+	}
+	if newest.Incarnation == store.LastIncarnation { // a record that is being erased counts for nothing
+		return false
+	}
+	// A head that does not read back is marked too: it may read again after another restart.
+	if head, err := wal.DecodeHead(partition, newest.Items[0]); err == nil && head.Lost() {
+		return false
+	}
+	return true
 }

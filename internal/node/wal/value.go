@@ -224,11 +224,25 @@ func decode(partition string, it store.Item) (value, error) {
 // value. It is written under c, by someone who knows that the record's disk is behind.
 // repair is a random number, for the epoch of a record whose newest value does not read back.
 func MarkLost(c store.Claim, newest store.Item, repair uint64) (store.Item, error) {
-	head, err := DecodeHead(c.Partition, newest)
+	return markLost(c.Partition, newest, repair, id{c.Incarnation, 1})
+}
+
+// MarkLostInPlace is MarkLost for someone with no claim. The mark follows the newest value as if
+// from the same writer, who must be unable to write again.
+func MarkLostInPlace(partition string, newest store.Item, repair uint64) (store.Item, error) {
+	last, err := parseKey(newest.Key)
+	if err != nil {
+		return store.Item{}, err
+	}
+	return markLost(partition, newest, repair, id{last.incarnation, last.sequence + 1})
+}
+
+func markLost(partition string, newest store.Item, repair uint64, at id) (store.Item, error) {
+	head, err := DecodeHead(partition, newest)
 	if errors.Is(err, codec.ErrDamaged) {
 		// It may be readable again one day, so it is given up now, as its node would.
 		abandoned := value{Head: Head{HardState: HardState{Repair: repair | 1}}}
-		return abandoned.item(c.Partition, id{c.Incarnation, 1}), nil
+		return abandoned.item(partition, at), nil
 	}
 	if err != nil {
 		return store.Item{}, err
@@ -236,7 +250,7 @@ func MarkLost(c store.Claim, newest store.Item, repair uint64) (store.Item, erro
 	base, _ := parseKey(newest.Key) // DecodeHead has checked it
 	head.Joined, head.Repair = 0, 0
 	lost := value{Head: head, base: base}
-	return lost.item(c.Partition, id{c.Incarnation, 1}), nil
+	return lost.item(partition, at), nil
 }
 
 // MarkEra returns the value that puts a record in an era, and in a term if it has not come

@@ -1447,6 +1447,16 @@ var guards = []guard{
 		story: "shards restart again before the mark",
 	},
 	{
+		name:  "the mark on a disk that is behind ends no worker",
+		edits: []edit{{"internal/cluster/progress/disk.go", "if d.rebooted {", "if false {"}},
+		test:  test{"internal/cluster/progress", "TestTheWorkerOfADiskThatIsBehindCanClaimAgain"},
+	},
+	{
+		name:  "the mark fences a worker that no new boot has",
+		edits: []edit{{"internal/cluster/progress/disk.go", "if d.rebooted {", "if true {"}},
+		test:  test{"internal/cluster/progress", "TestTheWorkerOfADatabaseThatGoesBackUnderItsBootIsFenced"},
+	},
+	{
 		name:  "a record that cannot be read is marked as behind too",
 		edits: []edit{{"internal/node/provision/behind.go", "err == nil && head.Lost() {", "err != nil || head.Lost() {"}},
 		test:  test{"internal/node/provision", "TestARecordThatCannotBeReadIsMarkedToo"},

@@ -1,0 +1,77 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/progress"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/remote"
+)
+
+// Only three records have a booking. Two are on disks that go back and are found out, under workers that
+// run on. The third goes back unseen, and every other process that knew of the booking dies.
+func TestTheWorkersOfDisksThatAreBehindRememberABooking(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--store-latency", "0,0")
+	shards, workers, copies := shardsOf(c.settled("route-1")), c.workersOf("route-1"), t.TempDir()
+	behind, away := shards[:2], shards[3:]
+	g, goBack := c.group("route-1"), c.remember("route-1", 3)
+	for _, id := range behind {
+		c.signal(c.process(id), syscall.SIGSTOP)
+		copyAll(t, filepath.Join(c.Dir, id), filepath.Join(copies, id))
+		c.signal(c.process(id), syscall.SIGCONT)
+	}
+	copied := progress.Recall(c.Dir)
+	eventually(t, "the copies are seen to be behind", func() bool {
+		now := progress.Recall(c.Dir)
+		return !slices.ContainsFunc(g.Shards[:2], func(n int) bool { return now[n].Count() < copied[n].Count()+3 })
+	})
+
+	var shardRevivals, revivals []func()
+	for _, id := range away {
+		shardRevivals = append(shardRevivals, c.keepDead(id))
+	}
+	c.seatIsFree("route-1")
+	for _, p := range c.processes(admin.KindKeeper, admin.KindGateway) {
+		revivals = append(revivals, c.keepDead(p.ID))
+	}
+	for _, id := range behind {
+		shardRevivals = append(shardRevivals, c.keepDead(id))
+		check(t, os.RemoveAll(filepath.Join(c.Dir, id)))
+		copyAll(t, filepath.Join(copies, id), filepath.Join(c.Dir, id))
+	}
+	for _, p := range workers[2:] {
+		c.signal(p, syscall.SIGKILL)
+	}
+	c.awaitExits(workers[2:])
+	goBack()
+	for _, revive := range shardRevivals {
+		revive()
+	}
+	c.says("the shard's disk is behind")
+	for i, p := range workers[:2] { // or a keeper on a busy machine might replace them first
+		eventually(t, "a worker has stored its memo, or left", func() bool { return !alive(p.PID) || c.hasMemo(g, group.Node(i+1)) })
+	}
+	for _, revive := range revivals {
+		revive()
+	}
+	c.seatIsTaken("route-1")
+}
+
+// hasMemo reports whether a record has a value with the sequence 0.
+func (c cluster) hasMemo(g group.Group, n group.Node) bool {
+	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	defer shards.Close()
+	page, _ := store.Await(deadline(c.t), func(done func(store.Page, error)) {
+		shards.Read(g.Shard(n), store.Query{Partition: g.Partition(n), From: []byte("w"), KeysOnly: true}, done)
+	})
+	return slices.ContainsFunc(page.Items, func(it store.Item) bool { return bytes.HasSuffix(it.Key, make([]byte, 8)) })
+}

@@ -1,0 +1,41 @@
+package progress
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// presentClaim returns the claim of the worker that last had the route's record on a volume.
+func presentClaim(t *testing.T, v *volume) store.Claim {
+	page := golden.Must(v.Read(t.Context(), wal.Newest(route.Partition(1))))
+	return store.Claim{Partition: route.Partition(1), Boot: page.Boot, Incarnation: page.Incarnation}
+}
+
+// The worker may have in memory what a majority of the disks have lost, and can store that only under a claim.
+func TestTheWorkerOfADiskThatIsBehindCanClaimAgain(t *testing.T) {
+	m := newSite(t, withAll)[0]
+	old, newest := goBack(m)
+	had := presentClaim(t, newest)
+	m.run(old).mustBeLost()
+	if _, err := old.Claim(t.Context(), store.Bid{Partition: had.Partition, Incarnation: had.Incarnation + 1, Token: 1}); err != nil {
+		t.Errorf("its bid got %v", err)
+	}
+}
+
+// Nothing else has fenced that worker, and its next value would undo the mark.
+func TestTheWorkerOfADatabaseThatGoesBackUnderItsBootIsFenced(t *testing.T) {
+	m, db := newSite(t, withAll)[0], newVolume(t)
+	m.shard.URL = databaseURL
+	r := m.run(db)
+	rows, had := db.data.Load().Restart(), presentClaim(t, db)
+	r.counts(3)
+	db.data.Store(rows)
+	m.run(db).mustBeLost()
+	if err := db.Write(t.Context(), had, store.Batch{}); !errors.Is(err, store.ErrFenced) {
+		t.Errorf("its write got %v", err)
+	}
+}
