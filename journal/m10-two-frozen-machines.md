@@ -21,10 +21,22 @@ its own clock would stop a bare majority if that clock were wrong. Reads send no
 In the simulator, quiet routes with 40 writes and 40 reads took 1,060 letters for 745, and a write 21 ms for 18. Asking every peer took 1,470. **So mailbox servers that were sized for the old mail have less room.**
 The first call after a chosen peer has stopped waits 80 ms. If too few peers answer, or their clocks are tied, a call waits up to 1.5 s, a read too. The figures in docs/scale.md are from before.
 
+That widens [O10](o10-long-stop-of-the-mail.md). With servers that can pass 2.5 times the *old* mail, a stop of one second left a route silent for 6 or 7 s in the simulator, where it had been 4 s. The cluster came back by itself.
+To wait longer for readings in slow mail, and to leave the asking to the leader's ticks there, made that 5 s. Neither is in, since each could lengthen a wait just after a fault.
+
+On five real machines that shared four cores, we ran the old program and the new once each, with three storms that killed 30% of the workers and a kill of every mailbox server. No promise was broken.
+
+| | cores busy, old and new | a write through every gateway after a storm | after the mailbox servers' kill |
+|---|---|---|---|
+| 30 routes, 300 customers a second | 43 to 67%, 50 to 69% | within 0.6 s, both | 0.9 s, 0.7 s |
+| 90 routes, 120 customers a second | 59 to 81%, 57 to 75% | within 1.9 s, 1.8 s | 3.2 s, 4.1 s |
+
+The new program answered 7% and 12% fewer requests in those runs, whose load is random. Latency was not measured.
+
 **Other tests.** The simulator sets a busy cluster's capacity as a multiple of what its load needs. So the extra mail also raised the capacity, which is why an earlier trial hid O7 and O10. Their tests now run on one machine,
 which has the old mail and so the old capacity, and O7 and O10 show again. O12's and the one with cores to spare run both ways. The tests of room in the mail stay on several machines, with the same multiple of the larger load.
 In the story *memo outlives its worker*, the extra heartbeat gave a follower its first snapshot before the disks were lost, so its memo showed a gap, and the route stopped. The story now holds that copy back.
-In 13 stories or more, a leader that was cut off from its peers held the call here, so the story no longer reached its guard. Each story but those of clocks is now played on one clock as well.
+In 13 stories or more, a leader that was cut off from its peers held the call here, so the story no longer reached its guard. Each story but those of clocks is now played on one clock as well, and so is the test of an old disk near a paused leader's term.
 K5's test could make its second cut after the healing, when a write was quick, and now waits for it.
 
 With an earlier form of the fix, seed 1181 missed the five seconds under faults that stay. Two shards' restarts came to light only after those began, two workers were moved, and there was no leader from 1.2 s to 4.6 s. The wait for the time

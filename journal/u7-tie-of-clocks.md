@@ -18,6 +18,20 @@ Writes cannot go on with the time standing still. Let two sides read T and T + 6
 
 So any stamp is wrong in one of the two histories, and only waiting is right in both. Each sale, too, must be stamped, and must be refused if its hold has ended.
 
+**An attempt to keep the reads.** U12's fix ends every worker in such a tie, so reads wait too. We built a mode in which the two machines that agree run workers that know no time: they stamp nothing, and their clocks count for no peer.
+It has to be so for their peers too, or a leader under a stalled launcher would take them for a second machine. Older programs, which would stamp, refuse to start in it.
+On real processes, with six routes, two machines of five were killed and a third's clock leapt by 2 s. The answers within 2 s, over 19 s of the tie:
+
+| | reads of a sailing with no hold | reads of one with a hold | writes |
+|---|---|---|---|
+| as it is | 0 of 54 | 0 of 54 | 0 of 54 |
+| the attempt | 228 of 228 | 0 of 55 | 0 of 55 |
+| as it is, with a sixth machine that has only a launcher | 228 of 228 | 228 of 228 | 228 of 228 |
+| the attempt, likewise | 152 of 167 | 0 of 54 | 0 of 54 |
+
+It is not in. It wins only reads that do not depend on the time, and it stops writes that now go on: its workers keep their places, where now they move to a machine whose clock is vouched for.
+To use the mode only where no such machine can exist was not built. One machine cannot be sure of that, since another may reach or remember clocks that it does not.
+
 **Cost.** None beyond U1's, P8's and U12's.
 
 **Test.** `sim.TestAGatewayOnAThirdMachineEndsATieOfTwoClocks` and `node.TestACourierMovesTheTimeOnOnlyFromAThirdMachine`. `sim.TestOneWrongClockOfTheTwoThatAreLeftStopsNoWrite` and `timecheck.TestOneClockOfThreeThatDriftsStopsNeitherOfTheOthers` are expected to fail.
