@@ -37,6 +37,7 @@ func (n *Node) claim(incarnation store.Incarnation) {
 			case errors.Is(err, store.ErrFenced):
 				n.cfg.Logger.Info("lost the claim to another worker", "incarnation", incarnation)
 				n.reached("claim lost")
+				n.testify()
 				n.stop()
 			case err != nil:
 				again.Within(bidding.Jitter(health.Retry))
@@ -90,6 +91,9 @@ func (n *Node) load(again bool) {
 			if damaged {
 				n.abandon(err)
 				return
+			}
+			if r.Trusted() {
+				n.testify()
 			}
 			n.checkAgainstMemory(r)
 			n.resume()
@@ -246,6 +250,7 @@ func (n *Node) reclaim() {
 // leave ends the node's part in its group, but keeps its claim.
 func (n *Node) leave() {
 	if n.phase == joined {
+		n.knew = n.member.committed()
 		n.member.close()
 	}
 	if n.phase >= rejoining {

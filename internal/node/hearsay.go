@@ -1,58 +1,143 @@
 package node
 
-import "github.com/ferrybook/mayfly/internal/proto/mail"
+import (
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// maxPlaces bounds the places that a leader remembers having checked, and those that it has yet to.
+const maxPlaces = 1024
 
 // A majority of a group's disks may go back unseen, and take with them every worker that knew better. A courier
-// may still know. So each answer names an entry that is committed, and each request the latest that its courier has been told of.
+// may still know. So each answer names the last committed write, and each request the latest that its courier has been told of.
 //
-// A leader that lacks that entry is as a rule a zombie, and then never comes to answer. One that does has confirmed
-// that it still led after the request came. So it must hold all that was committed before the request
-// was sent, unless a majority of the records have lost something. It then answers nothing more, and has the records marked as lost.
+// A leader that lacks that entry answers nothing more. As a rule it is a zombie. But if it then confirms that it
+// still leads, it must hold all that was committed before the request was sent, unless a majority of the records
+// have lost something. It then has the records marked as lost.
+type hearsay struct {
+	leader *leader
+	since  int64 // the logged time of this leader's first proposal, or 0
 
-// committed returns the place of the last entry that this leader has committed, if there is one.
+	found     map[mail.Place]bool // in the history
+	unchecked []mail.Place        // these wait for the replay, or for a fetch
+	held      []heldWrite         // and so do the answers to those who named them
+
+	lacking     mail.Place
+	read        uint64 // whose confirmation would show that it is lost; 0 if nothing is lacking
+	discredited bool
+}
+
+// committed returns the place of the last write that this leader has committed, if it knows of one. An
+// entry without a write is not named: the disks that had stood in for the real ones may take it with them.
 func (l *leader) committed() mail.Place {
-	if l.replica.Commit < l.termStart {
+	a := l.applier
+	if min(l.replica.Commit, a.state.LogIndex()) < l.termStart {
 		return mail.Place{}
 	}
-	return l.place(l.replica.Commit)
+	w := a.state.Written()
+	if len(a.uncommitted) > 0 {
+		w = a.uncommitted[0].written
+	}
+	if w.LogIndex == 0 {
+		return mail.Place{}
+	}
+	p := l.member.place(w.Term, w.LogIndex)
+	p.Index, p.At = w.Index, w.At
+	return p
 }
 
-func (l *leader) place(logIndex uint64) mail.Place {
-	return mail.Place{Restored: l.node.cfg.Restored, Era: uint64(l.member.era), Term: l.term, LogIndex: logIndex}
+// committed is the leader's, as far as any member can tell it. A follower has no state, and so knows no index.
+func (m *member) committed() mail.Place {
+	if m.leader != nil && m.leader.replayed {
+		return m.leader.committed()
+	}
+	i := min(m.replica.Commit, m.log.Head().Last)
+	for ; i >= m.log.First(); i-- {
+		if state.HasCommands(m.log.Entry(i).Data) {
+			return m.place(m.log.Term(i), i)
+		}
+	}
+	return m.place(m.log.Term(m.log.First()-1), m.log.First()-1)
 }
 
-// lacks reports whether the log shows that it does not have an entry. It may not, once a snapshot covers that log index.
-func (l *leader) lacks(p mail.Place) bool {
+func (m *member) place(term, logIndex uint64) mail.Place {
+	return mail.Place{Restored: m.cfg.Restored, Era: uint64(m.era), Term: term, LogIndex: logIndex}
+}
+
+// lacks reports whether the log shows that it does not have an entry. ok is false until that can be told.
+func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
+	l := h.leader
 	start := l.log.First() - 1
 	switch {
-	case p.LogIndex == 0 || !p.Comparable(l.place(0)):
-		return false
+	case p.LogIndex == 0 || !p.Comparable(l.member.place(0, 0)):
+		return false, true
 	case max(p.Term, l.term)-min(p.Term, l.term) >= maxTermLeap/2:
-		return false // an older program may have accepted a loss, and begun no era
-	case p.LogIndex > l.log.Head().Last:
-		return true
-	case p.LogIndex >= start:
-		return l.log.Term(p.LogIndex) != p.Term
+		return false, true // an older program may have accepted a loss, and begun no era
+	case p.LogIndex > l.log.Head().Last,
+		p.LogIndex >= start && l.log.Term(p.LogIndex) != p.Term,
+		p.LogIndex < start && l.log.Term(start) < p.Term:
+		return true, true
+	// The terms agree, or a snapshot hides them. A term that was lost whole can be won again, but at another time.
+	case p.At == 0, h.found[p],
+		p.Term == l.term && h.since != 0 && p.At >= h.since,
+		p.LogIndex > start && state.PeekBatch(l.log.Entry(p.LogIndex).Data).Stamp == p.At:
+		return false, true
+	case l.applier.state.LogIndex() < p.LogIndex:
+		return false, false
 	}
-	return l.log.Term(start) < p.Term
+	if lacks, ok = l.applier.state.Contradicts(p.Index, p.At); ok && !lacks {
+		if len(h.found) == maxPlaces {
+			clear(h.found)
+		}
+		h.found[p] = true
+	}
+	return lacks, ok
 }
 
-// noteDispute must see a request as it comes, since the log may grow to look as if it had the entry.
-// It takes only those whose answers wait for a confirmation.
-func (l *leader) noteDispute(r *mail.Request) {
-	if (r.Verb == mail.Write || r.Verb == mail.Read || r.Verb == mail.History) && l.lacks(r.Committed) {
-		l.disputes[idOf(r)] = r.Committed
+// admits reports whether whoever names a place may be answered now.
+func (h *hearsay) admits(p mail.Place) bool {
+	if h.disputed() {
+		return false
+	}
+	l := h.leader
+	lacks, ok := h.lacks(p)
+	switch {
+	case lacks:
+		h.lacking, h.read = p, l.readIndex.number()
+		l.readIndex.schedule()
+	case !ok && len(h.unchecked) < maxPlaces && !slices.Contains(h.unchecked, p):
+		l.node.reached("a courier's word waits for the history")
+		h.unchecked = append(h.unchecked, p)
+	}
+	return ok && !lacks
+}
+
+func (h *hearsay) disputed() bool { return h.read != 0 }
+
+// retry goes on with the checks that had to wait.
+func (h *hearsay) retry() {
+	places, held := h.unchecked, h.held
+	h.unchecked, h.held = nil, nil
+	for _, p := range places {
+		h.admits(p)
+	}
+	for _, w := range held {
+		h.leader.answer(w.request, w.outcome)
 	}
 }
 
-// discredit stops the group, for a request that was about to be answered. If too few of the followers hear
-// of it, the rest are refilled as after any loss, and the courier's next request has the same effect on the next leader.
-func (l *leader) discredit(lacking mail.Place) {
-	if l.discredited {
+// confirmed is told that the leader still led after some read came. If that one was numbered once an entry was
+// found lacking, it stops the group. If too few of the followers hear of it, the rest are refilled as after any
+// loss, and the courier's next request has the same effect on the next leader.
+func (h *hearsay) confirmed(read uint64) {
+	if !h.disputed() || read < h.read || h.discredited {
 		return
 	}
-	l.discredited = true
-	l.job.Logger.Error("a gateway has had an answer from an entry that the route's log lacks", "position", lacking.LogIndex, "term", lacking.Term)
+	h.discredited = true
+	l := h.leader
+	l.job.Logger.Error("a gateway has had an answer from an entry that the route's log lacks", "position", h.lacking.LogIndex, "term", h.lacking.Term)
 	for _, n := range l.node.cfg.Group.Nodes() {
 		if n != l.node.cfg.Self {
 			l.node.send(n, mail.Peer{Signal: mail.SignalBehind, Term: l.term, Epoch: uint64(l.member.era)})
@@ -68,4 +153,31 @@ func (n *Node) markBehind() {
 	n.leave()
 	n.phase = abandoning
 	n.log.Lose()
+}
+
+// testifier stands for the courier in a request that is a worker's. Nobody listens under that name.
+const testifier = "replaced"
+
+// testify tells the group what this worker knew to be committed, as a courier would. Its shard has restarted, and
+// another worker has had the record since, so this one can neither mend that nor leave a memo.
+func (n *Node) testify() {
+	if n.knew.LogIndex == 0 {
+		return
+	}
+	n.reached("a replaced worker says what it knew")
+	g := n.cfg.Group
+	for _, to := range g.Nodes() {
+		n.cfg.Outbox.Send(n.peers[to].address, &mail.Request{Group: g.ID, Courier: testifier, Verb: mail.Remind, Committed: n.knew})
+	}
+	n.knew = mail.Place{}
+}
+
+// hearTestimony keeps it for when this node leads, since the group may have no leader now, and it is not repeated.
+func (n *Node) hearTestimony(p mail.Place) {
+	if !p.Comparable(n.heard) || n.heard.Before(p) {
+		n.heard = p
+	}
+	if n.phase == joined && n.member.leader != nil {
+		n.member.leader.hearsay.admits(p)
+	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -56,8 +57,7 @@ type leader struct {
 	lobby     lobby
 	handover  *handover // while it looks for a transferee, or waits for one to win
 
-	disputes    map[requestID]mail.Place // the requests that name an entry which the log lacks: see hearsay.go
-	discredited bool
+	hearsay hearsay
 
 	ahead bool    // logged time is far ahead of the clocks; see loggedTime
 	lead  reading // from which it runs on
@@ -101,7 +101,7 @@ func (m *member) becomeLeader() {
 	l := &leader{
 		node: m.Node, member: m, job: m.job.Job(), replica: m.replica, log: m.log, applier: m.openApplier(),
 		term: m.replica.Term, termStart: m.log.Head().Last,
-		began: m.now(), moved: m.now(), requests: map[requestID]bool{}, disputes: map[requestID]mail.Place{},
+		began: m.now(), moved: m.now(), requests: map[requestID]bool{},
 	}
 	l.pacer, l.executing = l.job.Loop.NewTimer(l.propose), l.job.Loop.NewChore(l.propose)
 	_, l.version = m.eligibility.versions()
@@ -110,6 +110,8 @@ func (m *member) becomeLeader() {
 	l.watchdog.start(l)
 	l.readIndex.start(l)
 	l.tail.start(l)
+	l.hearsay = hearsay{leader: l, found: map[mail.Place]bool{}}
+	l.hearsay.admits(m.heard)
 	m.leader = l
 	m.cfg.Crew.Load[m.cfg.Self] += m.demand
 	m.job.Logger.Debug("leading", "term", l.term)
@@ -136,7 +138,7 @@ func (m *member) stepDown() {
 	for _, a := range l.lobby.waiting {
 		m.notifyWhenLeaderKnown(a.request.Courier)
 	}
-	for _, w := range l.awaitingQuote {
+	for _, w := range slices.Concat(l.awaitingQuote, l.hearsay.held) {
 		m.notifyWhenLeaderKnown(w.request.Courier)
 	}
 	for _, e := range m.applier.uncommitted {
@@ -159,6 +161,8 @@ func (l *leader) serve(request *mail.Request) {
 	l.work++
 	write := request.Verb == mail.Write
 	switch {
+	case !l.hearsay.admits(request.Committed) && l.hearsay.disputed():
+		l.node.notifyWhenLeaderKnown(request.Courier)
 	case request.Verb.Waits():
 		l.tail.add(request)
 	case l.requests[idOf(request)]:
@@ -183,7 +187,6 @@ func (l *leader) serve(request *mail.Request) {
 // await notes a request that will be given to answer, unless the leader steps down first.
 func (l *leader) await(request *mail.Request) {
 	l.requests[idOf(request)] = true
-	l.noteDispute(request)
 	l.watchdog.asked(request)
 }
 
@@ -280,7 +283,9 @@ func (l *leader) propose() {
 	} else if e = l.execute(&draft); len(e.writes) == 0 && !l.tickDue {
 		return
 	}
+	e.written = l.applier.state.Written()
 	batch := draft.Close(l.term)
+	l.hearsay.since = cmp.Or(l.hearsay.since, l.applier.state.At())
 	e.logIndex, e.commands, e.reads = l.log.Head().Last+1, batch.Commands, l.readIndex.cover()
 	if e.logIndex != l.applier.state.LogIndex() {
 		panic(fmt.Sprintf("the state is at position %d, and its entry would be logged at %d", l.applier.state.LogIndex(), e.logIndex))
@@ -347,20 +352,18 @@ func (l *leader) heardClock() {
 }
 
 func (l *leader) answer(request *mail.Request, o state.Outcome) {
+	if o.Status != state.Overloaded && !l.hearsay.admits(request.Committed) {
+		l.hearsay.held = append(l.hearsay.held, heldWrite{request, o})
+		return
+	}
 	if request.Verb == mail.Write {
 		l.backlog -= request.Size()
 	}
-	lacking, disputed := l.disputes[idOf(request)]
-	delete(l.disputes, idOf(request))
 	delete(l.requests, idOf(request))
 	l.watchdog.answered(request)
 	if o.Status == state.Overloaded {
 		l.node.reached("no bandwidth for a call's fetches")
 		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
-		return
-	}
-	if disputed || l.discredited {
-		l.discredit(lacking)
 		return
 	}
 	if !l.applier.answered {
@@ -414,6 +417,7 @@ func (l *leader) progress() {
 		l.awaitingState = false
 		l.schedule()
 	}
+	l.hearsay.retry()
 	l.readIndex.answer()
 	l.readIndex.evaluateWaiting()
 	l.tail.advance()
@@ -499,6 +503,7 @@ func (l *leader) tick() {
 	l.beat = l.now()
 	l.replica.Heartbeat()
 	l.maintain()
+	l.hearsay.retry()
 	l.keepTimeLogged()
 	l.weigh()
 	// Followers can commit without the leader's shard. But the leader could take no

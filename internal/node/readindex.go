@@ -184,6 +184,7 @@ func (ri *readIndex) confirm(upto uint64) {
 	if upto > ri.confirmed {
 		ri.confirmed, ri.moved = upto, ri.leader.now()
 	}
+	ri.leader.hearsay.confirmed(upto)
 	if ri.confirmed == ri.arrived {
 		ri.timer.Stop()
 	}

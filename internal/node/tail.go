@@ -94,7 +94,7 @@ func (t *tail) serve(w *watch) bool {
 	} else {
 		t.timer.Within(w.until - l.now())
 	}
-	if !l.replayed || !t.confirmed(w) {
+	if !l.replayed || !t.confirmed(w) || !l.hearsay.admits(w.Committed) {
 		return false
 	}
 	if w.owed {
@@ -110,7 +110,7 @@ func (t *tail) serve(w *watch) bool {
 		w.next = committed + 1
 		return false
 	}
-	l.member.reply(w.Request, mail.Reply{Verdict: mail.Answered, Outcome: o})
+	l.member.reply(w.Request, mail.Reply{Verdict: mail.Answered, Outcome: o, Committed: l.committed()})
 	return true
 }
 

@@ -48,6 +48,44 @@ func (s *State) Tail(from, last uint64, limit int) state.Outcome {
 	return state.Outcome{Status: state.Decided, Index: last, Answer: l.page()}
 }
 
+// lookBack is how far before an index Contradicts looks, if that has no decision: a tick or a repeat leaves none.
+const lookBack = 64
+
+// Contradicts reports whether the history shows that the log did not come to an index at a logged time. Both only
+// rise, and the log alone sets them. That a decision is missing shows nothing: an accepted divergence can undo it.
+// Unless ok, the caller tries again after a Wake or a while.
+func (s *State) Contradicts(index uint64, at int64) (contradicts, ok bool) {
+	differs := func(i uint64, t int64) bool { return i <= index && t > at || i >= index && t < at }
+	switch {
+	case !s.tree.Ready():
+		return false, false
+	case index > s.applied.Index, differs(s.applied.Index, s.applied.At):
+		return true, true
+	case index == s.written.Index:
+		return at != s.written.At, true
+	case index <= s.tree.Trimmed():
+		return false, true
+	}
+	name := func() string { return "time of " + strconv.FormatUint(index, 10) }
+	o, ok := s.read(name, func(txn *lsm.Txn) state.Outcome {
+		for _, from := range []uint64{index, max(index-min(index, lookBack), s.tree.Trimmed()+1)} {
+			for i, note := range txn.History(from) {
+				if contradicts = differs(i, decodeNote(i, note).outcome.At); contradicts || i == index {
+					return state.Outcome{Status: state.Decided}
+				} else if i > index {
+					break
+				}
+			}
+			if txn.Missed() {
+				break
+			}
+		}
+		return state.Outcome{Status: state.Decided}
+	})
+	ok = ok && o.Status != state.Overloaded
+	return ok && contradicts, ok
+}
+
 // A listing is a stretch of the history.
 type listing struct {
 	body  codec.Writer

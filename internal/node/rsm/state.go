@@ -41,6 +41,7 @@ type State struct {
 	next    int          // the first command of that entry that is not applied
 	digest  digest       // of the commands before that one
 	tx      tx
+	written lsm.Progress // see Written
 
 	// These are log indexes.
 	saved      uint64 // of the newest snapshot
@@ -74,11 +75,16 @@ func Open(cfg Config, root state.Root) *State {
 		Retention:    cfg.Retention,
 		Salvage:      s.salvage,
 		Rare:         archived,
-		Opened:       func(p lsm.Progress) { s.applied.Index, s.applied.At = p.Index, p.At },
+		Opened:       s.opened,
 		Wake:         cfg.Wake,
 		Checkpointed: s.checkpointed,
 	}, root)
 	return s
+}
+
+func (s *State) opened(p lsm.Progress) {
+	s.applied.Index, s.applied.At = p.Index, p.At
+	s.written = p
 }
 
 func (s *State) checkpointed(root state.Root) {
@@ -109,6 +115,9 @@ func (s *State) Index() uint64 { return s.applied.Index }
 
 // At returns the logged time of that index.
 func (s *State) At() int64 { return s.applied.At }
+
+// Written returns the progress as of the last entry with commands, or of the snapshot that was opened if there is none since.
+func (s *State) Written() lsm.Progress { return s.written }
 
 // maxHolds bounds looking ahead: so many commands may be keeping what they fetch.
 const maxHolds = 128
@@ -203,6 +212,9 @@ func (s *State) finish(term uint64, b state.Batch) {
 		size += c.Size()
 	}
 	s.applied.LogIndex, s.applied.Term = s.applied.LogIndex+1, term
+	if len(b.Commands) > 0 {
+		s.written = s.applied
+	}
 	s.next, s.digest = 0, 0
 	s.tree.Advance(s.applied, size)
 }

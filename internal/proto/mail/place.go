@@ -9,6 +9,9 @@ type Place struct {
 	Era      uint64
 
 	Term, LogIndex uint64
+	// The index that the entry ends at, and its logged time. They outlast a snapshot. Both are 0 if they are not known.
+	Index uint64
+	At    int64
 }
 
 // Comparable reports whether no restore or accepted loss is known to lie between two places.
@@ -26,11 +29,15 @@ func (p Place) encode(w *codec.Writer) {
 	if p == (Place{}) {
 		return
 	}
-	body := make(codec.Writer, 0, 40)
+	body := make(codec.Writer, 0, 64)
 	body.Int(p.Restored)
 	body.Uint(p.Era)
 	body.Uint(p.Term)
 	body.Uint(p.LogIndex)
+	if p.At != 0 {
+		body.Uint(p.Index)
+		body.Int(p.At)
+	}
 	w.Byte(byte(kindPlace))
 	w.Bytes(body)
 }
@@ -39,6 +46,9 @@ func (p Place) encode(w *codec.Writer) {
 func decodePlace(r *codec.Reader, messages []Message) {
 	body := codec.NewReader(r.Bytes())
 	p := Place{Restored: body.Int(), Era: body.Uint(), Term: body.Uint(), LogIndex: body.Uint()}
+	if body.Len() > 0 {
+		p.Index, p.At = body.Uint(), body.Int()
+	}
 	if body.Err() != nil || len(messages) == 0 {
 		r.Fail()
 		return

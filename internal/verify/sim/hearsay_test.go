@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
@@ -103,5 +104,203 @@ func TestAGatewayDoesNotDisputeAnAcceptedLoss(t *testing.T) {
 		s.goesOnAfterAcceptance()
 		s.silence.drop()
 		s.must("the sailing opens anew", s.ask(0, "s1", open))
+	})
+}
+
+// stops demands that the route is stopped in a while, and then has the loss accepted.
+func (s *stage) stops(within time.Duration) {
+	s.t.Helper()
+	s.wait(within)
+	other := s.call(1, readSeats)
+	s.wait(2 * time.Second)
+	if other.answered {
+		s.t.Fatalf("UNSAFE: the route goes on, and answers %q", other.outcome.Answer)
+	}
+	s.saysWhatToDo(D)
+	s.goesOnAfterAcceptance()
+}
+
+// snapshot has gateway 1 see to it that a snapshot covers the log, which then leaves every memory.
+func (s *stage) snapshot() {
+	s.t.Helper()
+	g := s.gateways[1]
+	g.post(func() { g.courier.Do(s.r.Group, mail.Request{Verb: mail.Upgrade}, func(state.Outcome, error) {}) })
+	s.must("a snapshot covers the log", s.covered)
+	s.wait(2500 * ms)
+}
+
+func TestAGatewayThatKnowsOfALostWriteNeedsNoCall(t *testing.T) {
+	t.Run("if it is idle", func(t *testing.T) {
+		play(t, func(s *stage) {
+			s.loseWhatOnlyAGatewayKnows()
+			s.stops(7 * time.Second)
+		})
+	})
+	for name, verb := range map[string]mail.Verb{"Follow": mail.Follow, "Tail": mail.Tail} {
+		t.Run("but a "+name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.loseWhatOnlyAGatewayKnows()
+				g, waits := s.gateways[0], mail.Request{Verb: verb, From: 1, Limit: 9, Wait: 4 * time.Second}
+				g.post(func() {
+					g.courier.Do(s.r.Group, waits, func(o state.Outcome, err error) {
+						if err == nil && o.Status == state.Decided {
+							t.Errorf("UNSAFE: a page is given, from a history without the write: %q", o.Answer)
+						}
+					})
+				})
+				s.stops(4 * time.Second)
+			})
+		})
+	}
+}
+
+// The gateway is cut off while the route goes on, until the log no longer shows what was at that position.
+func TestALostWriteIsMissedBehindNoSnapshot(t *testing.T) {
+	play(t, func(s *stage) {
+		s.loseWhatOnlyAGatewayKnows()
+		cut := s.bar(s.through(0))
+		s.must("another sailing opens", s.ask(1, "s2", open))
+		s.must("a seat is held", s.ask(1, "s2", hold))
+		s.snapshot()
+		s.deploy(ledger.Ledger{}) // the next leader has to fetch the history
+		cut.drop()
+		s.isStoppedBy(readSeats)
+		s.goesOnAfterAcceptance()
+	})
+}
+
+// The same, but nothing is lost. The gateway's write is far back in the history, and the leader is new.
+func TestAGatewayThatIsFarBehindIsAnswered(t *testing.T) {
+	play(t, func(s *stage) {
+		s.openSailing()
+		cut := s.bar(s.through(0))
+		s.current[A].kill()
+		s.start(A)
+		s.elect(B)
+		s.must("a seat is held", s.ask(1, "s1", hold))
+		s.snapshot()
+		s.current[B].kill()
+		s.start(B)
+		cut.drop()
+		read := s.ask(0, "s1", readSeats)
+		s.elect(C)
+		s.must("the seats are read", read)
+	})
+}
+
+// No disk that is left has heard of the lost write's term, so it is won again, and given a write at the same position.
+func TestALostWriteIsMissedInNoTermThatIsWonAgain(t *testing.T) {
+	for name, covered := range map[string]bool{"in the log": false, "behind a snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				old := s.disks(A, B, C, D, E)
+				s.raise(19, A, B, C, D, E)
+				s.openSailing()
+				cut, term := s.bar(s.through(0)), s.term(A)
+				for _, n := range s.r.Nodes() {
+					s.current[n].kill()
+				}
+				s.r.ruined, s.pastGivenUp = true, true
+				s.failOver(old)
+				delete(s.r.leaders, term)
+				s.r.term = 0
+				for _, n := range s.r.Nodes() {
+					s.start(n)
+				}
+				s.must("all rejoin", s.trusted(A, B, C, D, E))
+				s.raise(19, A, B, C, D, E)
+				s.elect(A)
+				s.must("another sailing opens", s.ask(1, "s2", open))
+				s.must("the term is the same", func() bool { return s.term(A) == term })
+				if covered {
+					s.snapshot()
+				}
+				s.silence.drop()
+				cut.drop()
+				s.isStoppedBy(readSeats)
+				s.goesOnAfterAcceptance()
+			})
+		})
+	}
+}
+
+// Gateway 1 is answered while other disks stand in. That is only a read, so nothing is lost with them.
+func TestAGatewayThatOnlyReadMeanwhileDoesNotStopTheRouteAgain(t *testing.T) {
+	play(t, func(s *stage) {
+		real := s.loseWhatOnlyAGatewayKnows()
+		read := s.call(1, readSeats)
+		s.must("the other gateway is answered", func() bool { return read.answered })
+		op := s.call(0, readSeats)
+		s.wait(4 * time.Second)
+		s.saysWhatToDo(A)
+		s.failOver(real)
+		s.must("the first gateway is answered", func() bool { return op.answered })
+		s.must("so is the other", s.ask(1, "s1", readSeats))
+		s.wait(4 * time.Second)
+		s.must("the route goes on", s.ask(1, "s1", hold))
+	})
+}
+
+// The workers that had the write are dead, but for one, which wakes when the route has gone on. No gateway is heard.
+func TestAPausedWorkerThatKnowsOfALostWriteStopsTheRoute(t *testing.T) {
+	for name, paused := range map[string]group.Node{"the leader": A, "a follower": B, "one whose disk went back": C} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				old := s.backup(C)
+				s.openOnBareMajority()
+				s.wait(1100 * ms) // the followers hear of the commit
+				s.bar(s.through(0))
+				sleeper := s.current[paused]
+				pause := s.bar(either(from(sleeper), to(sleeper)))
+				for _, n := range []group.Node{A, B, C} {
+					if n != paused {
+						s.current[n].kill()
+					}
+				}
+				s.r.ruined, s.pastGivenUp = true, true
+				s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})
+				for _, n := range []group.Node{A, B, C} {
+					s.start(n)
+				}
+				s.must("all rejoin", s.trusted(A, B, C, D, E))
+				s.silence.drop()
+				s.must("another sailing opens", s.ask(1, "s2", open))
+				pause.lift()
+				s.stops(3 * time.Second)
+			})
+		})
+	}
+}
+
+// A holdless ledger panics at every hold.
+type holdless struct{ ledger.Ledger }
+
+func (m holdless) Apply(tx state.Tx, command []byte) []byte {
+	if c, _ := ledger.DecodeCommand(command); c.Op == ledger.Hold {
+		panic("no holds")
+	}
+	return m.Ledger.Apply(tx, command)
+}
+
+// No disk loses anything. But the gateway's write panics when it is run again, and an operator accepts
+// that. It then leaves no decision at its index, just as if a tick had that in its place.
+func TestAGatewayDoesNotDisputeAnAcceptedDivergence(t *testing.T) {
+	play(t, func(s *stage) {
+		noSnapshot := s.bar(tables)
+		s.openSailing()
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		s.wait(100 * ms)
+		cut := s.bar(s.through(0))
+		s.r.ruined, s.pastGivenUp = true, true
+		s.deploy(holdless{})
+		noSnapshot.drop()
+		s.wait(2 * time.Second)
+		g, order := s.gateways[1], mail.Request{Verb: mail.AcceptDivergence, From: s.r.lastStamped()}
+		g.post(func() { g.courier.Do(s.r.Group, order, func(state.Outcome, error) {}) })
+		s.must("another sailing opens", s.ask(1, "s2", open))
+		s.snapshot()
+		s.deploy(ledger.Ledger{})
+		cut.drop()
+		s.must("the seats are read", s.ask(0, "s1", readSeats))
 	})
 }

@@ -1318,8 +1318,28 @@ var guards = []guard{
 	},
 	{
 		name:  "a leader answers no courier that knows of an entry which it lacks",
-		edits: []edit{{leader, "l.noteDispute(request)", ""}},
+		edits: []edit{{"internal/node/hearsay.go", "lacks, ok := h.lacks(p)", "lacks, ok := false, true"}},
 		test:  test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteStopsTheRoute"},
+	},
+	{
+		name:  "an idle courier says what it knows",
+		edits: []edit{{"internal/courier/remind.go", "range c.witnessed {", "range c.witnessed[:0] {"}},
+		test:  test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteNeedsNoCall"},
+	},
+	{
+		name:  "an answer waits until the history has been checked",
+		edits: []edit{{leader, "o.Status != state.Overloaded && !l.hearsay.admits(request.Committed)", "false"}},
+		test:  test{"internal/verify/sim", "TestALostWriteIsMissedBehindNoSnapshot"},
+	},
+	{
+		name:  "an entry is known by its time too",
+		edits: []edit{{"internal/node/hearsay.go", "case p.At == 0, h.found[p],", "case true,"}},
+		test:  test{"internal/verify/sim", "TestALostWriteIsMissedInNoTermThatIsWonAgain"},
+	},
+	{
+		name:  "a replaced worker says what it knew",
+		edits: []edit{{"internal/node/hearsay.go", "if n.knew.LogIndex == 0 {", "if true {"}},
+		test:  test{"internal/verify/sim", "TestAPausedWorkerThatKnowsOfALostWriteStopsTheRoute"},
 	},
 	{
 		name:  "the followers of such a leader mark their records as lost",
