@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -190,7 +191,27 @@ func (c *Client) Reinstate(ctx context.Context) error {
 	if len(forgotten) > 0 {
 		slog.Warn("the catalog has forgotten groups, and is given them again", "groups", len(forgotten), "first", forgotten[0].Name)
 	}
-	return c.writeEntries(ctx, opReinstate, forgotten)
+	if err := c.writeEntries(ctx, opReinstate, forgotten); err != nil {
+		return err
+	}
+	return c.reinstateVersions(ctx, forgotten)
+}
+
+// reinstateVersions has new groups start at the highest version that a forgotten one did. The catalog
+// takes the first that it is given, which may be from before an upgrade.
+func (c *Client) reinstateVersions(ctx context.Context, forgotten []Entry) error {
+	highest := map[string]uint32{}
+	for _, e := range forgotten {
+		if e.Version > max(highest[e.Machine], 1) {
+			highest[e.Machine] = e.Version
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(highest)) {
+		if err := c.Upgrade(ctx, Deployment{name, highest[name]}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeEntries sends as many commands as it takes to hold the entries.

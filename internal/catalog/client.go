@@ -200,6 +200,15 @@ func (c *Client) Reborn() func(group.Group) bool {
 	return func(g group.Group) bool { return first[g.Name] != g.ID || c.wentBack.Load() }
 }
 
+// Namesakes returns a function that lists the deleted groups that had a group's name, oldest first.
+func (c *Client) Namesakes() func(group.Group) []group.Group {
+	byName := map[string][]group.Group{}
+	for _, g := range c.Known(Deleted, Erased) {
+		byName[g.Name] = append(byName[g.Name], g)
+	}
+	return func(g group.Group) []group.Group { return byName[g.Name] }
+}
+
 // Stage returns the stage at which the client knows a group, or 0.
 func (c *Client) Stage(g group.Group) Stage {
 	c.mu.RLock()

@@ -238,3 +238,16 @@ func TestADeletedGroupNeverComesBack(t *testing.T) {
 		t.Errorf("%v are live", live)
 	}
 }
+
+func TestAnUpgradeThatAGroupShowsIsReinstated(t *testing.T) {
+	d := newDirect()
+	c := clientWithCopies(d, memstore.NewShards(7))
+	old := create(t, c, []string{"a"}, 5)[0]
+	check(t, c.Upgrade(t.Context(), Deployment{old.Machine, old.Version + 1}))
+	create(t, c, []string{"b"}, 5)
+	d.lose()
+	check(t, c.Reinstate(t.Context()))
+	if list, err := c.Deployments(t.Context()); err != nil || list[0].Version != old.Version+1 {
+		t.Errorf("new groups start at %v, %v", list, err)
+	}
+}

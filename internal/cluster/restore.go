@@ -3,11 +3,18 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/pflag"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // Restore makes this machine's data folder from the backup in dir, and returns the
@@ -30,4 +37,46 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (m b
 	}
 	card, err := backup.Restore(ctx, dir, m, target)
 	return m, card.Cluster, err
+}
+
+// dateRestore moves the date of a restore past all that this machine's outside stores show. Restore
+// has not seen those, so it is done as the restored cluster first starts, before the seeds agree on the date.
+func (m *machine) dateRestore(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	for _, s := range m.ownShards() {
+		cfg := m.configureShard(s)
+		if cfg.Dir != "" {
+			continue
+		}
+		reached, err := outsideReached(ctx, cfg)
+		if err != nil {
+			return fmt.Errorf("the --store of %s: %w", topology.ID(topology.Store, cfg.Number), err)
+		}
+		if reached != 0 {
+			m.restored = max(m.restored, int64(state.Date(time.Now().UnixMilli(), reached)))
+		}
+	}
+	return nil
+}
+
+// outsideReached is [provision.StoreReached] for the groups that a shard's copy of the catalog lists.
+func outsideReached(ctx context.Context, cfg shard.Config) (uint64, error) {
+	if found, _, err := shard.Inspect(ctx, cfg); err != nil || found.Stamp == (stamp.Stamp{}) {
+		return 0, err
+	}
+	st, err := shard.Open(ctx, cfg)
+	if err != nil {
+		return 0, err
+	}
+	defer st.Close()
+	entries, err := catalog.ReadCopy(ctx, st)
+	if err != nil {
+		return 0, err
+	}
+	groups := []group.Group{group.Catalog}
+	for _, e := range entries {
+		groups = append(groups, e.Group)
+	}
+	return provision.StoreReached(ctx, st, cfg.Number, groups...)
 }

@@ -161,13 +161,37 @@ func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error
 	for _, inv := range losses {
 		slog.Warn("an operator accepts a loss", "route", inv.Group.Name, "consequence", consequence(inv))
 	}
-	if err := s.goOn(ctx, losses); err != nil || !ofCatalog {
+	if err := s.goOn(ctx, losses); err != nil {
 		return err
+	}
+	go s.raiseAgain(losses)
+	if !ofCatalog {
+		return nil
 	}
 	if err := s.cluster.Load().catalog.Reinstate(ctx); err != nil {
 		return fmt.Errorf("the loss is accepted, and a keeper will rebuild the list of routes once the catalog serves: %w", err)
 	}
 	return nil
+}
+
+// raiseAgain takes routes back to the version that the catalog has for their machine, since
+// the upgrade may be among what they have lost. `mayfly upgrade` lists those for which it fails.
+func (s *Server) raiseAgain(losses []provision.Inventory) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	deployments, err := s.cluster.Load().catalog.Deployments(ctx)
+	for _, d := range deployments {
+		var older []group.Group
+		for _, inv := range losses {
+			if g := inv.Group; g.Machine == d.Name && g.Version < d.Version {
+				older = append(older, g)
+			}
+		}
+		err = errors.Join(err, s.orderAll(ctx, older, mail.Request{Verb: mail.Upgrade, From: uint64(d.Version)}))
+	}
+	if err != nil {
+		slog.Warn("a route may have lost an upgrade: see `mayfly upgrade`", "err", err)
+	}
 }
 
 // checkCopies returns an error unless every shard answers, since any may have the only

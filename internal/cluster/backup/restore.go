@@ -149,17 +149,42 @@ func Restore(ctx context.Context, dir string, m Manifest, t Target) (card datadi
 // date checks some shards' dumps, and returns the time of their restore. That is after each event
 // which they or the manifest show, whatever the clock says. The seeds agree on the latest of their dates.
 func (m Manifest) date(ctx context.Context, dir string, shards []int) (int64, error) {
-	terms := make([]uint64, len(m.Shards))
-	err := eachShard(ctx, shards, func(ctx context.Context, n int) error {
-		return m.readDump(dir, n, func(r io.Reader) (dump.Summary, error) {
-			return dump.Scan(untilDone{ctx, r}, func(partition string, it store.Item) {
-				if term := provision.TermOf(partition, it); state.IsTime(term) {
-					terms[n] = max(terms[n], term)
-				}
-			})
-		})
+	reached := make([]uint64, len(m.Shards))
+	err := eachShard(ctx, shards, func(ctx context.Context, n int) (err error) {
+		reached[n], err = m.reached(ctx, dir, n)
+		return err
 	})
-	return int64(state.Date(time.Now().UnixMilli(), append(terms, uint64(m.Restored))...)), err
+	earlier := append(reached, uint64(m.Restored))
+	if slices.ContainsFunc(earlier, state.IsTime) {
+		earlier = append(earlier, uint64(m.Began.UnixMilli())) // indexes were still being given out
+	}
+	return int64(state.Date(time.Now().UnixMilli(), earlier...)), err
+}
+
+// reached returns how far the indexes in a dump have come: see [provision.Reached]. It takes two
+// passes, since a snapshot comes before the head that names it.
+func (m Manifest) reached(ctx context.Context, dir string, shard int) (reached uint64, err error) {
+	scan := func(see func(partition string, it store.Item)) error {
+		return m.readDump(dir, shard, func(r io.Reader) (dump.Summary, error) { return dump.Scan(untilDone{ctx, r}, see) })
+	}
+	note := func(time uint64) {
+		if state.IsTime(time) {
+			reached = max(reached, time)
+		}
+	}
+	roots := map[string]state.Root{}
+	err = scan(func(partition string, it store.Item) {
+		note(provision.DateOf(it))
+		if head, ok := provision.HeadOf(partition, it); ok {
+			note(head.Term)
+			roots[partition] = head.Root
+		}
+	})
+	if err != nil {
+		return 0, err
+	}
+	err = scan(func(partition string, it store.Item) { note(provision.SnapshotReached(roots[partition], it)) })
+	return reached, err
 }
 
 // card returns the card of the restored cluster.

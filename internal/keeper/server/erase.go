@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -39,15 +40,25 @@ func erase(ctx context.Context, c *catalog.Client, shards store.Shards, g group.
 
 // eraseRecord takes the last claim that there can be on a partition, and deletes its items.
 // Every eraser makes the same bid, and a store lets a bid that has won win again.
+//
+// If the group's indexes have ever leapt, one item stays, by which the next of its name begins above them.
 func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition string) error {
 	bid := store.Bid{Partition: partition, Incarnation: store.LastIncarnation}
 	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
 	if err != nil {
 		return err
 	}
+	reached, err := provision.RecordReached(ctx, shards, shard, partition)
+	if err == nil && reached != 0 {
+		err = store.AwaitWrite(ctx, shards, shard, claim, store.Batch{Puts: []store.Item{provision.DateItem(reached)}})
+	}
+	if err != nil {
+		return err
+	}
 	for {
 		q := store.Query{Partition: partition, KeysOnly: true}
 		page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
+		page.Items = slices.DeleteFunc(page.Items, func(it store.Item) bool { return string(it.Key) == provision.DateKey })
 		switch {
 		case err != nil:
 			return err

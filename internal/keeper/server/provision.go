@@ -55,9 +55,9 @@ func Provision(ctx context.Context, c *catalog.Client, disks Disks, pending []gr
 		stillPending[g.ID] = true
 	}
 	inventories = slices.DeleteFunc(inventories, func(inv provision.Inventory) bool { return !stillPending[inv.Group.ID] })
-	reborn := c.Reborn()
+	reborn, namesakes := c.Reborn(), c.Namesakes()
 	for i := range inventories {
-		inventories[i].Reborn = reborn(inventories[i].Group)
+		inventories[i].Reborn, inventories[i].Namesakes = reborn(inventories[i].Group), namesakes(inventories[i].Group)
 	}
 
 	errs, err := disks.Initialize(ctx, inventories...)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/node/provision"
@@ -121,5 +122,31 @@ func TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm(t *testing.T) {
 		if term := b.inspect(pending[0]).Term(); state.Floor(term) != 0 != want {
 			t.Errorf("%s: the group begins in term %d", past, term)
 		}
+	}
+}
+
+// The first life was dated by a clock that was a year ahead. The one between was deleted before it had any record.
+func TestALifeIsDatedAfterThoseThatWereErased(t *testing.T) {
+	b := newBirth(t)
+	first, shards := b.pending[0], b.disks.shards.(memstore.Shards)
+	inv := b.inspect(first)
+	inv.Reborn, inv.Restored = true, time.Now().AddDate(1, 0, 0).UnixMilli()
+	_, err := provision.Create(t.Context(), shards, inv)
+	b.check(err)
+	given := state.Floor(b.inspect(first).Term()) + 20_000*30*24*3600
+
+	for range 2 {
+		g := b.client.Known(catalog.Pending)[0]
+		b.check(b.client.Advance(t.Context(), catalog.Deleting, g))
+		b.check(erase(t.Context(), b.client, shards, g))
+		b.check(erase(t.Context(), b.client, shards, g)) // as another keeper may
+		b.check(b.client.Create(t.Context(), "", []string{g.Name}, 5))
+		b.check(b.client.Refresh(t.Context()))
+	}
+	pending := b.client.Known(catalog.Pending)
+	_, err = Provision(t.Context(), b.client, b.disks, pending)
+	b.check(err)
+	if floor := state.Floor(b.inspect(pending[0]).Term()); floor <= given {
+		t.Errorf("it begins at index %d, and %d has been given out", floor, given)
 	}
 }

@@ -319,6 +319,23 @@ func assemble(plain []byte, parts []store.Item) (*manifest, error) {
 	return m, err
 }
 
+// ProgressOf returns how far a snapshot has come, if there is one and it reads back. get is as for Keys.
+func ProgressOf(r state.Root, get func(key []byte) []byte) (p Progress, ok bool) {
+	if r.LogIndex == 0 {
+		return p, false
+	}
+	item := func(id state.TableID) store.Item {
+		return store.Item{Key: pieceKey(id, 0), Value: get(pieceKey(id, 0))}
+	}
+	read := func(id state.TableID, found func(store.Item)) { found(item(id)) }
+	readManifest(item(r.Manifest), read, func(m *manifest, err error) {
+		if ok = err == nil; ok {
+			p = m.Progress
+		}
+	})
+	return p, ok
+}
+
 // Keys returns the key of every piece that a snapshot needs, for whoever audits a
 // partition from outside. get returns the value under a key, or nil.
 func Keys(r state.Root, get func(key []byte) []byte) (keys [][]byte, err error) {

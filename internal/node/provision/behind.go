@@ -32,16 +32,13 @@ func JudgeItem(partition string, it store.Item) (ofLog, intact bool) {
 	return true, intact
 }
 
-// TermOf returns the term in an item, or 0 unless it is a value of a log, and reads back.
-func TermOf(partition string, it store.Item) uint64 {
+// HeadOf returns the head in an item, if it is a value of a log, and reads back.
+func HeadOf(partition string, it store.Item) (wal.Head, bool) {
 	if !wal.IsValue(it.Key) {
-		return 0
+		return wal.Head{}, false
 	}
 	head, err := wal.DecodeHead(partition, it)
-	if err != nil {
-		return 0
-	}
-	return head.Term
+	return head, err == nil
 }
 
 func showsIntact(partition string, newest store.Page) (bool, error) {

@@ -61,8 +61,12 @@ type Inventory struct {
 	Records []Record // in order of node
 	// Reborn tells Create that another group may have had this one's name.
 	Reborn bool
+	// Namesakes are those that are known to have, oldest first.
+	Namesakes []group.Group
 	// Restored is as in invocation.Orders. A second life or an accepted loss is dated after it.
 	Restored int64
+
+	reached uint64 // likewise: see reached.go
 
 	gap bool // a memo has shown that the intact records lack what may be committed, and cannot be given it
 }
@@ -247,7 +251,7 @@ func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 
 // date returns the time, or a later one if the clock is behind an earlier event of the group's.
 func (p Provisioner) date(inv Inventory) uint64 {
-	return state.Date(p.Loop.Wall(), inv.Term(), uint64(inv.Restored))
+	return state.Date(p.Loop.Wall(), inv.Term(), uint64(inv.Restored), inv.reached)
 }
 
 type step func(done func(error))

@@ -2,6 +2,7 @@ package provision
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
@@ -20,9 +21,21 @@ func Inspect(ctx context.Context, shards store.Shards, groups ...group.Group) ([
 	return each(ctx, shards, groups, Provisioner.Inspect)
 }
 
-// Create is [Provisioner.Create].
+// Create is [Provisioner.Create], for each group whose namesakes can be read.
 func Create(ctx context.Context, shards store.Shards, groups ...Inventory) ([]error, error) {
-	return each(ctx, shards, groups, Provisioner.Create)
+	groups = slices.Clone(groups)
+	errs := inParallel(len(groups), func(i int) error { return groups[i].noteNamesakes(ctx, shards) })
+	places := make([]int, len(groups))
+	for i := range places {
+		places[i] = i
+	}
+	return each(ctx, shards, places, func(p Provisioner, i int, done func(error)) {
+		if errs[i] != nil {
+			p.Loop.Defer(func() { done(errs[i]) })
+			return
+		}
+		p.Create(groups[i], done)
+	})
 }
 
 // Found inspects the catalog's records, and is then [Provisioner.Create].
@@ -38,6 +51,12 @@ func Found(ctx context.Context, shards store.Shards) error {
 
 // AcceptLoss is [Provisioner.AcceptLoss].
 func AcceptLoss(ctx context.Context, shards store.Shards, groups ...Inventory) ([]error, error) {
+	groups = slices.Clone(groups)
+	inParallel(len(groups), func(i int) error {
+		inv := &groups[i]
+		inv.reached, _ = groupReached(ctx, shards, inv.Group, inv.Group.Size()) // what cannot be read may be what is lost
+		return nil
+	})
 	return each(ctx, shards, groups, Provisioner.AcceptLoss)
 }
 

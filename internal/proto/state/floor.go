@@ -50,6 +50,20 @@ func Date(now int64, earlier ...uint64) uint64 {
 	return last + stride + date%stride
 }
 
+// Reached returns a time to date an event after, for a group that had come to an index at a logged time. It
+// is later than now if the clock is behind that, or if the index is ahead of its time, since an earlier event was
+// put ahead: it may have gone on rising ever since. An index that has not leapt needs no such time.
+func Reached(index uint64, at, now int64) uint64 {
+	if !HasLeapt(index) {
+		return 0
+	}
+	reached := max(index/indexesPerMillisecond+uint64(max(now-at, 0)), uint64(max(at, 0)))
+	if !IsTime(reached) {
+		return 0
+	}
+	return reached
+}
+
 // HasLeapt reports whether an index is from after a leap to a Floor.
 func HasLeapt(index uint64) bool { return index >= Floor(firstTime) }
 

@@ -1,0 +1,105 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+)
+
+// nextIndex returns the index of a write to route-1.
+func (c cluster) nextIndex(sailing string) uint64 {
+	return must(c.client().Route("route-1").Sailing(sailing).Open(deadline(c.t), 20)).Index
+}
+
+// leapAhead has route-1's index leap for a restore by a clock that was a year ahead, of which then only
+// its snapshots tell. It returns an index that has been given out since.
+func (c cluster) leapAhead() uint64 {
+	restartWith := func(restored int64) {
+		c.Kill()
+		card, folder := must(datadir.ReadCard(c.Dir)), must(datadir.Lock(c.Dir))
+		card.Restored = restored
+		check(c.t, folder.WriteCard(card))
+		folder.Unlock()
+		check(c.t, c.Restart(deadline(c.t)))
+		check(c.t, c.WaitReady(deadline(c.t)))
+	}
+	restartWith(time.Now().AddDate(1, 0, 0).UnixMilli())
+	c.nextIndex("leap")
+	succeeds(c.t, "ferrybook", "upgrade", "--admin", c.Admin, "ferrybook", "2") // which waits for the snapshots
+	restartWith(0)
+	return c.nextIndex("before")
+}
+
+// beginsFarAbove demands room for a month of indexes after one that was given out.
+func (c cluster) beginsFarAbove(given uint64) {
+	if next := c.nextIndex("after"); next <= given+20_000*30*24*3600 {
+		c.t.Errorf("the route goes on from index %d, and had come to %d", next, given)
+	}
+}
+
+// An older program's manifest does not say when its cluster was restored.
+func TestARestoreIsDatedAfterTheIndexesInItsDumps(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--replicas", "1", "--store-latency", "0,0")
+	given := c.leapAhead()
+	runbook := rehearsal{t, t.TempDir(), []string{"D=" + c.Dir, "B=backup"}}
+	runbook.run("Backup", 0)
+	c.Kill()
+	runbook.run("Restore", 0)
+	check(t, c.Restart(deadline(t)))
+	check(t, c.WaitReady(deadline(t)))
+	c.beginsFarAbove(given)
+}
+
+func TestARestoreIsDatedAfterTheIndexesInAnOutsideStore(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	url := func(name string) string {
+		return strings.Replace(db.URL, "/postgres?", "/"+name+"?", 1) + "&pool_max_conns=4"
+	}
+	c := startWith(t, spawn.Options{Flags: []string{"--store", url("postgres"), "--shards", "5", "--routes", "1", "--replicas", "1"}})
+	runbook := rehearsal{t, t.TempDir(), []string{"D=" + c.Dir, "B=backup"}}
+	runbook.run("Backup", 0) // which need not be repeated with each copy of the database
+	given := c.leapAhead()
+	c.Kill()
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
+	db.Run("psql", "--command=CREATE DATABASE trial", db.URL)
+	db.Run("pg_restore", "--dbname="+strings.Replace(db.URL, "/postgres?", "/trial?", 1), "dump")
+	runbook.run("Testing a backup", 0)
+	trial := beginIn(t, filepath.Join(runbook.dir, "trial"), spawn.Options{Flags: []string{"--routes", "0", "--store", url("trial")}})
+	check(t, trial.WaitReady(deadline(t)))
+	trial.beginsFarAbove(given)
+}
+
+func TestAnAcceptedLossIsDatedAfterTheIndexesThatAreLeft(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--replicas", "3", "--shards", "7", "--store-latency", "0,0")
+	given := c.leapAhead()
+	c.wipe(shardsOf(c.route("route-1"))[:2]...)
+	c.waitsForDisks("route-1")
+	c.mustAcceptLoss("The loss is accepted", "route-1")
+	c.beginsFarAbove(given)
+}
+
+func TestAnUpgradeThatIsLostIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "data")
+	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(oldFolders, "v1", "data"))))
+	c := beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "0", "--shards", "5", "--replicas", "1", "--random-kills", "0", "--store-latency", "0,0"}})
+	check(t, c.WaitReady(deadline(t)))
+	check(t, c.admin("PUT", "/v1/routes/isles", nil, nil))
+	c.settled("isles")
+	eventually(t, "the upgrade is made", func() bool {
+		return c.admin("POST", "/v1/state-machines/upgrade", map[string]any{"name": "ferrybook", "version": 2}, nil) == nil
+	})
+	c.wipe(shardsOf(c.route("isles"))...)
+	c.waitsForDisks("isles")
+	c.mustAcceptLoss("The loss is accepted", "isles")
+	eventually(t, "the route is at version 2 again", func() bool { return c.route("isles").Version == 2 })
+}
