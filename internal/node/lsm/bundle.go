@@ -250,6 +250,14 @@ func (x *Txn) volumesFrom(index uint64) iter.Seq2[uint64, volume] {
 	}
 }
 
+// TableBefore returns the last index of the history's tables before the one that would hold an index.
+func (x *Txn) TableBefore(index uint64) uint64 {
+	for before := range x.volumesFrom(index) {
+		return before
+	}
+	return lastBefore(x.tree.manifest.volumes, nil, x.tree.manifest.trimmed)
+}
+
 // lastBefore returns where the volume before rest, which is the end of all, ends.
 func lastBefore(all, rest []volume, none uint64) uint64 {
 	if n := len(all) - len(rest); n > 0 {

@@ -68,7 +68,7 @@ func (s *State) Contradicts(index uint64, at int64) (contradicts, ok bool) {
 	}
 	name := func() string { return "time of " + strconv.FormatUint(index, 10) }
 	o, ok := s.read(name, func(txn *lsm.Txn) state.Outcome {
-		for _, from := range []uint64{index, max(index-min(index, lookBack), s.tree.Trimmed()+1)} {
+		for _, from := range []uint64{index, max(index-min(index, lookBack), txn.TableBefore(index), s.tree.Trimmed()+1)} {
 			for i, note := range txn.History(from) {
 				if contradicts = differs(i, decodeNote(i, note).outcome.At); contradicts || i == index {
 					return state.Outcome{Status: state.Decided}
