@@ -52,8 +52,8 @@ func (k *Keeper) checkSpeed(w *worker) {
 	}
 }
 
-// checkVotes follows each report. Two workers with no mailbox server in common each look well to
-// the keeper. That matters only if dead shards have left a group no vote to spare, and then it elects nobody.
+// checkVotes follows each report from the worker's crew, since its own may be a second apart. Two workers with no mailbox
+// server in common each look well to the keeper. That matters only if dead shards have left a group no vote to spare, and then it elects nobody.
 func (k *Keeper) checkVotes(w *worker) {
 	now := k.loop.Now()
 	if !slices.ContainsFunc(w.slot.crew.groups, w.standsInVain) {

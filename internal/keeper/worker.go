@@ -88,7 +88,11 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	k.release(s)
 	k.checkLinks(w)
 	k.checkSpeed(w)
-	k.checkVotes(w)
+	for i := range s.crew.slots {
+		for _, peer := range s.crew.slots[i].workers {
+			k.checkVotes(peer)
+		}
+	}
 	if w == s.holder && w.Age > crashLoopAge {
 		s.failures, s.notBefore, w.missed = 0, 0, false
 	}
