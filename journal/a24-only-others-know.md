@@ -1,6 +1,6 @@
 # A24. A disk lost its last second with its worker, and only other processes knew of the writes
 
-**Fixed** where a worker knows, and from the first call of a gateway that knows. **Open** before that call, where no fix is possible.
+**Fixed** from when a worker or a gateway that knows is heard. **Open** before that, where no fix is possible.
 
 **Showed.** In the simulator, in a check of the argument for [N3](n3-the-last-second.md). A booking was on three disks. Two were wiped under workers that ran on. The third went back to just before the booking, and its worker died. The route went on without it.
 
@@ -16,23 +16,36 @@ A rejoin that needs every record reads the memos, and extends its log from any t
 A memo begins after an entry that a snapshot has covered. If no other log reaches that entry, a majority has lost it: the route stops and says so, and `accept-loss` lists it. A minority's loss cannot bring that about.
 It stops too for a memo that is [too large to take](a47-a-memo-was-taken-in-part.md). A memo names its [era](a25-only-a-paused-leader-knows-the-term.md), and counts for nothing after an acceptance.
 
-**Where only a gateway knows.** Each answer [names an entry](../internal/node/hearsay.go) that is committed, and each request the latest that its courier has been told of. A leader that lacks it is as a rule a zombie, so nothing is done
-until the request would be answered. By then the leader has confirmed that it still led after the request came, which shows that a majority has lost the entry. It gives no answer, and it and its followers mark their records as lost.
-The route stops as for any other loss, until the disks are back or the loss is accepted. Entries are not compared across a restore, an era, or 500 terms, which an older program's acceptance may have put between them.
-The request itself may have taken effect, as may any that is not answered.
+**Where only a gateway knows.** Each answer [names the last write](../internal/node/hearsay.go) that is committed, and each request the latest that its courier has been told of. A leader that lacks it answers nothing more. As a rule it is a zombie.
+But if it then confirms that it still leads, a majority has lost the entry, and it and its followers mark their records as lost. The route stops as for any other loss, until the disks are back or the loss is accepted.
+No minority's fault can bring that about: only a committed entry is ever named, and a leader that is confirmed later has every one.
 
-**What is left.** Other gateways are served until that call. Take a history in which the booking is lost and its gateway is paused, and one in which the booking never reached a disk and that gateway died. The same disks are wiped in both. Every
-other process reads the same bytes and gets the same mail, and in the second the route must serve within five seconds. So no rule can wait for a gateway.
+That first had these gaps, which are closed:
 
-These could be narrowed, and are not. An idle gateway does not call by itself, and nor do calls that only wait at the log's end count. Once a later leader's snapshot has covered the entry's position, and it is out of memory, the log no longer shows
-what was there. Nor does it if the same term was won again and has come as far.
-A worker that is paused until it is replaced leaves no memo. And by reading, a rejoin takes no more of a memo than makes 3 MB of log.
+- *An idle gateway made no call.* It now [reminds](../internal/courier/remind.go) each route every three seconds. That takes no store call, unless the leader must look in its history.
+- *Calls that wait at the log's end did not count.* Every kind of request is checked, and their answers name a write too.
+- *A snapshot had covered the entry.* A place also has the entry's index and logged time. Both only rise, so a decision in the history that is before it by one and after it by the other shows the loss. The answer waits for that fetch.
+- *The same term was won again.* The logged time tells the two entries apart.
+- *A paused worker left no memo.* Followers hear of the last write from their leader. A worker that finds that its shard has restarted, and that another has had its record since, tells every node, as a courier would. Each keeps that for when it leads.
+- *The route was stopped a second time,* after the first disks had come back, by a gateway that had only read meanwhile. It had been told of the empty entry that opens a term. Now only an entry with commands is named, or a snapshot's last if
+  the leader has met none since. A write that was answered meanwhile still stops the route again, as it should: it is lost.
+
+**What is left.** Each of these has two histories in which the route reads the same, and in one of them it must serve.
+
+- *Others are served until the one who knows is heard.* In one history the booking is lost and its gateway is paused. In the other it never reached a disk, and that gateway died. The same disks are wiped in both. So no rule can wait for a gateway,
+  or for a paused worker. A shorter time between reminders would only narrow this.
+- *A worker had the entry, and had not heard that it was committed.* In the other history it never was, and a later leader rightly replaced it.
+- *Behind a snapshot, a tick or a repeat has the lost write's index, and no decision shortly before it is too late.* In the other history nothing is lost, but the write panicked in a replay whose divergence was accepted, and so left no decision either.
+  We built the rule that a missing decision is a loss. It closed this gap, and stopped the healthy route of `sim.TestAGatewayDoesNotDisputeAnAcceptedDivergence`. A snapshot has no room to say which it was that older programs could still read, and they
+  may be the ones that replay. We also built a look further back, through 64 indexes whatever the tables. Seeds 120 and 1186 then missed the five seconds, so it reads one more table at most.
+- *The history has been trimmed there.* Nothing is then left that differs.
+- *A restore, an era or 500 terms lie between.* In the other history an operator has given the entry up, in the last case with an older program, which begins no era.
 
 **Cost.** One write of the log when a worker finds its record lost, and that worker keeps its old entries until it has rejoined. A rejoin without a trusted majority reads each lost record whole, once.
 Older programs neither write nor read memos, and an acceptance does not draw on them.
-Any entry counts, even one with no write. So if the first disks come back and the route goes on by itself, a gateway that was answered meanwhile, if only to a read, stops it once more. We saw that in the simulator. An acceptance ends it.
-Requests and answers are about 8 to 30 bytes longer. Older programs skip those bytes, and stop no route.
+Requests, answers, appends and heartbeats are about 20 to 40 bytes longer. Older programs skip those bytes. A gateway sends each idle route that it has used one message in three seconds, and has one back. It goes on with that for a deleted route, until it restarts.
+A gateway's first answer from a new leader waits for a piece or two of the history, if a snapshot has covered all that it knew.
 
 **Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`.
-For gateways, `sim.TestAGatewayThatKnowsOfALostWriteStopsTheRoute` and `sim.TestAGatewayDoesNotDisputeAnAcceptedLoss`. Every seed fails if a route that has lost nothing is stopped so. With real processes, `e2e.TestAGatewayThatKnowsOfALostBookingStopsItsRoute`.
-`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows`, whose gateway makes no call, is expected to fail.
+For gateways and paused workers, the stories in `sim/hearsay_test.go`, which has one for each gap above, and three in which the route must go on. Every seed fails if a route that has lost nothing is stopped so. With real processes, `e2e.TestAGatewayThatKnowsOfALostBookingStopsItsRoute`.
+`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` and `sim.TestATickInThePlaceOfALostWriteIsNotSeenBehindASnapshot` are expected to fail.

@@ -38,6 +38,7 @@ That suggests a tenth more processor time and a p99 that is a quarter longer, bu
 - Any machine that has seen a shard come further stops it ([A32](a32-beyond-the-seeds.md)), and on several machines each answer waits until every other has been asked ([A19](a19-hidden-pause.md)).
 - `mayfly init` needs all five seeds ([A7](a7-init-on-empty-seeds.md)).
 - A machine whose clock the others contradict, or cannot confirm, runs no worker ([U1](u1-one-wrong-clock.md), [P8](p8-two-vouch-for-each-other.md)).
+- Each gateway sends every idle route that it has used one message in three seconds, and a leader's appends are about 20 bytes longer ([A24](a24-only-others-know.md)).
 - A route stops if a gateway knows of a write that it lacks ([A24](a24-only-others-know.md)), or if no disk can read one of its tables ([A41](a41-a-table-that-nobody-can-read.md)).
 - With `--tls`, an outside NATS or PostgreSQL must be verified, unless its URL says otherwise ([C8](c8-outside-links-in-the-clear.md)).
 - A machine takes on no more workers than `--max-workers` ([O3](o3-too-many-workers.md)), and as many again that are paused ([L20](l20-paused-workers-killed.md)).

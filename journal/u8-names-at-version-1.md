@@ -18,17 +18,35 @@ The floor stands in the place of the entry's digest. An older program therefore 
 **A clock that is behind** the one that dated the last event made no leap, or too short a one. An event is now [dated](../internal/proto/state/floor.go) after every earlier one that shows: in the terms of the records that are left, in the card, or
 in a backup's dumps and manifest. Such a clock cannot say how long ago that was, so the date is put 12 to 25 days after it, which is over 10^12 indexes.
 
-**What is left.** At version 1 a name can still come again if nobody knows of the loss ([N1](n1-all-who-knew-went-back.md) to [N4](n4-memory-goes-back.md)), or if the clock is behind the last event's date, which may itself have been put ahead, and nothing shows that event: the backup is from before it,
-or every record that had its term is gone. All that the programs then read is what they read in a history without that event, so no date that they choose is sure to be later. Only a leap at every election would need no knowledge, and no older program could run beside that.
+**What else shows a date.** Three cases could be told, and at first were not. [Now they are](../internal/node/provision/reached.go).
+
+- *A deleted route's term was erased with it.* Each record whose indexes had leapt now leaves one item, with how far they had come. The next life reads a majority of the last one's records, erased or not.
+- *An older program's backup has no time of a restore, and an outside store has no dumps.* A snapshot's manifest has its index and logged time. `restore` reads those in the dumps, and `up` reads an outside store as the restored cluster first starts.
+- *A clock that read within 10 s before the last event, or just after it, was believed.* It no longer is if a snapshot, or the time of the backup, shows that it is behind. Nor is a right clock that has only just passed a date that was put ahead.
+
+**What kept a route at version 1 needlessly.** An accepted loss could take the upgrade with it. The admin port now orders it again, to the version that the catalog has. If that fails it says so in the log, and `mayfly upgrade` counts the route as behind.
+A catalog that was rebuilt took the version of its oldest route for new ones. It now takes the highest that a route was made at. A new cluster begins at version 2. The rest is as it must be: until the operator's word, the older program must be able to take over,
+and a backup or a copy of the list from before that word shows nothing of it.
+
+**What is left.** At version 1 a name can still come again in these cases.
+
+- *Nobody knows of the loss* ([N1](n1-all-who-knew-went-back.md) to [N4](n4-memory-goes-back.md)). The programs read what they would after a plain restart. Only a leap at every election would need no knowledge, and no older program could run beside that.
+- *The clock is behind the last event's date, which may itself have been put ahead, and nothing shows that event:* the backup is from before it, or every record that had it is gone. All that the programs then read is what they read in a history
+  without that event, so no date that they choose is sure to be later.
+- *The clock reads near the last event, is really behind, and nothing that is left is from later.* They read what they would if that event had only just been. We built the rule that such a clock is never believed. With right clocks alone, a second event
+  5 s after the first was then dated 17 days ahead, and a third, a minute later, that knew of neither went on from far below it. That holds for any rule: for one that knows nothing to pass one that leapt for a month's worth, floors would have to rise
+  by that much in 10 s, and would reach 2^53 in three weeks.
+- *An older program has a part in the event.* If it carries the event out and leads afterwards, none of our code runs. If it only leads, it cannot be made to leap, only to refuse. We built that, by putting the leap in the records' logs at the event. With the workers
+  of the first release, a route that was made again then answered nothing in the 50 s that we watched, and would not until they were replaced. That breaks the five seconds, and the way back from an upgrade, for every such route, whether or not anyone holds an old name.
+  Without it, the same route gave out index 1 again. So finish an upgrade before a restore, an acceptance or a second life.
 
 A route's dates run out in 2213, where its indexes would near 2^53: after some 3,600 events in a row that were each put ahead, or over 500 from a clock that read 2179 or later.
-An event while an older program still runs may bring no leap.
-Three narrow cases could be told, and are not. A deleted route's term is erased with it, and the catalog does not keep it for the next life. A backup of an outside store has no dumps to show terms, and an older program's has no time of a restore.
-And a clock that reads within 10 s before the last event, or just after it, is believed: if it is really behind, the leap may fall short of what was given out since.
 
 **Cost.** After such an event indexes, and names, have sixteen digits. An older program cannot lead between a leap and its snapshot, and makes no leap itself. A route that had a loss accepted under an
 older program leaps when it is upgraded. A quiet route in a lifted term leaps again every 512 elections. A backup's manifest has one more member, which older programs ignore.
+A deleted route whose indexes had leapt leaves eight bytes on each shard, and its name is not made again while most of those shards are down. `restore` reads each dump once more, and the first `up` after it reads every record's head in an outside store.
 
 **Test.** `e2e.TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife`, `sim.TestSeedsWhoseIndexesLeap`, `rsm.TestTheHistoryAndTheReceiptsOutlastALeapOfTheIndex` and
 `server.TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm`.
-For clocks that are behind, `provision.TestAClockThatIsBehindGivesNoIndexOutAgain` and `backup.TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows`. `e2e.TestEachEventIsDatedAfterTheRestoreInTheCard` follows the card's date into a backup, a new route and an acceptance. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.
+For clocks that are behind, `provision.TestAClockThatIsBehindGivesNoIndexOutAgain` and `backup.TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows`. `e2e.TestEachEventIsDatedAfterTheRestoreInTheCard` follows the card's date into a backup, a new route and an acceptance.
+`server.TestALifeIsDatedAfterThoseThatWereErased`, `state.TestAnEventIsDatedAfterAllThatASnapshotImplies`, `catalog.TestAnUpgradeThatAGroupShowsIsReinstated` and the four in `e2e/dates_test.go`. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.

@@ -23,7 +23,7 @@ func (c *Courier) remind() {
 
 // noteCommitted keeps the latest place that a group's replies have named.
 func (c *Courier) noteCommitted(d *destination, p mail.Place) {
-	if p.LogIndex == 0 || p.Comparable(d.committed) && !d.committed.Before(p) {
+	if !p.Supersedes(d.committed) {
 		return
 	}
 	if len(c.witnessed) == 0 {

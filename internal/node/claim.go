@@ -250,7 +250,6 @@ func (n *Node) reclaim() {
 // leave ends the node's part in its group, but keeps its claim.
 func (n *Node) leave() {
 	if n.phase == joined {
-		n.knew = n.member.committed()
 		n.member.close()
 	}
 	if n.phase >= rejoining {

@@ -48,41 +48,43 @@ func (l *leader) committed() mail.Place {
 	return p
 }
 
-// committed is the leader's, as far as any member can tell it. A follower has no state, and so knows no index.
-func (m *member) committed() mail.Place {
-	if m.leader != nil && m.leader.replayed {
-		return m.leader.committed()
+// know notes a place that a leader has named, if this log has it. Another may be from after a loss, and would hide that.
+func (m *member) know(p mail.Place) {
+	if !m.logDenies(p) && p.Supersedes(m.knew) {
+		m.knew = p
 	}
-	i := min(m.replica.Commit, m.log.Head().Last)
-	for ; i >= m.log.First(); i-- {
-		if state.HasCommands(m.log.Entry(i).Data) {
-			return m.place(m.log.Term(i), i)
-		}
-	}
-	return m.place(m.log.Term(m.log.First()-1), m.log.First()-1)
 }
 
 func (m *member) place(term, logIndex uint64) mail.Place {
 	return mail.Place{Restored: m.cfg.Restored, Era: uint64(m.era), Term: term, LogIndex: logIndex}
 }
 
-// lacks reports whether the log shows that it does not have an entry. ok is false until that can be told.
+// logDenies reports whether the log's terms show that it does not have an entry.
+func (m *member) logDenies(p mail.Place) bool {
+	start := m.log.First() - 1
+	switch {
+	case p.LogIndex > m.log.Head().Last:
+		return true
+	case p.LogIndex >= start:
+		return m.log.Term(p.LogIndex) != p.Term
+	}
+	return m.log.Term(start) < p.Term
+}
+
+// lacks reports whether the log or the history shows that an entry is not there. ok is false until that can be told.
 func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
 	l := h.leader
-	start := l.log.First() - 1
 	switch {
 	case p.LogIndex == 0 || !p.Comparable(l.member.place(0, 0)):
 		return false, true
 	case max(p.Term, l.term)-min(p.Term, l.term) >= maxTermLeap/2:
 		return false, true // an older program may have accepted a loss, and begun no era
-	case p.LogIndex > l.log.Head().Last,
-		p.LogIndex >= start && l.log.Term(p.LogIndex) != p.Term,
-		p.LogIndex < start && l.log.Term(start) < p.Term:
+	case l.member.logDenies(p):
 		return true, true
 	// The terms agree, or a snapshot hides them. A term that was lost whole can be won again, but at another time.
 	case p.At == 0, h.found[p],
 		p.Term == l.term && h.since != 0 && p.At >= h.since,
-		p.LogIndex > start && state.PeekBatch(l.log.Entry(p.LogIndex).Data).Stamp == p.At:
+		p.LogIndex >= l.log.First() && state.PeekBatch(l.log.Entry(p.LogIndex).Data).Stamp == p.At:
 		return false, true
 	case l.applier.state.LogIndex() < p.LogIndex:
 		return false, false
@@ -174,7 +176,7 @@ func (n *Node) testify() {
 
 // hearTestimony keeps it for when this node leads, since the group may have no leader now, and it is not repeated.
 func (n *Node) hearTestimony(p mail.Place) {
-	if !p.Comparable(n.heard) || n.heard.Before(p) {
+	if p.Supersedes(n.heard) {
 		n.heard = p
 	}
 	if n.phase == joined && n.member.leader != nil {

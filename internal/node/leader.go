@@ -129,6 +129,7 @@ func (m *member) stepDown() {
 		return
 	}
 	m.election.standsLast = l.struggling()
+	m.know(l.committed())
 	l.job.Loop.Close()
 	m.leader = nil
 	m.cfg.Crew.Load[m.cfg.Self] -= m.demand

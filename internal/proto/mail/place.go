@@ -24,7 +24,12 @@ func (p Place) Before(other Place) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.LogIndex < other.LogIndex
 }
 
-// A request's or a reply's place follows it as a kind of its own, which older programs skip.
+// Supersedes reports whether p is the one to remember, of two places that came in that order.
+func (p Place) Supersedes(earlier Place) bool {
+	return p.LogIndex != 0 && (!p.Comparable(earlier) || earlier.Before(p))
+}
+
+// A message's place follows it as a kind of its own, which older programs skip.
 func (p Place) encode(w *codec.Writer) {
 	if p == (Place{}) {
 		return
@@ -55,6 +60,8 @@ func decodePlace(r *codec.Reader, messages []Message) {
 	}
 	switch m := messages[len(messages)-1].(type) {
 	case *Request:
+		m.Committed = p
+	case *Peer:
 		m.Committed = p
 	case *Reply:
 		m.Committed = p

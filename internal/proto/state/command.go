@@ -145,13 +145,6 @@ func PeekBatch(data []byte) Batch {
 	return decodeHeader(&r)
 }
 
-// HasCommands reports whether the batch in data has any.
-func HasCommands(data []byte) bool {
-	r := codec.NewReader(data)
-	decodeHeader(&r)
-	return r.Len() > 0
-}
-
 // Encode returns the page as an Outcome's Answer.
 func (p Page) Encode() []byte {
 	var w codec.Writer

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // loseWhatOnlyAGatewayKnows loses the opening of a sailing, with every worker that had it. Gateway 0
@@ -169,6 +171,25 @@ func TestALostWriteIsMissedBehindNoSnapshot(t *testing.T) {
 	})
 }
 
+// The same, but a tick has the index, and the snapshot keeps nothing of that. It is then
+// as in TestAGatewayDoesNotDisputeAnAcceptedDivergence, where the route must go on.
+func TestATickInThePlaceOfALostWriteIsNotSeenBehindASnapshot(t *testing.T) {
+	var err error
+	play(t, func(s *stage) {
+		s.loseWhatOnlyAGatewayKnows()
+		cut := s.bar(s.through(0))
+		s.snapshot() // which logs a tick
+		s.must("another sailing opens", s.ask(1, "s2", open))
+		s.snapshot()
+		cut.drop()
+		op := s.call(0, readSeats)
+		if s.try(func() bool { return op.answered }) {
+			err = errors.New("the gateway that saw the sailing open is told of none")
+		}
+	})
+	knownissue.Expect(t, "A24", "is told of none", err)
+}
+
 // The same, but nothing is lost. The gateway's write is far back in the history, and the leader is new.
 func TestAGatewayThatIsFarBehindIsAnswered(t *testing.T) {
 	play(t, func(s *stage) {
@@ -265,6 +286,7 @@ func TestAPausedWorkerThatKnowsOfALostWriteStopsTheRoute(t *testing.T) {
 				s.must("all rejoin", s.trusted(A, B, C, D, E))
 				s.silence.drop()
 				s.must("another sailing opens", s.ask(1, "s2", open))
+				s.snapshot()
 				pause.lift()
 				s.stops(3 * time.Second)
 			})
