@@ -788,7 +788,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a new leader replays before it lists",
-		edits: []edit{{tail, "if !l.replayed || !t.confirmed(w) {", "if l.applier.state.Index() == 0 || !t.confirmed(w) {"}},
+		edits: []edit{{tail, "if !l.replayed || !t.confirmed(w)", "if l.applier.state.Index() == 0 || !t.confirmed(w)"}},
 	},
 	{
 		name:  "a follower shares only a request that was sent after it began",
@@ -849,7 +849,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a leader that steps down sends no answer without its quotation",
-		edits: []edit{{leader, "range l.awaitingQuote {\n", "range l.awaitingQuote {\nm.reply(w.request, mail.Reply{Verdict: mail.Answered, Outcome: w.outcome})\n"}},
+		edits: []edit{{leader, "l.hearsay.held) {\n", "l.hearsay.held) {\nm.reply(w.request, mail.Reply{Verdict: mail.Answered, Outcome: w.outcome})\n"}},
 	},
 	{
 		name:  "a failure is answered only after a commit",
