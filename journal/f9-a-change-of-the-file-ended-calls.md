@@ -4,7 +4,7 @@
 
 **Cause.** `up` makes a new client for the shards whenever it takes up the file, which it also does two seconds after it begins to follow it. It closed the old one at once, with its calls under way.
 
-**Fix.** The old client is closed once its calls have had time to end. By reading, a change of the mailbox servers still ends `up`'s calls to the catalog, with an error after which they may be sent again.
+**Fix.** The old client is closed once its calls have had time to end. Its calls to the catalog were ended likewise: [C20](c20-a-change-of-the-mail-ended-calls.md).
 
 **Cost.** Its connections stay for three seconds more.
 

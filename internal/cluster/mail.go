@@ -55,7 +55,8 @@ type lazyCourier struct {
 	close  func()
 }
 
-// set fails the calls that are under way.
+// set leaves the calls that are under way with the former servers. Those still reach every
+// worker, as checkMailMeets has seen to.
 func (c *latestCourier) set(cfg natsbox.Config) error {
 	post, err := natsbox.Dial(cfg)
 	if err != nil {
@@ -67,7 +68,7 @@ func (c *latestCourier) set(cfg natsbox.Config) error {
 		close:  func() { end(); post.Close() },
 	})
 	if former != nil {
-		former.close()
+		time.AfterFunc(2*courier.Deadline, former.close) // once its calls have ended
 	}
 	return nil
 }
