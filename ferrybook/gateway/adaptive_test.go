@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"container/heap"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // A model is a gateway's limits in front of workers, on made-up time. Each worker serves
@@ -28,7 +26,7 @@ type model struct {
 	store    time.Duration   // the median wait
 	// refusalCost, if set, is what a refusal takes of its worker's time. Its customer then never gives up.
 	refusalCost time.Duration
-	pause       time.Duration // before such a customer tries again
+	pause       func(*route) time.Duration // before such a customer tries again
 	result
 }
 
@@ -59,7 +57,7 @@ func newModel(seed uint64, capacity ...float64) *model {
 	m := &model{
 		Gateway: New(Backend{}, auth.Security{}, Limits{}), dice: rand.New(rand.NewPCG(seed, 0)),
 		capacity: capacity, free: make([]time.Duration, len(capacity)), store: 20 * time.Millisecond,
-		pause: 300 * time.Millisecond,
+		pause: func(*route) time.Duration { return 300 * time.Millisecond },
 	}
 	for i := range 10 * len(capacity) {
 		m.routes = append(m.routes, m.newRoute(group.Group{Shards: []int{0}, Crew: group.Crew(i % len(capacity))}))
@@ -78,7 +76,7 @@ func (m *model) try(r *route, tries int) {
 		m.refusals[worker]++
 		if m.refusalCost > 0 {
 			m.free[worker] = max(m.free[worker], m.now) + m.refusalCost
-			heap.Push(&m.events, event{m.now + m.pause, func() { m.try(r, tries+1) }})
+			heap.Push(&m.events, event{m.now + m.pause(r), func() { m.try(r, tries+1) }})
 		} else if tries < 3 {
 			heap.Push(&m.events, event{m.now + time.Duration(tries-1)*75*time.Millisecond, func() { m.try(r, tries+1) }})
 		}
@@ -375,18 +373,21 @@ func TestTheBacklogOfAnOverloadDrains(t *testing.T) {
 	}
 }
 
-// The customers heed Retry-After as the Go client does, and none gives up. The workers have room for 800 more calls a second.
+// Bug G10. The customers heed Retry-After as the Go client does, and none gives up. The workers have room for 800 more calls a second.
 func TestTheBacklogOfALongOutageDrains(t *testing.T) {
 	t.Parallel()
 	m := newModel(1, 1400, 1400)
-	m.refusalCost, m.pause = 70*time.Microsecond, 1250*time.Millisecond
+	m.refusalCost, m.pause = 70*time.Microsecond, func(r *route) time.Duration { return m.retryAfter(r) * 5 / 4 }
 	m.offer(2000, 20*time.Second)
 	m.outage(2000, 15*time.Second, false)
 	backlog := len(m.events)
 	m.offer(2000, 30*time.Second)
-	var err error
 	if len(m.events) > backlog {
-		err = fmt.Errorf("the backlog has grown from %d to %d", backlog, len(m.events))
+		t.Errorf("the backlog has grown from %d to %d", backlog, len(m.events))
 	}
-	knownissue.Expect(t, "G10", "the backlog has grown", err)
+}
+
+// retryAfter returns what a customer who is refused just now is told.
+func (m *model) retryAfter(r *route) time.Duration {
+	return time.Duration(m.Gateway.retryAfter(r, time.Unix(0, 0).Add(m.now))) * time.Second
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	_ "embed"
+	"net/http"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/strict"
@@ -57,6 +58,9 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 func (g *Gateway) conclude(c *call, refusal error, out *reply) {
 	if refusal != nil {
 		out.refuse(problemOf(refusal))
+	}
+	if out.status == http.StatusTooManyRequests {
+		out.wait = g.retryAfter(c.to, time.Now())
 	}
 	g.metrics.count(c.endpoint, out.status, time.Since(c.start))
 }

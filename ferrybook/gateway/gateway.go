@@ -72,6 +72,7 @@ type Gateway struct {
 
 	cluster *adaptiveLimit // of all writes and reads
 	workers sync.Map       // of *adaptiveLimit, by group.Slot: of those that wait on one worker
+	backoff backoff
 
 	connections *listener.Pool
 	http1       *http.Server
@@ -84,6 +85,7 @@ type route struct {
 	nodes               []destination
 	leader              func() group.Node
 	owing               atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
+	backlog             backlog
 }
 
 // A destination is the worker of one of a route's nodes, and the route's share of it.

@@ -17,6 +17,7 @@ import (
 type reply struct {
 	status int
 	allow  string
+	wait   int // with 429: seconds
 	json   []byte
 	wire   []byte // all of it, as plain HTTP/1.1
 }
@@ -45,7 +46,9 @@ func (r *reply) header() (name, value string) {
 		return "www-authenticate", "Bearer"
 	case http.StatusMethodNotAllowed:
 		return "allow", r.allow
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+	case http.StatusTooManyRequests:
+		return "retry-after", strconv.Itoa(r.wait)
+	case http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		return "retry-after", "1"
 	}
 	return "", ""

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+)
+
+// leastPace is how many refusals a second any gateway can afford.
+const leastPace = 4000
+
+// A backoff says how long those who are refused are to wait.
+//
+// That is a second, but for the backlog of a long outage. If all of that came back every second,
+// the refusals would take the cores that it needs to drain. So the refused are given turns, at the
+// pace of the usual calls. An outage holds back no more customers than fill its own length at that
+// pace, so none waits for longer than its route was out. A route that answers is thus not affected,
+// however many customers heed no wait.
+type backoff struct {
+	mu   sync.Mutex // guards each route's backlog too
+	turn time.Time  // the last that was given
+}
+
+// A backlog is what a route's outage has left.
+type backlog struct {
+	outage time.Duration // the longest that the route had been silent at a refusal
+	needed time.Time     // when one of its turns was last a second off, or more
+}
+
+// next gives a customer of r a turn, and returns the whole seconds until then. usual is
+// how many calls are answered in a second.
+func (b *backoff) next(r *route, now time.Time, usual float64) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l := &r.backlog
+	if now.Sub(l.needed) > 2*l.outage { // all who were sent away have had time to return
+		l.outage = 0
+	}
+	if since := r.owing.Load(); since != nil {
+		l.outage = max(l.outage, now.Sub(*since))
+	}
+	wait := max(b.turn.Sub(now), 0) + time.Duration(float64(time.Second)/max(usual, leastPace))
+	if wait <= l.outage {
+		b.turn = now.Add(wait)
+	}
+	if wait = min(wait, l.outage); wait >= time.Second {
+		l.needed = now
+	}
+	return 1 + int(wait/time.Second)
+}
+
+// retryAfter returns the seconds that a customer who has just been refused is to wait. r may be nil.
+func (g *Gateway) retryAfter(r *route, now time.Time) int {
+	if r == nil {
+		return 1
+	}
+	g.cluster.mu.Lock()
+	usual := g.cluster.usual
+	g.cluster.mu.Unlock()
+	return g.backoff.next(r, now, usual)
+}
