@@ -13,10 +13,16 @@ that on by the hand, and the lane's workers then use the spare as well, until 5 
 On six real machines with four servers, one machine's packets from three of them were dropped. Its gateway had not written to every route after 67 s. Now it had after 4.5 s, most of which it takes to give up three silent
 connections, and from then on within 0.1 s. With only a keeper there, a run started 283 workers, and now 174. Each figure is from one run, and some 150 of those starts are the run's own.
 
-**What is left.** If no gateway or keeper reaches both the hand and the spare, nobody can tell the workers, for they share no server with whoever would. A larger hand would only take one more dead link.
-To listen on every server is a connection from each worker to each, which is what the [hands](mailboxes.md#which-servers) are there to avoid.
+That needs a process that reaches both. An `up` does too, once its admin port has been asked about the routes. If all have lost the hand, so has the keeper, and it replaces the workers that it does not hear.
+It now names its spares in their successors' payloads. Those begin as if beckoned, and stay, since beckons are now passed on by the spares as well.
+
+On seven real machines with four servers and 16 routes, the two that had the keepers and gateways lost the same three for 26 s. Some routes were silent throughout, in one run. With the fix the longest silence was 2.7 and 2.3 s, in two.
+A first form, which named the spares only once the hand's connections had been given up, took 5.7 s.
+
+**What is left.** A gateway has lost the hand, the keeper has lost that gateway's spare but not the hand, and nobody else reaches both. The keeper then sees nothing wrong, and the gateway shares no server with anyone who could tell the workers.
+Only their listening on every server would mend that. That is a connection from each worker to each, which is what the [hands](mailboxes.md#which-servers) are there to avoid.
 
 **Cost.** Nothing with three servers or fewer. With more, one more subscription on each connection. While a lane is beckoned, its workers have one more connection and send each letter twice.
-While all three of a lane's servers are really dead, each gateway and keeper beckons in vain, three times a second. Older programs neither pass beckons on nor heed them.
+While all three of a lane's servers are really dead, each gateway and keeper beckons in vain, three times a second. Older programs neither pass beckons on nor heed them. A payload has an optional member, `spares`, which older workers ignore.
 
-**Test.** `natsbox.TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare`. For what is left, `natsbox.TestWhoeverHasLostAWholeHandIsStillHeard`, which is expected to fail, and `sim.TestARouteOutlastsAMachineThatIsDeafOnItsLane`.
+**Test.** `natsbox.TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare`, `natsbox.TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand` and `server.TestAKeeperThatHasLostALanesServersHearsTheWorkersThatItStarts`. For what is left, `natsbox.TestWhoeverHasLostAWholeHandIsStillHeard`, which is expected to fail, and `sim.TestARouteOutlastsAMachineThatIsDeafOnItsLane`.

@@ -146,6 +146,6 @@ The third connection costs about 60 KB in its server, and nothing that we could 
 ## Limits
 
 Two lists of servers must share one in every lane's three, so `up` takes at most two changes in a worker's lifetime. A worker that alone has lost all three of a lane's
-servers is deaf on it, and is replaced. A gateway or keeper has another call the workers to a spare, if there is one that can ([M7](m7-deaf-on-a-lane.md)). A gateway that is itself held up for tens of milliseconds cannot tell which server stutters.
+servers is deaf on it, and is replaced. A gateway or keeper has another call the workers to a spare, if there is one that can, and a keeper tells the workers that it starts ([M7](m7-deaf-on-a-lane.md)). A gateway that is itself held up for tens of milliseconds cannot tell which server stutters.
 A letter sent in the 100 ms before a stopped server is doubted is lost, like any
 that the contract allows to be.

@@ -13,6 +13,9 @@ import (
 // A hub that alone has lost a lane's hand sends by a spare, where the lane's listeners are not.
 // But the other hubs are. So it beckons there, one of them passes that on by the hand, and the
 // listeners use the spare as well for a time. All of these letters hold the spare's tag.
+//
+// If every hub has lost the hand, no letter can tell the listeners. But a keeper then replaces the
+// workers that it does not hear, and tells their successors as it starts them: see [Post.Spares].
 const (
 	// No mailbox can have these names.
 	toHubs = "~beckon"
@@ -56,6 +59,34 @@ func (p *Post) beckon(ln *lane) {
 	p.planBeckon(ln)
 }
 
+// Spares names the servers by which the post hears a lane, if none of the lane's hand answers.
+// It does not wait for those to be given up: the keeper gives up the workers sooner.
+func (p *Post) Spares(id mailbox.Lane) (tags []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	ln := p.lanes[id]
+	if ln == nil || len(ln.ways) <= handSize || slices.ContainsFunc(ln.ways[:handSize], way.mayWork) {
+		return nil
+	}
+	for _, w := range ln.ways[handSize:] {
+		if w.isUp() {
+			tags = append(tags, w.tag)
+		}
+	}
+	return tags
+}
+
+// UseSpares has a new listener begin as if it had been beckoned to what a hub's Spares returned.
+func (p *Post) UseSpares(id mailbox.Lane, tags []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, tag := range tags {
+		ln := p.lane(id)
+		p.heedBeckons(ln)
+		p.come(ln, tag)
+	}
+}
+
 func (ln *lane) signal(by *server, name string, tag []byte, now time.Duration) {
 	by.line.publish(parcel{to: mailbox.Address{Lane: ln.id, Name: name}, letter: tag, sent: now, copied: true}, ln, "", now)
 }
@@ -74,7 +105,7 @@ func (p *Post) beckons(at mailbox.Address, deal func(ln *lane, tag []byte)) *lis
 // passOnBeckons has a new hub take its turn at that.
 func (p *Post) passOnBeckons() {
 	who := p.beckons(mailbox.Address{Lane: mailbox.AnyLane, Name: toHubs}, func(ln *lane, tag []byte) {
-		for _, w := range ln.ways[:handSize] {
+		for _, w := range ln.ways { // by a spare too, which keeps those who have come
 			if w.isUp() {
 				ln.signal(w.server, toLane, tag, p.now())
 			}
@@ -88,13 +119,19 @@ func (p *Post) passOnBeckons() {
 
 // heedBeckons has a lane that is listened on go where it is beckoned.
 func (p *Post) heedBeckons(ln *lane) {
+	if ln.beckoned != nil || len(p.servers) <= handSize {
+		return
+	}
 	ln.beckoned = map[*server]time.Duration{}
-	ln.listen(p.beckons(mailbox.Address{Lane: ln.id, Name: toLane}, func(ln *lane, tag []byte) {
-		if i := slices.IndexFunc(ln.order, func(s *server) bool { return s.tag == string(tag) }); i >= 0 {
-			ln.beckoned[ln.order[i]] = p.now() + comeFor
-			p.fit(ln)
-		}
-	}))
+	ln.listen(p.beckons(mailbox.Address{Lane: ln.id, Name: toLane}, func(ln *lane, tag []byte) { p.come(ln, string(tag)) }))
+}
+
+// come has a lane use a spare as well, for a time.
+func (p *Post) come(ln *lane, tag string) {
+	if i := slices.IndexFunc(ln.order, func(s *server) bool { return s.tag == tag }); i >= 0 && ln.beckoned != nil {
+		ln.beckoned[ln.order[i]] = p.now() + comeFor
+		p.fit(ln)
+	}
 }
 
 // forgetBeckons lets go of the spares that nobody has asked for lately.

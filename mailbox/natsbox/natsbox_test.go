@@ -230,6 +230,34 @@ func TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare(t *testing.T) {
 	})
 }
 
+// Bug M7. Nobody can pass a beckon on by the hand, so the worker is told as it starts.
+func TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 6, auth.Security{})
+	cutOff := cfg
+	for i := range handSize {
+		var v *valve
+		cutOff, v = behindValve(t, cutOff, i)
+		v.kill()
+	}
+	keeper, gateway, worker := dial(t, cutOff), dial(t, cutOff), dial(t, cfg)
+	mailboxtest.Listen(keeper, mailbox.Address{Lane: mailbox.AnyLane, Name: "keeper"})
+	keeper.Send(bob, []byte("a roll call"))
+	toAlice := mailboxtest.Listen(gateway, mailbox.Address{Lane: mailbox.AnyLane, Name: alice.Name})
+	var spares []string
+	mailboxtest.Until(t, "the keeper has two spares", func() bool { spares = keeper.Spares(0); return len(spares) == 2 })
+
+	worker.UseSpares(0, spares)
+	told := worker.now()
+	listen(t, worker, bob).Reach(t, gateway, bob, "a call")
+	toAlice.Reach(t, worker, alice, "its answer")
+	mailboxtest.Until(t, "the worker is asked to stay", func() bool {
+		worker.mu.Lock()
+		defer worker.mu.Unlock()
+		return slices.ContainsFunc(worker.servers, func(s *server) bool { return worker.lane(0).beckoned[s] > told+comeFor })
+	})
+}
+
 // Alice's list lacks the two servers that Bob likes best.
 func TestHoldersOfTwoListsHearEachOther(t *testing.T) {
 	t.Parallel()

@@ -226,9 +226,7 @@ func (p *Post) Listen(at mailbox.Address, deliver func(letter []byte)) (stop fun
 		leave = p.listenEverywhere(who)
 	default:
 		ln := p.lane(at.Lane)
-		if ln.beckoned == nil && len(p.servers) > handSize {
-			p.heedBeckons(ln)
-		}
+		p.heedBeckons(ln)
 		leave = ln.listen(who)
 	}
 	return func() {

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
@@ -109,3 +110,43 @@ func (s *firstLetterOnly) Send(to mailbox.Address, letter []byte) {
 type silentShards struct{ store.Shards }
 
 func (silentShards) Read(int, store.Query, func(store.Page, error)) {}
+
+// Bug M7. Of four servers the keeper reaches one, which is a spare for some lane.
+func TestAKeeperThatHasLostALanesServersHearsTheWorkersThatItStarts(t *testing.T) {
+	var servers, broken []natsbox.Server
+	for i := range 4 {
+		s, err := mailserver.Start(mailserver.Config{Listen: "127.0.0.1:0"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(s.Close)
+		servers, broken = append(servers, natsbox.Server{URL: s.Addr()}), append(broken, natsbox.Server{URL: s.Addr()})
+		if i > 0 {
+			broken[i].URL = "tls://" + s.Addr() // which it does not speak
+		}
+	}
+	post, launched := dialPost(t, broken...), make(launches, 1)
+	reports := mailboxtest.Listen(post, mailbox.Address{Lane: mailbox.AnyLane, Name: "keeper"})
+	platform := loopPlatform{ctx: t.Context(), runner: loop.NewRunner(time.Millisecond), invoker: launched, post: post}
+
+	var payload invocation.Payload
+	mailboxtest.Until(t, "a worker is told of a spare", func() bool {
+		for crew := range group.Crew(100) {
+			slot := group.Slot{Crew: crew, Node: 1}
+			post.Send(slot.Address(), []byte("a roll call"))
+			platform.Launch("", invocation.Orders{Slot: slot}, func(error) {})
+			if payload = <-launched; payload.Spares != nil {
+				return true
+			}
+		}
+		return false
+	})
+	worker, lane := dialPost(t, servers...), payload.Orders.Slot.Crew.Lane()
+	worker.UseSpares(lane, payload.Spares)
+	reports.Reach(t, worker, mailbox.Address{Lane: lane, Name: "keeper"}, "a report")
+}
+
+type launches chan invocation.Payload
+
+func (l launches) Launch(_ context.Context, _ string, p invocation.Payload) error { l <- p; return nil }
+func (launches) ListWorkers(context.Context, string) ([]string, error)            { return nil, nil }

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
 
 // An Invoker is a [keeper.Platform] for goroutines: its methods wait for the answer.
@@ -28,11 +29,12 @@ type loopPlatform struct {
 	ctx     context.Context
 	runner  *loop.Runner
 	invoker Invoker
-	payload invocation.Payload // all but the orders
+	payload invocation.Payload // all but the orders and the spares
+	post    *natsbox.Post
 }
 
 func (p loopPlatform) Launch(launcher string, o invocation.Orders, done func(error)) {
-	p.payload.Orders = o
+	p.payload.Orders, p.payload.Spares = o, p.post.Spares(o.Slot.Crew.Lane())
 	go func() {
 		ctx, cancel := context.WithTimeout(p.ctx, launchTimeout)
 		defer cancel()

@@ -87,7 +87,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		p.keeper = keeper.Start(keeper.Options{
 			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Restored: cfg.Restored, ShardZones: cfg.ShardZones,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
-			Platform: loopPlatform{ctx, p.runner, invoker, payload}, Elastic: !machines,
+			Platform: loopPlatform{ctx, p.runner, invoker, payload, post}, Elastic: !machines,
 			Logger: slog.With("keeper", cfg.Name),
 		})
 		p.keeper.AddLaunchers(cfg.Launchers...)

@@ -61,6 +61,7 @@ func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) e
 			return fmt.Errorf("mail: %w", err)
 		}
 		defer post.Close()
+		post.UseSpares(payload.Orders.Slot.Crew.Lane(), payload.Spares)
 
 		// An event that is delivered twice keeps its request's ID.
 		name, orders := request.AwsRequestID+"-"+rand.Text()[:6], payload.Orders
