@@ -136,30 +136,36 @@ func unstaffed(g group.Group) Route {
 	return r
 }
 
-// getRoute describes the catalog too, under its name.
 func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("route")
-	routes, _ := s.askKeepers(r.Context(), name)
-	for _, route := range routes {
-		httpjson.Answer(w, route)
-		return
-	}
-	if name == group.Catalog.Name { // which it does not list
-		httpjson.Answer(w, unstaffed(group.Catalog))
-		return
-	}
-	list := s.cluster.Load().catalog
-	listing, cancel := context.WithTimeout(r.Context(), catalogPatience)
-	defer cancel()
-	list.Refresh(listing) // in case it has been deleted through another machine
-	switch g, err := list.Lookup(r.Context(), name); {
+	switch route, err := s.findRoute(r.Context(), name); {
 	case errors.Is(err, catalog.ErrNotFound):
 		httpjson.Refuse(w, http.StatusNotFound, "no_such_route", fmt.Sprintf("there is no route %.80q", name))
 	case err != nil:
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 	default:
-		httpjson.Answer(w, s.describeListed(g))
+		httpjson.Answer(w, route)
 	}
+}
+
+// findRoute describes the catalog too, under its name.
+func (s *Server) findRoute(ctx context.Context, name string) (Route, error) {
+	routes, _ := s.askKeepers(ctx, name)
+	for _, route := range routes {
+		return route, nil
+	}
+	if name == group.Catalog.Name { // which it does not list
+		return unstaffed(group.Catalog), nil
+	}
+	list := s.cluster.Load().catalog
+	listing, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	list.Refresh(listing) // in case it has been deleted through another machine
+	g, err := list.Lookup(ctx, name)
+	if err != nil {
+		return Route{}, err
+	}
+	return s.describeListed(g), nil
 }
 
 // ServeCopies answers with the entries in the shards' copies of the catalog, since a
@@ -182,7 +188,15 @@ func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
 	if !httpjson.NoBody(w, r) {
 		return
 	}
-	switch err := s.Create(r.Context(), r.URL.Query().Get("machine"), r.PathValue("route")); {
+	var route Route
+	name := r.PathValue("route")
+	err := s.Create(r.Context(), r.URL.Query().Get("machine"), name)
+	if err == nil {
+		route, err = s.findRoute(r.Context(), name)
+	}
+	switch {
+	case errors.Is(err, catalog.ErrNotFound):
+		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", name+" has been deleted meanwhile; the call can be repeated")
 	case errors.Is(err, catalog.ErrInvalid):
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", err.Error())
 	case errors.Is(err, catalog.ErrFull):
@@ -190,7 +204,7 @@ func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
 	case err != nil:
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 	default:
-		s.getRoute(w, r)
+		httpjson.Answer(w, route)
 	}
 }
 
