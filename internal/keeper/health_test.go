@@ -84,3 +84,21 @@ func TestNoGroupIsSaidToServeOnOldNews(t *testing.T) {
 	w.loss = 0
 	w.until("every group serves again", 2*time.Second, func() bool { return k.Summary().Ready })
 }
+
+// Bugs K11 and K12. The runbook lets the next disk go only while all five are.
+func TestTheCatalogsNodesAreWellOnlyOnFreshNews(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	k := w.steady()
+	want := func(k *fakeKeeper, well int) {
+		t.Helper()
+		if w.run(3 * time.Second); k.Summary().CatalogWell != well {
+			t.Errorf("%d are well, want %d", k.Summary().CatalogWell, well)
+		}
+	}
+	want(k, 5)
+	w.worker(0, 2).nodes[0].Role = mail.Recovering
+	want(k, 4)
+	w.loss = 1
+	want(k, 0)
+	want(w.start("restarted"), 0)
+}

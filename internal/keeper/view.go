@@ -28,6 +28,9 @@ type Summary struct {
 	Down     map[Cause]int `json:"down"`     // the other groups, by their chief cause
 	Troubled map[Cause]int `json:"troubled"` // nodes with an abnormal cause, whether or not their groups serve
 
+	// CatalogWell is how many of the catalog's nodes have nothing wrong, if this keeper has that bucket and has read the list.
+	CatalogWell int `json:"catalog_well,omitempty"`
+
 	Avoided []Avoided `json:"avoided,omitempty"`
 
 	Panicking int `json:"panicking"` // nodes in which a command has lately made the state machine panic
@@ -167,6 +170,11 @@ func (k *Keeper) Summary() Summary {
 			_, _, serving := g.lead(k.loop.Now())
 			s.Ready = s.Ready && serving
 			if g.ID == group.Catalog.ID {
+				for i := range g.Size() {
+					if k.listed && k.nodeCause(&g.nodes[i], &c.slots[i]) == "" {
+						s.CatalogWell++
+					}
+				}
 				continue
 			}
 			s.Groups++

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
@@ -107,6 +108,7 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int) {
 		k := r.value
 		sum.Listed, sum.FailingLaunchers = max(sum.Listed, k.Listed), max(sum.FailingLaunchers, k.FailingLaunchers)
 		sum.Serving, sum.Starting, sum.Queued = sum.Serving+k.Serving, sum.Starting+k.Starting, sum.Queued+k.Queued
+		sum.Groups, sum.CatalogWell = sum.Groups+k.Groups, max(sum.CatalogWell, k.CatalogWell)
 		for role, n := range k.Nodes {
 			nodes[role] += n
 		}
@@ -115,6 +117,9 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int) {
 			troubled[cause] += k.Troubled[cause]
 		}
 	}
+	// A keeper that holds no buckets has nothing bad to say, so what no keeper speaks for must count too.
+	down[keeper.Unheard] += max(sum.Listed-sum.Groups, 0)
+	ch.add("catalog_nodes_unwell", "Nodes of the catalog that no keeper knows to be well.", float64(group.Catalog.Size()-sum.CatalogWell))
 	ch.add("keepers_unreachable", "Keepers that did not answer.", float64(keepers-len(summaries)))
 	ch.add("launchers_failing", "Launchers that a keeper cannot use.", float64(sum.FailingLaunchers))
 	ch.add("routes", "Routes in the catalog.", float64(sum.Listed))

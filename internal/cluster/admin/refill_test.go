@@ -26,19 +26,23 @@ func TestTheRunbookCallsADiskRefilledOnlyWhenEveryNodeIsWell(t *testing.T) {
 		t.Fatal("the runbook does not say when a refill is over")
 	}
 	for name, test := range map[string]struct {
-		role           mail.Role
-		down, troubled keeper.Cause
-		silentKeepers  int
-		over           bool
+		role                  mail.Role
+		down, troubled        keeper.Cause
+		silentKeepers         int
+		catalogUnwell, unheld int
+		over                  bool
 	}{
-		"all is well":       {role: mail.Follower, over: true},
-		"it is refilling":   {role: mail.Recovering},
-		"it has no worker":  {role: keeper.Absent},
-		"it cannot write":   {role: mail.Follower, troubled: keeper.ShardSilent},
-		"there is no news":  {role: mail.Follower, down: keeper.Unheard},
-		"no keeper answers": {role: mail.Follower, silentKeepers: 1},
+		"all is well":              {role: mail.Follower, over: true},
+		"it is refilling":          {role: mail.Recovering},
+		"it has no worker":         {role: keeper.Absent},
+		"it cannot write":          {role: mail.Follower, troubled: keeper.ShardSilent},
+		"there is no news":         {role: mail.Follower, down: keeper.Unheard},
+		"no keeper answers":        {role: mail.Follower, silentKeepers: 1},
+		"the catalog is refilling": {role: mail.Follower, catalogUnwell: 1}, // bug K11
+		"no keeper has its bucket": {role: mail.Follower, unheld: 1},        // bug K12
 	} {
 		summary := keeper.Summary{
+			Listed: 1, Groups: 1 - test.unheld, CatalogWell: 5 - test.catalogUnwell,
 			Nodes: map[mail.Role]int{keeper.Absent: 0, mail.Recovering: 0, mail.Follower: 3, mail.Leader: 1},
 			Down:  map[keeper.Cause]int{test.down: 1}, Troubled: map[keeper.Cause]int{test.troubled: 1},
 		}
