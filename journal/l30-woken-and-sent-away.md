@@ -7,6 +7,6 @@ Before [O11](o11-no-room-for-all.md)'s fix such a pause cost no route.
 
 **Fix.** The five seconds [begin again](../internal/keeper/worker.go) whenever a worker that was given up answers.
 
-**Cost.** Workers that keep falling silent and coming back put off O11's remedy. If the rest sleep for five seconds more, those that have woken are still sent away, and [L31](l31-places-of-no-use.md) may follow.
+**Cost.** Workers that keep falling silent and coming back put off O11's remedy. If the rest sleep for five seconds more, those that have woken are still sent away, and [L31](l31-places-of-no-use.md) could follow until it was fixed.
 
 **Test.** `sim.TestRoutesThatFitWithFewerWorkersKeepThem`.

@@ -18,7 +18,7 @@ A pause of 705 workers for 5 s still ends: in 4.2, 4.4 and **5.7 s**, where `e93
 
 With 705 workers the gain after a kill is not certain. Three later runs took **6.3, 7.2 and 7.4 s**, and 91 to 140 routes missed the 5 s, where 14 and 34 had in the table's runs with the window.
 
-Two cases differ from the rule. A dead worker's successor that stands in line behind a silent one's waits with it. And a keeper that starts during a pause knows of no silent worker, so it has no window.
+Two cases differ from the rule. A dead worker's successor that stands in line behind a silent one's waits with it. And a keeper that starts during a pause knows of no silent worker, so it had no window until [L50](l50-no-window-for-a-new-keeper.md).
 Four such runs all came back, in 3.2, 4.6, **6.7 and 7.9 s**. A window for every slot with no known worker gave 4.7 and **5.6 s**. That is no clear gain, and it would apply to restarts again, so it is not in.
 [O7](o7-restart-of-a-busy-machine.md) has the runs that mix kills and pauses.
 

@@ -40,7 +40,13 @@ func (k *Keeper) checkNeeds() {
 	c, now := &k.cover, k.loop.Now()
 	maps.DeleteFunc(c.keepers, func(_ string, until time.Duration) bool { return now >= until })
 	c.asking, c.urgent = false, false
-	if 2*k.fleet.failing > len(k.fleet.byName) {
+	silent := 0
+	for _, s := range k.fleet.byName {
+		if s.failing || k.overdue(s) {
+			silent++
+		}
+	}
+	if 2*silent > len(k.fleet.byName) {
 		k.needLaunchers()
 	}
 	for i := range k.membership.buckets {
@@ -92,7 +98,7 @@ func (w *worker) doubts(shard int) bool {
 // probed that for a while before they can move a worker.
 func (k *Keeper) alive() *mail.Alive {
 	c, now := &k.cover, k.loop.Now()
-	a := &mail.Alive{Keeper: k.opt.Name, Deaf: k.deaf(), Short: k.short()}
+	a := &mail.Alive{Keeper: k.opt.Name, Deaf: k.deaf(), Short: k.short(), Places: k.shortage.wanted}
 	for _, shard := range slices.Sorted(maps.Keys(c.shards)) {
 		if p := k.shards[shard]; now < c.shards[shard] && p != nil && p.timer.Active() && p.Owed(now) >= health.Retry {
 			a.Shards = append(a.Shards, mail.Link{Shard: shard, Silent: p.Owed(now)})
@@ -100,7 +106,7 @@ func (k *Keeper) alive() *mail.Alive {
 	}
 	if now < c.launchers {
 		for name, s := range k.fleet.byName {
-			if s.unreached(now) {
+			if k.unreached(s) {
 				a.Launchers = append(a.Launchers, name)
 			}
 		}
@@ -130,8 +136,8 @@ func (k *Keeper) checkAge(letter []mail.Message) {
 
 // unreached reports whether a launcher does not answer. One that cannot list its workers is
 // known only by its launches.
-func (s *launcherState) unreached(now time.Duration) bool {
-	return s.failing || s.unlisted && now < s.failedAt+health.Absence
+func (k *Keeper) unreached(s *launcherState) bool {
+	return s.failing || k.overdue(s) || s.unlisted && k.loop.Now() < s.failedAt+health.Absence
 }
 
 // heardNeeds tries what another keeper does not reach, and covers for it if this one does.
@@ -139,6 +145,9 @@ func (k *Keeper) heardNeeds(a *mail.Alive) {
 	c, now, reaches := &k.cover, k.loop.Now(), false
 	if a.Short {
 		k.shortage.othersUntil = now + aliveFor
+	}
+	if a.Places > 0 {
+		k.giveUp(k.spareSlots(), a.Places) // the others may have none, and places that are left over are filled again
 	}
 	for _, l := range a.Shards {
 		if l.Shard < 0 || l.Shard >= k.isolation.shards {
@@ -161,7 +170,8 @@ func (k *Keeper) heardNeeds(a *mail.Alive) {
 			c.launchers = now + aliveFor
 			k.listWorkers(s)
 		}
-		reaches = reaches || !s.unreached(now) && now < s.answeredAt+health.Stall
+		// It has ignored the other keeper for at least that long, so an older answer may be from before it hung for both.
+		reaches = reaches || !k.unreached(s) && now < s.answeredAt+health.Doubt
 	}
 	if !reaches {
 		return

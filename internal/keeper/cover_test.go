@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
@@ -18,7 +20,7 @@ func (p walledOff) Launch(_ string, _ invocation.Orders, done func(error)) {
 	p.world.later(ms, func() { p.do(func() { done(errDown) }) })
 }
 
-func (p walledOff) ListWorkers(_ string, done func([]string, error)) {
+func (p walledOff) ListWorkers(_ string, done func([]platform.Process, error)) {
 	p.world.later(ms, func() { p.do(func() { done(nil, errDown) }) })
 }
 
@@ -40,7 +42,7 @@ func TestAKeeperThatReachesNoLauncherLeavesItsCrewsToTheOthers(t *testing.T) {
 // A platform like Lambda is one launcher, which cannot list its workers.
 type withoutCredentials struct{ walledOff }
 
-func (p withoutCredentials) ListWorkers(_ string, done func([]string, error)) {
+func (p withoutCredentials) ListWorkers(_ string, done func([]platform.Process, error)) {
 	p.world.later(ms, func() { p.do(func() { done(nil, errors.ErrUnsupported) }) })
 }
 
@@ -173,5 +175,26 @@ func TestKeepersOfBothKindsShareTheCrewsWhileAShardIsDown(t *testing.T) {
 	}
 	if held != group.Buckets {
 		t.Errorf("the keepers hold %d buckets, of %d", held, group.Buckets)
+	}
+}
+
+// Bug L42. A keeper asks for help before its calls have timed out. To cover for it would double the launches.
+func TestALauncherThatHangsForEveryKeeperHasNoneCoveredFor(t *testing.T) {
+	w := newWorld(t, 20, 1, 1)
+	keepers := []*fakeKeeper{w.steady(), w.start("second"), w.start("third")}
+	w.run(2 * health.Absence)
+	for _, k := range keepers {
+		k.do(k.tryLaunchers)
+	}
+	w.run(health.Doubt + 50*ms)
+	w.hung = map[string]bool{w.launchers[0].Name: true}
+	w.each(func(f *fakeWorker) { f.exit(false) })
+	for range 100 {
+		w.run(20 * ms)
+		for _, k := range keepers {
+			if len(k.cover.keepers) > 0 {
+				t.Fatalf("%s covers for another", k.opt.Name)
+			}
+		}
 	}
 }

@@ -49,7 +49,6 @@ type crew struct {
 	timer  *loop.Timer // the next reconciliation that no event will cause
 	groups []*crewGroup
 	byID   map[group.ID]*crewGroup
-	sizes  [group.MaxNodes + 1]bool // of the groups
 	slots  [group.MaxNodes]slot
 	moves  moveBackoff
 	// See shortage.
@@ -74,7 +73,7 @@ func newCrew(id group.Crew, b *crewBucket) *crew {
 func (c *crew) add(listed group.Group) {
 	g := &crewGroup{Group: listed}
 	c.groups = append(c.groups, g)
-	c.byID[g.ID], c.sizes[g.Size()] = g, true
+	c.byID[g.ID] = g
 	for i := range g.Size() {
 		c.slots[i].size++
 		c.slots[i].unproven++
@@ -89,6 +88,9 @@ func (k *Keeper) reconcile(c *crew) {
 	for i := range c.slots {
 		k.sweep(&c.slots[i])
 		k.checkLaunch(&c.slots[i])
+	}
+	for _, g := range c.groups {
+		k.checkShards(g)
 	}
 	needed, down := k.neededForQuorum(c), c.down()
 	k.checkViable(c, down)
@@ -153,18 +155,15 @@ func (s *slot) empty() bool { return s.size > 0 && s.staff == 0 && !s.launching(
 
 // neededForQuorum returns as many empty slots as it takes to bring every group back to a quorum.
 func (k *Keeper) neededForQuorum(c *crew) (needed [group.MaxNodes]bool) {
-	for size, present := range c.sizes {
-		if !present {
-			continue
-		}
-		short := size/2 + 1
-		for i := range size {
-			if !c.slots[i].empty() || needed[i] {
+	for _, g := range c.groups {
+		short := g.Quorum()
+		for i := range g.Size() {
+			if !g.nodes[i].shardless && (!c.slots[i].empty() || needed[i]) {
 				short--
 			}
 		}
-		for i := 0; i < size && short > 0; i++ {
-			if s := &c.slots[i]; s.empty() && !needed[i] && k.mayFill(s) {
+		for i := 0; i < g.Size() && short > 0; i++ {
+			if s := &c.slots[i]; !g.nodes[i].shardless && s.empty() && !needed[i] && k.mayFill(s) {
 				needed[i] = true
 				short--
 			}
@@ -223,7 +222,7 @@ func (k *Keeper) fill(c *crew, needed [group.MaxNodes]bool, reasons *[group.MaxN
 		switch {
 		case needed[i] && c.aside:
 			reasons[i] = reserve
-		case needed[i], c.chosen && c.suspect():
+		case needed[i], c.chosen && c.suspect() && !s.shardless():
 			reasons[i] = quorum
 		case !k.yields(c):
 			reasons[i] = vacancy

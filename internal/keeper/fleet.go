@@ -31,6 +31,7 @@ type fleet struct {
 	hosts   map[string]*hostState // by Launcher.Host
 	open    []*launcherState      // those that can be asked for a worker now
 	failing int
+	tried   time.Duration // see tryLaunchers
 }
 
 // mostlyFailing reports whether the keeper may be cut off from the fleet.
@@ -50,11 +51,17 @@ type launcherState struct {
 	wary    int  // launches left of its probation
 	listing bool // a listing is under way, or just over
 
+	calls                health.Debt   // launches and listings
 	unlisted             bool          // it cannot list its workers
 	answeredAt, failedAt time.Duration // its latest listing, and its latest failure of any kind
 }
 
 func (s *launcherState) load() int { return len(s.workers) + s.starting }
+
+// overdue reports whether a launcher has answered nothing for so long that its calls will probably time out.
+func (k *Keeper) overdue(s *launcherState) bool {
+	return s.calls.Owing() && s.calls.Owed(k.loop.Now()) >= health.Doubt+k.allowance()
+}
 
 // heardSince reports whether any living worker of a launcher has been heard since a given time.
 func (s *launcherState) heardSince(t time.Duration) bool {
@@ -152,16 +159,19 @@ func (s *slot) nextLauncher() *launcherState {
 }
 
 // A rank is what counts against a launcher, the weightiest first.
-type rank [7]int
+type rank [8]int
 
-// rank weighs a launcher for a slot, given where its peers are. A host that has lately failed
-// is worse than any crowding, and a mere doubt is better. A worker runs in the zone of its
+// rank weighs a launcher for a slot, given where its peers are. One that owes an answer would probably
+// let the launch time out. A host that has lately failed is worse than any crowding, and a mere doubt is better. A worker runs in the zone of its
 // shard, so that a lost zone takes the workers and the records of the same nodes, which are a
 // minority. Failing that, a crew is spread evenly over the zones.
 func (k *Keeper) rank(at *launcherState, peers []*launcherState, home string) rank {
-	var noProbe, abroad, sameZone, sameHost, doubtful int
+	var noProbe, owes, abroad, sameZone, sameHost, doubtful int
 	if at.Host == k.opt.Host && k.alone() {
 		noProbe = 1
+	}
+	if k.overdue(at) {
+		owes = 1
 	}
 	if at.Zone != home {
 		abroad = 1
@@ -178,15 +188,19 @@ func (k *Keeper) rank(at *launcherState, peers []*launcherState, home string) ra
 	if trouble > linkInDoubt/2 {
 		doubtful = 1
 	}
-	return rank{noProbe, int(math.Round(trouble)), abroad, sameZone, sameHost, doubtful, at.load()}
+	return rank{noProbe, owes, int(math.Round(trouble)), abroad, sameZone, sameHost, doubtful, at.load()}
 }
 
 // ask passes a launch to a launcher, and learns from its answer.
 func (k *Keeper) ask(s *launcherState, o invocation.Orders, done func(error)) {
 	s.asking++
+	s.calls.Ask(k.loop.Now())
 	k.reconsider(s)
 	k.opt.Platform.Launch(s.Name, o, func(err error) {
 		s.asking--
+		if err == nil || errors.Is(err, platform.ErrThrottled) {
+			s.calls.Pay()
+		}
 		if errors.Is(err, platform.ErrFull) {
 			k.shortage.refused(k.loop.Now())
 		}
@@ -219,10 +233,23 @@ func (k *Keeper) distrust(s *launcherState, err error) {
 	k.fleet.failing++
 	k.reconsider(s)
 	k.listWorkers(s)
+	k.tryLaunchers()
 	for _, w := range slices.Clone(s.workers) {
 		if w.state == alive {
 			w.launcherDown = true
 			k.reconcile(w.slot.crew)
+		}
+	}
+}
+
+// tryLaunchers asks every launcher for its workers, at most once a tick. What has silenced one worker
+// or launcher may have taken others too, and launches would find them one timeout after another.
+func (k *Keeper) tryLaunchers() {
+	if f, now := &k.fleet, k.loop.Now(); now >= f.tried+health.Tick {
+		f.tried = now
+		k.loop.After(health.Retry, k.kick) // see mayWake
+		for _, s := range f.open {
+			k.listWorkers(s)
 		}
 	}
 }
@@ -236,7 +263,8 @@ func (k *Keeper) listWorkers(s *launcherState) {
 	}
 	s.listing = true
 	asked := k.loop.Now()
-	k.opt.Platform.ListWorkers(s.Name, func(names []string, err error) {
+	s.calls.Ask(asked)
+	k.opt.Platform.ListWorkers(s.Name, func(listed []platform.Process, err error) {
 		k.loop.After(health.Doubt, func() {
 			s.listing = false
 			if s.failing {
@@ -247,6 +275,7 @@ func (k *Keeper) listWorkers(s *launcherState) {
 			k.distrust(s, err)
 			return
 		}
+		s.calls.Pay()
 		s.answeredAt, s.unlisted = k.loop.Now(), err != nil
 		if s.failing {
 			s.failing = false
@@ -257,9 +286,10 @@ func (k *Keeper) listWorkers(s *launcherState) {
 		if err != nil {
 			return
 		}
-		running := make(map[string]bool, len(names))
-		for _, name := range names {
-			running[name] = true
+		running := make(map[string]bool, len(listed))
+		for _, p := range listed {
+			running[p.ID] = true
+			k.noteListed(p.Slot)
 		}
 		for _, w := range slices.Clone(s.workers) {
 			// One that was heard after the question may have started after the answer.

@@ -34,7 +34,6 @@ func (k *Keeper) forget(g group.Group) {
 func (c *crew) remove(g *crewGroup) {
 	c.groups = slices.DeleteFunc(c.groups, func(other *crewGroup) bool { return other == g })
 	delete(c.byID, g.ID)
-	c.sizes[g.Size()] = slices.ContainsFunc(c.groups, func(other *crewGroup) bool { return other.Size() == g.Size() })
 	for i := range g.Size() {
 		c.slots[i].size--
 		if !g.nodes[i].proven {

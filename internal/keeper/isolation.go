@@ -107,9 +107,7 @@ func (k *Keeper) standingBack() bool { return k.loop.Now() < k.isolation.back }
 func (k *Keeper) checkIsolation() {
 	b, now := &k.isolation, k.loop.Now()
 	if k.fleet.mostlyFailing() {
-		for shard := range b.shards {
-			k.probeShard(shard)
-		}
+		k.probeShards()
 	}
 	switch {
 	case !k.isolated():

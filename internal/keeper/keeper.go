@@ -25,6 +25,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -39,9 +40,9 @@ type Platform interface {
 	// launch.ErrThrottled that it has not. After any other error the worker
 	// may or may not start.
 	Launch(launcher string, o invocation.Orders, done func(error))
-	// ListWorkers asks a launcher for the names of the workers that it is running.
+	// ListWorkers asks a launcher for the workers that it is running. Only their IDs and slots are used.
 	// A platform that cannot tell answers errors.ErrUnsupported.
-	ListWorkers(launcher string, done func(workers []string, err error))
+	ListWorkers(launcher string, done func(workers []platform.Process, err error))
 }
 
 // A Launcher is one place where workers can be started.
@@ -102,7 +103,7 @@ func Start(opt Options) *Keeper {
 		opt: opt, loop: opt.Loop, out: mail.NewOutbox(opt.Loop, opt.Mail),
 		groups:     []group.Group{group.Catalog},
 		crews:      map[group.Crew]*crew{},
-		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}},
+		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}, tried: -time.Hour},
 		cover:      cover{keepers: map[string]time.Duration{}, shards: map[int]time.Duration{}},
 		shards:     map[int]*prober{},
 		rollOrigin: opt.Loop.Rand().Uint64(),

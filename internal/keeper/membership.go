@@ -146,6 +146,9 @@ func (k *Keeper) heardAlive(a *mail.Alive) {
 	if name != k.opt.Name {
 		k.heardAnother()
 		if a.Deaf {
+			if _, known := m.keepers[name]; known {
+				k.probeShards() // its crews are about to be this one's, and a link is blamed only if its shard has long been well
+			}
 			return
 		}
 	}

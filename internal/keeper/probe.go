@@ -33,6 +33,13 @@ func (k *Keeper) probeShard(shard int) {
 	}
 }
 
+// probeShards has every shard probed.
+func (k *Keeper) probeShards() {
+	for shard := range k.isolation.shards {
+		k.probeShard(shard)
+	}
+}
+
 func (k *Keeper) probe(shard int, p *prober) {
 	began := k.loop.Now()
 	if began >= p.until {
@@ -56,6 +63,11 @@ func (k *Keeper) probe(shard int, p *prober) {
 // well reports whether the shard answers. One probe may be lost, but not two in a row.
 func (p *prober) well(now time.Duration) bool {
 	return p != nil && p.timer.Active() && p.wellSince != never && p.Owed(now) < 2*health.Doubt
+}
+
+// dead reports whether the shard has let several probes in a row go unanswered.
+func (p *prober) dead(now time.Duration) bool {
+	return p != nil && p.timer.Active() && p.Owed(now) >= health.Stall
 }
 
 // wellFor returns for how long the shard has been known to be well.

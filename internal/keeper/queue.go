@@ -172,7 +172,7 @@ func (k *Keeper) dispatch() {
 				return
 			}
 			launcher := k.choose(s)
-			if launcher == nil || s.mayWake() && k.windowFull() {
+			if launcher == nil || k.mayWake(s) && k.windowFull() {
 				return // whatever opens a launcher or the window kicks the queue
 			}
 			k.launch(s, launcher)
@@ -229,6 +229,9 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 			n := &g.nodes[s.Node-1]
 			k.checkRival(s, n, p.Incarnation)
 			n.counter = max(n.counter, p.Incarnation)
+			if n.counter > 1 && len(s.workers) == 0 {
+				k.tryLaunchers() // the first claim made the record, and a later one's worker may only be paused
+			}
 			if v.loop.Closed() || v.answered[i] {
 				return
 			}

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -313,4 +314,20 @@ func TestTheSuccessorOfAWorkerThatGetsNoVotesWaitsForNoHandover(t *testing.T) {
 	w.workers[old.Slot][1].nodes = []mail.NodeReport{{Group: 1, Role: mail.Recovering}}
 	w.workers[old.Slot][1].report()
 	w.until("its successor is told", 100*ms, func() bool { return w.released > 0 })
+}
+
+// Bug K5. Each launch that went to a launcher which hears nothing cost a timeout.
+func TestLaunchersThatHangAreFoundSideBySide(t *testing.T) {
+	w := newWorld(t, 1, 1, 10)
+	k := w.steady()
+	silent, last := w.worker(1, 1), w.worker(1, 2).launcher
+	w.hung = map[string]bool{}
+	for _, l := range w.launchers {
+		w.hung[l.Name] = l.Name != last
+	}
+	silent.paused = true
+	w.until("it is given up", 2*health.Absence, func() bool { return k.totals.Silent > 0 })
+	w.until("a launch", health.Doubt, func() bool {
+		return slices.ContainsFunc(w.launches, func(l launchRecord) bool { return l.Slot == silent.Slot })
+	})
 }

@@ -22,8 +22,12 @@ func (k *Keeper) checkLinks(w *worker) {
 	w.cutOff = nil
 	for _, l := range w.Links {
 		k.probeShard(l.Shard)
-		if k.onlyLinkIsDead(w, l) {
+		switch wait := k.untilLinkIsBlamed(w, l); {
+		case wait <= 0:
 			w.cutOff = append(w.cutOff, l.Shard)
+		case wait < health.Tick:
+			// Only a report can condemn the link, and the next regular one may be most of a second late for that.
+			w.slot.crew.bucket.loop.After(wait, func() { k.callRoll(w.slot, new(rollCall)) })
 		}
 	}
 	switch {
@@ -91,9 +95,9 @@ func (w *worker) leads() bool {
 	return slices.ContainsFunc(w.Nodes, func(n mail.NodeReport) bool { return n.Role == mail.Leader })
 }
 
-// onlyLinkIsDead reports whether a link that has just been reported is dead, while its
-// shard is well.
-func (k *Keeper) onlyLinkIsDead(w *worker, l mail.Link) bool {
+// untilLinkIsBlamed returns how much longer a shard must stay well before a link to it that has
+// just been reported counts as dead. It returns never if the link may yet be alive, or the shard is not well.
+func (k *Keeper) untilLinkIsBlamed(w *worker, l mail.Link) time.Duration {
 	// reconnectTime is how long a worker may take to find that a shard is back.
 	const reconnectTime = 2 * store.Timeout
 	p := k.shards[l.Shard]
@@ -103,7 +107,15 @@ func (k *Keeper) onlyLinkIsDead(w *worker, l mail.Link) bool {
 	needed := min(l.Silent-health.Stall-health.Doubt, reconnectTime)
 	// While the keeper was cut off from the worker, so was any shard on the keeper's side.
 	now := k.loop.Now()
-	return dead && k.active() && min(p.wellFor(now), now-w.heardAgain, now-k.membership.since) >= needed
+	switch watched := min(p.wellFor(now), now-w.heardAgain, now-k.membership.since); {
+	case !dead || !k.active():
+		return never
+	case watched >= needed:
+		return 0
+	case watched > 0:
+		return reconnectTime - watched // the silence grows as fast as the watch
+	}
+	return never
 }
 
 // crowded reports whether a slot's worker is on one host with most of its crew, as when only one

@@ -16,7 +16,7 @@ import (
 type rollCall struct {
 	open        bool
 	first, last time.Duration // when it was asked
-	grace       time.Duration // until when a repeat that was put off may yet be answered
+	grace       time.Duration // until when it may yet be answered, however long ago that was
 }
 
 // callRoll asks a slot's workers to report, or asks again if it is time to.
@@ -30,7 +30,7 @@ func (k *Keeper) callRoll(s *slot, r *rollCall) {
 	case now > r.last+4*health.Retry:
 		// The allowance has put this off. If that has just run out, so has the time for an answer, and
 		// all whose roll call was lost in the congestion would be given up as soon as it is over.
-		r.grace = now + health.Doubt
+		r.grace = max(r.grace, now+health.Doubt)
 	}
 	r.last = now
 	k.out.Send(s.Address(), &mail.RollCall{Number: k.rollOrigin + uint64(now)})

@@ -19,11 +19,14 @@ const shortageAfter = 5 * health.Tick
 //
 // Their places may all be held by crews that are short of workers, and serve nothing. A record that
 // is new or suspect needs every worker of its crew. So the keeper completes as many such crews as it can
-// with the places of the others. Those are set aside: they get only the places that no other crew needs to serve.
+// with the places that can be spared (see spare.go), and then with those of the other such crews.
+// Those are set aside: they get only the places that no other crew needs to serve.
 type shortage struct {
 	since, latest time.Duration // its first refusal and its last
 	settled       time.Duration // when the keeper last shared out the places
+	spared        time.Duration // when it last looked for spare ones
 	shortUntil    time.Duration // until when this keeper counts as short
+	wanted        int           // places that the other keepers are asked for, in the next Alive only
 	othersUntil   time.Duration // until when another keeper counts as short
 }
 
@@ -48,11 +51,11 @@ func (s *shortage) lasts(now time.Duration) bool { return s.latest != 0 && now <
 // own, so the others must be told, or they would give the places to crews that serve without them.
 func (k *Keeper) short() bool { return k.loop.Now() < k.shortage.shortUntil && k.queue.pressing > 0 }
 
-// yields reports whether a crew is to leave the places beyond its majority to another keeper's crews.
+// yields reports whether a crew is to leave the places beyond its majority to crews that are short, whoever their keeper.
 // It does not if a majority has proved to be too few.
 func (k *Keeper) yields(c *crew) bool {
 	now := k.loop.Now()
-	return now < k.shortage.othersUntil && now < c.enoughAt+health.Absence && !c.suspect()
+	return (k.short() || now < k.shortage.othersUntil) && now < c.enoughAt+health.Absence && !c.suspect()
 }
 
 // checkViable is called whenever a crew is reconciled.
@@ -69,17 +72,19 @@ func (k *Keeper) checkViable(c *crew, down bool) {
 // checkRoom is called at each tick.
 func (k *Keeper) checkRoom() {
 	s, now := &k.shortage, k.loop.Now()
+	s.wanted = 0
 	if k.windowFull() {
 		s.since = now // some launcher has room, and the crews wait only for their turn
 	}
+	k.checkSpares()
 	if !s.lasts(now) || now < s.since+shortageAfter || now < s.settled+health.Absence {
 		return
 	}
 	s.settled = now
-	stuck := k.stuckCrews()
+	stuck, spares := k.stuckCrews(), k.spareSlots()
 
-	// The first few can be completed with the places of the rest.
-	wanted, held, fit := 0, 0, 0
+	// The first few can be completed with the spare places, and with those of the rest.
+	wanted, held, fit := 0, len(spares), 0
 	for _, c := range stuck {
 		held += c.staffed()
 	}
@@ -90,9 +95,13 @@ func (k *Keeper) checkRoom() {
 		wanted += c.lacks()
 		fit++
 	}
+	wanted -= k.giveUp(spares, wanted)
 	for i, c := range slices.Backward(stuck) {
 		c.chosen = i < fit || c.id == group.Catalog.Crew
 		c.aside = !c.chosen
+		if c.aside {
+			s.wanted += c.lacks()
+		}
 		if c.aside && wanted > 0 && c.staffed() > 0 {
 			wanted -= c.staffed()
 			k.dismiss(c)
@@ -105,10 +114,7 @@ func (k *Keeper) checkRoom() {
 // first, since every call needs it, and then those that have the most workers.
 func (k *Keeper) stuckCrews() (stuck []*crew) {
 	for _, c := range k.crews {
-		waits := func(s slot) bool {
-			return s.unplaced() && s.state != content && k.loop.Now() >= s.launch.wanted+shortageAfter
-		}
-		if k.loop.Now() >= c.viableAt+shortageAfter && slices.ContainsFunc(c.slots[:], waits) {
+		if now := k.loop.Now(); now >= c.viableAt+shortageAfter && c.count(func(s *slot) bool { return s.keptOut(now, shortageAfter) }) > 0 {
 			stuck = append(stuck, c)
 		}
 	}
@@ -118,33 +124,42 @@ func (k *Keeper) stuckCrews() (stuck []*crew) {
 	return stuck
 }
 
-// dismiss asks a crew's workers to leave, as a successor would.
+// dismiss sends all a crew's workers away.
 func (k *Keeper) dismiss(c *crew) {
 	k.opt.Logger.Warn("the launchers have no room for all routes: a crew that cannot serve gives up its workers", "crew", c.id)
 	for i := range c.slots {
-		s := &c.slots[i]
-		if s.staff == 0 {
-			continue
+		if s := &c.slots[i]; s.staff > 0 {
+			k.sendAway(s)
 		}
-		leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{}}
-		for _, g := range c.groups {
-			if n := s.node(g.ID); n != nil {
-				leave.Upto[g.ID] = n.reported + 1
-			}
-		}
-		k.out.Send(s.Address(), leave)
 	}
+}
+
+// sendAway asks a slot's workers to leave, as a successor would.
+func (k *Keeper) sendAway(s *slot) {
+	leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{}}
+	for _, g := range s.crew.groups {
+		if n := s.node(g.ID); n != nil {
+			leave.Upto[g.ID] = n.reported + 1
+		}
+	}
+	k.out.Send(s.Address(), leave)
+	s.leaving = k.loop.Now() + health.Absence
 }
 
 // unplaced reports whether a slot has nodes, and no place at a launcher.
 func (s *slot) unplaced() bool { return s.size > 0 && s.staff == 0 && s.state != starting }
+
+// keptOut reports whether a slot has waited so long for a place.
+func (s *slot) keptOut(now, wait time.Duration) bool {
+	return s.unplaced() && s.state != content && now >= s.launch.wanted+wait
+}
 
 // viable reports whether some group has the workers that it needs. If that is down, more would not help.
 func (c *crew) viable() bool {
 	return slices.ContainsFunc(c.groups, func(g *crewGroup) bool {
 		sound := 0
 		for _, n := range g.nodes {
-			if n.report != nil && !n.report.Suspect {
+			if n.report != nil && !n.report.Suspect && !n.shardless {
 				sound++
 			}
 		}
@@ -152,17 +167,15 @@ func (c *crew) viable() bool {
 	})
 }
 
-// staffed returns how many of the crew's slots have a worker.
-func (c *crew) staffed() int { return c.count(func(s *slot) bool { return s.staff > 0 }) }
+// staffed returns how many of the crew's slots have a worker that is of use.
+func (c *crew) staffed() int {
+	return c.count(func(s *slot) bool { return s.staff > 0 && !s.shardless() })
+}
 
 // lacks returns how many must get a place before the crew can serve. A majority will do, unless a record is suspect.
 func (c *crew) lacks() int {
-	lacks := c.count((*slot).unplaced)
-	if c.suspect() {
-		return lacks
-	}
-	spare := (c.count(func(s *slot) bool { return s.size > 0 }) - 1) / 2
-	return max(lacks-spare, 0)
+	suspect := c.suspect()
+	return c.count(func(s *slot) bool { return s.unplaced() && (s.launch.reason.pressing() || suspect && !s.shardless()) })
 }
 
 // suspect reports whether a worker has said that some record of the crew is.

@@ -24,12 +24,13 @@ func (g *crewGroup) down() bool {
 }
 
 type node struct {
-	reported store.Incarnation // the highest that any worker has reported
-	counter  store.Incarnation // the highest that was read from the store
-	bid      store.Incarnation // of the latest launch
-	proven   bool              // it has been seen past recovering
-	worker   *worker           // who runs it, or else is about to claim it
-	report   *mail.NodeReport  // that worker's
+	reported  store.Incarnation // the highest that any worker has reported
+	counter   store.Incarnation // the highest that was read from the store
+	bid       store.Incarnation // of the latest launch
+	proven    bool              // it has been seen past recovering
+	shardless bool              // no worker would be of use to it; see checkShards
+	worker    *worker           // who runs it, or else is about to claim it
+	report    *mail.NodeReport  // that worker's
 }
 
 // A slot is what the keeper knows of, and means to do about, one worker's job.
@@ -44,6 +45,7 @@ type slot struct {
 	knownVacant bool          // if it has no staff, the keeper saw them die or has asked
 	rollCall    rollCall      // asks whether it has staff after all
 	spoke       time.Duration // when a worker that was given up spoke again, or 0; see awaitReturn
+	listed      bool          // a launcher runs a worker for it, and none has been heard
 	lacksSince  time.Duration // 0 unless it is lacking
 
 	state  slotState
@@ -55,6 +57,7 @@ type slot struct {
 	failures  int           // launches in a row that came to nothing
 	notBefore time.Duration // the back-off for those
 	moves     moveBackoff
+	leaving   time.Duration // until when its worker counts as sent away
 }
 
 // A staffing is who runs a slot's nodes.

@@ -1,12 +1,10 @@
 package keeper
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/health"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug K4. A keeper that has just taken a crew has heard none of its workers, so it knows the dead no better than
@@ -24,9 +22,7 @@ func TestALateReportHoldsNoSlotForLongAfterATakeover(t *testing.T) {
 	w.until("a takeover", health.Absence, func() bool { return second.Staffs(1) })
 	w.launches = nil
 	w.tell(late.Slot.Crew.Keeper(), late)
-	var err error
 	if took := w.until("a launch", 5*time.Second, func() bool { return len(w.launches) > 0 }); took > health.Stall+300*ms {
-		err = fmt.Errorf("the slot waited for %v", took)
+		t.Errorf("the slot waited for %v", took)
 	}
-	knownissue.Expect(t, "K4", "the slot waited", err)
 }

@@ -31,8 +31,20 @@ type window struct {
 
 // mayWake reports whether a slot's worker was only given up. The successors of the dead do not wait for the window.
 // None of them will be called off, and the first crews to serve would take the cores that the last need to start.
-func (s *slot) mayWake() bool {
+func (k *Keeper) mayWake(s *slot) bool {
+	if len(s.workers) == 0 {
+		return s.listed || k.loop.Now() < k.fleet.tried+health.Retry // the launchers are about to say
+	}
 	return slices.ContainsFunc(s.workers, func(w *worker) bool { return w.state == silent })
+}
+
+// noteListed is told of each slot for which a launcher runs a worker. Only that tells a keeper
+// which took the crew during a pause that it was not a restart.
+func (k *Keeper) noteListed(id group.Slot) {
+	if c := k.crews[id.Crew]; c != nil && id.Node >= 1 && id.Node <= group.MaxNodes {
+		s := &c.slots[id.Node-1]
+		s.listed = len(s.workers) == 0 && !s.launching()
+	}
 }
 
 // windowFull reports whether the next launch must wait for one to be heard from, or given up.

@@ -181,3 +181,46 @@ func TestNoWorkerIsGivenUpWhileTheKeepersOwnLetterIsOverdue(t *testing.T) {
 		t.Error("the worker was given up")
 	}
 }
+
+// provision takes each record's first incarnation, as the making of a route does.
+func (w *world) provision() {
+	for _, g := range w.groups {
+		for _, n := range g.Nodes() {
+			w.counters[g.Partition(n)] = 1
+		}
+	}
+}
+
+// Bug L50. The keeper has heard no worker, so only the launchers can tell it that they are paused and not dead.
+func TestAKeeperThatStartsDuringAPauseHasAWindow(t *testing.T) {
+	w := newWorld(t, 140, 1, 1)
+	w.provision()
+	w.steady().dead = true
+	w.perStart = 8 * ms
+	w.each(func(f *fakeWorker) { f.paused = true })
+	w.start("keeper")
+	w.untilALaunch()
+	w.run(2 * time.Second)
+	born := w.born
+	w.each(func(f *fakeWorker) {
+		f.paused = false
+		f.report()
+		f.checkFence()
+	})
+	w.run(10 * time.Second)
+	if late := w.born - born; late > 100 || !w.staffed() {
+		t.Errorf("%d successors started after the pause; all staffed: %v", late, w.staffed())
+	}
+}
+
+// Bug O15, after a restart of everything.
+func TestAKeeperThatStartsAfterAKillHasNoWindow(t *testing.T) {
+	w := newWorld(t, 140, 1, 1)
+	w.provision()
+	w.steady().dead = true
+	w.perStart = 8 * ms
+	w.each((*fakeWorker).vanish)
+	w.start("keeper")
+	w.untilALaunch()
+	w.until("705 launches", 2*health.Doubt, func() bool { return len(w.launches) >= 705 })
+}

@@ -136,7 +136,7 @@ func (k *Keeper) checkLife(w *worker) {
 func (k *Keeper) meet(s *slot, r *mail.Report) *worker {
 	now := k.loop.Now()
 	w := &worker{slot: s, deadline: never}
-	s.workers = append(s.workers, w)
+	s.workers, s.listed = append(s.workers, w), false
 	w.joinLauncher(k.fleet.launcherOf(r.Invocation))
 	switch {
 	case s.awaits(r.Invocation):
@@ -148,9 +148,15 @@ func (k *Keeper) meet(s *slot, r *mail.Report) *worker {
 	case s.rollCall.open:
 		k.membership.lastFound = now
 	}
-	if w.launchedFor == nothing && k.listening(s) > health.Silence {
-		// By now every worker has been heard, so this may be the last word of a dead one.
+	// A stranger's report may be the last word of a dead worker.
+	switch {
+	case w.launchedFor != nothing:
+	case k.listening(s) > health.Silence:
 		k.callRoll(s, &w.rollCall)
+	case s.rollCall.open:
+		// All are strangers so soon after a takeover. Each has just been asked, and that answer will do.
+		w.rollCall = s.rollCall
+		w.rollCall.grace = now + health.Stall
 	}
 	// What a worker did before this keeper had the bucket was another's to count.
 	if r.Age <= now-s.crew.bucket.taken {
@@ -163,7 +169,7 @@ func (k *Keeper) heardExit(s *slot, e *mail.Exit) {
 	w := s.worker(e.Worker)
 	if w == nil {
 		w = &worker{Report: mail.Report{Worker: e.Worker}, slot: s, heard: k.loop.Now()}
-		s.workers = append(s.workers, w)
+		s.workers, s.listed = append(s.workers, w), false
 	}
 	if w.state == ended {
 		return
@@ -200,6 +206,7 @@ func (k *Keeper) examine(w *worker) {
 	k.callRoll(w.slot, &w.rollCall)
 	if overdue && w.launcher != nil && w.has > 0 {
 		k.listWorkers(w.launcher)
+		k.tryLaunchers()
 	}
 	timeout := health.Stall
 	if w.launcherDown || overdue && w.missedByPeers() {

@@ -49,6 +49,7 @@ type world struct {
 	swallow               int // launches to accept and never start
 	deadShard             int
 	down                  map[string]bool
+	hung                  map[string]bool // calls to these launchers time out
 	full                  map[string]bool
 	suspect               bool // every record
 	rationed              bool
@@ -309,8 +310,14 @@ func (k *fakeKeeper) reaches(launcher string) bool {
 
 var errDown = errors.New("connection refused")
 
+func (k *fakeKeeper) timeOut(done func()) { k.world.loop.After(time.Second, func() { k.do(done) }) }
+
 func (k *fakeKeeper) Launch(launcher string, o invocation.Orders, done func(error)) {
 	w := k.world
+	if w.hung[launcher] {
+		k.timeOut(func() { done(errDown) })
+		return
+	}
 	w.later(ms, func() {
 		var err error
 		switch {
@@ -334,11 +341,15 @@ func (k *fakeKeeper) Launch(launcher string, o invocation.Orders, done func(erro
 	})
 }
 
-func (k *fakeKeeper) ListWorkers(launcher string, done func([]string, error)) {
+func (k *fakeKeeper) ListWorkers(launcher string, done func([]platform.Process, error)) {
 	w := k.world
 	w.censuses++
+	if w.hung[launcher] {
+		k.timeOut(func() { done(nil, errDown) })
+		return
+	}
 	w.later(ms, func() {
-		var names []string
+		var listed []platform.Process
 		var err error
 		switch {
 		case w.noExits:
@@ -348,11 +359,11 @@ func (k *fakeKeeper) ListWorkers(launcher string, done func([]string, error)) {
 		default:
 			w.each(func(f *fakeWorker) {
 				if f.launcher == launcher {
-					names = append(names, f.name)
+					listed = append(listed, platform.Process{ID: f.name, Slot: f.Slot})
 				}
 			})
 		}
-		k.do(func() { done(names, err) })
+		k.do(func() { done(listed, err) })
 	})
 }
 

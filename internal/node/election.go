@@ -340,7 +340,11 @@ func (e *election) admit(from group.Node, msg *raftpb.Message) bool {
 	case m.replica.Role == raft.StatePreCandidate && e.backed.candidate == m.cfg.Self:
 		// Two rivals: the better log goes on, or else the lower number.
 		theirs := wal.Head{Last: msg.GetIndex(), LastTerm: msg.GetLogTerm()}
-		return from < m.cfg.Self || !m.log.Head().IsUpToDate(theirs)
+		if from < m.cfg.Self || !m.log.Head().IsUpToDate(theirs) {
+			return true
+		}
+		// Those that heard the rival first back it for a moment, and the next campaign may have backed off.
+		e.campaign.Within(e.backed.usual + health.Call)
 	}
 	return false
 }

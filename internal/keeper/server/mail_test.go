@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/mailbox"
@@ -149,4 +150,4 @@ func TestAKeeperThatHasLostALanesServersHearsTheWorkersThatItStarts(t *testing.T
 type launches chan invocation.Payload
 
 func (l launches) Launch(_ context.Context, _ string, p invocation.Payload) error { l <- p; return nil }
-func (launches) ListWorkers(context.Context, string) ([]string, error)            { return nil, nil }
+func (launches) ListWorkers(context.Context, string) ([]platform.Process, error)  { return nil, nil }

@@ -16,7 +16,7 @@ import (
 // It is safe for concurrent use.
 type Invoker interface {
 	Launch(ctx context.Context, launcher string, p invocation.Payload) error
-	ListWorkers(ctx context.Context, launcher string) (workers []string, err error)
+	ListWorkers(ctx context.Context, launcher string) (workers []platform.Process, err error)
 }
 
 const (
@@ -43,7 +43,7 @@ func (p loopPlatform) Launch(launcher string, o invocation.Orders, done func(err
 	}()
 }
 
-func (p loopPlatform) ListWorkers(launcher string, done func([]string, error)) {
+func (p loopPlatform) ListWorkers(launcher string, done func([]platform.Process, error)) {
 	go func() {
 		ctx, cancel := context.WithTimeout(p.ctx, listWorkersTimeout)
 		defer cancel()
@@ -97,15 +97,10 @@ func (s *standIn) Launch(ctx context.Context, addr string, p invocation.Payload)
 	}
 }
 
-func (s *standIn) ListWorkers(ctx context.Context, addr string) ([]string, error) {
+func (s *standIn) ListWorkers(ctx context.Context, addr string) ([]platform.Process, error) {
 	l, err := s.line(addr)
 	if err != nil {
 		return nil, err
 	}
-	processes, err := l.Processes(ctx)
-	names := make([]string, len(processes))
-	for i, p := range processes {
-		names[i] = p.ID
-	}
-	return names, err
+	return l.Processes(ctx)
 }

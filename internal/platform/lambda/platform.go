@@ -58,6 +58,6 @@ func (p *Platform) Launch(ctx context.Context, function string, payload invocati
 }
 
 // ListWorkers is not supported: Lambda does not say which invocations are running.
-func (p *Platform) ListWorkers(context.Context, string) ([]string, error) {
+func (p *Platform) ListWorkers(context.Context, string) ([]platform.Process, error) {
 	return nil, errors.ErrUnsupported
 }

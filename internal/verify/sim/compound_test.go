@@ -1,18 +1,12 @@
 package sim
 
-import (
-	"errors"
-	"testing"
+import "testing"
 
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
-)
-
-// In a route of three, the leader's shard is dead and another worker's machine is cut off. The keeper
+// Bug L42. In a route of three, the leader's shard is dead and another worker's machine is cut off. The keeper
 // that should replace that worker reaches no launcher, and every host sends 60 ms late.
-// Each fault is found only once the one before has been.
+// Each fault was found only once the one before had been.
 func TestARouteOutlastsFaultsThatAreFoundInTurn(t *testing.T) {
-	var err error
-	for seed := uint64(0); seed < 20 && err == nil; seed++ {
+	for seed := uint64(0); seed < 20; seed++ {
 		s := withThreeKeepers(t, seed, 3)
 		s.runFor(s.upto(recovery), nil)
 		leader, followers := s.roles()
@@ -28,17 +22,15 @@ func TestARouteOutlastsFaultsThatAreFoundInTurn(t *testing.T) {
 			t.Fatalf("seed %d: %s", seed, verdict(f))
 		}
 		if took > recovery {
-			err = errors.New("a hold has no answer after 5s")
+			t.Fatalf("seed %d: a hold has no answer after 5s", seed)
 		}
 	}
-	knownissue.Expect(t, "L42", "has no answer after 5s", err)
 }
 
-// The worker of a route of one node loses its link to its shard, just as its keeper stops getting mail.
-// The keeper that takes over has not watched that shard for as long as the link has been silent.
+// Bug L43. The worker of a route of one node loses its link to its shard, just as its keeper stops getting mail.
+// The keeper that takes over had not watched that shard for as long as the link had been silent.
 func TestADeadLinkIsSoonFoundAfterATakeover(t *testing.T) {
-	var err error
-	for seed := uint64(0); seed < 20 && err == nil; seed++ {
+	for seed := uint64(0); seed < 20; seed++ {
 		s := withThreeKeepers(t, seed, 5, 1)
 		s.runFor(recovery+s.upto(recovery), nil)
 		only, keeper := s.r.members[0], s.keeper().host.place
@@ -49,8 +41,26 @@ func TestADeadLinkIsSoonFoundAfterATakeover(t *testing.T) {
 			t.Fatalf("seed %d: %s", seed, verdict(f))
 		}
 		if took > recovery {
-			err = errors.New("a hold has no answer after 5s")
+			t.Fatalf("seed %d: a hold has no answer after 5s", seed)
 		}
 	}
-	knownissue.Expect(t, "L43", "has no answer after 5s", err)
+}
+
+// Bug L43. The link dies first, so the next keeper must watch the shard for the whole three seconds. They
+// may end just after one of the worker's regular reports.
+func TestADeadLinkIsBlamedAsSoonAsItsShardHasBeenWatched(t *testing.T) {
+	for seed := range uint64(20) {
+		s := withThreeKeepers(t, seed, 5, 1)
+		s.runFor(recovery+s.upto(recovery), nil)
+		only, keeper := s.r.members[0], s.keeper()
+		s.unlink(only, only)
+		s.begin(s.r.operation("s1", hold), s.gateways[0], func() {})
+		s.runFor(s.upto(1500*ms), nil)
+		keeper.ended = nil
+		keeper.kill()
+		s.call(hold, recovery)
+		if f := s.finish().Failure; f != nil {
+			t.Fatalf("seed %d: %s", seed, verdict(f))
+		}
+	}
 }

@@ -438,9 +438,8 @@ func TestTheRoutesFitBesideADeadShard(t *testing.T) {
 		w.begin(calls[len(calls)-1], w.gateways[0], func() {})
 	}
 	w.runFor(3*recovery, nil)
-	var err error
 	if calls = slices.DeleteFunc(calls, func(op *operation) bool { return op.answered }); len(calls) > 0 {
-		err = fmt.Errorf("%d routes stay down", len(calls))
+		t.Errorf("%d routes stay down", len(calls))
 	}
 
 	w.mostWorkers = 0
@@ -450,7 +449,50 @@ func TestTheRoutesFitBesideADeadShard(t *testing.T) {
 	if f := w.finish().Failure; f != nil {
 		t.Fatal(verdict(f))
 	}
-	knownissue.Expect(t, "L31", "routes stay down", err)
+}
+
+// Bug L31. A machine takes a shard with it, and the workers of the last crews. No place is free, and the
+// other crews hold five each. A crew of two routes needs four, since the shard has a different node of each.
+func TestRoutesThatServeMakeRoomForThoseThatDoNot(t *testing.T) {
+	for _, c := range []struct{ keepers, nodesPerWorker, room int }{{1, 1, 30}, {3, 1, 30}, {3, 2, 40}} {
+		w := newWorld(newDice(1), plan{
+			sizes: slices.Repeat([]int{5}, 10*c.nodesPerWorker), nodesPerWorker: c.nodesPerWorker, keepers: c.keepers, scale: 1,
+			retention: time.Hour, lifetime: time.Hour, mailDelay: ms,
+		}, options())
+		for i := range c.keepers {
+			w.startKeeper(i, w.newHost("keeper%d", i+1))
+		}
+		callAll := func(command ledger.Command) {
+			var calls []*operation
+			for _, r := range w.routes {
+				calls = append(calls, r.operation("s1", command))
+				w.begin(calls[len(calls)-1], w.gateways[0], func() {})
+			}
+			w.await(recovery, calls)
+		}
+		for _, r := range w.routes {
+			r.opened++
+		}
+		callAll(open)
+		w.runFor(time.Second, nil)
+
+		w.mostWorkers, w.shards[0].down = c.room, forever
+		byCrew := slices.SortedStableFunc(slices.Values(w.workers), func(a, b *instance) int { return cmp.Compare(a.Slot.Crew, b.Slot.Crew) })
+		for _, k := range byCrew[c.room:] {
+			k.kill()
+		}
+		callAll(hold)
+		w.runFor(time.Second, nil)
+		started := w.started
+		callAll(hold)
+		if w.runFor(recovery, nil); w.started > started {
+			t.Errorf("%+v: the places keep changing hands", c)
+		}
+		w.mostWorkers = 0
+		if f := w.finish().Failure; f != nil {
+			t.Fatalf("%+v: %s", c, verdict(f))
+		}
+	}
 }
 
 // Bug O6. After a restart every node waits so, on the cores that the last ones need.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Every shard restarts and is up. One worker hears its keeper and none of its peers. A rejoin
@@ -103,9 +102,10 @@ func TestAWorkerThatHasLostItsPeersHoldsUpNoRejoin(t *testing.T) {
 }
 
 // Bug K5. Machines go deaf with two shards and three workers, one of which the route now needs. What they send gets
-// out for a while yet, as it does over TCP. About one seed in a hundred is late, and the first ends the test.
+// out for a while yet, as it does over TCP. About one seed in a hundred was late.
 func TestARouteOutlastsDeafMachinesAndAStorm(t *testing.T) {
-	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 3000}.play(t, func(s *service) {
+	t.Parallel()
+	fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: deafSeeds}.serve(t, func(s *service) {
 		s.keepCalling(hold, recovery, time.Second+s.upto(time.Second))
 		leader, others := s.roles()
 		s.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
@@ -128,5 +128,4 @@ func TestARouteOutlastsDeafMachinesAndAStorm(t *testing.T) {
 			s.runFor(2201*ms-wait, nil) // or the second cut would come after the healing, and stay
 		}
 	})
-	knownissue.Expect(t, "K5", "the write was late", err)
 }

@@ -4,3 +4,5 @@ package sim
 
 // Half are storms, and half have a nemesis.
 const defaultSeeds = 4000
+
+const deafSeeds = 3000

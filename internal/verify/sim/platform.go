@@ -187,14 +187,14 @@ func (p fakePlatform) Launch(name string, o invocation.Orders, done func(error))
 	}, done)
 }
 
-func (p fakePlatform) ListWorkers(name string, done func([]string, error)) {
-	var names []string
+func (p fakePlatform) ListWorkers(name string, done func([]platform.Process, error)) {
+	var listed []platform.Process
 	p.ask(name, func(l *process) error {
 		for _, k := range p.w.workers {
 			if k.launcher == l {
-				names = append(names, k.name)
+				listed = append(listed, platform.Process{ID: k.name, Slot: k.Slot})
 			}
 		}
 		return nil
-	}, func(err error) { done(names, err) })
+	}, func(err error) { done(listed, err) })
 }
