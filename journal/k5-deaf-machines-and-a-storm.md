@@ -10,7 +10,7 @@ and the worker of a third node. The keeper gave that worker up after 3.4 s, and 
 - Two candidates stood at once. The worse gave way, but had the newcomer's pre-vote, and the better had backed off for 0.6 s.
 
 **Fix.** A node with no shard [counts for nothing](l31-places-of-no-use.md). When a worker is overdue or a launcher fails, the keeper [tries all launchers at once](../internal/keeper/fleet.go), and one that has owed an answer for 0.3 s is chosen last.
-A candidate that has beaten a rival [asks again](../internal/node/election.go) as soon as the rival's backers are free.
+A candidate to which a rival has given way [asks again](../internal/node/election.go) as soon as the rival's backers are free.
 
 Of 1,000 seeds 7 were late, and the longest took 5.8 s. Now none of 6,000 is, and the longest takes 4.9 s. That is little margin: the worker is still missed only after up to 3.8 s. We did not rerun the case with real processes.
 

@@ -162,8 +162,8 @@ func (s *slot) nextLauncher() *launcherState {
 type rank [8]int
 
 // rank weighs a launcher for a slot, given where its peers are. One that owes an answer would probably
-// let the launch time out. A host that has lately failed is worse than any crowding, and a mere doubt is better. A worker runs in the zone of its
-// shard, so that a lost zone takes the workers and the records of the same nodes, which are a
+// let the launch time out. A host that has lately failed is worse than any crowding, and a mere doubt is better.
+// A worker runs in the zone of its shard, so that a lost zone takes the workers and the records of the same nodes, which are a
 // minority. Failing that, a crew is spread evenly over the zones.
 func (k *Keeper) rank(at *launcherState, peers []*launcherState, home string) rank {
 	var noProbe, owes, abroad, sameZone, sameHost, doubtful int

@@ -47,6 +47,7 @@ type election struct {
 	// One candidate at a time gets this node's pre-vote, or two that start
 	// together would split the real vote and waste a term.
 	backed  backing
+	rival   group.Node               // whom this node has refused one, in its present campaign
 	stood   time.Duration            // when this node last asked for pre-votes
 	granted [group.MaxNodes + 1]bool // who has had its pre-vote, since anything changed
 
@@ -282,6 +283,7 @@ func (e *election) startCampaign() {
 			m.cfg.Crew.Recovering()
 		}
 		e.backed, e.stood = backing{m.cfg.Self, m.now(), health.Retry + m.cfg.Crew.RoundTrip(), 0}, m.now()
+		e.rival = 0
 		m.replica.Campaign()
 	}
 }
@@ -313,6 +315,10 @@ func (e *election) admit(from group.Node, msg *raftpb.Message) bool {
 	m := e.m
 	switch msg.GetType() {
 	case raftpb.MsgPreVoteResp:
+		if from == e.rival && !msg.GetReject() && e.backed.candidate == m.cfg.Self {
+			// It has given way. Those that heard it first back it for a moment, and the next campaign may have backed off.
+			e.campaign.Within(e.backed.usual + health.Call)
+		}
 		return msg.GetReject() || !e.backing() || e.backed.candidate == m.cfg.Self
 	case raftpb.MsgTimeoutNow:
 		return m.electable()
@@ -343,8 +349,7 @@ func (e *election) admit(from group.Node, msg *raftpb.Message) bool {
 		if from < m.cfg.Self || !m.log.Head().IsUpToDate(theirs) {
 			return true
 		}
-		// Those that heard the rival first back it for a moment, and the next campaign may have backed off.
-		e.campaign.Within(e.backed.usual + health.Call)
+		e.rival = from
 	}
 	return false
 }
