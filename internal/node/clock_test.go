@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/vouch"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 func TestGroupTime(t *testing.T) {
@@ -191,6 +193,21 @@ func TestAQuorumOfNodesOnTwoFrozenMachinesConfirmsNoTime(t *testing.T) {
 	if got, ok := c.now(0); c.confirmSince(arrival) && ok && got < before+freeze {
 		t.Errorf("the time is %d ms behind", before+freeze-got)
 	}
+}
+
+// The same, but the other two nodes do not answer. The launcher was frozen too, so its word seems good.
+func TestALeaderThatHearsOnlyFrozenMachinesStampsNothingLate(t *testing.T) {
+	const before, freeze, arrival = 1_800_000_000_000, 30_000, time.Hour + 10*time.Millisecond
+	l := loop.New(1)
+	l.Turn(arrival, before)
+	c := clock{loop: l, group: group.Catalog, self: 1, host: 1, word: func() vouch.Word { return vouch.Word{Time: l.Wall()} }}
+	c.hear(&mail.Peer{From: 2, Wall: before, Echo: arrival, Host: 1})
+	c.hear(&mail.Peer{From: 3, Wall: before, Echo: arrival, Host: 2})
+	var err error
+	if got, ok := c.now(0); c.confirmSince(arrival) && ok && got < before+freeze {
+		err = fmt.Errorf("the time is %d ms behind", before+freeze-got)
+	}
+	knownissue.Expect(t, "U40", "ms behind", err)
 }
 
 func TestAnEchoForAnotherWorkerIsNotFresh(t *testing.T) {
