@@ -22,7 +22,10 @@ It passed the test below. But a cluster that has lost capacity everywhere looks 
 | 1.5 s | at 70% of the capacity needed, p99 was still 4.4 s after 20 s |
 | 1 s | of 160 losses of capacity, 22 were still refusing 20 s after their end, against 20. At half the capacity, three in four kept a queue that they used to shed |
 
-A lasting queue is worse than four seconds of 429s, so we took it out. Only the store's own word can tell the two apart, and no answer carries that. Nor would it settle a store that is slow because of the calls.
+Last, we tried shedding nothing without a surge. That passed the test too. But a worker with too little capacity then kept its queue, at a p99 of 2.5 s and with no refusal, and in `TestTheBacklogOfAnOverloadDrains` the refusals went on.
+Until it refuses a call, the gateway has nothing to tell the two by. In the test a call that comes t seconds into the slowdown waits t/4 longer, and so it does in the queue of workers that have dropped to four fifths of the load.
+
+A lasting queue is worse than four seconds of 429s, so we took both out. Only the store's own word can tell the two apart, and no answer carries that. Nor would it settle a store that is slow because of the calls.
 
 **Cost.** In the model, under three times the load on a store of 200 ms, p99 rises from 0.6 to about 1 s. On a store of 500 ms it rises from 1.0 to about 3 s, with three times the answers. On a normal store nothing changes.
 

@@ -16,6 +16,20 @@ A short stop can leave a backlog too. In seed 1508811885129829 at `e938bad`, the
 0.24 s behind after 5 s. The seed had measured its load over two seconds with few writes, which left it little room. A write then took long enough for its gateway to repeat it and search for the leader,
 and about half of the writes that the leader got were such repeats.
 
+We then built the wider spacing: a group is searched again only after as long as its oldest call has waited, up to a limit. Beside it we tried that a node which hears nobody puts off its next campaign.
+These are the seconds until every route was back, in five seeds of the test's world at `552bef5`:
+
+| searches up to | campaigns as they are | campaigns put off |
+|---|---|---|
+| as they are | 16 to 18 | 12 to 13, with 2 s |
+| 2 s apart | 7 to 9 | 5 to 6, with 2 s |
+| 20 s apart | 5 to 6 | 4, with 5 s |
+
+Only the last is in time, and its pauses would themselves use up the five seconds after a partition. With searches 2 s apart and nothing else, the test still failed, and
+`sim.TestTheOnlyRightProgramGetsTheLogThatItNeedsToLead` then left a write unanswered for 10 s. On real processes, 705 workers were back after 1.9 and 2.3 s with it, and 2.6 and 2.8 s without. So none of this is in.
+
+Since [M10](m10-two-frozen-machines.md), a call on several machines takes four more letters, so the same servers have less room to spare.
+
 **Cost.** Delay only.
 
 **Test.** `sim.TestABusyClusterComesBackInTimeFromALongStopOfItsMail`, which is expected to fail. For what was removed, `sim.TestNodesThatHearNobodyCampaignSeldom`.

@@ -40,7 +40,12 @@ These are all the runs of `d089379`, which has O15's fix, in one series: 140 rou
 
 In a traced restart, before the keeper had its window, the first 1.6 s went to the servers and the keeper's roll call. Starting 705 workers then filled the cores for 3.5 s, the last rejoins took 1.5 s, and the elections and the waiting calls 2.5 s.
 Not all of that is necessary: nodes that waited for their crews still made 5,000 reads a second. After the shards were killed, workers dialled them 4,500 times in the first second, and left them a twentieth of a core to start on.
-Starting whole crews first when all records are suspect, and dialling less, have not been tried.
+
+We then built the dialling less: pauses of 100 to 400 ms, for 25 to 200, which halves the dials of the first second. With 140 routes and the builds taking turns, a kill of the shards took **5.6 and 5.5 s** with it, and **5.4** and 4.9 s without.
+That build also had [O10](o10-long-stop-of-the-mail.md)'s trial. It gains nothing and makes every call to a dead shard slower to fail, so it is not in.
+
+In the test's world the 100 starts alone take 4.2 s of the processor, and it does almost nothing else meanwhile. Rejoins and elections follow, and a route is silent for 6 s.
+Every route needs all its workers, so starting whole crews first would leave the last one's starts where they are. That has not been built.
 
 **Cost.** Delay only.
 
