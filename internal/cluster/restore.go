@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -39,25 +42,39 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (m b
 	return m, card.Cluster, err
 }
 
-// dateRestore moves the date of a restore past all that this machine's outside stores show. Restore
-// has not seen those, so it is done as the restored cluster first starts, before the seeds agree on the date.
+// dateRestore moves the date of a restore past all that the outside stores show. Restore has not seen those,
+// so it is done as the restored cluster first starts, before the seeds agree on the date. Only their dates
+// count, so other machines' shards are read too, as far as they can be from here.
 func (m *machine) dateRestore(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	for _, s := range m.ownShards() {
+	if err := m.dateAfter(ctx, m.ownShards()); err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	own := func(s topology.Server) bool { return slices.Contains(m.ownShards(), s) }
+	if err := m.dateAfter(ctx, slices.DeleteFunc(slices.Clone(m.topology.Servers[topology.Store]), own)); err != nil {
+		slog.Warn("the restore is dated without another machine's records", "cause", err)
+	}
+	return nil
+}
+
+func (m *machine) dateAfter(ctx context.Context, shards []topology.Server) (failure error) {
+	for _, s := range shards {
 		cfg := m.configureShard(s)
 		if cfg.Dir != "" {
 			continue
 		}
 		reached, err := outsideReached(ctx, cfg)
 		if err != nil {
-			return fmt.Errorf("the --store of %s: %w", topology.ID(topology.Store, cfg.Number), err)
+			failure = cmp.Or(failure, fmt.Errorf("the --store of %s: %w", topology.ID(topology.Store, cfg.Number), err))
 		}
 		if reached != 0 {
 			m.restored = max(m.restored, int64(state.Date(time.Now().UnixMilli(), reached)))
 		}
 	}
-	return nil
+	return failure
 }
 
 // outsideReached is [provision.StoreReached] for the groups that a shard's copy of the catalog lists.

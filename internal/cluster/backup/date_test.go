@@ -49,3 +49,13 @@ func TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows(t *testing.T
 		}
 	}
 }
+
+// Only the seeds' dates count, and the event's records may be on none of them.
+func TestARestoreIsDatedAfterWhatOtherMachinesDumpsShow(t *testing.T) {
+	ahead, other := uint64(time.Now().AddDate(1, 0, 0).UnixMilli()), records{}
+	other.note("deleted", provision.DateItem(ahead))
+	m := Manifest{Dated: lastDate([]records{{}, other})}
+	if date, err := m.date(t.Context(), t.TempDir(), nil); err != nil || uint64(date) <= ahead {
+		t.Errorf("it is dated %d, and the event %d: %v", date, ahead, err)
+	}
+}

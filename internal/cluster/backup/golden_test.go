@@ -28,6 +28,7 @@ func TestFormatOfTheManifest(t *testing.T) {
 	}
 	format.Pin(g, "one without a shard", Manifest{Shards: []Shard{{Host: "host-1", Store: "disk", Down: true}}})
 	format.Pin(g, "one of a restored cluster", Manifest{Restored: 1_800_000_000_000})
+	format.Pin(g, "one that shows an event", Manifest{Dated: 1_800_000_000_000})
 	format.Pin(g, "backup.json", Manifest{
 		Cluster: "cluster", Began: time.Date(2027, 1, 4, 20, 30, 0, 0, time.UTC), Replicas: 5, NodesPerWorker: 20,
 		Lost: []string{"route-7"},

@@ -47,6 +47,8 @@ type Manifest struct {
 	Lost []string `json:"lost,omitempty"`
 	// Restored is as in the cluster's datadir.Card.
 	Restored int64 `json:"restored,omitempty"`
+	// Dated is the date of the last event that any dump shows. A machine that is restored reads only its own.
+	Dated uint64 `json:"dated,omitempty"`
 
 	checksum string // set by ReadManifest
 }

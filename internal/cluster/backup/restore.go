@@ -154,7 +154,7 @@ func (m Manifest) date(ctx context.Context, dir string, shards []int) (int64, er
 		reached[n], err = m.reached(ctx, dir, n)
 		return err
 	})
-	earlier := append(reached, uint64(m.Restored))
+	earlier := append(reached, uint64(m.Restored), m.Dated)
 	if slices.ContainsFunc(earlier, state.IsTime) {
 		earlier = append(earlier, uint64(m.Began.UnixMilli())) // indexes were still being given out
 	}

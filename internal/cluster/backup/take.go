@@ -180,6 +180,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		return err
 	}
 	m.noteStopped(groups, dumps)
+	m.Dated = lastDate(dumps)
 	return m.refuseLosses(o)
 }
 
