@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/mailbox"
 )
 
@@ -63,6 +64,26 @@ func TestARouteOutlastsAMachineThatIsDeafOnItsLane(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug K13. It is the same, but the links drop their packets in silence, so each of the two workers is
+// without mail for the second that it takes to give up a server. About every other run is late.
+func TestTwoWorkersThatLoseTheirCommonServerInSilence(t *testing.T) {
+	var late error
+	for start := time.Duration(0); start < 2*time.Second && late == nil; start += 170 * ms {
+		serveRoutes(t, 1, []int{3}, func(s *service) {
+			s.runFor(start, nil)
+			leader, followers := s.roles()
+			s.stopShards(followers[0])
+			a, b := s.machineOf(leader).place, s.machineOf(followers[1]).place
+			s.mailCuts = []*cut{{^a, a}, {a, ^a}, {^b, b}, {b, ^b}}
+			s.after(time.Second, func() { s.mailCuts = []*cut{{a, b}, {b, a}} })
+			if wait := s.call(hold, 2*recovery); wait > recovery {
+				late = fmt.Errorf("the write was late: %v", wait)
+			}
+		})
+	}
+	knownissue.Expect(t, "K13", "the write was late", late)
 }
 
 // One worker has the right program, and lacks the last entries. Only a leader can give it those, and
