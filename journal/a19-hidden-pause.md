@@ -28,7 +28,7 @@ In three runs `552bef5` acknowledged 632, 130 and 60 more holds, for up to 0.56 
 
 With 32 more machines on the same four cores, and the slower store, it was 275 holds a second in place of 513, in one run. The first fix had already taken 1,177 to 780, with no delay.
 Rounds are further apart in a larger cluster, so that a shard makes under 4,000 calls a second: 44 ms on 160 machines. We have not measured that. A lone machine pays nothing.
-The question is one that older programs answer too.
+The question is one that older programs answer too: rolling upgrades of eight machines from `52f117e`, `e938bad` and `552bef5` lost nothing, and had no gap over 0.6 s.
 
 **Why nothing more can be done.** What is left is a machine that knows better, and does not say so in time. That is [N4](n4-memory-goes-back.md). Let a program wait at most T for a silent machine K, and take two histories.
 

@@ -16,4 +16,7 @@ It names that era only once it has stored it, which a zombie cannot.
 Older programs read both. Their own letters name no era and are believed, under the rule of the 1,000 terms, and their acceptances begin none. So the fix holds once they are gone.
 Until then, reads on a route that has had an acceptance may have to be proved by an entry.
 
+We later staged it on thirteen machines, with real processes. A first acceptance was by a clock 25 s ahead, and the second was timed to come within 800 terms of the paused leader's. A leader that sees its pause was not heard, so the workers were
+built to hide it. In two runs of `e938bad` the route then took up the zombie's term, though it lost no hold. In one run of the fixed program it did not.
+
 **Test.** `sim.TestAnOldDiskBringsARouteNearAPausedLeadersTerm`, and the stories in `eras_test.go`: *old disk and a forgotten leader's read*, *forgotten leader's very term*, *survivors hear a forgotten leader* and seven more.

@@ -12,4 +12,6 @@ If the named table reads back and another is gone, the route stops on that one a
 
 **Cost.** An inspection may take a few more store calls than fit its ten seconds, for each log that is salvaged. An older program names no table.
 
+With real processes we deleted one table of some 150 from all five partitions on PostgreSQL. `e938bad` did not stop the route within the 15 s that we gave it, so the old symptom was not seen. The fixed program did, and showed [A70](a70-an-intact-log-without-its-table.md).
+
 **Test.** `sim.TestALogWhoseHugeSnapshotIsGoneIsNotOffered`, `TestATableThatTheNodesHaveMissedIsSearchedFirst` and `TestATableThatTheDisksKnowToBeLostIsSearchedFirst`.

@@ -12,7 +12,7 @@ As before, a witness must note it, and none may know better.
 `up` also stops a machine's servers once the seeds have disowned it, and a machine whose `up` hangs is apt to be replaced. So a machine refuses such a count if its cluster file gives the shard to another,
 or if it has found another process at that address. One witness that refuses stops the shard until its `up` is back, where `up` itself would need two or three.
 
-With real processes, three `up`s hung for 20 s, and the longest gap was 0.34 s. We also replaced a machine whose `up` hung, by restarting the rest with a new file. Its shard stopped, and none of 1,796 holds was lost.
+With real processes, three `up`s hung for 20 s, and the longest gap was 0.34 s, where `552bef5` had 15.7. With four it was 0.33 s. We also replaced a machine whose `up` hung, by restarting the rest with a new file. Its shard stopped, and none of 1,796 holds was lost.
 
 **Cost.** A new call between machines. While any machine that answers has an older program, a shard whose `up` hangs stops as before. A count takes 1.5 s longer while `up` hangs.
 Such a shard still answers, so a change of the cluster file that leaves it out is refused until its machine is stopped, as at `52f117e`.

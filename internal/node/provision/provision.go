@@ -55,6 +55,8 @@ func (r Record) lost() bool { return r.Condition != Intact && r.Condition != Unr
 
 func (r Record) intact() bool { return r.Condition == Intact }
 
+func (r Record) hasLog() bool { return r.Condition == Intact || r.Condition == Behind }
+
 // An Inventory describes each record of a group.
 type Inventory struct {
 	Group   group.Group
@@ -128,8 +130,7 @@ func (inv Inventory) Covers(logIndex uint64) bool {
 // Best returns the record with the most up-to-date log, if any has one.
 func (inv Inventory) Best() (best Record, ok bool) {
 	for _, r := range inv.Records {
-		hasLog := r.Condition == Intact || r.Condition == Behind
-		if hasLog && (!ok || !best.IsUpToDate(r.Head)) {
+		if r.hasLog() && (!ok || !best.IsUpToDate(r.Head)) {
 			best, ok = r, true
 		}
 	}
@@ -367,7 +368,7 @@ func markProvisioned(a *record.Access, term uint64, era wal.Era, seen Record, en
 		}
 		former, salvaged := salvage(r)
 		found := condition(former.View, err)
-		if found == Intact && seen.snapshotLost && !seen.salvaged {
+		if (found == Intact || found == Behind) && seen.snapshotLost && !seen.salvaged && r.Root == seen.Root {
 			found = Damaged
 		}
 		switch {

@@ -28,6 +28,9 @@ const censusTime = 10 * time.Second
 
 // checkSalvage takes back the salvaged logs whose snapshots are on no disk. The group
 // could not go on from those, however often an operator accepted the loss.
+//
+// A group stops as soon as a majority has missed a table, and the rest may need it too. So once a
+// node has blamed one, every log is checked.
 func (p Provisioner) checkSalvage(inv Inventory, done func(Inventory)) {
 	a := p.access(inv.Group, 0)
 	end := func() {
@@ -36,7 +39,9 @@ func (p Provisioner) checkSalvage(inv Inventory, done func(Inventory)) {
 	}
 	var blamed []state.TableID
 	for _, r := range inv.Records {
-		blamed = append(blamed, r.missing)
+		if r.missing != (state.TableID{}) {
+			blamed = append(blamed, r.missing)
+		}
 	}
 	census := lsm.NewCensus(a, censusTime, blamed)
 	var check func(rest []Record)
@@ -44,7 +49,7 @@ func (p Provisioner) checkSalvage(inv Inventory, done func(Inventory)) {
 		switch {
 		case len(rest) == 0:
 			end()
-		case !rest[0].salvaged:
+		case !rest[0].salvaged && len(blamed) == 0, !rest[0].hasLog():
 			check(rest[1:])
 		default:
 			census.IsGone(rest[0].Root, func(gone bool) {

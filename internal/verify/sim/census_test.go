@@ -82,25 +82,7 @@ func TestATableThatTheDisksKnowToBeLostIsSearchedFirst(t *testing.T) {
 // to read the rest. The nodes' word must be enough to have the table looked for, and never enough to give it up.
 func TestATableThatTheNodesHaveMissedIsSearchedFirst(t *testing.T) {
 	play(t, func(s *stage) {
-		s.openSailing()
-		for range 20 {
-			s.must("a seat is held", s.ask(0, "s1", hold))
-			s.wait(100 * ms)
-		}
-		s.wait(2 * time.Second)
-		var manifest [][]byte
-		a := s.r.member(A)
-		if _, err := lsm.Keys(a.head.Root, func(key []byte) []byte {
-			manifest = append(manifest, key)
-			return a.partition().get(key)
-		}); err != nil {
-			t.Fatal(err)
-		}
-		mend := s.misread(func(pieces, _ []store.Item) []store.Item {
-			return slices.DeleteFunc(slices.Clone(pieces), func(it store.Item) bool {
-				return slices.ContainsFunc(manifest, func(key []byte) bool { return bytes.Equal(key, it.Key) })
-			})
-		})
+		mend := s.misreadTables()
 		s.staysDown()
 		s.saysWhatToDo(A)
 		offered := func() int {
@@ -120,6 +102,54 @@ func TestATableThatTheNodesHaveMissedIsSearchedFirst(t *testing.T) {
 		mend()
 		if n := offered(); n < s.r.Quorum() {
 			t.Errorf("only %d logs are offered, though the table was only misread", n)
+		}
+		s.goesOnAfterAcceptance()
+	})
+}
+
+// misreadTables makes a snapshot, and has every disk misread its tables, but for the manifest.
+func (s *stage) misreadTables() (mend func()) {
+	s.openSailing()
+	for range 20 {
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		s.wait(100 * ms)
+	}
+	s.wait(2 * time.Second)
+	var manifest [][]byte
+	a := s.r.member(A)
+	if _, err := lsm.Keys(a.head.Root, func(key []byte) []byte {
+		manifest = append(manifest, key)
+		return a.partition().get(key)
+	}); err != nil {
+		s.t.Fatal(err)
+	}
+	return s.misread(func(pieces, _ []store.Item) []store.Item {
+		return slices.DeleteFunc(slices.Clone(pieces), func(it store.Item) bool {
+			return slices.ContainsFunc(manifest, func(key []byte) bool { return bytes.Equal(key, it.Key) })
+		})
+	})
+}
+
+// Bug A70. A route stops once a majority has missed a table. The other records are intact, and need the same table.
+func TestAnIntactLogWhoseTableIsGoneIsNotOffered(t *testing.T) {
+	play(t, func(s *stage) {
+		mend := s.misreadTables()
+		s.current[D].kill()
+		s.current[E].kill()
+		s.staysDown()
+		inspect := func() (found provision.Inventory) {
+			s.withProvisioner(func(p provision.Provisioner) {
+				p.Inspect(s.r.Group, func(inv provision.Inventory) { found = inv })
+			})
+			return found
+		}
+		inv := inspect()
+		if best, ok := inv.Best(); ok || !inv.Stopped() {
+			t.Errorf("the route has stopped: %t, and the log of node %d is offered", inv.Stopped(), best.Node)
+		}
+		mend()
+		if n := inspect().Count(provision.Intact); n != 2 {
+			t.Errorf("%d records are intact, though the table was only misread", n)
 		}
 		s.goesOnAfterAcceptance()
 	})

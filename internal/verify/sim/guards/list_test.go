@@ -1507,6 +1507,11 @@ var guards = []guard{
 		test:  test{"internal/verify/sim", "TestATableThatTheNodesHaveMissedIsSearchedFirst"},
 	},
 	{
+		name:  "an intact log is not offered if a table that it needs is gone",
+		edits: []edit{{"internal/node/provision/salvage.go", " && len(blamed) == 0", ""}},
+		test:  test{"internal/verify/sim", "TestAnIntactLogWhoseTableIsGoneIsNotOffered"},
+	},
+	{
 		name:  "a log whose snapshot is gone is not offered",
 		edits: []edit{{"internal/node/provision/salvage.go", "if gone {", "if gone && false {"}},
 		test:  test{"internal/verify/sim", "TestStory/snapshot is gone for good"},
