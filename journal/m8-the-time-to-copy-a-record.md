@@ -6,8 +6,17 @@
 
 **Cause.** Only one record has all that was saved. A follower acknowledges an entry only once it has everything before it, and a write needs three.
 
-**Fix.** None was built. The followers could acknowledge new entries ahead of their copy. But a write that three records had confirmed would then be lost with the one disk that has what
-comes before it, and [promise 1](../docs/promises.md#1-an-acknowledged-write-is-never-lost) rests on each of the three being whole. No copy can be quicker than its link.
+**Fix.** None is possible within the promises. A write is saved once three records have it, and only one is whole. So either two others acknowledge it before they have caught up, or it waits until
+each has been sent all that it lacks. In the test that is 3 MB at 225 KB/s, or 13 s, however the copy is arranged. Ours reads and then writes, over one link, and so takes twice that.
+
+We built the first, for a follower that is only behind: it takes the leader's snapshot as its own at once, acknowledges what follows, and copies the tables meanwhile. It did harm, and no good:
+
+- The simulator found a record that lacked its snapshot, 6 ms after the write was sent.
+- With that check off, the write still waited 33 s.
+- In a second story no disk was lost at first. Two workers were down, and the two followers that were behind took the snapshot's name. Then the leader's disk alone was lost, and every worker came back. The route stopped with three records lost, and asked for
+  an operator: the most up-to-date logs began at a snapshot that was on no disk. Without the change it elected a leader and took a write.
+
+[Promise 1](../docs/promises.md#1-an-acknowledged-write-is-never-lost) rests on each of the three being whole, so it was taken out.
 
 **Cost.** None.
 
