@@ -14,6 +14,16 @@ so the result is the witness's log, entry for entry. A record that is known to b
 The [model](rejoin.md#the-model)'s `join` now splices the two logs in that way, and demands the witness's. It finds a violation if a lost record may do so too.
 With eras and memos merged, 11,343 fresh seeds kept a snapshot 37,677 times. None broke a check of safety, and one missed the 5 s, which was [L40](l40-a-rejoin-looked-too-seldom.md).
 
+A follower that the majority needed, with 40 makers and tiny tables, still took 5.0 to 6.2 s. That had three causes:
+
+- It copied 32 tables a round, however small. A round is now bounded by its bytes alone, and a table counts as at least 8 KB.
+- The leader resigned meanwhile, though any other would have waited for the same copy, and the election took up to 2 s. While its majority needs a copy it now [stays](../internal/node/watchdog.go) for thirty of its store calls. On a usual store that is no longer than before.
+- The makers within a sixteenth were listed one after another. Each range is now split again.
+
+Thirty seeds then took 3.4 to 4.7 s. Without the first fix 25 of them were late, and without the second 26. Without the third, one of twenty was.
+Two of 16,940 fresh seeds were late. One is just as late without these fixes. In the other, a page of the history waited on tiny tables until its leader was killed, which is what is left of this bug.
+Answers of over 3 s were about as frequent as in 6,000 seeds before. That is too few seeds to compare misses.
+
 **What is left.** Three seeds were traced:
 
 - 3698025959897946, at `ca9bfc3`. With the fix switched on at the call that misses, its rejoin ends 1.9 s sooner, and it still misses. All three workers then reach the end of an 8 s life in turn, and one that hears nobody holds each successor's vote back once.
@@ -21,9 +31,10 @@ With eras and memos merged, 11,343 fresh seeds kept a snapshot 37,677 times. Non
 - 931502427134681, at `c249750`, with two shards out of reach and every host slow. The leader is killed. The keeper moves three workers whose links to one of those shards are dead, among them the next leader and the candidate after it, so a leader stays only after 3 s.
   For the other 2 s it fetches the same few pieces again and again for a list of the sailings, while it answers other calls.
 
-And a node that is far behind copies 32 tables a round, however small they are. With 40 makers and tiny tables that took up to 10.4 s, and takes 6.4 s now. We found no general fix for these.
+We had a replay keep the first 256 KB that it fetches, whatever the cache drops. In a story of twenty seeds that saved 0.2 s of 2.8, in three others it saved nothing to speak of, and among 6,000 fresh seeds the slow answers were as many. It was taken out.
+Tiny tables are only part of the cause. With every worker ended in a burst of calls, one item a page and calls of 0.18 s, ten seeds took 4.6 to 5.5 s with tiny tables, and 4.4 to 6.3 s with real ones.
 
-**Cost.** More reads at once from a store that gives short pages. A node that has rejoined may have an older snapshot than its peers, as any follower may, until it has copied the leader's.
+**Cost.** More reads at once from a store that gives short pages, and for a copy of tables under 64 KB: up to 256, within the same 2 MB. On a slow store, a leader whose tables cannot be copied is replaced later: after 3.6 s and not 1.1 s, by arithmetic, at 0.12 s a call. A node that has rejoined may have an older snapshot than its peers, as any follower may, until it has copied the leader's.
 
-**Test.** `sim.TestRecoveryMakesFewCallsInARow`, `sim.TestARejoinThatHasLostNothingIsQuick`, `wal.TestALogFollowsOnlyOneThatItMeets`, `wal.TestEveryLogThatFollowsAnotherBecomesIt` (every two logs of up to five entries) and `rsm.TestManyMakersDoNotMakeAListingLong`.
-`sim.TestAFollowerThatMustCopyIsQuick` is expected to fail.
+**Test.** `sim.TestRecoveryMakesFewCallsInARow`, `sim.TestARejoinThatHasLostNothingIsQuick`, `wal.TestALogFollowsOnlyOneThatItMeets`, `wal.TestEveryLogThatFollowsAnotherBecomesIt` (every two logs of up to five entries), `rsm.TestManyMakersDoNotMakeAListingLong`,
+`rsm.TestHundredsOfMakersDoNotMakeAListingLong` and `sim.TestAFollowerThatMustCopyIsQuick`. `sim.TestARecoveryFromABurstIsQuickOnASlowStore` is expected to fail.

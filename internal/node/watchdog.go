@@ -121,7 +121,33 @@ func (w *watchdog) check() {
 // the leader stays, and can go on answering reads.
 func (w *watchdog) limit() time.Duration {
 	const calls = health.LoadCalls + health.ElectionCalls // what a new leader would need
-	return health.Calls(calls, w.leader.bestQuorumDelay()) + health.Threshold(w.leader.node.cfg.Crew.Delay())
+	l := w.leader
+	wait := health.Calls(calls, l.bestQuorumDelay())
+	if l.awaitsCopies() {
+		wait = max(wait, copyCalls*l.node.cfg.Shard.Typical())
+	}
+	return wait + health.Threshold(l.node.cfg.Crew.Delay())
+}
+
+// copyCalls is how many store calls in a row a new worker may need to load its record, list its tables and copy
+// a small snapshot. Beyond that, it may be this leader's tables that it cannot get.
+const copyCalls = 30
+
+// awaitsCopies reports whether there is no majority until some follower has copied a snapshot. Any other leader would wait for that too.
+func (l *leader) awaitsCopies() bool {
+	n, ready, copying := l.node, 0, 0
+	for _, id := range n.cfg.Group.Nodes() {
+		switch p := &n.peers[id]; {
+		case id == n.cfg.Self || l.now()-p.news > health.Silence:
+			ready++
+		case p.gone || p.stalled:
+		case l.replica.NeedsSnapshot(id):
+			copying++
+		default:
+			ready++
+		}
+	}
+	return copying > 0 && ready < n.cfg.Group.Quorum()
 }
 
 // unusable stands for the delay of a node that has no worker.

@@ -144,16 +144,19 @@ func (c *copier) read(sp span, sources []group.Node, found func([]store.Item)) {
 	}).start()
 }
 
-// A round takes no more tables once it has so many plain bytes, or so many tables.
 const (
-	roundBytes  = 2 << 20
-	roundTables = 32
+	// A round takes no more tables once it has so many plain bytes. Each counts
+	// as at least callBytes, which is about what a call costs a shard.
+	roundBytes = 2 << 20
+	callBytes  = 8 << 10
+	// roundBundles is how many bundles are read at once.
+	roundBundles = 32
 )
 
 func (c *copier) round() {
 	n := 0
-	for size := 0; n < min(len(c.lacking), roundTables) && size < roundBytes; n++ {
-		size += c.lacking[n].size
+	for size := 0; n < len(c.lacking) && size < roundBytes; n++ {
+		size += max(c.lacking[n].size, callBytes)
 	}
 	tables, pending := c.lacking[:n], n
 	c.lacking = c.lacking[n:]
@@ -192,7 +195,7 @@ func (c *copier) write() {
 
 // readBundles reads the next few bundles, and starts on what the shelf lacks of their volumes.
 func (c *copier) readBundles() {
-	tables := c.bundles[:min(len(c.bundles), roundTables)]
+	tables := c.bundles[:min(len(c.bundles), roundBundles)]
 	c.bundles = c.bundles[len(tables):]
 	for _, t := range tables {
 		c.read(t.whole(), c.sources, func(pieces []store.Item) {

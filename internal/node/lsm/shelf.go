@@ -9,6 +9,7 @@ package lsm
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -225,7 +226,7 @@ func (s *Shelf) listRange(from, to []byte) {
 		}
 		if p.More && len(p.Items) > 0 {
 			next := store.After(p.Items[len(p.Items)-1].Key)
-			for _, cut := range cutsAfter(last, len(p.Items)) {
+			for _, cut := range cutsAfter(last, len(p.Items), to) {
 				if bytes.Compare(next, cut) < 0 && bytes.Compare(cut, to) < 0 {
 					s.listRange(next, cut)
 					next = cut
@@ -246,14 +247,19 @@ func (s *Shelf) listRange(from, to []byte) {
 }
 
 // cutsAfter returns keys that part the names after a table's into ranges: ever longer ones of
-// the same maker's, and then the other makers', in sixteenths. Makers are drawn at random.
-func cutsAfter(last state.TableID, page int) (cuts [][]byte) {
+// the same maker's, and then those of the other makers before a key, in equal shares. Makers are drawn at random.
+func cutsAfter(last state.TableID, page int, to []byte) (cuts [][]byte) {
 	for pages := uint32(2); pages <= 128; pages *= 4 {
 		cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker, Serial: last.Serial + pages*uint32(page)}))
 	}
 	cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker + 1}))
-	for part := last.Maker>>60 + 1; part < 16; part++ {
-		cuts = append(cuts, nameKey(state.TableID{Maker: part << 60}))
+	const shares = 16
+	end := uint64(math.MaxUint64)
+	if id, _ := parseName(to); id.Maker != 0 { // a cut is no table's name
+		end = id.Maker
+	}
+	for i := uint64(1); i < shares && end > last.Maker+1; i++ {
+		cuts = append(cuts, nameKey(state.TableID{Maker: last.Maker + (end-last.Maker)/shares*i}))
 	}
 	return cuts
 }

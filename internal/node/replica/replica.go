@@ -279,6 +279,14 @@ func (r *Replica) Replicating(n group.Node) (ok bool) {
 	return ok
 }
 
+// NeedsSnapshot reports whether a leader has trimmed the entries that it would send n next.
+func (r *Replica) NeedsSnapshot(n group.Node) (needs bool) {
+	r.raw.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		needs = needs || id == uint64(n) && p.Next < r.cfg.Log.First()
+	})
+	return needs
+}
+
 // Install points a follower's record at a snapshot whose tables it has, and
 // tells the leader how far that brings it. A snapshot holds only committed
 // entries, which every leader from then on has too; so it is sound to treat it

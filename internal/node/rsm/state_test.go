@@ -239,6 +239,26 @@ func TestManyMakersDoNotMakeAListingLong(t *testing.T) {
 	}
 }
 
+// Bug L5. The makers within a sixteenth were still listed one after another.
+func TestHundredsOfMakersDoNotMakeAListingLong(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, small)
+	n := w.nodes[0]
+	for i := range 400 {
+		n.lead()
+		n.grow(fmt.Sprint("s", i), 1)
+		n.restart()
+	}
+	w.page = 1
+	began := w.loop.Now()
+	if err := n.copy(n); err != nil { // which lacks nothing
+		t.Fatal(err)
+	}
+	if took := w.loop.Now() - began; took > 650*time.Millisecond {
+		t.Errorf("the listing took %v", took)
+	}
+}
+
 func TestADeletedTableIsNotCopiedUnderTheSameClaim(t *testing.T) {
 	t.Parallel()
 	w, n := grown(t, 200)

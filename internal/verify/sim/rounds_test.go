@@ -72,6 +72,7 @@ func TestARejoinThatHasLostNothingIsQuick(t *testing.T) {
 
 // The majority needs a new worker that is behind. It must list its tables, and copy a snapshot.
 func TestAFollowerThatMustCopyIsQuick(t *testing.T) {
+	t.Parallel()
 	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 5}.play(t, func(s *service) {
 		s.plan.scale = 1024
 		for range 40 { // the tables have many makers
@@ -89,6 +90,31 @@ func TestAFollowerThatMustCopyIsQuick(t *testing.T) {
 			m.shard.down, followers[2+i].shard.down = 0, s.now+time.Minute
 			s.workerOf(m).kill()
 		}
+		s.call(hold, recovery)
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// Every worker ends in a burst of calls, and five seconds are only 25 store calls. The successors must load their logs
+// in short pages, elect, and replay the burst from tiny tables.
+func TestARecoveryFromABurstIsQuickOnASlowStore(t *testing.T) {
+	t.Parallel()
+	err := fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 5}.play(t, func(s *service) {
+		s.plan.scale = 16384
+		s.replaceWorkers()
+		offer := func(calls int, every time.Duration) {
+			for range calls {
+				s.begin(s.invent(s.r), s.gateways[0], func() {})
+				s.runFor(every, nil)
+			}
+		}
+		offer(200, 50*ms)
+		s.plan.pageBytes = 1
+		s.slowDown(slowness{lag: 100 * ms}, s.hosts...)
+		offer(300, 5*ms)
+		s.killWorkers()
 		s.call(hold, recovery)
 	})
 	knownissue.Expect(t, "L5", "has no answer after 5s", err)
