@@ -191,7 +191,7 @@ func TestACopySurvivesItsWorkers(t *testing.T) {
 	w := newWorld(t, 1, 3, small)
 	n, follower := w.nodes[0], w.nodes[1]
 	n.lead()
-	n.grow("s", 3000)
+	n.grow("s", 12000)
 	lives, done := 0, false
 	for ; !done; lives++ {
 		follower.restart()

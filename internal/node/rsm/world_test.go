@@ -292,10 +292,13 @@ func (n *node) history(from uint64, limit int) (o state.Outcome) {
 	return o
 }
 
-// settle checkpoints everything, and finishes every merge.
+// settle checkpoints everything, and finishes every merge, unless the node claims again first.
 func (n *node) settle() {
 	n.Helper()
 	n.await("a checkpoint", func() bool {
+		if n.state == nil {
+			return true
+		}
 		n.state.Flush()
 		n.state.Maintain(n.loop.Wall())
 		return !n.state.Busy() && n.state.Warm()
