@@ -104,3 +104,26 @@ func TestAnUploadThatOutlivesItsRecordAndItsWriterIsSwept(t *testing.T) {
 		t.Errorf("a living partition has %d objects", n)
 	}
 }
+
+// The eraser of a route whose indexes have leapt leaves the record's date behind.
+func TestARecordThatKeepsItsDateLeavesNoObjects(t *testing.T) {
+	_, process := start(t)
+	s, key := process(), []byte("table")
+	if err := s.Write(t.Context(), claim(t, s, "p", 1), store.Batch{Puts: []store.Item{{Key: key, Value: make([]byte, maxInline+1)}}}); err != nil {
+		t.Fatal(err)
+	}
+	erasure := store.Batch{Puts: []store.Item{{Key: []byte("date"), Value: make([]byte, 8)}}, Deletes: [][]byte{key}}
+	if err := s.Write(t.Context(), claim(t, s, "p", store.LastIncarnation), erasure); err != nil {
+		t.Fatal(err)
+	}
+	if page, err := s.Read(t.Context(), store.Query{Partition: "p", KeysOnly: true}); err != nil || len(page.Items) != 1 {
+		t.Fatalf("%d items are left (%v)", len(page.Items), err)
+	}
+	list, err := s.bucket.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: s.bucket.name})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(list.Contents) > 0 {
+		t.Errorf("when the eraser has finished, %d objects are left", len(list.Contents))
+	}
+}

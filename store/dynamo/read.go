@@ -24,9 +24,9 @@ func (s *Store) Read(ctx context.Context, q store.Query) (store.Page, error) {
 		page, err = s.read(ctx, q)
 		return err
 	})
-	if err == nil && page.Incarnation == store.LastIncarnation && len(page.Items)+len(q.From)+len(q.To) == 0 {
-		// It has been erased, and no later claim will start a sweep. The eraser reads
-		// until it finds nothing, so it is not told that while objects are left.
+	if err == nil && page.Incarnation == store.LastIncarnation && len(page.Items) <= 1 && len(q.From)+len(q.To) == 0 {
+		// It has been erased, and no later claim will start a sweep. The eraser reads until it finds
+		// nothing but the one item that it may leave, so it is not told that while objects are left.
 		err = s.awaitSweep(ctx, q.Partition)
 	}
 	if err != nil {
