@@ -378,7 +378,7 @@ func runTrial(t *testing.T, seed uint64) *trial {
 	// Once all is quiet, every partition holds the same snapshot and no garbage,
 	// and each is enough on its own.
 	w.flaky, tr.leader.made = 0, nil
-	for tr.leader.settle(); tr.leader.state == nil; tr.leader.settle() {
+	for !tr.leader.trySettle() {
 		tr.elect(tr.leader) // it has deleted so many tables that it claimed again
 		tr.leader.made = nil
 	}

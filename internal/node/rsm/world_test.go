@@ -292,8 +292,16 @@ func (n *node) history(from uint64, limit int) (o state.Outcome) {
 	return o
 }
 
-// settle checkpoints everything, and finishes every merge, unless the node claims again first.
+// settle checkpoints everything, and finishes every merge.
 func (n *node) settle() {
+	n.Helper()
+	if !n.trySettle() {
+		n.Fatal(errReclaimed)
+	}
+}
+
+// trySettle is settle, but reports false if the node claims again first.
+func (n *node) trySettle() bool {
 	n.Helper()
 	n.await("a checkpoint", func() bool {
 		if n.state == nil {
@@ -303,6 +311,7 @@ func (n *node) settle() {
 		n.state.Maintain(n.loop.Wall())
 		return !n.state.Busy() && n.state.Warm()
 	})
+	return n.state != nil
 }
 
 // copy copies a peer's stored root.
