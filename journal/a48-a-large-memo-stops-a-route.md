@@ -13,10 +13,8 @@ No reader has changed.
 With room for only 600 bytes in a value, so that ordinary runs use parts, 3,723 fresh seeds passed. In one run of the simulator at real sizes, the followers could copy no snapshot until their logs were full, and then every shard restarted and the leader's
 came back empty. All rejoined with 4.18 MB of log, and the route took a write. That run takes 7 s, and is not among the tests.
 
-**Cost.** One more round trip for each further 3 MB, after the writes before it have landed. By reading, there are two more costs until the next snapshot, and the leader takes no command before that:
-
-- A log that no write holds leaves no memo, if that disk is lost too.
-- A worker of an older program reads such a record, but panics if it has to copy or rewrite it.
+**Cost.** One more round trip for each further 3 MB, after the writes before it have landed. Until the next snapshot, and the leader takes no command before that,
+such a log left no memo ([S50](s50-a-long-log-left-no-memo.md), fixed), and an older program's worker panics if it has to copy it ([S51](s51-an-older-worker-and-a-long-log.md)).
 
 **Test.** `provision.TestOneLostDiskStopsNoGroupHoweverLargeItsMemo`, `provision.TestALogThatNoWriteHoldsIsTakenAndCopied`, `wal.TestRecoveryAtEveryStepOfALogInParts`, `wal.TestALongLogIsStoredThoughWritesFail` and
 `wal.TestAPartIsNotTakenForWhatAnAbandonedRecordHeld`. Five guards remove one rule each.

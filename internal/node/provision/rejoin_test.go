@@ -246,6 +246,42 @@ func TestALogThatNoWriteHoldsIsTakenAndCopied(t *testing.T) {
 	}
 }
 
+// Bug S50. Such a log is lost in its turn, while the other disks go back unseen. Only a worker's memory has its end.
+func TestALogThatNoWriteHoldsLeavesAMemo(t *testing.T) {
+	const last = 10
+	for name, c := range map[string]struct{ others, want uint64 }{
+		"the others are as before": {others: 4, want: last},
+		"they are older still":     {others: 1, want: 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := withLargeMemo(t, last)
+			b.rejoin()
+			var had wal.Mark
+			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+				had = logs[0].Mark(wal.Mark{})
+				for _, l := range logs[1:] {
+					l.Join(2, l.Head().Term) // the epoch of an earlier boot
+					l.Append(c.others, l.Entry(c.others))
+				}
+				done()
+			})
+			b.wipe(1)
+			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+				logs[0].Remember(had, nil)
+				done()
+			})
+			if stopped, trouble := b.inspect().Stopped(), b.rejoin(); stopped != (c.want == 0) || stopped != (trouble != "") {
+				t.Errorf("the nodes say %q, and an operator is offered a loss: %v", trouble, stopped)
+			}
+			for _, r := range b.inspect().Records {
+				if r.Trusted() && r.Last != c.want {
+					t.Errorf("node %d goes on from entry %d, and not %d", r.Node, r.Last, last)
+				}
+			}
+		})
+	}
+}
+
 // Bug A47. Two workers leave memos. The first led term 3 unheard. The second's begins after an entry
 // of term 2, which the disks have and the first had replaced, and has what was committed in term 4.
 func TestAnOlderMemoDoesNotShutOutANewerOne(t *testing.T) {

@@ -20,7 +20,7 @@ import (
 )
 
 // MaxTail bounds Tail, with room for the appends that are on their way, so that a log fits one store
-// write, and so does its memo. Only a rejoin that takes a memo goes far beyond it: see parts.go.
+// write. Only a rejoin that takes a memo goes far beyond it: see parts.go.
 const MaxTail = 3 << 20
 
 // A Version counts the changes made to a Log.

@@ -9,7 +9,7 @@ import (
 
 // A Memo is the log that a worker had in memory when it found its record lost. It lies beside that
 // record's own log until the record has rejoined. It has no snapshot: its root only
-// names the entry before its first, which a snapshot has covered, and so is committed.
+// names the entry before its first, which is committed.
 //
 // It cannot make up for the loss, since a later worker may have promised more. But it is a log that
 // the group has had, and a rejoin may take any such log that is more up to date than its witnesses'.
@@ -22,6 +22,9 @@ type Memo struct {
 // memoSequence is the sequence of a memo's value. A writer's own count from 1, and
 // none has a memo for its base. So to an older program it is garbage.
 const memoSequence = 0
+
+// maxMemo bounds a memo's entries, so that it fits one write beside a value that has few.
+const maxMemo = (MaxTail + store.MaxBatch) / 2
 
 // Remember stores a mark's log as a memo, in the same write as the next change, unless one of the
 // record's memos has it. The log must be lost, and just opened.
@@ -36,6 +39,11 @@ func (l *Log) Remember(m Mark, stored []Memo) {
 	start := had.start // memory reaches back behind its snapshot, and the other disks may lack that too
 	if weigh(had.entries...) > MaxTail {
 		start = had.head.Root.LogIndex
+	}
+	// A log that has taken a memo may still be too long. A leader takes no command long before
+	// so much of its log is uncommitted. So the root that is left is committed too.
+	for size := weigh(had.entries[start-had.start:]...); size > maxMemo; size -= weigh(had.Entry(start)) {
+		start++
 	}
 	memo := value{Head: had.head, entries: had.entries[start-had.start:]}
 	memo.HardState, memo.Root = HardState{Era: had.head.Era}, state.Root{LogIndex: start, Term: had.Term(start)}

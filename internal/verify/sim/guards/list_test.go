@@ -1362,6 +1362,11 @@ var guards = []guard{
 		test:  test{"internal/node/provision", "TestAMemoThatDoesNotJoinTheLogStopsTheGroup"},
 	},
 	{
+		name:  "a memo is cut to fit one write",
+		edits: []edit{{"internal/node/wal/memo.go", "size > maxMemo;", "size < 0;"}},
+		test:  test{"internal/node/provision", "TestALogThatNoWriteHoldsLeavesAMemo"},
+	},
+	{
 		name:  "a part of a value lands under a cover",
 		edits: []edit{{"internal/node/wal/parts.go", "partAt), cover.item(partition, coverAt)}", "partAt), cover.item(partition, coverAt)}[:1]"}},
 		test:  test{"internal/node/wal", "TestRecoveryAtEveryStepOfALogInParts"},
