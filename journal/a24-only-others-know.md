@@ -42,7 +42,7 @@ That first had these gaps, which are closed:
 - *A restore, an era or 500 terms lie between.* In the other history an operator has given the entry up, in the last case with an older program, which begins no era.
 
 **Cost.** One write of the log when a worker finds its record lost, and that worker keeps its old entries until it has rejoined. A rejoin without a trusted majority reads each lost record whole, once.
-Older programs neither write nor read memos, and an acceptance does not draw on them.
+Older programs neither write nor read memos. An acceptance draws on them since [V10](v10-an-acceptance-threw-memos-away.md).
 Requests, answers, appends and heartbeats are about 20 to 40 bytes longer. Older programs skip those bytes. A gateway sends each idle route that it has used one message in three seconds, and has one back. It goes on with that for a deleted route, until it restarts.
 A gateway's first answer from a new leader waits for a piece or two of the history, if a snapshot has covered all that it knew.
 

@@ -273,8 +273,12 @@ func consequence(inv provision.Inventory) string {
 	case !survives:
 		return "Everything is lost. It starts again empty, and whatever was sold can be sold again."
 	}
+	source := topology.ID(topology.Store, inv.Group.Shard(best.Node))
+	if best.Remembered() {
+		source += " with what workers remembered"
+	}
 	return fmt.Sprintf("It goes on from the log on %s, which ends at entry %d of term %d. Any acknowledged write that had not reached that log is lost.",
-		topology.ID(topology.Store, inv.Group.Shard(best.Node)), best.Last, best.LastTerm)
+		source, best.Last, best.LastTerm)
 }
 
 // WriteTable writes the losses for people.

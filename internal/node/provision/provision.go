@@ -49,13 +49,19 @@ type Record struct {
 	salvaged     bool // its log is the one from before it was abandoned
 	snapshotLost bool
 	missing      state.TableID // see wal.Record
+	remembered   *wal.Memo     // its log as memos extend it, if that makes it the best; View ends there too
 }
+
+// Remembered reports whether the end of the record's log is from memos.
+func (r Record) Remembered() bool { return r.remembered != nil }
 
 func (r Record) lost() bool { return r.Condition != Intact && r.Condition != Unreachable }
 
 func (r Record) intact() bool { return r.Condition == Intact }
 
-func (r Record) hasLog() bool { return r.Condition == Intact || r.Condition == Behind }
+func (r Record) hasLog() bool {
+	return r.Condition == Intact || r.Condition == Behind || r.Remembered()
+}
 
 // An Inventory describes each record of a group.
 type Inventory struct {
@@ -71,6 +77,8 @@ type Inventory struct {
 	reached uint64 // likewise: see reached.go
 
 	gap bool // a memo has shown that the intact records lack what may be committed, and cannot be given it
+
+	unsearched bool // the group has stopped, and a record became unreachable as its memos were read
 }
 
 // Count returns how many records are in any of the conditions.
@@ -93,7 +101,7 @@ func (inv Inventory) NoteLostSnapshot(n group.Node, by store.Incarnation) {
 
 // Stopped reports whether so much is lost that the group waits for its disks.
 func (inv Inventory) Stopped() bool {
-	return inv.gap || inv.Count(Empty, Behind, Damaged) >= inv.Group.Quorum()
+	return inv.gap || inv.unsearched || inv.Count(Empty, Behind, Damaged) >= inv.Group.Quorum()
 }
 
 // Used reports whether some record shows that the group has run. It is then not
@@ -158,12 +166,17 @@ func (p Provisioner) Inspect(g group.Group, done func(Inventory)) {
 			switch {
 			case waiting > 0:
 			case inv.Stopped():
-				p.checkSalvage(inv, done)
+				p.findBest(inv, done)
 			default:
 				p.checkMemos(inv, done)
 			}
 		})
 	}
+}
+
+// findBest finds out what a group that has stopped could go on from.
+func (p Provisioner) findBest(inv Inventory, done func(Inventory)) {
+	p.checkSalvage(inv, func(inv Inventory) { p.drawOnMemos(inv, done) })
 }
 
 func inspectRecord(a *record.Access, done func(Record)) {
@@ -219,9 +232,9 @@ func (p Provisioner) Create(inv Inventory, done func(error)) {
 	p.initialize(inv, Record.lost, term, 0, done)
 }
 
-// AcceptLoss lets a group that has stopped go on from the best log that is left, or
-// from nothing. It does nothing to any other group. After an error the caller
-// starts again from Inspect.
+// AcceptLoss lets a group that has stopped go on from the best log that is left, with what
+// memos add to it, or from nothing. It does nothing to any other group. After an error the
+// caller starts again from Inspect.
 //
 // The lost records may have held any term, and a zombie may still lead in it. So the group
 // goes on in a new era, in which no such worker is heard. Its term is above those that are left,
@@ -285,7 +298,13 @@ func (p Provisioner) initialize(inv Inventory, which func(Record) bool, term uin
 // wait, the group may go on before any other record is written, and its indexes leap by the term.
 func (p Provisioner) enterEra(inv Inventory, term uint64, era wal.Era, done func(error)) {
 	p.change(inv, Record.intact, func(r Record, done func(error)) {
-		p.claim(inv.Group, r, done, func(a *record.Access, end func(error)) { markEra(a, term, era, end) })
+		p.claim(inv.Group, r, done, func(a *record.Access, end func(error)) {
+			if r.Remembered() {
+				extendInEra(a, term, era, *r.remembered, end)
+			} else {
+				markEra(a, term, era, end)
+			}
+		})
 	}, done)
 }
 
@@ -391,6 +410,13 @@ func markProvisioned(a *record.Access, term uint64, era wal.Era, seen Record, en
 			log.Abandon()
 		} else if salvaged {
 			log.Reset(former.Root, former.Entries)
+		}
+		if seen.Remembered() {
+			if log.CannotTake(*seen.remembered) {
+				end(ErrMisread)
+				return
+			}
+			log.Extend(*seen.remembered)
 		}
 		log.SetEra(era)
 		log.Join(wal.Provisioned, max(term, former.Term))

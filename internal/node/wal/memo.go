@@ -115,6 +115,17 @@ func (r Record) CannotTake(m Memo) bool {
 	return l.CannotTake(m)
 }
 
+// Extended is [Log.Extend] for a record's log. It returns a copy.
+func (r Record) Extended(m Memo) (_ Record, ok bool) {
+	var l Log
+	l.replace(r.Root, r.Entries)
+	if r.Entries, ok = l.splice(m); !ok || l.head.IsUpToDate(m.Head) {
+		return Record{}, false
+	}
+	r.Last, r.LastTerm = m.Last, m.LastTerm
+	return r, true
+}
+
 // splice returns a memo's log from this one's root on, if the two join. Two logs
 // that share an entry share all before it, so this one supplies the entries up to the memo's root.
 func (l *Log) splice(m Memo) (_ []Entry, ok bool) {

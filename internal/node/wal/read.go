@@ -124,7 +124,7 @@ func (l *loader) onwards(from []byte) {
 		if err == nil && r.Abandoned() {
 			r.Former = former(l.job.Group.Partition(l.node), l.items)
 		}
-		if err == nil && r.Lost() {
+		if r.Lost() {
 			r.Memos = memos(l.job.Group.Partition(l.node), l.items)
 		}
 		l.end(r, err)

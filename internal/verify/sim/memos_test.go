@@ -165,3 +165,11 @@ func memoOfAnOrdinaryLoss(s *stage) {
 	reading.lift()
 	s.must("all rejoin", s.trusted(A, B, C, D, E))
 }
+
+// Bug V10. The third disk is wiped too, so the route stops. The workers' memos have the booking, and the acceptance must keep it.
+func acceptanceDrawsOnMemos(s *stage) {
+	s.openOnBareMajority()
+	s.failOver(map[group.Node]*version{A: nil, B: nil, C: nil})
+	s.staysDown()
+	s.goesOnAfterAcceptance()
+}

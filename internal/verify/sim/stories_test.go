@@ -97,6 +97,7 @@ func TestStory(t *testing.T) {
 		{"shards restart again before the memo", shardsRestartAgainBeforeTheMemo},
 		{"memo shows a gap", memoShowsAGap},
 		{"gap is accepted", gapIsAccepted},
+		{"acceptance draws on memos", acceptanceDrawsOnMemos},
 		{"gap's acceptance is cut short", gapsAcceptanceIsCutShort},
 		{"memo from before an acceptance", memoFromBeforeAnAcceptance},
 		{"memo of an ordinary loss", memoOfAnOrdinaryLoss},

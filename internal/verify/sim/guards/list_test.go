@@ -1522,6 +1522,16 @@ var guards = []guard{
 		test:  test{"internal/verify/sim", "TestStory/snapshot is gone for good"},
 	},
 	{
+		name:  "an accepted loss draws on memos",
+		edits: []edit{{"internal/node/provision/memos.go", "if len(logs) == 0 {", "if true {"}},
+		test:  test{"internal/node/provision", "TestAnAcceptedLossKeepsWhatMemosHold"},
+	},
+	{
+		name:  "an accepted loss takes no memo from before an earlier one",
+		edits: []edit{{"internal/node/provision/memos.go", " && m.Era >= l.Era", ""}},
+		test:  test{"internal/node/provision", "TestAnAcceptedLossKeepsWhatMemosHold"},
+	},
+	{
 		name:  "a log that is misread again is not emptied",
 		edits: []edit{{"internal/node/provision/provision.go", "case found == Damaged && seen.salvaged && !seen.snapshotLost:", "case false:"}},
 		test:  test{"internal/node/provision", "TestALogThatIsMisreadAgainIsNotEmptied"},

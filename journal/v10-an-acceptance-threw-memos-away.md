@@ -1,0 +1,19 @@
+# V10. An accepted loss threw away writes that memos held
+
+**Showed.** By reading, and then in tests. Three records had a booking, and their disks were wiped under workers that ran on. Each stored its log as a [memo](a24-only-others-know.md), and the route stopped.
+`accept-loss` went on from one of the other two logs, without the booking, and the rejoins then deleted the memos.
+
+**Cause.** Only rejoins read memos, and none counts after an acceptance.
+
+**Fix.** The inspection of a stopped route reads every record whole. It extends each log that is left by the memos that join it, one after another, or the empty log if none is left. If that makes a better log than any record's,
+the acceptance gives it to the record whose snapshot it has. That is the same write that takes the record into the new era, so an acceptance that is cut short and repeated keeps it too.
+No memo extends a log of a later era. `accept-loss` says when it draws on memos, and where the log then ends.
+
+A memo has no snapshot. If its first entry follows one that is in no log, its entries cannot be applied, and they are given up with that one.
+
+A backup needs no such fix: by reading, it copies every item of a shard, and a restored route reads its memos as any other does.
+
+**Cost.** Those reads, and the memory for one log a route until the call ends. If one of them fails, the acceptance is refused, as it is when a shard does not answer.
+A write that only a memo has may never have been acknowledged, and now takes effect, as any write without an answer may.
+
+**Test.** `provision.TestAnAcceptedLossKeepsWhatMemosHold`, `provision.TestAnAcceptanceThatIsRepeatedKeepsWhatMemosHold`, and the story "acceptance draws on memos".
