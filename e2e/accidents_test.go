@@ -197,9 +197,11 @@ func TestADatabaseThatIsRestoredInPlaceIsBehind(t *testing.T) {
 	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
 	c.seatIsFree("route-2")
 	c.runsOn()
+	revive := c.withoutWorkers() // whose memos would save the booking
 	eventually(t, "the restore is not chosen to end a deadlock", func() bool {
 		return db.Try("pg_restore", "--clean", "--single-transaction", "--dbname="+db.URL, "dump") == nil
 	})
+	revive()
 	c.waitsForDisks("route-2")
 
 	t.Log("an operator who meant it goes on from the dump")

@@ -98,7 +98,7 @@ func TestAnUpgradeThatIsLostIsMadeAgain(t *testing.T) {
 	eventually(t, "the upgrade is made", func() bool {
 		return c.admin("POST", "/v1/state-machines/upgrade", map[string]any{"name": "ferrybook", "version": 2}, nil) == nil
 	})
-	c.wipe(shardsOf(c.route("isles"))...)
+	c.wipeAndForget(shardsOf(c.route("isles"))...)
 	c.waitsForDisks("isles")
 	c.mustAcceptLoss("The loss is accepted", "isles")
 	eventually(t, "the route is at version 2 again", func() bool { return c.route("isles").Version == 2 })

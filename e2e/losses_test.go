@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -80,12 +81,45 @@ func (c cluster) unmount(shards ...string) (mount func()) {
 }
 
 // wipe has running shards come back empty, together.
-func (c cluster) wipe(shards ...string) {
+func (c cluster) wipe(shards ...string) { c.wipeAnd(func() {}, shards...) }
+
+// wipeAndForget is wipe, but no worker lives to leave a memo of what the shards held.
+func (c cluster) wipeAndForget(shards ...string) { c.wipeAnd(c.killWorkers, shards...) }
+
+func (c cluster) killWorkers() {
+	workers := c.processes(admin.KindWorker)
+	for _, p := range workers {
+		if p.PID > 0 {
+			syscall.Kill(p.PID, syscall.SIGKILL) // it may just have left
+		}
+	}
+	c.awaitExits(slices.DeleteFunc(workers, func(p admin.Process) bool { return p.PID <= 0 }))
+}
+
+// withoutWorkers kills every worker. None is started until the function that it returns is called.
+func (c cluster) withoutWorkers() (revive func()) {
+	var revivals []func()
+	for _, p := range c.processes(admin.KindKeeper) {
+		revivals = append(revivals, c.keepDead(p.ID))
+	}
+	eventually(c.t, "no worker is left", func() bool {
+		c.killWorkers()
+		return !slices.ContainsFunc(c.processes(admin.KindWorker), func(p admin.Process) bool { return p.PID > 0 && alive(p.PID) })
+	})
+	return func() {
+		for _, revive := range revivals {
+			revive()
+		}
+	}
+}
+
+func (c cluster) wipeAnd(meanwhile func(), shards ...string) {
 	var revivals []func()
 	for _, id := range shards {
 		revivals = append(revivals, c.keepDead(id))
 		check(c.t, os.RemoveAll(filepath.Join(c.Dir, id)))
 	}
+	meanwhile()
 	for _, revive := range revivals {
 		revive()
 	}
@@ -183,7 +217,7 @@ func TestARouteWaitsUntilItsLossIsAccepted(t *testing.T) {
 			c.settled(name)
 			c.mustAcceptLoss("no loss to accept", "--all")
 
-			c.wipe(shards...)
+			c.wipeAndForget(shards...)
 			c.waitsForDisks(name)
 			if out, err := c.acceptLoss(name); err == nil || !strings.Contains(out, shards[0]+" empty") || !strings.Contains(out, "is lost") {
 				t.Fatalf("without --yes: %v\n%s", err, out)

@@ -75,3 +75,19 @@ func (c cluster) hasMemo(g group.Group, n group.Node) bool {
 	})
 	return slices.ContainsFunc(page.Items, func(it store.Item) bool { return bytes.HasSuffix(it.Key, make([]byte, 8)) })
 }
+
+// Bug V10. Every disk is wiped under workers that run on. Only their memos have the booking then.
+func TestAnAcceptedLossKeepsABookingThatWorkersRemembered(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--store-latency", "0,0")
+	shards, g := shardsOf(c.settled("route-1")), c.group("route-1")
+	c.seatIsFree("route-1")
+	c.wipe(shards...)
+	c.waitsForDisks("route-1")
+	eventually(t, "a majority of the workers have stored their memos", func() bool {
+		return len(slices.DeleteFunc(g.Nodes(), func(n group.Node) bool { return !c.hasMemo(g, n) })) >= g.Quorum()
+	})
+	c.waitsForDisks("$catalog")
+	c.mustAcceptLoss("with what workers remembered", "--all")
+	c.seatIsTaken("route-1")
+}

@@ -33,7 +33,7 @@ func TestAfterAnAcceptedLossOldNamesLeadNowhereAndFollowersAreTold(t *testing.T)
 		check(t, errors.Join(byHTTP(), byLibrary()))
 	}
 
-	c.wipe(shardsOf(c.route("route-1"))...)
+	c.wipeAndForget(shardsOf(c.route("route-1"))...)
 	c.waitsForDisks("route-1")
 	c.mustAcceptLoss("The loss is accepted", "route-1")
 	book("grace", 10)
@@ -108,7 +108,7 @@ func TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife(t *test
 		book(route, "after the restore")
 	}
 
-	c.wipe(shardsOf(c.route("isles"))...)
+	c.wipeAndForget(shardsOf(c.route("isles"))...)
 	c.waitsForDisks("isles")
 	c.mustAcceptLoss("The loss is accepted", "isles")
 	book("isles", "after an accepted loss")

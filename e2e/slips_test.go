@@ -172,6 +172,7 @@ func TestOldDisksDoNotUndoWhatCameAfterAnAcceptedLoss(t *testing.T) {
 	c := start(t)
 	c.seatIsFree("route-1")
 	old, recent := t.TempDir(), t.TempDir()
+	meanwhile := c.killWorkers // at first, or their memos would save the booking
 	exchange := func(out, in string, shards ...string) {
 		var revivals []func()
 		for _, id := range shards {
@@ -179,6 +180,8 @@ func TestOldDisksDoNotUndoWhatCameAfterAnAcceptedLoss(t *testing.T) {
 			check(t, os.Rename(filepath.Join(c.Dir, id), filepath.Join(out, id)))
 			os.Rename(filepath.Join(in, id), filepath.Join(c.Dir, id)) // at first there is none
 		}
+		meanwhile()
+		meanwhile = func() {}
 		for _, revive := range revivals {
 			revive()
 		}

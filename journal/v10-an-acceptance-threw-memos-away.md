@@ -15,5 +15,7 @@ A backup needs no such fix: by reading, it copies every item of a shard, and a r
 
 **Cost.** Those reads, and the memory for one log a route until the call ends. If one of them fails, the acceptance is refused, as it is when a shard does not answer.
 A write that only a memo has may never have been acknowledged, and now takes effect, as any write without an answer may.
+Whoever puts an old database back in order to undo writes must stop the cluster first, or its workers may bring them back.
 
-**Test.** `provision.TestAnAcceptedLossKeepsWhatMemosHold`, `provision.TestAnAcceptanceThatIsRepeatedKeepsWhatMemosHold`, and the story "acceptance draws on memos".
+**Test.** `provision.TestAnAcceptedLossKeepsWhatMemosHold`, `provision.TestAnAcceptanceThatIsRepeatedKeepsWhatMemosHold`, the story "acceptance draws on memos", and `e2e.TestAnAcceptedLossKeepsABookingThatWorkersRemembered`.
+Six tests in `e2e` that need writes to be lost now kill the workers too.
