@@ -1,5 +1,7 @@
 # G10. The backlog of a long outage kept a busy cluster refusing calls
 
+**Partly fixed.** What is left is a [known issue](../README.md#known-issues).
+
 **Showed.** First in the gateway's model, with the cost of a refusal that it has had since [O2](o2-the-backlog-of-an-outage.md). Workers that carry 2,800 calls a second get 2,000, from customers who heed `Retry-After` and never give up.
 The backlog of an outage of 10 s was gone within 50 s. That of 12 s, which is 24,000 calls, had grown to 96,000 after 80 s.
 
@@ -10,11 +12,15 @@ That gateway was built with room for 2,048 calls. With the usual 12,288 a larger
 Switching the shedding off did not help, and more room would only move the limit.
 
 **Fix.** The refused are given [turns](../ferrybook/gateway/backoff.go), at the pace of the usual calls or 4,000 a second, and `Retry-After` is the time until the turn. It is at most a second more than the route had been silent,
-so a route that keeps answering still says one second, whatever the overload.
+so a route that keeps answering still says one second, whatever the overload. [G30](g30-sent-away-for-too-long.md) bounds it further.
 
-In the model, with the Go client's jitter, the backlogs of 15, 30, 60 and 120 s all drained, in at most six times the outage. The real one was down to 2,300 after 20 s.
+The real backlog was then down to 500 after 20 s. In the model, with the Go client's jitter, that of 15 s drained in 75 s, and that of 30 s in five minutes.
 
-**Cost.** After an outage that leaves over 4,000 retries a second, a customer may be told to wait for as long as it lasted, though the route is back sooner. A backlog that would have drained anyway may take longer: 110,000 calls,
-with the usual room, took about 36 s where they took 18. Clients that heed no `Retry-After` can still keep a gateway busy. With every wait exactly a quarter longer and no jitter, the model's backlog of 30 s stayed near its size, where 15, 20 and 45 s drained.
+**What is left.** Clients that heed no `Retry-After` keep the backlog up as before, and no document forbids that. The gateway cannot make a refusal free, and to hold such calls is to need more room.
 
-**Test.** `gateway.TestTheBacklogOfALongOutageDrains`, whose customers now read the wait from the gateway, where they took it to be a second. `TestOnlyTheBacklogOfAnOutageIsToldToWaitLonger` and `TestARefusalCarriesItsTurn`.
+In the model, the backlog of 45 s grows even if all heed it. A refusal there takes a worker's time although the worker stands still, so the refusals lengthen the outage. With those refusals free, 45 and 60 s drained, and 120 s fell to a
+third and grew again. Before G30's fix all of these drained, though 30 and 120 s did not when every wait was exactly a quarter longer, with no jitter.
+
+**Cost.** After an outage that leaves over 4,000 retries a second, a customer may be told to wait for longer than a second. Before G30's fix, a backlog of 110,000 calls that would have drained anyway took about 36 s where it took 18. We have not timed that since.
+
+**Test.** In `gateway`: `TestTheBacklogOfALongOutageDrainsIfItHeedsItsTurns`, `TestOnlyTheBacklogOfAnOutageIsToldToWaitLonger` and `TestARefusalCarriesItsTurn`. `TestTheBacklogOfALongOutageDrains`, whose customers always wait 1.25 s, is expected to fail.

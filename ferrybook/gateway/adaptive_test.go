@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"container/heap"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // A model is a gateway's limits in front of workers, on made-up time. Each worker serves
@@ -373,18 +375,35 @@ func TestTheBacklogOfAnOverloadDrains(t *testing.T) {
 	}
 }
 
-// Bug G10. The customers heed Retry-After as the Go client does, and none gives up. The workers have room for 800 more calls a second.
+// The customers come back after a second and a quarter, whatever Retry-After says.
 func TestTheBacklogOfALongOutageDrains(t *testing.T) {
 	t.Parallel()
 	m := newModel(1, 1400, 1400)
-	m.refusalCost, m.pause = 70*time.Microsecond, func(r *route) time.Duration { return m.retryAfter(r) * 5 / 4 }
+	m.pause = func(*route) time.Duration { return 1250 * time.Millisecond }
+	knownissue.Expect(t, "G10", "the backlog has grown", m.drainsAfterALongOutage())
+}
+
+// Bug G10. The customers wait a quarter longer than Retry-After, as the Go client does on average.
+func TestTheBacklogOfALongOutageDrainsIfItHeedsItsTurns(t *testing.T) {
+	t.Parallel()
+	m := newModel(1, 1400, 1400)
+	m.pause = func(r *route) time.Duration { return m.retryAfter(r) * 5 / 4 }
+	if err := m.drainsAfterALongOutage(); err != nil {
+		t.Error(err)
+	}
+}
+
+// No customer gives up. The workers have room for 800 more calls a second.
+func (m *model) drainsAfterALongOutage() error {
+	m.refusalCost = 70 * time.Microsecond
 	m.offer(2000, 20*time.Second)
 	m.outage(2000, 15*time.Second, false)
 	backlog := len(m.events)
 	m.offer(2000, 30*time.Second)
 	if len(m.events) > backlog {
-		t.Errorf("the backlog has grown from %d to %d", backlog, len(m.events))
+		return fmt.Errorf("the backlog has grown from %d to %d", backlog, len(m.events))
 	}
+	return nil
 }
 
 // retryAfter returns what a customer who is refused just now is told.
