@@ -19,10 +19,13 @@ It now names its spares in their successors' payloads. Those begin as if beckone
 On seven real machines with four servers and 16 routes, the two that had the keepers and gateways lost the same three for 26 s. Some routes were silent throughout, in one run. With the fix the longest silence was 2.7 and 2.3 s, in two.
 A first form, which named the spares only once the hand's connections had been given up, took 5.7 s.
 
-**What is left.** A gateway has lost the hand, the keeper has lost that gateway's spare but not the hand, and nobody else reaches both. The keeper then sees nothing wrong, and the gateway shares no server with anyone who could tell the workers.
-Only their listening on every server would mend that. That is a connection from each worker to each, which is what the [hands](mailboxes.md#which-servers) are there to avoid.
+A beckon at first went only by the spare that it named. With five servers or six and links cut at random, a gateway stayed unheard because the keeper had lost that one, though they shared the second. It now goes by both.
+
+**What is left.** A gateway has lost the hand, the keeper has lost that gateway's spares but not the hand, and nobody else reaches both. The keeper then sees nothing wrong, and the gateway uses no server on which anyone could hear it and tell the workers.
+With six servers or more it might share a further one, but to beckon on all would flood a large cluster that has really lost many hands.
+Otherwise only the workers' listening on every server would mend that. That is a connection from each worker to each, which is what the [hands](mailboxes.md#which-servers) are there to avoid.
 
 **Cost.** Nothing with three servers or fewer. With more, one more subscription on each connection. While a lane is beckoned, its workers have one more connection and send each letter twice.
-While all three of a lane's servers are really dead, each gateway and keeper beckons in vain, three times a second. Older programs neither pass beckons on nor heed them. A payload has an optional member, `spares`, which older workers ignore.
+While all three of a lane's servers are really dead, each gateway and keeper beckons in vain, three times a second by each of two spares. Older programs neither pass beckons on nor heed them. A payload has an optional member, `spares`, which older workers ignore.
 
-**Test.** `natsbox.TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare`, `natsbox.TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand` and `server.TestAKeeperThatHasLostALanesServersHearsTheWorkersThatItStarts`. For what is left, `natsbox.TestWhoeverHasLostAWholeHandIsStillHeard`, which is expected to fail, and `sim.TestARouteOutlastsAMachineThatIsDeafOnItsLane`.
+**Test.** `natsbox.TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare`, `natsbox.TestABeckonGoesByBothSpares`, `natsbox.TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand` and `server.TestAKeeperThatHasLostALanesServersHearsTheWorkersThatItStarts`. For what is left, `natsbox.TestWhoeverHasLostAWholeHandIsStillHeard`, which is expected to fail, and `sim.TestARouteOutlastsAMachineThatIsDeafOnItsLane`.

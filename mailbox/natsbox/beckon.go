@@ -52,7 +52,7 @@ func (p *Post) beckon(ln *lane) {
 	if now := p.now(); ln.stranded() && now >= ln.returnUntil { // before that, the hand may be on its way back too
 		spares, _ := ln.choose(now)
 		for _, s := range spares {
-			ln.signal(s, toHubs, []byte(s.tag), now)
+			ln.signal(toHubs, []byte(s.tag), now) // by the other spare too: the other hubs may have lost this one
 		}
 	}
 	ln.beckoning = false
@@ -87,8 +87,13 @@ func (p *Post) UseSpares(id mailbox.Lane, tags []string) {
 	}
 }
 
-func (ln *lane) signal(by *server, name string, tag []byte, now time.Duration) {
-	by.line.publish(parcel{to: mailbox.Address{Lane: ln.id, Name: name}, letter: tag, sent: now, copied: true}, ln, "", now)
+// signal sends a spare's tag by each of the lane's ways that is up.
+func (ln *lane) signal(name string, tag []byte, now time.Duration) {
+	for _, w := range ln.ways {
+		if w.isUp() {
+			w.line.publish(parcel{to: mailbox.Address{Lane: ln.id, Name: name}, letter: tag, sent: now, copied: true}, ln, "", now)
+		}
+	}
 }
 
 // beckons returns a listener that has each beckon at an address dealt with, under the post's lock.
@@ -105,11 +110,7 @@ func (p *Post) beckons(at mailbox.Address, deal func(ln *lane, tag []byte)) *lis
 // passOnBeckons has a new hub take its turn at that.
 func (p *Post) passOnBeckons() {
 	who := p.beckons(mailbox.Address{Lane: mailbox.AnyLane, Name: toHubs}, func(ln *lane, tag []byte) {
-		for _, w := range ln.ways { // by a spare too, which keeps those who have come
-			if w.isUp() {
-				ln.signal(w.server, toLane, tag, p.now())
-			}
-		}
+		ln.signal(toLane, tag, p.now()) // by a spare too, which keeps those who have come
 	})
 	who.queue = toHubs
 	for _, s := range p.servers {

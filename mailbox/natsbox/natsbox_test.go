@@ -230,6 +230,31 @@ func TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare(t *testing.T) {
 	})
 }
 
+// Bug M7. The only hub that has the hand has lost the spare by which the gateway sends.
+func TestABeckonGoesByBothSpares(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 5, auth.Security{})
+	without := func(lost ...int) *Post {
+		cutOff := cfg
+		for _, i := range lost {
+			var v *valve
+			cutOff, v = behindValve(t, cutOff, i)
+			v.kill()
+		}
+		return dial(t, cutOff)
+	}
+	gateway, keeper := without(0, 1, 2), without(3)
+	toAlice := mailboxtest.Listen(gateway, mailbox.Address{Lane: mailbox.AnyLane, Name: alice.Name})
+	await(t, gateway, 3, up)
+	await(t, gateway, 4, up)
+	mailboxtest.Until(t, "the gateway's first search is over", func() bool { return len(ways(gateway)) == 1 })
+
+	mailboxtest.Listen(keeper, mailbox.Address{Lane: mailbox.AnyLane, Name: "keeper"})
+	worker := dial(t, cfg)
+	listen(t, worker, bob).Reach(t, gateway, bob, "a call")
+	toAlice.Reach(t, worker, alice, "its answer")
+}
+
 // Bug M7. Nobody can pass a beckon on by the hand, so the worker is told as it starts.
 func TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand(t *testing.T) {
 	t.Parallel()
