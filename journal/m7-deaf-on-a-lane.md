@@ -25,6 +25,9 @@ A beckon at first went only by the spare that it named. With five servers or six
 With six servers or more it might share a further one, but to beckon on all would flood a large cluster that has really lost many hands.
 Otherwise only the workers' listening on every server would mend that. That is a connection from each worker to each, which is what the [hands](mailboxes.md#which-servers) are there to avoid.
 
+The same random cuts showed two more ways, on the links alone. A worker had lost the spare that it was beckoned to. And a hub had kept one server of the hand, so it did not beckon, and the worker had lost just that one.
+A gateway then needs a follower to relay its calls. To beckon to both spares, or with one server left, would have every letter of those lanes sent twice whenever servers are really dead, so we did not build it.
+
 **Cost.** Nothing with three servers or fewer. With more, one more subscription on each connection. While a lane is beckoned, its workers have one more connection and send each letter twice.
 While all three of a lane's servers are really dead, each gateway and keeper beckons in vain, three times a second by each of two spares. Older programs neither pass beckons on nor heed them. A payload has an optional member, `spares`, which older workers ignore.
 
