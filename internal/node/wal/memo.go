@@ -94,12 +94,20 @@ func (m Memo) term(logIndex uint64) uint64 {
 // Extend takes a memo's log if it is more up to date, and reports whether it did. The
 // snapshot stays, since its tables are on this disk.
 func (l *Log) Extend(m Memo) bool {
+	entries, ok := l.extension(m)
+	if ok {
+		l.Reset(l.head.Root, entries)
+	}
+	return ok
+}
+
+// extension is splice for a memo that is more up to date.
+func (l *Log) extension(m Memo) (_ []Entry, ok bool) {
 	entries, ok := l.splice(m)
 	if !ok || l.head.IsUpToDate(m.Head) {
-		return false
+		return nil, false
 	}
-	l.Reset(l.head.Root, entries)
-	return true
+	return entries, true
 }
 
 // CannotTake reports whether a memo is more up to date than the log, and yet does not extend it.
@@ -119,7 +127,7 @@ func (r Record) CannotTake(m Memo) bool {
 func (r Record) Extended(m Memo) (_ Record, ok bool) {
 	var l Log
 	l.replace(r.Root, r.Entries)
-	if r.Entries, ok = l.splice(m); !ok || l.head.IsUpToDate(m.Head) {
+	if r.Entries, ok = l.extension(m); !ok {
 		return Record{}, false
 	}
 	r.Last, r.LastTerm = m.Last, m.LastTerm
