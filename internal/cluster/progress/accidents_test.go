@@ -823,6 +823,12 @@ func (m *machine) snapshotMemory(r *running, v *volume) (resume func() *running)
 	}}
 	again.lookout.told.Store(r.lookout.told.Load())
 	again.lookout.given.Store(r.lookout.given.Load())
+	r.lookout.mu.Lock()
+	defer r.lookout.mu.Unlock()
+	again.lookout.noted = r.lookout.noted
+	for host, o := range r.lookout.others {
+		again.lookout.others[host] = new(*o)
+	}
 	again.lease.Screen(!r.lease.IsClear(r.lease.Admit()))
 	return func() *running {
 		v.data.Store(data)
@@ -899,6 +905,12 @@ func TestAShardThatNobodyHearsIsStillSeenInItsStore(t *testing.T) {
 func (r *running) answers() bool {
 	call := r.lease.Admit()
 	r.lookout.clear(r.t.Context(), &r.lease)
+	select {
+	case <-r.lookout.doubts:
+		r.repeat(r.t.Context(), &r.lease)
+		r.lookout.clear(r.t.Context(), &r.lease)
+	default:
+	}
 	return r.lease.Err() == nil && r.lease.IsClear(call)
 }
 
@@ -906,6 +918,7 @@ func (r *running) answers() bool {
 func goBackUnseen(own *machine, with ...*machine) *running {
 	v := newVolume(own.t)
 	r := own.run(v)
+	r.eventuallyAnswers("before the snapshot")
 	resume, remembered := own.snapshotMemory(r, v), report{own.shard.Number: r.history}
 	r.counts(3)
 	for _, m := range with {
@@ -939,6 +952,18 @@ func TestAMachineGoesBackWithItsMemoryAndItsClocks(t *testing.T) {
 		site := newSite(t, nine...)
 		r := goBackUnseen(site[1])
 		cutOff(true, site[5:]...)
+		story(t, r)
+	})
+	// Bug A81. They were cut off while it ran on, so only their clocks tell.
+	t.Run("and reaches only machines that know no better, and are no witnesses", func(t *testing.T) {
+		site := newSite(t, nine...)
+		r := goBackUnseen(site[1], site[5:]...)
+		cutOff(true, site[:5]...)
+		r.lookout.mu.Lock()
+		for _, o := range r.lookout.others {
+			o.showed = o.showed.Add(-time.Minute)
+		}
+		r.lookout.mu.Unlock()
 		story(t, r)
 	})
 	t.Run("and every machine is out of reach", func(t *testing.T) {

@@ -256,6 +256,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 	refills, first := make(chan []string), d.history
 	looking.Go(func() { d.watchRefills(ctx, first, refills) })
 	looking.Go(func() { d.lookout.run(ctx, lease) })
+	looking.Go(func() { d.lookout.settleDoubts(ctx, lease, func() error { return d.repeat(ctx, lease) }) })
 
 	var refilled []string
 	for {
@@ -333,6 +334,26 @@ func (d *disk) publish(ctx context.Context, lease *shard.Lease) error {
 func (d *disk) tell(ctx context.Context, lease *shard.Lease, h History) error {
 	d.telling.Lock()
 	defer d.telling.Unlock()
+	began := time.Now()
+	err := d.round(ctx, lease, h)
+	if err == nil {
+		lease.Renew(began)
+	}
+	return err
+}
+
+// repeat has the last history noted again, for the calls that wait. It renews no lease, since the store may be stuck.
+func (d *disk) repeat(ctx context.Context, lease *shard.Lease) error {
+	d.telling.Lock()
+	defer d.telling.Unlock()
+	if err := lease.Err(); err != nil {
+		return err
+	}
+	return d.round(ctx, lease, *d.lookout.told.Load())
+}
+
+// round has a history noted, and the lookout told of that. The caller holds telling.
+func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
 	if d.lookout.behind.Load() {
 		return errRestart
 	}
@@ -345,9 +366,8 @@ func (d *disk) tell(ctx context.Context, lease *shard.Lease, h History) error {
 	if err != nil {
 		return err
 	}
-	d.lookout.given.Store(&given)
+	d.lookout.follow(began, given)
 	lease.Screen(len(given.Others) > 0)
-	lease.Renew(began)
 	return nil
 }
 

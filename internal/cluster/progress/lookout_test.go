@@ -21,6 +21,8 @@ type peer struct {
 	delay       atomic.Int64
 	knowsBetter atomic.Bool
 	asked       atomic.Int64
+	ahead       atomic.Int64 // its clock
+	pause       atomic.Int64 // it runs only for a moment, at each multiple of this
 }
 
 func (p *peer) takes(delay time.Duration) { p.delay.Store(int64(delay)) }
@@ -31,6 +33,9 @@ type watched struct {
 	peers []peer
 }
 
+// seeds is how many machines of a large story have shards. They come first.
+const seeds = 4
+
 // watch plays a story with so many other machines, in a time of its own.
 func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -38,24 +43,51 @@ func watch(t *testing.T, machines int, story func(*testing.T, *watched)) {
 		for i := range w.peers {
 			host := fmt.Sprint("m", i)
 			given.Others, byHost[host] = append(given.Others, topology.Machine{Host: host}), &w.peers[i]
+			if i < seeds {
+				given.Others[i].Shards = 1
+			}
 		}
 		own := restart(nil, 1).Advance(nil, true)
-		l := &lookout{patience: lookPatience, recall: func(ctx context.Context, m topology.Machine, _ Run) (recollection, error) {
+		l, start := newLookout(0, nil), time.Now()
+		l.recall = func(ctx context.Context, m topology.Machine, _ Run) (sighting, error) {
 			p := byHost[m.Host]
 			p.asked.Add(1)
+			if pause := time.Duration(p.pause.Load()); pause > 0 && time.Since(start)%pause > 10*time.Millisecond {
+				clock.Sleep(ctx, pause-time.Since(start)%pause)
+			}
 			known := recollection{own, true}
 			if p.knowsBetter.Load() {
 				known.History = own.Advance(nil, true)
 			}
 			clock.Sleep(ctx, time.Duration(p.delay.Load()))
-			return known, ctx.Err()
-		}}
+			return sighting{known, time.Now().Add(time.Duration(p.ahead.Load()))}, ctx.Err()
+		}
 		l.told.Store(&own)
-		l.given.Store(&given)
+		for _, m := range given.Others { // it has been running for a while
+			l.other(m.Host).leaps(start, start)
+		}
+		time.Sleep(time.Millisecond)
+		l.follow(time.Now(), given)
 		w.Screen(true)
 		go l.run(t.Context(), &w.Lease)
+		go l.settleDoubts(t.Context(), &w.Lease, func() error { return w.round(t.Context(), l, given) })
 		story(t, w)
 	})
+}
+
+// round is what `up` does with a count.
+func (w *watched) round(ctx context.Context, l *lookout, given receipt) error {
+	began, took := time.Now(), time.Millisecond
+	for i := range w.peers {
+		delay := time.Duration(w.peers[i].delay.Load())
+		if delay < askTimeout && w.peers[i].knowsBetter.Load() {
+			return errBehind
+		}
+		took = max(took, min(delay, askTimeout))
+	}
+	clock.Sleep(ctx, took)
+	l.follow(began, given)
+	return nil
 }
 
 // clears reports whether a call that comes now is cleared within a time.
@@ -159,4 +191,83 @@ func TestALookoutClearsNoCallOnceAMachineKnowsBetter(t *testing.T) {
 	}
 	// Until it answers, it might be dead.
 	knownissue.Expect(t, "N4", "an old disk serves", story(t, false, 2*lookPatience))
+}
+
+// Bug A81. 552bef5 found these out by a clock.
+func TestALookoutWaitsLongerWhenThereIsCauseForDoubt(t *testing.T) {
+	for name, resume := range map[string]func(w *watched){
+		"those that answer first were cut off, and know no better": func(w *watched) {
+			for i := range w.peers {
+				w.peers[i].ahead.Store(int64(time.Minute))
+			}
+			w.peers[7].takes(askTimeout - time.Millisecond)
+		},
+		"the machines with shards have gone back too, and the rest are all slow": func(w *watched) {
+			for i := seeds; i < len(w.peers); i++ {
+				w.peers[i].ahead.Store(int64(time.Minute))
+				w.peers[i].takes(askTimeout - time.Millisecond)
+			}
+		},
+	} {
+		watch(t, 8, func(t *testing.T, w *watched) {
+			w.keepsClearing(t, slowPatience)
+			resume(w)
+			w.peers[7].knowsBetter.Store(true)
+			if w.clears(3 * CountEvery) {
+				t.Error("an old disk serves:", name)
+			}
+		})
+	}
+}
+
+func TestAClockThatKeepsLeapingStopsNoShard(t *testing.T) {
+	watch(t, 8, func(t *testing.T, w *watched) {
+		const round = 200 * time.Millisecond
+		w.peers[0].takes(round)
+		go func() {
+			for clock.Sleep(t.Context(), round/4) {
+				w.peers[7].ahead.Add(int64(time.Hour))
+			}
+		}()
+		for range 4 {
+			w.keepsClearing(t, 5*round)
+		}
+	})
+}
+
+// Bug A82. Every store call of the cluster waited for any one machine that just met its deadline.
+func TestASlowMachineHoldsUpFewCalls(t *testing.T) {
+	for name, ail := range map[string]func(*peer){
+		"it is far away":      func(p *peer) { p.takes(60 * time.Millisecond) },
+		"it is just in time":  func(p *peer) { p.takes(lookPatience - time.Millisecond) },
+		"it stutters":         func(p *peer) { p.pause.Store(int64(lookPatience)) },
+		"its pauses are long": func(p *peer) { p.pause.Store(int64(850 * time.Millisecond)) },
+	} {
+		watch(t, 8, func(t *testing.T, w *watched) {
+			ail(&w.peers[7])
+			w.keepsClearing(t, 2*lookPatience)
+			for range 4 {
+				if w.keepsClearing(t, 3*slowPatience); t.Failed() {
+					t.Fatal(name)
+				}
+			}
+		})
+	}
+}
+
+// Bug A39. Four machines without shards are waited for only once.
+func TestAShardDoesWithoutFrontMachinesThatHaveBeenSlow(t *testing.T) {
+	for _, delay := range []time.Duration{850 * time.Millisecond, time.Hour} {
+		watch(t, 8, func(t *testing.T, w *watched) {
+			for i := seeds; i < len(w.peers); i++ {
+				w.peers[i].takes(delay)
+			}
+			if !w.clears(askTimeout + time.Millisecond) {
+				t.Error("the first call still waits")
+			}
+			for range 2 * slowFor / (3 * time.Second) {
+				w.keepsClearing(t, 3*slowPatience)
+			}
+		})
+	}
 }

@@ -28,7 +28,7 @@ import (
 const (
 	judgePath  = "/v1/progress/judge"  // answers with a Verdict
 	countPath  = "/v1/progress/count"  // has the histories remembered here and by the other machines, and answers with a receipt
-	recallPath = "/v1/progress/recall" // answers with a recollection of the one shard
+	recallPath = "/v1/progress/recall" // answers with a sighting of the one shard
 	mirrorPath = "/v1/progress/mirror" // has the histories remembered, and answers with those of the witness's own shards
 	directPath = "/v1/progress/direct" // is a shard's own call of every other machine while its `up` hangs
 )
@@ -176,7 +176,7 @@ func (m *Mirror) Handle(mux *http.ServeMux) {
 	handle(countPath, func(ctx context.Context, r report) (any, error) { return m.count(ctx, r) })
 	handle(recallPath, func(_ context.Context, r report) (any, error) {
 		number, err := r.onlyShard()
-		return m.recall(number).beyond(r[number]), err
+		return sighting{m.recall(number).beyond(r[number]), time.Now()}, err
 	})
 	handle(mirrorPath, func(_ context.Context, r report) (any, error) { return m.ownReport(), m.remember(r) })
 	mux.HandleFunc("POST "+directPath, m.serveDirect)

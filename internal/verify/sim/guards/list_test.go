@@ -129,7 +129,7 @@ var guards = []guard{
 	},
 	{
 		name:  "only a look that finds nothing clears calls",
-		edits: []edit{{lookout, "&& l.look(ctx) {", "&& (l.look(ctx) || true) {"}},
+		edits: []edit{{lookout, "&& l.look(ctx) &&", "&& (l.look(ctx) || true) &&"}},
 		test:  test{"internal/cluster/progress", "TestALookoutClearsNoCallOnceAMachineKnowsBetter"},
 	},
 	{
@@ -139,8 +139,18 @@ var guards = []guard{
 	},
 	{
 		name:  "a machine that has been silent is still waited for",
-		edits: []edit{{lookout, "return slowPatience", "return 0"}},
+		edits: []edit{{lookout, "now.Add(slowPatience)", "now"}},
 		test:  test{"internal/cluster/progress", "TestALookoutClearsNoCallOnceAMachineKnowsBetter"},
+	},
+	{
+		name:  "another clock's leap clears no call until the count is noted again",
+		edits: []edit{{lookout, " && !l.isInDoubt() {", " {"}, {lookout, "if o.since.Before(l.noted) {", "if true {"}},
+		test:  test{"internal/cluster/progress", "TestALookoutWaitsLongerWhenThereIsCauseForDoubt"},
+	},
+	{
+		name:  "a look waits longer for the first of many machines without shards",
+		edits: []edit{{lookout, "if fronts < manyFronts {", "if true {"}},
+		test:  test{"internal/cluster/progress", "TestALookoutWaitsLongerWhenThereIsCauseForDoubt"},
 	},
 	{
 		name:  "a broken connection hides no machine from a look",

@@ -1,0 +1,55 @@
+package progress
+
+import (
+	"time"
+)
+
+const (
+	// slowFor is how long a machine is remembered to have been late, or its clock to have leapt.
+	slowFor = 10 * time.Second
+	// delayCost limits how much of the time one machine can hold up every shard: a twentieth.
+	delayCost = 20
+	// maxLeap is how far another clock may move ahead of the shard's between two readings.
+	maxLeap = 250 * time.Millisecond
+)
+
+// An other is what a lookout has learnt of another machine.
+type other struct {
+	owes   time.Time // when its delays will have been made up for
+	lateAt time.Time // when it last took longer than mutePatience
+
+	since   time.Time // its clock has kept pace with the shard's from then on
+	read    time.Time // when it was last asked for that clock,
+	showed  time.Time // and what that showed
+	leaptAt time.Time
+}
+
+// took is told how long a question took. A machine that always just meets its deadline
+// must count as slow, as must one that is prompt between its pauses. So delays add up.
+func (o *other) took(d time.Duration) {
+	now := time.Now()
+	if d > mutePatience {
+		o.lateAt = now
+	}
+	debt := max(o.owes.Sub(now), 0) + delayCost*max(d-slowPatience, 0)
+	o.owes = now.Add(min(debt, slowFor))
+}
+
+func (o *other) isSlow() bool { return time.Until(o.owes) > slowFor/2 }
+
+func (o *other) wasLate() bool { return time.Since(o.lateAt) < slowFor }
+
+// leaps is told what its clock showed, and reports whether that has leapt ahead of the shard's. It does not matter what
+// time it shows. A clock that keeps leaping is reported only now and then, or it would stop every shard.
+func (o *other) leaps(asked, showed time.Time) (news bool) {
+	now, isFirst := time.Now(), o.since.IsZero()
+	leapt := !isFirst && showed.Sub(o.showed)-now.Sub(o.read) > maxLeap
+	o.read, o.showed = asked, showed
+	if isFirst || leapt {
+		o.since = now
+	}
+	if news = leapt && time.Since(o.leaptAt) > slowFor; news {
+		o.leaptAt = now
+	}
+	return news
+}
