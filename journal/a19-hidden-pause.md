@@ -5,9 +5,9 @@ To do harm, two other records of a route must lack the same writes, and those th
 
 **Cause.** A lease was measured by the machine's own clocks alone. A first fix had each answer wait for a look at one other machine's clock. But that machine may have gone back too ([A54](a54-a-clock-within-the-snapshot.md)).
 
-**Fix.** Each answer waits until every other machine has been asked, after the call came, whether it has seen the shard come further. No clock is read any more. The calls of a few milliseconds share a round, which runs while the store works.
+**Fix.** Each answer waits until every other machine has been asked, after the call came, whether it has seen the shard come further. The clocks [are still read](a81-only-the-clocks-tell.md). The calls of a few milliseconds share a round, which runs while the store works.
 
-- At least one machine must answer. Each of the rest has 250 ms, or 20 ms if it has just been slower. One that has long been silent is asked anew each time, since that may be the snapshot's memory of it.
+- At least one machine must answer. Each of the rest has 250 ms, or 20 ms if it has [lately been slow](a82-a-machine-just-in-time.md). One that has long been silent is asked anew each time, since that may be the snapshot's memory of it.
 - A connection that turns out to be broken, as all are after a snapshot, is made again within the round.
 - One machine that knows better stops the shard, even if it says so late.
 

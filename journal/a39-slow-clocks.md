@@ -11,6 +11,6 @@ The same case took 298 holds, with no gap over 0.9 s.
 
 **Cost.** While all four of its clocks are slow, a shard's calls still wait for one reading, and it may have some ten under way to each.
 
-Shards have since [stopped reading clocks](a19-hidden-pause.md), and ask every machine. The same case then took 23 holds a second in place of 45, with no gap over 0.4 s.
+Shards now [ask every machine](a19-hidden-pause.md). The same case then took 23 holds a second in place of 45, with no gap over 0.4 s.
 
 **Test.** In `progress`: `TestAShardHardlyWaitsForMachinesThatHaveBeenSlow` and `TestSlowMachinesDelayACallByOneQuestion`. They replace two tests of the clocks, which failed without the fix.

@@ -46,6 +46,7 @@ type Record struct {
 	Node      group.Node
 	Condition Condition
 
+	staysLost    bool // see withReserve
 	salvaged     bool // its log is the one from before it was abandoned
 	snapshotLost bool
 	missing      state.TableID // see wal.Record
@@ -250,6 +251,7 @@ func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 	// A rejoin may begin as soon as any of these steps has ended the wait, and the rest may be cut short.
 	// It takes no log from a lost record, so the best is the first to stop being so. The intact
 	// records go before that: one that was left in the old era could take a zombie's entries later.
+	inv = inv.withReserve()
 	rest := inv
 	steps := []step{func(done func(error)) { p.enterEra(inv, term, era, done) }}
 	if best, ok := inv.Best(); ok && best.lost() {
@@ -419,7 +421,7 @@ func markProvisioned(a *record.Access, term uint64, era wal.Era, seen Record, en
 			log.Extend(*seen.remembered)
 		}
 		log.SetEra(era)
-		log.Join(wal.Provisioned, max(term, former.Term))
+		log.Join(seen.joins(), max(term, former.Term))
 		a.Loop.After(store.Timeout, func() { end(errTimeout) })
 	})
 }

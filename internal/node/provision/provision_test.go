@@ -168,7 +168,10 @@ func TestOnlyTheLossOfAMajorityIsAccepted(t *testing.T) {
 				if err := b.accept(); err != nil {
 					t.Fatal(err)
 				}
-				b.expect("iiiii"[:size])
+				b.expect(map[int]string{1: "i", 3: "iid", 5: "iiiid"}[size]) // see withReserve
+				if b.inspect().Stopped() {
+					t.Fatal("the group has not gone on")
+				}
 				if term := b.inspect().Term(); term < 1e12 || term <= before {
 					t.Errorf("it goes on from term %d, after %d", term, before)
 				}

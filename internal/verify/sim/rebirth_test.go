@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -122,6 +123,27 @@ func acceptedLossKeepsTheLogsThatAreLeft(s *stage) {
 	s.bar(to(s.current[D], s.current[E]), raft(raftpb.MsgPreVote, raftpb.MsgVote))
 	s.elect(A)
 	s.must("a seat is held", s.ask(0, "s1", hold))
+}
+
+// Bug A83. The operator is told that the route goes on from the logs of D and E. Those go too, before anyone has copied them.
+func TestLogsThatAreLostJustAfterAnAcceptanceAreNotGivenUpInSilence(t *testing.T) {
+	play(t, func(s *stage) {
+		s.openSailing()
+		s.unmount(A, B, C)
+		s.wait(time.Second)
+		for _, n := range s.r.Nodes() {
+			s.current[n].kill()
+		}
+		s.acceptLoss(s.r)
+		mount := s.unmount(D, E)
+		for _, n := range []group.Node{A, B, C} {
+			s.start(n)
+		}
+		s.staysDown()
+		s.saysWhatToDo(A)
+		mount()
+		s.must("all rejoin", s.trusted(A, B, C, D, E))
+	})
 }
 
 // After an accepted loss three more disks go, with a booking that only they have.

@@ -124,7 +124,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a look asks every machine",
-		edits: []edit{{lookout, "range others {", "range others[:min(len(others), 4)] {"}},
+		edits: []edit{{lookout, "others := l.given.Load().Others", "others := l.given.Load().Others[:4]"}},
 		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
 	},
 	{
@@ -1527,6 +1527,11 @@ var guards = []guard{
 		test:  test{"internal/verify/sim", "TestAnIntactLogWhoseTableIsGoneIsNotOffered"},
 	},
 	{
+		name:  "an acceptance makes no majority of records that lack the best log",
+		edits: []edit{{"internal/node/provision/reserve.go", "room <= 0", "false"}},
+		test:  test{"internal/verify/sim", "TestLogsThatAreLostJustAfterAnAcceptanceAreNotGivenUpInSilence"},
+	},
+	{
 		name:  "a log whose snapshot is gone is not offered",
 		edits: []edit{{"internal/node/provision/salvage.go", "if gone {", "if gone && false {"}},
 		test:  test{"internal/verify/sim", "TestStory/snapshot is gone for good"},
@@ -1618,7 +1623,7 @@ var guards = []guard{
 	},
 	{
 		name:  "after an accepted loss, the empty records still rejoin",
-		edits: []edit{{"internal/node/provision/provision.go", "log.Join(wal.Provisioned, max(term, former.Term))", "if term >= termMargin {\nlog.Join(r.Epoch(), max(term, r.Term))\n} else {\nlog.Join(wal.Provisioned, max(term, r.Term))\n}"}},
+		edits: []edit{{"internal/node/provision/provision.go", "log.Join(seen.joins(), max(term, former.Term))", "if term >= termMargin {\nlog.Join(r.Epoch(), max(term, r.Term))\n} else {\nlog.Join(wal.Provisioned, max(term, r.Term))\n}"}},
 		story: "accepted loss keeps the logs that are left",
 	},
 	{

@@ -1,0 +1,42 @@
+package provision
+
+import (
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/node/wal"
+)
+
+// withReserve returns an inventory in which some lost records are to stay so, until they have rejoined.
+//
+// Records that are not lost pass for a whole group once they are a majority. If those that lack
+// the best log were that many, and the rest were lost before it had been copied, the group would go on
+// without it, and say nothing. So they are kept a minority, which with the best is still a majority.
+func (inv Inventory) withReserve() Inventory {
+	best, ok := inv.Best()
+	if !ok || best.Last == 0 {
+		return inv
+	}
+	lacks := func(r Record) bool { return !r.hasLog() || !r.IsUpToDate(best.Head) }
+	room := inv.Group.Quorum() - 1
+	for _, r := range inv.Records {
+		if r.intact() && lacks(r) {
+			room--
+		}
+	}
+	inv.Records = slices.Clone(inv.Records)
+	for i, r := range inv.Records {
+		if r.lost() && lacks(r) {
+			inv.Records[i].staysLost = room <= 0
+			room--
+		}
+	}
+	return inv
+}
+
+// joins returns what an acceptance stores in place of the record's epoch.
+func (r Record) joins() wal.Epoch {
+	if r.staysLost {
+		return 0
+	}
+	return wal.Provisioned
+}

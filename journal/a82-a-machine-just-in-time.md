@@ -1,0 +1,13 @@
+# A82. With A19's fix, one slow machine held up every store call of the cluster
+
+**Showed.** With real processes on nine machines, and eight clients that each wait for their answer. One front machine's `up` was let run for 2 ms in every 232. Holds fell from 426 a second to 35, for as long as that lasted. `552bef5` took 527.
+
+**Cause.** Every answer [waits for every machine](a19-hidden-pause.md), for up to 250 ms. Only one that missed that deadline counted as slow, and one answer in time ended that.
+So a launcher's machine that always took 240 ms made every call on every shard take as long.
+
+**Fix.** A machine's delays beyond 20 ms add up, and are forgotten at a twentieth of the time that passes. Once they come to 250 ms it counts as slow, and is waited for only 20 ms. The same case took 199 holds a second.
+
+**Cost.** A machine that is back counts as slow for five more seconds, and one that is always over 20 ms away always does. That widens [N4](n4-memory-goes-back.md), if every machine that answers sooner has gone back too.
+Any slow machine still makes each store call take 20 to 40 ms.
+
+**Test.** `progress.TestASlowMachineHoldsUpFewCalls`.
