@@ -111,7 +111,7 @@ func (l *Log) SetRoot(root state.Root) {
 // Reset replaces the snapshot and the whole log.
 func (l *Log) Reset(root state.Root, entries []Entry) {
 	l.replace(root, entries)
-	l.Rewrite()
+	l.changed(0)
 }
 
 func (l *Log) replace(root state.Root, entries []Entry) {
@@ -156,8 +156,13 @@ func (l *Log) Follow(other Record) bool {
 	return true
 }
 
-// Rewrite stores the record afresh, in values that need no earlier one.
-func (l *Log) Rewrite() { l.changed(0) }
+// Rewrite stores the record afresh, in values that need no earlier one. It does nothing while
+// a memo is on its way, since the two might not fit one write. The record has then just been read whole.
+func (l *Log) Rewrite() {
+	if l.memo == nil {
+		l.changed(0)
+	}
+}
 
 // Join marks the record as rejoined in an epoch, at a term, with no vote cast.
 // Changes made in the same turn reach the store in the same write.

@@ -102,3 +102,32 @@ func TestAMemoStaysUntilItsRecordHasRejoined(t *testing.T) {
 		t.Errorf("%d values are left", len(r.disk.items))
 	}
 }
+
+// Bug V12. The log and the memo do not fit one write, so no rewrite of the log may land before the memo.
+func TestAMemoIsNotCrowdedOutByARewrite(t *testing.T) {
+	entries := []Entry{{1, make([]byte, MaxTail-100)}}
+	for name, rewrite := range map[string]func(*rig){
+		"it has too many values": func(r *rig) { r.values = slices.Insert(r.values, 0, make([]kept, maxValues)...) },
+		"a peer has misread it":  func(r *rig) { r.Rewrite() },
+	} {
+		r := filled(t, 0)
+		r.turn(func() { r.Reset(state.Root{}, entries); r.Join(7, 1) })
+		r.settle()
+		r.turn(func() { r.Append(2, Entry{Term: 1}) })
+		had := r.Mark(Mark{})
+		r = newRig(t, r.disk, r.access.Claim.Incarnation+1)
+		r.turn(func() { r.Lose(); r.Remember(had, nil); rewrite(r); r.SetVote(2, 0) })
+		for len(r.disk.flight) > 0 {
+			w := r.disk.flight[0]
+			r.disk.flight = r.disk.flight[1:]
+			r.turn(func() { r.disk.land(w); w.done(w.Check()) })
+			stored, err := Assemble(partition, r.disk.list())
+			if n := len(memos(partition, r.disk.list())); err != nil || stored.Term == 2 && n != 1 {
+				t.Fatalf("%s: the record shows term %d beside %d memos: %v", name, stored.Term, n, err)
+			}
+		}
+		if version, _ := r.Stored(); version != r.Version() {
+			t.Errorf("%s: version %d of %d is stored", name, version, r.Version())
+		}
+	}
+}

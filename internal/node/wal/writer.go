@@ -155,7 +155,7 @@ func (w *writer) issue() {
 		w.repeat.Within(health.Retry)
 		return
 	}
-	if len(w.values) >= maxValues {
+	if len(w.values) >= maxValues && w.memo == nil { // see Log.Rewrite
 		w.touched = 0
 	}
 	if w.mustWait() {
