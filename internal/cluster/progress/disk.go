@@ -159,7 +159,8 @@ func (d *disk) admit(ctx context.Context) error {
 			return errSilent(v.Unheard, r.Needed)
 		}
 	}
-	d.rebooted = found.Boot != page.Boot
+	// A database keeps its boot when its shard restarts, so a damaged entry does not show that it has a new one.
+	d.rebooted = found.Boot != page.Boot && (found.Boot != 0 || d.cfg.Location() == "")
 	if err := d.markLosses(ctx, found.History, v); err != nil {
 		return err
 	}

@@ -39,3 +39,20 @@ func TestTheWorkerOfADatabaseThatGoesBackUnderItsBootIsFenced(t *testing.T) {
 		t.Errorf("its write got %v", err)
 	}
 }
+
+// Bug V11. The same, though the shard's entry is damaged too, and no longer names that boot.
+func TestTheWorkerOfADatabaseWhoseEntryIsDamagedIsFenced(t *testing.T) {
+	m, db := newSite(t, withAll)[0], newVolume(t)
+	m.shard.URL = databaseURL
+	r := m.run(db)
+	rows, had, entry := db.data.Load().Restart(), presentClaim(t, db), r.claim
+	r.counts(3)
+	db.data.Store(rows)
+	if err := db.Write(t.Context(), entry, store.Batch{Puts: []store.Item{{Key: entryKey, Value: []byte("rot")}}}); err != nil {
+		t.Fatal(err)
+	}
+	m.run(db).mustBeLost()
+	if err := db.Write(t.Context(), had, store.Batch{}); !errors.Is(err, store.ErrFenced) {
+		t.Errorf("its write got %v", err)
+	}
+}

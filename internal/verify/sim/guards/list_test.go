@@ -1487,6 +1487,21 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestTheWorkerOfADiskThatIsBehindCanClaimAgain"},
 	},
 	{
+		name:  "a database's damaged entry does not show that its boot is new",
+		edits: []edit{{"internal/cluster/progress/disk.go", "found.Boot != 0 || ", "true || "}},
+		test:  test{"internal/cluster/progress", "TestTheWorkerOfADatabaseWhoseEntryIsDamagedIsFenced"},
+	},
+	{
+		name:  "a rewrite that is asked for does not crowd out a memo",
+		edits: []edit{{"internal/node/wal/log.go", "if l.memo == nil {", "if true {"}},
+		test:  test{"internal/node/wal", "TestAMemoIsNotCrowdedOutByARewrite"},
+	},
+	{
+		name:  "a rewrite of many values does not crowd out a memo",
+		edits: []edit{{"internal/node/wal/writer.go", "maxValues && w.memo == nil", "maxValues"}},
+		test:  test{"internal/node/wal", "TestAMemoIsNotCrowdedOutByARewrite"},
+	},
+	{
 		name:  "the mark fences a worker that no new boot has",
 		edits: []edit{{"internal/cluster/progress/disk.go", "if d.rebooted {", "if true {"}},
 		test:  test{"internal/cluster/progress", "TestTheWorkerOfADatabaseThatGoesBackUnderItsBootIsFenced"},
