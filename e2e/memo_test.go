@@ -85,7 +85,7 @@ func TestAnAcceptedLossKeepsABookingThatWorkersRemembered(t *testing.T) {
 	c.wipe(shards...)
 	c.waitsForDisks("route-1")
 	eventually(t, "a majority of the workers have stored their memos", func() bool {
-		return len(slices.DeleteFunc(g.Nodes(), func(n group.Node) bool { return !c.hasMemo(g, n) })) >= g.Quorum()
+		return len(slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return !c.hasMemo(g, n) })) >= g.Quorum()
 	})
 	c.waitsForDisks("$catalog")
 	c.mustAcceptLoss("with what workers remembered", "--all")
