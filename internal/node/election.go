@@ -51,6 +51,9 @@ type election struct {
 	stood   time.Duration            // when this node last asked for pre-votes
 	granted [group.MaxNodes + 1]bool // who has had its pre-vote, since anything changed
 
+	// A pre-vote that came while this node still had its leader. The keeper's word may be a moment behind it.
+	early *mail.Peer
+
 	reading [group.MaxNodes + 1]bool // whose records readTerms waits for
 
 	probing  *loop.Timer
@@ -182,13 +185,18 @@ func (e *election) pong(from group.Node) {
 }
 
 func (e *election) heardLeader() {
-	e.heard, e.leaderGone, e.tries = e.m.now(), false, 0
+	e.heard, e.leaderGone, e.tries, e.early = e.m.now(), false, 0, nil
 	e.campaign.Stop()
 }
 
 func (e *election) gone(n group.Node) {
 	if n == e.m.replica.Leader {
+		early := e.early
+		e.early = nil
 		e.leaderLost()
+		if early != nil {
+			e.m.step(early) // as if the mail had been slower
+		}
 	} else if e.leaderless() && (n == e.backed.candidate || !e.backing()) {
 		e.backed = backing{}
 		e.campaign.Within(e.campaignDelay())
@@ -311,8 +319,8 @@ func (e *election) changed(was replica.Status) {
 }
 
 // admit reports whether Raft should see a message.
-func (e *election) admit(from group.Node, msg *raftpb.Message) bool {
-	m := e.m
+func (e *election) admit(p *mail.Peer) bool {
+	m, from, msg := e.m, p.From, p.Raft
 	switch msg.GetType() {
 	case raftpb.MsgPreVoteResp:
 		if from == e.rival && !msg.GetReject() && e.backed.candidate == m.cfg.Self {
@@ -339,6 +347,7 @@ func (e *election) admit(from group.Node, msg *raftpb.Message) bool {
 		m.replica.Restarted(from) // it has lost sight of its leader
 		return false
 	case !e.leaderless() && from != m.replica.Leader:
+		e.early = p
 		e.probeLeader()
 		return false
 	case !e.backing() || e.backed.candidate == from:

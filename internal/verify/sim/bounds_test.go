@@ -173,3 +173,20 @@ func mailForTwoZombies(s *stage) {
 		s.fail(Liveness, "the workers have sent %d messages in 25 ms", sent)
 	}
 }
+
+// Bug L61. The keeper's word reaches two followers first, and their pre-votes reach the others before it does.
+func TestAPreVoteThatOvertakesTheKeepersWordIsAnswered(t *testing.T) {
+	serve(t, 10*time.Minute, func(s *service) {
+		s.plan.storeDelay = delay.Latency{P50: 10 * ms, P99: 10 * ms}
+		s.keepCalling(hold, time.Second, time.Second)
+		s.keepers[0].pause(false)
+		dead := s.r.leader.Slot.Node
+		s.r.leader.kill()
+		for i, late := range []time.Duration{0, 0, 10 * ms, 10 * ms} { // in the order in which they stand
+			k := s.workerOf(s.r.member((dead+group.Node(i))%5 + 1))
+			s.after(late, func() { k.receive(letter{k.launcher, k.Slot.Address(), mail.Encode(&mail.Gone{Node: dead})}) })
+		}
+		s.call(hold, 150*ms)
+		s.keepers[0].resume()
+	})
+}
