@@ -25,7 +25,8 @@ type watchdog struct {
 
 	// Reads can go on while no write does, so they have separate accounts.
 	reads, writes account
-	overdue       bool // at the last check
+	overdue       bool          // at the last check
+	slowUntil     time.Duration // see fetched
 }
 
 // An account is the calls of one kind that wait.
@@ -85,7 +86,12 @@ func (w *watchdog) left(r *mail.Request) {
 // progress, unless the log is what waits or the successor's shard would be much faster.
 func (w *watchdog) fetched() {
 	l := w.leader
-	if l.commitOwed() < health.Doubt && !l.awaitingClock && !l.onSlowShard() {
+	if l.onSlowShard() {
+		// The latencies are those of a few calls, and one lucky moment would wipe out the whole debt.
+		// One unlucky moment does no harm: a resignation takes longer than this.
+		w.slowUntil = l.now() + health.Stall
+	}
+	if l.commitOwed() < health.Doubt && !l.awaitingClock && l.now() >= w.slowUntil {
 		w.reads.progress(l.now())
 		w.writes.progress(l.now())
 	}

@@ -176,3 +176,22 @@ func TestAnswersFromAnEarlierTermKeepNoLeader(t *testing.T) {
 		s.call(hold, recovery)
 	})
 }
+
+// Bug L62. The leader's shard is ten times slower than the others, but now and then a few of its calls in a row are quick.
+func TestAFewQuickCallsKeepNoReplayOnASlowShard(t *testing.T) {
+	fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 3}.serve(t, func(s *service) {
+		s.plan.storeDelay = delay.Latency{P50: 20 * ms, P99: 20 * ms}
+		s.leaveLongReplay(250)
+		leader := s.awaitReign()
+		op := s.r.operation("s1", hold)
+		s.begin(op, s.gateways[0], func() {})
+		old := s.r.leader
+		for range 4 {
+			leader.shard.slow = s.now + 600*ms
+			s.runFor(700*ms, nil)
+		}
+		if s.r.leader == old {
+			t.Errorf("%v still leads; the call is answered: %v", old, op.answered)
+		}
+	})
+}
