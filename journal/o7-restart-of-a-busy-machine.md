@@ -47,6 +47,9 @@ That build also had [O10](o10-long-stop-of-the-mail.md)'s trial. It gains nothin
 In the test's world the 100 starts alone take 4.2 s of the processor, and it does almost nothing else meanwhile. Rejoins and elections follow, and a route is silent for 6 s.
 Every route needs all its workers, so starting whole crews first would leave the last one's starts where they are. That has not been built.
 
+`sim.TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers` has less room still, and passes only because it has two seeds and looks once a second. Looked at ten times a second, a lone machine was late in 34 seeds of 40, and took up to 7.1 s.
+At `552bef5` it was 33, and 6.9 s.
+
 **Cost.** Delay only.
 
 **Test.** `sim.TestABusyMachineRestartsInTime`, which is expected to fail. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and, for workers that hang, `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.

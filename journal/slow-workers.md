@@ -49,4 +49,5 @@ shard of five down, that would nearly double the load on the rest. Crowded worke
 - **Loss is found only by chance.** A lag is a mean of 16 round trips without the longest, so it takes two losses close together. On real machines it was not found at all, so we [made it cheap](scale.md#packet-loss) instead.
   The simulator still has the old kernels' 200 ms.
 - When every host is late or stutters, no leader changed after the first 5 s in 48 runs. When every host stutters, each at its own phase, up to 6 of 50 workers were replaced in 10 s.
+  Later, with one node a worker, one leader of ten handed over in 3 such runs of 24, and in 5 at `552bef5`. In the one that we traced, its phase made its lag three times the median of its crew, so the survey was right.
 - When every host loses packets, leaders do change: up to 13 times in 10 s over ten routes. Followers now give a leader longer if its mail has just been held up, which took away over half of that.

@@ -154,7 +154,13 @@ func (c *crew) down() bool { return slices.ContainsFunc(c.groups, (*crewGroup).d
 func (s *slot) empty() bool { return s.size > 0 && s.staff == 0 && !s.launching() }
 
 // neededForQuorum returns as many empty slots as it takes to bring every group back to a quorum.
+// Those that are of use to the most groups come first.
 func (k *Keeper) neededForQuorum(c *crew) (needed [group.MaxNodes]bool) {
+	var order, shardless [group.MaxNodes]int
+	for i := range c.slots {
+		order[i], shardless[i] = i, c.slots[i].shardlessNodes()
+	}
+	slices.SortStableFunc(order[:], func(a, b int) int { return cmp.Compare(shardless[a], shardless[b]) })
 	for _, g := range c.groups {
 		short := g.Quorum()
 		for i := range g.Size() {
@@ -162,8 +168,8 @@ func (k *Keeper) neededForQuorum(c *crew) (needed [group.MaxNodes]bool) {
 				short--
 			}
 		}
-		for i := 0; i < g.Size() && short > 0; i++ {
-			if s := &c.slots[i]; !g.nodes[i].shardless && s.empty() && !needed[i] && k.mayFill(s) {
+		for _, i := range order {
+			if s := &c.slots[i]; short > 0 && i < g.Size() && !g.nodes[i].shardless && s.empty() && !needed[i] && k.mayFill(s) {
 				needed[i] = true
 				short--
 			}

@@ -86,10 +86,10 @@ func (k *Keeper) checkRoom() {
 	// The first few can be completed with the spare places, and with those of the rest.
 	wanted, held, fit := 0, len(spares), 0
 	for _, c := range stuck {
-		held += c.staffed()
+		held += k.places(c)
 	}
 	for _, c := range stuck {
-		if held -= c.staffed(); wanted+c.lacks() > held {
+		if held -= k.places(c); wanted+c.lacks() > held {
 			break
 		}
 		wanted += c.lacks()
@@ -102,8 +102,8 @@ func (k *Keeper) checkRoom() {
 		if c.aside {
 			s.wanted += c.lacks()
 		}
-		if c.aside && wanted > 0 && c.staffed() > 0 {
-			wanted -= c.staffed()
+		if c.aside && wanted > 0 && k.places(c) > 0 {
+			wanted -= k.places(c)
 			k.dismiss(c)
 		}
 		k.reconcile(c)
@@ -124,11 +124,11 @@ func (k *Keeper) stuckCrews() (stuck []*crew) {
 	return stuck
 }
 
-// dismiss sends all a crew's workers away.
+// dismiss sends a crew's workers away.
 func (k *Keeper) dismiss(c *crew) {
 	k.opt.Logger.Warn("the launchers have no room for all routes: a crew that cannot serve gives up its workers", "crew", c.id)
 	for i := range c.slots {
-		if s := &c.slots[i]; s.staff > 0 {
+		if s := &c.slots[i]; s.staff > 0 && !k.remembers(s) {
 			k.sendAway(s)
 		}
 	}
@@ -170,6 +170,11 @@ func (c *crew) viable() bool {
 // staffed returns how many of the crew's slots have a worker that is of use.
 func (c *crew) staffed() int {
 	return c.count(func(s *slot) bool { return s.staff > 0 && !s.shardless() })
+}
+
+// places returns how many of those would be free if the crew were dismissed.
+func (k *Keeper) places(c *crew) int {
+	return c.count(func(s *slot) bool { return s.staff > 0 && !s.shardless() && !k.remembers(s) })
 }
 
 // lacks returns how many must get a place before the crew can serve. A majority will do, unless a record is suspect.

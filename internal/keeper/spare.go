@@ -56,9 +56,34 @@ func (n *node) reachesShard() bool {
 	return n.report != nil && n.report.Incarnation != 0 && !n.report.ShardSilent
 }
 
-// shardless reports whether all the slot's nodes are.
-func (s *slot) shardless() bool {
-	return s.size > 0 && !slices.ContainsFunc(s.crew.groups, func(g *crewGroup) bool { return g.Has(s.Node) && !g.nodes[s.Node-1].shardless })
+// shardlessNodes returns how many of the slot's nodes are.
+func (s *slot) shardlessNodes() (n int) {
+	for _, g := range s.crew.groups {
+		if g.nodes[s.Node-1].shardless {
+			n++
+		}
+	}
+	return n
+}
+
+// shardless reports whether all are.
+func (s *slot) shardless() bool { return s.size > 0 && s.shardlessNodes() == s.size }
+
+// remembers reports whether a slot's worker may be the last to know of some write, and so must keep its place.
+// It has had a record that it no longer reaches, and that shard may come back empty. The worker then leaves a
+// memo (bug A24). Once the group serves without it, a majority of other records has all that it knows.
+func (k *Keeper) remembers(s *slot) bool {
+	var others [group.MaxNodes]bool
+	for i := range others {
+		others[i] = group.Node(i+1) != s.Node
+	}
+	return slices.ContainsFunc(s.crew.groups, func(g *crewGroup) bool {
+		if !g.Has(s.Node) {
+			return false
+		}
+		r := g.nodes[s.Node-1].report
+		return r != nil && r.Incarnation != 0 && (r.ShardSilent || k.shards[g.Shard(s.Node)].dead(k.loop.Now())) && !k.servesWith(g, others)
+	})
 }
 
 // spareSlots returns the slots whose workers can all be sent away at once, those of no use first.
@@ -67,7 +92,7 @@ func (k *Keeper) spareSlots() []*slot {
 	for _, id := range slices.Sorted(maps.Keys(k.crews)) {
 		c := k.crews[id]
 		for i := range c.slots {
-			if s := &c.slots[i]; s.staff > 0 && s.shardless() && k.loop.Now() >= s.leaving {
+			if s := &c.slots[i]; s.staff > 0 && s.shardless() && !k.remembers(s) && k.loop.Now() >= s.leaving {
 				useless = append(useless, s)
 			}
 		}
@@ -79,7 +104,7 @@ func (k *Keeper) spareSlots() []*slot {
 }
 
 // surplus returns slots without which each group of the crew still has a sound majority. A leader hands over
-// as it leaves. Those whose logs are furthest behind go first, and then those that end soonest.
+// as it leaves. Those with the most shardless nodes go first, then those whose logs are furthest behind, and then those that end soonest.
 func (k *Keeper) surplus(c *crew) (spare []*slot) {
 	var stays [group.MaxNodes]bool
 	var staying []*slot
@@ -91,7 +116,8 @@ func (k *Keeper) surplus(c *crew) (spare []*slot) {
 		}
 	}
 	slices.SortStableFunc(staying, func(a, b *slot) int {
-		return cmp.Or(cmp.Compare(a.holder.commits(), b.holder.commits()), cmp.Compare(a.holder.deadline, b.holder.deadline))
+		return cmp.Or(cmp.Compare(b.shardlessNodes(), a.shardlessNodes()),
+			cmp.Compare(a.holder.commits(), b.holder.commits()), cmp.Compare(a.holder.deadline, b.holder.deadline))
 	})
 	for _, s := range staying {
 		stays[s.Node-1] = false

@@ -452,9 +452,9 @@ func TestTheRoutesFitBesideADeadShard(t *testing.T) {
 }
 
 // Bug L31. A machine takes a shard with it, and the workers of the last crews. No place is free, and the
-// other crews hold five each. A crew of two routes needs four, since the shard has a different node of each.
+// other crews hold five each. A crew of two routes needs the right three, since the shard has a different node of each.
 func TestRoutesThatServeMakeRoomForThoseThatDoNot(t *testing.T) {
-	for _, c := range []struct{ keepers, nodesPerWorker, room int }{{1, 1, 30}, {3, 1, 30}, {3, 2, 40}} {
+	for _, c := range []struct{ keepers, nodesPerWorker, room int }{{1, 1, 30}, {3, 1, 30}, {3, 2, 40}, {1, 2, 30}} {
 		w := newWorld(newDice(1), plan{
 			sizes: slices.Repeat([]int{5}, 10*c.nodesPerWorker), nodesPerWorker: c.nodesPerWorker, keepers: c.keepers, scale: 1,
 			retention: time.Hour, lifetime: time.Hour, mailDelay: ms,

@@ -1768,6 +1768,11 @@ var guards = []guard{
 		test:  test{"internal/verify/sim", "TestANewWorkerCountsTheRestartOfItsShard"},
 	},
 	{
+		name:  "the last worker to know of a write keeps its place",
+		edits: []edit{{"internal/keeper/spare.go", "return r != nil && r.Incarnation != 0 &&", "return false &&"}},
+		test:  test{"internal/verify/sim", "TestNoWorkerThatAloneKnowsOfAWriteMakesRoom"},
+	},
+	{
 		name:  "a retiring leader hands over",
 		edits: []edit{{handover, "if m.leader == nil && m.replica.Role != raft.StateCandidate || m.cfg.Group.Size() == 1 || m.stalled() {", "if _ = raft.None; true {"}},
 		bound: "handover",

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+)
+
+// Bug L60. Three records have a booking. Two of their shards die and come back empty, and the third goes back unseen.
+// Meanwhile the launchers are full, and the one worker that is left to remember the booking has no shard.
+func TestNoWorkerThatAloneKnowsOfAWriteMakesRoom(t *testing.T) {
+	fleet{routes: 1, nodesPerWorker: 1, lifetime: time.Hour, seeds: 5}.serve(t, func(s *service) {
+		leader, others := s.roles()
+		lose := func(of ...*member) {
+			for _, k := range slices.Clone(s.workers) {
+				if slices.Contains(of, s.r.member(k.Slot.Node)) {
+					k.kill()
+				}
+			}
+			s.mostWorkers = len(s.workers)
+		}
+		failOver := func(m *member, disk *version) {
+			m.shard.restore(disk)
+			s.reboot(m.shard)
+			m.shard.down, m.lost = 0, true
+			m.rereadHead()
+		}
+		lose(others[2:]...)
+		old := others[1].shard.current
+		s.call(hold, recovery)
+
+		s.stopShards(leader, others[0])
+		lose(others[:2]...)
+		failOver(others[1], old)
+		s.begin(s.r.operation("s1", hold), s.gateways[0], func() {})
+		s.runFor(3*recovery, nil)
+
+		failOver(leader, nil)
+		failOver(others[0], nil)
+		s.mostWorkers = 0
+		s.call(hold, recovery)
+	})
+}
+
+// Bug L31. A crew has two routes, and the dead shard a different node of each. The right three workers would do,
+// but the keeper starts the first three before it knows of the shard.
+func TestCrewsOfTwoRoutesFitBesideADeadShard(t *testing.T) {
+	var err error
+	fleet{routes: 8, nodesPerWorker: 2, lifetime: time.Hour, seeds: 1}.serve(t, func(s *service) {
+		s.mostWorkers, s.shards[0].down = 12, forever
+		s.killWorkers()
+		var calls []*operation
+		for _, r := range s.routes {
+			calls = append(calls, r.operation("s1", hold))
+			s.begin(calls[len(calls)-1], s.gateways[0], func() {})
+		}
+		s.runFor(recovery, nil)
+		if calls = slices.DeleteFunc(calls, func(op *operation) bool { return op.answered }); len(calls) > 0 {
+			err = fmt.Errorf("%d routes are down", len(calls))
+		}
+		s.mostWorkers = 0
+	})
+	knownissue.Expect(t, "L31", "routes are down", err)
+}
