@@ -17,7 +17,7 @@ That needs a process that reaches both. An `up` does too, once its admin port ha
 It now names its spares in their successors' payloads. Those begin as if beckoned, and stay, since beckons are now passed on by the spares as well.
 
 On seven real machines with four servers and 16 routes, the two that had the keepers and gateways lost the same three for 26 s. Some routes were silent throughout, in one run. With the fix the longest silence was 2.7 and 2.3 s, in two.
-A first form, which named the spares only once the hand's connections had been given up, took 5.7 s.
+A first form, which named the spares only once the hand's connections had been given up, took 5.7 s. With eight routes on Lambda's emulator the longest silence was 2.5 s. Workers of `552bef5` under a new keeper took the payloads, and were unheard as before.
 
 A beckon at first went only by the spare that it named. With five servers or six and links cut at random, a gateway stayed unheard because the keeper had lost that one, though they shared the second. It now goes by both.
 
