@@ -3,37 +3,39 @@ package remote
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"net"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/memstore"
 )
-
-// A queued store keeps each read waiting.
-type queued struct {
-	store.Store
-	wait atomic.Int64
-}
-
-func (q *queued) Read(ctx context.Context, query store.Query) (store.Page, error) {
-	time.Sleep(time.Duration(q.wait.Load()))
-	return q.Store.Read(ctx, query)
-}
 
 // Bug S15. A database that takes nearly all of store.Timeout keeps a call waiting for its turn too.
 func TestACallToASlowShardHasTimeForItsTurn(t *testing.T) {
-	t.Parallel()
-	st := &queued{Store: memstore.New()}
-	addr, _ := serve(t, st, shard.Config{})
-	c := dial(t, Config{Shards: []string{addr}})
-	st.wait.Store(int64(store.Timeout + sweep))
-	for _, which := range []string{"first", "next"} {
-		if _, err := c.Read(t.Context(), store.Counter("p")); err != nil {
-			t.Errorf("the %s call: %v", which, err)
-		}
+	for took, inTime := range map[time.Duration]bool{
+		store.Timeout + sweep:                 true,
+		store.Timeout + store.Grace - sweep:   true,
+		store.Timeout + store.Grace + 2*sweep: false,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var links sync.WaitGroup
+			defer links.Wait()
+			s := dial(t, Config{Shards: []string{"shard"}})
+			defer s.Close()
+			s.dial = func(context.Context, string, ...string) (net.Conn, error) {
+				near, far := net.Pipe()
+				links.Go(func() { serveSlowly(far, took) })
+				return near, nil
+			}
+			for _, which := range []string{"first", "next"} {
+				err := s.Write(t.Context(), store.Claim{Partition: "p", Boot: 1, Incarnation: 1}, store.Batch{Puts: []store.Item{{Key: []byte("k")}}})
+				if inTime != (err == nil) {
+					t.Errorf("the %s call of %v: %v", which, took, err)
+				}
+			}
+		})
 	}
 }
 
