@@ -538,6 +538,26 @@ func TestAFrontMachineKnowsThatEveryStoreMachineIsBehind(t *testing.T) {
 	front.waitsForDisks("route-1")
 }
 
+// What is left of bug A38. Only `up` has a launcher's clock checked, and a route of one node has no other.
+func TestARouteOfOneNodeServesWhileEveryLaunchersUpHangs(t *testing.T) {
+	t.Parallel()
+	text := strings.Replace(fiveMachines(t, "routes = 1\nreplicas = 1", "mailboxes = 1"), "launchers = 1\n", "", 1)
+	s := newSite(t, text+"[[machines]]\nhosts = ['NET[6-10]']\nlaunchers = 1\n")
+	c, launchers := s.foundAll()[0], []cluster{s.begin(5), s.begin(6), s.begin(7), s.begin(8), s.begin(9)}
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsFree("route-1")
+	for _, m := range launchers {
+		check(t, syscall.Kill(m.PID(), syscall.SIGSTOP))
+		defer syscall.Kill(m.PID(), syscall.SIGCONT)
+	}
+	time.Sleep(12 * time.Second) // longer than their last word on the clock lasts
+
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err := c.client().Route("route-1").Sailing("dusk").Open(ctx, 10)
+	knownissue.Expect(t, "A38", "deadline exceeded", err)
+}
+
 // Bugs A14 and A38. While `up` is frozen, its shard must tell the witnesses itself.
 func TestShardsWhoseUpsAreFrozenAnswerOnlyWhileAWitnessHearsThem(t *testing.T) {
 	t.Parallel()
