@@ -42,7 +42,15 @@ So the queue is now bounded where requests are made. A process that has had no a
 | 500 | 1.4 s | 2 s |
 | 600 | 1.0 s | 1 s |
 
-Those are the longest silences of two seeds. The run on the emulators has not been repeated.
+Those are the longest silences of two seeds. On the emulators, behind a new queue whose pace changes at once, with lives of 40 s and two faults a run, on four shared cores:
+
+| routes | requests a second | longest queue: `552bef5`, now | every route wrote after: `552bef5` | now |
+|--:|---|---|---|---|
+| 3 | 600, and 150 for 12 s | 450, 389 | 2.6 and 1.8 s | 1.9 and 1.7 s |
+| 5 | 600, and 40 for 16 s | 1,549, 582 | 7.0 and 8.3 s | 4.6 and 5.9 s |
+
+So that queue does not show the first case even at `552bef5`. In the second row the load draws 900 to 1,000 requests a second when it may, so the table stayed full after the fault.
+With 20 nodes a worker and lives of 10 min, every route wrote 3.0 s after a hang of the table, and 3.2 s after an outage. With lives of 60 s those cores were full, and routes kept losing their leaders, as they did at `552bef5`.
 
 **Cost.** While its leader's shard is that slow, a read that arrives during a round waits for a later round or an entry.
 In the simulator, with calls of 0.95, 1.2 and 1.5 s, the median of 320 reads went from 1.0, 1.2 and 1.7 s to 1.4, 1.8 and 4.0 s. All were answered. The slowest took 4, 6 and 25 s before, and 4, 5 and 26 s after.

@@ -21,6 +21,7 @@ A follower that the majority needed, with 40 makers and tiny tables, still took 
 - The makers within a sixteenth were listed one after another. Each range is now split again.
 
 Thirty seeds then took 3.4 to 4.7 s. Without the first fix 25 of them were late, and without the second 26. Without the third, one of twenty was.
+A refill of 449 MB for 100 routes, onto a disk of 25 MB/s, took 22 s and wrote 496 MB, about as before the larger rounds.
 Two of 16,940 fresh seeds were late. One is just as late without these fixes. In the other, a page of the history waited on tiny tables until its leader was killed, which is what is left of this bug.
 Answers of over 3 s were about as frequent as in 6,000 seeds before. That is too few seeds to compare misses.
 
@@ -30,6 +31,10 @@ Answers of over 3 s were about as frequent as in 6,000 seeds before. That is too
 - 2288381479642427, one of 5,660 fresh seeds with the fix. The leader replays 30 entries with a cache of a few kilobytes, and fetches the same pieces again and again, at 0.12 s a round.
 - 931502427134681, at `c249750`, with two shards out of reach and every host slow. The leader is killed. The keeper moves three workers whose links to one of those shards are dead, among them the next leader and the candidate after it, so a leader stays only after 3 s.
   For the other 2 s it fetches the same few pieces again and again for a list of the sailings, while it answers other calls.
+
+Seed 1004519087706871, at `91e5a83`, is another kind. All five workers are on one machine, which loses three shards and its mail to the gateways, and every call takes 0.12 s more. The write takes 2.5 s to reach the leader, by way of a follower that has been moved.
+The leader's successor is on a machine that it gets no mail from. Then the leader's shard restarts. It claims again with the very bid of that successor, which loses, and the next one's rejoin ends the term of the leader that has just been elected.
+The five seconds run out 2.9 s after that restart, when a third leader has just committed the entry. The seed passes at `1ae2a8e`, where it takes another course.
 
 We had a replay keep the first 256 KB that it fetches, whatever the cache drops. In a story of twenty seeds that saved 0.2 s of 2.8, in three others it saved nothing to speak of, and among 6,000 fresh seeds the slow answers were as many. It was taken out.
 Tiny tables are only part of the cause. With every worker ended in a burst of calls, one item a page and calls of 0.18 s, ten seeds took 4.6 to 5.5 s with tiny tables, and 4.4 to 6.3 s with real ones.

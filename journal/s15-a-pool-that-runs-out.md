@@ -33,6 +33,9 @@ On real processes, with one run of each:
 Every acknowledged booking was read back. The leap from no delay to so much is still rough: the keeper moved some workers, and the last route first wrote 27 s after it. The 30 s began 32 s after it.
 The keeper's look for new routes timed out meanwhile, as it did before.
 
+The promise is of a leader, so later runs counted that. After every worker was killed, each route had one within 9.9 calls at 1.2 s, and within 10.4 at 1.47 s (two runs). After the leap, every route wrote within 7.3 s.
+At 1.49 s, on cores that were busy with other work, three routes of ten lost their first election and took 12 to 15 calls. That leaves 10 ms for the proxy and the server's own work, and we did not measure whether its answers came within 1.5 s.
+
 **Cost.** On a slow server, that wait, and one error fails all the calls of a transaction. On a quick one, nothing. A shard that accepts a connection and then says nothing is given up after 1.875 s, and not 1.5 s.
 
 **Test.** `postgres.TestASlowServerCarriesMoreCallsThanItHasConnections` and `TestConformanceOfSharedTransactions`, on a real server. `remote.TestACallToASlowShardHasTimeForItsTurn` and `TestOnlyAQuickSuccessEndsTheGrace`.
