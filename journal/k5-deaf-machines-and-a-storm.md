@@ -12,7 +12,8 @@ and the worker of a third node. The keeper gave that worker up after 3.4 s, and 
 **Fix.** A node with no shard [counts for nothing](l31-places-of-no-use.md). When a worker is overdue or a launcher fails, the keeper [tries all launchers at once](../internal/keeper/fleet.go), and one that has owed an answer for 0.3 s is chosen last.
 A candidate to which a rival has given way [asks again](../internal/node/election.go) as soon as the rival's backers are free.
 
-Of 1,000 seeds 7 were late, and the longest took 5.8 s. Now none of 6,000 is, and the longest takes 4.9 s. That is little margin: the worker is still missed only after up to 3.8 s. We did not rerun the case with real processes.
+Of 1,000 seeds 7 were late, and the longest took 5.8 s. Now none of 6,000 is, and the longest takes 4.9 s. That is little margin: the worker is still missed only after up to 3.8 s. After later changes the longest of 6,000 took 4.6 s.
+On real processes we then made the same two faults twenty times, with cores that were 75 to 95% busy. No promise was broken, and the longest gap was 4.8 s.
 
 **Cost.** While workers are overdue, each keeper lists each launcher's workers once a second, and so finds a hung one, and doubts its workers, sooner. A worker may start outside its shard's zone if that zone's launcher is slow for a moment.
 A split pre-vote costs one more round of letters.

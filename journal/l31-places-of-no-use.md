@@ -12,7 +12,7 @@ such launches: first those with no shard, and then those without which each of t
 The catalog's crew, and one with a suspect record, give up no worker that has a shard. Nor does a worker go that [may be the last to know of a write](l60-the-last-to-know-made-room.md).
 
 In the simulator, with a dead shard, one keeper or three, and room for 30 to 45 of 50 workers, every route was back within 5 s, in 6 to 12 seeds of each setting.
-On real processes, with nine routes, a dead shard and room for 44 of 50 workers, every route wrote after 1.4 s, whether all the workers had died or only some. At `552bef5` one was still down after 40 s in both cases.
+On real processes, with nine routes, a dead shard and room for 44 of 50 workers, every route wrote after 1.4 to 3.5 s in four runs, whether all the workers had died or only some. At `552bef5` one was still down after 40 s in both cases.
 
 **Cost.** A route that gave up workers has none to spare until there is room, so its next fault stops it for some seconds. Each other keeper gives up all that is asked for, and what is left over is launched again.
 Two keepers that staff one crew choose from the same reports, and if they differed would take its majority until it was launched again. We have not seen that. `Alive` has a new field, which older keepers ignore.
