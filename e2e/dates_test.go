@@ -1,15 +1,26 @@
 package e2e
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
 // nextIndex returns the index of a write to route-1.
@@ -36,9 +47,11 @@ func (c cluster) leapAhead() uint64 {
 	return c.nextIndex("before")
 }
 
+const aMonthOfIndexes = 20_000 * 30 * 24 * 3600
+
 // beginsFarAbove demands room for a month of indexes after one that was given out.
 func (c cluster) beginsFarAbove(given uint64) {
-	if next := c.nextIndex("after"); next <= given+20_000*30*24*3600 {
+	if next := c.nextIndex("after"); next <= given+aMonthOfIndexes {
 		c.t.Errorf("the route goes on from index %d, and had come to %d", next, given)
 	}
 }
@@ -75,6 +88,80 @@ func TestARestoreIsDatedAfterTheIndexesInAnOutsideStore(t *testing.T) {
 	trial := beginIn(t, filepath.Join(runbook.dir, "trial"), spawn.Options{Flags: []string{"--routes", "0", "--store", url("trial")}})
 	check(t, trial.WaitReady(deadline(t)))
 	trial.beginsFarAbove(given)
+}
+
+// Only the seeds' dates count, and an older program's manifest does not tell them of one that only another machine's dump shows.
+func TestARestoreIsDatedAfterAnEventThatNoSeedSees(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, strings.Replace(fiveMachines(t, "routes = 6\nreplicas = 1", "mailboxes = 1"), "NET[1-5]", "NET[1-6]", 1))
+	machines := append(s.beginAll(), s.begin(5))
+	c := machines[0]
+	c.found()
+	check(t, c.WaitReady(deadline(t)))
+	routes := get[admin.Routes](c, "/v1/routes").Routes
+	route := routes[slices.IndexFunc(routes, func(r admin.Route) bool { return shardsOf(r)[0] == "store-5" })].Route
+	open := func(sailing string) uint64 {
+		return must(c.client().Route(route).Sailing(sailing).Open(deadline(t), 20)).Index
+	}
+	open("first")
+	eventually(t, "its shard's copy of the catalog lists the route", func() bool {
+		machines[5].Kill()
+		defer func() { check(t, machines[5].Restart(deadline(t))); open(rand.Text()) }()
+		return dateAhead(t, filepath.Join(s.data(5), "store-5"), route)
+	})
+	given := open("before")
+
+	runbook := func(i int) rehearsal {
+		return rehearsal{t, s.dir, []string{"D=" + s.data(i), "B=backup", "host=" + s.host(i)}}
+	}
+	runbook(0).run("Backup", 0)
+	undate(t, filepath.Join(s.dir, "backup", datadir.BackupFile))
+	for _, m := range machines {
+		m.Kill()
+	}
+	for i := range machines {
+		runbook(i).run("Restore", 1)
+	}
+	s.begin(5)
+	c = s.beginAll()[0]
+	check(t, c.WaitReady(deadline(t)))
+	if next := open("after"); next <= given+aMonthOfIndexes {
+		t.Errorf("the route goes on from index %d, and had come to %d", next, given)
+	}
+}
+
+// dateAhead gives a route's only record the term of a loss that was accepted by a clock a year ahead, if the shard lists the route.
+func dateAhead(t *testing.T, dir, route string) bool {
+	var st *diskstore.Store
+	eventually(t, "the shard has ended", func() bool {
+		st, _ = diskstore.Open(dir)
+		return st != nil
+	})
+	defer st.Close()
+	groups := must(backup.ListedIn(t.Context(), st))
+	i := slices.IndexFunc(groups, func(g group.Group) bool { return g.Name == route })
+	if i < 0 {
+		return false
+	}
+	partition := groups[i].Partition(1)
+	newest := must(st.Read(t.Context(), wal.Newest(partition)))
+	claim := must(st.Claim(t.Context(), store.Bid{Partition: partition, Incarnation: newest.Incarnation + 1}))
+	value := must(wal.MarkEra(claim, newest.Items[0], uint64(time.Now().AddDate(1, 0, 0).UnixMilli()), 0))
+	check(t, st.Write(t.Context(), claim, store.Batch{Puts: []store.Item{value}}))
+	return true
+}
+
+// undate makes a backup's manifest what an older program would have written.
+func undate(t *testing.T, path string) {
+	var file struct {
+		Format   int             `json:"format"`
+		SHA256   string          `json:"sha256"`
+		Manifest backup.Manifest `json:"manifest"`
+	}
+	check(t, json.Unmarshal(must(os.ReadFile(path)), &file))
+	file.Manifest.Dated = 0
+	file.SHA256 = fmt.Sprintf("%x", sha256.Sum256(must(json.Marshal(file.Manifest))))
+	check(t, os.WriteFile(path, must(json.Marshal(file)), 0o600))
 }
 
 func TestAnAcceptedLossIsDatedAfterTheIndexesThatAreLeft(t *testing.T) {

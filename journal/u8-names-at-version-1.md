@@ -22,7 +22,8 @@ in a backup's dumps and manifest. Such a clock cannot say how long ago that was,
 
 - *A deleted route's term was erased with it.* Each record whose indexes had leapt now leaves one item, with how far they had come. The next life reads a majority of the last one's records, erased or not.
 - *An older program's backup has no time of a restore, and an outside store has no dumps.* A snapshot's manifest has its index and logged time. `restore` reads those in the dumps, and `up` reads an outside store as the restored cluster first starts.
-  Only the seeds' dates count, and a machine reads only its own dumps. So the manifest has the last date in any, and each machine reads every outside store that it reaches. In an older program's backup, what is only in dumps that no seed has is not seen.
+  Only the seeds' dates count, and a machine reads only its own dumps. So the manifest has the last date in any, and each machine reads every outside store that it reaches.
+  An older program's manifest has no such date, and a store may be out of every seed's reach. There each machine raises the term of its own records to its date, if that term is an earlier date. Their routes then leap by the term.
 - *A clock that read within 10 s before the last event, or just after it, was believed.* It no longer is if a snapshot, or the time of the backup, shows that it is behind. Nor is a right clock that has only just passed a date that was put ahead.
 
 **What kept a route at version 1 needlessly.** An accepted loss could take the upgrade with it. The admin port now orders it again, to the version that the catalog has. If that fails it says so in the log, and `mayfly upgrade` counts the route as behind.
@@ -45,9 +46,9 @@ A route's dates run out in 2213, where its indexes would near 2^53: after some 3
 
 **Cost.** After such an event indexes, and names, have sixteen digits. An older program cannot lead between a leap and its snapshot, and makes no leap itself. A route that had a loss accepted under an
 older program leaps when it is upgraded. A quiet route in a lifted term leaps again every 512 elections. A backup's manifest has two more members, which older programs ignore.
-A deleted route whose indexes had leapt leaves eight bytes on each shard, and its name is not made again while most of those shards are down. `restore` reads each dump once more, and the first `up` after it reads every record's head in an outside store.
+A deleted route whose indexes had leapt leaves eight bytes on each shard, and its name is not made again while most of those shards are down. No shard is ever retired, and an empty one in the place of a dead one ends that wait. `restore` reads each dump once more, and the first `up` after it reads every record's head in an outside store.
 
 **Test.** `e2e.TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife`, `sim.TestSeedsWhoseIndexesLeap`, `rsm.TestTheHistoryAndTheReceiptsOutlastALeapOfTheIndex` and
 `server.TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm`.
 For clocks that are behind, `provision.TestAClockThatIsBehindGivesNoIndexOutAgain` and `backup.TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows`. `e2e.TestEachEventIsDatedAfterTheRestoreInTheCard` follows the card's date into a backup, a new route and an acceptance.
-`server.TestALifeIsDatedAfterThoseThatWereErased`, `state.TestAnEventIsDatedAfterAllThatASnapshotImplies`, `catalog.TestAnUpgradeThatAGroupShowsIsReinstated` and the four in `e2e/dates_test.go`. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.
+`server.TestALifeIsDatedAfterThoseThatWereErased`, `state.TestAnEventIsDatedAfterAllThatASnapshotImplies`, `catalog.TestAnUpgradeThatAGroupShowsIsReinstated` and the five in `e2e/dates_test.go`. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.

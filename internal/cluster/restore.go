@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/node/provision"
@@ -18,6 +17,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // Restore makes this machine's data folder from the backup in dir, and returns the
@@ -44,56 +44,65 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (m b
 
 // dateRestore moves the date of a restore past all that the outside stores show. Restore has not seen those,
 // so it is done as the restored cluster first starts, before the seeds agree on the date. Only their dates
-// count, so other machines' shards are read too, as far as they can be from here.
+// count, so other machines' shards are read too, as far as they can be from here. In case no seed
+// reaches this machine's, their records are given the date as well.
 func (m *machine) dateRestore(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	if err := m.dateAfter(ctx, m.ownShards()); err != nil {
+	if err := m.eachOutside(ctx, m.ownShards(), m.dateAfter); err != nil || len(m.topology.Machines) == 1 {
+		return err
+	}
+	if err := m.eachOutside(ctx, m.ownShards(), m.liftTerms); err != nil {
 		return err
 	}
 	ctx, cancel = context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	own := func(s topology.Server) bool { return slices.Contains(m.ownShards(), s) }
-	if err := m.dateAfter(ctx, slices.DeleteFunc(slices.Clone(m.topology.Servers[topology.Store]), own)); err != nil {
+	if err := m.eachOutside(ctx, slices.DeleteFunc(slices.Clone(m.topology.Servers[topology.Store]), own), m.dateAfter); err != nil {
 		slog.Warn("the restore is dated without another machine's records", "cause", err)
 	}
 	return nil
 }
 
-func (m *machine) dateAfter(ctx context.Context, shards []topology.Server) (failure error) {
+// A shardStep is given a shard's store and number, and the groups that its copy of the catalog lists.
+type shardStep func(context.Context, store.Store, int, []group.Group) error
+
+func (m *machine) dateAfter(ctx context.Context, st store.Store, shard int, groups []group.Group) error {
+	reached, err := provision.StoreReached(ctx, st, shard, groups...)
+	if reached != 0 {
+		m.restored = max(m.restored, int64(state.Date(time.Now().UnixMilli(), reached)))
+	}
+	return err
+}
+
+func (m *machine) liftTerms(ctx context.Context, st store.Store, shard int, groups []group.Group) error {
+	return provision.LiftTerms(ctx, st, shard, uint64(m.restored), groups...)
+}
+
+// eachOutside takes a step on each of some shards that is in an outside store, and returns the first error.
+func (m *machine) eachOutside(ctx context.Context, shards []topology.Server, step shardStep) (failure error) {
 	for _, s := range shards {
-		cfg := m.configureShard(s)
-		if cfg.Dir != "" {
-			continue
-		}
-		reached, err := outsideReached(ctx, cfg)
-		if err != nil {
-			failure = cmp.Or(failure, fmt.Errorf("the --store of %s: %w", topology.ID(topology.Store, cfg.Number), err))
-		}
-		if reached != 0 {
-			m.restored = max(m.restored, int64(state.Date(time.Now().UnixMilli(), reached)))
+		if cfg := m.configureShard(s); cfg.Dir == "" {
+			if err := stepOutside(ctx, cfg, step); err != nil {
+				failure = cmp.Or(failure, fmt.Errorf("the --store of %s: %w", topology.ID(topology.Store, cfg.Number), err))
+			}
 		}
 	}
 	return failure
 }
 
-// outsideReached is [provision.StoreReached] for the groups that a shard's copy of the catalog lists.
-func outsideReached(ctx context.Context, cfg shard.Config) (uint64, error) {
+func stepOutside(ctx context.Context, cfg shard.Config, step shardStep) error {
 	if found, _, err := shard.Inspect(ctx, cfg); err != nil || found.Stamp == (stamp.Stamp{}) {
-		return 0, err
+		return err
 	}
 	st, err := shard.Open(ctx, cfg)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer st.Close()
-	entries, err := catalog.ReadCopy(ctx, st)
+	groups, err := backup.ListedIn(ctx, st)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	groups := []group.Group{group.Catalog}
-	for _, e := range entries {
-		groups = append(groups, e.Group)
-	}
-	return provision.StoreReached(ctx, st, cfg.Number, groups...)
+	return step(ctx, st, cfg.Number, groups)
 }

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -57,6 +59,10 @@ func (s *Store) read(ctx context.Context, q store.Query) (store.Page, error) {
 	}
 	if !q.KeysOnly {
 		err = s.bucket.fill(ctx, q.Partition, found, page.Items)
+	}
+	// The eraser reads a value or two before it deletes them. One whose object is gone must not keep it from that.
+	if _, gone := errors.AsType[*types.NoSuchKey](err); gone && h.Incarnation == store.LastIncarnation && len(found) == 1 {
+		err = nil
 	}
 	if err != nil {
 		return store.Page{}, err

@@ -22,6 +22,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -135,7 +136,18 @@ func Restore(ctx context.Context, dir string, m Manifest, t Target) (card datadi
 		return card, err
 	}
 	err = eachShard(ctx, own, func(ctx context.Context, n int) error {
-		return m.restoreShard(ctx, dir, t.Data, stamp.Stamp{Cluster: card.Cluster, Number: n})
+		err := m.restoreShard(ctx, dir, t.Data, stamp.Stamp{Cluster: card.Cluster, Number: n})
+		if err != nil || card.Alone || m.Dated != 0 {
+			return err
+		}
+		// An older program's manifest does not tell the seeds of the dates in this dump.
+		return withStore(shardDir(t.Data, n), func(st *diskstore.Store) error {
+			groups, err := ListedIn(ctx, st)
+			if err != nil {
+				return err
+			}
+			return provision.LiftTerms(ctx, st, n, uint64(card.Restored), groups...)
+		})
 	})
 	if err != nil {
 		return card, err
@@ -233,7 +245,7 @@ func (m Manifest) checkHosts(hosts []string) error {
 
 // restoreShard fills a shard's folder, and then opens it afresh and reads it back.
 func (m Manifest) restoreShard(ctx context.Context, dir, data string, own stamp.Stamp) error {
-	into := filepath.Join(data, topology.ID(topology.Store, own.Number))
+	into := shardDir(data, own.Number)
 	if err := own.ApplyToFolder(into); err != nil {
 		return err
 	}
@@ -250,6 +262,18 @@ func (m Manifest) restoreShard(ctx context.Context, dir, data string, own stamp.
 		}
 		return err
 	})
+}
+
+func shardDir(data string, n int) string { return filepath.Join(data, topology.ID(topology.Store, n)) }
+
+// ListedIn returns the catalog, and every group in a shard's copy of it.
+func ListedIn(ctx context.Context, st store.Store) ([]group.Group, error) {
+	entries, err := catalog.ReadCopy(ctx, st)
+	groups := []group.Group{group.Catalog}
+	for _, e := range entries {
+		groups = append(groups, e.Group)
+	}
+	return groups, err
 }
 
 func withStore(dir string, use func(*diskstore.Store) error) error {

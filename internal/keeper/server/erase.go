@@ -48,17 +48,24 @@ func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition 
 	if err != nil {
 		return err
 	}
-	reached, err := provision.RecordReached(ctx, shards, shard, partition)
-	if err == nil && reached != 0 {
-		err = store.AwaitWrite(ctx, shards, shard, claim, store.Batch{Puts: []store.Item{provision.DateItem(reached)}})
-	}
+	reached, shownBy, err := provision.RecordReached(ctx, shards, shard, partition)
 	if err != nil {
 		return err
 	}
+	if reached != 0 {
+		if err := store.AwaitWrite(ctx, shards, shard, claim, store.Batch{Puts: []store.Item{provision.DateItem(reached)}}); err != nil {
+			// A very full disk takes only deletes. They make room for the next try, which must find the same date.
+			return errors.Join(err, deleteAllBut(ctx, shards, shard, claim, append(shownBy, provision.DateKey)...))
+		}
+	}
+	return deleteAllBut(ctx, shards, shard, claim, provision.DateKey)
+}
+
+func deleteAllBut(ctx context.Context, shards store.Shards, shard int, claim store.Claim, keep ...string) error {
 	for {
-		q := store.Query{Partition: partition, KeysOnly: true}
+		q := store.Query{Partition: claim.Partition, KeysOnly: true}
 		page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
-		page.Items = slices.DeleteFunc(page.Items, func(it store.Item) bool { return string(it.Key) == provision.DateKey })
+		page.Items = slices.DeleteFunc(page.Items, func(it store.Item) bool { return slices.Contains(keep, string(it.Key)) })
 		switch {
 		case err != nil:
 			return err

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"encoding/xml"
 	"io"
 	"net/http"
 	"testing"
@@ -65,4 +66,34 @@ func TestAnErasedRecordLeavesNothingInS3(t *testing.T) {
 			t.Fatalf("%d objects are left, and no later claim can sweep them", objects())
 		}
 	}
+}
+
+// A table that is restored may name objects that the bucket no longer has. To delete the route is then all that is left.
+func TestARecordWhoseObjectIsGoneCanBeErased(t *testing.T) {
+	b, cloud := birth{T: t}, awstest.StartStorage(t)
+	bucket, url := cloud.NewStore(t)
+	st, err := dynamo.Open(t.Context(), url)
+	b.check(err)
+	defer st.Close()
+	claim, err := st.Claim(t.Context(), store.Bid{Partition: "route-1.id/1", Incarnation: 1})
+	b.check(err)
+	b.check(st.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: []byte("w1"), Value: make([]byte, 100_000)}}}))
+
+	resp, err := http.Get(cloud.Endpoint + "/" + bucket + "?list-type=2")
+	b.check(err)
+	defer resp.Body.Close()
+	var list struct {
+		Key string `xml:"Contents>Key"`
+	}
+	b.check(xml.NewDecoder(resp.Body).Decode(&list))
+	req, err := http.NewRequest(http.MethodDelete, cloud.Endpoint+"/"+bucket+"/"+list.Key, nil)
+	b.check(err)
+	resp, err = http.DefaultClient.Do(req)
+	b.check(err)
+	resp.Body.Close()
+	if _, err := st.Read(t.Context(), store.Query{Partition: claim.Partition}); err == nil {
+		t.Fatal("a value whose object is gone is read")
+	}
+
+	b.check(eraseRecord(t.Context(), oneStore{st}, 0, claim.Partition))
 }

@@ -6,7 +6,9 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
@@ -46,5 +48,44 @@ func TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased(t *testing.T) {
 		if len(page.Items) > 0 || !errors.Is(write, store.ErrFenced) || !errors.Is(late, store.ErrFenced) {
 			t.Errorf("node %d has %d items; its zombie's write got %v, and a late launch %v", i+1, len(page.Items), write, late)
 		}
+	}
+}
+
+// A crammed disk takes no put while it has more than a few items.
+type crammed struct{ store.Shards }
+
+func (c crammed) Write(shard int, claim store.Claim, b store.Batch, done func(error)) {
+	c.Read(shard, store.Query{Partition: claim.Partition, KeysOnly: true}, func(p store.Page, _ error) {
+		if len(b.Puts) > 0 && len(p.Items) > 3 {
+			done(diskstore.ErrFull)
+			return
+		}
+		c.Shards.Write(shard, claim, b, done)
+	})
+}
+
+func TestADeletionMakesRoomForItsDateOnAFullDisk(t *testing.T) {
+	b := newBirth(t)
+	g, shards := b.pending[0], b.disks.shards.(memstore.Shards)
+	inv := b.inspect(g)
+	inv.Reborn = true
+	_, err := provision.Create(t.Context(), shards, inv)
+	b.check(err)
+	date, shard, partition := b.inspect(g).Term(), g.Shard(1), g.Partition(1)
+	disk := shards[shard].Load()
+	claim, err := disk.Claim(t.Context(), store.Bid{Partition: partition, Incarnation: 7})
+	b.check(err)
+	for key := range 3 * store.MaxOps {
+		b.check(disk.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: fmt.Append(nil, key), Value: []byte("v")}}}))
+	}
+
+	if err := eraseRecord(t.Context(), crammed{shards}, shard, partition); !errors.Is(err, diskstore.ErrFull) {
+		t.Fatalf("with no room for its date, the first try got %v", err)
+	}
+	b.check(eraseRecord(t.Context(), crammed{shards}, shard, partition))
+	page, err := disk.Read(t.Context(), store.Query{Partition: partition})
+	b.check(err)
+	if len(page.Items) != 1 || provision.DateOf(page.Items[0]) != date {
+		t.Errorf("%q is left, and not the date %d", page.Items, date)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -53,8 +54,8 @@ func DateItem(reached uint64) store.Item {
 	return store.Item{Key: []byte(DateKey), Value: binary.BigEndian.AppendUint64(nil, reached)}
 }
 
-// RecordReached returns the time that one record shows, whether it has been erased or not.
-func RecordReached(ctx context.Context, shards store.Shards, shard int, partition string) (uint64, error) {
+// RecordReached returns the time that one record shows, whether it has been erased or not, and the keys that show it.
+func RecordReached(ctx context.Context, shards store.Shards, shard int, partition string) (reached uint64, keys []string, _ error) {
 	return recordReached(partition, func(q store.Query) (store.Page, error) {
 		return store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
 	})
@@ -64,19 +65,62 @@ func RecordReached(ctx context.Context, shards store.Shards, shard int, partitio
 func StoreReached(ctx context.Context, st store.Store, shard int, groups ...group.Group) (uint64, error) {
 	reached := make([]uint64, len(groups)+1)
 	errs := inParallel(len(groups), func(i int) (err error) {
-		if n := group.Node(slices.Index(groups[i].Shards, shard) + 1); n != 0 {
-			reached[i], err = recordReached(groups[i].Partition(n), func(q store.Query) (store.Page, error) { return st.Read(ctx, q) })
+		if n := nodeOn(groups[i], shard); n != 0 {
+			reached[i], _, err = recordReached(groups[i].Partition(n), func(q store.Query) (store.Page, error) { return st.Read(ctx, q) })
 		}
 		return err
 	})
 	return slices.Max(reached), cmp.Or(errs...)
 }
 
-func recordReached(partition string, query func(store.Query) (store.Page, error)) (reached uint64, failure error) {
+// LiftTerms raises to a restore's date the term of each of some groups' records on one shard, if that is an earlier date.
+//
+// It is for a date that the seeds may not have passed, since they have seen none of these records. The group's next term
+// is above that of any majority, and its index leaps by that. To raise a term, under a claim, is always safe.
+func LiftTerms(ctx context.Context, st store.Store, shard int, date uint64, groups ...group.Group) error {
+	return cmp.Or(inParallel(len(groups), func(i int) error {
+		if n := nodeOn(groups[i], shard); n != 0 {
+			return liftTerm(ctx, st, groups[i].Partition(n), date)
+		}
+		return nil
+	})...)
+}
+
+func liftTerm(ctx context.Context, st store.Store, partition string, date uint64) error {
+	var claim store.Claim
+	for { // once to see if a claim is needed, and once under it
+		page, err := st.Read(ctx, wal.Newest(partition))
+		if err != nil || len(page.Items) == 0 || page.Incarnation == store.LastIncarnation {
+			return err
+		}
+		head, ok := HeadOf(partition, page.Items[0])
+		if !ok || head.Lost() || !state.IsTime(head.Term) || head.Term >= date {
+			return nil
+		}
+		if claim != (store.Claim{}) {
+			value, err := wal.MarkEra(claim, page.Items[0], date, head.Era)
+			if err != nil {
+				return err
+			}
+			return st.Write(ctx, claim, store.Batch{Puts: []store.Item{value}})
+		}
+		if claim, err = st.Claim(ctx, store.Bid{Partition: partition, Incarnation: page.Incarnation + 1, Token: rand.Uint64()}); err != nil {
+			return err
+		}
+	}
+}
+
+// nodeOn returns the node of a group whose record is on a shard, or 0.
+func nodeOn(g group.Group, shard int) group.Node {
+	return group.Node(slices.Index(g.Shards, shard) + 1)
+}
+
+func recordReached(partition string, query func(store.Query) (store.Page, error)) (reached uint64, keys []string, failure error) {
 	read := func(q store.Query) (it store.Item) {
 		page, err := query(q)
 		if failure = cmp.Or(failure, err); err == nil && len(page.Items) > 0 {
 			it = page.Items[0]
+			keys = append(keys, string(it.Key))
 		}
 		return it
 	}
@@ -90,7 +134,7 @@ func recordReached(partition string, query func(store.Query) (store.Page, error)
 	if failure == nil {
 		reached = max(reached, DateOf(store.Item{Key: []byte(DateKey), Value: get([]byte(DateKey))}))
 	}
-	return reached, failure
+	return reached, keys, failure
 }
 
 // groupReached returns the latest time that the first so many of a group's records to answer show.
@@ -103,7 +147,7 @@ func groupReached(ctx context.Context, shards store.Shards, g group.Group, recor
 	results := make(chan result, g.Size())
 	for _, n := range g.Nodes() {
 		go func() {
-			reached, err := RecordReached(ctx, shards, g.Shard(n), g.Partition(n))
+			reached, _, err := RecordReached(ctx, shards, g.Shard(n), g.Partition(n))
 			results <- result{reached, err}
 		}()
 	}
