@@ -39,7 +39,7 @@ func connect(card datadir.Card, instance string) (*connection, error) {
 	life, stop := context.WithCancel(context.Background())
 	c := &connection{instance: instance, courier: courier.NewClient(life, post, card.NodesPerWorker)}
 	c.catalog = catalog.NewClient(c.courier, catalog.Config{
-		NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards,
+		NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards, Deleted: c.courier.Forget,
 	})
 	c.close = func() error { stop(); return errors.Join(post.Close(), shards.Close()) }
 	return c, nil

@@ -25,27 +25,28 @@ That first had these gaps, which are closed:
 - *An idle gateway made no call.* It now [reminds](../internal/courier/remind.go) each route every three seconds. That takes no store call, unless the leader must look in its history.
 - *Calls that wait at the log's end did not count.* Every kind of request is checked, and their answers name a write too.
 - *A snapshot had covered the entry.* A place also has the entry's index and logged time. Both only rise, so a decision in the history that is before it by one and after it by the other shows the loss. The answer waits for that fetch.
+- *A tick or a repeat had taken the write's index behind that snapshot.* A place says if its index is a decision's, and that decision must then be in the history. An accepted divergence can undo one too, so its replay leaves a key in the state,
+  and after that a missing decision shows nothing. An older program leaves no such key. If it undoes the very write that a gateway names, the route stops, and `accept-loss` lets it go on with all its log.
 - *The same term was won again.* The logged time tells the two entries apart.
 - *A paused worker left no memo.* Followers hear of the last write from their leader. A worker that finds that its shard has restarted, and that another has had its record since, tells every node, as a courier would. Each keeps that for when it leads.
-- *The route was stopped a second time,* after the first disks had come back, by a gateway that had only read meanwhile. It had been told of the empty entry that opens a term. Now only an entry with commands is named, or a snapshot's last if
+- *The route was stopped a second time,* after the first disks had come back, by a gateway that had only read meanwhile. It had been told of the empty entry that opens a term. Now only an entry with a decision is named, or a snapshot's last if
   the leader has met none since. A write that was answered meanwhile still stops the route again, as it should: it is lost.
 
-**What is left.** Each of these has two histories in which the route reads the same, and in one of them it must serve.
+**What is left.** Each of these, but for a trim before a retirement, has two histories in which the route reads the same, and in one of them it must serve.
 
 - *Others are served until the one who knows is heard.* In one history the booking is lost and its gateway is paused. In the other it never reached a disk, and that gateway died. The same disks are wiped in both. So no rule can wait for a gateway,
   or for a paused worker. A shorter time between reminders would only narrow this.
 - *A worker had the entry, and had not heard that it was committed.* In the other history it never was, and a later leader rightly replaced it.
-- *Behind a snapshot, a tick or a repeat has the lost write's index, and no decision shortly before it is too late.* In the other history nothing is lost, but the write panicked in a replay whose divergence was accepted, and so left no decision either.
-  We built the rule that a missing decision is a loss. It closed this gap, and stopped the healthy route of `sim.TestAGatewayDoesNotDisputeAnAcceptedDivergence`. A snapshot has no room to say which it was that older programs could still read, and they
-  may be the ones that replay. We also built a look further back, through 64 indexes whatever the tables. Seeds 120 and 1186 then missed the five seconds, so it reads one more table at most.
-- *The history has been trimmed there.* Nothing is then left that differs.
+- *The history has been trimmed there,* so the gateway has been silent for all of `--log-retention`. Once the sailing is retired too, nothing is left that differs. Until then its receipt does, but we have not built a look for that.
+- *Behind a snapshot, the gateway names no decision, but the end of an earlier snapshot that was lost too,* and no decision shortly before that index is too late. Nothing is known to have been at that index but a tick.
+  We built a look further back, through 64 indexes whatever the tables. Seeds 120 and 1186 then missed the five seconds, so it reads one more table at most.
 - *A restore, an era or 500 terms lie between.* In the other history an operator has given the entry up, in the last case with an older program, which begins no era.
 
 **Cost.** One write of the log when a worker finds its record lost, and that worker keeps its old entries until it has rejoined. A rejoin without a trusted majority reads each lost record whole, once.
 Older programs neither write nor read memos. An acceptance draws on them since [V10](v10-an-acceptance-threw-memos-away.md).
-Requests, answers, appends and heartbeats are about 20 to 40 bytes longer. Older programs skip those bytes. A gateway sends each idle route that it has used one message in three seconds, and has one back. It goes on with that for a deleted route, until it restarts.
+Requests, answers, appends and heartbeats are about 20 to 40 bytes longer. Older programs skip those bytes. A gateway sends each idle route that it has used one message in three seconds, and has one back. See [A90](a90-reminders-went-astray.md) and [A91](a91-reminders-without-end.md).
 A gateway's first answer from a new leader waits for a piece or two of the history, if a snapshot has covered all that it knew.
 
 **Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`.
 For gateways and paused workers, the stories in `sim/hearsay_test.go`, which has one for each gap above, and three in which the route must go on. Every seed fails if a route that has lost nothing is stopped so. With real processes, `e2e.TestAGatewayThatKnowsOfALostBookingStopsItsRoute`.
-`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` and `sim.TestATickInThePlaceOfALostWriteIsNotSeenBehindASnapshot` are expected to fail.
+`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` and `sim.TestALostWriteIsNotSeenBehindATrim` are expected to fail.

@@ -119,6 +119,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if cfg.Admin != "" {
 		cfg.Catalog.Fallback = copies{admin, cfg.Admin}
 	}
+	cfg.Catalog.Deleted = carrier.Forget
 	routes := catalog.NewClient(carrier, cfg.Catalog)
 	ready := func(ctx context.Context) error {
 		if err := routes.Refresh(ctx); err != nil || cfg.Admin == "" {

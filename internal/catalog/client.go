@@ -51,6 +51,8 @@ type Config struct {
 	// shards can have a Fallback in their place.
 	Shards   Shards `json:"-"`
 	Fallback Source `json:"-"`
+	// Deleted, if set, is told of each group that can answer no more, at least once. It must not wait.
+	Deleted func(group.ID) `json:"-"`
 	// Random, if set, replaces the usual source of IDs.
 	Random func() uint64 `json:"-"`
 }
@@ -229,6 +231,9 @@ func (c *Client) merge(entries []Entry, mark *Revision) {
 	for _, e := range entries {
 		e.Crew = group.CrewOf(e.Number, c.cfg.NodesPerWorker)
 		news = c.list.merge(e) || news
+		if !e.holdsName() && c.cfg.Deleted != nil {
+			c.cfg.Deleted(e.ID)
+		}
 	}
 	if news {
 		close(c.changed)

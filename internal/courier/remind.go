@@ -1,7 +1,10 @@
 package courier
 
 import (
+	"slices"
+
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
@@ -9,16 +12,32 @@ import (
 const remindEvery = 3 * health.Tick
 
 // remind lets each such group find out that it has lost a write (see node/hearsay.go), while other
-// couriers are calling it. It takes one message each way, and as a rule no store call. A node that does
-// not lead says who does, and that one is told the next time.
+// couriers are calling it. It takes one message each way, and as a rule no store call.
+//
+// The node that calls go to may be gone for good, and a group that has gone back may be led in a lower term than
+// the courier believes in. So reminders go to whichever node was last said to lead, or after silence to the next.
+// A follower passes it on, since the courier may have no other way to the leader.
 func (c *Courier) remind() {
+	c.witnessed = slices.DeleteFunc(c.witnessed, func(d *destination) bool { return d.deleted })
 	for _, d := range c.witnessed {
 		if d.owed.first == nil && d.held.first == nil && c.loop.Now()-d.answered >= health.Tick {
 			c.serial++
-			c.out.Send(d.slots[d.leader-1], &mail.Request{Group: d.ID, Courier: c.name, Serial: c.serial, Verb: mail.Remind, Committed: d.committed})
+			// An older leader takes the clock in any request for the courier's.
+			r := &mail.Request{Group: d.ID, Courier: c.name, Serial: c.serial, Verb: mail.Remind, Wall: c.loop.Wall(), Via: d.toRemind, Committed: d.committed}
+			c.out.Send(d.slots[d.toRemind-1], r)
+			d.toRemind = d.toRemind%group.Node(d.Size()) + 1
 		}
 	}
-	c.loop.After(remindEvery, c.remind)
+	if len(c.witnessed) > 0 {
+		c.loop.After(remindEvery, c.remind)
+	}
+}
+
+// Forget ends the reminders to a group that has been deleted.
+func (c *Courier) Forget(g group.ID) {
+	if d := c.groups[g]; d != nil {
+		d.deleted = true
+	}
 }
 
 // noteCommitted keeps the latest place that a group's replies have named.

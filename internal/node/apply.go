@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/loop"
-	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -57,8 +56,8 @@ type applier struct {
 // An execution is an entry that has been applied, and what waits for its commit.
 type execution struct {
 	logIndex uint64
-	before   uint64       // the index of the last command before it, if this leader proposed it
-	written  lsm.Progress // and likewise the last entry with commands
+	before   uint64      // the index of the last command before it, if this leader proposed it
+	written  rsm.Written // and likewise the last write
 	commands []state.Command
 	outcomes []state.Outcome // one for each command
 	writes   []heldWrite     // those commands and the failed ones, if this leader proposed the entry

@@ -44,7 +44,7 @@ func (l *leader) committed() mail.Place {
 		return mail.Place{}
 	}
 	p := l.member.place(w.Term, w.LogIndex)
-	p.Index, p.At = w.Index, w.At
+	p.Index, p.At, p.Decided = w.Index, w.At, w.Decided
 	return p
 }
 
@@ -89,7 +89,7 @@ func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
 	case l.applier.state.LogIndex() < p.LogIndex:
 		return false, false
 	}
-	if lacks, ok = l.applier.state.Contradicts(p.Index, p.At); ok && !lacks {
+	if lacks, ok = l.applier.state.Contradicts(p.Index, p.At, p.Decided); ok && !lacks {
 		if len(h.found) == maxPlaces {
 			clear(h.found)
 		}

@@ -52,9 +52,9 @@ func (s *State) Tail(from, last uint64, limit int) state.Outcome {
 const lookBack = 64
 
 // Contradicts reports whether the history shows that the log did not come to an index at a logged time. Both only
-// rise, and the log alone sets them. That a decision is missing shows nothing: an accepted divergence can undo it.
+// rise, and the log alone sets them. If a decision was made there, it must be there still, unless an accepted divergence may have undone it.
 // Unless ok, the caller tries again after a Wake or a while.
-func (s *State) Contradicts(index uint64, at int64) (contradicts, ok bool) {
+func (s *State) Contradicts(index uint64, at int64, decided bool) (contradicts, ok bool) {
 	differs := func(i uint64, t int64) bool { return i <= index && t > at || i >= index && t < at }
 	switch {
 	case !s.tree.Ready():
@@ -68,6 +68,14 @@ func (s *State) Contradicts(index uint64, at int64) (contradicts, ok bool) {
 	}
 	name := func() string { return "time of " + strconv.FormatUint(index, 10) }
 	o, ok := s.read(name, func(txn *lsm.Txn) state.Outcome {
+		if decided {
+			if note := txn.Noted(index); note != nil {
+				contradicts = decodeNote(index, note).outcome.At != at
+			} else {
+				contradicts = !txn.Missed() && txn.Get(divergedKey) == nil && !txn.Missed()
+			}
+			return state.Outcome{Status: state.Decided}
+		}
 		for _, from := range []uint64{index, max(index-min(index, lookBack), txn.TableBefore(index), s.tree.Trimmed()+1)} {
 			for i, note := range txn.History(from) {
 				if contradicts = differs(i, decodeNote(i, note).outcome.At); contradicts || i == index {

@@ -48,12 +48,21 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 	}
 	if len(b.Commands) > 0 && uint64(s.digest) != b.Digest && !mayDiverge {
 		return false, s.divergence(b)
+	} else if len(b.Commands) > 0 && uint64(s.digest) != b.Digest {
+		s.noteDivergence()
 	}
 	if b.Stamp == 0 {
 		clear(s.holds) // a new term may have overwritten what was anticipated
 	}
 	s.finish(term, b)
 	return true, nil
+}
+
+// noteDivergence leaves word in the state that a decision may have been undone: see Contradicts.
+func (s *State) noteDivergence() {
+	txn := s.tree.Begin(nil)
+	txn.Put(divergedKey, []byte{1})
+	txn.Commit()
 }
 
 // divergence describes the entry b, all of whose commands have been run.

@@ -41,7 +41,8 @@ type State struct {
 	next    int          // the first command of that entry that is not applied
 	digest  digest       // of the commands before that one
 	tx      tx
-	written lsm.Progress // see Written
+	decided uint64 // the index of the last decision among those before it, or 0
+	written Written
 
 	// These are log indexes.
 	saved      uint64 // of the newest snapshot
@@ -84,7 +85,7 @@ func Open(cfg Config, root state.Root) *State {
 
 func (s *State) opened(p lsm.Progress) {
 	s.applied.Index, s.applied.At = p.Index, p.At
-	s.written = p
+	s.written = Written{Progress: p}
 }
 
 func (s *State) checkpointed(root state.Root) {
@@ -116,8 +117,14 @@ func (s *State) Index() uint64 { return s.applied.Index }
 // At returns the logged time of that index.
 func (s *State) At() int64 { return s.applied.At }
 
-// Written returns the progress as of the last entry with commands, or of the snapshot that was opened if there is none since.
-func (s *State) Written() lsm.Progress { return s.written }
+// Written is the progress as of the last decision, or of the snapshot that was opened if there is none since.
+type Written struct {
+	lsm.Progress
+	Decided bool // so the history has a decision at that index
+}
+
+// Written returns the last write.
+func (s *State) Written() Written { return s.written }
 
 // maxHolds bounds looking ahead: so many commands may be keeping what they fetch.
 const maxHolds = 128
@@ -181,6 +188,7 @@ func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool
 		s.tx.commit(c)
 		note := encodeNote(c, o, s.tx.keeping)
 		s.tree.Note(o.Index, o.At, note)
+		s.decided = o.Index
 		o.Answer = note[len(note)-len(o.Answer):] // the machine may reuse its buffer
 	}
 	s.step(b)
@@ -212,10 +220,12 @@ func (s *State) finish(term uint64, b state.Batch) {
 		size += c.Size()
 	}
 	s.applied.LogIndex, s.applied.Term = s.applied.LogIndex+1, term
-	if len(b.Commands) > 0 {
-		s.written = s.applied
+	if s.decided != 0 {
+		// After a divergence, the next program may decide otherwise again.
+		s.written = Written{s.applied, uint64(s.digest) == b.Digest}
+		s.written.Index = s.decided
 	}
-	s.next, s.digest = 0, 0
+	s.next, s.digest, s.decided = 0, 0, 0
 	s.tree.Advance(s.applied, size)
 }
 

@@ -30,6 +30,9 @@ func archived(key []byte) bool { return lsm.KindOf(key) == archiveFamily }
 
 var directory = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey)
 
+// divergedKey is set once a divergence has been accepted. It is after the directory's scopes, where no machine looks.
+var divergedKey = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey+1)
+
 // tx is the Tx of the call in progress. A State reuses one.
 //
 // All bytes are copied on their way to and from the machine, so that it shares no memory

@@ -9,9 +9,11 @@ type Place struct {
 	Era      uint64
 
 	Term, LogIndex uint64
-	// The index that the entry ends at, and its logged time. They outlast a snapshot. Both are 0 if they are not known.
+	// An index of the entry's, and its logged time. They outlast a snapshot. Both are 0 if they are not known.
 	Index uint64
 	At    int64
+	// Decided says that a decision was made at that index. A tick or a repeat makes none.
+	Decided bool
 }
 
 // Comparable reports whether no restore or accepted loss is known to lie between two places.
@@ -42,6 +44,9 @@ func (p Place) encode(w *codec.Writer) {
 	if p.At != 0 {
 		body.Uint(p.Index)
 		body.Int(p.At)
+		if p.Decided {
+			body.Byte(1)
+		}
 	}
 	w.Byte(byte(kindPlace))
 	w.Bytes(body)
@@ -53,6 +58,7 @@ func decodePlace(r *codec.Reader, messages []Message) {
 	p := Place{Restored: body.Int(), Era: body.Uint(), Term: body.Uint(), LogIndex: body.Uint()}
 	if body.Len() > 0 {
 		p.Index, p.At = body.Uint(), body.Int()
+		p.Decided = body.Len() > 0 && body.Byte() == 1
 	}
 	if body.Err() != nil || len(messages) == 0 {
 		r.Fail()

@@ -236,7 +236,7 @@ func (s *stage) start(n group.Node) *instance {
 
 // startFor is start for a worker that runs that node of several routes.
 func (s *stage) startFor(n group.Node, routes ...*route) *instance {
-	o := invocation.Orders{Invocation: time.Duration(s.started).String(), Slot: s.r.Slot(n), Retention: time.Hour, Bandwidth: s.plan.bandwidth}
+	o := invocation.Orders{Invocation: time.Duration(s.started).String(), Slot: s.r.Slot(n), Retention: s.plan.retention, Bandwidth: s.plan.bandwidth}
 	for _, r := range routes {
 		bid := r.member(n).partition().fence.Incarnation + 1
 		o.Assignments = append(o.Assignments, invocation.Assignment{Group: r.Group, Incarnation: bid})

@@ -138,6 +138,15 @@ func TestAGatewayThatKnowsOfALostWriteNeedsNoCall(t *testing.T) {
 			s.stops(7 * time.Second)
 		})
 	})
+	t.Run("though it reaches only the followers", func(t *testing.T) {
+		play(t, func(s *stage) {
+			s.loseWhatOnlyAGatewayKnows()
+			s.bar(func(p *packet) bool {
+				return s.through(0)(p) && s.r.leader != nil && either(from(s.r.leader), to(s.r.leader))(p)
+			})
+			s.stops(7 * time.Second)
+		})
+	})
 	for name, verb := range map[string]mail.Verb{"Follow": mail.Follow, "Tail": mail.Tail} {
 		t.Run("but a "+name, func(t *testing.T) {
 			play(t, func(s *stage) {
@@ -171,9 +180,8 @@ func TestALostWriteIsMissedBehindNoSnapshot(t *testing.T) {
 	})
 }
 
-// The same, but a tick has the index, and the snapshot keeps nothing of that. It is then
-// as in TestAGatewayDoesNotDisputeAnAcceptedDivergence, where the route must go on.
-func TestATickInThePlaceOfALostWriteIsNotSeenBehindASnapshot(t *testing.T) {
+// The same, but a tick has the index, and the snapshot keeps nothing of that.
+func TestATickInThePlaceOfALostWriteIsSeenBehindASnapshot(t *testing.T) {
 	var err error
 	play(t, func(s *stage) {
 		s.loseWhatOnlyAGatewayKnows()
@@ -181,6 +189,29 @@ func TestATickInThePlaceOfALostWriteIsNotSeenBehindASnapshot(t *testing.T) {
 		s.snapshot() // which logs a tick
 		s.must("another sailing opens", s.ask(1, "s2", open))
 		s.snapshot()
+		cut.drop()
+		op := s.call(0, readSeats)
+		if s.try(func() bool { return op.answered }) {
+			err = errors.New("the gateway that saw the sailing open is told of none")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// The same, but the history has been trimmed there.
+func TestALostWriteIsNotSeenBehindATrim(t *testing.T) {
+	var err error
+	play(t, func(s *stage) {
+		s.loseWhatOnlyAGatewayKnows()
+		cut := s.bar(s.through(0))
+		s.must("another sailing opens", s.ask(1, "s2", open))
+		s.snapshot()
+		s.plan.retention = 2 * time.Second
+		s.deploy(ledger.Ledger{})
+		s.must("a seat is held", s.ask(1, "s2", hold))
+		s.wait(10 * time.Second)
 		cut.drop()
 		op := s.call(0, readSeats)
 		if s.try(func() bool { return op.answered }) {

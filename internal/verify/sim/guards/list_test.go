@@ -1347,6 +1347,21 @@ var guards = []guard{
 		test:  test{"internal/verify/sim", "TestALostWriteIsMissedInNoTermThatIsWonAgain"},
 	},
 	{
+		name:  "a decision that is missing from the history is a loss",
+		edits: []edit{{"internal/node/rsm/history.go", "if decided {", "if false {"}},
+		test:  test{"internal/verify/sim", "TestATickInThePlaceOfALostWriteIsSeenBehindASnapshot"},
+	},
+	{
+		name:  "but not after an accepted divergence",
+		edits: []edit{{"internal/node/rsm/history.go", " && txn.Get(divergedKey) == nil", ""}},
+		test:  test{"internal/verify/sim", "TestAGatewayDoesNotDisputeAnAcceptedDivergence"},
+	},
+	{
+		name:  "a follower passes a reminder on",
+		edits: []edit{{"internal/courier/remind.go", " Via: d.toRemind,", ""}},
+		test:  test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteNeedsNoCall"},
+	},
+	{
 		name:  "a replaced worker says what it knew",
 		edits: []edit{{"internal/node/hearsay.go", "if n.knew.LogIndex == 0 {", "if true {"}},
 		test:  test{"internal/verify/sim", "TestAPausedWorkerThatKnowsOfALostWriteStopsTheRoute"},
