@@ -10,4 +10,4 @@ A reminder also has the courier's clock now, since an older leader took the zero
 
 **Cost.** None. A library client learns of a deletion only when it next reads the list. The admin port, which calls a route only for an upgrade or a divergence, goes on reminding that one until it restarts.
 
-**Test.** `courier.TestADeletedGroupIsNotReminded`. The timer has only the measurement: AFTER.
+**Test.** `courier.TestADeletedGroupIsNotReminded`. The timer has only a measurement, on fewer cores and beside other work: 146 millicores for the 60 routes.
