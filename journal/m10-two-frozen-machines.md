@@ -21,8 +21,7 @@ its own clock would stop a bare majority if that clock were wrong. Reads send no
 In the simulator, quiet routes with 40 writes and 40 reads took 1,060 letters for 745, and a write 21 ms for 18. Asking every peer took 1,470. **So mailbox servers that were sized for the old mail have less room.**
 The first call after a chosen peer has stopped waits 80 ms. If too few peers answer, or their clocks are tied, a call waits up to 1.5 s, a read too. The figures in docs/scale.md are from before.
 
-That widens [O10](o10-long-stop-of-the-mail.md). With servers that can pass 2.5 times the *old* mail, a stop of one second left a route silent for 6 or 7 s in the simulator, where it had been 4 s. The cluster came back by itself.
-To wait longer for readings in slow mail, and to leave the asking to the leader's ticks there, made that 5 s. Neither is in, since each could lengthen a wait just after a fault.
+That narrows the room for [O7](o7-restart-of-a-busy-machine.md) and [O10](o10-long-stop-of-the-mail.md). [U50](u50-asking-the-time-in-slow-mail.md) took back some of it, and changed these waits.
 
 On five real machines that shared four cores, we ran the old program and the new once each, with three storms that killed 30% of the workers and a kill of every mailbox server. No promise was broken.
 
@@ -33,8 +32,11 @@ On five real machines that shared four cores, we ran the old program and the new
 
 The new program answered 7% and 12% fewer requests in those runs, whose load is random. Latency was not measured.
 
-**Other tests.** The simulator sets a busy cluster's capacity as a multiple of what its load needs. So the extra mail also raised the capacity, which is why an earlier trial hid O7 and O10. Their tests now run on one machine,
-which has the old mail and so the old capacity, and O7 and O10 show again. O12's and the one with cores to spare run both ways. The tests of room in the mail stay on several machines, with the same multiple of the larger load.
+A hidden freeze was staged on five real machines, with a `time.Now` that leaves 6 s out on two of them. All were stopped for that long, and those two woke 100 ms before the rest. Of 20 holds through the gateway of one, `552bef5` stamped 3 about 6 s early,
+and the fix none. A write, one at a time, took 4.1 ms at the median before and 6.8 ms after, beside other work. That was one run of each.
+
+**Other tests.** The simulator sets a busy cluster's capacity as a multiple of what its load needs. So the extra mail also raised the capacity, which is why an earlier trial hid O7 and O10. Since U50 the rounds do not count as load, and those tests have their old capacity on their old machines.
+O12's passes on one machine only. The one with cores to spare runs both ways.
 In the story *memo outlives its worker*, the extra heartbeat gave a follower its first snapshot before the disks were lost, so its memo showed a gap, and the route stopped. The story now holds that copy back.
 In 13 stories or more, a leader that was cut off from its peers held the call here, so the story no longer reached its guard. Each story but those of clocks is now played on one clock as well, and so is the test of an old disk near a paused leader's term.
 K5's test could make its second cut after the healing, when a write was quick, and now waits for it.

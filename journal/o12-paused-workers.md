@@ -17,6 +17,6 @@ Six runs, beside other work, then all came back, in 3.6, 3.8, 4.0, 4.4, 5.0 and 
 **Cost.** A storm of over 44 launches for each launcher takes a cold start more for each doubling ([O14](o14-window-and-slow-starts.md) has the times, and since [O15](o15-window-for-the-dead.md) the successors of dead workers do not wait). Lambda has no window. After an outage of over a second, a campaign or a probe may come up to 0.9 s later, and a rejoin that waits for a suspect whose mail is lost 0.6 s later. [L40](l40-a-rejoin-looked-too-seldom.md) and [L41](l41-a-newcomer-missed-the-campaign.md) took back some of that.
 A slow worker is found up to 4.4 s later after a failed write or campaign. No format has changed. We did not measure the steady state.
 
-**Test.** `sim.TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers`, `TestWorkersThatGetNoAnswersAskLittle`, `TestZombiesThatWakeFromALongPauseHardlyMail`, `keeper.TestWorkersThatComeBackCallOffMostOfTheirSuccessors`,
+**Test.** `sim.TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers` (on one machine: for several, see [U50](u50-asking-the-time-in-slow-mail.md)), `TestWorkersThatGetNoAnswersAskLittle`, `TestZombiesThatWakeFromALongPauseHardlyMail`, `keeper.TestWorkersThatComeBackCallOffMostOfTheirSuccessors`,
 `TestAWorkerThatSpeaksAgainIsGivenTimeToAnswer`, `natsbox.TestAHubCopiesFewOfItsLettersToASilentLane`. The simulator shows the late recovery and each kind of waste, but never stayed down. For surveys, `crew.TestARecoveryEndsASurveyAndPutsOffTheNext` and `TestAStopOfTheMailStartsNoSurvey`.
 In three seeds of four its workers do not notice their pauses, so that zombies still do their worst. `sim.TestSeedsWithWaryWorkers` runs the first tenth again with workers that do.

@@ -50,6 +50,8 @@ Every route needs all its workers, so starting whole crews first would leave the
 `sim.TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers` has less room still, and passes only because it has two seeds and looks once a second. Looked at ten times a second, a lone machine was late in 34 seeds of 40, and took up to 7.1 s.
 At `552bef5` it was 33, and 6.9 s.
 
+Since M10 the same load needs more of the cores on several machines. The test's silence is then 7 s, and a pause of every worker is late more often: [U50](u50-asking-the-time-in-slow-mail.md) has the counts.
+
 **Cost.** Delay only.
 
-**Test.** `sim.TestABusyMachineRestartsInTime`, which is expected to fail. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and, for workers that hang, `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.
+**Test.** `sim.TestABusyMachineRestartsInTime` and `TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers`, which are expected to fail. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and, for workers that hang, `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.

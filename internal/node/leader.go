@@ -171,16 +171,24 @@ func (l *leader) serve(request *mail.Request) {
 		l.node.reached("busy")
 		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
 	case write:
-		l.await(request)
 		l.backlog += request.Size()
+		fallthrough
+	case request.Verb == mail.Read, request.Verb == mail.History, request.Verb == mail.Upgrade, request.Verb == mail.AcceptDivergence:
+		l.await(request)
+		l.receive(request)
+	}
+}
+
+// begin sets to work on a request that has been through the lobby.
+func (l *leader) begin(request *mail.Request) {
+	switch request.Verb {
+	case mail.Write:
 		l.admit(request)
-	case request.Verb == mail.Read, request.Verb == mail.History:
-		l.await(request)
+	case mail.Read, mail.History:
 		l.readIndex.add(request)
-	case request.Verb == mail.Upgrade:
+	case mail.Upgrade:
 		l.upgrade(request)
-	case request.Verb == mail.AcceptDivergence:
-		l.await(request)
+	case mail.AcceptDivergence:
 		l.readIndex.addAfterTick(request)
 	}
 }
@@ -194,7 +202,6 @@ func (l *leader) await(request *mail.Request) {
 // upgrade raises the version of the state machine, by logging an entry under the new one.
 // Even if the version stays, a snapshot follows, so the next program has nothing to replay.
 func (l *leader) upgrade(request *mail.Request) {
-	l.await(request)
 	version := max(l.version, uint32(min(request.From, math.MaxUint32)))
 	if err := l.member.eligibility.release.Supports(version); err != nil {
 		l.answer(request, state.Outcome{Status: state.Failed, Answer: []byte(err.Error())})

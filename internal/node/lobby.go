@@ -14,6 +14,9 @@ import (
 // echoGrain is the most that an echo loses to rounding in the mail.
 const echoGrain = time.Millisecond
 
+// PathAsksTime tells the simulator of each round in which the peers are asked the time.
+const PathAsksTime = "a request waits for the time"
+
 // A lobby is where requests wait until the peers have told the time since they came.
 //
 // A machine may have been frozen with both its clocks, and the leader's readings are then older than
@@ -32,18 +35,14 @@ type arrival struct {
 	at      time.Duration
 }
 
-// receive serves a request, at once if it needs no time or no peer could show a freeze.
+// receive begins a request that the leader has taken on, at once if no peer could show a freeze.
 func (l *leader) receive(r *mail.Request) {
-	b := &l.lobby
-	if r.Verb.Waits() || l.node.clock.selfSufficient(l.now()) {
-		l.serve(r)
-	} else if len(b.waiting) < maxRequests {
-		b.waiting = append(b.waiting, arrival{r, l.now()})
-		b.timer.Within(echoGrain)
-		l.watchdog.asked(r)
-	} else {
-		l.member.reply(r, mail.Reply{Verdict: mail.Busy})
+	if l.node.clock.selfSufficient(l.now()) {
+		l.begin(r)
+		return
 	}
+	l.lobby.waiting = append(l.lobby.waiting, arrival{r, l.now()})
+	l.lobby.timer.Within(echoGrain)
 }
 
 // serveLobby serves the requests that have waited enough, and asks the time for the rest. If too
@@ -53,27 +52,27 @@ func (l *leader) serveLobby() {
 	for len(b.waiting) > 0 {
 		first := b.waiting[0]
 		switch {
-		case l.requests[idOf(first.request)]: // a repeat, which serve drops
 		case c.confirmSince(first.at):
-		case l.now() >= first.at+maxRoundTrip:
+		case l.now() >= first.at+maxRoundTrip+2*l.node.cfg.Crew.Delay(): // the round under way came too soon for it
 			c.forgetBefore(first.at)
 		default:
 			l.askTime(first.at)
 			return
 		}
 		b.waiting[0], b.waiting = arrival{}, b.waiting[1:]
-		l.serve(first.request)
-		l.watchdog.left(first.request)
+		l.begin(first.request)
 	}
+	b.timer.Stop()
 }
 
 // askTime sees to it that a round of heartbeats leaves after a moment. To spare the mail, it goes only to
 // as many peers as make a quorum. If their answers are late or do not suffice, the next rounds go to all.
+// None leaves while the answers to other heartbeats may be on their way, so in slow mail the ticks do the asking.
 func (l *leader) askTime(after time.Duration) {
 	b, due := &l.lobby, after+echoGrain
-	switch {
-	case l.now() < due:
-		b.timer.Within(due - l.now())
+	switch next := max(due, l.beat+2*l.node.cfg.Crew.Delay()); {
+	case l.now() < next:
+		b.timer.Within(next - l.now())
 		return
 	case b.asked < due:
 		followers := l.node.clock.since(l.began) // the last leader may have left
@@ -86,7 +85,7 @@ func (l *leader) askTime(after time.Duration) {
 
 // askPeers begins a round, with all peers if none is named.
 func (l *leader) askPeers(few []group.Node) {
-	l.node.reached("a request waits for the time")
+	l.node.reached(PathAsksTime)
 	l.lobby.asked, l.lobby.few = l.now(), few
 	l.replica.Heartbeat(few...)
 }

@@ -65,16 +65,9 @@ func (w *watchdog) asked(r *mail.Request) {
 
 // answered notes that such a call has had its answer, or a refusal.
 func (w *watchdog) answered(r *mail.Request) {
-	w.account(r).progress(w.leader.now())
-	w.left(r)
-}
-
-// left undoes one asked. By itself that is no progress: a call that leaves the lobby has still to be answered.
-func (w *watchdog) left(r *mail.Request) {
 	a := w.account(r)
-	if a.waiting--; a.waiting == 0 {
-		a.Pay()
-	}
+	a.waiting--
+	a.progress(w.leader.now())
 	if w.reads.waiting+w.writes.waiting == 0 {
 		w.overdue = false
 		w.timer.Stop()

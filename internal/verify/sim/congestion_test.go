@@ -120,7 +120,7 @@ func TestAClusterWithCoresToSpareComesBack(t *testing.T) {
 // Bug O7. The load takes 70% of the processor, as it does with nearly the most workers that `up` allows.
 func TestABusyMachineRestartsInTime(t *testing.T) {
 	var err error
-	if longest := silenceAfter(t, lone, 1.4, restartAll); longest > recovery {
+	if longest := silenceAfter(t, apart, 1.4, restartAll); longest > recovery {
 		err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
 	}
 	knownissue.Expect(t, "O7", "a route was silent", err)
@@ -128,9 +128,21 @@ func TestABusyMachineRestartsInTime(t *testing.T) {
 
 // Bug O12. The old workers and their successors must then run at once.
 func TestABusyMachineComesBackInTimeFromAPauseOfItsWorkers(t *testing.T) {
-	if longest := max(silenceAfter(t, apart, 1.2, pauseWorkers), silenceAfter(t, lone, 1.2, pauseWorkers)); longest > recovery {
+	if longest := silenceAfter(t, lone, 1.2, pauseWorkers); longest > recovery {
 		t.Errorf("a route was silent for %v", longest.Round(ms))
 	}
+}
+
+// Bug O7. The same on several machines, where asking the time takes all the room that was left. They do come
+// back, but late in nearly half of the seeds, so this goes on to the first such.
+func TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers(t *testing.T) {
+	var err error
+	for seeds := uint64(2); err == nil && seeds <= 32; seeds *= 2 {
+		if longest := silenceInSeeds(t, seeds, apart, 1.2, pauseWorkers); longest > recovery {
+			err = fmt.Errorf("a route was silent for %v", longest.Round(ms))
+		}
+	}
+	knownissue.Expect(t, "O7", "a route was silent", err)
 }
 
 func pauseWorkers(w *world) {
@@ -151,14 +163,17 @@ func restartAll(w *world) {
 	}
 }
 
-// Values of plan.machines. Workers that are apart ask each other the time, so the same load needs more,
-// and a capacity that is a multiple of that is greater too.
+// Values of plan.machines. Workers that are apart ask each other the time, so they have less room to spare.
 const apart, lone = 0, 1
 
 // silenceAfter disturbs a shop whose processor has so much room, and returns the longest silence
 // of a route after that. The shop must come back to its usual waits.
-func silenceAfter(t *testing.T, machines int, room float64, disturb func(*world)) (longest time.Duration) {
-	fleet{routes: 20, nodesPerWorker: 1, lifetime: time.Hour, seeds: 2, machines: machines}.serve(t, func(service *service) {
+func silenceAfter(t *testing.T, machines int, room float64, disturb func(*world)) time.Duration {
+	return silenceInSeeds(t, 2, machines, room, disturb)
+}
+
+func silenceInSeeds(t *testing.T, seeds uint64, machines int, room float64, disturb func(*world)) (longest time.Duration) {
+	fleet{routes: 20, nodesPerWorker: 1, lifetime: time.Hour, seeds: seeds, machines: machines}.serve(t, func(service *service) {
 		s := &shop{service: service, rate: 30, answered: map[*route]time.Duration{}}
 		s.sell(0)
 		s.runFor(3*time.Second, nil)
@@ -219,7 +234,7 @@ func TestAnElectionFollowsSoonAfterTheMailIsQuickAgain(t *testing.T) {
 // Bug O10. All that was sent meanwhile is passed on first, and answered, though nobody waits for it any more.
 func TestABusyClusterComesBackInTimeFromALongStopOfItsMail(t *testing.T) {
 	var err error
-	fleet{routes: 10, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1, machines: lone}.serve(t, func(service *service) {
+	fleet{routes: 10, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1}.serve(t, func(service *service) {
 		s := &shop{service: service, rate: 20, answered: map[*route]time.Duration{}}
 		s.sell(0)
 		s.runFor(3*time.Second, nil)

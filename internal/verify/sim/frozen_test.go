@@ -90,3 +90,19 @@ func TestACallAsksOnlyAQuorumTheTime(t *testing.T) {
 		}
 	})
 }
+
+// Bug U51. A leader holds a megabyte of unanswered writes at most, and those that wait for the time are among them.
+func TestWritesThatWaitForTheTimeCountAsBacklog(t *testing.T) {
+	play(t, func(s *stage) {
+		answers := s.bar(peer, to(s.openSailing()))
+		large := hold
+		large.Details = strings.Repeat("x", 16<<10)
+		for range 80 {
+			s.ask(0, "s1", large)
+		}
+		if s.wait(50 * ms); s.result.Paths["busy"] == 0 {
+			t.Error("no write is refused")
+		}
+		answers.lift()
+	})
+}

@@ -597,7 +597,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a request from another machine waits for them too",
-		edits: []edit{{"internal/node/lobby.go", "if r.Verb.Waits() ||", "if r.Verb.Waits() || r.Host() != l.node.clock.host ||"}},
+		edits: []edit{{"internal/node/lobby.go", "if l.node.clock.selfSufficient(l.now()) {", "if r.Host() != l.node.clock.host || l.node.clock.selfSufficient(l.now()) {"}},
 		test:  test{"internal/verify/sim", "TestTwoFrozenMachinesStampNothingLate"},
 	},
 	{
