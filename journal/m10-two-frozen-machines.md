@@ -8,7 +8,7 @@
 
 - Answers from before the freeze could still arrive after the new ones, and set the time back by 30 s, in M4's case too. A reading that has been overtaken no longer counts. If a peer is well ahead, the call waits until the new readings tell the time by themselves.
 - A leader with too few readings waits too, since the ones on their way may be from before the freeze.
-- A quorum of nodes may be on the two frozen machines. So while the new readings are from fewer machines than the old, and than a quorum, the rest are given 300 ms. If they stay silent, that is [U40](u40-only-frozen-machines-are-heard.md).
+- A quorum of nodes may be on the two frozen machines. So while the new readings are from fewer machines than the old, and than a quorum, the rest are given 300 ms. If they stay silent, see [U40](u40-only-frozen-machines-are-heard.md).
 - To spare the mail, a round goes only to the peers that last answered first, as many as make a quorum of machines. It goes to all if they take 80 ms more than the mail does, or do not settle the time.
   Only peers that have answered this leader are chosen: a first form asked the leader that had just handed over, and `TestBound/handover` failed.
 - The wait counts for the watchdog. Without that, a leader that heard no peer resigned later, and M5's test missed its five seconds. It does not count once a quorum has answered:

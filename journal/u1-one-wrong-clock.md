@@ -21,7 +21,7 @@ holds in the power cut's case.
 
 **Cost.** A machine that is over 1.5 s from most of the seeds runs no worker, so the seeds' clocks now matter even if they run only shards.
 A route on two machines, or on three of which one is wrong, may take no write until that launcher has given up its workers. Each launcher makes
-a call to each seed and keeper every two seconds. A leader from before this change has the bug until it is replaced. On Lambda each node counts as before.
+a call to each seed and keeper every two seconds (ten times a second since [U40](u40-only-frozen-machines-are-heard.md)). A leader from before this change has the bug until it is replaced. On Lambda each node counts as before.
 
 **Test.** The simulator's clocks belong to machines, which workers and a gateway share in four seeds of seven. The stories "three nodes share a wrong clock",
 "two nodes and a gateway share a wrong clock" and "the only clock leaps"; `timecheck.TestOnlyMostOfTheClocksOutvoteOne`;

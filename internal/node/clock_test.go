@@ -195,7 +195,7 @@ func TestAQuorumOfNodesOnTwoFrozenMachinesConfirmsNoTime(t *testing.T) {
 	}
 }
 
-// The same, but the other two nodes do not answer. The launcher was frozen too, so its word seems good.
+// The same, but the other two nodes do not answer. Nor does a majority of other witnesses, so the launcher renews its word.
 func TestALeaderThatHearsOnlyFrozenMachinesStampsNothingLate(t *testing.T) {
 	const before, freeze, arrival = 1_800_000_000_000, 30_000, time.Hour + 10*time.Millisecond
 	l := loop.New(1)
@@ -203,8 +203,9 @@ func TestALeaderThatHearsOnlyFrozenMachinesStampsNothingLate(t *testing.T) {
 	c := clock{loop: l, group: group.Catalog, self: 1, host: 1, word: func() vouch.Word { return vouch.Word{Time: l.Wall()} }}
 	c.hear(&mail.Peer{From: 2, Wall: before, Echo: arrival, Host: 1})
 	c.hear(&mail.Peer{From: 3, Wall: before, Echo: arrival, Host: 2})
+	l.Turn(arrival+wordPoll, before+wordPoll.Milliseconds())
 	var err error
-	if got, ok := c.now(0); c.confirmSince(arrival) && ok && got < before+freeze {
+	if got, ok := c.now(0); c.confirmSince(arrival) && !c.awaitsWord(arrival) && ok && got < before+freeze {
 		err = fmt.Errorf("the time is %d ms behind", before+freeze-got)
 	}
 	knownissue.Expect(t, "U40", "ms behind", err)

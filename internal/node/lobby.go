@@ -35,9 +35,9 @@ type arrival struct {
 	at      time.Duration
 }
 
-// receive begins a request that the leader has taken on, at once if no peer could show a freeze.
+// receive begins a request that the leader has taken on, at once if nobody could show a freeze.
 func (l *leader) receive(r *mail.Request) {
-	if l.node.clock.selfSufficient(l.now()) {
+	if c := &l.node.clock; c.selfSufficient(l.now()) && !c.awaitsWord(l.now()) {
 		l.begin(r)
 		return
 	}
@@ -53,6 +53,10 @@ func (l *leader) serveLobby() {
 		first := b.waiting[0]
 		switch {
 		case c.confirmSince(first.at):
+			if c.awaitsWord(first.at) {
+				b.timer.Within(wordPoll)
+				return
+			}
 		case l.now() >= first.at+maxRoundTrip+2*l.node.cfg.Crew.Delay(): // the round under way came too soon for it
 			c.forgetBefore(first.at)
 		default:

@@ -9,6 +9,24 @@ import (
 // worker on another machine.
 const wordPatience = 2 * time.Second
 
+const (
+	// wordOverdue is the age of a word whose launcher is stalled, or gets no quick answers. No call waits for that one.
+	wordOverdue = 600 * time.Millisecond
+	wordPoll    = 5 * time.Millisecond
+)
+
+// awaitsWord reports whether the time rests on a word from before a moment, and a newer one is due. The few
+// machines that are heard may all have hidden a freeze. Their launchers then find that out at their next
+// check, and end the workers in place of renewing the word.
+func (c *clock) awaitsWord(moment time.Duration) bool {
+	now := c.look()
+	if c.word == nil || !c.tooFew(c.heard(now)) {
+		return false
+	}
+	age := c.word().Age
+	return age < wordOverdue && now-age <= moment+echoGrain
+}
+
 // consult reports whether the launcher's word lets this machine's clock be believed. sole says that
 // no other machine's clock bears this one out.
 func (c *clock) consult(sole bool) bool {

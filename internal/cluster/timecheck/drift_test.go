@@ -75,7 +75,7 @@ func (f *fleet) wantVouched(t *testing.T) {
 	}
 }
 
-// A launcher asks every two seconds, and ends its workers at the first verdict against it.
+// A launcher asks at least every two seconds, and ends its workers at the first verdict against it.
 func TestTwoOfThreeMachinesThatDriftAlikeExpireNoHold(t *testing.T) {
 	for _, rate := range []float64{1.3, 1.01, 0.7} {
 		f := newFleet(t)

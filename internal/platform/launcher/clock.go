@@ -22,14 +22,13 @@ import (
 
 // A route whose workers are all on one machine has only that machine's clock, and one entry that is
 // stamped too far ahead ends every hold. So a launcher has its clock checked before its first
-// worker, now and then, and at once if it leaps. While it is outvoted it runs no worker. A node
+// worker, and again and again. While it is outvoted it runs no worker. A node
 // that sees the leap waits longer than leapGrace before it believes the clock. One that starts
 // afterwards cannot see it, so none starts until there is a new verdict. In case the launcher is
 // stalled, it also posts each good verdict where its workers read it: see package vouch.
 const (
-	checkEvery   = 2 * time.Second
 	checkTimeout = 1500 * time.Millisecond
-	lookEvery    = 100 * time.Millisecond // for a leap
+	lookEvery    = 100 * time.Millisecond // between checks, for which the calls of such a route wait
 	maxLeap      = 200 * time.Millisecond
 	greatLeap    = 1500 * time.Millisecond // after which a verdict no longer stands
 	leapGrace    = 1800 * time.Millisecond // for a new one, before the workers are ended
@@ -77,16 +76,16 @@ func (l *launcher) makeBoard() (*vouch.Board, error) {
 // posting returns a function that asks for a verdict, and posts it if it is good.
 func posting(board *vouch.Board, offset func() int64, ask func(context.Context) (int64, error)) func(context.Context) (int64, error) {
 	return func(ctx context.Context) (int64, error) {
-		before := offset()
+		began, before := vouch.Now(), offset()
 		ahead, err := ask(ctx)
 		problem, refused := errors.AsType[*httpjson.Problem](err)
 		switch moved := time.Duration(offset()-before) * time.Millisecond; {
 		case moved.Abs() > maxLeap:
 			return 0, errors.New("the clock has leapt while it was being checked")
 		case refused && problem.Code == platform.CodeClockTied:
-			board.Renew()
+			board.Renew(began)
 		case err == nil && ahead == 0:
-			board.Post(before)
+			board.Post(before, began)
 		}
 		return ahead, err
 	}
@@ -130,9 +129,6 @@ func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap fun
 	l.lives.Go(func() {
 		complain := rate.Sometimes{Interval: time.Minute}
 		for clock.Sleep(l.life, lookEvery) {
-			if time.Since(checked) < checkEvery && since() <= maxLeap {
-				continue
-			}
 			if err := check(); err != nil && checked.IsZero() {
 				complain.Do(func() { slog.Warn("this machine runs no worker until its clock has been checked", "err", err) })
 			}

@@ -201,7 +201,7 @@ func TestOnlyAGoodVerdictOnALeapIsPosted(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		board.Post(vouch.Offset())
+		board.Post(vouch.Offset(), vouch.Now())
 		offset := vouch.Offset() + day
 		posting(board, func() int64 { return offset }, func(context.Context) (int64, error) {
 			offset += tc.meanwhile

@@ -21,7 +21,7 @@ import (
 type Word struct {
 	// Time is what the clock that was checked would show now if it had not been set since, in Unix milliseconds.
 	Time int64
-	// Age is how long ago another machine last agreed with it.
+	// Age is how long ago the last check began in which another machine agreed with it.
 	Age time.Duration
 }
 
@@ -100,14 +100,20 @@ func Offset() int64 {
 	}
 }
 
+// A Moment is when a check began. By its end the machine may have been frozen, and the answers be old.
+type Moment int64
+
+// Now returns the present Moment.
+func Now() Moment { return Moment(sinceBoot()) }
+
 // Post vouches for the clock at an Offset.
-func (b *Board) Post(offset int64) {
+func (b *Board) Post(offset int64, began Moment) {
 	b.cells.offset.Store(offset)
-	b.Renew()
+	b.Renew(began)
 }
 
 // Renew notes that another machine agrees with the clock.
-func (b *Board) Renew() { b.cells.agreed.Store(sinceBoot()) }
+func (b *Board) Renew(began Moment) { b.cells.agreed.Store(int64(began)) }
 
 // Word returns what was last posted.
 func (b *Board) Word() Word {

@@ -25,7 +25,7 @@ func TestAWorkerReadsWhatWasLastPosted(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, leap := range []time.Duration{0, 24 * time.Hour, time.Minute, -24 * time.Hour, 0} {
-		launcher.Post(Offset() + leap.Milliseconds())
+		launcher.Post(Offset()+leap.Milliseconds(), Now())
 		w := worker.Word()
 		if got := time.Until(time.UnixMilli(w.Time)).Round(time.Minute); got != leap || w.Age > time.Minute {
 			t.Errorf("after a leap of %v the word is %+v, which is %v ahead", leap, w, got)

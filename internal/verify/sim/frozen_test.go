@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
 // The leader's machine is frozen for half a minute, and neither of its clocks shows that. Nobody is elected
@@ -105,4 +106,44 @@ func TestWritesThatWaitForTheTimeCountAsBacklog(t *testing.T) {
 		}
 		answers.lift()
 	})
+}
+
+// Bug U40. One machine of a cluster has all the workers and the gateway, and hides a freeze. Its launcher, whose
+// part the test plays, checks the clock ten times a second.
+func TestAFrozenMachineWithAllTheWorkersStampsNothingLate(t *testing.T) {
+	const freeze, check = 30 * time.Second, 100 * ms
+	s, c := alone(t, time.Hour)
+	s.strictTime = true
+	woke := forever
+	s.playLauncher(c, func() vouch.Word {
+		if s.now < woke {
+			return vouch.Word{Time: c.wall(s.now), Age: s.now % check}
+		}
+		return vouch.Word{Time: c.wall(s.now), Age: s.now - woke}
+	})
+	s.call(hold, recovery)
+	s.keepCalling(hold, 2*check, time.Second)
+
+	frozen := []*process{s.gateways[0].process, s.keepers[0]}
+	for _, k := range s.workers {
+		frozen = append(frozen, k.process)
+	}
+	for _, p := range frozen {
+		p.pause(true)
+	}
+	s.runFor(freeze, nil)
+	c.upset(s.now, 1, -freeze)
+	woke = s.now
+	for _, p := range frozen {
+		p.resume()
+	}
+	s.after(check, func() { // it is outvoted, and then set
+		s.killWorkers()
+		c.setRight()
+		woke = forever
+	})
+	s.call(hold, recovery)
+	if f := s.finish().Failure; f != nil {
+		t.Fatal(verdict(f))
+	}
 }

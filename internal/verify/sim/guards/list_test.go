@@ -597,8 +597,13 @@ var guards = []guard{
 	},
 	{
 		name:  "a request from another machine waits for them too",
-		edits: []edit{{"internal/node/lobby.go", "if l.node.clock.selfSufficient(l.now()) {", "if r.Host() != l.node.clock.host || l.node.clock.selfSufficient(l.now()) {"}},
+		edits: []edit{{"internal/node/lobby.go", "c.selfSufficient(l.now()) && ", "r.Host() != c.host || c.selfSufficient(l.now()) && "}},
 		test:  test{"internal/verify/sim", "TestTwoFrozenMachinesStampNothingLate"},
+	},
+	{
+		name:  "on too few machines a request waits for the launcher's next check",
+		edits: []edit{{"internal/node/lobby.go", "if c.awaitsWord(first.at) {", "if false {"}},
+		test:  test{"internal/verify/sim", "TestAFrozenMachineWithAllTheWorkersStampsNothingLate"},
 	},
 	{
 		name:  "a reading that has been overtaken does not count",
