@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
-	"github.com/ferrybook/mayfly/internal/node"
 )
 
 // Without the limits in this file, mail and processor time are free. A timer that takes lateness
@@ -16,6 +15,7 @@ type counter struct {
 	perJob    time.Duration
 	busyUntil time.Duration
 	jobs      int // ever
+	forTime   int // of those, the ones that asked the time
 }
 
 // take queues so many jobs, and returns when they will be done.
@@ -70,24 +70,28 @@ func (p *process) awaitProcessor() time.Duration {
 	return 0
 }
 
-// A round in which a leader asks two peers the time takes so many letters, and so many of the processor's jobs.
-const roundLetters, roundJobs = 4, 9
+// noteRound counts the least that a leader needs to ask the time: a letter to and from each peer of a
+// quorum, a turn and an event for each of those, and one job for its timer.
+func (c *capacity) noteRound(r *route) {
+	letters := 2 * (r.Quorum() - 1)
+	c.postOffice.forTime += letters
+	c.processor.forTime += 2*letters + 1
+}
 
 // limitCapacity lets a time pass, and then leaves the cluster so many times the capacity for mail, and
 // for processor time, that it has used meanwhile. A room of 0 is no limit.
 //
 // The rounds that ask the time must fit in that room. They came after the limits were chosen, and would have raised them.
 func (w *world) limitCapacity(mailRoom, processorRoom float64, length time.Duration) {
-	was, before := w.capacity, w.result.Paths[node.PathAsksTime]
+	was := w.capacity
 	w.runFor(length, nil)
-	rounds := w.result.Paths[node.PathAsksTime] - before
-	limit := func(c *counter, jobs int, room float64) {
-		if room > 0 {
+	limit := func(c *counter, before counter, room float64) {
+		if jobs := c.jobs - before.jobs - (c.forTime - before.forTime); room > 0 {
 			c.perJob = time.Duration(float64(length) / float64(max(jobs, 1)) / room)
 		}
 	}
-	limit(&w.postOffice, w.postOffice.jobs-was.postOffice.jobs-rounds*roundLetters, mailRoom)
-	limit(&w.processor, w.processor.jobs-was.processor.jobs-rounds*roundJobs, processorRoom)
+	limit(&w.postOffice, was.postOffice, mailRoom)
+	limit(&w.processor, was.processor, processorRoom)
 	w.say("CAPACITY", "a letter takes %v, and an event %v", w.postOffice.perJob, w.processor.perJob)
 }
 
