@@ -31,4 +31,4 @@ A gateway then needs a follower to relay its calls. To beckon to both spares, or
 **Cost.** Nothing with three servers or fewer. With more, one more subscription on each connection. While a lane is beckoned, its workers have one more connection and send each letter twice.
 While all three of a lane's servers are really dead, each gateway and keeper beckons in vain, three times a second by each of two spares. Older programs neither pass beckons on nor heed them. A payload has an optional member, `spares`, which older workers ignore.
 
-**Test.** `natsbox.TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare`, `natsbox.TestABeckonGoesByBothSpares`, `natsbox.TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand` and `server.TestAKeeperThatHasLostALanesServersHearsTheWorkersThatItStarts`. For what is left, `natsbox.TestWhoeverHasLostAWholeHandIsStillHeard`, which is expected to fail, and `sim.TestARouteOutlastsAMachineThatIsDeafOnItsLane`.
+**Test.** `natsbox.TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare`, `natsbox.TestABeckonGoesByBothSpares`, `natsbox.TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand` and `server.TestAKeeperThatHasLostALanesServersHearsTheWorkersThatItStarts`. For what is left, `natsbox.TestWhoeverHasLostAWholeHandIsStillHeard` and `natsbox.TestWhoeverHasLostMostOfAHandIsHeardByAWorkerThatHasLostOneServer`, which are expected to fail, and `sim.TestARouteOutlastsAMachineThatIsDeafOnItsLane`.

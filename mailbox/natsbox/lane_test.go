@@ -342,3 +342,51 @@ func TestWhoeverHasLostAWholeHandIsStillHeard(t *testing.T) {
 	}
 	knownissue.Expect(t, "M7", "the worker hears nothing", err)
 }
+
+// A hub passes on every beckon here, but the worker has lost a server too. The two could reach the last.
+func TestWhoeverHasLostMostOfAHandIsHeardByAWorkerThatHasLostOneServer(t *testing.T) {
+	const id = 1
+	for name, c := range map[string]struct {
+		gateway []int // the servers that it has lost, by their places in the lane's order
+		worker  int
+	}{
+		"the spare that the gateway sends by": {[]int{0, 1, 2}, 3},
+		"the one that the gateway has kept":   {[]int{0, 1}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			gateway, worker := newParty(fleet(5, 1, 0)), newParty(fleet(5, 1, 0))
+			order := gateway.dealer.order(id)
+			for _, place := range c.gateway {
+				gateway.servers[order[place]].line.state = down
+			}
+			worker.servers[order[c.worker]].line.state = down
+			gateway.lane(id).connected = true
+			err := errors.New("the worker hears nothing")
+			for now := time.Duration(0); now < 10*time.Second; now += health.Tick {
+				gateway.beckon(worker, id, now)
+				gateway.lane(id).searchUntil = now + time.Nanosecond // as for a letter to one who owes an answer
+				if _, heard := gateway.tell(worker, id, now); heard {
+					err = nil
+				}
+				worker.tell(gateway, id, now)
+			}
+			knownissue.Expect(t, "M7", "the worker hears nothing", err)
+		})
+	}
+}
+
+// beckon stands for [Post.beckon], and for a hub that passes it on.
+func (p *party) beckon(to *party, id mailbox.Lane, now time.Duration) {
+	from, ln := p.lane(id), to.lane(id)
+	if !from.stranded() {
+		return
+	}
+	spares, _ := from.choose(now)
+	ln.beckoned = map[*server]time.Duration{}
+	for _, s := range spares {
+		ln.beckoned[ln.order[slices.Index(from.order, s)]] = now + comeFor
+	}
+	for len(ln.ways) < ln.reach() {
+		ln.ways = append(ln.ways, way{server: ln.order[len(ln.ways)]})
+	}
+}
