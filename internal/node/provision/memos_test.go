@@ -142,3 +142,22 @@ func TestAnAcceptanceThatIsRepeatedKeepsWhatMemosHold(t *testing.T) {
 		}
 	}
 }
+
+// Bug V20. Before the acceptance is repeated, the workers of the intact records hear each other, and take the later era.
+func TestAnEraThatSpreadsFromHalfAnAcceptanceShutsOutNoMemo(t *testing.T) {
+	for _, taken := range []group.Node{4, 5} {
+		b := loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 2}}}.stage(t)
+		inv := b.inspect()
+		b.claim(taken)
+		if errs, _ := AcceptLoss(t.Context(), b.shards, inv); errs[0] == nil {
+			t.Fatal("it was not cut short")
+		}
+		b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+			era := max(logs[3].Head().Era, logs[4].Head().Era)
+			logs[3].SetEra(era)
+			logs[4].SetEra(era)
+			done()
+		})
+		b.goesOnFrom(ones(4))
+	}
+}

@@ -298,8 +298,11 @@ func (p Provisioner) initialize(inv Inventory, which func(Record) bool, term uin
 
 // enterEra puts the intact records in an era. They take its term with it: where the era alone ends the
 // wait, the group may go on before any other record is written, and its indexes leap by the term.
+//
+// The one that takes what memos hold goes first. Its worker would otherwise learn the era from a peer
+// if this were cut short, and no memo extends a log of a later era.
 func (p Provisioner) enterEra(inv Inventory, term uint64, era wal.Era, done func(error)) {
-	p.change(inv, Record.intact, func(r Record, done func(error)) {
+	enter := func(r Record, done func(error)) {
 		p.claim(inv.Group, r, done, func(a *record.Access, end func(error)) {
 			if r.Remembered() {
 				extendInEra(a, term, era, *r.remembered, end)
@@ -307,6 +310,12 @@ func (p Provisioner) enterEra(inv Inventory, term uint64, era wal.Era, done func
 				markEra(a, term, era, end)
 			}
 		})
+	}
+	isFirst := func(r Record) bool { return r.intact() && r.Remembered() }
+	isLater := func(r Record) bool { return r.intact() && !r.Remembered() }
+	inTurn([]step{
+		func(done func(error)) { p.change(inv, isFirst, enter, done) },
+		func(done func(error)) { p.change(inv, isLater, enter, done) },
 	}, done)
 }
 

@@ -1493,7 +1493,7 @@ var guards = []guard{
 	},
 	{
 		name:  "an acceptance puts the intact records in its era",
-		edits: []edit{{"internal/node/provision/provision.go", "p.change(inv, Record.intact,", "p.change(inv, func(Record) bool { return false },"}},
+		edits: []edit{{"internal/node/provision/provision.go", "p.change(inv, isLater,", "p.change(inv, func(Record) bool { return false },"}},
 		story: "survivors hear a forgotten leader",
 	},
 	{
@@ -1560,6 +1560,11 @@ var guards = []guard{
 		name:  "an intact log is not offered if a table that it needs is gone",
 		edits: []edit{{"internal/node/provision/salvage.go", " && len(blamed) == 0", ""}},
 		test:  test{"internal/verify/sim", "TestAnIntactLogWhoseTableIsGoneIsNotOffered"},
+	},
+	{
+		name:  "the record that takes what memos hold is the first in the new era",
+		edits: []edit{{"internal/node/provision/provision.go", "return r.intact() && r.Remembered() }", "return r.intact() }"}},
+		test:  test{"internal/node/provision", "TestAnEraThatSpreadsFromHalfAnAcceptanceShutsOutNoMemo"},
 	},
 	{
 		name:  "an acceptance makes no majority of records that lack the best log",
