@@ -28,7 +28,7 @@ func (p Provisioner) checkMemos(inv Inventory, done func(Inventory)) {
 	}
 	var loaded []wal.Record
 	for _, r := range inv.Records {
-		wal.Load(p.access(inv.Group, r.Node), r.Node, func(r wal.Record, err error) {
+		p.load(inv.Group, r.Node, func(r wal.Record, err error) {
 			if err != nil {
 				r = wal.Record{}
 			}
@@ -42,6 +42,16 @@ func (p Provisioner) checkMemos(inv Inventory, done func(Inventory)) {
 			done(inv)
 		})
 	}
+}
+
+// load reads a record whole, once its shard has room.
+func (p Provisioner) load(g group.Group, n group.Node, done func(wal.Record, error)) {
+	p.gate.enter(g.Shard(n), func(leave func()) {
+		wal.Load(p.access(g, n), n, func(r wal.Record, err error) {
+			leave()
+			done(r, err)
+		})
+	})
 }
 
 func stopsForAMemo(views []wal.View, records []wal.Record) bool {
@@ -74,7 +84,7 @@ func (p Provisioner) drawOnMemos(inv Inventory, done func(Inventory)) {
 	logs := make([]*wal.Record, len(inv.Records))
 	waiting := len(logs)
 	for i, seen := range inv.Records {
-		wal.Load(p.access(inv.Group, seen.Node), seen.Node, func(r wal.Record, err error) {
+		p.load(inv.Group, seen.Node, func(r wal.Record, err error) {
 			memos = append(memos, r.Memos...)
 			switch r, _ = salvage(r); {
 			case err == nil:

@@ -1,13 +1,18 @@
 package provision
 
 import (
+	"cmp"
+	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // A memory is the log that a worker had. Its first entries, up to start, are in a snapshot.
@@ -159,5 +164,48 @@ func TestAnEraThatSpreadsFromHalfAnAcceptanceShutsOutNoMemo(t *testing.T) {
 			done()
 		})
 		b.goesOnFrom(ones(4))
+	}
+}
+
+// busyShards count the reads of whole records that are under way. Each takes a while.
+type busyShards struct {
+	store.Shards
+	under [5]atomic.Int32
+}
+
+func (s *busyShards) Read(shard int, q store.Query, done func(store.Page, error)) {
+	if q.Last || q.To != nil {
+		s.Shards.Read(shard, q, done)
+		return
+	}
+	tooMany := s.under[shard].Add(1) > 32<<20/store.MaxPage // a shard hangs up on a caller that leaves so much unread
+	s.Shards.Read(shard, q, func(p store.Page, err error) {
+		time.AfterFunc(20*time.Millisecond, func() {
+			if s.under[shard].Add(-1); tooMany {
+				err = io.EOF
+			}
+			done(p, err)
+		})
+	})
+}
+
+// Bug V21.
+func TestTheLossOfManyLongLogsIsAccepted(t *testing.T) {
+	b := loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 2}}}.stage(t)
+	shards := &busyShards{Shards: b.shards}
+	losses, _ := Inspect(t.Context(), shards, slices.Repeat([]group.Group{b.group}, 50)...)
+	for _, inv := range losses {
+		if best, _ := inv.Best(); best.Last != 4 || inv.Count(Unreachable) > 0 {
+			t.Fatalf("the best log ends at %d, and %d records are unreachable", best.Last, inv.Count(Unreachable))
+		}
+	}
+
+	var groups []group.Group
+	for id := range group.ID(50) {
+		groups = append(groups, group.Group{ID: id + 1, Shards: b.group.Shards})
+	}
+	losses, _ = Inspect(t.Context(), shards, groups...)
+	if errs, _ := AcceptLoss(t.Context(), shards, losses...); cmp.Or(errs...) != nil {
+		t.Error(cmp.Or(errs...))
 	}
 }

@@ -150,6 +150,8 @@ func (inv Inventory) Best() (best Record, ok bool) {
 type Provisioner struct {
 	Loop   *loop.Loop
 	Shards store.Shards // answers on Loop
+
+	gate gate
 }
 
 func (p Provisioner) access(g group.Group, self group.Node) *record.Access {
@@ -333,14 +335,18 @@ func (p Provisioner) change(inv Inventory, which func(Record) bool, do func(Reco
 	var first error
 	waiting := len(chosen)
 	for _, r := range chosen {
-		do(r, func(err error) {
-			if err != nil {
-				first = cmp.Or(first, fmt.Errorf("node %d: %w", r.Node, err))
-			}
-			waiting--
-			if waiting == 0 {
-				done(first)
-			}
+		// Not after the claim: a record that waited then would be taken by its next worker.
+		p.gate.enter(inv.Group.Shard(r.Node), func(leave func()) {
+			do(r, func(err error) {
+				leave()
+				if err != nil {
+					first = cmp.Or(first, fmt.Errorf("node %d: %w", r.Node, err))
+				}
+				waiting--
+				if waiting == 0 {
+					done(first)
+				}
+			})
 		})
 	}
 }

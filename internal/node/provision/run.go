@@ -18,7 +18,7 @@ const window = 512
 
 // Inspect is [Provisioner.Inspect].
 func Inspect(ctx context.Context, shards store.Shards, groups ...group.Group) ([]Inventory, error) {
-	return each(ctx, shards, groups, Provisioner.Inspect)
+	return each(ctx, shards, groups, gated(Provisioner.Inspect))
 }
 
 // Create is [Provisioner.Create], for each group whose namesakes can be read.
@@ -57,7 +57,16 @@ func AcceptLoss(ctx context.Context, shards store.Shards, groups ...Inventory) (
 		inv.reached, _ = groupReached(ctx, shards, inv.Group, inv.Group.Size()) // what cannot be read may be what is lost
 		return nil
 	})
-	return each(ctx, shards, groups, Provisioner.AcceptLoss)
+	return each(ctx, shards, groups, gated(Provisioner.AcceptLoss))
+}
+
+// gated has all the calls of do share a gate.
+func gated[In, Out any](do func(Provisioner, In, func(Out))) func(Provisioner, In, func(Out)) {
+	shared := gate{}
+	return func(p Provisioner, input In, done func(Out)) {
+		p.gate = shared
+		do(p, input, done)
+	}
 }
 
 func each[In, Out any](ctx context.Context, shards store.Shards, inputs []In, do func(Provisioner, In, func(Out))) ([]Out, error) {

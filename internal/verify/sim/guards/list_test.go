@@ -1567,6 +1567,16 @@ var guards = []guard{
 		test:  test{"internal/node/provision", "TestAnEraThatSpreadsFromHalfAnAcceptanceShutsOutNoMemo"},
 	},
 	{
+		name:  "an inspection reads few records whole at once",
+		edits: []edit{{"internal/node/provision/run.go", "gated(Provisioner.Inspect)", "Provisioner.Inspect"}},
+		test:  test{"internal/node/provision", "TestTheLossOfManyLongLogsIsAccepted"},
+	},
+	{
+		name:  "an acceptance changes few records at once",
+		edits: []edit{{"internal/node/provision/run.go", "gated(Provisioner.AcceptLoss)", "Provisioner.AcceptLoss"}},
+		test:  test{"internal/node/provision", "TestTheLossOfManyLongLogsIsAccepted"},
+	},
+	{
 		name:  "an acceptance makes no majority of records that lack the best log",
 		edits: []edit{{"internal/node/provision/reserve.go", "room <= 0", "false"}},
 		test:  test{"internal/verify/sim", "TestLogsThatAreLostJustAfterAnAcceptanceAreNotGivenUpInSilence"},
