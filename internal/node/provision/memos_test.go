@@ -180,7 +180,7 @@ func (s *busyShards) Read(shard int, q store.Query, done func(store.Page, error)
 	}
 	tooMany := s.under[shard].Add(1) > 32<<20/store.MaxPage // a shard hangs up on a caller that leaves so much unread
 	s.Shards.Read(shard, q, func(p store.Page, err error) {
-		time.AfterFunc(20*time.Millisecond, func() {
+		time.AfterFunc(100*time.Millisecond, func() {
 			if s.under[shard].Add(-1); tooMany {
 				err = io.EOF
 			}

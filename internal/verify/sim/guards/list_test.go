@@ -1493,7 +1493,7 @@ var guards = []guard{
 	},
 	{
 		name:  "an acceptance puts the intact records in its era",
-		edits: []edit{{"internal/node/provision/provision.go", "p.change(inv, isLater,", "p.change(inv, func(Record) bool { return false },"}},
+		edits: []edit{{"internal/node/provision/provision.go", "return r.intact() && !r.Remembered() }", "return false }"}},
 		story: "survivors hear a forgotten leader",
 	},
 	{
