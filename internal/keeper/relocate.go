@@ -74,7 +74,8 @@ func (k *Keeper) checkVotes(w *worker) {
 }
 
 // standsInVain reports whether the worker's node is a candidate, in a bare majority whose
-// nodes give no reason for having no leader.
+// nodes give no reason for that. A leader among them is none: it commits nothing without
+// this node, and to wait for it to resign would put one timeout after another.
 func (w *worker) standsInVain(g *crewGroup) bool {
 	own := &g.nodes[w.slot.Node-1]
 	if own.worker != w || !own.canVote() || own.report.Role != mail.Candidate || g.voters() != g.Quorum() {
@@ -83,7 +84,7 @@ func (w *worker) standsInVain(g *crewGroup) bool {
 	shardSilent := false
 	for i := range g.Size() {
 		n := &g.nodes[i]
-		if n.canVote() && (n.report.Role == mail.Leader || n.report.Trouble != "") {
+		if n.canVote() && n.report.Trouble != "" {
 			return false
 		}
 		shardSilent = shardSilent || n.report != nil && n.report.ShardSilent
