@@ -65,7 +65,8 @@ func (k *Keeper) checkVotes(w *worker) {
 		return
 	}
 	w.standing = cmp.Or(w.standing, now)
-	election := health.Silence + health.Calls(health.LoadCalls+health.ElectionCalls, w.StoreLatency)
+	// A candidate asks again within health.Stall, unless the mail is late, which the allowance is for.
+	election := health.Stall + health.Calls(health.LoadCalls+health.ElectionCalls, w.StoreLatency)
 	if !w.apart && now >= w.standing+election+k.allowance() {
 		w.apart = true
 		k.opt.Logger.Warn("a worker gets no votes from a majority that could give them", "slot", w.slot.Slot, "worker", w.Worker, "host", w.Host)
