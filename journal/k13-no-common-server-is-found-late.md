@@ -1,15 +1,26 @@
-# K13. Two workers with no mailbox server in common can stop a route for six seconds (open)
+# K13. Two workers with no mailbox server in common stopped a route for six seconds
 
 It is what [M5](m5-no-mailbox-server-in-common.md)'s fix left.
 
 **Showed.** In the independent check, which staged M5 on real processes. A route of three nodes had a dead shard. The leader's machine dropped the packets of one mailbox server, and the other worker's those of the other two.
 At `e938bad` the route wrote nothing until the faults ended. At `552bef5`, `a86187e` and `2a8b5eb` it wrote after 4.8 to 6.3 s, and after more than five in six tries of eight.
 
-**Cause.** Waits in a row. In the three tries whose logs we read, the keeper moved a worker 4.0 to 4.9 s after the cut, and the route wrote 0.5 to 2.3 s after that. M5's test has the two workers lose only each other, and at once.
-A real link that drops packets must first be found silent, and we infer that this is the difference: with a second in which neither worker has any mail, about every other simulated run is late too.
+**Cause.** Waits in a row. The keeper did not count a candidate's time while any node said that it led. But the leader of a bare majority commits nothing without that candidate, and it took about 2.5 s to resign.
+Only then did the keeper's two seconds begin, and those allowed for late mail twice.
 
-**Fix.** None has been tried.
+**Fix.** In the [keeper](../internal/keeper/relocate.go), a leader is no longer an excuse, and the wait is 0.4 s shorter. No timer of the mail has changed.
 
-**Cost.** Delay only.
+| longest wait for a write | simulator | real processes, six tries on busy cores |
+|---|---|---|
+| before | 6.0 s, in some 1,100 runs | as above |
+| a leader is no excuse | 4.9 s, in 240 | 1.8 to 5.3 s |
+| and the shorter wait | the same | 3.7 to 5.0 s, and the check passed |
 
-**Test.** `sim.TestTwoWorkersThatLoseTheirCommonServerInSilence` is expected to fail.
+That leaves almost no room. A follower takes up to 2.6 s to miss its leader, and the keeper allows for mail that has just been late.
+
+One try of the second row was another case. Earlier moves had put all three workers on one machine, which then lost all its mail. No peer was left to miss them, the first successor was started
+on that machine too, and the route wrote after 5.1 s. Neither change bears on that. We saw it once, and have no test for it.
+
+**Cost.** A move in vain comes sooner, if a bare majority has a candidate for 1.6 s for another reason.
+
+**Test.** `sim.TestTwoWorkersThatLoseTheirCommonServerInSilence` and `keeper.TestACandidateInABareMajorityIsSoonMovedThoughThereIsALeader`.

@@ -298,6 +298,22 @@ func TestACandidateThatCannotReadAVotersRecordIsMoved(t *testing.T) {
 	w.wantMoved(f)
 }
 
+// Bug K13. The keeper waits neither for the leader to resign, nor for more than one round of votes and an election.
+func TestACandidateInABareMajorityIsSoonMovedThoughThereIsALeader(t *testing.T) {
+	w := newWorld(t, 1, 1, 10)
+	w.steady()
+	w.swallow = 100
+	w.worker(1, 3).nodes[0].Role = mail.Candidate
+	w.worker(1, 4).nodes[0].ShardSilent = true
+	w.worker(1, 5).nodes[0].ShardSilent = true
+	for _, n := range []group.Node{3, 4, 5} {
+		w.worker(1, n).report()
+	}
+	w.run(health.Stall + health.Calls(health.LoadCalls+health.ElectionCalls, 0) + 50*ms)
+	w.worker(1, 3).report()
+	w.until("it is moved", 200*ms, func() bool { return w.swallow < 100 })
+}
+
 // Bug A44. The successor may be on a machine that the old worker cannot hear, and the group has nothing to hand over.
 func TestTheSuccessorOfAWorkerThatGetsNoVotesWaitsForNoHandover(t *testing.T) {
 	w := newWorld(t, 1, 1, 10)
