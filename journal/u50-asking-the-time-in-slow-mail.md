@@ -12,5 +12,6 @@ After a stop of the mail for one second, a route was silent for 6 s in all three
 
 **What is left.** The rounds also take about a fifth more of the processor. So at the old capacity, which the load now fills, a pause of every worker on several machines leaves a route silent for 6 s in 15 seeds of 40, and 18 with a form of this fix.
 At `552bef5` it was 5. Asking the rest of the peers only after 300 ms, or backing off, did not help. That is listed under [O7](o7-restart-of-a-busy-machine.md).
+And the five seconds hold only narrowly. With 30 writes a second in place of the test's 40, and so less capacity, the same stop of the mail left a route silent for 8 or 9 s in eight seeds, for 4 to 8 at `552bef5`. That is the known issue O10.
 
 **Test.** `sim.TestAClusterWithRoomToSpareComesBack`. For what is left, `sim.TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers`, which is expected to fail.

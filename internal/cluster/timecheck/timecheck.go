@@ -27,6 +27,9 @@ const (
 	// tolerance is less than the doubt at which a route's writes wait.
 	tolerance  = 1500 * time.Millisecond
 	askTimeout = time.Second
+	// dialTimeout lets a slow connection be made for a later call. Without it each call to a witness that
+	// hangs would leave one behind, and launchers ask ten times a second.
+	dialTimeout = 3 * askTimeout
 
 	// quorum is how many clocks have a right one among them, as in a route of five nodes.
 	quorum = 3
@@ -60,6 +63,7 @@ func HandleTime(mux *http.ServeMux, now func() time.Time) {
 // Handle adds the call of this machine's launchers.
 func (c Checker) Handle(mux *http.ServeMux) {
 	c.past = &past{wrong: map[string]bool{}}
+	c.Control = c.Control.Polling(dialTimeout)
 	mux.HandleFunc("GET "+platform.ClockPath, func(w http.ResponseWriter, r *http.Request) {
 		ahead, err := c.ahead(r.Context())
 		switch {

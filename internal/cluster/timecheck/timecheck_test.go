@@ -1,7 +1,10 @@
 package timecheck
 
 import (
+	"encoding/pem"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -78,5 +81,37 @@ func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
 				t.Errorf("got %d ms and %v, want %v", got, err, tc.want)
 			}
 		})
+	}
+}
+
+// Bug U60. The kernel of a machine whose `up` hangs still accepts connections, and launchers ask ten times a second.
+func TestAHungWitnessIsLeftNoConnection(t *testing.T) {
+	hung, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer hung.Close()
+	mux := http.NewServeMux()
+	own := httptest.NewTLSServer(mux)
+	defer own.Close()
+	control, err := httpjson.NewClient(auth.Security{CA: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: own.Certificate().Raw}))})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer control.Close()
+	witness := topology.Machine{Host: "hung", Roles: topology.Roles{Shards: 1}, Control: hung.Addr().String()}
+	Checker{Self: "own", Topology: func() topology.Topology { return topology.New([]topology.Machine{witness}) }, Control: control, Now: time.Now}.Handle(mux)
+	if control.Get(t.Context(), own.Listener.Addr().String(), platform.ClockPath, new(int64)) == nil {
+		t.Fatal("there is a verdict")
+	}
+
+	conn, err := hung.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.SetReadDeadline(time.Now().Add(20 * time.Second))
+	if _, err := io.Copy(io.Discard, conn); err != nil {
+		t.Errorf("the connection stays open: %v", err)
 	}
 }
