@@ -32,9 +32,12 @@ Answers of over 3 s were about as frequent as in 6,000 seeds before. That is too
 - 931502427134681, at `c249750`, with two shards out of reach and every host slow. The leader is killed. The keeper moves three workers whose links to one of those shards are dead, among them the next leader and the candidate after it, so a leader stays only after 3 s.
   For the other 2 s it fetches the same few pieces again and again for a list of the sailings, while it answers other calls.
 
-Seed 1004519087706871, at `91e5a83`, is another kind. All five workers are on one machine, which loses three shards and its mail to the gateways, and every call takes 0.12 s more. The write takes 2.5 s to reach the leader, by way of a follower that has been moved.
+Seed 1004519087706871, at `91e5a83`, is another kind, and is now [L72](l72-moves-wait-in-turn.md). All five workers are on one machine, which loses three shards and its mail to the gateways, and every call takes 0.12 s more. The write takes 2.5 s to reach the leader, by way of a follower that has been moved.
 The leader's successor is on a machine that it gets no mail from. Then the leader's shard restarts. It claims again with the very bid of that successor, which loses, and the next one's rejoin ends the term of the leader that has just been elected.
 The five seconds run out 2.9 s after that restart, when a third leader has just committed the entry. The seed passes at `1ae2a8e`, where it takes another course.
+
+[Two later seeds](soak.md#since-552bef5) show that it takes neither short pages nor a replay. Each has a story, with tiny tables and every host 100 ms late. A replay in whole pages takes 4.9 to 8.5 s, and 2.5 to 4.2 s with real tables.
+A page of the history, whose leader is killed after 2 s, takes 6.5 to 14.8 s, and 0.6 s with real tables.
 
 We had a replay keep the first 256 KB that it fetches, whatever the cache drops. In a story of twenty seeds that saved 0.2 s of 2.8, in three others it saved nothing to speak of, and among 6,000 fresh seeds the slow answers were as many. It was taken out.
 Tiny tables are only part of the cause. With every worker ended in a burst of calls, one item a page and calls of 0.18 s, ten seeds took 4.6 to 5.5 s with tiny tables, and 4.4 to 6.3 s with real ones.
@@ -42,4 +45,4 @@ Tiny tables are only part of the cause. With every worker ended in a burst of ca
 **Cost.** More reads at once from a store that gives short pages, and for a copy of tables under 64 KB: up to 256, within the same 2 MB. On a slow store, a leader whose tables cannot be copied is replaced later: after 3.6 s and not 1.1 s, by arithmetic, at 0.12 s a call. A node that has rejoined may have an older snapshot than its peers, as any follower may, until it has copied the leader's.
 
 **Test.** `sim.TestRecoveryMakesFewCallsInARow`, `sim.TestARejoinThatHasLostNothingIsQuick`, `wal.TestALogFollowsOnlyOneThatItMeets`, `wal.TestEveryLogThatFollowsAnotherBecomesIt` (every two logs of up to five entries), `rsm.TestManyMakersDoNotMakeAListingLong`,
-`rsm.TestHundredsOfMakersDoNotMakeAListingLong` and `sim.TestAFollowerThatMustCopyIsQuick`. `sim.TestARecoveryFromABurstIsQuickOnASlowStore` is expected to fail.
+`rsm.TestHundredsOfMakersDoNotMakeAListingLong` and `sim.TestAFollowerThatMustCopyIsQuick`. `sim.TestARecoveryFromABurstIsQuickOnASlowStore`, `sim.TestAReplayIsQuickOnASlowStoreWithWholePages` and `sim.TestAPageOfTheHistoryOutlastsItsLeaderOnASlowStore` are expected to fail.

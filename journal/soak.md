@@ -76,3 +76,21 @@ Three of the seven came from those fixes: one from [A45](a45-a-keepers-pause-put
 The others were [A49](a49-a-damaged-record-is-not-told.md), [L42](l42-faults-found-in-turn.md), and two of [L5](l5-calls-in-a-row.md). That of `a14377c` is [L43](l43-a-dead-link-after-a-takeover.md).
 That of `9a68e62`, seed 1769852049946491, is L5 again: a new leader on a slow store spends 2.85 s on a replay that fetches from 50 tiny tables.
 Those two rows are too short to show that the rate is back where it was.
+
+## Since 552bef5
+
+| code | seeds | missed the 5 s | broke safety |
+|---|--:|--:|--:|
+| `ff73fc7` | 73,622 | 2 | 0 |
+
+That soak ran for 20 minutes. Its two misses are the first below. The other three are from shorter soaks while the fixes went in. Each replays at the commit that is named, and is staged in [late_test.go](../internal/verify/sim/late_test.go).
+
+| seed | commit | where the five seconds went | known issue |
+|---|---|---|---|
+| 2825946789195737 | `ff73fc7` | Every host is 60 ms late. A read takes 0.9 s to reach a leader that cannot commit, which resigns after 2.1 s more. The election takes 0.9 s, and the next leader's fetches the rest. | [L70](l70-a-leader-that-cannot-commit.md) |
+| 2825946789264475 | `ff73fc7` | No fault is left, and the store is quick. A leader is elected in 1.3 s, but its copies had lagged. It replays half of 187 entries into tiny tables in the other 3.7 s. | [L71](l71-a-leader-whose-copies-lagged.md) |
+| 1771032147989307 | `703b361` | Every host is 60 ms late, and the leader's machine is cut off. The next is elected in 1.8 s, and spends 3.2 s on a replay of 16 entries from tiny tables, in whole pages. | [L5](l5-calls-in-a-row.md) |
+| 1004519087714710 | `1ae2a8e`, `ff73fc7` | Every host is 60 ms late, with one item a page. A page of the history has waited 3.5 s on tiny tables when its leader is killed, and the next begins again. | [L5](l5-calls-in-a-row.md) |
+| 1004519087706871 | `91e5a83` | Every host is 60 ms late. A whole crew is moved in turns from a machine that has lost shards and mail, and then a shard restarts. | [L72](l72-moves-wait-in-turn.md) |
+
+None of the five was covered by a known issue as it then stood. L5 spoke only of short pages and of new leaders, and now has a test for each of its two seeds.

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+)
+
+// Each story in this file stages what a fresh seed met when it missed the five seconds. See journal/soak.md.
+
+// oneRoute plays each of them, until a seed is late.
+var oneRoute = fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 5}
+
+// The leader has lost its mail with two followers and the gateway, and a third follower's shard is dead. So it
+// can commit nothing, but those who hear it will elect nobody else. Tables and pages are of their real size.
+func TestALeaderThatCannotCommitIsReplacedInTimeOnASlowNetwork(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		s.book(30, 40)
+		leader, followers := s.roles()
+		s.severMail(s.machineOf(leader), s.machineOf(followers[0]), s.machineOf(followers[1]), s.gateways[0].host)
+		s.stopShards(followers[2])
+		s.slowDown(slowness{lag: 100 * ms}, s.hosts...)
+		s.call(hold, recovery)
+	})
+	knownissue.Expect(t, "L70", "has no answer after 5s", err)
+}
+
+// The followers take entries but can copy no snapshot, so the next leader must replay them all. The store is quick.
+// Only the successors have tiny tables, which keeps the test cheap.
+func TestAFollowerWhoseCopiesLaggedLeadsInTime(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		leader, followers := s.roles()
+		s.keepers[0].pause(false) // or it would move them
+		for _, m := range followers {
+			s.unlink(m, leader)
+		}
+		s.plan.details = 8 << 10
+		s.sendCalls(500, 15*ms)
+
+		s.heal()
+		s.stopShards(leader)
+		s.plan.scale, s.plan.pageBytes = 16384, 1
+		s.killWorkers()
+		s.call(hold, recovery)
+	})
+	knownissue.Expect(t, "L71", "has no answer after 5s", err)
+}
+
+// A crew's one machine loses three shards, and its mail with all but the keeper. No successor is heard by the
+// worker that it is to relieve. Nothing is slow.
+func TestACrewIsMovedInTimeFromAMachineThatHearsNoSuccessor(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		sick := s.launchers[0]
+		s.gatherOn(sick)
+		leader, followers := s.roles()
+		s.unlink(leader, followers[:3]...)
+		s.severMail(sick.host, s.gateways[0].host)
+		for _, l := range s.launchers[1:] {
+			s.severMail(sick.host, l.host)
+		}
+		s.call(hold, recovery)
+	})
+	knownissue.Expect(t, "L72", "has no answer after 5s", err)
+}
+
+// The successors are heard, but the network is slow, and the leader's shard restarts during the moves.
+func TestACrewIsMovedInTimeAcrossARestartOfAShard(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		sick := s.launchers[0]
+		s.gatherOn(sick)
+		leader, followers := s.roles()
+		s.unlink(leader, followers[:3]...)
+		s.severMail(sick.host, s.gateways[0].host)
+		s.slowDown(lagging, s.hosts...)
+		s.after(3*time.Second, func() { s.reboot(leader.shard) })
+		s.call(hold, recovery)
+	})
+	knownissue.Expect(t, "L72", "has no answer after 5s", err)
+}
+
+// The leader's machine is cut off in a burst of calls. Its successor replays them from tiny tables, in whole pages.
+func TestAReplayIsQuickOnASlowStoreWithWholePages(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		s.plan.scale, s.plan.details = 16384, 1024
+		s.replaceWorkers()
+		s.sendCalls(100, 30*ms)
+		s.sendCalls(300, 2*ms)
+		leader, _ := s.roles()
+		h := s.machineOf(leader)
+		s.cuts = append(s.cuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
+		s.slowDown(slowness{lag: 100 * ms}, s.hosts...)
+		s.call(hold, recovery)
+	})
+	knownissue.Expect(t, "L5", "has no answer after 5s", err)
+}
+
+// A page of the history is still being fetched from tiny tables when its leader is killed. The next begins again.
+func TestAPageOfTheHistoryOutlastsItsLeaderOnASlowStore(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		s.plan.scale, s.plan.details = 16384, 1024
+		s.replaceWorkers()
+		s.sendCalls(80, 30*ms)
+		s.replaceWorkers()
+		s.plan.pageBytes = 1
+		s.slowDown(slowness{lag: 100 * ms}, s.hosts...)
+		op := &operation{route: s.r, Request: mail.Request{Verb: mail.History, From: 16, Limit: 50}}
+		answered := func() bool { return op.answered }
+		s.begin(op, s.gateways[0], func() {})
+		s.runFor(2*time.Second, answered)
+		s.r.leader.kill()
+		if !s.runFor(op.beganAt+recovery-s.now, answered) {
+			s.fail(Liveness, "%v has no answer after %v", op, recovery)
+		}
+	})
+	knownissue.Expect(t, "L5", "has no answer after 5s", err)
+}
+
+// sendCalls begins calls at a steady pace, and waits for none.
+func (s *service) sendCalls(calls int, every time.Duration) {
+	for range calls {
+		s.begin(s.invent(s.r), s.gateways[0], func() {})
+		s.runFor(every, nil)
+	}
+}
+
+// severMail loses all mail between a host and some others.
+func (s *service) severMail(h *host, others ...*host) {
+	for _, o := range others {
+		s.mailCuts = append(s.mailCuts, &cut{h.place, o.place}, &cut{o.place, h.place})
+	}
+}
+
+// gatherOn replaces every worker with one on a launcher, and gives them time to settle.
+func (s *service) gatherOn(launcher *process) {
+	for _, k := range slices.Clone(s.workers) {
+		o := k.Orders
+		o.Invocation, o.Handover, o.Assignments = "after"+k.name, false, slices.Clone(o.Assignments)
+		for i, a := range o.Assignments {
+			o.Assignments[i].Incarnation = s.memberOf(a, k).partition().fence.Incarnation + 1
+		}
+		s.startWorker(launcher, o)
+	}
+	s.runFor(3*time.Second, nil)
+}
