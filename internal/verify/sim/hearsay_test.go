@@ -125,7 +125,12 @@ func (s *stage) stops(within time.Duration) {
 // snapshot has gateway 1 see to it that a snapshot covers the log, which then leaves every memory.
 func (s *stage) snapshot() {
 	s.t.Helper()
-	g := s.gateways[1]
+	s.snapshotThrough(1)
+}
+
+func (s *stage) snapshotThrough(gateway int) {
+	s.t.Helper()
+	g := s.gateways[gateway]
 	g.post(func() { g.courier.Do(s.r.Group, mail.Request{Verb: mail.Upgrade}, func(state.Outcome, error) {}) })
 	s.must("a snapshot covers the log", s.covered)
 	s.wait(2500 * ms)
@@ -221,7 +226,42 @@ func TestALostWriteIsNotSeenBehindATrim(t *testing.T) {
 	knownissue.Expect(t, "A24", "is told of none", err)
 }
 
-// The same, but nothing is lost. The gateway's write is far back in the history, and the leader is new.
+// The gateway's last answer is from a leader that began with a snapshot, and so names only that snapshot's end,
+// which is a tick. The snapshot is lost with the write. Ticks then take both their indexes, behind another.
+func TestALostWriteIsNotSeenIfOnlyALostSnapshotIsNamed(t *testing.T) {
+	var err error
+	play(t, func(s *stage) {
+		old := s.disks(A, B, C, D, E)
+		s.openSailing()
+		s.snapshotThrough(0)
+		s.deploy(ledger.Ledger{})
+		s.must("the seats are read", s.ask(0, "s1", readSeats))
+		cut := s.bar(s.through(0))
+		for _, n := range s.r.Nodes() {
+			s.current[n].kill()
+		}
+		s.r.ruined, s.pastGivenUp = true, true
+		s.failOver(old)
+		for _, n := range s.r.Nodes() {
+			s.start(n)
+		}
+		s.must("all rejoin", s.trusted(A, B, C, D, E))
+		s.raise(19, A, B, C, D, E)
+		s.elect(A)
+		s.snapshot()
+		s.snapshot()
+		s.must("another sailing opens", s.ask(1, "s2", open))
+		s.snapshot()
+		cut.drop()
+		op := s.call(0, readSeats)
+		if s.try(func() bool { return op.answered }) {
+			err = errors.New("the gateway that saw the sailing open is told of none")
+		}
+	})
+	knownissue.Expect(t, "A24", "is told of none", err)
+}
+
+// A gateway is cut off for as long, but nothing is lost. The gateway's write is far back in the history, and the leader is new.
 func TestAGatewayThatIsFarBehindIsAnswered(t *testing.T) {
 	play(t, func(s *stage) {
 		s.openSailing()
