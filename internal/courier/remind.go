@@ -45,10 +45,10 @@ func (c *Courier) noteCommitted(d *destination, p mail.Place) {
 	if !p.Supersedes(d.committed) {
 		return
 	}
-	if len(c.witnessed) == 0 {
-		c.loop.After(remindEvery, c.remind)
-	}
 	if d.committed.LogIndex == 0 {
+		if len(c.witnessed) == 0 {
+			c.loop.After(remindEvery, c.remind)
+		}
 		c.witnessed = append(c.witnessed, d)
 	}
 	d.committed = p

@@ -53,3 +53,14 @@ func TestADeletedGroupIsNotReminded(t *testing.T) {
 		t.Error("a timer is left")
 	}
 }
+
+// An answer that was on its way must start no timer, or the next group would have two.
+func TestALateAnswerOfADeletedGroupStartsNoTimer(t *testing.T) {
+	r := newIdleRig()
+	r.Forget(three.ID)
+	r.reminded(time.Minute)
+	r.hear(mail.Reply{Verdict: mail.NotLeader, From: 1, Leader: 1, Term: 9, Committed: mail.Place{Term: 9, LogIndex: 6}})
+	if _, pending := r.loop.Next(); pending {
+		t.Error("a timer has been started")
+	}
+}
