@@ -43,6 +43,7 @@ and a backup or a copy of the list from before that word shows nothing of it.
   Without it, the same route gave out index 1 again. So finish an upgrade before a restore, an acceptance or a second life.
 
 A route's dates run out in 2213, where its indexes would near 2^53: after some 3,600 events in a row that were each put ahead, or over 500 from a clock that read 2179 or later.
+With outside stores on several machines and a clock that is behind, each `up` that ends before a restored cluster has first started is one such event, since the next finds the terms that it raised.
 
 **Cost.** After such an event indexes, and names, have sixteen digits. An older program cannot lead between a leap and its snapshot, and makes no leap itself. A route that had a loss accepted under an
 older program leaps when it is upgraded. A quiet route in a lifted term leaps again every 512 elections. A backup's manifest has two more members, which older programs ignore.
