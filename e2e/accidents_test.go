@@ -211,6 +211,28 @@ func TestADatabaseThatIsRestoredInPlaceIsBehind(t *testing.T) {
 	c.seatIsFree("route-2")
 }
 
+// Bug V10. The same under workers that run on. The route stops as before, but their memos have the later booking.
+func TestADatabaseThatIsRestoredUnderItsWorkersUndoesNoBooking(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	c := start(t, "--store", db.URL)
+	c.seatIsFree("route-1")
+	c.settled("route-2")
+	g := c.group("route-2")
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
+	c.seatIsFree("route-2")
+	c.runsOn()
+	eventually(t, "the restore is not chosen to end a deadlock", func() bool {
+		return db.Try("pg_restore", "--clean", "--single-transaction", "--dbname="+db.URL, "dump") == nil
+	})
+	c.waitsForDisks("route-2")
+	c.waitsForDisks("$catalog")
+	c.awaitMemos(g)
+	c.mustAcceptLoss("with what workers remembered", "--all")
+	c.seatIsTaken("route-1")
+	c.seatIsTaken("route-2")
+}
+
 // The cluster moves to a copy of its database, and is once started with the old URL.
 func TestTheDatabaseThatWasLeftDoesNotDisplaceItsSuccessor(t *testing.T) {
 	t.Parallel()

@@ -76,6 +76,13 @@ func (c cluster) hasMemo(g group.Group, n group.Node) bool {
 	return slices.ContainsFunc(page.Items, func(it store.Item) bool { return bytes.HasSuffix(it.Key, make([]byte, 8)) })
 }
 
+func (c cluster) awaitMemos(g group.Group) {
+	c.t.Helper()
+	eventually(c.t, "a majority of the workers have stored their memos", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return !c.hasMemo(g, n) })) >= g.Quorum()
+	})
+}
+
 // Bug V10. Every disk is wiped under workers that run on. Only their memos have the booking then.
 func TestAnAcceptedLossKeepsABookingThatWorkersRemembered(t *testing.T) {
 	t.Parallel()
@@ -84,9 +91,7 @@ func TestAnAcceptedLossKeepsABookingThatWorkersRemembered(t *testing.T) {
 	c.seatIsFree("route-1")
 	c.wipe(shards...)
 	c.waitsForDisks("route-1")
-	eventually(t, "a majority of the workers have stored their memos", func() bool {
-		return len(slices.DeleteFunc(slices.Clone(g.Nodes()), func(n group.Node) bool { return !c.hasMemo(g, n) })) >= g.Quorum()
-	})
+	c.awaitMemos(g)
 	c.waitsForDisks("$catalog")
 	c.mustAcceptLoss("with what workers remembered", "--all")
 	c.seatIsTaken("route-1")

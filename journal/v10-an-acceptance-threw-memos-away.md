@@ -18,4 +18,4 @@ A write that only a memo has may never have been acknowledged, and now takes eff
 Whoever puts an old database back in order to undo writes must stop the cluster first, or its workers may bring them back.
 
 **Test.** `provision.TestAnAcceptedLossKeepsWhatMemosHold`, `provision.TestAnAcceptanceThatIsRepeatedKeepsWhatMemosHold`, the story "acceptance draws on memos", and `e2e.TestAnAcceptedLossKeepsABookingThatWorkersRemembered`.
-Six tests in `e2e` that need writes to be lost now kill the workers too.
+Six tests in `e2e` that need writes to be lost now kill the workers too. `e2e.TestADatabaseThatIsRestoredUnderItsWorkersUndoesNoBooking` has a restore in place under workers that run on.
