@@ -22,4 +22,4 @@ Each figure is from one run, and the generator fell behind in all but `552bef5`'
 
 So asking every machine still takes room that a full cluster lacks. The questions grow with the number of shards, at under 4,000 a second each, and not with the square of the machines. We have not run it on 120.
 
-**Test.** `progress.TestASlowMachineHoldsUpFewCalls`.
+**Test.** `progress.TestASlowMachineHoldsUpFewCalls`, and a guard.

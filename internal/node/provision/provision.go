@@ -309,7 +309,7 @@ func (p Provisioner) enterEra(inv Inventory, term uint64, era wal.Era, done func
 			if r.Remembered() {
 				extendInEra(a, term, era, *r.remembered, end)
 			} else {
-				markEra(a, term, era, end)
+				markEra(a, term, era, r, end)
 			}
 		})
 	}
@@ -381,14 +381,18 @@ func (p Provisioner) claim(g group.Group, seen Record, done func(error), write f
 
 var errEmptied = errors.New("its record has become empty")
 
-// markEra reads only the head, so it gives up no log that is misread.
-func markEra(a *record.Access, term uint64, era wal.Era, end func(error)) {
+// markEra reads only the head, so it gives up no log that is misread. A record of the reserve is marked
+// as lost instead, unless it has taken a better log since it was inspected. Its rejoin brings it the era.
+func markEra(a *record.Access, term uint64, era wal.Era, seen Record, end func(error)) {
 	a.TryRead(a.Self, wal.Newest(a.Claim.Partition), func(p store.Page, err error) {
 		if err != nil || len(p.Items) == 0 {
 			end(cmp.Or(err, errEmptied))
 			return
 		}
 		value, err := wal.MarkEra(a.Claim, p.Items[0], term, era)
+		if head, ok := HeadOf(a.Claim.Partition, p.Items[0]); ok && seen.staysLost && seen.IsUpToDate(head) {
+			value, err = wal.MarkLost(a.Claim, p.Items[0], 0)
+		}
 		if err != nil {
 			end(err)
 			return

@@ -6,7 +6,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/wal"
 )
 
-// withReserve returns an inventory in which some lost records are to stay so, until they have rejoined.
+// withReserve returns an inventory in which some records are to count as lost, until they have rejoined.
+// Intact ones are among them only where a memo has stopped the group: in any other, those are a minority.
 //
 // Records that are not lost pass for a whole group once they are a majority. If those that lack
 // the best log were that many, and the rest were lost before it had been copied, the group would go on
@@ -18,16 +19,13 @@ func (inv Inventory) withReserve() Inventory {
 	}
 	lacks := func(r Record) bool { return !r.hasLog() || !r.IsUpToDate(best.Head) }
 	room := inv.Group.Quorum() - 1
-	for _, r := range inv.Records {
-		if r.intact() && lacks(r) {
-			room--
-		}
-	}
 	inv.Records = slices.Clone(inv.Records)
-	for i, r := range inv.Records {
-		if r.lost() && lacks(r) {
-			inv.Records[i].staysLost = room <= 0
-			room--
+	for _, is := range []func(Record) bool{Record.intact, Record.lost} {
+		for i, r := range inv.Records {
+			if is(r) && lacks(r) {
+				inv.Records[i].staysLost = room <= 0
+				room--
+			}
 		}
 	}
 	return inv

@@ -153,6 +153,12 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestALookoutWaitsLongerWhenThereIsCauseForDoubt"},
 	},
 	{
+		name:  "a machine's delays add up",
+		edits: []edit{{"internal/cluster/progress/other.go", "debt := max(o.owes.Sub(now), 0) + ", "debt := "}},
+		test:  test{"internal/cluster/progress", "TestASlowMachineHoldsUpFewCalls"},
+		speed: true,
+	},
+	{
 		name:  "a broken connection hides no machine from a look",
 		edits: []edit{{"internal/base/httpjson/httpjson.go", "if c.repeats {", "if false {"}},
 		test:  test{"internal/cluster/progress", "TestAMachineGoesBackWithItsMemoryAndItsClocks"},
@@ -1580,6 +1586,11 @@ var guards = []guard{
 		name:  "an acceptance makes no majority of records that lack the best log",
 		edits: []edit{{"internal/node/provision/reserve.go", "room <= 0", "false"}},
 		test:  test{"internal/verify/sim", "TestLogsThatAreLostJustAfterAnAcceptanceAreNotGivenUpInSilence"},
+	},
+	{
+		name:  "nor does it leave such a majority of intact records",
+		edits: []edit{{"internal/node/provision/provision.go", "ok && seen.staysLost &&", "ok && false &&"}},
+		test:  test{"internal/node/provision", "TestAnAcceptanceLeavesNoMajorityOfIntactRecordsThatLackTheBestLog"},
 	},
 	{
 		name:  "a log whose snapshot is gone is not offered",
