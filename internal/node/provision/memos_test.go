@@ -178,7 +178,7 @@ func (s *busyShards) Read(shard int, q store.Query, done func(store.Page, error)
 		s.Shards.Read(shard, q, done)
 		return
 	}
-	tooMany := s.under[shard].Add(1) > 32<<20/store.MaxPage // a shard hangs up on a caller that leaves so much unread
+	tooMany := s.under[shard].Add(1) > 32<<20/store.MaxBatch // a shard hangs up on a caller that leaves so much unread
 	s.Shards.Read(shard, q, func(p store.Page, err error) {
 		time.AfterFunc(100*time.Millisecond, func() {
 			if s.under[shard].Add(-1); tooMany {

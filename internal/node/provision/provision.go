@@ -151,7 +151,8 @@ type Provisioner struct {
 	Loop   *loop.Loop
 	Shards store.Shards // answers on Loop
 
-	gate gate
+	gate       gate
+	takesTurns func(shard int) bool // where even the newest values are read through the gate; may be nil
 }
 
 func (p Provisioner) access(g group.Group, self group.Node) *record.Access {
@@ -163,7 +164,7 @@ func (p Provisioner) Inspect(g group.Group, done func(Inventory)) {
 	inv := Inventory{Group: g, Records: make([]Record, g.Size())}
 	waiting := g.Size()
 	for _, n := range g.Nodes() {
-		inspectRecord(p.access(g, n), func(r Record) {
+		p.inspectInTurn(g, n, func(r Record) {
 			inv.Records[n-1] = r
 			waiting--
 			switch {
@@ -180,6 +181,19 @@ func (p Provisioner) Inspect(g group.Group, done func(Inventory)) {
 // findBest finds out what a group that has stopped could go on from.
 func (p Provisioner) findBest(inv Inventory, done func(Inventory)) {
 	p.checkSalvage(inv, func(inv Inventory) { p.drawOnMemos(inv, done) })
+}
+
+func (p Provisioner) inspectInTurn(g group.Group, n group.Node, done func(Record)) {
+	if p.takesTurns == nil || !p.takesTurns(g.Shard(n)) {
+		inspectRecord(p.access(g, n), done)
+		return
+	}
+	p.gate.enter(g.Shard(n), func(leave func()) {
+		inspectRecord(p.access(g, n), func(r Record) {
+			leave()
+			done(r)
+		})
+	})
 }
 
 func inspectRecord(a *record.Access, done func(Record)) {

@@ -17,8 +17,32 @@ import (
 const window = 512
 
 // Inspect is [Provisioner.Inspect].
+//
+// A record's newest value can be its whole log, and a shard hangs up on a caller that asks for too many of
+// those at once. The groups that it has left unanswered are inspected again, a few records at a time. To
+// begin that way would take minutes if a shard were slow or silent.
 func Inspect(ctx context.Context, shards store.Shards, groups ...group.Group) ([]Inventory, error) {
-	return each(ctx, shards, groups, gated(Provisioner.Inspect))
+	inventories, err := each(ctx, shards, groups, gated(Provisioner.Inspect))
+	if err != nil {
+		return nil, err
+	}
+	hungUp, down := sortOutSilence(ctx, shards, inventories)
+	var again []*Inventory
+	for i, inv := range inventories {
+		if slices.ContainsFunc(inv.silentShards(), func(shard int) bool { return hungUp[shard] }) {
+			again = append(again, &inventories[i])
+		}
+	}
+	if _, err := each(ctx, shards, again, gated(func(p Provisioner, inv *Inventory, done func(any)) {
+		p.takesTurns = func(shard int) bool { return !down[shard] }
+		p.Inspect(inv.Group, func(fresh Inventory) {
+			*inv = fresh
+			done(nil)
+		})
+	})); err != nil {
+		return nil, err
+	}
+	return inventories, nil
 }
 
 // Create is [Provisioner.Create], for each group whose namesakes can be read.

@@ -1574,8 +1574,13 @@ var guards = []guard{
 	},
 	{
 		name:  "an inspection reads few records whole at once",
-		edits: []edit{{"internal/node/provision/run.go", "gated(Provisioner.Inspect)", "Provisioner.Inspect"}},
+		edits: []edit{{"internal/node/provision/memos.go", "p.gate.enter(", "gate(nil).enter("}},
 		test:  test{"internal/node/provision", "TestTheLossOfManyLongLogsIsAccepted"},
+	},
+	{
+		name:  "what a shard has hung up on is inspected again in turn",
+		edits: []edit{{"internal/node/provision/run.go", "return !down[shard]", "return down[shard] && hungUp[shard]"}},
+		test:  test{"internal/node/provision", "TestManyLongLogsAreInspected"},
 	},
 	{
 		name:  "an acceptance changes few records at once",

@@ -1,0 +1,68 @@
+package provision
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const manyGroups = 30
+
+// fullShards have newest values that are as long as can be. So each hangs up when it is asked for those of all the
+// groups, and answers only a few at once after that. The first is down, and its reads time out together.
+type fullShards struct {
+	store.Shards
+	mu     sync.Mutex
+	held   [5][]func(store.Page, error)
+	hungUp [5]bool
+	under  [5]atomic.Int32
+}
+
+func (s *fullShards) Read(shard int, q store.Query, done func(store.Page, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case q.Last && !s.hungUp[shard]:
+		if s.held[shard] = append(s.held[shard], done); len(s.held[shard]) == manyGroups {
+			for _, done := range s.held[shard] {
+				go done(store.Page{}, io.EOF)
+			}
+			s.held[shard], s.hungUp[shard] = nil, shard > 0
+		}
+	case shard == 0, s.under[shard].Add(1) > 32<<20/store.MaxBatch:
+		go done(store.Page{}, io.EOF)
+	default:
+		s.Shards.Read(shard, q, func(p store.Page, err error) {
+			time.AfterFunc(50*time.Millisecond, func() {
+				s.under[shard].Add(-1)
+				done(p, err)
+			})
+		})
+	}
+}
+
+// Bug V30.
+func TestManyLongLogsAreInspected(t *testing.T) {
+	b := newBed(t, 5)
+	if err := b.create(b.inspect()); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	inventories, err := Inspect(ctx, &fullShards{Shards: b.shards}, slices.Repeat([]group.Group{b.group}, manyGroups)...)
+	if err != nil {
+		t.Fatal("the reads of a shard that is down wait for each other:", err)
+	}
+	for _, inv := range inventories {
+		if inv.Count(Intact) != 4 {
+			t.Fatalf("%d records are intact, and %d unreachable", inv.Count(Intact), inv.Count(Unreachable))
+		}
+	}
+}
