@@ -29,6 +29,7 @@ type node struct {
 	bid       store.Incarnation // of the latest launch
 	proven    bool              // it has been seen past recovering
 	shardless bool              // no worker would be of use to it; see checkShards
+	memoBy    time.Duration     // until when its worker may have a memo to store; see awaitMemo
 	worker    *worker           // who runs it, or else is about to claim it
 	report    *mail.NodeReport  // that worker's
 }

@@ -42,6 +42,7 @@ func (k *Keeper) checkShards(g *crewGroup) {
 	left := g.Size()
 	for i, shard := range g.Shards {
 		n := &g.nodes[i]
+		k.awaitMemo(n, shard)
 		if n.shardless = !n.reachesShard() && k.shards[shard].dead(k.loop.Now()); n.shardless {
 			left--
 		}
@@ -81,9 +82,26 @@ func (k *Keeper) remembers(s *slot) bool {
 		if !g.Has(s.Node) {
 			return false
 		}
-		r := g.nodes[s.Node-1].report
-		return r != nil && r.Incarnation != 0 && (r.ShardSilent || k.shards[g.Shard(s.Node)].dead(k.loop.Now())) && !k.servesWith(g, others)
+		n := &g.nodes[s.Node-1]
+		return n.hasClaimed() && (k.missesShard(n, g.Shard(s.Node)) || k.loop.Now() < n.memoBy) && !k.servesWith(g, others)
 	})
+}
+
+func (n *node) hasClaimed() bool { return n.report != nil && n.report.Incarnation != 0 }
+
+// missesShard reports whether a node's worker has had a record that it no longer reaches.
+func (k *Keeper) missesShard(n *node, shard int) bool {
+	return n.hasClaimed() && (n.report.ShardSilent || k.shards[shard].dead(k.loop.Now()))
+}
+
+// awaitMemo gives such a worker time to store its memo once the shard is back. It must read the
+// record, however long that takes, and write once. If that write is late, it misses the shard again.
+func (k *Keeper) awaitMemo(n *node, shard int) {
+	now := k.loop.Now()
+	loading := n.role() == mail.Recovering && !n.report.Suspect && n.report.Trouble == ""
+	if k.missesShard(n, shard) || loading && now < n.memoBy {
+		n.memoBy = now + health.Absence
+	}
 }
 
 // spareSlots returns the slots whose workers can all be sent away at once, those of no use first.

@@ -65,3 +65,56 @@ func TestCrewsOfTwoRoutesFitBesideADeadShard(t *testing.T) {
 	})
 	knownissue.Expect(t, "L31", "routes are down", err)
 }
+
+// Bug A120. It is L60's story, beside another route that lacks one place. The shard of the worker
+// that remembers comes back at any moment of the keeper's round, so also just before places are shared out.
+func TestNoWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
+	for wait := time.Duration(0); wait < 3*time.Second; wait += 200 * ms {
+		err := fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 3}.play(t, func(s *service) {
+			leader, others := s.roles()
+			lose := func(r *route, on ...*member) {
+				for _, k := range slices.Clone(s.workers) {
+					isLost := func(m *member) bool { return m.shard == r.member(k.Slot.Node).shard }
+					if k.Slot.Crew == r.Crew && slices.ContainsFunc(on, isLost) {
+						k.kill()
+					}
+				}
+				s.mostWorkers = len(s.workers)
+			}
+			failOver := func(sh *shard, disk *version) {
+				sh.restore(disk)
+				s.reboot(sh)
+				sh.down = 0
+				for _, r := range s.groups() {
+					for _, m := range r.members {
+						if m.shard == sh {
+							m.lost = true
+							m.rereadHead()
+						}
+					}
+				}
+			}
+			lose(s.r, others[2:]...)
+			old := others[1].shard.current
+			s.call(hold, recovery)
+
+			s.stopShards(leader, others[0])
+			lose(s.r, others[:2]...)
+			lose(s.routes[1], leader, others[0], others[1])
+			failOver(others[1].shard, old)
+			for _, r := range s.routes {
+				s.begin(r.operation("s1", hold), s.gateways[0], func() {})
+			}
+			s.runFor(2*recovery+wait, nil)
+
+			failOver(leader.shard, nil)
+			s.runFor(recovery, nil)
+			failOver(others[0].shard, nil)
+			s.mostWorkers = 0
+			s.call(hold, recovery)
+		})
+		if err != nil {
+			t.Errorf("after %v: %v", wait, err)
+		}
+	}
+}
