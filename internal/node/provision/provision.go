@@ -277,6 +277,8 @@ func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 	}
 	if inv.gap {
 		slices.Reverse(steps) // the new era alone ends this wait
+		// So the reserve goes before all: an acceptance that is repeated does nothing once the wait has ended.
+		steps = slices.Insert(steps, 0, func(done func(error)) { p.markReserve(inv, term, era, done) })
 	}
 	inTurn(append(steps, func(done func(error)) { p.initialize(rest, Record.lost, term, era, done) }), done)
 }
@@ -328,7 +330,7 @@ func (p Provisioner) enterEra(inv Inventory, term uint64, era wal.Era, done func
 		})
 	}
 	isFirst := func(r Record) bool { return r.intact() && r.Remembered() }
-	isLater := func(r Record) bool { return r.intact() && !r.Remembered() }
+	isLater := func(r Record) bool { return r.intact() && !r.Remembered() && !r.staysLost }
 	inTurn([]step{
 		func(done func(error)) { p.change(inv, isFirst, enter, done) },
 		func(done func(error)) { p.change(inv, isLater, enter, done) },

@@ -3,6 +3,7 @@ package provision
 import (
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 )
 
@@ -29,6 +30,13 @@ func (inv Inventory) withReserve() Inventory {
 		}
 	}
 	return inv
+}
+
+// markReserve marks the intact records of the reserve as lost.
+func (p Provisioner) markReserve(inv Inventory, term uint64, era wal.Era, done func(error)) {
+	p.change(inv, func(r Record) bool { return r.intact() && r.staysLost }, func(r Record, done func(error)) {
+		p.claim(inv.Group, r, done, func(a *record.Access, end func(error)) { markEra(a, term, era, r, end) })
+	}, done)
 }
 
 // joins returns what an acceptance stores in place of the record's epoch.

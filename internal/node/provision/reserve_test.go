@@ -5,12 +5,13 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// acceptedBesideIntactRecords returns a group in which four disks have gone back unseen, as a memo has shown.
-// The first is behind, but has the best log, and an operator has accepted that the group goes on from its entry 3.
-func acceptedBesideIntactRecords(t *testing.T) bed {
+// stoppedBesideIntactRecords returns a group in which four disks have gone back unseen, as a memo has shown.
+// The first is behind, but has the best log.
+func stoppedBesideIntactRecords(t *testing.T) bed {
 	b := newBed(t, 5)
 	var had wal.Mark
 	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
@@ -40,6 +41,12 @@ func acceptedBesideIntactRecords(t *testing.T) bed {
 	if best, _ := inv.Best(); !inv.Stopped() || best.Last != 3 {
 		t.Fatalf("an operator is offered a loss: %v, from entry %d", inv.Stopped(), best.Last)
 	}
+	return b
+}
+
+// acceptedBesideIntactRecords returns that group once an operator has accepted that it goes on from entry 3.
+func acceptedBesideIntactRecords(t *testing.T) bed {
+	b := stoppedBesideIntactRecords(t)
 	if err := b.accept(); err != nil {
 		t.Fatal(err)
 	}
@@ -60,6 +67,27 @@ func TestAnAcceptanceLeavesNoMajorityOfIntactRecordsThatLackTheBestLog(t *testin
 		b.rejoinsInOneEraAt(1)
 	})
 	t.Run("it stays", func(t *testing.T) { acceptedBesideIntactRecords(t).rejoinsInOneEraAt(3) })
+}
+
+// Bug A121. A worker takes one of the records after the inspection, so the acceptance is cut short, and is repeated.
+func TestAnAcceptanceThatIsRepeatedLeavesNoMajorityThatLacksTheBestLog(t *testing.T) {
+	for taken := group.Node(1); taken <= 5; taken++ {
+		b := stoppedBesideIntactRecords(t)
+		inv := b.inspect()
+		b.claim(taken)
+		if errs, _ := AcceptLoss(t.Context(), b.shards, inv); errs[0] == nil {
+			t.Fatal("it was not cut short")
+		}
+		if err := b.accept(); err != nil {
+			t.Fatal(err)
+		}
+		if best, _ := b.inspect().Best(); !best.intact() || best.Last != 3 {
+			t.Errorf("node %d was taken, and the best log is %s and ends at %d", taken, best.Condition, best.Last)
+		}
+		if b.wipe(1); !b.inspect().Stopped() {
+			t.Errorf("node %d was taken, and the group goes on without the best log", taken)
+		}
+	}
 }
 
 // rejoinsInOneEraAt checks that every record rejoins, in one new era, with a log that ends at last.

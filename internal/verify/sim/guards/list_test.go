@@ -1333,6 +1333,11 @@ var guards = []guard{
 		story: "only followers remember",
 	},
 	{
+		name:  "a worker keeps its place until it has had time to store its memo",
+		edits: []edit{{"internal/keeper/spare.go", "n.memoBy = now + health.Absence", "n.memoBy = 0"}},
+		test:  test{"internal/verify/sim", "TestNoWorkerMakesRoomBeforeItsMemoIsStored"},
+	},
+	{
 		name:  "a worker remembers until its memo is stored",
 		edits: []edit{{claim, "case r.Lost():", "case r.Lost():\ndefer func() { n.had = n.had.WithoutLog() }()"}},
 		story: "shards restart again before the memo",
@@ -1596,6 +1601,11 @@ var guards = []guard{
 		name:  "nor does it leave such a majority of intact records",
 		edits: []edit{{"internal/node/provision/provision.go", "ok && seen.staysLost &&", "ok && false &&"}},
 		test:  test{"internal/node/provision", "TestAnAcceptanceLeavesNoMajorityOfIntactRecordsThatLackTheBestLog"},
+	},
+	{
+		name:  "those records are marked before anything ends the wait",
+		edits: []edit{{"internal/node/provision/provision.go", "slices.Insert(steps, 0,", "slices.Insert(steps, len(steps),"}},
+		test:  test{"internal/node/provision", "TestAnAcceptanceThatIsRepeatedLeavesNoMajorityThatLacksTheBestLog"},
 	},
 	{
 		name:  "a log whose snapshot is gone is not offered",
