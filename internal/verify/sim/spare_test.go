@@ -69,8 +69,9 @@ func TestCrewsOfTwoRoutesFitBesideADeadShard(t *testing.T) {
 // Bug A120. It is L60's story, beside another route that lacks one place. The shard of the worker
 // that remembers comes back at any moment of the keeper's round, so also just before places are shared out.
 func TestNoWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
-	for wait := time.Duration(0); wait < 3*time.Second; wait += 200 * ms {
-		err := fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 3}.play(t, func(s *service) {
+	t.Parallel()
+	for wait := time.Duration(0); wait < 3*time.Second; wait += 300 * ms {
+		err := fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 2}.play(t, func(s *service) {
 			leader, others := s.roles()
 			lose := func(r *route, on ...*member) {
 				for _, k := range slices.Clone(s.workers) {

@@ -1504,7 +1504,7 @@ var guards = []guard{
 	},
 	{
 		name:  "an acceptance puts the intact records in its era",
-		edits: []edit{{"internal/node/provision/provision.go", "return r.intact() && !r.Remembered() }", "return false }"}},
+		edits: []edit{{"internal/node/provision/provision.go", "return r.intact() && !r.Remembered() && !r.staysLost }", "return false }"}},
 		story: "survivors hear a forgotten leader",
 	},
 	{
@@ -1830,7 +1830,7 @@ var guards = []guard{
 	},
 	{
 		name:  "the last worker to know of a write keeps its place",
-		edits: []edit{{"internal/keeper/spare.go", "return r != nil && r.Incarnation != 0 &&", "return false &&"}},
+		edits: []edit{{"internal/keeper/spare.go", "return n.hasClaimed() && (k.missesShard(", "return false && (k.missesShard("}},
 		test:  test{"internal/verify/sim", "TestNoWorkerThatAloneKnowsOfAWriteMakesRoom"},
 	},
 	{
