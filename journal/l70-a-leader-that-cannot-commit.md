@@ -14,9 +14,14 @@ It is not [L5](l5-calls-in-a-row.md): the story has real tables and whole pages.
 | 60 ms | 4.2 to 5.1 s, and up to 5.7 s with tiny tables |
 | 100 ms | 6.4 to 7.0 s, and 6.2 to 6.7 s at `552bef5` |
 
-**Fix.** None yet. In a trial the watchdog allowed three calls for nine. That gave 4.0 to 6.0 s, with four seeds of five still late, so it is not enough, and it was not tried on a busy leader.
-A leader should give way as soon as those who answer it and can store are no majority, while silent ones might make one, and not wait for a call. That would run the first two waits side by side.
-It must not do so where no other node would do better, since a leader without a majority that can store still answers reads. This was not built.
+**Fix.** None yet. In one trial the watchdog allowed three calls for nine. That gave 4.0 to 6.0 s, with four seeds of five still late, so it is not enough, and it was not tried on a busy leader.
+
+In a second, on `0df6c8c`, the watchdog had a leader resign at once if an entry had waited 0.3 s, and those who answered it and could store were no majority, while the silent would have made one.
+At 60 ms that gave 3.7 to 3.8 s in place of 4.2 to 4.6. At 100 ms it gave 4.5 to 5.0 s in four seeds, and 5.7 s in the fifth, so the test still fails. In that one the leader resigned after 2.9 s,
+the first follower with the whole log stood 0.7 s after it heard of that, and the election took 1.0 s. The seed that showed the bug still failed at `ff73fc7`, on the same call.
+So it was not kept, and it was not tried on other tests or on fresh seeds.
+
+The rule still needs an entry that waits. One that needs none must not act where no other node would do better, since a leader without a majority that can store still answers reads. That was not built.
 
 **Cost.** None.
 

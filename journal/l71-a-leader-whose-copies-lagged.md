@@ -11,8 +11,18 @@ waits for a flush whenever the memtable is full. The simulator shrinks tables an
 It is not [L5](l5-calls-in-a-row.md), which takes a slow store. The story takes 7.5 to 8.3 s, and took 7.8 to 8.7 s at `552bef5`. If the followers can copy, it takes 1.5 to 1.9 s.
 With tables of the real size it takes 0.8 to 1.0 s, and the longest that we saw with the largest bookings was 1.7 s. So we have not shown that a real route can meet this.
 
-**Fix.** None yet, and none was tried. The plainest is to divide `maxFollowerTail` and `maxReplayWeight` by the scale, as the sizes of tables are, which changes nothing at the real size.
-The test would then need tiny tables from its start. A mend for any size is for a leader to copy a peer's snapshot, if that is far ahead of its own, in place of the replay.
+**Fix.** None yet. We built three on `0df6c8c`, and kept none. Nearly all of the time goes in the waits for flushes. Each range below is of five seeds.
+
+| trial | the story (7.5 to 8.3 s) | why it was not kept |
+|---|---|---|
+| A leader's [replay](../internal/node/apply.go) begins a flush when the memtable is full, and does not wait for it. | 0.9 to 1.1 s | At the real size it gains next to nothing, and gives up the bound on memory. After 120 answers of 200 KB the new leader held 23 MB unflushed, and not 12. It answered in 0.6 to 0.7 s either way, and in 3.0 to 4.2 s either way with every host 100 ms late. |
+| The same, but it waits at 12 MB, whatever the scale. | 0.9 to 1.1 s | `sim.TestAFewQuickCallsKeepNoReplayOnASlowShard` failed: the leader on the slow shard answered, and stayed. |
+| `maxReplayWeight` is divided by the scale, as the sizes of tables are. | 8.5 to 9.4 s. With tiny tables from the start, 1.7 to 3.2 s in place of 6.6 to 6.9 | Seed 3 of `sim.TestALongReplayIsNotLeftToASlowShard` missed the five seconds. We did not trace it. |
+
+With either of the last two, the seed that showed the bug passes at `ff73fc7`. But so does L70's, so that may be only a reshuffle. Neither run of the `sim` package was finished, so more tests may fail.
+And only tests set a scale: those two change nothing that a real route runs, and would only make the simulator easier to pass.
+
+We did not build a leader that copies a peer's later snapshot in place of the replay. It would not mend the story, in which the only shard with such a snapshot is stopped.
 
 **Cost.** None.
 
