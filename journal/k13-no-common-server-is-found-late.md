@@ -21,6 +21,8 @@ Those figures are from before the fixes of U40, U50, U51 and A90 to A92. With th
 
 One try of the second row was another case. Earlier moves had put all three workers on one machine, which then lost all its mail. No peer was left to miss them, the first successor was started
 on that machine too, and the route wrote after 5.1 s. Neither change bears on that. We saw it once, and have no test for it.
+It is not [L72](l72-moves-wait-in-turn.md), whose workers the keeper still hears. These fall silent, and the successor of a worker that was given up waits for no handover and takes no turn.
+In the simulator, three workers on one machine that loses all its mail stopped a route for 1.6 to 2.8 s in 120 runs, the same with and without L72's fix. So that does not reproduce it.
 
 **Cost.** A move in vain comes sooner, if a bare majority has a candidate for 1.6 s for another reason.
 

@@ -258,6 +258,8 @@ func (k *Keeper) markFailed(w *worker, state workerState, how string, count *uin
 
 // release tells a successor that is waiting for a handover, if its predecessor
 // is no longer there to make one, or if a group that is down waits in vain.
+// A node that is cut off from its own shard is never worth the wait: if it heard its successor, it would stop
+// at once. Its group may not look down, since such nodes still answer an idle leader's heartbeats.
 func (k *Keeper) release(s *slot) {
 	alone := func(w *worker) bool { return w.runs < w.has && w.launchedFor.relieves() && s.staff == 1 }
 	if k.loop.Now() < s.busyUntil && slices.ContainsFunc(s.workers, alone) {
@@ -265,7 +267,11 @@ func (k *Keeper) release(s *slot) {
 		return
 	}
 	for _, g := range s.crew.groups {
-		if n := s.node(g.ID); n != nil && g.down() && n.waitsInVain(s) {
+		n := s.node(g.ID)
+		if n == nil {
+			continue
+		}
+		if g.down() && n.waitsInVain(s) || s.staff > 1 && n.cutOffFrom(g.Shard(s.Node)) {
 			k.out.Send(s.Address(), &mail.HandoverDone{Group: g.ID})
 		}
 	}
@@ -282,6 +288,11 @@ func (n *node) waitsInVain(s *slot) bool {
 		return n.worker.Age > health.Doubt
 	}
 	return s.staff > 1 && (len(n.worker.cutOff) > 0 || n.worker.apart)
+}
+
+// cutOffFrom reports whether the node is stalled, and a shard that answers the keeper does not answer its worker.
+func (n *node) cutOffFrom(shard int) bool {
+	return n.report != nil && n.report.ShardSilent && slices.Contains(n.worker.cutOff, shard)
 }
 
 func (k *Keeper) markGone(w *worker, state workerState) {

@@ -51,22 +51,39 @@ func TestAFollowerWhoseCopiesLaggedLeadsInTime(t *testing.T) {
 	knownissue.Expect(t, "L71", "has no answer after 5s", err)
 }
 
-// A crew's one machine loses three shards, and its mail with all but the keeper. No successor is heard by the
-// worker that it is to relieve. Nothing is slow.
+// Bug L72. Nothing is slow.
 func TestACrewIsMovedInTimeFromAMachineThatHearsNoSuccessor(t *testing.T) {
 	t.Parallel()
 	err := oneRoute.play(t, func(s *service) {
-		sick := s.launchers[0]
-		s.gatherOn(sick)
-		leader, followers := s.roles()
-		s.unlink(leader, followers[:3]...)
-		s.severMail(sick.host, s.gateways[0].host)
-		for _, l := range s.launchers[1:] {
-			s.severMail(sick.host, l.host)
-		}
+		s.strandCrew()
+		s.call(hold, recovery)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestACrewIsMovedInTimeFromThatMachineOnASlowNetwork(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		s.strandCrew()
+		s.slowDown(lagging, s.hosts...)
 		s.call(hold, recovery)
 	})
 	knownissue.Expect(t, "L72", "has no answer after 5s", err)
+}
+
+// strandCrew gathers the workers on one machine, which then loses three shards, and its mail with all but
+// the keeper. So no successor is heard by the worker that it is to relieve.
+func (s *service) strandCrew() {
+	sick := s.launchers[0]
+	s.gatherOn(sick)
+	leader, followers := s.roles()
+	s.unlink(leader, followers[:3]...)
+	s.severMail(sick.host, s.gateways[0].host)
+	for _, l := range s.launchers[1:] {
+		s.severMail(sick.host, l.host)
+	}
 }
 
 // The successors are heard, but the network is slow, and the leader's shard restarts during the moves.
