@@ -171,8 +171,9 @@ func TestAGatewayThatKnowsOfALostWriteNeedsNoCall(t *testing.T) {
 }
 
 // The gateway is cut off while the route goes on, until the log no longer shows what was at that position.
+// On one clock the call does not wait for the peers' time, so its answer is ready before the history is fetched.
 func TestALostWriteIsMissedBehindNoSnapshot(t *testing.T) {
-	play(t, func(s *stage) {
+	playBothWays(t, func(s *stage) {
 		s.loseWhatOnlyAGatewayKnows()
 		cut := s.bar(s.through(0))
 		s.must("another sailing opens", s.ask(1, "s2", open))

@@ -213,7 +213,18 @@ func snapshotIsGoneForGood(s *stage) {
 // disk goes, and a right clock accepts that. The leader may wake at any time.
 func leaderFromBeforeAnAcceptedLoss(s *stage) {
 	s.raise(1e15, A, B, C, D, E)
-	old := s.elect(A)
+	s.acceptsALossAbove(s.elect(A))
+}
+
+// The same, but the leader's entries reach nobody, so no memo shows its term.
+func leaderWithNoEntryFromBeforeAnAcceptedLoss(s *stage) {
+	s.raise(1e15, A, B, C, D, E)
+	s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+	s.acceptsALossAbove(s.elect(A))
+}
+
+// acceptsALossAbove cuts a leader off and loses every disk. The route must go on in a later term than that leader's.
+func (s *stage) acceptsALossAbove(old *instance) {
 	s.bar(either(from(old), to(old)))
 	s.failOver(map[group.Node]*version{A: nil, B: nil, C: nil, D: nil, E: nil})
 	s.r.ruined, s.pastGivenUp = true, true

@@ -105,6 +105,7 @@ func TestStory(t *testing.T) {
 		{"snapshot is misread for one start", snapshotIsMisreadForOneStart},
 		{"snapshot is gone for good", snapshotIsGoneForGood},
 		{"leader from before an accepted loss", leaderFromBeforeAnAcceptedLoss},
+		{"leader with no entry from before an accepted loss", leaderWithNoEntryFromBeforeAnAcceptedLoss},
 		{"only a paused leader knows the term", onlyAPausedLeaderKnowsTheTerm},
 		{"forgotten leader is asked for a read", forgottenLeaderIsAskedForARead},
 		{"old disk and a forgotten leader's read", oldDiskAndAForgottenLeadersRead},

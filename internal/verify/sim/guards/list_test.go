@@ -726,7 +726,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a value carries all that is unconfirmed",
-		edits: []edit{{"internal/node/wal/writer.go", "for _, earlier := range w.issued {", "for _, earlier := range w.issued[len(w.issued)-1:] {"}},
+		edits: []edit{{"internal/node/wal/writer.go", "for _, earlier := range w.issued {", "for _, earlier := range w.issued[max(len(w.issued)-1, 0):] {"}},
 	},
 
 	// Reads.
@@ -1640,7 +1640,7 @@ var guards = []guard{
 	{
 		name:  "a lost record is given the term that its worker remembers",
 		edits: []edit{{claim, "n.log.SetVote(n.had.Term(), 0)", ""}},
-		story: "leader from before an accepted loss",
+		story: "leader with no entry from before an accepted loss",
 	},
 	{
 		name:  "the best log is provisioned first",
