@@ -14,6 +14,9 @@ It is not [L5](l5-calls-in-a-row.md): the story has real tables and whole pages.
 | 60 ms | 4.2 to 5.1 s, and up to 5.7 s with tiny tables |
 | 100 ms | 6.4 to 7.0 s, and 6.2 to 6.7 s at `552bef5` |
 
+A bare majority has the same wait. Two shards are dead, and the leader loses its mail with one of the other two followers, and that one's shard. In 16 seeds a write took up to 1.4 s with nothing slow,
+3.6 to 5.3 s with hosts 60 ms late, and 5.4 to 6.3 s at 100 ms. In the run of 5.3 s the leader resigned after 3.7 s. The trials below were not run on this story.
+
 **Fix.** None yet. In one trial the watchdog allowed three calls for nine. That gave 4.0 to 6.0 s, with four seeds of five still late, so it is not enough, and it was not tried on a busy leader.
 
 In a second, on `0df6c8c`, the watchdog had a leader resign at once if an entry had waited 0.3 s, and those who answered it and could store were no majority, while the silent would have made one.
@@ -25,4 +28,4 @@ The rule still needs an entry that waits. One that needs none must not act where
 
 **Cost.** None.
 
-**Test.** `sim.TestALeaderThatCannotCommitIsReplacedInTimeOnASlowNetwork` is expected to fail.
+**Test.** `sim.TestALeaderThatCannotCommitIsReplacedInTimeOnASlowNetwork` and `sim.TestALeaderOfABareMajorityIsReplacedInTimeOnASlowNetwork` are expected to fail.

@@ -9,7 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
-// Each story in this file stages what a fresh seed met when it missed the five seconds. See journal/soak.md.
+// Each story in this file stages what a fresh seed met when it missed the five seconds, or a case near that. See journal/soak.md.
 
 // oneRoute plays each of them, until a seed is late.
 var oneRoute = fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: 5}
@@ -27,6 +27,37 @@ func TestALeaderThatCannotCommitIsReplacedInTimeOnASlowNetwork(t *testing.T) {
 		s.call(hold, recovery)
 	})
 	knownissue.Expect(t, "L70", "has no answer after 5s", err)
+}
+
+// The same wait, in a bare majority: the leader has lost its mail with one of the two followers that can
+// store, and that one's shard. The other hears the leader, and so votes for nobody else.
+func TestALeaderOfABareMajorityIsReplacedInTimeOnASlowNetwork(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		leader, followers := s.roles()
+		s.stopShards(followers[:2]...)
+		s.call(hold, recovery)
+		s.slowDown(slowness{lag: 100 * ms}, s.hosts...)
+		s.runFor(3*time.Second, nil)
+		s.severMail(s.machineOf(leader), s.machineOf(followers[2]))
+		s.unlink(leader, followers[2])
+		s.call(hold, recovery)
+	})
+	knownissue.Expect(t, "L70", "has no answer after 5s", err)
+}
+
+// No gateway has mail with the one machine that has all the workers. The keeper hears everybody, and nothing is slow.
+func TestARouteWhoseWorkersOnlyTheKeeperHearsIsAnswered(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		sick := s.launchers[0]
+		s.gatherOn(sick)
+		for _, g := range s.gateways {
+			s.severMail(sick.host, g.host)
+		}
+		s.call(hold, recovery)
+	})
+	knownissue.Expect(t, "A130", "has no answer after 5s", err)
 }
 
 // The followers take entries but can copy no snapshot, so the next leader must replay them all. The store is quick.
