@@ -63,29 +63,27 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [N3](n3-the-last-second.md) Most disks lose their last second, and the workers go too
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
-- [A19](a19-hidden-pause.md) A machine whose memory and clocks went back kept its lease for a second
 - [N5](n5-only-clock.md) A machine's only clock expires its holds
-- [M10](m10-two-frozen-machines.md) A leader and a gateway that are frozen together stamp a hold too early
+- [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name could lead to another customer's booking
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
-- [A38](a38-three-ups-that-hang.md) On several machines, routes stop five seconds after most of their shards' `up`s hang
-- [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
-- [A48](a48-a-large-memo-stops-a-route.md) One lost disk can stop a route whose logs are nearly full
-- [L31](l31-places-of-no-use.md) At full launchers, a route can stay down while others have workers to spare
-- [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
+- [A38](a38-three-ups-that-hang.md) On several machines, routes stopped five seconds after most of their shards' `up`s hung
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
-- [S15](s15-a-pool-that-runs-out.md) A slow PostgreSQL stopped routes, though it answered within 1.5 s
-- [G2](g2-refusals-on-a-slow-store.md) A slow store made the gateway refuse nine calls in ten
-- [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage can keep a busy cluster down
+- [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
+- [L31](l31-places-of-no-use.md) At full launchers, a route stayed down while others had workers to spare
+- [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, and none is moved
+- [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
+- [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
+- [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
+- [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
 - [O10](o10-long-stop-of-the-mail.md) A busy cluster can take over five seconds to come back from a stop of all its mailbox servers
-- [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
-- [K5](k5-deaf-machines-and-a-storm.md) Deaf machines and a storm at once can stop a route for a little over five seconds
-- [L43](l43-a-dead-link-after-a-takeover.md) A keeper that takes over is three seconds late to move a worker with a dead link
-- [L42](l42-faults-found-in-turn.md) Faults that are found one after another take over five seconds on a slow network
-- [K6](k6-a-table-stays-behind.md) A DynamoDB table with little room to spare stayed overloaded after it was slow
-- [K4](k4-late-reports-after-a-takeover.md) A keeper that has just taken over believes a dead worker's late report
-- [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
+- [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
+- [L70](l70-a-leader-that-cannot-commit.md) On a slow network, a leader that cannot commit is replaced too late
+- [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
+- [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
+- [K13](k13-no-common-server-is-found-late.md) Two workers with no mailbox server in common can stop a route for over five seconds
+- [G2](g2-refusals-on-a-slow-store.md) A slow store made the gateway refuse nine calls in ten
 
 ### Fixed: lost data and wrong answers
 
@@ -127,6 +125,23 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A47](a47-a-memo-was-taken-in-part.md) A rejoin took part of a memo, and went on without the rest
 - [A54](a54-a-clock-within-the-snapshot.md) With A39's fix, shards that went back together answered by each other's clocks
 - [A80](a80-a-clock-with-no-date.md) A clock that read before 1972, or after 2213, let indexes come again
+- [A19](a19-hidden-pause.md) A machine whose memory and clocks went back kept its lease for a second
+- [A81](a81-only-the-clocks-tell.md) With A19's fix, a machine that went back served in three cases that `552bef5` had caught
+- [A83](a83-lost-just-after-an-acceptance.md) A route went on empty, and said nothing, if its best logs were lost just after an accepted loss
+- [A110](a110-intact-records-that-lack-the-best-log.md) Intact records went on in silence if the best log was lost just after an accepted loss
+- [A121](a121-the-reserve-was-marked-too-late.md) An acceptance that was cut short left a majority that lacked the best log
+- [A90](a90-reminders-went-astray.md) An idle gateway's reminders could miss the leader for ever
+- [V1](v1-the-mark-fenced-the-worker-that-knew.md) A shard that found its disk behind ended the workers that remembered the lost writes
+- [V10](v10-an-acceptance-threw-memos-away.md) An accepted loss threw away writes that memos held
+- [V11](v11-a-mark-beside-a-worker-that-could-write.md) A database's record was marked as lost, and a zombie could still write over the mark
+- [V12](v12-a-rewrite-crowded-out-a-memo.md) A rewrite of a lost record's log could crowd out its memo
+- [V20](v20-half-an-acceptance-shut-out-memos.md) An acceptance that was cut short could still throw away what memos held
+- [S50](s50-a-long-log-left-no-memo.md) A log that no write holds left no memo, and its writes could be lost in silence
+- [L60](l60-the-last-to-know-made-room.md) At full launchers, the keeper ended the last worker that knew of a booking
+- [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
+- [K11](k11-the-gate-missed-the-catalog.md) The runbook called a refill over while the catalog's records were still empty
+- [K12](k12-the-gate-trusted-idle-keepers.md) The runbook called a refill over while no keeper knew anything
+- [M10](m10-two-frozen-machines.md) A leader and a gateway that were frozen together stamped a hold too early
 - [U12](u12-two-of-three-drift.md) Two clocks that drifted off together expired holds early, if only three machines were up
 - [U20](u20-frozen-lone-machine.md) A lone machine that had been frozen stamped by the old time, and its new holds ended early
 - [M1](m1-commits-that-did-not-wait-yet.md) Writes were confirmed before commits had begun to wait for the standby
@@ -230,6 +245,22 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [S17](s17-repeats-that-wait-in-the-server.md) Repeats of a slow write took PostgreSQL's connections
 - [S18](s18-a-claim-takes-two-calls.md) No new worker could claim on a PostgreSQL that took over 0.75 s a call
 - [C13](c13-a-crash-report-waits-for-the-log.md) A server that crashed was not restarted while nobody read the log
+- [A48](a48-a-large-memo-stops-a-route.md) One lost disk could stop a route whose logs were nearly full
+- [A70](a70-an-intact-log-without-its-table.md) An accepted loss offered an intact log whose table was on no disk
+- [A82](a82-a-machine-just-in-time.md) With A19's fix, one slow machine held up every store call of the cluster
+- [A92](a92-a-date-held-up-a-deletion.md) A route could not be deleted from a very full disk, or if an object of its was gone
+- [S15](s15-a-pool-that-runs-out.md) A slow PostgreSQL stopped routes, though it answered within 1.5 s
+- [K6](k6-a-table-stays-behind.md) A DynamoDB table with little room to spare stayed overloaded after it was slow
+- [V21](v21-too-many-logs-at-once.md) The loss of many routes with long logs could not be accepted
+- [V30](v30-too-many-newest-values-at-once.md) An inspection of many routes with long logs found healthy shards unreachable
+- [K4](k4-late-reports-after-a-takeover.md) A keeper that had just taken over believed a dead worker's late report
+- [K5](k5-deaf-machines-and-a-storm.md) Deaf machines and a storm at once stopped a route for a little over five seconds
+- [L42](l42-faults-found-in-turn.md) Faults that were found one after another took over five seconds on a slow network
+- [L43](l43-a-dead-link-after-a-takeover.md) A keeper that took over was three seconds late to move a worker with a dead link
+- [L50](l50-no-window-for-a-new-keeper.md) A keeper that started during a pause asked for all the successors at once
+- [L62](l62-a-few-quick-calls.md) A few quick calls kept a long replay on a slow shard
+- [A61](a61-votes-judged-late.md) A worker that got no votes was moved up to two seconds late
+- [U50](u50-asking-the-time-in-slow-mail.md) Asking the time kept slow mail slow, and a route was silent for six seconds
 
 ### Fixed: other broken promises
 
@@ -239,13 +270,17 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A43](a43-a-deaf-leader-and-a-stray-letter.md) A rejoin waited four seconds for a leader that heard no peer
 - [A44](a44-a-successor-on-the-far-side.md) A worker that was moved away from a cut waited for a handover across it
 - [A45](a45-a-keepers-pause-put-off-a-launch.md) A keeper that woke from a pause left a slot empty for three times as long
+- [A91](a91-reminders-without-end.md) Reminders went on to deleted routes, and kept idle workers awake
 - [C12](c12-unknown-parameters.md) The admin port's reads took parameters that they ignored
 - [C14](c14-a-last-line-lost.md) The line that says why a process ends could be lost
+- [C20](c20-a-change-of-the-mail-ended-calls.md) A change of the mailbox servers ended `up`'s calls to the catalog
 - [F1](f1-crews-replaced-for-a-new-mailbox-server.md) A keeper that restarted for a new mailbox server replaced whole crews of healthy workers
 - [F9](f9-a-change-of-the-file-ended-calls.md) A change of the cluster file ended `up`'s calls to the shards
 - [G5](g5-many-dead-routes.md) Many dead routes took the room of the healthy ones
 - [G8](g8-a-stray-command.md) One stray library write made a route's log answer 500
+- [G30](g30-sent-away-for-too-long.md) After G10's fix, customers were told to stay away from a route that was back
 - [K2](k2-init-ignored-its-body.md) `POST /v1/init` ignored what it was given
+- [K10](k10-a-creation-got-404.md) A creation that a deletion overtook was told that there is no such route
 - [L2](l2-lost-zone.md) Losing one zone of three stopped routes for up to 13 s
 - [L4](l4-twins.md) Duplicate successors waited for a node that nobody ran
 - [L11](l11-leader-without-peers.md) A leader that had lost its peers and their shards held up their rejoins for seven seconds
@@ -255,6 +290,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [L32](l32-short-with-room-to-spare.md) With L27's fix, routes were kept to three workers though there was room for all
 - [L40](l40-a-rejoin-looked-too-seldom.md) A rejoin was up to 0.9 s late to see a term that it had asked for
 - [L41](l41-a-newcomer-missed-the-campaign.md) A worker that just missed a campaign waited a second for the next
+- [L61](l61-a-pre-vote-overtook-the-keeper.md) A pre-vote that overtook the keeper's word was dropped
 - [O2](o2-the-backlog-of-an-outage.md) The backlog of an outage was refused over and over
 - [O13](o13-lost-roll-calls.md) Half of a machine's workers were replaced just after it had recovered
 - [O14](o14-window-and-slow-starts.md) After a storm, launches waited for the window although the cores were idle
@@ -274,6 +310,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [S30](s30-a-founding-passed-for-a-restart.md) A route's founding passed for a restart of its shards
 - [T5](t5-tripled-launches.md) With the first fix for L1, one route that was down tripled every launch in the cluster
 - [U13](u13-needless-trimmed.md) A follower from beyond the log's end was told that the log was trimmed
+- [U51](u51-writes-in-the-lobby-had-no-limit.md) Writes that waited for the time did not count as backlog
+- [U60](u60-connections-to-a-hung-witness.md) Each clock check left a connection behind while a witness hung
+- [V2](v2-a-date-kept-the-bucket-unswept.md) A deleted route that kept its date left its objects in the bucket
 - [W2](w2-calls-that-outlive-their-callers.md) A call went on killing workers for 9.5 s after its caller had gone
 - [W4](w4-abandoned-reads-kept-the-room.md) Large reads whose callers had gone kept small calls out
 - [X2](x2-a-newcomer-is-not-asked.md) A candidate never asked a worker that had started after it stood

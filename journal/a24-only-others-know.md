@@ -14,7 +14,7 @@ had just fenced found its entry on none of the new records, and denounced them. 
 A rejoin that needs every record reads the memos, and extends its log from any that is more up to date. Any log that the group has had is safe to take so, which the model checks. The route then goes on with the booking, and needs no operator.
 
 A memo begins after an entry that a snapshot has covered. If no other log reaches that entry, a majority has lost it: the route stops and says so, and `accept-loss` lists it. A minority's loss cannot bring that about.
-It stops too for a memo that is [too large to take](a47-a-memo-was-taken-in-part.md). A memo names its [era](a25-only-a-paused-leader-knows-the-term.md), and counts for nothing after an acceptance.
+A memo is taken [whole](a47-a-memo-was-taken-in-part.md), [however large](a48-a-large-memo-stops-a-route.md). A memo names its [era](a25-only-a-paused-leader-knows-the-term.md), and counts for nothing after an acceptance.
 
 **Where only a gateway knows.** Each answer [names the last write](../internal/node/hearsay.go) that is committed, and each request the latest that its courier has been told of. A leader that lacks it answers nothing more. As a rule it is a zombie.
 But if it then confirms that it still leads, a majority has lost the entry, and it and its followers mark their records as lost. The route stops as for any other loss, until the disks are back or the loss is accepted.
@@ -48,7 +48,7 @@ That first had these gaps, which are closed:
 - *The receipt, behind a trim.* We built this, in about 40 lines, and it is not in the code. `rsm.Written` and `mail.Place` also hold the scope and ID of the last decision, which follow the byte that says it is one.
   If `Contradicts` finds nothing and the index has been trimmed, the leader reads that receipt. One that is missing, or has another index or time, is a loss, unless the scope is retired or a divergence was accepted.
   The gateway in `sim.TestALostWriteIsNotSeenBehindATrim` was then given no answer, and none of 5,631 fresh seeds failed. It came too late for a change of the protocol that adds up to 260 bytes to each request, answer and heartbeat.
-  It still needs: the ID's digest in place of the ID, the format's golden file, guards and stories for the two exceptions, a check on receipts that older programs wrote, and someone to attack it.
+  It still needs: the ID's digest in place of the ID, the format's golden file, guards and stories for the two exceptions, a check on receipts that older programs wrote, and a review.
 - *A lost snapshot.* A leader that begins with a snapshot could name the last decision in it, if the manifest had that index and time. Failing that, a courier could keep the last decision that it was told of, beside a later place that is none. Neither is built.
 - *An accepted divergence.* The key could hold the last index that diverged, and excuse no later one. That is not built.
 

@@ -9,7 +9,7 @@ Each was tried on one machine. "Cold" means that all of Mayfly was killed with t
 | copies below PostgreSQL | an unseen copy that lacked 0.15 s was started as a primary, without a promotion | Cold, 101 and 119 lost; otherwise none, in one run. That is [N3](n3-the-last-second.md), and **open**: nothing in the server shows such a copy |
 | a route that is created as a backup begins | a creation between the dumps of three shards and of two | It came back stopped. Fixed: [M3](m3-created-as-a-backup-began.md) |
 | a frozen machine stamps late | simulator, a request before and after the freeze, from either machine | 30 s late in one case of the four. Fixed: [M4](m4-a-frozen-machine-stamped-late.md) |
-| two workers with no mailbox server in common | simulator, beside dead shards | A route of three stopped. Fixed: [M5](m5-no-mailbox-server-in-common.md) |
+| two workers with no mailbox server in common | simulator, beside dead shards | A route of three stopped. Fixed: [M5](m5-no-mailbox-server-in-common.md). It can still be late: [K13](k13-no-common-server-is-found-late.md) |
 | a process that is deaf on a lane | simulator: a leader, a keeper, a gateway | The gateway's calls hung. Fixed, if another gateway or keeper has those links, or the keeper has lost them too: [M7](m7-deaf-on-a-lane.md) |
 | the time to copy a record | simulator, as if a gigabyte were missing | A write waited 32 s. **Open:** [M8](m8-the-time-to-copy-a-record.md) |
 | a tie of clocks; no keeper | | See [U7](u7-tie-of-clocks.md) and [L10](l10-no-keeper.md) |

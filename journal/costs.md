@@ -1,6 +1,6 @@
 # What the fixes cost together
 
-Each bug's own file has what its fix costs. This page has what they cost the main job, and what an operator will notice.
+Each bug's own file has what its fix costs. This page has what they cost the main job on one machine, what several machines pay, and what an operator will notice.
 
 ## The main job
 
@@ -29,8 +29,42 @@ The same was run again after more fixes, on a VM that had cores stolen from it. 
 
 That suggests a tenth more processor time and a p99 that is a quarter longer, but it rests on one run. In the invalid runs the cores were alike, at 19.6 to 19.9.
 
-**Several machines pay more,** and have been measured only at a small size. [A19](a19-hidden-pause.md)'s first fix took a third off the holds a second, on a store with no delay. Its second, which asks every machine, took two fifths off the rest, and five sixths while one machine was silent.
-[M4](m4-a-frozen-machine-stamped-late.md) more than doubles the mail of a call whose leader is on the gateway's own machine. [A32](a32-beyond-the-seeds.md) took 120 idle machines' `up`s from 0.9 to 2.5 cores in all.
+It was run a third time at `c935744`, on one 32-core machine. All six runs were valid, and every answer was right.
+
+| each run | `52f117e` | `c935744` |
+|---|--:|--:|
+| write p50, ms | 25.6, 24.6, 23.6 | 24.8, 24.6, 25.1 |
+| write p99, ms | 58.6, 48.6, 42.2 | 45.6, 47.4, 49.9 |
+| write p99.9, ms | 147.5, 78.8, 69.6 | 73.7, 81.4, 73.7 |
+| cores | 19.2, 19.1, 18.4 | 19.5, 19.4, 19.5 |
+
+The waits are within the old program's range. The processor time is 2% more at the median. But a lone machine is spared the costliest fixes.
+
+## Several machines
+
+**They pay much more,** and have been measured only at a small size, as a rule in one to three runs with all the machines on four cores. Each row was measured by itself, and [docs/scale.md](../docs/scale.md) has not been run again.
+
+| what is done | what it costs |
+|---|---|
+| Each store call waits until every machine has been asked ([A19](a19-hidden-pause.md)). | On eight machines, with no delay in the store, the first fix took a third off the holds a second, and the second two fifths off the rest. With a store of 10 ms the second took an eighth off at the median, and 2.8 cores for 1.7. On 40 machines it took nearly half off. |
+| The same, while one machine is silent or slow ([A82](a82-a-machine-just-in-time.md)). | Every store call takes 20 to 40 ms, and 250 ms at first. Holds fell by two thirds with that store, and by five sixths with no delay. On 23 machines with some slow or paused, write p50 was 74 ms for 23. |
+| Each call waits for its peers' clocks ([M4](m4-a-frozen-machine-stamped-late.md), [M10](m10-two-frozen-machines.md)), on Lambda too. | A round trip, and up to four letters, or eight if the route is on two machines. In the simulator that is two fifths more mail and a fifth more processor time. On five machines a write took 6.8 ms for 4.1, and 7 to 12% fewer requests were answered. In slow mail a call may wait 3.3 s. |
+| A call on a route that is heard on fewer machines than a quorum waits for its launcher's next check ([U40](u40-only-frozen-machines-are-heard.md)). | Up to 100 ms a call: a write took 103 ms for 12. That includes routes of one node, and a cluster of three with one down. Every launcher checks twenty times as often. |
+| Each shard tells every machine its count ([A32](a32-beyond-the-seeds.md)). | The `up`s of 120 idle machines took 2.5 cores in all, for 0.9. |
+
+**Asking the time has made two known issues wider.** These are from the simulator, at the same capacity ([U50](u50-asking-the-time-in-slow-mail.md)):
+
+- [O7](o7-restart-of-a-busy-machine.md): after a pause of every worker on busy machines, a route was silent for 6 s in 15 to 18 seeds of 40. At `552bef5` it was 5.
+- [O10](o10-long-stop-of-the-mail.md): with little room, a stop of the mail for one second left a route silent for 8 or 9 s. At `552bef5` it was 4 to 8.
+
+## What waits longer
+
+- After an outage that leaves thousands of retries a second, `Retry-After` may be more than a second ([G10](g10-a-backlog-that-feeds-itself.md), [G30](g30-sent-away-for-too-long.md)).
+- A silent shard may be given up after 1.875 s, and not 1.5 ([S15](s15-a-pool-that-runs-out.md)). A DynamoDB table that is back may be found 0.9 s later ([K6](k6-a-table-stays-behind.md)).
+- At full launchers, a route that has given up its spare workers stops for some seconds at its next fault ([L31](l31-places-of-no-use.md)).
+- `accept-loss` reads every record of a stopped route whole, eight of a shard at a time, and on a slow store may have to be repeated ([V10](v10-an-acceptance-threw-memos-away.md), [V21](v21-too-many-logs-at-once.md), [V30](v30-too-many-newest-values-at-once.md)).
+- A route's name is not made again while most of its last life's shards are down ([U8](u8-names-at-version-1.md)).
+- The runbook's test of a refill does not reach 0 while an older keeper has the catalog ([K11](k11-the-gate-missed-the-catalog.md)).
 
 ## What is refused that was not
 
@@ -38,7 +72,7 @@ That suggests a tenth more processor time and a p99 that is a quarter longer, bu
 - Any machine that has seen a shard come further stops it ([A32](a32-beyond-the-seeds.md)), and on several machines each answer waits until every other has been asked ([A19](a19-hidden-pause.md)).
 - `mayfly init` needs all five seeds ([A7](a7-init-on-empty-seeds.md)).
 - A machine whose clock the others contradict, or cannot confirm, runs no worker ([U1](u1-one-wrong-clock.md), [P8](p8-two-vouch-for-each-other.md)).
-- Each gateway sends every idle route that it has used one message in three seconds, and a leader's appends are about 20 bytes longer ([A24](a24-only-others-know.md)).
+- After an accepted loss, one more loss can stop the route again until its records have rejoined ([A83](a83-lost-just-after-an-acceptance.md), [A110](a110-intact-records-that-lack-the-best-log.md)).
 - A route stops if a gateway knows of a write that it lacks ([A24](a24-only-others-know.md)), or if no disk can read one of its tables ([A41](a41-a-table-that-nobody-can-read.md)).
 - With `--tls`, an outside NATS or PostgreSQL must be verified, unless its URL says otherwise ([C8](c8-outside-links-in-the-clear.md)).
 - A machine takes on no more workers than `--max-workers` ([O3](o3-too-many-workers.md)), and as many again that are paused ([L20](l20-paused-workers-killed.md)).
@@ -50,3 +84,6 @@ That suggests a tenth more processor time and a p99 that is a quarter longer, bu
 - An instance's name ends in its `nodes-per-worker` ([U6](u6-nodes-per-worker.md)), and keepers' letters have more optional members ([L1](l1-keeper-with-dead-links.md)).
 - Indexes leap, to 16 digits, after a restore, an accepted loss or a route's second life ([U8](u8-names-at-version-1.md)). Records and letters carry an era after an accepted loss ([A25](a25-only-a-paused-leader-knows-the-term.md)).
 - A very long history is listed in bundles, which older programs cannot read ([W3](w3-a-busy-routes-history.md)).
+- Each gateway sends every idle route that it has used one message in three seconds, and requests, answers and appends are 20 to 40 bytes longer ([A24](a24-only-others-know.md)).
+- A log of over 3 MB is stored in parts ([A48](a48-a-large-memo-stops-a-route.md)). An older program's worker panics if it must copy one of over 4 MB ([S51](s51-an-older-worker-and-a-long-log.md)).
+- A deleted route whose indexes had leapt leaves eight bytes on each shard ([U8](u8-names-at-version-1.md)).

@@ -7,6 +7,7 @@ with two dead shards went on within 1.5 s, under the third worker.
 
 **Fix.** The keeper [moves](../internal/keeper/relocate.go) a worker whose node has been a candidate for longer than an election takes, if silent shards have left its group a bare majority and none of that gives another reason.
 The wait grows with the store's latency and with congestion, and moves that do not help back off like any other.
+Where the links drop packets in silence, the move can still come too late: [K13](k13-no-common-server-is-found-late.md).
 
 **Cost.** A move or two in vain, if such a group elects nobody for another reason.
 

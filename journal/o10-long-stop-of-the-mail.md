@@ -28,7 +28,8 @@ These are the seconds until every route was back, in five seeds of the test's wo
 Only the last is in time, and its pauses would themselves use up the five seconds after a partition. With searches 2 s apart and nothing else, the test still failed, and
 `sim.TestTheOnlyRightProgramGetsTheLogThatItNeedsToLead` then left a write unanswered for 10 s. On real processes, 705 workers were back after 1.9 and 2.3 s with it, and 2.6 and 2.8 s without. So none of this is in.
 
-Since [M10](m10-two-frozen-machines.md), a call on several machines takes four more letters, so the same servers have less room to spare.
+Since [M10](m10-two-frozen-machines.md), a call on several machines takes four more letters, so the same servers have less room to spare: [U50](u50-asking-the-time-in-slow-mail.md) has the figures.
+On one machine with 705 workers, a later kill of the servers took **7.6 s** beside other tests. At `c935744` a kill took 2.2 s and a stop **6.5 s**, in [one run each](o7-restart-of-a-busy-machine.md).
 
 **Cost.** Delay only.
 

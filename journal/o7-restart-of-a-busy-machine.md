@@ -52,6 +52,25 @@ At `552bef5` it was 33, and 6.9 s.
 
 Since M10 the same load needs more of the cores on several machines. The test's silence is then 7 s, and a pause of every worker is late more often: [U50](u50-asking-the-time-in-slow-mail.md) has the counts.
 
+This is one pass of every disturbance at `c935744`, on one machine, with the cluster on three cores. Each figure is the longest silence of a route in one run, in seconds.
+
+| disturbance | 100 routes, 505 workers | 140 routes, 705 workers |
+|---|--:|--:|
+| three workers in ten are killed | 1.3 | 2.7 |
+| every worker is killed | 3.4 | 4.1 |
+| every worker is paused for 5 s | 0.9 | 3.5 |
+| the shards are killed | 3.1 | 3.9 |
+| the shards are paused for 5 s | 1.0 | 3.7 |
+| the mailbox servers are killed | 1.5 | 2.2 |
+| the mailbox servers are paused for 5 s | 1.8 | **6.5** |
+| everything restarts | 4.6 | **6.9** |
+| everything is paused for 5 s | 0.7 | 0.7 |
+| four times the load for 5 s | 0.7 | 1.5 |
+| other programs take the cores for 5 s | 2.5 | 2.8 |
+
+Two runs of 22 were late, and none stayed down: 136 routes after the restart, and 14 after the pause of the mail, which is [O10](o10-long-stop-of-the-mail.md). Founding took 7.7 and 10.5 s.
+The earlier runs vary too much for one pass to show a gain.
+
 **Cost.** Delay only.
 
 **Test.** `sim.TestABusyMachineRestartsInTime` and `TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers`, which are expected to fail. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and, for workers that hang, `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.
