@@ -28,7 +28,7 @@
 | A shared worker that had lost one of its bids did not answer its own late duplicates, taking their letters for its own. Each then waited 2.25 s to make the same lost bid, and meanwhile the keeper counted the node as about to be claimed. Two or three in a row kept a group that needed the node down for over 5 s. | simulator, 2 seeds in 2 million | `worker.TestALateDuplicateDoesNotWaitForANodeThatItsTwinLost` |
 | In a long backlog, each command's fetches evicted those of the commands before it, so a new leader applied one command a store round trip and took over 5 s to answer. | the simulator: 20 of 2.1 million seeds, with a crowd of large writes and a tiny cache | `rsm.TestABacklogIsNotAppliedOneFetchAtATime` |
 | A keeper that was cut off together with a mailbox server took every worker for dead, and started 3,400 for a fleet of 1,000 ([scale.md](scale.md)). | a partition of 18 machines under load | `keeper.TestKeeperInTroubleEvictsNobody` |
-| The generator queued calls behind its dials to a destroyed gateway, and gave 391 up. | a gateway's machine destroyed under load | `TestQueuedCallsLeaveAServerThatWentDown` (the hung dials are simulated), `TestOnlyADeadPortIsLeftOut` |
+| The generator queued calls behind its dials to a destroyed gateway, and gave 391 up. | a gateway's machine destroyed under load | `TestOnlyADeadPortIsLeftOut`. The test that simulated the hung dials went in `1d51298` |
 | A failover to an asynchronous PostgreSQL standby lost 329 acknowledged holds, in silence ([standbys.md](standbys.md)). | an outside review | `e2e.TestAnAsynchronousStandbyStopsBookingsAndItsFailoverLosesNone` |
 | With a synchronous standby, a commit whose wait was cut short was acknowledged or read, and an old primary went on answering reads. | reasoning, and then the tests | `postgres.TestAWaitForTheStandbyThatIsCutShortIsNoAcknowledgment`, `TestAnOldPrimaryAnswersNothing` |
 | Once DynamoDB had throttled a node, its writer copied the same rows for ever, and the route stayed down ([dynamodb.md](dynamodb.md#throttling)). | an outside review | `dynamo.TestAHeavyHeadGetsLighterThoughEveryOtherCallFails`, `e2e.TestARouteGetsThroughABurstThatDynamoDBThrottles` |
