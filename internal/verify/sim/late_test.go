@@ -46,14 +46,14 @@ func TestALeaderOfABareMajorityIsReplacedInTimeOnASlowNetwork(t *testing.T) {
 	knownissue.Expect(t, "L70", "has no answer after 5s", err)
 }
 
-// No gateway has mail with the one machine that has all the workers. The keeper hears everybody, and nothing is slow.
+// No gateway has mail with any worker's machine. The keeper hears everybody, and nothing is slow.
 func TestARouteWhoseWorkersOnlyTheKeeperHearsIsAnswered(t *testing.T) {
 	t.Parallel()
 	err := oneRoute.play(t, func(s *service) {
-		sick := s.launchers[0]
-		s.gatherOn(sick)
-		for _, g := range s.gateways {
-			s.severMail(sick.host, g.host)
+		for _, m := range s.r.members {
+			for _, g := range s.gateways {
+				s.severMail(s.machineOf(m), g.host)
+			}
 		}
 		s.call(hold, recovery)
 	})
