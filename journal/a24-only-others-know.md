@@ -1,6 +1,6 @@
 # A24. A disk lost its last second with its worker, and only other processes knew of the writes
 
-**Fixed** from when a worker or a gateway that knows is heard. **Open** before that, where no fix is possible, and in three cases that have a fix left to try.
+**Fixed** from when a worker or a gateway that knows is heard. **Open** before that, where no fix is possible, and in two cases that have a fix left to try.
 
 **Showed.** In the simulator, in a check of the argument for [N3](n3-the-last-second.md). A booking was on three disks. Two were wiped under workers that ran on. The third went back to just before the booking, and its worker died. The route went on without it.
 
@@ -27,28 +27,26 @@ That first had these gaps, which are closed:
 - *A snapshot had covered the entry.* A place also has the entry's index and logged time. Both only rise, so a decision in the history that is before it by one and after it by the other shows the loss. The answer waits for that fetch.
 - *A tick or a repeat had taken the write's index behind that snapshot.* A place says if its index is a decision's, and that decision must then be in the history. An accepted divergence can undo one too, so its replay leaves a key in the state,
   and after that a missing decision shows nothing. An older program leaves no such key. If it undoes the very write that a gateway names, the route stops, and `accept-loss` lets it go on with all its log.
+- *The history had been trimmed there.* A place also has its decision's scope and ID, and the leader then reads that receipt. One that is missing, or has another index or time, is a loss,
+  unless the scope is retired or a divergence was accepted. A trim drops no decision before its full receipt is stored, and older programs write the same receipts.
 - *The same term was won again.* The logged time tells the two entries apart.
 - *A paused worker left no memo.* Followers hear of the last write from their leader. A worker that finds that its shard has restarted, and that another has had its record since, tells every node, as a courier would. Each keeps that for when it leads.
 - *The route was stopped a second time,* after the first disks had come back, by a gateway that had only read meanwhile. It had been told of the empty entry that opens a term. Now only an entry with a decision is named, or a snapshot's last if
   the leader has met none since. A write that was answered meanwhile still stops the route again, as it should: it is lost.
 
-**What is left.** Each of these has two histories in which the route reads the same, and in one of them it must serve. For three, a place or the state could hold more: see below.
+**What is left.** Each of these has two histories in which the route reads the same, and in one of them it must serve. For two, a place or the state could hold more: see below.
 
 - *Others are served until the one who knows is heard.* In one history the booking is lost and its gateway is paused. In the other it never reached a disk, and that gateway died. The same disks are wiped in both. So no rule can wait for a gateway,
   or for a paused worker. A shorter time between reminders would only narrow this.
 - *A worker had the entry, and had not heard that it was committed.* In the other history it never was, and a later leader rightly replaced it.
-- *The history has been trimmed there,* so the gateway has been silent for all of `--log-retention`. Once the sailing is retired too, nothing is left that differs. Until then its receipt does: see below.
+- *The history has been trimmed there, and the sailing retired,* so the gateway has been silent for all of `--log-retention`. Nothing is left that differs.
 - *Behind a snapshot, the gateway names no decision, but the end of an earlier snapshot that was lost too,* and no decision shortly before that index is too late. Nothing is known to have been at that index but a tick.
   We built a look further back, through 64 indexes whatever the tables. Seeds 120 and 1186 then missed the five seconds, so it reads one more table at most.
-- *Behind a snapshot, a tick has the write's index, and the route has had a divergence accepted.* In the other history that divergence undid the write. The key does not say where it was, so this holds for later writes too, needlessly.
+- *Behind a snapshot, a tick has the write's index or the history is trimmed there, and the route has had a divergence accepted.* In the other history that divergence undid the write. The key does not say where it was, so this holds for later writes too, needlessly.
 - *A restore, an era or 500 terms lie between.* In the other history an operator has given the entry up, in the last case with an older program, which begins no era.
 
 **Left to try.**
 
-- *The receipt, behind a trim.* We built this, in about 40 lines, and it is not in the code. `rsm.Written` and `mail.Place` also hold the scope and ID of the last decision, which follow the byte that says it is one.
-  If `Contradicts` finds nothing and the index has been trimmed, the leader reads that receipt. One that is missing, or has another index or time, is a loss, unless the scope is retired or a divergence was accepted.
-  The gateway in `sim.TestALostWriteIsNotSeenBehindATrim` was then given no answer, and none of 5,631 fresh seeds failed. It came too late for a change of the protocol that adds up to 260 bytes to each request, answer and heartbeat.
-  It still needs: the ID's digest in place of the ID, the format's golden file, guards and stories for the two exceptions, a check on receipts that older programs wrote, and a review.
 - *A lost snapshot.* A leader that begins with a snapshot could name the last decision in it, if the manifest had that index and time. Failing that, a courier could keep the last decision that it was told of, beside a later place that is none. Neither is built.
 - *An accepted divergence.* The key could hold the last index that diverged, and excuse no later one. That is not built.
 
@@ -56,9 +54,9 @@ That first had these gaps, which are closed:
 
 **Cost.** One write of the log when a worker finds its record lost, and that worker keeps its old entries until it has rejoined. A rejoin without a trusted majority reads each lost record whole, once.
 Older programs neither write nor read memos. An acceptance draws on them since [V10](v10-an-acceptance-threw-memos-away.md).
-Requests, answers, appends and heartbeats are about 20 to 40 bytes longer. Older programs skip those bytes. A gateway sends each idle route that it has used one message in three seconds, and has one back. See [A90](a90-reminders-went-astray.md) and [A91](a91-reminders-without-end.md).
-A gateway's first answer from a new leader waits for a piece or two of the history, if a snapshot has covered all that it knew.
+Requests, answers, appends and heartbeats are about 20 to 40 bytes longer, and by the last write's scope and ID: 260 bytes more at most. Older programs skip those bytes. A gateway sends each idle route that it has used one message in three seconds, and has one back. See [A90](a90-reminders-went-astray.md) and [A91](a91-reminders-without-end.md).
+A gateway's first answer from a new leader waits for a piece or two of the history, if a snapshot has covered all that it knew, or for a receipt if that has been trimmed.
 
 **Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`.
-For gateways and paused workers, the stories in `sim/hearsay_test.go`, which has one for each gap above, and three in which the route must go on. Every seed fails if a route that has lost nothing is stopped so. With real processes, `e2e.TestAGatewayThatKnowsOfALostBookingStopsItsRoute`.
-`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows`, `sim.TestALostWriteIsNotSeenBehindATrim` and `sim.TestALostWriteIsNotSeenIfOnlyALostSnapshotIsNamed` are expected to fail.
+For gateways and paused workers, the stories in `sim/hearsay_test.go`, which has one for each gap above, and others in which the route must go on. Every seed fails if a route that has lost nothing is stopped so. With real processes, `e2e.TestAGatewayThatKnowsOfALostBookingStopsItsRoute`.
+`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` and `sim.TestALostWriteIsNotSeenIfOnlyALostSnapshotIsNamed` are expected to fail.

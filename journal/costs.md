@@ -84,6 +84,6 @@ The waits are within the old program's range. The processor time is 2% more at t
 - An instance's name ends in its `nodes-per-worker` ([U6](u6-nodes-per-worker.md)), and keepers' letters have more optional members ([L1](l1-keeper-with-dead-links.md)).
 - Indexes leap, to 16 digits, after a restore, an accepted loss or a route's second life ([U8](u8-names-at-version-1.md)). Records and letters carry an era after an accepted loss ([A25](a25-only-a-paused-leader-knows-the-term.md)).
 - A very long history is listed in bundles, which older programs cannot read ([W3](w3-a-busy-routes-history.md)).
-- Each gateway sends every idle route that it has used one message in three seconds, and requests, answers and appends are 20 to 40 bytes longer ([A24](a24-only-others-know.md)).
+- Each gateway sends every idle route that it has used one message in three seconds, and requests, answers and appends are 20 to 40 bytes longer, and by the last write's scope and ID, 260 bytes more at most ([A24](a24-only-others-know.md)).
 - A log of over 3 MB is stored in parts ([A48](a48-a-large-memo-stops-a-route.md)). An older program's worker panics if it must copy one of over 4 MB ([S51](s51-an-older-worker-and-a-long-log.md)).
 - A deleted route whose indexes had leapt leaves eight bytes on each shard ([U8](u8-names-at-version-1.md)).

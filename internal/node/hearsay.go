@@ -45,6 +45,9 @@ func (l *leader) committed() mail.Place {
 	}
 	p := l.member.place(w.Term, w.LogIndex)
 	p.Index, p.At, p.Decided = w.Index, w.At, w.Decided
+	if w.Decided {
+		p.Scope, p.ID = w.Scope, w.ID
+	}
 	return p
 }
 
@@ -89,7 +92,10 @@ func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
 	case l.applier.state.LogIndex() < p.LogIndex:
 		return false, false
 	}
-	if lacks, ok = l.applier.state.Contradicts(p.Index, p.At, p.Decided); ok && !lacks {
+	if lacks, ok = l.applier.state.Contradicts(p.Index, p.At, p.Decided); ok && !lacks && p.ID != "" {
+		lacks, ok = l.applier.state.LacksReceipt(p.Scope, p.ID, p.Index, p.At)
+	}
+	if ok && !lacks {
 		if len(h.found) == maxPlaces {
 			clear(h.found)
 		}

@@ -94,6 +94,24 @@ func (s *State) Contradicts(index uint64, at int64, decided bool) (contradicts, 
 	return ok && contradicts, ok
 }
 
+// LacksReceipt is Contradicts for a decision that the history has given up. Every snapshot without its note has its
+// full receipt (see salvage), unless the scope is retired or an accepted divergence has undone it.
+func (s *State) LacksReceipt(scope, id string, index uint64, at int64) (lacks, ok bool) {
+	if index > s.tree.Trimmed() {
+		return false, true
+	}
+	name := func() string { return "receipt of " + strconv.FormatUint(index, 10) + " " + scope + " " + id }
+	o, ok := s.read(name, func(txn *lsm.Txn) state.Outcome {
+		s.tx.begin(txn, scope, s.applied, false)
+		retired := s.tx.retired()
+		_, first := decodeReceipt(txn.Get(s.tx.receiptKey(id)))
+		lacks = !retired && (first.Index != index || first.At != at) && txn.Get(divergedKey) == nil && !txn.Missed()
+		return state.Outcome{Status: state.Decided}
+	})
+	ok = ok && o.Status != state.Overloaded
+	return ok && lacks, ok
+}
+
 // A listing is a stretch of the history.
 type listing struct {
 	body  codec.Writer

@@ -41,7 +41,8 @@ type State struct {
 	next    int          // the first command of that entry that is not applied
 	digest  digest       // of the commands before that one
 	tx      tx
-	decided uint64 // the index of the last decision among those before it, or 0
+	decided uint64      // the index of the last decision among those before it, or 0
+	decider commandName // and its command
 	written Written
 
 	// These are log indexes.
@@ -120,7 +121,8 @@ func (s *State) At() int64 { return s.applied.At }
 // Written is the progress as of the last decision, or of the snapshot that was opened if there is none since.
 type Written struct {
 	lsm.Progress
-	Decided bool // so the history has a decision at that index
+	Decided   bool   // so the history has a decision at that index
+	Scope, ID string // of its command
 }
 
 // Written returns the last write.
@@ -188,7 +190,7 @@ func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool
 		s.tx.commit(c)
 		note := encodeNote(c, o, s.tx.keeping)
 		s.tree.Note(o.Index, o.At, note)
-		s.decided = o.Index
+		s.decided, s.decider = o.Index, commandName{c.Scope, c.ID}
 		o.Answer = note[len(note)-len(o.Answer):] // the machine may reuse its buffer
 	}
 	s.step(b)
@@ -222,7 +224,7 @@ func (s *State) finish(term uint64, b state.Batch) {
 	s.applied.LogIndex, s.applied.Term = s.applied.LogIndex+1, term
 	if s.decided != 0 {
 		// After a divergence, the next program may decide otherwise again.
-		s.written = Written{s.applied, uint64(s.digest) == b.Digest}
+		s.written = Written{s.applied, uint64(s.digest) == b.Digest, s.decider.scope, s.decider.id}
 		s.written.Index = s.decided
 	}
 	s.next, s.digest, s.decided = 0, 0, 0

@@ -14,6 +14,8 @@ type Place struct {
 	At    int64
 	// Decided says that a decision was made at that index. A tick or a repeat makes none.
 	Decided bool
+	// Its command's scope and ID, if they are known. Their receipt outlasts a trim of the history.
+	Scope, ID string
 }
 
 // Comparable reports whether no restore or accepted loss is known to lie between two places.
@@ -46,6 +48,10 @@ func (p Place) encode(w *codec.Writer) {
 		body.Int(p.At)
 		if p.Decided {
 			body.Byte(1)
+			if p.ID != "" {
+				body.String(p.Scope)
+				body.String(p.ID)
+			}
 		}
 	}
 	w.Byte(byte(kindPlace))
@@ -59,6 +65,9 @@ func decodePlace(r *codec.Reader, messages []Message) {
 	if body.Len() > 0 {
 		p.Index, p.At = body.Uint(), body.Int()
 		p.Decided = body.Len() > 0 && body.Byte() == 1
+		if body.Len() > 0 {
+			p.Scope, p.ID = body.String(), body.String()
+		}
 	}
 	if body.Err() != nil || len(messages) == 0 {
 		r.Fail()

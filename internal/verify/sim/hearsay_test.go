@@ -207,7 +207,7 @@ func TestATickInThePlaceOfALostWriteIsSeenBehindASnapshot(t *testing.T) {
 }
 
 // The same, but the history has been trimmed there.
-func TestALostWriteIsNotSeenBehindATrim(t *testing.T) {
+func TestALostWriteIsSeenBehindATrim(t *testing.T) {
 	var err error
 	play(t, func(s *stage) {
 		s.loseWhatOnlyAGatewayKnows()
@@ -224,7 +224,57 @@ func TestALostWriteIsNotSeenBehindATrim(t *testing.T) {
 			err = errors.New("the gateway that saw the sailing open is told of none")
 		}
 	})
-	knownissue.Expect(t, "A24", "is told of none", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// trimHistory has the history give up all that it holds. Sailing s2 must be open.
+func (s *stage) trimHistory() {
+	s.snapshot()
+	s.plan.retention = 2 * time.Second
+	s.deploy(ledger.Ledger{})
+	s.must("a seat is held", s.ask(1, "s2", hold))
+	s.wait(10 * time.Second)
+}
+
+// Nothing is lost. The write that the gateway names has left a receipt, or its sailing has taken that with it.
+func TestAGatewayDoesNotDisputeATrim(t *testing.T) {
+	for name, c := range map[string]ledger.Command{"of a living sailing": hold, "of a retired one": {Op: ledger.Retire}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				s.openSailing()
+				s.wait(100 * ms)
+				cut := s.bar(s.through(0))
+				s.must("the sailing is written to", s.ask(1, "s1", c))
+				s.must("another sailing opens", s.ask(1, "s2", open))
+				s.trimHistory()
+				cut.drop()
+				s.must("the seats are read", s.ask(0, "s2", readSeats))
+			})
+		})
+	}
+}
+
+// An accepted divergence has undone the write that the gateway names, so that has no receipt.
+func TestAGatewayDoesNotDisputeADivergenceBehindATrim(t *testing.T) {
+	play(t, func(s *stage) {
+		noSnapshot := s.bar(tables)
+		s.openSailing()
+		s.must("a seat is held", s.ask(0, "s1", hold))
+		s.wait(100 * ms)
+		cut := s.bar(s.through(0))
+		s.r.ruined, s.pastGivenUp = true, true
+		s.deploy(holdless{})
+		noSnapshot.drop()
+		s.wait(2 * time.Second)
+		g, order := s.gateways[1], mail.Request{Verb: mail.AcceptDivergence, From: s.r.lastStamped()}
+		g.post(func() { g.courier.Do(s.r.Group, order, func(state.Outcome, error) {}) })
+		s.must("another sailing opens", s.ask(1, "s2", open))
+		s.trimHistory()
+		cut.drop()
+		s.must("the seats are read", s.ask(0, "s1", readSeats))
+	})
 }
 
 // The gateway's last answer is from a leader that began with a snapshot, and so names only that snapshot's end,

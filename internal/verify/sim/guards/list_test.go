@@ -1369,8 +1369,23 @@ var guards = []guard{
 	},
 	{
 		name:  "but not after an accepted divergence",
-		edits: []edit{{"internal/node/rsm/history.go", " && txn.Get(divergedKey) == nil", ""}},
+		edits: []edit{{"internal/node/rsm/history.go", "!txn.Missed() && txn.Get(divergedKey) == nil", "!txn.Missed()"}},
 		test:  test{"internal/verify/sim", "TestAGatewayDoesNotDisputeAnAcceptedDivergence"},
+	},
+	{
+		name:  "behind a trim, a receipt that is missing is a loss",
+		edits: []edit{{"internal/node/hearsay.go", `ok && !lacks && p.ID != ""`, "false"}},
+		test:  test{"internal/verify/sim", "TestALostWriteIsSeenBehindATrim"},
+	},
+	{
+		name:  "a retired scope needs no receipt",
+		edits: []edit{{"internal/node/rsm/history.go", "retired := s.tx.retired()", "retired := false"}},
+		test:  test{"internal/verify/sim", "TestAGatewayDoesNotDisputeATrim"},
+	},
+	{
+		name:  "an accepted divergence may have undone a receipt",
+		edits: []edit{{"internal/node/rsm/history.go", "first.At != at) && txn.Get(divergedKey) == nil", "first.At != at)"}},
+		test:  test{"internal/verify/sim", "TestAGatewayDoesNotDisputeADivergenceBehindATrim"},
 	},
 	{
 		name:  "a follower passes a reminder on",
