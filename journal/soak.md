@@ -94,3 +94,5 @@ That soak ran for 20 minutes. Its two misses are the first below. The other thre
 | 1004519087706871 | `91e5a83` | Every host is 60 ms late. A whole crew is moved in turns from a machine that has lost shards and mail, and then a shard restarts. | [L72](l72-moves-wait-in-turn.md) |
 
 None of the five was covered by a known issue as it then stood. L5 spoke only of short pages and of new leaders, and now has a test for each of its two seeds.
+
+A soak of two minutes at `bfae9ca` ran 4,631 seeds. None broke safety, and one was late: seed 1065705056281660, which is [A131](a131-a-rejoin-beside-an-unheard-worker.md).

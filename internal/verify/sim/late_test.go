@@ -60,6 +60,24 @@ func TestARouteWhoseWorkersOnlyTheKeeperHearsIsAnswered(t *testing.T) {
 	knownissue.Expect(t, "A130", "has no answer after 5s", err)
 }
 
+// Four shards restart, so most records must rejoin, just as the machine of one of their workers loses all its mail.
+func TestARejoinBesideAnUnheardWorkerIsQuickOnASlowNetwork(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		s.book(30, 40)
+		leader, followers := s.roles()
+		h := s.machineOf(followers[0])
+		for _, m := range []*member{leader, followers[0], followers[1], followers[2]} {
+			s.reboot(m.shard)
+			m.shard.down = 0
+		}
+		s.mailCuts = append(s.mailCuts, &cut{h.place, ^h.place}, &cut{^h.place, h.place})
+		s.slowDown(slowness{lag: 100 * ms}, s.hosts...)
+		s.call(hold, recovery)
+	})
+	knownissue.Expect(t, "A131", "has no answer after 5s", err)
+}
+
 // The followers take entries but can copy no snapshot, so the next leader must replay them all. The store is quick.
 // Only the successors have tiny tables, which keeps the test cheap.
 func TestAFollowerWhoseCopiesLaggedLeadsInTime(t *testing.T) {
