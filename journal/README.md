@@ -62,6 +62,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [N2](n2-folder-is-missing.md) A lone machine whose data folder is missing founds an empty ledger
 - [N3](n3-the-last-second.md) Most disks lose their last second, and the workers go too
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
+- [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
 - [N5](n5-only-clock.md) A machine's only clock expires its holds
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
@@ -74,10 +75,14 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, and none is moved
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
+- [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes runs out of time, and accepts nothing
+- [Y1](y1-a-used-name-waits.md) A name that has been used before is not created while most of its earlier route's shards are down
+- [Y2](y2-no-room-for-a-date.md) A route's deletion does not end while most of its disks have no room at all
 - [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
 - [O10](o10-long-stop-of-the-mail.md) A busy cluster can take over five seconds to come back from a stop of all its mailbox servers
+- [K6](k6-a-table-stays-behind.md) A DynamoDB table with little room to spare stayed overloaded after it was slow
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
 - [L70](l70-a-leader-that-cannot-commit.md) On a slow network, a leader that cannot commit is replaced too late
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
@@ -139,7 +144,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [V20](v20-half-an-acceptance-shut-out-memos.md) An acceptance that was cut short could still throw away what memos held
 - [S50](s50-a-long-log-left-no-memo.md) A log that no write holds left no memo, and its writes could be lost in silence
 - [L60](l60-the-last-to-know-made-room.md) At full launchers, the keeper ended the last worker that knew of a booking
-- [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 - [K11](k11-the-gate-missed-the-catalog.md) The runbook called a refill over while the catalog's records were still empty
 - [K12](k12-the-gate-trusted-idle-keepers.md) The runbook called a refill over while no keeper knew anything
 - [M10](m10-two-frozen-machines.md) A leader and a gateway that were frozen together stamped a hold too early
@@ -251,7 +255,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A82](a82-a-machine-just-in-time.md) With A19's fix, one slow machine held up every store call of the cluster
 - [A92](a92-a-date-held-up-a-deletion.md) A route could not be deleted from a very full disk, or if an object of its was gone
 - [S15](s15-a-pool-that-runs-out.md) A slow PostgreSQL stopped routes, though it answered within 1.5 s
-- [K6](k6-a-table-stays-behind.md) A DynamoDB table with little room to spare stayed overloaded after it was slow
 - [V21](v21-too-many-logs-at-once.md) The loss of many routes with long logs could not be accepted
 - [V30](v30-too-many-newest-values-at-once.md) An inspection of many routes with long logs found healthy shards unreachable
 - [K4](k4-late-reports-after-a-takeover.md) A keeper that had just taken over believed a dead worker's late report

@@ -59,4 +59,4 @@ A gateway's first answer from a new leader waits for a piece or two of the histo
 
 **Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`.
 For gateways and paused workers, the stories in `sim/hearsay_test.go`, which has one for each gap above, and others in which the route must go on. Every seed fails if a route that has lost nothing is stopped so. With real processes, `e2e.TestAGatewayThatKnowsOfALostBookingStopsItsRoute`.
-`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` and `sim.TestALostWriteIsNotSeenIfOnlyALostSnapshotIsNamed` are expected to fail.
+`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows`, `sim.TestALostWriteIsNotSeenIfOnlyALostSnapshotIsNamed` and `sim.TestALostWriteIsNotSeenAfterAnAcceptedDivergence` are expected to fail.

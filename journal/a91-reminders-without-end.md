@@ -10,5 +10,6 @@ A reminder also has the courier's clock now, since an older leader took the zero
 At first a deleted route's late answer could start the timer with nothing to remind, and the next route a second one. Only a route that joins the list starts it now.
 
 **Cost.** None. A library client learns of a deletion only when it next reads the list. The admin port, which calls a route only for an upgrade or a divergence, goes on reminding that one until it restarts.
+That breaks no promise: it is one message in three seconds, to a deleted group whose ID no other has.
 
 **Test.** `courier.TestADeletedGroupIsNotReminded` and `courier.TestALateAnswerOfADeletedGroupStartsNoTimer`. The worker's timer has only a measurement, on fewer cores and beside other work: 146 millicores for the 60 routes.

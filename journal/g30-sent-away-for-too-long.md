@@ -10,6 +10,6 @@ A route that one gateway cannot reach counts as out there.
 **Fix.** The wait is at most three seconds while the route is silent. Afterwards it is at most as long as the refusals have gone on since. In the real case it was then 3 s during the outage, and at most 6 s after it.
 
 **Cost.** In the gateway's model, the backlogs of the longest outages drain more slowly or not at all, as before G10's fix: see there. A gateway that goes on refusing for half a minute after so long an outage can still name a wait that
-is beyond the Go client's patience.
+is beyond the Go client's patience. That breaks no further promise: the call ends in an error and took no effect, and a gateway that refuses for so long after an outage is G10, which is open.
 
 **Test.** `gateway.TestNobodyIsSentAwayForLongerThanTheBacklogHasLasted`.

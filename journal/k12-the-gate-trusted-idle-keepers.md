@@ -7,5 +7,6 @@
 **Fix.** Routes that no keeper speaks for count in `mayfly_routes_down{cause="unheard"}`. A keeper that has not read the list knows of no routes, but then the catalog counts as unwell ([K11](k11-the-gate-missed-the-catalog.md)).
 
 **Cost.** A dead keeper's routes count as down until another has taken them. Buckets that two keepers hold for a moment count twice, and may hide as many that none holds.
+By our reading that breaks no promise: the runbook asks for 0 for some seconds, and a bucket has no keeper only until the others have missed its last one, which takes about a second.
 
 **Test.** The same as K11's.

@@ -1,5 +1,7 @@
 # K6. A DynamoDB table with little room to spare stayed overloaded after it was slow
 
+**Fixed** for a table with some room to spare. **Open** for one with none.
+
 **Showed.** At `fa1cb86`, on the emulators of DynamoDB and Lambda, behind a queue that passed 600 requests a second. Three routes wrote well. The queue then passed 150 a second for 12 s, and 600 again. With `--lifetime 40s` it stayed
 0.4 to 0.65 s behind for the 30 s that were watched, and routes wrote on and off. With `--lifetime 10m` all wrote again within 9 s. That is one run of each. A real table refuses what is over its limit, and that was not tried.
 
@@ -52,8 +54,13 @@ Those are the longest silences of two seeds. On the emulators, behind a new queu
 So that queue does not show the first case even at `552bef5`. In the second row the load draws 900 to 1,000 requests a second when it may, so the table stayed full after the fault.
 With 20 nodes a worker and lives of 10 min, every route wrote 3.0 s after a hang of the table, and 3.2 s after an outage. With lives of 60 s those cores were full, and routes kept losing their leaders, as they did at `552bef5`.
 
+**What is left.** The 5.9 s above is over the five seconds. The simulator shows the like with lives of 40 s and a table of 320 requests a second, which serves 20 for 12 s: the longest silence after that was 6 to 7 s, in four seeds of four.
+Such a table is at its limit even with no fault, when the same seeds had silences of 2.0 to 5.6 s. With lives of an hour and 300 requests a second, it was 2 to 4 s after the fault.
+So we infer that the successors' requests are what does not fit. Left to try: the keeper starts no successor for a worker that still has time while the table is behind.
+
 **Cost.** While its leader's shard is that slow, a read that arrives during a round waits for a later round or an entry.
 In the simulator, with calls of 0.95, 1.2 and 1.5 s, the median of 320 reads went from 1.0, 1.2 and 1.7 s to 1.4, 1.8 and 4.0 s. All were answered. The slowest took 4, 6 and 25 s before, and 4, 5 and 26 s after.
 A process whose requests were lost, and not answered late, may find up to 0.9 s later that the table is back.
 
 **Test.** `sim.TestRoutesComeBackInTimeWhenATableIsQuickAgain`, `sim.TestRoutesComeBackInTimeWhenAFullTableIsQuickAgain`, `dynamo.TestACounterIsReadWithOneRequest` and `dynamo.TestManyProcessesLeaveASlowTableAShortQueue`.
+`sim.TestRoutesComeBackInTimeWhenATableWithNoRoomIsQuickAgain` is expected to fail.

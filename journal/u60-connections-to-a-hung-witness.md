@@ -6,6 +6,7 @@
 
 **Fix.** The [check](../internal/cluster/timecheck/timecheck.go) gives up a connection or a handshake after three seconds. In the same run there were under 150 files after 40 s.
 They still grew by about one a second, we infer from the rarer calls between machines, which have no such limit.
+That breaks no promise that we know of: no call waits for those files, and by our reading, not by a run, the growth ends when the hung machine's queue of connections is full (`somaxconn`, 4,096 as a rule).
 
 **Cost.** The check has connections of its own, and a witness whose every handshake takes over three seconds is not heard.
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -88,4 +89,39 @@ func TestADeletionMakesRoomForItsDateOnAFullDisk(t *testing.T) {
 	if len(page.Items) != 1 || provision.DateOf(page.Items[0]) != date {
 		t.Errorf("%q is left, and not the date %d", page.Items, date)
 	}
+}
+
+// A brimming disk takes claims and deletes, and no put.
+type brimming struct{ store.Shards }
+
+func (s brimming) Write(shard int, claim store.Claim, b store.Batch, done func(error)) {
+	if len(b.Puts) > 0 {
+		go done(diskstore.ErrFull)
+		return
+	}
+	s.Shards.Write(shard, claim, b, done)
+}
+
+// Bug Y2. A route whose indexes have not leapt is deleted from the same disks.
+func TestARouteIsDeletedFromDisksWithNoRoomAtAll(t *testing.T) {
+	deleteRoute := func(leapt bool) error {
+		b := newBirth(t)
+		g, inv := b.pending[0], b.inspect(b.pending[0])
+		inv.Reborn = leapt
+		errs, err := provision.Create(t.Context(), b.disks.shards, inv)
+		b.check(errors.Join(err, errs[0]))
+		b.check(b.client.Advance(t.Context(), catalog.Deleting, g))
+		b.check(b.client.Refresh(t.Context()))
+		for range 5 {
+			err = erase(t.Context(), b.client, brimming{b.disks.shards}, g)
+		}
+		if b.check(b.client.Refresh(t.Context())); b.client.Stage(g) == catalog.Deleting {
+			return fmt.Errorf("the name stays taken: %w", err)
+		}
+		return nil
+	}
+	if err := deleteRoute(false); err != nil {
+		t.Fatal(err)
+	}
+	knownissue.Expect(t, "Y2", "the name stays taken: route: "+diskstore.ErrFull.Error(), deleteRoute(true))
 }

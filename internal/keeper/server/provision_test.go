@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
@@ -13,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
@@ -149,4 +151,30 @@ func TestALifeIsDatedAfterThoseThatWereErased(t *testing.T) {
 	if floor := state.Floor(b.inspect(pending[0]).Term()); floor <= given {
 		t.Errorf("it begins at index %d, and %d has been given out", floor, given)
 	}
+}
+
+// Bug Y1. Five shards of eight are up, which is enough for a new name.
+func TestAUsedNameIsCreatedWhileItsOldShardsAreDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, shards := newBirth(t), memstore.NewShards(8)
+		b.disks.shards = shards
+		b.client = catalog.NewClient(b.listing, catalog.Config{ShardHosts: []string{"a", "b", "c", "d", "e", "f", "g", "h"}, Shards: shards})
+		first := b.pending[0]
+		_, err := Provision(t.Context(), b.client, b.disks, b.pending)
+		b.check(err)
+		b.check(b.client.Advance(t.Context(), catalog.Deleting, first))
+		b.check(erase(t.Context(), b.client, shards, first))
+		for _, shard := range first.Shards[2:] {
+			shards[shard].Store(nil)
+		}
+
+		create := func(name string) error {
+			b.check(b.client.Create(t.Context(), "", []string{name}, 5))
+			b.check(b.client.Refresh(t.Context()))
+			_, err := Provision(t.Context(), b.client, b.disks, b.client.Known(catalog.Pending))
+			return err
+		}
+		b.check(create("new"))
+		knownissue.Expect(t, "Y1", "read how far the indexes of route have come", create(first.Name))
+	})
 }

@@ -7,9 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -65,4 +67,29 @@ func TestManyLongLogsAreInspected(t *testing.T) {
 			t.Fatalf("%d records are intact, and %d unreachable", inv.Count(Intact), inv.Count(Unreachable))
 		}
 	}
+}
+
+// tardyShards take a second for each read.
+type tardyShards struct{ store.Shards }
+
+func (s tardyShards) Read(shard int, q store.Query, done func(store.Page, error)) {
+	time.AfterFunc(time.Second, func() { s.Shards.Read(shard, q, done) })
+}
+
+// Bug Y3. The admin port gives accept-loss a minute, and nothing is accepted until every route has been inspected.
+func TestTheLossOfManyRoutesIsInspectedOnASlowStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 2}}}.stage(t)
+		inspect := func(routes int) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, err := Inspect(ctx, tardyShards{b.shards}, slices.Repeat([]group.Group{b.group}, routes)...)
+			return err
+		}
+		if err := inspect(50); err != nil {
+			t.Fatal(err)
+		}
+		knownissue.Expect(t, "Y3", context.DeadlineExceeded.Error(), inspect(500))
+		time.Sleep(time.Minute) // the reads that are under way end
+	})
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
@@ -447,4 +449,38 @@ func TestAGatewayDoesNotDisputeAnAcceptedDivergence(t *testing.T) {
 		cut.drop()
 		s.must("the seats are read", s.ask(0, "s1", readSeats))
 	})
+}
+
+// A divergence is accepted. Only then is a write lost, and a tick takes its index behind a snapshot.
+func TestALostWriteIsNotSeenAfterAnAcceptedDivergence(t *testing.T) {
+	var err error
+	play(t, func(s *stage) {
+		noSnapshot := s.bar(tables)
+		s.elect(A)
+		s.must("another sailing opens", s.ask(1, "s2", open))
+		s.must("a seat is held", s.ask(1, "s2", hold))
+		s.wait(100 * ms)
+		s.r.ruined, s.pastGivenUp = true, true
+		s.deploy(holdless{})
+		noSnapshot.drop()
+		s.wait(2 * time.Second)
+		g, order := s.gateways[1], mail.Request{Verb: mail.AcceptDivergence, From: s.r.lastStamped()}
+		g.post(func() { g.courier.Do(s.r.Group, order, func(state.Outcome, error) {}) })
+		s.must("a third sailing opens", s.ask(1, "s3", open))
+		s.snapshot()
+		s.deploy(ledger.Ledger{})
+		s.silence = s.bar(raft(raftpb.MsgPreVote), not(from(s.current[A])))
+
+		s.loseWhatOnlyAGatewayKnows()
+		cut := s.bar(s.through(0))
+		s.snapshot() // which logs a tick
+		s.must("a fourth sailing opens", s.ask(1, "s4", open))
+		s.snapshot()
+		cut.drop()
+		op := s.call(0, readSeats)
+		if s.try(func() bool { return op.answered }) {
+			err = errors.New("the gateway that saw the sailing open is told of none")
+		}
+	})
+	knownissue.Expect(t, "A24", "is told of none", err)
 }

@@ -119,3 +119,62 @@ func TestNoWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
 		}
 	}
 }
+
+// What is left of bug A120. In that story the shard of the worker that remembers stays up, so the keeper sends the worker
+// away. The story is then played again, and the shard comes back empty from a restart just before that moment.
+func TestNoWorkerMakesRoomJustAfterItsShardHasRestarted(t *testing.T) {
+	var sentAway time.Duration
+	story := func(s *service) {
+		leader, others := s.roles()
+		remembers := s.r.leader
+		lose := func(r *route, on ...*member) {
+			for _, k := range slices.Clone(s.workers) {
+				isLost := func(m *member) bool { return m.shard == r.member(k.Slot.Node).shard }
+				if k.Slot.Crew == r.Crew && slices.ContainsFunc(on, isLost) {
+					k.kill()
+				}
+			}
+			s.mostWorkers = len(s.workers)
+		}
+		failOver := func(sh *shard, disk *version) {
+			sh.restore(disk)
+			s.reboot(sh)
+			sh.down = 0
+			for _, r := range s.groups() {
+				for _, m := range r.members {
+					if m.shard == sh {
+						m.lost = true
+						m.rereadHead()
+					}
+				}
+			}
+		}
+		lose(s.r, others[2:]...)
+		old := others[1].shard.current
+		s.call(hold, recovery)
+
+		s.stopShards(others[0])
+		lose(s.r, others[:2]...)
+		lose(s.routes[1], leader, others[0], others[1])
+		failOver(others[1].shard, old)
+		for _, r := range s.routes {
+			s.begin(r.operation("s1", hold), s.gateways[0], func() {})
+		}
+		if sentAway == 0 {
+			if !s.runFor(4*recovery, func() bool { return remembers.dead }) {
+				t.Fatal("the worker keeps its place")
+			}
+			sentAway = s.now
+		} else {
+			s.runFor(sentAway-s.now-20*ms, nil)
+			failOver(leader.shard, nil)
+			s.runFor(recovery, nil)
+		}
+		failOver(others[0].shard, nil)
+		s.mostWorkers = 0
+		s.call(hold, 2*recovery)
+	}
+	f := fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1}
+	f.serve(t, story)
+	knownissue.Expect(t, "A120", "is committed, and only 2 disks can have it", f.play(t, story))
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // Bug K6. The load needs under 400 requests a second. But once the table was behind,
@@ -51,4 +52,27 @@ func silenceAfterASlowTable(t *testing.T, requests int, lifetime time.Duration) 
 		s.runFor(recovery, nil)
 	})
 	return longest
+}
+
+// What is left of bug K6. The table carries the load, but has hardly any room for the successors of workers that end.
+func TestRoutesComeBackInTimeWhenATableWithNoRoomIsQuickAgain(t *testing.T) {
+	err := fleet{routes: 4, nodesPerWorker: 1, lifetime: 40 * time.Second, seeds: 4}.play(t, func(service *service) {
+		s := &shop{service: service, rate: 15, answered: map[*route]time.Duration{}}
+		s.plan.storeDelay, s.table = delay.Latency{P50: 5 * ms, P99: 20 * ms}, new(table)
+		watch := func(when string, requests int, length, limit time.Duration) {
+			s.table.perRequest = time.Second / time.Duration(requests)
+			for began := s.now; s.now < began+length && s.result.Failure == nil; {
+				if _, silence := s.second(); min(silence, s.now-began) > limit {
+					s.fail(Liveness, "a route is silent for over %v %s", limit, when)
+				}
+			}
+		}
+		s.sell(0)
+		watch("before the fault", 320, 6*time.Second, recovery)
+		watch("during the fault", 20, 12*time.Second, forever)
+		watch("after the fault", 320, 12*time.Second, recovery)
+		s.rate, s.table = 0, nil
+		s.runFor(recovery, nil)
+	})
+	knownissue.Expect(t, "K6", "after the fault", err)
 }
