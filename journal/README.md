@@ -317,6 +317,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [U51](u51-writes-in-the-lobby-had-no-limit.md) Writes that waited for the time did not count as backlog
 - [U60](u60-connections-to-a-hung-witness.md) Each clock check left a connection behind while a witness hung
 - [V2](v2-a-date-kept-the-bucket-unswept.md) A deleted route that kept its date left its objects in the bucket
+- [V40](v40-shown-as-refilled-too-soon.md) A node was shown as refilled before its disk held the log
 - [W2](w2-calls-that-outlive-their-callers.md) A call went on killing workers for 9.5 s after its caller had gone
 - [W4](w4-abandoned-reads-kept-the-room.md) Large reads whose callers had gone kept small calls out
 - [X2](x2-a-newcomer-is-not-asked.md) A candidate never asked a worker that had started after it stood

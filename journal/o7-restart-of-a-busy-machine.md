@@ -71,6 +71,8 @@ This is one pass of every disturbance at `c935744`, on one machine, with the clu
 Two runs of 22 were late, and none stayed down: 136 routes after the restart, and 14 after the pause of the mail, which is [O10](o10-long-stop-of-the-mail.md). Founding took 7.7 and 10.5 s.
 The earlier runs vary too much for one pass to show a gain.
 
+At `bbdbebd`, 300 routes at 20 nodes a worker, on five machines that shared four cores, wrote 5.5 s after a kill of everything. That was one try and is not traced. It is counted here because the cores were 83% busy.
+
 **Cost.** Delay only.
 
 **Test.** `sim.TestABusyMachineRestartsInTime` and `TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers`, which are expected to fail. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and, for workers that hang, `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.

@@ -195,6 +195,8 @@ func (n *Node) join() {
 		n.report.BytesToVote = n.report.BytesRead
 	}
 	n.had = n.had.WithoutLog()
+	_, stored := n.log.Stored()
+	n.refilling = stored.Lost()
 	n.member = newMember(n)
 	n.phase = joined
 	n.cfg.Changed()
@@ -204,6 +206,10 @@ func (n *Node) stored() {
 	version, head := n.log.Stored()
 	switch {
 	case n.phase == joined:
+		if n.refilling && !head.Lost() {
+			n.refilling = false
+			n.cfg.Changed()
+		}
 		n.tables.Stored(head.Root)
 		n.member.enterEra(head)
 		n.member.replica.Stored()

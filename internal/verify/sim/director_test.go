@@ -38,7 +38,8 @@ type stage struct {
 	silence    *barrier
 	candidates []*instance
 	current    [group.MaxNodes + 1]*instance
-	trouble    [group.MaxNodes + 1]string // as each node last reported it
+	trouble    [group.MaxNodes + 1]string    // as each node last reported it
+	role       [group.MaxNodes + 1]mail.Role // likewise
 }
 
 // A packet is one message for one process, or one store call.
@@ -121,7 +122,7 @@ func (s *stage) carry(l letter) {
 	messages, _ := mail.Decode(l.bytes)
 	for _, m := range messages {
 		if report, ok := m.(*mail.Report); ok && len(report.Nodes) > 0 {
-			s.trouble[report.Slot.Node] = report.Nodes[0].Trouble
+			s.trouble[report.Slot.Node], s.role[report.Slot.Node] = report.Nodes[0].Trouble, report.Nodes[0].Role
 		}
 		one := letter{l.from, l.to, mail.Encode(m)}
 		for _, to := range s.listeners[l.to.Name] {
