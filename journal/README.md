@@ -331,4 +331,5 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [F6](f6-tests-on-two-cores.md) `make test` failed on two cores
 - [F7](f7-a-panic-that-is-repeated.md) The test of a bad call demanded exactly two panics
 - [F8](f8-a-reservation-that-held-nothing.md) A port that had been reserved was sometimes in use
+- [F10](f10-the-simulators-tests-outran-gos-limit.md) The simulator's tests together outran Go's limit on a package
 - [T4](t4-guards-uncaught.md) With O1's fix two guards were no longer caught
