@@ -16,12 +16,16 @@ var (
 	runs    = flag.Int("runs", 1, "runs, each on a fresh cluster")
 	warmup  = flag.Duration("warmup", 5*time.Second, "unmeasured load before each run")
 	measure = flag.Duration("measure", 20*time.Second, "measured part of each run")
+	// -failover times a peer's recovery, and gains nothing. It is off because a run measures one thing. Use it to
+	// compare with Mayfly's storms. It has no journal entry; see README.md here.
 	kill    = flag.Bool("failover", false, "measure failover after kill -9 instead of latency")
 	linger  = flag.Duration("linger", 0, "postgres, etcd: put requests that arrive within this time in one transaction; 0 is one each (default: by rate)")
 	conns   = flag.Int("conns", 0, "postgres: connections; etcd: transactions in flight (default: by rate)")
 	workers = flag.Int("workers", 0, "dragonboat: step workers, and Pebble logs, per host; 64 at most (default: by rate)")
 	tickMs  = flag.Uint64("tick", 200, "dragonboat: RTTMillisecond; a heartbeat is 2 ticks, the election timeout 10")
-	useTan  = flag.Bool("tan", false, "dragonboat: use the Tan log store (a log per shard) instead of Pebble")
+	// What Tan gains was not measured, or not recorded. It is off because the published comparison used Pebble. Turn
+	// it on to see whether Dragonboat does better with it. It has no journal entry; see docs/performance.md.
+	useTan = flag.Bool("tan", false, "dragonboat: use the Tan log store (a log per shard) instead of Pebble")
 )
 
 // A peer is a running system under test, with its client.

@@ -46,6 +46,8 @@ majority of its records on shards that are up.`,
 	}
 	cmd.Flags().StringVar(&data, "data", "data", "this machine's data `folder`")
 	cmd.Flags().Float64Var(&speed, "bandwidth", 100, "`MB/s` to read from all the shards together; 0 for no cap")
+	// With --partial one dead route does not stop all backups; there is no figure to measure. It is off because such
+	// a backup lacks saved writes. Use it while a route has lost most of its records. See journal/slips.md.
 	cmd.Flags().BoolVar(&partial, "partial", false, "back up what is left, although some routes have lost most of their records")
 	cmd.MarkFlagDirname("data")
 	return cmd
@@ -95,6 +97,8 @@ the files of its own shards. Without, this machine takes all the shards.`,
 	for _, name := range []string{"data", "cluster", "machine", "secret-file"} {
 		cmd.Flags().AddFlag(upFlags.Lookup(name))
 	}
+	// --check finds a flaw before the backup is needed; there is no figure to measure. It is off because it restores
+	// nothing. Use it on each backup that you keep. See journal/s4-backup-called-whole.md.
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read the whole backup, and say whether it could be restored")
 	return cmd
 }

@@ -32,6 +32,8 @@ Several files are checked as one history; their clocks need not agree.`,
 		},
 	}
 	cmd.Flags().DurationVar(&opts.Skew, "skew", 0, skewUsage)
+	// --json is for scripts, and is off because people read the text more easily. It has no gain to measure, and no
+	// journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

@@ -50,6 +50,10 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		},
 	}
 	port.addFlags(cmd)
+	// --all saves naming each route, and --yes lets the routes serve again; neither has a figure to measure. They
+	// are off because an accepted loss gives up saved writes for good. Use --all when many routes or their list have
+	// stopped, and --yes only once you have read the description and the disks cannot be brought back. See
+	// journal/losses.md.
 	cmd.Flags().BoolVar(&all, "all", false, "every route that has stopped, and the list of routes")
 	cmd.Flags().BoolVar(&yes, "yes", false, "accept the loss, and not just describe it")
 	return cmd

@@ -60,6 +60,8 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 		},
 	}
 	s.Bind(cmd.Flags())
+	// --demo gives a first try something to look at; there is no gain to measure, and no journal entry. It is off
+	// because it books a real seat. `make run` turns it on.
 	cmd.Flags().BoolVar(&demo, "demo", false, "once ready, open a sailing and book a first seat on it")
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagFilename("cluster", "toml")

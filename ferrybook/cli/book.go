@@ -159,6 +159,8 @@ func logCommand() *cobra.Command {
 		Example: "  mayfly log route-1 --follow",
 	}
 	from := cmd.Flags().Uint64("from", 0, "the first index to list (default the oldest that is kept)")
+	// --follow shows new entries as they are saved; there is no gain to measure. It is off because the command then
+	// never ends. Use it to watch a route. See journal/following.md.
 	follow := cmd.Flags().BoolP("follow", "f", false, "wait at the end for more")
 	return c.command(cmd, func(ctx context.Context, _ []string) error {
 		entries := c.route.Log

@@ -36,6 +36,8 @@ func (c *counter) command(cmd *cobra.Command, run func(ctx context.Context, args
 	gateways := strings.Split(cmp.Or(os.Getenv("MAYFLY_GATEWAY"), "127.0.0.1:8080"), ",")
 	cmd.Flags().StringSliceVar(&c.config.Gateways, "gateway", gateways, "`URLs` of the booking API (MAYFLY_GATEWAY); its token is MAYFLY_TOKEN")
 	cmd.Flags().DurationVar(&c.config.Patience, "timeout", 15*time.Second, "how long to keep trying")
+	// --json is for scripts, and is off because people read the text more easily. It has no gain to measure, and no
+	// journal entry.
 	cmd.Flags().BoolVar(&c.JSON, "json", false, "print answers and refusals as JSON, one a line")
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if len(args) != len(wanted) {

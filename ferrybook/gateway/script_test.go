@@ -15,6 +15,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 )
 
+// -rewrite saves typing the answers, and is off because the scripts then check nothing. Use it after a
+// deliberate change of the API, and read the diff. It has no gain to measure, and no journal entry.
 var rewrite = flag.Bool("rewrite", false, "write the answers into the scripts in testdata")
 
 // TestScripts plays testdata/*.txt. A line is a request as caller.call takes it,

@@ -25,6 +25,9 @@ import (
 
 // The environment holds what must not be seen on a command line.
 const (
+	// The two tokens keep other users from the booking and admin ports. Their cost was not measured. They are unset
+	// so that a first try needs no set-up, and the ports then stay on loopback. Set both to serve the network, or on
+	// a machine that others use. See journal/c3-a-port-taken-by-another-user.md and docs/security.md.
 	EnvToken        = "MAYFLY_TOKEN"
 	EnvAdminToken   = "MAYFLY_ADMIN_TOKEN"
 	envStore        = "MAYFLY_STORE"
@@ -98,6 +101,9 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Admin, "admin", "127.0.0.1:8081", "`address` of the admin API")
 	f.IntVar(&s.Routes, "routes", 20, "create route-1 to route-`N` if they are missing")
 	f.IntVar(&s.Replicas, "replicas", 5, "nodes in a new route's group: 1, 3 or 5; the data folder remembers it")
+	// Sharing workers saves processor time: a write took 2.0 letters at 286 nodes a worker, for 9.3 at one, with
+	// which the peak does not fit one machine. It is off because one kill then takes many routes' nodes. Turn it on
+	// when a machine nears 100 workers a core. See journal/wake-ups.md and the README's known issue O7.
 	f.IntVar(&s.NodesPerWorker, "nodes-per-worker", 1, "nodes that a worker hosts, each of another route; the data folder remembers it")
 	f.IntVar(&s.MaxWorkers, "max-workers", 0, fmt.Sprintf("the most workers that this machine takes on (default: %d for each core, and one for every %d MB)", workersPerCore, bytesPerWorker>>20))
 	f.StringVar(&s.Worker, "worker", "", "the worker `program` (default: mayfly-worker, beside this one)")
@@ -115,9 +121,15 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.StringVar(&s.File, "cluster", "", "run this machine's part of the cluster in a TOML `file`")
 	f.StringVar(&s.Machine, "machine", "", "this machine's `host` in the cluster file (default: found by its name or address)")
 	f.StringVar(&s.SecretFile, "secret-file", "", "the `file` that all credentials derive from (default: one is made in the data folder)")
+	// With an ID, a missing data folder is never taken for the first day. That is safety, with no figure to measure.
+	// It is off because the first start makes the ID, and because it allows a takeover of that cluster's stores.
+	// Give it to a lone machine from its second start on. See journal/n2-folder-is-missing.md and journal/slips.md.
 	f.StringVar(&s.ClusterID, "cluster-id", "", "take over the stores of the cluster with this `ID`, whose data folder is lost or older than they are")
 	f.IntVar(&s.BasePort, "base-port", 12000, fmt.Sprintf("with a cluster file, the first of the %d ports that a machine may use", topology.PortSpan))
 
+	// TLS keeps tokens and bookings from whoever watches the network or takes a port. Its cost was not measured. It
+	// is off because the default is one machine on loopback, and every client must be given the authority. Turn it
+	// on for several machines, or for one that others use. See journal/c3-a-port-taken-by-another-user.md.
 	f.BoolVar(&s.TLS, "tls", false, "use TLS on every link; clients trust ca.pem in the data folder")
 	f.StringVar(&s.CertFile, "tls-cert", "", "with --tls, your own certificate `file` for the booking and admin APIs")
 	f.StringVar(&s.KeyFile, "tls-key", "", "the key `file` of --tls-cert")
@@ -130,13 +142,28 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.DurationVar(&s.Lifetime, "lifetime", 10*time.Minute, "a worker is killed at this age, whatever it is doing")
 	f.DurationVar(&s.ColdStart, "cold-start", 200*time.Millisecond, "median wait before a requested worker starts")
 	f.Float64Var(&s.RandomKills, "random-kills", 0.1, "`share` of workers killed without warning at a random age"+unlessReal)
+	// Duplicates test the fence, as a platform that retries a launch would. Their effect on speed was not measured.
+	// They are off because they are a fault. Turn them on to test a change to claims or to the keeper. See
+	// journal/l4-twins.md.
 	f.Float64Var(&s.Duplicates, "duplicate-launches", 0, "`share` of requested workers that are started twice")
 	f.Var(&s.StoreLatency, "store-latency", "lognormal delay of every store call; 0,0 turns it off"+unlessReal)
+	// The next three gain no speed: they show how far the short tail rests on store calls that overlap and are slow
+	// independently. They are off because the main job's store is like that. Turn one on in a benchmark, to imitate
+	// a store that is not. With spells, write p99 was 42 to 51 ms for 42 to 77, which is within the noise
+	// (journal/write-path.md).
 	f.BoolVar(&s.StoreSpells, "store-spells", false, "make a node's store calls within 100 ms slow together")
+	// Write p99 was 74 ms for 36, on a busy machine (journal/load-generator.md).
 	f.BoolVar(&s.StoreTogether, "store-together", false, "make all store calls within 100 ms slow together, on every shard")
+	// Write p99 was 78 ms for 36, likewise. This is the rule under which the peers were measured.
 	f.BoolVar(&s.StoreSerial, "store-serial", false, "let a node have one store write under way at a time; those that wait share the next")
 	f.Float64Var(&s.Bandwidth, "worker-bandwidth", 75, "`MB/s` that one worker can move to or from the store; 0 for no cap"+unlessReal)
+	// A delay shows what a cloud queue would cost: at 16 ms, the README records a p99 of 225 ms. It is off because
+	// the mailboxes are meant to be near. Turn it on before you choose ones that are not. No journal entry has that
+	// figure; journal/mailboxes.md is on the mailboxes.
 	f.Var(&s.MailFaults.Latency, "mailbox-latency", "lognormal delay of every message")
+	// Faults test that no answer rests on a letter's arriving once and in order. Their effect on speed was not
+	// measured. They are off because they do harm. Turn them on to test a change to the mail. They have no journal
+	// entry of their own; journal/mailboxes.md is on the mailboxes.
 	f.Func("mail-faults", "`shares` of letters that go wrong, as loss=0.01,duplication=0.01,hold-back=0.01", s.setMailFaults)
 }
 
@@ -202,6 +229,9 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 }
 
 // insecure ends the URL of an outside NATS server that is to do without TLS on purpose.
+// That lets a cluster with --tls use a server that has none; no gain in speed was measured. It is off because
+// the login and every booking can then be read on the wire. Use it only on a link that is protected otherwise.
+// See journal/c8-outside-links-in-the-clear.md.
 const insecure = "?insecure=true"
 
 // checkOutsideLinks returns an error if --tls is on, and a link to an outside service could be
@@ -234,6 +264,9 @@ func (s *Settings) hasOutsideStore() bool {
 
 // dropImitation turns off what only imitates a cloud, unless it was asked for, in a
 // cluster that has a real store or real machines.
+// There they would only add to real delays and deaths. Ask for --store-latency, --worker-bandwidth or
+// --random-kills in a benchmark that is to match the main job (journal/main-job.md). They gain no speed, and
+// what turning them off gains was not measured by itself.
 func (s *Settings) dropImitation(f *pflag.FlagSet) {
 	if s.File == "" && !s.hasOutsideStore() {
 		return

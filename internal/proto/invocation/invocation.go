@@ -44,6 +44,9 @@ type Orders struct {
 	Bandwidth float64 `json:"bandwidth,omitempty"`
 	// Riders says that the store takes a second copy of a write at little cost, and does
 	// not bill for it. A shared worker then sends its logs' writes in two calls.
+	// Riders took 3 ms off p50 and 6 off p99 at the peak. They are off for PostgreSQL and DynamoDB, since a booking
+	// then has 8 parts for 4.6. No flag sets this: `up` turns it on when every shard has its own disk. See
+	// journal/peak.md.
 	Riders bool `json:"riders,omitempty"`
 	// StoreLatency is what that worker last reported. A handover takes longer by it.
 	StoreLatency time.Duration `json:"store_latency_ns,omitempty"`

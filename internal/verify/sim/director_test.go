@@ -17,6 +17,8 @@ import (
 )
 
 var (
+	// -story.trace is for finding out why one story fails, and is off because it prints so much. It has no gain to
+	// measure. See journal/simulator.md.
 	traced  = flag.Bool("story.trace", false, "print all that happens in a story")
 	ignored = flag.String("sim.ignore", "", "checks, separated by commas, that do not end a run")
 )

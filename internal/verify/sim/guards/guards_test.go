@@ -13,6 +13,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/sim"
 )
 
+// -remove shows that a test notices the loss of each safety rule; there is no gain in speed. It is off because
+// it builds the code anew for each. `make guards` and CI turn it on. See journal/search.md.
 var remove = flag.Bool("remove", false, "build and run the simulator without each guard")
 
 // A guard is something that the promises rest on, and the edits that remove it.
