@@ -14,8 +14,12 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // flipBit flips one bit of a stopped shard's files, at a share of the extent that pick
@@ -90,6 +94,28 @@ func (c cluster) says(what string) {
 	eventually(c.t, "the cluster says that "+what, func() bool { return strings.Contains(c.Output(), what) })
 }
 
+// shownAsOnDisk waits until the view shows a route's node as well under the claim that its shard now has. An
+// older report may be from before the disk was lost. The record must then be whole, with no further wait.
+func (c cluster) shownAsOnDisk(name string, shard int) {
+	c.t.Helper()
+	g := group.Catalog
+	if name != "$catalog" {
+		g = c.group(name)
+	}
+	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	defer shards.Close()
+	i := slices.Index(g.Shards, shard)
+	var r provision.Record
+	eventually(c.t, name+" is shown under its present claim", func() bool {
+		shown := c.settled(name).Nodes[i]
+		r = must(provision.Inspect(deadline(c.t), shards, g))[0].Records[i]
+		return r.Condition != provision.Unreachable && r.Incarnation == store.Incarnation(shown.Incarnation)
+	})
+	if r.Condition != provision.Intact {
+		c.t.Fatalf("%s is shown as refilled, and its record on store-%d is %v", name, shard, r.Condition)
+	}
+}
+
 func TestADamagedShardRefills(t *testing.T) {
 	t.Parallel()
 	c := start(t)
@@ -107,6 +133,7 @@ func TestADamagedShardRefills(t *testing.T) {
 	eventually(t, "it has set its data aside", func() bool { return c.setAside("store-2") == 1 })
 	for name, was := range before {
 		c.refilled(name, was, "store-2")
+		c.shownAsOnDisk(name, 2)
 	}
 
 	t.Log("two, when everything starts")

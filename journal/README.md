@@ -79,7 +79,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Y1](y1-a-used-name-waits.md) A name that has been used before is not created while most of its earlier route's shards are down
 - [Y2](y2-no-room-for-a-date.md) A route's deletion does not end while most of its disks have no room at all
 - [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
-- [V40](v40-shown-as-refilled-too-soon.md) A node was shown as refilled before its disk held the log
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
 - [O10](o10-long-stop-of-the-mail.md) A busy cluster can take over five seconds to come back from a stop of all its mailbox servers
@@ -318,6 +317,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [U51](u51-writes-in-the-lobby-had-no-limit.md) Writes that waited for the time did not count as backlog
 - [U60](u60-connections-to-a-hung-witness.md) Each clock check left a connection behind while a witness hung
 - [V2](v2-a-date-kept-the-bucket-unswept.md) A deleted route that kept its date left its objects in the bucket
+- [V40](v40-shown-as-refilled-too-soon.md) A node was shown as refilled before its disk held the log
 - [W2](w2-calls-that-outlive-their-callers.md) A call went on killing workers for 9.5 s after its caller had gone
 - [W4](w4-abandoned-reads-kept-the-room.md) Large reads whose callers had gone kept small calls out
 - [X2](x2-a-newcomer-is-not-asked.md) A candidate never asked a worker that had started after it stood

@@ -196,7 +196,7 @@ func (n *Node) join() {
 	}
 	n.had = n.had.WithoutLog()
 	_, stored := n.log.Stored()
-	n.refilling = stored.Lost()
+	n.refilling = stored.Joined != n.log.Head().Joined
 	n.member = newMember(n)
 	n.phase = joined
 	n.cfg.Changed()
@@ -206,7 +206,7 @@ func (n *Node) stored() {
 	version, head := n.log.Stored()
 	switch {
 	case n.phase == joined:
-		if n.refilling && !head.Lost() {
+		if n.refilling && head.Joined == n.log.Head().Joined {
 			n.refilling = false
 			n.cfg.Changed()
 		}

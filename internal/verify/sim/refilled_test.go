@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/mail"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // An operator takes the next disk away once the view shows every node well.
@@ -48,5 +47,7 @@ func TestANodeIsNotShownAsRefilledBeforeItsMarkIsStored(t *testing.T) {
 		}
 		slow.lift()
 	})
-	knownissue.Expect(t, "V40", "has no record to trust", err)
+	if err != nil {
+		t.Error(err)
+	}
 }

@@ -1338,6 +1338,16 @@ var guards = []guard{
 		test:  test{"internal/verify/sim", "TestNoWorkerMakesRoomBeforeItsMemoIsStored"},
 	},
 	{
+		name:  "a node is shown as well only once its rejoin is stored",
+		edits: []edit{{node, "if n.refilling {", "if false {"}},
+		test:  test{"internal/verify/sim", "TestANodeIsNotShownAsRefilledBeforeItsDiskIs"},
+	},
+	{
+		name:  "even if its mark of the loss is not stored either",
+		edits: []edit{{claim, "stored.Joined != n.log.Head().Joined", "stored.Lost()"}},
+		test:  test{"internal/verify/sim", "TestANodeIsNotShownAsRefilledBeforeItsMarkIsStored"},
+	},
+	{
 		name:  "a worker remembers until its memo is stored",
 		edits: []edit{{claim, "case r.Lost():", "case r.Lost():\ndefer func() { n.had = n.had.WithoutLog() }()"}},
 		story: "shards restart again before the memo",
