@@ -84,8 +84,12 @@ type lane struct {
 
 // reach returns how many ways the lane needs: its hand, and spares until two may work and it has
 // all that it is beckoned to.
+//
+// It takes one more beyond a server that is down, if that is in the hand or it is beckoned there. A hub that
+// sends by that one may have lost the rest, and then looks for its listeners on the next. To listen there adds
+// no letter. A server that is only late does not count, or a lack of cores would have everyone dial.
 func (ln *lane) reach() int {
-	working, beckoned := 0, 0
+	working, beckoned, least := 0, 0, handSize
 	for i, s := range ln.order {
 		if s.mayWork() {
 			working++
@@ -93,7 +97,10 @@ func (ln *lane) reach() int {
 		if ln.isBeckonedTo(s) {
 			beckoned++
 		}
-		if i+1 >= handSize && working >= 2 && beckoned == len(ln.beckoned) {
+		if s.state() == down && (i < handSize || ln.isBeckonedTo(s)) {
+			least = max(i+1, handSize) + 1
+		}
+		if i+1 >= least && working >= 2 && beckoned == len(ln.beckoned) {
 			return i + 1
 		}
 	}

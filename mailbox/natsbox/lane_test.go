@@ -370,7 +370,9 @@ func TestWhoeverHasLostMostOfAHandIsHeardByAWorkerThatHasLostOneServer(t *testin
 				}
 				worker.tell(gateway, id, now)
 			}
-			knownissue.Expect(t, "M7", "the worker hears nothing", err)
+			if err != nil {
+				t.Fatal(err)
+			}
 		})
 	}
 }

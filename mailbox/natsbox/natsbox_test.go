@@ -255,6 +255,39 @@ func TestABeckonGoesByBothSpares(t *testing.T) {
 	toAlice.Reach(t, worker, alice, "its answer")
 }
 
+// Bug M7, on real servers. Each process has lost some, by their places in the lane's order.
+func TestAGatewayAndAWorkerMeetBeyondTheServerThatTheWorkerHasLost(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ gateway, worker []int }{
+		"the spare that the gateway sends by": {[]int{0, 1, 2}, []int{3}},
+		"the one that the gateway has kept":   {[]int{0, 1}, []int{2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cfg, _ := servers(t, 5, auth.Security{})
+			without := func(lost ...int) *Post {
+				cutOff := cfg
+				for _, i := range lost {
+					var v *valve
+					cutOff, v = behindValve(t, cutOff, i)
+					v.kill()
+				}
+				return dial(t, cutOff)
+			}
+			gateway, worker := without(c.gateway...), without(c.worker...)
+			toAlice := mailboxtest.Listen(gateway, mailbox.Address{Lane: mailbox.AnyLane, Name: alice.Name})
+			mailboxtest.Until(t, "the gateway's first search is over", func() bool {
+				gateway.mu.Lock()
+				defer gateway.mu.Unlock()
+				return gateway.now() > gateway.lane(0).searchUntil
+			})
+			mailboxtest.Listen(without(), mailbox.Address{Lane: mailbox.AnyLane, Name: "keeper"})
+			mailboxtest.Listen(worker, bob).Reach(t, gateway, bob, "a call")
+			toAlice.Reach(t, worker, alice, "its answer")
+		})
+	}
+}
+
 // Bug M7. Nobody can pass a beckon on by the hand, so the worker is told as it starts.
 func TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand(t *testing.T) {
 	t.Parallel()
