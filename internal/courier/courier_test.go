@@ -89,8 +89,10 @@ func TestSilenceIsRetriedUntilTheDeadline(t *testing.T) {
 	if r.loop.Now() != Deadline || len(r.outcomes) != 1 || !errors.Is(r.outcomes[0], ErrTimeout) {
 		t.Fatal(r.loop.Now(), r.outcomes)
 	}
-	if tries := len(r.asked); tries < int(Deadline/time.Second) || r.nudges != 3*tries {
-		t.Fatalf("%d tries and %d nudges", tries, r.nudges)
+	all := len(r.asked)
+	tries := len(slices.DeleteFunc(r.asked, func(name string) bool { return name == "keeper-1" }))
+	if tries < int(Deadline/time.Second) || r.nudges != 3*tries || all >= 2*tries {
+		t.Fatalf("%d tries, %d more through the keeper, and %d nudges", tries, all-tries, r.nudges)
 	}
 }
 
@@ -203,6 +205,47 @@ func TestARelayEndsAlthoughARelayedAnswerIsStillOnItsWay(t *testing.T) {
 	r.add(1)
 	if want := []string{"slot-1-2"}; !slices.Equal(r.asked, want) {
 		t.Fatalf("asked %v, want %v", r.asked, want)
+	}
+}
+
+// Bug A130.
+func TestTheKeeperRelaysCallsOnlyWhileNoNodeIsHeard(t *testing.T) {
+	r := newRig()
+	r.add(49)
+	r.wait(2 * time.Second)
+	if !slices.Contains(r.asked, "keeper-1") || len(r.asked) > 50+12 {
+		t.Fatalf("only the oldest call should have gone to the keeper: asked %v", r.asked)
+	}
+	relayed := mail.Reply{Serial: 1, Verdict: mail.Answered, Leader: 2, Term: 5, From: mail.ViaKeeper}
+	r.hear(relayed)
+	r.asked = nil
+	r.add(1)
+	r.hear(mail.Reply{Serial: 2, Verdict: mail.NotLeader, Leader: 2, Term: 5, From: 2})
+	r.hear(relayed) // it was on its way
+	r.add(1)
+	if first, last := r.asked[0], r.asked[len(r.asked)-1]; first != "keeper-1" || last != "slot-1-2" {
+		t.Fatalf("asked %v", r.asked)
+	}
+}
+
+func TestSilentGroupsTakeTurnsAtAskingTheKeeper(t *testing.T) {
+	r := newRig()
+	g := three
+	for range 100 {
+		g.ID++
+		r.loop.Turn(0, 0, func() { r.Do(g, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {}) })
+	}
+	asked := func(d time.Duration) int {
+		r.asked = nil
+		r.wait(d)
+		return len(slices.DeleteFunc(r.asked, func(name string) bool { return name != "keeper-1" }))
+	}
+	if n := asked(3 * time.Second); n == 0 || n > 20 {
+		t.Errorf("the keeper was asked %d times", n)
+	}
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Answered, Leader: 2, Term: 5, From: mail.ViaKeeper})
+	if n := asked(lastRetry); n < 100 {
+		t.Errorf("once it had been of use, the keeper was asked for only %d groups", n)
 	}
 }
 

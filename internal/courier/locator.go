@@ -23,13 +23,21 @@ type locator struct {
 
 	// rivals are the nodes that replies have lately named as leaders of lower terms.
 	rivals [group.MaxNodes + 1]bool
-	// relay is the follower that calls go through, or 0 if they go to the leader itself.
+	// relay is the follower that calls go through, or mail.ViaKeeper, or 0 if they go to the leader itself.
 	relay group.Node
 	heard [group.MaxNodes + 1]time.Duration // when each node last named this leader, or 0
+	// reached is when a reply last came that the keeper had not relayed.
+	reached time.Duration
 }
 
 // learn takes in what a reply says of the leader, and reports whether it is news.
 func (l *locator) learn(r *mail.Reply, now time.Duration) bool {
+	if r.From != mail.ViaKeeper {
+		l.reached = now
+		if l.relay == mail.ViaKeeper {
+			l.relay = 0 // the keeper has other work
+		}
+	}
 	if !l.Has(r.Leader) {
 		return false
 	}
@@ -40,6 +48,9 @@ func (l *locator) learn(r *mail.Reply, now time.Duration) bool {
 	news := r.Term > l.term
 	if news {
 		l.follow(r, now)
+	}
+	if r.From == mail.ViaKeeper && now-l.reached >= outOfReach {
+		l.relay = mail.ViaKeeper
 	}
 	// A new leader announces itself unasked, which does not show that it hears this courier.
 	if !l.Has(r.From) || r.From == l.leader && r.Serial == 0 {

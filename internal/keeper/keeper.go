@@ -84,6 +84,7 @@ type Keeper struct {
 	groups []group.Group // in order of number, the catalog first
 	listed bool          // the catalog has been read
 	crews  map[group.Crew]*crew
+	crewOf map[group.ID]group.Crew // for each of the groups
 
 	membership membership
 	isolation  isolation
@@ -94,6 +95,7 @@ type Keeper struct {
 	shards     map[int]*prober // those that have been in doubt
 	rollOrigin uint64          // of its roll calls' numbers, so that no other keeper's pass for them
 	congestion health.Congestion
+	relayed    int // requests, since the last tick
 	totals     Totals
 }
 
@@ -103,6 +105,7 @@ func Start(opt Options) *Keeper {
 		opt: opt, loop: opt.Loop, out: mail.NewOutbox(opt.Loop, opt.Mail),
 		groups:     []group.Group{group.Catalog},
 		crews:      map[group.Crew]*crew{},
+		crewOf:     map[group.ID]group.Crew{group.Catalog.ID: group.Catalog.Crew},
 		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}, tried: -time.Hour},
 		cover:      cover{keepers: map[string]time.Duration{}, shards: map[int]time.Duration{}},
 		shards:     map[int]*prober{},
@@ -121,10 +124,12 @@ func (k *Keeper) SetGroups(groups []group.Group) {
 	k.groups, k.listed = slices.Concat(k.groups[:1], groups), true
 	for _, g := range without(before, groups) {
 		k.forget(g)
+		delete(k.crewOf, g.ID)
 	}
 	fresh := without(groups, before)
 	for _, g := range fresh {
 		k.isolation.addShards(g)
+		k.crewOf[g.ID] = g.Crew
 	}
 	k.enrol(fresh)
 }
@@ -174,6 +179,10 @@ func (k *Keeper) Receive(messages []mail.Message) {
 			k.heardAlive(m)
 		case *mail.Pulse:
 			k.heardPulse(m)
+		case *mail.Request:
+			k.relayRequest(m)
+		case *mail.Reply:
+			k.relayReply(m)
 		case *mail.Report:
 			k.heardOf(m.Invocation)
 			if s := k.slot(m.Slot); s != nil {

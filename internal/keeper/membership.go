@@ -59,6 +59,7 @@ func (k *Keeper) startMembership() {
 
 func (k *Keeper) tick() {
 	m := &k.membership
+	k.relayed = 0
 	k.checkActive()
 	k.checkIsolation()
 	if k.active() {

@@ -30,7 +30,10 @@ func (m *member) reply(request *mail.Request, r mail.Reply) {
 	r.Group, r.Serial, r.From = m.cfg.Group.ID, request.Serial, m.cfg.Self
 	r.Leader, r.Term = m.replica.Leader, m.replica.Term
 	to := m.courierAddress(request.Courier)
-	if request.Via != m.cfg.Self && m.cfg.Group.Has(request.Via) {
+	switch {
+	case request.Via == mail.ViaKeeper:
+		to, r.Courier = m.cfg.Group.Crew.Keeper(), request.Courier
+	case request.Via != m.cfg.Self && m.cfg.Group.Has(request.Via):
 		to, r.Courier = m.peers[request.Via].address, request.Courier
 	}
 	m.cfg.Outbox.Send(to, &r)

@@ -57,6 +57,46 @@ func TestARouteWhoseWorkersOnlyTheKeeperHearsIsAnswered(t *testing.T) {
 		}
 		s.call(hold, recovery)
 	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The keeper follows a change of leader, and the calls after the first do not wait to find it.
+func TestTheKeeperGoesOnRelayingForAGatewayThatReachesNoWorker(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		for _, h := range s.hosts {
+			if h.name != "keeper1" && h != s.gateways[0].host {
+				s.severMail(h, s.gateways[0].host)
+			}
+		}
+		s.call(hold, recovery)
+		s.keepCalling(hold, 500*ms, 5*time.Second)
+		leader, _ := s.roles()
+		s.stopShards(leader)
+		s.keepCalling(hold, recovery, 10*time.Second)
+		s.keepCalling(hold, 500*ms, 5*time.Second)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The route's keeper has lost the workers too, as one on the gateway's machine would. It still hears
+// another keeper, which reaches everybody, so it keeps its crews.
+func TestARouteIsAnsweredIfOnlyAnotherKeeperHearsItsWorkers(t *testing.T) {
+	t.Parallel()
+	err := oneRoute.play(t, func(s *service) {
+		s.keepers = append(s.keepers, nil)
+		s.startKeeper(1, s.newHost("keeper2"))
+		s.runFor(5*time.Second, nil)
+		keeper := s.listeners[s.r.Crew.Keeper().Name][0]
+		for _, l := range s.launchers {
+			s.severMail(l.host, s.gateways[0].host, keeper.host)
+		}
+		s.call(hold, recovery)
+	})
 	knownissue.Expect(t, "A130", "has no answer after 5s", err)
 }
 
