@@ -70,7 +70,7 @@ func TestARouteOutlastsAMachineThatIsDeafOnItsLane(t *testing.T) {
 // without mail for the second that it takes to give up a server. Some runs are late.
 func TestTwoWorkersThatLoseTheirCommonServerInSilence(t *testing.T) {
 	var late error
-	for start := time.Duration(0); start < 2*time.Second && late == nil; start += 170 * ms {
+	for start := time.Duration(0); start < 2*time.Second && late == nil; start += 17 * ms {
 		serveRoutes(t, 1, []int{3}, func(s *service) {
 			s.runFor(start, nil)
 			leader, followers := s.roles()
