@@ -72,7 +72,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [L31](l31-places-of-no-use.md) At full launchers, a route stayed down while others had workers to spare
-- [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, and none is moved
+- [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, if its keeper reaches none either
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes runs out of time, and accepts nothing

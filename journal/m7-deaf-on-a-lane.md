@@ -21,14 +21,15 @@ A first form, which named the spares only once the hand's connections had been g
 
 A beckon at first went only by the spare that it named. With five servers or six and links cut at random, a gateway stayed unheard because the keeper had lost that one, though they shared the second. It now goes by both.
 
+The same random cuts showed two more ways. A worker had lost the spare that it was beckoned to. And a hub had kept one server of the hand, so it did not beckon, and the worker had lost just that one.
+To beckon more would have letters sent twice whenever servers are really dead. So the worker only [listens further](../mailbox/natsbox/lane.go): on the first spare if a server of its hand is down, and on the next if it is beckoned to one that is down.
+The hub looks there once it has had no answer for a second. A worker that has lost more than that is reached by way of a follower or [the keeper](a130-only-the-keeper-hears-the-workers.md).
+
 **What is left.** A gateway has lost the hand, the keeper has lost that gateway's spares but not the hand, and nobody else reaches both. The keeper then sees nothing wrong, and the gateway uses no server on which anyone could hear it and tell the workers.
 With six servers or more it might share a further one, but to beckon on all would flood a large cluster that has really lost many hands.
 Otherwise only the workers' listening on every server would mend that. That is a connection from each worker to each, which is what the [hands](mailboxes.md#which-servers) are there to avoid.
 
-The same random cuts showed two more ways, on the links alone. A worker had lost the spare that it was beckoned to. And a hub had kept one server of the hand, so it did not beckon, and the worker had lost just that one.
-A gateway then needs a follower to relay its calls. To beckon to both spares, or with one server left, would have every letter of those lanes sent twice whenever servers are really dead, so we did not build it.
-
 **Cost.** Nothing with three servers or fewer. With more, one more subscription on each connection. While a lane is beckoned, its workers have one more connection and send each letter twice.
-While all three of a lane's servers are really dead, each gateway and keeper beckons in vain, three times a second by each of two spares. Older programs neither pass beckons on nor heed them. A payload has an optional member, `spares`, which older workers ignore.
+While all three of a lane's servers are really dead, each gateway and keeper beckons in vain, three times a second by each of two spares. While one of a lane's servers is down, its workers keep a connection to a spare. Older programs neither pass beckons on nor heed them. A payload has an optional member, `spares`, which older workers ignore.
 
-**Test.** `natsbox.TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare`, `natsbox.TestABeckonGoesByBothSpares`, `natsbox.TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand` and `server.TestAKeeperThatHasLostALanesServersHearsTheWorkersThatItStarts`. For what is left, `natsbox.TestWhoeverHasLostAWholeHandIsStillHeard` and `natsbox.TestWhoeverHasLostMostOfAHandIsHeardByAWorkerThatHasLostOneServer`, which are expected to fail, and `sim.TestARouteOutlastsAMachineThatIsDeafOnItsLane`.
+**Test.** `natsbox.TestAHubThatHasLostAWholeHandBeckonsItsListenersToASpare`, `natsbox.TestABeckonGoesByBothSpares`, `natsbox.TestWhoeverHasLostMostOfAHandIsHeardByAWorkerThatHasLostOneServer`, `natsbox.TestAGatewayAndAWorkerMeetBeyondTheServerThatTheWorkerHasLost`, `natsbox.TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand` and `server.TestAKeeperThatHasLostALanesServersHearsTheWorkersThatItStarts`. For what is left, `natsbox.TestWhoeverHasLostAWholeHandIsStillHeard`, which is expected to fail, and `sim.TestARouteOutlastsAMachineThatIsDeafOnItsLane`.
