@@ -26,6 +26,8 @@ so no handover is cut short, and no worker that [alone knows of a write](l60-the
 **What is left** needs the slow network. The first wait takes half of the five seconds, and the moves and an election take the rest. In the trial, the keeper started all moves at once if fewer than a majority could vote.
 That mended neither story, and in a shared crew it would take a majority from the other routes too, so we left it out. An earlier trial had every successor wait only 0.3 s, which would cut sound handovers short.
 
+Since the keeper [relays calls](a130-only-the-keeper-hears-the-workers.md), the last row is 2.9 to 7.5 s, with only a few of the 60 seeds late. Its test now tries up to 200.
+
 **Cost.** A successor that is told so asks no more. If its first request was lost, the old worker keeps its place until it learns of the claim or its life ends, as it did when all were lost.
 
 **Test.** `sim.TestACrewIsMovedInTimeFromAMachineThatHearsNoSuccessor`. For what is left, `sim.TestACrewIsMovedInTimeFromThatMachineOnASlowNetwork` and `sim.TestACrewIsMovedInTimeAcrossARestartOfAShard`, which are expected to fail.

@@ -176,9 +176,12 @@ func (s *service) strandCrew() {
 }
 
 // The successors are heard, but the network is slow, and the leader's shard restarts during the moves.
+// Only a few seeds are late.
 func TestACrewIsMovedInTimeAcrossARestartOfAShard(t *testing.T) {
 	t.Parallel()
-	err := oneRoute.play(t, func(s *service) {
+	many := oneRoute
+	many.seeds = 200
+	err := many.play(t, func(s *service) {
 		sick := s.launchers[0]
 		s.gatherOn(sick)
 		leader, followers := s.roles()
