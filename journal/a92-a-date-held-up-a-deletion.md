@@ -7,6 +7,6 @@ On DynamoDB the read failed for ever if the bucket had lost the value's object.
 
 **Fix.** If the date is refused, the eraser deletes all but the items that show it, which makes room for its next try. In a partition that is closed for good, DynamoDB gives a lone value whose object is gone as an empty one.
 
-**Cost.** While most of its disks have no room even then, the route's name stays taken. That is [Y2](y2-no-room-for-a-date.md), which is open.
+**Cost.** While most of its disks had no room even then, the route's name stayed taken. That was [Y2](y2-no-room-for-a-date.md).
 
 **Test.** `server.TestADeletionMakesRoomForItsDateOnAFullDisk` and `server.TestARecordWhoseObjectIsGoneCanBeErased`.

@@ -62,7 +62,7 @@ The waits are within the old program's range. The processor time is 2% more at t
 - After an outage that leaves thousands of retries a second, `Retry-After` may be more than a second ([G10](g10-a-backlog-that-feeds-itself.md), [G30](g30-sent-away-for-too-long.md)).
 - A silent shard may be given up after 1.875 s, and not 1.5 ([S15](s15-a-pool-that-runs-out.md)). A DynamoDB table that is back may be found 0.9 s later ([K6](k6-a-table-stays-behind.md)).
 - At full launchers, a route that has given up its spare workers stops for some seconds at its next fault ([L31](l31-places-of-no-use.md)).
-- `accept-loss` reads every record of a stopped route whole, eight of a shard at a time, and on a slow store may have to be repeated ([V10](v10-an-acceptance-threw-memos-away.md), [V21](v21-too-many-logs-at-once.md), [V30](v30-too-many-newest-values-at-once.md)).
+- `accept-loss` reads every record of a stopped route whole, eight long ones of a shard at a time, and on a slow store may take many minutes ([Y3](y3-an-inspection-outlasts-its-minute.md), [V10](v10-an-acceptance-threw-memos-away.md), [V21](v21-too-many-logs-at-once.md), [V30](v30-too-many-newest-values-at-once.md)).
 - A route's name is not made again while most of its last life's shards are down ([U8](u8-names-at-version-1.md)).
 - The runbook's test of a refill does not reach 0 while an older keeper has the catalog ([K11](k11-the-gate-missed-the-catalog.md)).
 

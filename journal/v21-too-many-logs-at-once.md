@@ -11,6 +11,6 @@ unreachable, though the shards were well. `accept-loss` then changes no route, a
 The limit was 16 at first, and the shards still hung up on 40 routes with 2.9 MB of log each. With 8 that loss was accepted too. The reads that come before these are [V30](v30-too-many-newest-values-at-once.md).
 
 **Cost.** For each 8 records of a shard, an inspection of stopped routes takes one more round trip, and an acceptance three. With 2,000 routes and 32 KB of log each, the two took 2.0 s in such a trial.
-On a slow store they may outlast the call's minute. That is [Y3](y3-an-inspection-outlasts-its-minute.md), which is open.
+On a slow store they outlasted the call's minute. That was [Y3](y3-an-inspection-outlasts-its-minute.md).
 
 **Test.** `provision.TestTheLossOfManyLongLogsIsAccepted`, and two guards.

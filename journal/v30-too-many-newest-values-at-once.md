@@ -9,6 +9,6 @@ and so did all 500 with 1 MB, though every shard was well. `accept-loss`, a back
 The first pass has no such limit, and nor has a shard that is down: 2,000 routes would wait for a silent one for over six minutes, at a timeout for each eight.
 
 **Cost.** One more timeout if a shard is silent, and the second pass waits for it again: 7.5 s in all for those 600 routes. The shard still hangs up once, which fails the other calls on that connection.
-If one falls silent during the second pass, each eight of its records wait for a timeout, and the call may run out of time, as in [Y3](y3-an-inspection-outlasts-its-minute.md).
+If one falls silent during the second pass, each eight of its records wait for a timeout, for which the call has had the time since [Y3](y3-an-inspection-outlasts-its-minute.md).
 
 **Test.** `provision.TestManyLongLogsAreInspected`, and a guard.

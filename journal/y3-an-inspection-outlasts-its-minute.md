@@ -1,12 +1,25 @@
-# Y3. On a slow store, `accept-loss` for many routes runs out of time, and accepts nothing
+# Y3. On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
 
-**Open.** It came with the fixes for [V10](v10-an-acceptance-threw-memos-away.md) and [V21](v21-too-many-logs-at-once.md).
+It came with the fixes for [V10](v10-an-acceptance-threw-memos-away.md) and [V21](v21-too-many-logs-at-once.md).
 
-**Showed.** By reading, and then in a test with stores in memory whose reads take a second. Three disks were lost. The inspection of 50 routes ended within the admin port's minute, and that of 500 did not.
-So the runbook's `accept-loss --all` does not work as written there. To repeat it does not help, since nothing is accepted until every route has been inspected.
+**Showed.** In a test with stores in memory whose reads take a second. Three disks were lost. The inspection of 50 routes ended within the admin port's minute, and that of 500 did not.
+To repeat the call did not help, since nothing is accepted until every route has been inspected.
 
-**Cause.** A stopped route's records are read whole, [eight of a shard at a time](../internal/node/provision/gate.go), however short they are. The second pass of [V30](v30-too-many-newest-values-at-once.md) waits at the same gate.
+**Found by** a review.
 
-**Left to try.** The gate could count bytes, and not records, with a first read that asks for little. Or the command could list and accept a few dozen routes a call. Neither is built.
+**Cause.** A stopped route's records were read whole, eight of a shard at a time, however short they were. The acceptance needs three more round trips for each eight, and both had to fit in a minute.
 
-**Test.** `provision.TestTheLossOfManyRoutesIsInspectedOnASlowStore` is expected to fail.
+**Fix.** It has three parts. With the first alone, 436 routes of 500 were still stopped after the minute.
+
+- The [gate](../internal/node/provision/gate.go) counts bytes. A first read asks for 256 KB, so 64 go at a time. Unless that shows the whole record, it is read as before.
+- The call may take an hour. Each store call in it has its own limit.
+- Over 64 losses are [accepted in batches](../internal/cluster/admin/losses.go), and each is inspected again when its turn comes. Without that, new workers had claimed the records by then, and a call for 2,000 routes failed after 39 minutes.
+  It also keeps an acceptance from acting on what was read long ago.
+
+With store calls of a second and five shards, the loss of 2,000 routes is now accepted in 16 minutes of simulated time.
+
+**Cost.** One more read for a record of over 256 KB, and one more inspection if there are over 64 losses. The answer lists what the first inspection found, and the log what the second did.
+A shard that falls silent after the first ends the call with the earlier batches accepted. The command waits an hour for an admin port that hangs, unless it is interrupted. An older program's command still gives up after two minutes.
+
+**Test.** `provision.TestTheLossOfManyRoutesIsInspectedOnASlowStore`, `admin.TestTheLossOfManyRoutesIsAcceptedOnASlowStore`, `provision.TestALongRecordIsReadWhole`, and two guards.
+The shards in V21's test now count bytes too, and show every record as long.

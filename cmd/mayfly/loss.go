@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -34,7 +33,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 			if all == (len(routes) > 0) {
 				return errors.New("name the routes, or give --all for the whole cluster")
 			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), 2*time.Minute)
+			ctx, cancel := context.WithTimeout(cmd.Context(), admin.LossPatience)
 			defer cancel()
 			var losses admin.Losses
 			var err error

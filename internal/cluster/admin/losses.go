@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,8 +51,12 @@ type Acceptance struct {
 	All    bool     `json:"all,omitempty"`
 }
 
-// lossTimeout is how long either call may take.
-const lossTimeout = time.Minute
+// lossTimeout is how long either call may take. Each store call in it has a limit of its own,
+// and on a slow store thousands of routes need a thousand of those in a row.
+const lossTimeout = time.Hour
+
+// LossPatience is how long a caller should wait for either.
+const LossPatience = lossTimeout + time.Minute
 
 func (s *Server) getLosses(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), lossTimeout)
@@ -158,10 +163,7 @@ func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error
 			return err
 		}
 	}
-	for _, inv := range losses {
-		slog.Warn("an operator accepts a loss", "route", inv.Group.Name, "consequence", consequence(inv))
-	}
-	if err := s.goOn(ctx, losses); err != nil {
+	if err := s.goOnInBatches(ctx, losses); err != nil {
 		return err
 	}
 	go s.raiseAgain(losses)
@@ -218,8 +220,38 @@ func (s *Server) spreadCopies(ctx context.Context) (err error) {
 // tries is how often a write is tried. Its claim can lose to a worker that is just starting, or to another call.
 const tries = 5
 
+// lossBatch is how many losses are accepted at a time.
+const lossBatch = 64
+
+// goOnInBatches inspects each batch again when its turn comes, so that none is accepted on old news, however
+// long the whole takes. A route that fails holds up no other, but every batch would wait for a silent shard.
+func (s *Server) goOnInBatches(ctx context.Context, losses []provision.Inventory) (failure error) {
+	if len(losses) <= lossBatch {
+		return s.goOn(ctx, losses)
+	}
+	for batch := range slices.Chunk(losses, lossBatch) {
+		var groups []group.Group
+		for _, inv := range batch {
+			groups = append(groups, inv.Group)
+		}
+		fresh, err := s.inspectGroups(ctx, groups)
+		if err != nil {
+			return err
+		}
+		// A route does not count as stopped if its lost records do not answer.
+		if slices.ContainsFunc(fresh, func(inv provision.Inventory) bool { return inv.Count(provision.Unreachable) > 0 }) {
+			return fmt.Errorf("%s or a route after it: %w; those before may be accepted, and the call can be repeated", groups[0].Name, provision.ErrUnreachable)
+		}
+		failure = cmp.Or(failure, s.goOn(ctx, stopped(fresh)))
+	}
+	return failure
+}
+
 // goOn provisions the records that the groups have lost.
 func (s *Server) goOn(ctx context.Context, losses []provision.Inventory) error {
+	for _, inv := range losses {
+		slog.Warn("an operator accepts a loss", "route", inv.Group.Name, "consequence", consequence(inv))
+	}
 	for try := 1; ; try++ {
 		for i := range losses {
 			losses[i].Restored = s.Restored

@@ -1,14 +1,22 @@
 package admin
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
@@ -34,5 +42,61 @@ func TestEveryShardIsGivenTheListBeforeTheCatalogsLossIsAccepted(t *testing.T) {
 				t.Errorf("store-%d lists %v (%v)", n, entries, err)
 			}
 		}
+	})
+}
+
+// tardyShards take a second for each call.
+type tardyShards struct{ memstore.Shards }
+
+func (s tardyShards) Read(shard int, q store.Query, done func(store.Page, error)) {
+	time.AfterFunc(time.Second, func() { s.Shards.Read(shard, q, done) })
+}
+
+func (s tardyShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
+	time.AfterFunc(time.Second, func() { s.Shards.Claim(shard, b, done) })
+}
+
+func (s tardyShards) Write(shard int, c store.Claim, b store.Batch, done func(error)) {
+	time.AfterFunc(time.Second, func() { s.Shards.Write(shard, c, b, done) })
+}
+
+// Bug Y3. Every disk is lost, and each record is claimed by a new worker every ten minutes.
+func TestTheLossOfManyRoutesIsAcceptedOnASlowStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const routes, lifetime = 2000, 10 * time.Minute
+		shards := memstore.NewShards(5)
+		var entries []catalog.Entry
+		var names []string
+		for n := range group.Number(routes) {
+			g := group.Group{Name: fmt.Sprint("route-", n), ID: group.ID(100 + n), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}}
+			entries, names = append(entries, catalog.Entry{Group: g, Stage: catalog.Live, Revision: 1}), append(names, g.Name)
+		}
+		if err := catalog.NewCopies(shards).Save(t.Context(), entries); err != nil {
+			t.Fatal(err)
+		}
+		calling, hangUp := context.WithCancel(t.Context())
+		go func() {
+			for i := 0; clock.Sleep(calling, lifetime/routes/5); i++ {
+				shard := i / routes % 5
+				disk, partition := shards[shard].Load(), entries[i%routes].Partition(group.Node(shard+1))
+				page, _ := disk.Read(calling, store.Counter(partition))
+				disk.Claim(calling, store.Bid{Partition: partition, Incarnation: page.Incarnation + 1, Token: 1})
+			}
+		}()
+
+		s := New(Config{Courier: new(mockup), Shards: tardyShards{shards}}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		body, _ := json.Marshal(Acceptance{Routes: names})
+		answer, began := httptest.NewRecorder(), time.Now()
+		s.acceptLosses(answer, httptest.NewRequestWithContext(calling, http.MethodPost, "/", bytes.NewReader(body)))
+		if hangUp(); answer.Code != http.StatusOK {
+			t.Errorf("the answer is %d: %s", answer.Code, answer.Body)
+		}
+		t.Log("it took", time.Since(began))
+		after, _ := provision.Inspect(t.Context(), shards, catalog.Groups(entries, catalog.Live)...)
+		if n := len(stopped(after)); n > 0 {
+			t.Errorf("%d routes are still stopped", n)
+		}
+		time.Sleep(2 * time.Minute) // the calls that are under way end
 	})
 }

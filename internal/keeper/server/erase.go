@@ -42,6 +42,7 @@ func erase(ctx context.Context, c *catalog.Client, shards store.Shards, g group.
 // Every eraser makes the same bid, and a store lets a bid that has won win again.
 //
 // If the group's indexes have ever leapt, one item stays, by which the next of its name begins above them.
+// On a disk that has no room for that, a counter does. What showed the date goes only after one of the two is stored.
 func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition string) error {
 	bid := store.Bid{Partition: partition, Incarnation: store.LastIncarnation}
 	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
@@ -55,32 +56,41 @@ func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition 
 	if reached != 0 {
 		if err := store.AwaitWrite(ctx, shards, shard, claim, store.Batch{Puts: []store.Item{provision.DateItem(reached)}}); err != nil {
 			// A very full disk takes only deletes. They make room for the next try, which must find the same date.
-			return errors.Join(err, deleteAllBut(ctx, shards, shard, claim, append(shownBy, provision.DateKey)...))
+			madeRoom, failure := deleteAllBut(ctx, shards, shard, claim, append(shownBy, provision.DateKey)...)
+			if madeRoom || failure != nil {
+				return errors.Join(err, failure)
+			}
+			if err := provision.ClaimDate(ctx, shards, shard, partition, reached); err != nil {
+				return err
+			}
 		}
 	}
-	return deleteAllBut(ctx, shards, shard, claim, provision.DateKey)
+	_, err = deleteAllBut(ctx, shards, shard, claim, provision.DateKey)
+	return err
 }
 
-func deleteAllBut(ctx context.Context, shards store.Shards, shard int, claim store.Claim, keep ...string) error {
+// deleteAllBut reports whether it found anything to delete.
+func deleteAllBut(ctx context.Context, shards store.Shards, shard int, claim store.Claim, keep ...string) (found bool, _ error) {
 	for {
 		q := store.Query{Partition: claim.Partition, KeysOnly: true}
 		page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
 		page.Items = slices.DeleteFunc(page.Items, func(it store.Item) bool { return slices.Contains(keep, string(it.Key)) })
 		switch {
 		case err != nil:
-			return err
+			return found, err
 		case page.Boot != claim.Boot:
-			return store.ErrRestarted // this may be another disk than the one claimed
+			return found, store.ErrRestarted // this may be another disk than the one claimed
 		case len(page.Items) == 0:
-			return nil
+			return found, nil
 		}
+		found = true
 		for items := range slices.Chunk(page.Items, store.MaxOps) {
 			var batch store.Batch
 			for _, it := range items {
 				batch.Deletes = append(batch.Deletes, it.Key)
 			}
 			if err := store.AwaitWrite(ctx, shards, shard, claim, batch); err != nil {
-				return err
+				return found, err
 			}
 		}
 	}

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/node/provision"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -123,5 +124,33 @@ func TestARouteIsDeletedFromDisksWithNoRoomAtAll(t *testing.T) {
 	if err := deleteRoute(false); err != nil {
 		t.Fatal(err)
 	}
-	knownissue.Expect(t, "Y2", "the name stays taken: route: "+diskstore.ErrFull.Error(), deleteRoute(true))
+	if err := deleteRoute(true); err != nil {
+		t.Error(err)
+	}
+}
+
+// Bug Y2. The first life was dated by a clock that was a year ahead.
+func TestARecordThatIsErasedFromADiskWithNoRoomKeepsItsDate(t *testing.T) {
+	t.Parallel()
+	b := newBirth(t)
+	g, shards := b.pending[0], b.disks.shards
+	date := b.createAYearAhead(g)
+	for range 3 {
+		eraseRecord(t.Context(), brimming{shards}, g.Shard(1), g.Partition(1))
+		if reached, _, err := provision.RecordReached(t.Context(), shards, g.Shard(1), g.Partition(1)); reached != date {
+			t.Fatalf("the record shows %d, and not %d (%v)", reached, date, err)
+		}
+	}
+	if r := b.inspect(g).Records[0]; r.Condition != provision.Empty {
+		t.Errorf("the record is %s, so a zombie could confirm a read from it", r.Condition)
+	}
+}
+
+// createAYearAhead creates a group's records, and returns their date.
+func (b birth) createAYearAhead(g group.Group) uint64 {
+	inv := b.inspect(g)
+	inv.Reborn, inv.Restored = true, time.Now().AddDate(1, 0, 0).UnixMilli()
+	errs, err := provision.Create(b.Context(), b.disks.shards, inv)
+	b.check(errors.Join(append(errs, err)...))
+	return b.inspect(g).Term()
 }

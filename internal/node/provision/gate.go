@@ -9,20 +9,33 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// perShard is how many records are read whole from one shard at a time. A shard hangs up on
-// a caller that leaves 32 MB of answers unread, and a page has at least one value, however long.
-const perShard = 32 << 20 / store.MaxBatch
+const (
+	// maxUnread is how many bytes of answers a caller may leave unread before a shard hangs up on it.
+	maxUnread = 32 << 20
+	// perShard is how many records of any length fit in that. A page has at least one value, however long.
+	perShard = maxUnread / store.MaxBatch
+	// shortRecord is the length up to which more records are read at a time.
+	shortRecord = 256 << 10
+)
 
 // A gate has work on each shard wait its turn. The nil gate holds nothing up.
 type gate map[int]*queue
 
 type queue struct {
-	running int
-	waiting []func(leave func())
+	taken   int // of maxUnread
+	waiting []turn
 }
 
-// enter calls do once the shard has room. do must call leave once.
-func (g gate) enter(shard int, do func(leave func())) {
+type turn struct {
+	bytes int
+	do    func(leave func())
+}
+
+// enter calls do once the shard has room for a record of any length. do must call leave once.
+func (g gate) enter(shard int, do func(leave func())) { g.enterFor(shard, store.MaxBatch, do) }
+
+// enterFor is enter for an answer of at most so many bytes.
+func (g gate) enterFor(shard, bytes int, do func(leave func())) {
 	if g == nil {
 		do(func() {})
 		return
@@ -31,20 +44,19 @@ func (g gate) enter(shard int, do func(leave func())) {
 		g[shard] = &queue{}
 	}
 	q := g[shard]
-	q.waiting = append(q.waiting, do)
+	q.waiting = append(q.waiting, turn{bytes, do})
 	q.admit()
 }
 
 func (q *queue) admit() {
-	if q.running == perShard || len(q.waiting) == 0 {
-		return
+	for len(q.waiting) > 0 && q.taken+q.waiting[0].bytes <= maxUnread {
+		next := q.waiting[0]
+		q.taken, q.waiting = q.taken+next.bytes, q.waiting[1:]
+		next.do(func() {
+			q.taken -= next.bytes
+			q.admit()
+		})
 	}
-	do := q.waiting[0]
-	q.running, q.waiting = q.running+1, q.waiting[1:]
-	do(func() {
-		q.running--
-		q.admit()
-	})
 }
 
 // sortOutSilence finds the shards that have left so many records unanswered that they may have hung

@@ -10,8 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -76,7 +78,7 @@ func (s tardyShards) Read(shard int, q store.Query, done func(store.Page, error)
 	time.AfterFunc(time.Second, func() { s.Shards.Read(shard, q, done) })
 }
 
-// Bug Y3. The admin port gives accept-loss a minute, and nothing is accepted until every route has been inspected.
+// Bug Y3. Nothing is accepted until every route has been inspected.
 func TestTheLossOfManyRoutesIsInspectedOnASlowStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 2}}}.stage(t)
@@ -89,7 +91,44 @@ func TestTheLossOfManyRoutesIsInspectedOnASlowStore(t *testing.T) {
 		if err := inspect(50); err != nil {
 			t.Fatal(err)
 		}
-		knownissue.Expect(t, "Y3", context.DeadlineExceeded.Error(), inspect(500))
+		if err := inspect(500); err != nil {
+			t.Error(err)
+		}
 		time.Sleep(time.Minute) // the reads that are under way end
 	})
+}
+
+// A short read cuts a long value, which must not pass for damage, or for a record without a memo.
+func TestALongRecordIsReadWhole(t *testing.T) {
+	t.Parallel()
+	b := newBed(t, 5)
+	if err := b.create(b.inspect()); err != nil {
+		t.Fatal(err)
+	}
+	sizes := []int{100, shortRecord - 1000, shortRecord, 3 * shortRecord, store.MaxPage}
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		for i, log := range logs {
+			log.Reset(state.Root{}, []wal.Entry{{Term: 1, Data: make([]byte, sizes[i])}})
+		}
+		done()
+	})
+	lengths, err := each(t.Context(), cutting{b.shards}, b.group.Nodes(), gated(func(p Provisioner, n group.Node, done func(int)) {
+		p.load(b.group, n, func(r wal.Record, err error) {
+			if err != nil || len(r.Entries) != 1 {
+				done(0)
+				return
+			}
+			done(len(r.Entries[0].Data))
+		})
+	}))
+	if !slices.Equal(lengths, sizes) {
+		t.Errorf("the entries have %v bytes, and not %v (%v)", lengths, sizes, err)
+	}
+}
+
+// cutting shards give no more of a value than is asked for, as real ones do.
+type cutting struct{ store.Shards }
+
+func (s cutting) Read(shard int, q store.Query, done func(store.Page, error)) {
+	s.Shards.Read(shard, q, func(p store.Page, err error) { done(q.Cut(p), err) })
 }

@@ -44,8 +44,20 @@ func (p Provisioner) checkMemos(inv Inventory, done func(Inventory)) {
 	}
 }
 
-// load reads a record whole, once its shard has room.
+// load reads a record whole, once its shard has room. Most are short, so it first asks for little. Any failure of that only costs the time.
 func (p Provisioner) load(g group.Group, n group.Node, done func(wal.Record, error)) {
+	p.gate.enterFor(g.Shard(n), 2*shortRecord, func(leave func()) {
+		wal.LoadShort(p.access(g, n), n, shortRecord, func(r wal.Record, err error) {
+			if leave(); err != nil {
+				p.loadLong(g, n, done)
+				return
+			}
+			done(r, nil)
+		})
+	})
+}
+
+func (p Provisioner) loadLong(g group.Group, n group.Node, done func(wal.Record, error)) {
 	p.gate.enter(g.Shard(n), func(leave func()) {
 		wal.Load(p.access(g, n), n, func(r wal.Record, err error) {
 			leave()

@@ -167,7 +167,7 @@ func TestAnEraThatSpreadsFromHalfAnAcceptanceShutsOutNoMemo(t *testing.T) {
 	}
 }
 
-// busyShards count the reads of whole records that are under way. Each takes a while.
+// busyShards count the bytes of the reads of whole records that are under way. Each takes a while, and no record is short.
 type busyShards struct {
 	store.Shards
 	under [5]atomic.Int32
@@ -178,10 +178,17 @@ func (s *busyShards) Read(shard int, q store.Query, done func(store.Page, error)
 		s.Shards.Read(shard, q, done)
 		return
 	}
-	tooMany := s.under[shard].Add(1) > 32<<20/store.MaxBatch // a shard hangs up on a caller that leaves so much unread
+	size := int32(store.MaxBatch)
+	if q.Prefix > 0 && q.MaxBytes > 0 {
+		size = int32(q.Prefix + q.MaxBytes)
+	}
+	tooMany := s.under[shard].Add(size) > 32<<20 // a shard hangs up on a caller that leaves so much unread
 	s.Shards.Read(shard, q, func(p store.Page, err error) {
+		if size < store.MaxBatch {
+			p.Items, p.More = nil, true
+		}
 		time.AfterFunc(100*time.Millisecond, func() {
-			if s.under[shard].Add(-1); tooMany {
+			if s.under[shard].Add(-size); tooMany {
 				err = io.EOF
 			}
 			done(p, err)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -52,6 +53,25 @@ func DateOf(it store.Item) uint64 {
 // DateItem undoes DateOf.
 func DateItem(reached uint64) store.Item {
 	return store.Item{Key: []byte(DateKey), Value: binary.BigEndian.AppendUint64(nil, reached)}
+}
+
+// A date can also be kept as the counter of an empty partition, which is named after a record's. That takes only a claim,
+// which a disk grants for as long as it takes deletes. A counter never falls and is never deleted, and backups keep it.
+func datePartition(partition string) string { return partition + "/date" }
+
+// ClaimDate keeps a time as a counter, where RecordReached finds it. The counter is one more, so that 0 shows too.
+func ClaimDate(ctx context.Context, shards store.Shards, shard int, partition string, reached uint64) error {
+	bid := store.Bid{Partition: datePartition(partition), Incarnation: store.Incarnation(reached + 1)}
+	_, err := store.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
+	if errors.Is(err, store.ErrFenced) { // by that time, or a later one
+		return nil
+	}
+	return err
+}
+
+// claimedDate undoes ClaimDate, given a read of the counter.
+func claimedDate(p store.Page) (reached uint64, ok bool) {
+	return uint64(max(p.Incarnation, 1) - 1), p.Incarnation > 0
 }
 
 // RecordReached returns the time that one record shows, whether it has been erased or not, and the keys that show it.
@@ -116,8 +136,10 @@ func nodeOn(g group.Group, shard int) group.Node {
 }
 
 func recordReached(partition string, query func(store.Query) (store.Page, error)) (reached uint64, keys []string, failure error) {
+	var closed bool
 	read := func(q store.Query) (it store.Item) {
 		page, err := query(q)
+		closed = closed || page.Incarnation == store.LastIncarnation
 		if failure = cmp.Or(failure, err); err == nil && len(page.Items) > 0 {
 			it = page.Items[0]
 			keys = append(keys, string(it.Key))
@@ -133,6 +155,12 @@ func recordReached(partition string, query func(store.Query) (store.Page, error)
 	}
 	if failure == nil {
 		reached = max(reached, DateOf(store.Item{Key: []byte(DateKey), Value: get([]byte(DateKey))}))
+	}
+	if failure == nil && closed {
+		var page store.Page
+		page, failure = query(store.Counter(datePartition(partition)))
+		claimed, _ := claimedDate(page)
+		reached = max(reached, claimed)
 	}
 	return reached, keys, failure
 }

@@ -80,6 +80,21 @@ func Load(a *record.Access, n group.Node, done func(Record, error)) {
 	(&loader{job: a.Job(), node: n, done: done}).onwards(everyValue)
 }
 
+var errLong = errors.New("the record is too long for one short read")
+
+// LoadShort is Load in one read, whose answer has at most twice limit bytes. It fails unless the record is shorter than limit.
+func LoadShort(a *record.Access, n group.Node, limit int, done func(Record, error)) {
+	l := &loader{job: a.Job(), node: n, done: done}
+	l.read(store.Query{From: everyValue, Prefix: limit, MaxBytes: limit}, func(p store.Page) {
+		mayBeCut := func(it store.Item) bool { return len(it.Value) >= limit }
+		if l.items = p.Items; p.More || slices.ContainsFunc(p.Items, mayBeCut) {
+			l.end(Record{}, errLong)
+			return
+		}
+		l.assemble(p)
+	})
+}
+
 // abreast is how many pages are read at once, when one does not hold the record.
 const abreast = 32
 
@@ -119,16 +134,21 @@ func (l *loader) onwards(from []byte) {
 			l.fan(p, nil)
 			return
 		}
-		r, err := Assemble(l.job.Group.Partition(l.node), l.items)
-		r.Boot, r.Incarnation = p.Boot, p.Incarnation
-		if err == nil && r.Abandoned() {
-			r.Former = former(l.job.Group.Partition(l.node), l.items)
-		}
-		if r.Lost() {
-			r.Memos = memos(l.job.Group.Partition(l.node), l.items)
-		}
-		l.end(r, err)
+		l.assemble(p)
 	})
+}
+
+// assemble ends the load, given its last page.
+func (l *loader) assemble(p store.Page) {
+	r, err := Assemble(l.job.Group.Partition(l.node), l.items)
+	r.Boot, r.Incarnation = p.Boot, p.Incarnation
+	if err == nil && r.Abandoned() {
+		r.Former = former(l.job.Group.Partition(l.node), l.items)
+	}
+	if r.Lost() {
+		r.Memos = memos(l.job.Group.Partition(l.node), l.items)
+	}
+	l.end(r, err)
 }
 
 // former assembles the values that an abandoned record keeps until it has rejoined.

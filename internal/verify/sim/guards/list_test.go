@@ -1603,6 +1603,16 @@ var guards = []guard{
 		test:  test{"internal/node/provision", "TestAnEraThatSpreadsFromHalfAnAcceptanceShutsOutNoMemo"},
 	},
 	{
+		name:  "a short read that may have missed something is not taken for the record",
+		edits: []edit{{"internal/node/wal/read.go", "p.More || slices.ContainsFunc(p.Items, mayBeCut)", "false && slices.ContainsFunc(p.Items, mayBeCut)"}},
+		test:  test{"internal/node/provision", "TestALongRecordIsReadWhole"},
+	},
+	{
+		name:  "many losses are inspected again and accepted in batches",
+		edits: []edit{{"internal/cluster/admin/losses.go", "len(losses) <= lossBatch", "true"}},
+		test:  test{"internal/cluster/admin", "TestTheLossOfManyRoutesIsAcceptedOnASlowStore"},
+	},
+	{
 		name:  "an inspection reads few records whole at once",
 		edits: []edit{{"internal/node/provision/memos.go", "p.gate.enter(", "gate(nil).enter("}},
 		test:  test{"internal/node/provision", "TestTheLossOfManyLongLogsIsAccepted"},
@@ -1746,6 +1756,11 @@ var guards = []guard{
 		name:  "a deleted group holds its name until a majority is erased",
 		edits: []edit{{"internal/keeper/server/erase.go", "g.Size()-len(left) >= g.Quorum() && ", ""}},
 		test:  test{"internal/keeper/server", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
+	},
+	{
+		name:  "a record with no room for its date keeps it as a counter",
+		edits: []edit{{"internal/keeper/server/erase.go", "provision.ClaimDate(ctx, shards, shard, partition, reached)", "ctx.Err()"}},
+		test:  test{"internal/keeper/server", "TestARecordThatIsErasedFromADiskWithNoRoomKeepsItsDate"},
 	},
 	{
 		name:  "an erased record can never be claimed",
