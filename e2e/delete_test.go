@@ -143,6 +143,18 @@ func TestADeletionOutlivesShardsAndTheCatalog(t *testing.T) {
 	c.settled("kept")
 }
 
+// Bug Y1.
+func TestARouteIsMadeAgainWhileItsOldShardIsDown(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--shards", "6", "--replicas", "1", "--routes", "6")
+	old := c.settled(c.routeOutsideCatalog().Route)
+	c.seatIsFree(old.Route)
+	check(t, c.admin("DELETE", "/v1/routes/"+old.Route, nil, nil))
+	c.keepDead(shardsOf(old)[0])
+	check(t, c.admin("PUT", "/v1/routes/"+old.Route, nil, nil))
+	c.seatIsFree(old.Route)
+}
+
 func TestBadDeletionsChangeNothing(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1")

@@ -75,7 +75,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, if its keeper reaches none either
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
-- [Y1](y1-a-used-name-waits.md) A name that has been used before is not created while most of its earlier route's shards are down
+- [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down
 - [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart

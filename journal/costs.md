@@ -63,7 +63,7 @@ The waits are within the old program's range. The processor time is 2% more at t
 - A silent shard may be given up after 1.875 s, and not 1.5 ([S15](s15-a-pool-that-runs-out.md)). A DynamoDB table that is back may be found 0.9 s later ([K6](k6-a-table-stays-behind.md)).
 - At full launchers, a route that has given up its spare workers stops for some seconds at its next fault ([L31](l31-places-of-no-use.md)).
 - `accept-loss` reads every record of a stopped route whole, eight long ones of a shard at a time, and on a slow store may take many minutes ([Y3](y3-an-inspection-outlasts-its-minute.md), [V10](v10-an-acceptance-threw-memos-away.md), [V21](v21-too-many-logs-at-once.md), [V30](v30-too-many-newest-values-at-once.md)).
-- A route's name is not made again while most of its last life's shards are down ([U8](u8-names-at-version-1.md)).
+- A route's name is not made again while most of its last life's shards are down, unless another was told of its deletion. To tell them, a deletion waits one timeout more for a silent shard ([U8](u8-names-at-version-1.md), [Y1](y1-a-used-name-waits.md)).
 - The runbook's test of a refill does not reach 0 while an older keeper has the catalog ([K11](k11-the-gate-missed-the-catalog.md)).
 
 ## What is refused that was not
@@ -86,4 +86,4 @@ The waits are within the old program's range. The processor time is 2% more at t
 - A very long history is listed in bundles, which older programs cannot read ([W3](w3-a-busy-routes-history.md)).
 - Each gateway sends every idle route that it has used one message in three seconds, and requests, answers and appends are 20 to 40 bytes longer, and by the last write's scope and ID, 260 bytes more at most ([A24](a24-only-others-know.md)).
 - A log of over 3 MB is stored in parts ([A48](a48-a-large-memo-stops-a-route.md)). An older program's worker panics if it must copy one of over 4 MB ([S51](s51-an-older-worker-and-a-long-log.md)).
-- A deleted route whose indexes had leapt leaves eight bytes on each shard ([U8](u8-names-at-version-1.md)).
+- A deleted route whose indexes had leapt leaves eight bytes on each of its shards ([U8](u8-names-at-version-1.md)), and any deleted route leaves a counter on every shard ([Y1](y1-a-used-name-waits.md)).

@@ -47,7 +47,7 @@ With outside stores on several machines and a clock that is behind, each `up` th
 
 **Cost.** After such an event indexes, and names, have sixteen digits. An older program cannot lead between a leap and its snapshot, and makes no leap itself. A route that had a loss accepted under an
 older program leaps when it is upgraded. A quiet route in a lifted term leaps again every 512 elections. A backup's manifest has two more members, which older programs ignore.
-A deleted route whose indexes had leapt leaves eight bytes on each shard, and its name is not made again while most of those shards are down: see [Y1](y1-a-used-name-waits.md), which is open, and [Y2](y2-no-room-for-a-date.md). No shard is ever retired, and an empty one in the place of a dead one ends that wait. `restore` reads each dump once more, and the first `up` after it reads every record's head in an outside store.
+A deleted route whose indexes had leapt leaves eight bytes on each shard, and its name is not made again while most of those shards are down, unless another was told of its deletion: see [Y1](y1-a-used-name-waits.md) and [Y2](y2-no-room-for-a-date.md). No shard is ever retired, and an empty one in the place of a dead one ends that wait. `restore` reads each dump once more, and the first `up` after it reads every record's head in an outside store.
 
 **Test.** `e2e.TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife`, `sim.TestSeedsWhoseIndexesLeap`, `rsm.TestTheHistoryAndTheReceiptsOutlastALeapOfTheIndex` and
 `server.TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm`.

@@ -1,13 +1,23 @@
-# Y1. A name that has been used before is not created while most of its earlier route's shards are down
+# Y1. A name that had been used before was not created while most of its earlier route's shards were down
 
-**Open.** It came with the fix for [U8](u8-names-at-version-1.md).
+**Fixed** if any shard that answers was told of the deletion. **Open** if none was. It came with the fix for [U8](u8-names-at-version-1.md).
 
-**Showed.** By reading, and then in a test with eight shards in memory. A route was deleted and erased, and three of its five shards went down. A new name was created on the five that were left, and the old one was not.
-[deploy.md](../docs/deploy.md) promises that a new route waits for a shard only if there are too few others. It takes no leap of the earlier route's indexes.
+**Showed.** In a test with eight shards in memory. A route was deleted and erased, and three of its five shards went down. A new name was created on the five that were left, and the old one was not.
+[deploy.md](../docs/deploy.md) promises that a new route waits for a shard only if there are too few others.
 
-**Cause.** A name's next life must begin above the indexes of its last. Only that one's records show how far those came, so [a majority of them is read](../internal/node/provision/reached.go) first, erased or not.
+**Found by** a review.
 
-**Left to try.** The eraser could tell the catalog the date, or that there is none, when it has erased a majority. A creation would then read the old shards only if an older program had done the erasing.
-That changes the catalog's format and its copies', and is not built. To go on without the date is no fix: by a clock that is behind, booking names would be given out again.
+**Cause.** A name's next life must begin above the indexes of its last. Only that one's records showed how far those came, so a majority of them was read first, erased or not.
 
-**Test.** `server.TestAUsedNameIsCreatedWhileItsOldShardsAreDown` is expected to fail.
+**Fix.** The eraser [makes that same read](../internal/node/provision/reached.go) once it has erased a majority, and before it frees the name. The route gives out no more indexes by then, so the result is good for ever.
+It leaves it on every shard of the cluster that answers, as a counter, which [needs no room for a put](y2-no-room-for-a-date.md). A creation that cannot read a majority of the old records asks every shard, and one that has the counter is enough.
+The catalog's format is as it was.
+
+**What is left.** No shard that answers has the counter if an older program erased the route, or if each of them was down then, or is new or emptied. The creation then waits as before.
+No fix is safe for the second case: the shards that answer look the same whether or not those that are down hold a date, and to go on without it, by a clock that is behind, gives booking names out again.
+An older eraser leaves no date, so that wait is of no use. But its work shows only in what is missing: an erased record with no counter beside it, which a shard that was down or has gone back has too. We do not go on from that.
+
+**Cost.** A deleted route leaves one counter on every shard, for good. Its deletion takes four more store calls in a row, and waits one timeout more if any shard of the cluster is silent.
+
+**Test.** `server.TestAUsedNameIsCreatedWhileItsOldShardsAreDown`, `server.TestALifeIsDatedAfterOneWhoseShardsAreAllDown`, `e2e.TestARouteIsMadeAgainWhileItsOldShardIsDown`, and a guard.
+`server.TestANameThatAnOlderProgramDeletedIsCreatedWhileItsOldShardsAreDown` is expected to fail.

@@ -211,6 +211,14 @@ func (c *Client) Namesakes() func(group.Group) []group.Group {
 	return func(g group.Group) []group.Group { return byName[g.Name] }
 }
 
+// ShardCount returns how many shards the cluster has, or 0 if the client has no right to them.
+func (c *Client) ShardCount() int {
+	if c.cfg.Shards == nil {
+		return 0
+	}
+	return c.cfg.Shards.Count()
+}
+
 // Stage returns the stage at which the client knows a group, or 0.
 func (c *Client) Stage(g group.Group) Stage {
 	c.mu.RLock()

@@ -28,11 +28,17 @@ func erase(ctx context.Context, c *catalog.Client, shards store.Shards, g group.
 	records.Wait()
 
 	left := slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	silenced := g.Size()-len(left) >= g.Quorum()
+	if silenced && c.Stage(g) < catalog.Deleted {
+		if err := provision.SpreadReached(ctx, shards, c.ShardCount(), g); err != nil {
+			return err
+		}
+	}
 	if len(left) == 0 {
 		return c.Advance(ctx, catalog.Erased, g)
 	}
 	err := fmt.Errorf("%s: %w", g.Name, left[0])
-	if g.Size()-len(left) >= g.Quorum() && c.Stage(g) == catalog.Deleting {
+	if silenced && c.Stage(g) == catalog.Deleting {
 		return errors.Join(err, c.Advance(ctx, catalog.Deleted, g))
 	}
 	return err

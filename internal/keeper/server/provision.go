@@ -58,6 +58,7 @@ func Provision(ctx context.Context, c *catalog.Client, disks Disks, pending []gr
 	reborn, namesakes := c.Reborn(), c.Namesakes()
 	for i := range inventories {
 		inventories[i].Reborn, inventories[i].Namesakes = reborn(inventories[i].Group), namesakes(inventories[i].Group)
+		inventories[i].ShardCount = c.ShardCount()
 	}
 
 	errs, err := disks.Initialize(ctx, inventories...)

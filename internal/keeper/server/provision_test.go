@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -175,6 +176,64 @@ func TestAUsedNameIsCreatedWhileItsOldShardsAreDown(t *testing.T) {
 			return err
 		}
 		b.check(create("new"))
-		knownissue.Expect(t, "Y1", "read how far the indexes of route have come", create(first.Name))
+		b.check(create(first.Name))
+	})
+}
+
+// newWideBirth is newBirth with ten shards, of which the pending group has the first five.
+func newWideBirth(t *testing.T) (birth, memstore.Shards) {
+	b, shards := newBirth(t), memstore.NewShards(10)
+	b.disks.shards = shards
+	b.client = catalog.NewClient(b.listing, catalog.Config{ShardHosts: strings.Split("abcdefghij", ""), Shards: shards})
+	return b, shards
+}
+
+// createAgain makes the next life of a group's name, with all of that group's shards down.
+func (b birth) createAgain(first group.Group) (group.Group, error) {
+	for _, shard := range first.Shards {
+		b.disks.shards.(memstore.Shards)[shard].Store(nil)
+	}
+	b.check(b.client.Create(b.Context(), "", []string{first.Name}, 5))
+	b.check(b.client.Refresh(b.Context()))
+	pending := b.client.Known(catalog.Pending)
+	_, err := Provision(b.Context(), b.client, b.disks, pending)
+	return pending[0], err
+}
+
+// Bug Y1. Two of the three records that are erased had been lost, so only the third had the date.
+func TestALifeIsDatedAfterOneWhoseShardsAreAllDown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, shards := newWideBirth(t)
+		first := b.pending[0]
+		date := b.createAYearAhead(first)
+		b.check(b.client.Advance(t.Context(), catalog.Deleting, first))
+		b.check(b.client.Refresh(t.Context()))
+		third := shards[first.Shard(3)].Load()
+		for _, shard := range first.Shards {
+			shards[shard].Store(nil)
+		}
+		shards[first.Shard(1)].Store(memstore.New())
+		shards[first.Shard(2)].Store(memstore.New())
+		erase(t.Context(), b.client, shards, first)
+		shards[first.Shard(3)].Store(third)
+		erase(t.Context(), b.client, shards, first)
+
+		next, err := b.createAgain(first)
+		b.check(err)
+		if term := b.inspect(next).Term(); term <= date {
+			t.Errorf("it is dated %d, and the one before %d", term, date)
+		}
+	})
+}
+
+// What is left of bug Y1. An older program tells no other shard of what it erases.
+func TestANameThatAnOlderProgramDeletedIsCreatedWhileItsOldShardsAreDown(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, _ := newWideBirth(t)
+		b.check(b.client.Advance(t.Context(), catalog.Erased, b.pending...))
+		_, err := b.createAgain(b.pending[0])
+		knownissue.Expect(t, "Y1", "read how far the indexes of route have come", err)
 	})
 }

@@ -72,6 +72,8 @@ type Inventory struct {
 	Reborn bool
 	// Namesakes are those that are known to have, oldest first.
 	Namesakes []group.Group
+	// ShardCount is how many shards the cluster has. Any may know how far a namesake has come.
+	ShardCount int
 	// Restored is as in invocation.Orders. A second life or an accepted loss is dated after it.
 	Restored int64
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -195,11 +196,57 @@ func groupReached(ctx context.Context, shards store.Shards, g group.Group, recor
 // last that shows anything will do. A majority of its records had that before it gave out an index.
 func (inv *Inventory) noteNamesakes(ctx context.Context, shards store.Shards) (err error) {
 	for _, g := range slices.Backward(inv.Namesakes) {
-		if inv.reached, err = groupReached(ctx, shards, g, g.Quorum()); err != nil || inv.reached != 0 {
+		if inv.reached, err = groupReached(ctx, shards, g, g.Quorum()); err != nil {
+			if spread, ok := spreadReached(ctx, shards, inv.ShardCount, g); ok {
+				inv.reached, err = max(inv.reached, spread), nil
+			}
+		}
+		if err != nil || inv.reached != 0 {
 			break
 		}
 	}
 	return err
+}
+
+// wholeGroup stands in the place of a node, for what is said of all of a group's records.
+const wholeGroup group.Node = 0
+
+// SpreadReached reads a group's records as the next of its name would, and leaves the result on each of so many shards
+// that answers. The caller has erased a majority of the records, so the group gives out no more indexes, and the
+// result is good for ever. Any one shard that has it can therefore stand in for that majority.
+func SpreadReached(ctx context.Context, shards store.Shards, count int, g group.Group) error {
+	reached, err := groupReached(ctx, shards, g, g.Quorum())
+	if err != nil {
+		return err
+	}
+	onEachShard(count, func(shard int) {
+		ClaimDate(ctx, shards, shard, g.Partition(wholeGroup), reached) // a shard that lacks it stands in for nothing
+	})
+	return nil
+}
+
+// spreadReached returns what SpreadReached has left, if a shard that has it answers.
+func spreadReached(ctx context.Context, shards store.Shards, count int, g group.Group) (reached uint64, ok bool) {
+	var mu sync.Mutex
+	onEachShard(count, func(shard int) {
+		q := store.Counter(datePartition(g.Partition(wholeGroup)))
+		page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
+		mu.Lock()
+		defer mu.Unlock()
+		if claimed, has := claimedDate(page); has && err == nil {
+			reached, ok = max(reached, claimed), true
+		}
+	})
+	return reached, ok
+}
+
+// onEachShard asks all at once, so that silent shards cost one timeout between them.
+func onEachShard(count int, do func(shard int)) {
+	var all sync.WaitGroup
+	for shard := range count {
+		all.Go(func() { do(shard) })
+	}
+	all.Wait()
 }
 
 // atOnce is how many groups are read at a time.

@@ -1754,13 +1754,18 @@ var guards = []guard{
 	},
 	{
 		name:  "a deleted group holds its name until a majority is erased",
-		edits: []edit{{"internal/keeper/server/erase.go", "g.Size()-len(left) >= g.Quorum() && ", ""}},
+		edits: []edit{{"internal/keeper/server/erase.go", "silenced && c.Stage(g) == ", "c.Stage(g) == "}},
 		test:  test{"internal/keeper/server", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
 	},
 	{
 		name:  "a record with no room for its date keeps it as a counter",
 		edits: []edit{{"internal/keeper/server/erase.go", "provision.ClaimDate(ctx, shards, shard, partition, reached)", "ctx.Err()"}},
 		test:  test{"internal/keeper/server", "TestARecordThatIsErasedFromADiskWithNoRoomKeepsItsDate"},
+	},
+	{
+		name:  "a life is dated after what other shards know of the last",
+		edits: []edit{{"internal/node/provision/reached.go", "max(inv.reached, spread), nil", "min(inv.reached, spread), nil"}},
+		test:  test{"internal/keeper/server", "TestALifeIsDatedAfterOneWhoseShardsAreAllDown"},
 	},
 	{
 		name:  "an erased record can never be claimed",
