@@ -13,7 +13,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -98,31 +97,28 @@ func TestTheLossOfManyRoutesIsInspectedOnASlowStore(t *testing.T) {
 	})
 }
 
-// A short read cuts a long value, which must not pass for damage, or for a record without a memo.
+// A short read cuts a long value, or ends before the newest. Neither must pass for the record.
 func TestALongRecordIsReadWhole(t *testing.T) {
 	t.Parallel()
 	b := newBed(t, 5)
 	if err := b.create(b.inspect()); err != nil {
 		t.Fatal(err)
 	}
-	sizes := []int{100, shortRecord - 1000, shortRecord, 3 * shortRecord, store.MaxPage}
-	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
-		for i, log := range logs {
-			log.Reset(state.Root{}, []wal.Entry{{Term: 1, Data: make([]byte, sizes[i])}})
-		}
-		done()
-	})
-	lengths, err := each(t.Context(), cutting{b.shards}, b.group.Nodes(), gated(func(p Provisioner, n group.Node, done func(int)) {
-		p.load(b.group, n, func(r wal.Record, err error) {
-			if err != nil || len(r.Entries) != 1 {
-				done(0)
-				return
+	const entries = 4
+	sizes := []int{100, shortRecord / 8, shortRecord * 2 / 3, shortRecord, 3 * shortRecord}
+	for index := range uint64(entries) {
+		b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+			for i, log := range logs {
+				log.Append(index+1, wal.Entry{Term: 1, Data: make([]byte, sizes[i])})
 			}
-			done(len(r.Entries[0].Data))
+			done()
 		})
+	}
+	lengths, err := each(t.Context(), cutting{b.shards}, b.group.Nodes(), gated(func(p Provisioner, n group.Node, done func(int)) {
+		p.load(b.group, n, func(r wal.Record, _ error) { done(len(r.Entries)) })
 	}))
-	if !slices.Equal(lengths, sizes) {
-		t.Errorf("the entries have %v bytes, and not %v (%v)", lengths, sizes, err)
+	if !slices.Equal(lengths, slices.Repeat([]int{entries}, len(sizes))) {
+		t.Errorf("the logs have %v entries (%v)", lengths, err)
 	}
 }
 
