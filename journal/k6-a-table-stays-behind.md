@@ -56,7 +56,21 @@ With 20 nodes a worker and lives of 10 min, every route wrote 3.0 s after a hang
 
 **What is left.** The 5.9 s above is over the five seconds. The simulator shows the like with lives of 40 s and a table of 320 requests a second, which serves 20 for 12 s: the longest silence after that was 6 to 7 s, in four seeds of four.
 Such a table is at its limit even with no fault, when the same seeds had silences of 2.0 to 5.6 s. With lives of an hour and 300 requests a second, it was 2 to 4 s after the fault.
-So we infer that the successors' requests are what does not fit. Left to try: the keeper starts no successor for a worker that still has time while the table is behind.
+
+**Attempts that failed.** Such a table is 0.4 to 0.8 s behind with no fault, and over half of its requests are reads of the terms. After the fault its queue takes 2 s to drain, and the elections and handovers that follow each wait in it again.
+These were built and tried in the scene of the test. None ended the bug, and none was kept.
+
+| change | seeds that were late | why it was not kept |
+|---|--:|---|
+| none | 96 of 120 | |
+| While the store is slow, a worker retires only in its last seconds | 3 of 24 | A store that is merely slow looks the same. Workers then end before they have handed over, and `sim.TestASlowStoreOutlastsItsWorkers` fails |
+| No retirement while the worker's shard is silent, or a route of its crew is down | 12 of 24 | With no fault, 5 of 24 were late, and not 3 |
+| The keeper repeats an unanswered probe after 0.9 s, and not 0.3 | 18 of 24 | It hardly helps |
+| The breaker opens after 0.9 s; or it tries half as often | 14 of 24 each | The first refuses calls that would be answered. The second finds the table back later |
+| One round of reading terms at a time, from 0.3 s and not 0.9 | 24 of 120 | With store calls of 0.4 to 0.8 s, the median read takes 40 to 50% longer. The test's four seeds pass, two of them with nothing to spare |
+| That, with no retirement as above, and half as many tries | 3 of 120 | All of those costs |
+| Always one round, with no retirement as above | 3 of 120 | No round is ever repeated beside a slow one, on any store |
+| The first, with one round from 0.3 s and fewer probes | 0 of 24 | That test of slow stores fails as before |
 
 **Cost.** While its leader's shard is that slow, a read that arrives during a round waits for a later round or an entry.
 In the simulator, with calls of 0.95, 1.2 and 1.5 s, the median of 320 reads went from 1.0, 1.2 and 1.7 s to 1.4, 1.8 and 4.0 s. All were answered. The slowest took 4, 6 and 25 s before, and 4, 5 and 26 s after.

@@ -10,4 +10,10 @@ The panic ends the worker's other nodes too. It writes nothing, so nothing is lo
 
 **No fix.** The older program cannot be changed. Nor can a newer worker tell whether one will run: no version of the ledger is beyond `552bef5`. To keep such a log from being stored at all is to have A48 back, on every cluster.
 
+**The attempt that failed.** We had a log refuse any memo that would take it over 4 MB. Then an operator was offered a loss after one lost disk (`provision.TestALogThatNoWriteHoldsIsTakenAndCopied`),
+and an accepted loss gave up five entries of ten that a memo had (`provision.TestAnAcceptedLossKeepsWhatMemosHold`). That is worse than a panic that loses nothing, so the fix for A48 stays.
+
+No other way to keep the log short is safe. To store only its first 4 MB is [A47](a47-a-memo-was-taken-in-part.md), which lost writes. To drop its start takes a later snapshot, whose tables may have gone with the lost disk,
+and only a leader can make a new one, which is elected with that log. To store it in a form that the older program cannot read has that one give the record up as damaged.
+
 **Test.** `wal.TestAnOlderProgramRewritesALongLog` is expected to fail. It stands in for that program with a writer that makes no parts.
