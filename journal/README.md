@@ -75,6 +75,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, if its keeper reaches none either
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
+- [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
 - [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down
 - [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
@@ -267,7 +268,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 ### Fixed: other broken promises
 
 - [Y2](y2-no-room-for-a-date.md) A route's deletion did not end while most of its disks had no room at all
-- [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
 - [A33](a33-a-dead-witness-at-every-step.md) With the lease, a power cut beside a dead keeper's machine took over five seconds
 - [A37](a37-a-port-that-was-not-extended.md) A port that `up` had picked was sometimes not kept on its second address
 - [A42](a42-an-election-that-a-rejoin-overtakes.md) An election that a rejoin overtook came up to a second late

@@ -266,6 +266,11 @@ func (s *Server) goOn(ctx context.Context, losses []provision.Inventory) error {
 				failed, err = append(failed, inv.Group), fmt.Errorf("%s: %w; the call can be repeated", inv.Group.Name, errs[i])
 			}
 		}
+		// A worker that loses some nodes is replaced, and its successor claims all the others too. On a slow store
+		// each try may thus get only a few routes through. It counts only if it gets none, so the tries do end.
+		if len(failed) < len(losses) {
+			try = 0
+		}
 		// Another try would take a log that has just been misread for one that is gone.
 		misread := slices.ContainsFunc(errs, func(err error) bool { return errors.Is(err, provision.ErrMisread) })
 		if len(failed) == 0 || misread || try == tries {

@@ -2,11 +2,14 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +19,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -98,5 +102,69 @@ func TestTheLossOfManyRoutesIsAcceptedOnASlowStore(t *testing.T) {
 			t.Errorf("%d routes are still stopped", n)
 		}
 		time.Sleep(2 * time.Minute) // the calls that are under way end
+	})
+}
+
+// outbidShards let only one more group's bids win each time that the records are inspected.
+type outbidShards struct {
+	memstore.Shards
+	mu     sync.Mutex
+	winner string
+}
+
+func (s *outbidShards) Read(shard int, q store.Query, done func(store.Page, error)) {
+	if s.mu.Lock(); q.Last {
+		s.winner = ""
+	}
+	s.mu.Unlock()
+	s.Shards.Read(shard, q, done)
+}
+
+func (s *outbidShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	name, _, _ := strings.Cut(b.Partition, ".")
+	if s.winner = cmp.Or(s.winner, name); name != s.winner {
+		go done(store.Claim{}, store.ErrFenced)
+		return
+	}
+	s.Shards.Claim(shard, b, done)
+}
+
+// Bug Y3. The routes share workers, whose successors outbid most of each try.
+func TestAnAcceptanceGoesOnWhileEachTryGetsARouteThrough(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		shards := &outbidShards{Shards: memstore.NewShards(5)}
+		var groups []group.Group
+		for id := range group.ID(2 * tries) {
+			groups = append(groups, group.Group{Name: fmt.Sprint("route-", id), ID: 100 + id, Shards: []int{0, 1, 2, 3, 4}})
+		}
+		s := New(Config{Courier: new(mockup), Shards: shards}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		losses, _ := provision.Inspect(t.Context(), shards, groups...)
+		if err := s.goOn(t.Context(), losses); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// What is left of bug Y3. The route shares a worker that is replaced again and again, as others' acceptances fence it.
+func TestALossIsAcceptedOnASlowStoreWhileItsWorkerIsReplaced(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		shards, g := memstore.NewShards(5), group.Group{Name: "route", ID: 100, Shards: []int{0, 1, 2, 3, 4}}
+		s := New(Config{Courier: new(mockup), Shards: tardyShards{shards}}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		calling, hangUp := context.WithCancel(t.Context())
+		go func() {
+			for n := store.Incarnation(1); clock.Sleep(calling, 2300*time.Millisecond); n++ {
+				for _, node := range g.Nodes() {
+					shards[g.Shard(node)].Load().Claim(calling, store.Bid{Partition: g.Partition(node), Incarnation: 2 * n, Token: 1})
+				}
+			}
+		}()
+		losses, _ := provision.Inspect(calling, s.Shards, g)
+		knownissue.Expect(t, "Y3", store.ErrFenced.Error(), s.goOn(calling, losses))
+		hangUp()
+		time.Sleep(time.Minute) // the calls that are under way end
 	})
 }
