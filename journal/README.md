@@ -92,6 +92,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: lost data and wrong answers
 
+- [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again
 - [U1](u1-one-wrong-clock.md) One machine's wrong clock expired every hold of a route, and its seats were sold again
 - [P6](p6-two-wrong-clocks.md) Two wrong clocks of five, and a machine down, expired holds early
 - [P8](p8-two-vouch-for-each-other.md) Two wrong machines vouched for each other

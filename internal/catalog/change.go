@@ -197,6 +197,26 @@ func (c *Client) Reinstate(ctx context.Context) error {
 	return c.reinstateVersions(ctx, forgotten)
 }
 
+// Reaffirm gives every live group a new revision, and refreshes the client. An entry that has outlasted
+// a loss has an old one. A process that remembers a deletion which the catalog has lost would
+// overrule that for ever, and could reinstate the deletion when the group has long been serving again.
+//
+// A group that has changed meanwhile has at least the revision that is sent, and is left as it is.
+func (c *Client) Reaffirm(ctx context.Context) error {
+	listed, err := c.readSince(ctx, 0)
+	if err != nil {
+		return fmt.Errorf("read the catalog: %w", err)
+	}
+	live := slices.DeleteFunc(listed, func(e Entry) bool { return e.Stage != Live })
+	for i := range live {
+		live[i].Revision++
+	}
+	if err := c.writeEntries(ctx, opReinstate, live); err != nil {
+		return err
+	}
+	return c.Refresh(ctx)
+}
+
 // reinstateVersions has new groups start at the highest version that a forgotten one did. The catalog
 // takes the first that it is given, which may be from before an upgrade.
 func (c *Client) reinstateVersions(ctx context.Context, forgotten []Entry) error {

@@ -77,12 +77,18 @@ func (s *Server) acceptLosses(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), lossTimeout)
 	defer cancel()
 	inventories, err := s.inspect(ctx, a.Routes)
-	losses := describeLosses(inventories)
 	if err == nil {
 		err = s.accept(ctx, stopped(inventories))
 	}
-	answerLosses(w, losses, err)
+	answerLosses(w, describeLosses(slices.DeleteFunc(inventories, s.gone)), err)
 }
+
+// gone reports whether a route has turned out to be deleted since it was inspected.
+func (s *Server) gone(inv provision.Inventory) bool {
+	return !ofCatalog(inv) && s.cluster.Load().catalog.Stage(inv.Group) != catalog.Live
+}
+
+func ofCatalog(inv provision.Inventory) bool { return inv.Group.ID == group.Catalog.ID }
 
 func answerLosses(w http.ResponseWriter, losses Losses, err error) {
 	switch {
@@ -154,26 +160,40 @@ func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error
 			return fmt.Errorf("%s: %w; start it, with an empty folder if its disk is gone", inv.Group.Name, provision.ErrUnreachable)
 		}
 	}
-	ofCatalog := slices.ContainsFunc(losses, func(inv provision.Inventory) bool { return inv.Group.ID == group.Catalog.ID })
-	if ofCatalog {
-		if err := s.checkCopies(ctx); err != nil {
-			return err
-		}
-		if err := s.spreadCopies(ctx); err != nil {
-			return err
-		}
-	}
-	if err := s.goOnInBatches(ctx, losses); err != nil {
-		return err
-	}
-	go s.raiseAgain(losses)
-	if !ofCatalog {
+	if len(losses) == 0 {
 		return nil
 	}
-	if err := s.cluster.Load().catalog.Reinstate(ctx); err != nil {
-		return fmt.Errorf("the loss is accepted, and a keeper will rebuild the list of routes once the catalog serves: %w", err)
+	if i := slices.IndexFunc(losses, ofCatalog); i >= 0 {
+		if err := s.acceptCatalog(ctx, losses[i]); err != nil {
+			return err
+		}
 	}
+	// Whether a route exists is settled before it takes a booking. A deletion that anyone remembers
+	// is either in the catalog by then, or overruled.
+	list := s.cluster.Load().catalog
+	err := list.Reinstate(ctx)
+	if err == nil {
+		err = list.Reaffirm(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("no route's loss is accepted until %s serves, which takes a keeper, and the acceptance of any loss of its own; the call can be repeated: %w", group.Catalog.Name, err)
+	}
+	routes := slices.DeleteFunc(slices.Clone(losses), func(inv provision.Inventory) bool { return ofCatalog(inv) || s.gone(inv) })
+	if err := s.goOnInBatches(ctx, routes); err != nil {
+		return err
+	}
+	go s.raiseAgain(routes)
 	return nil
+}
+
+func (s *Server) acceptCatalog(ctx context.Context, loss provision.Inventory) error {
+	if err := s.checkCopies(ctx); err != nil {
+		return err
+	}
+	if err := s.spreadCopies(ctx); err != nil {
+		return err
+	}
+	return s.goOn(ctx, []provision.Inventory{loss})
 }
 
 // raiseAgain takes routes back to the version that the catalog has for their machine, since
@@ -226,9 +246,6 @@ const lossBatch = 64
 // goOnInBatches inspects each batch again when its turn comes, so that none is accepted on old news, however
 // long the whole takes. A route that fails holds up no other, but every batch would wait for a silent shard.
 func (s *Server) goOnInBatches(ctx context.Context, losses []provision.Inventory) (failure error) {
-	if len(losses) <= lossBatch {
-		return s.goOn(ctx, losses)
-	}
 	for batch := range slices.Chunk(losses, lossBatch) {
 		var groups []group.Group
 		for _, inv := range batch {

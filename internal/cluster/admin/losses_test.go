@@ -73,7 +73,7 @@ func TestTheLossOfManyRoutesIsAcceptedOnASlowStore(t *testing.T) {
 		var entries []catalog.Entry
 		var names []string
 		for n := range group.Number(routes) {
-			g := group.Group{Name: fmt.Sprint("route-", n), ID: group.ID(100 + n), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}}
+			g := group.Group{Name: fmt.Sprint("route-", n), ID: group.ID(100 + n), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Machine: "m", Version: 1}
 			entries, names = append(entries, catalog.Entry{Group: g, Stage: catalog.Live, Revision: 1}), append(names, g.Name)
 		}
 		if err := catalog.NewCopies(shards).Save(t.Context(), entries); err != nil {
@@ -89,7 +89,7 @@ func TestTheLossOfManyRoutesIsAcceptedOnASlowStore(t *testing.T) {
 			}
 		}()
 
-		s := New(Config{Courier: new(mockup), Shards: tardyShards{shards}}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		s := New(Config{Courier: newFakeCatalog(), Shards: tardyShards{shards}}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 		body, _ := json.Marshal(Acceptance{Routes: names})
 		answer, began := httptest.NewRecorder(), time.Now()
 		s.acceptLosses(answer, httptest.NewRequestWithContext(calling, http.MethodPost, "/", bytes.NewReader(body)))

@@ -1609,7 +1609,7 @@ var guards = []guard{
 	},
 	{
 		name:  "many losses are inspected again and accepted in batches",
-		edits: []edit{{"internal/cluster/admin/losses.go", "len(losses) <= lossBatch", "true"}},
+		edits: []edit{{"internal/cluster/admin/losses.go", "slices.Chunk(losses, lossBatch)", "slices.Chunk(losses, lossBatch<<10)"}},
 		test:  test{"internal/cluster/admin", "TestTheLossOfManyRoutesIsAcceptedOnASlowStore"},
 	},
 	{
@@ -1781,6 +1781,11 @@ var guards = []guard{
 		name:  "a reinstated group is not pending",
 		edits: []edit{{"internal/catalog/machine.go", "given.Stage = max(given.Stage, Live)", ""}},
 		test:  test{"internal/catalog", "TestAReinstatedGroupIsNeverPending"},
+	},
+	{
+		name:  "a lost deletion is overruled before its route goes on",
+		edits: []edit{{"internal/catalog/change.go", "live[i].Revision++", "_ = i"}},
+		test:  test{"internal/cluster/admin", "TestALostDeletionNeverStrikesARouteThatHasGoneOn"},
 	},
 	{
 		name:  "revisions rise across the catalog's loss",
