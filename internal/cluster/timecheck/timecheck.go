@@ -100,6 +100,12 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 			go c.past.noteLate(c.Now(), answers, left-1)
 			return 0, nil
 		}
+		// Nor can the rest save a clock that is outvoted even if they all agree with it. Its workers wait
+		// only briefly for the verdict, so one witness that hangs must not hold that up.
+		if ahead, _ := judge(append(make([]time.Duration, left-1), leads...)); ahead != 0 {
+			ahead, _ = judge(leads)
+			return ahead, nil
+		}
 	}
 	if ahead, decided := judge(leads); decided {
 		if ahead == 0 {

@@ -115,3 +115,42 @@ func TestAHungWitnessIsLeftNoConnection(t *testing.T) {
 		t.Errorf("the connection stays open: %v", err)
 	}
 }
+
+// Bug U40. A machine has hidden a freeze, three witnesses say so, and the fourth hangs. A route that is heard only on
+// that machine goes on by its clock unless the verdict comes well before the fourth's call has timed out.
+func TestAHungWitnessDelaysNoVerdictAgainstAClock(t *testing.T) {
+	t.Parallel()
+	const freeze = 30 * time.Second
+	right := time.UnixMilli(1_800_000_000_000)
+	control, err := httpjson.NewClient(auth.Security{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer control.Close()
+	var machines []topology.Machine
+	for i := range 5 {
+		mux := http.NewServeMux()
+		if i < 4 {
+			HandleTime(mux, func() time.Time { return right })
+		} else {
+			mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
+		}
+		server := httptest.NewServer(mux)
+		t.Cleanup(server.Close)
+		machines = append(machines, topology.Machine{Host: fmt.Sprint("m", i), Roles: topology.Roles{Shards: 1}, Control: server.Listener.Addr().String()})
+	}
+	c := Checker{
+		Self: "m0", Topology: func() topology.Topology { return topology.New(machines) }, Control: control,
+		Now: func() time.Time { return right.Add(-freeze) }, past: &past{wrong: map[string]bool{}},
+	}
+	for range 5 { // a busy machine may be late once, but no check that waits for the fourth is ever in time
+		began := time.Now()
+		if ahead, err := c.ahead(t.Context()); time.Since(began) < askTimeout {
+			if ahead != -freeze || err != nil {
+				t.Errorf("got %v and %v, want %v", ahead, err, -freeze)
+			}
+			return
+		}
+	}
+	t.Error("each verdict waits for the witness that hangs")
+}
