@@ -17,6 +17,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
@@ -189,4 +190,51 @@ func TestAnUpgradeThatIsLostIsMadeAgain(t *testing.T) {
 	c.waitsForDisks("isles")
 	c.mustAcceptLoss("The loss is accepted", "isles")
 	eventually(t, "the route is at version 2 again", func() bool { return c.route("isles").Version == 2 })
+}
+
+// Bug U8. Each `up` took the terms that the last had raised for an event, and put the date further ahead.
+func TestAnUpThatEndsBeforeARestoredClustersFirstStartMovesNoDate(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	url := func(name string) string { return db.URLOf(name) + "&pool_max_conns=4" }
+	c := startWith(t, spawn.Options{Flags: []string{"--store", url("postgres"), "--shards", "5", "--routes", "1"}})
+	rehearsal{t, filepath.Dir(c.Dir), []string{"D=" + c.Dir, "B=backup"}}.run("Backup", 0)
+	c.Kill()
+	card, folder := must(datadir.ReadCard(c.Dir)), must(datadir.Lock(c.Dir))
+	card.Restored = time.Now().AddDate(1, 0, 0).UnixMilli() // so that a new route's term is ahead of the clock
+	check(t, folder.WriteCard(card))
+	folder.Unlock()
+	check(t, c.Restart(deadline(t)))
+	check(t, c.WaitReady(deadline(t)))
+	check(t, c.admin("PUT", "/v1/routes/isles", nil, nil))
+	c.allSettled("isles")
+	term := c.settled("isles").Term
+	c.Kill()
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
+	db.Exec("CREATE DATABASE trial")
+	db.Run("pg_restore", "--dbname="+db.URLOf("trial"), "dump")
+
+	s := newSite(t, fiveMachines(t, fmt.Sprintf("routes = 0\nstore = [%q]", url("trial")), "mailboxes = 1"))
+	for i := range 5 {
+		check(t, os.Mkdir(s.data(i), 0o700))
+		rehearsal{t, s.dir, []string{"D=" + s.data(i), "B=" + filepath.Join(filepath.Dir(c.Dir), "backup"), "host=" + s.host(i)}}.run("Restore", 1)
+	}
+	// Two machines take turns, since each reads the terms that the other has raised. They are too few to start.
+	for round := range 3 {
+		for i := range 2 {
+			m := s.begin(i)
+			m.says("Mayfly is starting")
+			m.Kill()
+			// One event takes at most 25 days, and the other machine's terms count as a second.
+			ahead := time.Duration(must(datadir.ReadCard(s.data(i))).Restored-int64(term)) * time.Millisecond
+			if ahead < 12*24*time.Hour || ahead > 50*24*time.Hour {
+				t.Fatalf("in round %d the restore is dated %.0f days after the last event", round, ahead.Hours()/24)
+			}
+		}
+	}
+	c = s.beginAll()[0]
+	check(t, c.WaitReady(deadline(t)))
+	if next := must(c.client().Route("isles").Sailing("after").Open(deadline(t), 20)).Index; next <= state.Floor(term)+aMonthOfIndexes {
+		t.Errorf("the route goes on from index %d, and had come to %d", next, state.Floor(term))
+	}
 }

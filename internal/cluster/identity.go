@@ -34,7 +34,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		return err
 	}
 	m.cluster, m.founding, m.lastInstance = cmp.Or(card.Cluster, m.ClusterID), card.Founding, card.LastInstance
-	m.restored = card.Restored
+	m.restored, m.lifted = card.Restored, card.Lifted
 	if m.ClusterID != "" && m.ClusterID != m.cluster {
 		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, m.cluster)
 	}
@@ -45,7 +45,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		return fmt.Errorf("--cluster-id: none of this machine's stores belongs to cluster %s: check --store, $%s and the volumes", m.ClusterID, envStore)
 	}
 	if card.Restored != 0 && card.LastInstance == "" {
-		return m.dateRestore(ctx)
+		return m.dateRestore(ctx, card)
 	}
 	return nil
 }

@@ -3,14 +3,17 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/pflag"
 
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -46,11 +49,28 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (m b
 // so it is done as the restored cluster first starts, before the seeds agree on the date. Only their dates
 // count, so other machines' shards are read too, as far as they can be from here. In case no seed
 // reaches this machine's, their records are given the date as well.
-func (m *machine) dateRestore(ctx context.Context) error {
+func (m *machine) dateRestore(ctx context.Context, card datadir.Card) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	if err := m.eachOutside(ctx, m.ownShards(), m.dateAfter); err != nil || len(m.topology.Machines) == 1 {
+	reached, err := m.reachedIn(ctx, m.ownShards())
+	if err != nil {
 		return err
+	}
+	// An `up` that ended before the first start has left terms at its own date. That is no
+	// event: it is after all that the records showed, and no index has been given out since.
+	isNews := reached != 0 && reached != uint64(m.lifted)
+	if isNews {
+		m.dateAfter(reached)
+	}
+	if len(m.topology.Machines) == 1 {
+		return nil
+	}
+	if isNews { // the card comes first, so that no term is ever raised to a date that it lacks
+		m.lifted = m.restored
+		card.Restored, card.Lifted = m.restored, m.lifted
+		if err := m.folder.WriteCard(card); err != nil && !errors.Is(err, syscall.ENOSPC) { // see writeCard
+			return err
+		}
 	}
 	if err := m.eachOutside(ctx, m.ownShards(), m.liftTerms); err != nil {
 		return err
@@ -58,25 +78,34 @@ func (m *machine) dateRestore(ctx context.Context) error {
 	ctx, cancel = context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
 	own := func(s topology.Server) bool { return slices.Contains(m.ownShards(), s) }
-	if err := m.eachOutside(ctx, slices.DeleteFunc(slices.Clone(m.topology.Servers[topology.Store]), own), m.dateAfter); err != nil {
+	if reached, err = m.reachedIn(ctx, slices.DeleteFunc(slices.Clone(m.topology.Servers[topology.Store]), own)); err != nil {
 		slog.Warn("the restore is dated without another machine's records", "cause", err)
 	}
+	m.dateAfter(reached)
 	return nil
 }
 
 // A shardStep is given a shard's store and number, and the groups that its copy of the catalog lists.
 type shardStep func(context.Context, store.Store, int, []group.Group) error
 
-func (m *machine) dateAfter(ctx context.Context, st store.Store, shard int, groups []group.Group) error {
-	reached, err := provision.StoreReached(ctx, st, shard, groups...)
+// reachedIn returns the latest time that those of some shards show which are in outside stores. With an error, it is the latest of fewer.
+func (m *machine) reachedIn(ctx context.Context, shards []topology.Server) (latest uint64, err error) {
+	err = m.eachOutside(ctx, shards, func(ctx context.Context, st store.Store, shard int, groups []group.Group) error {
+		reached, err := provision.StoreReached(ctx, st, shard, groups...)
+		latest = max(latest, reached)
+		return err
+	})
+	return latest, err
+}
+
+func (m *machine) dateAfter(reached uint64) {
 	if reached != 0 {
 		m.restored = max(m.restored, int64(state.Date(time.Now().UnixMilli(), reached)))
 	}
-	return err
 }
 
 func (m *machine) liftTerms(ctx context.Context, st store.Store, shard int, groups []group.Group) error {
-	return provision.LiftTerms(ctx, st, shard, uint64(m.restored), groups...)
+	return provision.LiftTerms(ctx, st, shard, uint64(m.lifted), groups...)
 }
 
 // eachOutside takes a step on each of some shards that is in an outside store, and returns the first error.

@@ -74,6 +74,7 @@ type machine struct {
 	stamped      bool       // its stores are in use, though the ID is not known
 	founding     bool       // see datadir.Card
 	restored     int64      // likewise
+	lifted       int64      // likewise
 	instance     string     // empty until it has joined one
 	lastInstance string     // the last one that it has run in
 	table        store.Boot // of the DynamoDB table that its keepers vouch for

@@ -55,6 +55,8 @@ type Card struct {
 	Founding bool `json:"founding,omitempty"`
 	// Restored is when the cluster was last restored from a backup, in Unix milliseconds, or 0.
 	Restored int64 `json:"restored,omitempty"`
+	// Lifted is the date to which `up` has raised the terms in this machine's outside stores since then, or 0.
+	Lifted int64 `json:"lifted,omitempty"`
 	// LastInstance is the last that the machine was in. Store names one only while it still is.
 	LastInstance string `json:"last_instance,omitempty"`
 	// Path is where the folder was when `up` last ran in it. A restored one has none.
