@@ -129,14 +129,14 @@ func (k *Keeper) dismiss(c *crew) {
 	k.opt.Logger.Warn("the launchers have no room for all routes: a crew that cannot serve gives up its workers", "crew", c.id)
 	for i := range c.slots {
 		if s := &c.slots[i]; s.staff > 0 && !k.remembers(s) {
-			k.sendAway(s)
+			k.sendAway(s, true)
 		}
 	}
 }
 
-// sendAway asks a slot's workers to leave, as a successor would.
-func (k *Keeper) sendAway(s *slot) {
-	leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{}}
+// sendAway asks a slot's workers to leave, as a successor would. See mail.HandoverRequest for needed.
+func (k *Keeper) sendAway(s *slot, needed bool) {
+	leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{}, Needed: needed}
 	for _, g := range s.crew.groups {
 		if n := s.node(g.ID); n != nil {
 			leave.Upto[g.ID] = n.reported + 1

@@ -184,7 +184,7 @@ func (k *Keeper) giveUp(spares []*slot, wanted int) int {
 		k.opt.Logger.Warn("the launchers have no room for all routes: workers that are not needed give up their places", "workers", len(spares))
 	}
 	for _, s := range spares {
-		k.sendAway(s)
+		k.sendAway(s, false)
 	}
 	return len(spares)
 }

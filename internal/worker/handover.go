@@ -56,7 +56,10 @@ func (w *Worker) handoverRequested(ask *mail.HandoverRequest) {
 		switch n := w.byID[id]; {
 		case n == nil:
 			w.out.Send(w.cfg.Slot.Address(), &mail.HandoverDone{Group: id})
-		case !twin && n.started && !n.leaving && n.Report().Incarnation < ask.Upto[id]:
+		case twin || !n.started || n.leaving || n.Report().Incarnation >= ask.Upto[id]:
+		case ask.Needed:
+			n.MakeRoom()
+		default:
 			n.leaving = true
 			w.leaving = append(w.leaving, n)
 			if !w.handOver.Active() {

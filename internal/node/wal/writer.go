@@ -101,6 +101,9 @@ type Mark struct {
 // WithoutLog returns a mark that keeps no entries alive, and so mends nothing.
 func (m Mark) WithoutLog() Mark { return Mark{id: m.id, head: m.head} }
 
+// HasLog reports whether the mark keeps entries alive.
+func (m Mark) HasLog() bool { return m.log != nil }
+
 // Term returns the term that the record had.
 func (m Mark) Term() uint64 { return m.head.Term }
 

@@ -120,9 +120,30 @@ func TestNoWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
 	}
 }
 
-// What is left of bug A120. In that story the shard of the worker that remembers stays up, so the keeper sends the worker
+// Bug A120. In that story the shard of the worker that remembers stays up, so the keeper sends the worker
 // away. The story is then played again, and the shard comes back empty from a restart just before that moment.
 func TestNoWorkerMakesRoomJustAfterItsShardHasRestarted(t *testing.T) {
+	if err := loseShardAsWorkerLeaves(t, 20*ms, 0); err != nil {
+		t.Error(err)
+	}
+}
+
+// The same, but the shard dies then, and is back only after the worker's last call has failed.
+func TestNoWorkerMakesRoomJustAfterItsShardHasDied(t *testing.T) {
+	t.Parallel()
+	if err := loseShardAsWorkerLeaves(t, 20*ms, recovery); err != nil {
+		t.Error(err)
+	}
+}
+
+// What is left of bug A120. The shard is lost once it has confirmed the worker's last write.
+func TestAShardIsLostJustAfterItsWorkerHasMadeRoom(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, "A120", "is committed, and only 2 disks can have it", loseShardAsWorkerLeaves(t, -ms, 0))
+}
+
+// loseShardAsWorkerLeaves loses the shard so long before its worker would have ended, and keeps it down for a while.
+func loseShardAsWorkerLeaves(t *testing.T, before, down time.Duration) error {
 	var sentAway time.Duration
 	story := func(s *service) {
 		leader, others := s.roles()
@@ -166,7 +187,11 @@ func TestNoWorkerMakesRoomJustAfterItsShardHasRestarted(t *testing.T) {
 			}
 			sentAway = s.now
 		} else {
-			s.runFor(sentAway-s.now-20*ms, nil)
+			s.runFor(sentAway-s.now-before, nil)
+			if down > 0 {
+				s.stopShards(leader)
+				s.runFor(down, nil)
+			}
 			failOver(leader.shard, nil)
 			s.runFor(recovery, nil)
 		}
@@ -176,5 +201,5 @@ func TestNoWorkerMakesRoomJustAfterItsShardHasRestarted(t *testing.T) {
 	}
 	f := fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 1}
 	f.serve(t, story)
-	knownissue.Expect(t, "A120", "is committed, and only 2 disks can have it", f.play(t, story))
+	return f.play(t, story)
 }

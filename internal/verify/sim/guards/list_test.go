@@ -1348,6 +1348,16 @@ var guards = []guard{
 		test:  test{"internal/verify/sim", "TestANodeIsNotShownAsRefilledBeforeItsMarkIsStored"},
 	},
 	{
+		name:  "a worker that is needed asks its shard before it makes room",
+		edits: []edit{{"internal/keeper/room.go", "k.sendAway(s, true)", "k.sendAway(s, false)"}},
+		test:  test{"internal/verify/sim", "TestNoWorkerMakesRoomJustAfterItsShardHasRestarted"},
+	},
+	{
+		name:  "a worker that is needed stays if its shard does not answer",
+		edits: []edit{{"internal/node/node.go", "err == nil && stored >= due", "stored >= due"}},
+		test:  test{"internal/verify/sim", "TestNoWorkerMakesRoomJustAfterItsShardHasDied"},
+	},
+	{
 		name:  "a worker remembers until its memo is stored",
 		edits: []edit{{claim, "case r.Lost():", "case r.Lost():\ndefer func() { n.had = n.had.WithoutLog() }()"}},
 		story: "shards restart again before the memo",
