@@ -9,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/vouch"
 )
 
 // echoGrain is the most that an echo loses to rounding in the mail.
@@ -54,6 +55,9 @@ func (l *leader) serveLobby() {
 		switch {
 		case c.confirmSince(first.at):
 			if c.awaitsWord(first.at) {
+				if l.now()-first.at >= vouch.Wait {
+					l.job.Loop.After(0, l.node.leaveUnvouched)
+				}
 				b.timer.Within(wordPoll)
 				return
 			}

@@ -10,21 +10,23 @@ import (
 const wordPatience = 2 * time.Second
 
 const (
-	// wordOverdue is the age of a word whose launcher is stalled, or gets no quick answers. No call waits for that one.
+	// wordOverdue is the age of a word whose launcher is stalled, or gets no quick answers. Only a machine that is heard alone waits for that one.
 	wordOverdue = 600 * time.Millisecond
 	wordPoll    = 5 * time.Millisecond
 )
 
 // awaitsWord reports whether the time rests on a word from before a moment, and a newer one is due. The few
 // machines that are heard may all have hidden a freeze. Their launchers then find that out at their next
-// check, and end the workers in place of renewing the word.
+// check, and end the workers in place of renewing the word. A machine that is heard alone has
+// nothing else to go by, so it waits however late that is: see vouch.Wait.
 func (c *clock) awaitsWord(moment time.Duration) bool {
 	now := c.look()
-	if c.word == nil || !c.tooFew(c.heard(now)) {
+	heard := c.heard(now)
+	if c.word == nil || !c.tooFew(heard) {
 		return false
 	}
 	age := c.word().Age
-	return age < wordOverdue && now-age <= moment+echoGrain
+	return (heard.size == 1 || age < wordOverdue) && now-age <= moment+echoGrain
 }
 
 // consult reports whether the launcher's word lets this machine's clock be believed. sole says that

@@ -158,10 +158,10 @@ func (l *launcher) clockIsGood() bool {
 }
 
 // wordWillDo reports whether a worker may start under the word that it would read. A node that has left
-// for an old word must be replaced elsewhere. But a route that is spread out checks its own clocks, so
+// for a late word must be replaced elsewhere. But a route that is spread out checks its own clocks, so
 // one node of each may start even then, unless it is the only one. The caller has the lock.
 func (l *launcher) wordWillDo(orders invocation.Orders) bool {
-	if l.word == nil || !l.word().Old() {
+	if l.word == nil || !l.word().Late() {
 		return true
 	}
 	for _, w := range l.workers {

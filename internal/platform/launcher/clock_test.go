@@ -160,6 +160,7 @@ func TestALauncherWhoseWordIsOldStartsOnlyOneNodeOfARoute(t *testing.T) {
 		"a second node":                   {time.Minute, group.Slot{Crew: slot.Crew, Node: slot.Node + 1}, 5, platform.ErrThrottled},
 		"a successor":                     {time.Minute, slot, 5, nil},
 		"a node of another route":         {time.Minute, group.Slot{Crew: slot.Crew + 1, Node: slot.Node + 1}, 5, nil},
+		"one that may just have left":     {vouch.Wait, group.Slot{Crew: slot.Crew + 1, Node: 1}, 1, platform.ErrThrottled},
 		"a route's only node":             {time.Minute, group.Slot{Crew: slot.Crew + 1, Node: 1}, 1, platform.ErrThrottled},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -32,6 +32,13 @@ const life = 10 * time.Second
 // Old reports whether the word no longer answers for a clock that a route has nothing to compare with.
 func (w Word) Old() bool { return w.Age > life }
 
+// Wait is how long a call waits for a newer word before its node leaves. That outlasts two checks in
+// which a witness hangs, or an older launcher's pause between checks, and leaves time to replace the node within five seconds.
+const Wait = 2500 * time.Millisecond
+
+// Late reports whether a node may have left for want of a newer word.
+func (w Word) Late() bool { return w.Age >= Wait }
+
 // A Board holds a launcher's Word. It has one writer.
 type Board struct{ cells *cells }
 

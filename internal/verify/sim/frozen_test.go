@@ -147,3 +147,52 @@ func TestAFrozenMachineWithAllTheWorkersStampsNothingLate(t *testing.T) {
 		t.Fatal(verdict(f))
 	}
 }
+
+// The same, but the launcher does not check the clock again in time.
+func TestAFrozenMachineWithALateLauncherStampsNothingLate(t *testing.T) {
+	t.Parallel()
+	const freeze = 30 * time.Second
+	for name, verdictAfter := range map[string]time.Duration{"it is slow": time.Second, "it is older": 2 * time.Second, "it is stalled": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			s, c := alone(t, time.Hour)
+			s.strictTime = true
+			woke := forever
+			s.playLauncher(c, func() vouch.Word {
+				if s.now < woke {
+					return vouch.Word{Time: c.wall(s.now)}
+				}
+				return vouch.Word{Time: c.wall(s.now), Age: s.now - woke}
+			})
+			s.call(hold, recovery)
+
+			workers, frozen := slices.Clone(s.workers), []*process{s.gateways[0].process, s.keepers[0]}
+			for _, k := range workers {
+				frozen = append(frozen, k.process)
+			}
+			for _, p := range frozen {
+				p.pause(true)
+			}
+			s.runFor(freeze, nil)
+			c.upset(s.now, 1, -freeze)
+			woke = s.now
+			for _, p := range frozen {
+				p.resume()
+			}
+			op := s.r.operation("s1", hold)
+			s.begin(op, s.gateways[0], func() {})
+			left := s.runFor(min(verdictAfter, vouch.Wait+500*ms), func() bool {
+				return slices.ContainsFunc(workers, func(k *instance) bool { return k.dead })
+			})
+			if left != (verdictAfter > vouch.Wait) {
+				t.Errorf("that a worker has left is %v after %v", left, s.now-woke)
+			}
+			s.killWorkers() // the clock is set
+			c.setRight()
+			woke = forever
+			s.call(hold, recovery)
+			if f := s.finish().Failure; f != nil {
+				t.Fatal(verdict(f))
+			}
+		})
+	}
+}

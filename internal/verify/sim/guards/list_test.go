@@ -1075,6 +1075,16 @@ var guards = []guard{
 		story: "the only two clocks leap",
 	},
 	{
+		name:  "a machine that is heard alone waits for its launcher's word, however late",
+		edits: []edit{{"internal/node/word.go", "heard.size == 1 || age", "age"}},
+		test:  test{"internal/verify/sim", "TestAFrozenMachineWithALateLauncherStampsNothingLate"},
+	},
+	{
+		name:  "a witness that hangs delays no verdict against a clock",
+		edits: []edit{{"internal/cluster/timecheck/timecheck.go", "leads...)); ahead != 0 {", "leads...)); ahead != 0 && false {"}},
+		test:  test{"internal/cluster/timecheck", "TestAHungWitnessDelaysNoVerdictAgainstAClock"},
+	},
+	{
 		name:  "two machines do not vouch for each other",
 		edits: []edit{{"internal/cluster/timecheck/timecheck.go", "quorum = 3", "quorum = 2"}},
 		test:  test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
