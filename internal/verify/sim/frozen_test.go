@@ -178,11 +178,13 @@ func TestAFrozenMachineWithALateLauncherStampsNothingLate(t *testing.T) {
 			for _, p := range frozen {
 				p.resume()
 			}
-			op := s.r.operation("s1", hold)
-			s.begin(op, s.gateways[0], func() {})
+			s.begin(s.r.operation("s1", hold), s.gateways[0], func() {})
 			left := s.runFor(min(verdictAfter, vouch.Wait+500*ms), func() bool {
 				return slices.ContainsFunc(workers, func(k *instance) bool { return k.dead })
 			})
+			if f := s.result.Failure; f != nil {
+				t.Fatal(verdict(f))
+			}
 			if left != (verdictAfter > vouch.Wait) {
 				t.Errorf("that a worker has left is %v after %v", left, s.now-woke)
 			}

@@ -1090,9 +1090,12 @@ var guards = []guard{
 		test:  test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
 	},
 	{
-		name:  "a leap needs the launcher's word",
-		edits: []edit{{"internal/node/word.go", "max(ahead, -ahead) > maxDoubt ||", "false && ahead > 0 ||"}},
-		test:  test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
+		name: "a leap needs the launcher's word",
+		edits: []edit{
+			{"internal/node/word.go", "max(ahead, -ahead) > maxDoubt ||", "false && ahead > 0 ||"},
+			{"internal/node/word.go", "heard.size == 1 || age", "age"}, // as on two machines
+		},
+		test: test{"internal/verify/sim", "TestOneMachineWithAStalledLauncherExpiresNoHold"},
 	},
 	{
 		name:  "a launcher's word on the only clock grows old",
@@ -1343,9 +1346,12 @@ var guards = []guard{
 		story: "only followers remember",
 	},
 	{
-		name:  "a worker keeps its place until it has had time to store its memo",
-		edits: []edit{{"internal/keeper/spare.go", "n.memoBy = now + health.Absence", "n.memoBy = 0"}},
-		test:  test{"internal/verify/sim", "TestNoWorkerMakesRoomBeforeItsMemoIsStored"},
+		name: "a worker keeps its place until it has had time to store its memo",
+		edits: []edit{
+			{"internal/keeper/spare.go", "n.memoBy = now + health.Absence", "n.memoBy = 0"},
+			{"internal/worker/handover.go", "case ask.Needed:", "case false:"}, // as an older worker does
+		},
+		test: test{"internal/verify/sim", "TestNoWorkerMakesRoomBeforeItsMemoIsStored"},
 	},
 	{
 		name:  "a node is shown as well only once its rejoin is stored",
