@@ -49,7 +49,7 @@ The waits are within the old program's range. The processor time is 2% more at t
 | Each store call waits until every machine has been asked ([A19](a19-hidden-pause.md)). | On eight machines, with no delay in the store, the first fix took a third off the holds a second, and the second two fifths off the rest. With a store of 10 ms the second took an eighth off at the median, and 2.8 cores for 1.7. On 40 machines it took nearly half off. |
 | The same, while one machine is silent or slow ([A82](a82-a-machine-just-in-time.md)). | Every store call takes 20 to 40 ms, and 250 ms at first. Holds fell by two thirds with that store, and by five sixths with no delay. On 23 machines with some slow or paused, write p50 was 74 ms for 23. |
 | Each call waits for its peers' clocks ([M4](m4-a-frozen-machine-stamped-late.md), [M10](m10-two-frozen-machines.md)), on Lambda too. | A round trip, and up to four letters, or eight if the route is on two machines. In the simulator that is two fifths more mail and a fifth more processor time. On five machines a write took 6.8 ms for 4.1, and 7 to 12% fewer requests were answered. In slow mail a call may wait 3.3 s. |
-| A call on a route that is heard on fewer machines than a quorum waits for its launcher's next check ([U40](u40-only-frozen-machines-are-heard.md)). | Up to 100 ms a call: a write took 103 ms for 12. That includes routes of one node, and a cluster of three with one down. Every launcher checks twenty times as often. |
+| A call on a route that is heard on fewer machines than a quorum waits for its launcher's next check ([U40](u40-only-frozen-machines-are-heard.md)). | Up to 100 ms a call: a write took 103 ms for 12. That includes routes of one node, and a cluster of three with one down. Every launcher checks twenty times as often. On one machine the call waits for a late launcher too: 1.7 s if its checks are slow, and 3.4 s once if it hangs. A route of one node stops at once, and not after 10 s, if all hang. |
 | Each shard tells every machine its count ([A32](a32-beyond-the-seeds.md)). | The `up`s of 120 idle machines took 2.5 cores in all, for 0.9. |
 
 **Asking the time has made two known issues wider.** These are from the simulator, at the same capacity ([U50](u50-asking-the-time-in-slow-mail.md)):

@@ -1,18 +1,33 @@
 # U40. A route that is heard only on frozen machines stamps a hold too early
 
-**Fixed where other machines can outvote them, and open otherwise.** It is what was left of [M10](m10-two-frozen-machines.md).
+**Fixed where other machines can outvote them, but for a late launcher on a route that is heard on two. Open otherwise.** It is what was left of [M10](m10-two-frozen-machines.md).
 
 **Showed.** By reading, and then on five real machines, of which two ran the workers. All were stopped for 6 s, and a `time.Now` that leaves that time out hid it on those two. All 20 holds that came next were stamped about 6 s early.
 
 **Cause.** A route that is heard on fewer machines than a quorum goes by its launcher's word. The launcher was frozen too, so its word seemed new until its next check, up to two seconds later.
 
 **Fix.** A call on such a route [waits](../internal/node/word.go) for a word whose check began after it came. A launcher that is outvoted gives none, and ends its workers. So that the wait is short, launchers check ten times a second.
-The word is dated by the start of its check, since the answers may be from before the freeze. No call waits for a word that is 600 ms old, or a stalled launcher would stop the route.
+The word is dated by the start of its check, since the answers may be from before the freeze. On two machines no call waits for a word that is 600 ms old, or a stalled launcher would stop the route.
 
 In the same run with the fix, and a further launcher that was started as the machines woke, none was stamped early, and all were answered within 2.1 s. Before the freeze, a write took 103 ms at the median, for 12 without the fix.
 
-**Cost.** None on a lone machine, on Lambda, or for a route that is heard on a quorum of machines. On any other, each call waits for the next check: up to 100 ms, and 600 if the launcher has just stalled. That includes a route of one node on several
+**Cost.** None on a lone machine, on Lambda, or for a route that is heard on a quorum of machines. On any other, each call waits for the next check: up to 100 ms, and more if the launcher is late (see below). That includes a route of one node on several
 machines, and a cluster of three with one down. Calls share the wait, but a caller that sends one at a time gets ten a second. Each launcher calls each seed and keeper twenty times as often as it did. No format has changed.
+
+**A launcher that is stalled, slow or older.** At first no call waited for a word that was 600 ms old, so such a launcher let the freeze through. In the simulator each of the three had a hold stamped 29 s early. Two things have changed:
+
+- A leader that hears only its own machine waits for a new word however late that is. Once a call has waited 2.5 s its node leaves. A launcher whose word is that old does not take it back, so it is replaced on another machine.
+- One witness that hung made every verdict against a clock take a second. The check now [ends](../internal/cluster/timecheck/timecheck.go) as soon as the rest could not change it.
+
+That costs availability, for a route of one node on several machines, and any other whose workers share one. On ten real machines with a route of one node, one run of each:
+
+| what was paused | a write before | now |
+|---|---|---|
+| the `up` of the worker's machine, or its launcher | not measured; by the rule, at once for 10 s, and then the node left | the first took 3.4 s, and the rest 0.1 |
+| the `up` of four seeds of five, so that each check takes a second | 23 to 55 ms | 1.2 to 1.7 s each |
+| the `up` of every launcher ([A38](a38-three-ups-that-hang.md)) | served for 10 s | not served |
+
+Under a launcher of `552bef5` each such call waits up to two seconds, by reading. The freeze itself was not staged on real processes again.
 
 **What is left, and cannot be fixed.** Take a cluster of three, whose first two machines have three workers, three shards and the gateway.
 
@@ -22,6 +37,10 @@ machines, and a cluster of three with one down. Calls share the wait, but a call
 Every clock and letter that the two can read is the same in both, and so it is if the third is dead in both. In the second, a quorum and its store are well and one clock is wrong, so the write must be served, and by the two clocks.
 That stamp is 30 s early in the first. The same holds for five machines of which two are down.
 
-**What is left, and was not tried.** A launcher that is stalled, is from before this fix, or needs over half a second for its check. To wait for it would stop a route whose own parts are all well.
+**What is left on two machines, where the fix failed.** The leader's launcher is stalled, checks only every two seconds, or needs over half a second. We built the same wait and departure for them. In the simulator, with one launcher stalled and nothing frozen,
+leader after leader on its machine waited and left, and in one placement of five a write took 11.8 s, for 0.6 without it. So a common fault broke the five seconds, and we took it back.
 
-**Test.** `sim.TestAFrozenMachineWithAllTheWorkersStampsNothingLate`, in which the test plays the launcher. For what is left, `node.TestALeaderThatHearsOnlyFrozenMachinesStampsNothingLate`, which is expected to fail.
+**What is left with an older launcher.** One of `52f117e` has no word, and a worker reads under it just what it does on a lone machine, which must serve. One of `552bef5` dates its word by the end of its check, so a freeze during a check is missed.
+A worker cannot tell that word from a right one. Finish the upgrade.
+
+**Test.** `sim.TestAFrozenMachineWithAllTheWorkersStampsNothingLate`, and `TestAFrozenMachineWithALateLauncherStampsNothingLate`, in which the test plays the launcher, and `timecheck.TestAHungWitnessDelaysNoVerdictAgainstAClock`. For what is left, `node.TestALeaderThatHearsOnlyFrozenMachinesStampsNothingLate`, which is expected to fail.

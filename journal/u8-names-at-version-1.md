@@ -43,7 +43,9 @@ and a backup or a copy of the list from before that word shows nothing of it.
   Without it, the same route gave out index 1 again. So finish an upgrade before a restore, an acceptance or a second life.
 
 A route's dates run out in 2213, where its indexes would near 2^53: after some 3,600 events in a row that were each put ahead, or over 500 from a clock that read 2179 or later.
-With outside stores on several machines and a clock that is behind, each `up` that ends before a restored cluster has first started is one such event, since the next finds the terms that it raised.
+
+**An `up` that ended before a restored cluster had first started** was one such event, with outside stores on several machines and a clock that is behind: the next found the terms that it had raised. On real processes the date was 61 days ahead in the second round of starts.
+The card now [says](../internal/cluster/restore.go) to which date they are raised, before any is, and records whose latest date is just that show no event. Another machine's raised terms still count as one, but only once. An older program drops that member from the card, which costs one more event.
 
 **Cost.** After such an event indexes, and names, have sixteen digits. An older program cannot lead between a leap and its snapshot, and makes no leap itself. A route that had a loss accepted under an
 older program leaps when it is upgraded. A quiet route in a lifted term leaps again every 512 elections. A backup's manifest has two more members, which older programs ignore.
@@ -52,4 +54,4 @@ A deleted route whose indexes had leapt leaves eight bytes on each shard, and it
 **Test.** `e2e.TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife`, `sim.TestSeedsWhoseIndexesLeap`, `rsm.TestTheHistoryAndTheReceiptsOutlastALeapOfTheIndex` and
 `server.TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm`.
 For clocks that are behind, `provision.TestAClockThatIsBehindGivesNoIndexOutAgain` and `backup.TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows`. `e2e.TestEachEventIsDatedAfterTheRestoreInTheCard` follows the card's date into a backup, a new route and an acceptance.
-`server.TestALifeIsDatedAfterThoseThatWereErased`, `state.TestAnEventIsDatedAfterAllThatASnapshotImplies`, `catalog.TestAnUpgradeThatAGroupShowsIsReinstated` and the five in `e2e/dates_test.go`. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.
+`server.TestALifeIsDatedAfterThoseThatWereErased`, `state.TestAnEventIsDatedAfterAllThatASnapshotImplies`, `catalog.TestAnUpgradeThatAGroupShowsIsReinstated` and the six in `e2e/dates_test.go`. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.
