@@ -301,3 +301,27 @@ func FuzzMachine(f *testing.F) {
 		decodeEntries(input)
 	})
 }
+
+// A race is a courier that lets a rival go first, once, just before a write.
+type race struct {
+	*direct
+	rival func()
+}
+
+func (r *race) Do(ctx context.Context, g group.Group, request mail.Request) (state.Outcome, error) {
+	if request.Verb == mail.Write && r.rival != nil {
+		r.rival()
+		r.rival = nil
+	}
+	return r.direct.Do(ctx, g, request)
+}
+
+// Bug Z5.
+func TestTheLoserOfARaceForANameIsToldOfTheOtherMachine(t *testing.T) {
+	d, cfg := newDirect(), Config{ShardHosts: names("host-%d", 5)}
+	d.program = append(d.program, state.Release{Name: "other", Oldest: 1, Newest: 1})
+	rival := func() { check(t, NewClient(d, cfg).Create(t.Context(), "other", []string{"g"}, 5)) }
+	if err := NewClient(&race{d, rival}, cfg).Create(t.Context(), "m", []string{"g"}, 5); !errors.Is(err, ErrInvalid) {
+		t.Errorf("the loser is told %v", err)
+	}
+}

@@ -31,7 +31,7 @@ var ErrFull = errors.New("the machine cannot run the workers of more routes")
 
 // Create makes a group of replicas nodes for each name that has none. They run the named
 // state machine, or with an empty name the cluster's first. After ErrInvalid or
-// ErrDeleting nothing has changed.
+// ErrDeleting nothing has changed, unless a rival took one name while the others were being created.
 func (c *Client) Create(ctx context.Context, machine string, names []string, replicas int) error {
 	cr := creation{replicas: replicas, nodesPerWorker: c.cfg.NodesPerWorker, sites: c.cfg.sites(), names: names}
 	if err := cr.check(); err != nil {
@@ -76,7 +76,14 @@ func (c *Client) Create(ctx context.Context, machine string, names []string, rep
 			return err
 		}
 	}
-	return nil
+	if machine == "" {
+		return nil
+	}
+	// The catalog passes over a name that a rival has taken meanwhile, perhaps for another machine.
+	if err := c.Refresh(ctx); err != nil {
+		return err
+	}
+	return c.checkMachine(names, machine)
 }
 
 // checkRoom returns ErrFull if so many more groups would need workers beyond the limit.
