@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
@@ -24,6 +26,7 @@ const (
 type http1Conn struct {
 	*conn
 	handling bool          // what is being written is our handler's
+	late     atomic.Bool   // the last read met its deadline
 	done     chan struct{} // closed when net/http has let go of it
 }
 
@@ -38,6 +41,7 @@ func (g *Gateway) newHTTP1() *http.Server {
 		switch c := accepted.(*http1Conn); state {
 		case http.StateIdle:
 			c.handling = false
+			c.late.Store(false) // net/http ends a read of its own by a deadline
 		case http.StateClosed, http.StateHijacked:
 			close(c.done)
 		}
@@ -116,8 +120,10 @@ func (c *conn) receive(body io.Reader, size int64) ([]byte, error) {
 	case len(data) > maxBody || size > maxBody:
 		io.CopyN(io.Discard, body, maxDiscard) // many clients read no answer until they have sent everything
 		return nil, errTooLarge
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, errLate
 	case err != nil || int64(len(data)) < size:
-		return nil, badRequest(errors.New("the body did not arrive whole and in time"))
+		return nil, badRequest(errors.New("the body did not arrive whole"))
 	}
 	return data, nil
 }
@@ -135,7 +141,9 @@ func (c *http1Conn) Read(p []byte) (int, error) {
 	if err := c.ticket.BeforeRead(); err != nil {
 		return 0, err
 	}
-	return c.conn.Read(p)
+	n, err := c.conn.Read(p)
+	c.late.Store(errors.Is(err, os.ErrDeadlineExceeded))
+	return n, err
 }
 
 // Write sends a problem document in place of the plain text with which net/http
@@ -145,7 +153,11 @@ func (c *http1Conn) Write(p []byte) (int, error) {
 		return c.conn.Write(p)
 	}
 	var out reply
-	out.refuse(errMalformed)
+	if c.late.Load() { // net/http has parsed part of a line
+		out.refuse(errLate)
+	} else {
+		out.refuse(errMalformed)
+	}
 	refusal := http.Response{
 		StatusCode: out.status, ProtoMajor: 1, ProtoMinor: 1, Close: true,
 		Header: http.Header{"Content-Type": {out.contentType()}},

@@ -38,6 +38,8 @@ var (
 	errFailed       = &problem{status: 500, code: "internal", detail: "the route's state machine failed on this call" + retryAdvice}
 	errUnavailable  = &problem{status: 503, code: "unavailable", detail: "the route cannot be reached" + retryAdvice}
 	errTimeout      = &problem{status: 504, code: "timeout", detail: "the route did not answer in time" + retryAdvice}
+	// The gateway may be the one that was slow, so this is no verdict on the request.
+	errLate = &problem{status: 503, code: "unavailable", detail: "the request did not arrive in time" + retryAdvice}
 
 	errUnexpectedStatus = errors.New("the outcome has an unexpected status")
 )
