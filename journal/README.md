@@ -92,6 +92,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: lost data and wrong answers
 
+- [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again
 - [U1](u1-one-wrong-clock.md) One machine's wrong clock expired every hold of a route, and its seats were sold again
 - [P6](p6-two-wrong-clocks.md) Two wrong clocks of five, and a machine down, expired holds early
@@ -182,6 +183,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: hangs
 
+- [Z7](z7-a-small-max-payload.md) On a NATS server with a small `max_payload`, the log call timed out for ever
 - [O1](o1-collapse.md) One passing disturbance took a half-busy cluster down, and it stayed down
 - [O3](o3-too-many-workers.md) With too many workers for the cores nothing ever served, and memory grew
 - [O4](o4-endless-relay.md) A relay that congestion had started never ended on a busy route
@@ -268,6 +270,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: other broken promises
 
+- [Z6](z6-a-late-request-called-bad.md) A gateway that woke from a pause answered valid requests with 400
 - [Y2](y2-no-room-for-a-date.md) A route's deletion did not end while most of its disks had no room at all
 - [A33](a33-a-dead-witness-at-every-step.md) With the lease, a power cut beside a dead keeper's machine took over five seconds
 - [A37](a37-a-port-that-was-not-extended.md) A port that `up` had picked was sometimes not kept on its second address

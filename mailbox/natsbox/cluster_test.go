@@ -6,6 +6,7 @@ import (
 
 	nats "github.com/nats-io/nats-server/v2/server"
 
+	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
 
@@ -48,4 +49,24 @@ func TestOnAnExistingCluster(t *testing.T) {
 	})
 	members[newDealer(cfg.Servers).order(0)[0]].Shutdown()
 	in.Reach(t, from, bob, "without the primary")
+}
+
+// Bug Z7.
+func TestAServerThatTakesOnlySmallLettersIsNotUsed(t *testing.T) {
+	t.Parallel()
+	s, err := nats.NewServer(&nats.Options{Host: "127.0.0.1", Port: nats.RANDOM_PORT, NoSigs: true, MaxPayload: mailbox.MaxLetter / 4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Start()
+	t.Cleanup(s.Shutdown)
+	if !s.ReadyForConnections(mailboxtest.Patience) {
+		t.Fatal("the server did not start")
+	}
+	p := dial(t, setup{Config: Config{Servers: []Server{{URL: s.ClientURL()}}}})
+	mailboxtest.Listen(p, bob)
+	await(t, p, 0, down)
+	if p.reached.Load() {
+		t.Error("the server counts as reached")
+	}
 }

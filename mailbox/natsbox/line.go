@@ -3,6 +3,7 @@ package natsbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"github.com/nats-io/nats.go"
 
 	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/mailbox"
 )
 
 const (
@@ -137,6 +139,10 @@ func (l *line) serve(connected func()) error {
 		return err
 	}
 	defer conn.Close()
+	// Such a server would pass every probe, and drop the large letters for ever.
+	if limit := conn.MaxPayload(); limit < mailbox.MaxLetter {
+		return fmt.Errorf("its max_payload is %d, and must be at least %d", limit, mailbox.MaxLetter)
+	}
 	connected()
 	p.reached.Store(true)
 
