@@ -270,6 +270,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: other broken promises
 
+- [Z16](z16-workers-outlive-a-hung-launcher.md) Workers outlived `--lifetime` while their launcher hung
 - [Z6](z6-a-late-request-called-bad.md) A gateway that woke from a pause answered valid requests with 400
 - [Y2](y2-no-room-for-a-date.md) A route's deletion did not end while most of its disks had no room at all
 - [A33](a33-a-dead-witness-at-every-step.md) With the lease, a power cut beside a dead keeper's machine took over five seconds
