@@ -46,6 +46,9 @@ func openCommand() *cobra.Command {
 	})
 }
 
+// errNoTTL refuses a --ttl of 0, which package client would take for ten minutes. The gateway judges any other.
+var errNoTTL = errors.New("--ttl must be from 100ms to 24h")
+
 func holdCommand() *cobra.Command {
 	var (
 		c counter
@@ -65,6 +68,9 @@ func holdCommand() *cobra.Command {
 	cmd.MarkFlagRequired("customer")
 	cmd.MarkFlagsMutuallyExclusive("seats", "count")
 	return c.write(cmd, func(ctx context.Context, _ []string, key ...client.Option) error {
+		if h.TTL == 0 {
+			return errNoTTL
+		}
 		if len(h.Seats) > 0 {
 			h.Count = 0
 		}
@@ -81,6 +87,9 @@ func extendCommand() *cobra.Command {
 	}
 	ttl := cmd.Flags().Duration("ttl", 10*time.Minute, "how long from now the hold lasts, at least")
 	return c.write(cmd, func(ctx context.Context, _ []string, key ...client.Option) error {
+		if *ttl == 0 {
+			return errNoTTL
+		}
 		return c.show(c.sailing.Extend(ctx, c.booking, *ttl, key...))
 	})
 }
@@ -167,8 +176,9 @@ func logCommand() *cobra.Command {
 		if *follow {
 			entries = c.route.Follow
 		}
-		err := printEach(entries(ctx, *from), c.Entry)
-		if p, ok := errors.AsType[*client.Problem](err); ok && p.Code == client.ErrLogTrimmed && *from == 0 {
+		begun := false // from then on a trim would leave a gap
+		err := printEach(entries(ctx, *from), func(e client.Entry) error { begun = true; return c.Entry(e) })
+		if p, ok := errors.AsType[*client.Problem](err); ok && p.Code == client.ErrLogTrimmed && *from == 0 && !begun {
 			cmd.PrintErrf("mayfly: the log now starts at index %d\n", p.First)
 			err = printEach(entries(ctx, p.First), c.Entry)
 		}
