@@ -50,7 +50,7 @@ const lookEvery = 500 * time.Millisecond
 
 // A dialer keeps a connection to whichever instance of a cluster runs on the shards
 // in its card. A cluster that was stopped and started again is a new instance. One
-// that was restored is another cluster, whose shards tell the dialer nothing.
+// that was restored is another cluster or lineage, whose shards tell the dialer nothing.
 type dialer struct {
 	card    datadir.Card
 	current atomic.Pointer[connection]
@@ -63,6 +63,11 @@ type dialer struct {
 }
 
 func newDialer(card datadir.Card) (*dialer, error) {
+	// A machine that has yet to join names no instance. Its last has the lineage that the shards ask for.
+	card.Store.Instance = cmp.Or(card.Store.Instance, card.LastInstance)
+	if card.Store.Instance == "" && card.Restored != 0 {
+		return nil, errors.New("the cluster has not run in this folder since it was restored")
+	}
 	first, err := connect(card, card.Store.Instance)
 	if err != nil {
 		return nil, err

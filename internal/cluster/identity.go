@@ -156,7 +156,7 @@ func (m *machine) identifyTable(ctx context.Context) error {
 // newMember returns this machine's part in agreeing on the cluster and its instance.
 func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Member {
 	return instance.New(instance.Config{
-		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance,
+		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance, OwnDisks: !m.hasOutsideStore(),
 		State: instance.State{Cluster: m.cluster, Stamped: m.stamped, Restored: m.restored, NodesPerWorker: m.NodesPerWorker},
 		Remember: func(ctx context.Context, cluster string, drawn bool) error {
 			m.cluster, m.founding = cluster, drawn

@@ -104,10 +104,11 @@ type box struct {
 	member  atomic.Pointer[Member]
 	stop    func()
 
-	mu      sync.Mutex
-	cluster string // what its folder says
-	last    string // likewise
-	cause   error  // of its latest wait
+	mu       sync.Mutex
+	cluster  string // what its folder says
+	restored int64  // likewise
+	last     string // likewise
+	cause    error  // of its latest wait
 }
 
 // newBoxes returns five boxes for seeds and two for others. Every call uses the same names.
@@ -145,7 +146,7 @@ func fileOf(boxes []*box) topology.Topology {
 func (b *box) start(file []*box) {
 	b.stop()
 	control, _ := httpjson.NewClient(auth.Security{})
-	m := New(Config{Self: b.host, Topology: fileOf(file), State: State{Cluster: b.cluster}, Last: b.last, Control: control,
+	m := New(Config{Self: b.host, Topology: fileOf(file), State: State{Cluster: b.cluster, Restored: b.restored}, Last: b.last, Control: control,
 		Remember: func(_ context.Context, cluster string, _ bool) error { b.cluster = cluster; return nil },
 	})
 	b.member.Store(m)

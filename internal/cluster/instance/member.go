@@ -47,6 +47,8 @@ type Config struct {
 	Control  *httpjson.Client
 	// Last is the instance that the machine was last in, if any.
 	Last string
+	// OwnDisks says that the machine's shards, if it has any, use no outside store.
+	OwnDisks bool
 	// Remember stores the cluster's ID, once it has been learned or drawn, or
 	// refuses it. Nobody hears of it from this machine before then.
 	Remember func(ctx context.Context, cluster string, drawn bool) error
@@ -77,6 +79,10 @@ type question struct {
 
 // New returns a member that is in no instance.
 func New(cfg Config) *Member {
+	cfg.State.Lineage, cfg.State.Joined = group.LineageOf(cfg.Last), cfg.Last != ""
+	if cfg.State.Restored != 0 && !cfg.State.Joined {
+		cfg.State.Lineage = newLineage(cfg.State.Restored)
+	}
 	return &Member{
 		cfg: cfg, nonce: rand.Text(), state: cfg.State, topology: cfg.Topology, shards: cfg.Topology.ShardsOn(cfg.Self),
 		found: map[string]string{}, disputed: map[string]string{},
@@ -248,8 +254,12 @@ func (m *Member) Watch(ctx context.Context) {
 // none, it says why.
 func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	fresh := p.own
-	fresh.Instance = group.InstanceName(NewName(), fresh.NodesPerWorker)
+	fresh.Instance = group.InstanceName(NewName(), p.lineage(), fresh.NodesPerWorker)
 	next, cause := p.instance(fresh)
+	// A machine with disks of its own is judged by their stamps and histories.
+	if err := p.checkLineage(next); err != nil && !(p.hasShards && m.cfg.OwnDisks) {
+		next, cause = State{}, err
+	}
 	draws := next.Instance == fresh.Instance
 	if draws {
 		survivor := m.survivor(ctx)
@@ -258,6 +268,9 @@ func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	}
 	own := p.own
 	own.Instance, own.Began, own.Restored = next.Instance, next.Began, p.restored()
+	if own.Instance != "" {
+		own.Lineage, own.Joined = group.LineageOf(own.Instance), true
+	}
 	m.setState(own)
 	if draws {
 		// Another seed may have drawn since the poll. The later of the two sees that now, before it starts anything.

@@ -37,6 +37,10 @@ type State struct {
 	Stamped bool `json:"stamped"`
 	// Restored is as in datadir.Card. A machine that was not restored itself learns it from the seeds.
 	Restored int64 `json:"restored,omitempty"`
+	// Lineage is that of the last instance that the machine was in, if it has Joined one.
+	// If not it is a new one after a restore, and otherwise empty. See lineage.go.
+	Lineage string `json:"lineage,omitempty"`
+	Joined  bool   `json:"joined,omitempty"`
 
 	Instance string `json:"instance"` // empty while it is in none
 	Began    int64  `json:"began"`    // when Instance was drawn, in Unix milliseconds

@@ -80,10 +80,21 @@ func CrewOf(n Number, nodesPerWorker int) Crew {
 	return Crew((int(n) + nodesPerWorker - 1) / nodesPerWorker)
 }
 
-// InstanceName returns the name of an instance of a cluster, given a random one. It ends with the
+// InstanceName returns the name of an instance of a cluster, given a random one. It ends with the lineage and the
 // nodes per worker, since a client that follows the cluster to a new instance learns only its name.
-func InstanceName(random string, nodesPerWorker int) string {
+func InstanceName(random, lineage string, nodesPerWorker int) string {
+	if lineage != "" {
+		random += "_" + lineage
+	}
 	return random + "-" + strconv.Itoa(nodesPerWorker)
+}
+
+// LineageOf returns the part of an instance's name that a restart keeps and a restore draws
+// anew. It is empty until the first restore.
+func LineageOf(instance string) string {
+	name, _, _ := strings.Cut(instance, "-")
+	_, lineage, _ := strings.Cut(name, "_")
+	return lineage
 }
 
 // NodesPerWorkerIn returns what an instance's name says, or 0 if it is from before names did.
