@@ -77,6 +77,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
 - [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down
+- [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
@@ -89,9 +90,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [K13](k13-no-common-server-is-found-late.md) Two workers with no mailbox server in common can stop a route for over five seconds
 - [G2](g2-refusals-on-a-slow-store.md) A slow store made the gateway refuse nine calls in ten
+- [Z11](z11-objects-from-before-a-restore.md) After a DynamoDB restore, a deleted route's older objects stay in S3
 
 ### Fixed: lost data and wrong answers
 
+- [Z9](z9-a-trial-took-the-clients.md) On an outside store, a restored cluster or a trial took the original's library clients
+- [Z35](z35-a-machine-that-was-left-out.md) On an outside store, the original's gateway machine joined a trial
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again
 - [U1](u1-one-wrong-clock.md) One machine's wrong clock expired every hold of a route, and its seats were sold again
@@ -271,6 +275,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 ### Fixed: other broken promises
 
 - [Z16](z16-workers-outlive-a-hung-launcher.md) Workers outlived `--lifetime` while their launcher hung
+- [Z36](z36-log-jumped-over-a-trim.md) `mayfly log` jumped over a trim, and ended well
+- [Z37](z37-a-ttl-of-zero.md) `--ttl 0` held seats for ten minutes
 - [Z6](z6-a-late-request-called-bad.md) A gateway that woke from a pause answered valid requests with 400
 - [Y2](y2-no-room-for-a-date.md) A route's deletion did not end while most of its disks had no room at all
 - [A33](a33-a-dead-witness-at-every-step.md) With the lease, a power cut beside a dead keeper's machine took over five seconds

@@ -1,0 +1,113 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly"
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+)
+
+// The trial has the original's ID, secret and addresses, with other folders and another database.
+func TestATrialAndItsOriginalKeepTheirOwnLibraryClients(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	url := func(name string) string { return strings.Replace(db.URL, "/postgres?", "/"+name+"?", 1) }
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+	begin := func(name string) (machines []cluster) {
+		for i := range 5 {
+			host := s.host(i)
+			flags := []string{"--cluster", s.file(), "--machine", host, "--random-kills", "0", "--store", url(name) + "&pool_max_conns=4"}
+			machines = append(machines, beginIn(t, s.data(i)+name, spawn.Options{Listen: host + ":8080", Admin: host + ":8081", Flags: flags}))
+		}
+		return machines
+	}
+	dial := func(m cluster) *mayfly.Client {
+		check(t, m.WaitReady(deadline(t)))
+		library := must(mayfly.Dial(m.Dir))
+		t.Cleanup(func() { library.Close() })
+		check(t, probe(t, library, patience))
+		return library
+	}
+	unanswered := func(whose string, library *mayfly.Client) {
+		t.Helper()
+		if err := probe(t, library, 3*time.Second); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%s client got %v from the other cluster", whose, err)
+		}
+	}
+
+	machines := begin("postgres")
+	machines[4].found()
+	original := dial(machines[0])
+	backup := filepath.Join(s.dir, "backup")
+	must(command(t, nil, "backup", "--data", machines[0].Dir, backup))
+	killAll(machines)
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
+	db.Run("psql", "--command=CREATE DATABASE trial", db.URL)
+	db.Run("pg_restore", "--dbname="+url("trial"), "dump")
+	for i := range 5 {
+		must(command(t, nil, "restore", backup, "--data", s.data(i)+"trial", "--cluster", s.file(), "--machine", s.host(i)))
+	}
+
+	machines = begin("trial")
+	trial := dial(machines[0])
+	unanswered("the original's", original)
+
+	t.Log("a restored cluster keeps its own clients through a restart")
+	killAll(machines)
+	machines = begin("trial")
+	check(t, probe(t, trial, patience))
+
+	killAll(machines)
+	begin("postgres")
+	check(t, probe(t, original, patience))
+	unanswered("the trial's", trial)
+}
+
+// Most of the catalog's records are in the database that is dumped last, and most of the new route's in the other.
+func TestARouteThatIsCreatedBetweenTwoDumpsServesAfterTheRestore(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	url := func(name string) string { return strings.Replace(db.URL, "/postgres?", "/"+name+"?", 1) }
+	flags := func(even, odd string) spawn.Options {
+		return spawn.Options{Flags: []string{"--routes", "0", "--shards", "6", "--store", url(even) + "&pool_max_conns=4", "--store", url(odd) + "&pool_max_conns=4"}}
+	}
+	duplicate := func(name string) {
+		db.Run("pg_dump", "--format=custom", "--file="+name, url(name))
+		db.Run("pg_restore", "--dbname="+url(name+"2"), name)
+	}
+	for _, name := range []string{"even", "odd", "even2", "odd2"} {
+		db.Run("psql", "--command=CREATE DATABASE "+name, db.URL)
+	}
+	c := startWith(t, flags("even", "odd"))
+	backup, dir := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "data")
+	must(command(t, nil, "backup", "--data", c.Dir, backup))
+	duplicate("odd")
+	route := c.routeWith(func(shards []string) bool {
+		return slices.Contains(shards, "store-1") && slices.Contains(shards, "store-3") && slices.Contains(shards, "store-5")
+	})
+	duplicate("even")
+	c.Kill()
+	must(command(t, nil, "restore", backup, "--data", dir))
+
+	c = beginIn(t, dir, flags("even2", "odd2"))
+	var trouble error
+	eventually(t, "the route serves, or says why not", func() bool {
+		var r admin.Route
+		if c.admin("GET", "/v1/routes/"+route, nil, &r) == nil && strings.Contains(r.Trouble, "empty or damaged") {
+			trouble = errors.New(r.Trouble)
+		}
+		return trouble != nil || r.Serving
+	})
+	knownissue.Expect(t, "Z10", "empty or damaged", trouble)
+	c.mustAcceptLoss(route, route)
+	c.seatIsFree(route)
+}

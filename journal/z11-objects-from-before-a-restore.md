@@ -1,0 +1,12 @@
+# Z11. After a DynamoDB restore, a deleted route's older objects stay in S3
+
+**Showed.** A table was restored under a new name, and a route was deleted. Its 15 objects from before the restore stayed, with the customers' details in them.
+
+**Found by** an independent tester, on real processes.
+
+**Cause.** A sweep takes only objects of its own table's boot. The others belong to the table that it was restored from, which shares the bucket.
+
+**Tried.** Sweeping every boot of an erased record. That frees them, but a deletion in a trial then destroys the original's bookings: `dynamo.TestADeletionInATrialLeavesTheOriginalsValues` failed. A table cannot tell
+whether it is a trial, nor which other restored tables refer to an object. So it is not fixed, and [aws.md](../docs/aws.md#dynamodb) says how an operator removes them.
+
+**Test.** `dynamo.TestADeletionAfterARestoreLeavesNoObjects` is expected to fail.
