@@ -10,7 +10,7 @@ stopped, because that machine took its disks for behind. In a test, restored see
 **Fix.** A machine that has run stays in its [lineage](../internal/cluster/instance/lineage.go), and says why it does not join. A restored one joins an earlier lineage than its own only if a majority of the seeds back that, as they do when it was merely restored last.
 Neither rule binds a machine with shards on its own disks: their stamps and histories tell.
 
-**Cost.** A machine that is left out of a restore stays out, as it always has on disks, until it is restored too or its `cluster.json` is removed. Restored machines wait while a seed that was left out runs. One that is restored late waits for three seeds that were not.
+**Cost.** A machine that is left out of a restore stays out, as it always has on disks, until it is restored too or given a new data folder. Restored machines wait while a seed that was left out runs. One that is restored late waits for three seeds that were not.
 A seed's answer has the members `lineage` and `joined`, which an older program ignores.
 
 Seeds that are both running still settle on the oldest instance, whatever its lineage, since two may draw at once. So a seed that was left running, and was cut off as the others started, is kept out only by the [assumption](../docs/promises.md#and-a-cluster-knows-its-own) about cluster files.

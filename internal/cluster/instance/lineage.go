@@ -38,7 +38,7 @@ func (p poll) lineage() string {
 }
 
 var (
-	errParted  = errors.New("the seeds and this machine have been parted by a restore: leave it off, or restore it as they were. To let it in as it is, remove its cluster.json")
+	errParted  = errors.New("the seeds and this machine have been parted by a restore: leave it off, or restore it as they were, or give it a new data folder")
 	errLeftOut = errors.New("this machine has been restored, and a seed runs that seems to have been left out: stop that one, or if it was restored too, start the other seeds")
 )
 
