@@ -26,16 +26,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
-	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/middleware"
 	"golang.org/x/sync/singleflight"
@@ -49,6 +49,7 @@ type Store struct {
 	table  table
 	bucket bucket
 	boot   store.Boot
+	seen   atomic.Pointer[time.Time] // when a call began that this very table has answered
 
 	http     *http.Client
 	requests *limiter.Limiter
@@ -105,6 +106,7 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 		o.DisableLogOutputChecksumValidationSkipped = true // a range has no checksum
 	})}
 	s.life, s.end = context.WithCancel(context.Background())
+	s.seen.Store(new(time.Now()))
 	if s.boot, err = s.identify(ctx); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("dynamo: table %s: %w", at.table, err)
@@ -112,20 +114,7 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 	return s, nil
 }
 
-// whileTheTableLasts stops the store when its table is gone. The next table of that name is another,
-// such as a restored one, and must not be used under this boot.
-func (s *Store) whileTheTableLasts(ctx context.Context, in middleware.InitializeInput, next middleware.InitializeHandler) (middleware.InitializeOutput, middleware.Metadata, error) {
-	if s.life.Err() != nil {
-		return middleware.InitializeOutput{}, middleware.Metadata{}, errClosed
-	}
-	out, metadata, err := next.HandleInitialize(ctx, in)
-	if _, gone := errors.AsType[*types.ResourceNotFoundException](err); gone {
-		s.end()
-	}
-	return out, metadata, err
-}
-
-// Stopped is closed when the store is closed, or its table has been deleted.
+// Stopped is closed when the store is closed, or its table has been deleted or replaced.
 func (s *Store) Stopped() <-chan struct{} { return s.life.Done() }
 
 // Err tells a shard to open the store again.
@@ -149,21 +138,6 @@ func parse(rawURL string) (location, error) {
 		return location{}, errForm
 	}
 	return at, nil
-}
-
-// identify returns the boot. DynamoDB never rolls a table back, and restores a
-// backup only as a new one, so the table's identity will do.
-func (s *Store) identify(ctx context.Context) (store.Boot, error) {
-	out, err := persist(ctx, s.table.db.DescribeTable, &dynamodb.DescribeTableInput{TableName: s.table.name})
-	if err != nil {
-		return 0, err
-	}
-	if len(out.Table.Replicas) > 0 {
-		return 0, errors.New("it is a global table, where a write in one region can undo a claim in another")
-	}
-	h := fnv.New64a()
-	fmt.Fprint(h, aws.ToString(out.Table.TableArn), aws.ToTime(out.Table.CreationDateTime).Unix())
-	return max(1, store.Boot(h.Sum64())), nil
 }
 
 // Claim implements [store.Store].
