@@ -37,7 +37,7 @@ type Config struct {
 	// Store and Mail serve the keeper, and are passed on to every worker.
 	Store remote.Config  `json:"store"`
 	Mail  natsbox.Config `json:"mail"`
-	Table store.Boot     `json:"table,omitempty"` // see invocation.Payload
+	Table store.Boot     `json:"table,omitempty"` // see invocation.Payload; it is passed on only once the shards serve it
 
 	ShardZones       []string          `json:"shard_zones,omitempty"` // see keeper.Options
 	Launchers        []keeper.Launcher `json:"launchers"`
@@ -61,7 +61,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	if cfg.Name == "" {
 		return errors.New("a keeper needs a name")
 	}
-	payload := invocation.Payload{Version: invocation.Version, Table: cfg.Table}
+	payload := invocation.Payload{Version: invocation.Version}
 	var err error
 	if payload.Store, err = json.Marshal(cfg.Store); err != nil {
 		return err
@@ -82,6 +82,13 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	_, machines := invoker.(*standIn)
+	if cfg.Table != 0 {
+		v := newVoucher(invoker, cfg.Table, shards.Count())
+		for shard := range shards.Count() {
+			tasks.Go(func() error { v.await(ctx, shards, shard); return nil })
+		}
+		invoker = v
+	}
 	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt(), restored: cfg.Restored}
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{

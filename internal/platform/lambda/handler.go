@@ -121,7 +121,7 @@ func checkTable(ctx context.Context, table store.Store, cluster string, boot sto
 	case err != nil:
 		return err
 	case found.Boot != boot:
-		return errors.New("it is not the one in the cluster's --store")
+		return errors.New("it is not the one in the cluster's --store, or most of the shards do not serve it")
 	case found.Stamp == stamp.Stamp{}:
 		return errors.New("no shard has stamped it yet")
 	}

@@ -1,0 +1,112 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
+
+	"github.com/ferrybook/mayfly/internal/platform/lambda"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+)
+
+// copyTable makes a new table that holds what another does, and returns its URL.
+func copyTable(t *testing.T, cloud *awstest.Storage, from string) string {
+	db := dynamodb.NewFromConfig(must(config.LoadDefaultConfig(t.Context())), func(o *dynamodb.Options) { o.BaseEndpoint = &cloud.Endpoint })
+	to, url := cloud.NewStore(t)
+	for pages := dynamodb.NewScanPaginator(db, &dynamodb.ScanInput{TableName: &from}); pages.HasMorePages(); {
+		for _, item := range must(pages.NextPage(t.Context())).Items {
+			must(db.PutItem(t.Context(), &dynamodb.PutItemInput{TableName: &to, Item: item}))
+		}
+	}
+	return url
+}
+
+func onLambda(endpoint, store string) spawn.Options {
+	return spawn.Options{
+		Flags: []string{"--routes=1", "--shards=5", "--lambda=ferry", "--store", store, "--store-latency=0,0"},
+		Env:   []string{"AWS_ENDPOINT_URL_LAMBDA=" + endpoint},
+	}
+}
+
+// Bug Z4. A function goes directly to the table that its payload names, past every shard's gate.
+func TestNoFunctionIsSentToATableThatIsBehind(t *testing.T) {
+	// listen stands in for Lambda, and counts the invocations, and those that name a table.
+	listen := func() (endpoint string, all, named *atomic.Int64) {
+		all, named = new(atomic.Int64), new(atomic.Int64)
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var p invocation.Payload
+			if json.NewDecoder(r.Body).Decode(&p) == nil {
+				if p.Table != 0 {
+					named.Add(1)
+				}
+				all.Add(1)
+			}
+			w.WriteHeader(http.StatusAccepted)
+		}))
+		t.Cleanup(front.Close)
+		return front.URL, all, named
+	}
+	cloud := awstest.StartStorage(t)
+	name, url := cloud.NewStore(t)
+	endpoint, _, named := listen()
+	c := begin(t, onLambda(endpoint, url))
+	eventually(t, "functions are sent to the table that the shards serve", func() bool { return named.Load() > 0 })
+	c.runsOn()
+	old := copyTable(t, cloud, name)
+	c.runsOn()
+	c.Kill()
+
+	endpoint, all, named := listen()
+	c = beginIn(t, c.Dir, onLambda(endpoint, old))
+	c.staysDown("store-0", "its --store is behind")
+	eventually(t, "functions are invoked", func() bool { return all.Load() >= 5 })
+	if n := named.Load(); n > 0 {
+		t.Errorf("%d functions were sent to the table that the shards refuse", n)
+	}
+}
+
+// Bug Z25. Functions that go to the table directly need no shard, so nobody counts their work.
+func TestATableGoesBackToWhenItsShardsWereDown(t *testing.T) {
+	cloud, dir := awstest.StartStorage(t), t.TempDir()
+	must(spawn.Build(t.Context(), dir, "github.com/ferrybook/mayfly/cmd/mayfly-lambda"))
+	directlyOn := func(url string) spawn.Options {
+		return onLambda(awstest.StartLambda(t, awstest.Function{
+			Name: "ferry", Program: filepath.Join(dir, "mayfly-lambda"), Timeout: 10 * time.Minute, Concurrency: 30,
+			Env: []string{lambda.EnvStore + "=" + url}, Log: io.Discard,
+		}).Endpoint, url)
+	}
+	name, url := cloud.NewStore(t)
+	c := begin(t, directlyOn(url))
+	check(t, c.WaitReady(deadline(t)))
+	c.settled("route-1")
+	for i := range 5 {
+		c.keepDead(fmt.Sprint("store-", i))
+	}
+	time.Sleep(time.Second) // for the calls that they had under way
+	old := copyTable(t, cloud, name)
+	c.seatIsFree("route-1")
+	c.Kill()
+
+	c = beginIn(t, c.Dir, directlyOn(old))
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	var err error
+	if c.holdSeat(ctx, "route-1", "bob") == nil {
+		err = errors.New("a seat that was held has been given out again")
+	}
+	knownissue.Expect(t, "Z25", "given out again", err)
+}
