@@ -1764,6 +1764,11 @@ var guards = []guard{
 		story: "accepted loss keeps the logs that are left",
 	},
 	{
+		name:  "a function is sent only to a table that most of its group's shards serve",
+		edits: []edit{{"internal/keeper/server/table.go", "served < a.Group.Quorum()", "served < 1"}},
+		test:  test{"internal/keeper/server", "TestATableIsNamedOnlyIfMostOfAGroupsShardsServeIt"},
+	},
+	{
 		name:  "only a group that is still pending is provisioned",
 		edits: []edit{{"internal/keeper/server/provision.go", "\tpending = c.Known(catalog.Pending)\n", ""}},
 		test:  test{"internal/keeper/server", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
