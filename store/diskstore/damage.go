@@ -1,10 +1,12 @@
 package diskstore
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"syscall"
 	"time"
 
@@ -112,45 +114,84 @@ func (s *Store) lostIn(partition string) map[string]location {
 	return lost
 }
 
-// anyLoss returns the extra key of [store.LossPrefix], if there is one. It varies, so that a value
-// which is never mended does not hide the rest. The caller holds mu.
-func (s *Store) anyLoss(partition string) []store.Item {
+// lossKeys returns the extra keys of [store.LossPrefix]. They vary, so that values which are
+// never mended do not hide the rest. The caller holds mu.
+func (s *Store) lossKeys(partition string) (items []store.Item) {
 	for key := range s.lostIn(partition) {
-		return []store.Item{{Key: []byte(store.LossPrefix + key)}}
+		if items = append(items, store.Item{Key: []byte(store.LossPrefix + key)}); len(items) == store.MaxLosses {
+			break
+		}
 	}
-	return nil
+	slices.SortFunc(items, func(a, b store.Item) int { return bytes.Compare(a.Key, b.Key) })
+	if s.unchecked[partition] {
+		items = append(items, store.Item{Key: []byte(store.UncheckedKey)})
+	}
+	return items
+}
+
+// Doubts are the partitions that a disk cannot be relied on to hold.
+type Doubts struct {
+	Unchecked []string `json:"unchecked,omitempty"` // not yet read through since the store was opened
+	Damaged   []string `json:"damaged,omitempty"`   // with lost values that have not been put again or deleted
+}
+
+// Doubts returns the doubts as they stand. Every value of any other partition has been read or
+// written since the store was opened: a scrub notes a partition's losses before it calls it checked.
+func (s *Store) Doubts() Doubts {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := Doubts{Unchecked: slices.Collect(maps.Keys(s.unchecked))}
+	for partition := range s.lost {
+		if len(s.lostIn(partition)) > 0 {
+			d.Damaged = append(d.Damaged, partition)
+		}
+	}
+	return d
 }
 
 // Most of a store is never read while its groups are well. Damage there would lie in
-// wait until the other copies had some too. So the store reads all its values, slowly,
-// when it has been opened and then once a day.
+// wait until the other copies had some too. So the store reads all its values
+// when it has been opened and then, more slowly, once a day.
 const (
 	scrubEvery = 24 * time.Hour
 	// It rests for scrubRest after each scrubBytes, which makes 5 MB/s at most.
 	scrubBytes = 256 << 10
 	scrubRest  = 50 * time.Millisecond
+	// Operators wait for the first scrub, so that one may take 25 MB/s.
+	firstScrubRest = 10 * time.Millisecond
 )
 
 func (s *Store) scrubLoop() {
-	for s.scrub(scrubRest); s.rest(scrubEvery); s.scrub(scrubRest) {
+	// A partition whose read failed is still unchecked.
+	for s.scrub(firstScrubRest); len(s.Doubts().Unchecked) > 0 && s.rest(tick); {
+		s.scrubPartitions(s.Doubts().Unchecked, scrubRest)
+	}
+	for s.rest(scrubEvery) {
 		// The checkpoint and the log's frames are read only by a restart. Rather than
 		// check them, make them needless.
 		s.cleaner.renew.Store(true)
+		s.scrub(scrubRest)
 	}
 }
 
 // scrub reads every value, and so has those noted that are lost.
-func (s *Store) scrub(rest time.Duration) {
+func (s *Store) scrub(rest time.Duration) { s.scrubPartitions(s.sortedNames(), rest) }
+
+func (s *Store) scrubPartitions(names []string, rest time.Duration) {
 	read := 0
-	for _, name := range s.sortedNames() {
+	for _, name := range names {
 		for q, more := (store.Query{Partition: name, MaxBytes: scrubBytes}), true; more && s.Err() == nil; {
 			page, err := s.scan(q)
-			if err != nil {
-				slog.Error("the scrub leaves out the rest of a partition", "err", err)
-			}
 			more = page.More
-			if more {
+			switch {
+			case err != nil:
+				slog.Error("the scrub leaves out the rest of a partition", "err", err)
+			case more:
 				q.From = store.After(page.Items[len(page.Items)-1].Key)
+			default:
+				s.mu.Lock()
+				delete(s.unchecked, name)
+				s.mu.Unlock()
 			}
 			for read += page.Size(); read >= scrubBytes; read -= scrubBytes {
 				s.rest(rest)

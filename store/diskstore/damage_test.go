@@ -267,6 +267,38 @@ func TestABadSectorCostsOneValueUntilItIsPutAgain(t *testing.T) {
 	}
 }
 
+// Bug Z2.
+func TestAPartitionIsInDoubtUntilItIsReadThroughAndMended(t *testing.T) {
+	t.Parallel()
+	d, items := filled(t)
+	vitals, err := inspect(d, "")
+	check(t, err)
+	d.badSector = Extent{vitals.Values[3].Path, vitals.Values[3].Offset, 1}
+	s := mustOpen(t, d)
+	defer s.Close()
+	expect := func(when string, unchecked, damaged bool) {
+		t.Helper()
+		page, err := s.Read(t.Context(), store.Query{Partition: "p", From: []byte(store.LossPrefix), KeysOnly: true})
+		check(t, err)
+		told := slices.ContainsFunc(page.Items, func(it store.Item) bool { return string(it.Key) == store.UncheckedKey })
+		if got := s.Doubts(); slices.Contains(got.Unchecked, "p") != unchecked || told != unchecked || slices.Contains(got.Damaged, "p") != damaged {
+			t.Errorf("%s, the doubts are %+v, and a listing says unchecked: %v", when, got, told)
+		}
+	}
+	expect("at the start", true, false)
+	d.before = func(string, string) error { return syscall.EIO }
+	s.scrub(0)
+	d.before = nil
+	expect("after a scrub that could not read", true, false)
+	s.scrub(0)
+	expect("after a scrub", false, true)
+	d.badSector = Extent{}
+	claim, err := s.Claim(t.Context(), store.Bid{Partition: "p", Incarnation: 2})
+	check(t, err)
+	check(t, s.Write(t.Context(), claim, store.Batch{Puts: items[3:4]}))
+	expect("once it is mended", false, false)
+}
+
 func TestADiskThatIsAwayLosesNothing(t *testing.T) {
 	d, items := filled(t)
 	s := mustOpen(t, d)

@@ -67,6 +67,7 @@ type Store struct {
 	space       space
 	lost        losses
 	lossesFound int64
+	unchecked   map[string]bool // see [Doubts]
 
 	room    room
 	cleaner cleaner
@@ -121,6 +122,9 @@ func open(f folder, sizes sizes) (*Store, error) {
 		f.close()
 		return nil, err
 	}
+	for name := range s.partitions {
+		s.unchecked[name] = true
+	}
 	s.working.Go(func() { s.toCommit.serve(s.stopped, s.commitAll) })
 	s.working.Go(func() { s.toStage.serve(s.stopped, s.stageAll) })
 	return s, nil
@@ -131,7 +135,7 @@ func newStore(f folder, sizes sizes) *Store {
 		folder: f, sizes: sizes, boot: store.NewBoot(),
 		stopped: newLatch(), scanners: make(chan struct{}, 32),
 		toCommit: newQueue(), toStage: newQueue(), nextBlob: firstBlob,
-		partitions: partitions{}, lost: losses{}, space: space{segments: map[fileID]*segment{}},
+		partitions: partitions{}, lost: losses{}, unchecked: map[string]bool{}, space: space{segments: map[fileID]*segment{}},
 	}
 }
 

@@ -112,7 +112,7 @@ func (s *Store) lookUp(q store.Query) (l lookup) {
 		return l
 	}
 	if q.AsksForLoss() {
-		l.page.Items = s.anyLoss(q.Partition)
+		l.page.Items = s.lossKeys(q.Partition)
 	}
 	for key, at := range p.index.from(q.From) {
 		if len(q.To) > 0 && bytes.Compare(key, q.To) >= 0 {

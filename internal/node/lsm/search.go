@@ -214,9 +214,9 @@ func (s *Shelf) load(job *record.Access, sp span, priority record.Priority, done
 	}).start()
 }
 
-// Check reads a table of the stored snapshot, and so has it repaired if it is
+// Check reads tables of the stored snapshot, and so has those repaired that are
 // damaged. Any other table is none of this node's business.
-func (s *Shelf) Check(id state.TableID) {
+func (s *Shelf) Check(ids ...state.TableID) {
 	root := s.editions[0].root
 	if s.checking || root.LogIndex == 0 {
 		return
@@ -228,18 +228,20 @@ func (s *Shelf) Check(id state.TableID) {
 	s.loadManifest(job, root.Manifest, func(m *manifest) {
 		read := func(t table) { s.load(job, t.whole(), record.Background, func([]store.Item) {}) }
 		for t := range m.tables() {
-			switch {
-			case t.id == id:
-				read(t)
-			case covers(t.id, id):
-				s.load(job, t.whole(), record.Background, func(pieces []store.Item) {
-					if len(pieces) == 0 {
-						return
-					}
-					if b, err := openBundle(pieces[0], t.id); err == nil {
-						read(b.table(id))
-					}
-				})
+			for _, id := range ids {
+				switch {
+				case t.id == id:
+					read(t)
+				case covers(t.id, id):
+					s.load(job, t.whole(), record.Background, func(pieces []store.Item) {
+						if len(pieces) == 0 {
+							return
+						}
+						if b, err := openBundle(pieces[0], t.id); err == nil {
+							read(b.table(id))
+						}
+					})
+				}
 			}
 		}
 	})

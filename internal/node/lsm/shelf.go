@@ -215,14 +215,21 @@ func (s *Shelf) listRange(from, to []byte) {
 	s.listing++
 	s.access.Read(s.access.Self, q, func(p store.Page) {
 		var last state.TableID
+		var lost [][]byte
 		for _, it := range p.Items {
 			if id, ok := parseName(it.Key); ok {
 				s.arrived(id)
 				last = id
 			}
 			if key, ok := bytes.CutPrefix(it.Key, []byte(store.LossPrefix)); ok {
-				s.listers = append(s.listers, func() { s.mend(key) })
+				lost = append(lost, key)
 			}
+			if string(it.Key) == store.UncheckedKey {
+				s.nextList = s.access.Loop.Now() + s.limits.grace // the store may yet find losses
+			}
+		}
+		if len(lost) > 0 {
+			s.listers = append(s.listers, func() { s.mend(lost) })
 		}
 		if p.More && len(p.Items) > 0 {
 			next := store.After(p.Items[len(p.Items)-1].Key)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -165,4 +166,43 @@ func TestABundledVolumeIsRepairedAndMissedByACensus(t *testing.T) {
 	if !isGone() {
 		t.Error("a snapshot counts as whole that lacks a volume")
 	}
+}
+
+// Bug Z2. The test plays the disk: each second it names some of the pieces that are still lost.
+func TestManyLostTablesAreRepairedAtOnce(t *testing.T) {
+	t.Parallel()
+	w, n := bundled(t)
+	follower := w.nodes[1]
+	if err := follower.copy(n); err != nil {
+		t.Fatal(err)
+	}
+	w.sleep(time.Minute)
+	var damage store.Batch
+	for _, it := range follower.pieces() {
+		damage.Puts = append(damage.Puts, store.Item{Key: it.Key, Value: []byte(store.LostValue)})
+	}
+	for puts := range slices.Chunk(damage.Puts, store.MaxOps) {
+		follower.tamper(store.Batch{Puts: puts})
+	}
+	// The first listing comes before the scrub has found anything.
+	hints := [][]byte{[]byte(store.UncheckedKey)}
+	follower.tamper(store.Batch{Puts: []store.Item{{Key: hints[0]}}})
+	follower.restart()
+	w.sleep(7 * time.Second)
+
+	limit := 20 + len(damage.Puts)/4
+	for seconds := 0; len(hints) > 0; seconds++ {
+		lost := slices.DeleteFunc(follower.pieces(), func(it store.Item) bool { return string(it.Value) != store.LostValue })
+		if seconds > limit {
+			t.Fatalf("%d of %d pieces are still lost after %d s", len(lost), len(damage.Puts), limit)
+		}
+		follower.tamper(store.Batch{Deletes: hints})
+		hints = nil
+		for _, i := range w.rand.Perm(len(lost))[:min(len(lost), store.MaxLosses)] {
+			hints = append(hints, append([]byte(store.LossPrefix), lost[i].Key...))
+			follower.tamper(store.Batch{Puts: []store.Item{{Key: hints[len(hints)-1]}}})
+		}
+		w.sleep(time.Second)
+	}
+	follower.audit()
 }
