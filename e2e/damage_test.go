@@ -192,6 +192,40 @@ func TestAFlippedBitInAValueCostsOnlyThatValue(t *testing.T) {
 	c.says("repaired a table from a peer")
 }
 
+// Bug Z2: whoever sees the runbook's gate open may take another disk away.
+func TestADiskIsNotShownAsRefilledUntilItsTablesAreRepaired(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	sailing := c.client().Route("route-1").Sailing("bulky")
+	must(sailing.Open(t.Context(), 500))
+	for slices.Contains(c.snapshotsOf("route-1"), 0) {
+		must(sailing.Hold(t.Context(), client.Hold{Count: 1, Customer: "c", Details: strings.Repeat(rand.Text(), 39)}))
+	}
+	g, was := c.group("route-1"), c.settled("route-1")
+	shard := was.Nodes[0].StoreShard
+	tables := store.Query{Partition: g.Partition(1), From: []byte("p"), To: []byte("q")}
+	revive := c.keepDead(shard)
+	c.flipBitInValue(shard, tables, 0)
+	c.addUnreadValues(shard)
+	c.flipBit(shard, inValue, 0.5) // which is no node's, is never mended, and must not keep the gate shut
+	revive()
+
+	eventually(t, "the node has rejoined", func() bool {
+		now := c.route("route-1")
+		return now.Serving && now.Term > was.Term && now.Nodes[0].Term == now.Term
+	})
+	eventually(t, "no node is recovering", func() bool {
+		_, metrics := c.request("GET", c.AdminURL()+"/metrics", "")
+		return strings.Contains(metrics, `mayfly_nodes{role="recovering"} 0`) && strings.Contains(metrics, `mayfly_nodes{role="absent"} 0`)
+	})
+	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	defer shards.Close()
+	page := must(store.Await(deadline(t), func(done func(store.Page, error)) { shards.Read(g.Shard(1), tables, done) }))
+	if slices.ContainsFunc(page.Items, func(it store.Item) bool { return string(it.Value) == store.LostValue }) {
+		t.Errorf("the node is shown as refilled, and %s lacks one of its tables", shard)
+	}
+}
+
 func TestDamagedShardsThatAreNeededStayAsTheyAre(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1")

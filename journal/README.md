@@ -99,6 +99,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Z35](z35-a-machine-that-was-left-out.md) On an outside store, the original's gateway machine joined a trial
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again
+- [Z2](z2-unreadable-tables-counted-as-refilled.md) A disk whose tables were unreadable counted as refilled, so damage in turn destroyed a route
 - [U1](u1-one-wrong-clock.md) One machine's wrong clock expired every hold of a route, and its seats were sold again
 - [P6](p6-two-wrong-clocks.md) Two wrong clocks of five, and a machine down, expired holds early
 - [P8](p8-two-vouch-for-each-other.md) Two wrong machines vouched for each other

@@ -19,6 +19,7 @@ import (
 // What the control port serves, besides /metrics.
 const (
 	CountersPath = "/v1/counters" // GET a [Counters]
+	DoubtsPath   = "/v1/doubts"   // GET a [Doubts]
 	SlowdownPath = "/v1/slowdown" // GET or PUT a [Slowdown]
 )
 
@@ -49,6 +50,10 @@ type Counters struct {
 	// Trouble says what is wrong with the shard's lease or its own disk, if anything.
 	Trouble string `json:"trouble,omitempty"`
 }
+
+// Doubts are the partitions that a shard's own disk cannot be relied on to hold. A shard
+// whose store looks after its disks has none.
+type Doubts = diskstore.Doubts
 
 // A Slowdown multiplies the delay of every later call. 1 is normal.
 type Slowdown struct {
@@ -144,6 +149,13 @@ func (s *Server) Control() *http.ServeMux {
 	mux.HandleFunc("GET "+DumpPath, s.serveDump)
 	mux.HandleFunc("GET "+CountersPath, func(w http.ResponseWriter, _ *http.Request) {
 		httpjson.Answer(w, s.Counters())
+	})
+	mux.HandleFunc("GET "+DoubtsPath, func(w http.ResponseWriter, _ *http.Request) {
+		var doubts Doubts
+		if s.disk != nil {
+			doubts = s.disk.Doubts()
+		}
+		httpjson.Answer(w, doubts)
 	})
 	mux.HandleFunc("GET "+SlowdownPath, func(w http.ResponseWriter, _ *http.Request) {
 		httpjson.Answer(w, Slowdown{s.delays.getSlowdown()})

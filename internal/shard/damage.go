@@ -42,7 +42,11 @@ type Redundancy struct {
 	OthersIntact bool `json:"others_intact"`
 	// Refilled says that all the records on the shard itself are intact.
 	Refilled bool `json:"refilled"`
+	// InDoubt says that the shard may lack tables of those records: see [Doubts].
+	InDoubt bool `json:"in_doubt,omitempty"`
 }
+
+func (r Redundancy) holdsAll() bool { return r.Refilled && !r.InDoubt }
 
 const (
 	// A shard that may not be set aside asks again at growing intervals. Each answer
@@ -240,11 +244,11 @@ func (p *diskShard) sweep(ctx context.Context) {
 func expendable(stores []diskstore.DamagedStore, freeBytes int64, now time.Time, ask func() Redundancy) []diskstore.DamagedStore {
 	latest := stores[len(stores)-1]
 	switch {
-	case freeBytes < latest.Bytes && (ask().Refilled || ask().OthersIntact):
+	case freeBytes < latest.Bytes && (ask().holdsAll() || ask().OthersIntact):
 		return stores
-	case now.Sub(latest.Since) > keepDamaged && ask().Refilled:
+	case now.Sub(latest.Since) > keepDamaged && ask().holdsAll():
 		return stores
-	case len(stores) > 1 && ask().Refilled:
+	case len(stores) > 1 && ask().holdsAll():
 		return stores[:len(stores)-1]
 	}
 	return nil

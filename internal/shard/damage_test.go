@@ -31,6 +31,7 @@ func TestDamagedStoresAreKeptWhileTheyMayBeNeeded(t *testing.T) {
 		{1, roomy, 2 * keepDamaged, Redundancy{OthersIntact: true}, 0},
 		{3, roomy, 0, Redundancy{Refilled: true}, 2},
 		{3, roomy, 0, Redundancy{OthersIntact: true}, 0},
+		{3, roomy, 0, Redundancy{Refilled: true, InDoubt: true}, 0},
 		{2, cramped, 0, Redundancy{OthersIntact: true}, 2},
 		{2, cramped, 0, Redundancy{Refilled: true}, 2},
 		{2, cramped, 2 * keepDamaged, Redundancy{}, 0},

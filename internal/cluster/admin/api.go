@@ -64,6 +64,8 @@ type Node struct {
 	BytesLogged   uint64 `json:"bytes_logged,omitempty"`
 	BytesToVote   uint64 `json:"bytes_to_vote,omitempty"`   // read before it could vote
 	BytesToAnswer uint64 `json:"bytes_to_answer,omitempty"` // read before its first answer as leader
+
+	partition string // of its record
 }
 
 // Processes answers GET /v1/processes.

@@ -26,16 +26,19 @@ import (
 // not grow with them.
 func (s *Server) metrics() http.HandlerFunc {
 	relayed := &view[relay]{gather: s.gatherRelay}
+	counted := &view[unproven]{gather: s.gatherUnproven}
 	return func(w http.ResponseWriter, r *http.Request) {
 		var (
 			totals    Totals
 			summaries []reply[keeper.Summary]
 			others    relay
+			doubted   unproven
 			wg        sync.WaitGroup
 		)
 		wg.Go(func() { totals, _ = s.totals.get(r.Context()) })
 		wg.Go(func() { summaries, _ = s.summaries.get(r.Context()) })
 		wg.Go(func() { others, _ = relayed.get(r.Context()) })
+		wg.Go(func() { doubted, _ = counted.get(r.Context()) })
 		wg.Wait()
 
 		own := prometheus.NewRegistry()
@@ -47,7 +50,7 @@ func (s *Server) metrics() http.HandlerFunc {
 			for _, a := range s.avoided(summaries) {
 				series(ch).add("avoided", "Slow or failing parts that the cluster is working round.", 1, "kind", "part", a.Kind, a.Part)
 			}
-			series(ch).keepers(summaries, len(s.servers(topology.Keeper)))
+			series(ch).keepers(summaries, len(s.servers(topology.Keeper)), doubted)
 		}))
 		all := prometheus.Gatherers{own, prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) { return others.families, nil })}
 		promhttp.HandlerFor(all, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}).ServeHTTP(w, r)
@@ -101,7 +104,7 @@ func (ch series) totals(t Totals) {
 	}
 }
 
-func (ch series) keepers(summaries []reply[keeper.Summary], keepers int) {
+func (ch series) keepers(summaries []reply[keeper.Summary], keepers int, doubted unproven) {
 	var sum keeper.Summary
 	nodes, down, troubled := map[mail.Role]int{}, map[keeper.Cause]int{}, map[keeper.Cause]int{}
 	for _, r := range summaries {
@@ -119,6 +122,12 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int) {
 	}
 	// A keeper that holds no buckets has nothing bad to say, so what no keeper speaks for must count too.
 	down[keeper.Unheard] += max(sum.Listed-sum.Groups, 0)
+	// A node is recovering until its disk is known to hold its record. The keepers may have counted the same ones.
+	if more := doubted.ofRoutes - nodes[mail.Recovering]; more > 0 {
+		nodes[mail.Recovering] += more
+		nodes[mail.Follower] = max(nodes[mail.Follower]-more, 0)
+	}
+	sum.CatalogWell = min(sum.CatalogWell, group.Catalog.Size()-doubted.ofCatalog)
 	ch.add("catalog_nodes_unwell", "Nodes of the catalog that no keeper knows to be well.", float64(group.Catalog.Size()-sum.CatalogWell))
 	ch.add("keepers_unreachable", "Keepers that did not answer.", float64(keepers-len(summaries)))
 	ch.add("launchers_failing", "Launchers that a keeper cannot use.", float64(sum.FailingLaunchers))

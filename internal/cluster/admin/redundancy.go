@@ -28,7 +28,8 @@ func (s *Server) ServeRedundancy(w http.ResponseWriter, r *http.Request) {
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 		return
 	}
-	httpjson.Answer(w, redundancy(number, inventories))
+	doubts := <-s.doubtsSoon(r.Context())
+	httpjson.Answer(w, doubts.discount(redundancy(number, inventories), number, inventories))
 }
 
 // inspectShard reads the records of the groups that have one on a shard.
@@ -63,6 +64,23 @@ func redundancy(number int, inventories []provision.Inventory) shard.Redundancy 
 		}
 		if elsewhere < max(g.Size()-1, g.Quorum()) {
 			r.OthersIntact = false
+		}
+	}
+	return r
+}
+
+// discount lets no files be deleted on the strength of a record whose tables are in doubt. It leaves
+// Needed alone: to set a disk aside destroys nothing, and the others may not be mended until that is done.
+func (d doubts) discount(r shard.Redundancy, number int, inventories []provision.Inventory) shard.Redundancy {
+	for _, inv := range inventories {
+		for _, n := range inv.Group.Nodes() {
+			switch {
+			case !d.isUnproven(inv.Group, n):
+			case inv.Group.Shard(n) == number:
+				r.InDoubt = true
+			default:
+				r.OthersIntact = false
+			}
 		}
 	}
 	return r

@@ -30,6 +30,7 @@ func TestTheRunbookCallsADiskRefilledOnlyWhenEveryNodeIsWell(t *testing.T) {
 		down, troubled        keeper.Cause
 		silentKeepers         int
 		catalogUnwell, unheld int
+		doubted               unproven
 		over                  bool
 	}{
 		"all is well":              {role: mail.Follower, over: true},
@@ -38,8 +39,10 @@ func TestTheRunbookCallsADiskRefilledOnlyWhenEveryNodeIsWell(t *testing.T) {
 		"it cannot write":          {role: mail.Follower, troubled: keeper.ShardSilent},
 		"there is no news":         {role: mail.Follower, down: keeper.Unheard},
 		"no keeper answers":        {role: mail.Follower, silentKeepers: 1},
-		"the catalog is refilling": {role: mail.Follower, catalogUnwell: 1}, // bug K11
-		"no keeper has its bucket": {role: mail.Follower, unheld: 1},        // bug K12
+		"the catalog is refilling": {role: mail.Follower, catalogUnwell: 1},               // bug K11
+		"no keeper has its bucket": {role: mail.Follower, unheld: 1},                      // bug K12
+		"its disk is in doubt":     {role: mail.Follower, doubted: unproven{ofRoutes: 1}}, // bug Z2
+		"the catalog's is":         {role: mail.Follower, doubted: unproven{ofCatalog: 1}},
 	} {
 		summary := keeper.Summary{
 			Listed: 1, Groups: 1 - test.unheld, CatalogWell: 5 - test.catalogUnwell,
@@ -49,7 +52,7 @@ func TestTheRunbookCallsADiskRefilledOnlyWhenEveryNodeIsWell(t *testing.T) {
 		summary.Nodes[test.role]++
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) {
-			series(ch).keepers([]reply[keeper.Summary]{{value: summary}}, 1+test.silentKeepers)
+			series(ch).keepers([]reply[keeper.Summary]{{value: summary}}, 1+test.silentKeepers, test.doubted)
 		}))
 		families, _ := registry.Gather()
 		var metrics bytes.Buffer

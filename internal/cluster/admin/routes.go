@@ -31,7 +31,12 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 		groups, _ := s.cluster.Load().catalog.List(ctx)
 		listed <- groups
 	}()
+	asked := s.doubtsSoon(ctx)
 	routes, silent := s.askKeepers(ctx, "")
+	doubts := <-asked
+	for _, r := range routes {
+		doubts.mark(r)
+	}
 	for _, g := range <-listed {
 		if _, ok := routes[g.Number]; !ok {
 			routes[g.Number] = s.describeListed(g)
@@ -113,6 +118,7 @@ func describe(g keeper.GroupView, hosts map[string]string) Route {
 			Worker: n.Worker, StoreShard: topology.ID(topology.Store, n.Shard), Trouble: cmp.Or(trouble, n.LastPanic), Newest: n.Newest,
 			Host: hosts[n.Worker], AgeMS: n.Age.Milliseconds(), LifeMS: n.Life.Milliseconds(), Commit: n.Commit, Overdue: n.Overdue,
 			BytesWritten: n.BytesWritten, BytesLogged: n.BytesLogged, BytesToVote: n.BytesToVote, BytesToAnswer: n.BytesToAnswer,
+			partition: g.Partition(n.Node),
 		})
 	}
 	return r
@@ -138,12 +144,15 @@ func unstaffed(g group.Group) Route {
 
 func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("route")
+	asked := s.doubtsSoon(r.Context())
 	switch route, err := s.findRoute(r.Context(), name); {
 	case errors.Is(err, catalog.ErrNotFound):
 		httpjson.Refuse(w, http.StatusNotFound, "no_such_route", fmt.Sprintf("there is no route %.80q", name))
 	case err != nil:
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", err.Error())
 	default:
+		doubts := <-asked
+		doubts.mark(route)
 		httpjson.Answer(w, route)
 	}
 }

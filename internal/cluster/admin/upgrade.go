@@ -97,7 +97,7 @@ func summarize(d catalog.Deployment, routes []Route) StateMachine {
 func (r Route) possible() uint32 {
 	var newest []uint32
 	for _, n := range r.Nodes {
-		if n.Role != Absent && n.Role != string(mail.Recovering) {
+		if n.Newest != 0 || n.Role != Absent && n.Role != string(mail.Recovering) {
 			newest = append(newest, n.Newest)
 		}
 	}

@@ -410,6 +410,21 @@ var guards = []guard{
 		test:  test{"store/diskstore", "TestACopyMendsALostValue"},
 	},
 	{
+		name:  "disk in doubt: until a partition has been read through",
+		edits: []edit{{"store/diskstore/diskstore.go", "s.unchecked[name] = true", "_ = name"}},
+		test:  test{"store/diskstore", "TestAPartitionIsInDoubtUntilItIsReadThroughAndMended"},
+	},
+	{
+		name:  "disk in doubt: its nodes count as recovering",
+		edits: []edit{{"internal/cluster/admin/metrics.go", "nodes[mail.Recovering] += more", ""}},
+		test:  test{"internal/cluster/admin", "TestTheRunbookCallsADiskRefilledOnlyWhenEveryNodeIsWell"},
+	},
+	{
+		name:  "disk in doubt: no files are deleted on its strength",
+		edits: []edit{{"internal/cluster/admin/redundancy.go", "case !d.isUnproven(inv.Group, n):", "case true:"}},
+		test:  test{"internal/cluster/admin", "TestNoFilesAreDeletedOnTheStrengthOfADiskInDoubt"},
+	},
+	{
 		name:  "disk: a frame is synced",
 		edits: []edit{{"store/diskstore/frame.go", "return f.file.sync()", "return nil"}},
 		test:  test{"store/diskstore", "TestAnswersSurviveAPowerCut"},

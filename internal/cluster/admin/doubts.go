@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/shard"
+)
+
+// A node votes as soon as its log is sound, and does not read its tables. Only the shard knows
+// whether its disk holds those. Whoever sees every node well may take another disk away, so what
+// operators are shown joins the shards' word to the keepers'. That word does not start afresh with
+// each worker, as a node's would. No keeper or node acts on any of this.
+
+// doubts are what the shards cannot vouch for.
+type doubts struct {
+	unchecked, damaged map[shardPartition]bool
+	silent             []string
+}
+
+type shardPartition struct{ shard, partition string }
+
+func placeOf(g group.Group, n group.Node) shardPartition {
+	return shardPartition{topology.ID(topology.Store, g.Shard(n)), g.Partition(n)}
+}
+
+func (s *Server) askDoubts(ctx context.Context) doubts {
+	replies, silent := askAll(ctx, s.servers(topology.Store), func(ctx context.Context, addr string) (d shard.Doubts, err error) {
+		err = s.Control.Get(ctx, addr, shard.DoubtsPath, &d)
+		if problem, ok := errors.AsType[*httpjson.Problem](err); ok && problem.Status == http.StatusNotFound {
+			err = nil // an older program
+		}
+		return d, err
+	})
+	d := doubts{map[shardPartition]bool{}, map[shardPartition]bool{}, silent}
+	for _, r := range replies {
+		for _, partition := range r.value.Unchecked {
+			d.unchecked[shardPartition{r.from, partition}] = true
+		}
+		for _, partition := range r.value.Damaged {
+			d.damaged[shardPartition{r.from, partition}] = true
+		}
+	}
+	return d
+}
+
+// isUnproven reports whether a node's disk may lack some of its record.
+func (d doubts) isUnproven(g group.Group, n group.Node) bool {
+	at := placeOf(g, n)
+	return d.damaged[at] || d.unchecked[at] || slices.Contains(d.silent, at.shard)
+}
+
+// doubtsSoon starts to ask. Like askShards, it hardly waits.
+func (s *Server) doubtsSoon(ctx context.Context) <-chan doubts {
+	asked := make(chan doubts, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+		defer cancel()
+		asked <- s.askDoubts(ctx)
+	}()
+	return asked
+}
+
+// mark shows the doubts on a route's nodes. A leader keeps its role, since callers look for that.
+func (d doubts) mark(r Route) {
+	for i := range r.Nodes {
+		n, trouble := &r.Nodes[i], ""
+		switch at := (shardPartition{n.StoreShard, n.partition}); {
+		case d.damaged[at]:
+			trouble = at.shard + " has lost part of its record, which is not yet repaired"
+		case d.unchecked[at]:
+			trouble = at.shard + " has yet to read its record through since it started"
+		default:
+			continue
+		}
+		n.Trouble = cmp.Or(n.Trouble, trouble)
+		if n.Role != Absent && n.Role != string(mail.Leader) {
+			n.Role = string(mail.Recovering)
+		}
+	}
+}
+
+// unproven counts the nodes whose disks may lack some of their records.
+type unproven struct{ ofRoutes, ofCatalog int }
+
+func (s *Server) gatherUnproven(ctx context.Context) (u unproven) {
+	d := s.askDoubts(ctx)
+	if len(d.unchecked)+len(d.damaged)+len(d.silent) == 0 {
+		return u
+	}
+	count := func(groups ...group.Group) (nodes int) {
+		for _, g := range groups {
+			for _, n := range g.Nodes() {
+				if d.isUnproven(g, n) {
+					nodes++
+				}
+			}
+		}
+		return nodes
+	}
+	// Other partitions do not count: nobody mends what a deleted route has left.
+	list := s.cluster.Load().catalog
+	listing, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	stale := list.Refresh(listing) != nil
+	u = unproven{count(list.Known(catalog.Live)...), count(group.Catalog)}
+	if stale {
+		u.ofRoutes = max(u.ofRoutes, 1)
+	}
+	return u
+}
