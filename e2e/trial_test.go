@@ -3,6 +3,8 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
@@ -110,4 +113,55 @@ func TestARouteThatIsCreatedBetweenTwoDumpsServesAfterTheRestore(t *testing.T) {
 	knownissue.Expect(t, "Z10", "empty or damaged", trouble)
 	c.mustAcceptLoss(route, route)
 	c.seatIsFree(route)
+}
+
+// The original's database has nothing that the trial lacks, so its history makes it seem to be the trial's own, and behind.
+func TestATrialThatHasRunLeavesTheOriginalsDatabaseAlone(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	on := func(name string) []string {
+		return []string{"--routes", "1", "--shards", "5", "--store", db.URLOf(name) + "&pool_max_conns=4"}
+	}
+	c := start(t, on("postgres")...)
+	c.seatIsFree("route-1")
+	backup, dir := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "trial")
+	succeeds(t, "Backed up", "backup", "--data", c.Dir, backup)
+	check(t, c.Stop())
+	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
+	db.Exec("CREATE DATABASE trial")
+	db.Run("pg_restore", "--dbname="+db.URLOf("trial"), "dump")
+	succeeds(t, "Restored", "restore", backup, "--data", dir)
+	trial := beginIn(t, dir, spawn.Options{Flags: on("trial")})
+	check(t, trial.WaitReady(deadline(t)))
+	trial.runsOn()
+	check(t, trial.Stop())
+
+	trial = beginIn(t, dir, spawn.Options{Flags: on("postgres")})
+	for n := range 5 {
+		trial.staysDown(fmt.Sprint("store-", n), "last used by another copy")
+	}
+	trial.Kill()
+	check(t, c.Restart(deadline(t)))
+	c.seatIsTaken("route-1")
+}
+
+func TestNoIndexComesAgainIfTheCardIsLostAfterARestore(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	backup, dir := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "data")
+	succeeds(t, "Backed up", "backup", "--data", c.Dir, backup)
+	given := c.nextIndex("undone")
+	c.Kill()
+	succeeds(t, "Restored", "restore", backup, "--data", dir)
+	c = beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "1"}})
+	check(t, c.WaitReady(deadline(t)))
+	check(t, c.Stop())
+
+	id := must(datadir.ReadCard(dir)).Cluster
+	check(t, os.Remove(filepath.Join(dir, datadir.CardFile)))
+	c = beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "1", "--cluster-id", id}})
+	check(t, c.WaitReady(deadline(t)))
+	if next := c.nextIndex("new"); next <= given {
+		t.Errorf("the route goes on from index %d, and had come to %d", next, given)
+	}
 }

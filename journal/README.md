@@ -78,6 +78,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
 - [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down
+- [Z39](z39-two-tables-and-one-bucket.md) The original's sweeps delete objects that a restored DynamoDB table needs
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
@@ -96,6 +97,8 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 ### Fixed: lost data and wrong answers
 
 - [Z9](z9-a-trial-took-the-clients.md) On an outside store, a restored cluster or a trial took the original's library clients
+- [Z38](z38-a-trials-second-start.md) A trial that had run marked the original's records as lost
+- [Z12](z12-a-restore-was-forgotten.md) Indexes came again if the data folder was lost after a restore
 - [Z35](z35-a-machine-that-was-left-out.md) On an outside store, the original's gateway machine joined a trial
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again

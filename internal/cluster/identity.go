@@ -44,6 +44,9 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	if m.File == "" && m.ClusterID != "" && card.Cluster == "" && !m.stamped {
 		return fmt.Errorf("--cluster-id: none of this machine's stores belongs to cluster %s: check --store, $%s and the volumes", m.ClusterID, envStore)
 	}
+	if m.ClusterID != "" && card.Cluster == "" {
+		m.recallRestore(ctx)
+	}
 	if card.Restored != 0 && card.LastInstance == "" {
 		return m.dateRestore(ctx, card)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -85,6 +86,23 @@ func (m *machine) dateRestore(ctx context.Context, card datadir.Card) error {
 	return nil
 }
 
+// recallRestore takes the date of the last restore from the shards, for a folder that has lost its card.
+// A route that has had no write since then has yet to leap by it. A shard that cannot be read will not serve either.
+func (m *machine) recallRestore(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	for _, s := range m.ownShards() {
+		err := stepOn(ctx, m.configureShard(s), func(ctx context.Context, st store.Store, shard int, _ []group.Group) error {
+			date, err := progress.Restored(ctx, st, shard)
+			m.restored = max(m.restored, date)
+			return err
+		})
+		if err != nil {
+			slog.Warn("a shard cannot say whether the cluster has been restored", "shard", s.Number, "cause", err)
+		}
+	}
+}
+
 // A shardStep is given a shard's store and number, and the groups that its copy of the catalog lists.
 type shardStep func(context.Context, store.Store, int, []group.Group) error
 
@@ -112,7 +130,7 @@ func (m *machine) liftTerms(ctx context.Context, st store.Store, shard int, grou
 func (m *machine) eachOutside(ctx context.Context, shards []topology.Server, step shardStep) (failure error) {
 	for _, s := range shards {
 		if cfg := m.configureShard(s); cfg.Dir == "" {
-			if err := stepOutside(ctx, cfg, step); err != nil {
+			if err := stepOn(ctx, cfg, step); err != nil {
 				failure = cmp.Or(failure, fmt.Errorf("the --store of %s: %w", topology.ID(topology.Store, cfg.Number), err))
 			}
 		}
@@ -120,7 +138,7 @@ func (m *machine) eachOutside(ctx context.Context, shards []topology.Server, ste
 	return failure
 }
 
-func stepOutside(ctx context.Context, cfg shard.Config, step shardStep) error {
+func stepOn(ctx context.Context, cfg shard.Config, step shardStep) error {
 	if found, _, err := shard.Inspect(ctx, cfg); err != nil || found.Stamp == (stamp.Stamp{}) {
 		return err
 	}

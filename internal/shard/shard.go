@@ -32,7 +32,9 @@ type Config struct {
 	// and Instance too.
 	Cluster  string `json:"cluster"`
 	Instance string `json:"instance"`
-	Number   int    `json:"number"`
+	// Restored is as in datadir.Card. The shard keeps a copy, in case the data folders are lost.
+	Restored int64 `json:"restored,omitempty"`
+	Number   int   `json:"number"`
 	// URL chooses the store. Empty, or "disk:", means files in Dir; see
 	// docs/stores.md for the others.
 	URL string `json:"url,omitempty"`

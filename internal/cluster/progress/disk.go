@@ -21,6 +21,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
@@ -45,6 +46,9 @@ type entry struct {
 	Boot     store.Boot `json:"boot,omitempty"`
 	// Marks says that the program which wrote it marks restores in the history.
 	Marks bool `json:"marks,omitempty"`
+	// Lineage is that of the instance which wrote it, and Restored is the date of that cluster's last restore.
+	Lineage  string `json:"lineage,omitempty"`
+	Restored int64  `json:"restored,omitempty"`
 }
 
 // nextRun returns the boot under which the store is to count. An outside store keeps its boot when
@@ -149,6 +153,10 @@ func (d *disk) admit(ctx context.Context) error {
 	var v Verdict
 	if err := d.call(ctx, judgePath, found.History, &v); err != nil {
 		return err
+	}
+	// An original that was stopped when it was copied has nothing that its trial lacks, and so passes for being behind.
+	if len(v.Missed) > 0 && found.Location != "" && found.Location == d.cfg.Location() && found.Lineage != group.LineageOf(d.cfg.Instance) {
+		return errOtherLineage
 	}
 	if len(v.Unheard) > 0 {
 		// As one of a minority, a disk may be behind. It is not serving, so several cannot count on each other.
@@ -429,7 +437,7 @@ func (d *disk) store(ctx context.Context) error {
 			return errRestart
 		}
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, true}, d.claim.Partition)
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, true, group.LineageOf(d.cfg.Instance), d.cfg.Restored}, d.claim.Partition)
 	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
 		d.reclaim = !errors.Is(err, diskstore.ErrFull)
 		return err
@@ -503,6 +511,14 @@ func (d *disk) awaitWhole(ctx context.Context) {
 		r, err := d.redundancy(ctx)
 		d.whole.Store(err == nil && r.Refilled)
 	}
+}
+
+var errOtherLineage = errors.New("its --store was last used by another copy of this cluster, on the other side of a restore. Give the right one, or an empty one")
+
+// Restored returns the date of the last restore that a shard has run under, or 0.
+func Restored(ctx context.Context, st store.Store, number int) (int64, error) {
+	e, _, err := readEntry(ctx, st, number)
+	return e.Restored, err
 }
 
 // errRestart has the shard start again, and be judged.
