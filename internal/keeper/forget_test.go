@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ferrybook/mayfly/store"
 )
 
 // A catalog that has lost its records has given a number out again.
@@ -40,4 +42,19 @@ func TestDeletedGroupsAreNoLongerStaffed(t *testing.T) {
 			t.Fatalf("deleted after %v: %+v", at, v)
 		}
 	}
+}
+
+// Bug Z8.
+func TestANodeWhoseRecordWasClosedIsStaffedOnItsNextDisk(t *testing.T) {
+	w := newWorld(t, 1, 1, 5)
+	w.steady()
+	g := w.groups[0]
+	w.counters[g.Partition(2)] = store.LastIncarnation
+	w.worker(g.Crew, 2).exit(false)
+	w.run(10 * time.Second)
+	if last := w.launches[len(w.launches)-1]; last.Assignments[0].Incarnation != 0 {
+		t.Errorf("launched %+v", last)
+	}
+	w.counters[g.Partition(2)] = 0
+	w.until("it is staffed", 10*time.Second, w.staffed)
 }

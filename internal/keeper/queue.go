@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"container/list"
 	"errors"
 	"strconv"
@@ -227,8 +228,12 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 			}
 			// On a slow store every answer is too late for its own counterRead, but serves the next.
 			n := &g.nodes[s.Node-1]
-			k.checkRival(s, n, p.Incarnation)
-			n.counter = max(n.counter, p.Incarnation)
+			if p.Incarnation == store.LastIncarnation { // which no bid beats, and which the shard's next disk will not have
+				n.closedAt = cmp.Or(n.closedAt, k.loop.Now())
+			} else {
+				k.checkRival(s, n, p.Incarnation)
+				n.counter, n.closedAt = max(n.counter, p.Incarnation), 0
+			}
 			if n.counter > 1 && len(s.workers) == 0 {
 				k.tryLaunchers() // the first claim made the record, and a later one's worker may only be paused
 			}
@@ -256,6 +261,11 @@ func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 		if n := &g.nodes[s.Node-1]; g.Has(s.Node) {
 			if n.bid = max(n.bid, n.reported+1); !alone {
 				n.bid = max(n.counter, n.reported) + 1
+			}
+			// As a rule the group has just been deleted, and the keeper is about to hear of it.
+			// If not, the node is given no bid, and waits for another disk.
+			if n.closedAt != 0 && k.loop.Now() >= n.closedAt+health.Absence {
+				n.bid = 0
 			}
 			o.Assignments = append(o.Assignments, invocation.Assignment{Group: g.Group, Incarnation: n.bid})
 		}

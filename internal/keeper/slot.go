@@ -27,6 +27,7 @@ type node struct {
 	reported  store.Incarnation // the highest that any worker has reported
 	counter   store.Incarnation // the highest that was read from the store
 	bid       store.Incarnation // of the latest launch
+	closedAt  time.Duration     // since when its record has been read as closed, or 0
 	proven    bool              // it has been seen past recovering
 	shardless bool              // no worker would be of use to it; see checkShards
 	memoBy    time.Duration     // until when its worker may have a memo to store; see awaitMemo

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/health"
@@ -50,6 +51,26 @@ func (n *Node) claim(incarnation store.Incarnation) {
 	}
 	try()
 	n.cfg.Changed()
+}
+
+// waitWhileClosed is for a node that has been given no bid, since its keeper found the record closed. It
+// only says so. Were it to stop, its worker would be replaced again and again, with all its other nodes.
+func (n *Node) waitWhileClosed() {
+	shard := n.cfg.Group.Shard(n.cfg.Self)
+	n.cfg.Shards.Read(shard, store.Counter(n.cfg.Group.Partition(n.cfg.Self)), func(p store.Page, err error) {
+		switch {
+		case n.life.Closed():
+			return
+		case err != nil:
+		case p.Incarnation != store.LastIncarnation:
+			n.stop() // the disk has been changed, and its keeper will find it a bid
+			return
+		default:
+			n.setTrouble(fmt.Sprintf("its record on store-%d was erased when the route was deleted, and can never be used again: "+
+				"give that shard an empty disk if its routes can spare it, or delete the route again (see \"An erased record\" in the runbook)", shard))
+		}
+		n.life.After(health.Tick, n.waitWhileClosed)
+	})
 }
 
 func (n *Node) claimed(c store.Claim) {

@@ -40,7 +40,7 @@ func (w *Worker) requestHandover() {
 	ask := &mail.HandoverRequest{Invocation: w.cfg.Invocation, Upto: map[group.ID]store.Incarnation{}}
 	for _, a := range w.cfg.Assignments {
 		if n := w.byID[a.Group.ID]; n != nil && !n.started {
-			ask.Upto[n.id] = a.Incarnation
+			ask.Upto[n.id] = max(a.Incarnation, 1) // a node with no bid relieves its like
 		}
 	}
 	w.out.Send(w.cfg.Slot.Address(), ask)

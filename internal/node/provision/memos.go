@@ -45,7 +45,13 @@ func (p Provisioner) checkMemos(inv Inventory, done func(Inventory)) {
 }
 
 // load reads a record whole, once its shard has room. Most are short, so it first asks for little. Any failure of that only costs the time.
-func (p Provisioner) load(g group.Group, n group.Node, done func(wal.Record, error)) {
+func (p Provisioner) load(g group.Group, n group.Node, report func(wal.Record, error)) {
+	done := func(r wal.Record, err error) {
+		if r.Closed() { // its log and memos are from another history
+			r, err = wal.Record{}, nil
+		}
+		report(r, err)
+	}
 	p.gate.enterFor(g.Shard(n), 2*shortRecord, func(leave func()) {
 		wal.LoadShort(p.access(g, n), n, shortRecord, func(r wal.Record, err error) {
 			if leave(); err != nil {
@@ -121,7 +127,8 @@ type candidate struct {
 // bases returns the logs that memos may extend, given those that read back. If no record has one, that is the empty log.
 func (inv Inventory) bases(logs []*wal.Record) (all []candidate) {
 	if _, ok := inv.Best(); !ok {
-		return []candidate{{node: 1}}
+		first := slices.IndexFunc(inv.Records, func(r Record) bool { return !r.Closed() })
+		return []candidate{{node: group.Node(max(first, 0) + 1)}}
 	}
 	for i, r := range inv.Records {
 		if r.hasLog() && logs[i] != nil {

@@ -198,7 +198,14 @@ func (p Provisioner) inspectInTurn(g group.Group, n group.Node, done func(Record
 	})
 }
 
-func inspectRecord(a *record.Access, done func(Record)) {
+func inspectRecord(a *record.Access, report func(Record)) {
+	done := func(r Record) {
+		if r.Closed() { // what an eraser has left is no log to go on from
+			r.Head = wal.Head{HardState: wal.HardState{Term: r.Term, Era: r.Era}}
+			r = Record{View: r.View, Node: r.Node, Condition: Empty}
+		}
+		report(r)
+	}
 	load := func() {
 		wal.Load(a, a.Self, func(r wal.Record, err error) {
 			r, salvaged := salvage(r)
@@ -263,12 +270,19 @@ func (p Provisioner) AcceptLoss(inv Inventory, done func(error)) {
 		p.Loop.Defer(func() { done(nil) })
 		return
 	}
+	open := slices.DeleteFunc(slices.Clone(inv.Records), Record.Closed)
+	if len(open) < inv.Group.Quorum() {
+		p.Loop.Defer(func() { done(ErrErased) })
+		return
+	}
 	term := max(inv.Term()+termMargin, p.date(inv))
 	era := inv.era().Next(p.Loop.Rand().Uint64())
 
 	// A rejoin may begin as soon as any of these steps has ended the wait, and the rest may be cut short.
 	// It takes no log from a lost record, so the best is the first to stop being so. The intact
 	// records go before that: one that was left in the old era could take a zombie's entries later.
+	// A closed record stays lost, and takes no part.
+	inv.Records = open
 	inv = inv.withReserve()
 	rest := inv
 	steps := []step{func(done func(error)) { p.enterEra(inv, term, era, done) }}
@@ -305,6 +319,9 @@ func inTurn(steps []step, done func(error)) {
 
 // termMargin allows for the lost records having been ahead of those that are left.
 const termMargin = 1000
+
+// ErrErased means that nothing was written, because a majority of the records are closed.
+var ErrErased = errors.New("most of its records were erased when it was deleted, so delete it again, or see \"An erased record\" in the runbook")
 
 // ErrUnreachable means that nothing was written, because a shard did not answer.
 var ErrUnreachable = errors.New("one of its shards does not answer")

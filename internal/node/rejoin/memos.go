@@ -11,6 +11,9 @@ import (
 // none: each of its members has been through a rejoin since it last lost anything.
 func (r *rejoin) unsearched(vs views) group.Node {
 	for _, n := range r.lost(vs) {
+		if vs[n].Closed() {
+			continue // its memos are from another history
+		}
 		if !r.searched[n] && !r.trustedMajority(vs) {
 			return n
 		}
@@ -22,7 +25,7 @@ func (r *rejoin) unsearched(vs views) group.Node {
 // rejoined meanwhile they may be gone. But then it has used them, and offers its log.
 func (r *rejoin) search(vs views, n group.Node) {
 	wal.Load(r.Record, n, func(rec wal.Record, err error) {
-		if !r.usable(n, rec.View, err) {
+		if !r.usable(n, &rec.View, err) {
 			r.later(r.witness)
 			return
 		}

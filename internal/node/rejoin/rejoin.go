@@ -26,6 +26,9 @@
 // and the set does not count while one shows that a committed entry is in no log, or is the
 // most up to date and cannot be taken.
 //
+// A closed record counts as an empty one that shows every term. It can store none, but neither
+// can its node acknowledge anything again, which is all that the term is asked for.
+//
 // A forgotten vote is dealt with elsewhere: see the ballot in package replica.
 package rejoin
 
@@ -194,7 +197,7 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 	default:
 		// The whole record is a newer view of it, and takes the older one's place.
 		wal.Load(r.Record, best, func(rec wal.Record, err error) {
-			if !r.usable(best, rec.View, err) {
+			if !r.usable(best, &rec.View, err) {
 				r.later(r.witness)
 				return
 			}
@@ -235,7 +238,7 @@ func (r *rejoin) gather(done func(views)) {
 	)
 	read = func(n group.Node) {
 		wal.Peek(job, n, func(v wal.View, err error) {
-			if r.usable(n, v, err) {
+			if r.usable(n, &v, err) {
 				vs[n] = v
 			}
 			r.Trouble(r.explain(vs))
@@ -260,9 +263,13 @@ func (r *rejoin) gather(done func(views)) {
 	}
 }
 
-// usable reports whether a read can be a witness, and asks for the cure if not.
-func (r *rejoin) usable(n group.Node, v wal.View, err error) bool {
+// usable reports whether a read can be a witness, and asks for the cure if not. It empties
+// the view of a closed record: what an eraser has left there could not be marked as lost.
+func (r *rejoin) usable(n group.Node, v *wal.View, err error) bool {
 	switch {
+	case v.Closed():
+		v.Head = wal.Head{}
+		return true
 	case errors.Is(err, codec.ErrDamaged):
 		r.Damaged(n)
 	case err != nil:

@@ -28,6 +28,10 @@ func (v View) Epoch() Epoch { return v.HardState.Epoch(v.Boot) }
 // rejoined in this epoch, and within an epoch nothing is lost.
 func (v View) Trusted() bool { return v.Joined == v.Epoch() }
 
+// Closed reports whether the record has been erased for a deletion, or is being. Nobody can claim it again.
+// Its group lives on only if that deletion is from a history that has been given up.
+func (v View) Closed() bool { return v.Incarnation == store.LastIncarnation }
+
 var everyValue = []byte(prefix)
 
 // Newest returns the query for the newest value of the record in a partition.

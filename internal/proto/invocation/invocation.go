@@ -54,6 +54,7 @@ type Orders struct {
 
 // An Assignment is one node to run. The keeper fixes the bid, so that a launch
 // that is repeated or late loses instead of evicting a healthy worker.
+// The bid is 0 if the record is closed, so that none can win.
 type Assignment struct {
 	Group       group.Group       `json:"group"`
 	Incarnation store.Incarnation `json:"incarnation"`
