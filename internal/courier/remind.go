@@ -33,7 +33,8 @@ func (c *Courier) remind() {
 	}
 }
 
-// Forget ends the reminders to a group that has been deleted.
+// Forget ends the reminders to a group that has been deleted. They begin again if it answers after an
+// accepted loss, which can undo a deletion.
 func (c *Courier) Forget(g group.ID) {
 	if d := c.groups[g]; d != nil {
 		d.deleted = true
@@ -45,7 +46,11 @@ func (c *Courier) noteCommitted(d *destination, p mail.Place) {
 	if !p.Supersedes(d.committed) {
 		return
 	}
-	if d.committed.LogIndex == 0 {
+	revived := d.deleted && d.committed.LogIndex != 0 && !p.Comparable(d.committed) && d.committed.Before(p)
+	if revived {
+		d.deleted = false
+	}
+	if d.committed.LogIndex == 0 || revived && !slices.Contains(c.witnessed, d) {
 		if len(c.witnessed) == 0 {
 			c.loop.After(remindEvery, c.remind)
 		}

@@ -64,3 +64,16 @@ func TestALateAnswerOfADeletedGroupStartsNoTimer(t *testing.T) {
 		t.Error("a timer has been started")
 	}
 }
+
+// Bug Z32. The deletion is undone before the next reminder is due, or long after.
+func TestAGroupWhoseDeletionIsUndoneIsRemindedAgain(t *testing.T) {
+	for _, after := range []time.Duration{0, time.Minute} {
+		r := newIdleRig()
+		r.Forget(three.ID)
+		r.reminded(after)
+		r.hear(mail.Reply{Verdict: mail.NotLeader, From: 1, Leader: 1, Term: 2000, Committed: mail.Place{Era: 1, Term: 2000, LogIndex: 3}})
+		if got := r.reminded(3 * remindEvery); len(got) != 3 {
+			t.Errorf("after %v: reminded %v", after, got)
+		}
+	}
+}
