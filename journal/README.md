@@ -80,6 +80,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down
 - [Z39](z39-two-tables-and-one-bucket.md) The original's sweeps delete objects that a restored DynamoDB table needs
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
+- [Z31](z31-a-route-from-another-history.md) A disk from a history that was given up brings back a route that has no records
 - [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
@@ -101,6 +102,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Z12](z12-a-restore-was-forgotten.md) Indexes came again if the data folder was lost after a restore
 - [Z35](z35-a-machine-that-was-left-out.md) On an outside store, the original's gateway machine joined a trial
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
+- [Z30](z30-a-list-that-was-not-reaffirmed.md) After a restore, or an acceptance that was cut short, one stray disk could still delete or replace routes
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again
 - [Z2](z2-unreadable-tables-counted-as-refilled.md) A disk whose tables were unreadable counted as refilled, so damage in turn destroyed a route
 - [U1](u1-one-wrong-clock.md) One machine's wrong clock expired every hold of a route, and its seats were sold again
@@ -195,6 +197,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 ### Fixed: hangs
 
 - [Z7](z7-a-small-max-payload.md) On a NATS server with a small `max_payload`, the log call timed out for ever
+- [Z8](z8-a-closed-record.md) One disk that remembered a lost deletion stopped its route at the next restart
 - [O1](o1-collapse.md) One passing disturbance took a half-busy cluster down, and it stayed down
 - [O3](o3-too-many-workers.md) With too many workers for the cores nothing ever served, and memory grew
 - [O4](o4-endless-relay.md) A relay that congestion had started never ended on a busy route
@@ -285,6 +288,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Z36](z36-log-jumped-over-a-trim.md) `mayfly log` jumped over a trim, and ended well
 - [Z37](z37-a-ttl-of-zero.md) `--ttl 0` held seats for ten minutes
 - [Z6](z6-a-late-request-called-bad.md) A gateway that woke from a pause answered valid requests with 400
+- [Z32](z32-no-reminders-after-a-lost-deletion.md) A gateway or library client never again reminded a route whose deletion had been undone
 - [Y2](y2-no-room-for-a-date.md) A route's deletion did not end while most of its disks had no room at all
 - [A33](a33-a-dead-witness-at-every-step.md) With the lease, a power cut beside a dead keeper's machine took over five seconds
 - [A37](a37-a-port-that-was-not-extended.md) A port that `up` had picked was sometimes not kept on its second address

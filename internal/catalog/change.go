@@ -204,24 +204,49 @@ func (c *Client) Reinstate(ctx context.Context) error {
 	return c.reinstateVersions(ctx, forgotten)
 }
 
-// Reaffirm gives every live group a new revision, and refreshes the client. An entry that has outlasted
-// a loss has an old one. A process that remembers a deletion which the catalog has lost would
+// Reaffirm gives every entry a new revision, and refreshes the client. An entry that has outlasted
+// a loss has an old one. A process or a disk that remembers a deletion which the catalog has lost would
 // overrule that for ever, and could reinstate the deletion when the group has long been serving again.
-//
-// A group that has changed meanwhile has at least the revision that is sent, and is left as it is.
+// It could likewise bring back a group that has been deleted. A pending group is left to its keeper.
 func (c *Client) Reaffirm(ctx context.Context) error {
+	return c.reaffirm(ctx, func(Entry) bool { return true })
+}
+
+// reaffirm is Reaffirm for some of the entries. A group that has changed meanwhile has at least
+// the revision that is sent, and is left as it is.
+func (c *Client) reaffirm(ctx context.Context, which func(Entry) bool) error {
 	listed, err := c.readSince(ctx, 0)
 	if err != nil {
 		return fmt.Errorf("read the catalog: %w", err)
 	}
-	live := slices.DeleteFunc(listed, func(e Entry) bool { return e.Stage != Live })
-	for i := range live {
-		live[i].Revision++
+	chosen := slices.DeleteFunc(listed, func(e Entry) bool { return e.Stage == Pending || !which(e) })
+	for i := range chosen {
+		chosen[i].Revision++
 	}
-	if err := c.writeEntries(ctx, opReinstate, live); err != nil {
+	if err := c.writeEntries(ctx, opReinstate, chosen); err != nil {
 		return err
 	}
 	return c.Refresh(ctx)
+}
+
+// Settle reaffirms the entries that are older than the catalog's last restore or accepted loss. As a rule
+// there are none, and it asks nobody. The client must have been refreshed, and have a right to the shards.
+//
+// It needs every shard's copy. Once the list is newer than a copy, the copy is overwritten,
+// and it may be the only one that lists some group.
+func (c *Client) Settle(ctx context.Context) error {
+	index := c.index.Load()
+	isOlder := func(e Entry) bool { return e.Stage != Pending && state.Floor(uint64(e.Revision)/1000) < index }
+	if !state.HasLeapt(index) || !slices.ContainsFunc(c.Entries(), isOlder) {
+		return nil
+	}
+	if err := c.recallEvery(ctx); err != nil {
+		return err
+	}
+	if err := c.Reinstate(ctx); err != nil {
+		return err
+	}
+	return c.reaffirm(ctx, isOlder)
 }
 
 // reinstateVersions has new groups start at the highest version that a forgotten one did. The catalog

@@ -63,7 +63,8 @@ type Config struct {
 type Client struct {
 	courier  Courier
 	cfg      Config
-	wentBack atomic.Bool // the catalog's index has leapt, as after a restore or an accepted loss
+	wentBack atomic.Bool   // the catalog's index has leapt, as after a restore or an accepted loss
+	index    atomic.Uint64 // the catalog's, in its latest answer
 
 	mu       sync.RWMutex
 	list     list
@@ -239,7 +240,8 @@ func (c *Client) merge(entries []Entry, mark *Revision) {
 	for _, e := range entries {
 		e.Crew = group.CrewOf(e.Number, c.cfg.NodesPerWorker)
 		news = c.list.merge(e) || news
-		if !e.holdsName() && c.cfg.Deleted != nil {
+		known := c.list.byNumber[e.Number]
+		if overruled := known.ID == e.ID && known.holdsName(); !e.holdsName() && !overruled && c.cfg.Deleted != nil {
 			c.cfg.Deleted(e.ID)
 		}
 	}
@@ -336,16 +338,24 @@ func (c *Client) recallAll(ctx context.Context, since Revision) error {
 // loss is accepted. From then on anyone may create a group whose name is in none of the copies
 // that answer, and a shard that has gone down meanwhile must not have had the only one.
 func (c *Client) Spread(ctx context.Context) error {
-	copies := NewCopies(c.cfg.Shards)
-	entries, silent, err := copies.LoadAll(ctx, 0)
+	if err := c.recallEvery(ctx); err != nil {
+		return err
+	}
+	entries := c.Entries()
+	if len(entries) == 0 {
+		return nil
+	}
+	return NewCopies(c.cfg.Shards).Save(ctx, entries)
+}
+
+// recallEvery adds every shard's copy to the client's list, or fails.
+func (c *Client) recallEvery(ctx context.Context) error {
+	entries, silent, err := NewCopies(c.cfg.Shards).LoadAll(ctx, 0)
 	if len(silent) > 0 {
 		return errors.Join(fmt.Errorf("store-%d does not give its copy", silent[0]), err)
 	}
 	c.merge(entries, &c.recalled)
-	if entries = c.Entries(); len(entries) == 0 {
-		return nil
-	}
-	return copies.Save(ctx, entries)
+	return nil
 }
 
 func (c *Client) recall(ctx context.Context, since Revision) error {
@@ -370,6 +380,9 @@ func (c *Client) call(ctx context.Context, verb mail.Verb, command state.Command
 	o, err := c.courier.Do(ctx, group.Catalog, mail.Request{Verb: verb, Command: command})
 	if err == nil && o.Status != state.Decided {
 		err = fmt.Errorf("unexpected status %d", o.Status)
+	}
+	if err == nil {
+		c.index.Store(o.Index)
 	}
 	if state.HasLeapt(o.Index) {
 		c.wentBack.Store(true)

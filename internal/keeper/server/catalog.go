@@ -71,6 +71,7 @@ type catalogJobs struct {
 	// reinstated says that the catalog has been given what it may have forgotten, and has
 	// answered ever since. It forgets only in a restore or an accepted loss, and both stop it.
 	reinstated atomic.Bool
+	settled    bool // what it had from before either has since been reaffirmed
 }
 
 func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards, nodesPerWorker int) {
@@ -174,7 +175,8 @@ func (j *catalogJobs) erase(ctx context.Context) error {
 }
 
 // saveCopies brings the copies up to date. First it ends a restore, or an acceptance of the
-// catalog's loss that was cut short, by giving the catalog what only the copies have.
+// catalog's loss that was cut short, by giving the catalog what only the copies have. Then it
+// has the list overrule whatever else is left of the history that was given up.
 func (j *catalogJobs) saveCopies(ctx context.Context) error {
 	if own, err := j.own(ctx, group.Catalog); len(own) == 0 {
 		return err
@@ -183,9 +185,16 @@ func (j *catalogJobs) saveCopies(ctx context.Context) error {
 		return nil // which follow reports
 	}
 	if !j.reinstated.Swap(true) {
+		j.settled = false
 		if err := j.catalog.Reinstate(ctx); err != nil {
 			j.reinstated.Store(false)
 			return err
+		}
+	}
+	if !j.settled {
+		err := j.catalog.Settle(ctx)
+		if j.settled = err == nil; err != nil {
+			slog.Debug("the catalog has yet to reaffirm its groups", "err", err)
 		}
 	}
 	if err := j.copies.Save(ctx, j.catalog.Entries()); err != nil {

@@ -1735,7 +1735,7 @@ var guards = []guard{
 	},
 	{
 		name:  "the copies are spread before the catalog's loss is accepted",
-		edits: []edit{{"internal/catalog/client.go", "return copies.Save(ctx, entries)", "return nil"}},
+		edits: []edit{{"internal/catalog/client.go", "return NewCopies(c.cfg.Shards).Save(ctx, entries)", "return nil"}},
 		test:  test{"internal/catalog", "TestACopyThatWasSpreadOutlastsItsShard"},
 	},
 	{
@@ -1830,8 +1830,58 @@ var guards = []guard{
 	},
 	{
 		name:  "a lost deletion is overruled before its route goes on",
-		edits: []edit{{"internal/catalog/change.go", "live[i].Revision++", "_ = i"}},
+		edits: []edit{{"internal/catalog/change.go", "chosen[i].Revision++", "_ = i"}},
 		test:  test{"internal/cluster/admin", "TestALostDeletionNeverStrikesARouteThatHasGoneOn"},
+	},
+	{
+		name:  "a closed record shows every term",
+		edits: []edit{{"internal/node/rejoin/rejoin.go", "case v.Closed():", "case false:"}},
+		test:  test{"internal/node/provision", "TestARejoinNeedsNoTermOfAClosedRecord"},
+	},
+	{
+		name:  "a closed record offers no log",
+		edits: []edit{{"internal/node/rejoin/rejoin.go", "v.Head = wal.Head{}", ""}},
+		test:  test{"internal/node/provision", "TestNoRejoinTakesTheLogOfAClosedRecord"},
+	},
+	{
+		name:  "a closed record takes no part in an acceptance",
+		edits: []edit{{"internal/node/provision/provision.go", "inv.Records = open", ""}},
+		test:  test{"internal/node/provision", "TestALossIsAcceptedBesideAClosedRecord"},
+	},
+	{
+		name:  "a closed majority is never accepted",
+		edits: []edit{{"internal/node/provision/provision.go", "len(open) < inv.Group.Quorum()", "false"}},
+		test:  test{"internal/node/provision", "TestNoLossOfAnErasedGroupIsAccepted"},
+	},
+	{
+		name:  "a closed record's counter is not remembered",
+		edits: []edit{{"internal/keeper/queue.go", "if p.Incarnation == store.LastIncarnation {", "if false {"}},
+		test:  test{"internal/keeper", "TestANodeWhoseRecordWasClosedIsStaffedOnItsNextDisk"},
+	},
+	{
+		name:  "deleted groups are reaffirmed too",
+		edits: []edit{{"internal/catalog/change.go", "e.Stage == Pending || !which(e)", "e.Stage != Live || !which(e)"}},
+		test:  test{"internal/catalog", "TestADiskFromAHistoryThatWasGivenUpChangesNoGroup"},
+	},
+	{
+		name:  "a keeper reaffirms what is older than a leap",
+		edits: []edit{{"internal/catalog/change.go", "return c.reaffirm(ctx, isOlder)", "return nil"}},
+		test:  test{"internal/catalog", "TestADiskFromAHistoryThatWasGivenUpChangesNoGroup"},
+	},
+	{
+		name:  "nothing is reaffirmed by a keeper without every copy",
+		edits: []edit{{"internal/catalog/change.go", "c.recallEvery(ctx)", "c.Recall(ctx)"}},
+		test:  test{"internal/catalog", "TestNothingIsSettledWithoutEveryCopy"},
+	},
+	{
+		name:  "an overruled deletion ends no reminders",
+		edits: []edit{{"internal/catalog/client.go", "&& !overruled &&", "&& (true || overruled) &&"}},
+		test:  test{"internal/catalog", "TestNobodyIsToldOfADeletionThatIsOverruled"},
+	},
+	{
+		name:  "an undone deletion starts the reminders again",
+		edits: []edit{{"internal/courier/remind.go", "d.deleted = false", ""}},
+		test:  test{"internal/courier", "TestAGroupWhoseDeletionIsUndoneIsRemindedAgain"},
 	},
 	{
 		name:  "revisions rise across the catalog's loss",

@@ -1,0 +1,162 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/store/memstore"
+)
+
+// A fork is a catalog whose history is given up for an earlier one. One disk from it turns up later.
+type fork struct {
+	*testing.T
+	*direct
+	index  uint64
+	shards memstore.Shards
+	stray  memstore.Shards // the disks of the history that is given up
+}
+
+func newFork(t *testing.T) *fork {
+	f := &fork{T: t, direct: newDirect(), shards: memstore.NewShards(7), stray: memstore.NewShards(7)}
+	f.now = 1_800_000_000_000
+	return f
+}
+
+func (f *fork) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+	o, err := f.direct.Do(ctx, g, r)
+	o.Index = f.index
+	return o, err
+}
+
+func (f *fork) client(shards memstore.Shards) *Client {
+	c := NewClient(f, Config{ShardHosts: names("host-%d", 7), Shards: shards})
+	check(f.T, c.Refresh(f.Context()))
+	return c
+}
+
+// giveUp plays a history on the stray disks, and then takes the catalog back, with the leap that a restore or an accepted loss makes.
+func (f *fork) giveUp(history func(*Client)) {
+	restore := f.backUp()
+	f.now += 1000
+	c := f.client(f.stray)
+	history(c)
+	save(f.T, c)
+	restore()
+	f.index = state.Floor(uint64(f.now))
+	f.now += 1000
+}
+
+// keeperStarts does what the keeper of the catalog does.
+func (f *fork) keeperStarts() *Client {
+	c := f.client(f.shards)
+	check(f.T, c.Reinstate(f.Context()))
+	check(f.T, c.Settle(f.Context()))
+	save(f.T, c)
+	return c
+}
+
+// turnsUp starts a keeper beside one stray disk, and returns an error unless it and the catalog have just some groups.
+func (f *fork) turnsUp(want []group.Group) error {
+	f.shards[3].Store(f.stray[3].Load())
+	for _, got := range [][]group.Group{f.keeperStarts().Known(Live), listing(f.T, f.direct, Live)} {
+		if !reflect.DeepEqual(got, want) {
+			return fmt.Errorf("the groups are %v, and not %v", got, want)
+		}
+	}
+	return nil
+}
+
+// Bugs Z1 and Z30.
+func TestADiskFromAHistoryThatWasGivenUpChangesNoGroup(t *testing.T) {
+	t.Parallel()
+	anew := func(names ...string) func(*fork, *Client, []group.Group) {
+		return func(f *fork, _ *Client, _ []group.Group) {
+			f.lose()
+			establish(f.T, f.client(f.stray), names)
+		}
+	}
+	histories := map[string]func(*fork, *Client, []group.Group){
+		"a deletion":                  func(f *fork, c *Client, live []group.Group) { check(f.T, c.Advance(f.Context(), Erased, live[0])) },
+		"other IDs":                   anew("a", "b"),
+		"other numbers":               anew("b", "a"),
+		"other names":                 anew("x", "y"),
+		"a deleted group's number":    anew("a", "b", "z"),
+		"a number beyond the highest": anew("x", "y", "z", "a"),
+	}
+	endings := map[string]func(*fork){
+		"accepted":  func(f *fork) { check(f.T, f.client(f.shards).Reaffirm(f.Context())) },
+		"cut short": func(f *fork) { f.keeperStarts() }, // or restored
+	}
+	for name, history := range histories {
+		for ending, end := range endings {
+			t.Run(name+", "+ending, func(t *testing.T) {
+				f := newFork(t)
+				c := f.client(f.shards)
+				groups := establish(t, c, []string{"a", "b", "gone"})
+				check(t, c.Advance(t.Context(), Erased, groups[2]))
+				save(t, c)
+				f.giveUp(func(c *Client) { history(f, c, groups) })
+				end(f)
+				check(t, f.turnsUp(groups[:2]))
+			})
+		}
+	}
+}
+
+// Bug Z31.
+func TestADiskFromAHistoryThatWasGivenUpAddsNoGroup(t *testing.T) {
+	t.Parallel()
+	f := newFork(t)
+	groups := establish(t, f.client(f.shards), []string{"a"})
+	var added []group.Group
+	f.giveUp(func(c *Client) { added = establish(t, c, []string{"b"})[1:] })
+	f.keeperStarts()
+	knownissue.Expect(t, "Z31", "the groups are", f.turnsUp(groups))
+
+	// The way out.
+	check(t, f.client(f.shards).Advance(t.Context(), Erased, added...))
+	check(t, f.turnsUp(groups))
+}
+
+// The list is about to overwrite the copies, and the silent shard's is the only one that has some group.
+func TestNothingIsSettledWithoutEveryCopy(t *testing.T) {
+	t.Parallel()
+	f := newFork(t)
+	groups := establish(t, f.client(f.shards), []string{"a"})
+	f.giveUp(func(c *Client) { groups = establish(t, c, []string{"b"}) })
+	f.shards[3].Store(nil)
+	c := f.client(f.shards)
+	if c.Settle(t.Context()) == nil {
+		t.Error("it is settled")
+	}
+	f.shards[3].Store(f.stray[3].Load())
+	save(t, c)
+	check(t, c.Settle(t.Context()))
+	if got := listing(t, f.direct, Live); !reflect.DeepEqual(got, groups) {
+		t.Errorf("the groups are %v, and not %v", got, groups)
+	}
+
+	reads := f.reads
+	check(t, c.Settle(t.Context()))
+	if f.reads != reads {
+		t.Error("it is settled twice")
+	}
+}
+
+// Bug Z32.
+func TestNobodyIsToldOfADeletionThatIsOverruled(t *testing.T) {
+	t.Parallel()
+	f := newFork(t)
+	groups := establish(t, f.client(f.shards), []string{"a"})
+	f.giveUp(func(c *Client) { check(t, c.Advance(t.Context(), Erased, groups...)) })
+	f.keeperStarts()
+	c := NewClient(f, Config{Shards: f.stray, Deleted: func(group.ID) { t.Error("the group is said to be deleted") }})
+	check(t, c.Refresh(t.Context()))
+	check(t, c.Recall(t.Context()))
+}
