@@ -102,6 +102,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Z12](z12-a-restore-was-forgotten.md) Indexes came again if the data folder was lost after a restore
 - [Z35](z35-a-machine-that-was-left-out.md) On an outside store, the original's gateway machine joined a trial
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
+- [Z33](z33-a-remembered-namesake.md) An acceptance orphaned the real ledger, if `up` remembered routes that it had made on the wrong disks
 - [Z30](z30-a-list-that-was-not-reaffirmed.md) After a restore, or an acceptance that was cut short, one stray disk could still delete or replace routes
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again
 - [Z2](z2-unreadable-tables-counted-as-refilled.md) A disk whose tables were unreadable counted as refilled, so damage in turn destroyed a route

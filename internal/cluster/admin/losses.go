@@ -77,10 +77,53 @@ func (s *Server) acceptLosses(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), lossTimeout)
 	defer cancel()
 	inventories, err := s.inspect(ctx, a.Routes)
+	if err == nil && slices.ContainsFunc(stopped(inventories), ofCatalog) {
+		var changed bool
+		if changed, err = s.preferRoutesOnDisk(ctx); changed {
+			inventories, err = s.inspect(ctx, a.Routes)
+		}
+	}
 	if err == nil {
 		err = s.accept(ctx, stopped(inventories))
 	}
 	answerLosses(w, describeLosses(slices.DeleteFunc(inventories, s.gone)), err)
+}
+
+// preferRoutesOnDisk lets the disks decide between routes of two histories that have one name or number, as when
+// `up` has made its routes anew on volumes that were not mounted. The newer entry would win, and nothing would lead
+// to the other's records again. It gives way if those are mostly there, and none of its own is: even one may be
+// all that is left of the real ledger.
+func (s *Server) preferRoutesOnDisk(ctx context.Context) (changed bool, _ error) {
+	if err := s.checkCopies(ctx); err != nil {
+		return false, err
+	}
+	list := s.cluster.Load().catalog
+	displaced, err := list.Displaced(ctx)
+	if err != nil || len(displaced) == 0 {
+		return false, err
+	}
+	inventories, err := provision.Inspect(ctx, s.Shards, slices.Concat(displaced, list.Known(catalog.Pending, catalog.Live))...)
+	if err != nil {
+		return false, err
+	}
+	names, numbers := map[string]bool{}, map[group.Number]bool{} // of the listed routes that stay
+	var preferred []group.Group
+	for i, inv := range slices.Backward(inventories) {
+		switch g := inv.Group; {
+		case inv.Count(provision.Unreachable) > 0:
+			return false, fmt.Errorf("%s: %w; nothing is accepted, and the call can be repeated", g.Name, provision.ErrUnreachable)
+		case i >= len(displaced):
+			if inv.Count(provision.Empty) < g.Size() {
+				names[g.Name], numbers[g.Number] = true, true
+			}
+		case inv.Count(provision.Intact, provision.Behind) < g.Quorum():
+		case !names[g.Name] && !numbers[g.Number]:
+			slog.Warn("a route whose records are on the disks takes the place of a newer one whose records are not", "route", g.Name)
+			preferred = append(preferred, g)
+		}
+	}
+	list.Prefer(preferred...)
+	return len(preferred) > 0, nil
 }
 
 // gone reports whether a route has turned out to be deleted since it was inspected.

@@ -1884,6 +1884,16 @@ var guards = []guard{
 		test:  test{"internal/courier", "TestAGroupWhoseDeletionIsUndoneIsRemindedAgain"},
 	},
 	{
+		name:  "a displaced route whose records are there is preferred",
+		edits: []edit{{"internal/cluster/admin/losses.go", "list.Prefer(preferred...)", ""}},
+		test:  test{"internal/cluster/admin", "TestTheDisksDecideBetweenRoutesOfTwoHistories"},
+	},
+	{
+		name:  "no displaced route is preferred to one whose records are there",
+		edits: []edit{{"internal/cluster/admin/losses.go", "case !names[g.Name] && !numbers[g.Number]:", "default:"}},
+		test:  test{"internal/cluster/admin", "TestTheDisksDecideBetweenRoutesOfTwoHistories"},
+	},
+	{
 		name:  "revisions rise across the catalog's loss",
 		edits: []edit{{"internal/catalog/machine.go", ", Revision(c.tx.Now())*1000", ""}},
 		test:  test{"internal/catalog", "TestTheCatalogOverrulesACopy"},
