@@ -229,15 +229,14 @@ func (c *Client) reaffirm(ctx context.Context, which func(Entry) bool) error {
 	return c.Refresh(ctx)
 }
 
-// Settle reaffirms the entries that are older than the catalog's last restore or accepted loss. As a rule
-// there are none, and it asks nobody. The client must have been refreshed, and have a right to the shards.
+// Settle reaffirms the entries that are older than a date, that of the catalog's last restore or accepted loss.
+// As a rule there are none, and it asks nobody. The client must have been refreshed, and have a right to the shards.
 //
 // It needs every shard's copy. Once the list is newer than a copy, the copy is overwritten,
 // and it may be the only one that lists some group.
-func (c *Client) Settle(ctx context.Context) error {
-	index := c.index.Load()
-	isOlder := func(e Entry) bool { return e.Stage != Pending && state.Floor(uint64(e.Revision)/1000) < index }
-	if !state.HasLeapt(index) || !slices.ContainsFunc(c.Entries(), isOlder) {
+func (c *Client) Settle(ctx context.Context, date uint64) error {
+	isOlder := func(e Entry) bool { return e.Stage != Pending && uint64(e.Revision)/1000 < date }
+	if !state.IsTime(date) || !slices.ContainsFunc(c.Entries(), isOlder) {
 		return nil
 	}
 	if err := c.recallEvery(ctx); err != nil {

@@ -63,8 +63,7 @@ type Config struct {
 type Client struct {
 	courier  Courier
 	cfg      Config
-	wentBack atomic.Bool   // the catalog's index has leapt, as after a restore or an accepted loss
-	index    atomic.Uint64 // the catalog's, in its latest answer
+	wentBack atomic.Bool // the catalog's index has leapt, as after a restore or an accepted loss
 
 	mu       sync.RWMutex
 	list     list
@@ -380,9 +379,6 @@ func (c *Client) call(ctx context.Context, verb mail.Verb, command state.Command
 	o, err := c.courier.Do(ctx, group.Catalog, mail.Request{Verb: verb, Command: command})
 	if err == nil && o.Status != state.Decided {
 		err = fmt.Errorf("unexpected status %d", o.Status)
-	}
-	if err == nil {
-		c.index.Store(o.Index)
 	}
 	if state.HasLeapt(o.Index) {
 		c.wentBack.Store(true)

@@ -1,14 +1,11 @@
 package catalog
 
 import (
-	"context"
 	"fmt"
 	"reflect"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/mail"
-	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -17,7 +14,7 @@ import (
 type fork struct {
 	*testing.T
 	*direct
-	index  uint64
+	date   uint64 // of the restore or the accepted loss
 	shards memstore.Shards
 	stray  memstore.Shards // the disks of the history that is given up
 }
@@ -28,19 +25,13 @@ func newFork(t *testing.T) *fork {
 	return f
 }
 
-func (f *fork) Do(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
-	o, err := f.direct.Do(ctx, g, r)
-	o.Index = f.index
-	return o, err
-}
-
 func (f *fork) client(shards memstore.Shards) *Client {
 	c := NewClient(f, Config{ShardHosts: names("host-%d", 7), Shards: shards})
 	check(f.T, c.Refresh(f.Context()))
 	return c
 }
 
-// giveUp plays a history on the stray disks, and then takes the catalog back, with the leap that a restore or an accepted loss makes.
+// giveUp plays a history on the stray disks, and then takes the catalog back.
 func (f *fork) giveUp(history func(*Client)) {
 	restore := f.backUp()
 	f.now += 1000
@@ -48,7 +39,7 @@ func (f *fork) giveUp(history func(*Client)) {
 	history(c)
 	save(f.T, c)
 	restore()
-	f.index = state.Floor(uint64(f.now))
+	f.date = uint64(f.now)
 	f.now += 1000
 }
 
@@ -56,7 +47,7 @@ func (f *fork) giveUp(history func(*Client)) {
 func (f *fork) keeperStarts() *Client {
 	c := f.client(f.shards)
 	check(f.T, c.Reinstate(f.Context()))
-	check(f.T, c.Settle(f.Context()))
+	check(f.T, c.Settle(f.Context(), f.date))
 	save(f.T, c)
 	return c
 }
@@ -132,18 +123,18 @@ func TestNothingIsSettledWithoutEveryCopy(t *testing.T) {
 	f.giveUp(func(c *Client) { groups = establish(t, c, []string{"b"}) })
 	f.shards[3].Store(nil)
 	c := f.client(f.shards)
-	if c.Settle(t.Context()) == nil {
+	if c.Settle(t.Context(), f.date) == nil {
 		t.Error("it is settled")
 	}
 	f.shards[3].Store(f.stray[3].Load())
 	save(t, c)
-	check(t, c.Settle(t.Context()))
+	check(t, c.Settle(t.Context(), f.date))
 	if got := listing(t, f.direct, Live); !reflect.DeepEqual(got, groups) {
 		t.Errorf("the groups are %v, and not %v", got, groups)
 	}
 
 	reads := f.reads
-	check(t, c.Settle(t.Context()))
+	check(t, c.Settle(t.Context(), f.date))
 	if f.reads != reads {
 		t.Error("it is settled twice")
 	}

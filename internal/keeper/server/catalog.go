@@ -71,7 +71,7 @@ type catalogJobs struct {
 	// reinstated says that the catalog has been given what it may have forgotten, and has
 	// answered ever since. It forgets only in a restore or an accepted loss, and both stop it.
 	reinstated atomic.Bool
-	settled    bool // what it had from before either has since been reaffirmed
+	settled    uint64 // the date up to which its entries have been reaffirmed
 }
 
 func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards, nodesPerWorker int) {
@@ -185,20 +185,33 @@ func (j *catalogJobs) saveCopies(ctx context.Context) error {
 		return nil // which follow reports
 	}
 	if !j.reinstated.Swap(true) {
-		j.settled = false
 		if err := j.catalog.Reinstate(ctx); err != nil {
 			j.reinstated.Store(false)
 			return err
 		}
 	}
-	if !j.settled {
-		err := j.catalog.Settle(ctx)
-		if j.settled = err == nil; err != nil {
-			slog.Debug("the catalog has yet to reaffirm its groups", "err", err)
-		}
+	if err := j.settle(ctx); err != nil {
+		slog.Debug("the catalog has yet to reaffirm its groups", "err", err)
 	}
 	if err := j.copies.Save(ctx, j.catalog.Entries()); err != nil {
 		slog.Debug("a shard's copy of the catalog is behind", "err", err)
 	}
+	return nil
+}
+
+// settle has the entries reaffirmed that are older than the last restore, or the catalog's last accepted
+// loss, which dates its term. Its index would not show either, since that leaps only at the next write.
+func (j *catalogJobs) settle(ctx context.Context) error {
+	term, err := store.Await(ctx, func(done func(uint64, error)) {
+		j.runner.Post(func() { done(j.keeper.Term(group.Catalog), nil) })
+	})
+	date := max(term, uint64(j.restored))
+	if err != nil || date == j.settled {
+		return err
+	}
+	if err := j.catalog.Settle(ctx, date); err != nil {
+		return err
+	}
+	j.settled = date
 	return nil
 }
