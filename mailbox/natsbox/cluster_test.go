@@ -6,7 +6,6 @@ import (
 
 	nats "github.com/nats-io/nats-server/v2/server"
 
-	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
 )
 
@@ -54,19 +53,28 @@ func TestOnAnExistingCluster(t *testing.T) {
 // Bug Z7.
 func TestAServerThatTakesOnlySmallLettersIsNotUsed(t *testing.T) {
 	t.Parallel()
-	s, err := nats.NewServer(&nats.Options{Host: "127.0.0.1", Port: nats.RANDOM_PORT, NoSigs: true, MaxPayload: mailbox.MaxLetter / 4})
-	if err != nil {
-		t.Fatal(err)
-	}
-	s.Start()
-	t.Cleanup(s.Shutdown)
-	if !s.ReadyForConnections(mailboxtest.Patience) {
-		t.Fatal("the server did not start")
-	}
-	p := dial(t, setup{Config: Config{Servers: []Server{{URL: s.ClientURL()}}}})
-	mailboxtest.Listen(p, bob)
-	await(t, p, 0, down)
-	if p.reached.Load() {
-		t.Error("the server counts as reached")
+	for _, limits := range []string{
+		`max_payload: 256KB, authorization {user: u, password: p}`,
+		`accounts {A {users: [{user: u, password: p}], limits: {max_payload: 256KB}}}`,
+	} {
+		options := &nats.Options{Host: "127.0.0.1", Port: nats.RANDOM_PORT, NoSigs: true}
+		if err := options.ProcessConfigString(limits); err != nil {
+			t.Fatal(err)
+		}
+		s, err := nats.NewServer(options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Start()
+		t.Cleanup(s.Shutdown)
+		if !s.ReadyForConnections(mailboxtest.Patience) {
+			t.Fatal("the server did not start")
+		}
+		p := dial(t, setup{Config: Config{Servers: []Server{{URL: s.ClientURL()}}, User: "u", Password: "p"}})
+		mailboxtest.Listen(p, bob)
+		await(t, p, 0, down)
+		if p.reached.Load() {
+			t.Errorf("with %s, the server counts as reached", limits)
+		}
 	}
 }

@@ -139,6 +139,11 @@ func (l *line) serve(connected func()) error {
 		return err
 	}
 	defer conn.Close()
+	if p.cfg.User != "" || p.cfg.Credentials != "" { // an account's own limit is announced just after the login
+		if err := conn.FlushTimeout(giveUpAfter); err != nil {
+			return err
+		}
+	}
 	// Such a server would pass every probe, and drop the large letters for ever.
 	if limit := conn.MaxPayload(); limit < mailbox.MaxLetter {
 		return fmt.Errorf("its max_payload is %d, and must be at least %d", limit, mailbox.MaxLetter)
