@@ -4,7 +4,7 @@
 
 **Found by** an independent tester, on real processes.
 
-**Cause.** The read's deadline had passed, and that was put down to the client, though the body had long been in the socket. A head that ended in mid-line was called malformed likewise.
+**Cause.** The read's deadline had passed, and that was put down to the client, though the body had long been in the socket. A head that ended in mid-line was called malformed likewise, and so, a second tester found, was a chunked body whose last two bytes were late.
 
 **Fix.** A request that meets its deadline gets 503, and the advice to send it again. The admin port still says 400 of a late body.
 

@@ -85,6 +85,9 @@ func (g *Gateway) handle(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 	}
 	body, unread := c.receive(r.Body, size)
+	if unread != nil && unread != errTooLarge && c.late.Load() { // net/http may have put an error of its own in the deadline's place
+		unread = errLate
+	}
 	out := spareReplies.Get().(*reply)
 	defer out.release()
 	g.respond(&x, body, unread, r.Context().Done(), out)
