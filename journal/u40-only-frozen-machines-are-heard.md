@@ -27,7 +27,7 @@ That costs availability, for a route of one node on several machines, and any ot
 | the `up` of four seeds of five, so that each check takes a second | 23 to 55 ms | 1.2 to 1.7 s each |
 | the `up` of every launcher ([A38](a38-three-ups-that-hang.md)) | served for 10 s | not served |
 
-Under a launcher of `552bef5` each such call waits up to two seconds, by reading. The freeze itself was not staged on real processes again.
+Under a launcher of `552bef5` each such call waits about two seconds, as an independent tester measured, and a pause of that machine's `up` stops the route for 10 to 13 s, since the older launcher takes the route back. So replace the servers first. The freeze itself was not staged on real processes again.
 
 **What is left, and cannot be fixed.** Take a cluster of three, whose first two machines have three workers, three shards and the gateway.
 
