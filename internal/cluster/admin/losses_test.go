@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -166,5 +167,48 @@ func TestALossIsAcceptedOnASlowStoreWhileItsWorkerIsReplaced(t *testing.T) {
 		knownissue.Expect(t, "Y3", store.ErrFenced.Error(), s.goOn(calling, losses))
 		hangUp()
 		time.Sleep(time.Minute) // the calls that are under way end
+	})
+}
+
+// watchedShards note whether a partition has been read since the first write to any, and before its own claim.
+type watchedShards struct {
+	memstore.Shards
+	partition               string
+	written, claimed, fresh atomic.Bool
+}
+
+func (s *watchedShards) Read(shard int, q store.Query, done func(store.Page, error)) {
+	if q.Partition == s.partition && s.written.Load() && !s.claimed.Load() {
+		s.fresh.Store(true)
+	}
+	s.Shards.Read(shard, q, done)
+}
+
+func (s *watchedShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
+	if b.Partition == s.partition {
+		s.claimed.Store(true)
+	}
+	s.Shards.Claim(shard, b, done)
+}
+
+func (s *watchedShards) Write(shard int, c store.Claim, b store.Batch, done func(error)) {
+	s.written.Store(true)
+	s.Shards.Write(shard, c, b, done)
+}
+
+// The acceptance of many routes can take minutes, in which the disks of the last may come back.
+func TestTheLastOfManyLossesIsInspectedAgainWhenItsTurnComes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var groups []group.Group
+		for id := range group.ID(lossBatch + 1) {
+			groups = append(groups, group.Group{Name: fmt.Sprint("route-", id), ID: 100 + id, Shards: []int{0, 1, 2, 3, 4}})
+		}
+		shards := &watchedShards{Shards: memstore.NewShards(5), partition: groups[lossBatch].Partition(1)}
+		s := New(Config{Courier: new(mockup), Shards: shards}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+		losses, _ := provision.Inspect(t.Context(), shards, groups...)
+		if err := s.goOnInBatches(t.Context(), losses); err != nil || !shards.fresh.Load() {
+			t.Errorf("inspected again: %v (%v)", shards.fresh.Load(), err)
+		}
 	})
 }

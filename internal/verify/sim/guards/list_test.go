@@ -1651,7 +1651,7 @@ var guards = []guard{
 	{
 		name:  "many losses are inspected again and accepted in batches",
 		edits: []edit{{"internal/cluster/admin/losses.go", "slices.Chunk(losses, lossBatch)", "slices.Chunk(losses, lossBatch<<10)"}},
-		test:  test{"internal/cluster/admin", "TestTheLossOfManyRoutesIsAcceptedOnASlowStore"},
+		test:  test{"internal/cluster/admin", "TestTheLastOfManyLossesIsInspectedAgainWhenItsTurnComes"},
 	},
 	{
 		name:  "an inspection reads few records whole at once",
