@@ -25,6 +25,8 @@ const (
 // keepHistory is the flag that keeps an old folder's log from being trimmed.
 var keepHistory = []string{"--log-retention", "2000000h"}
 
+// -record-folder pins what this version stores; there is no gain to measure. It is off because an old folder
+// must never be recorded anew. Use it, by `make data-folder`, for a new format. See journal/formats.md.
 var folderToRecord = flag.String("record-folder", "", "first record a new data folder of this `name`")
 
 // An exchange is one call of the booking API.

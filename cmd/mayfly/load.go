@@ -56,6 +56,8 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.Var(&f.past, "past", "first grow each route to this size, through the API (default: 100kB, or 0 on a light day)")
 	flags.IntVar(&w.PastRoutes, "past-routes", 0, "grow only route-1 to route-`N` (default: all)")
 	flags.Float64Var(&w.OldShare, "old", 0.05, "`share` of reads and of new customers that turn to a past booking, where a route has any")
+	// --old-rate loads a route's cold state, and gains no speed. It is off because an ordinary day has few such
+	// calls. Use it to test a new leader of a large route. See journal/cold-leader.md.
 	flags.Float64Var(&w.OldRate, "old-rate", 0, "so many more `calls` a second on the past bookings of each route that has any")
 	flags.Float64Var(&w.OldWrites, "old-writes", 0.33, "`share` of --old-rate that are refunds; the rest are reads")
 	// --revisit saves growing a large past again; the time saved was not measured. It is off because another run on

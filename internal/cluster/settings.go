@@ -107,7 +107,11 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.NodesPerWorker, "nodes-per-worker", 1, "nodes that a worker hosts, each of another route; the data folder remembers it")
 	f.IntVar(&s.MaxWorkers, "max-workers", 0, fmt.Sprintf("the most workers that this machine takes on (default: %d for each core, and one for every %d MB)", workersPerCore, bytesPerWorker>>20))
 	f.StringVar(&s.Worker, "worker", "", "the worker `program` (default: mayfly-worker, beside this one)")
+	// Functions spare you the launchers' machines. No gain was measured: they have run only against emulators. They
+	// are off because they need an AWS account. Turn them on as docs/aws.md says. See journal/dynamodb.md.
 	f.StringSliceVar(&s.Functions, "lambda", nil, "AWS Lambda `functions` to run the workers on, in place of launchers")
+	// An outside store lets a shard's machine keep no records. No gain in speed was measured. It is off because a
+	// shard's own disk needs no other service. Turn it on where disks do not last. See journal/outside-stores.md.
 	f.StringArrayVar(&s.Stores, "store", nil, "`URL` of the shards' store, also read from $"+envStore+"; repeat it to deal the shards over several (default: disk:, which is the data folder)")
 	f.DurationVar(&s.Retention, "log-retention", 168*time.Hour, "how long entries stay readable through the log call")
 	f.TextVar(&s.LogLevel, "log-level", slog.LevelWarn, "the least `level` logged: debug, info, warn or error")
@@ -133,6 +137,8 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.BoolVar(&s.TLS, "tls", false, "use TLS on every link; clients trust ca.pem in the data folder")
 	f.StringVar(&s.CertFile, "tls-cert", "", "with --tls, your own certificate `file` for the booking and admin APIs")
 	f.StringVar(&s.KeyFile, "tls-key", "", "the key `file` of --tls-cert")
+	// Outside servers spare you running mailboxes. No gain was measured. They are off because Mayfly's own need no
+	// set-up. Turn them on if you already run NATS. See journal/mailboxes.md.
 	f.StringSliceVar(&s.NATS, "nats", nil, "`URLs` of NATS servers to use as the mailboxes; $"+envNATSToken+", or $"+envNATSUser+" and $"+envNATSPassword+", log in")
 	f.StringVar(&s.NATSCredentials, "nats-credentials", "", "a NATS credentials `file` to log in with")
 	f.StringVar(&s.NATSCA, "nats-ca", "", "the `file` of the authority that vouches for those servers")
@@ -152,9 +158,9 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	// a store that is not. With spells, write p99 was 42 to 51 ms for 42 to 77, which is within the noise
 	// (journal/write-path.md).
 	f.BoolVar(&s.StoreSpells, "store-spells", false, "make a node's store calls within 100 ms slow together")
-	// Write p99 was 74 ms for 36, on a busy machine (journal/load-generator.md).
+	// Write p99 was 74 ms for 36 on a busy machine, and 84 for 95 on a busier one (journal/load-generator.md).
 	f.BoolVar(&s.StoreTogether, "store-together", false, "make all store calls within 100 ms slow together, on every shard")
-	// Write p99 was 78 ms for 36, likewise. This is the rule under which the peers were measured.
+	// Write p99 was 78 ms for 36, and 113 for 95. This is the rule under which the peers were measured.
 	f.BoolVar(&s.StoreSerial, "store-serial", false, "let a node have one store write under way at a time; those that wait share the next")
 	f.Float64Var(&s.Bandwidth, "worker-bandwidth", 75, "`MB/s` that one worker can move to or from the store; 0 for no cap"+unlessReal)
 	// A delay shows what a cloud queue would cost: at 16 ms, the README records a p99 of 225 ms. It is off because

@@ -19,7 +19,9 @@ import (
 var (
 	// -story.trace is for finding out why one story fails, and is off because it prints so much. It has no gain to
 	// measure. See journal/simulator.md.
-	traced  = flag.Bool("story.trace", false, "print all that happens in a story")
+	traced = flag.Bool("story.trace", false, "print all that happens in a story")
+	// -sim.ignore lets a run go past a known failure, to see what follows; there is no gain to measure. It is off
+	// because it hides broken promises. Use it only to trace one. See journal/simulator.md.
 	ignored = flag.String("sim.ignore", "", "checks, separated by commas, that do not end a run")
 )
 

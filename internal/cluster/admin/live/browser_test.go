@@ -21,6 +21,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
+// -screenshots is for looking at a change to the page, and is off because it leaves files. It has no gain to
+// measure, and no journal entry.
 var screenshots = flag.String("screenshots", "", "a folder to save pictures of the page in")
 
 // A tab is a headless Chromium. An uncaught exception in it fails the test.

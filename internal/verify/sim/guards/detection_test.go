@@ -18,7 +18,7 @@ import (
 )
 
 var (
-	// -detect measures how well the seeds search: at 7b1d6d5 they found 50 of 55 guards within 10,000. It is off
+	// -detect measures how well the seeds search: at 7a85ad6 they found 55 of 70 guards within 10,000. It is off
 	// because it runs so many for each guard. Use it, by `make detection`, after a change to the mail or the
 	// nemesis. See journal/search.md.
 	detect = flag.Bool("detect", false, "count the seeds that find each removed guard")
