@@ -197,6 +197,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: hangs
 
+- [Z13](z13-retries-escape-the-bounds.md) Retries escaped the bounds on a replay, so a new leader took ten seconds
 - [Z7](z7-a-small-max-payload.md) On a NATS server with a small `max_payload`, the log call timed out for ever
 - [Z8](z8-a-closed-record.md) One disk that remembered a lost deletion stopped its route at the next restart
 - [O1](o1-collapse.md) One passing disturbance took a half-busy cluster down, and it stayed down

@@ -100,7 +100,7 @@ func (t *Tree) swollen() bool { return t.active.size >= t.flushSize()*amplificat
 func (t *Tree) flushDue() bool {
 	a, retention := t.active, t.cfg.Retention.Milliseconds()
 	stale := len(a.history) > 0 && retention > 0 && t.now-a.history[0].at >= retention/4
-	laborious := a.read >= replayBytes || len(a.history) >= replayCommands
+	laborious := a.read >= replayBytes || len(a.history)+a.passed >= replayCommands
 	return a.logged >= t.flushSize() || a.logged > 0 && (stale || laborious) || t.swollen() || t.trimDue()
 }
 

@@ -56,6 +56,7 @@ type changes struct {
 	memtable
 	retired  []string
 	history  []note
+	passed   int              // commands that have left no note
 	blocks   map[pieceID]bool // that it has read
 	read     int              // about how many bytes those take
 	progress Progress         // at the end of the last whole entry

@@ -277,6 +277,22 @@ func (x *Txn) Commit() {
 		panic("snapshot: commit after a miss")
 	}
 	x.apply()
+	x.countReads()
+	active := x.tree.active
+	active.retired = append(active.retired, x.retired...)
+	active.midway = true
+}
+
+// Pass ends the transaction of a command that is logged but changes nothing, such as a retry. A
+// replay runs it again, and fetches what it has read, so it too brings the next snapshot nearer.
+// That moves only the time of a snapshot, which each leader chooses for itself.
+func (x *Txn) Pass() {
+	x.countReads()
+	x.tree.active.passed++
+}
+
+// countReads adds the blocks that the transaction has read to those that a replay needs.
+func (x *Txn) countReads() {
 	active := x.tree.active
 	if active.blocks == nil {
 		active.blocks = map[pieceID]bool{}
@@ -287,8 +303,6 @@ func (x *Txn) Commit() {
 			active.read += sp.size()
 		}
 	}
-	active.retired = append(active.retired, x.retired...)
-	active.midway = true
 }
 
 func (x *Txn) apply() {

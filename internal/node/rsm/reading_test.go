@@ -2,6 +2,7 @@ package rsm_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -95,6 +96,65 @@ func TestAReplayHasFewCommandsHoweverShortTheyAre(t *testing.T) {
 		n.await("any checkpoint", func() bool { return !n.state.Busy() })
 		if left := 100 * (n.state.LogIndex() - n.stored.LogIndex); left > 4200 {
 			t.Fatalf("no snapshot covers the last %d commands", left)
+		}
+	}
+}
+
+// talkative is a machine whose answers are 200 KB.
+type talkative struct{ documents }
+
+func (talkative) Apply(tx state.Tx, _ []byte) []byte {
+	answer := make([]byte, 200<<10)
+	_, _ = rand.NewChaCha8([32]byte{byte(tx.Index()), byte(tx.Index() >> 8)}).Read(answer) // it must not compress
+	return answer
+}
+
+// Bug Z13. A retry writes nothing, but is logged, and its replay fetches the first answer.
+func TestAReplayOfRetriesDoesNotFetchMoreThanARecoveryHasTimeFor(t *testing.T) {
+	t.Parallel()
+	const count = 400
+	w := newWorld(t, 1, 1, func(w *world) { w.machine = talkative{} })
+	n := w.nodes[0]
+	n.lead()
+	for i := range count {
+		n.do("s", fmt.Sprint(i), "x")
+		n.await("room", func() bool { return !n.state.Full() })
+	}
+	n.settle()
+
+	first := n.state.LogIndex()
+	var log []state.Batch
+	for i := range count {
+		entry, _ := n.propose(state.Batch{Stamp: n.loop.Wall(), Commands: []state.Command{{Scope: "s", ID: fmt.Sprint(i), Body: []byte("x")}}})
+		log = append(log, entry)
+	}
+
+	n.restart()
+	n.lead()
+	before := n.meter.BytesRead
+	tail := log[n.state.LogIndex()-first:]
+	for _, entry := range tail {
+		if _, err := n.replay(entry); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if fetched := n.meter.BytesRead - before; fetched > 48<<20 {
+		t.Errorf("the replay of %d retries fetches %d MB", len(tail), fetched>>20)
+	}
+}
+
+// Bug Z13. Retries count as commands.
+func TestAReplayHasFewRetriesHoweverShortTheyAre(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1, func(w *world) { w.machine = documents{} })
+	n := w.nodes[0]
+	n.lead()
+	retries := slices.Repeat([]state.Command{{Scope: "s", ID: "a", Body: []byte("x")}}, 100)
+	for range 300 {
+		n.propose(state.Batch{Stamp: n.loop.Wall(), Commands: retries})
+		n.await("any checkpoint", func() bool { return !n.state.Busy() })
+		if left := 100 * (n.state.LogIndex() - n.stored.LogIndex); left > 4200 {
+			t.Fatalf("no snapshot covers the last %d retries", left)
 		}
 	}
 }

@@ -192,6 +192,8 @@ func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool
 		s.tree.Note(o.Index, o.At, note)
 		s.decided, s.decider = o.Index, commandName{c.Scope, c.ID}
 		o.Answer = note[len(note)-len(o.Answer):] // the machine may reuse its buffer
+	} else {
+		s.tx.txn.Pass()
 	}
 	s.step(b)
 	s.next++
