@@ -75,6 +75,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [L31](l31-places-of-no-use.md) At full launchers, a route stayed down while others had workers to spare
 - [A130](a130-only-the-keeper-hears-the-workers.md) A gateway that reaches no worker of a route cannot call it, if its keeper reaches none either
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
+- [Z14](z14-a-keeper-that-loses-large-packets.md) A keeper whose machine loses large packets fences healthy workers
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
 - [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down

@@ -11,6 +11,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // A walledOff platform is one that its keeper cannot reach, though others can.
@@ -197,4 +199,49 @@ func TestALauncherThatHangsForEveryKeeperHasNoneCoveredFor(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A blackHole platform is one whose answers are lost if they are large, as two launchers' lists are.
+type blackHole struct{ *fakeKeeper }
+
+func (p blackHole) ListWorkers(launcher string, done func([]platform.Process, error)) {
+	if launcher == "launcher-1" || launcher == "launcher-2" {
+		p.timeOut(func() { done(nil, errDown) })
+		return
+	}
+	p.fakeKeeper.ListWorkers(launcher, done)
+}
+
+// Known issue Z14. The keeper's machine loses large packets, so each connection to it works for a
+// moment, hangs, and is made again. It hears the other keepers, and small calls are answered.
+func TestAKeeperThatLosesLargePacketsLeavesEveryRouteAMajority(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30, 1, 5)
+	a := w.startKeepers("a", "b", "c")[0]
+	a.opt.Host, a.opt.Platform = "host-0", blackHole{a}
+	a.loses = func(letter []mail.Message) bool {
+		r, ok := letter[0].(*mail.Report)
+		return ok && r.Host != a.opt.Host && w.now()%(4*time.Second) >= time.Second
+	}
+	// Workers on that machine cannot read their records.
+	usable := func(g group.Group) (count int) {
+		for _, n := range g.Nodes() {
+			if slices.ContainsFunc(w.workers[g.Slot(n)], func(f *fakeWorker) bool { return f.launcher != "launcher-0" }) {
+				count++
+			}
+		}
+		return count
+	}
+	var err error
+	served := map[group.ID]time.Duration{}
+	for began := w.now(); err == nil && w.now() < began+30*time.Second; w.run(100 * ms) {
+		for _, g := range w.groups {
+			if usable(g) >= g.Quorum() {
+				served[g.ID] = w.now()
+			} else if w.now()-max(served[g.ID], began) > 5*time.Second {
+				err = fmt.Errorf("for five seconds most workers of %s have been on the keeper's own machine", g.Name)
+			}
+		}
+	}
+	knownissue.Expect(t, "Z14", "on the keeper's own machine", err)
 }

@@ -187,7 +187,7 @@ func (w *world) tell(to mailbox.Address, m mail.Message) { w.carry(nil, to, []ma
 func (w *world) carry(from *fakeKeeper, to mailbox.Address, letter []mail.Message) {
 	w.post(func() {
 		for _, k := range w.listeners[to.Name] {
-			if !k.cutOff && (!k.islanded || from == k) {
+			if !k.cutOff && (!k.islanded || from == k) && (k.loses == nil || !k.loses(letter)) {
 				k.do(func() { k.Receive(k.understood(letter)) })
 			}
 		}
@@ -225,6 +225,8 @@ type fakeKeeper struct {
 	ownShards    []int // that it reaches even when islanded
 	lostShards   []int // that do not answer it
 	islanded     bool  // it reaches only itself, by mail, and the first launcher
+
+	loses func(letter []mail.Message) bool // on its way to this keeper
 }
 
 func (w *world) start(name string) *fakeKeeper {
