@@ -221,3 +221,18 @@ func TestAnEchoForAnotherWorkerIsNotFresh(t *testing.T) {
 		t.Errorf("took the reading %v", got)
 	}
 }
+
+// A launcher that is stalled renews no word, but its last one still tells that the clock has been set since.
+func TestAClockThatHasLeaptSinceTheLaunchersWordIsNotBelieved(t *testing.T) {
+	const checked = 1_800_000_000_000
+	for _, leap := range []int64{0, 60_000, -60_000} {
+		for _, sole := range []bool{false, true} {
+			l := loop.New(1)
+			l.Turn(time.Hour, checked+leap)
+			c := clock{loop: l, word: func() vouch.Word { return vouch.Word{Time: checked, Age: time.Second} }}
+			if believed := c.consult(sole); believed != (leap == 0) {
+				t.Errorf("after a leap of %d ms, as the sole clock (%v), it is believed: %v", leap, sole, believed)
+			}
+		}
+	}
+}

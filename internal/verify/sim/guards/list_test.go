@@ -1105,6 +1105,11 @@ var guards = []guard{
 		test:  test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
 	},
 	{
+		name:  "a clock is compared with the launcher's word",
+		edits: []edit{{"internal/node/word.go", "max(ahead, -ahead) > maxDoubt ||", "false && ahead > 0 ||"}},
+		test:  test{"internal/node", "TestAClockThatHasLeaptSinceTheLaunchersWordIsNotBelieved"},
+	},
+	{
 		name: "a leap needs the launcher's word",
 		edits: []edit{
 			{"internal/node/word.go", "max(ahead, -ahead) > maxDoubt ||", "false && ahead > 0 ||"},
@@ -1361,12 +1366,9 @@ var guards = []guard{
 		story: "only followers remember",
 	},
 	{
-		name: "a worker keeps its place until it has had time to store its memo",
-		edits: []edit{
-			{"internal/keeper/spare.go", "n.memoBy = now + health.Absence", "n.memoBy = 0"},
-			{"internal/worker/handover.go", "case ask.Needed:", "case false:"}, // as an older worker does
-		},
-		test: test{"internal/verify/sim", "TestNoWorkerMakesRoomBeforeItsMemoIsStored"},
+		name:  "a worker keeps its place until it has had time to store its memo",
+		edits: []edit{{"internal/keeper/spare.go", "n.memoBy = now + health.Absence", "n.memoBy = 0"}},
+		test:  test{"internal/verify/sim", "TestNoOlderWorkerMakesRoomBeforeItsMemoIsStored"},
 	},
 	{
 		name:  "a node is shown as well only once its rejoin is stored",
