@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,7 +18,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/platform/lambda"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
@@ -104,9 +102,38 @@ func TestATableGoesBackToWhenItsShardsWereDown(t *testing.T) {
 	c = beginIn(t, c.Dir, directlyOn(old))
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	var err error
 	if c.holdSeat(ctx, "route-1", "bob") == nil {
-		err = errors.New("a seat that was held has been given out again")
+		t.Fatal("a seat that was held has been given out again")
 	}
-	knownissue.Expect(t, "Z25", "given out again", err)
+	c.staysDown("store-0", "its --store is not the table that it last served")
+}
+
+// The way on from Z25's refusal, for an operator who had made no backup. A plain restart needs none of it.
+func TestACopyOfATableServesOnceTheDataFolderIsRestored(t *testing.T) {
+	cloud, dir := awstest.StartStorage(t), t.TempDir()
+	on := func(url string) spawn.Options {
+		return spawn.Options{Flags: []string{"--routes=1", "--shards=5", "--store", url, "--store-latency=0,0"}}
+	}
+	name, url := cloud.NewStore(t)
+	c := begin(t, on(url))
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsFree("route-1")
+	c.runsOn()
+	c.Kill()
+	time.Sleep(time.Second) // for the calls that were under way
+	whole := copyTable(t, cloud, name)
+
+	c = beginIn(t, c.Dir, on(whole))
+	c.staysDown("store-0", "its --store is not the table that it last served")
+	c.Kill()
+
+	backup, restored := filepath.Join(dir, "backup"), filepath.Join(dir, "restored")
+	succeeds(t, "", "backup", "--data", c.Dir, backup)
+	succeeds(t, "Restored", "restore", backup, "--data", restored)
+	for range 2 {
+		c = beginIn(t, restored, on(whole))
+		check(t, c.WaitReady(deadline(t)))
+		c.seatIsTaken("route-1")
+		c.Kill()
+	}
 }

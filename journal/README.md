@@ -64,7 +64,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
-- [Z25](z25-nobody-counts-direct-writes.md) A DynamoDB table goes back to when its shards were down, and functions had written on
 - [N5](n5-only-clock.md) A machine's only clock expires its holds
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name could lead to another customer's booking
@@ -173,6 +172,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [T1](t1-full-disk-without-a-count.md) A full disk confirmed writes that no witness heard of
 - [S4](s4-backup-called-whole.md) A backup was called whole, and its route did not come back
 - [S6](s6-table-restored-in-place.md) A DynamoDB table that was restored under its own name sold seats twice
+- [Z25](z25-nobody-counts-direct-writes.md) A DynamoDB table goes back to when its shards were down, and functions had written on
 - [Z3](z3-a-table-swapped-unseen.md) A DynamoDB table that was restored while nobody called it sold seats twice
 - [Z4](z4-functions-on-a-refused-table.md) Functions served from a DynamoDB table that every shard had refused
 - [G1](g1-reused-names.md) After a restore, a lost booking's name led to another customer's booking

@@ -7,7 +7,7 @@
 **Cause.** A function uses the table whose boot is in its payload. That was the boot of whichever table `up` found when it started, which no shard need have judged.
 
 **Fix.** A keeper [names the table](../internal/keeper/server/table.go) only once most of a group's shards have answered it under that boot. A shard answers only after its gate, and a table never goes back under its boot.
-Until then a function that would go directly refuses to run, as an older one does too. A keeper of an older program is not cured. See [Z25](z25-nobody-counts-direct-writes.md) for what is left.
+Until then a function that would go directly refuses to run, as an older one does too. A keeper of an older program is not cured. That left [Z25](z25-nobody-counts-direct-writes.md).
 
 **Cost.** A keeper that has just started staffs a group with such functions only once it has reached most of that group's shards. Until then each launch on Lambda with DynamoDB waits up to half a second.
 

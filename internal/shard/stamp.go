@@ -35,6 +35,9 @@ func (cfg Config) errUnknownStore() error {
 	return fmt.Errorf("unknown kind of store %.16q", cfg.scheme())
 }
 
+// IsTable reports whether the store is a DynamoDB table, to which workers may also go directly.
+func (cfg Config) IsTable() bool { return cfg.scheme() == "dynamodb" }
+
 // Location names the shard's PostgreSQL database. It is empty for any other store.
 func (cfg Config) Location() string {
 	if cfg.scheme() != "postgres" {

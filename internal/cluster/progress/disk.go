@@ -172,6 +172,12 @@ func (d *disk) admit(ctx context.Context) error {
 	if err := d.markLosses(ctx, found.History, v); err != nil {
 		return err
 	}
+	// Functions write to a table while no shard counts, so a copy that has every count may yet lack
+	// bookings. Only a copy has another boot than its entry. It is refused whether or not functions
+	// run now, since they may have before, until an operator has had the witnesses forget the original.
+	if d.cfg.IsTable() && d.rebooted && found.History.heldRecords() && !v.Restored {
+		return errAnotherTable
+	}
 	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))
 	d.stored, d.counted = d.history, found.History.Count()
 	d.whole.Store(d.lister == nil)
@@ -520,6 +526,8 @@ func Restored(ctx context.Context, st store.Store, number int) (int64, error) {
 	e, _, err := readEntry(ctx, st, number)
 	return e.Restored, err
 }
+
+var errAnotherTable = errors.New("its --store is not the table that it last served, but a copy, which may lack bookings. Give the right one, or restore the data folders too: see \"A shard stays down\" in the runbook")
 
 // errRestart has the shard start again, and be judged.
 var errRestart = fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)

@@ -92,3 +92,35 @@ func TestAStoreIsIdleOnlyOnceNoShardCountsInIt(t *testing.T) {
 		}
 	})
 }
+
+// Bug Z25. The copy has every count, but functions may have written to the original since.
+func TestACopyOfATableServesOnlyAfterARestore(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		copied, restored bool
+		want             error
+	}{
+		"the same table":         {},
+		"a copy":                 {copied: true, want: errAnotherTable},
+		"a copy after a restore": {copied: true, restored: true},
+	} {
+		up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, Verdict{Restored: c.restored}) }))
+		defer up.Close()
+		client := golden.Must(httpjson.NewClient(auth.Security{}))
+		defer client.Close()
+
+		table := memstore.New()
+		claim := golden.Must(table.Claim(t.Context(), store.Bid{Partition: partitionOf(0), Incarnation: 1}))
+		served := claim.Boot
+		if c.copied {
+			served++
+		}
+		last := entry{History: restart(nil, served).Advance(nil, true), Boot: served, Marks: true}
+		golden.Must(0, table.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: seal(last, claim.Partition)}}}))
+
+		gate := Gate(shard.Config{URL: "dynamodb://table", Admin: up.Listener.Addr().String()}, client)
+		if _, err := gate(t.Context(), table); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}

@@ -88,6 +88,11 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestADatabaseThatGoesBackWhileItIsJudgedIsFoundOut"},
 	},
 	{
+		name:  "a copy of a table needs a restore",
+		edits: []edit{{counting, "if d.cfg.IsTable() &&", "if false && d.cfg.IsTable() &&"}},
+		test:  test{"internal/cluster/progress", "TestACopyOfATableServesOnlyAfterARestore"},
+	},
+	{
 		name:  "a disk is judged by every machine that knows better",
 		edits: []edit{{witness, "merge(v.Missed, tips)", "merge(v.Missed, tips[:0])"}},
 		test:  test{"internal/cluster/progress", "TestAnyMachineKnowsThatTheSeedsAreBehind"},
