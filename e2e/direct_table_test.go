@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -136,4 +138,26 @@ func TestACopyOfATableServesOnceTheDataFolderIsRestored(t *testing.T) {
 		c.seatIsTaken("route-1")
 		c.Kill()
 	}
+}
+
+// Bug Z26. The table would refer to values that the cluster's bucket lacks.
+func TestAFunctionWithAnotherBucketRefusesToRun(t *testing.T) {
+	cloud, dir := awstest.StartStorage(t), t.TempDir()
+	must(spawn.Build(t.Context(), dir, "github.com/ferrybook/mayfly/cmd/mayfly-lambda"))
+	name, url := cloud.NewStore(t)
+	other, _ := cloud.NewStore(t)
+	log := must(os.Create(filepath.Join(dir, "log")))
+	t.Cleanup(func() { log.Close() })
+	c := begin(t, onLambda(awstest.StartLambda(t, awstest.Function{
+		Name: "ferry", Program: filepath.Join(dir, "mayfly-lambda"), Timeout: 10 * time.Minute, Concurrency: 30,
+		Env: []string{lambda.EnvStore + "=" + strings.Replace(url, "bucket="+name, "bucket="+other, 1)}, Log: log,
+	}).Endpoint, url))
+	eventually(t, "a function says why it refuses", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if c.holdSeat(ctx, "route-1", "ada") == nil {
+			t.Fatal("a function that has another bucket has taken a booking")
+		}
+		return strings.Contains(string(must(os.ReadFile(log.Name()))), "has the bucket "+other)
+	})
 }

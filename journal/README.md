@@ -173,6 +173,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [S4](s4-backup-called-whole.md) A backup was called whole, and its route did not come back
 - [S6](s6-table-restored-in-place.md) A DynamoDB table that was restored under its own name sold seats twice
 - [Z25](z25-nobody-counts-direct-writes.md) A DynamoDB table goes back to when its shards were down, and functions had written on
+- [Z26](z26-a-function-with-another-bucket.md) A function kept acknowledged values in a bucket that was not the cluster's
 - [Z3](z3-a-table-swapped-unseen.md) A DynamoDB table that was restored while nobody called it sold seats twice
 - [Z4](z4-functions-on-a-refused-table.md) Functions served from a DynamoDB table that every shard had refused
 - [G1](g1-reused-names.md) After a restore, a lost booking's name led to another customer's booking

@@ -28,6 +28,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
+	"github.com/ferrybook/mayfly/store/dynamo"
 	"github.com/ferrybook/mayfly/store/remote"
 )
 
@@ -148,7 +149,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 	case topology.Keeper:
 		cfg := keeperserver.Config{
 			Name: s.ID(), Host: s.Host, Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
-			Store: m.store(m.Bandwidth), Table: m.table, Mail: m.mail(),
+			Store: m.store(m.Bandwidth), Table: m.table, Bucket: dynamo.BucketOf(m.storeURL(0)), Mail: m.mail(),
 			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
 			Riders: !m.hasOutsideStore(), Restored: m.restored, ShardZones: m.topology.Zones(topology.Store),
 		}

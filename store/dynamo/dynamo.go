@@ -140,6 +140,12 @@ func parse(rawURL string) (location, error) {
 	return at, nil
 }
 
+// BucketOf returns the bucket that a URL names, or "" if it is not one for [Open].
+func BucketOf(rawURL string) string {
+	at, _ := parse(rawURL)
+	return at.bucket
+}
+
 // Claim implements [store.Store].
 func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	if err := b.Check(); err != nil {

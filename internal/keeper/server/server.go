@@ -35,9 +35,10 @@ type Config struct {
 	Security auth.Security `json:"security"`       // of that port
 
 	// Store and Mail serve the keeper, and are passed on to every worker.
-	Store remote.Config  `json:"store"`
-	Mail  natsbox.Config `json:"mail"`
-	Table store.Boot     `json:"table,omitempty"` // see invocation.Payload; it is passed on only once the shards serve it
+	Store  remote.Config  `json:"store"`
+	Mail   natsbox.Config `json:"mail"`
+	Table  store.Boot     `json:"table,omitempty"`  // see invocation.Payload; it is passed on only once the shards serve it
+	Bucket string         `json:"bucket,omitempty"` // see invocation.Payload
 
 	ShardZones       []string          `json:"shard_zones,omitempty"` // see keeper.Options
 	Launchers        []keeper.Launcher `json:"launchers"`
@@ -61,7 +62,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	if cfg.Name == "" {
 		return errors.New("a keeper needs a name")
 	}
-	payload := invocation.Payload{Version: invocation.Version}
+	payload := invocation.Payload{Version: invocation.Version, Bucket: cfg.Bucket}
 	var err error
 	if payload.Store, err = json.Marshal(cfg.Store); err != nil {
 		return err

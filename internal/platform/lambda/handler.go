@@ -102,6 +102,10 @@ func openShards(ctx context.Context, payload invocation.Payload) (shards, error)
 	if url == "" {
 		return remote.Dial(cfg)
 	}
+	// The table names an object and not its bucket, so nobody else would find what this one had stored.
+	if own := dynamo.BucketOf(url); own != "" && payload.Bucket != "" && own != payload.Bucket {
+		return nil, fmt.Errorf("the function's %s has the bucket %s, and the cluster's --store has %s: give both the same, and copy into it what the other holds", EnvStore, own, payload.Bucket)
+	}
 	table, err := dynamo.Open(ctx, url)
 	if err != nil {
 		return nil, err

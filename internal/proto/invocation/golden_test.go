@@ -32,6 +32,10 @@ func TestFormatOfThePayload(t *testing.T) {
 		Version: 1, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Spares: []string{"0a1b2c3d"},
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
 	})
+	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload with a bucket", Payload{
+		Version: 1, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Table: 7, Bucket: "ledger",
+		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
+	})
 	g.Pin("the environment", golden.Table{{EnvWorker, EnvHost, EnvDeadline, EnvLogLevel}}.Bytes())
 	g.Pin("the board's variable", []byte(EnvBoard))
 }

@@ -24,6 +24,8 @@ type Payload struct {
 	// Table is the boot of the DynamoDB table that all the shards serve, if there is
 	// one. A worker may go directly to that table, and to no other.
 	Table store.Boot `json:"table,omitempty,string"`
+	// Bucket names the S3 bucket in which the cluster keeps that table's large values. An older keeper gives none.
+	Bucket string `json:"bucket,omitempty"`
 	// Spares name the mailbox servers by which the keeper hears the worker's lane, if it has lost the lane's own.
 	Spares []string `json:"spares,omitempty"`
 }
