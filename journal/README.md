@@ -90,6 +90,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [L70](l70-a-leader-that-cannot-commit.md) On a slow network, a leader that cannot commit is replaced too late
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
+- [A240](a240-a-restarting-shard-and-a-slow-network.md) A leader whose shard keeps restarting is replaced too late, if the network slows just then
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
 - [K13](k13-no-common-server-is-found-late.md) Two workers with no mailbox server in common can stop a route for over five seconds
 - [G2](g2-refusals-on-a-slow-store.md) A slow store made the gateway refuse nine calls in ten

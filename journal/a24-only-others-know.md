@@ -1,8 +1,10 @@
 # A24. A disk lost its last second with its worker, and only other processes knew of the writes
 
-**Fixed** from when a worker or a gateway that knows is heard. **Open** before that, where no fix is possible, and in two cases that have a fix left to try.
+**Fixed** from when a worker or a gateway that knows is heard. **Open** before that, where no fix is possible, and in one case whose fix was built and taken back.
 
 **Showed.** In the simulator, in a check of the argument for [N3](n3-the-last-second.md). A booking was on three disks. Two were wiped under workers that ran on. The third went back to just before the booking, and its worker died. The route went on without it.
+
+**Found by** a review.
 
 **Cause.** A worker spoke only for its own record, and two lost records stop nothing. [A23](a23-too-few-workers-to-stop-a-route.md) has it mend that record, but it cannot if the disk is empty.
 Nor may it call such a record whole again: it may be a zombie, whose successor had promised more.
@@ -25,8 +27,8 @@ That first had these gaps, which are closed:
 - *An idle gateway made no call.* It now [reminds](../internal/courier/remind.go) each route every three seconds. That takes no store call, unless the leader must look in its history.
 - *Calls that wait at the log's end did not count.* Every kind of request is checked, and their answers name a write too.
 - *A snapshot had covered the entry.* A place also has the entry's index and logged time. Both only rise, so a decision in the history that is before it by one and after it by the other shows the loss. The answer waits for that fetch.
-- *A tick or a repeat had taken the write's index behind that snapshot.* A place says if its index is a decision's, and that decision must then be in the history. An accepted divergence can undo one too, so its replay leaves a key in the state,
-  and after that a missing decision shows nothing. An older program leaves no such key. If it undoes the very write that a gateway names, the route stops, and `accept-loss` lets it go on with all its log.
+- *A tick or a repeat had taken the write's index behind that snapshot.* A place says if its index is a decision's, and that decision must then be in the history. An accepted divergence can undo one too, so its replay leaves a key in the state
+  for each index of an entry that has diverged, and a missing decision shows nothing there. (At first there was one key, which excused every write, earlier or later.) An older program leaves no such key. If it undoes the very write that a gateway names, the route stops, and `accept-loss` lets it go on with all its log.
 - *The history had been trimmed there.* A place also has its decision's scope and ID, and the leader then reads that receipt. One that is missing, or has another index or time, is a loss,
   unless the scope is retired or a divergence was accepted. A trim drops no decision before its full receipt is stored, and older programs write the same receipts.
 - *The same term was won again.* The logged time tells the two entries apart.
@@ -34,7 +36,7 @@ That first had these gaps, which are closed:
 - *The route was stopped a second time,* after the first disks had come back, by a gateway that had only read meanwhile. It had been told of the empty entry that opens a term. Now only an entry with a decision is named, or a snapshot's last if
   the leader has met none since. A write that was answered meanwhile still stops the route again, as it should: it is lost.
 
-**What is left.** Each of these has two histories in which the route reads the same, and in one of them it must serve. For two, a place or the state could hold more: see below.
+**What is left.** Each of these has two histories in which the route reads the same, and in one of them it must serve. For a lost snapshot, a place could hold more: see below.
 
 - *Others are served until the one who knows is heard.* In one history the booking is lost and its gateway is paused. In the other it never reached a disk, and that gateway died. The same disks are wiped in both. So no rule can wait for a gateway,
   or for a paused worker. A shorter time between reminders would only narrow this.
@@ -42,13 +44,14 @@ That first had these gaps, which are closed:
 - *The history has been trimmed there, and the sailing retired,* so the gateway has been silent for all of `--log-retention`. Nothing is left that differs.
 - *Behind a snapshot, the gateway names no decision, but the end of an earlier snapshot that was lost too,* and no decision shortly before that index is too late. Nothing is known to have been at that index but a tick.
   We built a look further back, through 64 indexes whatever the tables. Seeds 120 and 1186 then missed the five seconds, so it reads one more table at most.
-- *Behind a snapshot, a tick has the write's index or the history is trimmed there, and the route has had a divergence accepted.* In the other history that divergence undid the write. The key does not say where it was, so this holds for later writes too, needlessly.
+- *Behind a snapshot, the lost write's index is in an entry whose divergence was accepted,* and has no decision or is trimmed. In the other history that divergence undid the write.
+- *The gateway or its leader is an older program.* It says or checks too little, and cannot be changed.
 - *A restore, an era or 500 terms lie between.* In the other history an operator has given the entry up, in the last case with an older program, which begins no era.
 
-**Left to try.**
-
-- *A lost snapshot.* A leader that begins with a snapshot could name the last decision in it, if the manifest had that index and time. Failing that, a courier could keep the last decision that it was told of, beside a later place that is none. Neither is built.
-- *An accepted divergence.* The key could hold the last index that diverged, and excuse no later one. That is not built.
+**Taken back: a name for a lost snapshot.** A leader that began with a snapshot read that snapshot's last decision from the history, and named it, unless a divergence had made it. Its answers waited for the read.
+A trim that emptied the history left the name in the state. That mended the story, also beside a trim, and in 10,414 fresh seeds it stopped no healthy route. But the extra reads reshuffle most seeds, and
+seed 493, one of those that every run plays, then missed the five seconds. The name did not hold it up: with one shard restarting, one machine cut from the shards and 5% of packets lost,
+a follower that the majority needed had no answer from its shard for seconds, and nobody was elected. We did not mend that, and no seed may be left failing. So the fix is possible, and is not in.
 
 **False alarms.** In a trial with the receipt's look, every courier also named four of its earlier places twice a second, at random. In 3,617 fresh seeds the leaders judged 51,419 decisions that way, and 137,038 more behind a trim. No route was stopped.
 
@@ -56,7 +59,8 @@ That first had these gaps, which are closed:
 Older programs neither write nor read memos. An acceptance draws on them since [V10](v10-an-acceptance-threw-memos-away.md).
 Requests, answers, appends and heartbeats are about 20 to 40 bytes longer, and by the last write's scope and ID: 260 bytes more at most. Older programs skip those bytes. A gateway sends each idle route that it has used one message in three seconds, and has one back. See [A90](a90-reminders-went-astray.md) and [A91](a91-reminders-without-end.md).
 A gateway's first answer from a new leader waits for a piece or two of the history, if a snapshot has covered all that it knew, or for a receipt if that has been trimmed.
+An accepted divergence leaves a small row for each command of the entries that diverged.
 
 **Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`.
 For gateways and paused workers, the stories in `sim/hearsay_test.go`, which has one for each gap above, and others in which the route must go on. Every seed fails if a route that has lost nothing is stopped so. With real processes, `e2e.TestAGatewayThatKnowsOfALostBookingStopsItsRoute`.
-`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows`, `sim.TestALostWriteIsNotSeenIfOnlyALostSnapshotIsNamed` and `sim.TestALostWriteIsNotSeenAfterAnAcceptedDivergence` are expected to fail.
+`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` and `sim.TestALostWriteIsNotSeenIfOnlyALostSnapshotIsNamed` are expected to fail.

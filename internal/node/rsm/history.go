@@ -72,7 +72,7 @@ func (s *State) Contradicts(index uint64, at int64, decided bool) (contradicts, 
 			if note := txn.Noted(index); note != nil {
 				contradicts = decodeNote(index, note).outcome.At != at
 			} else {
-				contradicts = !txn.Missed() && txn.Get(divergedKey) == nil && !txn.Missed()
+				contradicts = !txn.Missed() && txn.Get(divergedKey(index)) == nil && !txn.Missed()
 			}
 			return state.Outcome{Status: state.Decided}
 		}
@@ -105,7 +105,7 @@ func (s *State) LacksReceipt(scope, id string, index uint64, at int64) (lacks, o
 		s.tx.begin(txn, scope, s.applied, false)
 		retired := s.tx.retired()
 		_, first := decodeReceipt(txn.Get(s.tx.receiptKey(id)))
-		lacks = !retired && (first.Index != index || first.At != at) && txn.Get(divergedKey) == nil && !txn.Missed()
+		lacks = !retired && (first.Index != index || first.At != at) && txn.Get(divergedKey(index)) == nil && !txn.Missed()
 		return state.Outcome{Status: state.Decided}
 	})
 	ok = ok && o.Status != state.Overloaded

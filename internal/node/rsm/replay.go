@@ -49,7 +49,7 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 	if len(b.Commands) > 0 && uint64(s.digest) != b.Digest && !mayDiverge {
 		return false, s.divergence(b)
 	} else if len(b.Commands) > 0 && uint64(s.digest) != b.Digest {
-		s.noteDivergence()
+		s.noteDivergence(b)
 	}
 	if b.Stamp == 0 {
 		clear(s.holds) // a new term may have overwritten what was anticipated
@@ -58,10 +58,13 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 	return true, nil
 }
 
-// noteDivergence leaves word in the state that a decision may have been undone: see Contradicts.
-func (s *State) noteDivergence() {
+// noteDivergence leaves word in the state that the decisions of the entry b, which has just been run, may have been
+// undone: see Contradicts. No other can have been. A command takes one index whatever it does, and every other entry has matched its digest.
+func (s *State) noteDivergence(b state.Batch) {
 	txn := s.tree.Begin(nil)
-	txn.Put(divergedKey, []byte{1})
+	for i := range uint64(len(b.Commands)) {
+		txn.Put(divergedKey(s.applied.Index-i), []byte{1})
+	}
 	txn.Commit()
 }
 

@@ -30,8 +30,10 @@ func archived(key []byte) bool { return lsm.KindOf(key) == archiveFamily }
 
 var directory = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey)
 
-// divergedKey is set once a divergence has been accepted. It is after the directory's scopes, where no machine looks.
-var divergedKey = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey+1)
+// divergedKey is set for each index of an entry whose divergence has been accepted. It is after the directory's scopes, where no machine looks.
+func divergedKey(index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey+1), index)
+}
 
 // tx is the Tx of the call in progress. A State reuses one.
 //

@@ -452,7 +452,7 @@ func TestAGatewayDoesNotDisputeAnAcceptedDivergence(t *testing.T) {
 }
 
 // A divergence is accepted. Only then is a write lost, and a tick takes its index behind a snapshot.
-func TestALostWriteIsNotSeenAfterAnAcceptedDivergence(t *testing.T) {
+func TestALostWriteIsSeenAfterAnAcceptedDivergence(t *testing.T) {
 	var err error
 	play(t, func(s *stage) {
 		noSnapshot := s.bar(tables)
@@ -482,5 +482,32 @@ func TestALostWriteIsNotSeenAfterAnAcceptedDivergence(t *testing.T) {
 			err = errors.New("the gateway that saw the sailing open is told of none")
 		}
 	})
-	knownissue.Expect(t, "A24", "is told of none", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// A write is lost, and a tick takes its index. A divergence that is accepted later is no excuse for that.
+func TestALostWriteIsSeenBeforeAnAcceptedDivergence(t *testing.T) {
+	play(t, func(s *stage) {
+		s.loseWhatOnlyAGatewayKnows()
+		cut := s.bar(s.through(0))
+		s.snapshot() // which logs a tick
+		noSnapshot := s.bar(tables)
+		s.must("another sailing opens", s.ask(1, "s2", open))
+		s.must("a seat is held", s.ask(1, "s2", hold))
+		s.wait(100 * ms)
+		s.deploy(holdless{})
+		noSnapshot.drop()
+		s.wait(2 * time.Second)
+		g, order := s.gateways[1], mail.Request{Verb: mail.AcceptDivergence, From: s.r.lastStamped()}
+		g.post(func() { g.courier.Do(s.r.Group, order, func(state.Outcome, error) {}) })
+		s.must("a third sailing opens", s.ask(1, "s3", open))
+		s.snapshot()
+		cut.drop()
+		op := s.call(0, readSeats)
+		if s.try(func() bool { return op.answered }) {
+			t.Error("the gateway that saw the sailing open is told of none")
+		}
+	})
 }

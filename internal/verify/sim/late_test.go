@@ -118,6 +118,23 @@ func TestARejoinBesideAnUnheardWorkerIsQuickOnASlowNetwork(t *testing.T) {
 	knownissue.Expect(t, "A131", "has no answer after 5s", err)
 }
 
+// The leader's shard begins to restart again and again, just as the network slows.
+func TestALeaderWhoseShardKeepsRestartingIsReplacedInTimeOnASlowNetwork(t *testing.T) {
+	t.Parallel()
+	f := oneRoute
+	f.seeds = 40 // only some are late
+	err := f.play(t, func(s *service) {
+		s.book(30, 40)
+		leader, _ := s.roles()
+		ill := &illness{}
+		s.crashLoop(ill, leader.shard)
+		s.slowDown(slowness{lag: 100 * ms}, s.hosts...)
+		s.call(hold, recovery)
+		ill.over = true
+	})
+	knownissue.Expect(t, "A240", "has no answer after 5s", err)
+}
+
 // The followers take entries but can copy no snapshot, so the next leader must replay them all. The store is quick.
 // Only the successors have tiny tables, which keeps the test cheap.
 func TestAFollowerWhoseCopiesLaggedLeadsInTime(t *testing.T) {

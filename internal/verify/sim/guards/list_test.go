@@ -1427,7 +1427,7 @@ var guards = []guard{
 	},
 	{
 		name:  "but not after an accepted divergence",
-		edits: []edit{{"internal/node/rsm/history.go", "!txn.Missed() && txn.Get(divergedKey) == nil", "!txn.Missed()"}},
+		edits: []edit{{"internal/node/rsm/history.go", "!txn.Missed() && txn.Get(divergedKey(index)) == nil", "!txn.Missed()"}},
 		test:  test{"internal/verify/sim", "TestAGatewayDoesNotDisputeAnAcceptedDivergence"},
 	},
 	{
@@ -1442,8 +1442,13 @@ var guards = []guard{
 	},
 	{
 		name:  "an accepted divergence may have undone a receipt",
-		edits: []edit{{"internal/node/rsm/history.go", "first.At != at) && txn.Get(divergedKey) == nil", "first.At != at)"}},
+		edits: []edit{{"internal/node/rsm/history.go", "first.At != at) && txn.Get(divergedKey(index)) == nil", "first.At != at)"}},
 		test:  test{"internal/verify/sim", "TestAGatewayDoesNotDisputeADivergenceBehindATrim"},
+	},
+	{
+		name:  "an accepted divergence excuses no other entry",
+		edits: []edit{{tx, "dataKey+1), index)", "dataKey+1), 0)"}},
+		test:  test{"internal/verify/sim", "TestALostWriteIsSeenAfterAnAcceptedDivergence"},
 	},
 	{
 		name:  "a follower passes a reminder on",
