@@ -289,6 +289,36 @@ func TestAWorkerThatReachesAMajorityIsNotMoved(t *testing.T) {
 	w.until("a launch", 2*time.Second, func() bool { return len(w.launches) > 0 })
 }
 
+// Bug Z15. The link to the worker's own shard turns out to be dead during a gap in its mail. That may have been
+// a partition, unless another of its links had been found dead before.
+func TestAGapInTheMailExcusesNoWorkerThatWasCutOffBefore(t *testing.T) {
+	t.Parallel()
+	for name, before := range map[string]bool{"cut off before": true, "well before": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 1, 10)
+			w.steady()
+			f := w.worker(1, 3)
+			if before {
+				f.links = []mail.Link{{Shard: 0, Silent: time.Minute}}
+			}
+			w.run(5 * time.Second)
+			f.links = append(f.links, mail.Link{Shard: 2, Silent: 600 * ms})
+			f.report()
+			f.paused = true
+			w.run(health.Silence + 100*ms)
+			w.wantLaunches(0)
+
+			f.paused, f.links = false, slices.Clone(f.links)
+			f.links[len(f.links)-1].Silent += health.Silence + 100*ms
+			f.report()
+			w.run(700 * ms)
+			if moved := len(w.launches) > 0; moved != before {
+				t.Errorf("the worker is moved at once: %v", moved)
+			}
+		})
+	}
+}
+
 // It reaches the records of a majority, but those nodes may not get its mail.
 func TestACandidateThatCannotReadAVotersRecordIsMoved(t *testing.T) {
 	w := newWorld(t, 1, 1, 10)

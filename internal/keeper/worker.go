@@ -24,7 +24,7 @@ type worker struct {
 	state    workerState
 
 	heard        time.Duration // when its latest report came
-	heardAgain   time.Duration // when one last came after a silence
+	heardAgain   time.Duration // when one last came after a silence that may explain its dead links
 	deadline     time.Duration // when the platform will kill it
 	forgotten    time.Duration // when the keeper will forget it, unless it is alive
 	rollCall     rollCall      // open while its life is in doubt
@@ -70,7 +70,11 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 	default:
 		k.totals.count(&w.Report, r)
 		if now-w.heard > health.Silence {
-			w.heardAgain = now
+			// A gap in its mail may be a partition, which would explain its silent links. But not if they were
+			// found dead while its mail still came. At worst that moves a worker whose machine has had both faults.
+			if len(w.cutOff) == 0 {
+				w.heardAgain = now
+			}
 			k.awaitReturn(w)
 		}
 	}
