@@ -1,6 +1,6 @@
 # A24. A disk lost its last second with its worker, and only other processes knew of the writes
 
-**Fixed** from when a worker or a gateway that knows is heard. **Open** before that, where no fix is possible, and in one case whose fix was built and taken back.
+**Fixed** from when a worker or a gateway that knows is heard. **Open** before that, and in the cases below, where no fix is possible.
 
 **Showed.** In the simulator, in a check of the argument for [N3](n3-the-last-second.md). A booking was on three disks. Two were wiped under workers that ran on. The third went back to just before the booking, and its worker died. The route went on without it.
 
@@ -31,36 +31,34 @@ That first had these gaps, which are closed:
   for each index of an entry that has diverged, and a missing decision shows nothing there. (At first there was one key, which excused every write, earlier or later.) An older program leaves no such key. If it undoes the very write that a gateway names, the route stops, and `accept-loss` lets it go on with all its log.
 - *The history had been trimmed there.* A place also has its decision's scope and ID, and the leader then reads that receipt. One that is missing, or has another index or time, is a loss,
   unless the scope is retired or a divergence was accepted. A trim drops no decision before its full receipt is stored, and older programs write the same receipts.
+- *The gateway's last leader had begun with a snapshot, and named only its end,* which is a tick as a rule. Such a leader now [reads](../internal/node/rsm/history.go) the snapshot's last decision from the history, and names that. Its answers wait for it.
+  A trim that empties the history leaves that decision's index, time and name in the state. One that a divergence has made is not named, since the next program may decide otherwise.
+  An earlier try had the judge look further back instead, through 64 indexes whatever the tables. Seeds 120 and 1186 then missed the five seconds. This one reshuffled seed 493, which then found [Z15](z15-a-gap-in-the-mail-undid-a-verdict.md).
 - *The same term was won again.* The logged time tells the two entries apart.
 - *A paused worker left no memo.* Followers hear of the last write from their leader. A worker that finds that its shard has restarted, and that another has had its record since, tells every node, as a courier would. Each keeps that for when it leads.
-- *The route was stopped a second time,* after the first disks had come back, by a gateway that had only read meanwhile. It had been told of the empty entry that opens a term. Now only an entry with a decision is named, or a snapshot's last if
+- *The route was stopped a second time,* after the first disks had come back, by a gateway that had only read meanwhile. It had been told of the empty entry that opens a term. Now only an entry with a decision is named, or a snapshot's end if
   the leader has met none since. A write that was answered meanwhile still stops the route again, as it should: it is lost.
 
-**What is left.** Each of these has two histories in which the route reads the same, and in one of them it must serve. For a lost snapshot, a place could hold more: see below.
+**What is left.** Each of these has two histories in which the route reads the same, and in one of them it must serve.
 
 - *Others are served until the one who knows is heard.* In one history the booking is lost and its gateway is paused. In the other it never reached a disk, and that gateway died. The same disks are wiped in both. So no rule can wait for a gateway,
   or for a paused worker. A shorter time between reminders would only narrow this.
 - *A worker had the entry, and had not heard that it was committed.* In the other history it never was, and a later leader rightly replaced it.
 - *The history has been trimmed there, and the sailing retired,* so the gateway has been silent for all of `--log-retention`. Nothing is left that differs.
-- *Behind a snapshot, the gateway names no decision, but the end of an earlier snapshot that was lost too,* and no decision shortly before that index is too late. Nothing is known to have been at that index but a tick.
-  We built a look further back, through 64 indexes whatever the tables. Seeds 120 and 1186 then missed the five seconds, so it reads one more table at most.
 - *Behind a snapshot, the lost write's index is in an entry whose divergence was accepted,* and has no decision or is trimmed. In the other history that divergence undid the write.
-- *The gateway or its leader is an older program.* It says or checks too little, and cannot be changed.
+- *Behind a snapshot, the gateway has been told only of a snapshot whose last decision a divergence made,* and ticks have taken the lost indexes. In the other history the first program has led again without that snapshot, and made no decision there.
+- *The gateway or its leader is an older program,* or one has emptied the history. It says or keeps too little, and cannot be changed.
 - *A restore, an era or 500 terms lie between.* In the other history an operator has given the entry up, in the last case with an older program, which begins no era.
 
-**Taken back: a name for a lost snapshot.** A leader that began with a snapshot read that snapshot's last decision from the history, and named it, unless a divergence had made it. Its answers waited for the read.
-A trim that emptied the history left the name in the state. That mended the story, also beside a trim, and in 10,414 fresh seeds it stopped no healthy route. But the extra reads reshuffle most seeds, and
-seed 493, one of those that every run plays, then missed the five seconds. The name did not hold it up: with one shard restarting, one machine cut from the shards and 5% of packets lost,
-a follower that the majority needed had no answer from its shard for seconds, and nobody was elected. We did not mend that, and no seed may be left failing. So the fix is possible, and is not in.
-
 **False alarms.** In a trial with the receipt's look, every courier also named four of its earlier places twice a second, at random. In 3,617 fresh seeds the leaders judged 51,419 decisions that way, and 137,038 more behind a trim. No route was stopped.
+With a snapshot's last decision named, 10,414 more seeds stopped no route either. Leaders named one in 7,645 of them. One seed was late, for [a slow election](a240-a-restarting-shard-and-a-slow-network.md).
 
 **Cost.** One write of the log when a worker finds its record lost, and that worker keeps its old entries until it has rejoined. A rejoin without a trusted majority reads each lost record whole, once.
 Older programs neither write nor read memos. An acceptance draws on them since [V10](v10-an-acceptance-threw-memos-away.md).
 Requests, answers, appends and heartbeats are about 20 to 40 bytes longer, and by the last write's scope and ID: 260 bytes more at most. Older programs skip those bytes. A gateway sends each idle route that it has used one message in three seconds, and has one back. See [A90](a90-reminders-went-astray.md) and [A91](a91-reminders-without-end.md).
 A gateway's first answer from a new leader waits for a piece or two of the history, if a snapshot has covered all that it knew, or for a receipt if that has been trimmed.
-An accepted divergence leaves a small row for each command of the entries that diverged.
+A leader whose log has no decision reads a piece or two more before its first answer. The ticks at the end of its snapshot are then no longer named by their time, as no other tick is. An accepted divergence leaves a small row for each command of the entries that diverged.
 
 **Test.** `sim.TestAMajorityGoesBackAndOnlyOtherWorkersKnow`, the seven stories in `memos_test.go`, and `wal.TestALogIsExtendedFromAMemo`.
 For gateways and paused workers, the stories in `sim/hearsay_test.go`, which has one for each gap above, and others in which the route must go on. Every seed fails if a route that has lost nothing is stopped so. With real processes, `e2e.TestAGatewayThatKnowsOfALostBookingStopsItsRoute`.
-`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` and `sim.TestALostWriteIsNotSeenIfOnlyALostSnapshotIsNamed` are expected to fail.
+`sim.TestAMajorityGoesBackAndOnlyAGatewayKnows` is expected to fail.

@@ -96,4 +96,4 @@ That soak ran for 20 minutes. Its two misses are the first below. The other thre
 None of the five was covered by a known issue as it then stood. L5 spoke only of short pages and of new leaders, and now has a test for each of its two seeds.
 
 A soak of two minutes at `bfae9ca` ran 4,631 seeds. None broke safety, and one was late: seed 1065705056281660, which is [A131](a131-a-rejoin-beside-an-unheard-worker.md).
-One of seven minutes, with a fix for A24 that was then taken back, ran 10,414. None broke safety, and one was late: [A240](a240-a-restarting-shard-and-a-slow-network.md).
+One of seven minutes, with A24's last fix, ran 10,414. None broke safety, and one was late: [A240](a240-a-restarting-shard-and-a-slow-network.md).

@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -32,14 +33,7 @@ type hearsay struct {
 // committed returns the place of the last write that this leader has committed, if it knows of one. An
 // entry without a write is not named: the disks that had stood in for the real ones may take it with them.
 func (l *leader) committed() mail.Place {
-	a := l.applier
-	if min(l.replica.Commit, a.state.LogIndex()) < l.termStart {
-		return mail.Place{}
-	}
-	w := a.state.Written()
-	if len(a.uncommitted) > 0 {
-		w = a.uncommitted[0].written
-	}
+	w, _ := l.written()
 	if w.LogIndex == 0 {
 		return mail.Place{}
 	}
@@ -49,6 +43,19 @@ func (l *leader) committed() mail.Place {
 		p.Scope, p.ID = w.Scope, w.ID
 	}
 	return p
+}
+
+// written returns that write. ok is false while it is being fetched from the history.
+func (l *leader) written() (w rsm.Written, ok bool) {
+	a := l.applier
+	if min(l.replica.Commit, a.state.LogIndex()) < l.termStart {
+		return w, true
+	}
+	w = a.state.Written()
+	if len(a.uncommitted) > 0 {
+		w = a.uncommitted[0].written
+	}
+	return a.state.Name(w)
 }
 
 // know notes a place that a leader has named, if this log has it. Another may be from after a loss, and would hide that.
@@ -111,6 +118,9 @@ func (h *hearsay) admits(p mail.Place) bool {
 	}
 	l := h.leader
 	lacks, ok := h.lacks(p)
+	if _, named := l.written(); !named {
+		ok = false // the answer would name no write, although it may show some
+	}
 	switch {
 	case lacks:
 		h.lacking, h.read = p, l.readIndex.number()

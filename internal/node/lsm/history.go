@@ -26,6 +26,14 @@ func (t *Tree) Note(index uint64, at int64, data []byte) {
 // Trimmed returns the last index that the history has given up, or 0.
 func (t *Tree) Trimmed() uint64 { return t.manifest.trimmed }
 
+// LastStored returns the last index in the newest snapshot's history, even if that has been given up, or 0.
+func (t *Tree) LastStored() uint64 {
+	if v := t.manifest.volumes; len(v) > 0 {
+		return v[len(v)-1].last
+	}
+	return t.manifest.trimmed
+}
+
 // History yields the history from an index on. A miss ends it early, and leaves
 // what it has yielded good.
 func (x *Txn) History(from uint64) iter.Seq2[uint64, []byte] {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/rsm"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -79,6 +80,42 @@ func TestAWaiverCoversOnlyItsEntries(t *testing.T) {
 	n.await("a snapshot of what was waived", func() bool { return n.stored.LogIndex == 1 })
 	if _, err := n.replay(second); !errors.Is(err, rsm.ErrDiverged) {
 		t.Errorf("past the waiver: %v", err)
+	}
+}
+
+// Another program may yet run the log, and make no decision where this one has.
+func TestASnapshotsLastDecisionIsNamedUnlessItDiverged(t *testing.T) {
+	t.Parallel()
+	answering := func(answer string) *node {
+		return running(t, function(func(state.Tx) []byte { return []byte(answer) }))
+	}
+	first := answering("same")
+	command, _ := first.propose(oneCommand())
+	tick, _ := first.propose(state.Batch{Stamp: epoch + 5})
+	for answer, want := range map[string]rsm.Written{
+		"same":  {Progress: lsm.Progress{Index: 1, At: epoch}, Decided: true, Scope: "s", ID: "order-7"},
+		"other": {Progress: lsm.Progress{Index: 2, At: epoch + 5}},
+	} {
+		n := answering(answer)
+		n.state.AcceptDivergence(2)
+		for _, entry := range []state.Batch{command, tick} {
+			if _, err := n.replay(entry); err != nil {
+				t.Fatal(err)
+			}
+		}
+		n.settle()
+		n.restart()
+		n.lead()
+		n.history(1, 1) // by which time the snapshot is open
+		var got rsm.Written
+		n.retry("the name", func() (ok bool) {
+			got, ok = n.state.Name(n.state.Written())
+			return ok
+		})
+		want.LogIndex, want.Term, want.Version = 2, got.Term, got.Version
+		if got != want {
+			t.Errorf("with the %s answer, %+v is named, not %+v", answer, got, want)
+		}
 	}
 }
 

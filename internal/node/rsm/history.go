@@ -112,6 +112,39 @@ func (s *State) LacksReceipt(scope, id string, index uint64, at int64) (lacks, o
 	return ok && lacks, ok
 }
 
+// Name returns the write to tell others of. That is w, unless w is only the end of the snapshot that was opened: as a rule
+// a tick, whose loss may leave no sign. It is then given the index, the time and the name of that snapshot's last decision.
+// One that a divergence has made is not named, since the next program may decide otherwise again.
+// Unless ok, the caller tries again after a Wake or a while.
+func (s *State) Name(w Written) (named Written, ok bool) {
+	index := s.lastOpened
+	switch {
+	case index == 0 || w.LogIndex != s.named.LogIndex:
+		return w, true
+	case s.sought:
+		return s.named, true
+	}
+	name := func() string { return "last decision" }
+	o, ok := s.read(name, func(txn *lsm.Txn) state.Outcome {
+		named = w
+		data := txn.Noted(index)
+		if index <= s.tree.Trimmed() {
+			data = lastTrimmed(txn, index)
+		}
+		if txn.Get(divergedKey(index)) == nil && data != nil && !txn.Missed() {
+			n := decodeNote(index, data)
+			named.Index, named.At = index, n.outcome.At
+			named.Decided, named.Scope, named.ID = true, string(n.scope), n.id.String()
+		}
+		return state.Outcome{Status: state.Decided}
+	})
+	if !ok || o.Status == state.Overloaded {
+		return Written{}, false
+	}
+	s.named, s.sought = named, true
+	return named, true
+}
+
 // A listing is a stretch of the history.
 type listing struct {
 	body  codec.Writer

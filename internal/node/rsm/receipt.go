@@ -3,6 +3,7 @@ package rsm
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
@@ -99,6 +100,13 @@ func (t *tx) note(index uint64) note {
 func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 	n, tx := decodeNote(index, data), &s.tx
 	tx.begin(txn, string(n.scope), s.applied, false)
+	if index == s.tree.LastStored() {
+		var name state.Command
+		if !tx.retired() {
+			name.Scope, name.ID = string(n.scope), n.id.String()
+		}
+		txn.Put(lastTrimmedKey, append(binary.BigEndian.AppendUint64(nil, index), encodeNote(name, state.Outcome{At: n.outcome.At}, false)...))
+	}
 	if tx.retired() {
 		return
 	}
@@ -106,4 +114,12 @@ func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 	if n.kept {
 		txn.Put(tx.keptKey(index), notNil(bytes.Clone(n.body)))
 	}
+}
+
+// lastTrimmed returns a note with only the time and the name of the decision at an index, if salvage has left one. An older program leaves none.
+func lastTrimmed(txn *lsm.Txn, index uint64) []byte {
+	if note, ok := bytes.CutPrefix(txn.Get(lastTrimmedKey), binary.BigEndian.AppendUint64(nil, index)); ok {
+		return note
+	}
+	return nil
 }

@@ -45,6 +45,11 @@ type State struct {
 	decider commandName // and its command
 	written Written
 
+	// See Name.
+	lastOpened uint64  // the index of the last decision in the snapshot that was opened, or 0
+	named      Written // that snapshot's end
+	sought     bool    // named has been given that decision, if it can be
+
 	// These are log indexes.
 	saved      uint64 // of the newest snapshot
 	obsolete   uint64 // see Cover
@@ -87,6 +92,7 @@ func Open(cfg Config, root state.Root) *State {
 func (s *State) opened(p lsm.Progress) {
 	s.applied.Index, s.applied.At = p.Index, p.At
 	s.written = Written{Progress: p}
+	s.lastOpened, s.named = s.tree.LastStored(), s.written
 }
 
 func (s *State) checkpointed(root state.Root) {

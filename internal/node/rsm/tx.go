@@ -30,10 +30,15 @@ func archived(key []byte) bool { return lsm.KindOf(key) == archiveFamily }
 
 var directory = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey)
 
-// divergedKey is set for each index of an entry whose divergence has been accepted. It is after the directory's scopes, where no machine looks.
+// These two are after the directory's scopes, where no machine looks.
+
+// divergedKey is set for each index of an entry whose divergence has been accepted.
 func divergedKey(index uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey+1), index)
 }
+
+// lastTrimmedKey holds the index and the name of a decision that was the history's last when it was given up.
+var lastTrimmedKey = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey+2)
 
 // tx is the Tx of the call in progress. A State reuses one.
 //

@@ -9,7 +9,7 @@ type Place struct {
 	Era      uint64
 
 	Term, LogIndex uint64
-	// An index of the entry's, and its logged time. They outlast a snapshot. Both are 0 if they are not known.
+	// An index of the entry's, or if that ends a snapshot of the last decision there, and its logged time. They outlast a snapshot. Both are 0 if they are not known.
 	Index uint64
 	At    int64
 	// Decided says that a decision was made at that index. A tick or a repeat makes none.

@@ -11,7 +11,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // loseWhatOnlyAGatewayKnows loses the opening of a sailing, with every worker that had it. Gateway 0
@@ -279,9 +278,9 @@ func TestAGatewayDoesNotDisputeADivergenceBehindATrim(t *testing.T) {
 	})
 }
 
-// The gateway's last answer is from a leader that began with a snapshot, and so names only that snapshot's end,
-// which is a tick. The snapshot is lost with the write. Ticks then take both their indexes, behind another.
-func TestALostWriteIsNotSeenIfOnlyALostSnapshotIsNamed(t *testing.T) {
+// The gateway's last answer is from a leader that began with a snapshot, whose end
+// is a tick. The snapshot is lost with the write. Ticks then take both their indexes, behind another.
+func TestALostWriteIsSeenThoughItsLeaderBeganWithASnapshot(t *testing.T) {
 	var err error
 	play(t, func(s *stage) {
 		old := s.disks(A, B, C, D, E)
@@ -311,7 +310,59 @@ func TestALostWriteIsNotSeenIfOnlyALostSnapshotIsNamed(t *testing.T) {
 			err = errors.New("the gateway that saw the sailing open is told of none")
 		}
 	})
-	knownissue.Expect(t, "A24", "is told of none", err)
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+// The same, but a history has been trimmed. Only a receipt shows the loss then, or only the state knows of the last decision.
+func TestALostSnapshotIsSeenBesideATrim(t *testing.T) {
+	for name, before := range map[string]bool{"before the loss": true, "after it": false} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				trim := func() {
+					retention := s.plan.retention
+					s.plan.retention = 2 * time.Second
+					s.deploy(ledger.Ledger{})
+					s.wait(10 * time.Second)
+					s.plan.retention = retention
+				}
+				old := s.disks(A, B, C, D, E)
+				s.openSailing()
+				s.snapshotThrough(0)
+				if before {
+					trim()
+				}
+				s.deploy(ledger.Ledger{})
+				s.must("the seats are read", s.ask(0, "s1", readSeats))
+				cut := s.bar(s.through(0))
+				for _, n := range s.r.Nodes() {
+					s.current[n].kill()
+				}
+				s.r.ruined, s.pastGivenUp = true, true
+				s.failOver(old)
+				for _, n := range s.r.Nodes() {
+					s.start(n)
+				}
+				s.must("all rejoin", s.trusted(A, B, C, D, E))
+				s.raise(39, A, B, C, D, E)
+				s.elect(A)
+				for range 12 {
+					s.snapshot()
+				}
+				s.must("another sailing opens", s.ask(1, "s2", open))
+				s.snapshot()
+				if !before {
+					trim()
+				}
+				cut.drop()
+				op := s.call(0, readSeats)
+				if s.try(func() bool { return op.answered }) {
+					t.Error("the gateway that saw the sailing open is told of none")
+				}
+			})
+		})
+	}
 }
 
 // A gateway is cut off for as long, but nothing is lost. The gateway's write is far back in the history, and the leader is new.
@@ -508,6 +559,33 @@ func TestALostWriteIsSeenBeforeAnAcceptedDivergence(t *testing.T) {
 		op := s.call(0, readSeats)
 		if s.try(func() bool { return op.answered }) {
 			t.Error("the gateway that saw the sailing open is told of none")
+		}
+	})
+}
+
+// The call needs nothing from the store, so its answer is ready before the leader has read that decision.
+func TestAFirstAnswerNamesTheLastDecisionInASnapshot(t *testing.T) {
+	play(t, func(s *stage) {
+		s.openSailing()
+		s.snapshotThrough(0)
+		nameless := s.bar(func(p *packet) bool {
+			r, ok := p.message.(*mail.Reply)
+			return ok && r.Verdict == mail.Answered && r.Committed.ID == ""
+		})
+		s.deploy(ledger.Ledger{})
+		g, answered := s.gateways[1], false
+		g.post(func() {
+			g.courier.Do(s.r.Group, mail.Request{Verb: mail.History, From: 1000, Limit: 1}, func(state.Outcome, error) { answered = true })
+		})
+		for i := 0; i < 50 && !answered; i++ {
+			slow := s.bar(func(p *packet) bool {
+				return p.call != nil && p.call.query != nil && p.call.query.From[0] != logPrefix
+			})
+			s.wait(200 * ms)
+			slow.lift()
+		}
+		if !answered || len(nameless.kept) > 0 {
+			t.Errorf("the call is answered: %v, and %d answers name no decision", answered, len(nameless.kept))
 		}
 	})
 }

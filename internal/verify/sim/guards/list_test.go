@@ -1451,6 +1451,26 @@ var guards = []guard{
 		test:  test{"internal/verify/sim", "TestALostWriteIsSeenAfterAnAcceptedDivergence"},
 	},
 	{
+		name:  "a leader names the last decision in its snapshot",
+		edits: []edit{{"internal/node/hearsay.go", "return a.state.Name(w)", "return w, true"}},
+		test:  test{"internal/verify/sim", "TestALostWriteIsSeenThoughItsLeaderBeganWithASnapshot"},
+	},
+	{
+		name:  "its answers wait for that name",
+		edits: []edit{{"internal/node/hearsay.go", "l.written(); !named {", "l.written(); !named && false {"}},
+		test:  test{"internal/verify/sim", "TestAFirstAnswerNamesTheLastDecisionInASnapshot"},
+	},
+	{
+		name:  "a trim leaves that name in the state",
+		edits: []edit{{"internal/node/rsm/receipt.go", "if index == s.tree.LastStored() {", "if false {"}},
+		test:  test{"internal/verify/sim", "TestALostSnapshotIsSeenBesideATrim"},
+	},
+	{
+		name:  "a decision that a divergence has made is not named",
+		edits: []edit{{"internal/node/rsm/history.go", "if txn.Get(divergedKey(index)) == nil && data", "if data"}},
+		test:  test{"internal/node/rsm", "TestASnapshotsLastDecisionIsNamedUnlessItDiverged"},
+	},
+	{
 		name:  "a follower passes a reminder on",
 		edits: []edit{{"internal/courier/remind.go", " Via: d.toRemind,", ""}},
 		test:  test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteNeedsNoCall"},
