@@ -66,6 +66,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
 - [N5](n5-only-clock.md) A machine's only clock expires its holds
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
+- [Z45](z45-a-late-bid-on-the-same-boot.md) A deletion that the catalog has lost can still erase its route, if the route's own shards never restarted
 - [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name could lead to another customer's booking
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stopped five seconds after most of their shards' `up`s hung
@@ -103,6 +104,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Z12](z12-a-restore-was-forgotten.md) Indexes came again if the data folder was lost after a restore
 - [Z35](z35-a-machine-that-was-left-out.md) On an outside store, the original's gateway machine joined a trial
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
+- [Z17](z17-a-late-eraser.md) A keeper that was away during an acceptance erased the serving route when it came back
 - [Z33](z33-a-remembered-namesake.md) An acceptance orphaned the real ledger, if `up` remembered routes that it had made on the wrong disks
 - [Z30](z30-a-list-that-was-not-reaffirmed.md) After a restore, or an acceptance that was cut short, one stray disk could still delete or replace routes
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again

@@ -18,4 +18,4 @@ Like every revision after a loss, the new one rests on the clock's not being beh
 **Cost.** No route's loss is accepted while the catalog does not serve. Its loss must be accepted with theirs, or before, and a keeper must run. The stopped routes are inspected once more, and every shard's copy of the list is written again.
 
 **Test.** `admin.TestALostDeletionNeverStrikesARouteThatHasGoneOn`, `TestARouteWhoseDeletionIsReinstatedFirstDoesNotGoOn` and `TestNoRouteGoesOnWhileTheCatalogIsSilent`. In the first case, all six routes now keep their bookings.
-`catalog.TestADiskFromAHistoryThatWasGivenUpChangesNoGroup` has the two cases with a disk. What this fix missed is in [Z8](z8-a-closed-record.md), [Z30](z30-a-list-that-was-not-reaffirmed.md), [Z31](z31-a-route-from-another-history.md) and [Z32](z32-no-reminders-after-a-lost-deletion.md).
+`catalog.TestADiskFromAHistoryThatWasGivenUpChangesNoGroup` has the two cases with a disk. What this fix missed is in [Z8](z8-a-closed-record.md), [Z17](z17-a-late-eraser.md), [Z30](z30-a-list-that-was-not-reaffirmed.md), [Z31](z31-a-route-from-another-history.md) and [Z32](z32-no-reminders-after-a-lost-deletion.md).

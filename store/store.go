@@ -36,6 +36,9 @@ type Bid struct {
 	Partition   string
 	Incarnation Incarnation
 	Token       uint64
+	// Boot, if not zero, is one that a read has just shown. Whoever passes the bid on gives it to
+	// no other boot, and may answer ErrRestarted if in doubt. A store takes no notice of this.
+	Boot Boot
 }
 
 // A Claim authorizes writes to Partition until a higher bid wins or the shard

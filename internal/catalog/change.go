@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -177,6 +178,28 @@ func (c *Client) Advance(ctx context.Context, to Stage, groups ...group.Group) e
 		entries[i] = Entry{Group: g, Stage: to}
 	}
 	return c.writeEntries(ctx, opAdvance, entries)
+}
+
+// Deletions returns the catalog's own entries for those of some groups that it wants erased. The client's
+// list would not do: it may have a deletion that the catalog has lost, and is about to overrule.
+func (c *Client) Deletions(ctx context.Context, groups ...group.Group) ([]Entry, error) {
+	since, asked := Revision(math.MaxUint64), map[group.ID]bool{}
+	c.mu.RLock()
+	for _, g := range groups {
+		since, asked[g.ID] = min(since, max(c.list.byNumber[g.Number].Revision, 1)-1), true
+	}
+	c.mu.RUnlock()
+	listed, err := c.readSince(ctx, since)
+	if err != nil {
+		return nil, fmt.Errorf("read the catalog: %w", err)
+	}
+	return slices.DeleteFunc(listed, func(e Entry) bool { return !asked[e.ID] || e.Stage != Deleting && e.Stage != Deleted }), nil
+}
+
+// AdvanceDeletion takes one of the Deletions on to a stage, unless the catalog has a later word on its group.
+// So it does nothing once the deletion has been lost and overruled, however late it arrives.
+func (c *Client) AdvanceDeletion(ctx context.Context, e Entry, to Stage) error {
+	return c.writeEntries(ctx, opReinstate, []Entry{{Group: e.Group, Stage: to, Revision: e.Revision + 1}})
 }
 
 // Reinstate gives the catalog back what it has forgotten in an accepted loss or a restore,

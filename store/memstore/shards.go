@@ -25,7 +25,12 @@ func NewShards(count int) Shards {
 func (s Shards) Count() int { return len(s) }
 
 func (s Shards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
-	call(s, shard, done, func(st *Store) (store.Claim, error) { return st.Claim(context.Background(), b) })
+	call(s, shard, done, func(st *Store) (store.Claim, error) {
+		if page, _ := st.Read(context.Background(), store.Counter(b.Partition)); b.Boot != 0 && b.Boot != page.Boot {
+			return store.Claim{}, store.ErrRestarted
+		}
+		return st.Claim(context.Background(), b)
+	})
 }
 
 func (s Shards) Write(shard int, c store.Claim, b store.Batch, done func(error)) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/lan"
@@ -34,6 +35,7 @@ type conn struct {
 	dialAt time.Time
 	pause  time.Duration // from then until the next may be dialled
 	wake   chan struct{} // there is something to write; closed on failure
+	boot   atomic.Uint64 // the shard's, once an answer has shown it
 
 	mu      sync.Mutex
 	socket  net.Conn // nil until connected
@@ -148,6 +150,7 @@ func (c *conn) receive(socket net.Conn) error {
 		if a.Number == 0 {
 			return fmt.Errorf("turned away: %w", a.Err)
 		}
+		c.boot.CompareAndSwap(0, uint64(a.Page.Boot))
 		done, ok := c.settle(a.Number, a.Err == nil)
 		switch {
 		case !ok: // it has timed out

@@ -180,6 +180,11 @@ func (c *Client) send(shard int, call *wire.Call, done callback) {
 		go done.fail(errClosed)
 	case shard < 0 || shard >= len(c.cfg.Shards):
 		go done.fail(fmt.Errorf("no shard %d among %d", shard, len(c.cfg.Shards)))
+	case call.Bid.Boot != 0:
+		// A shard hangs up when its boot ends, so a connection reaches only the one that it has shown.
+		if conn == nil || store.Boot(conn.boot.Load()) != call.Bid.Boot || !conn.send(call, done) {
+			go done.fail(store.ErrRestarted)
+		}
 	case conn == nil || !conn.send(call, done):
 		dialAt, pause := time.Now(), redial
 		if conn != nil && !conn.everAnswered() {

@@ -25,6 +25,7 @@ func framed[T any](appendFrame func(*T, []byte) []byte, parse func(*T, []byte) e
 func TestFormatOfFrames(t *testing.T) {
 	g := golden.Open(t, "frames")
 	g.Unwritten("store.Batch.Hedged")
+	g.Unwritten("store.Bid.Boot")
 	framed((*Hello).Append, func(h *Hello, body []byte) (err error) {
 		*h, err = ParseHello(body)
 		return err

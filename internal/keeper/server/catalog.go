@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
@@ -166,12 +164,10 @@ func (j *catalogJobs) erase(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var all errgroup.Group // a group that fails does not keep the others back
-	all.SetLimit(atOnce)
-	for _, g := range deleted {
-		all.Go(func() error { return erase(ctx, j.catalog, j.shards, g) })
+	for batch := range slices.Chunk(deleted, atOnce) {
+		err = cmp.Or(err, erase(ctx, j.catalog, j.shards, batch...))
 	}
-	return all.Wait()
+	return err
 }
 
 // saveCopies brings the copies up to date. First it ends a restore, or an acceptance of the

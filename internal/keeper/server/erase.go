@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/node/provision"
@@ -13,13 +16,82 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// erase empties the records of a group that is being deleted, and tells the catalog how
+// erase empties the records of groups that are being deleted, and tells the catalog how
 // far it has come. It can die at any step, and any number of keepers can do it at once.
+//
+// It can also be held up at any step, while the disks go back and an operator lets a group go on.
+// So it first notes the shards' boots, then asks the catalog, and closes records only under those
+// boots. Disks that go back after the catalog has answered have others.
+func erase(ctx context.Context, c *catalog.Client, shards store.Shards, groups ...group.Group) error {
+	seen := seenShards{shards, readBoots(ctx, shards, groups), time.Now()}
+	deletions, err := c.Deletions(ctx, groups...)
+	if err != nil {
+		return err
+	}
+	var all errgroup.Group // a group that fails does not keep the others back
+	for _, e := range deletions {
+		all.Go(func() error { return eraseGroup(ctx, c, seen, e) })
+	}
+	return all.Wait()
+}
+
+// readBoots returns the boot of each of the groups' shards that answers.
+func readBoots(ctx context.Context, shards store.Shards, groups []group.Group) map[int]store.Boot {
+	partitions := map[int]string{}
+	for _, g := range groups {
+		for _, n := range g.Nodes() {
+			partitions[g.Shard(n)] = g.Partition(n)
+		}
+	}
+	boots := map[int]store.Boot{}
+	var mu sync.Mutex
+	var reads sync.WaitGroup
+	for shard, partition := range partitions {
+		reads.Go(func() {
+			page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, store.Counter(partition), done) })
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				boots[shard] = page.Boot
+			}
+		})
+	}
+	reads.Wait()
+	return boots
+}
+
+// eraseWithin is how long the catalog's word is acted on. That is for a catalog that goes back
+// while the group's own shards keep their boots, and only narrows the gap: see known issue Z45.
+const eraseWithin = 10 * time.Second
+
+// seenShards closes records only under the boots that were seen before the catalog was asked.
+type seenShards struct {
+	store.Shards
+	boots map[int]store.Boot
+	asked time.Time
+}
+
+func (s seenShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
+	switch {
+	case b.Incarnation != store.LastIncarnation:
+		s.Shards.Claim(shard, b, done)
+	case s.boots[shard] == 0:
+		go done(store.Claim{}, fmt.Errorf("store-%d does not answer", shard))
+	case time.Since(s.asked) > eraseWithin:
+		go done(store.Claim{}, errors.New("the catalog must be asked again"))
+	default:
+		b.Boot = s.boots[shard]
+		s.Shards.Claim(shard, b, done)
+	}
+}
+
+// eraseGroup carries out one deletion.
 //
 // The name stays taken until a majority of the records are gone. From then on the group
 // can neither commit a write nor confirm a read, whichever of its workers are awake and
 // whoever still sends to them. So two groups never answer under one name.
-func erase(ctx context.Context, c *catalog.Client, shards store.Shards, g group.Group) error {
+func eraseGroup(ctx context.Context, c *catalog.Client, shards store.Shards, e catalog.Entry) error {
+	g := e.Group
 	errs := make([]error, g.Size())
 	var records sync.WaitGroup
 	for i, n := range g.Nodes() {
@@ -29,17 +101,17 @@ func erase(ctx context.Context, c *catalog.Client, shards store.Shards, g group.
 
 	left := slices.DeleteFunc(errs, func(err error) bool { return err == nil })
 	silenced := g.Size()-len(left) >= g.Quorum()
-	if silenced && c.Stage(g) < catalog.Deleted {
+	if silenced && e.Stage < catalog.Deleted {
 		if err := provision.SpreadReached(ctx, shards, c.ShardCount(), g); err != nil {
 			return err
 		}
 	}
 	if len(left) == 0 {
-		return c.Advance(ctx, catalog.Erased, g)
+		return c.AdvanceDeletion(ctx, e, catalog.Erased)
 	}
 	err := fmt.Errorf("%s: %w", g.Name, left[0])
-	if silenced && c.Stage(g) == catalog.Deleting {
-		return errors.Join(err, c.Advance(ctx, catalog.Deleted, g))
+	if silenced && e.Stage == catalog.Deleting {
+		return errors.Join(err, c.AdvanceDeletion(ctx, e, catalog.Deleted))
 	}
 	return err
 }

@@ -1832,7 +1832,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a deleted group holds its name until a majority is erased",
-		edits: []edit{{"internal/keeper/server/erase.go", "silenced && c.Stage(g) == ", "c.Stage(g) == "}},
+		edits: []edit{{"internal/keeper/server/erase.go", "silenced && e.Stage == ", "e.Stage == "}},
 		test:  test{"internal/keeper/server", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
 	},
 	{
@@ -1847,8 +1847,33 @@ var guards = []guard{
 	},
 	{
 		name:  "an erased record can never be claimed",
-		edits: []edit{{"internal/keeper/server/erase.go", "store.LastIncarnation", "1 << 32"}},
+		edits: []edit{{"internal/keeper/server/erase.go", "Incarnation: store.LastIncarnation", "Incarnation: 1 << 32"}},
 		test:  test{"internal/keeper/server", "TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased"},
+	},
+	{
+		name:  "an eraser closes records only under the boots that it saw",
+		edits: []edit{{"internal/keeper/server/erase.go", "b.Boot = s.boots[shard]", ""}},
+		test:  test{"internal/keeper/server", "TestAnEraserThatIsHeldUpSparesAGroupThatHasGoneOn"},
+	},
+	{
+		name:  "an eraser takes only the catalog's word",
+		edits: []edit{{"internal/catalog/change.go", " || e.Stage != Deleting && e.Stage != Deleted", ""}},
+		test:  test{"internal/keeper/server", "TestAnEraserThatIsHeldUpSparesAGroupThatHasGoneOn"},
+	},
+	{
+		name:  "an eraser advances no entry that has been overruled",
+		edits: []edit{{"internal/catalog/change.go", "opReinstate, []Entry{{", "opAdvance, []Entry{{"}},
+		test:  test{"internal/keeper/server", "TestAnEraserThatIsHeldUpSparesAGroupThatHasGoneOn"},
+	},
+	{
+		name:  "an eraser does not act on an old answer",
+		edits: []edit{{"internal/keeper/server/erase.go", "time.Since(s.asked) > eraseWithin", "false"}},
+		test:  test{"internal/keeper/server", "TestAnEraserThatIsHeldUpSparesAGroupWhoseShardsRanOn"},
+	},
+	{
+		name:  "a bid for one boot reaches no other",
+		edits: []edit{{"store/remote/remote.go", "case call.Bid.Boot != 0:", "case false:"}},
+		test:  test{"store/remote", "TestABidForOneBootReachesNoOther"},
 	},
 	{
 		name:  "a stale entry does not undo a deletion",
