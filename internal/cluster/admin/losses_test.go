@@ -170,18 +170,12 @@ func TestALossIsAcceptedOnASlowStoreWhileItsWorkerIsReplaced(t *testing.T) {
 	})
 }
 
-// watchedShards note whether a partition has been read since the first write to any, and before its own claim.
+// watchedShards have some disks come back at the first write, and note whether anyone bids for a partition.
 type watchedShards struct {
 	memstore.Shards
-	partition               string
-	written, claimed, fresh atomic.Bool
-}
-
-func (s *watchedShards) Read(shard int, q store.Query, done func(store.Page, error)) {
-	if q.Partition == s.partition && s.written.Load() && !s.claimed.Load() {
-		s.fresh.Store(true)
-	}
-	s.Shards.Read(shard, q, done)
+	comeBack  func()
+	partition string
+	claimed   atomic.Bool
 }
 
 func (s *watchedShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
@@ -192,7 +186,7 @@ func (s *watchedShards) Claim(shard int, b store.Bid, done func(store.Claim, err
 }
 
 func (s *watchedShards) Write(shard int, c store.Claim, b store.Batch, done func(error)) {
-	s.written.Store(true)
+	s.comeBack()
 	s.Shards.Write(shard, c, b, done)
 }
 
@@ -207,8 +201,12 @@ func TestTheLastOfManyLossesIsInspectedAgainWhenItsTurnComes(t *testing.T) {
 		shards := &watchedShards{Shards: memstore.NewShards(5), partition: groups[lossBatch].Partition(1)}
 		s := New(Config{Courier: new(mockup), Shards: shards}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
 		losses, _ := provision.Inspect(t.Context(), shards, groups...)
-		if err := s.goOnInBatches(t.Context(), losses); err != nil || !shards.fresh.Load() {
-			t.Errorf("inspected again: %v (%v)", shards.fresh.Load(), err)
+		shards.comeBack = sync.OnceFunc(func() { provision.Create(t.Context(), shards.Shards, losses[lossBatch]) })
+		if err := s.goOnInBatches(t.Context(), losses); err != nil || shards.claimed.Load() {
+			t.Errorf("a record that is back has been bid for: %v (%v)", shards.claimed.Load(), err)
+		}
+		if after, _ := provision.Inspect(t.Context(), shards, groups...); len(stopped(after)) > 0 {
+			t.Errorf("%d routes are still stopped", len(stopped(after)))
 		}
 	})
 }
