@@ -43,3 +43,22 @@ func TestARequestThatIsLateIsNotCalledBad(t *testing.T) {
 		})
 	}
 }
+
+// Plain requests do not go through net/http.
+func TestAPlainRequestThatIsLateIsNotCalledBad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(backendOf(ledgertest.New("r")), auth.Security{}, Limits{})
+		ours, theirs := net.Pipe()
+		defer ours.Close()
+		c := g.newConn(theirs, g.connections.Admit(theirs))
+		c.ahead = []byte(put + "Content-Length: 11\r\n\r\n")
+		go func() {
+			g.servePlain(c)
+			theirs.Close()
+		}()
+		answer, err := http.ReadResponse(bufio.NewReader(ours), nil)
+		if err != nil || answer.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("the answer is %v, %v", answer, err)
+		}
+	})
+}
