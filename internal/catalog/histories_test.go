@@ -151,3 +151,19 @@ func TestNobodyIsToldOfADeletionThatIsOverruled(t *testing.T) {
 	check(t, c.Refresh(t.Context()))
 	check(t, c.Recall(t.Context()))
 }
+
+// Why Z31 is open. The bytes are those of its test, but this disk is the first of a real route's to be mounted again.
+func TestARouteThatOnlyALateDiskListsKeepsItsName(t *testing.T) {
+	t.Parallel()
+	f := newFork(t)
+	establish(t, f.client(f.shards), []string{"a"})
+	var sold group.Group
+	f.giveUp(func(c *Client) { sold = establish(t, c, []string{"b"})[1] })
+	f.keeperStarts()
+	f.shards[3].Store(f.stray[3].Load())
+	c := f.keeperStarts()
+	check(t, c.Create(t.Context(), "", []string{"b"}, 5))
+	if got, err := c.Lookup(t.Context(), "b"); got.ID != sold.ID {
+		t.Errorf("the route starts afresh as %v, beside the records of %v (%v)", got.ID, sold.ID, err)
+	}
+}
