@@ -105,6 +105,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Z35](z35-a-machine-that-was-left-out.md) On an outside store, the original's gateway machine joined a trial
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
 - [Z17](z17-a-late-eraser.md) A keeper that was away during an acceptance erased the serving route when it came back
+- [Z46](z46-one-wrong-disk.md) An acceptance orphaned the real ledger, if one of the wrong disks was still in place
 - [Z33](z33-a-remembered-namesake.md) An acceptance orphaned the real ledger, if `up` remembered routes that it had made on the wrong disks
 - [Z30](z30-a-list-that-was-not-reaffirmed.md) After a restore, or an acceptance that was cut short, one stray disk could still delete or replace routes
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again

@@ -11,7 +11,6 @@ The route came back empty, although five disks had its bookings, and nothing nam
 The copies carry that to the keepers before the catalog serves. A deleted route never qualifies, since most of its records are closed.
 
 **Cost.** The copies are read twice more. If a route has been displaced, every route is inspected twice more. Without `--yes`, the command still describes the newer route, so it may name a greater loss than there will be.
-If even one of the wrong disks is still in place, the newer route stays, and the command says that it goes on from that disk: one record may as well be all that is left of the real ledger.
-The catalog's own log is still chosen by its term. If that is from the other history and has the name under another number, the newer route stays.
+If even one of the wrong disks is still in place, the command refuses: see [Z46](z46-one-wrong-disk.md).
 
 **Test.** `admin.TestTheDisksDecideBetweenRoutesOfTwoHistories`.

@@ -91,14 +91,14 @@ func (s *Server) acceptLosses(w http.ResponseWriter, r *http.Request) {
 
 // preferRoutesOnDisk lets the disks decide between routes of two histories that have one name or number, as when
 // `up` has made its routes anew on volumes that were not mounted. The newer entry would win, and nothing would lead
-// to the other's records again. It gives way if those are mostly there, and none of its own is: even one may be
-// all that is left of the real ledger.
+// to the other's records again. It gives way if those are mostly there, and no disk has a trace of it. It stays if it
+// is mostly there, and the other is not. Anything between is refused: even one record may be all that is left of the real ledger.
 func (s *Server) preferRoutesOnDisk(ctx context.Context) (changed bool, _ error) {
 	if err := s.checkCopies(ctx); err != nil {
 		return false, err
 	}
 	list := s.cluster.Load().catalog
-	displaced, err := list.Displaced(ctx)
+	displaced, copied, err := list.Displaced(ctx)
 	if err != nil || len(displaced) == 0 {
 		return false, err
 	}
@@ -106,24 +106,49 @@ func (s *Server) preferRoutesOnDisk(ctx context.Context) (changed bool, _ error)
 	if err != nil {
 		return false, err
 	}
-	names, numbers := map[string]bool{}, map[group.Number]bool{} // of the listed routes that stay
-	var preferred []group.Group
-	for i, inv := range slices.Backward(inventories) {
-		switch g := inv.Group; {
-		case inv.Count(provision.Unreachable) > 0:
-			return false, fmt.Errorf("%s: %w; nothing is accepted, and the call can be repeated", g.Name, provision.ErrUnreachable)
-		case i >= len(displaced):
-			if inv.Count(provision.Empty) < g.Size() {
-				names[g.Name], numbers[g.Number] = true, true
-			}
-		case inv.Count(provision.Intact, provision.Behind) < g.Quorum():
-		case !names[g.Name] && !numbers[g.Number]:
-			slog.Warn("a route whose records are on the disks takes the place of a newer one whose records are not", "route", g.Name)
-			preferred = append(preferred, g)
+	for _, inv := range inventories {
+		if inv.Count(provision.Unreachable) > 0 {
+			return false, fmt.Errorf("%s: %w; nothing is accepted, and the call can be repeated", inv.Group.Name, provision.ErrUnreachable)
 		}
+	}
+	isThere := func(inv provision.Inventory) bool { return len(shardsWithLog(inv)) >= inv.Group.Quorum() }
+	hasTrace := func(inv provision.Inventory) bool {
+		return inv.Count(provision.Empty) < inv.Group.Size() || copied[inv.Group.ID]
+	}
+	var preferred []group.Group
+	for _, inv := range inventories[:len(displaced)] {
+		var rivals []provision.Inventory
+		for _, other := range inventories {
+			if g, o := inv.Group, other.Group; o.ID != g.ID && (o.Name == g.Name || o.Number == g.Number) {
+				rivals = append(rivals, other)
+			}
+		}
+		switch {
+		case len(shardsWithLog(inv)) == 0:
+		case !isThere(inv) && slices.ContainsFunc(rivals, isThere):
+		case isThere(inv) && !slices.ContainsFunc(rivals, hasTrace):
+			preferred = append(preferred, inv.Group)
+		default:
+			return false, fmt.Errorf("%w: %s has a log on %s, and a newer route has its name or number. Nothing is accepted: see \"Disks of two histories\" in the runbook",
+				errTwoHistories, inv.Group.Name, strings.Join(shardsWithLog(inv), ", "))
+		}
+	}
+	for _, g := range preferred {
+		slog.Warn("a route whose records are on the disks takes the place of a newer one whose records are not", "route", g.Name)
 	}
 	list.Prefer(preferred...)
 	return len(preferred) > 0, nil
+}
+
+var errTwoHistories = errors.New("the disks do not decide between two histories")
+
+func shardsWithLog(inv provision.Inventory) (shards []string) {
+	for _, r := range inv.Records {
+		if r.Condition == provision.Intact || r.Condition == provision.Behind {
+			shards = append(shards, topology.ID(topology.Store, inv.Group.Shard(r.Node)))
+		}
+	}
+	return shards
 }
 
 // gone reports whether a route has turned out to be deleted since it was inspected.

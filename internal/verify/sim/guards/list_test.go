@@ -1947,8 +1947,13 @@ var guards = []guard{
 	},
 	{
 		name:  "no displaced route is preferred to one whose records are there",
-		edits: []edit{{"internal/cluster/admin/losses.go", "case !names[g.Name] && !numbers[g.Number]:", "default:"}},
+		edits: []edit{{"internal/cluster/admin/losses.go", "inv.Count(provision.Empty) < inv.Group.Size() || ", ""}},
 		test:  test{"internal/cluster/admin", "TestTheDisksDecideBetweenRoutesOfTwoHistories"},
+	},
+	{
+		name:  "no loss is accepted while the disks do not decide between two histories",
+		edits: []edit{{"internal/cluster/admin/losses.go", "case len(shardsWithLog(inv)) == 0:", "case len(shardsWithLog(inv)) < 5:"}},
+		test:  test{"internal/cluster/admin", "TestNoLossIsAcceptedOnDisksOfTwoHistories"},
 	},
 	{
 		name:  "revisions rise across the catalog's loss",
