@@ -23,7 +23,7 @@ A beckon at first went only by the spare that it named. With five servers or six
 
 The same random cuts showed two more ways. A worker had lost the spare that it was beckoned to. And a hub had kept one server of the hand, so it did not beckon, and the worker had lost just that one.
 To beckon more would have letters sent twice whenever servers are really dead. So the worker only [listens further](../mailbox/natsbox/lane.go): on the first spare if a server of its hand is down, and on the next if it is beckoned to one that is down.
-The hub looks there once it has had no answer for a second. A worker that has lost more than that is reached by way of a follower or [the keeper](a130-only-the-keeper-hears-the-workers.md).
+The hub looks there once it has had no answer for a second. A worker that has lost more than that is reached by way of a follower or [the keeper](a130-only-the-keeper-hears-the-workers.md), which [comes to the spare](z18-a-relayed-reply-missed-the-spare.md) too.
 
 **What is left.** A gateway has lost the hand, the keeper has lost that gateway's spares but not the hand, and nobody else reaches both. The keeper then sees nothing wrong, and the gateway uses no server on which anyone could hear it and tell the workers.
 With six servers or more it might share a further one, but to beckon on all would flood a large cluster that has really lost many hands.

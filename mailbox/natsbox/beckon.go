@@ -14,12 +14,16 @@ import (
 // But the other hubs are. So it beckons there, one of them passes that on by the hand, and the
 // listeners use the spare as well for a time. All of these letters hold the spare's tag.
 //
+// A hub that it writes to hears the letter on the spare, but would answer by the hand. So it beckons
+// that one by name. For all hubs to heed every beckon would flood a cluster that has really lost a hand.
+//
 // If every hub has lost the hand, no letter can tell the listeners. But a keeper then replaces the
 // workers that it does not hear, and tells their successors as it starts them: see [Post.Spares].
 const (
 	// No mailbox can have these names.
 	toHubs = "~beckon"
 	toLane = "~come"
+	toHub  = "~come~" // and the name at which it listens
 
 	// A beckon reaches one hub at random, which may have lost the hand too.
 	beckonEvery = health.Doubt
@@ -55,8 +59,22 @@ func (p *Post) beckon(ln *lane) {
 			ln.signal(toHubs, []byte(s.tag), now) // by the other spare too: the other hubs may have lost this one
 		}
 	}
-	ln.beckoning = false
+	ln.beckoning, ln.named = false, nil
 	p.planBeckon(ln)
+}
+
+// beckonByName goes before a letter, in case that is for a hub: at most once for each name between two beckons.
+func (ln *lane) beckonByName(name string, spares []*server, now time.Duration) {
+	if !ln.beckoning || !ln.stranded() || now < ln.returnUntil || ln.named[name] {
+		return
+	}
+	if ln.named == nil {
+		ln.named = map[string]bool{}
+	}
+	ln.named[name] = true
+	for _, s := range spares {
+		s.line.publish(parcel{to: mailbox.Address{Lane: ln.id, Name: toHub + name}, letter: []byte(s.tag), sent: now, copied: true}, ln, "", now)
+	}
 }
 
 // Spares names the servers by which the post hears a lane, if none of the lane's hand answers.
@@ -120,16 +138,24 @@ func (p *Post) passOnBeckons() {
 
 // heedBeckons has a lane that is listened on go where it is beckoned.
 func (p *Post) heedBeckons(ln *lane) {
-	if ln.beckoned != nil || len(p.servers) <= handSize {
+	if ln.heeding || len(p.servers) <= handSize {
 		return
 	}
-	ln.beckoned = map[*server]time.Duration{}
-	ln.listen(p.beckons(mailbox.Address{Lane: ln.id, Name: toLane}, func(ln *lane, tag []byte) { p.come(ln, string(tag)) }))
+	ln.heeding = true
+	ln.listen(p.heeder(mailbox.Address{Lane: ln.id, Name: toLane}))
+}
+
+// heeder returns a listener that goes where the beckons at an address say.
+func (p *Post) heeder(at mailbox.Address) *listener {
+	return p.beckons(at, func(ln *lane, tag []byte) { p.come(ln, string(tag)) })
 }
 
 // come has a lane use a spare as well, for a time.
 func (p *Post) come(ln *lane, tag string) {
-	if i := slices.IndexFunc(ln.order, func(s *server) bool { return s.tag == tag }); i >= 0 && ln.beckoned != nil {
+	if i := slices.IndexFunc(ln.order, func(s *server) bool { return s.tag == tag }); i >= 0 && len(p.servers) > handSize {
+		if ln.beckoned == nil {
+			ln.beckoned = map[*server]time.Duration{}
+		}
 		ln.beckoned[ln.order[i]] = p.now() + comeFor
 		p.fit(ln)
 	}

@@ -30,6 +30,7 @@ func TestFormatOfSubjects(t *testing.T) {
 	g.Pin("a letter's subject, mark and body", golden.Table{{m.Subject, m.Reply, string(m.Data)}}.Bytes())
 	golden.JSON[[]int]().Pin(g, "the flags in a mark", []int{flagSlow, flagToldSlow, flagToldUnfit})
 	golden.JSON[[]string]().Pin(g, "the names that beckons go to", []string{toHubs, toLane})
+	golden.JSON[string]().Pin(g, "what the name of a beckon to one hub begins with", toHub)
 
 	seven := newDealer(fleet(7, 2, 3))
 	var orders golden.Table

@@ -75,7 +75,9 @@ type lane struct {
 	returnUntil time.Duration
 
 	beckoning bool                      // a beckon is planned
-	beckoned  map[*server]time.Duration // until when; nil unless the lane heeds beckons
+	named     map[string]bool           // who has been beckoned by name since the last
+	heeding   bool                      // it listens for beckons
+	beckoned  map[*server]time.Duration // until when
 
 	listeners []*listener
 	chosen    []*server // the memory of the last choice, for the next

@@ -288,6 +288,33 @@ func TestAGatewayAndAWorkerMeetBeyondTheServerThatTheWorkerHasLost(t *testing.T)
 	}
 }
 
+// Bug Z18. A keeper relays for a gateway that has only a spare. Other hubs take their turns at the beckons.
+func TestAHubAnswersOneThatHasLostAWholeHand(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 4, auth.Security{})
+	cutOff := cfg
+	for i := range handSize {
+		var v *valve
+		cutOff, v = behindValve(t, cutOff, i)
+		v.kill()
+	}
+	gateway, keeper := dial(t, cutOff), dial(t, cfg)
+	everywhere := func(name string) mailbox.Address { return mailbox.Address{Lane: mailbox.AnyLane, Name: name} }
+	toAlice := mailboxtest.Listen(gateway, everywhere(alice.Name))
+	mailboxtest.Listen(dial(t, cfg), everywhere("bystander"))
+	keeper.Listen(everywhere(bob.Name), func(letter []byte) { keeper.Send(alice, letter) })
+	toAlice.Reach(t, gateway, bob, "a call, which comes back")
+
+	gateway.Close()
+	mailboxtest.Until(t, "the spare is let go", func() bool {
+		keeper.mu.Lock()
+		defer keeper.mu.Unlock()
+		ln := keeper.lane(0)
+		keeper.forgetBeckons(ln, keeper.now()+comeFor)
+		return len(ln.ways) == handSize
+	})
+}
+
 // Bug M7. Nobody can pass a beckon on by the hand, so the worker is told as it starts.
 func TestAWorkerComesToTheSparesOfHubsThatHaveAllLostItsHand(t *testing.T) {
 	t.Parallel()

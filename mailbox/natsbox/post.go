@@ -107,6 +107,9 @@ func (p *Post) forward(c parcel, now time.Duration) {
 		p.waiting.keep(c, now)
 	}
 	c.copied = c.copied || len(servers) > 1
+	if validName(c.to.Name) { // a beckon that is rerouted needs none of its own
+		ln.beckonByName(c.to.Name, servers, now)
+	}
 	for _, s := range servers {
 		s.line.publish(c, ln, m, now)
 	}
@@ -238,11 +241,17 @@ func (p *Post) Listen(at mailbox.Address, deliver func(letter []byte)) (stop fun
 }
 
 func (p *Post) listenEverywhere(who *listener) (leave func()) {
+	all := []*listener{who}
+	if len(p.servers) > handSize {
+		all = append(all, p.heeder(mailbox.Address{Lane: mailbox.AnyLane, Name: toHub + who.at.Name}))
+	}
 	for _, s := range p.servers {
 		if !p.hub {
 			p.hold(s, 0)
 		}
-		s.line.subscribe(who)
+		for _, who := range all {
+			s.line.subscribe(who)
+		}
 	}
 	if !p.hub && len(p.servers) > handSize {
 		p.passOnBeckons()
@@ -250,7 +259,9 @@ func (p *Post) listenEverywhere(who *listener) (leave func()) {
 	p.hub = true
 	return func() {
 		for _, s := range p.servers {
-			s.line.unsubscribe(who)
+			for _, who := range all {
+				s.line.unsubscribe(who)
+			}
 		}
 	}
 }
