@@ -79,7 +79,6 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
 - [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down
-- [Z39](z39-two-tables-and-one-bucket.md) The original's sweeps delete objects that a restored DynamoDB table needs
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [Z31](z31-a-route-from-another-history.md) A disk from a history that was given up brings back a route that has no records
 - [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
@@ -99,6 +98,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: lost data and wrong answers
 
+- [Z39](z39-two-tables-and-one-bucket.md) The original's sweeps deleted objects that a restored DynamoDB table needed
 - [Z9](z9-a-trial-took-the-clients.md) On an outside store, a restored cluster or a trial took the original's library clients
 - [Z38](z38-a-trials-second-start.md) A trial that had run marked the original's records as lost
 - [Z12](z12-a-restore-was-forgotten.md) Indexes came again if the data folder was lost after a restore
@@ -203,6 +203,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: hangs
 
+- [Z18](z18-a-relayed-reply-missed-the-spare.md) A keeper's relayed reply never reached a gateway that was on a spare
 - [Z13](z13-retries-escape-the-bounds.md) Retries escaped the bounds on a replay, so a new leader took ten seconds
 - [Z7](z7-a-small-max-payload.md) On a NATS server with a small `max_payload`, the log call timed out for ever
 - [Z8](z8-a-closed-record.md) One disk that remembered a lost deletion stopped its route at the next restart

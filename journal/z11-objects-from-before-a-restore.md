@@ -9,4 +9,7 @@
 **Tried.** Sweeping every boot of an erased record. That frees them, but a deletion in a trial then destroys the original's bookings: `dynamo.TestADeletionInATrialLeavesTheOriginalsValues` failed. A table cannot tell
 whether it is a trial, nor which other restored tables refer to an object. So it is not fixed, and [aws.md](../docs/aws.md#dynamodb) says how an operator removes them.
 
+A bucket now has an [owner](z39-two-tables-and-one-bucket.md), and we did not let that sweep every boot. A trial can own the bucket of an original that runs an older program, or that has not run since.
+And an operator may hand a bucket back after a restore that was a mistake. Either way the original's bookings would be gone.
+
 **Test.** `dynamo.TestADeletionAfterARestoreLeavesNoObjects` is expected to fail.

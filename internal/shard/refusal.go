@@ -13,6 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/dynamo"
 )
 
 // CodeStaysDown is the code of the problem with which a shard's control port answers
@@ -36,6 +37,18 @@ func (gate Gate) await(ctx context.Context, cfg Config, st store.Store) (keep fu
 			complain = time.Now().Add(complainEvery)
 		}
 		explainWhile(ctx, cfg, err.Error(), func() { clock.Sleep(ctx, wait) })
+	}
+}
+
+// afterTakingBucket keeps a shard down while its table's bucket is another's, whose sweeps would delete its values.
+func (gate Gate) afterTakingBucket(table *dynamo.Store) Gate {
+	return func(ctx context.Context, st store.Store) (func(context.Context, *Lease) error, error) {
+		try, cancel := context.WithTimeout(ctx, 10*time.Second)
+		defer cancel()
+		if err := table.TakeBucket(try); err != nil {
+			return nil, err
+		}
+		return gate(ctx, st)
 	}
 }
 

@@ -93,6 +93,9 @@ func Run(ctx context.Context, cfg Config, gate Gate) error {
 
 // serve serves an open store until ctx is done, the store stops, or what the gate keeps running fails.
 func serve(ctx context.Context, cfg Config, st store.Store, gate Gate) error {
+	if table, ok := st.(*dynamo.Store); ok {
+		gate = gate.afterTakingBucket(table)
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	if st, ok := st.(mortal); ok {
 		g.Go(func() error {
@@ -164,6 +167,7 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 		if err != nil {
 			return nil, err
 		}
+		st.BelongTo(cfg.Cluster, cfg.storeStamp().Number)
 		if cfg.Number < max(cfg.Stores, 1) { // the first shard of each table
 			st.SweepErasedEvery(sweepErasedEvery)
 		}

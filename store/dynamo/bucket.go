@@ -214,6 +214,13 @@ func (s *Store) Sweep(ctx context.Context, partition string) error {
 			}
 		}
 	}
+	if len(garbage) == 0 {
+		return nil
+	}
+	// This comes last. However long the sweep is then paused, it deletes only what was garbage before a handover.
+	if err := s.checkOwner(ctx); err != nil {
+		return err
+	}
 	return s.bucket.delete(ctx, partition, slices.Collect(maps.Keys(garbage)))
 }
 

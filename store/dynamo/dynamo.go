@@ -51,6 +51,9 @@ type Store struct {
 	boot   store.Boot
 	seen   atomic.Pointer[time.Time] // when a call began that this very table has answered
 
+	arn      string // the table's
+	ownerKey string // of the object that names the bucket's owner; see [Store.BelongTo]
+
 	http     *http.Client
 	requests *limiter.Limiter
 	reads    *limiter.Limiter
@@ -107,7 +110,7 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 	})}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.seen.Store(new(time.Now()))
-	if s.boot, err = s.identify(ctx); err != nil {
+	if s.boot, s.arn, err = s.identify(ctx); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("dynamo: table %s: %w", at.table, err)
 	}

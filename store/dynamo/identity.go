@@ -19,19 +19,19 @@ import (
 // It spans two calls in a row that are answered in time, so that a slow table is not asked more.
 const swapTime = 2 * store.Timeout
 
-// identify returns the boot. DynamoDB never rolls a table back, and restores a
+// identify returns the boot and the ARN. DynamoDB never rolls a table back, and restores a
 // backup only as a new one, so the table's identity will do.
-func (s *Store) identify(ctx context.Context) (store.Boot, error) {
+func (s *Store) identify(ctx context.Context) (store.Boot, string, error) {
 	out, err := persist(ctx, s.table.db.DescribeTable, &dynamodb.DescribeTableInput{TableName: s.table.name})
 	if err != nil {
-		return 0, err
+		return 0, "", err
 	}
 	if len(out.Table.Replicas) > 0 {
-		return 0, errors.New("it is a global table, where a write in one region can undo a claim in another")
+		return 0, "", errors.New("it is a global table, where a write in one region can undo a claim in another")
 	}
 	h := fnv.New64a()
 	fmt.Fprint(h, aws.ToString(out.Table.TableArn), aws.ToTime(out.Table.CreationDateTime).Unix())
-	return max(1, store.Boot(h.Sum64())), nil
+	return max(1, store.Boot(h.Sum64())), aws.ToString(out.Table.TableArn), nil
 }
 
 // whileTheTableLasts stops the store when its table is gone. The next table of that name is another,
@@ -88,7 +88,7 @@ func (s *Store) wasJustSeen() bool {
 // confirm returns nil if the table is still the one that was opened, and stops the store if it is another.
 func (s *Store) confirm(ctx context.Context) error {
 	began := time.Now()
-	boot, err := s.identify(ctx)
+	boot, _, err := s.identify(ctx)
 	switch {
 	case err != nil:
 		return fmt.Errorf("cannot identify the table: %w", err)

@@ -2,12 +2,14 @@ package dynamo
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -67,9 +69,70 @@ func TestADeletionAfterARestoreLeavesNoObjects(t *testing.T) {
 	knownissue.Expect(t, "Z11", "objects are left", err)
 }
 
+// Bug Z39. The bucket is handed over while the original still runs.
 func TestTheOriginalsSweepLeavesARestoredTablesValues(t *testing.T) {
 	original, restored := twoTables(t)
+	original.BelongTo("ours", 0)
+	restored.BelongTo("ours", 0)
+	golden.Must(0, original.TakeBucket(t.Context()))
+	if restored.TakeBucket(t.Context()) == nil {
+		t.Fatal("both tables own the bucket")
+	}
+	golden.Must(restored.bucket.s3.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: restored.bucket.name, Key: &restored.ownerKey}))
+	golden.Must(0, original.Write(t.Context(), claim(t, original, "p", store.LastIncarnation), store.Batch{Deletes: [][]byte{[]byte("k")}}))
+	sweep := func() {
+		t.Helper()
+		if _, err := original.Read(t.Context(), store.Query{Partition: "p"}); err == nil {
+			t.Error("the eraser is told that it has finished")
+		}
+		wantCount(t, restored, 1)
+	}
+	sweep()
+	golden.Must(0, restored.TakeBucket(t.Context()))
+	sweep()
+	if original.TakeBucket(t.Context()) == nil {
+		t.Error("the original has taken the bucket back")
+	}
+}
+
+func TestOnlyCopiesOfOneTableContendForABucket(t *testing.T) {
+	cloud := awstest.StartStorage(t)
+	take := func(table, bucket, cluster string, number int) (*Store, error) {
+		s := open(t, fmt.Sprintf("dynamodb://%s?bucket=%s&endpoint=%s", table, bucket, cloud.Endpoint))
+		s.BelongTo(cluster, number)
+		return s, s.TakeBucket(t.Context())
+	}
+	first, _ := cloud.NewStore(t)
+	second, _ := cloud.NewStore(t)
+	owner := golden.Must(take(first, first, "ours", 0))
+	if want := "owners/" + first + "/ours.0"; owner.ownerKey != want {
+		t.Errorf("the owner is named in %s, and other versions look in %s", owner.ownerKey, want)
+	}
+	golden.Must(owner.bucket.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &second, Key: &owner.ownerKey, Body: strings.NewReader(owner.arn)}))
+	cloud.Restore()
+	for _, c := range []struct {
+		who, table, bucket, cluster string
+		number                      int
+	}{
+		{"a table that was restored under the owner's name", first, first, "ours", 0},
+		{"the cluster's other table", second, first, "ours", 1},
+		{"another cluster's table", second, first, "theirs", 0},
+		{"a copy, on a copy of the bucket", second, second, "ours", 0},
+	} {
+		if _, err := take(c.table, c.bucket, c.cluster, c.number); err != nil {
+			t.Errorf("%s: %v", c.who, err)
+		}
+	}
+}
+
+func TestTheOwnerSweeps(t *testing.T) {
+	original, _ := twoTables(t)
+	original.BelongTo("ours", 0)
+	golden.Must(0, original.TakeBucket(t.Context()))
 	erase(t, original)
-	_, err := restored.Read(t.Context(), store.Query{Partition: "p"})
-	knownissue.Expect(t, "Z39", "NoSuchKey", err)
+	golden.Must(0, original.sweepErased(t.Context()))
+	b := original.bucket
+	if left := golden.Must(b.s3.ListObjectsV2(t.Context(), &s3.ListObjectsV2Input{Bucket: b.name})).Contents; len(left) != 1 || *left[0].Key != original.ownerKey {
+		t.Errorf("%d objects are left, want the one that names the owner", len(left))
+	}
 }

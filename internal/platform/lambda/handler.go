@@ -114,6 +114,7 @@ func openShards(ctx context.Context, payload invocation.Payload) (shards, error)
 		table.Close()
 		return nil, fmt.Errorf("the table in the function's %s: %w", EnvStore, err)
 	}
+	table.BelongTo(cfg.Cluster, 0) // the shards that serve it have taken its bucket
 	return newEveryShard(table), nil
 }
 

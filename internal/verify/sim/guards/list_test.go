@@ -33,6 +33,16 @@ var guards = []guard{
 		test:  test{"internal/cluster/progress", "TestEveryShortStoryOfAccidents"},
 	},
 	{
+		name:  "a table does not serve from another's bucket",
+		edits: []edit{{"internal/shard/shard.go", "gate = gate.afterTakingBucket(table)", "_ = table"}},
+		test:  test{"internal/shard", "TestAShardStaysDownWhileItsBucketIsAnothers"},
+	},
+	{
+		name:  "only a bucket's owner sweeps it",
+		edits: []edit{{"store/dynamo/bucket.go", "if err := s.checkOwner(ctx); err != nil {", "if false {"}},
+		test:  test{"store/dynamo", "TestTheOriginalsSweepLeavesARestoredTablesValues"},
+	},
+	{
 		name:  "a stand-in replaces what it has refilled",
 		edits: []edit{{progress, "return held || !r.Partial", "return held && false || !r.Partial"}},
 		test:  test{"internal/cluster/progress", "TestEveryShortStoryOfAccidents"},
