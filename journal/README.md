@@ -298,6 +298,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Z37](z37-a-ttl-of-zero.md) `--ttl 0` held seats for ten minutes
 - [Z15](z15-a-gap-in-the-mail-undid-a-verdict.md) A gap in a worker's mail made the keeper doubt a dead link that it had already found
 - [Z6](z6-a-late-request-called-bad.md) A gateway that woke from a pause answered valid requests with 400
+- [Z47](z47-no-answer-before-the-deletion.md) A route whose deletion had been undone was not reminded, if it had never answered that client before
 - [Z32](z32-no-reminders-after-a-lost-deletion.md) A gateway or library client never again reminded a route whose deletion had been undone
 - [Y2](y2-no-room-for-a-date.md) A route's deletion did not end while most of its disks had no room at all
 - [A33](a33-a-dead-witness-at-every-step.md) With the lease, a power cut beside a dead keeper's machine took over five seconds

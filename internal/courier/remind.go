@@ -46,7 +46,8 @@ func (c *Courier) noteCommitted(d *destination, p mail.Place) {
 	if !p.Supersedes(d.committed) {
 		return
 	}
-	revived := d.deleted && d.committed.LogIndex != 0 && !p.Comparable(d.committed) && d.committed.Before(p)
+	// A first place may be from before the deletion, but nothing shows that, and a needless reminder does no harm.
+	revived := d.deleted && (d.committed.LogIndex == 0 || !p.Comparable(d.committed) && d.committed.Before(p))
 	if revived {
 		d.deleted = false
 	}

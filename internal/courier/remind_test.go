@@ -77,3 +77,14 @@ func TestAGroupWhoseDeletionIsUndoneIsRemindedAgain(t *testing.T) {
 		}
 	}
 }
+
+// Bug Z47. The courier's call had no answer before the deletion.
+func TestAGroupThatFirstAnswersAfterItsDeletionIsUndoneIsReminded(t *testing.T) {
+	t.Parallel()
+	r := newRig()
+	r.Forget(three.ID)
+	r.hear(mail.Reply{Serial: 1, Verdict: mail.Answered, From: 1, Leader: 1, Term: 2000, Committed: mail.Place{Era: 1, Term: 2000, LogIndex: 3}})
+	if got := r.reminded(3 * remindEvery); len(got) != 3 {
+		t.Errorf("reminded %v", got)
+	}
+}

@@ -1951,6 +1951,11 @@ var guards = []guard{
 		test:  test{"internal/courier", "TestAGroupWhoseDeletionIsUndoneIsRemindedAgain"},
 	},
 	{
+		name:  "a group that first answers after its deletion is reminded",
+		edits: []edit{{"internal/courier/remind.go", "d.committed.LogIndex == 0 || !p.", "d.committed.LogIndex != 0 && !p."}},
+		test:  test{"internal/courier", "TestAGroupThatFirstAnswersAfterItsDeletionIsUndoneIsReminded"},
+	},
+	{
 		name:  "a displaced route whose records are there is preferred",
 		edits: []edit{{"internal/cluster/admin/losses.go", "list.Prefer(preferred...)", ""}},
 		test:  test{"internal/cluster/admin", "TestTheDisksDecideBetweenRoutesOfTwoHistories"},
