@@ -293,6 +293,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: other broken promises
 
+- [Z19](z19-a-false-rewind.md) A follower was told that the log had gone back, when a leader was only paused
 - [Z16](z16-workers-outlive-a-hung-launcher.md) Workers outlived `--lifetime` while their launcher hung
 - [Z36](z36-log-jumped-over-a-trim.md) `mayfly log` jumped over a trim, and ended well
 - [Z37](z37-a-ttl-of-zero.md) `--ttl 0` held seats for ten minutes

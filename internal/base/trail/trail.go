@@ -77,6 +77,7 @@ type reader[E any] struct {
 	seen   *E     // the last entry, if there has been one
 	at     uint64 // its index, or else where reading began
 	next   uint64 // the log had no later entry before this index
+	cut    uint64 // the last index that was trimmed before there was an entry, or 0
 	oldest bool   // nothing before at can be read
 }
 
@@ -92,7 +93,16 @@ func (r *reader[E]) read() (Page[E], error) {
 	switch {
 	case trimmed && first <= max(r.next, r.from): // nothing is missed, but there is nothing to compare
 		page, err = r.Read(first)
-	case err != nil || r.seen == nil:
+		if r.seen == nil {
+			r.at, r.cut = max(first, 2)-1, first-1
+		}
+	case err != nil:
+	case r.seen == nil:
+		// A new leader may have yet to trim what the last one did. If the last of those entries
+		// is there, the log has not gone back to before it, and can be known by it.
+		if len(page.Entries) > 0 && r.Index(page.Entries[0]) == r.cut && r.cut < r.from {
+			r.seen, page.Entries = new(page.Entries[0]), page.Entries[1:]
+		}
 	case len(page.Entries) == 0 || !r.Same(page.Entries[0], *r.seen):
 		err = ErrRewound
 	default:
