@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
@@ -157,10 +158,13 @@ func TestNoIndexComesAgainIfTheCardIsLostAfterARestore(t *testing.T) {
 	check(t, c.WaitReady(deadline(t)))
 	check(t, c.Stop())
 
-	id := must(datadir.ReadCard(dir)).Cluster
+	lost := must(datadir.ReadCard(dir))
 	check(t, os.Remove(filepath.Join(dir, datadir.CardFile)))
-	c = beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "1", "--cluster-id", id}})
+	c = beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "1", "--cluster-id", lost.Cluster}})
 	check(t, c.WaitReady(deadline(t)))
+	if now := must(datadir.ReadCard(dir)).LastInstance; group.LineageOf(now) != group.LineageOf(lost.LastInstance) {
+		t.Errorf("instance %s is not of the lineage of %s", now, lost.LastInstance)
+	}
 	if next := c.nextIndex("new"); next <= given {
 		t.Errorf("the route goes on from index %d, and had come to %d", next, given)
 	}

@@ -103,6 +103,9 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Z38](z38-a-trials-second-start.md) A trial that had run marked the original's records as lost
 - [Z12](z12-a-restore-was-forgotten.md) Indexes came again if the data folder was lost after a restore
 - [Z35](z35-a-machine-that-was-left-out.md) On an outside store, the original's gateway machine joined a trial
+- [Z55](z55-a-restore-split-in-two.md) One restored cluster split into two lineages, and never served again
+- [Z56](z56-a-trial-joined-a-left-out-seed.md) At its first restart, a trial joined a seed that had been left out
+- [Z57](z57-a-trials-date-went-home.md) A machine that stayed out of a trial took the trial's date home
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
 - [Z17](z17-a-late-eraser.md) A keeper that was away during an acceptance erased the serving route when it came back
 - [Z46](z46-one-wrong-disk.md) An acceptance orphaned the real ledger, if one of the wrong disks was still in place

@@ -8,7 +8,6 @@
 
 **Fix.** Each shard keeps the date in its entry. `up` reads it there if it is given `--cluster-id` and has no card.
 
-**Cost.** The entry has the member `restored`, which an older program ignores and drops. Such a start opens each shard once more, and in a restored cluster it counts as a restore: if every seed starts so,
-library clients must dial again, and [other machines](z35-a-machine-that-was-left-out.md) need new folders too. The date is still lost with the folder if no shard has yet run since the restore.
+**Cost.** The entry has the member `restored`, which an older program ignores and drops. Such a start opens each shard once more, and reads the [lineage](z55-a-restore-split-in-two.md) there too. The date is still lost with the folder if no shard has yet run since the restore.
 
 **Test.** `e2e.TestNoIndexComesAgainIfTheCardIsLostAfterARestore`, which failed without the fix.

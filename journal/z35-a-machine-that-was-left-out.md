@@ -13,6 +13,6 @@ Neither rule binds a machine with shards on its own disks: their stamps and hist
 **Cost.** A machine that is left out of a restore stays out, as it always has on disks, until it is restored too or given a new data folder. Restored machines wait while a seed that was left out runs. One that is restored late waits for three seeds that were not.
 A seed's answer has the members `lineage` and `joined`, which an older program ignores.
 
-Seeds that are both running still settle on the oldest instance, whatever its lineage, since two may draw at once. So a seed that was left running, and was cut off as the others started, is kept out only by the [assumption](../docs/promises.md#and-a-cluster-knows-its-own) about cluster files.
+This rule was broken, and has been remade: see [Z55](z55-a-restore-split-in-two.md) and [Z56](z56-a-trial-joined-a-left-out-seed.md).
 
 **Test.** `instance.TestAMachineThatWasLeftRunningStaysOutOfARestoredCluster`, which failed without the fix, and `TestWhichLineageIsJoined`.

@@ -11,7 +11,7 @@ The date of the restore cannot tell them apart: each machine has its own, and th
 **Fix.** An instance's name has a [lineage](../internal/cluster/instance/lineage.go), which a restart takes from the last name, and a restore draws anew. A shard names its instance only to callers of
 its lineage. That holds for every kind of store, both ways, and for older clients. Workers never follow a cluster to another instance. Keepers and gateways go with their machine: see [Z35](z35-a-machine-that-was-left-out.md).
 
-**Cost.** `Dial` refuses a restored folder in which the cluster has yet to run. An older program draws names without a lineage, so it still has the bug, and if it starts a stopped cluster that had a lineage, the clients
-must dial again. A plain copy of the folders is no restore, and has the original's lineage.
+**Cost.** `Dial` refuses a restored folder in which the cluster has yet to run. An older program draws names without a lineage, so it still has the bug, and it
+[must not start](z56-a-trial-joined-a-left-out-seed.md) a stopped cluster that has one. A plain copy of the folders is no restore, and has the original's lineage.
 
 **Test.** `e2e.TestATrialAndItsOriginalKeepTheirOwnLibraryClients`, which failed without the fix, and `instance.TestWhichLineageIsDrawn`.

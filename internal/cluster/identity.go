@@ -34,7 +34,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		return err
 	}
 	m.cluster, m.founding, m.lastInstance = cmp.Or(card.Cluster, m.ClusterID), card.Founding, card.LastInstance
-	m.restored, m.lifted = card.Restored, card.Lifted
+	m.restored, m.lifted, m.mark = card.Restored, card.Lifted, card.Mark
 	if m.ClusterID != "" && m.ClusterID != m.cluster {
 		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, m.cluster)
 	}
@@ -48,6 +48,13 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		m.recallRestore(ctx)
 	}
 	if card.Restored != 0 && card.LastInstance == "" {
+		if m.mark == "" { // it is stored before any seed hears of it
+			m.mark = instance.NewMark()
+			card.Mark = m.mark
+			if err := m.folder.WriteCard(card); err != nil && !errors.Is(err, syscall.ENOSPC) { // see writeCard
+				return err
+			}
+		}
 		return m.dateRestore(ctx, card)
 	}
 	return nil
@@ -159,7 +166,7 @@ func (m *machine) identifyTable(ctx context.Context) error {
 // newMember returns this machine's part in agreeing on the cluster and its instance.
 func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Member {
 	return instance.New(instance.Config{
-		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance, OwnDisks: !m.hasOutsideStore(),
+		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance, Mark: m.mark, OwnDisks: !m.hasOutsideStore(),
 		State: instance.State{Cluster: m.cluster, Stamped: m.stamped, Restored: m.restored, NodesPerWorker: m.NodesPerWorker},
 		Remember: func(ctx context.Context, cluster string, drawn bool) error {
 			m.cluster, m.founding = cluster, drawn

@@ -86,15 +86,17 @@ func (m *machine) dateRestore(ctx context.Context, card datadir.Card) error {
 	return nil
 }
 
-// recallRestore takes the date of the last restore from the shards, for a folder that has lost its card.
+// recallRestore takes the date and lineage of the last restore from the shards, for a folder that has lost its card.
 // A route that has had no write since then has yet to leap by it. A shard that cannot be read will not serve either.
 func (m *machine) recallRestore(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	for _, s := range m.ownShards() {
 		err := stepOn(ctx, m.configureShard(s), func(ctx context.Context, st store.Store, shard int, _ []group.Group) error {
-			date, err := progress.Restored(ctx, st, shard)
-			m.restored = max(m.restored, date)
+			date, lineage, err := progress.Restored(ctx, st, shard)
+			if date > m.restored { // the machine has run since, so it must not pass for newly restored
+				m.restored, m.lastInstance = date, group.InstanceName("forgotten", lineage, m.NodesPerWorker)
+			}
 			return err
 		})
 		if err != nil {

@@ -76,6 +76,7 @@ type machine struct {
 	restored     int64      // likewise
 	lifted       int64      // likewise
 	instance     string     // empty until it has joined one
+	mark         string     // see datadir.Card
 	lastInstance string     // the last one that it has run in
 	table        store.Boot // of the DynamoDB table that its keepers vouch for
 }

@@ -57,6 +57,8 @@ type Card struct {
 	Restored int64 `json:"restored,omitempty"`
 	// Lifted is the date to which `up` has raised the terms in this machine's outside stores since then, or 0.
 	Lifted int64 `json:"lifted,omitempty"`
+	// Mark is drawn when `up` first runs in a restored folder, and may become a part of the cluster's lineage.
+	Mark string `json:"mark,omitempty"`
 	// LastInstance is the last that the machine was in. Store names one only while it still is.
 	LastInstance string `json:"last_instance,omitempty"`
 	// Path is where the folder was when `up` last ran in it. A restored one has none.

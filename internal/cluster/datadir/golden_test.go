@@ -57,4 +57,5 @@ func TestFormatOfTheCard(t *testing.T) {
 	})
 	file.Pin(g, "a restored cluster.json", Card{Format: 3, Cluster: "cluster", Restored: 1_800_000_000_000})
 	file.Pin(g, "a restored cluster.json, with its terms lifted", Card{Format: 3, Cluster: "cluster", Restored: 1_800_000_000_000, Lifted: 1_800_000_000_000})
+	file.Pin(g, "a restored cluster.json, with its mark", Card{Format: 3, Cluster: "cluster", Restored: 1_800_000_000_000, Mark: "abcdef"})
 }

@@ -108,6 +108,7 @@ type box struct {
 	cluster  string // what its folder says
 	restored int64  // likewise
 	last     string // likewise
+	mark     string // likewise
 	cause    error  // of its latest wait
 }
 
@@ -146,7 +147,7 @@ func fileOf(boxes []*box) topology.Topology {
 func (b *box) start(file []*box) {
 	b.stop()
 	control, _ := httpjson.NewClient(auth.Security{})
-	m := New(Config{Self: b.host, Topology: fileOf(file), State: State{Cluster: b.cluster, Restored: b.restored}, Last: b.last, Control: control,
+	m := New(Config{Self: b.host, Topology: fileOf(file), State: State{Cluster: b.cluster, Restored: b.restored}, Last: b.last, Mark: b.mark, Control: control,
 		Remember: func(_ context.Context, cluster string, _ bool) error { b.cluster = cluster; return nil },
 	})
 	b.member.Store(m)

@@ -2,71 +2,96 @@ package instance
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
 // A restore keeps the cluster's ID if the stores are outside, so the ID cannot tell it from a restart.
-// A lineage can: it is a part of an instance's name that a restart keeps, and a restore draws anew.
+// A lineage can: it is a part of an instance's name that a restart keeps, and a restore makes anew.
 // Shards name their instance only to callers of its lineage, and a machine stays in its own.
+//
+// Each restored folder has a random mark, and a new lineage is the marks of a majority of the seeds.
+// A crash may have them make another, but two majorities share a seed, and lineages that share a mark
+// are the same. So one restore cannot split. A seed that has run gives no mark, so a restore never
+// has the lineage of its original.
 
-// newLineage returns a lineage that sorts after those of earlier restores.
-func newLineage(restored int64) string { return fmt.Sprintf("%012x%s", restored, NewName()[:8]) }
+// NewMark draws the mark of a restored folder.
+func NewMark() string { return NewName()[:group.MarkSize] }
 
-// lineage returns that of an instance which this seed draws. One that has never joined goes by the others.
-// It takes the latest restore's, unless more of them have run than are newly restored: then those are late.
-func (p poll) lineage() string {
+// backs reports whether a machine is of a lineage. One with a new folder, or an older program, is of any.
+func (s State) backs(lineage string) bool {
+	return !s.Joined && s.Lineage == "" || group.SameLineage(s.Lineage, lineage)
+}
+
+// backers returns the answers of this cluster's seeds that back a lineage.
+func (p poll) backers(lineage string) (backers []State) {
+	for _, a := range p.answers {
+		if a != nil && a.Cluster == p.own.Cluster && a.backs(lineage) {
+			backers = append(backers, *a)
+		}
+	}
+	return backers
+}
+
+// lineage returns that of an instance which this seed would draw. One that has never joined takes
+// whichever has the most backers: one in which a seed has run, or a new one, if most have yet to run.
+func (p poll) lineage() (best string) {
 	if p.own.Joined {
 		return p.own.Lineage
 	}
-	var old, restored string
-	var lead int
+	var choices []string
+	var marks string
+	var unjoined int
 	for _, a := range p.answers {
 		switch {
 		case a == nil || a.Cluster != p.own.Cluster:
 		case a.Joined:
-			old, lead = max(old, a.Lineage), lead+1
-		case a.Lineage != "":
-			restored, lead = max(restored, a.Lineage), lead-1
+			choices = append(choices, a.Lineage)
+		default:
+			marks, unjoined = marks+a.Lineage, unjoined+1
 		}
 	}
-	if lead > 0 {
-		return old
+	if unjoined >= p.majority() {
+		choices = append(choices, marks)
 	}
-	return max(old, restored)
+	var most int
+	for _, lineage := range choices {
+		if n := len(p.backers(lineage)); n > most {
+			best, most = lineage, n
+		}
+	}
+	return best
 }
 
 var (
 	errParted  = errors.New("the seeds and this machine have been parted by a restore: leave it off, or restore it as they were, or give it a new data folder")
-	errLeftOut = errors.New("this machine has been restored, and a seed runs that seems to have been left out: stop that one, or if it was restored too, start the other seeds")
+	errLeftOut = errors.New("a seed runs that seems to have been left out of a restore, or to be of another: stop that one, or if it was restored too, start the other seeds")
 )
 
-// checkLineage returns an error if a restore lies between this machine and the instance that it would be in next.
-func (p poll) checkLineage(next State) error {
+// checkLineage returns an error if a restore may lie between this machine and the instance that it would
+// be in next. To draw one takes a majority of backers, and so does joining for a seed that was restored late.
+func (p poll) checkLineage(next State, draws bool) error {
 	lineage := group.LineageOf(next.Instance)
+	backed := len(p.backers(lineage)) >= p.majority()
 	switch {
-	case next.Instance == "" || lineage == p.own.Lineage:
+	case next.Instance == "", p.own.backs(lineage) && (backed || !draws), !p.own.Joined && backed:
 		return nil
-	case p.rank >= 0 && p.own.Instance != "": // seeds that drew at once must still settle on one
-		return nil
-	case p.own.Joined && lineage == "" && next.Restored != 0: // an older program drew it
-		return nil
-	case p.own.Joined:
+	case p.own.Joined && (backed || p.isOutvoted()):
 		return errParted
-	case lineage > p.own.Lineage:
-		return nil
 	}
-	// Each machine has its own date. But an instance of this restore was drawn with the latest
-	// lineage of a majority, while one from before it is older than all that were restored.
-	var backers int
-	for _, a := range p.answers {
-		if a != nil && a.Cluster == p.own.Cluster && a.Lineage <= lineage {
-			backers++
-		}
+	return errLeftOut
+}
+
+// isOutvoted reports whether most of the seeds have answered, and do not back this machine's lineage.
+func (p poll) isOutvoted() bool {
+	return p.answered()-len(p.backers(p.own.Lineage)) >= p.majority()
+}
+
+// restored returns the latest restore that this machine or a backer of a lineage knows of.
+func (p poll) restored(lineage string) int64 {
+	latest := p.own.Restored
+	for _, a := range p.backers(lineage) {
+		latest = max(latest, a.Restored)
 	}
-	if backers < p.majority() {
-		return errLeftOut
-	}
-	return nil
+	return latest
 }

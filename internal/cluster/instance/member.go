@@ -47,6 +47,8 @@ type Config struct {
 	Control  *httpjson.Client
 	// Last is the instance that the machine was last in, if any.
 	Last string
+	// Mark is as in datadir.Card.
+	Mark string
 	// OwnDisks says that the machine's shards, if it has any, use no outside store.
 	OwnDisks bool
 	// Remember stores the cluster's ID, once it has been learned or drawn, or
@@ -80,8 +82,8 @@ type question struct {
 // New returns a member that is in no instance.
 func New(cfg Config) *Member {
 	cfg.State.Lineage, cfg.State.Joined = group.LineageOf(cfg.Last), cfg.Last != ""
-	if cfg.State.Restored != 0 && !cfg.State.Joined {
-		cfg.State.Lineage = newLineage(cfg.State.Restored)
+	if !cfg.State.Joined {
+		cfg.State.Lineage = cfg.Mark
 	}
 	return &Member{
 		cfg: cfg, nonce: rand.Text(), state: cfg.State, topology: cfg.Topology, shards: cfg.Topology.ShardsOn(cfg.Self),
@@ -256,20 +258,22 @@ func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	fresh := p.own
 	fresh.Instance = group.InstanceName(NewName(), p.lineage(), fresh.NodesPerWorker)
 	next, cause := p.instance(fresh)
-	// A machine with disks of its own is judged by their stamps and histories.
-	if err := p.checkLineage(next); err != nil && !(p.hasShards && m.cfg.OwnDisks) {
-		next, cause = State{}, err
-	}
 	draws := next.Instance == fresh.Instance
+	// A machine with disks of its own is judged by their stamps and histories, except as it picks the lineage.
+	exempt := p.hasShards && m.cfg.OwnDisks && (p.own.Joined || !draws)
+	if err := p.checkLineage(next, draws); err != nil && !exempt {
+		next, cause, draws = State{}, err, false
+	}
 	if draws {
 		survivor := m.survivor(ctx)
 		fresh.Began = time.Now().UnixMilli()
 		next = cmp.Or(survivor, fresh)
 	}
 	own := p.own
-	own.Instance, own.Began, own.Restored = next.Instance, next.Began, p.restored()
+	own.Instance, own.Began = next.Instance, next.Began
 	if own.Instance != "" {
 		own.Lineage, own.Joined = group.LineageOf(own.Instance), true
+		own.Restored = p.restored(own.Lineage)
 	}
 	m.setState(own)
 	if draws {
@@ -301,7 +305,7 @@ func (m *Member) poll(ctx context.Context, seeds []topology.Machine) poll {
 }
 
 // pollFor asks all the seeds at once, as a machine with some shards. One that is starting
-// stops at a majority with an offer, so that a seed that hangs does not hold it up. A seed
+// stops at a majority with an offer that it may take, so that a seed that hangs does not hold it up. A seed
 // needs that majority besides itself, or must hear the rest out.
 func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards []int) poll {
 	own, _ := m.snapshot()
@@ -321,20 +325,22 @@ func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards [
 	}
 	p.rank = slices.Index(p.seeds, m.cfg.Self)
 
-	var offered bool
+	var offer State
 	for range seeds {
 		r := <-replies
 		problem, refused := errors.AsType[*httpjson.Problem](r.err)
 		switch {
 		case r.err == nil:
 			p.answers[r.rank] = &r.state
-			offered = offered || r.state.Instance != "" && r.state.Cluster == own.Cluster
+			if r.state.Instance != "" && r.state.Cluster == own.Cluster {
+				offer = r.state
+			}
 		case refused && problem.Code == codeStranger:
 			p.disowned++
 		case refused && problem.Code == codeDisputed:
 			p.disputes = append(p.disputes, problem.Detail)
 		}
-		if own.Instance == "" && offered && p.answered() >= p.majority()+min(p.rank+1, 1) {
+		if own.Instance == "" && offer.Instance != "" && p.answered() >= p.majority()+min(p.rank+1, 1) && p.checkLineage(offer, false) == nil {
 			break
 		}
 	}

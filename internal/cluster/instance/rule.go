@@ -38,7 +38,7 @@ type State struct {
 	// Restored is as in datadir.Card. A machine that was not restored itself learns it from the seeds.
 	Restored int64 `json:"restored,omitempty"`
 	// Lineage is that of the last instance that the machine was in, if it has Joined one.
-	// If not it is a new one after a restore, and otherwise empty. See lineage.go.
+	// If not it is the folder's mark after a restore, and otherwise empty. See lineage.go.
 	Lineage string `json:"lineage,omitempty"`
 	Joined  bool   `json:"joined,omitempty"`
 
@@ -223,15 +223,4 @@ func (p poll) errSilent() error {
 		return errors.New("the other machines have yet to learn the cluster's ID")
 	}
 	return fmt.Errorf("no answer from %v, which must be up, share this machine's secret, and be able to reach it", silent)
-}
-
-// restored returns the latest restore that this machine or a seed of its cluster knows of.
-func (p poll) restored() int64 {
-	latest := p.own.Restored
-	for _, a := range p.answers {
-		if a != nil && a.Cluster == p.own.Cluster {
-			latest = max(latest, a.Restored)
-		}
-	}
-	return latest
 }

@@ -155,7 +155,7 @@ func (d *disk) admit(ctx context.Context) error {
 		return err
 	}
 	// An original that was stopped when it was copied has nothing that its trial lacks, and so passes for being behind.
-	if len(v.Missed) > 0 && found.Location != "" && found.Location == d.cfg.Location() && found.Lineage != group.LineageOf(d.cfg.Instance) {
+	if len(v.Missed) > 0 && found.Location != "" && found.Location == d.cfg.Location() && !group.SameLineage(found.Lineage, group.LineageOf(d.cfg.Instance)) {
 		return errOtherLineage
 	}
 	if len(v.Unheard) > 0 {
@@ -521,10 +521,10 @@ func (d *disk) awaitWhole(ctx context.Context) {
 
 var errOtherLineage = errors.New("its --store was last used by another copy of this cluster, on the other side of a restore. Give the right one, or an empty one")
 
-// Restored returns the date of the last restore that a shard has run under, or 0.
-func Restored(ctx context.Context, st store.Store, number int) (int64, error) {
+// Restored returns the date of the last restore that a shard has run under, or 0, and the lineage that it ran in.
+func Restored(ctx context.Context, st store.Store, number int) (date int64, lineage string, _ error) {
 	e, _, err := readEntry(ctx, st, number)
-	return e.Restored, err
+	return e.Restored, e.Lineage, err
 }
 
 var errAnotherTable = errors.New("its --store is not the table that it last served, but a copy, which may lack bookings. Give the right one, or restore the data folders too: see \"A shard stays down\" in the runbook")

@@ -89,6 +89,21 @@ func InstanceName(random, lineage string, nodesPerWorker int) string {
 	return random + "-" + strconv.Itoa(nodesPerWorker)
 }
 
+// MarkSize is the length of each of the marks of which a lineage is made.
+const MarkSize = 6
+
+// SameLineage reports whether two lineages are of one restore, or both of none. See package instance.
+func SameLineage(a, b string) bool {
+	for i := 0; i+MarkSize <= len(a); i += MarkSize {
+		for j := 0; j+MarkSize <= len(b); j += MarkSize {
+			if a[i:i+MarkSize] == b[j:j+MarkSize] {
+				return true
+			}
+		}
+	}
+	return a == b
+}
+
 // LineageOf returns the part of an instance's name that a restart keeps and a restore draws
 // anew. It is empty until the first restore.
 func LineageOf(instance string) string {

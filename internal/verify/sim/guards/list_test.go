@@ -612,6 +612,16 @@ var guards = []guard{
 		test:  test{"internal/cluster/instance", "TestASeedAndItsSuccessorAreNeverBothLetIn"},
 	},
 	{
+		name:  "a seed draws only in a lineage that most back",
+		edits: []edit{{"internal/cluster/instance/lineage.go", "(backed || !draws)", "true"}},
+		test:  test{"internal/cluster/instance", "TestEveryOrderOfRestoresAndStarts"},
+	},
+	{
+		name:  "a new lineage has the marks of most seeds",
+		edits: []edit{{"internal/cluster/instance/lineage.go", "unjoined >= p.majority()", "unjoined > 0"}},
+		test:  test{"internal/cluster/instance", "TestEveryOrderOfRestoresAndStarts"},
+	},
+	{
 		name:  "a new shard needs most of the seeds",
 		edits: []edit{{"internal/cluster/instance/rule.go", "!p.hasShards && !objected", "!objected"}},
 		test:  test{"internal/cluster/instance", "TestAMachineNeedsAMajorityForItsShards"},
