@@ -79,6 +79,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
 - [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
 - [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down
+- [Z58](z58-an-older-program-starts-a-restore.md) A restored cluster waits for an operator if an older program starts it
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
 - [Z31](z31-a-route-from-another-history.md) A disk from a history that was given up brings back a route that has no records
 - [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // marks spells a lineage with one mark for each letter.
@@ -79,6 +80,15 @@ func TestWhichLineageIsJoined(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", tc.name, err, tc.want)
 		}
 	}
+}
+
+func TestASeedThatAnOlderProgramStartedRejoinsItsRestoredCluster(t *testing.T) {
+	t.Parallel()
+	p := lineagePoll(0, "ran", "ran ran:abc ran:abc ran:abc ran:abc")
+	for _, s := range append(p.answers, &p.own) {
+		s.Restored = 1
+	}
+	knownissue.Expect(t, "Z58", "parted by a restore", p.checkLineage(State{Instance: group.InstanceName("name", marks("abc"), 1), Restored: 1}, false))
 }
 
 func TestADateOfRestoreStaysInItsLineage(t *testing.T) {

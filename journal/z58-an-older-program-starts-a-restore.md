@@ -1,0 +1,12 @@
+# Z58. A restored cluster waits for an operator if an older program starts it
+
+**Showed.** A restored cluster on PostgreSQL was stopped, and one seed went back to `552bef5` and started first. The others would not join it. With the new program again it stayed out, and their shards waited to hear from it.
+
+**Found by** an independent tester, on real processes.
+
+**Cause.** An older program draws an instance without a lineage, and leaves a folder that looks like the original's.
+
+**Tried.** Letting the others follow such an instance if it has a date of restore. That lost a booking: see [Z56](z56-a-trial-joined-a-left-out-seed.md). Comparing dates cannot tell either: each machine has its own, and an older program takes any that it hears.
+So the cluster refuses. Give that seed this program and a new data folder.
+
+**Test.** `instance.TestASeedThatAnOlderProgramStartedRejoinsItsRestoredCluster`, which is expected to fail.
