@@ -3,6 +3,8 @@
 **Showed.** A seed crashed and was replaced under another name. It rebooted when the new file had reached two of the other four. Both machines then ran the shard for good,
 and one partition gave a route two leaders: 312 holds were lost, and their seats sold again.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Each counted its own word, and so had three seeds of five.
 
 **Fix.** A seed leaves when two of the other four object, and hears them all before it starts. Both machines then stay out until a third file agrees.

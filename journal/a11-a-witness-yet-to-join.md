@@ -3,6 +3,8 @@
 **Showed.** An earlier check reverted five store machines to before a stop, beside front machines that ran on or were started with them. 104 of 138 holds were lost, and 91 of 108.
 [A3](a3-witnesses-not-asked.md)'s fix left this open whenever a store machine had a keeper too.
 
+**Found by** an earlier check. Whose is not recorded.
+
 **Cause.** The seeds drew a new instance. The front machines had to leave theirs and join it, and were taken for dead meanwhile.
 
 **Fix.** A disk waits for a witness that answers that it has not joined, for ten seconds from when its own machine did. A machine that waits to join asks every second, in place of every two.

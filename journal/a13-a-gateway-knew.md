@@ -3,6 +3,8 @@
 **Showed.** An earlier check reverted three seeds to a time when the other two were already away, beside a gateway's machine that stayed up. 273 of 699 holds were lost,
 and 892 of 1,361 when the other two were replaced as well.
 
+**Found by** the first search of `52f117e`, which named the gap.
+
 **Cause.** Only the seeds and the keepers' machines were told how far the shards had come.
 
 **Fix.** So are the machines with a gateway. A dead one is not waited for.

@@ -2,6 +2,8 @@
 
 **Showed.** A proxy added 0.6 s to each round trip to PostgreSQL, and all five leases lapsed within 20 s. At 1.2 s they lapsed again and again. A shard that refills fared worse, by reading and then in a test.
 
+**Found by:** not recorded.
+
 **Cause.** The store's limiter refused the count with every other call that had a deadline, and the lease waited for the count. One loop also counted and looked for records that had refilled,
 and then rested ten times as long as the look had taken. So a look of half a second outlasted the lease.
 

@@ -3,6 +3,8 @@
 **Showed.** By reading, and in a test. It is resumed from a snapshot of its memory, and its clocks hide the pause. Its shard answered with old records until its next count was refused, up to a second later.
 To do harm, two other records of a route must lack the same writes, and those that have them must be out of the route's reach within that second.
 
+**Found by** the first search of `52f117e`, which named the gap.
+
 **Cause.** A lease was measured by the machine's own clocks alone. A first fix had each answer wait for a look at one other machine's clock. But that machine may have gone back too ([A54](a54-a-clock-within-the-snapshot.md)).
 
 **Fix.** Each answer waits until every other machine has been asked, after the call came, whether it has seen the shard come further. The clocks [are still read](a81-only-the-clocks-tell.md). The calls of a few milliseconds share a round, which runs while the store works.

@@ -3,6 +3,8 @@
 **Showed.** Four ways, each with `/healthz` at 200. One machine woke after it had been replaced (292 of 560 holds lost). PostgreSQL's rows went back under their boot (395 of 662).
 The seeds' folders were read-only, or a lone machine's was, and older disks then passed (578 of 870, and 532 of 817).
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A witness let a lower count overwrite a higher one. A shard ignored every failure to count, and never read its count back.
 
 **Fix.** A shard answers only under a lease of 5 s, which each count renews that another witness has noted. A witness that knows better refuses the count, and the shard restarts

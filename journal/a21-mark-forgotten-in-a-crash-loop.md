@@ -2,6 +2,8 @@
 
 **Showed.** In a review of the first fix for [A4](a4-worker-forgot-its-record.md), and then in the simulator, where a committed entry was lost. It was never released.
 
+**Found by** a review.
+
 **Cause.** If the shard restarted again before the record was stored as lost, the worker took the old value that it had just loaded for its new mark.
 
 **Fix.** `Mark` keeps the earlier mark for as long as the record lacks it.

@@ -4,6 +4,8 @@
 The other two marked their records as lost, two lost records stop nothing, and the booking was gone. Both had had it in memory.
 On real processes, five disks lost their last half second and three workers of each route died: 359 holds were lost, and their seats sold again. With the fix, none was.
 
+**Found by** a review.
+
 **Cause.** A worker only marked its record. That helps only if a majority do, and it also stopped routes that had everything on the other two disks.
 
 **Fix.** The worker appends what the record lacks, from memory (`wal.Log.Mend`). The record is then a suspect like any other, and a rejoin takes its log. So one worker that had a write is enough, and no operator is needed.

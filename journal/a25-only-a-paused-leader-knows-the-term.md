@@ -3,6 +3,8 @@
 **Showed.** In the simulator. A route was in a term far ahead of the time, and its leader was paused. Every disk and every other worker went, the loss was accepted, and a write was saved. The leader woke before its store
 could fence it, and a follower that had just started put the old entries in that write's place. Asked for a read, the same leader said that a sailing which had been opened since did not exist.
 
+**Found by:** not recorded.
+
 **Cause.** With nothing left to read, an acceptance takes its term from the clock, and the zombie's was higher. This is what the fix for [U4](u4-old-disk-in-a-later-term.md) left.
 A first fix refused to take a leap of over 1,000 terms from a letter, or to [prove a read](a60-a-forgotten-leader-answered-a-read.md) across one. But an old disk or a late letter could bring the route near the zombie's term, or to that very term.
 

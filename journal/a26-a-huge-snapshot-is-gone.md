@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator, with tables that take five seconds to read. No disk had them, and the inspection offered the logs all the same. By reading, the route then gave its records up again after each acceptance.
 
+**Found by:** not recorded.
+
 **Cause.** The fix for [A5](a5-misread-once.md) searches for ten seconds, and counts the rest of a snapshot as there. To count the rest as gone would empty a route that was only misread, which is worse.
 A first fix looked out of turn for the tables that a store says it has lost. But only a shard's own disk says so, and that search had the same ten seconds.
 

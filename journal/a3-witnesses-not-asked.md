@@ -4,6 +4,8 @@
 paused vouched in its place (340 of 639). Or the shards had restarted 64 times since the snapshots, and the seeds that objected were outvoted (218 of 492).
 An earlier check had found the first with ten machines, and the last with 68 restarts.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Only seeds were witnesses, and they go back with their own shards. A disk did without one of them after 3 s, or at once if another had news at first hand.
 
 **Fix.** The keepers' machines are witnesses. If a seed is silent and the shard's own machine has restarted, the shard starts only if every route can spare it.

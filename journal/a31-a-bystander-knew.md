@@ -3,6 +3,8 @@
 **Showed.** Five seeds with every role were reverted to snapshots. Beside a sixth machine with a shard, 281 of 539 holds were lost and 116 seats sold twice. Beside one with a launcher, 154 of 513 were lost.
 The documents counted this under [N1](n1-all-who-knew-went-back.md), which no program can tell.
 
+**Found by:** not recorded.
+
 **Cause.** Only witnesses were asked. The machine with a shard even had the newer counts in its folder, from [the answers to its own](a12-a-cut-one-way.md).
 
 **Fix.** A machine that is no witness and has no shard asks one seed a second how far that seed's shards have come. After a seed has restarted, its disks are also judged by every other machine.

@@ -3,6 +3,8 @@
 **Showed.** In a test, every witness went back, and so did a shard's machine that is no seed. A launcher's machine had stayed up, and the old disk was let in. With real processes, ten machines with shards
 were reverted, and an eleventh with a launcher started eight seconds after them. It stopped nothing: 464 of 772 holds were lost, and 132 seats sold twice.
 
+**Found by:** not recorded.
+
 **Cause.** Only witnesses were told of counts. [The other machines](a31-a-bystander-knew.md) asked one seed a second, and were themselves asked only when a seed had restarted.
 
 **Fix.** Every machine is told of every count, may refuse one, and is asked whenever a disk is judged. So one that comes late has the disk judged again, as a witness does. In the same case all ten disks are then found out,

@@ -2,6 +2,8 @@
 
 **Showed.** Three such cuts took 5.9, 5.1 and 4.6 s, where the program from before [A2](a2-lease.md) took 3.2 to 3.4 s beside it.
 
+**Found by:** not recorded.
+
 **Cause.** Each try to have a disk judged waited a second for the dead machine, and so did the first count.
 
 **Fix.** A machine whose last call timed out is given a tenth of a second, once the rest have answered. Its call runs on, so it is waited for again as soon as it has answered once.

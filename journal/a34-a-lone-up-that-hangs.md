@@ -2,6 +2,8 @@
 
 **Showed.** In the check of the promises, on `6eed90e`. With `up` stopped by SIGSTOP, no route took a write for 15.3 s, and writes were back 0.8 s after it woke. At `52f117e` the longest gap was 0.3 s.
 
+**Found by** the independent check of the promises.
+
 **Cause.** A shard renewed [its lease](a2-lease.md) only through its own machine's `up`, which on a lone machine also wrote the only witness's file.
 
 **Fix.** The witness is the data folder, and not the process. A lone machine's `up` names that folder in its answer to each count. If it then leaves one unanswered for 1.5 s,

@@ -2,6 +2,8 @@
 
 **Showed.** By reading [A31](a31-a-bystander-knew.md)'s fix, and then in a test. A launcher's machine was left out of a restore. When the restored seeds later went back to snapshots beside it, their old disks were let in.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** It knew of work that the shard lacked, so it refused every later count, and nobody heard its refusals. It was left with a history that told nothing about the new runs.
 
 **Fix.** Its refusal [is now heard](a32-beyond-the-seeds.md), so after a revert the disk is judged again and takes in what the machine knew. A restore must not be undone so. A disk that goes on when no witness remembers its shard

@@ -4,6 +4,8 @@
 
 **Showed.** With three `up`s of five stopped by SIGSTOP, no write was confirmed until they went on. Their shards and workers were well. Nothing was lost.
 
+**Found by:** not recorded.
+
 **Cause.** A shard told the other machines of its counts only through its own `up`, and answers only while they [hear of them](a2-lease.md). `52f117e` served on, and [lost writes](a14-a-frozen-up.md) by it.
 
 **Fix.** If `up` leaves a count unanswered for 1.5 s, the shard does its work. It notes the count in its own data folder, so that `up` has missed none when it wakes, and tells every machine that `up` last named.

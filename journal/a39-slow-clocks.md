@@ -3,6 +3,8 @@
 **Showed.** In a review of [A19](a19-hidden-pause.md)'s fix, with real processes. Five machines with every role were well, and four more had only a gateway. Those four's `up`s were let run for 10 ms in every 860.
 Two routes took 10 holds in 8 s, and one took none for 5.2 s. `e938bad` took 440.
 
+**Found by** a review.
+
 **Cause.** Every shard read only those four clocks. It gave a reading up after 130 ms, and threw it away when it came. It then asked every machine, which waited for the slow ones too, and read no clock meanwhile.
 So a store call waited for two such rounds, which is longer than its caller does.
 

@@ -2,6 +2,8 @@
 
 **Showed.** Five disks failed over to copies that lacked their last half second, under workers that ran on. 208 holds were lost, and their seats sold again.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A shard counts once a second, so its count showed nothing. `Node.claim` dropped the log, and `load` believed whatever it found.
 
 **Fix.** The node keeps the mark of its last confirmed value across claims, and marks the record as lost if what it loads is older. That makes no store call.

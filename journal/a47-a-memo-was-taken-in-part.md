@@ -3,6 +3,8 @@
 **Showed.** In a test of rejoins on stores in memory. Only a worker had the last three entries of a log, and stored them in a [memo](a24-only-others-know.md). With the other records' entries they made over 3 MB.
 Every node went on with two of them, and nobody was told. By reading, so did a rejoin whose log the memo did not join, if its head showed no gap.
 
+**Found by:** not recorded.
+
 **Cause.** A log must fit one write, so the rejoin cut the memo short. Only a memo whose *root* was beyond every log stopped the route.
 
 **Fix.** A memo is taken whole or not at all. If one is more up to date than the best log and cannot be taken, the route stops and says so, and `accept-loss` lists it.

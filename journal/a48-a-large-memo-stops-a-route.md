@@ -4,6 +4,8 @@ It was the price of the fix for [A47](a47-a-memo-was-taken-in-part.md), which lo
 
 **Showed.** In a test of rejoins on stores in memory, and in no seed. One record was lost and the rest were suspects. Its memo had entries that, with the best log's, made over 3 MB. The route waited for an operator.
 
+**Found by:** not recorded.
+
 **Cause.** The disks look the same whether those entries reached no other disk, or two others that went back unseen. So the route must take them or stop, and a log had to fit one write.
 
 **Fix.** It no longer has to, and a rejoin takes a memo of any size. A value with over 3 MB of entries is [sent in parts](../internal/node/wal/parts.go): earlier values, which are its bases, and which land first.

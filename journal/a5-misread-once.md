@@ -2,6 +2,8 @@
 
 **Showed.** For one start, all five copies of one log value read wrongly. Every node gave its record up. When the disk read again, `accept-loss` said `Everything is lost`, and 1,176 holds were.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** An abandoned record keeps its old values until it has rejoined, but nothing read them again.
 
 **Fix.** `accept-loss`, and its preview, use the log from before the abandonment if it reads back, and count its term. They pass it over only if every shard says that it lacks a table

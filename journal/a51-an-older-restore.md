@@ -3,6 +3,8 @@
 **Showed.** [A35](a35-a-machine-that-missed-a-restore.md) foresaw it, and real processes showed it. `e938bad` restored five PostgreSQL databases, left a launcher's machine out, and served.
 Once all were started with [A32](a32-beyond-the-seeds.md)'s fix, every record counted as lost.
 
+**Found by:** not recorded.
+
 **Cause.** That machine knew of work which the restore had given up, and was now heard. `e938bad` had left no mark to overrule it.
 
 **Fix.** A shard's entry says whether its program marks restores. If not, the run before the latest is marked. So a machine that is no witness is heard if it knows of the latest run, as it was by `e938bad`.

@@ -2,6 +2,8 @@
 
 **Showed.** Each `*.log` was replaced by a copy of itself under running shards, as `rsync` would. The 280 holds that were acknowledged afterwards were gone at the next start.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** The store looked only for its `CHECKPOINT`.
 
 **Fix.** A sync fails if its file's name no longer leads to it, and the shard starts again from the files that are there. The cleaner also lists the folder each second. If an older file has gone, the

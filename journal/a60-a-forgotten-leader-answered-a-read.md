@@ -3,6 +3,8 @@
 **Showed.** In the simulator, in the case of [A25](a25-only-a-paused-leader-knows-the-term.md) and with its fix in. A sailing was opened after the acceptance. The paused leader woke, its reads were quicker than
 its writes, and it answered that there was no such sailing. In the usual terms, which an acceptance goes above, it did not.
 
+**Found by:** not recorded.
+
 **Cause.** A read is proved by a majority of trusted records that show no later term. The route had gone on in a far *earlier* term, so all five did.
 
 **Fix.** A record that is over 1,000 terms behind the leader proves nothing. A rightful leader's voters have all stored its term.

@@ -2,6 +2,8 @@
 
 **Showed.** Three seeds started without their volumes while the other two were booting, and an operator followed the message "run `mayfly init`". 174 holds were lost, and 114 seats sold twice.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Founding was content with a majority of the seeds.
 
 **Fix.** It needs every seed, and names those that are silent. The catalog's records no longer begin as trusted when one is missing, which was a special case for this.

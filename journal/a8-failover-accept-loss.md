@@ -2,6 +2,8 @@
 
 **Showed.** With that URL, which the documents suggest for a failover manager that loses nothing, `pg_restore` in place lost 189 holds in silence.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A store with that URL was never marked as behind.
 
 **Fix.** The exception has gone.

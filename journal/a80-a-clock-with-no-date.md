@@ -2,6 +2,8 @@
 
 **Showed.** By reading [U8](u8-names-at-version-1.md)'s fix, and then in a test of its dates. An event by a clock that had been reset to 1970 made no leap. One by a clock in 2230 leapt to the highest floor, and no later event leapt, even by a right clock that knew of it.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** Only a number between those years counts as a time, and `state.Date` passed on whatever the clock said.
 
 **Fix.** A clock before 1972 counts as behind an event of that year. One in 2179 or later is read as one in the 12 days from then, which leaves room for over 500 later events.

@@ -6,6 +6,8 @@
 - only such machines were within reach, and none of them was a witness;
 - every machine with shards had gone back, and the four without took between 250 ms and a second, which is [A54](a54-a-clock-within-the-snapshot.md) again.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** The fix asked every machine what it knew, and no longer read any clock. But a machine that knows nothing still shows that time has passed.
 
 **Fix.** Each answer to a look has its machine's time. If that has leapt ahead by over 250 ms, no call is answered until the last count has been noted again, which needs a witness and gives every machine a second.

@@ -2,6 +2,8 @@
 
 **Showed.** With real processes on nine machines, and eight clients that each wait for their answer. One front machine's `up` was let run for 2 ms in every 232. Holds fell from 426 a second to 35, for as long as that lasted. `552bef5` took 527.
 
+**Found by:** not recorded.
+
 **Cause.** Every answer [waits for every machine](a19-hidden-pause.md), for up to 250 ms. Only one that missed that deadline counted as slow, and one answer in time ended that.
 So a launcher's machine that always took 240 ms made every call on every shard take as long.
 

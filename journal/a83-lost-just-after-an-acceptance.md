@@ -3,6 +3,8 @@
 **Showed.** By reading, and then in the simulator. Three disks of five were lost, and an operator accepted that the route would go on from the other two. Those went too, before anyone had copied them.
 The three empty records rejoined without the log, and the route would have sold its seats again.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** The acceptance marked every record as no longer lost. Three that hold nothing were then a majority, and two lost records are no reason to stop.
 
 **Fix.** Of the records that lack the best log, an acceptance leaves enough marked as lost that the rest are a minority. They still get the new era and term, and rejoin as any lost record does.

@@ -3,6 +3,8 @@
 **Showed.** By reading [A24](a24-only-others-know.md)'s fix, and by measuring it. It was never released. With four gateways, the idle workers of 60 routes took 182 millicores, and had taken 124.
 With 2,000 routes on 50 nodes a worker, they took 651 and had taken 579.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** A worker took a reminder for a call, and so ran the timer that measures its lateness for two seconds in every three. And nothing told a courier of a deletion.
 
 **Fix.** A reminder starts no such timer. A gateway's or a library client's list of routes tells its courier of each that has been deleted.

@@ -2,6 +2,8 @@
 
 **Showed.** By reading [U8](u8-names-at-version-1.md)'s fix, and then in tests. It was never released.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** The eraser reads a record's head and manifest, and stores their date, before it deletes anything. A disk that is too full for a term takes deletes, and no date.
 On DynamoDB the read failed for ever if the bucket had lost the value's object.
 

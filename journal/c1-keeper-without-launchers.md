@@ -2,6 +2,8 @@
 
 **Showed.** On eight machines, with one keeper of three cut off from the launchers, four routes of nine had no worker after one lifetime.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** That of [L1](l1-keeper-with-dead-links.md).
 
 **Fix.** L1's, which also covers a keeper that cannot invoke its Lambda function.

@@ -2,6 +2,8 @@
 
 **Showed.** api.md says that what a call does not take is a 400. `GET /v1/routes?x=1` got 200, and so did `/metrics` and `/healthz`. A misspelt `/v1/losses?routes=a` looked at every route.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Only calls that change something had a list of parameters.
 
 **Fix.** Every call has one. The live page's own files are no calls, and take any query.

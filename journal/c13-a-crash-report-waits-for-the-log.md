@@ -2,6 +2,8 @@
 
 **Showed.** With the pipe of `up`'s standard error full, a shard was sent SIGQUIT. Five seconds later it had not ended, so nothing had restarted it. `up` itself did not end either.
 
+**Found by:** not recorded.
+
 **Cause.** The Go runtime writes its report of a crash straight to the pipe, and so does a worker program that prints by itself. [C11](c11-a-log-that-nobody-reads.md)'s writer saw neither.
 
 **Fix.** `up` gives each server a [pipe of its own](../internal/base/logs/direct.go), which a launcher's workers share. It always reads that, and passes the lines to C11's writer. If the log is a plain file, they write to it as before.

@@ -2,6 +2,8 @@
 
 **Showed.** With a program that sleeps for 11 s and then runs `mayfly-worker`, `up` was not ready in 45 s. At `52f117e` it was ready after 24 s.
 
+**Found by:** not recorded.
+
 **Cause.** [C7's fix](c7-workers-pile-up.md) killed every worker that had not read its payload in 10 s. A slow program looks the same as one that hangs.
 
 **Fix.** The launcher spares the oldest such worker of each slot. The same cluster was then ready after 25 s.

@@ -3,6 +3,8 @@
 **Showed.** Two `up` of one user, with the same `--listen` and two gateways each, were started together. Both printed `Ready`, and the kernel
 dealt the connections to two ledgers.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** `up` kept a port between two runs of its server on a socket with `SO_REUSEADDR`, which keeps nobody out. Gateways share `--listen` with `SO_REUSEPORT`, and so shared it with the other cluster's.
 
 **Fix.** `port.Own` listens for a moment, which only one caller can, and then keeps the socket bound with `SO_REUSEPORT` alone. A second `up` gets

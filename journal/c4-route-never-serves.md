@@ -2,6 +2,8 @@
 
 **Showed.** On eight machines, three new routes never served, and a deletion never ended.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Only the keeper of a group's bucket created or erased its records. And a keeper that cannot read a counter bids blind, loses, and bids the
 same again.
 

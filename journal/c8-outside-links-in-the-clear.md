@@ -2,6 +2,8 @@
 
 **Showed.** With `--tls --nats nats://…`, the form that deploy.md showed, the NATS token and a customer's name could be read on the wire.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Outside URLs were passed on as they were. PostgreSQL's default mode verifies nothing, and falls back to no TLS.
 
 **Fix.** With `--tls`, `up` refuses to start unless each such link is encrypted and checks the server's name. For PostgreSQL we ask the driver what it would do with the URL and the environment,

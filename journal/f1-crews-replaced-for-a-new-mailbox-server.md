@@ -3,6 +3,8 @@
 **Showed.** `e2e.TestMailboxServersComeAndGoUnderTheSameWorkers` failed now and then. When every worker was counted, 7 runs of 18 had
 replaced all five of some route, with no handover. Nothing was lost.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Keepers announced themselves on the crews' lanes. A new lane sends by all its servers until it hears a letter, and an announcement
 ended that search. The roll calls then went by a new server alone, which no worker knew, and after 300 ms the keeper gave up all five slots.
 

@@ -2,6 +2,8 @@
 
 **Showed.** `e2e.TestAClusterIsFoundedWithoutEveryMachine` failed now and then with 404 `no_such_route`. This is also A10.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A keeper drops a bucket as soon as it hears a newcomer, which takes it only at its next tick. No keeper then describes the catalog, and
 the admin port looked for its name in the catalog's own list, where it never is.
 

@@ -3,6 +3,8 @@
 **Showed.** On two cores of a busy machine `e2e` ran out of Go's ten minutes, with no test stuck, and
 `TestARouteGetsThroughABurstThatDynamoDBThrottles` missed its minute.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** The limit was one for a large machine. The emulator's front runs in the test's process, under the race detector. It parsed every value
 as JSON at each step, and fetched a whole range for every query with a limit. Once it was starved, [the store made that worse](s10-a-starved-store.md).
 

@@ -2,6 +2,8 @@
 
 **Showed.** Ada asked for the refund of a booking that a restore had lost. It gave back the seat that Grace had bought since, which then went to a third customer.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A booking's name was its index alone, and indexes are given out again after a restore, an accepted loss, or a deletion of the route.
 
 **Fix.** From version 2 of the ledger a name has a mark, as in `b42-79qo1gfm`: 41 bits of a hash of the hold's request and its time. The time alone would

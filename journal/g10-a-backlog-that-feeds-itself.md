@@ -8,6 +8,8 @@ The backlog of an outage of 10 s was gone within 50 s. That of 12 s, which is 24
 Then with real processes: 20 routes on one core, 5,000 writes a second from such customers, and the shards stopped for 14 s. The backlog of 70,000 was 76,000 after 36 s, with about 25,000 refusals a second.
 That gateway was built with room for 2,048 calls. With the usual 12,288 a larger backlog drained, but our 13,500 connections could then hardly offer more than fits.
 
+**Found by:** not recorded.
+
 **Cause.** The gateway refuses what it has no room for, and told everyone to come back in a second. Where it shares the workers' cores, those refusals take the capacity that was spare.
 Switching the shedding off did not help, and more room would only move the limit.
 

@@ -4,6 +4,8 @@
 
 **Showed.** At 1,000 holds a second, as the shards slowed, 87 to 92% of the calls were refused for all 17 s that it lasted. The admitted ones waited no less for it.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A wait that climbs is taken for a queue. The quota then aims below the store's delay, so the throughput falls, and the next quota is worked out from that.
 
 **Fix.** Without a surge, the backlog must have risen as well as the wait. And when the wait stays level far above the aim although calls are refused, the shedding ends.

@@ -2,6 +2,8 @@
 
 **Showed.** One HTTP/2 client with a timeout of 1 s made 460 reads a second of a dead route, and half of its holds on a healthy one failed.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A cancelled request counts until its route has answered. With 2,000 on a connection each new stream was refused, and Go's transport tried the same connection again.
 
 **Fix.** The connection is sent GOAWAY, so the client opens another. The calls that it still has are answered as before.

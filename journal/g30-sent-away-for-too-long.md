@@ -4,6 +4,8 @@
 `Retry-After` rose to 33 s, and stayed there while the backlog drained. That is more than the Go client's patience, so a call of its own that was refused would have had no further try, at that gateway or at any other.
 In the test, after an outage of ten minutes, the wait was 93 s, and still 45 s in an overload a minute later.
 
+**Found by:** not recorded.
+
 **Cause.** Every refusal took one of [G10](g10-a-backlog-that-feeds-itself.md)'s turns, so clients that heed no wait pushed the turns ever further off for those who do. Only the length of the outage bounded that.
 A route that one gateway cannot reach counts as out there.
 

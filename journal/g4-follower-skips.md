@@ -3,6 +3,8 @@
 **Showed.** A route was deleted and made again between two of a follower's calls. It was shown `old1 old2 old3 new4`, and no error. The same
 happened after an accepted loss, which like a restore keeps the route's ID.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A follower carried only an index from one page to the next.
 
 **Fix.** The library keeps to one group ID, and a page has a `route_id` that the Go client compares. Both also [read each page](../internal/base/trail/trail.go) from the last entry

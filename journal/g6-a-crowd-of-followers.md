@@ -2,6 +2,8 @@
 
 **Showed.** With 40,000 long polls at one index of a quiet route, holds on another route waited over 3 s each time that the polls ended.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Each poll that ended was taken out of its feed's list by a search, on the courier's loop.
 
 **Fix.** It is only marked, and the list is swept when the feed next sends or is answered.

@@ -2,6 +2,8 @@
 
 **Showed.** In the independent check at `552bef5`, with the mailbox servers paused and the keepers restarted, the runbook's command showed 0 although no record on two emptied disks had been refilled.
 
+**Found by** the independent check of the promises.
+
 **Cause.** It added up what the keepers knew to be wrong. They answered, but held no buckets.
 
 **Fix.** Routes that no keeper speaks for count in `mayfly_routes_down{cause="unheard"}`. A keeper that has not read the list knows of no routes, but then the catalog counts as unwell ([K11](k11-the-gate-missed-the-catalog.md)).

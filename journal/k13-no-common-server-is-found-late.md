@@ -5,6 +5,8 @@ It is what [M5](m5-no-mailbox-server-in-common.md)'s fix left.
 **Showed.** In the independent check, which staged M5 on real processes. A route of three nodes had a dead shard. The leader's machine dropped the packets of one mailbox server, and the other worker's those of the other two.
 At `e938bad` the route wrote nothing until the faults ended. At `552bef5`, `a86187e` and `2a8b5eb` it wrote after 4.8 to 6.3 s, and after more than five in six tries of eight.
 
+**Found by** the independent check of the promises.
+
 **Cause.** Waits in a row. The keeper did not count a candidate's time while any node said that it led. But the leader of a bare majority commits nothing without that candidate, and it took about 2.5 s to resign.
 Only then did the keeper's two seconds begin, and those allowed for late mail twice.
 

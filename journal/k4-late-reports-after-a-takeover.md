@@ -3,6 +3,8 @@
 **Showed.** Seed 1508811885080577 at `e938bad`, one of two misses in 149,829. A route of one node lost its worker's mail, and its keeper lost every launcher. Another keeper took over after 3.1 s.
 It was then handed reports of workers that had been dead for 16 s, which the mail had held, and launched only 1.8 s later. The route had a leader after 4.9 s, and no answer after 5.
 
+**Found by** a soak.
+
 **Cause.** A keeper called the roll of a worker that it did not expect, but only once it had listened to the crew for 1.3 s. Until then every worker is a stranger. So a dead one counted as staff until it was
 missed, which takes 2.3 s in place of 1.2 s or less.
 

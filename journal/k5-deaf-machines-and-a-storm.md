@@ -3,6 +3,8 @@
 **Showed.** In the independent check at `fa1cb86`, two machines of five stopped receiving, and three workers in ten were killed 0.9 s later. One route wrote nothing for 5.4 s. The deaf machines had two of its shards,
 and the worker of a third node. The keeper gave that worker up after 3.4 s, and the route wrote 2.0 s after that. In the simulator about one seed in a hundred was late, by up to 0.6 s.
 
+**Found by** the independent check of the promises.
+
 **Cause.** A deaf machine still sends for a while, so its worker is missed late. In the simulator's late seeds three waits followed, and none was needed.
 
 - The launch was held for 0.6 s as one that no quorum needed, since two workers with dead shards counted towards the majority.

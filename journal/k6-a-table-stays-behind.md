@@ -15,6 +15,8 @@ The simulator shows it with four routes whose load needs under 400 requests a se
 
 So it is older than `648d1e9`, and short lives are not needed. In the simulator they even help, since a leader that ends asks no more.
 
+**Found by:** not recorded.
+
 **Cause.** A read is three requests in a row, and a call runs on when its caller has gone. With the table 2 s behind, every call times out, and of its 600 requests a second:
 
 - About 300 are the leaders' reads of the terms, 15 to a round. A leader kept up to eight rounds under way, and started more as those time out.

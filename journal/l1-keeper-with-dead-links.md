@@ -3,6 +3,8 @@
 **Showed.** With a firewall between one keeper and the launchers, or one shard, four routes of nine had no answer in 30 s. It was also found as C1 and
 P3.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A keeper kept its buckets as long as the others heard it. It stood back only if most launchers *and* most shards were out of its reach. The
 simulator never gave a keeper a fault that stays.
 

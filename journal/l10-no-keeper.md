@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator, with the only keeper cut off, a route stops within one life of a worker.
 
+**Found by** the first search of `52f117e`, in [what the documents admitted](admitted-limits.md).
+
 **Cause.** Only a keeper starts workers, and workers end after ten minutes.
 
 **Fix.** None. A trial in the simulator had a launcher start a worker again when it was killed, with each bid one higher. We had argued that this would evict a keeper's successor. That was wrong: the two bid the same, and one loses.

@@ -3,6 +3,8 @@
 **Showed.** In the simulator, with a launcher on each of two machines and the keeper on one. When the other lost its mail, the route stopped within two
 lives of a worker, in ten seeds of ten.
 
+**Found by:** not recorded.
+
 **Cause.** The fix for [L9](l9-keeper-alone.md). The keeper heard only its own host, so it took itself to be the one cut off, and sent every launch to
 the other machine. Before that fix it had blamed that machine, and used its own.
 

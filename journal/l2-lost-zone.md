@@ -2,6 +2,8 @@
 
 **Showed.** Over 5 s in 12 of 40 simulated cuts, and in three of five real ones.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Records and workers were each spread over the zones, but independently. So a zone took two nodes' shards and two other nodes' workers.
 Their replacements preferred the emptiest zone, which was the lost one.
 

@@ -2,6 +2,8 @@
 
 **Showed.** 475 workers on two cores were stopped with SIGSTOP for 20 s, and 328 of them were killed. [The API](../docs/api.md) promises that one stays until it wakes, or until `--lifetime`.
 
+**Found by:** not recorded.
+
 **Cause.** [O8](o8-paused-workers-fill-the-launcher.md)'s fix killed a stopped worker for each invocation at a full launcher, even one that it then refused for another reason.
 
 **Fix.** A launcher overlooks stopped workers, up to as many as its capacity, and kills none. In the same case all 475 lived, and all 94 routes wrote during the pause.

@@ -3,6 +3,8 @@
 **Showed.** Five routes ran with `--max-workers 30` and `--lifetime 80s`. Their workers were killed, and for 30 s the program hung at its start. Once it no longer did, `up` was ready after 51 s.
 It took 2 s with room for more workers, and 2 s before C17's fix (one run each).
 
+**Found by:** not recorded.
+
 **Cause.** [C17](c17-a-slow-program.md)'s fix spares the oldest worker of each slot that has yet to start, and it counts towards the launcher's capacity. That left too little room for the routes.
 
 **Fix.** A program that hangs looks the same as one that is slow, until a later worker overtakes it. So the launcher kills a spared worker once another, that began ten seconds after it, has read its payload.

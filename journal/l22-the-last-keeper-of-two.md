@@ -3,6 +3,8 @@
 **Showed.** In the simulator, with a launcher and a keeper on each of two machines, one lost all its mail. Two lives of a worker later, a write had no answer in 20 s, in ten seeds of ten.
 It had one within 2 s of the mail's return. At `52f117e` the route went on.
 
+**Found by:** not recorded.
+
 **Cause.** [L9](l9-keeper-alone.md)'s fix. The sound keeper hears only its own host, and sent every launch to the other machine. [L12](l12-keeper-of-two.md)'s fix exempted it only if it had never heard another keeper.
 
 **Fix.** What matters is whether the other keeper is still at work, and the store shows that. A keeper on one of two machines uses its own until it finds a counter

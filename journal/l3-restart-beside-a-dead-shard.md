@@ -4,6 +4,8 @@
 
 **Showed.** After a power cut, four machines of five came back. No route answered in 30 s. It is the same if the fifth is up with no room at all, and if one shard restarts while two are dead.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** With fewer than three trusted records, a rejoin must read all five, and each must store a new term.
 
 **Fix.** None is possible for a power cut. Take two histories of a route on the machines A to E, which are the same up to some moment.

@@ -5,6 +5,8 @@
 **Showed.** In the simulator, a shard was dead and all the workers of ten routes died. With room for 30 workers, six routes were still down 15 s later. With room for 40 or 45, one was in some seeds, and with 50 none.
 Before [O11](o11-no-room-for-all.md)'s fix it was much the same.
 
+**Found by:** not recorded.
+
 **Cause.** The keeper counted a worker towards a majority even if its shard was dead. By the time that it knew better, the places had gone, some to the fourth and fifth workers of routes that served. It never sent those away.
 
 **Fix.** A node whose shard answers neither its worker nor the keeper counts towards no majority. When a launch for a quorum has waited 2.2 s at full launchers, the keeper [sends away](../internal/keeper/spare.go) as many workers as there are

@@ -2,6 +2,8 @@
 
 **Showed.** Seed 612001367 of the time answered 8.7 s after its faults had ended.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** One twin waited for a node that the other ran, so the keeper took a handover to be under way and released nobody. Their own timeout came
 from a store latency that was long out of date.
 

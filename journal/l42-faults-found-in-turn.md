@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator's seed 2343566878004474 at `567fdcf`. In a route of three, the leader's shard and another worker's machine were cut off. The keeper lost every launcher, and every host sent 60 ms late.
 
+**Found by** a soak.
+
 **Cause.** The keeper took 1.3 s to miss the worker. Only then did it try its launchers, one timeout after another, and it asked for help only once one had failed. The keeper that took over could then pick the dead machine's launcher,
 and held the launch back, since it counted the worker with the dead shard towards a majority.
 

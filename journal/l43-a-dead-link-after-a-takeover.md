@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator's seed 4481171732274414 at `a14377c`. The worker of a route of one node lost its link to its shard, just as its keeper stopped getting mail. A write had no answer after five seconds.
 
+**Found by** a soak.
+
 **Cause.** A keeper blames a link only if it has seen the shard well for all but 1.2 s of the link's silence, or for 3 s. The next keeper took over after 1.7 s and only then began to probe,
 so it had to wait the whole 3 s, and then for the worker's next report.
 

@@ -2,6 +2,8 @@
 
 **Showed.** 64 seeds of a long soak were answered in 5.0 to 9.4 s. All had tables far below their real size, or a store that gives one item a page.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A page of the history fetched its volumes in turn, a log in short pages cost two rounds for each incarnation, and a table in short pages
 was read a piece at a time. A rejoin that had lost nothing still listed its tables and copied a snapshot, twice. And a listing in short pages
 went from one maker's tables to the next's.

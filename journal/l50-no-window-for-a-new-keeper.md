@@ -2,6 +2,8 @@
 
 **Showed.** In the runs for [O15](o15-window-for-the-dead.md), with 705 paused workers, routes took up to 7.9 s to come back.
 
+**Found by:** not recorded.
+
 **Cause.** Only the successors of silent workers wait for the window, and a keeper that has heard no worker knows of none. To it a pause looked like a restart.
 
 **Fix.** When it finds that a slot of which it knows nothing has had a worker, it asks the launchers what they run. A slot that one of them lists [has the window](../internal/keeper/window.go). We did not run this with real processes.

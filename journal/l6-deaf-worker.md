@@ -2,6 +2,8 @@
 
 **Showed.** In 10 seeds of 200, a write waited a minute after every shard had restarted.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** The deaf node rejoined first. The others then chose a higher term, needed it in every record, and asked for it only by mail. The simulator
 excused a rejoin beside a machine with bad mail, and no longer does.
 

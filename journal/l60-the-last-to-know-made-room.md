@@ -3,6 +3,8 @@
 **Showed.** In the simulator. Three records had a booking. Two of their shards died, and came back empty. The third went back unseen. One worker was left that remembered the booking, and would have left a
 [memo](a24-only-others-know.md). But the launchers were full, the keeper sent it away, and the route went on without the booking.
 
+**Found by:** not recorded.
+
 **Cause.** [L31](l31-places-of-no-use.md)'s fix took a worker with no shard to be of no use. At `552bef5` the same test failed in its third seed, where [O11](o11-no-room-for-all.md)'s rule sent the whole crew away.
 
 **Fix.** A worker that has had a record, and no longer reaches it, [keeps its place](../internal/keeper/spare.go) under both rules, until its group serves without it.

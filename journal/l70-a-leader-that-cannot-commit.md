@@ -3,6 +3,8 @@
 **Showed.** In the simulator's seed 2825946789195737 at `ff73fc7`. The leader lost its mail with two followers and a gateway, a third follower's shard was dead, and every host sent 60 ms late.
 A read took 0.9 s to reach the leader by way of a follower. The leader resigned 2.1 s later, and the election took 0.9 s. The next leader was still fetching from tiny tables when it was killed, just before the five seconds ran out.
 
+**Found by** a soak.
+
 **Cause.** Three waits come in a row, and two of them grow with the delay. The two followers that hear the leader vote for nobody else, so only its [watchdog](../internal/node/watchdog.go) ends its term.
 That allows it nine store calls, and then looks twice. Its time begins only when a call arrives, although two followers have long been silent and the third cannot store.
 

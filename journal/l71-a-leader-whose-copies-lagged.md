@@ -5,6 +5,8 @@ Each follower's copy of the leader's snapshot waited for a read that timed out, 
 The old leader's snapshot was at position 196, but it lacked the last three entries. So a follower was elected, 1.3 s after the faults, whose snapshot was at 15 and whose log ended at 202.
 When the five seconds ran out its snapshot had reached 104.
 
+**Found by** a soak.
+
 **Cause.** A follower [stops taking entries](../internal/node/follow.go) when its replay would be too long, but that is measured in bytes. The time goes in store calls, one after another: the replay fetches, and
 waits for a flush whenever the memtable is full. The simulator shrinks tables and memtables, and leaves those bounds as they are. A leader also replays from its own snapshot, even if a peer has a far later one.
 

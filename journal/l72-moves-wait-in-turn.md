@@ -7,6 +7,8 @@ The write had waited 5.5 s when the seed ended, the last 2.9 s of them after tha
 A story of this was worse than the seed. With nothing slow and no restart, but no mail between that machine and any other launcher's, a write took 7.5 to 8.3 s. It took 6.9 to 7.4 s at `552bef5`.
 A soak does not count all of that, since it owes a route nothing while most of its workers have bad mail.
 
+**Found by** a soak.
+
 **Cause.** Three waits of 2.4 s came in a row. The keeper takes one to find that the workers cannot reach healthy shards. It starts two successors, and each [waited for a handover](../internal/worker/handover.go) from a worker that could not hear it.
 The third, which the majority needs, is started only when one of those has claimed, and waited as long again.
 

@@ -2,6 +2,8 @@
 
 **Showed.** In one seed, once bad mail no longer excused a rejoin. The route was down for over 5 s.
 
+**Found by** the simulator.
+
 **Cause.** The keeper moved the worker, and still heard it, so it left the two to their handover. The successor's patience follows the store's
 latency, which the dead link had stretched.
 

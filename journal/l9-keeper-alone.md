@@ -3,6 +3,8 @@
 **Showed.** In four of 4,000 seeds, once a keeper could lose its mail with every other host. That is a firewall on the mailbox port of a machine that
 has a keeper and a mailbox server.
 
+**Found by** the simulator.
+
 **Cause.** It heard its own letters and reached the launchers and the shards, so it took itself for the last keeper. Every worker seemed dead, and so
 did each replacement, which it then outbid.
 

@@ -3,6 +3,8 @@
 **Showed.** A standby was made synchronous while PostgreSQL's checkpointer was stopped, as a long sync would hold it. Bookings went on at once. Three seconds later the standby's link was cut for 0.15 s,
 the primary and Mayfly were killed, and the standby was promoted. All six routes sold on, and 63 holds of 2,402 were lost.
 
+**Found by** the first search of `52f117e`, in [what the documents admitted](admitted-limits.md). The independent check found it too.
+
 **Cause.** Each session shows a new `synchronous_standby_names` as soon as it is reloaded. Commits wait only once the checkpointer has read it too. The shards believed the setting.
 
 **Fix.** Before a shard serves at all, and again after each reload, it watches a commit wait ([vetting.go](../store/postgres/vetting.go)). One connection commits, and another looks for its `SyncRep` in

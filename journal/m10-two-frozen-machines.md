@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator. It is [M4](m4-a-frozen-machine-stamped-late.md), but the gateway has a machine of its own, which is frozen for the same 30 s and hides that too. A hold was stamped 30 s before it began.
 
+**Found by:** not recorded.
+
 **Cause.** The leader let a request from another machine pass, since that machine's clock would give a freeze away. This one did not.
 
 **Fix.** M4's test of the courier's machine is gone. Every call [waits](../internal/node/lobby.go) until a quorum of clocks has been read since it came, unless the time rests on one machine. Five things came with that:

@@ -3,6 +3,8 @@
 **Showed.** A synchronous standby was stopped, and another with its `cluster_name` started. Just after bookings went on, the primary and Mayfly were killed, and the first was promoted.
 All six routes sold on, and 24 and 26 holds were lost in two runs. With Mayfly left running none was, in one.
 
+**Found by** the first search of `52f117e`, in [what the documents admitted](admitted-limits.md).
+
 **Cause.** The first had the note and the name, so it passed for the standby that commits had waited for. It lacked less than a count, so no witness knew better.
 
 **Fix.** A plain role cannot tell two standbys apart, but it can see that another process serves the name ([vetting.go](../store/postgres/vetting.go)). A shard then answers nothing until it has

@@ -3,6 +3,8 @@
 **Showed.** In the simulator. The leader's machine was frozen for 30 s, and neither of its clocks showed it. Nobody was elected meanwhile, and the peers' letters were lost.
 A hold that came afterwards, through the gateway on that machine, was stamped 30 s before it began, so it would have ended that much too soon.
 
+**Found by** the first search of `52f117e`, in [what the documents admitted](admitted-limits.md).
+
 **Cause.** To the leader its readings of the peers' clocks still seemed fresh. A request gives a freeze away by its courier's clock, and this courier had been frozen too.
 
 **Fix.** A request from the leader's own machine waits until a quorum of clocks, not all that machine's, has been read since it came ([lobby.go](../internal/node/lobby.go)). If they show a leap, the older readings go.

@@ -3,6 +3,8 @@
 **Showed.** In the simulator, in 50 seeds of 50: a route of three nodes had a dead shard, and the other two workers could not reach each other. No write was answered in 30 s. Routes of five
 with two dead shards went on within 1.5 s, under the third worker.
 
+**Found by** the first search of `52f117e`, in [what the documents admitted](admitted-limits.md).
+
 **Cause.** Each worker reached the keeper and its own shard, so nobody saw a reason to move either.
 
 **Fix.** The keeper [moves](../internal/keeper/relocate.go) a worker whose node has been a candidate for longer than an election takes, if silent shards have left its group a bare majority and none of that gives another reason.

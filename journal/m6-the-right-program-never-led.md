@@ -2,6 +2,8 @@
 
 **Showed.** In the simulator, in 60 seeds of 60: four workers had a program that gave other answers, and the fifth lacked the last three entries. No write was answered in a minute.
 
+**Found by** a trial of [a suspicion from earlier soaks](admitted-limits.md#seven-suspicions-from-earlier-soaks).
+
 **Cause.** Each of the four won an election, found at once that its replay differed, and resigned in the same turn. So none gave the fifth the entries that it needed to be elected.
 
 **Fix.** Such a leader answers nothing, as before, but stays for 300 ms and a store call ([eligibility.go](../internal/node/eligibility.go)).

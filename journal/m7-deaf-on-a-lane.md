@@ -5,6 +5,8 @@
 **Showed.** In the simulator, where a machine's mail on one lane was cut. A gateway's calls on that lane had no answer after 30 s, in 20 seeds of 20. A leader was replaced, and no write waited over 0.9 s.
 A keeper kept replacing the lane's workers, some 390 in two minutes, and no write waited over 1.1 s, or 1.7 s when three were killed as well. `natsbox` shows that nothing crosses such a cut.
 
+**Found by** the first search of `52f117e`, in [what the documents admitted](admitted-limits.md).
+
 **Cause.** The process goes on to the spares, and the workers, who have lost nothing, do not listen there. It takes four servers or more, and dead links to three, which are on different machines if there are any.
 
 **Fix.** Gateways and keepers listen on every server, so one that has lost a hand can still reach the others. It [beckons](../mailbox/natsbox/beckon.go) on its spare every 300 ms. One of them, at random, passes

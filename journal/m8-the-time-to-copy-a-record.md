@@ -4,6 +4,8 @@
 
 **Showed.** In the simulator. Two nodes missed 3 MB, and then two of the others lost their disks. With the workers' bandwidth cut to make that as if a gigabyte were missing, a write waited 32 s. Nothing was lost.
 
+**Found by** the first search of `52f117e`, in [what the documents admitted](admitted-limits.md).
+
 **Cause.** Only one record has all that was saved. A follower acknowledges an entry only once it has everything before it, and a write needs three.
 
 **Fix.** None is possible within the promises. A write is saved once three records have it, and only one is whole. So either two others acknowledge it before they have caught up, or it waits until

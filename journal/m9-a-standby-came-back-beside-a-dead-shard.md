@@ -2,6 +2,8 @@
 
 **Showed.** With the first fix of [M2](m2-two-standbys-of-one-name.md). One shard of five was down, and the synchronous standby was restarted. No booking was answered in the minute that followed.
 
+**Found by:** not recorded.
+
 **Cause.** Every shard took a new boot whenever a standby attached, so all records were suspects at once. Those cannot rejoin without the fifth ([L3](l3-restart-beside-a-dead-shard.md)).
 
 **Fix.** The primary has lost nothing, so it keeps its boot. All that M2 needs is that the witnesses have saved a count which the earlier standby lacks. They save a new run before they answer,

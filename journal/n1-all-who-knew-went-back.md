@@ -3,6 +3,8 @@
 **Showed.** Two machines of five are off. The other three run on after a snapshot, lose power and are reverted. What they sold since is lost, and sold again. The same goes for a lone machine's
 whole data folder, for one reverted machine beside two that come back empty, and for a cluster in which the only machine that knows [has no shard and is dead](t2-a-dead-keepers-machine.md).
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Take the history in which the same machines lose power at the moment of the snapshot. It leaves the same bytes on every disk, and the same memory in every process that can be reached.
 Only the time of day differs, and a power cut may last any time. Promise 5 obliges the cluster to serve after it.
 

@@ -2,6 +2,8 @@
 
 **Showed.** Its volume is not mounted, and `up` founds a new cluster, which sells every seat again. Five seeds do the same if someone runs `mayfly init` on them while no other machine is up.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Every byte that the program can see is as on the first day, when it must found one.
 
 **Fix.** None, while a lone machine's first start needs no second command: and with that command, an operator can make the same mistake. `up` says when it founds a cluster.

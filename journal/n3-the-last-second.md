@@ -4,6 +4,8 @@
 
 **Showed.** A PostgreSQL primary and all of Mayfly were killed together, and a copy that lagged by 0.1 s was promoted under the standby's name. All six routes sold on, and 56 holds of 1,488 were lost.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A shard's count is as a rule up to a second old ([promises.md](../docs/promises.md#and-a-route-is-never-silently-born-again) has the longer cases), and the [workers](a4-worker-forgot-its-record.md) who knew better are gone. It is the same if they reach the end of their lifetimes before the shards are back.
 
 **Fix.** None is possible afterwards. Three disks confirm a write, the power goes, and they lose it; or the power goes just before the write. Both leave the same bytes and no process, and the second must serve.

@@ -3,6 +3,8 @@
 **Showed.** A, B and C commit writes while D and E are cut off. A is resumed from an earlier snapshot of its memory, and now reaches only D and E. Its shard answers with its old records,
 so those three are a majority that lacks the writes.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Take the history in which A was paused at the snapshot, and B and C then failed. A, D and E have the same memory and the same disks in both. In that one they are a healthy majority,
 and must serve.
 

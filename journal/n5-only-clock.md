@@ -5,6 +5,8 @@ This is fixed in a cluster. On a lone machine it is open, and no program can clo
 **Showed.** A lone machine's clock was a year ahead, and 327 holds for a day expired. In a cluster, one machine had all the workers, and its launcher was paused while its clock was a year ahead:
 of 1,469 holds for a day 774 expired, and 695 seats were given twice.
 
+**Found by:** not recorded.
+
 **Cause.** A lone machine has nobody to ask. In a cluster only the launcher asks, and a leader took its silence for agreement after 2.2 s.
 
 **Fix.** The launcher posts each good verdict on a [board](../internal/proto/vouch/vouch.go), a few bytes of memory that its workers share. It says how the clock was then set against the time since boot, which nobody can set.

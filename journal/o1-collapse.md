@@ -3,6 +3,8 @@
 **Showed.** 100 routes with one node a worker used 1.3 of three cores, and 3,400 letters a second. After a storm, a burst or a restart of the mailbox servers the same load took
 all three cores and 50,000 letters, and hardly a route served. That outlasted the load.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Every timer took lateness for loss, and answered it with more mail: the crews' surveys, letters copied after one late probe, the keeper's replacements, the
 courier's searches and repeats, and heartbeats and campaigns. The simulator could not show it, since mail and processor time were free there.
 

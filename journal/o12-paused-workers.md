@@ -2,6 +2,8 @@
 
 **Showed.** With 705 workers on three cores, all stopped for 5 s under load, three runs of five were still down 25 s after the pause. At `52f117e` it was three of three.
 
+**Found by:** not recorded.
+
 **Cause.** We traced it with a profiler, and with counters for each kind of letter and call. Two things fed it.
 
 - The keeper asked for all 705 successors at once. They could not be called off, so 1,200 processes shared the cores when the pause ended.

@@ -13,6 +13,8 @@
 
 In the last case, with 2,000 routes and one launcher, it took over 40 s. We did not run these on real processes.
 
+**Found by:** not recorded.
+
 **Cause.** The window began at 44 for each launcher, however big its machine and however long a start takes, and doubled once in each start. And a start counted as prompt only within a fixed time of the quickest,
 so with a wide spread the window narrowed as often as it widened.
 

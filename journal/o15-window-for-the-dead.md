@@ -9,6 +9,8 @@
 | everything restarts, 505 | **8.3** | **8.5, 9.2** | **6.5, 7.1** |
 | everything restarts, 705, while tests shared the cores | not run | **17.9** | **12.2** |
 
+**Found by:** not recorded.
+
 **Cause.** The crews that were started first served at once, and left the rest less and less of the cores to start on: in one run the starts fell from 110 a second to 60. The cores were full throughout.
 The window pays when launches can be called off, and no dead worker's successor ever is.
 

@@ -3,6 +3,8 @@
 **Showed.** 400 routes on four cores carried 4,500 writes a second at a median of 20 ms, and all their processes were stopped for 4 s. In two runs of two, about 3,000 a second were decided from then
 until the load ended, 1.5 million tries or more were refused, and writes waited over 25 s. At 5,000 a second the same followed when other programs took the cores for 4 s, in three runs of three.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** The calls that an outage has held back come as a surge, so the gateway shed them. Under its quota few writes share an entry, and the retries of all the others cost most of a core.
 So less was decided than arrived, and the backlog grew. With the shedding switched off, the same cluster decided 13,000 a second and was back to normal in 4 s.
 

@@ -2,6 +2,8 @@
 
 **Showed.** 300 routes with one node a worker, on three cores: no route served in 90 s, and memory passed 8 GB.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Nothing limited the workers. Once the servers are starved, the workers' dials and probes time out and are repeated, and those take all the cores.
 
 **Fix.** A machine takes on 260 workers for each core, and one for every 4 MB, unless `--max-workers` says otherwise. A lone machine refuses `--routes`, or a new route, that would need more, and names

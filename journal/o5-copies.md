@@ -3,6 +3,8 @@
 **Showed.** With [O1](o1-collapse.md) fixed, 140 routes on three cores were still silent for 3.9 and 6.4 s after their mailbox servers were killed. For five seconds each letter went three times,
 and followers sent up to 42,000 acknowledgments a second, where 1,000 is usual.
 
+**Found by:** not recorded.
+
 **Cause.** Each process got its three lines back in another order, and its letters named those still missing. So all sent by all three. Every copy was answered, and every answer copied. With the cores full every probe was late,
 which repeated the letters again. And 700 workers dialled 5,000 times a second while the servers were trying to start.
 

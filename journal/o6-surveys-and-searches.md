@@ -3,6 +3,8 @@
 **Showed.** With [O1](o1-collapse.md) fixed, a simulated cluster with 2.5 times the mail that it needs missed 5 s in 6 seeds of 16 after its shards had restarted. Seeds 3458, 5012 and 11648 stayed congested with one or two routes.
 On real processes a wave of 7,000 pulses a second came after the congestion had gone, and moved 57 leaders.
 
+**Found by:** not recorded.
+
 **Cause.** Surveys took a third of the mail just when the elections needed it, began again with each swing of the lag, and began on averages that had outlasted the congestion. A busy group was searched eleven times a second by each gateway,
 however late the replies were. And each rejoining node read all five records, and asked again for the term, every 30 to 300 ms.
 

@@ -2,6 +2,8 @@
 
 **Showed.** On five machines, after a cut of five seconds. When that machine then lost its shards, a route decided no write for 7.7 s.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Before it found that it was the one that was cut off, the keeper blamed every other host, and it kept those scores. Back in touch, it also
 blamed hosts for not having reached its own machine's shard during the cut.
 

@@ -2,6 +2,8 @@
 
 **Showed.** With the first form of [U1](u1-one-wrong-clock.md)'s fix, five machines had every role. Two clocks jumped 30 s ahead while a third machine was down, and five routes of six logged that time.
 
+**Found by:** not recorded.
+
 **Cause.** A gateway on one of the two counted as a third machine. And a leader that had heard three nodes on those two did not wait for the rest, as it did if they were on one.
 
 **Fix.** A gateway's courier has its machine in its name, which older programs take as any other, and that machine counts once. A leader waits 300 ms for nodes that may be

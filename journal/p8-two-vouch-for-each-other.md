@@ -3,6 +3,8 @@
 **Showed.** With [P6](p6-two-wrong-clocks.md)'s fix, in one try of five. Two clocks of five jumped a year ahead while a third machine was down, and one route of six logged that time 2.2 s later. With only one launcher up, on one of the two, it showed in both of two tries:
 of 664 holds for a day 498 expired, and 166 seats were given twice. With the fix none expired.
 
+**Found by:** not recorded.
+
 **Cause.** The launchers took two against two for a good verdict, and kept their workers. A route that was heard only on those machines then had nothing to contradict them. That the first route was so placed is
 inferred from the 2.2 s, which is how long a leader doubts its only clock. A leader that heard both machines did not wait at all, as the simulator shows.
 

@@ -3,6 +3,8 @@
 **Showed.** One kill of a Ferrybook route's leader on one core, with 14,400 short commands in its log: no answer in 38 s, over 40 terms. In the
 simulator, with a machine that takes a millisecond a command: none in a minute, and 82 terms.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A new leader replayed its whole log in one turn of the loop, and read no mail meanwhile. Its followers elected another, it threw its state
 away, and so did each one after it. The simulator gave the machine no processor time.
 

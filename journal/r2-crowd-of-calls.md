@@ -2,6 +2,8 @@
 
 **Showed.** With a machine that takes a millisecond a command, 3,000 writers got 47 answers in 40 s, over 48 terms. No fault was needed.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** The leader ran all the writes that waited, and all the reads, in one turn. It was deposed before its entry left, and the couriers took
 every call to the next.
 

@@ -3,6 +3,8 @@
 **Showed.** With 400 values of 512 KB and 1,100 commands that read one each, a new leader answered after 7.2 s. In the simulator, 400 commands of 20
 ms each take eight seconds to replay.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A snapshot was due only by the bytes that commands log and write.
 
 **Fix.** It is also due once the log has read 32 MB of blocks or holds 4,096 commands ([checkpoint.go](../internal/node/lsm/checkpoint.go)), and once

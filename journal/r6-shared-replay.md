@@ -5,6 +5,8 @@
     mayfly bench --routes 667 --replicas 1 --nodes-per-worker 667 --rate 14000 --details 600 --reads-per-write 0 \
         --profile light --zipf 0 --warmup 12s --duration 10s --repeat 2 --scenario kill-leader
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Each group bounded its own log, and one loop replays them all, over one link. And some 300 nodes resigned while they waited their turn, though
 they had no peer, and began again.
 

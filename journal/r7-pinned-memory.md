@@ -2,6 +2,8 @@
 
 **Showed.** With 32 to 300 library queries at once that each scan about 25 MB, leaders reached 238 to 292 MB. With 300, none was answered in a minute.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Each call keeps what it has fetched until it ends, up to 32 MiB. Only what was on its way had a total.
 
 **Fix.** The worker [counts](../internal/node/lsm/pins.go) what its calls keep. Beyond 32 MiB only the eldest may fetch more. The others are refused

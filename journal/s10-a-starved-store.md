@@ -3,6 +3,8 @@
 **Showed.** On one core, a route on the DynamoDB emulator did not get through a burst in a minute. In a model of a store that is asked for five times what
 it can do, 74 calls were answered in time, of 1,200 that it did.
 
+**Found by:** not recorded.
+
 **Cause.** The limiter let 256 calls run at once, which is no limit for so slow a store. Each took longer than its caller waited, and was repeated.
 
 **Fix.** The limit falls while calls end after their callers have gone, down to 32, and rises again with those that are in time. A read of DynamoDB is admitted whole,

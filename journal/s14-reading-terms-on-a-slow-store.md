@@ -3,6 +3,8 @@
 **Showed.** With 1.2 s added to each of PostgreSQL's answers, two routes made as a rule fewer holds than before that fix. Runs differ widely: see the table.
 In the simulator, with three routes, 11 connections a shard and the leaders killed, 11 seeds of 20 had a write that waited a minute. Without L6's fix none had.
 
+**Found by:** not recorded.
+
 **Cause.** Each node whose campaigns had failed read all five records every second. That is five calls a second to each shard for each group, and 12 connections carry ten. The votes were refused.
 
 **Fix.** If store calls take over 300 ms, a node leaves twelve calls' time after it last heard a leader, and between two rounds. The figures here were taken with eight. Two seeds of those 20 then waited a minute:

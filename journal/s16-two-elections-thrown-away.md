@@ -2,6 +2,8 @@
 
 **Showed.** Seed 2591 of `sim.TestSeeds` had no answer in 5 s. Everything was slow, and a shard kept restarting.
 
+**Found by** the simulator.
+
 **Cause.** A new worker did not count the restart that had made its record suspect, so its node raised the term twice before it knew of the crash loop. And a candidate that had its votes was retired, and stopped at once.
 
 **Fix.** A worker that starts on a suspect record counts that as a restart. A candidate that is retired stays to the end of its election, for no longer than a leader would, and hands over if it wins.

@@ -3,6 +3,8 @@
 **Showed.** With a trigger that made each commit take 1.2 s, and reads as quick as ever, ten routes saved 0 to 5 writes each in 20 s. A third of the connections were waiting for a row.
 [S15](s15-a-pool-that-runs-out.md)'s fix did not help, since quick reads keep calls from sharing.
 
+**Found by:** not recorded.
+
 **Cause.** A node repeats a write that is slower than its quickest recent call. In the server the repeat waits for the row until the first has committed, and then makes a slow commit of its own.
 It holds a connection for both, and holds up any call that shares its transaction. When we made calls share at any slow transaction, most routes saved nothing at 0.8 s.
 

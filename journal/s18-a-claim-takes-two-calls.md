@@ -2,6 +2,8 @@
 
 **Showed.** With 1.2 s added to each answer, three routes served until their workers were killed. None then served in the minute that we waited. The server granted every bid, 24 transactions of them a second.
 
+**Found by:** not recorded.
+
 **Cause.** A shard reads the counter before it bids, so as not to fence a stranger's worker. So a claim is two calls, and its answer came after the bidder's 1.5 s, at every repeat.
 The simulator counts a claim as one call, and [S15](s15-a-pool-that-runs-out.md)'s runs had replaced no worker.
 

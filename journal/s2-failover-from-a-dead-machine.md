@@ -3,6 +3,8 @@
 **Showed.** With both servers in the URL and the first one silent, every route wrote again 20.4 s after a prompt promotion, and 13.4 s after one
 that came 10 s later. Where connections were refused it took 1.4 s.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A connection took 3 s to be found dead, and each found that out for itself. Every new one then waited for the first server, and
 a shard makes four in turn. A dial timeout of 300 ms still left 7.8 s, since each server is dialled twice, with TLS and without.
 

@@ -2,6 +2,8 @@
 
 **Showed.** One shard of a cluster with 100 routes was replaced by an empty disk of 25 MB/s. Its 430 MB took 75 s, and 22 GB of traffic.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** The shard did all that was queued, however long it had waited. With over 1.5 s of work queued, every call was answered after its
 caller had gone, and was sent again. Reads queued in the same way, on the disks that a refill copies from.
 

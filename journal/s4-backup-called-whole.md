@@ -2,6 +2,8 @@
 
 **Showed.** In three ways: a route of one node had a damaged table; two shards were down, and a third had a damaged log value; a record was empty when its dump began, and refilled before it was inspected.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** `findLosses` judged the heads of the running cluster, and not the dumps.
 
 **Fix.** Each record is judged as its dump passes. It counts as lost if its newest value says so, or if any of its values is lost. A table counts too, since the peers may have lost the same one.

@@ -2,6 +2,8 @@
 
 **Showed.** One shard of five had 8 MB free, and the cluster restarted. No route wrote for a minute, until room was made.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A rejoin among suspects needs a new term in every record, and a full disk refused every put.
 
 **Fix.** It takes a lone put of up to 192 bytes while it has room to clean. The same restart then took 2.3 s.

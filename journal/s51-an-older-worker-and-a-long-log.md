@@ -5,6 +5,8 @@ It came with the fix for [A48](a48-a-large-memo-stops-a-route.md). Before that, 
 **Showed.** At `552bef5`, in a test of rejoins on stores in memory. Five records with 5 MB of log were read, and rejoined. One was then emptied, and its rejoin ended in `panic: store: invalid call: 5241965 bytes in a batch`.
 It was not tried on real processes.
 
+**Found by:** not recorded.
+
 **Cause.** That program copies a log in one write. It can meet such a log only while programs are mixed, or after going back, and between a newer worker's rejoin from a large memo and the next snapshot.
 The panic ends the worker's other nodes too. It writes nothing, so nothing is lost.
 

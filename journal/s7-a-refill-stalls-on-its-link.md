@@ -3,6 +3,8 @@
 **Showed.** With 50 nodes a worker and a link of 200 Mbit/s, a refill stood still for 13 s, and a worker grew to 820 MB. In a model of 2,000
 workers that share a shard's link of 10 Gbit/s, no table arrived at all.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A connection still sent calls that had timed out, and their repeats queued behind them without limit. And each copier repeated its write after
 100 ms, so none of thousands ever had enough of the link to finish in 1.5 s.
 

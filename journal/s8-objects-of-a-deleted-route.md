@@ -2,6 +2,8 @@
 
 **Showed.** After a keeper had erased a record, all its objects were left, with the customers' details in them. This is also C9.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Only every fourth claim started a sweep. The eraser's is not one, and none follows it. A sweep also kept the objects of rows that the head had overruled.
 
 **Fix.** A read that finds an erased record empty sweeps it, and fails unless the sweep succeeds. The eraser reads until it finds nothing, so a

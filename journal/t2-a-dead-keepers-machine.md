@@ -2,6 +2,8 @@
 
 **Showed.** With one keeper's machine of three dead, a power cut or a rolling restart left every route down until it was back.
 
+**Found by** the first search of `52f117e`, when it attacked its own trial fixes.
+
 **Cause.** A disk waited for every silent witness.
 
 **Fix.** It waits for every seed, and for any one keeper's machine. That costs nothing, since no route runs without one.

@@ -2,6 +2,8 @@
 
 **Showed.** With three shards of eight dead there were 238 launches in 20 s, against 77, and healthy routes had gaps of 2 s.
 
+**Found by** the first search of `52f117e`, when it attacked its own trial fixes.
+
 **Cause.** A keeper asked the others to staff its crews whenever a shard did not answer it, so with a dead shard all did. A first repair asked for
 only ten seconds in every two minutes, and a second fault could wait that long.
 

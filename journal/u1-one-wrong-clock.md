@@ -3,6 +3,8 @@
 **Showed.** On real processes, with one machine a year ahead: when it was the first launcher back after a power cut (162 seats
 given twice), in a rolling restart (75), and beside one machine that was down (115).
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A leader counted nodes, and took each for a clock of its own. A keeper puts several of a route's workers on one machine
 whenever others are down or avoided. The simulator could not see it, since its clocks belonged to node numbers.
 

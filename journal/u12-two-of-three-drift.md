@@ -4,6 +4,8 @@ It was what was left of [P8](p8-two-vouch-for-each-other.md).
 
 **Showed.** In the simulator, a route on two machines whose clocks ran 30% fast ended a hold for a minute within 50 s. It was not tried on real processes.
 
+**Found by:** not recorded.
+
 **Cause.** The two outvoted the third machine, which gave up its workers. They got no verdict themselves and had seen no leap, so their last verdict stood.
 
 **Fix.** It was held that no program can tell. That is so: rates of 1.3, 1.3 and 1 read the same as 1, 1 and 0.77. But it does not follow that writes must go on, and to refuse is safe in both histories.

@@ -2,6 +2,8 @@
 
 **Showed.** The seeds' five disks were lost, and three other shards answered in 300 ms. The preview listed `$catalog` alone, and `up` then made its routes anew: 226 holds were lost.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** `Copies.Load` gives up on the rest 200 ms after a majority has answered. That suits a lookup. But creating, rebuilding, the preview and a backup act on what it did *not* find.
 
 **Fix.** Those use `LoadAll`, which gives each shard the store's timeout. Before the catalog's loss is accepted, every shard must give its copy and store the merged list

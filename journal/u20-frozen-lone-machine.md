@@ -5,6 +5,8 @@ A first fix for [N5](n5-only-clock.md) caused it.
 **Showed.** On real processes. The clock was set an hour ahead and stayed so, as it is when a virtual machine wakes. `at` was an hour behind. `up` was restarted, as its log advised, and a hold for ten
 minutes had expired five seconds after it was made. `e938bad` passed.
 
+**Found by:** not recorded.
+
 **Cause.** The launcher did not vouch for a leap of over ten minutes, and its workers went on by the time from before.
 
 **Fix.** That rule is gone, and a lone machine has no board. A freeze and a wrong setting read the same, and each of the three things that a program can do is wrong after one of them:

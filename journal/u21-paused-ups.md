@@ -4,6 +4,8 @@ The fix for [N5](n5-only-clock.md) caused it.
 
 **Showed.** On real processes, with five machines that had only a launcher, and lives of 10 s. Those five `up`s were paused. After 15 s a route sold nothing until they went on. `e938bad` had no gap.
 
+**Found by:** not recorded.
+
 **Cause.** A launcher whose word on the clock was over 10 s old started no worker at all, though a route on five machines checks its own clocks. And under such a word a leader left for good if it had
 once been without the time, as it is for a moment when one peer has answered and the next has not.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A lone machine was a year ahead for two seconds. Afterwards a hold for 100 ms was still held after 3 s, and would have been for a year.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** Logged time is the highest stamp so far, and a leader knew no other time than the clocks'.
 
 **Fix.** While logged time is over 5 s ahead of the clocks, the leader lets it [run on](../internal/node/loggedtime.go) by its monotonic clock. It runs 1% slow, so that

@@ -3,6 +3,8 @@
 **Showed.** A loss was accepted on a machine that was a day ahead, and then a second one by a right clock. One disk from in between came back. It was found behind, and its log
 was copied to the other four all the same: 94 holds of 106 were lost.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** An acceptance takes its term from the clock, so the old disk had the later term. `rejoin.best` let a lost record have the best log.
 
 **Fix.** A rejoin takes no log from a lost record, and a lost record does not keep its own. The records that are not lost are a majority, so it needs none. The model has the rule, and a fault that brings such a disk back.

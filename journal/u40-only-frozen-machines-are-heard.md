@@ -4,6 +4,8 @@
 
 **Showed.** By reading, and then on five real machines, of which two ran the workers. All were stopped for 6 s, and a `time.Now` that leaves that time out hid it on those two. All 20 holds that came next were stamped about 6 s early.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** A route that is heard on fewer machines than a quorum goes by its launcher's word. The launcher was frozen too, so its word seemed new until its next check, up to two seconds later.
 
 **Fix.** A call on such a route [waits](../internal/node/word.go) for a word whose check began after it came. A launcher that is outvoted gives none, and ends its workers. So that the wait is short, launchers check ten times a second.

@@ -3,6 +3,8 @@
 **Showed.** In `sim.TestAClusterWithRoomToSpareComesBack`, once it had its old capacity again. That capacity is a multiple of the load, so [M10](m10-two-frozen-machines.md)'s extra mail had raised it by two fifths.
 After a stop of the mail for one second, a route was silent for 6 s in all three seeds. At `552bef5` the test passes.
 
+**Found by:** not recorded.
+
 **Cause.** A call that came just after a round had left needed two round trips, and was given 1.5 s. The leader then dropped its readings, which held up every write. And it sent rounds beside its ticks, which ask the same.
 
 **Fix.** The 1.5 s begin after the round under way should be back. No round leaves while other heartbeats' answers may be on their way, so in slow mail the ticks do the asking.

@@ -2,6 +2,8 @@
 
 **Showed.** A client that outlasted a plain stop of the cluster timed out on every read after one in which the setting went from 1 to 4.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** The client learns the new instance's name from the shards, and nothing else. It kept its old card's number, which decides every crew's mailboxes.
 
 **Fix.** An instance has only one such number, so its name now ends with it, as in `qk3…-4`. The client takes it from there.

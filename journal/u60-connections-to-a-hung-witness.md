@@ -2,6 +2,8 @@
 
 **Showed.** By reading, and then on five real machines with TLS, of which one had its `up` stopped. Each of the other four opened 11 more files a second, and went from about 80 to 640 in a minute. No promise was broken in that time.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** [U40](u40-only-frozen-machines-are-heard.md) has each launcher check its clock ten times a second. The hung machine's kernel still accepts connections, and net/http waits for their handshake however long ago the call has ended.
 
 **Fix.** The [check](../internal/cluster/timecheck/timecheck.go) gives up a connection or a handshake after three seconds. In the same run there were under 150 files after 40 s.

@@ -4,6 +4,8 @@ This is open where the clocks that are up cannot say which of them is right.
 
 **Showed.** In the simulator, a three-node route with one dead shard and one clock a minute behind answered no write for as long as that lasted.
 
+**Found by** the first search of `52f117e`, in [what the documents admitted](admitted-limits.md).
+
 **Cause.** Two clocks are left, and they disagree. A gateway agrees with the later one, but it may be on that very machine. To believe the two would let one machine expire every hold.
 
 **Fix.** A launcher whose clock the seeds outvote gives up its workers ([U1](u1-one-wrong-clock.md)), and their successors on other machines agree. Lambda has no launcher. There each worker now names a machine of its own,

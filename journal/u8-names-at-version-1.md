@@ -4,6 +4,8 @@ This is fixed wherever Mayfly knows that a route has gone back, and open where i
 
 **Showed.** As G1, on a route that had not been upgraded, which includes any that is restored from a backup from before version 2. Indexes and lock tokens came again at any version.
 
+**Found by:** not recorded.
+
 **Cause.** Version 1 names a booking by its index. What a version does can never change, since the log has a digest of it. Nor may Mayfly raise the version unasked,
 since until `mayfly upgrade` the older program must be able to take over again.
 

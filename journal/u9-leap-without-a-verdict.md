@@ -3,6 +3,8 @@
 **Showed.** On real processes, with [U1](u1-one-wrong-clock.md)'s fix. One launcher of five was up, and its machine's `up` was paused while the clock was a year ahead for five seconds.
 Of 674 holds for a day 501 expired, and 173 seats were given twice.
 
+**Found by:** not recorded.
+
 **Cause.** While a launcher got no verdict the last one stood, even if the clock had leapt since. Its workers believed the clock after 2.2 s. And a worker that started after the leap had not seen
 it, so it would not have waited at all.
 

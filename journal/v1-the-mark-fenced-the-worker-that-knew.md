@@ -3,6 +3,8 @@
 **Showed.** By reading, and then on real processes. Three records had a hold. Two disks went back and were found out, under workers that ran on. The third record went back unseen,
 and the other workers and the gateway died. The route went on, and the seat was held a second time.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** Two sound rules met. A shard marks the records of an old disk as lost, and claimed each to do so, with the next incarnation. A worker whose shard has restarted bids for that same
 incarnation, to store its [memo](a24-only-others-know.md). It lost, and left with the only copy. So memos were kept for empty disks, but for an old one only if its record had changed hands since.
 The simulator has no such shard, and its stories about memos wipe their disks.

@@ -3,6 +3,8 @@
 **Showed.** By reading, and then in tests. Three records had a booking, and their disks were wiped under workers that ran on. Each stored its log as a [memo](a24-only-others-know.md), and the route stopped.
 `accept-loss` went on from one of the other two logs, without the booking, and the rejoins then deleted the memos.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** Only rejoins read memos, and none counts after an acceptance.
 
 **Fix.** The inspection of a stopped route reads every record whole. It extends each log that is left by the memos that join it, one after another, or the empty log if none is left. If that makes a better log than any record's,

@@ -2,6 +2,8 @@
 
 **Showed.** By reading, and then in a test on the emulators. It was never released.
 
+**Found by** reading. The reader is not recorded.
+
 **Cause.** On DynamoDB an erased record's objects are swept when the eraser reads it and finds nothing. The fix for U8 leaves one item in the record of a route whose indexes have leapt.
 So that read never came, and the bookings stayed in the bucket until the hourly sweep.
 

@@ -5,6 +5,8 @@ It came with the fix for [V10](v10-an-acceptance-threw-memos-away.md), and was n
 **Showed.** In a trial with five shards' servers on loopback, and stores in memory. Three disks were lost under 600 routes with 256 KB of log each, or 100 with 1 MB. Every inspection found a record of most routes
 unreachable, though the shards were well. `accept-loss` then changes no route, and advises to start those shards.
 
+**Found by:** not recorded.
+
 **Cause.** The inspection read the records of 512 routes whole, all at once. A shard hangs up on a caller that has over 32 MB of answers waiting.
 
 **Fix.** An inspection reads at most [8 records](../internal/node/provision/gate.go) of one shard whole at a time, and an acceptance changes as many. Both losses were then accepted.

@@ -3,6 +3,8 @@
 **Showed.** In a trial with five shards' servers on loopback, and stores in memory. Each record's newest value was its whole log, as after a rejoin. Of 3,000 records with 128 KB each, 2,525 came back unreachable,
 and so did all 500 with 1 MB, though every shard was well. `accept-loss`, a backup, an upgrade and a damaged shard all ask for such an inspection.
 
+**Found by:** not recorded.
+
 **Cause.** It read the newest values of 512 routes at once. A shard hangs up on a caller that has over 32 MB of answers waiting. [V21](v21-too-many-logs-at-once.md) limited only the reads that follow these.
 
 **Fix.** A shard that has left eight records or more unanswered is asked for one small item. If it answers, those routes are [inspected again](../internal/node/provision/run.go), eight records of a shard at a time. No record was then unreachable in those trials.

@@ -2,6 +2,8 @@
 
 **Showed.** A command that hangs its worker was given 1 s. With one node a group, five other groups were down for 9.9 s.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** `courier.Client.Do` returned when its context ended, and the courier repeated the call to each new leader until its own deadline.
 
 **Fix.** The call ends with its context, and a shared read with its last caller's. That alone would bring a new bug: only a call that is late searches for the leader, so callers with less

@@ -3,6 +3,8 @@
 **Showed.** From about 95 writes of 1 KB a second, the log call answered 410 `log_trimmed` for entries that were younger than a week. At 2,000 a second it kept
 8 hours. Bookings and retries were not affected.
 
+**Found by** the first search of `52f117e`.
+
 **Cause.** A snapshot's manifest listed every table of the history, and is written again at every flush. So the list was cut at 150,000, which is about 59 GB of log.
 Without the cut, a week at 2,000 writes a second is 3 million tables: 62 ms of the loop for each of five flushes a second, and 127 MB of memory.
 
