@@ -53,8 +53,8 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 
 ## Bugs
 
-One file for each: how it showed, its cause, the fix, what that cost, and its test. Those that the fixes for others brought are among them.
-[costs.md](costs.md) has what the fixes cost together.
+One file for each: how it showed, who found it, its cause, the fix, what that cost, and its test. Those that the fixes for others brought are among them.
+"The first search" is the hunt for bugs in `52f117e` that came before any of these fixes. [costs.md](costs.md) has what the fixes cost together.
 
 ### Open, worst first
 
@@ -64,12 +64,12 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
+- [Z45](z45-a-late-bid-on-the-same-boot.md) A deletion that the catalog has lost can still erase its route, if the route's own shards never restarted
 - [N5](n5-only-clock.md) A machine's only clock expires its holds
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
-- [Z45](z45-a-late-bid-on-the-same-boot.md) A deletion that the catalog has lost can still erase its route, if the route's own shards never restarted
 - [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name could lead to another customer's booking
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
-- [A38](a38-three-ups-that-hang.md) On several machines, routes stopped five seconds after most of their shards' `up`s hung
+- [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
 - [L10](l10-no-keeper.md) A route waits for a keeper if too many of its workers have ended
 - [L31](l31-places-of-no-use.md) At full launchers, a route stayed down while others had workers to spare
@@ -104,9 +104,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 - [Z38](z38-a-trials-second-start.md) A trial that had run marked the original's records as lost
 - [Z12](z12-a-restore-was-forgotten.md) Indexes came again if the data folder was lost after a restore
 - [Z35](z35-a-machine-that-was-left-out.md) On an outside store, the original's gateway machine joined a trial
-- [Z55](z55-a-restore-split-in-two.md) One restored cluster split into two lineages, and never served again
 - [Z56](z56-a-trial-joined-a-left-out-seed.md) At its first restart, a trial joined a seed that had been left out
-- [Z57](z57-a-trials-date-went-home.md) A machine that stayed out of a trial took the trial's date home
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
 - [Z17](z17-a-late-eraser.md) A keeper that was away during an acceptance erased the serving route when it came back
 - [Z46](z46-one-wrong-disk.md) An acceptance orphaned the real ledger, if one of the wrong disks was still in place
@@ -207,6 +205,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: hangs
 
+- [Z55](z55-a-restore-split-in-two.md) One restored cluster split into two lineages, and never served again
 - [Z18](z18-a-relayed-reply-missed-the-spare.md) A keeper's relayed reply never reached a gateway that was on a spare
 - [Z13](z13-retries-escape-the-bounds.md) Retries escaped the bounds on a replay, so a new leader took ten seconds
 - [Z7](z7-a-small-max-payload.md) On a NATS server with a small `max_payload`, the log call timed out for ever
@@ -297,6 +296,7 @@ One file for each: how it showed, its cause, the fix, what that cost, and its te
 
 ### Fixed: other broken promises
 
+- [Z57](z57-a-trials-date-went-home.md) A machine that stayed out of a trial took the trial's date home
 - [Z19](z19-a-false-rewind.md) A follower was told that the log had gone back, when a leader was only paused
 - [Z16](z16-workers-outlive-a-hung-launcher.md) Workers outlived `--lifetime` while their launcher hung
 - [Z36](z36-log-jumped-over-a-trim.md) `mayfly log` jumped over a trim, and ended well

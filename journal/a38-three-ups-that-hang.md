@@ -22,6 +22,8 @@ Such a shard still answers, so a change of the cluster file that leaves it out i
 **What is left.** If the `up` of every witness hangs, nobody can note a count. We tried letting any machine's note keep the lease. In a test the five witnesses hung, and a launcher's machine noted the counts.
 Then the shard's machine went back and the launcher's was off, and the old disk passed for intact: a start cannot wait for every machine. The shards would have to be witnesses of each other, which we have not built.
 
+An independent tester paused every machine's `up`, and saw a route stop at once, not after five seconds. By our reading that is [A19](a19-hidden-pause.md)'s rule: a shard answers no call until one other machine has answered it.
+
 A route of one node still needs [a launcher whose `up` runs](u21-paused-ups.md), and since [U40](u40-only-frozen-machines-are-heard.md) for every call. We tried letting its node go on under the old word. In the simulator, with a clock that drifts, a hold for a minute then expired after 57 s.
 A launcher would have to ask the other machines' clocks itself, which we have not built.
 

@@ -49,7 +49,7 @@ The waits are within the old program's range. The processor time is 2% more at t
 | Each store call waits until every machine has been asked ([A19](a19-hidden-pause.md)). | On eight machines, with no delay in the store, the first fix took a third off the holds a second, and the second two fifths off the rest. With a store of 10 ms the second took an eighth off at the median, and 2.8 cores for 1.7. On 40 machines it took nearly half off. |
 | The same, while one machine is silent or slow ([A82](a82-a-machine-just-in-time.md)). | Every store call takes 20 to 40 ms, and 250 ms at first. Holds fell by two thirds with that store, and by five sixths with no delay. On 23 machines with some slow or paused, write p50 was 74 ms for 23. |
 | Each call waits for its peers' clocks ([M4](m4-a-frozen-machine-stamped-late.md), [M10](m10-two-frozen-machines.md)), on Lambda too. | A round trip, and up to four letters, or eight if the route is on two machines. In the simulator that is two fifths more mail and a fifth more processor time. On five machines a write took 6.8 ms for 4.1, and 7 to 12% fewer requests were answered. In slow mail a call may wait 3.3 s. |
-| A call on a route that is heard on fewer machines than a quorum waits for its launcher's next check ([U40](u40-only-frozen-machines-are-heard.md)). | Up to 100 ms a call: a write took 103 ms for 12. That includes routes of one node, and a cluster of three with one down. Every launcher checks twenty times as often. On one machine the call waits for a late launcher too: 1.7 s if its checks are slow, and 3.4 s once if it hangs. A route of one node stops at once, and not after 10 s, if all hang. |
+| A call on a route that is heard on fewer machines than a quorum waits for its launcher's next check ([U40](u40-only-frozen-machines-are-heard.md)). | Up to 100 ms a call: a write took 103 ms for 12. That includes routes of one node, and a cluster of three with one down. Every launcher checks twenty times as often. If the route is heard on a single machine, the call waits for a late launcher too: 1.7 s if its checks are slow, and 3.4 s once if it hangs. A route of one node stops at once, and not after 10 s, if all hang. |
 | Each shard tells every machine its count ([A32](a32-beyond-the-seeds.md)). | The `up`s of 120 idle machines took 2.5 cores in all, for 0.9. |
 
 **Asking the time has made two known issues wider.** These are from the simulator, at the same capacity ([U50](u50-asking-the-time-in-slow-mail.md)):
@@ -65,6 +65,24 @@ The waits are within the old program's range. The processor time is 2% more at t
 - `accept-loss` reads every record of a stopped route whole, eight long ones of a shard at a time, and on a slow store may take many minutes ([Y3](y3-an-inspection-outlasts-its-minute.md), [V10](v10-an-acceptance-threw-memos-away.md), [V21](v21-too-many-logs-at-once.md), [V30](v30-too-many-newest-values-at-once.md)).
 - A route's name is not made again while most of its last life's shards are down, unless another was told of its deletion. To tell them, a deletion waits one timeout more for a silent shard ([U8](u8-names-at-version-1.md), [Y1](y1-a-used-name-waits.md)).
 - The runbook's test of a refill does not reach 0 while an older keeper has the catalog ([K11](k11-the-gate-missed-the-catalog.md)).
+- After any restart of a shard, that test takes 40 s or more a gigabyte, and the first scrub reads five times as fast ([Z2](z2-unreadable-tables-counted-as-refilled.md)). Each rejoin is shown one store write later ([V40](v40-shown-as-refilled-too-soon.md)).
+- A worker that makes room at a full launcher first waits for one store call, and stays if its shard is silent ([A120](a120-sent-away-before-the-memo.md)).
+- A leader whose log has no decision reads a piece or two more before its first answer ([A24](a24-only-others-know.md)).
+- No deleted route is erased while the catalog does not serve ([Z17](z17-a-late-eraser.md)), or while its bucket has no owner ([Z39](z39-two-tables-and-one-bucket.md)).
+- A keeper that has just started sends no function straight to DynamoDB until it has reached most of the route's shards ([Z4](z4-functions-on-a-refused-table.md)).
+
+## What does more work
+
+None of these was measured on the main job.
+
+- While routes are silent, each gateway sends its keepers up to five more letters a second. A relayed call crosses the mail twice more ([A130](a130-only-the-keeper-hears-the-workers.md)).
+- With four mailbox servers or more, there are more subscriptions, and more connections and letters while a server is down or out of reach ([M7](m7-deaf-on-a-lane.md), [Z18](z18-a-relayed-reply-missed-the-spare.md)).
+- A storm of retries makes snapshots, as new commands do ([Z13](z13-retries-escape-the-bounds.md)).
+- A worker with a dead link may be moved needlessly when a partition heals ([Z15](z15-a-gap-in-the-mail-undid-a-verdict.md)).
+- DynamoDB gets one more request after 3 s without an answer, and for each lost bid or fenced write ([Z3](z3-a-table-swapped-unseen.md)). A sweep that finds garbage makes one more call to S3 ([Z39](z39-two-tables-and-one-bucket.md)).
+- The list of routes and its copies are written again after a restore or an accepted loss ([Z1](z1-a-remembered-deletion.md), [Z30](z30-a-list-that-was-not-reaffirmed.md)), and `accept-loss` inspects more often ([Z33](z33-a-remembered-namesake.md), [Y3](y3-an-inspection-outlasts-its-minute.md)).
+- Each view of routes asks every shard once more ([Z2](z2-unreadable-tables-counted-as-refilled.md)). `CreateFor` reads the catalog once more ([Z5](z5-a-race-for-a-name.md)), and a login to NATS takes one more round trip ([Z7](z7-a-small-max-payload.md)).
+- A late answer from a deleted route can leave a client reminding it every three seconds ([Z47](z47-no-answer-before-the-deletion.md)).
 
 ## What is refused that was not
 
@@ -80,6 +98,13 @@ The waits are within the old program's range. The processor time is 2% more at t
 - With `--tls`, an outside NATS or PostgreSQL must be verified, unless its URL says otherwise ([C8](c8-outside-links-in-the-clear.md)).
 - A machine takes on no more workers than `--max-workers` ([O3](o3-too-many-workers.md)), and as many again that are paused ([L20](l20-paused-workers-killed.md)).
 - The admin port's reads refuse parameters that they do not take ([C12](c12-unknown-parameters.md)).
+- A NATS server whose `max_payload` is under 1 MB is not used. Look before you upgrade ([Z7](z7-a-small-max-payload.md)).
+- No worker outlives `--lifetime`, so a cluster whose launchers all hang stops when those lives end ([Z16](z16-workers-outlive-a-hung-launcher.md)).
+- No route's loss is accepted while the catalog does not serve ([Z1](z1-a-remembered-deletion.md)), nor on disks of two histories ([Z46](z46-one-wrong-disk.md)), nor if most of its records are erased ([Z8](z8-a-closed-record.md)).
+- After a restore, library clients must dial again, and a machine that was left out stays out, on an outside store too ([Z9](z9-a-trial-took-the-clients.md), [Z35](z35-a-machine-that-was-left-out.md)). Such a seed does not count towards a start ([Z55](z55-a-restore-split-in-two.md)),
+  and an older program must not be the one to start the cluster ([Z58](z58-an-older-program-starts-a-restore.md)).
+- In a restored cluster, a database that goes back to what an older program wrote stays down until it is emptied ([Z38](z38-a-trials-second-start.md)).
+- `mayfly log` fails if a trim overtakes it ([Z36](z36-log-jumped-over-a-trim.md)), and `--ttl 0` is refused ([Z37](z37-a-ttl-of-zero.md)).
 
 ## What has another form
 
@@ -90,3 +115,5 @@ The waits are within the old program's range. The processor time is 2% more at t
 - Each gateway sends every idle route that it has used one message in three seconds, and requests, answers and appends are 20 to 40 bytes longer, and by the last write's scope and ID, 260 bytes more at most ([A24](a24-only-others-know.md)).
 - A log of over 3 MB is stored in parts ([A48](a48-a-large-memo-stops-a-route.md)). An older program's worker panics if it must copy one of over 4 MB ([S51](s51-an-older-worker-and-a-long-log.md)).
 - A deleted route whose indexes had leapt leaves eight bytes on each of its shards ([U8](u8-names-at-version-1.md)), and any deleted route leaves a counter on every shard ([Y1](y1-a-used-name-waits.md)).
+- After a restore an instance's name has a lineage. `cluster.json`, a shard's entry, a worker's payload and some letters have [more optional members](../docs/formats.md#changing-a-format), and a bucket has an object that names its owner.
+- A request that arrives too late gets 503, and not 400 ([Z6](z6-a-late-request-called-bad.md)).
