@@ -95,11 +95,17 @@ func (c *Census) listSuspects(job *record.Access, done func([]state.TableID)) {
 	q, waiting := store.Query{From: []byte(store.LossPrefix), KeysOnly: true, MaxBytes: 1}, job.Group.Size()
 	for _, n := range job.Group.Nodes() {
 		job.TryRead(n, q, func(p store.Page, err error) {
-			if err == nil && len(p.Items) > 0 {
-				if key, lost := bytes.CutPrefix(p.Items[0].Key, []byte(store.LossPrefix)); lost {
-					suspects = append(suspects, tableOf(key))
+			var lost []state.TableID
+			for _, it := range p.Items {
+				if key, ok := bytes.CutPrefix(it.Key, []byte(store.LossPrefix)); ok && err == nil {
+					lost = append(lost, tableOf(key))
 				}
 			}
+			if len(lost) > 1 {
+				// One a store keeps the search short. It varies, so that none hides the rest for good.
+				lost = lost[job.Loop.Rand().IntN(len(lost)):][:1]
+			}
+			suspects = append(suspects, lost...)
 			if waiting--; waiting == 0 {
 				done(suspects)
 			}

@@ -154,3 +154,46 @@ func TestAnIntactLogWhoseTableIsGoneIsNotOffered(t *testing.T) {
 		s.goesOnAfterAcceptance()
 	})
 }
+
+// decoyDisks have also lost a piece that nobody needs, whose key is the lowest.
+type decoyDisks struct{ spoiltDisks }
+
+func (d decoyDisks) Read(shard int, q store.Query, done func(store.Page, error)) {
+	d.spoiltDisks.Read(shard, q, func(p store.Page, err error) {
+		if q.AsksForLoss() {
+			p.Items = slices.Insert(p.Items, 0, store.Item{Key: append([]byte(store.LossPrefix+"p"), make([]byte, 13)...)})
+		}
+		done(p, err)
+	})
+}
+
+// Bug Z23. A search may miss a loss that the disks know of, but not every time.
+func TestOneLostValueHidesNoOtherFromEverySearch(t *testing.T) {
+	play(t, func(s *stage) {
+		s.openSailing()
+		for range 100 {
+			s.must("a seat is held", s.ask(0, "s1", hold))
+			s.wait(100 * ms)
+		}
+		s.misreadSnapshot()()
+		offered := func(seed uint64, lost []byte, delay time.Duration) int {
+			l, logs := loop.New(seed), -1
+			l.Turn(0, 0, func() {
+				p := provision.Provisioner{Loop: l, Shards: decoyDisks{spoiltDisks{directShards{s.world, l}, lost, delay}}}
+				p.Inspect(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
+			})
+			for logs < 0 {
+				l.Turn(l.Now()+10*ms, 0, func() {})
+			}
+			return logs
+		}
+		pieces, _ := s.r.member(A).items()
+		for _, it := range pieces {
+			quick := offered(1, it.Key, 0)
+			if !slices.ContainsFunc([]uint64{1, 2, 3, 4, 5}, func(seed uint64) bool { return offered(seed, it.Key, 400*ms) == quick }) {
+				t.Errorf("without %s, every search offers logs that cannot be used", describeKey(it.Key))
+			}
+		}
+		s.goesOnAfterAcceptance()
+	})
+}
