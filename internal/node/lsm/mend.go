@@ -30,6 +30,7 @@ func (s *Shelf) mend(keys [][]byte) {
 		for known := range s.stock {
 			if isPiece(key, known) {
 				id, wanted = known, true
+				s.forgoGrace(known)
 			}
 		}
 		if wanted && !slices.Contains(ids, id) {
@@ -41,5 +42,31 @@ func (s *Shelf) mend(keys [][]byte) {
 	}
 	if len(ids) > 0 {
 		s.Check(ids...)
+	}
+}
+
+// forgoGrace has a damaged table deleted without delay, if it is garbage. Its disk is in doubt until
+// then, and a worker may not live through the grace period. This changes only when a table goes, and
+// never whether: the stamps decide that, and a new one undoes this.
+func (s *Shelf) forgoGrace(id state.TableID) {
+	if !s.stamped(id) {
+		st := s.stock[id]
+		st.doom = -s.limits.grace
+		s.stock[id], s.hurried = st, true
+	}
+}
+
+// discardLost ends a Tidy whose listing has named lost tables, since the worker may not live
+// until the next. As there, nothing is garbage until the first manifest has been read.
+func (s *Shelf) discardLost() {
+	if !s.hurried {
+		return
+	}
+	s.hurried = false
+	discard := func() { s.discard(s.garbage(s.access.Loop.Now())) }
+	if validID(s.unread) {
+		s.readFirst(discard)
+	} else {
+		discard()
 	}
 }

@@ -79,6 +79,7 @@ type Shelf struct {
 	nextList time.Duration // when Tidy lists the partition
 	nextScan time.Duration // when Tidy looks for garbage, or never
 	reading  bool          // the unread manifest
+	hurried  bool          // the listing has named a lost table that may be garbage
 }
 
 // stock is what the shelf knows of a table that is needed or may be present.
@@ -287,21 +288,21 @@ func (s *Shelf) Stored(root state.Root) {
 func (s *Shelf) Tidy() {
 	now := s.access.Loop.Now()
 	if now >= s.nextList {
-		s.list(func() {})
+		s.list(func() { s.access.Loop.Defer(s.discardLost) }) // after mend
 	}
 	switch {
 	case len(s.deleted) >= maxDeleted && s.cfg.Reclaim != nil:
 		s.cfg.Reclaim()
 	case now < s.nextScan:
 	case validID(s.unread):
-		s.readFirst()
+		s.readFirst(func() {})
 	default:
 		s.discard(s.garbage(now))
 	}
 }
 
-// readFirst stamps the tables of the root that the shelf was made with.
-func (s *Shelf) readFirst() {
+// readFirst stamps the tables of the root that the shelf was made with. Only its first call does anything.
+func (s *Shelf) readFirst(done func()) {
 	if s.reading {
 		return
 	}
@@ -312,6 +313,7 @@ func (s *Shelf) readFirst() {
 			s.stamp(1, id, m)
 			s.unread = state.TableID{}
 		}
+		done()
 	})
 }
 

@@ -206,3 +206,44 @@ func TestManyLostTablesAreRepairedAtOnce(t *testing.T) {
 	}
 	follower.audit()
 }
+
+// Bug Z21. No worker lives through a grace period. The follower needs the table that is garbage to the other.
+func TestLostGarbageIsDeletedByWorkersWithShortLives(t *testing.T) {
+	t.Parallel()
+	w, n := bundled(t)
+	follower := w.nodes[1]
+	if err := follower.copy(n); err != nil {
+		t.Fatal(err)
+	}
+	w.sleep(time.Minute)
+	// A record that points at no snapshot needs none of its tables.
+	bare := w.nodes[2]
+	if err := bare.copy(n); err != nil {
+		t.Fatal(err)
+	}
+	bare.stored = state.Root{}
+	var lost []byte // a piece of the manifest, which is read first and is in no bundle
+	lsm.Keys(n.stored, func(key []byte) []byte {
+		lost = key
+		return nil
+	})
+	isThere := func() bool {
+		return slices.ContainsFunc(bare.pieces(), func(it store.Item) bool { return bytes.Equal(it.Key, lost) })
+	}
+	if !isThere() {
+		t.Fatal("there is no garbage")
+	}
+	hint := store.Batch{Puts: []store.Item{{Key: append([]byte(store.LossPrefix), lost...)}}}
+	bare.tamper(hint)
+	follower.tamper(hint)
+	w.scale = 1
+	for range 20 {
+		follower.restart()
+		bare.restart()
+		w.sleep(6500 * time.Millisecond) // some of them list at their last tick
+	}
+	follower.audit()
+	if isThere() {
+		t.Error("the lost piece is still there")
+	}
+}
