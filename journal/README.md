@@ -64,6 +64,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
+- [Z24](z24-damage-that-nothing-has-read.md) Damage that nothing has read passes the runbook's gate
 - [Z45](z45-a-late-bid-on-the-same-boot.md) A deletion that the catalog has lost can still erase its route, if the route's own shards never restarted
 - [N5](n5-only-clock.md) A machine's only clock expires its holds
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
@@ -112,6 +113,10 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z30](z30-a-list-that-was-not-reaffirmed.md) After a restore, or an acceptance that was cut short, one stray disk could still delete or replace routes
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again
 - [Z2](z2-unreadable-tables-counted-as-refilled.md) A disk whose tables were unreadable counted as refilled, so damage in turn destroyed a route
+- [Z20](z20-one-loss-and-no-scrub.md) A running shard that had seen damage still vouched for the rest of its disk
+- [Z21](z21-lost-garbage.md) With short-lived workers, the gate never opened after damage
+- [Z22](z22-a-scrub-that-never-ends.md) A partition that could never be read put off the daily scrub for good
+- [Z23](z23-always-the-lowest-loss.md) One lost value hid the others from every search for a log that can be used
 - [U1](u1-one-wrong-clock.md) One machine's wrong clock expired every hold of a route, and its seats were sold again
 - [P6](p6-two-wrong-clocks.md) Two wrong clocks of five, and a machine down, expired holds early
 - [P8](p8-two-vouch-for-each-other.md) Two wrong machines vouched for each other

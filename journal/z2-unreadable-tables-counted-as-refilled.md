@@ -20,7 +20,7 @@ A node's own word would not do, since each new worker would start without it. Vo
 **Cost.** After any restart of a shard the gate stays shut for 40 s or more a gigabyte, and `mayfly status` names the nodes meanwhile. The first scrub takes five times as much of the disk, for a fifth of the time.
 The nodes of a dead shard count as recovering. Each view of routes asks every shard once more. No stored format has changed, and an older worker ignores the new key in a listing, but still repairs one table at a time.
 
-**Limits.** A shard or an `up` of an older program has no such doubts. Damage that befalls a running shard after its first scrub is unknown until something reads it, which may take a day.
+**Limits.** A shard or an `up` of an older program has no such doubts. Damage that befalls a running shard after its first scrub is unknown until something reads it, which may take a day: see [Z20](z20-one-loss-and-no-scrub.md) and [Z24](z24-damage-that-nothing-has-read.md).
 
 **Test.** `e2e.TestADiskIsNotShownAsRefilledUntilItsTablesAreRepaired`, `rsm.TestManyLostTablesAreRepairedAtOnce`, `diskstore.TestAPartitionIsInDoubtUntilItIsReadThroughAndMended` and
 `admin.TestNoFilesAreDeletedOnTheStrengthOfADiskInDoubt`, with three guards. In the tester's scene all 300 bookings are now read back, with five replicas and with three, and the gate opens 4 to 24 s after each damaged disk's return.

@@ -15,7 +15,7 @@ const LossPrefix = "\x00lost:"
 const MaxLosses = 16
 
 // UncheckedKey is one more extra key, after those, while the store has yet to read the whole
-// partition since it started. The owner should then ask again.
+// partition since it started or last found a loss. The owner should then ask again.
 const UncheckedKey = "\x00unchecked"
 
 // AsksForLoss reports whether the query is such a one.

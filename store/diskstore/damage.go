@@ -99,10 +99,20 @@ func (s *Store) noteLosses(partition string, items []store.Item, locations []loc
 		}
 	}
 	s.lossesFound += int64(news)
+	if news > 0 {
+		s.doubtAll() // whatever cost these values may have cost any others
+	}
 	s.mu.Unlock()
 	if news > 0 {
 		slog.Error("the shard's disk has lost values, which their owner must write again", "partition", partition, "values", news)
 		s.cleaner.renew.Store(true) // they may lie in frames that a restart would need
+	}
+}
+
+// doubtAll has every partition read through again. The caller holds mu, or is opening the store.
+func (s *Store) doubtAll() {
+	for name := range s.partitions {
+		s.unchecked[name] = true
 	}
 }
 
@@ -131,12 +141,13 @@ func (s *Store) lossKeys(partition string) (items []store.Item) {
 
 // Doubts are the partitions that a disk cannot be relied on to hold.
 type Doubts struct {
-	Unchecked []string `json:"unchecked,omitempty"` // not yet read through since the store was opened
+	Unchecked []string `json:"unchecked,omitempty"` // not read through since the store was opened, or last found a loss
 	Damaged   []string `json:"damaged,omitempty"`   // with lost values that have not been put again or deleted
 }
 
 // Doubts returns the doubts as they stand. Every value of any other partition has been read or
-// written since the store was opened: a scrub notes a partition's losses before it calls it checked.
+// written since the store was opened, and since it last found a loss anywhere. Damage that has
+// come since then, and that nothing has read, is in neither list: see known issue Z24.
 func (s *Store) Doubts() Doubts {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -151,35 +162,52 @@ func (s *Store) Doubts() Doubts {
 
 // Most of a store is never read while its groups are well. Damage there would lie in
 // wait until the other copies had some too. So the store reads all its values
-// when it has been opened and then, more slowly, once a day.
+// when it has been opened or has found a loss and, more slowly, once a day.
 const (
 	scrubEvery = 24 * time.Hour
 	// It rests for scrubRest after each scrubBytes, which makes 5 MB/s at most.
 	scrubBytes = 256 << 10
 	scrubRest  = 50 * time.Millisecond
-	// Operators wait for the first scrub, so that one may take 25 MB/s.
-	firstScrubRest = 10 * time.Millisecond
+	// Operators wait for partitions that are unchecked, so those may take 25 MB/s.
+	urgentScrubRest = 10 * time.Millisecond
 )
 
-func (s *Store) scrubLoop() {
-	// A partition whose read failed is still unchecked.
-	for s.scrub(firstScrubRest); len(s.Doubts().Unchecked) > 0 && s.rest(tick); {
-		s.scrubPartitions(s.Doubts().Unchecked, scrubRest)
-	}
-	for s.rest(scrubEvery) {
-		// The checkpoint and the log's frames are read only by a restart. Rather than
-		// check them, make them needless.
-		s.cleaner.renew.Store(true)
-		s.scrub(scrubRest)
+func (s *Store) scrubLoop(every time.Duration) {
+	s.scrub(urgentScrubRest)
+	for last := time.Now(); s.rest(tick); {
+		s.scrubPartitions(s.Doubts().Unchecked, urgentScrubRest) // also those whose read has failed
+		if time.Since(last) >= every {
+			// The checkpoint and the log's frames are read only by a restart. Rather than
+			// check them, make them needless.
+			s.cleaner.renew.Store(true)
+			s.scrub(scrubRest)
+			last = time.Now()
+		}
 	}
 }
 
-// scrub reads every value, and so has those noted that are lost.
-func (s *Store) scrub(rest time.Duration) { s.scrubPartitions(s.sortedNames(), rest) }
+// scrub reads every value, and so has those noted that are lost. If there are new ones, it
+// reads again what came before the last of them.
+func (s *Store) scrub(rest time.Duration) {
+	found := s.countLossesFound()
+	s.scrubPartitions(s.sortedNames(), rest)
+	if s.countLossesFound() > found {
+		s.scrubPartitions(s.Doubts().Unchecked, min(rest, urgentScrubRest))
+	}
+}
 
+func (s *Store) countLossesFound() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lossesFound
+}
+
+// scrubPartitions calls a partition checked only if nobody has found a loss while it was read:
+// the damage may be newer than the first pages.
 func (s *Store) scrubPartitions(names []string, rest time.Duration) {
 	read := 0
 	for _, name := range names {
+		found := s.countLossesFound()
 		for q, more := (store.Query{Partition: name, MaxBytes: scrubBytes}), true; more && s.Err() == nil; {
 			page, err := s.scan(q)
 			more = page.More
@@ -190,7 +218,9 @@ func (s *Store) scrubPartitions(names []string, rest time.Duration) {
 				q.From = store.After(page.Items[len(page.Items)-1].Key)
 			default:
 				s.mu.Lock()
-				delete(s.unchecked, name)
+				if s.lossesFound == found {
+					delete(s.unchecked, name)
+				}
 				s.mu.Unlock()
 			}
 			for read += page.Size(); read >= scrubBytes; read -= scrubBytes {

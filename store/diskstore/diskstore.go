@@ -110,7 +110,7 @@ func Open(dir string) (*Store, error) {
 	}
 	f.inUse.Store(true)
 	s.working.Go(s.cleanLoop)
-	s.working.Go(s.scrubLoop)
+	s.working.Go(func() { s.scrubLoop(scrubEvery) })
 	s.working.Go(func() { s.watch(f) })
 	return s, nil
 }
@@ -122,9 +122,7 @@ func open(f folder, sizes sizes) (*Store, error) {
 		f.close()
 		return nil, err
 	}
-	for name := range s.partitions {
-		s.unchecked[name] = true
-	}
+	s.doubtAll()
 	s.working.Go(func() { s.toCommit.serve(s.stopped, s.commitAll) })
 	s.working.Go(func() { s.toStage.serve(s.stopped, s.stageAll) })
 	return s, nil

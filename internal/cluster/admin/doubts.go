@@ -77,7 +77,7 @@ func (d doubts) mark(r Route) {
 		case d.damaged[at]:
 			trouble = at.shard + " has lost part of its record, which is not yet repaired"
 		case d.unchecked[at]:
-			trouble = at.shard + " has yet to read its record through since it started"
+			trouble = at.shard + " has yet to read its record through since it started or found damage"
 		default:
 			continue
 		}

@@ -426,8 +426,23 @@ var guards = []guard{
 	},
 	{
 		name:  "disk in doubt: until a partition has been read through",
-		edits: []edit{{"store/diskstore/diskstore.go", "s.unchecked[name] = true", "_ = name"}},
+		edits: []edit{{"store/diskstore/diskstore.go", "s.doubtAll()", ""}},
 		test:  test{"store/diskstore", "TestAPartitionIsInDoubtUntilItIsReadThroughAndMended"},
+	},
+	{
+		name:  "disk in doubt: all of it, once a loss is found",
+		edits: []edit{{"store/diskstore/damage.go", "s.doubtAll() //", "//"}},
+		test:  test{"store/diskstore", "TestOneLossHasTheWholeDiskReadAgain"},
+	},
+	{
+		name:  "disk in doubt: still, if a loss is found during its scrub",
+		edits: []edit{{"store/diskstore/damage.go", "s.lossesFound == found", "s.lossesFound >= found"}},
+		test:  test{"store/diskstore", "TestAScrubDoesNotVouchForWhatItReadBeforeALoss"},
+	},
+	{
+		name:  "lost garbage: not before the first manifest is read",
+		edits: []edit{{"internal/node/lsm/mend.go", "s.readFirst(discard)", "discard()"}},
+		test:  test{"internal/node/rsm", "TestLostGarbageIsDeletedByWorkersWithShortLives"},
 	},
 	{
 		name:  "disk in doubt: its nodes count as recovering",

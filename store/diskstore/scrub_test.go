@@ -1,0 +1,124 @@
+package diskstore
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// scrubbed returns a store that has read its partitions through. Each has some pages of a scrub.
+func scrubbed(t *testing.T, partitions ...string) (*disk, *Store) {
+	d := newDisk()
+	s := mustOpen(t, d)
+	t.Cleanup(func() { s.Close() })
+	for _, name := range partitions {
+		claim := mustClaim(t, s, name)
+		for _, prefix := range []string{"a", "b", "c", "d"} {
+			check(t, s.Write(t.Context(), claim, table(prefix, 4, scrubBytes/8)))
+		}
+	}
+	s.scrub(0)
+	return d, s
+}
+
+// spoil flips a bit of a partition's first or last value, and tells nobody.
+func spoil(d *disk, s *Store, partition string, last bool) {
+	l := s.lookUp(store.Query{Partition: partition, Last: last})
+	defer s.release(l.locations)
+	at := l.locations[0]
+	d.names[at.file.String()].cached[at.offset] ^= 1
+}
+
+func expectDoubts(t *testing.T, s *Store, when string, unchecked, damaged []string) {
+	t.Helper()
+	got := s.Doubts()
+	slices.Sort(got.Unchecked)
+	slices.Sort(got.Damaged)
+	if !slices.Equal(got.Unchecked, unchecked) || !slices.Equal(got.Damaged, damaged) {
+		t.Errorf("%s, the doubts are %+v", when, got)
+	}
+}
+
+// Bug Z20.
+func TestOneLossHasTheWholeDiskReadAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d, s := scrubbed(t, "p", "q", "r")
+		s.working.Go(func() { s.scrubLoop(scrubEvery) })
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		spoil(d, s, "p", false)
+		spoil(d, s, "q", false)
+		_, err := s.Read(t.Context(), store.Query{Partition: "q"})
+		check(t, err)
+		expectDoubts(t, s, "after one read", []string{"p", "q", "r"}, []string{"q"})
+		time.Sleep(10 * time.Second)
+		expectDoubts(t, s, "a little later", nil, []string{"p", "q"})
+	})
+}
+
+// Bug Z20. The damage comes while the scrub rests, both behind it and ahead of it.
+func TestAScrubDoesNotVouchForWhatItReadBeforeALoss(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d, s := scrubbed(t, "p")
+		s.working.Go(func() { s.scrub(time.Second) })
+		synctest.Wait()
+		spoil(d, s, "p", false)
+		spoil(d, s, "p", true)
+		time.Sleep(time.Minute)
+		if n := s.Usage().LostValues; n != 2 {
+			t.Errorf("it knows of %d lost values of 2, and its doubts are %+v", n, s.Doubts())
+		}
+	})
+}
+
+// Bug Z22.
+func TestAPartitionThatCannotBeReadHoldsUpNoOthersScrub(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d, s := scrubbed(t, "p", "q")
+		l := s.lookUp(store.Query{Partition: "p"})
+		s.release(l.locations)
+		d.before = func(call, name string) error {
+			if call == "read" && name == l.locations[0].file.String() {
+				return syscall.EACCES
+			}
+			return nil
+		}
+		s.doubtAll()
+		s.working.Go(func() { s.scrubLoop(5 * time.Second) })
+		time.Sleep(2 * time.Second)
+		synctest.Wait()
+		expectDoubts(t, s, "at first", []string{"p"}, nil)
+		spoil(d, s, "q", true)
+		time.Sleep(10 * time.Second)
+		if s.Usage().LostValues != 1 {
+			t.Error("the next scrub has not come")
+		}
+	})
+}
+
+// The runbook's gate opens on a disk's word that it has no doubts.
+func TestADiskDoesNotVouchForDamageThatNothingHasRead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d, s := scrubbed(t, "p")
+		s.working.Go(func() { s.scrubLoop(scrubEvery) })
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		spoil(d, s, "p", false)
+		time.Sleep(time.Hour)
+		var err error
+		if doubts := s.Doubts(); len(doubts.Unchecked)+len(doubts.Damaged) == 0 {
+			err = errors.New("an hour after it lost a value, the disk has no doubts")
+		}
+		knownissue.Expect(t, "Z24", "has no doubts", err)
+	})
+}
