@@ -96,13 +96,12 @@ func (r *reader[E]) read() (Page[E], error) {
 		if r.seen == nil {
 			r.at, r.cut = max(first, 2)-1, first-1
 		}
-	case err != nil:
+	case err != nil || r.seen == nil && r.cut == 0:
+	case r.seen == nil && (len(page.Entries) == 0 || r.Index(page.Entries[0]) != r.cut || r.cut >= r.from):
+		err = ErrRewound // what was trimmed can be read again, and is not as it was
 	case r.seen == nil:
-		// A new leader may have yet to trim what the last one did. If the last of those entries
-		// is there, the log has not gone back to before it, and can be known by it.
-		if len(page.Entries) > 0 && r.Index(page.Entries[0]) == r.cut && r.cut < r.from {
-			r.seen, page.Entries = new(page.Entries[0]), page.Entries[1:]
-		}
+		// A new leader has yet to trim what the last one did. The log can be known by that entry.
+		r.seen, page.Entries = new(page.Entries[0]), page.Entries[1:]
 	case len(page.Entries) == 0 || !r.Same(page.Entries[0], *r.seen):
 		err = ErrRewound
 	default:
