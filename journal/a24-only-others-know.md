@@ -28,7 +28,7 @@ That first had these gaps, which are closed:
 - *Calls that wait at the log's end did not count.* Every kind of request is checked, and their answers name a write too.
 - *A snapshot had covered the entry.* A place also has the entry's index and logged time. Both only rise, so a decision in the history that is before it by one and after it by the other shows the loss. The answer waits for that fetch.
 - *A tick or a repeat had taken the write's index behind that snapshot.* A place says if its index is a decision's, and that decision must then be in the history. An accepted divergence can undo one too, so its replay leaves a key in the state
-  for each index of an entry that has diverged, and a missing decision shows nothing there. (At first there was one key, which excused every write, earlier or later.) An older program leaves no such key. If it undoes the very write that a gateway names, the route stops, and `accept-loss` lets it go on with all its log.
+  for each index of an entry that has diverged, and a missing decision shows nothing there. (At first there was one key, which excused every write, earlier or later. Only commits between `552bef5` and `467497c` wrote it. This program does not read it, nor they the new ones, as a tester showed: do not upgrade from one of those after accepting a divergence under it, while a gateway is cut off.) An older program leaves no such key. If it undoes the very write that a gateway names, the route stops, and `accept-loss` lets it go on with all its log.
 - *The history had been trimmed there.* A place also has its decision's scope and ID, and the leader then reads that receipt. One that is missing, or has another index or time, is a loss,
   unless the scope is retired or a divergence was accepted. A trim drops no decision before its full receipt is stored, and older programs write the same receipts.
 - *The gateway's last leader had begun with a snapshot, and named only its end,* which is a tick as a rule. Such a leader now [reads](../internal/node/rsm/history.go) the snapshot's last decision from the history, and names that. Its answers wait for it.
