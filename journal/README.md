@@ -114,7 +114,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again
 - [Z2](z2-unreadable-tables-counted-as-refilled.md) A disk whose tables were unreadable counted as refilled, so damage in turn destroyed a route
 - [Z20](z20-one-loss-and-no-scrub.md) A running shard that had seen damage still vouched for the rest of its disk
-- [Z21](z21-lost-garbage.md) With short-lived workers, the gate never opened after damage
 - [Z22](z22-a-scrub-that-never-ends.md) A partition that could never be read put off the daily scrub for good
 - [Z23](z23-always-the-lowest-loss.md) One lost value hid the others from every search for a log that can be used
 - [U1](u1-one-wrong-clock.md) One machine's wrong clock expired every hold of a route, and its seats were sold again
@@ -211,6 +210,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 ### Fixed: hangs
 
 - [Z55](z55-a-restore-split-in-two.md) One restored cluster split into two lineages, and never served again
+- [Z21](z21-lost-garbage.md) With short-lived workers, the gate never opened after damage
 - [Z18](z18-a-relayed-reply-missed-the-spare.md) A keeper's relayed reply never reached a gateway that was on a spare
 - [Z13](z13-retries-escape-the-bounds.md) Retries escaped the bounds on a replay, so a new leader took ten seconds
 - [Z7](z7-a-small-max-payload.md) On a NATS server with a small `max_payload`, the log call timed out for ever

@@ -66,6 +66,7 @@ The waits are within the old program's range. The processor time is 2% more at t
 - A route's name is not made again while most of its last life's shards are down, unless another was told of its deletion. To tell them, a deletion waits one timeout more for a silent shard ([U8](u8-names-at-version-1.md), [Y1](y1-a-used-name-waits.md)).
 - The runbook's test of a refill does not reach 0 while an older keeper has the catalog ([K11](k11-the-gate-missed-the-catalog.md)).
 - After any restart of a shard, that test takes 40 s or more a gigabyte, and the first scrub reads five times as fast ([Z2](z2-unreadable-tables-counted-as-refilled.md)). Each rejoin is shown one store write later ([V40](v40-shown-as-refilled-too-soon.md)).
+- One lost value has its whole disk read once or twice more. That test then takes 40 to 80 s a gigabyte, or up to ten minutes for a node to learn of its losses ([Z20](z20-one-loss-and-no-scrub.md)).
 - A worker that makes room at a full launcher first waits for one store call, and stays if its shard is silent ([A120](a120-sent-away-before-the-memo.md)).
 - A leader whose log has no decision reads a piece or two more before its first answer ([A24](a24-only-others-know.md)).
 - No deleted route is erased while the catalog does not serve ([Z17](z17-a-late-eraser.md)), or while its bucket has no owner ([Z39](z39-two-tables-and-one-bucket.md)).
@@ -78,6 +79,7 @@ None of these was measured on the main job.
 - While routes are silent, each gateway sends its keepers up to five more letters a second. A relayed call crosses the mail twice more ([A130](a130-only-the-keeper-hears-the-workers.md)).
 - With four mailbox servers or more, there are more subscriptions, and more connections and letters while a server is down or out of reach ([M7](m7-deaf-on-a-lane.md), [Z18](z18-a-relayed-reply-missed-the-spare.md)).
 - A storm of retries makes snapshots, as new commands do ([Z13](z13-retries-escape-the-bounds.md)).
+- A peer that copies an older snapshot from a damaged disk may have to start again ([Z21](z21-lost-garbage.md)). A partition that cannot be read is tried again five times as fast ([Z22](z22-a-scrub-that-never-ends.md)).
 - A worker with a dead link may be moved needlessly when a partition heals ([Z15](z15-a-gap-in-the-mail-undid-a-verdict.md)).
 - DynamoDB gets one more request after 3 s without an answer, and for each lost bid or fenced write ([Z3](z3-a-table-swapped-unseen.md)). A sweep that finds garbage makes one more call to S3 ([Z39](z39-two-tables-and-one-bucket.md)).
 - The list of routes and its copies are written again after a restore or an accepted loss ([Z1](z1-a-remembered-deletion.md), [Z30](z30-a-list-that-was-not-reaffirmed.md)), and `accept-loss` inspects more often ([Z33](z33-a-remembered-namesake.md), [Y3](y3-an-inspection-outlasts-its-minute.md)).
