@@ -66,6 +66,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
 - [Z24](z24-damage-that-nothing-has-read.md) Damage that nothing has read passes the runbook's gate
 - [Z45](z45-a-late-bid-on-the-same-boot.md) A deletion that the catalog has lost can still erase its route, if the route's own shards never restarted
+- [Z49](z49-real-disks-one-at-a-time.md) After a loss was accepted by mistake, real disks that return one at a time leave their ledger orphaned
 - [N5](n5-only-clock.md) A machine's only clock expires its holds
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name could lead to another customer's booking
@@ -108,6 +109,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z56](z56-a-trial-joined-a-left-out-seed.md) At its first restart, a trial joined a seed that had been left out
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
 - [Z17](z17-a-late-eraser.md) A keeper that was away during an acceptance erased the serving route when it came back
+- [Z48](z48-only-a-keeper-remembers.md) An acceptance orphaned the real ledger, if only a keeper remembered the routes of the wrong disks
 - [Z46](z46-one-wrong-disk.md) An acceptance orphaned the real ledger, if one of the wrong disks was still in place
 - [Z33](z33-a-remembered-namesake.md) An acceptance orphaned the real ledger, if `up` remembered routes that it had made on the wrong disks
 - [Z30](z30-a-list-that-was-not-reaffirmed.md) After a restore, or an acceptance that was cut short, one stray disk could still delete or replace routes

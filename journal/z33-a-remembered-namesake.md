@@ -11,6 +11,6 @@ The route came back empty, although five disks had its bookings, and nothing nam
 The copies carry that to the keepers before the catalog serves. A deleted route never qualifies, since most of its records are closed.
 
 **Cost.** The copies are read twice more. If a route has been displaced, every route is inspected twice more. Without `--yes`, the command still describes the newer route, so it may name a greater loss than there will be.
-If even one of the wrong disks is still in place, the command refuses: see [Z46](z46-one-wrong-disk.md).
+If even one of the wrong disks is still in place, the command refuses: see [Z46](z46-one-wrong-disk.md). It missed a keeper's memory: see [Z48](z48-only-a-keeper-remembers.md).
 
 **Test.** `admin.TestTheDisksDecideBetweenRoutesOfTwoHistories`.

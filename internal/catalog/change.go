@@ -205,13 +205,17 @@ func (c *Client) AdvanceDeletion(ctx context.Context, e Entry, to Stage) error {
 // Reinstate gives the catalog back what it has forgotten in an accepted loss or a restore,
 // as far as the copies or this client remember it. It reads the whole list.
 func (c *Client) Reinstate(ctx context.Context) error {
-	if err := c.recallAll(ctx, 0); err != nil {
+	copied, err := c.recallAll(ctx, 0)
+	if err != nil {
 		return err
 	}
 	remembered := c.Entries()
 	listed, err := c.readSince(ctx, 0)
 	if err != nil {
 		return fmt.Errorf("read the catalog: %w", err)
+	}
+	if remembered, err = c.yieldToDisks(ctx, remembered, slices.Concat(copied, listed)); err != nil {
+		return err
 	}
 	revisions := map[group.Number]Revision{}
 	for _, e := range listed {

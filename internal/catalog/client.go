@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // ErrNotFound means that no group had the name when the lookup began.
@@ -51,6 +52,8 @@ type Config struct {
 	// shards can have a Fallback in their place.
 	Shards   Shards `json:"-"`
 	Fallback Source `json:"-"`
+	// HaveRecords is provision.HaveRecords, for a client that reinstates.
+	HaveRecords func(context.Context, store.Shards, ...group.Group) (map[group.ID]bool, error) `json:"-"`
 	// Deleted, if set, is told of each group that can answer no more, at least once. It must not wait.
 	Deleted func(group.ID) `json:"-"`
 	// Random, if set, replaces the usual source of IDs.
@@ -312,7 +315,10 @@ func (c *Client) readSince(ctx context.Context, since Revision) (changes []Entry
 }
 
 // Recall adds to the client's list what is new in the copies, of every shard that answers at all.
-func (c *Client) Recall(ctx context.Context) error { return c.recallAll(ctx, c.lastRecalled()) }
+func (c *Client) Recall(ctx context.Context) error {
+	_, err := c.recallAll(ctx, c.lastRecalled())
+	return err
+}
 
 func (c *Client) lastRecalled() Revision {
 	c.mu.RLock()
@@ -320,17 +326,17 @@ func (c *Client) lastRecalled() Revision {
 	return c.recalled
 }
 
-// recallAll is recall, for those who act on what the copies lack.
-func (c *Client) recallAll(ctx context.Context, since Revision) error {
+// recallAll is recall, for those who act on what the copies lack. It returns what it has read from the shards.
+func (c *Client) recallAll(ctx context.Context, since Revision) ([]Entry, error) {
 	if c.cfg.Shards == nil {
-		return c.recall(ctx, since)
+		return nil, c.recall(ctx, since)
 	}
 	entries, _, err := NewCopies(c.cfg.Shards).LoadAll(ctx, since)
 	if err != nil {
-		return fmt.Errorf("read the copies of the catalog: %w", err)
+		return nil, fmt.Errorf("read the copies of the catalog: %w", err)
 	}
 	c.merge(entries, &c.recalled)
-	return nil
+	return entries, nil
 }
 
 // Spread gives every shard all that any shard's copy has, or fails. It comes before the catalog's

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -43,4 +45,71 @@ func (c *Client) Prefer(groups ...group.Group) {
 		entries[i] = Entry{Group: g, Stage: Live, Revision: revision}
 	}
 	c.merge(entries, new(Revision))
+}
+
+// yieldToDisks keeps a mere memory of another history from displacing a live group that the catalog or the copies
+// have stored. Whoever accepted the catalog's loss may not have shared that memory, and so saw nothing to decide.
+// The client forgets such an entry if the stored group has a record and its own has none, so no record is orphaned.
+// No revision is made up: the stored entries keep theirs until the catalog reaffirms them.
+//
+// It returns what is remembered then. The catalog must have been read after remembered was, so that
+// whatever is newer in remembered is something that the catalog has lost.
+func (c *Client) yieldToDisks(ctx context.Context, remembered, stored []Entry) ([]Entry, error) {
+	if c.cfg.HaveRecords == nil {
+		return remembered, nil
+	}
+	memory, disks := listOf(remembered), listOf(stored).entries()
+	rivals := map[group.ID][]Entry{}
+	var contested []group.Group
+	for _, e := range disks {
+		if e.Stage != Live || memory.byNumber[e.Number].ID == e.ID {
+			continue
+		}
+		for _, rival := range []Entry{memory.byNumber[e.Number], memory.byName[e.Name]} {
+			if rival.Revision > e.Revision {
+				rivals[e.ID] = append(rivals[e.ID], rival)
+				contested = append(contested, e.Group, rival.Group)
+			}
+		}
+	}
+	if len(contested) == 0 {
+		return remembered, nil
+	}
+	hasRecord, err := c.cfg.HaveRecords(ctx, c.cfg.Shards, contested...)
+	if err != nil {
+		return nil, fmt.Errorf("decide between two histories: %w", err)
+	}
+	var void []Entry
+	for id, others := range rivals {
+		if hasRecord[id] && !slices.ContainsFunc(others, func(e Entry) bool { return hasRecord[e.ID] }) {
+			void = append(void, others...)
+		}
+	}
+	if len(void) == 0 {
+		return remembered, nil
+	}
+	slog.Warn("groups that are only remembered give way to those whose records are on the disks", "first", void[0].Name)
+	c.replace(void, disks)
+	return c.Entries(), nil
+}
+
+// replace takes entries out of the client's list, unless they have changed, and merges others in the same step.
+func (c *Client) replace(void, stored []Entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, e := range void {
+		if c.list.byNumber[e.Number].Revision != e.Revision {
+			continue
+		}
+		delete(c.list.byNumber, e.Number)
+		if e.holdsName() {
+			delete(c.list.byName, e.Name)
+		}
+	}
+	for _, e := range stored {
+		e.Crew = group.CrewOf(e.Number, c.cfg.NodesPerWorker)
+		c.list.merge(e)
+	}
+	close(c.changed)
+	c.sorted, c.changed = nil, make(chan struct{})
 }

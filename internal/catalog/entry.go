@@ -51,6 +51,15 @@ type list struct {
 
 func newList() list { return list{map[group.Number]Entry{}, map[string]Entry{}} }
 
+// listOf merges entries into a new list.
+func listOf(entries []Entry) list {
+	l := newList()
+	for _, e := range entries {
+		l.merge(e)
+	}
+	return l
+}
+
 // merge takes an entry in place of those that it overrules, and reports whether it was news.
 func (l list) merge(e Entry) bool {
 	earlier := l.byNumber[e.Number]

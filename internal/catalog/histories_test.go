@@ -3,8 +3,10 @@ package catalog
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -166,4 +168,95 @@ func TestARouteThatOnlyALateDiskListsKeepsItsName(t *testing.T) {
 	if got, err := c.Lookup(t.Context(), "b"); got.ID != sold.ID {
 		t.Errorf("the route starts afresh as %v, beside the records of %v (%v)", got.ID, sold.ID, err)
 	}
+}
+
+func (f *fork) createRecords(shards memstore.Shards, groups ...group.Group) {
+	inventories, err := provision.Inspect(f.Context(), shards, groups...)
+	check(f.T, err)
+	_, err = provision.Create(f.Context(), shards, inventories...)
+	check(f.T, err)
+}
+
+// remembersAnother gives the disks groups with records, and returns a keeper that remembers others in their place.
+func (f *fork) remembersAnother(names ...string) (keeper *Client, onDisk, remembered []group.Group) {
+	c := f.client(f.shards)
+	onDisk = establish(f.T, c, []string{"a", "b"})
+	f.createRecords(f.shards, onDisk...)
+	save(f.T, c)
+	f.giveUp(func(*Client) {
+		f.lose()
+		remembered = establish(f.T, f.client(f.stray), names)
+		keeper = f.client(f.shards)
+		keeper.cfg.HaveRecords = provision.HaveRecords
+	})
+	return keeper, onDisk, remembered
+}
+
+// Bug Z48. The acceptance knew of no other history, and has ended as soon as the catalog served.
+func TestAKeepersMemoryDisplacesNoGroupThatIsOnTheDisks(t *testing.T) {
+	t.Parallel()
+	for _, names := range [][]string{{"a", "b"}, {"b", "a"}, {"x", "y"}, {"x", "y", "a"}} {
+		for _, log := range []string{"whole", "lost", "with a deletion that no copy has"} {
+			t.Run(fmt.Sprint(names, log), func(t *testing.T) {
+				f := newFork(t)
+				keeper, want, _ := f.remembersAnother(names...)
+				var deleted group.Group
+				switch log {
+				case "lost":
+					f.lose()
+				case "with a deletion that no copy has":
+					f.now -= 1500 // between the two histories
+					check(t, f.client(f.shards).Advance(t.Context(), Erased, want[1]))
+					f.now += 1500
+					want, deleted = want[:1], want[1]
+				}
+				check(t, keeper.Reinstate(t.Context()))
+				check(t, keeper.Settle(t.Context(), f.date))
+				save(t, keeper)
+				for _, got := range [][]group.Group{keeper.Known(Live), listing(t, f.direct, Live), f.keeperStarts().Known(Live)} {
+					// What has a deleted group's number displaces nothing that is live: see Z31.
+					got = slices.DeleteFunc(got, func(g group.Group) bool { return g.Number == deleted.Number && g.ID != deleted.ID })
+					if !reflect.DeepEqual(got, want) {
+						t.Errorf("the groups are %v, and not %v", got, want)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAKeeperForgetsNoGroupThatMayHaveARecord(t *testing.T) {
+	t.Parallel()
+	f := newFork(t)
+	keeper, _, want := f.remembersAnother("a", "b")
+	f.createRecords(f.shards, want...)
+	shard := want[0].Shard(1)
+	disk := f.shards[shard].Swap(nil)
+	if err := keeper.Reinstate(t.Context()); err == nil || keeper.Stage(want[0]) != Live {
+		t.Errorf("it is decided without a shard: %v", err)
+	}
+	f.shards[shard].Store(disk)
+	check(t, keeper.Reinstate(t.Context()))
+	if got := listing(t, f.direct, Live); got[0].ID != want[0].ID {
+		t.Errorf("the groups are %v, and not %v", got, want)
+	}
+}
+
+// Bug Z49. The catalog serves the newer history throughout, so there is no loss to accept.
+func TestRealDisksThatReturnOneAtATimeKeepTheirGroupListed(t *testing.T) {
+	t.Parallel()
+	f := newFork(t)
+	keeper, sold, _ := f.remembersAnother("a", "b")
+	f.lose()
+	check(t, f.client(f.stray).Reinstate(t.Context()))
+	for shard := range f.shards {
+		f.stray[shard].Store(f.shards[shard].Load())
+		check(t, NewCopies(f.stray).Save(t.Context(), keeper.Entries()))
+	}
+	displaced, _, err := keeper.Displaced(t.Context())
+	check(t, err)
+	if keeper.Stage(sold[0]) != Live && len(displaced) == 0 {
+		err = fmt.Errorf("nothing names the records of %v", sold[0])
+	}
+	knownissue.Expect(t, "Z49", "nothing names the records", err)
 }

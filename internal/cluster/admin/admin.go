@@ -24,6 +24,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
+	"github.com/ferrybook/mayfly/internal/node/provision"
 )
 
 // Config is what a Server needs.
@@ -81,6 +82,7 @@ func (s *Server) SetTopology(t topology.Topology) {
 		NodesPerWorker: s.NodesPerWorker, MaxWorkers: s.MaxWorkers,
 		ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards,
 	}
+	cfg.HaveRecords = provision.HaveRecords
 	s.cluster.Store(&cluster{t, catalog.NewClient(s.Courier, cfg)})
 }
 

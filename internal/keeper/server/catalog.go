@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -74,7 +75,7 @@ type catalogJobs struct {
 
 func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards, nodesPerWorker int) {
 	j := &catalogJobs{process: p, shards: shards, copies: catalog.NewCopies(shards), provisionNow: newPrompt(), eraseNow: newPrompt(), copyNow: newPrompt()}
-	j.catalog = catalog.NewClient(c, catalog.Config{NodesPerWorker: nodesPerWorker, Shards: shards})
+	j.catalog = catalog.NewClient(c, catalog.Config{NodesPerWorker: nodesPerWorker, Shards: shards, HaveRecords: provision.HaveRecords})
 	var jobs sync.WaitGroup
 	jobs.Go(func() { repeat(ctx, p.poked, "keeper cannot look for new groups", j.follow) })
 	jobs.Go(func() { repeat(ctx, j.provisionNow, "keeper cannot create a new group's records", j.provision) })

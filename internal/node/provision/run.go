@@ -2,6 +2,7 @@ package provision
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -43,6 +44,22 @@ func Inspect(ctx context.Context, shards store.Shards, groups ...group.Group) ([
 		return nil, err
 	}
 	return inventories, nil
+}
+
+// HaveRecords says which groups have a record that is not empty. It fails unless all their shards answer.
+func HaveRecords(ctx context.Context, shards store.Shards, groups ...group.Group) (map[group.ID]bool, error) {
+	inventories, err := Inspect(ctx, shards, groups...)
+	if err != nil {
+		return nil, err
+	}
+	hasRecord := map[group.ID]bool{}
+	for _, inv := range inventories {
+		if inv.Count(Unreachable) > 0 {
+			return nil, fmt.Errorf("%s: %w", inv.Group.Name, ErrUnreachable)
+		}
+		hasRecord[inv.Group.ID] = inv.Count(Empty) < inv.Group.Size()
+	}
+	return hasRecord, nil
 }
 
 // Create is [Provisioner.Create], for each group whose namesakes can be read.

@@ -1986,6 +1986,16 @@ var guards = []guard{
 		test:  test{"internal/cluster/admin", "TestTheDisksDecideBetweenRoutesOfTwoHistories"},
 	},
 	{
+		name:  "a memory displaces no group that is on the disks",
+		edits: []edit{{"internal/catalog/displaced.go", "c.replace(void, disks)", ""}},
+		test:  test{"internal/catalog", "TestAKeepersMemoryDisplacesNoGroupThatIsOnTheDisks"},
+	},
+	{
+		name:  "no remembered group that has a record is forgotten",
+		edits: []edit{{"internal/catalog/displaced.go", "return hasRecord[e.ID]", "return false"}},
+		test:  test{"internal/catalog", "TestAKeeperForgetsNoGroupThatMayHaveARecord"},
+	},
+	{
 		name:  "no displaced route is preferred to one whose records are there",
 		edits: []edit{{"internal/cluster/admin/losses.go", "inv.Count(provision.Empty) < inv.Group.Size() || ", ""}},
 		test:  test{"internal/cluster/admin", "TestTheDisksDecideBetweenRoutesOfTwoHistories"},
