@@ -173,9 +173,13 @@ func (d *disk) admit(ctx context.Context) error {
 		return err
 	}
 	// Functions write to a table while no shard counts, so a copy that has every count may yet lack
-	// bookings. Only a copy has another boot than its entry. It is refused whether or not functions
-	// run now, since they may have before, until an operator has had the witnesses forget the original.
-	if d.cfg.IsTable() && d.rebooted && found.History.heldRecords() && !v.Restored {
+	// bookings. It is refused whether or not functions run now, since they may have before, until an
+	// operator has had the witnesses forget the original.
+	//
+	// A copy has another boot than its entry, until a trial serves it. That begins a run which these witnesses have
+	// not heard of, as no restart on a table does. Only the table of the shard's first run is then known to be no copy.
+	tried := v.Ahead && len(found.History) > 0 && found.History[0].Boot != page.Boot
+	if d.cfg.IsTable() && (d.rebooted || tried) && found.History.heldRecords() && !v.Restored {
 		return errAnotherTable
 	}
 	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))

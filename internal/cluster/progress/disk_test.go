@@ -124,3 +124,48 @@ func TestACopyOfATableServesOnlyAfterARestore(t *testing.T) {
 		}
 	}
 }
+
+// Bug Z27. A trial has given the copy's entries its boot, and the witnesses forgive a disk that is only ahead.
+func TestACopyOfATableThatHasBeenTriedIsStillRefused(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		copied, older, uncounted, witnessed bool
+		want                                error
+	}{
+		"a copy":                             {copied: true, want: errAnotherTable},
+		"a copy that an older program tried": {copied: true, older: true, want: errAnotherTable},
+		"a copy whose trial never counted":   {copied: true, uncounted: true, want: errAnotherTable},
+		"a copy, with the trial's folders":   {copied: true, witnessed: true},
+		"the original":                       {},
+	} {
+		table := memstore.New()
+		claim := golden.Must(table.Claim(t.Context(), store.Bid{Partition: partitionOf(0), Incarnation: 1}))
+		first := claim.Boot
+		if c.copied {
+			first++
+		}
+		known := restart(nil, first).Advance(nil, true)
+		trial := Verdict{Restored: true}.Begin(known, claim.Boot+2)
+		if c.older {
+			trial = Verdict{}.Begin(known, claim.Boot)
+		}
+		if !c.uncounted {
+			trial = trial.Advance(nil, true)
+		}
+		if c.witnessed {
+			known = trial
+		}
+		last := entry{History: trial, Boot: claim.Boot, Marks: !c.older}
+		golden.Must(0, table.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: seal(last, claim.Partition)}}}))
+
+		v := golden.Must(Judge(trial, []Witness{{History: known, Vouches: true}}, true))
+		up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, v) }))
+		defer up.Close()
+		client := golden.Must(httpjson.NewClient(auth.Security{}))
+		defer client.Close()
+		gate := Gate(shard.Config{URL: "dynamodb://table", Admin: up.Listener.Addr().String()}, client)
+		if _, err := gate(t.Context(), table); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", name, err, c.want)
+		}
+	}
+}

@@ -174,6 +174,8 @@ type Verdict struct {
 	Unheard []string `json:"unheard,omitempty"`
 	// Restored says that the disk has held records, and no witness that answers remembers that.
 	Restored bool `json:"restored,omitempty"`
+	// Ahead says that witnesses remember the shard, and none has heard of the disk's last run, counted or not.
+	Ahead bool `json:"ahead,omitempty"`
 }
 
 // Judge decides whether a disk may serve. With trusted, one that is only ahead may.
@@ -210,6 +212,8 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 		return Verdict{}, refusal(ErrAhead, last, informed)
 	}
 	v.Restored = len(informed) == 0 && disk.heldRecords()
+	v.Ahead = len(informed) > 0 && len(disk) > 0 &&
+		!slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.index(disk.last().Boot) >= 0 })
 	return v, nil
 }
 
