@@ -92,6 +92,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
 - [L70](l70-a-leader-that-cannot-commit.md) On a slow network, a leader that cannot commit is replaced too late
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
+- [Z29](z29-an-unanswered-call-at-the-start.md) One unanswered call keeps a starting shard down on DynamoDB
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
 - [A240](a240-a-restarting-shard-and-a-slow-network.md) A leader whose shard keeps restarting is replaced too late, if the network slows just then
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
@@ -185,6 +186,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [S4](s4-backup-called-whole.md) A backup was called whole, and its route did not come back
 - [S6](s6-table-restored-in-place.md) A DynamoDB table that was restored under its own name sold seats twice
 - [Z25](z25-nobody-counts-direct-writes.md) A DynamoDB table goes back to when its shards were down, and functions had written on
+- [Z27](z27-a-copy-that-was-tried.md) A copy of a DynamoDB table served the original's data folders once it had been tried
 - [Z26](z26-a-function-with-another-bucket.md) A function kept acknowledged values in a bucket that was not the cluster's
 - [Z3](z3-a-table-swapped-unseen.md) A DynamoDB table that was restored while nobody called it sold seats twice
 - [Z4](z4-functions-on-a-refused-table.md) Functions served from a DynamoDB table that every shard had refused
@@ -211,6 +213,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: hangs
 
+- [Z28](z28-a-refused-table-took-the-bucket.md) A DynamoDB table that was refused kept the right one from its bucket
 - [Z55](z55-a-restore-split-in-two.md) One restored cluster split into two lineages, and never served again
 - [Z21](z21-lost-garbage.md) With short-lived workers, the gate never opened after damage
 - [Z18](z18-a-relayed-reply-missed-the-spare.md) A keeper's relayed reply never reached a gateway that was on a spare

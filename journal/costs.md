@@ -90,9 +90,9 @@ None of these was measured on the main job.
 
 - A shard stops answering when no witness notes its count ([A2](a2-lease.md)), and after a full stop it waits for a dead seed ([A3](a3-witnesses-not-asked.md)).
 - Any machine that has seen a shard come further stops it ([A32](a32-beyond-the-seeds.md)), and on several machines each answer waits until every other has been asked ([A19](a19-hidden-pause.md)).
-- A copy of a DynamoDB table, even a whole one, needs restored data folders ([Z25](z25-nobody-counts-direct-writes.md)).
+- A copy of a DynamoDB table, even a whole one, needs restored data folders ([Z25](z25-nobody-counts-direct-writes.md)), and so does one that has been tried ([Z27](z27-a-copy-that-was-tried.md)).
 - A function does not run with another bucket than its cluster's ([Z26](z26-a-function-with-another-bucket.md)).
-- A DynamoDB table's shards stay down while S3 does not answer as they start, or a copy of the table owns the bucket ([Z39](z39-two-tables-and-one-bucket.md)).
+- A DynamoDB table's shards stay down while S3 does not answer [within 1.5 s](z29-an-unanswered-call-at-the-start.md) as they start, or a copy of the table owns the bucket ([Z39](z39-two-tables-and-one-bucket.md)).
 - `mayfly init` needs all five seeds ([A7](a7-init-on-empty-seeds.md)).
 - A machine whose clock the others contradict, or cannot confirm, runs no worker ([U1](u1-one-wrong-clock.md), [P8](p8-two-vouch-for-each-other.md)).
 - After an accepted loss, one more loss can stop the route again until its records have rejoined ([A83](a83-lost-just-after-an-acceptance.md), [A110](a110-intact-records-that-lack-the-best-log.md)).

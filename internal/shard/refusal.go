@@ -40,15 +40,18 @@ func (gate Gate) await(ctx context.Context, cfg Config, st store.Store) (keep fu
 	}
 }
 
-// afterTakingBucket keeps a shard down while its table's bucket is another's, whose sweeps would delete its values.
-func (gate Gate) afterTakingBucket(table *dynamo.Store) Gate {
+// withBucket keeps a shard down while its table's bucket is another's, whose sweeps would delete its values.
+// The bucket is taken last, so that a table which the gate refuses does not keep the right one out.
+func (gate Gate) withBucket(table *dynamo.Store) Gate {
 	return func(ctx context.Context, st store.Store) (func(context.Context, *Lease) error, error) {
-		try, cancel := context.WithTimeout(ctx, 10*time.Second)
-		defer cancel()
-		if err := table.TakeBucket(try); err != nil {
+		if err := table.CheckBucket(ctx); err != nil {
 			return nil, err
 		}
-		return gate(ctx, st)
+		keep, err := gate(ctx, st)
+		if err != nil {
+			return nil, err
+		}
+		return keep, table.TakeBucket(ctx)
 	}
 }
 

@@ -94,7 +94,7 @@ func Run(ctx context.Context, cfg Config, gate Gate) error {
 // serve serves an open store until ctx is done, the store stops, or what the gate keeps running fails.
 func serve(ctx context.Context, cfg Config, st store.Store, gate Gate) error {
 	if table, ok := st.(*dynamo.Store); ok {
-		gate = gate.afterTakingBucket(table)
+		gate = gate.withBucket(table)
 	}
 	g, ctx := errgroup.WithContext(ctx)
 	if st, ok := st.(mortal); ok {

@@ -110,7 +110,7 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 	})}
 	s.life, s.end = context.WithCancel(context.Background())
 	s.seen.Store(new(time.Now()))
-	if s.boot, s.arn, err = s.identify(ctx); err != nil {
+	if err := s.learnIdentity(ctx); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("dynamo: table %s: %w", at.table, err)
 	}

@@ -34,6 +34,21 @@ func (s *Store) identify(ctx context.Context) (store.Boot, string, error) {
 	return max(1, store.Boot(h.Sum64())), aws.ToString(out.Table.TableArn), nil
 }
 
+// learnIdentity sets the boot and the ARN. It asks again if there is no answer in time, since a shard
+// often starts during a fault, and should serve as soon as that has ended.
+func (s *Store) learnIdentity(ctx context.Context) (err error) {
+	for range 10 {
+		err = inTime(ctx, func(ctx context.Context) (err error) {
+			s.boot, s.arn, err = s.identify(ctx)
+			return err
+		})
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
 // whileTheTableLasts stops the store when its table is gone. The next table of that name is another,
 // such as a restored one, and must not be used under this boot.
 //

@@ -10,6 +10,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/ferrybook/mayfly/store"
 )
 
 // A restored table refers to its original's objects, which the original's sweeps delete. So of a table and
@@ -29,19 +31,37 @@ func (s *Store) BelongTo(cluster string, number int) {
 	s.ownerKey = fmt.Sprintf("owners/%s/%s.%d", *s.bucket.name, cluster, number)
 }
 
+// CheckBucket fails unless the bucket is the table's, or nobody's yet. It follows [Store.BelongTo].
+func (s *Store) CheckBucket(ctx context.Context) error {
+	if err := inTime(ctx, s.checkOwner); !errors.Is(err, errNoOwner) {
+		return err
+	}
+	return nil
+}
+
 // TakeBucket makes the table its bucket's owner, or fails if that is a copy of it, or its original.
 // It follows [Store.BelongTo].
 func (s *Store) TakeBucket(ctx context.Context) error {
-	if err := s.checkOwner(ctx); !errors.Is(err, errNoOwner) {
+	if err := inTime(ctx, s.checkOwner); !errors.Is(err, errNoOwner) {
 		return err
 	}
-	_, put := s.bucket.s3.PutObject(ctx, &s3.PutObjectInput{
-		Bucket: s.bucket.name, Key: &s.ownerKey, Body: strings.NewReader(s.arn), IfNoneMatch: aws.String("*"),
+	put := inTime(ctx, func(ctx context.Context) error {
+		_, err := s.bucket.s3.PutObject(ctx, &s3.PutObjectInput{
+			Bucket: s.bucket.name, Key: &s.ownerKey, Body: strings.NewReader(s.arn), IfNoneMatch: aws.String("*"),
+		})
+		return err
 	})
-	if err := s.checkOwner(ctx); err != nil { // the put may have lost to another shard of this table
+	if err := inTime(ctx, s.checkOwner); err != nil { // the put may have lost to another shard of this table
 		return errors.Join(err, put)
 	}
 	return nil
+}
+
+// inTime gives a call as long as a worker would, so that one that is never answered does not hold up a shard's start.
+func inTime(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, store.Timeout)
+	defer cancel()
+	return call(ctx)
 }
 
 // checkOwner returns nil if the table owns its bucket, or belongs to no cluster.

@@ -34,7 +34,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a table does not serve from another's bucket",
-		edits: []edit{{"internal/shard/shard.go", "gate = gate.afterTakingBucket(table)", "_ = table"}},
+		edits: []edit{{"internal/shard/shard.go", "gate = gate.withBucket(table)", "_ = table"}},
 		test:  test{"internal/shard", "TestAShardStaysDownWhileItsBucketIsAnothers"},
 	},
 	{
@@ -101,6 +101,11 @@ var guards = []guard{
 		name:  "a copy of a table needs a restore",
 		edits: []edit{{counting, "if d.cfg.IsTable() &&", "if false && d.cfg.IsTable() &&"}},
 		test:  test{"internal/cluster/progress", "TestACopyOfATableServesOnlyAfterARestore"},
+	},
+	{
+		name:  "a trial does not make a copy of a table the original",
+		edits: []edit{{counting, "tried := v.Ahead &&", "tried := false && v.Ahead &&"}},
+		test:  test{"internal/cluster/progress", "TestACopyOfATableThatHasBeenTriedIsStillRefused"},
 	},
 	{
 		name:  "a disk is judged by every machine that knows better",
