@@ -19,8 +19,9 @@ const (
 	// new leader must run them again before it answers anything.
 	maxReplay = 500 * time.Millisecond
 	// The nodes of one worker recover together, so they share these too: the time to replay the
-	// groups that it leads, and the bytes of all their logs.
+	// groups that it leads, the bytes that those replays fetch, and the bytes of all their logs.
 	workerReplay = 2 * time.Second
+	workerFetch  = 96 << 20
 	workerTail   = 48 << 20
 )
 
@@ -112,13 +113,15 @@ func (a *applier) resume() {
 }
 
 // spent notes that the machine has been running commands since a reading of the stopwatch,
-// and asks for a snapshot once a recovery would take too long.
+// and asks for a snapshot once a recovery would take too long. That moves only the time of
+// a snapshot, on which no outcome depends.
 func (a *applier) spent(since time.Duration) {
 	nodes := max(a.cfg.Siblings, 1)
 	a.uncovered += a.job.Loop.Worked() - since
 	slow := a.uncovered >= min(maxReplay, workerReplay*time.Duration(a.cfg.Group.Size())/time.Duration(nodes))
 	long := a.log.Tail() >= workerTail/nodes && !a.state.Busy() && len(a.roots) == 0
-	if slow || long {
+	heavy := a.state.ReplayBytes() >= workerFetch/nodes*a.cfg.Group.Size()
+	if slow || long || heavy {
 		a.uncovered = 0
 		a.state.Cover(a.state.LogIndex())
 	}

@@ -111,6 +111,9 @@ func (t *Tree) Full() bool { return t.Unflushed() >= maxUnflushed/t.limits.scale
 // Unflushed returns about how many bytes of memory those changes take.
 func (t *Tree) Unflushed() int { return t.active.size + t.frozen.size }
 
+// ReplayBytes returns the size of the blocks that commands have read since the last flush began.
+func (t *Tree) ReplayBytes() int { return t.active.read }
+
 // Flush starts a checkpoint of all that has been applied, unless one is being
 // written or an entry is half applied.
 func (t *Tree) Flush() {

@@ -300,5 +300,9 @@ func (s *State) Cover(logIndex uint64) { s.obsolete = max(s.obsolete, logIndex) 
 // is being written or an entry is half applied.
 func (s *State) Flush() { s.tree.Flush() }
 
+// ReplayBytes returns the size of the blocks that commands have read since the last flush
+// began. A replay of those commands must fetch them.
+func (s *State) ReplayBytes() int { return s.tree.ReplayBytes() }
+
 // Busy reports whether a checkpoint or a merge is under way.
 func (s *State) Busy() bool { return s.tree.Busy() }

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -221,5 +223,53 @@ func TestALoneNodeDoesNotResignWhileItWaitsForItsState(t *testing.T) {
 	wait := s.call(readSeats, recovery)
 	if resigned := w.result.Paths["resigned for want of progress"]; wait < time.Second || resigned > 0 {
 		t.Errorf("the read took %v, and the node resigned %d times", wait, resigned)
+	}
+}
+
+// A wellRead ledger keeps a document for each hold that names a customer "writer", and reads
+// one for each that names a "reader". The hold's details say which. Its answers are the ledger's.
+type wellRead struct{ ledger.Ledger }
+
+func (m wellRead) Apply(tx state.Tx, command []byte) []byte {
+	c, _ := ledger.DecodeCommand(command)
+	switch key := "document " + c.Details; c.Customer {
+	case "writer":
+		document := make([]byte, 200<<10)
+		_, _ = rand.NewChaCha8(sha256.Sum256([]byte(key))).Read(document) // it must not compress
+		tx.Put(key, document)
+	case "reader":
+		tx.Get(key)
+	}
+	return m.Ledger.Apply(tx, command)
+}
+
+// Bug Z40. One worker leads twenty groups of one node. No log has read enough for a snapshot
+// by itself, but together they have read 480 MB, which a new worker fetches over one link.
+func TestASharedWorkerFetchesLittleForItsReplays(t *testing.T) {
+	t.Parallel()
+	const routes, documents = 20, 120
+	w := withOneWorker(routes)
+	w.plan.bandwidth = record.DefaultBandwidth
+	w.program = programOf(wellRead{})
+	w.startKeeper(0, w.newHost("keeper1"))
+	callAll := func(c ledger.Command, limit time.Duration) {
+		var ops []*operation
+		for _, r := range w.routes {
+			ops = append(ops, r.operation("s1", c))
+			w.begin(ops[len(ops)-1], w.gateways[0], func() {})
+		}
+		w.await(limit, ops)
+	}
+	callAll(open, patience)
+	for _, customer := range []string{"writer", "reader"} {
+		for i := range documents {
+			callAll(ledger.Command{Op: ledger.Hold, Count: 1, Customer: customer, TTL: 1000, Details: fmt.Sprint(i)}, patience)
+		}
+		w.runFor(10*time.Second, nil) // merges end
+	}
+	w.killWorkers()
+	callAll(hold, recovery)
+	if f := w.finish().Failure; f != nil {
+		t.Fatal(verdict(f))
 	}
 }
