@@ -218,6 +218,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z21](z21-lost-garbage.md) With short-lived workers, the gate never opened after damage
 - [Z18](z18-a-relayed-reply-missed-the-spare.md) A keeper's relayed reply never reached a gateway that was on a spare
 - [Z13](z13-retries-escape-the-bounds.md) Retries escaped the bounds on a replay, so a new leader took ten seconds
+- [Z40](z40-shared-fetches.md) With Z13's fix, groups that shared a worker could still take ten seconds to fetch what their replays read
 - [Z7](z7-a-small-max-payload.md) On a NATS server with a small `max_payload`, the log call timed out for ever
 - [Z8](z8-a-closed-record.md) One disk that remembered a lost deletion stopped its route at the next restart
 - [O1](o1-collapse.md) One passing disturbance took a half-busy cluster down, and it stayed down
