@@ -64,9 +64,9 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
+- [Z49](z49-real-disks-one-at-a-time.md) After a loss was accepted by mistake, real disks that return one at a time leave their ledger orphaned
 - [Z24](z24-damage-that-nothing-has-read.md) Damage that nothing has read passes the runbook's gate
 - [Z45](z45-a-late-bid-on-the-same-boot.md) A deletion that the catalog has lost can still erase its route, if the route's own shards never restarted
-- [Z49](z49-real-disks-one-at-a-time.md) After a loss was accepted by mistake, real disks that return one at a time leave their ledger orphaned
 - [N5](n5-only-clock.md) A machine's only clock expires its holds
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
 - [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name could lead to another customer's booking
@@ -118,7 +118,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z2](z2-unreadable-tables-counted-as-refilled.md) A disk whose tables were unreadable counted as refilled, so damage in turn destroyed a route
 - [Z20](z20-one-loss-and-no-scrub.md) A running shard that had seen damage still vouched for the rest of its disk
 - [Z22](z22-a-scrub-that-never-ends.md) A partition that could never be read put off the daily scrub for good
-- [Z23](z23-always-the-lowest-loss.md) One lost value hid the others from every search for a log that can be used
 - [U1](u1-one-wrong-clock.md) One machine's wrong clock expired every hold of a route, and its seats were sold again
 - [P6](p6-two-wrong-clocks.md) Two wrong clocks of five, and a machine down, expired holds early
 - [P8](p8-two-vouch-for-each-other.md) Two wrong machines vouched for each other
@@ -216,6 +215,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z28](z28-a-refused-table-took-the-bucket.md) A DynamoDB table that was refused kept the right one from its bucket
 - [Z55](z55-a-restore-split-in-two.md) One restored cluster split into two lineages, and never served again
 - [Z21](z21-lost-garbage.md) With short-lived workers, the gate never opened after damage
+- [Z23](z23-always-the-lowest-loss.md) One lost value hid the others from every search for a log that can be used
 - [Z18](z18-a-relayed-reply-missed-the-spare.md) A keeper's relayed reply never reached a gateway that was on a spare
 - [Z13](z13-retries-escape-the-bounds.md) Retries escaped the bounds on a replay, so a new leader took ten seconds
 - [Z40](z40-shared-fetches.md) With Z13's fix, groups that shared a worker could still take ten seconds to fetch what their replays read

@@ -70,6 +70,7 @@ The waits are within the old program's range. The processor time is 2% more at t
 - A worker that makes room at a full launcher first waits for one store call, and stays if its shard is silent ([A120](a120-sent-away-before-the-memo.md)).
 - A leader whose log has no decision reads a piece or two more before its first answer ([A24](a24-only-others-know.md)).
 - No deleted route is erased while the catalog does not serve ([Z17](z17-a-late-eraser.md)), or while its bucket has no owner ([Z39](z39-two-tables-and-one-bucket.md)).
+- A process that remembers a route which the disks contradict writes no copy of the list until the shards of both answer ([Z48](z48-only-a-keeper-remembers.md)).
 - A keeper that has just started sends no function straight to DynamoDB until it has reached most of the route's shards ([Z4](z4-functions-on-a-refused-table.md)).
 
 ## What does more work
@@ -78,10 +79,10 @@ None of these was measured on the main job.
 
 - While routes are silent, each gateway sends its keepers up to five more letters a second. A relayed call crosses the mail twice more ([A130](a130-only-the-keeper-hears-the-workers.md)).
 - With four mailbox servers or more, there are more subscriptions, and more connections and letters while a server is down or out of reach ([M7](m7-deaf-on-a-lane.md), [Z18](z18-a-relayed-reply-missed-the-spare.md)).
-- A storm of retries makes snapshots, as new commands do ([Z13](z13-retries-escape-the-bounds.md)).
+- A storm of retries makes snapshots, as new commands do ([Z13](z13-retries-escape-the-bounds.md)). Groups that read much make more of them if they share a worker: about twice as many, by estimate, with 667 routes of one node and 20 MB ([Z40](z40-shared-fetches.md)).
 - A peer that copies an older snapshot from a damaged disk may have to start again ([Z21](z21-lost-garbage.md)). A partition that cannot be read is tried again five times as fast ([Z22](z22-a-scrub-that-never-ends.md)).
 - A worker with a dead link may be moved needlessly when a partition heals ([Z15](z15-a-gap-in-the-mail-undid-a-verdict.md)).
-- DynamoDB gets one more request after 3 s without an answer, and for each lost bid or fenced write ([Z3](z3-a-table-swapped-unseen.md)). A sweep that finds garbage makes one more call to S3 ([Z39](z39-two-tables-and-one-bucket.md)).
+- DynamoDB gets one more request after 3 s without an answer, and for each lost bid or fenced write ([Z3](z3-a-table-swapped-unseen.md)). A sweep that finds garbage makes one more call to S3 ([Z39](z39-two-tables-and-one-bucket.md)), and so does a shard as it starts ([Z28](z28-a-refused-table-took-the-bucket.md)).
 - The list of routes and its copies are written again after a restore or an accepted loss ([Z1](z1-a-remembered-deletion.md), [Z30](z30-a-list-that-was-not-reaffirmed.md)), and `accept-loss` inspects more often ([Z33](z33-a-remembered-namesake.md), [Y3](y3-an-inspection-outlasts-its-minute.md)).
 - Each view of routes asks every shard once more ([Z2](z2-unreadable-tables-counted-as-refilled.md)). `CreateFor` reads the catalog once more ([Z5](z5-a-race-for-a-name.md)), and a login to NATS takes one more round trip ([Z7](z7-a-small-max-payload.md)).
 - A late answer from a deleted route can leave a client reminding it every three seconds ([Z47](z47-no-answer-before-the-deletion.md)).
