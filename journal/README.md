@@ -63,6 +63,8 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [N3](n3-the-last-second.md) Most disks lose their last second, and the workers go too
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
+- [Z59](z59-new-folders-backed-the-original.md) New folders let a seed that was left out draw a trial into the original
+- [Z71](z71-most-seeds-were-left-running.md) Restored machines join an original whose seeds run at the addresses in their file
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
 - [Z49](z49-real-disks-one-at-a-time.md) After a loss was accepted by mistake, real disks that return one at a time leave their ledger orphaned
 - [Z24](z24-damage-that-nothing-has-read.md) Damage that nothing has read passes the runbook's gate
@@ -213,6 +215,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 ### Fixed: hangs
 
 - [Z28](z28-a-refused-table-took-the-bucket.md) A DynamoDB table that was refused kept the right one from its bucket
+- [Z70](z70-parted-on-disks.md) On disks, an older seed's start parted every machine without shards
 - [Z55](z55-a-restore-split-in-two.md) One restored cluster split into two lineages, and never served again
 - [Z21](z21-lost-garbage.md) With short-lived workers, the gate never opened after damage
 - [Z23](z23-always-the-lowest-loss.md) One lost value hid the others from every search for a log that can be used

@@ -9,7 +9,7 @@ A confirmed hold was lost, and the original waited for `accept-loss`.
 
 **Fix.** That exception is gone, and so is the one by which running seeds settled on an instance of any lineage. To draw takes [a majority](z55-a-restore-split-in-two.md).
 
-**Cost.** After a restore by this version, an older program must not be the one to start the stopped cluster: it looks like a seed that was left out. The others wait until it is stopped, and it then needs a new data folder ([Z58](z58-an-older-program-starts-a-restore.md)).
-It can still join a cluster that runs. Restored machines still join the original if most of its seeds run at the addresses in their file: they look like machines that were restored late.
+**Cost.** After a restore by this version on an outside store, an older program must not be the one to start the stopped cluster: it looks like a seed that was left out. The others wait until it is stopped, and it then needs a new data folder ([Z58](z58-an-older-program-starts-a-restore.md)).
+It can still join a cluster that runs. Restored machines still join the original if most of its seeds run at the addresses in their file: they look like machines that were restored late ([Z71](z71-most-seeds-were-left-running.md)). New folders can make up that majority ([Z59](z59-new-folders-backed-the-original.md)).
 
 **Test.** `instance.TestWhichLineageIsJoined` and `TestEveryOrderOfRestoresAndStarts`.

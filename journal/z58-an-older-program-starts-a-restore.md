@@ -9,4 +9,6 @@
 **Tried.** Letting the others follow such an instance if it has a date of restore. That lost a booking: see [Z56](z56-a-trial-joined-a-left-out-seed.md). Comparing dates cannot tell either: each machine has its own, and an older program takes any that it hears.
 So the cluster refuses. Give that seed this program and a new data folder.
 
+On disks, keep its folder: the others follow it ([Z70](z70-parted-on-disks.md)), though machines without shards wait until some seed has this program. The lineage changes, so library clients must dial again.
+
 **Test.** `instance.TestASeedThatAnOlderProgramStartedRejoinsItsRestoredCluster`, which is expected to fail.

@@ -122,6 +122,15 @@ func (m *machine) checkIdle(ctx context.Context, cfg shard.Config, wantCopy bool
 		return err
 	}
 	defer st.Close()
+	if m.lastInstance == "" && m.ClusterID == "" {
+		lineage, isCopy, err := progress.CopyOf(ctx, st, cfg)
+		if err != nil {
+			return err
+		}
+		if isCopy {
+			m.copyOf.Store(lineage)
+		}
+	}
 	err = progress.CheckIdle(ctx, st, cfg, progress.Recall(m.Data)[cfg.Number], wantCopy)
 	if errors.Is(err, progress.ErrOriginal) {
 		return fmt.Errorf("%w, while %s has been restored, copied or moved. A trial needs a copy of the store. To take the store over for good, give --cluster-id %s once", err, m.Data, m.cluster)
@@ -166,8 +175,12 @@ func (m *machine) identifyTable(ctx context.Context) error {
 // newMember returns this machine's part in agreeing on the cluster and its instance.
 func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Member {
 	return instance.New(instance.Config{
-		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance, Mark: m.mark, OwnDisks: !m.hasOutsideStore(),
-		State: instance.State{Cluster: m.cluster, Stamped: m.stamped, Restored: m.restored, NodesPerWorker: m.NodesPerWorker},
+		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance, Mark: m.mark,
+		State: instance.State{Cluster: m.cluster, Stamped: m.stamped, Restored: m.restored, NodesPerWorker: m.NodesPerWorker, OwnDisks: !m.hasOutsideStore()},
+		CopyOf: func() (string, bool) {
+			lineage, onCopy := m.copyOf.Load().(string)
+			return lineage, onCopy
+		},
 		Remember: func(ctx context.Context, cluster string, drawn bool) error {
 			m.cluster, m.founding = cluster, drawn
 			if err := m.checkStores(ctx, datadir.Card{}); err != nil {

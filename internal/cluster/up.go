@@ -70,15 +70,17 @@ type machine struct {
 	links          links
 	databases      map[string]database // by URL
 
-	cluster      string     // its ID; empty until it is known
-	stamped      bool       // its stores are in use, though the ID is not known
-	founding     bool       // see datadir.Card
-	restored     int64      // likewise
-	lifted       int64      // likewise
-	instance     string     // empty until it has joined one
-	mark         string     // see datadir.Card
-	lastInstance string     // the last one that it has run in
-	table        store.Boot // of the DynamoDB table that its keepers vouch for
+	cluster      string // its ID; empty until it is known
+	stamped      bool   // its stores are in use, though the ID is not known
+	founding     bool   // see datadir.Card
+	restored     int64  // likewise
+	lifted       int64  // likewise
+	instance     string // empty until it has joined one
+	mark         string // see datadir.Card
+	lastInstance string // the last one that it has run in
+
+	copyOf atomic.Value // a string as in instance.State, if checkStores has found a copy
+	table  store.Boot   // of the DynamoDB table that its keepers vouch for
 }
 
 // Up runs this machine's servers until ctx is done. If it fails to start them,

@@ -2,6 +2,7 @@ package instance
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
@@ -18,9 +19,13 @@ import (
 // NewMark draws the mark of a restored folder.
 func NewMark() string { return NewName()[:group.MarkSize] }
 
-// backs reports whether a machine is of a lineage. One with a new folder, or an older program, is of any.
+// backs reports whether a machine is of a lineage. One with a new folder, or an older program, is of any,
+// except the one from which its store was copied: it may stand in for a restored machine.
 func (s State) backs(lineage string) bool {
-	return !s.Joined && s.Lineage == "" || group.SameLineage(s.Lineage, lineage)
+	if !s.Joined && s.Lineage == "" {
+		return !s.OnCopy || !group.SameLineage(s.CopyOf, lineage)
+	}
+	return group.SameLineage(s.Lineage, lineage)
 }
 
 // backers returns the answers of this cluster's seeds that back a lineage.
@@ -74,12 +79,23 @@ func (p poll) checkLineage(next State, draws bool) error {
 	lineage := group.LineageOf(next.Instance)
 	backed := len(p.backers(lineage)) >= p.majority()
 	switch {
-	case next.Instance == "", p.own.backs(lineage) && (backed || !draws), !p.own.Joined && backed:
+	case next.Instance == "", p.own.backs(lineage) && (backed || !draws), !p.own.Joined && backed, p.mayFollow(lineage):
 		return nil
 	case p.own.Joined && (backed || p.isOutvoted()):
 		return errParted
 	}
 	return errLeftOut
+}
+
+// mayFollow reports whether a machine without shards may follow the seeds into or out of the empty lineage.
+// On disks a restore has a new ID, so no original lies that way: an older program has dropped the lineage.
+// The seeds must say what they run on, since this machine need not have been given their --store.
+func (p poll) mayFollow(lineage string) bool {
+	if p.hasShards || !p.own.OwnDisks || lineage != "" && p.own.Lineage != "" {
+		return false
+	}
+	joined := slices.DeleteFunc(p.backers(lineage), func(s State) bool { return !s.Joined })
+	return len(joined) > 0 && !slices.ContainsFunc(joined, func(s State) bool { return !s.OwnDisks })
 }
 
 // isOutvoted reports whether most of the seeds have answered, and do not back this machine's lineage.

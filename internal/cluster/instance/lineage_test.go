@@ -1,6 +1,7 @@
 package instance
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
 	"strings"
@@ -89,6 +90,75 @@ func TestASeedThatAnOlderProgramStartedRejoinsItsRestoredCluster(t *testing.T) {
 		s.Restored = 1
 	}
 	knownissue.Expect(t, "Z58", "parted by a restore", p.checkLineage(State{Instance: group.InstanceName("name", marks("abc"), 1), Restored: 1}, false))
+}
+
+func TestANewFolderOnACopyDoesNotBackTheOriginal(t *testing.T) {
+	t.Parallel()
+	for _, tc := range []struct {
+		seeds, drawn string // by the first
+		ok           bool
+	}{
+		{"ran empty empty restored:d restored:e", "", false},
+		{"ran ran empty restored:d restored:e", "", false},
+		{"empty ran ran restored:d restored:e", "de", true},
+		{"restored:d empty empty ran -", "d", true},
+		{"empty ran ran ran -", "", true}, // a seed is replaced, and the database has moved
+	} {
+		p := lineagePoll(0, strings.Fields(tc.seeds)[0], tc.seeds)
+		for _, s := range append(p.answers, &p.own) {
+			if s != nil {
+				s.OnCopy = !s.Joined
+			}
+		}
+		err := p.checkLineage(State{Instance: group.InstanceName("name", p.lineage(), 1)}, true)
+		if p.lineage() != marks(tc.drawn) || (err == nil) != tc.ok {
+			t.Errorf("%s: the first seed would draw %q: %v", tc.seeds, p.lineage(), err)
+		}
+	}
+}
+
+func TestNewFoldersThatCannotTellTheirStoreDoNotBackTheOriginal(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, "Z59", "joins the original", checkStaysOutOfOriginal("ran empty empty restored:d restored:e"))
+}
+
+func TestARestoredMachineStaysOutOfAnOriginalThatRunsAtItsSeedsAddresses(t *testing.T) {
+	t.Parallel()
+	knownissue.Expect(t, "Z71", "joins the original", checkStaysOutOfOriginal("ran ran ran restored:d restored:e"))
+}
+
+// checkStaysOutOfOriginal returns an error if the fourth seed would join an instance of the original.
+func checkStaysOutOfOriginal(seeds string) error {
+	p := lineagePoll(3, strings.Fields(seeds)[3], seeds)
+	if p.checkLineage(State{Instance: group.InstanceName("name", "", 1)}, false) == nil {
+		return errors.New("a restored seed joins the original")
+	}
+	return nil
+}
+
+func TestOnDisksAMachineWithoutShardsFollowsAnOlderProgramsDraw(t *testing.T) {
+	t.Parallel()
+	for _, tc := range []struct {
+		name, own, seeds, offered string
+		seedsOnDisks              bool
+		want                      error
+	}{
+		{"an older program drew", "ran:a", "empty ran ran ran ran", "", true, nil},
+		{"and then a seed that was off", "ran", "ran:a ran:a ran:a - -", "a", true, nil},
+		{"a second restore of one backup", "ran:a", "ran:b ran:b ran:b - -", "b", true, errParted},
+		{"only the seeds were given the --store", "ran", "ran:a ran:a ran:a - -", "a", false, errParted},
+	} {
+		p := lineagePoll(-1, tc.own, tc.seeds)
+		p.own.OwnDisks = true
+		for _, s := range p.answers {
+			if s != nil && s.Joined {
+				s.OwnDisks = tc.seedsOnDisks
+			}
+		}
+		if err := p.checkLineage(State{Instance: group.InstanceName("name", marks(tc.offered), 1)}, false); err != tc.want {
+			t.Errorf("%s: got %v, want %v", tc.name, err, tc.want)
+		}
+	}
 }
 
 func TestADateOfRestoreStaysInItsLineage(t *testing.T) {

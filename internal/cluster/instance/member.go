@@ -49,8 +49,8 @@ type Config struct {
 	Last string
 	// Mark is as in datadir.Card.
 	Mark string
-	// OwnDisks says that the machine's shards, if it has any, use no outside store.
-	OwnDisks bool
+	// CopyOf, if not nil, returns State.CopyOf and State.OnCopy. They are known once the cluster's ID is.
+	CopyOf func() (lineage string, onCopy bool)
 	// Remember stores the cluster's ID, once it has been learned or drawn, or
 	// refuses it. Nobody hears of it from this machine before then.
 	Remember func(ctx context.Context, cluster string, drawn bool) error
@@ -84,6 +84,9 @@ func New(cfg Config) *Member {
 	cfg.State.Lineage, cfg.State.Joined = group.LineageOf(cfg.Last), cfg.Last != ""
 	if !cfg.State.Joined {
 		cfg.State.Lineage = cfg.Mark
+	}
+	if cfg.CopyOf != nil {
+		cfg.State.CopyOf, cfg.State.OnCopy = cfg.CopyOf()
 	}
 	return &Member{
 		cfg: cfg, nonce: rand.Text(), state: cfg.State, topology: cfg.Topology, shards: cfg.Topology.ShardsOn(cfg.Self),
@@ -188,6 +191,9 @@ func (m *Member) remember(ctx context.Context, cluster string, drawn bool) error
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.state.Cluster = cluster
+	if m.cfg.CopyOf != nil {
+		m.state.CopyOf, m.state.OnCopy = m.cfg.CopyOf()
+	}
 	return nil
 }
 
@@ -260,7 +266,7 @@ func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	next, cause := p.instance(fresh)
 	draws := next.Instance == fresh.Instance
 	// A machine with disks of its own is judged by their stamps and histories, except as it picks the lineage.
-	exempt := p.hasShards && m.cfg.OwnDisks && (p.own.Joined || !draws)
+	exempt := p.hasShards && p.own.OwnDisks && (p.own.Joined || !draws)
 	if err := p.checkLineage(next, draws); err != nil && !exempt {
 		next, cause, draws = State{}, err, false
 	}

@@ -41,6 +41,11 @@ type State struct {
 	// If not it is the folder's mark after a restore, and otherwise empty. See lineage.go.
 	Lineage string `json:"lineage,omitempty"`
 	Joined  bool   `json:"joined,omitempty"`
+	// OnCopy says that a new folder was given a copy of an outside store, which last ran in the lineage CopyOf.
+	OnCopy bool   `json:"on_copy,omitempty"`
+	CopyOf string `json:"copy_of,omitempty"`
+	// OwnDisks says that the machine's shards, if it has any, use no outside store.
+	OwnDisks bool `json:"own_disks,omitempty"`
 
 	Instance string `json:"instance"` // empty while it is in none
 	Began    int64  `json:"began"`    // when Instance was drawn, in Unix milliseconds

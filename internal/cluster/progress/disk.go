@@ -531,6 +531,13 @@ func Restored(ctx context.Context, st store.Store, number int) (date int64, line
 	return e.Restored, e.Lineage, err
 }
 
+// CopyOf reports whether a database has neither the location nor the boot under which a shard last ran on it,
+// and returns the lineage of that run.
+func CopyOf(ctx context.Context, st store.Store, cfg shard.Config) (lineage string, isCopy bool, _ error) {
+	e, page, err := readEntry(ctx, st, cfg.Number)
+	return e.Lineage, e.Location != "" && e.Location != cfg.Location() && e.Boot != page.Boot, err
+}
+
 var errAnotherTable = errors.New("its --store is not the table that it last served, but a copy, which may lack bookings. Give the right one, or restore the data folders too: see \"A shard stays down\" in the runbook")
 
 // errRestart has the shard start again, and be judged.
