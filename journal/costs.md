@@ -105,7 +105,8 @@ None of these was measured on the main job.
 - No worker outlives `--lifetime`, so a cluster whose launchers all hang stops when those lives end ([Z16](z16-workers-outlive-a-hung-launcher.md)).
 - No route's loss is accepted while the catalog does not serve ([Z1](z1-a-remembered-deletion.md)), nor on disks of two histories ([Z46](z46-one-wrong-disk.md)), nor if most of its records are erased ([Z8](z8-a-closed-record.md)).
 - After a restore, library clients must dial again, and a machine that was left out stays out, on an outside store too ([Z9](z9-a-trial-took-the-clients.md), [Z35](z35-a-machine-that-was-left-out.md)). Such a seed does not count towards a start ([Z55](z55-a-restore-split-in-two.md)),
-  and an older program must not be the one to start the cluster ([Z58](z58-an-older-program-starts-a-restore.md)).
+  and on an outside store an older program must not be the one to start the cluster ([Z58](z58-an-older-program-starts-a-restore.md)).
+- A seed with a new folder does not count towards a start if its database has just moved to another address, unless it is given `--cluster-id` ([Z59](z59-new-folders-backed-the-original.md)).
 - In a restored cluster, a database that goes back to what an older program wrote stays down until it is emptied ([Z38](z38-a-trials-second-start.md)).
 - `mayfly log` fails if a trim overtakes it ([Z36](z36-log-jumped-over-a-trim.md)), and `--ttl 0` is refused ([Z37](z37-a-ttl-of-zero.md)).
 
