@@ -114,11 +114,12 @@ func beginIn(t *testing.T, dir string, o spawn.Options) cluster {
 	c, err := spawn.Begin(o)
 	check(t, err)
 	t.Cleanup(func() {
+		state := c.State()
 		if err := c.Stop(); err != nil {
 			t.Errorf("stop: %v", err)
 		}
 		if t.Failed() || strings.Contains(c.Output(), "panic") {
-			t.Errorf("the cluster printed:\n%s", c.Output())
+			t.Errorf("the cluster, whose `up` was last %s, printed:\n%s", state, c.Output())
 		}
 	})
 	return cluster{c, t}

@@ -193,6 +193,16 @@ func (c *Cluster) PID() int { return c.pid }
 // Exited is closed when `up` has ended.
 func (c *Cluster) Exited() <-chan struct{} { return c.exited }
 
+// State says whether `up` runs, and if not how it ended.
+func (c *Cluster) State() string {
+	select {
+	case <-c.exited:
+		return fmt.Sprintf("ended (%v)", c.err)
+	default:
+		return "running"
+	}
+}
+
 // Output returns the end of what the cluster has printed.
 func (c *Cluster) Output() string { return c.output.String() }
 
