@@ -310,6 +310,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: other broken promises
 
+- [Z74](z74-trimmed-twice.md) A follower that had missed nothing was ended with `log_trimmed`
 - [Z57](z57-a-trials-date-went-home.md) A machine that stayed out of a trial took the trial's date home
 - [Z19](z19-a-false-rewind.md) A follower was told that the log had gone back, when a leader was only paused
 - [Z16](z16-workers-outlive-a-hung-launcher.md) Workers outlived `--lifetime` while their launcher hung

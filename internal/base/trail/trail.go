@@ -92,7 +92,14 @@ func (r *reader[E]) read() (Page[E], error) {
 	r.oldest = trimmed
 	switch {
 	case trimmed && first <= max(r.next, r.from): // nothing is missed, but there is nothing to compare
-		page, err = r.Read(first)
+		for {
+			page, err = r.Read(first)
+			further, again := r.Trimmed(err)
+			if !again || further <= first || further > max(r.next, r.from) {
+				break
+			}
+			first = further // it has been trimmed meanwhile, as by a new leader
+		}
 		if r.seen == nil {
 			r.at, r.cut = max(first, 2)-1, first-1
 		}

@@ -100,3 +100,27 @@ func TestAFollowerSkipsNothingInSilence(t *testing.T) {
 		}
 	}
 }
+
+// Bug Z74. The log is trimmed further between the refusal that names its first index and the read of that.
+func TestAReaderThatMissesNothingOutlastsASecondTrim(t *testing.T) {
+	for last, want := range map[uint64]error{8: nil, 9: nil, 10: trimmedError(10)} {
+		firsts := []uint64{last - 1, last}
+		l := Log[entry]{
+			Read: func(from uint64) (Page[entry], error) {
+				first := firsts[0]
+				if len(firsts) > 1 {
+					firsts = firsts[1:]
+				}
+				if from < first {
+					return Page[entry]{}, trimmedError(first)
+				}
+				return Page[entry]{Next: 10}, nil
+			},
+			Trimmed: func(err error) (uint64, bool) { first, ok := err.(trimmedError); return uint64(first), ok },
+		}
+		r := reader[entry]{Log: l, from: 9, at: 1, next: 9}
+		if _, err := r.read(); err != want {
+			t.Errorf("trimmed up to %d: %v", last, err)
+		}
+	}
+}
