@@ -15,7 +15,12 @@ import (
 // serveRoutes is serve for routes of any size. The faults stay to the end.
 func serveRoutes(t *testing.T, keepers int, sizes []int, test func(*service)) {
 	t.Helper()
-	for seed := range uint64(max(serviceSeeds, 3)) {
+	serveRoutesOn(t, max(serviceSeeds, 3), keepers, sizes, test)
+}
+
+func serveRoutesOn(t *testing.T, seeds uint64, keepers int, sizes []int, test func(*service)) {
+	t.Helper()
+	for seed := range seeds {
 		w := newWorld(newDice(seed), plan{
 			sizes: sizes, nodesPerWorker: 1, keepers: keepers, scale: 1, retention: time.Hour, lifetime: 10 * time.Minute,
 			coldStart: 200 * ms, storeDelay: delay.Latency{P50: 10 * ms, P99: 80 * ms}, mailDelay: ms,
@@ -69,9 +74,11 @@ func TestARouteOutlastsAMachineThatIsDeafOnItsLane(t *testing.T) {
 // Bug K13. It is the same, but the links drop their packets in silence, so each of the two workers is
 // without mail for the second that it takes to give up a server. Some runs are late.
 func TestTwoWorkersThatLoseTheirCommonServerInSilence(t *testing.T) {
+	t.Parallel()
+	const seeds = 20 // under the race detector too, since few of them are late
 	var late error
 	for start := time.Duration(0); start < 2*time.Second && late == nil; start += 17 * ms {
-		serveRoutes(t, 1, []int{3}, func(s *service) {
+		serveRoutesOn(t, seeds, 1, []int{3}, func(s *service) {
 			s.runFor(start, nil)
 			leader, followers := s.roles()
 			s.stopShards(followers[0])
