@@ -113,6 +113,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
 - [Z17](z17-a-late-eraser.md) A keeper that was away during an acceptance erased the serving route when it came back
 - [Z48](z48-only-a-keeper-remembers.md) An acceptance orphaned the real ledger, if only a keeper remembered the routes of the wrong disks
+- [Z73](z73-a-keeper-missed-the-outage.md) A keeper that was paused through the outage saved its memory over the real routes
 - [Z46](z46-one-wrong-disk.md) An acceptance orphaned the real ledger, if one of the wrong disks was still in place
 - [Z33](z33-a-remembered-namesake.md) An acceptance orphaned the real ledger, if `up` remembered routes that it had made on the wrong disks
 - [Z30](z30-a-list-that-was-not-reaffirmed.md) After a restore, or an acceptance that was cut short, one stray disk could still delete or replace routes

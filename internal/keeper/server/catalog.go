@@ -70,6 +70,7 @@ type catalogJobs struct {
 	// reinstated says that the catalog has been given what it may have forgotten, and has
 	// answered ever since. It forgets only in a restore or an accepted loss, and both stop it.
 	reinstated atomic.Bool
+	savedIn    uint64 // the catalog's term in the last round of saveCopies, or 0 if that was not known
 	settled    uint64 // the date up to which its entries have been reaffirmed
 }
 
@@ -176,12 +177,28 @@ func (j *catalogJobs) erase(ctx context.Context) error {
 // has the list overrule whatever else is left of the history that was given up.
 func (j *catalogJobs) saveCopies(ctx context.Context) error {
 	if own, err := j.own(ctx, group.Catalog); len(own) == 0 {
+		j.reinstated.Store(false)
 		return err
 	}
 	if err := j.catalog.Refresh(ctx); err != nil {
 		return nil // which follow reports
 	}
-	if !j.reinstated.Swap(true) {
+	term, err := j.term(ctx)
+	if err != nil {
+		return err
+	}
+	return j.saveCopiesIn(ctx, term)
+}
+
+// saveCopiesIn is saveCopies, once the catalog has answered. Its term is 0 if the keeper does not know it.
+//
+// What is saved counts as being on the disks, so a memory of another history must yield to them first, in Reinstate.
+// A keeper that was paused may not have seen the catalog stop, but the catalog goes back only in a new term.
+// To reinstate once too often costs only the reading.
+func (j *catalogJobs) saveCopiesIn(ctx context.Context, term uint64) error {
+	sameTerm := term != 0 && term == j.savedIn
+	j.savedIn = term
+	if !j.reinstated.Swap(true) || !sameTerm {
 		if err := j.catalog.Reinstate(ctx); err != nil {
 			j.reinstated.Store(false)
 			return err
@@ -199,9 +216,7 @@ func (j *catalogJobs) saveCopies(ctx context.Context) error {
 // settle has the entries reaffirmed that are older than the last restore, or the catalog's last accepted
 // loss, which dates its term. Its index would not show either, since that leaps only at the next write.
 func (j *catalogJobs) settle(ctx context.Context) error {
-	term, err := store.Await(ctx, func(done func(uint64, error)) {
-		j.runner.Post(func() { done(j.keeper.Term(group.Catalog), nil) })
-	})
+	term, err := j.term(ctx)
 	date := max(term, uint64(j.restored))
 	if err != nil || date == j.settled {
 		return err
@@ -211,4 +226,11 @@ func (j *catalogJobs) settle(ctx context.Context) error {
 	}
 	j.settled = date
 	return nil
+}
+
+// term returns the term of the catalog's leader, or 0 if the keeper knows of none.
+func (j *catalogJobs) term(ctx context.Context) (uint64, error) {
+	return store.Await(ctx, func(done func(uint64, error)) {
+		j.runner.Post(func() { done(j.keeper.Term(group.Catalog), nil) })
+	})
 }

@@ -1856,6 +1856,11 @@ var guards = []guard{
 		test:  test{"internal/keeper/server", "TestATableIsNamedOnlyIfMostOfAGroupsShardsServeIt"},
 	},
 	{
+		name:  "a keeper reinstates in each term before it saves the copies",
+		edits: []edit{{"internal/keeper/server/catalog.go", "term != 0 && term == j.savedIn", "true"}},
+		test:  test{"internal/keeper/server", "TestAKeeperThatMissedTheOutageSavesNoMemoryOverTheDisks"},
+	},
+	{
 		name:  "only a group that is still pending is provisioned",
 		edits: []edit{{"internal/keeper/server/provision.go", "\tpending = c.Known(catalog.Pending)\n", ""}},
 		test:  test{"internal/keeper/server", "TestAGroupThatIsNoLongerPendingIsNotCreated"},
