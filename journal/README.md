@@ -120,6 +120,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z1](z1-a-remembered-deletion.md) After an accepted loss, a keeper's memory of a deletion destroyed a route that was serving again
 - [Z2](z2-unreadable-tables-counted-as-refilled.md) A disk whose tables were unreadable counted as refilled, so damage in turn destroyed a route
 - [Z20](z20-one-loss-and-no-scrub.md) A running shard that had seen damage still vouched for the rest of its disk
+- [Z72](z72-damage-that-took-the-checkpoint.md) Damage that took the checkpoint too raised no doubt
 - [Z22](z22-a-scrub-that-never-ends.md) A partition that could never be read put off the daily scrub for good
 - [U1](u1-one-wrong-clock.md) One machine's wrong clock expired every hold of a route, and its seats were sold again
 - [P6](p6-two-wrong-clocks.md) Two wrong clocks of five, and a machine down, expired holds early

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"slices"
@@ -55,6 +56,7 @@ func (s *Store) readAgain(item []store.Item, at location) error {
 		return nil
 	}
 	if err := s.probeDisk(); err != nil {
+		s.noteFailedProbe(err)
 		return err
 	}
 	err := s.readValues(item, []location{at})
@@ -75,6 +77,18 @@ func (s *Store) probeDisk() error {
 	f.uncache(0, 0)
 	_, err = f.ReadAt(make([]byte, 1), 0)
 	return err
+}
+
+// noteFailedProbe puts the whole disk in doubt: it may be away, or the damage may have taken the
+// checkpoint too. No value is called lost, so a scrub that can read them all ends the doubt.
+func (s *Store) noteFailedProbe(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failedProbes++
+	s.doubtAll()
+	if errors.Is(err, io.EOF) {
+		s.cleaner.renew.Store(true) // the disk answers, but no probe can pass an empty checkpoint
+	}
 }
 
 // isLost is also true of a value that was put as LostValue, as by the restore of a backup.
@@ -141,7 +155,7 @@ func (s *Store) lossKeys(partition string) (items []store.Item) {
 
 // Doubts are the partitions that a disk cannot be relied on to hold.
 type Doubts struct {
-	Unchecked []string `json:"unchecked,omitempty"` // not read through since the store was opened, or last found a loss
+	Unchecked []string `json:"unchecked,omitempty"` // not read through since the store was opened, or last found a loss or failed to read
 	Damaged   []string `json:"damaged,omitempty"`   // with lost values that have not been put again or deleted
 }
 
@@ -202,23 +216,28 @@ func (s *Store) countLossesFound() int64 {
 	return s.lossesFound
 }
 
-// scrubPartitions calls a partition checked only if nobody has found a loss while it was read:
-// the damage may be newer than the first pages.
+// scrubPartitions calls a partition checked only if nobody has found a loss, and no probe has
+// failed, while it was read: the damage may be newer than the first pages.
 func (s *Store) scrubPartitions(names []string, rest time.Duration) {
 	read := 0
 	for _, name := range names {
-		found := s.countLossesFound()
+		s.mu.Lock()
+		found, failed := s.lossesFound, s.failedProbes
+		s.mu.Unlock()
 		for q, more := (store.Query{Partition: name, MaxBytes: scrubBytes}), true; more && s.Err() == nil; {
 			page, err := s.scan(q)
 			more = page.More
 			switch {
 			case err != nil:
 				slog.Error("the scrub leaves out the rest of a partition", "err", err)
+				s.mu.Lock()
+				s.unchecked[name] = true // until a scrub gets through it
+				s.mu.Unlock()
 			case more:
 				q.From = store.After(page.Items[len(page.Items)-1].Key)
 			default:
 				s.mu.Lock()
-				if s.lossesFound == found {
+				if s.lossesFound == found && s.failedProbes == failed {
 					delete(s.unchecked, name)
 				}
 				s.mu.Unlock()

@@ -62,12 +62,13 @@ type Store struct {
 	stage    []byte // a buffer
 
 	// mu is never held during a system call.
-	mu          sync.Mutex
-	partitions  partitions // only those ever claimed
-	space       space
-	lost        losses
-	lossesFound int64
-	unchecked   map[string]bool // see [Doubts]
+	mu           sync.Mutex
+	partitions   partitions // only those ever claimed
+	space        space
+	lost         losses
+	lossesFound  int64
+	failedProbes int64
+	unchecked    map[string]bool // see [Doubts]
 
 	room    room
 	cleaner cleaner

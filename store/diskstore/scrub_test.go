@@ -3,6 +3,7 @@ package diskstore
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -120,5 +121,68 @@ func TestADiskDoesNotVouchForDamageThatNothingHasRead(t *testing.T) {
 			err = errors.New("an hour after it lost a value, the disk has no doubts")
 		}
 		knownissue.Expect(t, "Z24", "has no doubts", err)
+	})
+}
+
+// Bug Z72.
+func TestDamageThatTakesTheCheckpointTooIsFound(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d, s := scrubbed(t, "p", "q")
+		spoil(d, s, "p", false)
+		spoil(d, s, "q", false)
+		d.names[checkpointName].cached = nil
+		if _, err := s.Read(t.Context(), store.Query{Partition: "q"}); err == nil {
+			t.Fatal("the read has not failed")
+		}
+		expectDoubts(t, s, "after one read", []string{"p", "q"}, nil)
+		s.clean()
+		s.scrub(0)
+		expectDoubts(t, s, "after a tick and a scrub", nil, []string{"p", "q"})
+	})
+}
+
+// Bug Z72. The disk fails while the scrub rests, and is back before it goes on.
+func TestADiskThatWasAwayIsInDoubtUntilItIsReadAgain(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d, s := scrubbed(t, "p")
+		var away atomic.Bool
+		d.before = func(string, string) error {
+			if away.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}
+		s.working.Go(func() { s.scrubPartitions([]string{"p"}, time.Second) })
+		synctest.Wait()
+		away.Store(true)
+		if _, err := s.Read(t.Context(), store.Query{Partition: "p"}); err == nil {
+			t.Fatal("the read has not failed")
+		}
+		away.Store(false)
+		time.Sleep(time.Minute)
+		expectDoubts(t, s, "after the scrub that had begun", []string{"p"}, nil)
+		s.scrub(0)
+		expectDoubts(t, s, "after the next", nil, nil)
+	})
+}
+
+// Bug Z72.
+func TestAScrubThatFailsPutsItsPartitionInDoubt(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d, s := scrubbed(t, "p")
+		d.before = func(call, name string) error {
+			if call == "read" && name != checkpointName {
+				return syscall.EACCES
+			}
+			return nil
+		}
+		s.scrub(0)
+		expectDoubts(t, s, "after a scrub that failed", []string{"p"}, nil)
+		d.before = nil
+		s.scrub(0)
+		expectDoubts(t, s, "after the next", nil, nil)
 	})
 }

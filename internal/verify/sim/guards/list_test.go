@@ -445,6 +445,16 @@ var guards = []guard{
 		test:  test{"store/diskstore", "TestAScrubDoesNotVouchForWhatItReadBeforeALoss"},
 	},
 	{
+		name:  "disk in doubt: all of it, if its probe fails",
+		edits: []edit{{"store/diskstore/damage.go", "s.noteFailedProbe(err)", ""}},
+		test:  test{"store/diskstore", "TestDamageThatTakesTheCheckpointTooIsFound"},
+	},
+	{
+		name:  "disk in doubt: a partition whose scrub fails",
+		edits: []edit{{"store/diskstore/damage.go", "s.unchecked[name] = true //", "//"}},
+		test:  test{"store/diskstore", "TestAScrubThatFailsPutsItsPartitionInDoubt"},
+	},
+	{
 		name:  "lost garbage: not before the first manifest is read",
 		edits: []edit{{"internal/node/lsm/mend.go", "s.readFirst(discard)", "discard()"}},
 		test:  test{"internal/node/rsm", "TestLostGarbageIsDeletedByWorkersWithShortLives"},
