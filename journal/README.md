@@ -67,6 +67,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z71](z71-most-seeds-were-left-running.md) Restored machines join an original whose seeds run at the addresses in their file
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
 - [Z49](z49-real-disks-one-at-a-time.md) After a loss was accepted by mistake, real disks that return one at a time leave their ledger orphaned
+- [Z73](z73-a-keeper-missed-the-outage.md) A keeper that is paused between its check and its save still saves its memory over the real routes
 - [Z24](z24-damage-that-nothing-has-read.md) Damage that nothing has read passes the runbook's gate
 - [Z45](z45-a-late-bid-on-the-same-boot.md) A deletion that the catalog has lost can still erase its route, if the route's own shards never restarted
 - [N5](n5-only-clock.md) A machine's only clock expires its holds
@@ -113,7 +114,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [Z5](z5-a-race-for-a-name.md) `CreateFor` succeeded for a group that runs another state machine
 - [Z17](z17-a-late-eraser.md) A keeper that was away during an acceptance erased the serving route when it came back
 - [Z48](z48-only-a-keeper-remembers.md) An acceptance orphaned the real ledger, if only a keeper remembered the routes of the wrong disks
-- [Z73](z73-a-keeper-missed-the-outage.md) A keeper that was paused through the outage saved its memory over the real routes
 - [Z46](z46-one-wrong-disk.md) An acceptance orphaned the real ledger, if one of the wrong disks was still in place
 - [Z33](z33-a-remembered-namesake.md) An acceptance orphaned the real ledger, if `up` remembered routes that it had made on the wrong disks
 - [Z30](z30-a-list-that-was-not-reaffirmed.md) After a restore, or an acceptance that was cut short, one stray disk could still delete or replace routes
