@@ -97,3 +97,27 @@ None of the five was covered by a known issue as it then stood. L5 spoke only of
 
 A soak of two minutes at `bfae9ca` ran 4,631 seeds. None broke safety, and one was late: seed 1065705056281660, which is [A131](a131-a-rejoin-beside-an-unheard-worker.md).
 One of seven minutes, with A24's last fix, ran 10,414. None broke safety, and one was late: [A240](a240-a-restarting-shard-and-a-slow-network.md).
+
+## At dcd26a5
+
+These are interim counts: both soaks were still running.
+
+| code | seeds | missed the 5 s | ran out of events | broke safety |
+|---|--:|--:|--:|--:|
+| `4649c98` | 56,279 | 7 | 0 | 0 |
+| `dcd26a5` | 84,247 | 3 | 1 | 0 |
+
+Seed 1744975251467033 is the one that ran out of events. The ten misses replay at the commit that is named. We read their traces briefly and staged none, so a match with a known issue is only likely, and the rest have no test.
+
+| seed | commit | where the five seconds went | known issue |
+|---|---|---|---|
+| 1744975251444441 | `dcd26a5` | One shard of three keeps restarting, and a worker is killed. Four leaders follow one another, and none answers the read, though the store is quick. Why is not traced. | none found |
+| 1744975251448779 | `dcd26a5` | Every host is late, and the leader's machine loses its mail. The next is elected in 2.4 s, and is still replaying from tiny tables when a restarting shard brings another election. | [L5](l5-calls-in-a-row.md) |
+| 1744975251471647 | `dcd26a5` | Most of the catalog's workers are killed just before the faults end. Four successors start after 1.7, 2.1, 3.0 and 5.0 s, and one meets a damaged table. Why three rejoins did not suffice is not traced. | none found |
+| 1547316585733443 | `4649c98` | Every host is late, with one item a page, and the new leader's machine has lost mail and a shard. It answers other reads, but not this one, from the second gateway. Why is not traced. | none found |
+| 1547316585742229 | `4649c98` | Every host is late, with one item a page and tiny tables. A leader is elected in 1.2 s, and is replaced before it has listed the sailings. The next has one second. | [L5](l5-calls-in-a-row.md) |
+| 1547316585747774 | `4649c98` | Two workers of three have no mail with each other, and the third's record is lost. Its rejoin waits some 2 s for its shard to stay up, and copies tiny tables for 2.5 s. | none; [M8](m8-the-time-to-copy-a-record.md) needs a large record |
+| 1547316585778946 | `4649c98` | Every host is late, and three shards restart. A leader is elected in 1.7 s, and then all three workers reach the end of their 8 s lives, which takes two more elections. | none; [A131](a131-a-rejoin-beside-an-unheard-worker.md) is nearest |
+| 1547316585781438 | `4649c98` | Every host is late, and the leader's machine loses mail and shards. It resigns after 2.2 s, and the next is elected 1.1 s later, on a machine that has lost some mail too. | [L70](l70-a-leader-that-cannot-commit.md) |
+| 1547316585783623 | `4649c98` | After shards restart, two workers of five are on a machine that has lost a shard and some mail. The keeper hears of that, but has not moved them 4.7 s later, and four nodes stay in their rejoin. Why is not traced. | none; [L72](l72-moves-wait-in-turn.md) needs a slow network |
+| 1547316585786679 | `4649c98` | A lone worker's machine loses its mail, and its keeper has lost its launchers. Another keeper covers after 3.2 s, and has started no successor 1.8 s later. Why is not traced. | none found |
