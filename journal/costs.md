@@ -67,6 +67,7 @@ The waits are within the old program's range. The processor time is 2% more at t
 - The runbook's test of a refill does not reach 0 while an older keeper has the catalog ([K11](k11-the-gate-missed-the-catalog.md)).
 - After any restart of a shard, that test takes 40 s or more a gigabyte, and the first scrub reads five times as fast ([Z2](z2-unreadable-tables-counted-as-refilled.md)). Each rejoin is shown one store write later ([V40](v40-shown-as-refilled-too-soon.md)).
 - One lost value has its whole disk read once or twice more. That test then takes 40 to 80 s a gigabyte, or up to ten minutes for a node to learn of its losses ([Z20](z20-one-loss-and-no-scrub.md)).
+- A disk that fails for a moment is read through once more, at that cost. While it goes on failing, each partition that fails is tried and logged at every tick ([Z72](z72-damage-that-took-the-checkpoint.md)).
 - A worker that makes room at a full launcher first waits for one store call, and stays if its shard is silent ([A120](a120-sent-away-before-the-memo.md)).
 - A leader whose log has no decision reads a piece or two more before its first answer ([A24](a24-only-others-know.md)).
 - No deleted route is erased while the catalog does not serve ([Z17](z17-a-late-eraser.md)), or while its bucket has no owner ([Z39](z39-two-tables-and-one-bucket.md)).
@@ -86,6 +87,7 @@ None of these was measured on the main job.
 - The list of routes and its copies are written again after a restore or an accepted loss ([Z1](z1-a-remembered-deletion.md), [Z30](z30-a-list-that-was-not-reaffirmed.md)), and `accept-loss` inspects more often ([Z33](z33-a-remembered-namesake.md), [Y3](y3-an-inspection-outlasts-its-minute.md)).
 - Each view of routes asks every shard once more ([Z2](z2-unreadable-tables-counted-as-refilled.md)). `CreateFor` reads the catalog once more ([Z5](z5-a-race-for-a-name.md)), and a login to NATS takes one more round trip ([Z7](z7-a-small-max-payload.md)).
 - A late answer from a deleted route can leave a client reminding it every three seconds ([Z47](z47-no-answer-before-the-deletion.md)).
+- A keeper reads the list of routes and its copies once more after each election in the catalog, and each round while it knows no term ([Z73](z73-a-keeper-missed-the-outage.md)). [Z74](z74-trimmed-twice.md)'s fix costs nothing.
 
 ## What is refused that was not
 
@@ -107,6 +109,7 @@ None of these was measured on the main job.
 - After a restore, library clients must dial again, and a machine that was left out stays out, on an outside store too ([Z9](z9-a-trial-took-the-clients.md), [Z35](z35-a-machine-that-was-left-out.md)). Such a seed does not count towards a start ([Z55](z55-a-restore-split-in-two.md)),
   and on an outside store an older program must not be the one to start the cluster ([Z58](z58-an-older-program-starts-a-restore.md)).
 - A seed with a new folder does not count towards a start if its database has just moved to another address, unless it is given `--cluster-id` ([Z59](z59-new-folders-backed-the-original.md)).
+- On disks, a machine without shards follows an older program's start only if some seed has this program. If an older program made or started one of two restores of one backup, a machine that was left out of the second joins it ([Z70](z70-parted-on-disks.md)).
 - In a restored cluster, a database that goes back to what an older program wrote stays down until it is emptied ([Z38](z38-a-trials-second-start.md)).
 - `mayfly log` fails if a trim overtakes it ([Z36](z36-log-jumped-over-a-trim.md)), and `--ttl 0` is refused ([Z37](z37-a-ttl-of-zero.md)).
 
@@ -120,4 +123,5 @@ None of these was measured on the main job.
 - A log of over 3 MB is stored in parts ([A48](a48-a-large-memo-stops-a-route.md)). An older program's worker panics if it must copy one of over 4 MB ([S51](s51-an-older-worker-and-a-long-log.md)).
 - A deleted route whose indexes had leapt leaves eight bytes on each of its shards ([U8](u8-names-at-version-1.md)), and any deleted route leaves a counter on every shard ([Y1](y1-a-used-name-waits.md)).
 - After a restore an instance's name has a lineage. `cluster.json`, a shard's entry, a worker's payload and some letters have [more optional members](../docs/formats.md#changing-a-format), and a bucket has an object that names its owner.
+- A seed's answer has the members `on_copy` and `copy_of` ([Z59](z59-new-folders-backed-the-original.md)), and `own_disks` ([Z70](z70-parted-on-disks.md)).
 - A request that arrives too late gets 503, and not 400 ([Z6](z6-a-late-request-called-bad.md)).

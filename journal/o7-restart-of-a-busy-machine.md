@@ -75,6 +75,8 @@ The earlier runs vary too much for one pass to show a gain.
 
 At `bbdbebd`, 300 routes at 20 nodes a worker, on five machines that shared four cores, wrote 5.5 s after a kill of everything. That was one try and is not traced. It is counted here because the cores were 83% busy.
 
+On a busy machine, with 168 workers a core, a restart took **6.8 s** at `834fc47` and **6.5 s** at `0a166e2`, in one run each. A kill of the shards took 3.1 to 4.4 s at `834fc47` and 2.8 to 4.3 s at `0a166e2`, in three runs each.
+
 **Cost.** Delay only.
 
 **Test.** `sim.TestABusyMachineRestartsInTime` and `TestBusyMachinesComeBackInTimeFromAPauseOfTheirWorkers`, which are expected to fail. For what was removed, `sim.TestNodesThatWaitForAWorkerReadSeldom` and, for workers that hang, `keeper.TestAfterAStormCrewsGetTheirQuorumsOneAfterAnother`.
