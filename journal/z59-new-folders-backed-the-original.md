@@ -17,3 +17,5 @@ A seed's answer has the members `on_copy` and `copy_of`.
 An empty store looks like a replacement's. We did not try the rule on DynamoDB.
 
 **Test.** `instance.TestANewFolderOnACopyDoesNotBackTheOriginal`, and `TestNewFoldersThatCannotTellTheirStoreDoNotBackTheOriginal`, which is expected to fail. The look at the database was checked only by hand, on real processes.
+
+A tester met that cost: PostgreSQL came back at a new address, and three seeds had new folders. The other two then wrongly said that a restore had parted them. Keep their folders, and give `--cluster-id` to the three.

@@ -8,6 +8,8 @@
 
 **Fix.** The follower reads on from each new first index, for as long as it misses nothing by that.
 
+A follower that asks for the oldest entry can still be ended so at its start, if just that entry is trimmed as it is named. It has then missed one, and is told.
+
 **Cost.** None.
 
 **Test.** `trail.TestAReaderThatMissesNothingOutlastsASecondTrim`. In one run of the first case none of 470 was ended, where three or four would have been.
