@@ -73,12 +73,16 @@ func TestImportsPointOneWay(t *testing.T) {
 
 // Others may create a node's record, but only a worker runs one.
 func TestOnlyWorkersRunNodes(t *testing.T) {
+	recordFormats := []string{"./internal/node/lsm", "./internal/node/record", "./internal/node/wal"}
 	for pkg, imports := range list(t, "Imports", "./...") {
 		if slices.Contains([]string{"internal/node", "internal/worker", "internal/verify"}, top(pkg)) {
 			continue
 		}
 		for _, imported := range imports {
-			if within(imported, "./internal/node") && imported != "./internal/node/provision" {
+			if pkg == "./internal/keeper/provision" && slices.Contains(recordFormats, imported) {
+				continue
+			}
+			if within(imported, "./internal/node") {
 				t.Errorf("%s imports %s", pkg, imported)
 			}
 		}

@@ -7,7 +7,7 @@ one bit in a shard. That shard then died at every start, and after a restart no 
 ## Who may create a record
 
 Emptiness means something only if nodes never create records themselves. So a majority of empty or damaged records now stops a rejoin, and
-[`provision`](../internal/node/provision/provision.go) alone ends that. The question was how it knows that a group is new. These were weighed, and only
+[`provision`](../internal/keeper/provision/provision.go) alone ends that. The question was how it knows that a group is new. These were weighed, and only
 the last was built.
 
 | option | why not |

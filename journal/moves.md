@@ -85,7 +85,7 @@ Everyone starts from the seeds' placement of the catalog. One from a file, or sh
 | `node`, `node/record` | Rule 2, before Raft or `advanceTerm` sees a message. A node that finds itself moved claims the new record in place. `Access.Group` follows the stored term, which gives rule 3 to `replica/ballot.go` and `readindex.go`; a round of reads keeps the placement that it began with. |
 | `node/rejoin` | The target is above the placement's first term. A witness of a later generation makes it begin again. `finish` waits for the registry. |
 | `node/lsm` | Copies tables into the coming partition before the move, without writing a log there. |
-| `node/provision` | `AcceptLoss` stays in the newest generation, and `Inspect` can show the old record of an unfinished move. |
+| `keeper/provision` | `AcceptLoss` stays in the newest generation, and `Inspect` can show the old record of an unfinished move. |
 | `catalog` | Commands to plan, begin and end a move, and to mark a shard as draining. One move at a time in a group, though one whose new shard has died may be aimed elsewhere. An entry for the catalog itself. `place.go` picks the target. `Reinstate` must never use a generation twice. |
 | `cluster/progress`, `cluster/instance` | The seeds' two values, synced to their folders. `topology`, `founding.go` and `shard/stamp` stop assuming that the catalog is on shards 0 to 4. |
 | `keeper`, `keeper/server` | Runs moves at a limited pace, from the entry alone, so any keeper can finish one: copy, hand over if the node leads, begin, tell the seeds, tell the worker, see the record trusted, end. It then erases the old record, only to free the space. It answers workers' questions. A deletion ends moves first. |

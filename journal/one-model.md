@@ -11,9 +11,9 @@ a shard answers, and a host could carry four kinds of mark. Nobody could change 
 | reasons for a leader to give way | 9 | 6, of which slowness is new |
 | things that judge whether a shard answers | 7 | 3: the worker's gauge, the log's oldest unstored change, the keeper's prober |
 | kinds of mark on a host | 4 | 1 score |
-| constants that are durations, with `node/crew` | 80 | 55 |
+| constants that are durations, with `worker/crew` | 80 | 55 |
 | durations written as numbers | 80 | 33 |
-| lines, without `node/crew` and the keeper's edges | 6,366 | **6,758**, without the files of later features |
+| lines, without `worker/crew` and the keeper's edges | 6,366 | **6,758**, without the files of later features |
 
 **The lines did not fall.** The special cases that went were about as long as the model that replaced them. Making a slot's state a type, and splitting questions
 from the mail that they used to send, made the keeper longer. We then took out fifteen more rules, one at a time, and ran every story of faults that stay. Eight were

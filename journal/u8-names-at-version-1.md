@@ -20,7 +20,7 @@ The floor stands in the place of the entry's digest. An older program therefore 
 **A clock that is behind** the one that dated the last event made no leap, or too short a one. An event is now [dated](../internal/proto/state/floor.go) after every earlier one that shows: in the terms of the records that are left, in the card, or
 in a backup's dumps and manifest. Such a clock cannot say how long ago that was, so the date is put 12 to 25 days after it, which is over 10^12 indexes.
 
-**What else shows a date.** Three cases could be told, and at first were not. [Now they are](../internal/node/provision/reached.go).
+**What else shows a date.** Three cases could be told, and at first were not. [Now they are](../internal/keeper/provision/reached.go).
 
 - *A deleted route's term was erased with it.* Each record whose indexes had leapt now leaves one item, with how far they had come. The next life reads a majority of the last one's records, erased or not.
 - *An older program's backup has no time of a restore, and an outside store has no dumps.* A snapshot's manifest has its index and logged time. `restore` reads those in the dumps, and `up` reads an outside store as the restored cluster first starts.

@@ -120,7 +120,7 @@ func (h *handover) best(candidates []group.Node) group.Node {
 	slices.SortStableFunc(candidates, func(a, b group.Node) int { return cmp.Compare(life(b), life(a)) })
 	best := candidates[0]
 	for _, n := range candidates[1:] {
-		if life(n) > life(candidates[0])/3 && l.node.cfg.Crew.Load[n] < l.node.cfg.Crew.Load[best] {
+		if life(n) > life(candidates[0])/3 && l.node.cfg.Crew.Load(n) < l.node.cfg.Crew.Load(best) {
 			best = n
 		}
 	}

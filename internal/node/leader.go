@@ -113,7 +113,7 @@ func (m *member) becomeLeader() {
 	l.hearsay = hearsay{leader: l, found: map[mail.Place]bool{}}
 	l.hearsay.admits(m.heard)
 	m.leader = l
-	m.cfg.Crew.Load[m.cfg.Self] += m.demand
+	m.addLoad(m.demand)
 	m.job.Logger.Debug("leading", "term", l.term)
 	if m.cfg.Trace != nil {
 		m.cfg.Trace.Led(m.who(), l.term)
@@ -132,7 +132,7 @@ func (m *member) stepDown() {
 	m.know(l.committed())
 	l.job.Loop.Close()
 	m.leader = nil
-	m.cfg.Crew.Load[m.cfg.Self] -= m.demand
+	m.addLoad(-m.demand)
 	for _, request := range slices.Concat(l.next, l.awaitingFetch) {
 		m.notifyWhenLeaderKnown(request.Courier)
 	}

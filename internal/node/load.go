@@ -13,6 +13,11 @@ const (
 func (l *leader) weigh() {
 	m := l.member
 	demand := (m.demand + l.work + idleWork) / 2
-	m.cfg.Crew.Load[m.cfg.Self] += demand - m.demand
+	m.addLoad(demand - m.demand)
 	m.demand, l.work = demand, 0
+}
+
+// addLoad changes the work that this worker has as a leader.
+func (m *member) addLoad(change int) {
+	m.cfg.Crew.SetLoad(m.cfg.Self, m.cfg.Crew.Load(m.cfg.Self)+change)
 }

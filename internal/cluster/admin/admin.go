@@ -23,8 +23,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
-	"github.com/ferrybook/mayfly/internal/node/provision"
 )
 
 // Config is what a Server needs.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/keeper"
-	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/shard"

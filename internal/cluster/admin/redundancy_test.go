@@ -3,7 +3,7 @@ package admin
 import (
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/node/provision"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
 )
 
 func TestWhenAShardCanBeSpared(t *testing.T) {

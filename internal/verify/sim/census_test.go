@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
-	"github.com/ferrybook/mayfly/internal/node/provision"
 	"github.com/ferrybook/mayfly/store"
 )
 

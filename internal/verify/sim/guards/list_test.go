@@ -341,7 +341,7 @@ var guards = []guard{
 	{
 		name:  "a record that is behind counts as lost",
 		edits: []edit{{"internal/node/wal/value.go", "head.Joined, head.Repair = 0, 0", "head.Repair = 0"}},
-		test:  test{"internal/node/provision", "TestARecordThatIsMarkedLostKeepsItsLog"},
+		test:  test{"internal/keeper/provision", "TestARecordThatIsMarkedLostKeepsItsLog"},
 	},
 
 	// The store.
@@ -1204,13 +1204,13 @@ var guards = []guard{
 	},
 	{
 		name:  "a route's second life begins in a lifted term",
-		edits: []edit{{"internal/node/provision/provision.go", "if inv.Reborn {", "if false {"}},
+		edits: []edit{{"internal/keeper/provision/provision.go", "if inv.Reborn {", "if false {"}},
 		test:  test{"internal/keeper/server", "TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm"},
 	},
 	{
 		name:  "an accepted loss is dated after the events before it",
 		edits: []edit{{"internal/proto/state/floor.go", "case date >= last:", "case true:"}},
-		test:  test{"internal/node/provision", "TestAClockThatIsBehindGivesNoIndexOutAgain"},
+		test:  test{"internal/keeper/provision", "TestAClockThatIsBehindGivesNoIndexOutAgain"},
 	},
 	{
 		name:  "a clock in the far future leaves room for later dates",
@@ -1548,12 +1548,12 @@ var guards = []guard{
 	{
 		name:  "a memo that cannot be taken stops the route",
 		edits: []edit{{"internal/node/wal/memo.go", "return !ok && ", "return false && !ok && "}},
-		test:  test{"internal/node/provision", "TestAMemoThatDoesNotJoinTheLogStopsTheGroup"},
+		test:  test{"internal/keeper/provision", "TestAMemoThatDoesNotJoinTheLogStopsTheGroup"},
 	},
 	{
 		name:  "a memo is cut to fit one write",
 		edits: []edit{{"internal/node/wal/memo.go", "size > maxMemo;", "size < 0;"}},
-		test:  test{"internal/node/provision", "TestALogThatNoWriteHoldsLeavesAMemo"},
+		test:  test{"internal/keeper/provision", "TestALogThatNoWriteHoldsLeavesAMemo"},
 	},
 	{
 		name:  "a part of a value lands under a cover",
@@ -1583,7 +1583,7 @@ var guards = []guard{
 	{
 		name:  "the most up to date memo is the one that is taken",
 		edits: []edit{{"internal/node/rejoin/memos.go", "!ok || !best.IsUpToDate(m.Head)", "!ok"}},
-		test:  test{"internal/node/provision", "TestAnOlderMemoDoesNotShutOutANewerOne"},
+		test:  test{"internal/keeper/provision", "TestAnOlderMemoDoesNotShutOutANewerOne"},
 	},
 	{
 		name:  "a memo from before an accepted loss does not count",
@@ -1637,7 +1637,7 @@ var guards = []guard{
 	},
 	{
 		name:  "an era is drawn at random",
-		edits: []edit{{"internal/node/provision/provision.go", "Next(p.Loop.Rand().Uint64())", "Next(0)"}},
+		edits: []edit{{"internal/keeper/provision/provision.go", "Next(p.Loop.Rand().Uint64())", "Next(0)"}},
 		story: "leader from between two acceptances",
 	},
 	{
@@ -1652,7 +1652,7 @@ var guards = []guard{
 	},
 	{
 		name:  "an acceptance puts the intact records in its era",
-		edits: []edit{{"internal/node/provision/provision.go", "return r.intact() && !r.Remembered() && !r.staysLost }", "return false }"}},
+		edits: []edit{{"internal/keeper/provision/provision.go", "return r.intact() && !r.Remembered() && !r.staysLost }", "return false }"}},
 		story: "survivors hear a forgotten leader",
 	},
 	{
@@ -1687,17 +1687,17 @@ var guards = []guard{
 	},
 	{
 		name:  "a record that cannot be read is marked as behind too",
-		edits: []edit{{"internal/node/provision/behind.go", "err == nil && head.Lost() {", "err != nil || head.Lost() {"}},
-		test:  test{"internal/node/provision", "TestARecordThatCannotBeReadIsMarkedToo"},
+		edits: []edit{{"internal/keeper/provision/behind.go", "err == nil && head.Lost() {", "err != nil || head.Lost() {"}},
+		test:  test{"internal/keeper/provision", "TestARecordThatCannotBeReadIsMarkedToo"},
 	},
 	{
 		name:  "an accepted loss goes on from a log that was only misread",
-		edits: []edit{{"internal/node/provision/salvage.go", "if f == nil || f.Last == 0 {", "if true {"}},
+		edits: []edit{{"internal/keeper/provision/salvage.go", "if f == nil || f.Last == 0 {", "if true {"}},
 		story: "log is misread for one start",
 	},
 	{
 		name:  "a snapshot that is still on the disks is not given up",
-		edits: []edit{{"internal/node/provision/salvage.go", "if gone {", "if gone || rest[0].Root.LogIndex > 0 {"}},
+		edits: []edit{{"internal/keeper/provision/salvage.go", "if gone {", "if gone || rest[0].Root.LogIndex > 0 {"}},
 		story: "snapshot is misread for one start",
 	},
 	{
@@ -1717,18 +1717,18 @@ var guards = []guard{
 	},
 	{
 		name:  "an intact log is not offered if a table that it needs is gone",
-		edits: []edit{{"internal/node/provision/salvage.go", " && len(blamed) == 0", ""}},
+		edits: []edit{{"internal/keeper/provision/salvage.go", " && len(blamed) == 0", ""}},
 		test:  test{"internal/verify/sim", "TestAnIntactLogWhoseTableIsGoneIsNotOffered"},
 	},
 	{
 		name:  "the record that takes what memos hold is the first in the new era",
-		edits: []edit{{"internal/node/provision/provision.go", "return r.intact() && r.Remembered() }", "return r.intact() }"}},
-		test:  test{"internal/node/provision", "TestAnEraThatSpreadsFromHalfAnAcceptanceShutsOutNoMemo"},
+		edits: []edit{{"internal/keeper/provision/provision.go", "return r.intact() && r.Remembered() }", "return r.intact() }"}},
+		test:  test{"internal/keeper/provision", "TestAnEraThatSpreadsFromHalfAnAcceptanceShutsOutNoMemo"},
 	},
 	{
 		name:  "a short read that may have missed something is not taken for the record",
 		edits: []edit{{"internal/node/wal/read.go", "p.More || slices.ContainsFunc(p.Items, mayBeCut)", "false && slices.ContainsFunc(p.Items, mayBeCut)"}},
-		test:  test{"internal/node/provision", "TestALongRecordIsReadWhole"},
+		test:  test{"internal/keeper/provision", "TestALongRecordIsReadWhole"},
 	},
 	{
 		name:  "many losses are inspected again and accepted in batches",
@@ -1737,63 +1737,63 @@ var guards = []guard{
 	},
 	{
 		name:  "an inspection reads few records whole at once",
-		edits: []edit{{"internal/node/provision/memos.go", "p.gate.enter(", "gate(nil).enter("}},
-		test:  test{"internal/node/provision", "TestTheLossOfManyLongLogsIsAccepted"},
+		edits: []edit{{"internal/keeper/provision/memos.go", "p.gate.enter(", "gate(nil).enter("}},
+		test:  test{"internal/keeper/provision", "TestTheLossOfManyLongLogsIsAccepted"},
 	},
 	{
 		name:  "what a shard has hung up on is inspected again in turn",
-		edits: []edit{{"internal/node/provision/run.go", "return !down[shard]", "return down[shard] && hungUp[shard]"}},
-		test:  test{"internal/node/provision", "TestManyLongLogsAreInspected"},
+		edits: []edit{{"internal/keeper/provision/run.go", "return !down[shard]", "return down[shard] && hungUp[shard]"}},
+		test:  test{"internal/keeper/provision", "TestManyLongLogsAreInspected"},
 	},
 	{
 		name:  "an acceptance changes few records at once",
-		edits: []edit{{"internal/node/provision/run.go", "gated(Provisioner.AcceptLoss)", "Provisioner.AcceptLoss"}},
-		test:  test{"internal/node/provision", "TestTheLossOfManyLongLogsIsAccepted"},
+		edits: []edit{{"internal/keeper/provision/run.go", "gated(Provisioner.AcceptLoss)", "Provisioner.AcceptLoss"}},
+		test:  test{"internal/keeper/provision", "TestTheLossOfManyLongLogsIsAccepted"},
 	},
 	{
 		name:  "an acceptance makes no majority of records that lack the best log",
-		edits: []edit{{"internal/node/provision/reserve.go", "room <= 0", "false"}},
+		edits: []edit{{"internal/keeper/provision/reserve.go", "room <= 0", "false"}},
 		test:  test{"internal/verify/sim", "TestLogsThatAreLostJustAfterAnAcceptanceAreNotGivenUpInSilence"},
 	},
 	{
 		name:  "nor does it leave such a majority of intact records",
-		edits: []edit{{"internal/node/provision/provision.go", "ok && seen.staysLost &&", "ok && false &&"}},
-		test:  test{"internal/node/provision", "TestAnAcceptanceLeavesNoMajorityOfIntactRecordsThatLackTheBestLog"},
+		edits: []edit{{"internal/keeper/provision/provision.go", "ok && seen.staysLost &&", "ok && false &&"}},
+		test:  test{"internal/keeper/provision", "TestAnAcceptanceLeavesNoMajorityOfIntactRecordsThatLackTheBestLog"},
 	},
 	{
 		name:  "those records are marked before anything ends the wait",
-		edits: []edit{{"internal/node/provision/provision.go", "slices.Insert(steps, 0,", "slices.Insert(steps, len(steps),"}},
-		test:  test{"internal/node/provision", "TestAnAcceptanceThatIsRepeatedLeavesNoMajorityThatLacksTheBestLog"},
+		edits: []edit{{"internal/keeper/provision/provision.go", "slices.Insert(steps, 0,", "slices.Insert(steps, len(steps),"}},
+		test:  test{"internal/keeper/provision", "TestAnAcceptanceThatIsRepeatedLeavesNoMajorityThatLacksTheBestLog"},
 	},
 	{
 		name:  "a log whose snapshot is gone is not offered",
-		edits: []edit{{"internal/node/provision/salvage.go", "if gone {", "if gone && false {"}},
+		edits: []edit{{"internal/keeper/provision/salvage.go", "if gone {", "if gone && false {"}},
 		test:  test{"internal/verify/sim", "TestStory/snapshot is gone for good"},
 	},
 	{
 		name:  "an accepted loss draws on memos",
-		edits: []edit{{"internal/node/provision/memos.go", "if len(logs) == 0 {", "if true {"}},
-		test:  test{"internal/node/provision", "TestAnAcceptedLossKeepsWhatMemosHold"},
+		edits: []edit{{"internal/keeper/provision/memos.go", "if len(logs) == 0 {", "if true {"}},
+		test:  test{"internal/keeper/provision", "TestAnAcceptedLossKeepsWhatMemosHold"},
 	},
 	{
 		name:  "an accepted loss takes no memo from before an earlier one",
-		edits: []edit{{"internal/node/provision/memos.go", " && m.Era >= l.Era", ""}},
-		test:  test{"internal/node/provision", "TestAnAcceptedLossKeepsWhatMemosHold"},
+		edits: []edit{{"internal/keeper/provision/memos.go", " && m.Era >= l.Era", ""}},
+		test:  test{"internal/keeper/provision", "TestAnAcceptedLossKeepsWhatMemosHold"},
 	},
 	{
 		name:  "a log that is misread again is not emptied",
-		edits: []edit{{"internal/node/provision/provision.go", "case found == Damaged && seen.salvaged && !seen.snapshotLost:", "case false:"}},
-		test:  test{"internal/node/provision", "TestALogThatIsMisreadAgainIsNotEmptied"},
+		edits: []edit{{"internal/keeper/provision/provision.go", "case found == Damaged && seen.salvaged && !seen.snapshotLost:", "case false:"}},
+		test:  test{"internal/keeper/provision", "TestALogThatIsMisreadAgainIsNotEmptied"},
 	},
 	{
 		name:  "a lost witness's log is not taken",
 		edits: []edit{{rejoin, "r.counts(vs, n) && !vs[n].Lost()", "r.counts(vs, n)"}},
-		test:  test{"internal/node/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+		test:  test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
 	},
 	{
 		name:  "a lost record does not keep its own log",
 		edits: []edit{{rejoin, "(head.Lost() || !head.IsUpToDate(vs[n].Head))", "!head.IsUpToDate(vs[n].Head)"}},
-		test:  test{"internal/node/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+		test:  test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
 	},
 	{
 		name:  "a lost record is given the term that its worker remembers",
@@ -1802,8 +1802,8 @@ var guards = []guard{
 	},
 	{
 		name:  "the best log is provisioned first",
-		edits: []edit{{"internal/node/provision/provision.go", "ok && best.lost() {", "ok && false {"}},
-		test:  test{"internal/node/provision", "TestAnAcceptanceThatIsCutShortGivesUpNoMoreThanItSaid"},
+		edits: []edit{{"internal/keeper/provision/provision.go", "ok && best.lost() {", "ok && false {"}},
+		test:  test{"internal/keeper/provision", "TestAnAcceptanceThatIsCutShortGivesUpNoMoreThanItSaid"},
 	},
 	{
 		name:  "a rejoin that an acceptance overtakes starts again",
@@ -1852,12 +1852,12 @@ var guards = []guard{
 	},
 	{
 		name:  "only the disks that were inspected are provisioned",
-		edits: []edit{{"internal/node/provision/provision.go", "case c.Boot != seen.Boot:", "case false:"}},
+		edits: []edit{{"internal/keeper/provision/provision.go", "case c.Boot != seen.Boot:", "case false:"}},
 		story: "creation held up until a loss",
 	},
 	{
 		name:  "after an accepted loss, the empty records still rejoin",
-		edits: []edit{{"internal/node/provision/provision.go", "log.Join(seen.joins(), max(term, former.Term))", "if term >= termMargin {\nlog.Join(r.Epoch(), max(term, r.Term))\n} else {\nlog.Join(wal.Provisioned, max(term, r.Term))\n}"}},
+		edits: []edit{{"internal/keeper/provision/provision.go", "log.Join(seen.joins(), max(term, former.Term))", "if term >= termMargin {\nlog.Join(r.Epoch(), max(term, r.Term))\n} else {\nlog.Join(wal.Provisioned, max(term, r.Term))\n}"}},
 		story: "accepted loss keeps the logs that are left",
 	},
 	{
@@ -1897,7 +1897,7 @@ var guards = []guard{
 	},
 	{
 		name:  "a life is dated after what other shards know of the last",
-		edits: []edit{{"internal/node/provision/reached.go", "max(inv.reached, spread), nil", "min(inv.reached, spread), nil"}},
+		edits: []edit{{"internal/keeper/provision/reached.go", "max(inv.reached, spread), nil", "min(inv.reached, spread), nil"}},
 		test:  test{"internal/keeper/server", "TestALifeIsDatedAfterOneWhoseShardsAreAllDown"},
 	},
 	{
@@ -1948,22 +1948,22 @@ var guards = []guard{
 	{
 		name:  "a closed record shows every term",
 		edits: []edit{{"internal/node/rejoin/rejoin.go", "case v.Closed():", "case false:"}},
-		test:  test{"internal/node/provision", "TestARejoinNeedsNoTermOfAClosedRecord"},
+		test:  test{"internal/keeper/provision", "TestARejoinNeedsNoTermOfAClosedRecord"},
 	},
 	{
 		name:  "a closed record offers no log",
 		edits: []edit{{"internal/node/rejoin/rejoin.go", "v.Head = wal.Head{}", ""}},
-		test:  test{"internal/node/provision", "TestNoRejoinTakesTheLogOfAClosedRecord"},
+		test:  test{"internal/keeper/provision", "TestNoRejoinTakesTheLogOfAClosedRecord"},
 	},
 	{
 		name:  "a closed record takes no part in an acceptance",
-		edits: []edit{{"internal/node/provision/provision.go", "inv.Records = open", ""}},
-		test:  test{"internal/node/provision", "TestALossIsAcceptedBesideAClosedRecord"},
+		edits: []edit{{"internal/keeper/provision/provision.go", "inv.Records = open", ""}},
+		test:  test{"internal/keeper/provision", "TestALossIsAcceptedBesideAClosedRecord"},
 	},
 	{
 		name:  "a closed majority is never accepted",
-		edits: []edit{{"internal/node/provision/provision.go", "len(open) < inv.Group.Quorum()", "false"}},
-		test:  test{"internal/node/provision", "TestNoLossOfAnErasedGroupIsAccepted"},
+		edits: []edit{{"internal/keeper/provision/provision.go", "len(open) < inv.Group.Quorum()", "false"}},
+		test:  test{"internal/keeper/provision", "TestNoLossOfAnErasedGroupIsAccepted"},
 	},
 	{
 		name:  "a closed record's counter is not remembered",

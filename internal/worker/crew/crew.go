@@ -53,9 +53,9 @@ type Config struct {
 
 // A Monitor is one worker's view of its crew. The worker's nodes share it.
 type Monitor struct {
-	// Load says how much work each worker has as a leader, by node number. The nodes keep
+	// load says how much work each worker has as a leader, by node number. The nodes keep
 	// their own worker's sum, and note the others' from the mail.
-	Load [group.MaxNodes + 1]int
+	load [group.MaxNodes + 1]int
 
 	cfg     Config
 	workers [group.MaxNodes + 1]worker
@@ -322,3 +322,9 @@ func (m *Monitor) Unfit() bool {
 func (m *Monitor) Slow(n group.Node) bool {
 	return m.workers[n].slow && m.now() < m.surveyed+verdictStands+health.Absence
 }
+
+// Load returns how much work a worker of the crew has as a leader.
+func (m *Monitor) Load(n group.Node) int { return m.load[n] }
+
+// SetLoad notes how much work a worker of the crew has as a leader.
+func (m *Monitor) SetLoad(n group.Node, load int) { m.load[n] = load }
