@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -671,15 +672,30 @@ func TestALoneMachinesWholeFolderGoesBack(t *testing.T) {
 	knownissue.Expect(t, "N1", "a seat is sold twice", c.seatIsSoldAgain("route-1"))
 }
 
-// It leaves the same bytes as the first day.
+// It leaves the same bytes as the first day, so only `init` can tell the two apart.
 func TestALoneMachinesWholeFolderIsMissing(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1")
 	c.seatIsFree("route-1")
+	fails(t, "in use", "init", "--data", c.Dir)
 	c.Kill()
 	check(t, os.Rename(c.Dir, c.Dir+".volume"))
+	c.refuses("holds no cluster")
+	check(t, os.Mkdir(c.Dir, 0o700)) // which fails if `up` has made it
+	c.refuses("holds no cluster")
+
+	check(t, errors.Join(os.Remove(c.Dir), os.Rename(c.Dir+".volume", c.Dir)))
+	before := contents(t, c.Dir)
+	fails(t, "the cluster exists already", "init", "--data", c.Dir)
+	card := filepath.Join(c.Dir, "cluster.json")
+	check(t, os.Rename(card, c.Dir+".card"))
+	fails(t, "the cluster exists already", "init", "--data", c.Dir)
+	check(t, os.Rename(c.Dir+".card", card))
+	if !maps.Equal(before, contents(t, c.Dir)) {
+		t.Error("an init that was refused changed the folder")
+	}
 	check(t, c.Restart(deadline(t)))
-	knownissue.Expect(t, "N2", "a seat is sold twice", c.seatIsSoldAgain("route-1"))
+	check(t, c.seatIsSoldAgain("route-1"))
 }
 
 func TestAMachineThatASecondRestoreForgetsStaysOut(t *testing.T) {

@@ -300,7 +300,9 @@ func TestARealClusterInjectsOnlyWhatItIsAskedTo(t *testing.T) {
 		"--cold-start 200ms":                    {"--store", db.URL},
 		"--random-kills 0.5 --cold-start 200ms": {"--cluster", file.file(), "--machine", file.host(0)},
 	} {
-		args := []string{"up", "--data", t.TempDir(), "--routes", "0", "--listen", "127.0.0.1:0", "--admin", "127.0.0.1:0"}
+		dir := t.TempDir()
+		succeeds(t, "founds a new cluster", "init", "--data", dir)
+		args := []string{"up", "--data", dir, "--routes", "0", "--listen", "127.0.0.1:0", "--admin", "127.0.0.1:0"}
 		up := exec.CommandContext(deadline(t), program("mayfly"), append(args, flags...)...)
 		lines := bufio.NewScanner(must(up.StdoutPipe()))
 		check(t, up.Start())

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/gateway"
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/cluster"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
@@ -30,12 +28,12 @@ func upCommand() *cobra.Command {
 		Short: "Run a cluster, or this machine's part of one",
 		Long: `Run store shards, mailbox servers, launchers, keepers and gateways until
 interrupted, and restart any that die. Started again on the same folder, it
-carries on. A lone machine founds a cluster on a new folder. Machines with a
-cluster file wait for "mayfly init".
+carries on. It founds no cluster unasked: a lone machine needs "mayfly init --data"
+first, and machines with a cluster file wait for "mayfly init".
 
 With MAYFLY_TOKEN set, the booking API needs that bearer token, and with
 MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
-		Example: "  mayfly up --data data --routes 20\n  mayfly up --cluster cluster.toml",
+		Example: "  mayfly init --data data    # once\n  mayfly up --data data --routes 20\n  mayfly up --cluster cluster.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := s.Complete(cmd.Flags()); err != nil {
@@ -68,34 +66,6 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 	return cmd
 }
 
-func initCommand() *cobra.Command {
-	var port adminPort
-	cmd := &cobra.Command{
-		Use:   "init",
-		Short: "Found a new cluster on machines that are waiting for one",
-		Long: `Found a new cluster, with an empty ledger. Run it once, by hand, against any
-machine, when the first five with shards are all up. Others may come later.
-On a cluster that exists it fails, and changes nothing.
-
-Never put it in a script that starts machines: it cannot tell new machines from
-old ones whose volumes are all unmounted.
-The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
-		Example: "  mayfly init --admin store1:8081",
-		Args:    cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
-			defer cancel()
-			var id string
-			if err := port.call(ctx, http.MethodPost, admin.InitPath, nil, &id); err != nil {
-				return err
-			}
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Founded cluster %s.\n", id)
-			return err
-		},
-	}
-	port.addFlags(cmd)
-	return cmd
-}
 
 func announce(w io.Writer, info cluster.Info) {
 	counts := map[topology.Kind]int{}

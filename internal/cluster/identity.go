@@ -38,6 +38,9 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	if m.ClusterID != "" && m.ClusterID != m.cluster {
 		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, m.cluster)
 	}
+	if card.Cluster == "" && (m.ClusterID != "" || m.File != "") {
+		m.founding = false // the ID comes from elsewhere
+	}
 	if err := m.checkStores(ctx, card); err != nil {
 		return err
 	}
@@ -226,7 +229,7 @@ func (m *machine) join(ctx context.Context, member *instance.Member) error {
 	case m.cluster != "":
 		err = m.writeCard()
 	case m.File == "":
-		_, err = member.Found(ctx) // a lone machine on a new folder needs no second command
+		_, err = member.Found(ctx) // prepare has seen that it was told to
 	}
 	if err != nil {
 		return err

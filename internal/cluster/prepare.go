@@ -62,6 +62,9 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	if err := m.checkFunctions(ctx); err != nil {
 		return fmt.Errorf("--lambda: %w", err)
 	}
+	if m.File == "" && m.cluster == "" && !m.founding {
+		return fmt.Errorf("%s holds no cluster. If it should, check --data and see that its volume is mounted. To found a new one, with an empty ledger, first run `mayfly init --data %[1]s`", m.Data)
+	}
 
 	if m.folder == nil {
 		if err := os.MkdirAll(m.Data, 0o700); err != nil {

@@ -52,6 +52,7 @@ type Card struct {
 	Format  int    `json:"format"`  // of the whole folder; set by WriteCard
 	Cluster string `json:"cluster"` // the ID that its shards are stamped with
 	// Founding says that this machine drew that ID, and has yet to create the catalog's records.
+	// With no ID yet, it says that a lone machine has been told to draw one.
 	Founding bool `json:"founding,omitempty"`
 	// Restored is when the cluster was last restored from a backup, in Unix milliseconds, or 0.
 	Restored int64 `json:"restored,omitempty"`

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -35,6 +36,8 @@ type Options struct {
 	Log     io.Writer // gets all that the cluster prints; may be nil
 	// Listen and Admin are free loopback ports by default.
 	Listen, Admin string
+	// NoInit leaves out the `mayfly init` that a lone machine's new folder otherwise gets.
+	NoInit bool
 }
 
 // A Cluster is a running `up`. It dies with the process that started it. Its
@@ -67,6 +70,9 @@ func Begin(o Options) (*Cluster, error) {
 	c := &Cluster{Options: o}
 	err := c.fillDefaults()
 	if err == nil {
+		err = c.initFolder()
+	}
+	if err == nil {
 		err = c.run()
 	}
 	if err != nil {
@@ -90,6 +96,20 @@ func (c *Cluster) fillDefaults() (err error) {
 		c.Program, err = os.Executable()
 	}
 	return err
+}
+
+// initFolder runs `mayfly init` on a folder that is missing or empty, unless a
+// cluster file or an ID says whose it is.
+func (c *Cluster) initFolder() error {
+	entries, _ := os.ReadDir(c.Dir) // `init` says what is wrong with it
+	namesCluster := func(flag string) bool { return strings.HasPrefix(flag, "--cluster") }
+	if c.NoInit || len(entries) > 0 || slices.ContainsFunc(c.Flags, namesCluster) {
+		return nil
+	}
+	if out, err := exec.Command(c.Program, "init", "--data", c.Dir).CombinedOutput(); err != nil {
+		return fmt.Errorf("mayfly init: %w\n%s", err, out)
+	}
+	return nil
 }
 
 func (c *Cluster) run() error {

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+)
+
+func initCommand() *cobra.Command {
+	var port adminPort
+	var data string
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Found a new cluster",
+		Long: `Found a new cluster. Run it once, by hand. On a cluster that exists it fails,
+and changes nothing.
+
+On a lone machine, give --data, and the next "mayfly up" there founds the cluster.
+Machines with a cluster file wait for it instead: run it against any of them, when
+the first five with shards are all up. Others may come later. The ledger is
+empty, unless "mayfly restore" has been run on them.
+
+Never put it in a script that starts machines: it cannot tell new machines from
+old ones whose volumes are all unmounted.
+The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
+		Example: "  mayfly init --data data\n  mayfly init --admin store1:8081",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cmd.Flags().Changed("data") {
+				if err := datadir.Init(data); err != nil {
+					return err
+				}
+				_, err := fmt.Fprintf(cmd.OutOrStdout(), "The next `mayfly up` in %s founds a new cluster.\n", data)
+				return err
+			}
+			ctx, cancel := context.WithTimeout(cmd.Context(), time.Minute)
+			defer cancel()
+			var id string
+			if err := port.call(ctx, http.MethodPost, admin.InitPath, nil, &id); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "Founded cluster %s.\n", id)
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&data, "data", "", "the data `folder` of a lone machine, which is not running")
+	port.addFlags(cmd)
+	cmd.MarkFlagDirname("data")
+	cmd.MarkFlagsMutuallyExclusive("data", "admin")
+	return cmd
+}

@@ -1,0 +1,45 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+)
+
+// Init lets the next `up` of a lone machine found a cluster in dir. It refuses a
+// folder that shows any sign of a cluster, and may be repeated until there is one.
+func Init(dir string) error {
+	if dir == "" {
+		return errors.New("--data must name a folder")
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	folder, err := Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Unlock()
+	switch card, err := ReadCard(dir); {
+	case err == nil && card.Cluster != "":
+		return fmt.Errorf("the cluster exists already: %s belongs to cluster %s", dir, card.Cluster)
+	case err == nil && !card.Founding:
+		return fmt.Errorf("%s is one of several machines' folders: start them all, and run `mayfly init --admin ADDRESS`", dir)
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if _, err := os.Stat(filepath.Join(dir, e.Name(), stamp.File)); err == nil || e.Name() == ProgressFile {
+			return fmt.Errorf("the cluster exists already: %s has lost its %s, but holds %s. See `mayfly up --cluster-id`", dir, CardFile, e.Name())
+		}
+	}
+	return folder.WriteCard(Card{Founding: true})
+}
