@@ -22,8 +22,7 @@ func (c *Courier) remind() {
 	for _, d := range c.witnessed {
 		if d.owed.first == nil && d.held.first == nil && c.loop.Now()-d.answered >= health.Tick {
 			c.serial++
-			// An older leader takes the clock in any request for the courier's.
-			r := &mail.Request{Group: d.ID, Courier: c.name, Serial: c.serial, Verb: mail.Remind, Wall: c.loop.Wall(), Via: d.toRemind, Committed: d.committed}
+			r := &mail.Request{Group: d.ID, Courier: c.name, Serial: c.serial, Verb: mail.Remind, Via: d.toRemind, Committed: d.committed}
 			c.out.Send(d.slots[d.toRemind-1], r)
 			d.toRemind = d.toRemind%group.Node(d.Size()) + 1
 		}

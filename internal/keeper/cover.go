@@ -27,19 +27,13 @@ type cover struct {
 	shards    map[int]time.Duration
 	launchers time.Duration
 	asking    bool // for its own crews' sake
-	urgent    bool // for a launcher, or for a group that is down
-
-	oldUntil time.Duration // until when an old keeper counts as present; see hides
 }
-
-// oldFor is how long an old keeper is remembered. It outlasts the time that a keeper needs to find that it is deaf.
-const oldFor = 2 * health.Absence
 
 // checkNeeds finds what the keeper's crews are waiting for. It is called at each tick.
 func (k *Keeper) checkNeeds() {
 	c, now := &k.cover, k.loop.Now()
 	maps.DeleteFunc(c.keepers, func(_ string, until time.Duration) bool { return now >= until })
-	c.asking, c.urgent = false, false
+	c.asking = false
 	silent := 0
 	for _, s := range k.fleet.byName {
 		if s.failing || k.overdue(s) {
@@ -64,7 +58,7 @@ func (k *Keeper) checkNeeds() {
 }
 
 func (k *Keeper) needLaunchers() {
-	k.cover.asking, k.cover.urgent, k.cover.launchers = true, true, max(k.cover.launchers, k.loop.Now()+aliveEvery)
+	k.cover.asking, k.cover.launchers = true, max(k.cover.launchers, k.loop.Now()+aliveEvery)
 }
 
 // checkGroupNeeds takes a group to need the shard of each node that is of no use, and every
@@ -75,7 +69,7 @@ func (k *Keeper) checkGroupNeeds(g *crewGroup) {
 		if n := &g.nodes[i]; !down && n.canVote() && !n.worker.doubts(shard) {
 			continue
 		}
-		ailing, c.urgent = true, c.urgent || down
+		ailing = true
 		c.asking, c.shards[shard] = true, max(c.shards[shard], now+aliveEvery)
 		if g.ailingSince != 0 && now-g.ailingSince >= health.Stall {
 			k.probeShard(shard)
@@ -114,24 +108,6 @@ func (k *Keeper) alive() *mail.Alive {
 	}
 	a.Asking = c.asking && len(a.Shards)+len(a.Launchers) > 0
 	return a
-}
-
-// hides reports whether the keeper is to keep its Alive to itself. An old keeper reads only the name
-// in it, and takes over another's buckets only if that falls silent. The parts may be dead for everyone, and
-// launches are then made twice. So this is kept for when crews would stay down.
-func (k *Keeper) hides(a *mail.Alive) bool {
-	c, now := &k.cover, k.loop.Now()
-	if a.Deaf && now < c.oldUntil {
-		c.oldUntil = now + oldFor // it would not hear that one
-	}
-	return now < c.oldUntil && (a.Deaf || a.Asking && c.urgent)
-}
-
-// checkAge notes a letter from an old keeper, whose Alive comes without a Pulse.
-func (k *Keeper) checkAge(letter []mail.Message) {
-	if _, alive := letter[len(letter)-1].(*mail.Alive); alive {
-		k.cover.oldUntil = k.loop.Now() + oldFor
-	}
 }
 
 // unreached reports whether a launcher does not answer. One that cannot list its workers is

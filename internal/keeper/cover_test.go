@@ -127,8 +127,7 @@ func TestAKeeperIsCoveredForHoweverLongItsCrewsHaveBeenDown(t *testing.T) {
 	w.until("all staffed", 5*time.Second, w.staffed)
 }
 
-// Bug L23. The others have yet to be upgraded, and read nothing of an Alive but the name.
-func TestAnOldKeeperTakesOverFromANewOneWithDeadLinks(t *testing.T) {
+func TestOtherKeepersTakeOverFromOneWithDeadLinks(t *testing.T) {
 	for name, strike := range map[string]func(*fakeKeeper){
 		"to the launchers": func(k *fakeKeeper) { k.opt.Platform = walledOff{k} },
 		"to a shard": func(k *fakeKeeper) {
@@ -143,27 +142,21 @@ func TestAnOldKeeperTakesOverFromANewOneWithDeadLinks(t *testing.T) {
 			}
 		},
 	} {
-		for old := 1; old <= 2; old++ {
-			t.Run(fmt.Sprint(name, ", old keepers: ", old), func(t *testing.T) {
-				w := newWorld(t, 30, 1, 5)
-				keepers := w.startKeepers("a", "b", "c")
-				for _, k := range keepers[:old] {
-					k.old = true
-				}
-				w.run(time.Second)
-				strike(keepers[2])
-				w.killWorkers()
-				w.until("all staffed", 5*time.Second, w.staffed)
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 30, 1, 5)
+			keepers := w.startKeepers("a", "b", "c")
+			w.run(time.Second)
+			strike(keepers[2])
+			w.killWorkers()
+			w.until("all staffed", 5*time.Second, w.staffed)
+		})
 	}
 }
 
 // A machine is down at each step of an upgrade, and the routes do without it.
-func TestKeepersOfBothKindsShareTheCrewsWhileAShardIsDown(t *testing.T) {
+func TestKeepersShareTheCrewsWhileAShardIsDown(t *testing.T) {
 	w := newWorld(t, 30, 1, 5)
 	keepers := w.startKeepers("a", "b", "c")
-	keepers[0].old = true
 	w.deadShard, w.down[w.launchers[4].Name] = 4, true
 	w.each(func(f *fakeWorker) {
 		if f.Slot.Node == 5 {

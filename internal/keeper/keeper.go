@@ -175,7 +175,6 @@ func (k *Keeper) Receive(messages []mail.Message) {
 	for _, m := range messages {
 		switch m := m.(type) {
 		case *mail.Alive:
-			k.checkAge(messages)
 			k.heardAlive(m)
 		case *mail.Pulse:
 			k.heardPulse(m)

@@ -102,9 +102,7 @@ func (k *Keeper) comeHome() {
 func (k *Keeper) announce() {
 	k.membership.lane = (k.membership.lane + 1) % group.Buckets
 	to := mailbox.Address{Lane: aliveLanes + k.membership.lane, Name: aliveMailbox}
-	if a := k.alive(); !k.hides(a) {
-		k.out.Send(to, a)
-	}
+	k.out.Send(to, k.alive())
 	k.out.Send(to, &mail.Pulse{Sent: k.loop.Now(), Echo: k.pulseTag()})
 }
 
@@ -112,7 +110,6 @@ func (k *Keeper) announce() {
 func (k *Keeper) heardPulse(p *mail.Pulse) {
 	if p.Echo == k.pulseTag() {
 		k.membership.delay = k.loop.Now() - p.Sent
-		k.heardAlive(&mail.Alive{Keeper: k.opt.Name}) // it may have sent none
 	}
 }
 

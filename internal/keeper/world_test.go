@@ -188,27 +188,10 @@ func (w *world) carry(from *fakeKeeper, to mailbox.Address, letter []mail.Messag
 	w.post(func() {
 		for _, k := range w.listeners[to.Name] {
 			if !k.cutOff && (!k.islanded || from == k) && (k.loses == nil || !k.loses(letter)) {
-				k.do(func() { k.Receive(k.understood(letter)) })
+				k.do(func() { k.Receive(letter) })
 			}
 		}
 	})
-}
-
-// understood returns as much of a letter as the keeper's program can read, or write.
-func (k *fakeKeeper) understood(letter []mail.Message) (known []mail.Message) {
-	if !k.old {
-		return letter
-	}
-	for _, m := range letter {
-		switch m := m.(type) {
-		case *mail.Pulse:
-		case *mail.Alive:
-			known = append(known, &mail.Alive{Keeper: m.Keeper})
-		default:
-			known = append(known, m)
-		}
-	}
-	return known
 }
 
 // A fakeKeeper is a real keeper on a loop of its own, so that it can be paused.
@@ -221,7 +204,6 @@ type fakeKeeper struct {
 	inbox        []func()
 	paused, dead bool
 	cutOff       bool
-	old          bool  // its program is from before keepers covered for each other
 	ownShards    []int // that it reaches even when islanded
 	lostShards   []int // that do not answer it
 	islanded     bool  // it reaches only itself, by mail, and the first launcher
@@ -273,7 +255,7 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 		w.Fatal(err)
 	}
 	if to.Name == aliveMailbox {
-		w.carry(k, to, k.understood(messages))
+		w.carry(k, to, messages)
 		return
 	}
 	s := group.Slot{Crew: group.Crew(to.Lane), Node: group.Node(to.Name[len(to.Name)-1] - '0')}

@@ -2,6 +2,7 @@ package mail
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -59,12 +60,16 @@ func TestAMessageMustNameItsGroup(t *testing.T) {
 	}
 }
 
-func TestKindFromANewerProgramIsSkipped(t *testing.T) {
-	w := codec.Writer{200}
-	w.String("{}")
+func TestALetterOfAnotherProtocolIsRefused(t *testing.T) {
+	var w codec.Writer
 	encode(&w, &Gone{Node: 1})
-	if got, err := Decode(codec.Seal(w, version, nil)); err != nil || len(got) != 1 {
-		t.Fatal(got, err)
+	if got, err := Decode(codec.Seal(slices.Clone(w), version+1, nil)); !errors.Is(err, codec.ErrVersion) {
+		t.Error("with another number:", got, err)
+	}
+	w.Byte(200)
+	w.String("{}")
+	if got, err := Decode(codec.Seal(w, version, nil)); err == nil {
+		t.Error("with an unknown kind:", got)
 	}
 }
 

@@ -33,52 +33,29 @@ func (p Place) Supersedes(earlier Place) bool {
 	return p.LogIndex != 0 && (!p.Comparable(earlier) || earlier.Before(p))
 }
 
-// A message's place follows it as a kind of its own, which older programs skip.
 func (p Place) encode(w *codec.Writer) {
-	if p == (Place{}) {
+	named := p != Place{}
+	w.Bool(named)
+	if !named {
 		return
 	}
-	body := make(codec.Writer, 0, 64)
-	body.Int(p.Restored)
-	body.Uint(p.Era)
-	body.Uint(p.Term)
-	body.Uint(p.LogIndex)
-	if p.At != 0 {
-		body.Uint(p.Index)
-		body.Int(p.At)
-		if p.Decided {
-			body.Byte(1)
-			if p.ID != "" {
-				body.String(p.Scope)
-				body.String(p.ID)
-			}
-		}
-	}
-	w.Byte(byte(kindPlace))
-	w.Bytes(body)
+	w.Int(p.Restored)
+	w.Uint(p.Era)
+	w.Uint(p.Term)
+	w.Uint(p.LogIndex)
+	w.Uint(p.Index)
+	w.Int(p.At)
+	w.Bool(p.Decided)
+	w.String(p.Scope)
+	w.String(p.ID)
 }
 
-// decodePlace gives a place to the last of the messages.
-func decodePlace(r *codec.Reader, messages []Message) {
-	body := codec.NewReader(r.Bytes())
-	p := Place{Restored: body.Int(), Era: body.Uint(), Term: body.Uint(), LogIndex: body.Uint()}
-	if body.Len() > 0 {
-		p.Index, p.At = body.Uint(), body.Int()
-		p.Decided = body.Len() > 0 && body.Byte() == 1
-		if body.Len() > 0 {
-			p.Scope, p.ID = body.String(), body.String()
-		}
+func decodePlace(r *codec.Reader) Place {
+	if !r.Bool() {
+		return Place{}
 	}
-	if body.Err() != nil || len(messages) == 0 {
-		r.Fail()
-		return
-	}
-	switch m := messages[len(messages)-1].(type) {
-	case *Request:
-		m.Committed = p
-	case *Peer:
-		m.Committed = p
-	case *Reply:
-		m.Committed = p
+	return Place{
+		Restored: r.Int(), Era: r.Uint(),
+		Term: r.Uint(), LogIndex: r.Uint(), Index: r.Uint(), At: r.Int(), Decided: r.Bool(), Scope: r.String(), ID: r.String(),
 	}
 }

@@ -9,7 +9,7 @@ var clockGuards = []guard{
 	},
 	{
 		name:  "a request from another machine waits for them too",
-		edits: []edit{{"internal/node/lobby.go", "c.selfSufficient(l.now()) && ", "r.Host() != c.host || c.selfSufficient(l.now()) && "}},
+		edits: []edit{{"internal/node/lobby.go", "c.selfSufficient(l.now()) && ", "r.Host != c.host || c.selfSufficient(l.now()) && "}},
 		test:  test{"internal/verify/sim", "TestTwoFrozenMachinesStampNothingLate"},
 	},
 	{

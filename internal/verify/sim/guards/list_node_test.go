@@ -136,7 +136,7 @@ var nodeGuards = []guard{
 	},
 	{
 		name:  "a gateway's clock is its machine's",
-		edits: []edit{{"internal/node/member.go", "overhear(r.Wall, r.Host())", "overhear(r.Wall, 0)"}},
+		edits: []edit{{"internal/node/member.go", "overhear(r.Wall, r.Host)", "overhear(r.Wall, 0)"}},
 		story: "two wrong machines and a gateway on one",
 	},
 	{
