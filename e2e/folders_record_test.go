@@ -159,16 +159,19 @@ func unplaced(e exchange) exchange {
 func (r *recorder) save(into string) {
 	data := filepath.Join(into, "data")
 	check(r.t, os.CopyFS(data, os.DirFS(r.Dir)))
-	check(r.t, os.Remove(filepath.Join(data, datadir.SecretFile)))
+	check(r.t, os.RemoveAll(filepath.Join(data, datadir.SecretFile)))
 	card := must(os.ReadFile(filepath.Join(data, datadir.CardFile)))
 	card = regexp.MustCompile(`("(?:token|secret_file|path)": )".*"`).ReplaceAll(card, []byte(`$1"removed"`))
 	check(r.t, os.WriteFile(filepath.Join(data, datadir.CardFile), card, 0o644))
+	writeExchanges(r.t, filepath.Join(into, answersFile), r.exchanges)
+}
 
+func writeExchanges(t *testing.T, path string, exchanges []exchange) {
 	var lines []byte
-	for _, e := range r.exchanges {
+	for _, e := range exchanges {
 		lines = append(append(lines, must(json.Marshal(e))...), '\n')
 	}
-	check(r.t, os.WriteFile(filepath.Join(into, answersFile), lines, 0o644))
+	check(t, os.WriteFile(path, lines, 0o644))
 }
 
 // checkRecord demands that a group's record on a shard has a log after its snapshot,

@@ -9,18 +9,26 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
-// Each of the old folders holds a data folder, and what its cluster answered.
+// Each of the old folders holds a data folder, and what its cluster answered. Most have its backup too.
 const (
-	oldFolders  = "testdata/folders"
-	answersFile = "answers.jsonl"
+	oldFolders   = "testdata/folders"
+	answersFile  = "answers.jsonl"
+	lostFile     = "lost.jsonl"    // the answers that a restore or an accepted loss has undone, if any
+	databaseFile = "postgres.dump" // for a cluster on PostgreSQL
 )
+
+// undecidedCustomer has the holds that were live when a folder was recorded.
+const undecidedCustomer = "an undecided customer"
 
 // keepHistory is the flag that keeps an old folder's log from being trimmed.
 var keepHistory = []string{"--log-retention", "2000000h"}
@@ -105,31 +113,91 @@ func (c cluster) wantAllAgain(exchanges []exchange) {
 	callers.Wait()
 }
 
-// No answer depends on today's date: every hold had ended when the answers were recorded.
+func readExchanges(t *testing.T, path string) (exchanges []exchange) {
+	for line := range bytes.Lines(must(os.ReadFile(path))) {
+		var e exchange
+		check(t, json.Unmarshal(line, &e))
+		exchanges = append(exchanges, e)
+	}
+	return exchanges
+}
+
+// An oldFolder is the path of one of the old folders.
+type oldFolder string
+
+func (f oldFolder) path(name string) string { return filepath.Join(string(f), name) }
+
+func (f oldFolder) has(name string) bool {
+	_, err := os.Stat(f.path(name))
+	return err == nil
+}
+
+// eachOldFolder runs a test for each old folder that has a file or a folder of some name.
+func eachOldFolder(t *testing.T, with string, test func(*testing.T, oldFolder)) {
+	paths := must(filepath.Glob(filepath.Join(oldFolders, "*", with)))
+	if len(paths) == 0 {
+		t.Fatalf("no old folder has %q", with)
+	}
+	for _, path := range paths {
+		t.Run(filepath.Base(filepath.Dir(path)), func(t *testing.T) {
+			t.Parallel()
+			test(t, oldFolder(filepath.Dir(path)))
+		})
+	}
+}
+
+// stores loads the folder's database, if it has one, and returns the flags that name it.
+func (f oldFolder) stores(t *testing.T) []string {
+	if !f.has(databaseFile) {
+		return nil
+	}
+	db := pgtest.New(t)
+	check(t, os.WriteFile(filepath.Join(db.Dir, databaseFile), must(os.ReadFile(f.path(databaseFile))), 0o644))
+	db.Run("pg_restore", "--no-owner", "--dbname="+db.URL, databaseFile)
+	return []string{"--store", db.URL + "&pool_max_conns=4"}
+}
+
+// asItWas asks for no route, so the old catalog must list them.
+var asItWas = append([]string{"--routes", "0", "--shards", "5", "--random-kills", "0", "--store-latency", "0,0"}, keepHistory...)
+
+// No recorded answer depends on today's date: no read shows a hold that had not ended.
 func TestOldDataFoldersGiveTheirOldAnswers(t *testing.T) {
 	t.Parallel()
 	if *folderToRecord != "" {
 		recordFolder(t, filepath.Join(oldFolders, *folderToRecord))
 	}
-	folders := must(os.ReadDir(oldFolders))
-	for _, f := range folders {
-		t.Run(f.Name(), func(t *testing.T) { openOldFolder(t, filepath.Join(oldFolders, f.Name())) })
-	}
+	eachOldFolder(t, "data", func(t *testing.T, old oldFolder) {
+		dir := filepath.Join(t.TempDir(), "data")
+		check(t, os.CopyFS(dir, os.DirFS(old.path("data"))))
+		beginIn(t, dir, spawn.Options{Flags: append(old.stores(t), asItWas...)}).goesOnFrom(old)
+	})
 }
 
-func openOldFolder(t *testing.T, old string) {
-	var exchanges []exchange
-	for line := range bytes.Lines(must(os.ReadFile(filepath.Join(old, answersFile)))) {
-		var e exchange
-		check(t, json.Unmarshal(line, &e))
-		exchanges = append(exchanges, e)
-	}
-	dir := filepath.Join(t.TempDir(), "data")
-	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(old, "data"))))
-	// No route is asked for, so the old catalog must list them.
-	c := beginIn(t, dir, spawn.Options{Flags: append([]string{"--routes", "0", "--shards", "5", "--random-kills", "0", "--store-latency", "0,0"}, keepHistory...)})
+func TestOldBackupsGiveTheirOldAnswers(t *testing.T) {
+	t.Parallel()
+	eachOldFolder(t, "backup", func(t *testing.T, old oldFolder) {
+		dir, stores := filepath.Join(t.TempDir(), "data"), old.stores(t)
+		succeeds(t, "", "restore", old.path("backup"), "--data", dir)
+		beginIn(t, dir, spawn.Options{Flags: append(stores, asItWas...)}).goesOnFrom(old)
+	})
+}
+
+// goesOnFrom checks that a cluster which is starting has all of an old folder, and can add to it.
+func (c cluster) goesOnFrom(old oldFolder) {
+	t, exchanges := c.t, readExchanges(c.t, old.path(answersFile))
 	check(t, c.WaitReady(deadline(t)))
 	c.wantAllAgain(exchanges)
+	c.wantLiveHolds(exchanges)
+
+	given := exchanges
+	if old.has(lostFile) {
+		given = append(readExchanges(t, old.path(lostFile)), exchanges...)
+	}
+	for route, highest := range highestIndexes(given) {
+		if next := must(c.client().Route(route).Sailing("new").Open(deadline(t), 20)).Index; next <= highest {
+			t.Errorf("%s goes on from index %d, and had come to %d", route, next, highest)
+		}
+	}
 
 	// The route goes on from where it was, and this version's records beside the old
 	// ones change none of the old answers.
@@ -142,4 +210,30 @@ func openOldFolder(t *testing.T, old string) {
 	c.Kill()
 	check(t, c.Restart(deadline(t)))
 	c.wantAllAgain(slices.DeleteFunc(exchanges, func(e exchange) bool { return e.Method == "GET" }))
+}
+
+// wantLiveHolds checks that the holds which were live are still there, and do not end early.
+func (c cluster) wantLiveHolds(exchanges []exchange) {
+	for _, e := range exchanges {
+		if e.Answer["customer"] != undecidedCustomer {
+			continue
+		}
+		now := c.send(exchange{Method: "GET", Path: fmt.Sprint(e.Path, "/", e.Answer["booking"])}).Answer
+		due := time.Now().UnixMilli() >= int64(e.Answer["expires_at"].(float64))
+		if now["state"] != "held" && (now["state"] != "expired" || !due) || !extends(now["seats"], e.Answer["seats"]) {
+			c.t.Errorf("%s: the hold %v is now %v", e.Path, e.Answer, now)
+		}
+	}
+}
+
+// highestIndexes returns the highest index that each route has answered with.
+func highestIndexes(exchanges []exchange) map[string]uint64 {
+	highest := map[string]uint64{}
+	for _, e := range exchanges {
+		if index, ok := e.Answer["index"].(float64); ok {
+			route, _, _ := strings.Cut(e.Path, "/")
+			highest[route] = max(highest[route], uint64(index))
+		}
+	}
+	return highest
 }
