@@ -92,17 +92,19 @@ func TestNoRejoinTakesTheLogOfAClosedRecord(t *testing.T) {
 	})
 }
 
-func TestALossIsAcceptedBesideAClosedRecord(t *testing.T) {
+func TestALossIsAcceptedBesideAnErasedRecord(t *testing.T) {
 	b := withStrayLog(t)
 	b.close(5)
+	// The eraser has come as far as the oldest values.
+	disk, partition := b.shards[4].Load(), b.group.Partition(5)
+	page, _ := disk.Read(t.Context(), store.Query{Partition: partition})
+	for _, it := range page.Items[:len(page.Items)-1] {
+		disk.Write(t.Context(), store.Claim{Partition: partition, Boot: page.Boot, Incarnation: store.LastIncarnation}, store.Batch{Deletes: [][]byte{it.Key}})
+	}
 	b.wipe(2, 3)
-	if err := b.accept(); err != nil {
-		t.Fatal(err)
-	}
-	b.expect("iiiie")
-	if best, _ := b.inspect().Best(); best.Last != 1 {
-		t.Errorf("it goes on with %d entries", best.Last)
-	}
+	next := b.succeed()
+	next.expect("iiiii")
+	next.rejoinsAt(1)
 }
 
 func TestNoLossOfAnErasedGroupIsAccepted(t *testing.T) {
@@ -111,5 +113,5 @@ func TestNoLossOfAnErasedGroupIsAccepted(t *testing.T) {
 	if err := b.accept(); !errors.Is(err, ErrErased) {
 		t.Fatal(err)
 	}
-	b.expect("iieee")
+	b.expect("iiccc")
 }

@@ -90,3 +90,6 @@ func (inv Inventory) silentShards() (shards []int) {
 	}
 	return shards
 }
+
+// inFlight returns how much of a snapshot of some size is on its way at a time, as it is read or copied.
+func inFlight(bytes int64) int { return int(min(bytes, store.MaxBatch)) }

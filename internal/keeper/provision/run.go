@@ -23,7 +23,21 @@ const window = 512
 // those at once. The groups that it has left unanswered are inspected again, a few records at a time. To
 // begin that way would take minutes if a shard were slow or silent.
 func Inspect(ctx context.Context, shards store.Shards, groups ...group.Group) ([]Inventory, error) {
-	inventories, err := each(ctx, shards, groups, gated(Provisioner.Inspect))
+	return inspectAll(ctx, shards, groups, Provisioner.Inspect)
+}
+
+// Survey is [Provisioner.Survey].
+func Survey(ctx context.Context, shards store.Shards, groups ...group.Group) ([]Inventory, error) {
+	return inspectAll(ctx, shards, groups, Provisioner.Survey)
+}
+
+// Choose is [Provisioner.Choose].
+func Choose(ctx context.Context, shards store.Shards, successions ...Succession) ([]Choice, error) {
+	return each(ctx, shards, successions, gated(Provisioner.Choose))
+}
+
+func inspectAll(ctx context.Context, shards store.Shards, groups []group.Group, inspect func(Provisioner, group.Group, func(Inventory))) ([]Inventory, error) {
+	inventories, err := each(ctx, shards, groups, gated(inspect))
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +50,7 @@ func Inspect(ctx context.Context, shards store.Shards, groups ...group.Group) ([
 	}
 	if _, err := each(ctx, shards, again, gated(func(p Provisioner, inv *Inventory, done func(any)) {
 		p.takesTurns = func(shard int) bool { return !down[shard] }
-		p.Inspect(inv.Group, func(fresh Inventory) {
+		inspect(p, inv.Group, func(fresh Inventory) {
 			*inv = fresh
 			done(nil)
 		})
@@ -70,13 +84,13 @@ func Create(ctx context.Context, shards store.Shards, groups ...Inventory) ([]er
 	for i := range places {
 		places[i] = i
 	}
-	return each(ctx, shards, places, func(p Provisioner, i int, done func(error)) {
+	return each(ctx, shards, places, gated(func(p Provisioner, i int, done func(error)) {
 		if errs[i] != nil {
 			p.Loop.Defer(func() { done(errs[i]) })
 			return
 		}
 		p.Create(groups[i], done)
-	})
+	}))
 }
 
 // Found inspects the catalog's records, and is then [Provisioner.Create].

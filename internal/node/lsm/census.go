@@ -126,3 +126,46 @@ func find(job *record.Access, sp span, found func([]store.Item), failed func(all
 		exhausted: func() { failed(lacking == len(nodes)) },
 	}).start()
 }
+
+// Size returns how many bytes a snapshot's tables take before they are compressed. It reads
+// only the manifest and the bundles, and leaves out what those that it cannot read would list.
+func Size(a *record.Access, root state.Root, done func(bytes int64)) {
+	if root.LogIndex == 0 {
+		done(0)
+		return
+	}
+	var size int64
+	job := a.Job()
+	end := func(bool) {
+		job.Loop.Close()
+		done(size)
+	}
+	read := func(id state.TableID, found func(store.Item)) {
+		find(job, span{table: id, to: int(id.Pieces)}, func(pieces []store.Item) { found(pieces[0]) }, end)
+	}
+	var count func(tables []table)
+	count = func(tables []table) {
+		for i, t := range tables {
+			if size += int64(t.size); isBundle(t.id) {
+				read(t.id, func(it store.Item) {
+					if b, err := openBundle(it, t.id); err == nil {
+						size += int64((&run{tables: b.tables()}).size())
+					}
+					count(tables[i+1:])
+				})
+				return
+			}
+		}
+		end(false)
+	}
+	read(root.Manifest, func(head store.Item) {
+		size += int64(len(head.Value))
+		readManifest(head, read, func(m *manifest, err error) {
+			if err != nil {
+				end(false)
+				return
+			}
+			count(slices.Collect(m.tables()))
+		})
+	})
+}

@@ -18,8 +18,23 @@ import (
 // After success the snapshot is safe from Tidy until a root that was copied or
 // made later has been Stored.
 func (s *Shelf) Copy(root state.Root, from group.Node, done func(error)) (cancel func()) {
-	c := &copier{shelf: s, job: s.access.Job(), root: root, edition: s.begin(root), done: done}
-	c.sources = s.peers()
+	return s.copy(root, s.access.Group, s.peers(), from, done)
+}
+
+// CopyFrom is Copy from the partitions of another group. See also [IsGone].
+func (s *Shelf) CopyFrom(g group.Group, root state.Root, from group.Node, done func(error)) (cancel func()) {
+	return s.copy(root, g, slices.Clone(g.Nodes()), from, done)
+}
+
+// IsGone reports whether a copy has failed for want of a table, and not of an answer.
+func IsGone(err error) bool { return lacks(err) }
+
+func (s *Shelf) copy(root state.Root, g group.Group, sources []group.Node, from group.Node, done func(error)) (cancel func()) {
+	c := &copier{shelf: s, job: s.access.Job(), root: root, edition: s.begin(root), sources: sources, done: done}
+	if c.reader = c.job; g.ID != s.access.Group.ID {
+		c.reader = c.job.Job()
+		c.reader.Group, c.reader.Self = g, 0
+	}
 	if i := slices.Index(c.sources, from); i >= 0 {
 		c.sources[0], c.sources[i] = from, c.sources[0]
 	}
@@ -38,6 +53,7 @@ func (s *Shelf) Copy(root state.Root, from group.Node, done func(error)) (cancel
 type copier struct {
 	shelf   *Shelf
 	job     *record.Access
+	reader  *record.Access // of the sources; its Self is 0 if they are another group's
 	root    state.Root
 	edition uint64
 	sources []group.Node
@@ -63,7 +79,7 @@ func (c *copier) start() {
 	}
 	read := func(id state.TableID, found func(store.Item)) {
 		sources := c.sources
-		if s.stock[id].present {
+		if s.stock[id].present && c.reader.Self != 0 {
 			sources = slices.Concat([]group.Node{s.access.Self}, sources)
 		}
 		c.read(s.whole(id), sources, func(pieces []store.Item) { found(pieces[0]) })
@@ -123,9 +139,9 @@ func (c *copier) read(sp span, sources []group.Node, found func([]store.Item)) {
 	id := sp.table
 	var cause error = errMissing
 	(&search{
-		access: c.job, span: sp, sources: sources, priority: record.Background, found: found,
+		access: c.reader, span: sp, sources: sources, priority: record.Background, found: found,
 		refused: func(n group.Node, err error) {
-			if n == c.shelf.access.Self && lacks(err) {
+			if n == c.reader.Self && lacks(err) {
 				st := c.shelf.stock[id]
 				st.present = false // so it is written again
 				c.shelf.stock[id] = st

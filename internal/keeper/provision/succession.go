@@ -1,0 +1,120 @@
+package provision
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/node/wal"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Succession is the step from a group that has ended to the next of its name.
+type Succession struct {
+	Ended group.Group
+	From  group.Group // whose log the successor begins with: Ended, or one of its predecessors
+}
+
+// A Choice is the outcome of Choose. After an error it is called again.
+type Choice struct {
+	Source group.Source
+	Err    error
+}
+
+// ErrSourceGone means that the log with which a successor was to begin is no longer on the disks. Some
+// of that successor's records may hold it, so the next choice must go to another ID.
+var ErrSourceGone = errors.New("the log that it was to go on from is no longer on the disks")
+
+// Choose closes the records of a group, and only then chooses the log with which its successor begins.
+// Until the last is closed the group may save another write, which a log chosen earlier would lack.
+//
+// The caller has had the catalog's word that the group has ended. So each of its records is then either
+// closed, or on a disk that returns under a new boot, and is refused its rejoin by the registry.
+func (p Provisioner) Choose(s Succession, done func(Choice)) {
+	sideBySide(p.Loop, slices.CompactFunc([]group.Group{s.Ended, s.From}, sameID), p.close, func(err error) {
+		if err != nil {
+			done(Choice{Err: fmt.Errorf("%w: %w", ErrUnreachable, err)})
+			return
+		}
+		p.choose(s.From, done)
+	})
+}
+
+func sameID(a, b group.Group) bool { return a.ID == b.ID }
+
+// close takes the last claim that there can be on each of a group's records, and writes nothing.
+// The bid is an eraser's, and a store lets a bid that has won win again.
+func (p Provisioner) close(g group.Group, done func(error)) {
+	sideBySide(p.Loop, g.Nodes(), func(n group.Node, done func(error)) {
+		p.Shards.Read(g.Shard(n), store.Counter(g.Partition(n)), func(page store.Page, err error) {
+			if err != nil || page.Incarnation == store.LastIncarnation {
+				done(err)
+				return
+			}
+			bid := store.Bid{Partition: g.Partition(n), Incarnation: store.LastIncarnation, Boot: page.Boot}
+			p.Shards.Claim(g.Shard(n), bid, func(_ store.Claim, err error) { done(err) })
+		})
+	}, done)
+}
+
+// wholeCensus is time enough to look for every table. A log that could not be copied would otherwise be chosen again and again.
+const wholeCensus = 365 * 24 * time.Hour
+
+func (p Provisioner) choose(g group.Group, done func(Choice)) {
+	p.readLogs(g, func(found logs) {
+		if slices.ContainsFunc(found.errs, isUnanswered) {
+			done(Choice{Err: ErrUnreachable})
+			return
+		}
+		inv := Inventory{Group: g}
+		for i, r := range found.records {
+			inv.Records = append(inv.Records, Record{View: r.View, Node: group.Node(i + 1), Condition: condition(r.View, found.errs[i]), missing: r.Missing})
+		}
+		p.weigh(inv, found, wholeCensus, func(inv Inventory) {
+			best, _ := inv.Best()
+			done(Choice{Source: group.Source{Node: best.Node, Last: best.Last, LastTerm: best.LastTerm, Term: inv.Term(), Digest: best.digest}})
+		})
+	})
+}
+
+// findSource reads the log that was chosen.
+func (p Provisioner) findSource(g group.Group, source group.Source, done func(wal.Record, error)) {
+	if source.Last == 0 {
+		done(wal.Record{}, nil)
+		return
+	}
+	p.readLogs(g, func(found logs) {
+		for i, base := range append(found.records, wal.Record{}) {
+			if i < len(found.errs) && found.errs[i] != nil {
+				continue
+			}
+			for _, log := range extend(base, found.memos) {
+				if log.Last == source.Last && digest(log) == source.Digest {
+					done(log, nil)
+					return
+				}
+			}
+		}
+		if slices.ContainsFunc(found.errs, isUnanswered) {
+			done(wal.Record{}, ErrUnreachable)
+			return
+		}
+		done(wal.Record{}, ErrSourceGone)
+	})
+}
+
+func digest(log wal.Record) uint64 {
+	var w codec.Writer
+	log.Root.Encode(&w)
+	for _, e := range log.Entries {
+		w.Uint(e.Term)
+		w.Bytes(e.Data)
+	}
+	sum := sha256.Sum256(w)
+	return binary.BigEndian.Uint64(sum[:])
+}
