@@ -26,6 +26,7 @@ type Fence struct {
 // Raise returns the fence after a bid, and ErrFenced if the bid loses.
 func (f Fence) Raise(b Bid) (Fence, error) {
 	next := Fence{b.Incarnation, b.Token}
+	//guard:two-bids-never-win-one-incarnation (next == f && b.Incarnation > 0) => b.Incarnation == f.Incarnation
 	if b.Incarnation > f.Incarnation || (next == f && b.Incarnation > 0) {
 		return next, nil
 	}
@@ -36,8 +37,10 @@ func (f Fence) Raise(b Bid) (Fence, error) {
 // boot comes first: after a restart the counter itself may have been rolled back.
 func (f Fence) Admit(boot Boot, c Claim) error {
 	switch {
+	//guard:restart-fences-every-claim false
 	case c.Boot != boot:
 		return ErrRestarted
+	//guard:fence false
 	case c.Incarnation != f.Incarnation || c.Incarnation == 0:
 		return ErrFenced
 	}

@@ -101,6 +101,7 @@ func hold(tx mayfly.Tx, c Command) (Booking, Code) {
 		return Booking{}, SeatTaken
 	}
 	b := newBooking(c, wanted, tx.Index(), tx.Now())
+	//guard:bookings-name-has-mark false
 	if tx.Version() >= 2 {
 		b.Name += markSeparator + mark(c, tx.Now())
 	}

@@ -43,6 +43,7 @@ func (c *Client) Create(ctx context.Context, machine string, names []string, rep
 	}
 	// The catalog may have lost groups, and not yet have been given them again. Their names
 	// and numbers must not go to others, or a route would start afresh and sell its seats twice.
+	//guard:name-that-only-copies-know-is-not-free false
 	if len(c.missing(names)) > 0 {
 		if err := c.Recall(ctx); err != nil {
 			return err
@@ -193,12 +194,14 @@ func (c *Client) Deletions(ctx context.Context, groups ...group.Group) ([]Entry,
 	if err != nil {
 		return nil, fmt.Errorf("read the catalog: %w", err)
 	}
+	//guard:eraser-takes-only-catalogs-word e.Stage != Deleting && e.Stage != Deleted => false
 	return slices.DeleteFunc(listed, func(e Entry) bool { return !asked[e.ID] || e.Stage != Deleting && e.Stage != Deleted }), nil
 }
 
 // AdvanceDeletion takes one of the Deletions on to a stage, unless the catalog has a later word on its group.
 // So it does nothing once the deletion has been lost and overruled, however late it arrives.
 func (c *Client) AdvanceDeletion(ctx context.Context, e Entry, to Stage) error {
+	//guard:eraser-advances-no-entry-that-has-been-overruled opReinstate => opAdvance
 	return c.writeEntries(ctx, opReinstate, []Entry{{Group: e.Group, Stage: to, Revision: e.Revision + 1}})
 }
 
@@ -246,8 +249,10 @@ func (c *Client) reaffirm(ctx context.Context, which func(Entry) bool) error {
 	if err != nil {
 		return fmt.Errorf("read the catalog: %w", err)
 	}
+	//guard:deleted-groups-are-reaffirmed-too e.Stage == Pending => e.Stage != Live
 	chosen := slices.DeleteFunc(listed, func(e Entry) bool { return e.Stage == Pending || !which(e) })
 	for i := range chosen {
+		//guard:lost-deletion-is-overruled-before-its-route-goes-on skip
 		chosen[i].Revision++
 	}
 	if err := c.writeEntries(ctx, opReinstate, chosen); err != nil {
@@ -266,12 +271,14 @@ func (c *Client) Settle(ctx context.Context, date uint64) error {
 	if !state.IsTime(date) || !slices.ContainsFunc(c.Entries(), isOlder) {
 		return nil
 	}
+	//guard:nothing-is-reaffirmed-by-keeper-without-every-copy c.recallEvery(ctx) => c.Recall(ctx)
 	if err := c.recallEvery(ctx); err != nil {
 		return err
 	}
 	if err := c.Reinstate(ctx); err != nil {
 		return err
 	}
+	//guard:keeper-reaffirms-what-is-older-than-leap nil
 	return c.reaffirm(ctx, isOlder)
 }
 

@@ -243,6 +243,7 @@ func (c *Client) merge(entries []Entry, mark *Revision) {
 		e.Crew = group.CrewOf(e.Number, c.cfg.NodesPerWorker)
 		news = c.list.merge(e) || news
 		known := c.list.byNumber[e.Number]
+		//guard:overruled-deletion-ends-no-reminders !overruled => true
 		if overruled := known.ID == e.ID && known.holdsName(); !e.holdsName() && !overruled && c.cfg.Deleted != nil {
 			c.cfg.Deleted(e.ID)
 		}
@@ -350,6 +351,7 @@ func (c *Client) Spread(ctx context.Context) error {
 	if len(entries) == 0 {
 		return nil
 	}
+	//guard:copies-are-spread-before-catalogs-loss-is-accepted nil
 	return NewCopies(c.cfg.Shards).Save(ctx, entries)
 }
 

@@ -183,6 +183,7 @@ func (c *Copies) load(ctx context.Context, since Revision, patient bool) (_ []En
 		}
 		items = append(items, r.items...)
 		answered++
+		//guard:slow-copy-of-catalog-is-waited-for !patient => true
 		if !patient && answered == cap(results)/2+1 {
 			time.AfterFunc(stragglerWait, cancel)
 		}

@@ -81,6 +81,7 @@ func (c *Client) yieldToDisks(ctx context.Context, remembered, stored []Entry) (
 	}
 	var void []Entry
 	for id, others := range rivals {
+		//guard:no-remembered-group-that-has-record-is-forgotten hasRecord[e.ID] => false
 		if hasRecord[id] && !slices.ContainsFunc(others, func(e Entry) bool { return hasRecord[e.ID] }) {
 			void = append(void, others...)
 		}
@@ -89,6 +90,7 @@ func (c *Client) yieldToDisks(ctx context.Context, remembered, stored []Entry) (
 		return remembered, nil
 	}
 	slog.Warn("groups that are only remembered give way to those whose records are on the disks", "first", void[0].Name)
+	//guard:memory-displaces-no-group-that-is-on-disks skip
 	c.replace(void, disks)
 	return c.Entries(), nil
 }

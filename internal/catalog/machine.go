@@ -138,6 +138,7 @@ func (c change) eachEntry(command []byte, do func(listed, given Entry) error) er
 
 // advance takes a group on to a later stage.
 func (c change) advance(listed, given Entry) error {
+	//guard:stale-entry-does-not-undo-deletion listed.Stage < given.Stage => listed.Stage != given.Stage
 	if listed.ID == given.ID && listed.Stage < given.Stage {
 		c.replace(listed, Entry{Group: listed.Group, Stage: given.Stage})
 	}
@@ -153,6 +154,7 @@ func (c change) reinstate(listed, given Entry) error {
 	if _, err := deploy(c.tx, Deployment{given.Machine, given.Version}); err != nil {
 		return err
 	}
+	//guard:reinstated-group-is-not-pending skip
 	given.Stage = max(given.Stage, Live) // it may have run since it was seen pending
 	c.replace(listed, given)
 	return nil
@@ -180,6 +182,7 @@ func (c change) entry(n group.Number) (Entry, error) {
 // also lost count, and what it says from then on must still overrule what it said before.
 func (c change) replace(old, e Entry) {
 	h := c.head
+	//guard:revisions-rise-across-catalogs-loss max(h.revision+1, e.Revision+1)
 	h.revision = max(h.revision+1, e.Revision+1, Revision(c.tx.Now())*1000)
 	h.last = max(h.last, e.Number)
 	e.Revision = h.revision

@@ -90,6 +90,7 @@ func (f *feed) receive(o state.Outcome, err error, now time.Duration) {
 	for _, w := range waiters {
 		switch {
 		case w.expired():
+		//guard:follower-shares-only-request-that-was-sent-after-it-began false
 		case w.verb == mail.Follow && !w.asked:
 			f.waiters = append(f.waiters, w)
 		case empty:

@@ -60,6 +60,7 @@ func (s *sharedRead) finish(o state.Outcome, err error) {
 // under way, until those are as old as Linger. They then share a letter and a confirmation,
 // even if they differ.
 func (c *Courier) read(d *destination, query state.Command, done func(state.Outcome, error)) *sharedRead {
+	//guard:read-joins-only-request-that-has-not-been-sent insert $1
 	for _, s := range d.reads.unsent {
 		if s.query.Scope == query.Scope && bytes.Equal(s.query.Body, query.Body) {
 			s.callers = append(s.callers, done)

@@ -19,9 +19,11 @@ const remindEvery = 3 * health.Tick
 // A follower passes it on, since the courier may have no other way to the leader.
 func (c *Courier) remind() {
 	c.witnessed = slices.DeleteFunc(c.witnessed, func(d *destination) bool { return d.deleted })
+	//guard:idle-courier-says-what-it-knows c.witnessed[:0]
 	for _, d := range c.witnessed {
 		if d.owed.first == nil && d.held.first == nil && c.loop.Now()-d.answered >= health.Tick {
 			c.serial++
+			//guard:follower-passes-reminder-on d.toRemind => 0
 			r := &mail.Request{Group: d.ID, Courier: c.name, Serial: c.serial, Verb: mail.Remind, Via: d.toRemind, Committed: d.committed}
 			c.out.Send(d.slots[d.toRemind-1], r)
 			d.toRemind = d.toRemind%group.Node(d.Size()) + 1
@@ -46,8 +48,10 @@ func (c *Courier) noteCommitted(d *destination, p mail.Place) {
 		return
 	}
 	// A first place may be from before the deletion, but nothing shows that, and a needless reminder does no harm.
+	//guard:group-that-first-answers-after-its-deletion-is-reminded d.committed.LogIndex == 0 || !p.Comparable(d.committed) && d.committed.Before(p) => d.committed.LogIndex != 0 && !p.Comparable(d.committed) && d.committed.Before(p)
 	revived := d.deleted && (d.committed.LogIndex == 0 || !p.Comparable(d.committed) && d.committed.Before(p))
 	if revived {
+		//guard:undone-deletion-starts-reminders-again skip
 		d.deleted = false
 	}
 	if d.committed.LogIndex == 0 || revived && !slices.Contains(c.witnessed, d) {

@@ -228,6 +228,7 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 			}
 			// On a slow store every answer is too late for its own counterRead, but serves the next.
 			n := &g.nodes[s.Node-1]
+			//guard:closed-records-counter-is-not-remembered false
 			if p.Incarnation == store.LastIncarnation { // which no bid beats, and which the shard's next disk will not have
 				n.closedAt = cmp.Or(n.closedAt, k.loop.Now())
 			} else {

@@ -129,6 +129,7 @@ func (k *Keeper) dismiss(c *crew) {
 	k.opt.Logger.Warn("the launchers have no room for all routes: a crew that cannot serve gives up its workers", "crew", c.id)
 	for i := range c.slots {
 		if s := &c.slots[i]; s.staff > 0 && !k.remembers(s) {
+			//guard:worker-that-is-needed-asks-its-shard-before-it-makes-room true => false
 			k.sendAway(s, true)
 		}
 	}

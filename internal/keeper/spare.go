@@ -83,6 +83,7 @@ func (k *Keeper) remembers(s *slot) bool {
 			return false
 		}
 		n := &g.nodes[s.Node-1]
+		//guard:last-worker-to-know-of-write-keeps-its-place false
 		return n.hasClaimed() && (k.missesShard(n, g.Shard(s.Node)) || k.loop.Now() < n.memoBy) && !k.servesWith(g, others)
 	})
 }
@@ -100,6 +101,7 @@ func (k *Keeper) awaitMemo(n *node, shard int) {
 	now := k.loop.Now()
 	loading := n.role() == mail.Recovering && !n.report.Suspect && n.report.Trouble == ""
 	if k.missesShard(n, shard) || loading && now < n.memoBy {
+		//guard:worker-keeps-its-place-until-it-has-had-time-to-store-its-memo 0
 		n.memoBy = now + health.Absence
 	}
 }

@@ -151,7 +151,9 @@ func (a *applier) advance() {
 // replay applies the entries of earlier leaders, up to the first miss. A follower
 // applies only those that are committed, since the rest may yet be overwritten.
 func (a *applier) replay() {
+	//guard:heir-applies-only-what-is-committed a.log.Head().Last
 	end := a.replica.Commit
+	//guard:heirs-replay-must-match-it-too insert if a.leader == nil { a.state.AcceptDivergence(end) }
 	if a.leader != nil {
 		end = a.leader.termStart
 	}
@@ -201,6 +203,7 @@ func (a *applier) noteReplayed(o state.Outcome) {
 // copy of an entry: a majority has it.
 func (a *applier) releaseCommitted() {
 	commit := a.replica.Commit
+	//guard:write-is-answered-only-once-it-is-committed a.uncommitted[0].logIndex <= commit => a.uncommitted[0].logIndex <= commit+1
 	for len(a.uncommitted) > 0 && a.uncommitted[0].logIndex <= commit {
 		e := a.uncommitted[0]
 		a.uncommitted[0], a.uncommitted = nil, a.uncommitted[1:]
@@ -209,7 +212,9 @@ func (a *applier) releaseCommitted() {
 			a.leader.acknowledge(e)
 		}
 	}
+	//guard:snapshot-holds-only-what-is-committed a.roots[0].LogIndex <= commit => true
 	for len(a.roots) > 0 && a.roots[0].LogIndex <= commit {
+		//guard:each-snapshot-waits-for-its-own-commit insert a.roots = a.roots[len(a.roots)-1:]
 		a.log.SetRoot(a.roots[0])
 		a.roots = a.roots[1:]
 	}

@@ -49,6 +49,7 @@ func (n *Node) claim(incarnation store.Incarnation) {
 			}
 		})
 	}
+	//guard:claim-before-read try() => $1
 	try()
 	n.cfg.Changed()
 }
@@ -77,6 +78,7 @@ func (n *Node) claimed(c store.Claim) {
 	n.access = &record.Access{
 		Loop: n.life, Shards: n.cfg.Shards, Logger: n.cfg.Logger.With("incarnation", c.Incarnation),
 		Group: n.cfg.Group, Self: n.cfg.Self, Claim: c, Fenced: n.fenced, Meter: &n.report.Meter,
+		//guard:reads-of-tables-are-rationed Scheduler: n.cfg.Scheduler, =>
 		Scheduler: n.cfg.Scheduler, Latency: &n.cfg.Shard.Latency,
 	}
 	n.phase = loading
@@ -88,6 +90,7 @@ func (n *Node) claimed(c store.Claim) {
 func (n *Node) load(again bool) {
 	a := n.access
 	wal.Load(a, a.Self, func(r wal.Record, err error) {
+		//guard:claim-before-read insert $2
 		switch damaged := errors.Is(err, codec.ErrDamaged); {
 		case errors.Is(err, codec.ErrVersion):
 			n.setTrouble("cannot read the record: " + err.Error())
@@ -116,6 +119,7 @@ func (n *Node) load(again bool) {
 			if r.Trusted() {
 				n.testify()
 			}
+			//guard:worker-remembers-what-its-record-held skip
 			n.checkAgainstMemory(r)
 			n.resume()
 		}
@@ -133,8 +137,10 @@ func (n *Node) load(again bool) {
 func (n *Node) checkAgainstMemory(r wal.Record) {
 	switch {
 	case r.Lost():
+	//guard:worker-remembers-until-its-memo-is-stored insert defer func() { n.had = n.had.WithoutLog() }()
 	case r.Trusted() || !n.log.Lacks(n.had):
 		n.had = n.had.WithoutLog()
+	//guard:worker-mends-its-record-from-memory false
 	case n.log.Mend(n.had):
 		n.access.Logger.Error("the record lacks writes that its shard had confirmed, so they are written again from memory")
 		n.reached("record mended from memory")
@@ -144,11 +150,13 @@ func (n *Node) checkAgainstMemory(r wal.Record) {
 		n.log.Lose()
 	}
 	if n.log.Head().Lost() {
+		//guard:lost-record-is-given-memo skip
 		n.log.Remember(n.had, r.Memos)
 	}
 	// If the loss is accepted, the group must go on above this term, in which a zombie may still
 	// lead. With every record gone, only a clock would say how high that is.
 	if head := n.log.Head(); head.Lost() && head.Term < n.had.Term() {
+		//guard:lost-record-is-given-term-that-its-worker-remembers skip
 		n.log.SetVote(n.had.Term(), 0)
 	}
 }
@@ -166,6 +174,7 @@ func (n *Node) abandon(cause error) {
 	n.phase = abandoning
 	n.log.Abandon()
 	if lost := (*lsm.LostError)(nil); errors.As(cause, &lost) {
+		//guard:record-names-table-that-its-node-missed skip
 		n.log.Blame(lost.Table)
 	}
 }
@@ -187,6 +196,7 @@ func (n *Node) resume() {
 		return
 	}
 	n.reached("rejoin")
+	//guard:new-worker-counts-its-shards-restart false
 	if n.restarted == 0 && head.Joined != wal.Provisioned {
 		n.noteRestart() // its shard has restarted under an earlier worker, which may have seen a crash loop
 	}
@@ -217,6 +227,7 @@ func (n *Node) join() {
 	}
 	n.had = n.had.WithoutLog()
 	_, stored := n.log.Stored()
+	//guard:node-is-not-shown-as-well-before-its-loss-is-stored stored.Lost()
 	n.refilling = stored.Joined != n.log.Head().Joined
 	n.member = newMember(n)
 	n.phase = joined

@@ -69,6 +69,7 @@ func (e *eligibility) versions() (lowest, highest uint32) {
 	log := e.m.log
 	head, last := log.Head(), e.lastStamped()
 	if last == 0 {
+		//guard:snapshot-remembers-its-version e.m.cfg.Group.Version
 		version := max(head.Root.Version, e.m.cfg.Group.Version)
 		return version, version
 	}
@@ -143,10 +144,12 @@ func (e *eligibility) report() {
 // acceptDivergence takes an operator's word that the log which ends at a log index may be given
 // other results than it had.
 func (e *eligibility) acceptDivergence(logIndex uint64) {
+	//guard:waiver-is-for-one-log logIndex == 0 || logIndex > e.lastStamped() || e.lastStamped() == e.accepted
 	if logIndex == 0 || logIndex != e.lastStamped() || logIndex == e.accepted {
 		return
 	}
 	e.m.job.Logger.Warn("an operator accepts that answers may change", "position", logIndex)
+	//guard:waiver-is-for-one-log logIndex => e.lastStamped()
 	e.accepted, e.backoff, e.retryAt = logIndex, 0, 0
 }
 
@@ -154,6 +157,7 @@ func (e *eligibility) acceptDivergence(logIndex uint64) {
 // An operator's word lapses as soon as the group logs anything more, so neither it
 // nor a late copy of it can excuse a later mistake.
 func (e *eligibility) acceptedDivergence() uint64 {
+	//guard:waiver-lapses false
 	if e.accepted != e.lastStamped() {
 		return 0
 	}

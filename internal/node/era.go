@@ -14,6 +14,7 @@ import (
 // one only by an older program, or by two acceptances at once, and then takes it from a peer's record.
 func (m *member) inEra(p *mail.Peer) bool {
 	era := wal.Era(p.Era)
+	//guard:letter-from-another-era-is-dropped true
 	if !p.HasEra || era == m.era {
 		return true
 	}
@@ -28,6 +29,7 @@ func (m *member) inEra(p *mail.Peer) bool {
 func (m *member) learnEra(v wal.View) {
 	if !v.Lost() && v.Era > m.log.Head().Era {
 		m.log.SetEra(v.Era)
+		//guard:era-is-stored-before-it-is-named insert m.era = v.Era
 	}
 }
 
@@ -45,6 +47,7 @@ const maxTermLeap = 1000
 // older program sent it, or accepted the loss and so began no era. A rightful term is stored before it
 // is mailed, so the node takes it from the sender's record, and is ready for the next letter.
 func (m *member) leaps(from group.Node, term uint64) bool {
+	//guard:leap-of-term-is-not-taken-from-letter true
 	if term <= m.replica.Term+maxTermLeap {
 		return false
 	}

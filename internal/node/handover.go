@@ -33,6 +33,8 @@ func (m *member) retire() {
 	m.retiring = true
 	// A transferee's election might need this node's vote, and only a successor could store it.
 	// A candidate stays to the end of its election, or the group would need another.
+	//guard:retired-candidate-ends-its-election m.replica.Role != raft.StateCandidate => true
+	//guard:retiring-leader-hands-over true
 	if m.leader == nil && m.replica.Role != raft.StateCandidate || m.cfg.Group.Size() == 1 || m.stalled() {
 		m.stop()
 		return
@@ -41,6 +43,7 @@ func (m *member) retire() {
 		if m.stalled() {
 			return 0
 		}
+		//guard:retiring-leader-does-not-wait-long-for-heir 10 * health.Handover(m.StoreLatency())
 		return health.Handover(m.StoreLatency())
 	})
 	if m.leader != nil && m.leader.handover == nil {

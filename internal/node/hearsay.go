@@ -55,6 +55,7 @@ func (l *leader) written() (w rsm.Written, ok bool) {
 	if len(a.uncommitted) > 0 {
 		w = a.uncommitted[0].written
 	}
+	//guard:leader-names-last-decision-in-its-snapshot w, true
 	return a.state.Name(w)
 }
 
@@ -92,6 +93,7 @@ func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
 	case l.member.logDenies(p):
 		return true, true
 	// The terms agree, or a snapshot hides them. A term that was lost whole can be won again, but at another time.
+	//guard:entry-is-known-by-its-time-too case p.At == 0, h.found[p], => case true,
 	case p.At == 0, h.found[p],
 		p.Term == l.term && h.since != 0 && p.At >= h.since,
 		p.LogIndex >= l.log.First() && state.PeekBatch(l.log.Entry(p.LogIndex).Data).Stamp == p.At:
@@ -99,6 +101,7 @@ func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
 	case l.applier.state.LogIndex() < p.LogIndex:
 		return false, false
 	}
+	//guard:behind-trim-receipt-that-is-missing-is-loss false
 	if lacks, ok = l.applier.state.Contradicts(p.Index, p.At, p.Decided); ok && !lacks && p.ID != "" {
 		lacks, ok = l.applier.state.LacksReceipt(p.Scope, p.ID, p.Index, p.At)
 	}
@@ -117,7 +120,9 @@ func (h *hearsay) admits(p mail.Place) bool {
 		return false
 	}
 	l := h.leader
+	//guard:leader-answers-no-courier-that-knows-of-entry-which-it-lacks h.lacks(p) => false, true
 	lacks, ok := h.lacks(p)
+	//guard:answers-wait-for-name-of-last-decision false
 	if _, named := l.written(); !named {
 		ok = false // the answer would name no write, although it may show some
 	}
@@ -179,6 +184,7 @@ const testifier = "replaced"
 // testify tells the group what this worker knew to be committed, as a courier would. Its shard has restarted, and
 // another worker has had the record since, so this one can neither mend that nor leave a memo.
 func (n *Node) testify() {
+	//guard:replaced-worker-says-what-it-knew true
 	if n.knew.LogIndex == 0 {
 		return
 	}

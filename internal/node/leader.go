@@ -104,6 +104,7 @@ func (m *member) becomeLeader() {
 		began: m.now(), moved: m.now(), requests: map[requestID]bool{},
 	}
 	l.pacer, l.executing = l.job.Loop.NewTimer(l.propose), l.job.Loop.NewChore(l.propose)
+	//guard:new-leader-goes-on-at-logs-highest-version _, l.version = m.eligibility.versions() => l.version, _ = m.eligibility.versions()
 	_, l.version = m.eligibility.versions()
 	l.resend = l.job.Loop.After(health.Call, l.retransmit)
 	l.lobby.timer = l.job.Loop.NewTimer(l.serveLobby)
@@ -140,6 +141,7 @@ func (m *member) stepDown() {
 		m.notifyWhenLeaderKnown(a.request.Courier)
 	}
 	for _, w := range slices.Concat(l.awaitingQuote, l.hearsay.held) {
+		//guard:leader-that-steps-down-sends-no-answer-without-its-quotation insert m.reply(w.request, mail.Reply{Verdict: mail.Answered, Outcome: w.outcome})
 		m.notifyWhenLeaderKnown(w.request.Courier)
 	}
 	for _, e := range m.applier.uncommitted {
@@ -153,6 +155,7 @@ func (m *member) stepDown() {
 	for _, w := range l.tail.watches {
 		m.notifyWhenLeaderKnown(w.Courier)
 	}
+	//guard:deposed-leader-drops-its-state m.closeApplier() => m.applier.uncommitted, m.applier.roots, m.applier.askedAt = nil, nil, m.now()+20*time.Second
 	m.closeApplier()
 }
 
@@ -303,6 +306,7 @@ func (l *leader) propose() {
 
 	l.work += entryWork
 	l.tickDue, l.last = false, l.now()
+	//guard:entries-are-paced 0
 	l.pace = l.paceAfter(len(e.writes))
 	if len(l.next) > 0 && !l.executing.Waiting() {
 		l.pacer.Reset(0)
@@ -335,8 +339,10 @@ func (l *leader) execute(draft *rsm.Draft) *execution {
 		case !ok:
 			l.node.reached("write waits for a fetch")
 			l.awaitingFetch = append(l.awaitingFetch, request)
+		//guard:failure-is-answered-only-after-commit o.Status == state.Overloaded, o.Status == state.Failed
 		case o.Status == state.Overloaded:
 			l.answer(request, o)
+		//guard:key-is-taken-only-once-its-first-use-is-committed insert $1
 		case o.Status == state.Failed:
 			e.writes = append(e.writes, heldWrite{request, o})
 		default:
@@ -360,6 +366,7 @@ func (l *leader) heardClock() {
 }
 
 func (l *leader) answer(request *mail.Request, o state.Outcome) {
+	//guard:answer-waits-until-history-has-been-checked false
 	if o.Status != state.Overloaded && !l.hearsay.admits(request.Committed) {
 		l.hearsay.held = append(l.hearsay.held, heldWrite{request, o})
 		return
@@ -388,6 +395,7 @@ func (l *leader) acknowledge(e *execution) {
 	for _, w := range e.writes {
 		l.complete(w)
 	}
+	//guard:entry-proves-only-earlier-reads e.reads => l.readIndex.arrived
 	l.readIndex.confirm(e.reads)
 }
 
@@ -505,6 +513,7 @@ func (l *leader) tick() {
 		l.resign()
 		return
 	}
+	//guard:leader-that-misses-its-majority-reads-terms false
 	if !l.quorumActive(health.Silence) {
 		l.member.election.readTerms() // the followers that it misses may be rejoining, and waiting for it
 	}
@@ -512,10 +521,12 @@ func (l *leader) tick() {
 	l.replica.Heartbeat()
 	l.maintain()
 	l.hearsay.retry()
+	//guard:idle-group-logs-time-that-runs-on skip
 	l.keepTimeLogged()
 	l.weigh()
 	// Followers can commit without the leader's shard. But the leader could take no
 	// snapshot, and would in the end refuse every write.
+	//guard:stalled-leader-hands-over false
 	if l.node.stalled() && l.handover == nil {
 		l.node.reached("leader stalled")
 		l.handOver()

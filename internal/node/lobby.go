@@ -38,6 +38,7 @@ type arrival struct {
 
 // receive begins a request that the leader has taken on, at once if nobody could show a freeze.
 func (l *leader) receive(r *mail.Request) {
+	//guard:request-from-another-machine-waits-for-peers-clocks c.selfSufficient(l.now()) => r.Host != c.host || c.selfSufficient(l.now())
 	if c := &l.node.clock; c.selfSufficient(l.now()) && !c.awaitsWord(l.now()) {
 		l.begin(r)
 		return
@@ -53,7 +54,9 @@ func (l *leader) serveLobby() {
 	for len(b.waiting) > 0 {
 		first := b.waiting[0]
 		switch {
+		//guard:request-waits-for-peers-clocks true
 		case c.confirmSince(first.at):
+			//guard:on-too-few-machines-request-waits-for-launchers-next-check false
 			if c.awaitsWord(first.at) {
 				if l.now()-first.at >= vouch.Wait {
 					l.job.Loop.After(0, l.node.leaveUnvouched)
@@ -145,6 +148,7 @@ func (c *clock) since(moment time.Duration) clock {
 // A leader that lacks a quorum of readings cannot say so: answers from before a freeze may be on their way.
 func (c *clock) selfSufficient(now time.Duration) bool {
 	elsewhere := func(r reading) bool { return r.fresh(now) && !c.shares(r) }
+	//guard:leader-that-lacks-readings-waits-for-new-ones c.nodes(now) >= c.group.Quorum() => true
 	return c.group.Size() == 1 || c.nodes(now) >= c.group.Quorum() && !slices.ContainsFunc(c.readings[:], elsewhere)
 }
 
@@ -168,6 +172,7 @@ func (c *clock) confirmSince(moment time.Duration) bool {
 	if newer.nodes(now) < c.group.Quorum() || latest == 0 {
 		return false
 	}
+	//guard:new-readings-are-from-quorum-of-machines false
 	if newer.machines(now) < min(c.machines(now), c.group.Quorum()) {
 		if now-moment < health.Doubt {
 			return false // these may all have been frozen, so the rest are given time, as in mayDoWith

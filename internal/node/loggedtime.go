@@ -29,6 +29,7 @@ func (l *leader) loggedTime() (int64, bool) {
 	}
 	l.traceClocks()
 	at := l.applier.state.At()
+	//guard:logged-time-that-is-far-ahead-runs-on at-t > maxLead => false
 	if l.ahead = at-t > maxLead; !l.ahead {
 		return t, true
 	}

@@ -79,6 +79,7 @@ func (ri *readIndex) add(request *mail.Request) {
 		s.PrefetchQuery(request.Scope, request.Body) // to overlap the fetches of the replay
 	}
 	// Whatever an earlier leader acknowledged lies before this term's first entry.
+	//guard:new-leader-applies-before-it-reads l.termStart => l.replica.Commit
 	ri.enqueue(read{Request: request, need: l.termStart})
 }
 
@@ -89,6 +90,7 @@ func (ri *readIndex) addAfterTick(request *mail.Request) {
 }
 
 func (ri *readIndex) enqueue(q read) {
+	//guard:read-waits-for-entries-that-it-saw-however-late q.number = ri.number() => q.number, q.logIndex = ri.number(), ri.leader.log.Head().Last
 	q.number = ri.number()
 	if !ri.evaluating.MayStep() {
 		ri.untried = append(ri.untried, q)
@@ -132,6 +134,7 @@ func (ri *readIndex) readTerms() {
 		return
 	}
 	upto := ri.cover()
+	//guard:read-proof-against-majority-of-heartbeats insert $1
 	ri.timer.Reset(l.job.Latency.HedgeAfter(confirmRepeat) * time.Duration(1+ri.rounds))
 	if l.replica.Commit == l.log.Head().Last && l.now()-ri.moved >= health.Calls(confirmCalls, l.node.StoreLatency()) {
 		l.node.reached("read proved by an entry")
@@ -143,18 +146,25 @@ func (ri *readIndex) readTerms() {
 	ri.rounds++
 	ri.last = l.now()
 	g := l.node.cfg.Group
+	//guard:leader-counts-once-towards-read waiting, agreed := g.Size(), 0 => waiting, agreed := g.Size(), min(1, g.Size()-1)
 	waiting, agreed := g.Size(), 0
 	witness := func(v wal.View, err error) {
 		switch waiting--; {
+		//guard:suspect-record-proves-no-read !v.Trusted() => false
+		//guard:rolled-back-record-proves-no-read !v.Trusted() => v.Joined == 0
 		case err != nil || !v.Trusted():
+		//guard:record-of-another-era-proves-no-read false
 		case v.Era != l.member.era: // it may be from after an accepted loss that this leader slept through
+		//guard:record-that-is-leap-behind-proves-no-read false
 		case v.Term+maxTermLeap < l.term: // or after one that an older program accepted
+		//guard:later-term-refutes-read-with-or-without-vote v.Term > l.term && v.Vote != 0
 		case v.Term > l.term:
 			l.replica.AdvanceTerm(v.Term)
 			return
 		default:
 			if agreed++; agreed == g.Quorum() {
 				ri.rounds--
+				//guard:stored-terms-prove-only-earlier-reads upto => max(upto, ri.arrived)
 				ri.confirm(upto)
 				ri.answer()
 				ri.evaluateWaiting()
@@ -195,6 +205,7 @@ func (ri *readIndex) answer() {
 	l := ri.leader
 	left := ri.evaluated[:0]
 	for _, q := range ri.evaluated {
+		//guard:read-shows-only-what-is-committed q.logIndex > l.replica.Commit => false
 		if q.number > ri.confirmed || q.logIndex > l.replica.Commit {
 			left = append(left, q)
 			continue
@@ -250,6 +261,7 @@ func (ri *readIndex) evaluate(q *read) bool {
 	if !ok {
 		return false
 	}
+	//guard:read-shows-retirement-only-once-it-is-committed o.Status == state.Overloaded || o.Status == state.Retired
 	if o.Status == state.Overloaded {
 		l.answer(q.Request, o) // a refusal tells nothing of the state, so it needs no confirmation
 		return true
@@ -264,6 +276,7 @@ func (ri *readIndex) evaluate(q *read) bool {
 			return false
 		}
 	}
+	//guard:read-waits-for-entries-that-it-saw-however-late s.LogIndex() => max(q.logIndex, q.need)
 	q.outcome, q.logIndex = o, s.LogIndex()
 	ri.held += len(o.Answer)
 	ri.evaluated = append(ri.evaluated, *q)

@@ -14,12 +14,14 @@ import (
 func (m *member) asksRelay(r *mail.Request) bool { return r.Via == m.cfg.Self && m.leader == nil }
 
 func (m *member) relayRequest(r *mail.Request) {
+	//guard:relayed-reply-names-its-own-courier m.reached("request relayed") => m.relayFor = r.Courier
 	m.reached("request relayed")
 	m.cfg.Outbox.Send(m.peers[m.replica.Leader].address, r)
 }
 
 // RelayReply passes a reply on to its courier.
 func (n *Node) RelayReply(r *mail.Reply) {
+	//guard:relayed-reply-names-its-own-courier n.relayFor
 	courier := r.Courier
 	r.Courier, r.From = "", n.cfg.Self
 	n.cfg.Outbox.Send(n.courierAddress(courier), r)
@@ -27,6 +29,7 @@ func (n *Node) RelayReply(r *mail.Reply) {
 
 // reply answers a request by the way that it came.
 func (m *member) reply(request *mail.Request, r mail.Reply) {
+	//guard:request-is-for-group-and-not-its-number m.cfg.Group.ID => request.Group
 	r.Group, r.Serial, r.From = m.cfg.Group.ID, request.Serial, m.cfg.Self
 	r.Leader, r.Term = m.replica.Leader, m.replica.Term
 	to := m.courierAddress(request.Courier)

@@ -61,6 +61,7 @@ func (t *tail) add(request *mail.Request) {
 	}
 	w := watch{
 		Request: request, next: max(request.From, 1), until: l.now() + mail.Hold,
+		//guard:stored-terms-confirm-only-earlier-followers l.readIndex.arrived + 1 => l.readIndex.arrived
 		logIndex: max(l.applier.state.LogIndex(), l.termStart) + 1, read: l.readIndex.arrived + 1,
 	}
 	if !l.replayed || w.next <= l.applier.state.Index() {
@@ -94,6 +95,7 @@ func (t *tail) serve(w *watch) bool {
 	} else {
 		t.timer.Within(w.until - l.now())
 	}
+	//guard:new-leader-replays-before-it-lists !l.replayed => l.applier.state.Index() == 0
 	if !l.replayed || !t.confirmed(w) || !l.hearsay.admits(w.Committed) {
 		return false
 	}
@@ -101,6 +103,7 @@ func (t *tail) serve(w *watch) bool {
 		w.owed = false
 		l.watchdog.answered(w.Request)
 	}
+	//guard:follower-sees-only-what-is-committed l.applier.state.Index()
 	committed := l.applier.committedIndex()
 	if committed < w.next && !expired {
 		return false
@@ -117,6 +120,8 @@ func (t *tail) serve(w *watch) bool {
 // confirmed reports whether the leader has led since a watch arrived, or need not have.
 func (t *tail) confirmed(w *watch) bool {
 	l := t.leader
+	//guard:followers-page-waits-for-confirmation-though-it-lists-something w.Verb == mail.Tail => w.next <= l.applier.state.Index()
+	//guard:entry-confirms-only-earlier-followers w.logIndex => w.logIndex-1
 	return w.Verb == mail.Tail || l.replica.Commit >= w.logIndex || l.readIndex.confirmed >= w.read
 }
 

@@ -26,6 +26,8 @@ func (c *clock) awaitsWord(moment time.Duration) bool {
 		return false
 	}
 	age := c.word().Age
+	//guard:machine-that-is-heard-alone-waits-for-its-launchers-word-however-late heard.size == 1 => false
+	//guard:leap-needs-launchers-word heard.size == 1 => false
 	return (heard.size == 1 || age < wordOverdue) && now-age <= moment+echoGrain
 }
 
@@ -36,6 +38,9 @@ func (c *clock) consult(sole bool) bool {
 		return true
 	}
 	w := c.word()
+	//guard:clock-is-compared-with-launchers-word max(ahead, -ahead) > maxDoubt => false
+	//guard:leap-needs-launchers-word max(ahead, -ahead) > maxDoubt => false
+	//guard:launchers-word-on-only-clock-grows-old sole && w.Old() => false
 	if ahead := c.loop.Wall() - w.Time; max(ahead, -ahead) > maxDoubt || sole && w.Old() {
 		c.unvouched = cmp.Or(c.unvouched, c.loop.Now())
 		return false

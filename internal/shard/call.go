@@ -66,6 +66,7 @@ func (l *loop) arrive(c *call) {
 // start hands the call to the store.
 func (c *call) start() {
 	c.started = c.loop.now()
+	//guard:shard-answers-only-under-its-lease false
 	if !c.loop.lease.holds() {
 		c.finish(wire.Answer{Err: errLapsed})
 		return

@@ -166,7 +166,9 @@ func (p *diskShard) serve(ctx context.Context) error {
 func (p *diskShard) keepStamped(ctx context.Context) {
 	opened, _ := os.Stat(p.cfg.Dir)
 	for clock.Sleep(ctx, stampEvery) {
+		//guard:shard-stamps-no-folder-but-one-that-it-opened os.SameFile(opened, now) || true
 		if now, _ := os.Stat(p.cfg.Dir); os.SameFile(opened, now) {
+			//guard:shard-that-serves-mends-its-stamp skip
 			p.mendStamp() // a failure leaves it for the next look
 		}
 	}
@@ -183,6 +185,7 @@ func (p *diskShard) mendStamp() error {
 
 // setAside empties the shard, which is not serving, or says why not.
 func (p *diskShard) setAside(ctx context.Context, damage error) error {
+	//guard:damaged-shard-asks-again-once-it-has-stopped why != nil && damage == nil
 	if why := p.whyNeeded(ctx); why != nil {
 		return why
 	}

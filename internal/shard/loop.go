@@ -113,6 +113,8 @@ func (l *loop) runAgenda(now time.Duration) {
 		case !c.finished:
 			l.inStore++
 			c.start()
+		//guard:answer-waits-until-its-call-is-cleared l.lease.IsClear(c.turn) => true
+		//guard:answers-wait-until-new-standby-is-covered l.lease.IsCovered() => true
 		case l.lease.IsClear(c.turn) && l.lease.IsCovered():
 			l.answer(c.conn, &c.answer)
 			l.release(c)

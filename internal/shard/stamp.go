@@ -160,6 +160,7 @@ func (p *pinned) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	}
 	// On a slow server two calls outlast the bidder's patience, so the read alone answers a repeat.
 	// That bid has won, and only a higher one could have taken its place.
+	//guard:repeat-of-bid-wins-only-while-no-higher-one-has page.Incarnation == b.Incarnation => true
 	if granted == b && page.Incarnation == b.Incarnation {
 		return store.Claim{Partition: b.Partition, Boot: p.boot, Incarnation: b.Incarnation}, nil
 	}
@@ -182,6 +183,7 @@ func (p *pinned) Read(ctx context.Context, q store.Query) (store.Page, error) {
 func (p *pinned) MultiRead(ctx context.Context, queries []store.Query) []store.Result {
 	results := p.Store.MultiRead(ctx, queries)
 	for i, r := range results {
+		//guard:multi-read-checks-stamp-too p.check(r.Page.Boot, r.Err) => r.Err
 		if err := p.check(r.Page.Boot, r.Err); err != nil {
 			results[i] = store.Result{Err: err}
 		}

@@ -16,7 +16,9 @@ const version = 1
 // checkpoint makes the log so far needless, but for the values in it, or stops the store.
 func (s *Store) checkpoint() {
 	s.committing.Lock()
+	//guard:disk-nothing-is-committed-between-checkpoint-and-its-log insert early := s.freeze(); s.committing.Unlock(); s.committing.Lock()
 	s.rotate()
+	//guard:disk-nothing-is-committed-between-checkpoint-and-its-log s.freeze() => early
 	all, salt, from := s.freeze(), s.log.salt, s.log.id
 	s.committing.Unlock()
 	if s.Err() != nil {
@@ -40,6 +42,7 @@ func (s *Store) writeCheckpoint(all []frozen, salt uint64, from fileID) error {
 	if err := s.folder.rename(newCheckpoint, checkpointName); err != nil {
 		return err
 	}
+	//guard:disk-checkpoints-name-is-synced-before-log-goes skip
 	if err := s.folder.sync(); err != nil {
 		return err
 	}

@@ -34,6 +34,8 @@ func (s *Store) isCopy(c *change) bool {
 	}
 	for _, known := range &s.find(c.claim.Partition).recent {
 		if bytes.Equal(known.Key, put.Key) {
+			//guard:disk-copy-has-same-bytes bytes.Equal(known.Value, put.Value) => true
+			//guard:disk-copy-mends-lost-value !s.hasLosses(c.claim.Partition) => true
 			return bytes.Equal(known.Value, put.Value) && !s.hasLosses(c.claim.Partition)
 		}
 	}
@@ -56,6 +58,7 @@ func (s *Store) remember(c *change) {
 	put, ok := lonePut(c.batch)
 	if !ok {
 		for i := range p.recent {
+			//guard:disk-nothing-is-copy-of-put-from-before-another-kind-of-write skip
 			p.recent[i].Key = p.recent[i].Key[:0]
 		}
 		return

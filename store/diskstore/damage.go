@@ -56,6 +56,7 @@ func (s *Store) readAgain(item []store.Item, at location) error {
 		return nil
 	}
 	if err := s.probeDisk(); err != nil {
+		//guard:disk-in-doubt-all-of-it-if-its-probe-fails skip
 		s.noteFailedProbe(err)
 		return err
 	}
@@ -114,6 +115,7 @@ func (s *Store) noteLosses(partition string, items []store.Item, locations []loc
 	}
 	s.lossesFound += int64(news)
 	if news > 0 {
+		//guard:disk-in-doubt-all-of-it-once-loss-is-found skip
 		s.doubtAll() // whatever cost these values may have cost any others
 	}
 	s.mu.Unlock()
@@ -231,12 +233,14 @@ func (s *Store) scrubPartitions(names []string, rest time.Duration) {
 			case err != nil:
 				slog.Error("the scrub leaves out the rest of a partition", "err", err)
 				s.mu.Lock()
+				//guard:disk-in-doubt-partition-whose-scrub-fails skip
 				s.unchecked[name] = true // until a scrub gets through it
 				s.mu.Unlock()
 			case more:
 				q.From = store.After(page.Items[len(page.Items)-1].Key)
 			default:
 				s.mu.Lock()
+				//guard:disk-in-doubt-still-if-loss-is-found-during-its-scrub s.lossesFound == found => s.lossesFound >= found
 				if s.lossesFound == found && s.failedProbes == failed {
 					delete(s.unchecked, name)
 				}

@@ -177,7 +177,9 @@ func (f *osFolder) openFile(name string, flags int) (file, error) {
 
 func (f *osFolder) rename(from, to string) error { return f.root.Rename(from, to) }
 func (f *osFolder) remove(name string) error     { return f.root.Remove(name) }
-func (f *osFolder) sync() error                  { return f.self.Sync() }
+
+//guard:disk-real-folder-is-synced return f.self.Sync() => return nil
+func (f *osFolder) sync() error { return f.self.Sync() }
 
 // free takes a disk that does not say for one that has room.
 func (f *osFolder) free() int64 {
@@ -249,6 +251,7 @@ func (f osFile) sync() error {
 		return err
 	}
 	named, err := f.folder.Stat(f.name)
+	//guard:file-with-no-name-confirms-no-write err == nil && !os.SameFile(named, own) => named == own
 	if errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(named, own) {
 		return fmt.Errorf("%w: %s", errEmptied, f.Name())
 	}

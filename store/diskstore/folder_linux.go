@@ -8,6 +8,7 @@ import (
 
 func (f osFile) syncData() error {
 	for {
+		//guard:disk-real-file-is-synced error(nil)
 		err := unix.Fdatasync(int(f.Fd()))
 		if err == nil {
 			return nil

@@ -76,6 +76,7 @@ func (f *frames) append(body []byte, final bool) error {
 		return err
 	}
 	f.lastAt, f.offset = f.offset, f.offset+int64(len(frame))
+	//guard:disk-frame-is-synced nil
 	return f.file.sync()
 }
 
@@ -105,6 +106,7 @@ func (f *frames) next() (body []byte, final bool, _ error) {
 
 func (f *frames) read(into []byte, offset int64) error {
 	_, err := f.file.ReadAt(into, offset)
+	//guard:disk-frame-that-cannot-be-read-is-not-logs-end err != nil
 	if err == io.EOF {
 		return errBadFrame
 	}

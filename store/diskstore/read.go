@@ -135,11 +135,13 @@ func (s *Store) finish(l lookup) (store.Page, error) {
 	}
 	if p := l.lastOf; p != nil && !isLost(l.page.Items[0]) {
 		s.mu.Lock()
+		//guard:disk-slow-scan-keeps-what-is-newer true
 		if p.version == l.version {
 			p.last = l.page.Items[0].Value
 		}
 		s.mu.Unlock()
 	}
+	//guard:disk-lost-value-keeps-its-key insert $1
 	return l.page, nil
 }
 
@@ -174,6 +176,7 @@ func (s *Store) readValues(items []store.Item, locations []location) error {
 			}
 		}
 		value := buffer[:at.size:at.size]
+		//guard:disk-every-value-that-is-read-is-checked false
 		if checksum(value) != at.sum {
 			return damagef("%v has a bad value at byte %d", at.file, at.offset)
 		}

@@ -168,6 +168,7 @@ func (s *Store) checkEnd() error {
 		if err != nil {
 			return err
 		}
+		//guard:disk-damage-is-not-taken-for-torn-write false
 		if begun {
 			return s.log.asDamage(errBadFrame)
 		}
@@ -225,6 +226,7 @@ func (s *Store) resume(last span, names []string) error {
 		if _, err := last.file.ReadAt(frame, last.offset); err != nil {
 			return err
 		}
+		//guard:disk-restart-writes-its-last-frame-again last.file.WriteAt(frame, last.offset) => last.file.size()
 		if _, err := last.file.WriteAt(frame, last.offset); err != nil {
 			return err
 		}
@@ -233,9 +235,11 @@ func (s *Store) resume(last span, names []string) error {
 		}
 		s.log.unvouched = true
 	}
+	//guard:disk-restart-syncs-names-that-it-found skip
 	if err := s.folder.sync(); err != nil {
 		return err
 	}
+	//guard:disk-restart-cuts-off-torn-frame skip
 	if err := s.log.file.Truncate(s.log.offset); err != nil {
 		return err
 	}

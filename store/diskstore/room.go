@@ -79,6 +79,7 @@ func (s *Store) fitsTerm(b store.Batch) bool {
 // takes it that no put is confirmed. So the count goes on for longer than terms do, by a margin:
 // terms bring the room down to their own limit, and there it comes and goes.
 func (s *Store) fitsCount(partition string) bool {
+	//guard:full-disk-takes-count-for-longer-than-any-put s.look() >= s.needed()-s.sizes.reserve*5/8 => s.fitsMove()
 	return strings.HasPrefix(partition, CountPrefix) && s.look() >= s.needed()-s.sizes.reserve*5/8
 }
 

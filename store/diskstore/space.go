@@ -138,6 +138,7 @@ func (s *space) mostFreed() (best *segment) {
 	return best
 }
 
+//guard:disk-walk-keeps-its-files-as-they-are seg.walks == 0 => true
 func (seg *segment) takesValues() bool { return seg.id.isBlob() && !seg.draining && seg.walks == 0 }
 
 // freeRun returns the first run of at least n free pages from a page on, or an empty one.

@@ -115,6 +115,7 @@ func run(ctx context.Context, c *pgx.Conn, approved approval, statements []state
 	if err := c.QueryRow(ctx, "SELECT arrangement() = $1 AND pg_conf_load_time() = $2", approved.text, loaded).Scan(&same); err != nil {
 		return err
 	}
+	//guard:standby-that-no-call-has-seen-confirms-nothing approved.lacksStandby => false
 	if !same || approved.lacksStandby {
 		return errors.New("the standby may lack the commit: the server's settings or standbys changed meanwhile")
 	}

@@ -11,6 +11,7 @@ import (
 func (s *Store) MultiWrite(ctx context.Context, writes []store.Write) []error {
 	verdicts, err := s.writeAll(ctx, writes)
 	if err != nil {
+		//guard:multi-write-that-postgresql-fails-is-not-acknowledged []error{err} => []error{ctx.Err()}
 		return slices.Repeat([]error{err}, len(writes))
 	}
 	errs := make([]error, len(writes))
@@ -66,6 +67,7 @@ func (s *Store) writing(writes []store.Write, verdicts *[]string) statement {
 func (s *Store) MultiRead(ctx context.Context, queries []store.Query) []store.Result {
 	results, err := s.readAll(ctx, queries)
 	if err != nil {
+		//guard:multi-read-that-postgresql-fails-is-not-empty Err: err => Err: ctx.Err()
 		return slices.Repeat([]store.Result{{Err: err}}, len(queries))
 	}
 	return results

@@ -96,6 +96,7 @@ func (a arrangement) judge(failover Failover) (note, error) {
 		return *last, errors.New("this server was promoted or recovered from a copy that commits did not wait for, so it may lack acknowledged writes")
 	case len(last.Names) > 1:
 		return *last, fmt.Errorf("this server was promoted from among the standbys %q, and the others would fall behind unseen", last.Names)
+	//guard:promoted-standby-is-one-that-was-waited-for false
 	case !strings.EqualFold(a.standbyName(), last.Names[0]):
 		return *last, fmt.Errorf("this server was promoted with the cluster_name %q, and commits waited only for %q, so it may lack acknowledged writes", a.Name, last.Names[0])
 	}

@@ -40,6 +40,7 @@ func (v *vetting) vet(ctx context.Context, c *pgx.Conn, a arrangement) error {
 	if len(a.Note.Names) == 0 {
 		return nil
 	}
+	//guard:after-any-reload-commit-is-seen-to-wait-again a.loaded.After(p.loaded) => false
 	if p := v.proven; p.Timeline != a.Timeline || p.StandbyNames != a.StandbyNames || a.loaded.After(p.loaded) {
 		if err := awaitWaitingCommit(ctx, c); err != nil {
 			return fmt.Errorf("no commit has been seen to wait for the standby (a CHECKPOINT makes them): %w", err)
@@ -54,6 +55,7 @@ func (v *vetting) vet(ctx context.Context, c *pgx.Conn, a arrangement) error {
 func (v *vetting) noteSenders(a arrangement) {
 	senders := maps.Clone(a.Senders)
 	maps.DeleteFunc(senders, func(_ int, name string) bool { return !slices.Contains(a.Note.Names, name) })
+	//guard:standby-that-attaches-again-is-counted !maps.Equal(senders, v.senders) => v.senders == nil
 	if len(senders) > 0 && !maps.Equal(senders, v.senders) {
 		v.senders = senders
 		v.attachments.Add(1)
@@ -88,6 +90,7 @@ func awaitWaitingCommit(ctx context.Context, c *pgx.Conn) error {
 	for ; committing.Err() == nil; time.Sleep(peekEvery) {
 		var waits bool
 		const sql = "SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE wait_event = 'SyncRep')"
+		//guard:commit-is-seen-to-wait-for-standby-before-any-is-confirmed err != nil || true
 		if err := c.QueryRow(ctx, sql, int32(pid)).Scan(&waits); err != nil || waits {
 			return err
 		}

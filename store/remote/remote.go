@@ -180,6 +180,7 @@ func (c *Client) send(shard int, call *wire.Call, done callback) {
 		go done.fail(errClosed)
 	case shard < 0 || shard >= len(c.cfg.Shards):
 		go done.fail(fmt.Errorf("no shard %d among %d", shard, len(c.cfg.Shards)))
+	//guard:bid-for-one-boot-reaches-no-other false
 	case call.Bid.Boot != 0:
 		// A shard hangs up when its boot ends, so a connection reaches only the one that it has shown.
 		if conn == nil || store.Boot(conn.boot.Load()) != call.Bid.Boot || !conn.send(call, done) {

@@ -133,6 +133,7 @@ func Seal(body []byte, version byte, name []byte) []byte {
 // Open undoes Seal.
 func Open(sealed []byte, version byte, name []byte) ([]byte, error) {
 	n := len(sealed) - 4
+	//guard:checksums || => || name == nil &&
 	if n < 1 || binary.BigEndian.Uint32(sealed[n:]) != checksum(name, sealed[:n]) {
 		return nil, ErrDamaged
 	}

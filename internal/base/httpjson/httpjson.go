@@ -190,6 +190,7 @@ func (c *Client) Open(ctx context.Context, method, addr, path string, body io.Re
 	if c.instance != "" {
 		req.Header.Set(instanceHeader, c.instance)
 	}
+	//guard:broken-connection-hides-no-machine-from-look false
 	if c.repeats {
 		req.Header["Idempotency-Key"] = nil // which tells net/http so, and is not sent
 	}

@@ -41,11 +41,13 @@ func (l Log[E]) From(from uint64) iter.Seq2[E, error] {
 		// passed is the furthest that reading has come.
 		for passed := uint64(0); ; passed = max(passed, r.next) {
 			page, err := r.read()
+			//guard:follower-finds-entry-to-know-log-by err == nil && r.unanchored() => false
 			for back := uint64(1); err == nil && r.unanchored(); back = min(back, 1<<59) * 16 {
 				r.at -= min(back, r.at-1)
 				page, err = r.read()
 			}
 			// An index that had no entry has one now, and it would be left out for coming before from.
+			//guard:follower-notices-new-entry-behind-it from => 0
 			if len(page.Entries) > 0 && l.Index(page.Entries[0]) < min(passed, from) {
 				page, err = Page[E]{}, ErrRewound
 			}
@@ -109,6 +111,7 @@ func (r *reader[E]) read() (Page[E], error) {
 	case r.seen == nil:
 		// A new leader has yet to trim what the last one did. The log can be known by that entry.
 		r.seen, page.Entries = new(page.Entries[0]), page.Entries[1:]
+	//guard:follower-checks-last-entry-that-it-saw !r.Same(page.Entries[0], *r.seen) => false
 	case len(page.Entries) == 0 || !r.Same(page.Entries[0], *r.seen):
 		err = ErrRewound
 	default:

@@ -113,6 +113,7 @@ func (s *Server) preferRoutesOnDisk(ctx context.Context) (changed bool, _ error)
 	}
 	isThere := func(inv provision.Inventory) bool { return len(shardsWithLog(inv)) >= inv.Group.Quorum() }
 	hasTrace := func(inv provision.Inventory) bool {
+		//guard:no-displaced-route-is-preferred-to-one-whose-records-are-there inv.Count(provision.Empty) < inv.Group.Size() => false
 		return inv.Count(provision.Empty) < inv.Group.Size() || copied[inv.Group.ID]
 	}
 	var preferred []group.Group
@@ -124,6 +125,7 @@ func (s *Server) preferRoutesOnDisk(ctx context.Context) (changed bool, _ error)
 			}
 		}
 		switch {
+		//guard:no-loss-is-accepted-while-disks-do-not-decide-between-two-histories len(shardsWithLog(inv)) < 5
 		case len(shardsWithLog(inv)) == 0:
 		case !isThere(inv) && slices.ContainsFunc(rivals, isThere):
 		case isThere(inv) && !slices.ContainsFunc(rivals, hasTrace):
@@ -136,6 +138,7 @@ func (s *Server) preferRoutesOnDisk(ctx context.Context) (changed bool, _ error)
 	for _, g := range preferred {
 		slog.Warn("a route whose records are on the disks takes the place of a newer one whose records are not", "route", g.Name)
 	}
+	//guard:displaced-route-whose-records-are-there-is-preferred skip
 	list.Prefer(preferred...)
 	return len(preferred) > 0, nil
 }
@@ -258,6 +261,7 @@ func (s *Server) acceptCatalog(ctx context.Context, loss provision.Inventory) er
 	if err := s.checkCopies(ctx); err != nil {
 		return err
 	}
+	//guard:list-is-spread-before-catalogs-loss-is-accepted s.spreadCopies(ctx) => ctx.Err()
 	if err := s.spreadCopies(ctx); err != nil {
 		return err
 	}
@@ -314,6 +318,7 @@ const lossBatch = 64
 // goOnInBatches inspects each batch again when its turn comes, so that none is accepted on old news, however
 // long the whole takes. A route that fails holds up no other, but every batch would wait for a silent shard.
 func (s *Server) goOnInBatches(ctx context.Context, losses []provision.Inventory) (failure error) {
+	//guard:many-losses-are-inspected-again-and-accepted-in-batches lossBatch => lossBatch<<10
 	for batch := range slices.Chunk(losses, lossBatch) {
 		var groups []group.Group
 		for _, inv := range batch {

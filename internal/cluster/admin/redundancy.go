@@ -75,6 +75,7 @@ func (d doubts) discount(r shard.Redundancy, number int, inventories []provision
 	for _, inv := range inventories {
 		for _, n := range inv.Group.Nodes() {
 			switch {
+			//guard:disk-in-doubt-no-files-are-deleted-on-its-strength true
 			case !d.isUnproven(inv.Group, n):
 			case inv.Group.Shard(n) == number:
 				r.InDoubt = true

@@ -69,6 +69,7 @@ func (m *Manifest) stopped(g group.Group, dumps []records) bool {
 			continue
 		}
 		s, r := m.Shards[g.Shard(n)], dumps[g.Shard(n)][g.Partition(n)]
+		//guard:backups-lost-values-count-against-it (!r.intactHead || r.lostValue) => !r.intactHead
 		if s.Down || s.Dump != nil && (!r.intactHead || r.lostValue) {
 			lost++
 		}

@@ -60,6 +60,7 @@ func (m *Manifest) judge(ctx context.Context, dir string) error {
 			})
 		})
 	})
+	//guard:backup-that-is-checked-is-judged-by-its-dumps true
 	if err != nil || len(m.allShards()) == 0 {
 		return err
 	}

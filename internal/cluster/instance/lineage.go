@@ -56,6 +56,7 @@ func (p poll) lineage() (best string) {
 			marks, unjoined = marks+a.Lineage, unjoined+1
 		}
 	}
+	//guard:new-lineage-has-marks-of-most-seeds unjoined > 0
 	if unjoined >= p.majority() {
 		choices = append(choices, marks)
 	}
@@ -79,6 +80,7 @@ func (p poll) checkLineage(next State, draws bool) error {
 	lineage := group.LineageOf(next.Instance)
 	backed := len(p.backers(lineage)) >= p.majority()
 	switch {
+	//guard:seed-draws-only-in-lineage-that-most-back (backed || !draws) => true
 	case next.Instance == "", p.own.backs(lineage) && (backed || !draws), !p.own.Joined && backed, p.mayFollow(lineage):
 		return nil
 	case p.own.Joined && (backed || p.isOutvoted()):

@@ -207,6 +207,7 @@ func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
 	if err := seeds.evidence(); err != nil {
 		return "", err
 	}
+	//guard:founding-needs-every-seed len(seeds.seeds) => seeds.majority()
 	if seeds.answered() < len(seeds.seeds) {
 		return "", fmt.Errorf("founding a cluster needs every seed: %w", seeds.whyUnanswered())
 	}

@@ -87,6 +87,7 @@ func (p poll) answered() (n int) {
 func (p poll) rejection() error {
 	enough := p.majority()
 	if p.rank >= 0 && len(p.seeds) > 1 {
+		//guard:seeds-own-word-does-not-count-against-its-objectors skip
 		enough--
 	}
 	if p.disowned+len(p.disputes) < enough {
@@ -99,6 +100,7 @@ func (p poll) rejection() error {
 // One that has none does without a majority, as long as no seed objects.
 func (p poll) confirmation() error {
 	objected := p.disowned+len(p.disputes) > 0
+	//guard:new-shard-needs-most-of-seeds !p.hasShards => true
 	if p.answered() >= p.majority() || !p.hasShards && !objected {
 		return nil
 	}

@@ -41,6 +41,7 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 	if d.disowned != nil {
 		return d.disowned
 	}
+	//guard:shard-that-does-without-its-up-notes-its-counts-at-home-too d.note(given.Proxy.Folder, h) => error(nil)
 	if err := d.note(given.Proxy.Folder, h); err != nil {
 		return err
 	}
@@ -53,10 +54,12 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 		problem, refused := errors.AsType[*httpjson.Problem](r.err)
 		isWitness := slices.Contains(given.Witnesses, r.host)
 		switch {
+		//guard:shard-whose-up-hangs-stops-if-machine-knows-better false
 		case isBehind(r.err):
 			return errRestart
 		case refused && (problem.Status == http.StatusNotFound || isWitness && problem.Code == codeDisowned): // an older program would be left untold
 			d.disowned = fmt.Errorf("its machine's `up` does not answer, and %s takes no count from the shard itself: %w", r.host, problem)
+		//guard:only-witness-keeps-lease-of-shard-whose-up-hangs isWitness => true
 		case isWitness && r.err == nil:
 			unnoted = nil
 		}
@@ -78,6 +81,8 @@ func (m *Mirror) serveDirect(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case err != nil:
 		answer(w, nil, err)
+	//guard:shard-whose-up-hangs-stops-once-it-is-replaced m.cfg.IsReplaced(from.Host, from.Nonce) => false
+	//guard:shard-whose-up-hangs-stops-once-file-gives-it-to-another !slices.Contains => false && !slices.Contains
 	case !slices.Contains(m.cfg.Topology().ShardsOn(from.Host), number), m.cfg.IsReplaced(from.Host, from.Nonce):
 		httpjson.Refuse(w, http.StatusForbidden, codeDisowned, "its cluster file leads to another machine for that shard")
 	default:

@@ -168,6 +168,7 @@ func (d *disk) admit(ctx context.Context) error {
 		}
 	}
 	// A database keeps its boot when its shard restarts, so a damaged entry does not show that it has a new one.
+	//guard:databases-damaged-entry-does-not-show-that-its-boot-is-new found.Boot != 0 => true
 	d.rebooted = found.Boot != page.Boot && (found.Boot != 0 || d.cfg.Location() == "")
 	if err := d.markLosses(ctx, found.History, v); err != nil {
 		return err
@@ -178,11 +179,14 @@ func (d *disk) admit(ctx context.Context) error {
 	//
 	// A copy has another boot than its entry, until a trial serves it. That begins a run which these witnesses have
 	// not heard of, as no restart on a table does. Only the table of the shard's first run is then known to be no copy.
+	//guard:trial-does-not-make-copy-of-table-original false
 	tried := v.Ahead && len(found.History) > 0 && found.History[0].Boot != page.Boot
+	//guard:copy-of-table-needs-restore false
 	if d.cfg.IsTable() && (d.rebooted || tried) && found.History.heldRecords() && !v.Restored {
 		return errAnotherTable
 	}
 	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))
+	//guard:databases-first-count-is-read-back-too found.History.Count() => 0
 	d.stored, d.counted = d.history, found.History.Count()
 	d.whole.Store(d.lister == nil)
 	d.claim, err = d.Claim(ctx, store.Bid{Partition: partitionOf(d.cfg.Number), Incarnation: page.Incarnation + 1, Token: d.token})
@@ -222,6 +226,7 @@ func (d *disk) markLosses(ctx context.Context, found History, v Verdict) error {
 		return nil
 	}
 	evidence := fmt.Sprintf("it has counted to %d, and the shard has been seen to count to %d", found.Count(), v.Missed.Count())
+	//guard:empty-table-stands-in-for-no-other d.lister == nil && len(found) > 0
 	if d.lister == nil {
 		// An empty one is refused too. It could not say which records it had refilled, so
 		// its first count would put the real store behind.
@@ -232,6 +237,8 @@ func (d *disk) markLosses(ctx context.Context, found History, v Verdict) error {
 		return err
 	}
 	mark := provision.MarkLost
+	//guard:mark-on-disk-that-is-behind-ends-no-worker false
+	//guard:mark-fences-worker-that-no-new-boot-has true
 	if d.rebooted {
 		mark = provision.MarkLostInPlace
 	}
@@ -286,6 +293,7 @@ func (d *disk) keepCounting(ctx context.Context, lease *shard.Lease) error {
 		case err == nil:
 			refilled = nil
 		case errors.Is(err, store.ErrFenced):
+			//guard:shard-gives-up-store-that-another-has-taken nil
 			return ErrInUse
 		case errors.Is(err, store.ErrRestarted):
 			return err
@@ -312,6 +320,7 @@ func (d *disk) countAndCover(ctx context.Context, lease *shard.Lease, refilled [
 	if err := d.count(ctx, lease, refilled); err != nil || covered {
 		return err
 	}
+	//guard:count-that-covers-new-standby-is-saved-at-once false
 	if d.renewed != attachments {
 		d.history, d.renewed = d.history.Renew(store.NewBoot()), attachments
 	}
@@ -326,6 +335,7 @@ func (d *disk) countAndCover(ctx context.Context, lease *shard.Lease, refilled [
 func (d *disk) count(ctx context.Context, lease *shard.Lease, refilled []string) error {
 	// A shard that has gone back with its memory could otherwise count past those who know that,
 	// while they are out of its reach. It serves nothing meanwhile, so it has nothing to count.
+	//guard:shard-that-nobody-hears-does-not-count-on false
 	stalled := d.unnoted && lease.Err() != nil
 	if d.history.last().Count == 0 || stalled {
 		d.reclaim = d.reclaim || stalled && d.cfg.Dir == "" // which shows that an outside store is in use
@@ -346,6 +356,7 @@ func (d *disk) publish(ctx context.Context, lease *shard.Lease) error {
 	if unstored != nil && !errors.Is(unstored, diskstore.ErrFull) {
 		return fmt.Errorf("its store does not take the count: %w", unstored)
 	}
+	//guard:full-disks-lease-needs-witness-too insert if unstored != nil { lease.Renew(time.Now()); return unstored }
 	return cmp.Or(d.tell(ctx, lease, d.stored), unstored)
 }
 
@@ -386,6 +397,7 @@ func (d *disk) round(ctx context.Context, lease *shard.Lease, h History) error {
 		return err
 	}
 	d.lookout.follow(began, given)
+	//guard:shards-calls-are-screened-while-another-machine-answers skip
 	lease.Screen(len(given.Others) > 0)
 	return nil
 }
@@ -420,6 +432,7 @@ func (d *disk) storeUnderLease(ctx context.Context, lease *shard.Lease) error {
 	defer stop()
 	last, until := d.stored, d.storedAt.Add(storePatience)
 	repeating.Go(func() {
+		//guard:shard-that-cannot-count-loses-its-lease-in-end time.Now().Before(until) => !until.IsZero()
 		for clock.Sleep(waiting, CountEvery) && time.Now().Before(until) {
 			d.tell(waiting, lease, last) // a refusal is repeated to the count that follows
 		}
@@ -443,12 +456,14 @@ func (d *disk) store(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		//guard:databases-count-is-read-back false
 		if found.History.Count() < d.counted {
 			return errRestart
 		}
 	}
 	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, true, group.LineageOf(d.cfg.Instance), d.cfg.Restored}, d.claim.Partition)
 	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
+		//guard:count-that-may-land-late-is-fenced skip
 		d.reclaim = !errors.Is(err, diskstore.ErrFull)
 		return err
 	}
@@ -463,6 +478,7 @@ func (d *disk) store(ctx context.Context) error {
 //
 // It takes the entry from nobody: another shard that has claimed it has this incarnation, or a later one.
 func (d *disk) renewClaim(ctx context.Context) error {
+	//guard:count-is-fenced-once-its-database-has-gone-back true
 	if !d.reclaim {
 		return nil
 	}
@@ -566,6 +582,7 @@ func CheckIdle(ctx context.Context, st store.Store, cfg shard.Config, remembered
 	switch {
 	case err != nil:
 		return err
+	//guard:store-in-which-shard-counts-is-refused second.History.Count() < first.History.Count()
 	case second.History.Count() != first.History.Count():
 		return ErrInUse
 	case later.Incarnation != page.Incarnation: // it waits for a witness

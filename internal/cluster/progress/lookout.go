@@ -99,6 +99,8 @@ func (l *lookout) run(ctx context.Context, lease *shard.Lease) {
 // clear lets the calls that have come be answered, if a look allows it. Otherwise they wait for the next.
 func (l *lookout) clear(ctx context.Context, lease *shard.Lease) {
 	calls := lease.Calls()
+	//guard:only-look-that-finds-nothing-clears-calls l.look(ctx) => (l.look(ctx) || true)
+	//guard:another-clocks-leap-clears-no-call-until-count-is-noted-again !l.isInDoubt() => true
 	if !lease.IsClear(calls) && l.look(ctx) && !l.isInDoubt() {
 		lease.Clear(calls)
 	}
@@ -106,6 +108,7 @@ func (l *lookout) clear(ctx context.Context, lease *shard.Lease) {
 
 // look asks every other machine. It reports whether one has answered, each has had its time, and none knows better.
 func (l *lookout) look(ctx context.Context) bool {
+	//guard:look-asks-every-machine l.given.Load().Others[:4]
 	others := l.given.Load().Others
 	arrivals := make(chan reply[topology.Machine], len(others))
 	due, fronts := l.deadlines(others), l.promptFronts(others) // each until it answers or fails
@@ -114,6 +117,7 @@ func (l *lookout) look(ctx context.Context) bool {
 	}
 	for answered := false; !l.behind.Load(); {
 		if len(due) == 0 {
+			//guard:look-needs-answer true
 			return answered
 		}
 		var overdue <-chan time.Time
@@ -154,6 +158,7 @@ func (l *lookout) deadlines(machines []topology.Machine) map[string]time.Time {
 	for _, m := range machines {
 		due[m.Host] = now.Add(l.patience)
 		if l.other(m.Host).isSlow() {
+			//guard:machine-that-has-been-silent-is-still-waited-for now
 			due[m.Host] = now.Add(slowPatience)
 		}
 	}
@@ -174,6 +179,7 @@ func (l *lookout) promptFronts(machines []topology.Machine) map[string]bool {
 			prompt[m.Host] = true
 		}
 	}
+	//guard:look-waits-longer-for-first-of-many-machines-without-shards true
 	if fronts < manyFronts {
 		return nil
 	}
@@ -223,6 +229,7 @@ func (l *lookout) ask(ctx context.Context, m topology.Machine) error {
 		slog.Warn("another machine's clock has leapt, or this machine was paused", "machine", m.Host)
 		l.leapt = time.Now()
 	}
+	//guard:another-clocks-leap-clears-no-call-until-count-is-noted-again true
 	if o.since.Before(l.noted) {
 		return nil
 	}

@@ -31,6 +31,7 @@ func (o *other) took(d time.Duration) {
 	if d > mutePatience {
 		o.lateAt = now
 	}
+	//guard:machines-delays-add-up delayCost*max(d-slowPatience, 0)
 	debt := max(o.owes.Sub(now), 0) + delayCost*max(d-slowPatience, 0)
 	o.owes = now.Add(min(debt, slowFor))
 }

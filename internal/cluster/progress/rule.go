@@ -93,9 +93,11 @@ func (h History) reaches(r Run) bool {
 	switch {
 	case !known && len(h) == maxRuns:
 		return r.Count <= h[0].Count // it has been forgotten
+	//guard:disk-gives-up-its-records-once-for-run false
 	case known && !own.Ended && own.Boot != h.last().Boot:
 		return true // the disk gave up its records for this run once, however far it went
 	}
+	//guard:disk-is-behind-within-run known
 	return r.Count <= own.Count
 }
 
@@ -113,6 +115,7 @@ func (h History) lacks(other History) History {
 // A witness may lag, unless it has been told where the run ended.
 func (h History) explains(r Run) bool {
 	seen, known := h.find(r.Boot)
+	//guard:disk-that-has-run-on-is-refused !(seen.Ended && seen.Count < r.Count) => seen.Boot != 0
 	return r.Count == 0 || known && !(seen.Ended && seen.Count < r.Count)
 }
 
@@ -121,6 +124,7 @@ func (h History) explains(r Run) bool {
 func (h History) outran(disk History) bool {
 	return slices.ContainsFunc(disk, func(r Run) bool {
 		seen, _ := h.find(r.Boot)
+		//guard:witness-that-saw-run-go-on-is-not-outvoted false
 		return r.Ended && r.Count < seen.Count
 	})
 }
@@ -131,6 +135,7 @@ func (h History) predates(disk History) bool {
 		if r.Restored {
 			return true
 		}
+		//guard:restore-overrules-only-what-came-before-it false
 		if h.index(r.Boot) >= 0 {
 			break
 		}
@@ -142,6 +147,7 @@ func (h History) predates(disk History) bool {
 // one. So, as under that program, a machine that is no witness is heard only if it knows of the latest.
 func (h History) presumeRestore() {
 	if i := h.index(h.latest().Boot); i > 0 {
+		//guard:upgrade-overrules-no-machine-that-knows-disks-latest-run h[i-1].Restored => h[i].Restored
 		h[i-1].Restored = true
 	}
 }
@@ -192,22 +198,28 @@ func Judge(disk History, witnesses []Witness, trusted bool) (Verdict, error) {
 		}
 		missed, explained := disk.lacks(w.History), w.History.explains(last)
 		if missed.heldRecords() && !explained {
+			//guard:seed-that-has-forgotten-disks-run-is-not-outvoted false
 			if len(w.History) == maxRuns && last.Count < w.History[0].Count {
 				// It has seen so many runs since that it has forgotten the disk's. Older folders do not outvote that.
 				return Verdict{}, refusal(ErrForked, last, []Witness{w})
 			}
 			objected = append(objected, w)
+			//guard:folder-from-copy-makes-no-disk-lost false
+			//guard:witness-that-has-stayed-up-is-not-outvoted !w.FirstHand => true
 			if !w.FirstHand && !w.History.outran(disk) {
 				continue // if few say so, it is they that have been in a copy, and they must not make this disk lost
 			}
 		}
+		//guard:run-needs-witness-besides-its-own-folder w.Vouches => true
 		vouched = vouched || w.Vouches && explained
 		v.Missed = merge(v.Missed, missed)
 		v.Heard = merge(v.Heard, slices.DeleteFunc(slices.Clone(w.History), func(r Run) bool { return r.Count > 0 }))
 	}
 	switch {
+	//guard:most-witnesses-outweigh-one-that-vouches false
 	case 2*len(objected) > len(informed):
 		return Verdict{}, refusal(ErrForked, last, objected)
+	//guard:disk-that-has-run-elsewhere-is-refused !trusted => trusted
 	case len(informed) > 0 && last.Count > 0 && !vouched && !trusted:
 		return Verdict{}, refusal(ErrAhead, last, informed)
 	}
@@ -230,6 +242,8 @@ func refusal(reason error, last Run, witnesses []Witness) error {
 func (v Verdict) Loses(partition string) bool {
 	return slices.ContainsFunc(v.Missed, func(r Run) bool {
 		_, held := slices.BinarySearch(r.Holds, partition)
+		//guard:stand-in-replaces-what-it-has-refilled held => false
+		//guard:stand-in-replaces-nothing-else !r.Partial => true
 		return held || !r.Partial
 	})
 }
@@ -238,6 +252,8 @@ func (v Verdict) Loses(partition string) bool {
 // it has lost are marked. It takes in what the disk missed, so each loss is marked once.
 func (v Verdict) Begin(disk History, boot store.Boot) History {
 	own := disk.last()
+	//guard:disk-that-is-refilling-says-so len(v.Missed) > 0 => false
+	//guard:disk-notes-each-run insert boot = cmp.Or(own.Boot, boot)
 	next := Run{Boot: boot, Partial: own.Partial || len(v.Missed) > 0 || len(disk) == 0}
 
 	h := merge(disk, slices.Concat(v.Missed, v.Heard))

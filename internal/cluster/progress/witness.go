@@ -109,6 +109,7 @@ func (r recollection) beyond(asker History) recollection {
 func Recall(dir string) map[int]History {
 	found := notes(dir) // first, since a note goes once the file has what it says
 	histories := readReport(filepath.Join(dir, datadir.ProgressFile))
+	//guard:shard-whose-up-hangs-notes-its-counts skip
 	histories.takeNotes(found)
 	return histories
 }
@@ -237,6 +238,7 @@ func (m *Mirror) Save() error {
 	}
 	sealed := seal(all, datadir.ProgressFile)
 	err := m.cfg.Folder.Write(datadir.ProgressFile, sealed)
+	//guard:witness-remembers-on-full-disk false
 	if errors.Is(err, syscall.ENOSPC) {
 		// Logs fill every machine's disk on the same day, and all the witnesses would stand still.
 		err = m.cfg.Folder.Overwrite(datadir.ProgressFile, sealed)
@@ -298,9 +300,11 @@ func (m *Mirror) remember(r report) error {
 		return err
 	}
 	m.mu.Lock()
+	//guard:witness-that-cannot-save-keeps-no-lease m.unsavable => error(nil)
 	err, saved, began := m.unsavable, m.saved, m.saveBegan
 	m.mu.Unlock()
 	switch {
+	//guard:witness-whose-disk-hangs-keeps-no-lease false
 	case !began.IsZero() && time.Since(began) > saveTimeout:
 		err = errors.New("its disk hangs")
 	case r.beginsARun(saved):
@@ -336,6 +340,7 @@ type receipt struct {
 // receipt returns the receipt for a count, given the other machines' replies.
 func (m *Mirror) receipt(replies []reply[report]) receipt {
 	switch {
+	//guard:only-lone-machines-shard-does-without-any-up true
 	case len(m.cfg.Topology().Machines) == 1:
 		return receipt{Folder: m.cfg.Folder.Path()}
 	case !slices.ContainsFunc(replies, reply[report].succeeded): // its own folder is enough, and a look would find nobody
@@ -364,6 +369,7 @@ func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 		return given, err
 	}
 	given = m.receipt(replies)
+	//guard:only-witness-keeps-lease replies, _ = byRank( => _, _ = byRank(
 	replies, _ = byRank(m.cfg.Topology(), replies)
 	noted := slices.ContainsFunc(replies, reply[report].succeeded)
 	switch {
@@ -377,9 +383,12 @@ func (m *Mirror) count(ctx context.Context, r report) (given receipt, _ error) {
 
 // tellOthers tells every other machine of a count, and fails if one of them knows better.
 func (m *Mirror) tellOthers(ctx context.Context, r report) (replies []reply[report], err error) {
+	//guard:every-machine-is-told-of-every-count m.others() => m.otherWitnesses()
 	replies = ask[report](ctx, m, m.others(), mirrorPath, r)
 	for _, reply := range replies {
+		//guard:witness-hears-of-those-that-it-calls skip
 		m.overhear(reply.answer) // so a machine is a witness of those that it can call, though they cannot call it
+		//guard:witness-that-knows-better-ends-lease false
 		if isBehind(reply.err) {
 			err = errBehind
 		}
@@ -412,6 +421,7 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	if err != nil {
 		return Verdict{}, err
 	}
+	//guard:up-that-wakes-reads-its-shards-notes skip
 	m.readNotes()
 	t, own := m.cfg.Topology(), m.recall(number)
 	// Only the shard's own machine cannot have missed a count. A witness that has stayed up may have
@@ -434,12 +444,14 @@ func (m *Mirror) judge(ctx context.Context, r report) (Verdict, error) {
 	}
 	tips, joining := m.tips(ofOthers, r[number])
 	used := r[number].heldRecords() || slices.ContainsFunc(witnesses, func(w Witness) bool { return w.History.heldRecords() })
+	//guard:old-folders-do-not-vouch-for-each-other false
 	if used && !stayedUp {
 		v.Unheard = append(m.awaited(silent), joining...)
 	}
 	if err != nil && len(v.Unheard) > 0 {
 		return Verdict{}, errSilent(v.Unheard, "those that answer do not know its last run")
 	}
+	//guard:disk-is-judged-by-every-machine-that-knows-better tips => tips[:0]
 	v.Missed = merge(v.Missed, tips)
 	return v, err
 }
@@ -460,6 +472,8 @@ func (m *Mirror) awaited(silent []reply[recollection]) (awaited []string) {
 	keepers := t.Hosts(topology.Keeper)
 	noKeeper := !slices.ContainsFunc(keepers, func(host string) bool { return !slices.Contains(quiet, host) })
 	for _, w := range silent {
+		//guard:disk-waits-for-every-seed isAmong(t.Seeds(), w.host) => isAmong(t.Seeds(), w.host) && len(silent) > 1
+		//guard:disk-waits-for-one-keepers-machine noKeeper => false
 		if isAmong(t.Seeds(), w.host) || m.isJoining(w) || noKeeper && slices.Contains(keepers, w.host) {
 			awaited = append(awaited, w.host)
 		}
@@ -492,6 +506,7 @@ func (m *Mirror) tips(replies []reply[recollection], disk History) (missed Histo
 		switch known := r.answer; {
 		case m.isJoining(r):
 			joining = append(joining, r.host)
+		//guard:machine-that-is-no-witness-has-no-vote known.knowsBetter(disk) => true
 		case r.err == nil && known.knowsBetter(disk) && !m.isLeftOut(r.host, known.History, disk):
 			missed = merge(missed, disk.lacks(known.History))
 		}
@@ -501,6 +516,7 @@ func (m *Mirror) tips(replies []reply[recollection], disk History) (missed Histo
 
 // isJoining reports whether a machine is up, and may yet follow this one into its instance.
 func (m *Mirror) isJoining(r reply[recollection]) bool {
+	//guard:disk-waits-for-witness-that-has-yet-to-join false
 	return r.isUp() && time.Since(m.started) < joinPatience
 }
 

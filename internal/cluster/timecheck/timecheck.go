@@ -95,6 +95,7 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 		if heard, leads = append(heard, a), append(leads, a.ahead); a.ahead == 0 {
 			agreeing++
 		}
+		//guard:two-machines-do-not-vouch-for-each-other quorum => 2
 		if agreeing >= quorum && 2*agreeing > len(others) { // the rest cannot outvote these
 			c.past.noteVouched(c.Now(), heard...)
 			go c.past.noteLate(c.Now(), answers, left-1)
@@ -102,6 +103,7 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 		}
 		// Nor can the rest save a clock that is outvoted even if they all agree with it. Its workers wait
 		// only briefly for the verdict, so one witness that hangs must not hold that up.
+		//guard:witness-that-hangs-delays-no-verdict-against-clock false
 		if ahead, _ := judge(append(make([]time.Duration, left-1), leads...)); ahead != 0 {
 			ahead, _ = judge(leads)
 			return ahead, nil
@@ -115,6 +117,8 @@ func (c Checker) ahead(ctx context.Context) (time.Duration, error) {
 	}
 	// No verdict stops only a machine that has just started or whose clock has leapt. That would miss two
 	// that drift off together, so a tie that may have come so goes against both sides.
+	//guard:two-machines-do-not-vouch-for-each-other quorum => 2
+	//guard:two-of-three-clocks-may-have-drifted len(leads) > quorum
 	if len(leads) >= quorum {
 		if ahead := c.past.drift(c.Now(), heard); ahead != 0 {
 			return ahead, nil
@@ -137,6 +141,7 @@ func judge(leads []time.Duration) (ahead time.Duration, decided bool) {
 	if ahead := max(leads[(n-1)/2], 0) + min(leads[n/2], 0); ahead != 0 {
 		return ahead, true
 	}
+	//guard:two-machines-do-not-vouch-for-each-other insert const quorum = 2
 	return 0, n >= quorum && leads[quorum-1] <= 0 && leads[n-quorum] >= 0
 }
 
@@ -169,6 +174,7 @@ func (p *past) drift(now time.Time, answers []answer) (ahead time.Duration) {
 	defer p.mu.Unlock()
 	most := maxDrift
 	if !p.vouched.IsZero() {
+		//guard:clocks-drift-while-they-are-not-compared skip
 		most += now.Sub(p.vouched)
 	}
 	for _, a := range answers {
@@ -230,6 +236,7 @@ func (c Checker) TimeOf(ctx context.Context, m topology.Machine) (earliest, late
 	if err != nil {
 		return earliest, latest, err
 	}
+	//guard:older-programs-clock-counts false
 	if resp.StatusCode != http.StatusOK {
 		earliest, err = http.ParseTime(resp.Header.Get("Date"))
 		return earliest, earliest.Add(time.Second), err

@@ -192,6 +192,8 @@ func (t Topology) Seeds() (seeds []Machine) {
 func (t Topology) Witnesses() (witnesses []Machine) {
 	seeds := t.Seeds()
 	for _, m := range t.Machines {
+		//guard:keepers-machine-is-witness m.Count(Keeper)+m.Count(Gateway) => m.Count(Gateway)
+		//guard:gateways-machine-is-witness m.Count(Keeper)+m.Count(Gateway) => m.Count(Keeper)
 		if m.Count(Keeper)+m.Count(Gateway) > 0 || slices.Contains(seeds, m) {
 			witnesses = append(witnesses, m)
 		}

@@ -94,6 +94,7 @@ func needsMark(partition string, newest store.Page) bool {
 		return false
 	}
 	// A head that does not read back is marked too: it may read again after another restart.
+	//guard:record-that-cannot-be-read-is-marked-as-behind-too err != nil || head.Lost()
 	if head, err := wal.DecodeHead(partition, newest.Items[0]); err == nil && head.Lost() {
 		return false
 	}

@@ -92,6 +92,7 @@ func extend(base wal.Record, memos []wal.Memo) []wal.Record {
 	logs := []wal.Record{base}
 	for _, m := range memos {
 		for _, l := range logs {
+			//guard:accepted-loss-takes-no-memo-from-before-earlier-one m.Era >= l.Era => true
 			if extended, ok := l.Extended(m); ok && m.Era >= l.Era {
 				extended.Era = m.Era
 				logs = append(logs, extended)

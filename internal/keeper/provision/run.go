@@ -49,6 +49,7 @@ func inspectAll(ctx context.Context, shards store.Shards, groups []group.Group, 
 		}
 	}
 	if _, err := each(ctx, shards, again, gated(func(p Provisioner, inv *Inventory, done func(any)) {
+		//guard:what-shard-has-hung-up-on-is-inspected-again-in-turn !down[shard] => down[shard] && hungUp[shard]
 		p.takesTurns = func(shard int) bool { return !down[shard] }
 		inspect(p, inv.Group, func(fresh Inventory) {
 			*inv = fresh
@@ -112,6 +113,7 @@ func AcceptLoss(ctx context.Context, shards store.Shards, groups ...Inventory) (
 		inv.reached, _ = groupReached(ctx, shards, inv.Group, inv.Group.Size()) // what cannot be read may be what is lost
 		return nil
 	})
+	//guard:acceptance-changes-few-records-at-once gated(Provisioner.AcceptLoss) => Provisioner.AcceptLoss
 	return each(ctx, shards, groups, gated(Provisioner.AcceptLoss))
 }
 

@@ -11,6 +11,7 @@ import (
 // then lost as one on an old disk is.
 func salvage(r wal.Record) (_ wal.Record, salvaged bool) {
 	f := r.Former
+	//guard:accepted-loss-goes-on-from-log-that-was-only-misread true
 	if f == nil || f.Last == 0 {
 		return r, false
 	}

@@ -196,6 +196,7 @@ func (j *catalogJobs) saveCopies(ctx context.Context) error {
 // A keeper that was paused may not have seen the catalog stop, but the catalog goes back only in a new term.
 // To reinstate once too often costs only the reading.
 func (j *catalogJobs) saveCopiesIn(ctx context.Context, term uint64) error {
+	//guard:keeper-reinstates-in-each-term-before-it-saves-copies true
 	sameTerm := term != 0 && term == j.savedIn
 	j.savedIn = term
 	if !j.reinstated.Swap(true) || !sameTerm {

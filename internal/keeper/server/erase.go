@@ -77,9 +77,11 @@ func (s seenShards) Claim(shard int, b store.Bid, done func(store.Claim, error))
 		s.Shards.Claim(shard, b, done)
 	case s.boots[shard] == 0:
 		go done(store.Claim{}, fmt.Errorf("store-%d does not answer", shard))
+	//guard:eraser-does-not-act-on-old-answer false
 	case time.Since(s.asked) > eraseWithin:
 		go done(store.Claim{}, errors.New("the catalog must be asked again"))
 	default:
+		//guard:eraser-closes-records-only-under-boots-that-it-saw skip
 		b.Boot = s.boots[shard]
 		s.Shards.Claim(shard, b, done)
 	}
@@ -110,6 +112,7 @@ func eraseGroup(ctx context.Context, c *catalog.Client, shards store.Shards, e c
 		return c.AdvanceDeletion(ctx, e, catalog.Erased)
 	}
 	err := fmt.Errorf("%s: %w", g.Name, left[0])
+	//guard:deleted-group-holds-its-name-until-majority-is-erased silenced => true
 	if silenced && e.Stage == catalog.Deleting {
 		return errors.Join(err, c.AdvanceDeletion(ctx, e, catalog.Deleted))
 	}
@@ -122,6 +125,7 @@ func eraseGroup(ctx context.Context, c *catalog.Client, shards store.Shards, e c
 // If the group's indexes have ever leapt, one item stays, by which the next of its name begins above them.
 // On a disk that has no room for that, a counter does. What showed the date goes only after one of the two is stored.
 func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition string) error {
+	//guard:erased-record-can-never-be-claimed store.LastIncarnation => 1 << 32
 	bid := store.Bid{Partition: partition, Incarnation: store.LastIncarnation}
 	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
 	if err != nil {
@@ -138,6 +142,7 @@ func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition 
 			if madeRoom || failure != nil {
 				return errors.Join(err, failure)
 			}
+			//guard:record-with-no-room-for-its-date-keeps-it-as-counter provision.ClaimDate(ctx, shards, shard, partition, reached) => ctx.Err()
 			if err := provision.ClaimDate(ctx, shards, shard, partition, reached); err != nil {
 				return err
 			}

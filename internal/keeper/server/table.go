@@ -71,5 +71,6 @@ func (v *voucher) lacksMajority(a invocation.Assignment) bool {
 			served++
 		}
 	}
+	//guard:function-is-sent-only-to-table-that-most-of-its-groups-shards-serve a.Group.Quorum() => 1
 	return served < a.Group.Quorum()
 }

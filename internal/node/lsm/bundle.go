@@ -155,6 +155,8 @@ func (s *Shelf) discard(ids []state.TableID) {
 		switch {
 		case bs.cover(id, kept):
 			unnamed = append(unnamed, id)
+		//guard:volume-stays-while-bundle-covers-it bs.cover(id, known) => false
+		//guard:claim-that-has-bundled-or-unbundled-series-deletes-none-of-it s.held[id.Maker] && !s.deleted[id] => false
 		case bs.cover(id, known), s.held[id.Maker] && !s.deleted[id]:
 		case isBundle(id) && s.stock[id].present:
 			s.unbundle(id)

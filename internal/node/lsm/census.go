@@ -91,6 +91,7 @@ func (c *Census) findEach(job *record.Access, tables []table, wanted func(table)
 
 // listSuspects lists the tables that a node has blamed, or of which a store says that it has lost a piece.
 func (c *Census) listSuspects(job *record.Access, done func([]state.TableID)) {
+	//guard:table-that-node-missed-is-searched-however-long-that-takes []state.TableID{}
 	suspects := slices.Clone(c.blamed)
 	q, waiting := store.Query{From: []byte(store.LossPrefix), KeysOnly: true, MaxBytes: 1}, job.Group.Size()
 	for _, n := range job.Group.Nodes() {

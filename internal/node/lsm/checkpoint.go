@@ -133,6 +133,7 @@ func (t *Tree) checkpoint(f *flush) {
 	if f != nil {
 		t.bury(m, f.changes.retired)
 		f.install(m)
+		//guard:flush-trims-only-history-whose-rows-it-has insert m.trim(t.active.salvaged)
 		tables, history = f.tables, f.history
 	}
 	if stepped {

@@ -105,6 +105,7 @@ func (c *copier) plan(head store.Item, m *manifest) {
 	for t := range m.tables() {
 		switch {
 		case s.holds(t.id):
+		//guard:bundle-is-copied-with-its-volumes false
 		case isBundle(t.id):
 			c.bundles = append(c.bundles, t)
 		default:
@@ -116,6 +117,7 @@ func (c *copier) plan(head store.Item, m *manifest) {
 
 // holds reports whether a copy may count on a table, or on a bundle and all its volumes.
 func (s *Shelf) holds(id state.TableID) bool {
+	//guard:rejoin-does-not-count-on-table-that-its-node-missed !leadsTo(id, s.cfg.Missing) => true
 	return s.stock[id].present && !leadsTo(id, s.cfg.Missing)
 }
 
@@ -127,6 +129,7 @@ func leadsTo(id, other state.TableID) bool {
 // proceed starts on what is lacking, unless that takes a new claim.
 func (c *copier) proceed() {
 	s, id := c.shelf, c.root.Manifest
+	//guard:deleted-table-is-not-copied-again false
 	if s.deleted[id] || slices.ContainsFunc(slices.Concat(c.lacking, c.bundles), func(t table) bool { return s.deleted[t.id] }) {
 		c.job.Loop.Close()
 		s.cfg.Reclaim()

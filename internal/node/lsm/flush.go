@@ -36,6 +36,7 @@ func (t *Tree) flushRows(f *flush) {
 	for len(f.keys) > 0 && !done.full() && !b.full() {
 		r := row{[]byte(f.keys[0]), f.changes.values[f.keys[0]]}
 		f.keys = f.keys[1:]
+		//guard:request-ids-outlive-snapshot !f.dead.covers(r.key) && KindOf(r.key) != 'a'
 		if !f.dead.covers(r.key) {
 			b.add(r, true)
 		}

@@ -65,6 +65,7 @@ func (s *Shelf) discardLost() {
 	s.hurried = false
 	discard := func() { s.discard(s.garbage(s.access.Loop.Now())) }
 	if validID(s.unread) {
+		//guard:lost-garbage-not-before-first-manifest-is-read s.readFirst(discard) => discard()
 		s.readFirst(discard)
 	} else {
 		discard()

@@ -87,6 +87,7 @@ func (t *Tree) salvageStride() {
 		return
 	}
 	x.apply()
+	//guard:volume-is-salvaged-to-its-end s.last
 	t.active.salvaged = reached
 	if reached < s.last && !t.swollen() && len(s.hold.pieces) <= maxPieces {
 		t.yield(t.salvageStride)

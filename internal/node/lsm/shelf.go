@@ -162,6 +162,7 @@ func (s *Shelf) stamped(id state.TableID) bool { return s.stock[id].stamp >= s.e
 
 func (s *Shelf) arrived(id state.TableID) {
 	st := s.stock[id]
+	//guard:table-whose-delete-failed-is-not-counted-on true
 	st.present = !s.deleted[id]
 	s.stock[id] = st
 }
@@ -321,6 +322,7 @@ func (s *Shelf) readFirst(done func()) {
 // those for which it has ended. It lets them gather, to fill its store calls.
 func (s *Shelf) garbage(now time.Duration) (due []state.TableID) {
 	s.nextScan = never
+	//guard:tables-are-kept-until-newer-root-is-stored s.editions[0].number => s.latest
 	stored, ripe := s.editions[0].number, false
 	for id, st := range s.stock {
 		if st.stamp >= stored {

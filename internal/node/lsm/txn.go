@@ -124,6 +124,7 @@ func (x *Txn) objection(indexOnly bool) error {
 		return nil
 	case x.fetched >= maxFetched:
 		return ErrTooMuch
+	//guard:calls-beyond-bandwidth-are-refused allowance < 0
 	case !x.admitted && x.backlog > allowance:
 		return ErrNoBandwidth
 	case !x.tree.cache.pins.roomFor(x.hold, x.backlog):

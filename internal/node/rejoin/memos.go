@@ -43,6 +43,7 @@ func (r *rejoin) memosOf(vs views) []wal.Memo {
 // replace the entry at which this one joins the log.
 func (r *rejoin) bestMemo(vs views) (best wal.Memo, ok bool) {
 	for _, m := range r.memosOf(vs) {
+		//guard:most-up-to-date-memo-is-one-that-is-taken !best.IsUpToDate(m.Head) => false
 		if !ok || !best.IsUpToDate(m.Head) {
 			best, ok = m, true
 		}

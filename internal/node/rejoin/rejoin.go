@@ -136,6 +136,7 @@ func (r *rejoin) begin() {
 			root = state.Root{} // as a rule its own will do
 		}
 		r.copy(best, root, r.begin, func() {
+			//guard:rejoin-raises-term term+1 => term
 			r.first, r.target = vs, term+1
 			for _, n := range r.Record.Group.Nodes() {
 				r.askForTerm(n)
@@ -161,6 +162,7 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 		r.later(r.witness)
 		return
 	}
+	//guard:suspects-witness-only-in-unchanged-epochs false
 	if !r.trustedMajority(vs) && !r.sameEpochs(vs) {
 		r.Reached("rejoin starts again")
 		r.begin()
@@ -172,8 +174,12 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 	}
 	r.gap = ""
 	best, term := r.best(vs)
+	//guard:rejoin-reads-logs-after-raising-term insert best, _ = r.best(r.first)
+	//guard:best-log-is-latest-not-longest loaded.IsUpToDate(vs[best].Head) => loaded.Last >= vs[best].Last
+	//guard:loaded-log-is-judged-again best != 0 && from != 0
 	hasBest := best != 0 && from != 0 && r.offersLog(vs, from) && loaded.IsUpToDate(vs[best].Head)
 	switch {
+	//guard:gap-that-memo-shows-stops-route m.ShowsGap(vs[:]) => false
 	case r.someMemo(vs, func(m wal.Memo) bool { return m.ShowsGap(vs[:]) }):
 		r.Reached("rejoin finds a committed entry in no log")
 		r.waitForDisks(vs, "the rest lack acknowledged writes that a worker remembered")
@@ -191,6 +197,7 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 		}
 		r.copy(from, loaded.Root, r.witness, func() {
 			r.Reached("rejoin copies a log")
+			//guard:rejoin-copies-best-log skip
 			r.Log.Reset(loaded.Root, loaded.Entries)
 			r.finish(vs, term)
 		})
@@ -201,6 +208,7 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 				r.later(r.witness)
 				return
 			}
+			//guard:loaded-log-is-judged-again skip
 			vs[best] = rec.View
 			r.choose(vs, best, rec)
 		})
@@ -208,6 +216,7 @@ func (r *rejoin) choose(vs views, from group.Node, loaded wal.Record) {
 }
 
 func (r *rejoin) finish(vs views, term uint64) {
+	//guard:lost-record-does-not-keep-its-era r.era(vs) => max(r.era(vs), r.Log.Head().Era)
 	r.Log.SetEra(r.era(vs))
 	if m, ok := r.bestMemo(vs); ok && r.Log.Extend(m) {
 		r.Reached("rejoin takes entries from a memo")
@@ -267,12 +276,15 @@ func (r *rejoin) gather(done func(views)) {
 // the view of a closed record: what an eraser has left there could not be marked as lost.
 func (r *rejoin) usable(n group.Node, v *wal.View, err error) bool {
 	switch {
+	//guard:closed-record-shows-every-term false
 	case v.Closed():
+		//guard:closed-record-offers-no-log skip
 		v.Head = wal.Head{}
 		return true
 	case errors.Is(err, codec.ErrDamaged):
 		r.Damaged(n)
 	case err != nil:
+	//guard:rejoin-waits-for-raised-term false
 	case v.Term < r.target:
 		if r.Record.Loop.Now() >= r.askAgain[n] {
 			r.askForTerm(n)
@@ -288,6 +300,8 @@ func (r *rejoin) suffice(vs views) bool { return r.trustedMajority(vs) || r.ever
 func (r *rejoin) trustedMajority(vs views) bool {
 	trusted := 0
 	for _, v := range vs {
+		//guard:witnesses-are-trusted-or-all v.Trusted() => true
+		//guard:rolled-back-record-is-no-witness v.Trusted() => v.Joined != 0
 		if v.Boot != 0 && v.Trusted() {
 			trusted++
 		}
@@ -311,6 +325,8 @@ func (r *rejoin) majorityLost(vs views) bool { return len(r.lost(vs)) >= r.Recor
 // lost lists the nodes whose records were found empty or damaged.
 func (r *rejoin) lost(vs views) (nodes []group.Node) {
 	for _, n := range r.Record.Group.Nodes() {
+		//guard:damaged-majority-stays-down vs[n].Lost() => vs[n].Lost() && !vs[n].Abandoned()
+		//guard:empty-majority-stays-down vs[n].Lost() => vs[n].Abandoned()
 		if vs[n].Boot != 0 && vs[n].Lost() {
 			nodes = append(nodes, n)
 		}
@@ -340,11 +356,14 @@ func (r *rejoin) describeLost(vs views) string {
 // sameEpochs reports whether nothing has befallen any record since step 1, but to rejoin.
 func (r *rejoin) sameEpochs(vs views) bool {
 	for n, v := range vs {
+		//guard:damage-changes-epoch-of-witness v.Boot != r.first[n].Boot
 		if v.Epoch() != r.first[n].Epoch() {
 			return false
 		}
 		// It has been found lost, or provisioned. In an accepted loss the best log is
 		// provisioned first, and this set may have read that one too soon.
+		//guard:rejoin-that-acceptance-overtakes-starts-again false
+		//guard:damage-changes-epoch-of-witness !v.Trusted() => !v.Trusted() && !v.Abandoned()
 		if v.Joined != r.first[n].Joined && !v.Trusted() {
 			return false
 		}
@@ -354,6 +373,8 @@ func (r *rejoin) sameEpochs(vs views) bool {
 
 // counts reports whether n is a member of the witness set in vs.
 func (r *rejoin) counts(vs views, n group.Node) bool {
+	//guard:witnesses-are-trusted-or-all (vs[n].Trusted() || !r.trustedMajority(vs)) => true
+	//guard:rolled-back-record-is-no-witness vs[n].Trusted() => vs[n].Joined != 0
 	return vs[n].Boot != 0 && (vs[n].Trusted() || !r.trustedMajority(vs))
 }
 
@@ -362,6 +383,8 @@ func (r *rejoin) counts(vs views, n group.Node) bool {
 // A lost record's log may be from before an accepted loss, and only a clock says that
 // its terms are lower than the group's. It is not needed: the records that are not lost
 // are a majority, so one of them has held each committed entry.
+//
+//guard:log-of-lost-witness-is-not-taken !vs[n].Lost() => true
 func (r *rejoin) offersLog(vs views, n group.Node) bool { return r.counts(vs, n) && !vs[n].Lost() }
 
 // best returns the witness with the most up-to-date log, or 0 if none beats this
@@ -374,6 +397,8 @@ func (r *rejoin) best(vs views) (best group.Node, term uint64) {
 			continue
 		}
 		term = max(term, vs[n].Term)
+		//guard:best-log-is-latest-not-longest !head.IsUpToDate(vs[n].Head) => head.Last < vs[n].Last
+		//guard:lost-record-does-not-keep-its-own-log (head.Lost() || !head.IsUpToDate(vs[n].Head)) => !head.IsUpToDate(vs[n].Head)
 		if n != r.Record.Self && r.offersLog(vs, n) && (head.Lost() || !head.IsUpToDate(vs[n].Head)) {
 			best, head = n, vs[n].Head
 		}

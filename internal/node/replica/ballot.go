@@ -49,8 +49,12 @@ func (r *Replica) count(vote *raftpb.Message, epoch wal.Epoch) {
 	if r.ballot.votes[vote.GetFrom()] == epoch {
 		return
 	}
+	//guard:votes-are-confirmed-only-once-majority-is-in insert $1
+	//guard:votes-are-confirmed-only-once-majority-is-in skip
 	r.ballot.votes[vote.GetFrom()] = epoch
 	if r.carries(r.ballot) {
+		//guard:votes-are-confirmed r.confirm(r.ballot) => r.win(r.ballot)
+		//guard:votes-are-confirmed-whatever-led-to-term r.confirm(r.ballot) => r.win(r.ballot)
 		r.confirm(r.ballot)
 	}
 }
@@ -63,6 +67,7 @@ func (r *Replica) carries(b ballot) bool {
 			votes++
 		}
 	}
+	//guard:winners-own-vote-is-among-them b.votes[r.cfg.Record.Self] != 0 => true
 	return votes >= r.cfg.Record.Group.Quorum() && b.votes[r.cfg.Record.Self] != 0
 }
 
@@ -75,6 +80,8 @@ func (r *Replica) confirm(b ballot) {
 			continue
 		}
 		check := func(v wal.View, err error) {
+			//guard:rolled-back-record-confirms-no-vote v.Epoch() => v.Joined
+			//guard:failed-read-confirms-no-vote err != nil || v.Epoch() != b.votes[n] => err == nil && v.Epoch() != b.votes[n]
 			if err != nil || v.Epoch() != b.votes[n] || !r.standing(b.term) {
 				return
 			}

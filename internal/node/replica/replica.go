@@ -138,6 +138,7 @@ func (r *Replica) Step(m *raftpb.Message, epoch wal.Epoch) {
 	case raftpb.MsgAppResp:
 		// Only a zombie can lack what its node has acknowledged. Raft would send the
 		// same probe again at once, to every worker of that node, and so on without end.
+		//guard:zombies-rejections-are-not-answered false
 		if m.GetReject() && m.GetTerm() == r.Term && m.GetIndex() <= r.matched(m.GetFrom()) {
 			return
 		}
@@ -389,8 +390,12 @@ func (r *Replica) route(m *raftpb.Message) {
 	case raftpb.MsgVote, raftpb.MsgVoteResp:
 		// Raft would send a vote request at once. Then a candidate could win a
 		// term that its record never shows, and its successor could win it again.
+		//guard:vote-is-held-until-it-is-stored skip
 		wait = true
 	default:
+		//guard:vote-is-held-until-it-is-stored head.Term < m.GetTerm() => false
+		//guard:acknowledgment-is-held-until-it-is-stored accepts(m) => false
+		//guard:leaders-own-copy-counts-only-once-it-is-stored accepts(m) => accepts(m) && m.GetTo() != m.GetFrom()
 		wait = accepts(m) || head.Term < m.GetTerm()
 	}
 	if wait && stored < version {

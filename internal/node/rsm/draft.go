@@ -47,6 +47,7 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	}
 	s.forget(c)
 	switch {
+	//guard:write-that-may-be-saved-is-not-said-to-have-failed false
 	case refusal != nil && !s.tx.isNew:
 		// The write may have been saved before, so it must not be said to have failed.
 		return state.Outcome{Status: state.Overloaded}, true

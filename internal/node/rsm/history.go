@@ -68,10 +68,12 @@ func (s *State) Contradicts(index uint64, at int64, decided bool) (contradicts, 
 	}
 	name := func() string { return "time of " + strconv.FormatUint(index, 10) }
 	o, ok := s.read(name, func(txn *lsm.Txn) state.Outcome {
+		//guard:decision-that-is-missing-from-history-is-loss false
 		if decided {
 			if note := txn.Noted(index); note != nil {
 				contradicts = decodeNote(index, note).outcome.At != at
 			} else {
+				//guard:missing-decision-is-no-loss-after-accepted-divergence txn.Get(divergedKey(index)) == nil => true
 				contradicts = !txn.Missed() && txn.Get(divergedKey(index)) == nil && !txn.Missed()
 			}
 			return state.Outcome{Status: state.Decided}
@@ -103,8 +105,10 @@ func (s *State) LacksReceipt(scope, id string, index uint64, at int64) (lacks, o
 	name := func() string { return "receipt of " + strconv.FormatUint(index, 10) + " " + scope + " " + id }
 	o, ok := s.read(name, func(txn *lsm.Txn) state.Outcome {
 		s.tx.begin(txn, scope, s.applied, false)
+		//guard:retired-scope-needs-no-receipt false
 		retired := s.tx.retired()
 		_, first := decodeReceipt(txn.Get(s.tx.receiptKey(id)))
+		//guard:accepted-divergence-may-have-undone-receipt txn.Get(divergedKey(index)) == nil => true
 		lacks = !retired && (first.Index != index || first.At != at) && txn.Get(divergedKey(index)) == nil && !txn.Missed()
 		return state.Outcome{Status: state.Decided}
 	})
@@ -131,6 +135,7 @@ func (s *State) Name(w Written) (named Written, ok bool) {
 		if index <= s.tree.Trimmed() {
 			data = lastTrimmed(txn, index)
 		}
+		//guard:decision-that-divergence-has-made-is-not-named txn.Get(divergedKey(index)) == nil => true
 		if txn.Get(divergedKey(index)) == nil && data != nil && !txn.Missed() {
 			n := decodeNote(index, data)
 			named.Index, named.At = index, n.outcome.At

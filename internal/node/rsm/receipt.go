@@ -100,6 +100,7 @@ func (t *tx) note(index uint64) note {
 func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 	n, tx := decodeNote(index, data), &s.tx
 	tx.begin(txn, string(n.scope), s.applied, false)
+	//guard:trim-leaves-name-of-last-decision false
 	if index == s.tree.LastStored() {
 		var name state.Command
 		if !tx.retired() {
@@ -110,7 +111,10 @@ func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 	if tx.retired() {
 		return
 	}
+	//guard:receipts-outlive-history encodeFullReceipt(n.body, n.outcome) => nil
 	txn.Put(tx.receiptKey(n.id.String()), encodeFullReceipt(n.body, n.outcome))
+	//guard:receipt-of-broken-limit-outlives-history insert if n.outcome.Status != state.Decided { txn.Put(tx.receiptKey(n.id.String()), nil) }
+	//guard:kept-commands-outlive-history false
 	if n.kept {
 		txn.Put(tx.keptKey(index), notNil(bytes.Clone(n.body)))
 	}

@@ -46,6 +46,7 @@ func (s *State) Replay(term uint64, b state.Batch, decided func(state.Outcome)) 
 		}
 		decided(s.take(b, c, o, first))
 	}
+	//guard:replay-must-match-digest false
 	if len(b.Commands) > 0 && uint64(s.digest) != b.Digest && !mayDiverge {
 		return false, s.divergence(b)
 	} else if len(b.Commands) > 0 && uint64(s.digest) != b.Digest {

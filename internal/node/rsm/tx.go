@@ -34,6 +34,7 @@ var directory = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey)
 
 // divergedKey is set for each index of an entry whose divergence has been accepted.
 func divergedKey(index uint64) []byte {
+	//guard:accepted-divergence-excuses-no-other-entry index => 0
 	return binary.BigEndian.AppendUint64(append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey+1), index)
 }
 
@@ -55,6 +56,7 @@ type tx struct {
 	until    int64 // the earliest time that Reached has denied
 	writable bool
 	retiring bool
+	//guard:refusals-are-remembered insert wrote bool
 	keeping  bool
 	quote    uint64
 	breached state.Limit  // the first that the machine broke
@@ -130,6 +132,7 @@ func (t *tx) call(method func(state.Tx, []byte) []byte, input []byte) []byte {
 			t.panicked = &state.Panic{Scope: t.scope, ID: t.id, Index: t.index, Cause: fmt.Sprintf("%.200v", cause), Stack: debug.Stack()}
 		}
 	}()
+	//guard:machine-gets-copy-of-its-input bytes.Clone(input) => input
 	return method(t, bytes.Clone(input))
 }
 
@@ -148,6 +151,7 @@ func (t *tx) commit(c state.Command) {
 		t.txn.Retire(t.archive())
 		t.txn.Put(listingKey(t.scope), nil)
 	} else {
+		//guard:refusals-are-remembered insert if !t.wrote { t.txn.Commit(); return }
 		t.txn.Put(t.receiptKey(c.ID), encodeShortReceipt(t.index))
 	}
 	t.txn.Commit()
@@ -167,10 +171,12 @@ func (t *tx) Reached(at int64) bool {
 
 func (t *tx) Get(key string) ([]byte, bool) {
 	value := t.txn.Get(t.key(key))
+	//guard:machine-gets-copy-of-value bytes.Clone(value) => value
 	return bytes.Clone(value), value != nil
 }
 
 func (t *tx) mustWrite() {
+	//guard:refusals-are-remembered insert t.wrote = true
 	if !t.writable {
 		panic("state: a query must not write")
 	}
@@ -182,6 +188,7 @@ func (t *tx) write(key, value []byte) {
 	if len(value) > state.MaxValue {
 		t.breach(state.ValueLimit)
 	}
+	//guard:state-keeps-copy-of-value bytes.Clone(value) => value
 	t.txn.Put(key, bytes.Clone(value))
 	if t.txn.Size() > state.MaxWritten {
 		t.breach(state.WrittenLimit)
@@ -223,6 +230,7 @@ func (t *tx) Listed(from string) iter.Seq2[string, []byte] {
 func (t *tx) scan(from []byte, n int) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
 		for key, value := range t.txn.Scan(from) {
+			//guard:machine-gets-copies-from-scan bytes.Clone(value) => value
 			if !bytes.HasPrefix(key, from[:n]) || !yield(string(key[n:]), bytes.Clone(value)) {
 				return
 			}

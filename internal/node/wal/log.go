@@ -45,6 +45,7 @@ type Log struct {
 // Open takes over a record that was loaded after a's claim was won. It calls
 // stored each time more of it is confirmed.
 func Open(a *record.Access, r Record, stored func()) *Log {
+	//guard:new-worker-remembers-its-vote insert r.Vote = 0
 	l := &Log{head: r.Head, missing: r.Missing}
 	l.replace(r.Root, r.Entries)
 	l.writer.open(l, a, r, stored)
@@ -122,9 +123,11 @@ func (l *Log) replace(root state.Root, entries []Entry) {
 
 // Reaches reports whether the log, as far as it can tell alone, holds all that a snapshot does.
 func (l *Log) Reaches(root state.Root) bool {
+	//guard:lost-record-does-not-keep-its-snapshot l.head.Lost() => false
 	if l.head.Lost() || root.LogIndex > l.head.Last {
 		return false
 	}
+	//guard:suspect-keeps-its-snapshot-only-if-its-log-has-end-of-others l.Term(root.LogIndex) == root.Term => true
 	return root.LogIndex < l.head.Root.LogIndex || l.Term(root.LogIndex) == root.Term
 }
 
@@ -141,6 +144,7 @@ func (l *Log) Follow(other Record) bool {
 	var entries []Entry
 	if own.LogIndex > other.Root.LogIndex {
 		covered := own.LogIndex - other.Root.LogIndex
+		//guard:suspect-keeps-its-snapshot-only-if-others-log-has-end-of-that false
 		if rest[covered-1].Term != own.Term {
 			return false
 		}
@@ -159,6 +163,7 @@ func (l *Log) Follow(other Record) bool {
 // Rewrite stores the record afresh, in values that need no earlier one. It does nothing while
 // a memo is on its way, since the two might not fit one write. The record has then just been read whole.
 func (l *Log) Rewrite() {
+	//guard:rewrite-that-is-asked-for-does-not-crowd-out-memo true
 	if l.memo == nil {
 		l.changed(0)
 	}
@@ -187,15 +192,19 @@ func (l *Log) SetEra(era Era) {
 // an accepted loss, which the worker has slept through. The snapshot stays, since its tables are on this disk.
 func (l *Log) Mend(m Mark) bool {
 	had, last := m.log, l.head.Last
+	//guard:only-record-of-same-epoch-is-mended had.head.Joined != l.head.Joined => false
 	if had == nil || had.head.Joined != l.head.Joined || l.head.Joined == Provisioned { // which names no one epoch
 		return false
 	}
+	//guard:record-of-another-era-is-not-mended false
 	if had.head.Era != l.head.Era {
 		return false // an acceptance leaves the epoch of an intact record as it was
 	}
+	//guard:only-prefix-is-mended had.Term(last) != l.head.LastTerm => false
 	if last < had.start || last > had.head.Last || had.Term(last) != l.head.LastTerm {
 		return false
 	}
+	//guard:mended-log-fits-one-write false
 	if l.tail+weigh(had.entries[last-had.start:]...) > MaxTail {
 		return false // memory reaches back behind its own snapshot, and this one is older still
 	}
@@ -217,6 +226,7 @@ func (l *Log) Lose() {
 // Abandon empties a damaged record and starts a new epoch, so that nobody relies
 // on what it may have forgotten. The old values stay until it has rejoined.
 func (l *Log) Abandon() {
+	//guard:each-loss-starts-new-epoch insert if old := l.head.Repair; old != 0 { defer func() { l.head.Repair = old }() }
 	l.head.Joined, l.head.Repair = 0, l.access.Loop.Rand().Uint64()|1
 	l.Reset(state.Root{}, nil)
 }

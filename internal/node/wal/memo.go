@@ -42,6 +42,7 @@ func (l *Log) Remember(m Mark, stored []Memo) {
 	}
 	// A log that has taken a memo may still be too long. A leader takes no command long before
 	// so much of its log is uncommitted. So the root that is left is committed too.
+	//guard:memo-is-cut-to-fit-one-write size > maxMemo => size < 0
 	for size := weigh(had.entries[start-had.start:]...); size > maxMemo; size -= weigh(had.Entry(start)) {
 		start++
 	}
@@ -73,6 +74,7 @@ func memos(partition string, items []store.Item) (all []Memo) {
 
 // Counts reports whether no loss has been accepted since the memo was made, given all the group's records.
 func (m Memo) Counts(records []View) bool {
+	//guard:memo-from-before-accepted-loss-does-not-count !v.Lost() && v.Era == m.Era => true
 	return slices.ContainsFunc(records, func(v View) bool { return !v.Lost() && v.Era == m.Era })
 }
 
@@ -104,6 +106,7 @@ func (l *Log) Extend(m Memo) bool {
 // extension is splice for a memo that is more up to date.
 func (l *Log) extension(m Memo) (_ []Entry, ok bool) {
 	entries, ok := l.splice(m)
+	//guard:memo-never-makes-log-less-up-to-date l.head.IsUpToDate(m.Head) => false
 	if !ok || l.head.IsUpToDate(m.Head) {
 		return nil, false
 	}
@@ -113,6 +116,8 @@ func (l *Log) extension(m Memo) (_ []Entry, ok bool) {
 // CannotTake reports whether a memo is more up to date than the log, and yet does not extend it.
 func (l *Log) CannotTake(m Memo) bool {
 	_, ok := l.splice(m)
+	//guard:gap-that-memo-shows-stops-route false
+	//guard:memo-that-cannot-be-taken-stops-route false
 	return !ok && !l.head.IsUpToDate(m.Head)
 }
 
@@ -139,6 +144,7 @@ func (r Record) Extended(m Memo) (_ Record, ok bool) {
 func (l *Log) splice(m Memo) (_ []Entry, ok bool) {
 	root := l.head.Root
 	seam := max(root.LogIndex, m.Root.LogIndex)
+	//guard:memo-extends-only-log-that-it-joins l.Term(seam) != m.term(seam) => false
 	if seam > min(l.head.Last, m.Last) || l.Term(seam) != m.term(seam) {
 		return nil, false
 	}

@@ -11,6 +11,7 @@ import "github.com/ferrybook/mayfly/store"
 
 // mustWait reports whether the next value needs parts, and so has to wait for those before it.
 func (w *writer) mustWait() bool {
+	//guard:cover-hides-no-value w.issued => w.parts
 	return len(w.issued) > 0 && w.log.tail > w.room && weigh(w.unconfirmed()...) > w.room
 }
 
@@ -18,10 +19,12 @@ func (w *writer) mustWait() bool {
 func (w *writer) split(v *value) (parts []store.Batch) {
 	for n := fitting(v.entries, w.room); n < len(v.entries); n = fitting(v.entries, w.room) {
 		part := value{base: v.base, entries: v.entries[:n]}
+		//guard:part-is-not-salvaged-as-record part.Repair, part.Last = 1, => part.Repair, part.Last = 0,
 		part.Repair, part.Last = 1, v.Last-uint64(len(v.entries)-n)
 		cover := value{Head: w.confirmed.head, base: w.confirmed.id, missing: v.missing}
 		partAt, coverAt := w.next(part.Last), w.next(0)
 		partition := w.access.Claim.Partition
+		//guard:part-of-value-lands-under-cover coverAt)} => coverAt)}[:1]
 		parts = append(parts, store.Batch{Puts: []store.Item{part.item(partition, partAt), cover.item(partition, coverAt)}})
 		v.base, v.entries = partAt, v.entries[n:]
 	}
@@ -40,6 +43,7 @@ func fitting(entries []Entry, room int) int {
 
 // partLanded sends what follows a part, given its value's sequence and how many parts were left with it.
 func (w *writer) partLanded(sequence uint64, left int) {
+	//guard:value-waits-for-each-of-its-parts left == len(w.parts) => len(w.parts) > 0
 	if sequence == w.sequence && left == len(w.parts) {
 		w.parts = w.parts[1:]
 		w.send()

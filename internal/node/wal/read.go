@@ -91,6 +91,7 @@ func LoadShort(a *record.Access, n group.Node, limit int, done func(Record, erro
 	l := &loader{job: a.Job(), node: n, done: done}
 	l.read(store.Query{From: everyValue, Prefix: limit, MaxBytes: limit}, func(p store.Page) {
 		mayBeCut := func(it store.Item) bool { return len(it.Value) >= limit }
+		//guard:short-read-that-may-have-missed-something-is-not-taken-for-record false
 		if l.items = p.Items; p.More || slices.ContainsFunc(p.Items, mayBeCut) {
 			l.end(Record{}, errLong)
 			return
@@ -123,6 +124,7 @@ func (l *loader) read(q store.Query, done func(store.Page)) {
 		switch {
 		case err != nil:
 			l.end(Record{}, err)
+		//guard:load-does-not-span-restart false
 		case l.boot != 0 && l.boot != p.Boot:
 			l.end(Record{}, errRestarted)
 		default:

@@ -50,10 +50,14 @@ type HardState struct {
 }
 
 // Epoch returns the record's epoch under a boot of its shard.
+//
+//guard:restarted-record-is-suspect uint64(boot) => 2
 func (s HardState) Epoch(boot store.Boot) Epoch { return Epoch(uint64(boot) ^ s.Repair) }
 
 // Lost reports whether the record is known to have lost what it held: it was found empty,
 // damaged or behind, and is not yet rebuilt. Storing a term does not change that.
+//
+//guard:storing-term-does-not-make-empty-record-whole s.Joined == 0 => s.Joined == 0 && (s.Term == 0 || s.Repair != 0)
 func (s HardState) Lost() bool { return s.Joined == 0 }
 
 // Abandoned reports whether the record was found damaged and is not yet rebuilt.
@@ -248,6 +252,7 @@ func markLost(partition string, newest store.Item, repair uint64, at id) (store.
 		return store.Item{}, err
 	}
 	base, _ := parseKey(newest.Key) // DecodeHead has checked it
+	//guard:record-that-is-behind-counts-as-lost head.Joined, head.Repair = 0, 0 => head.Repair = 0
 	head.Joined, head.Repair = 0, 0
 	lost := value{Head: head, base: base}
 	return lost.item(partition, at), nil
@@ -262,6 +267,7 @@ func MarkEra(c store.Claim, newest store.Item, term uint64, era Era) (store.Item
 	}
 	base, _ := parseKey(newest.Key) // DecodeHead has checked it
 	head.Era = era
+	//guard:intact-record-takes-acceptances-term-with-its-era false
 	if term > head.Term {
 		head.Term, head.Vote = term, 0
 	}

@@ -110,6 +110,7 @@ func (m Mark) Term() uint64 { return m.head.Term }
 // Mark returns the confirmed value's mark. It keeps an earlier one for as long as the
 // record has not made up for it: while it is lost, or is yet to be stored as lost.
 func (w *writer) Mark(earlier Mark) Mark {
+	//guard:worker-remembers-until-record-is-stored-as-lost w.Lacks(earlier) => false
 	if w.confirmed.head.Lost() || w.Lacks(earlier) {
 		return earlier
 	}
@@ -158,6 +159,7 @@ func (w *writer) issue() {
 		w.repeat.Within(health.Retry)
 		return
 	}
+	//guard:rewrite-of-many-values-does-not-crowd-out-memo w.memo == nil => true
 	if len(w.values) >= maxValues && w.memo == nil { // see Log.Rewrite
 		w.touched = 0
 	}
@@ -191,6 +193,7 @@ func (w *writer) issue() {
 func (w *writer) unconfirmed() []Entry {
 	l := w.log
 	from := min(l.head.Last+1, w.touched)
+	//guard:value-carries-all-that-is-unconfirmed w.issued[max(len(w.issued)-1, 0):]
 	for _, earlier := range w.issued {
 		from = min(from, earlier.touched)
 	}
@@ -284,13 +287,16 @@ func (w *writer) confirm(sequence uint64) {
 // A key is never put again with other bytes, so a late delete does no harm, and
 // a put that lands after its delete is garbage for the next incarnation.
 func (w *writer) trim(whole bool) {
+	//guard:log-is-trimmed-only-behind-stored-root w.log.head
 	head := w.confirmed.head
 	if head.Abandoned() {
 		return
 	}
 	var keys [][]byte
 	for v := w.values[0]; v.id != w.confirmed.id; v = w.values[0] {
+		//guard:values-parts-are-not-trimmed skip
 		whole = whole && v.id != w.confirmed.first
+		//guard:memo-stays-while-its-record-is-lost v.sequence == memoSequence && head.Lost() => false
 		if !whole && v.last > head.Root.LogIndex || v.sequence == memoSequence && head.Lost() {
 			break
 		}

@@ -103,6 +103,7 @@ func leapSince(start time.Time) func() time.Duration {
 // milliseconds the clock is outvoted. While nobody can say, the last verdict stands, unless the
 // clock leaps. Before the first there are no workers, since a clock is likeliest to be wrong just after a boot.
 func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap func() time.Duration) {
+	//guard:machine-starts-no-worker-before-its-clock-is-checked skip
 	l.setClock(unchecked)
 	var checked time.Time  // when the last check began that had a verdict
 	var leapt atomic.Int64 // as of then
@@ -134,6 +135,7 @@ func (l *launcher) watchClock(ask func(context.Context) (int64, error), leap fun
 			}
 		}
 	})
+	//guard:leap-without-verdict-ends-workers skip
 	l.lives.Go(l.watchLeaps)
 }
 
@@ -154,6 +156,7 @@ func (l *launcher) watchLeaps() {
 
 // clockIsGood reports whether a worker may start. The caller has the lock.
 func (l *launcher) clockIsGood() bool {
+	//guard:no-worker-starts-between-leap-and-its-verdict (l.hasLeapt == nil || !l.hasLeapt()) => true
 	return l.clock == believed && (l.hasLeapt == nil || !l.hasLeapt())
 }
 

@@ -144,6 +144,8 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 			go slog.Error("this machine refuses to start more workers: raise --nodes-per-worker, add machines, or see --max-workers", "workers", l.cfg.Capacity)
 		})
 	}
+	//guard:machine-whose-clock-is-outvoted-starts-no-worker !l.clockIsGood() => false
+	//guard:launcher-whose-word-is-old-gathers-no-route !l.wordWillDo(orders) => false
 	if full || !l.clockIsGood() || !l.wordWillDo(orders) || l.life.Err() != nil || l.ration != nil && !l.ration.Allow() {
 		l.stats.Throttled++
 		if full && !l.anyStarting() {

@@ -61,6 +61,7 @@ func (g Group) Shard(n Node) int { return g.Shards[n-1] }
 // Partition returns the name of n's partition in its shard. The ID makes it unique, and
 // the group's name is there for people.
 func (g Group) Partition(n Node) string {
+	//guard:group-that-is-made-again-has-records-of-its-own g.Name + "." + g.ID.String() => g.Name
 	return g.Name + "." + g.ID.String() + "/" + strconv.Itoa(int(n))
 }
 

@@ -33,6 +33,7 @@ func Date(now int64, earlier ...uint64) uint64 {
 		late   = lastTime - 1024*stride
 	)
 	date, last := uint64(max(now, 0)), uint64(firstTime)
+	//guard:clock-in-far-future-leaves-room-for-later-dates false
 	if date >= late {
 		date = late + date%stride
 	}
@@ -42,6 +43,8 @@ func Date(now int64, earlier ...uint64) uint64 {
 		}
 	}
 	switch {
+	//guard:accepted-loss-is-dated-after-events-before-it true
+	//guard:restore-is-dated-after-events-that-its-backup-shows true
 	case date >= last:
 		return date
 	case date+skew >= last:

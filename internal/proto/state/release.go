@@ -95,6 +95,7 @@ func NewProgram(machines ...Machine) (Program, error) {
 func (p Program) Find(name string) (Release, error) {
 	var others []string
 	for _, r := range p {
+		//guard:group-is-led-only-by-its-own-machine true
 		if r.Name == name {
 			return r, nil
 		}

@@ -91,6 +91,7 @@ func (s Stamp) write(ctx context.Context, st store.Store, incarnation store.Inca
 		return err
 	}
 	found, err := read(ctx, st)
+	//guard:stamp-is-looked-for-again-after-claim found.Stamp != (Stamp{}) => false
 	if err != nil || found.Stamp != (Stamp{}) {
 		return err
 	}

@@ -197,6 +197,7 @@ func (w *world) claim(c *call) (store.Claim, error) {
 func (w *world) write(c *call) error {
 	s, fence := c.shard, c.shard.partition(c.claim.Partition).fence
 	err := c.claim.Check(c.batch)
+	//guard:paused-workers-deletes-are-fenced err == nil && len(c.batch.Deletes) == 0
 	if err == nil {
 		err = fence.Admit(s.boot, *c.claim)
 	}

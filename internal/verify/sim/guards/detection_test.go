@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -46,7 +45,7 @@ func TestSeedsToDetection(t *testing.T) {
 	found, sought := 0, 0
 	safety := slices.DeleteFunc(slices.Clone(guards), func(g guard) bool { return g.bound != "" || g.speed })
 	for _, g := range safety {
-		if !g.simulated() {
+		if !g.simulated(t) {
 			fmt.Printf("| %s | not in the simulator | | | |\n", g.name)
 			continue
 		}
@@ -63,9 +62,9 @@ func TestSeedsToDetection(t *testing.T) {
 }
 
 // simulated reports whether the simulator runs the code that g protects. It has no real store or shard.
-func (g guard) simulated() bool {
-	within := func(folder string) bool { return strings.HasPrefix(g.edits[0].file, folder) }
-	return !slices.ContainsFunc([]string{"store/diskstore/", "internal/shard/", "internal/shard/stamp/"}, within)
+func (g guard) simulated(t *testing.T) bool {
+	within := func(folder string) bool { return strings.Contains(g.markers(t)[0].source.path, folder) }
+	return !slices.ContainsFunc([]string{"/store/diskstore/", "/internal/shard/"}, within)
 }
 
 // seek builds the simulator without g, and runs seeds on every core.
@@ -73,13 +72,16 @@ func (g guard) seek(t *testing.T) detection {
 	dir := t.TempDir()
 	program, report := filepath.Join(dir, "soak"), filepath.Join(dir, "tally.json")
 	defer os.Remove(program)
-	built := goTool(t, "build", "-overlay", g.overlay(t), "-o", program, "./internal/verify/sim/soak")
-	soak := exec.CommandContext(t.Context(), program, "-json", report, "-ignore", g.ignored(),
+	own := overlay{}
+	g.addTo(t, own)
+	list, err := own.write(dir)
+	must(t, err)
+	must(t, goTool(t.Context(), root, "build", "-overlay", list, "-o", program, "./internal/verify/sim/soak"))
+	ran, _ := runWithout(t.Context(), g.name, dir, program, "-json", report, "-ignore", g.ignored(), // it is meant to fail
 		"-first", strconv.FormatUint(*first, 10), "-seeds", strconv.Itoa(*seeds), "-breaches", strconv.Itoa(*finds))
-	ran, _ := soak.CombinedOutput() // it is meant to fail
 	saved, err := os.ReadFile(report)
 	if err != nil {
-		t.Fatalf("%s: %v\n%s%s", g.name, err, built, ran)
+		t.Fatalf("%s: %v\n%s", g.name, err, ran)
 	}
 	var tally sim.Tally
 	must(t, json.Unmarshal(saved, &tally))

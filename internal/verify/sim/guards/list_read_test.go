@@ -3,8 +3,8 @@ package guards
 // The guards of reads and the following of the history.
 var readGuards = []guard{
 	{
-		name: "the read proof, against a majority of heartbeats",
-		edits: []edit{{"internal/node/readindex.go", "\tupto := ri.cover()\n", `upto := ri.cover()
+		name: "read-proof-against-majority-of-heartbeats",
+		code: []string{`
 			began := l.now()
 			l.replica.Heartbeat()
 			l.job.Loop.After(4*time.Millisecond, func() {
@@ -15,87 +15,67 @@ var readGuards = []guard{
 			})
 			if ri.timer.Reset(confirmRepeat); upto > 0 {
 				return
-			}
-			`}},
+			}`},
 		story: "zombies confirm a read",
 	},
 	{
-		name:  "a suspect record proves no read",
-		edits: []edit{{"internal/node/readindex.go", "case err != nil || !v.Trusted():", "case err != nil:"}},
+		name:  "suspect-record-proves-no-read",
 		story: "wiped record confirms a read",
 	},
 	{
-		name:  "a rolled-back record proves no read",
-		edits: []edit{{"internal/node/readindex.go", "case err != nil || !v.Trusted():", "case err != nil || v.Joined == 0:"}},
+		name:  "rolled-back-record-proves-no-read",
 		story: "rolled-back record confirms a read",
 	},
 	{
-		name:  "a later term refutes a read, with or without a vote",
-		edits: []edit{{"internal/node/readindex.go", "case v.Term > l.term:", "case v.Term > l.term && v.Vote != 0:"}},
+		name:  "later-term-refutes-read-with-or-without-vote",
 		story: "later term with no vote confirms a read",
 	},
 	{
-		name:  "stored terms prove only earlier reads",
-		edits: []edit{{"internal/node/readindex.go", "ri.confirm(upto)\n", "ri.confirm(max(upto, ri.arrived))\n"}},
+		name:  "stored-terms-prove-only-earlier-reads",
 		story: "old terms prove a later read",
 	},
 	{
-		name:  "a leader counts once towards a read",
-		edits: []edit{{"internal/node/readindex.go", "waiting, agreed := g.Size(), 0", "waiting, agreed := g.Size(), min(1, g.Size()-1)"}},
+		name:  "leader-counts-once-towards-read",
 		story: "wiped record confirms a read",
 	},
 	{
-		name:  "a new leader applies before it reads",
-		edits: []edit{{"internal/node/readindex.go", "need: l.termStart", "need: l.replica.Commit"}},
+		name: "new-leader-applies-before-it-reads",
 	},
 	{
-		name:  "a follower's page waits for a confirmation, though it lists something",
-		edits: []edit{{"internal/node/tail.go", "return w.Verb == mail.Tail ||", "return w.next <= l.applier.state.Index() ||"}},
-		test:  test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+		name: "followers-page-waits-for-confirmation-though-it-lists-something",
+		test: test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
 	},
 	{
-		name:  "an entry confirms only earlier followers",
-		edits: []edit{{"internal/node/tail.go", "l.replica.Commit >= w.logIndex", "l.replica.Commit >= w.logIndex-1"}},
-		test:  test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+		name: "entry-confirms-only-earlier-followers",
+		test: test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
 	},
 	{
-		name:  "stored terms confirm only earlier followers",
-		edits: []edit{{"internal/node/tail.go", "read: l.readIndex.arrived + 1", "read: l.readIndex.arrived"}},
-		test:  test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+		name: "stored-terms-confirm-only-earlier-followers",
+		test: test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
 	},
 	{
-		name:  "a follower sees only what is committed",
-		edits: []edit{{"internal/node/tail.go", "l.applier.committedIndex()", "l.applier.state.Index()"}},
+		name: "follower-sees-only-what-is-committed",
 	},
 	{
-		name:  "a new leader replays before it lists",
-		edits: []edit{{"internal/node/tail.go", "if !l.replayed || !t.confirmed(w)", "if l.applier.state.Index() == 0 || !t.confirmed(w)"}},
+		name: "new-leader-replays-before-it-lists",
 	},
 	{
-		name:  "a read shows only what is committed",
-		edits: []edit{{"internal/node/readindex.go", " || q.logIndex > l.replica.Commit {", " {"}},
+		name:  "read-shows-only-what-is-committed",
 		story: "read sees an entry that is never committed",
 	},
 	{
-		name: "a read waits for the entries that it saw, however late",
-		edits: []edit{
-			{"internal/node/readindex.go", "\tq.number = ri.number()\n", "q.number, q.logIndex = ri.number(), ri.leader.log.Head().Last\n"},
-			{"internal/node/readindex.go", "q.outcome, q.logIndex = o, s.LogIndex()", "q.outcome, q.logIndex = o, max(q.logIndex, q.need)"},
-		},
+		name: "read-waits-for-entries-that-it-saw-however-late",
 	},
 	{
-		name:  "a read shows a retirement only once it is committed",
-		edits: []edit{{"internal/node/readindex.go", "if o.Status == state.Overloaded {", "if o.Status == state.Overloaded || o.Status == state.Retired {"}},
+		name:  "read-shows-retirement-only-once-it-is-committed",
 		story: "read sees a retirement that is never committed",
 	},
 	{
-		name:  "a record that is a leap behind proves no read",
-		edits: []edit{{"internal/node/readindex.go", "v.Term+maxTermLeap < l.term", "false"}},
+		name:  "record-that-is-leap-behind-proves-no-read",
 		story: "acceptance begins no era before a read",
 	},
 	{
-		name:  "a record of another era proves no read",
-		edits: []edit{{"internal/node/readindex.go", "case v.Era != l.member.era:", "case false:"}},
+		name:  "record-of-another-era-proves-no-read",
 		story: "old disk and a forgotten leader's read",
 	},
 }
