@@ -196,3 +196,47 @@ func (r *incident) finish(into string) {
 		writeExchanges(r.t, filepath.Join(into, lostFile), r.lost)
 	}
 }
+
+func TestRecordIncidentOnFiveMachines(t *testing.T) {
+	if *incidentsToRecord == "" {
+		t.Skip("it only records")
+	}
+	bin = *incidentsToRecord
+	into := filepath.Join(oldFolders, "v2-restored-machines")
+	check(t, os.Mkdir(into, 0o755))
+	r := &incident{db: pgtest.New(t)}
+	s := oldSite(t, r.db.URL+"&pool_max_conns=4", 2)
+	machines := s.foundAll()
+	r.cluster = machines[0]
+	check(t, r.WaitReady(deadline(t)))
+	for _, route := range []string{"route-1", "route-2"} {
+		r.write("PUT", route+"/sailings/"+lastingSailing, `{"seats":300}`)
+	}
+	r.tradeOnBoth()
+	backup := filepath.Join(t.TempDir(), "backup")
+	succeeds(t, "", "backup", "--data", r.Dir, backup)
+	r.db.Run("pg_dump", "--format=custom", "--file=dump", r.db.URL)
+	r.writeInVain("route-1", "route-2")
+	killAll(machines)
+
+	r.db.Exec("CREATE DATABASE restored")
+	r.db.Run("pg_restore", "--dbname="+r.db.URLOf("restored"), "dump")
+	s = oldSite(t, r.db.URLOf("restored")+"&pool_max_conns=4", 2)
+	for i := range machines {
+		succeeds(t, "", "restore", backup, "--data", s.data(i), "--cluster", s.file(), "--machine", s.host(i))
+	}
+	machines = s.beginAll()
+	r.cluster = machines[0]
+	check(t, r.WaitReady(deadline(t)))
+	r.goOn()
+	killAll(machines)
+	r.db.Run("pg_dump", "--format=custom", "--file=dump", r.db.URLOf("restored"))
+	check(t, os.WriteFile(filepath.Join(into, databaseFile), must(os.ReadFile(filepath.Join(r.db.Dir, "dump"))), 0o644))
+	check(t, os.Mkdir(filepath.Join(into, "machines"), 0o755))
+	for i, m := range machines {
+		r.cluster = m
+		r.save(into)
+		check(t, os.Rename(filepath.Join(into, "data"), filepath.Join(into, "machines", fmt.Sprint(i+1))))
+	}
+	writeExchanges(t, filepath.Join(into, lostFile), r.lost)
+}
