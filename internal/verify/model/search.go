@@ -1,9 +1,10 @@
 package model
 
 import (
-	"hash/maphash"
 	"math/rand/v2"
 	"slices"
+
+	"github.com/ferrybook/mayfly/internal/verify/model/search"
 )
 
 // A Result is what a search found.
@@ -15,42 +16,14 @@ type Result struct {
 }
 
 // Exhaust visits every state within the bounds, or stops at the first violation.
-// It remembers states by a 64-bit hash.
 func (m *Model) Exhaust() Result {
-	var (
-		steps  = m.Steps()
-		seed   = maphash.MakeSeed()
-		seen   = map[uint64]struct{}{}
-		result Result
-		visit  func(s state) bool
-	)
-	visit = func(s state) (found bool) {
-		hash := maphash.Comparable(seed, s)
-		if _, ok := seen[hash]; ok {
-			return false
-		}
-		seen[hash] = struct{}{}
-		result.Violation = m.verdict(&s)
-		if result.Violation != None {
-			return true
-		}
-		next := s
-		for _, st := range steps {
-			if !m.take(&next, st) {
-				continue
-			}
-			if next != s && visit(next) {
-				result.Story = append(result.Story, st)
-				return true
-			}
-			next = s
-		}
-		return false
-	}
-	visit(m.start())
-	slices.Reverse(result.Story)
-	result.Story, result.States = m.shorten(result.Story), len(seen)
-	return result
+	story, states := search.Space[state, Step]{
+		Start:  m.start(),
+		Steps:  m.Steps(),
+		Take:   m.take,
+		Wanted: func(s *state) bool { return m.verdict(s) != None },
+	}.Exhaust()
+	return Result{Violation: m.Play(story), Story: search.Shorten(Story(story), m.Play), States: states}
 }
 
 // Sample runs the schedules of so many seeds, from a first, or stops at the first violation.
@@ -62,24 +35,9 @@ func (m *Model) Sample(first uint64, schedules int) (result Result) {
 		result.Schedules++
 	}
 	if result.Violation != None {
-		result.Story = m.shorten(w.story)
+		result.Story = search.Shorten(w.story, m.Play)
 	}
 	return result
-}
-
-// shorten drops steps from a story for as long as it ends in the same way.
-func (m *Model) shorten(story Story) Story {
-	ending := m.Play(story)
-	for before := 0; before != len(story); {
-		before = len(story)
-		for i := len(story) - 1; i >= 0; i-- {
-			shorter := slices.Concat(story[:i], story[i+1:])
-			if m.Play(shorter) == ending {
-				story = shorter
-			}
-		}
-	}
-	return story
 }
 
 // A walk is one random schedule. Steps drawn one by one would seldom finish an election, let alone
