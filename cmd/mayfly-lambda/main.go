@@ -9,10 +9,12 @@ import (
 	"github.com/aws/aws-lambda-go/lambdacontext"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/platform/lambda"
 )
 
 func main() {
+	text.TrimEnviron()
 	slog.SetDefault(lambdacontext.NewLogger()) // in the function's own format and level
 	runtime.Start(lambda.Handler(ledger.Ledger{}))
 }

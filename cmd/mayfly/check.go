@@ -1,10 +1,9 @@
 package main
 
 import (
-	"encoding/json"
-
 	"github.com/spf13/cobra"
 
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/verify/check"
 )
 
@@ -24,7 +23,7 @@ Several files are checked as one history; their clocks need not agree.`,
 				return err
 			}
 			if asJSON {
-				json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+				text.NewJSONEncoder(cmd.OutOrStdout()).Encode(report)
 			} else {
 				report.Print(cmd.OutOrStdout())
 			}

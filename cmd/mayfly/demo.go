@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
 
@@ -20,7 +19,11 @@ import (
 // bookFirstSeat is `up --demo`: it sells one seat, and says how to book the next.
 func bookFirstSeat(ctx context.Context, w io.Writer, info cluster.Info) error {
 	const route, name = "route-1", "morning"
-	cfg, curl := client.Config{Gateways: []string{info.Listen}, Token: os.Getenv(cluster.EnvToken)}, "curl -s"
+	security, err := auth.FromEnv(cluster.EnvToken)
+	if err != nil {
+		return err
+	}
+	cfg, curl := client.Config{Gateways: []string{info.Listen}, Token: security.Token}, "curl -s"
 	if cfg.Token != "" {
 		curl += ` -H "Authorization: Bearer $` + cluster.EnvToken + `"`
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/verify/bench"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
@@ -227,12 +227,13 @@ func (f *loadFlags) connect(ctx context.Context) (err error) {
 	}
 	var ca []byte
 	if f.ca != "" {
-		if ca, err = os.ReadFile(f.ca); err != nil {
+		if ca, err = text.ReadFile(f.ca); err != nil {
 			return err
 		}
 	}
-	f.target.AdminSecurity = auth.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN"), CA: string(ca)}
-	f.target.BookingSecurity = auth.Security{Token: os.Getenv("MAYFLY_TOKEN"), CA: string(ca)}
+	if err := f.target.Secure(string(ca)); err != nil {
+		return err
+	}
 	return f.target.Connect(ctx)
 }
 

@@ -13,9 +13,11 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/cli"
 	"github.com/ferrybook/mayfly/internal/base/logs"
+	"github.com/ferrybook/mayfly/internal/base/text"
 )
 
 func main() {
+	text.TrimEnviron()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
@@ -47,5 +49,6 @@ func rootCommand() *cobra.Command {
 	// Loading and testing.
 	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), mistakenWorkerCommand())
 
+	allowDays(root)
 	return root
 }

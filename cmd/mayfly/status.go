@@ -2,17 +2,16 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 )
 
@@ -38,7 +37,7 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 				return err
 			}
 			if asJSON {
-				enc := json.NewEncoder(cmd.OutOrStdout())
+				enc := text.NewJSONEncoder(cmd.OutOrStdout())
 				enc.SetIndent("", "  ")
 				return enc.Encode(view)
 			}
@@ -61,9 +60,12 @@ func (p *adminPort) addFlags(cmd *cobra.Command) {
 }
 
 func (p *adminPort) call(ctx context.Context, method, path string, in, out any) error {
-	security := auth.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN")}
+	security, err := auth.FromEnv("MAYFLY_ADMIN_TOKEN")
+	if err != nil {
+		return err
+	}
 	if p.caFile != "" {
-		pem, err := os.ReadFile(p.caFile)
+		pem, err := text.ReadFile(p.caFile)
 		if err != nil {
 			return err
 		}

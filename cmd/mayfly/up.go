@@ -66,7 +66,6 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 	return cmd
 }
 
-
 func announce(w io.Writer, info cluster.Info) {
 	counts := map[topology.Kind]int{}
 	for _, s := range info.Servers {

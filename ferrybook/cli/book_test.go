@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,8 +10,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"unicode"
 
 	"github.com/spf13/cobra"
+
+	"github.com/ferrybook/mayfly/ferrybook/client"
 )
 
 // run runs a command against a gateway, and returns what it printed.
@@ -69,5 +73,18 @@ func TestATTLOfZeroIsRefused(t *testing.T) {
 	}
 	if _, err := run(t, extendCommand(), gateway, "route-1", "morning", "b1", "--ttl", "0"); err == nil {
 		t.Error("extend took it")
+	}
+}
+
+func TestJSONEscapesWhatATerminalWouldActOn(t *testing.T) {
+	const customer = "Zoë\u009b2J\u0085\x7f\x1b"
+	var out strings.Builder
+	Printer{Out: &out, JSON: true}.Booking(client.Booking{Customer: customer})
+	if strings.ContainsFunc(strings.TrimSuffix(out.String(), "\n"), unicode.IsControl) {
+		t.Errorf("printed %q", out.String())
+	}
+	var b client.Booking
+	if err := json.Unmarshal([]byte(out.String()), &b); err != nil || b.Customer != customer {
+		t.Errorf("it reads back as %q: %v", b.Customer, err)
 	}
 }

@@ -76,7 +76,11 @@ func (c *counter) write(cmd *cobra.Command, run func(ctx context.Context, args [
 }
 
 func (c *counter) connect(args []string) (names [3]string, err error) {
-	c.config.Token = os.Getenv("MAYFLY_TOKEN")
+	security, err := auth.FromEnv("MAYFLY_TOKEN")
+	if err != nil {
+		return names, err
+	}
+	c.config.Token = security.Token
 	api, err := client.New(c.config)
 	if err != nil {
 		return names, err
@@ -106,7 +110,8 @@ func (c *counter) suggest(ctx context.Context, args []string, prefix string) []s
 // routeNames asks the admin port in its usual place: the booking API has no list
 // of routes.
 func routeNames(ctx context.Context) (names []string) {
-	api, err := httpjson.NewClient(auth.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN")})
+	security, _ := auth.FromEnv("MAYFLY_ADMIN_TOKEN") // a completion has nowhere to complain
+	api, err := httpjson.NewClient(security)
 	var list admin.Routes
 	if err != nil || api.Get(ctx, "127.0.0.1:8081", "/v1/routes", &list) != nil {
 		return nil

@@ -3,7 +3,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/base/text"
 )
 
 // A Printer writes answers for people, or as one line of JSON each.
@@ -23,7 +23,7 @@ type Printer struct {
 
 func (p Printer) print(answer any, format string, args ...any) error {
 	if p.JSON {
-		return json.NewEncoder(p.Out).Encode(answer)
+		return text.NewJSONEncoder(p.Out).Encode(answer)
 	}
 	_, err := fmt.Fprintf(p.Out, format+"\n", args...)
 	return err

@@ -35,7 +35,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode"
 
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
 
@@ -77,7 +79,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	var gateways []string
 	for _, g := range cfg.Gateways {
-		if !strings.Contains(g, "://") {
+		if g = text.Trim(g); !strings.Contains(g, "://") {
 			g = "http://" + g
 		}
 		if u, err := url.Parse(g); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
@@ -86,6 +88,9 @@ func New(cfg Config) (*Client, error) {
 		gateways = append(gateways, strings.TrimSuffix(g, "/"))
 	}
 	cfg.Gateways, cfg.Patience = gateways, cmp.Or(cfg.Patience, 30*time.Second)
+	if cfg.Token = text.Trim(cfg.Token); strings.ContainsFunc(cfg.Token, unicode.IsControl) {
+		return nil, errors.New("the token has a control character, which no request can carry")
+	}
 	if cfg.HTTP == nil {
 		cfg.HTTP = &http.Client{Transport: newTransport()}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -208,6 +209,11 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	} else if f.Changed("machine") || f.Changed("base-port") {
 		return errors.New("--machine and --base-port go with --cluster")
 	}
+	for _, list := range [][]string{s.Stores, s.NATS, s.Functions} {
+		for i := range list {
+			list[i] = text.Trim(list[i]) // as in "n1:4222, n2:4222"
+		}
+	}
 	if err := s.recallShape(f); err != nil {
 		return err
 	}
@@ -340,7 +346,7 @@ func (s *Settings) readFile(f *pflag.FlagSet) error {
 			continue
 		}
 		for _, value := range file.Settings[name] {
-			if err := f.Set(name, value); err != nil {
+			if err := f.Set(name, text.Trim(value)); err != nil {
 				return fmt.Errorf("%s: %w", s.File, err)
 			}
 		}

@@ -13,15 +13,16 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/port"
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
 
 func readFile(path string) (topology.File, error) {
-	text, err := os.ReadFile(path)
+	data, err := text.ReadFile(path)
 	if err != nil {
 		return topology.File{}, err
 	}
-	file, err := topology.Parse(text)
+	file, err := topology.Parse(data)
 	if err != nil {
 		return file, fmt.Errorf("%s: %w", path, err)
 	}
@@ -159,7 +160,10 @@ type door struct {
 // open reserves the door that a flag names. In a cluster file, an address with
 // no host is this machine's own if the door has a token, and loopback if not.
 func (p *ports) open(flag, addr, tokenVariable string) (door, error) {
-	security := auth.Security{Token: os.Getenv(tokenVariable)}
+	security, err := auth.FromEnv(tokenVariable)
+	if err != nil {
+		return door{}, err
+	}
 	if strings.HasPrefix(addr, ":") && p.basePort != 0 {
 		if security.Token != "" || auth.Loopback(p.self) {
 			addr = p.bind(net.JoinHostPort(p.self, addr[1:]))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
@@ -47,16 +48,19 @@ func (m *machine) makeLinks(k *keyring.Keyring) (l links, err error) {
 			return ""
 		}
 		var data []byte
-		if data, err = os.ReadFile(path); err == nil && len(data) == 0 {
+		if data, err = text.ReadFile(path); err == nil && len(data) == 0 {
 			err = fmt.Errorf("%s is empty", path) // which would turn a link's TLS off
 		}
 		return string(data)
 	}
 	public := func(tokenVariable string, d door) auth.Security {
+		tokens, unread := auth.FromEnv(tokenVariable)
+		err = cmp.Or(err, unread)
 		host, _, _ := net.SplitHostPort(d.address)
-		s := k.Public(os.Getenv(tokenVariable), slices.Compact([]string{host, m.self, "localhost", "127.0.0.1"})...)
+		s := k.Public(tokens.Token, slices.Compact([]string{host, m.self, "localhost", "127.0.0.1"})...)
+		s.OtherTokens, s.TokenFile = tokens.OtherTokens, tokens.TokenFile
 		if m.CertFile != "" {
-			s.Cert, s.Key = read(m.CertFile), read(m.KeyFile)
+			s.Cert, s.Key, s.CertFile, s.KeyFile = read(m.CertFile), read(m.KeyFile), m.CertFile, m.KeyFile
 		}
 		return s
 	}
@@ -106,13 +110,6 @@ func (m *machine) gateway() live.Gateway {
 	if all := m.topology.Servers[topology.Gateway]; len(all) > 0 && !m.runs(topology.Gateway) {
 		_, port, _ := net.SplitHostPort(m.Listen)
 		g.Address = net.JoinHostPort(all[0].Host, port)
-	}
-	// The operator's own certificate names the public host, not the machine.
-	if own, err := m.links.booking.ServerTLS(); m.CertFile != "" && err == nil {
-		g.Security.CA = m.links.booking.Cert
-		if names := own.Certificates[0].Leaf.DNSNames; len(names) > 0 {
-			g.Security.Name = names[0]
-		}
 	}
 	return g
 }

@@ -15,6 +15,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +26,8 @@ import (
 // the clear, which a server accepts on loopback only.
 type Security struct {
 	Token string `json:"token,omitempty"` // what a client must present
+	// OtherTokens, one on each line, are admitted too, so that clients can change over one by one.
+	OtherTokens string `json:"other_tokens,omitempty"`
 
 	// TLS is on for a client that has CA and a server that has Cert. All PEM.
 	CA   string `json:"ca,omitempty"`
@@ -33,6 +37,12 @@ type Security struct {
 	// that is dialled.
 	Name string `json:"name,omitempty"`
 
+	// The operator's files, where the tokens or Cert and Key came from any. What is
+	// saved in them takes their place within two seconds.
+	TokenFile string `json:"token_file,omitempty"`
+	CertFile  string `json:"cert_file,omitempty"`
+	KeyFile   string `json:"key_file,omitempty"`
+
 	// Instance is the running cluster that this end belongs to. A copy of a cluster
 	// has its token too, so an HTTP server turns away a client that names another.
 	Instance string `json:"instance,omitempty"`
@@ -40,7 +50,7 @@ type Security struct {
 
 // Client returns the part that a client needs: everything but the server's key.
 func (s Security) Client() Security {
-	s.Cert, s.Key = "", ""
+	s.Cert, s.Key, s.OtherTokens = "", "", ""
 	return s
 }
 
@@ -55,14 +65,31 @@ func (s Security) Admits(token string) bool {
 	if s.Token == "" {
 		return true
 	}
-	want, got := sha256.Sum256([]byte(s.Token)), sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(want[:], got[:]) == 1
+	got := sha256.Sum256([]byte(strings.TrimLeft(token, " ")))
+	is := func(token string) bool {
+		want := sha256.Sum256([]byte(token))
+		return subtle.ConstantTimeCompare(want[:], got[:]) == 1
+	}
+	if s.OtherTokens == "" && s.TokenFile == "" {
+		return is(s.Token)
+	}
+	return slices.ContainsFunc(s.tokens(), is)
 }
 
 // ClientTLS returns a client's configuration, or nil if the link is in the clear.
 func (s Security) ClientTLS() (*tls.Config, error) {
 	if s.CA == "" {
 		return nil, nil
+	}
+	if s.CertFile != "" {
+		// The operator's certificate names the public host, and anyone may have signed it. So
+		// the usual checks give way to a stricter one: the server must have this very certificate.
+		return &tls.Config{MinVersion: tls.VersionTLS12, InsecureSkipVerify: true, VerifyConnection: func(c tls.ConnectionState) error {
+			if !c.PeerCertificates[0].Equal(s.certificate(tls.Certificate{}).Leaf) {
+				return fmt.Errorf("link: the server's certificate is not the one in %s", s.CertFile)
+			}
+			return nil
+		}}, nil
 	}
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM([]byte(s.CA)) {
@@ -79,6 +106,11 @@ func (s Security) ServerTLS() (*tls.Config, error) {
 	pair, err := tls.X509KeyPair([]byte(s.Cert), []byte(s.Key))
 	if err != nil {
 		return nil, fmt.Errorf("link: %w", err)
+	}
+	if s.CertFile != "" {
+		s.certificate(pair) // from now on
+		current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.certificate(pair), nil }
+		return &tls.Config{GetCertificate: current, MinVersion: tls.VersionTLS12}, nil
 	}
 	return &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}, nil
 }

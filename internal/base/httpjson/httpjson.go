@@ -83,7 +83,10 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, parse func([]
 
 // Authorized reports whether a request bears the link's token, if it has one.
 func Authorized(s auth.Security, r *http.Request) bool {
-	token, _ := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	token := r.Header.Get("Authorization")
+	if scheme, rest, _ := strings.Cut(token, " "); strings.EqualFold(scheme, "Bearer") {
+		token = rest
+	}
 	return s.Admits(token)
 }
 

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/text"
 )
 
 // minSecret is the fewest characters in a secret.
@@ -38,7 +39,7 @@ func ReadSecret(path string) ([]byte, error) {
 	if info.Mode().Perm()&0o077 != 0 {
 		return nil, fmt.Errorf("others may read the secret in %s: chmod 600 it", path)
 	}
-	secret, err := os.ReadFile(path)
+	secret, err := text.ReadFile(path)
 	if err == nil && len(strings.TrimSpace(string(secret))) < minSecret {
 		err = fmt.Errorf("the secret in %s is shorter than %d characters", path, minSecret)
 	}

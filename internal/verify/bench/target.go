@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
@@ -116,10 +115,20 @@ func (t *Target) Signal(ctx context.Context, signal admin.Signal, ids ...string)
 
 // Own returns the target for a cluster that this process started.
 func Own(ctx context.Context, c *spawn.Cluster) (*Target, error) {
-	t := &Target{Admin: c.Admin,
-		AdminSecurity:   auth.Security{Token: os.Getenv("MAYFLY_ADMIN_TOKEN"), CA: c.CA()},
-		BookingSecurity: auth.Security{Token: os.Getenv("MAYFLY_TOKEN"), CA: c.CA()}}
+	t := &Target{Admin: c.Admin}
+	if err := t.Secure(c.CA()); err != nil {
+		return nil, err
+	}
 	return t, t.Connect(ctx)
+}
+
+// Secure gives the target the environment's tokens, and an authority to trust.
+func (t *Target) Secure(ca string) error {
+	var admin, booking error
+	t.AdminSecurity, admin = auth.FromEnv("MAYFLY_ADMIN_TOKEN")
+	t.BookingSecurity, booking = auth.FromEnv("MAYFLY_TOKEN")
+	t.AdminSecurity.CA, t.BookingSecurity.CA = ca, ca
+	return errors.Join(admin, booking)
 }
 
 // SlowDown multiplies the delay of a store shard's calls.

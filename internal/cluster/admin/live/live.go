@@ -94,7 +94,7 @@ func AddBooking(mux *http.ServeMux, g Gateway) {
 				u.Scheme = "https"
 			}
 			u.Path, u.RawPath = "/v1"+strings.TrimPrefix(u.Path, "/v1/live"), ""
-			r.Out.Header.Set("Authorization", "Bearer "+g.Security.Token)
+			r.Out.Header.Set("Authorization", "Bearer "+g.Security.CurrentToken())
 		},
 	}
 	pass := func(w http.ResponseWriter, r *http.Request) {
