@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/courier"
@@ -23,6 +24,8 @@ type connection struct {
 	courier  *courier.Client
 	catalog  *catalog.Client
 	close    func() error
+
+	refused atomic.Pointer[protocol.MismatchError] // why it was closed, if its calls are not to be repeated
 }
 
 func connect(card datadir.Card, instance string) (*connection, error) {
@@ -100,10 +103,15 @@ func (d *dialer) follow(ctx context.Context) {
 	}
 }
 
-// redial moves to the running instance, if the shards say that it is another.
+// redial moves to the running instance, if the shards say that it is another. If they have another
+// protocol it fails the calls that wait. Later ones try again, since the cluster may yet be upgraded.
 func (d *dialer) redial(ctx context.Context) {
 	running, err := remote.RunningInstance(ctx, d.card.Store)
-	if err != nil || running == d.current.Load().instance {
+	last := d.current.Load()
+	if mismatch, ok := errors.AsType[*protocol.MismatchError](err); ok {
+		last.refused.Store(mismatch)
+		running = last.instance
+	} else if err != nil || running == last.instance {
 		return
 	}
 	next, err := connect(d.card, running)
@@ -126,6 +134,9 @@ func (d *dialer) persist(ctx context.Context, try func(*connection) error) error
 			return nil
 		}
 		d.failed.Store(true)
+		if mismatch := c.refused.Load(); mismatch != nil {
+			return mismatch
+		}
 		replaced := c != d.current.Load()
 		if !replaced && !errors.Is(err, courier.ErrTimeout) && !errors.Is(err, courier.ErrBusy) {
 			return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/gateway"
 	"github.com/ferrybook/mayfly/internal/base/logs"
+	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/cluster"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
@@ -93,12 +94,17 @@ func announce(w io.Writer, info cluster.Info) {
 
 // serveCommand is how `up` starts each of its servers.
 func serveCommand() *cobra.Command {
-	return &cobra.Command{
+	var parent int
+	cmd := &cobra.Command{
 		Use:    "serve ID",
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			logAs(args[0])
+			// The program's file may have been replaced while `up` ran.
+			if err := protocol.Check("the running `up`", parent); err != nil {
+				return err
+			}
 			kind, _, _ := strings.Cut(args[0], "-")
 			if err := cluster.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin(), runGateway); err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
@@ -106,6 +112,8 @@ func serveCommand() *cobra.Command {
 			return nil
 		},
 	}
+	cmd.Flags().IntVar(&parent, "protocol", 0, "the protocol of the program that starts this one")
+	return cmd
 }
 
 func runGateway(ctx context.Context, c cluster.GatewayConfig) error {

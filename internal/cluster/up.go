@@ -10,6 +10,7 @@ package cluster
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/agent"
@@ -92,7 +94,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 	if err := m.prepare(ctx); err != nil {
 		return err
 	}
-	control, err := httpjson.NewClient(m.links.control)
+	control, err := httpjson.NewFleetClient(m.links.control)
 	if err != nil {
 		return err
 	}
@@ -155,7 +157,7 @@ type running struct {
 // that they have learned is carried into the next.
 func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) error {
 	m := r.machine
-	control, err := httpjson.NewClient(m.links.control)
+	control, err := httpjson.NewFleetClient(m.links.control)
 	if err != nil {
 		return err
 	}
@@ -244,7 +246,7 @@ func (r *running) apply() error {
 			return err
 		}
 		children = append(children, child)
-		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID()}, Input: input}
+		spec := supervisor.Spec{ID: s.ID(), Args: []string{r.program, "serve", s.ID(), fmt.Sprint("--protocol=", protocol.Number)}, Input: input}
 		if s.Kind == topology.Mailbox {
 			spec.Env = mailserver.Env()
 		}

@@ -30,7 +30,6 @@ type node struct {
 	closedAt  time.Duration     // since when its record has been read as closed, or 0
 	proven    bool              // it has been seen past recovering
 	shardless bool              // no worker would be of use to it; see checkShards
-	memoBy    time.Duration     // until when its worker may have a memo to store; see awaitMemo
 	worker    *worker           // who runs it, or else is about to claim it
 	report    *mail.NodeReport  // that worker's
 }

@@ -42,7 +42,6 @@ func (k *Keeper) checkShards(g *crewGroup) {
 	left := g.Size()
 	for i, shard := range g.Shards {
 		n := &g.nodes[i]
-		k.awaitMemo(n, shard)
 		if n.shardless = !n.reachesShard() && k.shards[shard].dead(k.loop.Now()); n.shardless {
 			left--
 		}
@@ -60,7 +59,7 @@ func (n *node) reachesShard() bool {
 // shardlessNodes returns how many of the slot's nodes are.
 func (s *slot) shardlessNodes() (n int) {
 	for _, g := range s.crew.groups {
-		if g.nodes[s.Node-1].shardless {
+		if node := &g.nodes[s.Node-1]; node.shardless && !node.reachesShard() { // its shard may be back since the last tick
 			n++
 		}
 	}
@@ -82,9 +81,8 @@ func (k *Keeper) remembers(s *slot) bool {
 		if !g.Has(s.Node) {
 			return false
 		}
-		n := &g.nodes[s.Node-1]
 		//guard:last-worker-to-know-of-write-keeps-its-place false
-		return n.hasClaimed() && (k.missesShard(n, g.Shard(s.Node)) || k.loop.Now() < n.memoBy) && !k.servesWith(g, others)
+		return k.missesShard(&g.nodes[s.Node-1], g.Shard(s.Node)) && !k.servesWith(g, others)
 	})
 }
 
@@ -93,17 +91,6 @@ func (n *node) hasClaimed() bool { return n.report != nil && n.report.Incarnatio
 // missesShard reports whether a node's worker has had a record that it no longer reaches.
 func (k *Keeper) missesShard(n *node, shard int) bool {
 	return n.hasClaimed() && (n.report.ShardSilent || k.shards[shard].dead(k.loop.Now()))
-}
-
-// awaitMemo gives such a worker time to store its memo once the shard is back. It must read the
-// record, however long that takes, and write once. If that write is late, it misses the shard again.
-func (k *Keeper) awaitMemo(n *node, shard int) {
-	now := k.loop.Now()
-	loading := n.role() == mail.Recovering && !n.report.Suspect && n.report.Trouble == ""
-	if k.missesShard(n, shard) || loading && now < n.memoBy {
-		//guard:worker-keeps-its-place-until-it-has-had-time-to-store-its-memo 0
-		n.memoBy = now + health.Absence
-	}
 }
 
 // spareSlots returns the slots whose workers can all be sent away at once, those of no use first.

@@ -11,9 +11,10 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
 
-// The codes of the problems that stand for ErrThrottled and ErrNoWorker.
+// The codes of the problems that stand for ErrThrottled, ErrFull and ErrNoWorker.
 const (
 	CodeThrottled = "throttled"
+	CodeFull      = "full"
 	CodeNoWorker  = "no_such_worker"
 )
 
@@ -85,10 +86,9 @@ func (c *Client) do(ctx context.Context, method, path string, in, out any) error
 	if p, ok := errors.AsType[*httpjson.Problem](err); ok {
 		switch p.Code {
 		case CodeThrottled:
-			if p.Detail == ErrFull.Error() { // an older keeper would take another code for a failure
-				return ErrFull
-			}
 			return ErrThrottled
+		case CodeFull:
+			return ErrFull
 		case CodeNoWorker:
 			return ErrNoWorker
 		}

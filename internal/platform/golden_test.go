@@ -31,7 +31,7 @@ func TestFormatOfTheAPI(t *testing.T) {
 	c.Close()
 	server.Close()
 	g.Pin("the calls", calls.Bytes())
-	g.Pin("the problems", golden.Table{{CodeThrottled, CodeNoWorker}}.Bytes())
+	g.Pin("the problems", golden.Table{{CodeThrottled, CodeFull, CodeNoWorker}}.Bytes())
 
 	golden.JSON[[]Signal]().Pin(g, "the signals", []Signal{Kill, Pause, Resume})
 	golden.JSON[Weather]().Pin(g, "the weather", Weather{RandomKills: 0.1, Duplicates: 0.2, Burst: 30, Rate: 40, Mute: true, Abrupt: true})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/wire"
 )
@@ -25,12 +26,15 @@ func RunningInstance(ctx context.Context, cfg Config) (string, error) {
 		c.Read(shard, store.Query{Partition: "$", KeysOnly: true}, func(_ store.Page, err error) { answers <- err })
 	}
 
-	votes := map[string]int{}
+	votes, why := map[string]int{}, errors.New("too few of the cluster's shards answer")
 	for range voters {
 		select {
 		case err = <-answers:
 		case <-ctx.Done():
 			return "", ctx.Err()
+		}
+		if mismatch, ok := errors.AsType[*protocol.MismatchError](err); ok {
+			why = mismatch
 		}
 		instance := cfg.Instance
 		if other, ok := errors.AsType[*wire.OtherInstanceError](err); ok {
@@ -43,5 +47,5 @@ func RunningInstance(ctx context.Context, cfg Config) (string, error) {
 			return instance, nil
 		}
 	}
-	return "", errors.New("too few of the cluster's shards answer")
+	return "", why
 }

@@ -13,12 +13,11 @@ import (
 	"io"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// Version is the protocol's version. Every hello begins with the magic and this.
-const Version = 2
-
+// Every hello begins with this, and then protocol.Number.
 const magic = "mayfly-store"
 
 // The longest body of each kind of frame. A page may overshoot its limit by one
@@ -143,7 +142,7 @@ func (e *OtherInstanceError) Error() string {
 func (h Hello) Append(dst []byte) []byte {
 	w := begin(dst)
 	w.String(magic)
-	w.Uint(Version)
+	w.Uint(protocol.Number)
 	w.String(h.Token)
 	w.String(h.Cluster)
 	w.String(h.Instance)
@@ -157,8 +156,8 @@ func ParseHello(body []byte) (Hello, error) {
 	if r.String() != magic {
 		return Hello{}, errors.New("not the store's protocol")
 	}
-	if v := r.Uint(); v != Version {
-		return Hello{}, fmt.Errorf("%w %d: this shard speaks version %d", codec.ErrVersion, v, Version)
+	if err := protocol.Check("the caller", int(r.Uint())); err != nil {
+		return Hello{}, err
 	}
 	h := Hello{Token: r.String(), Cluster: r.String(), Instance: r.String(), Shard: int(r.Uint())}
 	return h, r.Err()
@@ -282,6 +281,7 @@ const (
 	inParts       = 0xfe // each part of a multi-call has its own
 	withPage      = 0xfd // a part has succeeded, and has a page
 	leftOut       = 0xfc // store.ErrLeftOut
+	otherProtocol = 0xfb // a [protocol.MismatchError]; every protocol must say this alike
 )
 
 // Append appends the answer's frame.
@@ -343,6 +343,12 @@ func writeOutcome(w *codec.Writer, err error) {
 		w.String(other.Running)
 		return
 	}
+	if other, ok := errors.AsType[*protocol.MismatchError](err); ok {
+		w.Byte(otherProtocol)
+		w.Uint(uint64(other.Ours))
+		w.Uint(uint64(other.Theirs))
+		return
+	}
 	if errors.Is(err, store.ErrLeftOut) {
 		w.Byte(leftOut)
 		return
@@ -364,6 +370,8 @@ func readOutcome(r *codec.Reader, outcome byte) error {
 		return store.ErrLeftOut
 	case otherInstance:
 		return &OtherInstanceError{r.String()}
+	case otherProtocol:
+		return &protocol.MismatchError{Peer: "the shard", Theirs: int(r.Uint()), Ours: int(r.Uint())}
 	}
 	reason := r.String()
 	if int(outcome) < len(verdicts) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -64,7 +64,13 @@ func FuzzHello(f *testing.F) {
 func TestOtherVersionIsRefused(t *testing.T) {
 	hello := Hello{Token: "token"}.Append(nil)[Header:]
 	hello[1+len(magic)]++
-	if _, err := ParseHello(hello); !errors.Is(err, codec.ErrVersion) {
+	_, refusal := ParseHello(hello)
+	var got Answer
+	if err := got.Parse((&Answer{Err: refusal}).Append(nil)[Header:]); err != nil {
 		t.Fatal(err)
+	}
+	want := protocol.MismatchError{Peer: "the shard", Theirs: protocol.Number, Ours: protocol.Number + 1}
+	if told, ok := errors.AsType[*protocol.MismatchError](got.Err); !ok || *told != want {
+		t.Fatal("the caller is told:", got.Err)
 	}
 }

@@ -93,12 +93,16 @@ func Authorized(s auth.Security, r *http.Request) bool {
 const instanceHeader = "Mayfly-Instance"
 
 // Guard lets through only the requests that bear the link's token, and name no
-// other instance.
+// other protocol or instance.
 func Guard(s auth.Security, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !Authorized(s, r) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			Refuse(w, http.StatusUnauthorized, "unauthorized", "the bearer token is missing or wrong")
+			return
+		}
+		// People's tools name no protocol.
+		if r.Header.Get(protocolHeader) != "" && !sameProtocol(w, r) {
 			return
 		}
 		if theirs := r.Header.Get(instanceHeader); theirs != "" && s.Instance != "" && theirs != s.Instance {
@@ -116,6 +120,7 @@ type Client struct {
 	token    string
 	instance string
 	repeats  bool // see Polling
+	fleet    bool // see NewFleetClient
 }
 
 // NewClient returns a client that presents the link's token.
@@ -197,5 +202,14 @@ func (c *Client) Open(ctx context.Context, method, addr, path string, body io.Re
 	if c.repeats {
 		req.Header["Idempotency-Key"] = nil // which tells net/http so, and is not sent
 	}
-	return c.http.Do(req)
+	nameProtocol(req.Header)
+	resp, err := c.http.Do(req)
+	if err != nil || !c.fleet {
+		return resp, err
+	}
+	if err := checkProtocol(addr, resp.Header); err != nil {
+		resp.Body.Close()
+		return nil, err
+	}
+	return resp, nil
 }

@@ -29,8 +29,15 @@ func Serve(ctx context.Context, addr string, s auth.Security, mux *http.ServeMux
 }
 
 // ServeFleet is Serve for a port to which every machine of a large cluster stays connected.
-func ServeFleet(ctx context.Context, addr string, s auth.Security, mux *http.ServeMux) error {
+// Machines join by it, so a caller must name this program's protocol.
+func ServeFleet(ctx context.Context, addr string, s auth.Security, h http.Handler) error {
+	mux := http.NewServeMux()
 	Profile(mux)
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		if sameProtocol(w, r) {
+			h.ServeHTTP(w, r)
+		}
+	})
 	l, err := s.Listen(addr)
 	if err != nil {
 		return err
@@ -94,6 +101,7 @@ type ticketKey struct{}
 func limited(s auth.Security, next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		t := r.Context().Value(ticketKey{}).(*listener.Ticket)
+		nameProtocol(w.Header())
 		if Authorized(s, r) {
 			t.Trust()
 		} else if !t.Trusted() {

@@ -8,9 +8,7 @@ package timecheck
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -211,37 +209,16 @@ func (c Checker) ask(ctx context.Context, machines []topology.Machine) <-chan an
 // A slow answer thus never counts against either.
 func (c Checker) aheadOf(ctx context.Context, m topology.Machine) (time.Duration, error) {
 	before := c.Now()
-	earliest, latest, err := c.TimeOf(ctx, m)
-	if err != nil {
+	var milliseconds int64
+	if err := c.Control.Get(ctx, m.Control, timePath, &milliseconds); err != nil {
 		return 0, err
 	}
-	if ahead := before.Sub(latest); ahead > tolerance {
+	theirs := time.UnixMilli(milliseconds)
+	if ahead := before.Sub(theirs); ahead > tolerance {
 		return ahead, nil
 	}
-	if ahead := c.Now().Sub(earliest); ahead < -tolerance {
+	if ahead := c.Now().Sub(theirs); ahead < -tolerance {
 		return ahead, nil
 	}
 	return 0, nil
-}
-
-// TimeOf returns bounds on what a machine's clock showed as it answered. An `up` from before
-// this check refuses the call, but its refusal is dated to the second.
-func (c Checker) TimeOf(ctx context.Context, m topology.Machine) (earliest, latest time.Time, err error) {
-	resp, err := c.Control.Open(ctx, http.MethodGet, m.Control, timePath, nil)
-	if err != nil {
-		return earliest, latest, err
-	}
-	defer resp.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(resp.Body, 1<<10))
-	if err != nil {
-		return earliest, latest, err
-	}
-	//guard:older-programs-clock-counts false
-	if resp.StatusCode != http.StatusOK {
-		earliest, err = http.ParseTime(resp.Header.Get("Date"))
-		return earliest, earliest.Add(time.Second), err
-	}
-	var milliseconds int64
-	err = json.Unmarshal(body, &milliseconds)
-	return time.UnixMilli(milliseconds), time.UnixMilli(milliseconds), err
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
-	const day, older, down = 24 * time.Hour, -1, -2 // an older program, whose clock is right, only dates its refusal
+	const day, down = 24 * time.Hour, -2
 	for _, tc := range []struct {
 		name    string
 		clocks  []time.Duration // the first is checked
@@ -32,16 +32,14 @@ func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
 		{name: "two others are ahead", clocks: []time.Duration{0, day, day, 0, 0}},
 		{name: "in the middle", clocks: []time.Duration{0, day, 2 * day, -day, -2 * day}},
 		{name: "ahead of the two that answer", clocks: []time.Duration{day, 0, 0, down, down}, want: day},
-		{name: "ahead of older programs", clocks: []time.Duration{day, older, older, older, older}, want: day},
-		{name: "behind older programs", clocks: []time.Duration{-day - time.Second, older, older}, want: -day},
-		{name: "a little ahead of older programs", clocks: []time.Duration{1400 * time.Millisecond, older, older}},
-		{name: "one other is ahead, and the rest are older", clocks: []time.Duration{0, day, older, older, older}},
+		{name: "far behind two", clocks: []time.Duration{-day, 0, 0}, want: -day},
+		{name: "a little ahead of two", clocks: []time.Duration{1400 * time.Millisecond, 0, 0}},
+		{name: "one other is ahead", clocks: []time.Duration{0, day, 0, 0, 0}},
 		{name: "two against two", clocks: []time.Duration{0, 0, -day, -day, down}, unknown: true},
 		{name: "two have drifted from two", clocks: []time.Duration{0, 0, -2 * time.Second, -2 * time.Second, down}, want: 2 * time.Second},
 		{name: "two against one", clocks: []time.Duration{day, day, 0, down, down}, unknown: true},
 		{name: "two agree, and the rest are down", clocks: []time.Duration{0, 0, 0, down, down}},
 		{name: "alone", clocks: []time.Duration{day}},
-		{name: "among older programs", clocks: []time.Duration{0, older, older, down, down}},
 		{name: "one agrees, and the rest are down", clocks: []time.Duration{0, 0, down, down, down}, unknown: true},
 		{name: "one differs, and the rest are down", clocks: []time.Duration{day, 0, down, down, down}, unknown: true},
 		{name: "nobody answers", clocks: []time.Duration{day, down, down}, unknown: true},
@@ -63,11 +61,6 @@ func TestOnlyMostOfTheClocksOutvoteOne(t *testing.T) {
 			for i, skew := range tc.clocks {
 				now := func() time.Time { return time.UnixMilli(1_800_000_000_000).Add(skew) }
 				switch skew {
-				case older: // just before a whole second, so that its date is as early as can be
-					muxes[i].HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-						w.Header().Set("Date", now().UTC().Format(http.TimeFormat))
-						http.NotFound(w, r)
-					})
 				case down:
 					muxes[i].HandleFunc("/", func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 				default:

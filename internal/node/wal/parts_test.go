@@ -2,12 +2,10 @@ package wal
 
 import (
 	"errors"
-	"math"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -60,15 +58,4 @@ func TestAPartIsNotTakenForWhatAnAbandonedRecordHeld(t *testing.T) {
 	if f := former(partition, r.disk.list()); f == nil || f.Head != held {
 		t.Error("what it held is not found")
 	}
-}
-
-// Bug S51. An older program's writer is this one without parts. It panics at a write that the store calls invalid.
-func TestAnOlderProgramRewritesALongLog(t *testing.T) {
-	r := filled(t, 0)
-	r.turn(func() { r.Reset(state.Root{}, longLog()) })
-	r.settle()
-	older := newRig(t, r.disk, r.access.Claim.Incarnation+1)
-	older.room = math.MaxInt
-	older.turn(older.Rewrite)
-	knownissue.Expect(t, "S51", "bytes in a batch", older.disk.flight[0].Check())
 }

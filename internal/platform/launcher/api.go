@@ -2,6 +2,7 @@ package launcher
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"syscall"
 
@@ -42,7 +43,11 @@ func (l *launcher) serveInvoke(w http.ResponseWriter, r *http.Request) {
 	}
 	l.mail.follow(payload.Mail)
 	if err := l.invoke(payload.Orders, raw); err != nil {
-		httpjson.Refuse(w, http.StatusTooManyRequests, platform.CodeThrottled, err.Error())
+		code := platform.CodeThrottled
+		if errors.Is(err, platform.ErrFull) {
+			code = platform.CodeFull
+		}
+		httpjson.Refuse(w, http.StatusTooManyRequests, code, err.Error())
 		return
 	}
 	w.WriteHeader(http.StatusAccepted)

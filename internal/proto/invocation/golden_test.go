@@ -14,26 +14,26 @@ func TestFormatOfThePayload(t *testing.T) {
 	g := golden.Open(t, "payload")
 	route := group.Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Number: 300, Shards: []int{7, 0, 4}, Crew: 30, Machine: "ferrybook", Version: 6}
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload", Payload{
-		Version: 1, Store: json.RawMessage(`"the shards"`), Mail: json.RawMessage(`"the mailboxes"`), Table: 1<<63 + 1,
+		Version: Version, Store: json.RawMessage(`"the shards"`), Mail: json.RawMessage(`"the mailboxes"`), Table: 1<<63 + 1,
 		Orders: Orders{
 			Invocation: "launch-1", Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}},
 			Handover: true, Retention: time.Hour, Bandwidth: 75e6, StoreLatency: 15 * time.Millisecond,
 		},
 	})
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload with riders", Payload{
-		Version: 1, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
+		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}, Riders: true},
 	})
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload after a restore", Payload{
-		Version: 1, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
+		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}, Restored: 1_800_000_000_000},
 	})
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload with spares", Payload{
-		Version: 1, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Spares: []string{"0a1b2c3d"},
+		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Spares: []string{"0a1b2c3d"},
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
 	})
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload with a bucket", Payload{
-		Version: 1, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Table: 7, Bucket: "ledger",
+		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Table: 7, Bucket: "ledger",
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
 	})
 	g.Pin("the environment", golden.Table{{EnvWorker, EnvHost, EnvDeadline, EnvLogLevel}}.Bytes())

@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// Version is the version of Payload's format.
-const Version = 1
+// Version is what a Payload must name for this program to read it.
+const Version = protocol.Number
 
 // A Payload is the JSON that a keeper gives the platform for a worker. It holds
 // secrets, so it travels on standard input and never in a log.
@@ -24,7 +25,7 @@ type Payload struct {
 	// Table is the boot of the DynamoDB table that all the shards serve, if there is
 	// one. A worker may go directly to that table, and to no other.
 	Table store.Boot `json:"table,omitempty,string"`
-	// Bucket names the S3 bucket in which the cluster keeps that table's large values. An older keeper gives none.
+	// Bucket names the S3 bucket in which the cluster keeps that table's large values.
 	Bucket string `json:"bucket,omitempty"`
 	// Spares name the mailbox servers by which the keeper hears the worker's lane, if it has lost the lane's own.
 	Spares []string `json:"spares,omitempty"`
@@ -76,11 +77,12 @@ const EnvLogLevel = "MAYFLY_LOG"
 // Decode returns the payload in data, if it is one that a worker can carry out.
 func Decode(data []byte) (Payload, error) {
 	var p Payload
-	if err := json.Unmarshal(data, &p); err != nil {
+	// A payload of another protocol may have members of other types, and still yields its version.
+	if err := json.Unmarshal(data, &p); err != nil && (p.Version == 0 || p.Version == Version) {
 		return p, fmt.Errorf("payload: %w", err)
 	}
-	if p.Version != Version {
-		return p, fmt.Errorf("payload has version %d, and this worker reads %d", p.Version, Version)
+	if err := protocol.Check("the keeper", p.Version); err != nil {
+		return p, err
 	}
 	if len(p.Orders.Assignments) == 0 {
 		return p, errors.New("payload assigns no node")

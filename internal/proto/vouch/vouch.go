@@ -33,7 +33,7 @@ const life = 10 * time.Second
 func (w Word) Old() bool { return w.Age > life }
 
 // Wait is how long a call waits for a newer word before its node leaves. That outlasts two checks in
-// which a witness hangs, or an older launcher's pause between checks, and leaves time to replace the node within five seconds.
+// which a witness hangs, and leaves time to replace the node within five seconds.
 const Wait = 2500 * time.Millisecond
 
 // Late reports whether a node may have left for want of a newer word.
@@ -42,7 +42,7 @@ func (w Word) Late() bool { return w.Age >= Wait }
 // A Board holds a launcher's Word. It has one writer.
 type Board struct{ cells *cells }
 
-// cells is the shared memory. Programs of different versions read it, so it may only grow.
+// cells is the shared memory. A change to it needs a new protocol.Number.
 type cells struct {
 	magic  atomic.Int64
 	offset atomic.Int64 // of the clock from sinceBoot

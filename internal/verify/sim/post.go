@@ -23,9 +23,6 @@ func (p *process) Send(to mailbox.Address, body []byte) {
 
 // carry takes a letter to the mailbox service.
 func (w *world) carry(l letter) {
-	if w.rewrite != nil {
-		l.bytes = w.rewrite(l.bytes)
-	}
 	w.inspect(l)
 	if w.director != nil {
 		w.director.carry(l)

@@ -96,7 +96,6 @@ type world struct {
 	processes []*process    // that are alive
 	listeners map[string][]*process
 	held      map[string][]letter
-	rewrite   func(letter []byte) []byte // if set, it takes out what an older program would not read
 
 	capacity
 

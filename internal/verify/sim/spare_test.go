@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
@@ -71,36 +70,8 @@ func TestCrewsOfTwoRoutesFitBesideADeadShard(t *testing.T) {
 // that remembers comes back at any moment of the keeper's round, so also just before places are shared out.
 func TestNoWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
 	t.Parallel()
-	loseAllButAMemo(t, func(*service) {})
-}
-
-// The same, but the workers are of a program that leaves at once when it is sent away. Only the keeper's patience saves the write.
-func TestNoOlderWorkerMakesRoomBeforeItsMemoIsStored(t *testing.T) {
-	t.Parallel()
-	loseAllButAMemo(t, func(s *service) {
-		s.rewrite = func(letter []byte) []byte {
-			if messages, _ := mail.Decode(letter); slices.ContainsFunc(messages, isNeeded) {
-				for _, m := range messages {
-					if isNeeded(m) {
-						m.(*mail.HandoverRequest).Needed = false
-					}
-				}
-				return mail.Encode(messages...)
-			}
-			return letter
-		}
-	})
-}
-
-func isNeeded(m mail.Message) bool {
-	ask, ok := m.(*mail.HandoverRequest)
-	return ok && ask.Needed
-}
-
-func loseAllButAMemo(t *testing.T, prepare func(*service)) {
 	for wait := time.Duration(0); wait < 3*time.Second; wait += 300 * ms {
 		err := fleet{routes: 2, nodesPerWorker: 1, lifetime: time.Hour, seeds: 2}.play(t, func(s *service) {
-			prepare(s)
 			leader, others := s.roles()
 			lose := func(r *route, on ...*member) {
 				for _, k := range slices.Clone(s.workers) {

@@ -65,10 +65,6 @@ var clockGuards = []guard{
 		test: test{"internal/platform/launcher", "TestALeapThatNobodyCanJudgeEndsTheWorkers"},
 	},
 	{
-		name: "older-programs-clock-counts",
-		test: test{"internal/cluster/timecheck", "TestOnlyMostOfTheClocksOutvoteOne"},
-	},
-	{
 		name:  "two-clocks-that-have-leapt-are-not-believed-by-themselves",
 		story: "the only two clocks leap",
 	},

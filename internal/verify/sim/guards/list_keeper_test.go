@@ -3,10 +3,6 @@ package guards
 // The guards of the keeper's care of workers.
 var keeperGuards = []guard{
 	{
-		name: "worker-keeps-its-place-until-it-has-had-time-to-store-its-memo",
-		test: test{"internal/verify/sim", "TestNoOlderWorkerMakesRoomBeforeItsMemoIsStored"},
-	},
-	{
 		name: "worker-that-is-needed-asks-its-shard-before-it-makes-room",
 		test: test{"internal/verify/sim", "TestNoWorkerMakesRoomJustAfterItsShardHasRestarted"},
 	},
