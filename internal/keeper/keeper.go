@@ -71,7 +71,10 @@ type Options struct {
 	Mail     mailbox.Sender
 	// Listen has the letters for an address, on any lane, handed to Deliver.
 	Listen func(mailbox.Address) (stop func())
-	Logger *slog.Logger
+	// Registry begins a linearizable read of the catalog, and gives done the groups that are live. It
+	// calls done once, on Loop, in a later event, and within a second or two.
+	Registry func(done func(live []group.Group, err error))
+	Logger   *slog.Logger
 }
 
 // A Keeper staffs the crews in its buckets. All its methods must be called within
@@ -92,6 +95,7 @@ type Keeper struct {
 	queue      queue
 	fleet      fleet
 	shortage   shortage
+	registry   registry
 	shards     map[int]*prober // those that have been in doubt
 	rollOrigin uint64          // of its roll calls' numbers, so that no other keeper's pass for them
 	congestion health.Congestion
@@ -182,6 +186,8 @@ func (k *Keeper) Receive(messages []mail.Message) {
 			k.relayRequest(m)
 		case *mail.Reply:
 			k.relayReply(m)
+		case *mail.RegistryQuery:
+			k.heardQuery(m)
 		case *mail.Report:
 			k.heardOf(m.Invocation)
 			if s := k.slot(m.Slot); s != nil {

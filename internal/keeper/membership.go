@@ -17,8 +17,6 @@ const (
 	aliveEvery = 2 * health.Retry
 	// aliveFor is how long an Alive vouches for a keeper, this one included.
 	aliveFor = health.Stall
-	// aliveMailbox is where every keeper listens.
-	aliveMailbox = "keepers"
 	// aliveLanes is the first lane of those letters, and is beyond every crew's. A post learns
 	// from the letters on a lane which servers reach its listeners, and a keeper's letter says
 	// nothing of a crew's workers, who may hold an older list of servers.
@@ -53,7 +51,7 @@ type crewBucket struct {
 func (k *Keeper) startMembership() {
 	k.membership.keepers = map[string]time.Duration{}
 	k.membership.ticked, k.membership.resumed = k.loop.Now(), k.loop.Now()
-	k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: aliveMailbox})
+	k.opt.Listen(mailbox.Address{Lane: mailbox.AnyLane, Name: mail.AllKeepers})
 	k.tick()
 }
 
@@ -101,7 +99,7 @@ func (k *Keeper) comeHome() {
 // announce moves on a lane each time, so that no one server carries them all.
 func (k *Keeper) announce() {
 	k.membership.lane = (k.membership.lane + 1) % group.Buckets
-	to := mailbox.Address{Lane: aliveLanes + k.membership.lane, Name: aliveMailbox}
+	to := mailbox.Address{Lane: aliveLanes + k.membership.lane, Name: mail.AllKeepers}
 	k.out.Send(to, k.alive())
 	k.out.Send(to, &mail.Pulse{Sent: k.loop.Now(), Echo: k.pulseTag()})
 }

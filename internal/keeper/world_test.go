@@ -246,7 +246,7 @@ func (k *fakeKeeper) do(f func()) {
 }
 
 func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
-	if k.cutOff || k.islanded && to.Name != aliveMailbox {
+	if k.cutOff || k.islanded && to.Name != mail.AllKeepers {
 		return
 	}
 	w := k.world
@@ -254,7 +254,7 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 	if err != nil {
 		w.Fatal(err)
 	}
-	if to.Name == aliveMailbox {
+	if to.Name == mail.AllKeepers {
 		w.carry(k, to, messages)
 		return
 	}

@@ -202,7 +202,7 @@ func (n *Node) resume() {
 	}
 	n.cfg.Crew.Recovering()
 	n.peerArrived = rejoin.Start(rejoin.Config{
-		Record: n.recordAccess, Log: n.log, Shelf: n.tables, NotBefore: n.rejoinAt,
+		Record: n.recordAccess, Log: n.log, Shelf: n.tables, Registry: n.cfg.Registry, NotBefore: n.rejoinAt,
 		Trouble: n.setTrouble, Reached: n.reached, Done: n.join,
 		AdvanceTerm: func(to group.Node, term uint64) {
 			if to == n.cfg.Self {

@@ -81,9 +81,22 @@ func (c *crew) pass(d time.Duration) {
 }
 
 func (c *crew) Send(to mailbox.Address, letter []byte) {
+	if to == c.groups[0].Crew.Keeper() {
+		c.answerQueries(letter)
+	}
 	if deliver := c.listeners[to.Name]; deliver != nil {
 		letter = bytes.Clone(letter)
 		c.loop.After(time.Millisecond, func() { deliver(letter) })
+	}
+}
+
+// answerQueries stands in for a registry in which every group is live.
+func (c *crew) answerQueries(letter []byte) {
+	messages, _ := mail.Decode(letter)
+	for _, m := range messages {
+		if q, ok := m.(*mail.RegistryQuery); ok {
+			c.Send(q.Slot.Address(), mail.Encode(&mail.RegistryAnswer{Number: q.Number, Live: q.Groups}))
+		}
 	}
 }
 

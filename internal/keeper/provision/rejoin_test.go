@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/loop"
 	"github.com/ferrybook/mayfly/internal/node/lsm"
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/rejoin"
@@ -46,6 +47,13 @@ func (b bed) withLogs(use func(as []*record.Access, logs []*wal.Log, done func()
 	})
 }
 
+// allLive is a registry in which no group has ended.
+type allLive struct{}
+
+func (allLive) Ask(asker *loop.Loop, _ group.ID, answer func(bool)) {
+	asker.Defer(func() { answer(true) })
+}
+
 // rejoin has every record that is not trusted rejoin. It gives up if one says why the group waits.
 func (b bed) rejoin() (trouble string) {
 	b.withLogs(func(as []*record.Access, logs []*wal.Log, done func()) {
@@ -56,7 +64,7 @@ func (b bed) rejoin() (trouble string) {
 			}
 			waiting++
 			rejoin.Start(rejoin.Config{
-				Record: a, Log: logs[i], Shelf: lsm.NewShelf(lsm.Config{Record: a}, state.Root{}),
+				Record: a, Log: logs[i], Registry: allLive{}, Shelf: lsm.NewShelf(lsm.Config{Record: a}, state.Root{}),
 				AdvanceTerm: func(n group.Node, term uint64) {
 					if term > logs[n-1].Head().Term {
 						logs[n-1].SetVote(term, 0)

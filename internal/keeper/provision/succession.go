@@ -1,14 +1,11 @@
 package provision
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
@@ -94,7 +91,7 @@ func (p Provisioner) findSource(g group.Group, source group.Source, done func(wa
 				continue
 			}
 			for _, log := range extend(base, found.memos) {
-				if log.Last == source.Last && digest(log) == source.Digest {
+				if log.Last == source.Last && log.Digest() == source.Digest {
 					done(log, nil)
 					return
 				}
@@ -106,15 +103,4 @@ func (p Provisioner) findSource(g group.Group, source group.Source, done func(wa
 		}
 		done(wal.Record{}, ErrSourceGone)
 	})
-}
-
-func digest(log wal.Record) uint64 {
-	var w codec.Writer
-	log.Root.Encode(&w)
-	for _, e := range log.Entries {
-		w.Uint(e.Term)
-		w.Bytes(e.Data)
-	}
-	sum := sha256.Sum256(w)
-	return binary.BigEndian.Uint64(sum[:])
 }

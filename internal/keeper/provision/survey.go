@@ -145,7 +145,7 @@ func (inv Inventory) remember(found logs) (best wal.Record) {
 	if holder == nil {
 		offer(&inv.Records[0], wal.Record{})
 	}
-	if holder.digest = digest(best); extended {
+	if holder.digest = best.Digest(); extended {
 		holder.remembered = &wal.Memo{Head: best.Head, Entries: best.Entries}
 		holder.Last, holder.LastTerm, holder.Term, holder.Era = best.Last, best.LastTerm, max(holder.Term, best.LastTerm), max(holder.Era, best.Era)
 	}

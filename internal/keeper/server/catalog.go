@@ -78,6 +78,7 @@ func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards 
 	j := &catalogJobs{process: p, shards: shards, copies: catalog.NewCopies(shards), provisionNow: newPrompt(), eraseNow: newPrompt(), copyNow: newPrompt()}
 	j.catalog = catalog.NewClient(c, catalog.Config{NodesPerWorker: nodesPerWorker, Shards: shards, HaveRecords: provision.HaveRecords})
 	var jobs sync.WaitGroup
+	p.registry.Store(j.catalog)
 	jobs.Go(func() { repeat(ctx, p.poked, "keeper cannot look for new groups", j.follow) })
 	jobs.Go(func() { repeat(ctx, j.provisionNow, "keeper cannot create a new group's records", j.provision) })
 	jobs.Go(func() { repeat(ctx, j.eraseNow, "keeper cannot erase a deleted group's records", j.erase) })

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/loop"
@@ -94,7 +95,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
 			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Restored: cfg.Restored, ShardZones: cfg.ShardZones,
-			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen,
+			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen, Registry: p.readRegistry,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload, post}, Elastic: !machines,
 			Logger: slog.With("keeper", cfg.Name),
 		})
@@ -116,7 +117,8 @@ type process struct {
 	post   *natsbox.Post
 	poked  prompt // to read the catalog
 	// pending counts the groups whose records are being created. The core is not told of those.
-	pending atomic.Int64
+	pending  atomic.Int64
+	registry atomic.Pointer[catalog.Client] // once its jobs have started
 
 	restored int64 // see Config
 }

@@ -5,7 +5,8 @@
 // neither votes, campaigns, acknowledges nor counts towards a read until it has
 // done this:
 //
-//  1. Read a witness set: a majority of trusted records, or every record.
+//  1. Read a witness set: a majority of trusted records, or every record. Meanwhile have
+//     the [Registry]'s word that the group is live. Until then the rejoin writes nothing.
 //  2. Ask every node to store a term above any that it saw. That ends each term
 //     in which the node may have acknowledged something that it has forgotten.
 //  3. Read a witness set again, all of whose members show that term. No entry of
@@ -63,9 +64,10 @@ const (
 
 // Config is what a rejoin needs.
 type Config struct {
-	Record *record.Access
-	Log    *wal.Log
-	Shelf  *lsm.Shelf
+	Record   *record.Access
+	Log      *wal.Log
+	Shelf    *lsm.Shelf
+	Registry Registry
 	// NotBefore is when the term may be raised, unless the group cannot do without this record.
 	NotBefore time.Duration
 	// AdvanceTerm asks a node, which may be this one, to store at least a term.
@@ -85,6 +87,7 @@ type views [group.MaxNodes + 1]wal.View
 
 type rejoin struct {
 	Config
+	permit permit
 	first  views  // step 1's
 	target uint64 // the term asked for
 	// askAgain is when each node may be asked for it again.
@@ -107,6 +110,7 @@ type poll struct {
 // a node's worker says that it has started or rejoins, and only makes the rejoin quicker.
 func Start(cfg Config) (arrived func(group.Node)) {
 	r := &rejoin{Config: cfg}
+	r.askRegistry()
 	r.begin()
 	return r.arrived
 }
@@ -128,21 +132,26 @@ func (r *rejoin) begin() {
 			r.Record.Loop.After(lastPoll, r.begin)
 			return
 		}
-		// Raising the term costs the group an election, and a worker may die
-		// long before a large snapshot is copied. So the bulk is copied first.
-		best, term := r.best(vs)
-		root := vs[best].Root
-		if r.Log.Reaches(root) {
-			root = state.Root{} // as a rule its own will do
+		r.whenLive(func() { r.raiseTerm(vs) })
+	})
+}
+
+// raiseTerm is step 2, given step 1's witnesses.
+func (r *rejoin) raiseTerm(vs views) {
+	// Raising the term costs the group an election, and a worker may die
+	// long before a large snapshot is copied. So the bulk is copied first.
+	best, term := r.best(vs)
+	root := vs[best].Root
+	if r.Log.Reaches(root) {
+		root = state.Root{} // as a rule its own will do
+	}
+	r.copy(best, root, r.begin, func() {
+		//guard:rejoin-raises-term term+1 => term
+		r.first, r.target = vs, term+1
+		for _, n := range r.Record.Group.Nodes() {
+			r.askForTerm(n)
 		}
-		r.copy(best, root, r.begin, func() {
-			//guard:rejoin-raises-term term+1 => term
-			r.first, r.target = vs, term+1
-			for _, n := range r.Record.Group.Nodes() {
-				r.askForTerm(n)
-			}
-			r.witness()
-		})
+		r.witness()
 	})
 }
 

@@ -48,4 +48,8 @@ func TestFormatOfValues(t *testing.T) {
 	var epoch golden.Table
 	epoch.Add("under the boot 0xf00f", hardState.Epoch(0xf00f))
 	g.Pin("an epoch", epoch.Bytes())
+
+	var digest golden.Table
+	digest.Add("of a snapshot and an entry", Record{View: View{Head: Head{Root: root}}, Entries: []Entry{{Term: 298, Data: []byte("entry")}}}.Digest())
+	g.Pin("a digest", digest.Bytes())
 }

@@ -2,6 +2,8 @@ package wal
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,11 +27,11 @@ type View struct {
 func (v View) Epoch() Epoch { return v.HardState.Epoch(v.Boot) }
 
 // Trusted reports whether the record holds all that its node ever promised: it
-// rejoined in this epoch, and within an epoch nothing is lost.
-func (v View) Trusted() bool { return v.Joined == v.Epoch() }
+// rejoined in this epoch, and within an epoch nothing is lost. A closed record is not trusted:
+// its term stands still, and would prove to its last leader for ever that it still leads.
+func (v View) Trusted() bool { return v.Joined == v.Epoch() && !v.Closed() }
 
-// Closed reports whether the record has been erased for a deletion, or is being. Nobody can claim it again.
-// Its group lives on only if that deletion is from a history that has been given up.
+// Closed reports whether the record's group has been deleted or succeeded, so that no node can claim it again.
 func (v View) Closed() bool { return v.Incarnation == store.LastIncarnation }
 
 var everyValue = []byte(prefix)
@@ -73,6 +75,18 @@ type Record struct {
 	Memos   []Memo // of a lost record
 
 	values []kept // all that are in the store, oldest first
+}
+
+// Digest names the record's snapshot and entries. The catalog stores it: see [group.Source].
+func (r Record) Digest() uint64 {
+	var w codec.Writer
+	r.Root.Encode(&w)
+	for _, e := range r.Entries {
+		w.Uint(e.Term)
+		w.Bytes(e.Data)
+	}
+	sum := sha256.Sum256(w)
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 var errRestarted = errors.New("shard restarted during the read")

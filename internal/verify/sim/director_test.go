@@ -128,11 +128,28 @@ func (s *stage) carry(l letter) {
 		if report, ok := m.(*mail.Report); ok && len(report.Nodes) > 0 {
 			s.trouble[report.Slot.Node], s.role[report.Slot.Node] = report.Nodes[0].Trouble, report.Nodes[0].Role
 		}
+		if q, ok := m.(*mail.RegistryQuery); ok && s.now >= s.catalogDown {
+			s.answerQuery(l.from, q)
+		}
 		one := letter{l.from, l.to, mail.Encode(m)}
 		for _, to := range s.listeners[l.to.Name] {
 			s.pass(&packet{from: l.from, to: to, message: m, deliver: func() { to.receive(one) }})
 		}
 	}
+}
+
+// answerQuery stands in for a keeper and the catalog.
+func (s *stage) answerQuery(asker *process, q *mail.RegistryQuery) {
+	a := &mail.RegistryAnswer{Number: q.Number}
+	for _, id := range q.Groups {
+		if s.byID[id].ended {
+			a.NotLive = append(a.NotLive, id)
+		} else {
+			a.Live = append(a.Live, id)
+		}
+	}
+	l := letter{s.launchers[0], q.Slot.Address(), mail.Encode(a)}
+	s.pass(&packet{from: l.from, to: asker, message: a, deliver: func() { asker.receive(l) }})
 }
 
 func (s *stage) dial(c *call) {

@@ -180,6 +180,7 @@ func (w *world) trouble() time.Duration { return w.span(5*ms, 40*time.Second) }
 func (w *world) heal() {
 	w.say("HEAL", "all faults end")
 	w.stormy, w.cuts, w.mailCuts, w.launchCuts = false, nil, nil, nil
+	w.catalogDown = 0
 	w.redeploy()
 	w.speedUp()
 	for len(w.hindrances) > 0 {

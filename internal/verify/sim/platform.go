@@ -118,7 +118,7 @@ func (w *world) startKeeper(i int, h *host) {
 		k := keeper.Start(keeper.Options{
 			Name: p.name, Host: h.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Riders: !w.plan.noRiders,
 			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log, Restored: restored,
-			ShardZones: w.shardZones(),
+			ShardZones: w.shardZones(), Registry: w.registryOf(p),
 		})
 		p.deliver = k.Deliver
 		for i, l := range w.launchers {
@@ -128,11 +128,7 @@ func (w *world) startKeeper(i int, h *host) {
 			w.followCatalog(i, k, w.newCatalogClient(p))
 			return
 		}
-		var groups []group.Group
-		for _, r := range w.routes {
-			groups = append(groups, r.Group)
-		}
-		k.SetGroups(groups)
+		k.SetGroups(w.liveGroups())
 	})
 }
 

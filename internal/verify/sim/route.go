@@ -21,6 +21,8 @@ type route struct {
 	// ruined says that more records were destroyed than the route can bear. It
 	// may stay down for good, but must still give no wrong answer.
 	ruined bool
+	// ended says that an operator has accepted its loss, so that the registry no longer lists it.
+	ended bool
 	// misled says that its leader has taken the time from wrong clocks alone.
 	misled bool
 	// acceptedAt is when an operator last accepted its loss, or 0.

@@ -102,13 +102,14 @@ type world struct {
 	restores    []uint64 // the times that keepers have been told
 	pastGivenUp bool     // by an operator: see aftermath.go
 
-	routes  []*route
-	catalog *directory         // nil if the keepers are handed the routes
-	members map[string]*member // by partition
-	byID    map[group.ID]*route
-	needs   map[state.Root][][]byte // the keys of each snapshot
-	pieces  map[string][]byte       // every piece that was ever stored
-	ticket  int64                   // orders the clients' calls and answers
+	routes      []*route
+	catalog     *directory         // nil if the keepers are handed the routes
+	catalogDown time.Duration      // until when its stand-in is: see registryOf
+	members     map[string]*member // by partition
+	byID        map[group.ID]*route
+	needs       map[state.Root][][]byte // the keys of each snapshot
+	pieces      map[string][]byte       // every piece that was ever stored
+	ticket      int64                   // orders the clients' calls and answers
 }
 
 // A director plays a story: a schedule that chance would seldom find.

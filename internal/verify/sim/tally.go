@@ -44,6 +44,7 @@ func NewTally() *Tally {
 	for _, name := range mishapNames {
 		t.Faults[name] = Count{}
 	}
+	t.Faults[catalogFails] = Count{}
 	for _, name := range lastingFaultNames() {
 		t.Faults[name] = Count{}
 	}

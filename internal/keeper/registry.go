@@ -1,0 +1,80 @@
+package keeper
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+)
+
+// No record rejoins until the catalog has said that its group is live: see package rejoin. A keeper passes
+// that word on, for any crew, and whether or not it is fit to judge workers. One read of the catalog is under
+// way at a time, and answers all the queries that had come before it began.
+
+// maxQueried bounds the groups in the queries that wait for a read. The rest are lost letters.
+const maxQueried = 1 << 20
+
+type registry struct {
+	waiting []registryQuery // for the next read
+	queried int             // groups in those
+	reading bool
+}
+
+type registryQuery struct {
+	*mail.RegistryQuery
+	came time.Duration
+}
+
+func (r *registry) add(q registryQuery) {
+	if len(q.Groups) > 0 && r.queried < maxQueried {
+		r.waiting, r.queried = append(r.waiting, q), r.queried+len(q.Groups)
+	}
+}
+
+func (k *Keeper) heardQuery(q *mail.RegistryQuery) {
+	if k.registry.add(registryQuery{q, k.loop.Now()}); !k.registry.reading {
+		k.registry.reading = true
+		k.loop.Defer(k.readRegistry)
+	}
+}
+
+func (k *Keeper) readRegistry() {
+	r := &k.registry
+	queries := r.waiting
+	if *r = (registry{reading: len(queries) > 0}); !r.reading {
+		return
+	}
+	k.opt.Registry(func(live []group.Group, err error) {
+		if err != nil {
+			// Workers repeat their queries, so only the latest are kept for the moment that the catalog is back.
+			for _, q := range queries {
+				if k.loop.Now()-q.came < health.Tick {
+					r.add(q)
+				}
+			}
+			k.loop.After(health.Retry, k.readRegistry)
+			return
+		}
+		k.answerQueries(queries, live)
+		k.readRegistry()
+	})
+}
+
+func (k *Keeper) answerQueries(queries []registryQuery, live []group.Group) {
+	isLive := make(map[group.ID]bool, len(live))
+	for _, g := range live {
+		isLive[g.ID] = true
+	}
+	for _, q := range queries {
+		a := &mail.RegistryAnswer{Number: q.Number}
+		for _, id := range q.Groups {
+			if isLive[id] {
+				a.Live = append(a.Live, id)
+			} else {
+				a.NotLive = append(a.NotLive, id)
+			}
+		}
+		k.out.Send(q.Slot.Address(), a)
+	}
+}

@@ -1,0 +1,29 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// readRegistry is the Registry of [keeper.Options].
+func (p *process) readRegistry(done func(live []group.Group, err error)) {
+	go func() {
+		live, err := p.liveGroups()
+		p.runner.Post(func() { done(live, err) })
+	}()
+}
+
+func (p *process) liveGroups() ([]group.Group, error) {
+	c := p.registry.Load()
+	if c == nil {
+		return nil, errors.New("the keeper is starting")
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), store.Timeout)
+	defer cancel()
+	err := c.Refresh(ctx)
+	return c.Known(catalog.Live), err
+}

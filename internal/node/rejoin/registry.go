@@ -1,0 +1,74 @@
+package rejoin
+
+import (
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// A Registry knows which groups are live. A group that has been deleted or succeeded never is again.
+//
+// Such a group's records are closed, but only on the disks that are in place then. Any other disk returns
+// under a new boot, so its record must rejoin, and this is where it is refused. The question may be
+// put at any time after the claim: if the group was live then, the closing is yet to come, and
+// either reaches this record, or finds its shard under a later boot, which has ended the claim.
+type Registry interface {
+	// Ask calls answer with what has been true at some moment since. It does so again and again,
+	// until the group is found live or asker is closed.
+	Ask(asker *loop.Loop, id group.ID, answer func(live bool))
+}
+
+// What an operator is told while a rejoin waits for the registry.
+const (
+	AwaitsCatalog = "its record cannot rejoin until the catalog says that the route is live: see that `$catalog` serves, and that a keeper runs"
+	NotLive       = "its record does not rejoin, because the route has been deleted, or has gone on as a new group"
+)
+
+// A permit is what the registry has said.
+type permit struct {
+	granted  bool
+	refused  bool
+	then     func()      // waits for it
+	complain *loop.Timer // about that wait
+}
+
+func (r *rejoin) askRegistry() {
+	p := &r.permit
+	if r.Record.Group.Name == group.Catalog.Name { // it ends only with its cluster
+		p.granted = true
+		return
+	}
+	p.complain = r.Record.Loop.NewTimer(r.complain)
+	r.Registry.Ask(r.Record.Loop, r.Record.Group.ID, func(live bool) {
+		p.granted, p.refused = live, !live
+		switch {
+		case p.then == nil:
+		case p.granted:
+			p.complain.Stop()
+			r.Trouble("")
+			p.then()
+		default:
+			r.complain()
+		}
+	})
+}
+
+// whenLive goes on once the registry has said that the group is live.
+func (r *rejoin) whenLive(then func()) {
+	if r.permit.granted {
+		then()
+		return
+	}
+	r.permit.then = then
+	r.permit.complain.Reset(health.Absence)
+}
+
+func (r *rejoin) complain() {
+	if r.permit.refused {
+		r.Reached("the registry refuses a rejoin")
+		r.Trouble(NotLive)
+		return
+	}
+	r.Reached("rejoin waits for the registry")
+	r.Trouble(AwaitsCatalog)
+}

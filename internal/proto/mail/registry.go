@@ -1,0 +1,24 @@
+package mail
+
+import "github.com/ferrybook/mayfly/internal/proto/group"
+
+// AllKeepers is the mailbox at which every keeper listens, on any lane.
+const AllKeepers = "keepers"
+
+// A RegistryQuery goes from a worker to any keeper, and asks whether the catalog lists some groups as live.
+type RegistryQuery struct {
+	Slot group.Slot `json:"slot"`
+	// Number counts the worker's queries, from a random start, so that no answer passes for a later one's.
+	Number uint64     `json:"number"`
+	Groups []group.ID `json:"groups"`
+}
+
+// A RegistryAnswer is from a linearizable read of the catalog that began after the query had come. Safety rests on that.
+type RegistryAnswer struct {
+	Number  uint64     `json:"number"`
+	Live    []group.ID `json:"live,omitempty"`
+	NotLive []group.ID `json:"not_live,omitempty"`
+}
+
+func (*RegistryQuery) kind() kind  { return kindRegistryQuery }
+func (*RegistryAnswer) kind() kind { return kindRegistryAnswer }

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+const catalogFails = "the catalog is down when a rejoin asks it"
+
+// registryOf returns a keeper's way to read the catalog. In a run without one, the world
+// stands in for it, and now and then is down.
+func (w *world) registryOf(p *process) func(done func([]group.Group, error)) {
+	if w.catalog != nil {
+		c := w.newCatalogClient(p)
+		return func(done func([]group.Group, error)) {
+			c.call(c.Refresh, func(err error) { done(c.Known(catalog.Live), err) })
+		}
+	}
+	return func(done func([]group.Group, error)) {
+		if w.stormy && w.chance(0.02) {
+			w.catalogDown = w.now + w.trouble()
+			w.result.Faults[catalogFails]++
+		}
+		deadline := w.now + store.Timeout
+		var read func()
+		read = func() {
+			switch live := w.liveGroups(); {
+			case w.now >= w.catalogDown:
+				w.after(w.plan.mailDelay, func() { p.post(func() { done(live, nil) }) })
+			case w.now >= deadline:
+				p.post(func() { done(nil, errTimeout) })
+			default:
+				w.after(100*ms, read)
+			}
+		}
+		// The catalog's leader confirms a read with a round of store calls.
+		w.after(w.plan.mailDelay+w.plan.storeDelay.Draw(w.Rand), read)
+	}
+}
+
+func (w *world) liveGroups() (live []group.Group) {
+	for _, r := range w.routes {
+		if !r.ended {
+			live = append(live, r.Group)
+		}
+	}
+	return live
+}

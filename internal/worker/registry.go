@@ -1,0 +1,97 @@
+package worker
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/health"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/mailbox"
+)
+
+// A registry asks the catalog, through the keepers, whether the groups of a worker's nodes are live.
+// The nodes that ask in one turn share a query.
+type registry struct {
+	loop *loop.Loop
+	out  *mail.Outbox
+	slot group.Slot
+
+	number    uint64 // of the latest query
+	questions map[group.ID]question
+	unsent    []group.ID
+	repeat    *loop.Timer
+	patience  time.Duration
+}
+
+type question struct {
+	first  uint64 // the number of the first query that leaves after it was asked
+	asker  *loop.Loop
+	answer func(live bool)
+}
+
+func newRegistry(l *loop.Loop, out *mail.Outbox, slot group.Slot) *registry {
+	r := &registry{loop: l, out: out, slot: slot, questions: map[group.ID]question{}}
+	r.repeat = l.NewTimer(r.askAgain)
+	return r
+}
+
+// Ask implements [rejoin.Registry].
+func (r *registry) Ask(asker *loop.Loop, id group.ID, answer func(live bool)) {
+	if r.number == 0 {
+		r.number = r.loop.Rand().Uint64()>>1 | 1
+	}
+	r.questions[id] = question{r.number + 1, asker, answer}
+	if r.unsent = append(r.unsent, id); len(r.unsent) > 1 {
+		return
+	}
+	r.loop.Defer(func() {
+		r.send(r.slot.Crew.Keeper(), r.unsent)
+		r.unsent, r.patience = nil, health.Retry
+		r.repeat.Within(r.patience)
+	})
+}
+
+func (r *registry) send(to mailbox.Address, groups []group.ID) {
+	r.number++
+	r.out.Send(to, &mail.RegistryQuery{Slot: r.slot, Number: r.number, Groups: groups})
+}
+
+// askAgain soon turns to every keeper, since the crew's own may be dead, or cut off from the worker or the catalog.
+func (r *registry) askAgain() {
+	maps.DeleteFunc(r.questions, func(_ group.ID, q question) bool { return q.asker.Closed() })
+	if len(r.questions) == 0 {
+		return
+	}
+	to := r.slot.Crew.Keeper()
+	if r.patience > health.Retry {
+		to.Name = mail.AllKeepers
+	}
+	r.send(to, slices.Sorted(maps.Keys(r.questions)))
+	r.patience = min(r.patience*3/2, health.Tick/2)
+	r.repeat.Reset(r.patience)
+}
+
+func (r *registry) receive(a *mail.RegistryAnswer) {
+	tell := func(id group.ID, live bool) {
+		q, ok := r.questions[id]
+		// An answer to an earlier query, or to another worker's, may be from before the group ended.
+		if a.Number < q.first || a.Number > r.number {
+			return
+		}
+		if live {
+			delete(r.questions, id)
+		}
+		if ok && !q.asker.Closed() {
+			q.answer(live)
+		}
+	}
+	for _, id := range a.Live {
+		tell(id, true)
+	}
+	for _, id := range a.NotLive {
+		tell(id, false)
+	}
+}
