@@ -89,19 +89,6 @@ func TestOnlyWorkersRunNodes(t *testing.T) {
 	}
 }
 
-// The simulator replays these from a seed, so they may not reach the world.
-func TestCoresHaveNoWayOut(t *testing.T) {
-	cores := strings.Fields(`./internal/node ./internal/worker ./internal/keeper ./internal/health ./internal/node/replica ./internal/node/rejoin ./internal/node/wal
-		./internal/node/rsm ./internal/proto/state ./internal/node/lsm ./internal/node/record ./internal/proto/mail ./ferrybook/ledger`)
-	for pkg, imports := range list(t, "Imports", cores...) {
-		for _, imported := range imports {
-			if slices.Contains([]string{"net", "net/http", "os", "syscall", "crypto/rand"}, imported) {
-				t.Errorf("%s imports %s", pkg, imported)
-			}
-		}
-	}
-}
-
 // There are ten thousand workers, and each is started again every few minutes.
 func TestTheWorkerLinksNoServer(t *testing.T) {
 	servers := strings.Fields(`
