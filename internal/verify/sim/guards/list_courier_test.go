@@ -21,7 +21,8 @@ var courierGuards = []guard{
 			}
 			done(errs)
 		}`},
-		test: test{"internal/worker", "TestOneTurnsWritesShareACall"},
+		test:    test{"internal/worker", "TestOneTurnsWritesShareACall"},
+		symptom: `the verdicts are .*a:store: fenced.* b:store: fenced`,
 	},
 	{
 		name: "read-shares-only-call-that-is-not-yet-sent",
@@ -41,11 +42,13 @@ var courierGuards = []guard{
 					}
 				}
 			}`},
-		test: test{"internal/worker", "TestALaterReadGetsALaterCall"},
+		test:    test{"internal/worker", "TestALaterReadGetsALaterCall"},
+		symptom: `the first call answered \[1 1\]`,
 	},
 	{
-		name: "request-is-for-group-and-not-its-number",
-		test: test{"internal/worker", "TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber"},
+		name:    "request-is-for-group-and-not-its-number",
+		test:    test{"internal/worker", "TestWorkersDoNotAnswerForAnotherGroupOfTheirNumber"},
+		symptom: `answered: map\[another:true route-\d+:true\]`,
 	},
 	{
 		name:  "node-hears-only-its-own-group",
@@ -59,42 +62,51 @@ var courierGuards = []guard{
 					d = known
 				}
 			}`},
-		test: test{"internal/courier", "TestAGroupThatIsMadeAgainIsAnother"},
+		test:    test{"internal/courier", "TestAGroupThatIsMadeAgainIsAnother"},
+		symptom: `a call for group \d+ is addressed to \d+`,
 	},
 	{
 		name:  "shared-read-that-fails-proves-no-read",
 		story: "failed shared reads confirm a read",
 	},
 	{
-		name: "follower-shares-only-request-that-was-sent-after-it-began",
-		test: test{"internal/courier", "TestALateFollowerWaitsForTheNextRequest"},
+		name:    "follower-shares-only-request-that-was-sent-after-it-began",
+		test:    test{"internal/courier", "TestALateFollowerWaitsForTheNextRequest"},
+		symptom: `after a page of 0, 0 are answered`,
 	},
 	{
-		name: "follower-finds-entry-to-know-log-by",
-		test: test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
+		name:    "follower-finds-entry-to-know-log-by",
+		test:    test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
+		symptom: `and leaps: got "z" and the story ends`,
 	},
 	{
-		name: "follower-notices-new-entry-behind-it",
-		test: test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
+		name:    "follower-notices-new-entry-behind-it",
+		test:    test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
+		symptom: `grows behind the reader: got "z" and the story ends`,
 	},
 	{
-		name: "follower-checks-last-entry-that-it-saw",
-		test: test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
+		name:    "follower-checks-last-entry-that-it-saw",
+		test:    test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
+		symptom: `grows past the reader: got "abcyz"`,
 	},
 	{
-		name: "idle-courier-says-what-it-knows",
-		test: test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteNeedsNoCall"},
+		name:    "idle-courier-says-what-it-knows",
+		test:    test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteNeedsNoCall"},
+		symptom: `UNSAFE: the route goes on`,
 	},
 	{
-		name: "follower-passes-reminder-on",
-		test: test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteNeedsNoCall"},
+		name:    "follower-passes-reminder-on",
+		test:    test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteNeedsNoCall"},
+		symptom: `UNSAFE: the route goes on`,
 	},
 	{
-		name: "undone-deletion-starts-reminders-again",
-		test: test{"internal/courier", "TestAGroupWhoseDeletionIsUndoneIsRemindedAgain"},
+		name:    "undone-deletion-starts-reminders-again",
+		test:    test{"internal/courier", "TestAGroupWhoseDeletionIsUndoneIsRemindedAgain"},
+		symptom: `reminded \[\]`,
 	},
 	{
-		name: "group-that-first-answers-after-its-deletion-is-reminded",
-		test: test{"internal/courier", "TestAGroupThatFirstAnswersAfterItsDeletionIsUndoneIsReminded"},
+		name:    "group-that-first-answers-after-its-deletion-is-reminded",
+		test:    test{"internal/courier", "TestAGroupThatFirstAnswersAfterItsDeletionIsUndoneIsReminded"},
+		symptom: `reminded \[\]`,
 	},
 }

@@ -3,15 +3,18 @@ package guards
 // The guards of the keeper's care of workers.
 var keeperGuards = []guard{
 	{
-		name: "worker-that-is-needed-asks-its-shard-before-it-makes-room",
-		test: test{"internal/verify/sim", "TestNoWorkerMakesRoomJustAfterItsShardHasRestarted"},
+		name:    "worker-that-is-needed-asks-its-shard-before-it-makes-room",
+		test:    test{"internal/verify/sim", "TestNoWorkerMakesRoomJustAfterItsShardHasRestarted"},
+		symptom: `UNSAFE: survival: .* is committed, and only`,
 	},
 	{
-		name: "closed-records-counter-is-not-remembered",
-		test: test{"internal/keeper", "TestANodeWhoseRecordWasClosedIsStaffedOnItsNextDisk"},
+		name:    "closed-records-counter-is-not-remembered",
+		test:    test{"internal/keeper", "TestANodeWhoseRecordWasClosedIsStaffedOnItsNextDisk"},
+		symptom: `not within .*: it is staffed`,
 	},
 	{
-		name: "last-worker-to-know-of-write-keeps-its-place",
-		test: test{"internal/verify/sim", "TestNoWorkerThatAloneKnowsOfAWriteMakesRoom"},
+		name:    "last-worker-to-know-of-write-keeps-its-place",
+		test:    test{"internal/verify/sim", "TestNoWorkerThatAloneKnowsOfAWriteMakesRoom"},
+		symptom: `UNSAFE: survival: .* is committed, and only`,
 	},
 }

@@ -42,16 +42,19 @@ var readGuards = []guard{
 		name: "new-leader-applies-before-it-reads",
 	},
 	{
-		name: "followers-page-waits-for-confirmation-though-it-lists-something",
-		test: test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+		name:    "followers-page-waits-for-confirmation-though-it-lists-something",
+		test:    test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+		symptom: `UNSAFE: linearizability: .* misses`,
 	},
 	{
-		name: "entry-confirms-only-earlier-followers",
-		test: test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+		name:    "entry-confirms-only-earlier-followers",
+		test:    test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+		symptom: `UNSAFE: linearizability: .* misses`,
 	},
 	{
-		name: "stored-terms-confirm-only-earlier-followers",
-		test: test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+		name:    "stored-terms-confirm-only-earlier-followers",
+		test:    test{"internal/verify/sim", "TestADeposedLeaderGivesNoShortPage"},
+		symptom: `UNSAFE: linearizability: .* misses`,
 	},
 	{
 		name: "follower-sees-only-what-is-committed",

@@ -46,32 +46,37 @@ var rejoinGuards = []guard{
 		story: "memo shows a gap",
 	},
 	{
-		name: "most-up-to-date-memo-is-one-that-is-taken",
-		test: test{"internal/keeper/provision", "TestAnOlderMemoDoesNotShutOutANewerOne"},
+		name:    "most-up-to-date-memo-is-one-that-is-taken",
+		test:    test{"internal/keeper/provision", "TestAnOlderMemoDoesNotShutOutANewerOne"},
+		symptom: `the rest cannot take the writes that a worker remembered`,
 	},
 	{
 		name:  "lost-record-does-not-keep-its-era",
 		story: "old disk of a higher era",
 	},
 	{
-		name: "log-of-lost-witness-is-not-taken",
-		test: test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+		name:    "log-of-lost-witness-is-not-taken",
+		test:    test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+		symptom: `has entry \d+ of term \d+, and the group had`,
 	},
 	{
-		name: "lost-record-does-not-keep-its-own-log",
-		test: test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+		name:    "lost-record-does-not-keep-its-own-log",
+		test:    test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+		symptom: `has entry \d+ of term \d+, and the group had`,
 	},
 	{
 		name:  "rejoin-that-acceptance-overtakes-starts-again",
 		story: "acceptance overtakes a search for memos",
 	},
 	{
-		name: "closed-record-shows-every-term",
-		test: test{"internal/keeper/provision", "TestARejoinNeedsNoTermOfAClosedRecord"},
+		name:    "closed-record-shows-every-term",
+		test:    test{"internal/keeper/provision", "TestARejoinNeedsNoTermOfAClosedRecord"},
+		symptom: `closed, it has rejoined: false`,
 	},
 	{
-		name: "closed-record-offers-no-log",
-		test: test{"internal/keeper/provision", "TestNoRejoinTakesTheLogOfAClosedRecord"},
+		name:    "closed-record-offers-no-log",
+		test:    test{"internal/keeper/provision", "TestNoRejoinTakesTheLogOfAClosedRecord"},
+		symptom: `it has rejoined: true, with \d+ entries`,
 	},
 	{
 		name:  "damage-changes-epoch-of-witness",

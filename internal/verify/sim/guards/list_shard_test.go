@@ -3,43 +3,53 @@ package guards
 // The guards of what a shard answers.
 var shardGuards = []guard{
 	{
-		name: "table-does-not-serve-from-anothers-bucket",
-		test: test{"internal/shard", "TestAShardStaysDownWhileItsBucketIsAnothers"},
+		name:    "table-does-not-serve-from-anothers-bucket",
+		test:    test{"internal/shard", "TestAShardStaysDownWhileItsBucketIsAnothers"},
+		symptom: `a second table is let in`,
 	},
 	{
-		name: "answer-waits-until-its-call-is-cleared",
-		test: test{"internal/shard", "TestAnAnswerWaitsUntilItsCallIsCleared"},
+		name:    "answer-waits-until-its-call-is-cleared",
+		test:    test{"internal/shard", "TestAnAnswerWaitsUntilItsCallIsCleared"},
+		symptom: `it is answered on a word that was asked for before it came`,
 	},
 	{
-		name: "shard-answers-only-under-its-lease",
-		test: test{"internal/shard", "TestAShardAnswersOnlyUnderItsLease"},
+		name:    "shard-answers-only-under-its-lease",
+		test:    test{"internal/shard", "TestAShardAnswersOnlyUnderItsLease"},
+		symptom: `after its lease: <nil>`,
 	},
 	{
-		name: "shard-that-serves-mends-its-stamp",
-		test: test{"internal/shard", "TestAShardThatServesMendsItsOwnStampAndNoOther"},
+		name:    "shard-that-serves-mends-its-stamp",
+		test:    test{"internal/shard", "TestAShardThatServesMendsItsOwnStampAndNoOther"},
+		symptom: `deleted: the folder is now`,
 	},
 	{
-		name: "shard-stamps-no-folder-but-one-that-it-opened",
-		test: test{"internal/shard", "TestAShardThatServesMendsItsOwnStampAndNoOther"},
+		name:    "shard-stamps-no-folder-but-one-that-it-opened",
+		test:    test{"internal/shard", "TestAShardThatServesMendsItsOwnStampAndNoOther"},
+		symptom: `another folder, without one: the folder is now`,
 	},
 	{
-		name: "stamp-is-looked-for-again-after-claim",
-		test: test{"internal/shard/stamp", "TestAStampThatLandsJustBeforeARivalsClaimStays"},
+		name:    "stamp-is-looked-for-again-after-claim",
+		test:    test{"internal/shard/stamp", "TestAStampThatLandsJustBeforeARivalsClaimStays"},
+		symptom: `the latecomer got <nil>`,
 	},
 	{
-		name: "answers-wait-until-new-standby-is-covered",
-		test: test{"internal/shard", "TestAnAnswerWaitsUntilANewStandbyIsCovered"},
+		name:    "answers-wait-until-new-standby-is-covered",
+		test:    test{"internal/shard", "TestAnAnswerWaitsUntilANewStandbyIsCovered"},
+		symptom: `it is answered, and the standby before could be promoted unnoticed`,
 	},
 	{
-		name: "repeat-of-bid-wins-only-while-no-higher-one-has",
-		test: test{"internal/shard", "TestARepeatOfABidThatHasWonTakesOneCall"},
+		name:    "repeat-of-bid-wins-only-while-no-higher-one-has",
+		test:    test{"internal/shard", "TestARepeatOfABidThatHasWonTakesOneCall"},
+		symptom: `a repeat after a higher bid got <nil>`,
 	},
 	{
-		name: "multi-read-checks-stamp-too",
-		test: test{"internal/shard", "TestADatabaseIsCheckedAgainWhenItChangesUnderAShard"},
+		name:    "multi-read-checks-stamp-too",
+		test:    test{"internal/shard", "TestADatabaseIsCheckedAgainWhenItChangesUnderAShard"},
+		symptom: `in a stranger's database, a multi-read got <nil>`,
 	},
 	{
-		name: "damaged-shard-asks-again-once-it-has-stopped",
-		test: test{"internal/shard", "TestAShardAsksAgainOnceItHasStoppedServing"},
+		name:    "damaged-shard-asks-again-once-it-has-stopped",
+		test:    test{"internal/shard", "TestAShardAsksAgainOnceItHasStoppedServing"},
+		symptom: `its data was not kept for that reason: <nil>`,
 	},
 }

@@ -5,8 +5,9 @@ import "github.com/ferrybook/mayfly/internal/verify/sim"
 // The guards of the store's contract.
 var storeGuards = []guard{
 	{
-		name: "only-buckets-owner-sweeps-it",
-		test: test{"store/dynamo", "TestTheOriginalsSweepLeavesARestoredTablesValues"},
+		name:    "only-buckets-owner-sweeps-it",
+		test:    test{"store/dynamo", "TestTheOriginalsSweepLeavesARestoredTablesValues"},
+		symptom: `the eraser is told that it has finished`,
 	},
 	{
 		name:    "fence",
@@ -24,32 +25,39 @@ var storeGuards = []guard{
 		name: "checksums",
 	},
 	{
-		name: "multi-write-that-postgresql-fails-is-not-acknowledged",
-		test: test{"store/postgres", "TestAMultiCallThatFailsHasNoPartThatSucceeds"},
+		name:    "multi-write-that-postgresql-fails-is-not-acknowledged",
+		test:    test{"store/postgres", "TestAMultiCallThatFailsHasNoPartThatSucceeds"},
+		symptom: `though the last part failed, write \d+ was acknowledged`,
 	},
 	{
-		name: "commit-is-seen-to-wait-for-standby-before-any-is-confirmed",
-		test: test{"store/postgres", "TestNothingIsAcknowledgedUntilCommitsReallyWait"},
+		name:    "commit-is-seen-to-wait-for-standby-before-any-is-confirmed",
+		test:    test{"store/postgres", "TestNothingIsAcknowledgedUntilCommitsReallyWait"},
+		symptom: `a claim was acknowledged, and the standby has been sent nothing`,
 	},
 	{
-		name: "after-any-reload-commit-is-seen-to-wait-again",
-		test: test{"store/postgres", "TestASettingThatWentAwayUnseenIsNotBelieved"},
+		name:    "after-any-reload-commit-is-seen-to-wait-again",
+		test:    test{"store/postgres", "TestASettingThatWentAwayUnseenIsNotBelieved"},
+		symptom: `a write was acknowledged, and the standby has been sent nothing`,
 	},
 	{
-		name: "standby-that-attaches-again-is-counted",
-		test: test{"store/postgres", "TestASecondStandbyOfOneNameIsCountedBeforeAnyAnswer"},
+		name:    "standby-that-attaches-again-is-counted",
+		test:    test{"store/postgres", "TestASecondStandbyOfOneNameIsCountedBeforeAnyAnswer"},
+		symptom: `a write that only the second standby has was answered, and nothing shows that`,
 	},
 	{
-		name: "standby-that-no-call-has-seen-confirms-nothing",
-		test: test{"store/postgres", "TestAStandbyThatNoCallHasSeenConfirmsNothing"},
+		name:    "standby-that-no-call-has-seen-confirms-nothing",
+		test:    test{"store/postgres", "TestAStandbyThatNoCallHasSeenConfirmsNothing"},
+		symptom: `the call was answered, and nothing shows which standby has confirmed it`,
 	},
 	{
-		name: "multi-read-that-postgresql-fails-is-not-empty",
-		test: test{"store/postgres", "TestAMultiCallThatFailsHasNoPartThatSucceeds"},
+		name:    "multi-read-that-postgresql-fails-is-not-empty",
+		test:    test{"store/postgres", "TestAMultiCallThatFailsHasNoPartThatSucceeds"},
+		symptom: `with the server down, a read got`,
 	},
 	{
-		name: "promoted-standby-is-one-that-was-waited-for",
-		test: test{"store/postgres", "TestWhichArrangementsAreSafe"},
+		name:    "promoted-standby-is-one-that-was-waited-for",
+		test:    test{"store/postgres", "TestWhichArrangementsAreSafe"},
+		symptom: `in the noted standby's place: .* with the error <nil>`,
 	},
 	{
 		name:    "paused-workers-deletes-are-fenced",
@@ -57,7 +65,8 @@ var storeGuards = []guard{
 		story:   "zombie collects garbage",
 	},
 	{
-		name: "bid-for-one-boot-reaches-no-other",
-		test: test{"store/remote", "TestABidForOneBootReachesNoOther"},
+		name:    "bid-for-one-boot-reaches-no-other",
+		test:    test{"store/remote", "TestABidForOneBootReachesNoOther"},
+		symptom: `it wins under another boot`,
 	},
 }
