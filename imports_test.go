@@ -92,7 +92,7 @@ func TestOnlyWorkersRunNodes(t *testing.T) {
 // There are ten thousand workers, and each is started again every few minutes.
 func TestTheWorkerLinksNoServer(t *testing.T) {
 	servers := strings.Fields(`
-		./ferrybook/gateway ./internal/keeper ./internal/cluster/admin ./internal/cluster ./internal/base/httpjson
+		./internal/gateway ./internal/keeper ./internal/cluster/admin ./internal/cluster ./internal/base/httpjson
 		./internal/platform ./internal/platform/launcher ./mailbox/mailserver ./internal/shard
 		./store/diskstore ./store/postgres
 		github.com/nats-io/nats-server github.com/jackc github.com/aws

@@ -60,7 +60,7 @@ share a port. curl, nghttp (with tiny windows and no header table) and h2load we
 On a heavy day half the calls come by HTTP/1.1, and they were over half of a gateway's time. A quarter is the kernel's, and stays. About a fifth went on what fasthttp
 does for each request (three deadlines, general headers, copies) in buffers of 12 KB a connection, which are cold by their next use.
 
-[plain.go](../ferrybook/gateway/plain.go) takes a request that bears the token, arrives with its head whole, and can be read in only one way. It refuses nothing. At the
+[plain.go](../internal/gateway/plain.go) takes a request that bears the token, arrives with its head whole, and can be read in only one way. It refuses nothing. At the
 first request that it is unsure of, the connection passes to fasthttp for good, with every byte unread. So strangers, chunks and malformed
 requests are still fasthttp's business, under the same limits. A test gives both the same bytes, cut in many places, and a fuzzer compares their reading of a head.
 

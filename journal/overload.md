@@ -11,7 +11,7 @@ fourteen stories in `healthy_test.go` failed.
 
 ## The design
 
-[adaptive.go](../ferrybook/gateway/adaptive.go) runs once for each worker that leads, and once for the cluster. The courier says who leads.
+[adaptive.go](../internal/gateway/adaptive.go) runs once for each worker that leads, and once for the cluster. The courier says who leads.
 
 - **A call is refused only for what its own route has in flight.** Under overload every route gets the same quota, chosen so that together they hold
   what is answered in 70 ms. What a route has beyond its quota, or while it answers nothing, is not counted. So no route can crowd out another.
@@ -22,7 +22,7 @@ fourteen stories in `healthy_test.go` failed.
   and its memory.
 - **Shedding ends after two seconds with few refusals.** When it took none at all, each small burst renewed it. It also ends after two seconds
   without a window of answers, or a worker would meet its next routes with an old quota.
-- A refusal is made before the body is parsed. A fixed [limiter](../ferrybook/gateway/limiter.go) bounds memory. Dead routes do take room there, but
+- A refusal is made before the body is parsed. A fixed [limiter](../internal/gateway/limiter.go) bounds memory. Dead routes do take room there, but
   never all of it.
 
 `adaptive_test.go` and `healthy_test.go` run all this against models of queues, on made-up time.

@@ -108,7 +108,7 @@ under a tenth of the bytes allocated, so they stay.
 ## What to try next
 
 1. In five of the six trials with followers, one gateway took 0.8 to 0.9 of a core where the others took 0.6, and those had the worst tails. It had probably grown to two threads
-   ([cores.go](../ferrybook/gateway/cores.go)), which a burst now sets off. We do not know whether that is a cause or an effect.
+   ([cores.go](../internal/gateway/cores.go)), which a burst now sets off. We do not know whether that is a cause or an effect.
 2. Run `64985a6` and today's code in turn, without followers, to see whether anything has regressed. The prototypes' gain has not been seen in the finished code.
 3. Put the generator on another machine. It takes 4.6 of the 25 cores, and its lateness is in every wait.
 

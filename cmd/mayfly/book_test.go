@@ -5,9 +5,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrybook/mayfly/ferrybook/gateway"
+	"github.com/ferrybook/mayfly/ferrybook/api"
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/gateway"
 )
 
 func TestBookingCommands(t *testing.T) {
@@ -17,7 +18,7 @@ func TestBookingCommands(t *testing.T) {
 	}
 	routes := ledgertest.New("r")
 	backend := gateway.Backend{Courier: routes, Catalog: routes, Ready: routes.Ready}
-	go gateway.New(backend, auth.Security{Token: "secret"}, gateway.Limits{}).Serve(t.Context(), l)
+	go gateway.New(api.Endpoints, backend, auth.Security{Token: "secret"}, gateway.Limits{}).Serve(t.Context(), l)
 	t.Setenv("MAYFLY_GATEWAY", l.Addr().String())
 	t.Setenv("MAYFLY_TOKEN", "secret")
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/ferrybook/mayfly/ferrybook/gateway"
+	"github.com/ferrybook/mayfly/ferrybook/api"
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/cluster"
@@ -106,7 +105,7 @@ func serveCommand() *cobra.Command {
 				return err
 			}
 			kind, _, _ := strings.Cut(args[0], "-")
-			if err := cluster.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin(), runGateway); err != nil {
+			if err := cluster.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin(), api.Endpoints); err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			return nil
@@ -114,13 +113,6 @@ func serveCommand() *cobra.Command {
 	}
 	cmd.Flags().IntVar(&parent, "protocol", 0, "the protocol of the program that starts this one")
 	return cmd
-}
-
-func runGateway(ctx context.Context, c cluster.GatewayConfig) error {
-	return gateway.Run(ctx, gateway.Config{
-		Listen: c.Listen, Shared: c.Shared, Security: c.Security, Internal: c.Internal, InternalSecurity: c.InternalSecurity,
-		Admin: c.Admin, AdminSecurity: c.AdminSecurity, Host: c.Host, Mail: c.Mail, Catalog: c.Catalog,
-	})
 }
 
 func logAs(process string) {

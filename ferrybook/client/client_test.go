@@ -16,10 +16,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrybook/mayfly/ferrybook/api"
 	"github.com/ferrybook/mayfly/ferrybook/client"
-	"github.com/ferrybook/mayfly/ferrybook/gateway"
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -32,7 +33,7 @@ func gatewayURL(ctx context.Context) string {
 		panic(err)
 	}
 	c := ledgertest.New("route-1")
-	go gateway.New(gateway.Backend{Courier: c, Catalog: c, Ready: c.Ready}, auth.Security{}, gateway.Limits{}).Serve(ctx, l)
+	go gateway.New(api.Endpoints, gateway.Backend{Courier: c, Catalog: c, Ready: c.Ready}, auth.Security{}, gateway.Limits{}).Serve(ctx, l)
 	return "http://" + l.Addr().String()
 }
 
@@ -193,7 +194,7 @@ func (c repeater) Do(ctx context.Context, g group.Group, r mail.Request) (state.
 
 func TestARetirementThatTheGatewayRepeatedSucceeds(t *testing.T) {
 	l, routes := must(net.Listen("tcp", "127.0.0.1:0")), ledgertest.New("r")
-	go gateway.New(gateway.Backend{Courier: repeater{routes}, Catalog: routes}, auth.Security{}, gateway.Limits{}).Serve(t.Context(), l)
+	go gateway.New(api.Endpoints, gateway.Backend{Courier: repeater{routes}, Catalog: routes}, auth.Security{}, gateway.Limits{}).Serve(t.Context(), l)
 	s := must(client.New(client.Config{Gateways: []string{l.Addr().String()}})).Route("r").Sailing("s")
 	must(s.Open(t.Context(), 1))
 	if _, err := s.Retire(t.Context()); err != nil {

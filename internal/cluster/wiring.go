@@ -21,6 +21,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/platform"
@@ -165,7 +166,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 			m.ports.extend(d.bind)
 		}
 		child.Public = d.address
-		return child, GatewayConfig{
+		return child, gateway.Config{
 			Listen: d.bind, Shared: shared, Security: l.booking, Internal: control, InternalSecurity: l.control,
 			Admin: m.control(), AdminSecurity: l.control.Client(),
 			Host: s.Host, Mail: m.mail(), Catalog: catalog.Config{NodesPerWorker: m.NodesPerWorker},
@@ -193,7 +194,7 @@ func (m *machine) configureShard(s topology.Server) shard.Config {
 
 // Serve runs one server, whose Config it reads from input, until ctx is done.
 // It is what `up` starts each of its children to do.
-func Serve(ctx context.Context, kind topology.Kind, input io.Reader, runGateway func(context.Context, GatewayConfig) error) error {
+func Serve(ctx context.Context, kind topology.Kind, input io.Reader, endpoints []gateway.Endpoint) error {
 	switch kind {
 	case topology.Store:
 		return serve(ctx, input, runShard)
@@ -204,23 +205,9 @@ func Serve(ctx context.Context, kind topology.Kind, input io.Reader, runGateway 
 	case topology.Keeper:
 		return serve(ctx, input, runKeeper)
 	case topology.Gateway:
-		return serve(ctx, input, runGateway)
+		return serve(ctx, input, func(ctx context.Context, cfg gateway.Config) error { return gateway.Run(ctx, endpoints, cfg) })
 	}
 	return fmt.Errorf("unknown kind of server %q", kind)
-}
-
-// GatewayConfig is what `up` tells an application's front end.
-type GatewayConfig struct {
-	Listen           string         `json:"listen"`
-	Shared           string         `json:"shared,omitempty"` // another address, which the machine's gateways share
-	Security         auth.Security  `json:"security"`
-	Internal         string         `json:"internal,omitempty"`
-	InternalSecurity auth.Security  `json:"internal_security"`
-	Admin            string         `json:"admin,omitempty"`
-	AdminSecurity    auth.Security  `json:"admin_security"`
-	Host             string         `json:"host,omitempty"`
-	Mail             natsbox.Config `json:"mail"`
-	Catalog          catalog.Config `json:"catalog"`
 }
 
 func runShard(ctx context.Context, cfg shard.Config) error {

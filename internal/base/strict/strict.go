@@ -25,7 +25,7 @@ var options = json.JoinOptions(
 // nothing may follow the value. A null counts as absent. The error is fit for
 // the caller to read: it has none of Go's names.
 func Unmarshal(body []byte, v any) error {
-	err := json.Unmarshal(body, v, options)
+	err := json.Unmarshal(withoutMark(body), v, options)
 	if err == nil {
 		return nil
 	}
@@ -42,9 +42,12 @@ func Unmarshal(body []byte, v any) error {
 	return fmt.Errorf("the value at %.64s has the wrong type, or is out of range", e.JSONPointer)
 }
 
+// withoutMark drops the byte-order mark that Windows' tools put before UTF-8.
+func withoutMark(body []byte) []byte { return bytes.TrimPrefix(body, []byte("\ufeff")) }
+
 // Optional is Unmarshal for a body that may be left out.
 func Optional(body []byte, v any) error {
-	if len(bytes.Trim(body, " \t\r\n")) == 0 {
+	if len(bytes.Trim(withoutMark(body), " \t\r\n")) == 0 {
 		return nil
 	}
 	return Unmarshal(body, v)

@@ -1,0 +1,34 @@
+// Package api is Ferrybook's booking API: the endpoints that a gateway serves for the seat ledger.
+package api
+
+import (
+	"github.com/ferrybook/mayfly/ferrybook/api/openapi"
+	"github.com/ferrybook/mayfly/ferrybook/ledger"
+	"github.com/ferrybook/mayfly/internal/gateway"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// Endpoints lists the calls, the commonest first.
+var Endpoints = []gateway.Endpoint{
+	endpoint(ledger.ReadSeats, "GET", "/{sailing}"),
+	endpoint(ledger.Hold, "POST", "/{sailing}/bookings"),
+	endpoint(ledger.ReadBooking, "GET", "/{sailing}/bookings/{booking}"),
+	endpoint(ledger.Sell, "POST", "/{sailing}/bookings/{booking}/sell"),
+	endpoint(ledger.Release, "POST", "/{sailing}/bookings/{booking}/release"),
+	endpoint(ledger.Refund, "POST", "/{sailing}/bookings/{booking}/refund"),
+	endpoint(ledger.Extend, "POST", "/{sailing}/bookings/{booking}/extend"),
+	endpoint(ledger.Open, "PUT", "/{sailing}"),
+	endpoint(ledger.Retire, "DELETE", "/{sailing}"),
+	endpoint(ledger.ListSailings, "GET", "", "from", "limit"),
+	{Name: "read_log", Method: "GET", Path: "/v1/routes/{route}/log", Machine: ledger.Name, Entry: renderEntry},
+	{Name: "openapi", Method: "GET", Path: "/openapi.json", Document: openapi.JSON},
+}
+
+func endpoint(op ledger.Op, method, path string, parameters ...string) gateway.Endpoint {
+	return gateway.Endpoint{
+		Name: op.String(), Method: method, Path: "/v1/routes/{route}/sailings" + path, Machine: ledger.Name,
+		Parameters: parameters,
+		Parse:      func(r *gateway.Request) (state.Command, error) { return parse(op, r) },
+		Render:     renderAnswer,
+	}
+}

@@ -1,0 +1,176 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/ferrybook/mayfly/ferrybook/api/apitest"
+	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/gateway"
+)
+
+// newCaller serves the endpoints for the length of a test.
+func newCaller(t testing.TB, c *ledgertest.Cluster, s auth.Security, http2 bool) *apitest.Caller {
+	l, err := s.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var serving sync.WaitGroup
+	g := gateway.New(Endpoints, gateway.Backend{Courier: c, Catalog: c, Ready: c.Ready}, s, gateway.Limits{})
+	serving.Go(func() { g.Serve(t.Context(), l) })
+	t.Cleanup(serving.Wait)
+	return apitest.NewCaller(t, l.Addr().String(), http2)
+}
+
+func TestOpenAPIListsEveryEndpoint(t *testing.T) {
+	served, described := []string{"ready GET /readyz"}, []string(nil)
+	for _, e := range Endpoints {
+		served = append(served, e.Name+" "+e.Method+" "+e.Path)
+	}
+	for path, item := range apitest.Document().Paths.Map() {
+		for method, op := range item.Operations() {
+			described = append(described, op.OperationID+" "+method+" "+path)
+		}
+	}
+	slices.Sort(served)
+	slices.Sort(described)
+	if !slices.Equal(served, described) {
+		t.Errorf("served:\n%q\ndescribed:\n%q", served, described)
+	}
+}
+
+func TestBadRequestsChangeNothing(t *testing.T) {
+	const hold = `POST sailings/s/bookings k `
+	const maxBody = 64 << 10
+	long := strings.Repeat
+	for _, http2 := range []bool{false, true} {
+		c := newCaller(t, ledgertest.New("r"), auth.Security{}, http2)
+		for _, line := range []string{
+			`PUT sailings/s k`, `PUT sailings/s k {`, `PUT sailings/s k []`, `PUT sailings/s k null`, `PUT sailings/s k {}`,
+			`PUT sailings/s k {"seats":0}`, `PUT sailings/s k {"seats":5001}`, `PUT sailings/s k {"seats":-1}`,
+			`PUT sailings/s k {"seats":"5"}`, `PUT sailings/s k {"seats":1.5}`, `PUT sailings/s k {"seats":5}x`,
+			`PUT sailings/s k {"seats":5,"seats":6}`, `PUT sailings/s k {"seats":5,"sets":6}`,
+			`PUT sailings/s  {"seats":5}`, `PUT sailings/s é {"seats":5}`, `PUT sailings/s ` + long("k", 65) + ` {"seats":5}`,
+			`PUT sailings/a.b k {"seats":5}`, `PUT sailings/a%2Fb k {"seats":5}`, `PUT sailings/%2541 k {"seats":5}`,
+			`PUT sailings/` + long("s", 65) + ` k {"seats":5}`, `GET /v1/routes/$catalog/log`, `GET sailings/$sailings`,
+			hold + `{"customer":"c"}`, hold + `{"seats":[1],"count":1,"customer":"c"}`, hold + `{"seats":[1],"count":0,"customer":"c"}`,
+			hold + `{"seats":[],"customer":"c"}`, hold + `{"seats":[],"count":1,"customer":"c"}`, hold + `{"seats":[0],"customer":"c"}`,
+			hold + `{"seats":[-1],"customer":"c"}`, hold + `{"seats":[1,2,1],"customer":"c"}`, hold + `{"seats":[null],"customer":"c"}`,
+			hold + `{"seats":[` + long("1,", 50) + `1],"customer":"c"}`, hold + `{"count":0,"customer":"c"}`, hold + `{"count":51,"customer":"c"}`,
+			hold + `{"count":1}`, hold + `{"count":1,"customer":"` + long("é", 65) + `"}`, hold + "{\"count\":1,\"customer\":\"\xff\"}",
+			hold + `{"count":1,"customer":"c","ttl_ms":0}`, hold + `{"count":1,"customer":"c","ttl_ms":99}`,
+			hold + `{"count":1,"customer":"c","ttl_ms":86400001}`, hold + `{"count":1,"customer":"c","details":"` + long("d", 1025) + `"}`,
+			`POST sailings/s/bookings/b1/sell`, `POST sailings/s/bookings/b!/sell k`, `POST sailings/s/bookings/b1/sell k {`,
+			`POST sailings/s/bookings/b1/extend k {"ttl_ms":1}`, `DELETE sailings/s`,
+			`GET log?from=-1`, `GET log?from=x`, `GET log?from=`, `GET log?limit=-1`, `GET log?limit=1.5`, `GET log?wait_ms=-5`,
+			`GET log?from=1&from=2`, `GET log?from=%zz`, `GET sailings?limit=-1`, `GET sailings?from=a.b`,
+			`PUT sailings/s k ` + long(" ", maxBody),
+		} {
+			c.Expect(line, 400, "bad_request")
+		}
+		c.Expect(`PUT sailings/s k `+long(" ", maxBody+1), 413, "body_too_large")
+		c.Expect(`POST sailings/s/bookings/b1/sell k `+long(" ", 4<<20), 413, "body_too_large")
+		c.Expect(`PUT /v1/routes/nowhere/sailings/s k {"seats":5}`, 404, "no_such_route")
+		for _, path := range []string{"/", "/v1", "sailings/s/", "sailings//bookings", "sailings/s/bookings/b1/steal", "a/b/c/d/e/f/g/h/i/j"} {
+			c.Expect("GET "+path, 404, "not_found")
+		}
+		if allow := c.Expect(`PATCH sailings/s`, 405, "method_not_allowed").Get("Allow"); allow != "GET, PUT, DELETE" {
+			t.Errorf("Allow: %s", allow)
+		}
+		if _, _, log := c.Call(`GET log`); string(log) != `{"entries":[],"next":1}`+"\n" {
+			t.Errorf("the log is %s", log)
+		}
+	}
+}
+
+// It goes over the table of endpoints, so a new one is tested too.
+func TestNoCallTakesWhatItWouldIgnore(t *testing.T) {
+	bodies := map[string]string{"open": `"seats":5`, "hold": `"count":1,"customer":"c"`, "extend": `"ttl_ms":700000`}
+	names := strings.NewReplacer("{route}", "r", "{sailing}", "s", "{booking}", "b2")
+	for _, http2 := range []bool{false, true} {
+		c := newCaller(t, ledgertest.New("r"), auth.Security{}, http2)
+		for _, e := range append([]gateway.Endpoint{{Method: "GET", Path: "/readyz"}}, Endpoints...) {
+			call := func(query, body string) string { return e.Method + " " + names.Replace(e.Path) + query + " k " + body }
+			valid := bodies[e.Name]
+			with := func(member string) string { return "{" + strings.TrimPrefix(valid+","+member, ",") + "}" }
+			wrong := []string{with(`"places":[2]`), with(`"places":null`), "{" + valid + "}{}", "{" + valid + "}]", "[2]", "2", `"s"`, "\u00a0"}
+			if valid == "" {
+				wrong = append(wrong, `{"seats":[2]}`, `{"ttl_ms":700000}`)
+			} else {
+				wrong = append(wrong, with(valid), "{"+strings.ToUpper(valid)+"}")
+			}
+			for _, body := range wrong {
+				c.Expect(call("", body), 400, "bad_request")
+			}
+			if e.Machine != "" {
+				for _, query := range []string{"?seats=2", "?after=100", "?From=1", "?a=%zz"} {
+					c.Expect(call(query, "{"+valid+"}"), 400, "bad_request")
+				}
+			}
+		}
+		for _, parameter := range []string{"log?from=", "log?limit=", "log?wait_ms=", "sailings?limit="} {
+			for _, number := range []string{"9223372036854775808", "18446744073709551616", strings.Repeat("9", 99), "-0", "%2B1", "1e3", "0x1", "1_0"} {
+				c.Expect("GET "+parameter+number, 400, "bad_request")
+			}
+		}
+		c.Expect("GET sailings?from=a&from=b", 400, "bad_request")
+		if _, _, log := c.Call(`GET log?limit=9223372036854775807`); string(log) != `{"entries":[],"next":1}`+"\n" {
+			t.Errorf("the log is %s", log)
+		}
+		c.Expect("GET log?from=9223372036854775807", 200, "")
+		for _, nothing := range []string{"", " ", "{}", "null"} {
+			c.Expect("POST sailings/s/bookings/b2/refund k "+nothing, 404, "no_such_sailing")
+		}
+	}
+}
+
+func TestAConditionThatWouldBeIgnoredIsRefused(t *testing.T) {
+	for _, http2 := range []bool{false, true} {
+		c := newCaller(t, ledgertest.New("r"), auth.Security{}, http2)
+		send := func(method, header, body string) int {
+			req, _ := http.NewRequest(method, c.Base+"/v1/routes/r/sailings/s", strings.NewReader(body))
+			req.Header = http.Header{"Idempotency-Key": {"k"}, header: {`"999"`}}
+			resp, err := apitest.NewClient(t, http2).Do(req) // a new connection begins on the fast path
+			if err != nil {
+				t.Fatal(err)
+			}
+			resp.Body.Close()
+			return resp.StatusCode
+		}
+		for _, header := range []string{"If-Match", "If-None-Match", "If-Unmodified-Since"} {
+			if status := send("PUT", header, `{"seats":5}`); status != 400 {
+				t.Errorf("a write with %s gets %d", header, status)
+			}
+		}
+		if status := send("GET", "If-Match", ""); status != 400 {
+			t.Errorf("a read with If-Match gets %d", status)
+		}
+		if status := send("GET", "If-None-Match", ""); status != 404 {
+			t.Errorf("a cache's read of the sailing that was never opened gets %d", status)
+		}
+	}
+}
+
+func TestAByteOrderMarkMakesNoOtherRequestButQuotesMakeAnotherKey(t *testing.T) {
+	c := newCaller(t, ledgertest.New("r"), auth.Security{}, false)
+	c.Expect("PUT sailings/s k \ufeff"+`{"seats":5}`, 201, "")
+	c.Expect(`PUT sailings/s k {"seats":5}`, 201, "")
+	c.Expect(`PUT sailings/s "k" {"seats":5}`, 409, "sailing_exists")
+	c.Expect("DELETE sailings/s end \ufeff\r\n", 200, "")
+}
+
+func TestToken(t *testing.T) {
+	c := newCaller(t, ledgertest.New("r"), auth.Security{Token: "secret"}, false)
+	for _, c.Authorization = range []string{"", "secret", "Bearer", "Bearer secre", "Basic secret"} {
+		c.Expect(`PUT sailings/s k {"seats":5}`, 401, "unauthorized")
+		c.Expect(`GET /v1/routes/nowhere/log`, 401, "unauthorized")
+		c.Expect(`GET /readyz`, 200, "")
+		c.Expect(`GET /openapi.json`, 200, "")
+	}
+	c.Authorization = "bearer secret"
+	c.Expect(`PUT sailings/s k {"seats":5}`, 201, "")
+}

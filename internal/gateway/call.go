@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/strict"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	maxBody         = 64 << 10
+	maxKey          = 64
+	defaultLogLimit = 1000
+	maxLogLimit     = 10_000
+	maxWait         = 10 * time.Second
+)
+
+// A call is what one request asks for.
+type call struct {
+	Request
+	start time.Time // when all of the request was here
+
+	route, key string
+	command    state.Command
+
+	to  *route       // nil until it has been looked up
+	via *destination // once it is in flight
+
+	// Of a log call.
+	from   uint64
+	limit  int
+	wait   time.Duration
+	behind bool // it has been found not to be near the log's end
+}
+
+// direct reports whether the call is a write or read on a known route, as nearly all are.
+// Such a call waits for the courier and for nothing else.
+func (c *call) direct() bool { return c.to != nil && c.endpoint.Parse != nil }
+
+// find sets the call's endpoint and route from a path that is still escaped.
+//
+// http.ServeMux is no use here: it answers in plain text, and redirects paths
+// that it thinks unclean.
+func (c *call) find(endpoints []*Endpoint, method, path string) error {
+	segments := c.segments[:0]
+	for s := range strings.SplitSeq(path, "/") {
+		if len(segments) == cap(segments) {
+			break
+		}
+		segments = append(segments, s)
+	}
+	for _, e := range endpoints {
+		if e.Method == method && e.fits(segments) {
+			c.endpoint = e
+			return c.readRoute()
+		}
+	}
+	var allowed []string
+	for _, e := range endpoints {
+		if e.fits(segments) {
+			allowed = append(allowed, e.Method)
+		}
+	}
+	if allowed == nil {
+		return &Problem{Status: http.StatusNotFound, Code: "not_found", Detail: "no such path; /openapi.json lists them"}
+	}
+	allow := strings.Join(allowed, ", ")
+	return &Problem{Status: http.StatusMethodNotAllowed, Code: "method_not_allowed", Detail: "this path takes " + allow, allow: allow}
+}
+
+func (c *call) readRoute() error {
+	if c.route = c.PathValue("route"); !c.endpoint.public() && !catalog.ValidName(c.route) {
+		return badRequest(errors.New("a route's name must match [A-Za-z0-9_-]{1,64}"))
+	}
+	return nil
+}
+
+// readKey takes the values of the Idempotency-Key header.
+func (c *call) readKey(values []string) error {
+	invisible := func(r rune) bool { return r < '!' || r > '~' }
+	if len(values) != 1 || values[0] == "" || len(values[0]) > maxKey || strings.ContainsFunc(values[0], invisible) {
+		return badRequest(errors.New("a write needs one Idempotency-Key header, of 1 to 64 visible ASCII characters"))
+	}
+	c.key = values[0]
+	return nil
+}
+
+// readArguments completes the call from its query and body, and validates it.
+// It keeps none of body.
+func (c *call) readArguments(query string, body []byte) error {
+	q := &c.Query
+	*q, c.Body = strict.ParseQuery(query), body
+	var err error
+	if c.endpoint.Entry != nil {
+		q.Only("from", "limit", "wait_ms")
+		c.from = uint64(cmp.Or(q.Number("from"), 1))
+		c.limit = int(min(cmp.Or(q.Number("limit"), defaultLogLimit), maxLogLimit))
+		c.wait = time.Duration(min(q.Number("wait_ms"), maxWait.Milliseconds())) * time.Millisecond
+		err = strict.NoBody(body)
+	} else if q.Only(c.endpoint.Parameters...); q.Err == nil {
+		c.command, err = c.endpoint.Parse(&c.Request)
+	}
+	c.Body = nil
+	return badRequest(cmp.Or(q.Err, err))
+}
+
+// mailed returns a write or read as the courier carries it.
+func (c *call) mailed() mail.Request {
+	r := mail.Request{Verb: mail.Read, Command: c.command}
+	if c.endpoint.writes() {
+		r.Verb, r.ID = mail.Write, c.key
+	}
+	return r
+}

@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/ferrybook/mayfly/internal/base/strict"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// maxSegments is more than any endpoint's path has.
+const maxSegments = 10
+
+// An Endpoint is one method on one shape of path. An application is a list of them.
+// Each has either Parse and Render, or Entry, or Document.
+type Endpoint struct {
+	Name   string // in metrics
+	Method string // any but GET is a write, and needs an Idempotency-Key
+	// Path has wildcards in braces. Unless the endpoint is a Document it
+	// begins with /v1/, and {route} names the group that is called.
+	Path    string
+	Machine string // the state machine that the group must run
+
+	// Parameters lists what the query may have. Parse is not called for any other.
+	Parameters []string
+	// Parse returns the scope and body of a request's command or query. Its error is told to the client, in a 400.
+	// It must give the same bytes for the same request, or a retry would count as a reused key.
+	Parse func(*Request) (state.Command, error)
+	// Render answers with an outcome that is Decided, Retired or OverLimit. It may run on the courier's loop,
+	// so it must not wait. It returns a [*Problem] to refuse, and any other error if it cannot read the outcome.
+	Render func(*Reply, state.Command, state.Outcome) error
+
+	// Entry makes the endpoint a group's log, which can be paged and followed. It appends one decision.
+	Entry func(*Reply, *state.Decision) error
+
+	// Document is JSON that anyone may read, without a token.
+	Document []byte
+
+	segments []string
+}
+
+// readyz is every gateway's own endpoint.
+var readyz = Endpoint{Name: "ready", Method: "GET", Path: "/readyz"}
+
+// compile returns the table that calls are looked up in.
+func compile(endpoints []Endpoint) (table []*Endpoint) {
+	for _, e := range slices.Concat(endpoints, []Endpoint{readyz}) {
+		e.segments = strings.Split(e.Path, "/")
+		table = append(table, &e)
+	}
+	return table
+}
+
+func (e *Endpoint) writes() bool { return e.Method != http.MethodGet }
+
+// public reports whether the endpoint calls no group, and so needs no token.
+func (e *Endpoint) public() bool { return e.Parse == nil && e.Entry == nil }
+
+func (e *Endpoint) fits(segments []string) bool {
+	if len(segments) != len(e.segments) {
+		return false
+	}
+	for i, want := range e.segments {
+		if want != segments[i] && (!strings.HasPrefix(want, "{") || segments[i] == "") {
+			return false
+		}
+	}
+	return true
+}
+
+// A Request is what an endpoint is given to parse. It must keep none of it.
+type Request struct {
+	Query strict.Query // whatever it finds wrong is refused, after Parse
+	Body  []byte
+
+	endpoint *Endpoint
+	segments [maxSegments]string // of the path, still escaped
+}
+
+// PathValue returns what the path has for a wildcard. It is empty if there is no such wildcard, or a bad escape.
+func (r *Request) PathValue(name string) string {
+	for i, s := range r.endpoint.segments {
+		if len(s) == len(name)+2 && s[0] == '{' && s[1:len(s)-1] == name {
+			value, _ := url.PathUnescape(r.segments[i])
+			return value
+		}
+	}
+	return ""
+}

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/strict"
+)
+
+// smallBody is the largest buffer that is kept for another exchange.
+const smallBody = 8 << 10
+
+// A head is the parts of an HTTP request's head that matter, whatever its version.
+type head struct {
+	method      string
+	path, query string   // still escaped
+	authorized  bool     // it bears the token
+	keys        []string // the values of Idempotency-Key
+	conditional bool     // see isCondition
+}
+
+// isCondition reports whether a header makes a request depend on a state that no endpoint checks. To ignore
+// it would do what its sender has ruled out. A read's If-None-Match only offers to do without the body.
+func isCondition(method, name string) bool {
+	is := func(known string) bool { return len(name) == len(known) && strings.EqualFold(name, known) }
+	return is("If-Match") || is("If-Unmodified-Since") || is("If-None-Match") && method != http.MethodGet
+}
+
+// An exchange is a request, and what it has been found to ask for.
+type exchange struct {
+	head
+	call
+}
+
+// understand works out the call. unread is what is wrong with the body, if it
+// could not be had.
+func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
+	wrong := x.find(g.endpoints, x.method, x.path)
+	switch public := x.endpoint != nil && x.endpoint.public(); {
+	case !public && !x.authorized:
+		return errUnauthorized
+	case wrong != nil || unread != nil:
+		return cmp.Or(wrong, unread)
+	case public:
+		return badRequest(strict.NoBody(body))
+	case x.conditional:
+		return errConditional
+	case x.endpoint.writes():
+		if err := x.readKey(x.keys); err != nil {
+			return err
+		}
+	}
+	x.to = g.known(x.route, x.endpoint.Machine)
+	if x.direct() {
+		if err := g.screen(x.to); err != nil {
+			return err
+		}
+	}
+	return x.readArguments(x.query, body)
+}
+
+// conclude makes out the refusal, if there is one, and counts the answer.
+func (g *Gateway) conclude(c *call, refusal error, out *Reply) {
+	if refusal != nil {
+		out.refuse(problemOf(refusal))
+	}
+	if out.status == http.StatusTooManyRequests {
+		out.wait = g.retryAfter(c.to, time.Now())
+	}
+	g.metrics.count(c.endpoint, out.status, time.Since(c.start))
+}

@@ -1,0 +1,298 @@
+// Package gateway is the front door: it serves applications' endpoints over HTTP, and
+// carries each call to its route's leader.
+//
+// A gateway remembers nothing that an answer depends on. Every answer is worked
+// out from the route's outcome and the request alone, so a retry gets the same
+// bytes from any gateway, and any number of them can run or die.
+//
+// A request passes through server.go (its connection), plain.go, http1.go or http2.go,
+// exchange.go (its token), call.go and its [Endpoint] (what it asks for), limiter.go and adaptive.go (whether
+// there is room), gateway.go or log.go (the route's outcome) and reply.go.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// patience is the longest that a call waits for a route, its lookup included.
+// The contract allows 10 s.
+const patience = courier.Deadline + 200*time.Millisecond
+
+// A Catalog finds routes. *catalog.Client is one.
+type Catalog interface {
+	Lookup(ctx context.Context, name string) (group.Group, error)
+	Cached(name string) (group.Group, bool)
+}
+
+// A Backend is the cluster, as a gateway sees it.
+type Backend struct {
+	Courier catalog.Courier
+	Catalog Catalog
+	Ready   func(context.Context) error // nil if every route can be served
+
+	// Dispatch is Courier.Do by callback. It never waits, and nor does done.
+	// Without it, each such call takes a goroutine.
+	Dispatch func(g group.Group, r mail.Request, done func(state.Outcome, error))
+
+	// Leader returns what says which node a group's calls go to, so that each worker's
+	// overload can be told apart. Without it, they are all taken to go to node 1.
+	Leader func(group.ID) func() group.Node
+}
+
+// A Gateway answers a list of endpoints. It is safe for concurrent use.
+type Gateway struct {
+	endpoints []*Endpoint
+	backend   Backend
+	security  auth.Security
+	metrics   *metrics
+	readiness readiness
+
+	routes  sync.Map // of *route, by name
+	lookups share    // calls that wait to learn whether their route exists
+
+	calls *limiter // writes and reads that wait on a route
+	pages *limiter // log calls that are reading
+	waits *limiter // log calls that wait at the end
+
+	cluster *adaptiveLimit // of all writes and reads
+	workers sync.Map       // of *adaptiveLimit, by group.Slot: of those that wait on one worker
+	backoff backoff
+
+	connections *listener.Pool
+	http1       *http.Server
+}
+
+// A route is a group, and what this gateway has outstanding with it.
+type route struct {
+	group.Group
+	calls, pages, waits share
+	nodes               []destination
+	leader              func() group.Node
+	owing               atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
+	backlog             backlog
+}
+
+// A destination is the worker of one of a route's nodes, and the route's share of it.
+type destination struct {
+	worker *adaptiveLimit
+	calls  share
+}
+
+// New returns a gateway that admits the bearers of security's token.
+func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits) *Gateway {
+	if b.Dispatch == nil {
+		b.Dispatch = func(g group.Group, r mail.Request, done func(state.Outcome, error)) {
+			go func() { done(b.Courier.Do(context.Background(), g, r)) }()
+		}
+	}
+	if b.Leader == nil {
+		b.Leader = func(group.ID) func() group.Node {
+			return func() group.Node { return 1 }
+		}
+	}
+	g := &Gateway{
+		endpoints:   compile(endpoints),
+		backend:     b,
+		security:    security,
+		calls:       newLimiter(cmp.Or(limits.Calls, defaultCalls)),
+		pages:       newLimiter(maxPages),
+		waits:       newLimiter(maxWaits),
+		cluster:     newAdaptiveLimit(nil),
+		connections: listener.NewPool(limits.ofPort()),
+	}
+	g.metrics = newMetrics(g)
+	g.http1 = g.newHTTP1()
+	return g
+}
+
+// admits reports whether an Authorization header bears the token.
+func (g *Gateway) admits(authorization string) bool {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	return g.security.Token == "" || strings.EqualFold(scheme, "Bearer") && g.security.Admits(token)
+}
+
+// answer carries out a valid call. gone is closed if the client leaves.
+func (g *Gateway) answer(c *call, gone <-chan struct{}, out *Reply) error {
+	switch {
+	case c.endpoint.Document != nil:
+		out.Begin(http.StatusOK)
+		out.json = append(out.json[:0], c.endpoint.Document...)
+		return nil
+	case c.endpoint.public():
+		return g.ready(out)
+	}
+	// Waiting on a route must not end when the client leaves: the courier goes
+	// on trying, and a client that hung up on every call would otherwise have
+	// any number of them outstanding. The courier has its own deadline, so only
+	// a call that waits for more than one thing needs a timer here.
+	ctx := context.Background()
+	if c.to == nil || c.endpoint.Entry != nil {
+		var cancel func()
+		ctx, cancel = context.WithDeadline(ctx, c.start.Add(patience))
+		defer cancel()
+	}
+	if c.to == nil {
+		var err error
+		if c.to, err = g.lookUp(ctx, c.route, c.endpoint.Machine); err != nil {
+			return err
+		}
+	}
+	if c.endpoint.Entry != nil {
+		return g.readLog(ctx, gone, c, out)
+	}
+	return g.ask(ctx, c, out)
+}
+
+// known returns a state machine's route that has been looked up, or nil. The catalog has the last word,
+// since the name may have been deleted, or have passed to another group.
+func (g *Gateway) known(name, machine string) *route {
+	known, ok := g.routes.Load(name)
+	if !ok {
+		return nil
+	}
+	r := known.(*route)
+	listed, ok := g.backend.Catalog.Cached(name)
+	if !ok || listed.ID != r.ID {
+		g.routes.CompareAndDelete(name, r)
+		return nil
+	}
+	if r.Machine != machine {
+		return nil
+	}
+	return r
+}
+
+func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, error) {
+	if !g.calls.enter(&g.lookups) {
+		return nil, errOverloaded
+	}
+	defer g.calls.leave(&g.lookups)
+	found, err := g.backend.Catalog.Lookup(ctx, name)
+	if errors.Is(err, catalog.ErrNotFound) {
+		return nil, &Problem{Status: http.StatusNotFound, Code: "no_such_route", Detail: "no route has this name"}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if found.Machine != machine {
+		return nil, &Problem{Status: http.StatusNotFound, Code: "no_such_route", Detail: fmt.Sprintf("the group with this name runs the state machine %q, not %q", found.Machine, machine)}
+	}
+	fresh := g.newRoute(found)
+	known, _ := g.routes.LoadOrStore(found.Name, fresh)
+	if r := known.(*route); r.ID == found.ID {
+		return r, nil
+	}
+	return fresh, nil // the other is dropped at the next call
+}
+
+func (g *Gateway) newRoute(found group.Group) *route {
+	r := &route{Group: found, nodes: make([]destination, found.Size()), leader: g.backend.Leader(found.ID)}
+	for i, n := range found.Nodes() {
+		worker, _ := g.workers.LoadOrStore(found.Slot(n), newAdaptiveLimit(g.cluster))
+		r.nodes[i].worker = worker.(*adaptiveLimit)
+	}
+	return r
+}
+
+// screen refuses a write or read whose route has used up its quota, in the cluster or at
+// its worker. Under overload that is most calls, and they are not worth parsing first.
+func (g *Gateway) screen(r *route) error {
+	via := r.destination()
+	admitted := g.cluster.offer(&r.calls) && via.worker.offer(&via.calls)
+	if !admitted {
+		return errOverloaded
+	}
+	return nil
+}
+
+// destination returns the worker that is believed to lead.
+func (r *route) destination() *destination { return &r.nodes[r.leader()-1] }
+
+// enter counts a write or read as in flight, if there is room. It must then be ended by tell.
+func (g *Gateway) enter(c *call) error {
+	if g.crowds(c) || !g.calls.enter(&c.to.calls) {
+		return errOverloaded
+	}
+	if c.to.owing.Load() == nil {
+		c.to.owing.Store(new(c.start))
+	}
+	c.via = c.to.destination()
+	c.via.calls.inside.Add(1)
+	g.cluster.expire(c.start)
+	c.via.worker.expire(c.start)
+	return nil
+}
+
+// crowds reports whether c is for a route that has gone silent, while half of the room is taken. Hundreds
+// of those would otherwise leave none for the rest. Each may still have one call, to find out when it is back.
+func (g *Gateway) crowds(c *call) bool {
+	since := c.to.owing.Load()
+	return since != nil && c.start.Sub(*since) > silence && c.to.calls.inside.Load() > 0 && g.calls.inside.Load() > g.calls.limit/2
+}
+
+func (g *Gateway) leave(c *call) {
+	g.calls.leave(&c.to.calls)
+	c.via.calls.inside.Add(-1)
+}
+
+func (g *Gateway) observe(c *call, answered time.Time) {
+	c.to.owing.Store(nil)
+	g.cluster.observe(&c.to.calls, c.start, answered)
+	c.via.worker.observe(&c.via.calls, c.start, answered)
+}
+
+func (g *Gateway) ask(ctx context.Context, c *call, out *Reply) error {
+	if err := g.enter(c); err != nil {
+		return err
+	}
+	o, err := g.backend.Courier.Do(ctx, c.to.Group, c.mailed())
+	return g.tell(c, o, err, out)
+}
+
+// dispatch is the first half of ask, by callback.
+func (g *Gateway) dispatch(c *call, done func(state.Outcome, error)) error {
+	if err := g.enter(c); err != nil {
+		return err
+	}
+	g.backend.Dispatch(c.to.Group, c.mailed(), done)
+	return nil
+}
+
+// tell ends a call that has entered, with what the courier brought.
+func (g *Gateway) tell(c *call, o state.Outcome, err error, out *Reply) error {
+	g.leave(c)
+	if err != nil {
+		return err
+	}
+	g.observe(c, time.Now())
+
+	switch o.Status {
+	case state.Decided, state.Retired, state.OverLimit:
+		err := c.endpoint.Render(out, c.command, o)
+		if _, refused := err.(*Problem); err != nil && !refused {
+			return broken(c.to, err)
+		}
+		return err
+	case state.Reused:
+		return errKeyReused
+	case state.Failed: // the worker has logged why
+		return errFailed
+	}
+	return broken(c.to, errUnexpectedStatus)
+}

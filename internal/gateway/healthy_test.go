@@ -1,0 +1,221 @@
+package gateway
+
+import (
+	"container/heap"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// A world is the real limits on made-up time, in front of workers that have
+// room for every call. Only the route hot can have a limit, and the route dead no quorum.
+// Nobody retries, so every refusal counted is a different customer's.
+type world struct {
+	*Gateway
+	dice   *rand.Rand
+	now    time.Duration
+	events events
+	routes []*route
+
+	store       func() time.Duration // the median wait
+	dead        bool                 // route 0 answers nothing
+	hotCapacity float64              // of route 0, if not zero
+	hotFree     time.Duration
+	shareOfDead float64               // the share of the other calls that go to route 1, which then answers nothing
+	stalled     map[int]time.Duration // by worker: until when
+
+	offered, refused int // of the other routes' calls
+	first, last      time.Duration
+}
+
+func newWorld(seed uint64, routes, workers int) *world {
+	w := &world{Gateway: New(Bookings, Backend{}, auth.Security{}, Limits{}), dice: rand.New(rand.NewPCG(seed, 0)), stalled: map[int]time.Duration{}}
+	w.steady(25 * time.Millisecond)
+	for i := range routes {
+		w.routes = append(w.routes, w.newRoute(group.Group{Shards: []int{0}, Crew: group.Crew(i % workers)}))
+	}
+	return w
+}
+
+func (w *world) steady(d time.Duration) { w.store = func() time.Duration { return d } }
+
+func (w *world) try(i int) {
+	r := w.routes[i]
+	c := &call{to: r}
+	err := w.screen(r)
+	if err == nil {
+		err = w.enter(c)
+	}
+	healthy := i > 1
+	if healthy {
+		w.offered++
+	}
+	if err != nil {
+		if healthy {
+			w.refused++
+			if w.refused == 1 {
+				w.first = w.now
+			}
+			w.last = w.now
+		}
+		return
+	}
+	start, end := w.now, max(w.now, w.stalled[int(r.Crew)])
+	if i == 0 && w.dead || i == 1 {
+		heap.Push(&w.events, event{start + courier.Deadline, func() { w.leave(c) }})
+		return
+	}
+	if i == 0 && w.hotCapacity > 0 {
+		w.hotFree = max(w.hotFree, end) + time.Duration(float64(time.Second)/w.hotCapacity)
+		end = w.hotFree
+	}
+	end += time.Duration(float64(w.store()) * math.Exp(0.3*w.dice.NormFloat64()))
+	heap.Push(&w.events, event{end, func() {
+		epoch := time.Unix(0, 0)
+		c.start = epoch.Add(start)
+		w.leave(c)
+		w.observe(c, epoch.Add(end))
+	}})
+}
+
+// offer sends others calls a second to the healthy routes, and zero to route 0.
+func (w *world) offer(others, zero float64, length time.Duration) {
+	for until := w.now + length; w.now < until; {
+		next := w.now + time.Duration(w.dice.ExpFloat64()*float64(time.Second)/(others+zero))
+		for len(w.events) > 0 && w.events[0].at <= next {
+			e := heap.Pop(&w.events).(event)
+			w.now = e.at
+			e.f()
+		}
+		w.now = next
+		if w.dice.Float64()*(others+zero) < zero {
+			w.try(0)
+		} else if w.dice.Float64() < w.shareOfDead {
+			w.try(1)
+		} else {
+			w.try(2 + w.dice.IntN(len(w.routes)-2))
+		}
+	}
+}
+
+// begin forgets what has been counted so far.
+func (w *world) begin() { w.offered, w.refused, w.first, w.last = 0, 0, 0, 0 }
+
+func (w *world) demandNone(t *testing.T) {
+	if w.refused > 0 {
+		t.Errorf("%d of %d calls to healthy routes were refused, over %v", w.refused, w.offered, (w.last - w.first).Round(time.Millisecond))
+	}
+}
+
+// peak returns one of Ferrybook's four gateways: 20,000 calls a second, 2,000 routes and 15 workers.
+func peak(seed uint64) *world {
+	w := newWorld(seed, 2000, 15)
+	w.offer(19_000, 1000, 15*time.Second)
+	w.begin()
+	return w
+}
+
+func TestNoHealthyRouteIsRefused(t *testing.T) {
+	t.Parallel()
+	slowdown := func(w *world, from, to, over time.Duration) {
+		began := w.now
+		w.store = func() time.Duration {
+			return from + time.Duration(float64(to-from)*min(1, float64(w.now-began)/float64(over)))
+		}
+	}
+	for _, story := range []struct {
+		name string
+		play func(w *world)
+	}{
+		{"a dead route", func(w *world) { w.dead = true; w.offer(19_000, 1000, 30*time.Second) }},
+		{"a slow store for 2 s", func(w *world) {
+			w.steady(120 * time.Millisecond)
+			w.offer(19_000, 1000, 2*time.Second)
+			w.steady(25 * time.Millisecond)
+			w.offer(19_000, 1000, 15*time.Second)
+		}},
+		{"a dead route, and a slow store for 2 s", func(w *world) {
+			w.dead = true
+			w.offer(19_000, 1000, 8*time.Second)
+			w.steady(120 * time.Millisecond)
+			w.offer(19_000, 1000, 2*time.Second)
+			w.steady(25 * time.Millisecond)
+			w.offer(19_000, 1000, 15*time.Second)
+		}},
+		{"a store that slows to 300 ms in 3 s", func(w *world) {
+			slowdown(w, 25*time.Millisecond, 300*time.Millisecond, 3*time.Second)
+			w.offer(19_000, 1000, 15*time.Second)
+		}},
+		{"a dead route, and a store that slows to 300 ms in 3 s and recovers", func(w *world) {
+			w.dead = true
+			w.offer(19_000, 500, 10*time.Second)
+			slowdown(w, 25*time.Millisecond, 300*time.Millisecond, 3*time.Second)
+			w.offer(19_000, 500, 3*time.Second)
+			w.steady(25 * time.Millisecond)
+			w.offer(19_000, 500, 12*time.Second)
+		}},
+		{"a steady slow store, and twice the calls", func(w *world) {
+			w.steady(120 * time.Millisecond)
+			w.offer(5_000, 100, 20*time.Second)
+			w.begin()
+			w.offer(10_000, 200, 10*time.Second)
+		}},
+		{"a sale at twice what its route can take", func(w *world) { w.hotCapacity = 20_000; w.offer(19_000, 40_000, 10*time.Second) }},
+		{"a dead route with 2% of the calls, and then that sale", func(w *world) {
+			w.shareOfDead, w.hotCapacity = 0.02, 20_000
+			w.offer(19_000, 1000, 12*time.Second)
+			w.offer(19_000, 40_000, 12*time.Second)
+		}},
+		{"a dead route, and a storm", func(w *world) {
+			w.dead = true
+			w.offer(19_000, 1000, 10*time.Second)
+			for i := range 5 {
+				w.stalled[i] = w.now + time.Duration(700+200*i)*time.Millisecond
+			}
+			w.offer(19_000, 1000, 12*time.Second)
+		}},
+		{"a dead route with 1% of the calls, and a burst that is slow for half a second", func(w *world) {
+			w.dead = true
+			w.offer(9_000, 200, 12*time.Second)
+			w.steady(120 * time.Millisecond)
+			w.offer(19_000, 200, 500*time.Millisecond)
+			w.steady(25 * time.Millisecond)
+			w.offer(19_000, 200, 12*time.Second)
+		}},
+		{"a killed worker", func(w *world) { w.stalled[3] = w.now + 700*time.Millisecond; w.offer(19_000, 1000, 5*time.Second) }},
+		{"a storm", func(w *world) {
+			for i := range 5 {
+				w.stalled[i+1] = w.now + time.Duration(700+200*i)*time.Millisecond
+			}
+			w.offer(19_000, 1000, 5*time.Second)
+		}},
+		{"a killed worker during that sale", func(w *world) {
+			w.hotCapacity = 20_000
+			w.offer(19_000, 40_000, 10*time.Second)
+			w.begin()
+			w.stalled[3] = w.now + 700*time.Millisecond
+			w.offer(19_000, 40_000, 5*time.Second)
+		}},
+		{"a second after the sale", func(w *world) {
+			w.hotCapacity = 20_000
+			w.offer(19_000, 40_000, 10*time.Second)
+			w.offer(19_000, 1000, 2*time.Second)
+			w.begin()
+			w.offer(19_000, 1000, 10*time.Second)
+		}},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(worldSeeds) {
+				w := peak(seed)
+				story.play(w)
+				w.demandNone(t)
+			}
+		})
+	}
+}

@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	maxPages = 384 // log calls that read at once
+	maxWaits = 1 << 16
+
+	// A call takes further pages only while all of these hold. Any page that is
+	// not empty makes a right answer, so stopping early is always allowed.
+	fillBytes = 4 << 20
+	fillTime  = 2 * time.Second
+	fillCalls = 16
+)
+
+// errBehind means that a call which would wait at the log's end is not known to be near it.
+var errBehind = errors.New("not at the log's end")
+
+// readLog answers a log call. gone is closed if the client leaves.
+func (g *Gateway) readLog(ctx context.Context, gone <-chan struct{}, c *call, out *Reply) error {
+	l := beginListing(c, out)
+	err := errBehind
+	if c.follows() {
+		err = g.await(mail.Follow, gone, c, &l)
+	}
+	for err == errBehind {
+		err = g.fill(ctx, c, &l)
+		if err == nil && l.room == c.limit && c.waitLeft() > 0 {
+			// This call has now seen the log's end, after it began. Whatever it lists
+			// from here on, or nothing, misses no write acknowledged before.
+			err = g.await(mail.Tail, gone, c, &l)
+		}
+	}
+	l.end()
+	return err
+}
+
+// follows reports whether a call is to begin by waiting at the log's end.
+func (c *call) follows() bool { return c.to != nil && c.wait > 0 && !c.behind }
+
+func (c *call) waitLeft() time.Duration { return c.wait - time.Since(c.start) }
+
+// dispatchWait has the courier wait at the log's end, for as long as the call may.
+func (g *Gateway) dispatchWait(c *call, request mail.Request, done func(state.Outcome, error)) error {
+	r := c.to
+	if !g.waits.enter(&r.waits) {
+		return errOverloaded
+	}
+	request.Limit, request.Wait = c.limit, c.waitLeft()
+	g.backend.Dispatch(r.Group, request, func(o state.Outcome, err error) {
+		g.waits.leave(&r.waits) // and no sooner: the courier waits on for a client that has left
+		done(o, err)
+	})
+	return nil
+}
+
+// await lists what the log's end has or gets, before the call's wait is over.
+func (g *Gateway) await(verb mail.Verb, gone <-chan struct{}, c *call, l *listing) error {
+	type result struct {
+		state.Outcome
+		err error
+	}
+	done := make(chan result, 1)
+	refusal := g.dispatchWait(c, mail.Request{Verb: verb, From: l.next}, func(o state.Outcome, err error) { done <- result{o, err} })
+	if refusal != nil {
+		return refusal
+	}
+	select {
+	case <-gone:
+		return context.Canceled
+	case got := <-done:
+		return l.take(got.Outcome, got.err)
+	}
+}
+
+// fill lists what the log holds now.
+func (g *Gateway) fill(ctx context.Context, c *call, l *listing) error {
+	r := c.to
+	if !g.pages.enter(&r.pages) {
+		return errOverloaded
+	}
+	defer g.pages.leave(&r.pages)
+	for {
+		o, err := g.backend.Courier.Do(ctx, r.Group, mail.Request{Verb: mail.History, From: l.next, Limit: l.room})
+		page, err := pageOf(r, o, err)
+		if err != nil && l.room == c.limit {
+			return err
+		}
+		if err != nil {
+			return nil // the client will meet it when it asks for more
+		}
+		if err := l.add(page); err != nil {
+			return err
+		}
+		if len(page.Decisions) == 0 || l.next > o.Index || l.room == 0 ||
+			len(l.out.json) > fillBytes || time.Since(c.start) > fillTime || g.pages.inside.Load() > fillCalls {
+			return nil
+		}
+	}
+}
+
+// A listing is the answer to a log call, part written.
+type listing struct {
+	route *route
+	entry func(*Reply, *state.Decision) error
+	out   *Reply
+	next  uint64 // every entry from the call's start up to here is listed
+	room  int
+}
+
+func beginListing(c *call, out *Reply) listing {
+	out.Begin(http.StatusOK)
+	out.Raw("entries", "[")
+	return listing{route: c.to, entry: c.endpoint.Entry, out: out, next: c.from, room: c.limit}
+}
+
+func (l *listing) end() {
+	l.out.Close(']')
+	l.out.Number("next", int64(l.next))
+	if l.route.ID != 0 {
+		l.out.Text("route_id", l.route.ID.String())
+	}
+	l.out.End()
+}
+
+// take lists what the courier has brought.
+func (l *listing) take(o state.Outcome, err error) error {
+	page, err := pageOf(l.route, o, err)
+	if err != nil {
+		return err
+	}
+	return l.add(page)
+}
+
+// add lists a page that starts at l.next, as far as there is room.
+func (l *listing) add(page state.Page) error {
+	for i := range page.Decisions {
+		d := &page.Decisions[i]
+		if l.room == 0 {
+			return nil
+		}
+		if err := l.entry(l.out, d); err != nil {
+			return broken(l.route, err)
+		}
+		l.next, l.room = d.Index+1, l.room-1
+	}
+	l.next = max(l.next, page.Next)
+	return nil
+}
+
+// pageOf returns the stretch of a route's history that the courier has brought.
+func pageOf(r *route, o state.Outcome, err error) (state.Page, error) {
+	switch {
+	case err != nil:
+		return state.Page{}, err
+	case o.Status == state.Behind:
+		return state.Page{}, errBehind
+	case o.Status == state.Trimmed:
+		return state.Page{}, &Problem{Status: http.StatusGone, Code: "log_trimmed", Detail: "the log no longer reaches back so far", first: o.Index}
+	case o.Status != state.Decided:
+		return state.Page{}, broken(r, errUnexpectedStatus)
+	}
+	page, err := state.DecodePage(o.Answer)
+	if err != nil {
+		return state.Page{}, broken(r, err)
+	}
+	return page, nil
+}

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/ferrybook/mayfly/internal/courier"
+)
+
+// A Problem is a refusal, sent as an RFC 9457 problem document.
+type Problem struct {
+	Status       int
+	Code, Detail string
+	allow        string // with 405
+	first        uint64 // with log_trimmed
+}
+
+func (p *Problem) Error() string { return p.Detail }
+
+const retryAdvice = "; a write may or may not take effect, so retry it with the same Idempotency-Key"
+
+var (
+	errLongHeader   = &Problem{Status: 400, Code: "bad_request", Detail: "the request's line and headers are over 8 KiB"}
+	errMalformed    = &Problem{Status: 400, Code: "bad_request", Detail: "the request is not valid HTTP, or its line and headers are over 8 KiB"}
+	errConditional  = &Problem{Status: 400, Code: "bad_request", Detail: "this call takes no If-Match or If-Unmodified-Since, and a write no If-None-Match"}
+	errUnauthorized = &Problem{Status: 401, Code: "unauthorized", Detail: "the bearer token is missing or wrong"}
+	errTooLarge     = &Problem{Status: 413, Code: "body_too_large", Detail: "the body is over 64 KiB"}
+	errKeyReused    = &Problem{Status: 422, Code: "key_reused", Detail: "the Idempotency-Key was first used for another request"}
+	errOverloaded   = &Problem{Status: 429, Code: "overloaded", Detail: "there is too much to do" + retryAdvice}
+	errInternal     = &Problem{Status: 500, Code: "internal", Detail: "the route's answer could not be read" + retryAdvice}
+	errFailed       = &Problem{Status: 500, Code: "internal", Detail: "the route's state machine failed on this call" + retryAdvice}
+	errUnavailable  = &Problem{Status: 503, Code: "unavailable", Detail: "the route cannot be reached" + retryAdvice}
+	errTimeout      = &Problem{Status: 504, Code: "timeout", Detail: "the route did not answer in time" + retryAdvice}
+	// The gateway may be the one that was slow, so this is no verdict on the request.
+	errLate = &Problem{Status: 503, Code: "unavailable", Detail: "the request did not arrive in time" + retryAdvice}
+
+	errUnexpectedStatus = errors.New("the outcome has an unexpected status")
+)
+
+// badRequest turns what is wrong with a request, if anything, into a 400.
+func badRequest(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &Problem{Status: http.StatusBadRequest, Code: "bad_request", Detail: strings.ReplaceAll(err.Error(), "\n", "; ")}
+}
+
+var complaints = rate.Sometimes{Interval: time.Second}
+
+// broken reports an answer that makes no sense. It means a bug, or a state machine that is
+// newer than this gateway.
+func broken(r *route, err error) error {
+	complaints.Do(func() { slog.Error("unreadable answer", "route", r.Name, "err", err) })
+	return errInternal
+}
+
+// problemOf says what to tell the client about any error. What is not known to
+// be a refusal leaves the call undecided.
+func problemOf(err error) *Problem {
+	if p, ok := err.(*Problem); ok {
+		return p
+	}
+	switch {
+	case errors.Is(err, courier.ErrBusy):
+		return errOverloaded
+	case errors.Is(err, courier.ErrTimeout), errors.Is(err, context.DeadlineExceeded):
+		return errTimeout
+	}
+	return errUnavailable
+}

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"net/http"
+	"strconv"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// A Reply is an answer being written. Its JSON is appended member by member to
+// a buffer that is used again, so that answering allocates nothing.
+type Reply struct {
+	status int
+	allow  string
+	wait   int // with 429: seconds
+	json   []byte
+	wire   []byte // all of it, as plain HTTP/1.1
+}
+
+// An answer is written and sent in one go, so a few warm buffers serve all the
+// exchanges that wait.
+var spareReplies = sync.Pool{New: func() any { return new(Reply) }}
+
+func (r *Reply) release() {
+	if cap(r.json) <= smallBody {
+		spareReplies.Put(r)
+	}
+}
+
+func (r *Reply) contentType() string {
+	if r.status >= 400 {
+		return "application/problem+json"
+	}
+	return "application/json"
+}
+
+// header returns the header that the status calls for, if any.
+func (r *Reply) header() (name, value string) {
+	switch r.status {
+	case http.StatusUnauthorized:
+		return "www-authenticate", "Bearer"
+	case http.StatusMethodNotAllowed:
+		return "allow", r.allow
+	case http.StatusTooManyRequests:
+		return "retry-after", strconv.Itoa(r.wait)
+	case http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return "retry-after", "1"
+	}
+	return "", ""
+}
+
+func (r *Reply) writeTo(w http.ResponseWriter) {
+	w.Header().Set("Content-Type", r.contentType())
+	w.Header().Set("Content-Length", strconv.Itoa(len(r.json)))
+	if name, value := r.header(); name != "" {
+		w.Header().Set(name, value)
+	}
+	w.WriteHeader(r.status)
+	w.Write(r.json)
+}
+
+// Begin starts the answer afresh.
+func (r *Reply) Begin(status int) {
+	r.status, r.allow, r.json = status, "", append(r.json[:0], '{')
+}
+
+// End ends the answer.
+func (r *Reply) End() { r.json = append(r.json, '}', '\n') }
+
+// next starts a member, or with no name an element.
+func (r *Reply) next(name string) {
+	if last := r.json[len(r.json)-1]; last != '{' && last != '[' {
+		r.json = append(r.json, ',')
+	}
+	if name != "" {
+		r.json = append(append(append(r.json, '"'), name...), '"', ':')
+	}
+}
+
+// Raw appends a member whose value is JSON already, or an opening bracket.
+func (r *Reply) Raw(name, value string) {
+	r.next(name)
+	r.json = append(r.json, value...)
+}
+
+// Close appends a closing bracket.
+func (r *Reply) Close(bracket byte) { r.json = append(r.json, bracket) }
+
+// Number appends a member that is a number.
+func (r *Reply) Number(name string, n int64) {
+	r.next(name)
+	r.json = strconv.AppendInt(r.json, n, 10)
+}
+
+// PlainText appends a string that needs no escapes, which a function appends in place.
+func (r *Reply) PlainText(name string, appendTo func([]byte) []byte) {
+	r.Raw(name, `"`)
+	r.json = append(appendTo(r.json), '"')
+}
+
+// Text appends a member that is a string.
+func (r *Reply) Text(name, s string) {
+	r.next(name)
+	r.json, _ = jsontext.AppendQuote(r.json, s) // bad UTF-8 is replaced
+}
+
+// Place appends an answer's index and logged time.
+func (r *Reply) Place(index uint64, at int64) {
+	r.Number("index", int64(index))
+	r.Number("at", at)
+}
+
+// refuse answers with a problem that no route decided.
+func (r *Reply) refuse(p *Problem) {
+	r.Begin(p.Status)
+	r.allow = p.allow
+	r.Problem(p.Code, p.Detail)
+	if p.first > 0 {
+		r.Number("first", int64(p.first))
+	}
+	r.End()
+}
+
+// Problem appends the members of a problem document.
+func (r *Reply) Problem(code, detail string) {
+	r.Raw("type", `"about:blank"`)
+	r.Text("title", http.StatusText(r.status))
+	r.Number("status", int64(r.status))
+	r.Text("code", code)
+	r.Text("detail", detail)
+}

@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
+)
+
+// Config is what a gateway process needs.
+type Config struct {
+	// Listen is the address of the endpoints. Security.Token is what clients
+	// must bear.
+	Listen   string        `json:"listen"`
+	Security auth.Security `json:"security"`
+
+	// Shared, if set, is another address of the endpoints, at which the machine's
+	// other gateways listen too.
+	Shared string `json:"shared,omitempty"`
+
+	// Internal, if set, is where /metrics and /debug/pprof/ are served.
+	Internal         string        `json:"internal,omitempty"`
+	InternalSecurity auth.Security `json:"internal_security"`
+
+	// Admin, if set, is the admin port whose /readyz this gateway's repeats, and
+	// that knows the routes when the catalog is silent. Without it,
+	// a gateway is ready when the catalog answers.
+	Admin         string        `json:"admin,omitempty"`
+	AdminSecurity auth.Security `json:"admin_security"`
+
+	// Host is the name of the gateway's machine in the cluster.
+	Host string `json:"host,omitempty"`
+
+	Mail    natsbox.Config `json:"mail"`
+	Catalog catalog.Config `json:"catalog"`
+	Limits  Limits         `json:"limits,omitzero"`
+}
+
+// Limits bound a gateway's memory. Zero means the default.
+type Limits struct {
+	Calls         int `json:"calls,omitempty"`          // writes and reads that wait on routes
+	Connections   int `json:"connections,omitempty"`    // that have shown the token; it can only be lowered
+	TransferBytes int `json:"transfer_bytes,omitempty"` // bodies on their way in or out
+}
+
+const defaultCalls = 12288
+
+// ofPort returns the limits of the clients' port.
+func (l Limits) ofPort() listener.Limits {
+	port := listener.Data()
+	port.Trusted = min(port.Trusted, cmp.Or(l.Connections, port.Trusted))
+	port.Strangers = min(port.Strangers, port.Trusted)
+	port.Bytes = cmp.Or(l.TransferBytes, port.Bytes)
+	return port
+}
+
+// ballastBytes spaces out garbage collections. A gateway keeps a few megabytes
+// and allocates that many every 50 ms. The ballast counts as live heap but is
+// never touched, so unlike a higher GOGC it adds a fixed amount of memory.
+const ballastBytes = 24 << 20
+
+// copies is a gateway's [catalog.Source].
+type copies struct {
+	client *httpjson.Client
+	admin  string
+}
+
+func (c copies) Load(ctx context.Context, since catalog.Revision) (entries []catalog.Entry, err error) {
+	err = c.client.Get(ctx, c.admin, fmt.Sprint(catalog.GroupsPath, "?since=", since), &entries)
+	return entries, err
+}
+
+// protocols are offered in the TLS handshake.
+var protocols = []string{"h2", "http/1.1"}
+
+// Run serves the endpoints until ctx is done.
+func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	admin, err := httpjson.NewClient(cfg.AdminSecurity)
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	l, err := cfg.Security.Listen(cfg.Listen, protocols...)
+	if err != nil {
+		return err
+	}
+	defer l.Close()
+	listeners := []net.Listener{l}
+	if cfg.Shared != "" {
+		shared, err := cfg.Security.ListenShared(cfg.Shared, protocols...)
+		if err != nil {
+			return err
+		}
+		defer shared.Close()
+		listeners = append(listeners, shared)
+	}
+	post, err := natsbox.Dial(cfg.Mail)
+	if err != nil {
+		return err
+	}
+	defer post.Close()
+
+	// The courier outlives ctx, to answer the calls that are draining.
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	carrier := courier.NewClientOn(life, cfg.Host, post, cfg.Catalog.NodesPerWorker)
+	if cfg.Admin != "" {
+		cfg.Catalog.Fallback = copies{admin, cfg.Admin}
+	}
+	cfg.Catalog.Deleted = carrier.Forget
+	routes := catalog.NewClient(carrier, cfg.Catalog)
+	ready := func(ctx context.Context) error {
+		if err := routes.Refresh(ctx); err != nil || cfg.Admin == "" {
+			return err
+		}
+		return admin.Get(ctx, cfg.Admin, "/readyz", nil)
+	}
+	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Ready: ready, Dispatch: carrier.Dispatch, Leader: carrier.Leader}, cfg.Security, cfg.Limits)
+
+	servers, ctx := errgroup.WithContext(ctx)
+	go routes.Watch(ctx)
+	servers.Go(func() error { return fitCores(ctx) })
+	servers.Go(func() error { g.Serve(ctx, listeners...); return nil })
+	if cfg.Internal != "" {
+		mux := http.NewServeMux()
+		mux.Handle("GET /metrics", g.Metrics())
+		servers.Go(func() error { return httpjson.Serve(ctx, cfg.Internal, cfg.InternalSecurity, mux) })
+	}
+	return servers.Wait()
+}
