@@ -74,7 +74,7 @@ func Conform(t testing.TB, req *http.Request, sent string, status int, header ht
 		Options: &openapi3filter.Options{IncludeResponseStatus: true},
 	})
 	if want := route.Operation.RequestBody; err == nil && status < 300 && want != nil && sent != "" {
-		req.Body = io.NopCloser(strings.NewReader(sent))
+		req.Body = io.NopCloser(strings.NewReader(strings.TrimPrefix(sent, "\ufeff"))) // the validator takes no byte-order mark
 		req.Header.Set("Content-Type", "application/json")
 		err = openapi3filter.ValidateRequestBody(context.Background(), in, want.Value)
 	}
