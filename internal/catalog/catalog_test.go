@@ -32,6 +32,7 @@ type direct struct {
 	scope   string
 	program state.Program
 	now     int64
+	cluster string
 }
 
 func newDirect() *direct {
@@ -44,6 +45,8 @@ func (d *direct) Put(key string, v []byte)      { d.keys.ReplaceOrInsert(key); d
 
 func (d *direct) Delete(key string) { d.keys.Delete(key); delete(d.values, key) }
 func (d *direct) Now() int64        { return d.now }
+
+func (d *direct) Version() int { return int(group.CatalogOf(d.cluster).Version) }
 
 func (d *direct) Scan(from string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
@@ -292,6 +295,8 @@ func FuzzMachine(f *testing.F) {
 	seed := creation{replicas: 3, nodesPerWorker: 2, sites: []site{{host: 0}, {host: 1}, {host: 1, down: true}, {zone: 3, host: 3}}, machine: Deployment{"m", 1}, names: []string{"a", "b", "c"}}.encode()
 	f.Add(seed, head{last: 1, crew: 1, shards: []int{9}, load: []int{1}}.encode())
 	f.Add(append([]byte{byte(opReinstate)}, encodeEntries(pinnedEntry)...), []byte{})
+	f.Add(step{op: opSucceed, number: 1, id: 1, from: 1, successor: 2}.encode(), []byte{})
+	f.Add(append([]byte{byte(opReinstate)}, encodeEntries(pinnedSuccessor)...), []byte{})
 	f.Fuzz(func(t *testing.T, input, stored []byte) {
 		d := newDirect()
 		d.Put(keyHead, stored)

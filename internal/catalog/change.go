@@ -4,9 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
-	"maps"
-	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -34,20 +31,26 @@ var ErrFull = errors.New("the machine cannot run the workers of more routes")
 // state machine, or with an empty name the cluster's first. After ErrInvalid or
 // ErrDeleting nothing has changed, unless a rival took one name while the others were being created.
 func (c *Client) Create(ctx context.Context, machine string, names []string, replicas int) error {
-	cr := creation{replicas: replicas, nodesPerWorker: c.cfg.NodesPerWorker, sites: c.cfg.sites(), names: names}
+	return c.create(ctx, machine, creation{replicas: replicas, names: names})
+}
+
+// CreateNew is Create for those of the names that no group has ever had.
+func (c *Client) CreateNew(ctx context.Context, machine string, names []string, replicas int) error {
+	return c.create(ctx, machine, creation{replicas: replicas, names: names, onlyNew: true})
+}
+
+func (c *Client) create(ctx context.Context, machine string, cr creation) error {
+	cr.nodesPerWorker, cr.sites = c.cfg.NodesPerWorker, c.cfg.sites()
 	if err := cr.check(); err != nil {
 		return err
 	}
 	if err := c.Refresh(ctx); err != nil {
 		return err
 	}
-	// The catalog may have lost groups, and not yet have been given them again. Their names
-	// and numbers must not go to others, or a route would start afresh and sell its seats twice.
-	//guard:name-that-only-copies-know-is-not-free false
-	if len(c.missing(names)) > 0 {
-		if err := c.Recall(ctx); err != nil {
-			return err
-		}
+	names := cr.names
+	if cr.onlyNew {
+		//guard:deleted-route-stays-deleted skip
+		names = c.Unused(names)
 	}
 	if err := c.checkMachine(names, machine); err != nil {
 		return err
@@ -61,7 +64,7 @@ func (c *Client) Create(ctx context.Context, machine string, names []string, rep
 			return fmt.Errorf("%s: %w", g.Name, ErrDeleting)
 		}
 	}
-	if err := c.checkRoom(len(missing), replicas); err != nil {
+	if err := c.checkRoom(len(missing), cr.replicas); err != nil {
 		return err
 	}
 
@@ -140,6 +143,15 @@ func (c *Client) missing(names []string) []string {
 	})
 }
 
+// Unused returns those of some names that no group has ever had, as far as the client knows.
+func (c *Client) Unused(names []string) []string {
+	used := map[string]bool{}
+	for _, e := range c.Entries() {
+		used[e.Name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return used[name] })
+}
+
 func (c *Client) lastNumber() group.Number {
 	entries := c.Entries()
 	if len(entries) == 0 {
@@ -159,11 +171,17 @@ func (c *Client) Delete(ctx context.Context, name string, begun func()) error {
 	if !ok {
 		return ErrNotFound
 	}
-	if err := c.Advance(ctx, Deleting, g); err != nil {
-		return err
+	// A successor may take the group's place at any time, and has its number.
+	for e := c.numbered(g.Number); e.Stage < Deleting; e = c.numbered(g.Number) {
+		if err := c.Advance(ctx, Deleting, e.Group); err != nil {
+			return err
+		}
+		if err := c.Refresh(ctx); err != nil {
+			return err
+		}
 	}
 	begun()
-	for c.Stage(g) < Deleted {
+	for c.numbered(g.Number).Stage < Deleted {
 		if !clock.Sleep(ctx, 50*time.Millisecond) {
 			return ErrDeleting
 		}
@@ -172,131 +190,14 @@ func (c *Client) Delete(ctx context.Context, name string, begun func()) error {
 	return nil
 }
 
-// Advance takes groups on to a stage, unless they are past it.
+// Advance takes groups on to a stage, unless they are past it. A group's Floor, unless 0, is an index that its
+// name may have reached. The catalog keeps that, and gives a group that goes live a floor above it.
 func (c *Client) Advance(ctx context.Context, to Stage, groups ...group.Group) error {
 	entries := make([]Entry, len(groups))
 	for i, g := range groups {
 		entries[i] = Entry{Group: g, Stage: to}
 	}
 	return c.writeEntries(ctx, opAdvance, entries)
-}
-
-// Deletions returns the catalog's own entries for those of some groups that it wants erased. The client's
-// list would not do: it may have a deletion that the catalog has lost, and is about to overrule.
-func (c *Client) Deletions(ctx context.Context, groups ...group.Group) ([]Entry, error) {
-	since, asked := Revision(math.MaxUint64), map[group.ID]bool{}
-	c.mu.RLock()
-	for _, g := range groups {
-		since, asked[g.ID] = min(since, max(c.list.byNumber[g.Number].Revision, 1)-1), true
-	}
-	c.mu.RUnlock()
-	listed, err := c.readSince(ctx, since)
-	if err != nil {
-		return nil, fmt.Errorf("read the catalog: %w", err)
-	}
-	//guard:eraser-takes-only-catalogs-word e.Stage != Deleting && e.Stage != Deleted => false
-	return slices.DeleteFunc(listed, func(e Entry) bool { return !asked[e.ID] || e.Stage != Deleting && e.Stage != Deleted }), nil
-}
-
-// AdvanceDeletion takes one of the Deletions on to a stage, unless the catalog has a later word on its group.
-// So it does nothing once the deletion has been lost and overruled, however late it arrives.
-func (c *Client) AdvanceDeletion(ctx context.Context, e Entry, to Stage) error {
-	//guard:eraser-advances-no-entry-that-has-been-overruled opReinstate => opAdvance
-	return c.writeEntries(ctx, opReinstate, []Entry{{Group: e.Group, Stage: to, Revision: e.Revision + 1}})
-}
-
-// Reinstate gives the catalog back what it has forgotten in an accepted loss or a restore,
-// as far as the copies or this client remember it. It reads the whole list.
-func (c *Client) Reinstate(ctx context.Context) error {
-	copied, err := c.recallAll(ctx, 0)
-	if err != nil {
-		return err
-	}
-	remembered := c.Entries()
-	listed, err := c.readSince(ctx, 0)
-	if err != nil {
-		return fmt.Errorf("read the catalog: %w", err)
-	}
-	if remembered, err = c.yieldToDisks(ctx, remembered, slices.Concat(copied, listed)); err != nil {
-		return err
-	}
-	revisions := map[group.Number]Revision{}
-	for _, e := range listed {
-		revisions[e.Number] = e.Revision
-	}
-	forgotten := slices.DeleteFunc(slices.Clone(remembered), func(e Entry) bool { return e.Revision <= revisions[e.Number] })
-	if len(forgotten) > 0 {
-		slog.Warn("the catalog has forgotten groups, and is given them again", "groups", len(forgotten), "first", forgotten[0].Name)
-	}
-	if err := c.writeEntries(ctx, opReinstate, forgotten); err != nil {
-		return err
-	}
-	return c.reinstateVersions(ctx, forgotten)
-}
-
-// Reaffirm gives every entry a new revision, and refreshes the client. An entry that has outlasted
-// a loss has an old one. A process or a disk that remembers a deletion which the catalog has lost would
-// overrule that for ever, and could reinstate the deletion when the group has long been serving again.
-// It could likewise bring back a group that has been deleted. A pending group is left to its keeper.
-func (c *Client) Reaffirm(ctx context.Context) error {
-	return c.reaffirm(ctx, func(Entry) bool { return true })
-}
-
-// reaffirm is Reaffirm for some of the entries. A group that has changed meanwhile has at least
-// the revision that is sent, and is left as it is.
-func (c *Client) reaffirm(ctx context.Context, which func(Entry) bool) error {
-	listed, err := c.readSince(ctx, 0)
-	if err != nil {
-		return fmt.Errorf("read the catalog: %w", err)
-	}
-	//guard:deleted-groups-are-reaffirmed-too e.Stage == Pending => e.Stage != Live
-	chosen := slices.DeleteFunc(listed, func(e Entry) bool { return e.Stage == Pending || !which(e) })
-	for i := range chosen {
-		//guard:lost-deletion-is-overruled-before-its-route-goes-on skip
-		chosen[i].Revision++
-	}
-	if err := c.writeEntries(ctx, opReinstate, chosen); err != nil {
-		return err
-	}
-	return c.Refresh(ctx)
-}
-
-// Settle reaffirms the entries that are older than a date, that of the catalog's last restore or accepted loss.
-// As a rule there are none, and it asks nobody. The client must have been refreshed, and have a right to the shards.
-//
-// It needs every shard's copy. Once the list is newer than a copy, the copy is overwritten,
-// and it may be the only one that lists some group.
-func (c *Client) Settle(ctx context.Context, date uint64) error {
-	isOlder := func(e Entry) bool { return e.Stage != Pending && uint64(e.Revision)/1000 < date }
-	if !state.IsTime(date) || !slices.ContainsFunc(c.Entries(), isOlder) {
-		return nil
-	}
-	//guard:nothing-is-reaffirmed-by-keeper-without-every-copy c.recallEvery(ctx) => c.Recall(ctx)
-	if err := c.recallEvery(ctx); err != nil {
-		return err
-	}
-	if err := c.Reinstate(ctx); err != nil {
-		return err
-	}
-	//guard:keeper-reaffirms-what-is-older-than-leap nil
-	return c.reaffirm(ctx, isOlder)
-}
-
-// reinstateVersions has new groups start at the highest version that a forgotten one did. The catalog
-// takes the first that it is given, which may be from before an upgrade.
-func (c *Client) reinstateVersions(ctx context.Context, forgotten []Entry) error {
-	highest := map[string]uint32{}
-	for _, e := range forgotten {
-		if e.Version > max(highest[e.Machine], 1) {
-			highest[e.Machine] = e.Version
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(highest)) {
-		if err := c.Upgrade(ctx, Deployment{name, highest[name]}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // writeEntries sends as many commands as it takes to hold the entries.
@@ -322,6 +223,11 @@ func (c *Client) write(ctx context.Context, command []byte) error {
 	refusal, err := c.call(ctx, mail.Write, state.Command{Scope: scope, ID: id, Body: command})
 	if err != nil {
 		return fmt.Errorf("write to the catalog: %w", err)
+	}
+	for _, known := range refusals {
+		if string(refusal) == known.Error() {
+			return known
+		}
 	}
 	if len(refusal) > 0 {
 		return fmt.Errorf("the catalog refused: %s", refusal)

@@ -16,11 +16,13 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/store"
 )
 
 // ErrNotFound means that no group had the name when the lookup began.
 var ErrNotFound = errors.New("no such group")
+
+// ErrUnfounded means that the cluster's founding has not finished.
+var ErrUnfounded = errors.New("the cluster is still being founded")
 
 // fallbackAfter is how long a read of the catalog may take before the copies are asked.
 const fallbackAfter = time.Second
@@ -42,7 +44,8 @@ type Source interface {
 
 // Config is the shape of the cluster.
 type Config struct {
-	NodesPerWorker int `json:"nodes_per_worker"` // 0 means 1
+	Cluster        string `json:"cluster"`          // its ID
+	NodesPerWorker int    `json:"nodes_per_worker"` // 0 means 1
 	// MaxWorkers, if not 0, is the most workers that Create lets the groups need.
 	MaxWorkers int `json:"-"`
 	// ShardHosts and ShardZones say where each store shard is. Only Create needs them, and
@@ -52,9 +55,9 @@ type Config struct {
 	// shards can have a Fallback in their place.
 	Shards   Shards `json:"-"`
 	Fallback Source `json:"-"`
-	// HaveRecords is provision.HaveRecords, for a client that reinstates.
-	HaveRecords func(context.Context, store.Shards, ...group.Group) (map[group.ID]bool, error) `json:"-"`
-	// Deleted, if set, is told of each group that can answer no more, at least once. It must not wait.
+	// HaveRecords is not used.
+	HaveRecords any `json:"-"`
+	// Deleted, if set, is told of each group that has been deleted or has ended, at least once. It must not wait.
 	Deleted func(group.ID) `json:"-"`
 	// Random, if set, replaces the usual source of IDs.
 	Random func() uint64 `json:"-"`
@@ -64,18 +67,21 @@ type Config struct {
 // at most one read on its way however many callers wait, so a flood of unknown
 // names cannot swamp the catalog's group. It is safe for concurrent use.
 type Client struct {
-	courier  Courier
-	cfg      Config
-	wentBack atomic.Bool // the catalog's index has leapt, as after a restore or an accepted loss
+	courier Courier
+	cfg     Config
+	group   group.Group
+	leapt   atomic.Bool // see HasLeapt
 
-	mu       sync.RWMutex
-	list     list
-	sorted   []Entry       // the list's entries, or nil since it changed
-	listed   Revision      // the list has all the catalog's changes up to here
-	recalled Revision      // the highest that the copies have shown
-	changed  chan struct{} // closed, and replaced, when the list changes
-	reading  bool
-	next     *refresh // wanted, and not yet begun
+	mu        sync.RWMutex
+	confirmed list          // what the catalog itself has said
+	listed    Revision      // confirmed has all the catalog's changes up to here
+	list      list          // confirmed itself, or a clone with what the copies have added
+	hints     int           // how often they have added something; 0 if list is confirmed
+	recalled  Revision      // the highest that they have added
+	sorted    []Entry       // the list's entries, or nil since it changed
+	changed   chan struct{} // closed, and replaced, when the list changes
+	reading   bool
+	next      *refresh // wanted, and not yet begun
 }
 
 // A refresh brings the copy up to date, on behalf of all who asked for one
@@ -91,10 +97,29 @@ func NewClient(c Courier, cfg Config) *Client {
 	if cfg.Random == nil {
 		cfg.Random = rand.Uint64
 	}
+	g := group.CatalogOf(cfg.Cluster)
 	if cfg.Shards != nil {
-		cfg.Fallback = NewCopies(cfg.Shards)
+		cfg.Fallback = &Copies{shards: cfg.Shards, only: g.ID}
 	}
-	return &Client{courier: c, cfg: cfg, list: newList(), changed: make(chan struct{})}
+	l := newList()
+	return &Client{courier: c, cfg: cfg, group: g, confirmed: l, list: l, changed: make(chan struct{})}
+}
+
+// Group returns the catalog's own group.
+func (c *Client) Group() group.Group { return c.group }
+
+// Entry returns the entry that holds a name, without asking anyone.
+func (c *Client) Entry(name string) (Entry, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	e, ok := c.list.byName[name]
+	return e, ok
+}
+
+func (c *Client) numbered(n group.Number) Entry {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.list.byNumber[n]
 }
 
 // Cached returns the group with a name, if the client knows of one. It may have been deleted since.
@@ -189,68 +214,106 @@ func (c *Client) Known(stages ...Stage) []group.Group { return Groups(c.Entries(
 func (c *Client) Entries() []Entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.entries()
+}
+
+func (c *Client) entries() []Entry {
 	if c.sorted == nil {
 		c.sorted = c.list.entries()
 	}
 	return c.sorted
 }
 
-// Reborn returns a function that reports whether an earlier group may have had a group's name. Any
-// may, once the catalog itself has gone back. The client must have been refreshed.
-func (c *Client) Reborn() func(group.Group) bool {
-	first := map[string]group.ID{}
-	for _, e := range slices.Backward(c.Entries()) {
-		first[e.Name] = e.ID
+// Confirmed reads the catalog, and returns its entries as they were at some moment during the call,
+// with nothing from the copies. Whoever changes a disk goes by these. The caller must not change them.
+func (c *Client) Confirmed(ctx context.Context) ([]Entry, error) {
+	if err := c.Refresh(ctx); err != nil {
+		return nil, err
 	}
-	return func(g group.Group) bool { return first[g.Name] != g.ID || c.wentBack.Load() }
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	//guard:disks-change-only-on-catalogs-word false
+	if c.hints > 0 {
+		return c.confirmed.entries(), nil
+	}
+	return c.entries(), nil
 }
 
-// Namesakes returns a function that lists the deleted groups that had a group's name, oldest first.
-func (c *Client) Namesakes() func(group.Group) []group.Group {
-	byName := map[string][]group.Group{}
-	for _, g := range c.Known(Deleted, Erased) {
-		byName[g.Name] = append(byName[g.Name], g)
-	}
-	return func(g group.Group) []group.Group { return byName[g.Name] }
-}
-
-// ShardCount returns how many shards the cluster has, or 0 if the client has no right to them.
-func (c *Client) ShardCount() int {
-	if c.cfg.Shards == nil {
-		return 0
-	}
-	return c.cfg.Shards.Count()
-}
+// HasLeapt reports whether the catalog's own index has leapt. A stored catalog of version 1 may have
+// been through an accepted loss, and any name may then have had a group that it does not list.
+func (c *Client) HasLeapt() bool { return c.leapt.Load() }
 
 // Stage returns the stage at which the client knows a group, or 0.
 func (c *Client) Stage(g group.Group) Stage {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	e := c.list.byNumber[g.Number]
+	e := c.numbered(g.Number)
 	if e.ID != g.ID {
 		return 0
 	}
 	return e.Stage
 }
 
-// merge adds entries to the list, and moves a mark up to the highest of their revisions.
-func (c *Client) merge(entries []Entry, mark *Revision) {
+// confirm takes in the catalog's answer to a read. The answer overrules the hints that came before
+// the read began, of which there were so many.
+func (c *Client) confirm(changes []Entry, hints int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	*mark = max(*mark, highestRevision(entries))
-	news := false
-	for _, e := range entries {
-		e.Crew = group.CrewOf(e.Number, c.cfg.NodesPerWorker)
-		news = c.list.merge(e) || news
-		known := c.list.byNumber[e.Number]
-		//guard:overruled-deletion-ends-no-reminders !overruled => true
-		if overruled := known.ID == e.ID && known.holdsName(); !e.holdsName() && !overruled && c.cfg.Deleted != nil {
-			c.cfg.Deleted(e.ID)
-		}
+	c.listed = max(c.listed, highestRevision(changes))
+	for _, e := range changes {
+		e = c.withCrew(e)
+		c.confirmed.merge(e)
+		c.list.merge(e)
+		c.reportGone(e)
 	}
-	if news {
-		close(c.changed)
-		c.sorted, c.changed = nil, make(chan struct{})
+	//guard:catalog-overrules-copies false
+	overruled := hints > 0 && hints == c.hints
+	if overruled {
+		c.list, c.hints, c.recalled = c.confirmed, 0, 0
+	}
+	if overruled || len(changes) > 0 {
+		c.announce()
+	}
+}
+
+// hint takes in those entries of the copies that are newer than all that the catalog has said.
+func (c *Client) hint(entries []Entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entries = slices.DeleteFunc(entries, func(e Entry) bool {
+		return e.Revision <= max(c.listed, c.list.byNumber[e.Number].Revision)
+	})
+	if len(entries) == 0 {
+		return
+	}
+	c.list, c.recalled = c.list.clone(), max(c.recalled, highestRevision(entries))
+	c.hints++
+	for _, e := range entries {
+		c.list.merge(c.withCrew(e))
+	}
+	c.announce()
+}
+
+func (c *Client) announce() {
+	close(c.changed)
+	c.sorted, c.changed = nil, make(chan struct{})
+}
+
+func (c *Client) withCrew(e Entry) Entry {
+	e.Crew = group.CrewOf(e.Number, c.cfg.NodesPerWorker)
+	for i := range e.Predecessors {
+		e.Predecessors[i].Crew = e.Crew
+	}
+	return e
+}
+
+func (c *Client) reportGone(e Entry) {
+	if c.cfg.Deleted == nil {
+		return
+	}
+	if !e.holdsName() {
+		c.cfg.Deleted(e.ID)
+	}
+	for _, p := range e.Predecessors {
+		c.cfg.Deleted(p.ID)
 	}
 }
 
@@ -273,7 +336,7 @@ func (c *Client) refresh() *refresh {
 func (c *Client) read() {
 	for {
 		c.mu.Lock()
-		r, since := c.next, c.listed
+		r, since, hints := c.next, c.listed, c.hints
 		c.next, c.reading = nil, r != nil
 		c.mu.Unlock()
 		if r == nil {
@@ -284,7 +347,9 @@ func (c *Client) read() {
 		var fallback sync.WaitGroup
 		fallback.Go(func() { c.recallWhileSlow(ctx) })
 		changes, err := c.readSince(ctx, since)
-		c.merge(changes, &c.listed)
+		if err == nil {
+			c.confirm(changes, hints)
+		}
 		cancel()
 		fallback.Wait()
 		if err != nil {
@@ -308,7 +373,7 @@ func (c *Client) readSince(ctx context.Context, since Revision) (changes []Entry
 			return nil, err
 		}
 		changes = append(changes, page...)
-		if len(page) < pageSize {
+		if !pageIsFull(len(page), len(answer)) {
 			return changes, nil
 		}
 		since = highestRevision(page)
@@ -316,53 +381,24 @@ func (c *Client) readSince(ctx context.Context, since Revision) (changes []Entry
 }
 
 // Recall adds to the client's list what is new in the copies, of every shard that answers at all.
+// That lasts until the catalog next answers.
 func (c *Client) Recall(ctx context.Context) error {
-	_, err := c.recallAll(ctx, c.lastRecalled())
-	return err
+	copies, ok := c.cfg.Fallback.(*Copies)
+	if !ok {
+		return c.recall(ctx, 0)
+	}
+	entries, _, err := copies.LoadAll(ctx, 0)
+	if err != nil {
+		return fmt.Errorf("read the copies of the catalog: %w", err)
+	}
+	c.hint(entries)
+	return nil
 }
 
 func (c *Client) lastRecalled() Revision {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.recalled
-}
-
-// recallAll is recall, for those who act on what the copies lack. It returns what it has read from the shards.
-func (c *Client) recallAll(ctx context.Context, since Revision) ([]Entry, error) {
-	if c.cfg.Shards == nil {
-		return nil, c.recall(ctx, since)
-	}
-	entries, _, err := NewCopies(c.cfg.Shards).LoadAll(ctx, since)
-	if err != nil {
-		return nil, fmt.Errorf("read the copies of the catalog: %w", err)
-	}
-	c.merge(entries, &c.recalled)
-	return entries, nil
-}
-
-// Spread gives every shard all that any shard's copy has, or fails. It comes before the catalog's
-// loss is accepted. From then on anyone may create a group whose name is in none of the copies
-// that answer, and a shard that has gone down meanwhile must not have had the only one.
-func (c *Client) Spread(ctx context.Context) error {
-	if err := c.recallEvery(ctx); err != nil {
-		return err
-	}
-	entries := c.Entries()
-	if len(entries) == 0 {
-		return nil
-	}
-	//guard:copies-are-spread-before-catalogs-loss-is-accepted nil
-	return NewCopies(c.cfg.Shards).Save(ctx, entries)
-}
-
-// recallEvery adds every shard's copy to the client's list, or fails.
-func (c *Client) recallEvery(ctx context.Context) error {
-	entries, silent, err := NewCopies(c.cfg.Shards).LoadAll(ctx, 0)
-	if len(silent) > 0 {
-		return errors.Join(fmt.Errorf("store-%d does not give its copy", silent[0]), err)
-	}
-	c.merge(entries, &c.recalled)
-	return nil
+	return max(c.recalled, c.listed)
 }
 
 func (c *Client) recall(ctx context.Context, since Revision) error {
@@ -373,7 +409,7 @@ func (c *Client) recall(ctx context.Context, since Revision) error {
 	if err != nil {
 		return fmt.Errorf("read the copies of the catalog: %w", err)
 	}
-	c.merge(entries, &c.recalled)
+	c.hint(entries)
 	return nil
 }
 
@@ -384,12 +420,15 @@ func (c *Client) recallWhileSlow(ctx context.Context) {
 }
 
 func (c *Client) call(ctx context.Context, verb mail.Verb, command state.Command) ([]byte, error) {
-	o, err := c.courier.Do(ctx, group.Catalog, mail.Request{Verb: verb, Command: command})
+	o, err := c.courier.Do(ctx, c.group, mail.Request{Verb: verb, Command: command})
 	if err == nil && o.Status != state.Decided {
 		err = fmt.Errorf("unexpected status %d", o.Status)
 	}
 	if state.HasLeapt(o.Index) {
-		c.wentBack.Store(true)
+		c.leapt.Store(true)
+	}
+	if err == nil && string(o.Answer) == unfounded {
+		return nil, ErrUnfounded
 	}
 	return o.Answer, err
 }

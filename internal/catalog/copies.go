@@ -4,11 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,12 +19,18 @@ import (
 const (
 	// CopyPartition holds a shard's copy. No group's partition has such a name.
 	CopyPartition = "$groups"
-	copyVersion   = 1
 	// An item of a copy holds the entries of so many numbers.
 	copyItemSize = 256
 	// stragglerWait is how long Load waits for the rest once most shards have answered.
 	stragglerWait = 200 * time.Millisecond
 	probeEvery    = 100 * time.Millisecond
+)
+
+// The kinds of item in a copy, which are the versions of their seals.
+const (
+	plainEntries    = 1 + iota // of group.Catalog
+	taggedEntries              // after the ID of their catalog
+	machineVersions            // Deployments
 )
 
 // GroupsPath is where the admin port serves the shards' copies of the catalog.
@@ -40,6 +43,7 @@ const GroupsPath = "/v1/groups"
 // A copy is a hint: it may lag, and it may be missing or damaged.
 type Copies struct {
 	shards Shards
+	only   group.ID // if not 0, the catalog whose items alone are loaded. Its origin's lack the founding's floor
 }
 
 // Shards reaches all of a cluster's shards. *remote.Client is one.
@@ -74,15 +78,15 @@ type shardCopy struct {
 func (c *Copies) readAll(ctx context.Context, since Revision) chan shardCopy {
 	results := make(chan shardCopy, c.shards.Count())
 	for shard := range cap(results) {
-		go func() { results <- c.read(ctx, shard, store.Query{From: sinceKey(since)}) }()
+		go func() { results <- readCopy(ctx, c.shards, shard, store.Query{From: sinceKey(since)}) }()
 	}
 	return results
 }
 
-func (c *Copies) read(ctx context.Context, shard int, q store.Query) (found shardCopy) {
+func readCopy(ctx context.Context, shards store.Shards, shard int, q store.Query) (found shardCopy) {
 	found.shard, q.Partition = shard, CopyPartition
 	for {
-		page, err := store.Await(ctx, func(done func(store.Page, error)) { c.shards.Read(shard, q, done) })
+		page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
 		if err != nil {
 			return shardCopy{shard: shard, err: fmt.Errorf("store-%d: %w", shard, err)}
 		}
@@ -134,7 +138,7 @@ func (c *Copies) Down(ctx context.Context) (down []int) {
 	var probes sync.WaitGroup
 	for shard := range up {
 		probes.Go(func() {
-			for c.read(ctx, shard, store.Counter(CopyPartition)).err != nil {
+			for readCopy(ctx, c.shards, shard, store.Counter(CopyPartition)).err != nil {
 				if !clock.Sleep(ctx, probeEvery) {
 					return
 				}
@@ -181,7 +185,7 @@ func (c *Copies) load(ctx context.Context, since Revision, patient bool) (_ []En
 			silent, silence = append(silent, r.shard), r.err
 			continue
 		}
-		items = append(items, r.items...)
+		items = append(items, slices.DeleteFunc(r.items, c.isForeign)...)
 		answered++
 		//guard:slow-copy-of-catalog-is-waited-for !patient => true
 		if !patient && answered == cap(results)/2+1 {
@@ -202,107 +206,41 @@ func newest(items []store.Item) []Entry {
 		if seen[string(it.Key)] {
 			continue
 		}
-		entries, err := openCopyItem(it)
+		part, err := openCopyItem(it)
 		if err != nil {
 			continue
 		}
 		seen[string(it.Key)] = true
-		for _, e := range entries {
+		for _, e := range part.Entries {
 			merged.merge(e)
 		}
 	}
 	return merged.entries()
 }
 
-func openCopyItem(it store.Item) ([]Entry, error) {
-	data, err := codec.Open(it.Value, copyVersion, it.Key)
-	if err != nil {
-		return nil, err
+func (c *Copies) isForeign(it store.Item) bool {
+	//guard:no-group-is-staffed-from-origins-copies true
+	if c.only == 0 {
+		return false
 	}
-	return decodeEntries(data)
+	part, _ := openCopyItem(it)
+	return part.Catalog != c.only
 }
 
-// copyItems returns a copy of a list. Even that of an empty list has an item. Pending groups
-// are left out: only the catalog can say that a group's records may still be created.
-func copyItems(entries []Entry) (items []store.Item) {
-	runs := map[group.Number][]Entry{0: nil}
-	for _, e := range entries {
-		if e.Stage != Pending {
-			runs[e.Number/copyItemSize] = append(runs[e.Number/copyItemSize], e)
-		}
+// openCopyItem returns the part of a snapshot that an item holds.
+func openCopyItem(it store.Item) (part Snapshot, err error) {
+	if data, err := codec.Open(it.Value, machineVersions, it.Key); err == nil {
+		part.Machines, err = decodeDeployments(data)
+		return part, err
 	}
-	for _, n := range slices.Sorted(maps.Keys(runs)) {
-		data := encodeEntries(runs[n]...)
-		key := copyKey(highestRevision(runs[n]), data)
-		items = append(items, store.Item{Key: key, Value: codec.Seal(data, copyVersion, key)})
+	data, err := codec.Open(it.Value, taggedEntries, it.Key)
+	if err == nil && len(data) >= 8 {
+		part.Catalog, data = group.ID(binary.BigEndian.Uint64(data)), data[8:]
+	} else if data, err = codec.Open(it.Value, plainEntries, it.Key); err == nil {
+		part.Catalog = group.Catalog.ID
+	} else {
+		return part, err
 	}
-	return items
-}
-
-// Save brings every shard's copy up to date with a list, which is in order of number. The
-// caller has merged the copies into it, so that nothing is lost but what it overrules.
-func (c *Copies) Save(ctx context.Context, entries []Entry) error {
-	items, errs := copyItems(entries), make([]error, c.shards.Count())
-	highest := highestRevision(entries)
-	var shards sync.WaitGroup
-	for shard := range errs {
-		shards.Go(func() { errs[shard] = c.save(ctx, shard, items, highest) })
-	}
-	shards.Wait()
-	return errors.Join(errs...)
-}
-
-// save gives a shard the items that it lacks, and then removes its others. It leaves those
-// with a revision above highest, which come from a list that is newer than this one.
-func (c *Copies) save(ctx context.Context, shard int, items []store.Item, highest Revision) error {
-	found := c.read(ctx, shard, store.Query{To: sinceKey(highest + 1), Prefix: len(store.LostValue) + 1})
-	if found.err != nil {
-		return found.err
-	}
-	// An item that the disk has lost is put again if it is wanted. If not, it is deleted like any other.
-	found.items = slices.DeleteFunc(found.items, func(it store.Item) bool {
-		return string(it.Value) == store.LostValue && len(without([]store.Item{it}, items)) == 0
-	})
-	batches := difference(found.items, items)
-	if len(batches) == 0 {
-		return nil
-	}
-
-	// A new claim for each change keeps a late write from undoing a later one.
-	bid := store.Bid{Partition: CopyPartition, Incarnation: found.counter + 1, Token: rand.Uint64()}
-	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { c.shards.Claim(shard, bid, done) })
-	if err != nil {
-		return err
-	}
-	for _, batch := range batches {
-		if err := store.AwaitWrite(ctx, c.shards, shard, claim, batch); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// difference returns the writes that turn one copy into another, the deletions last.
-func difference(held, wanted []store.Item) (batches []store.Batch) {
-	const itemsPerWrite = 32
-	var deletes [][]byte
-	for _, it := range without(held, wanted) {
-		deletes = append(deletes, it.Key)
-	}
-	for puts := range slices.Chunk(without(wanted, held), itemsPerWrite) {
-		batches = append(batches, store.Batch{Puts: puts})
-	}
-	for keys := range slices.Chunk(deletes, store.MaxOps) {
-		batches = append(batches, store.Batch{Deletes: keys})
-	}
-	return batches
-}
-
-// without returns the items whose keys are not among those of the others.
-func without(items, others []store.Item) []store.Item {
-	keys := map[string]bool{}
-	for _, it := range others {
-		keys[string(it.Key)] = true
-	}
-	return slices.DeleteFunc(slices.Clone(items), func(it store.Item) bool { return keys[string(it.Key)] })
+	part.Entries, err = decodeEntries(data)
+	return part, err
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"errors"
-	"maps"
 	"reflect"
 	"testing"
 	"testing/synctest"
@@ -22,7 +21,7 @@ func check(t *testing.T, err error) {
 }
 
 func clientWithCopies(d *direct, shards memstore.Shards) *Client {
-	return NewClient(d, Config{ShardHosts: names("host-%d", 7), Shards: shards})
+	return NewClient(d, Config{Cluster: d.cluster, ShardHosts: names("host-%d", 7), Shards: shards})
 }
 
 // establish creates live groups, and saves the copies.
@@ -34,8 +33,13 @@ func establish(t *testing.T, c *Client, names []string) []group.Group {
 }
 
 func save(t *testing.T, c *Client) {
-	check(t, c.Refresh(t.Context()))
-	check(t, NewCopies(c.cfg.Shards).Save(t.Context(), c.Entries()))
+	check(t, NewCopies(c.cfg.Shards).Save(t.Context(), snapshot(t, c)))
+}
+
+func snapshot(t *testing.T, c *Client) Snapshot {
+	s, err := c.Snapshot(t.Context())
+	check(t, err)
+	return s
 }
 
 // established returns a catalog of live groups, and shards that hold copies.
@@ -44,14 +48,6 @@ func established(t *testing.T, names []string) (*direct, memstore.Shards, []grou
 	d.now = 1000
 	return d, shards, establish(t, clientWithCopies(d, shards), names)
 }
-
-// backUp returns a function that takes the catalog back to its present state, a second later.
-func (d *direct) backUp() (restore func()) {
-	keys, values := d.keys.Clone(), maps.Clone(d.values)
-	return func() { d.keys, d.values, d.now = keys, values, d.now+1000 }
-}
-
-func (d *direct) lose() { d.keys, d.values, d.now = newDirect().keys, map[string][]byte{}, d.now+1000 }
 
 // listing returns the groups at some stages, as a new client finds them in the catalog alone.
 func listing(t *testing.T, d *direct, stages ...Stage) []group.Group {
@@ -99,10 +95,8 @@ func TestCopiesFindGroupsButNeverDenyThem(t *testing.T) {
 }
 
 func TestAnEmptyShardGetsACopyAgain(t *testing.T) {
-	_, shards, _ := established(t, []string{"a"})
-	copies := NewCopies(shards)
-	entries, err := copies.Load(t.Context(), 0)
-	check(t, errors.Join(err, copies.Save(t.Context(), entries)))
+	d, shards, _ := established(t, []string{"a"})
+	copies, entries := NewCopies(shards), snapshot(t, NewClient(d, Config{}))
 	for shard := range shards {
 		shards[shard].Store(memstore.New())
 	}
@@ -120,11 +114,9 @@ func TestAnEmptyShardGetsACopyAgain(t *testing.T) {
 }
 
 func TestAValueThatADiskHasLostIsPutAgain(t *testing.T) {
-	_, shards, _ := established(t, []string{"a"})
-	copies := NewCopies(shards)
-	entries, err := copies.Load(t.Context(), 0)
-	check(t, err)
-	was := copies.read(t.Context(), 0, store.Query{})
+	d, shards, _ := established(t, []string{"a"})
+	copies, entries := NewCopies(shards), snapshot(t, NewClient(d, Config{}))
+	was := readCopy(t.Context(), shards, 0, store.Query{})
 	bid := store.Bid{Partition: CopyPartition, Incarnation: was.counter + 1}
 	claim, err := store.Await(t.Context(), func(done func(store.Claim, error)) { shards.Claim(0, bid, done) })
 	check(t, err)
@@ -132,7 +124,7 @@ func TestAValueThatADiskHasLostIsPutAgain(t *testing.T) {
 	check(t, store.AwaitWrite(t.Context(), shards, 0, claim, store.Batch{Puts: []store.Item{lost}}))
 
 	check(t, copies.Save(t.Context(), entries))
-	if is := copies.read(t.Context(), 0, store.Query{}); !reflect.DeepEqual(is.items, was.items) {
+	if is := readCopy(t.Context(), shards, 0, store.Query{}); !reflect.DeepEqual(is.items, was.items) {
 		t.Errorf("the shard has %q", is.items)
 	}
 }
@@ -140,9 +132,8 @@ func TestAValueThatADiskHasLostIsPutAgain(t *testing.T) {
 func TestCopiesKeepOnlyTheNewest(t *testing.T) {
 	d, shards, _ := established(t, names("route-%d", 300))
 	c, copies := clientWithCopies(d, shards), NewCopies(shards)
-	check(t, c.Refresh(t.Context()))
-	stale := c.Entries()
-	check(t, c.Advance(t.Context(), Deleted, stale[0].Group))
+	stale := snapshot(t, c)
+	check(t, c.Advance(t.Context(), Deleted, stale.Entries[0].Group))
 	save(t, c)
 	check(t, copies.Save(t.Context(), stale))
 	if loaded, _ := copies.Load(t.Context(), 0); len(loaded) != 300 || loaded[0].Stage != Deleted {
@@ -152,73 +143,19 @@ func TestCopiesKeepOnlyTheNewest(t *testing.T) {
 		t.Errorf("%d entries are said to have changed, and the first is %v", len(loaded), loaded[0])
 	}
 	save(t, c)
-	if found := copies.read(t.Context(), 0, store.Query{}); len(found.items) != 2 {
+	if found := readCopy(t.Context(), shards, 0, store.Query{}); len(found.items) != 3 { // one has the machines
 		t.Errorf("a shard has %d items", len(found.items))
-	}
-}
-
-// A creation comes between the loss and the reinstatement.
-func TestAnEmptiedCatalogIsGivenItsGroupsAgain(t *testing.T) {
-	for _, from := range []string{"copies", "memory"} {
-		d, shards, groups := established(t, names("%064d", 1000))
-		c := clientWithCopies(d, shards)
-		if from == "memory" {
-			c = clientWithCopies(d, memstore.NewShards(7))
-			check(t, c.Refresh(t.Context()))
-		}
-		d.lose()
-
-		create(t, c, []string{"new", groups[7].Name}, 5)
-		check(t, c.Reinstate(t.Context()))
-		if live, pending := listing(t, d, Live), listing(t, d, Pending); !reflect.DeepEqual(live, groups) || len(pending) != 1 || pending[0].Number != 1001 {
-			t.Errorf("from %s: %d groups are live, and %v pending", from, len(live), pending)
-		}
-	}
-}
-
-func TestAReinstatedGroupIsNeverPending(t *testing.T) {
-	d := newDirect()
-	c := clientWithCopies(d, memstore.NewShards(7))
-	groups := create(t, c, []string{"a"}, 5)
-	d.lose()
-	check(t, c.Reinstate(t.Context()))
-	if live := listing(t, d, Live); !reflect.DeepEqual(live, groups) {
-		t.Errorf("%v are live", live)
-	}
-}
-
-// Names and numbers have gone to other groups, in a catalog that nobody could remind of the first.
-func TestTheCatalogOverrulesACopy(t *testing.T) {
-	d, stale, _ := established(t, []string{"a", "b", "c"})
-	c := clientWithCopies(d, stale)
-	check(t, c.Refresh(t.Context()))
-	d.lose()
-	shards := memstore.NewShards(7)
-	groups := establish(t, clientWithCopies(d, shards), []string{"c", "d"})
-
-	check(t, c.Reinstate(t.Context()))
-	if listed, err := c.List(t.Context()); err != nil || !reflect.DeepEqual(listed, groups) {
-		t.Errorf("listed %v, %v", listed, err)
-	}
-	if _, err := c.Lookup(t.Context(), "b"); !errors.Is(err, ErrNotFound) {
-		t.Errorf("the old name: %v", err)
-	}
-
-	shards[3].Store(stale[3].Load())
-	if loaded, _ := NewCopies(shards).Load(t.Context(), 0); len(loaded) != 2 || loaded[0].ID != groups[0].ID || loaded[1].ID != groups[1].ID {
-		t.Errorf("copies that disagree gave %v", loaded)
 	}
 }
 
 func TestADeletedGroupNeverComesBack(t *testing.T) {
 	d, shards, groups := established(t, []string{"a", "b"})
-	c, stale := clientWithCopies(d, shards), clientWithCopies(d, memstore.NewShards(7))
-	check(t, stale.Refresh(t.Context()))
-	restore := d.backUp()
+	older := memstore.NewShards(7)
+	c, stale := clientWithCopies(d, shards), clientWithCopies(d, older)
+	save(t, stale)
 
 	check(t, c.Advance(t.Context(), Deleted, groups...))
 	check(t, stale.Advance(t.Context(), Live, groups...))
-	check(t, stale.Reinstate(t.Context()))
 	if live := listing(t, d, Live); len(live) > 0 {
 		t.Fatalf("a stale client has brought back %v", live)
 	}
@@ -231,23 +168,41 @@ func TestADeletedGroupNeverComesBack(t *testing.T) {
 		t.Errorf("a client that knew the old groups lists %v, %v", listed, err)
 	}
 
-	t.Log("not even if the catalog forgets the deletion")
-	restore()
-	check(t, clientWithCopies(d, shards).Reinstate(t.Context()))
-	if live := listing(t, d, Live); !reflect.DeepEqual(live, again) {
-		t.Errorf("%v are live", live)
+	t.Log("not even in a restore, with most disks from before the deletion")
+	for shard := range 6 {
+		shards[shard].Store(older[shard].Load())
+	}
+	expectGroups(t, listing(t, refound(t, d, shards), Live), again)
+}
+
+func TestOnlyAnExplicitCreationUsesADeletedName(t *testing.T) {
+	d, shards, groups := established(t, []string{"a", "b"})
+	c := clientWithCopies(d, shards)
+	check(t, c.Advance(t.Context(), Erased, groups[0]))
+	check(t, c.Advance(t.Context(), Deleting, groups[1]))
+	save(t, c)
+	for _, d := range []*direct{refound(t, d, shards), d} {
+		c := clientWithCopies(d, shards)
+		check(t, c.CreateNew(t.Context(), "", []string{"a", "b", "c"}, 5))
+		if made := listing(t, d, Pending, Live); len(made) != 1 || made[0].Name != "c" {
+			t.Errorf("deleted routes are made again: %v", made)
+		}
+		if made := create(t, c, []string{"a"}, 5); len(made) != 2 {
+			t.Errorf("an explicit creation left %v", made)
+		}
 	}
 }
 
-func TestAnUpgradeThatAGroupShowsIsReinstated(t *testing.T) {
-	d := newDirect()
-	c := clientWithCopies(d, memstore.NewShards(7))
-	old := create(t, c, []string{"a"}, 5)[0]
-	check(t, c.Upgrade(t.Context(), Deployment{old.Machine, old.Version + 1}))
-	create(t, c, []string{"b"}, 5)
-	d.lose()
-	check(t, c.Reinstate(t.Context()))
-	if list, err := c.Deployments(t.Context()); err != nil || list[0].Version != old.Version+1 {
-		t.Errorf("new groups start at %v, %v", list, err)
+func TestACreationThatIsHeldUpSparesANameThatWasDeletedMeanwhile(t *testing.T) {
+	d, cfg := newDirect(), Config{ShardHosts: names("host-%d", 5)}
+	rival := func() {
+		c := NewClient(d, cfg)
+		g := create(t, c, []string{"a"}, 5)[0]
+		g.Floor = 1 // as from any eraser
+		check(t, c.Advance(t.Context(), Erased, g))
+	}
+	check(t, NewClient(&race{d, rival}, cfg).CreateNew(t.Context(), "", []string{"a"}, 5))
+	if made := listing(t, d, Pending); len(made) > 0 {
+		t.Errorf("deleted routes are made again: %v", made)
 	}
 }

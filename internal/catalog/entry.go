@@ -8,25 +8,74 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
 
-// An Entry is a group as the catalog lists it.
+// An Entry is a route as the catalog lists it: its present group, and those that it has had before.
 type Entry struct {
 	group.Group
 	Stage    Stage    `json:"stage"`
 	Revision Revision `json:"revision,string"`
+
+	// From is the predecessor whose log the group begins with, or 0 if it is the route's first.
+	From group.ID `json:"from,string,omitzero"`
+	// Source is that log. It is nil until the predecessor's records are closed, and then never changes.
+	Source       *group.Source `json:"source,omitempty"`
+	Predecessors []Predecessor `json:"predecessors,omitempty"` // oldest first
+}
+
+// A Predecessor is a group that has ended. It never serves again, and its records stay until it is dropped.
+type Predecessor struct {
+	group.Group
+	EndedAt int64 `json:"ended_at"`          // in Unix milliseconds
+	Dropped bool  `json:"dropped,omitempty"` // its records are being erased
+}
+
+// Succeeding reports whether the route is between two groups.
+func (e Entry) Succeeding() bool { return e.Stage == Pending && e.From != 0 }
+
+// Predecessor returns the predecessor with an ID.
+func (e Entry) Predecessor(id group.ID) (Predecessor, bool) {
+	for _, p := range e.Predecessors {
+		if p.ID == id {
+			return p, true
+		}
+	}
+	return Predecessor{}, false
+}
+
+// Ended returns the latest predecessor that is not dropped. While the route is Succeeding, that is the last to have served.
+func (e Entry) Ended() group.Group {
+	for _, p := range slices.Backward(e.Predecessors) {
+		if !p.Dropped {
+			return p.Group
+		}
+	}
+	return group.Group{}
+}
+
+// WithRecords returns every group of some entries that may have records: predecessors too, and those that are being erased.
+func WithRecords(entries []Entry) (groups []group.Group) {
+	for _, e := range entries {
+		if e.Stage != Erased {
+			groups = append(groups, e.Group)
+		}
+		for _, p := range e.Predecessors {
+			groups = append(groups, p.Group)
+		}
+	}
+	return groups
 }
 
 // A Revision numbers a change to the catalog. Of two entries that disagree, the one
 // with the higher revision is right, wherever each was found.
 type Revision uint64
 
-// A Stage is how far a group has come in its life. It only rises.
+// A Stage is how far a group has come in its life. It only rises, and a successor starts again at Pending.
 type Stage uint8
 
 const (
 	Pending  Stage = iota + 1 // its records are being created, and nobody may run it
 	Live                      // it may run, and an empty record is a lost one
 	Deleting                  // it is not found, but holds its name while it might still answer
-	Deleted                   // most of its records are erased, and its name is free
+	Deleted                   // most of its records are closed, and its name is free
 	Erased                    // only the entry is left, to overrule older ones
 )
 
@@ -51,14 +100,7 @@ type list struct {
 
 func newList() list { return list{map[group.Number]Entry{}, map[string]Entry{}} }
 
-// listOf merges entries into a new list.
-func listOf(entries []Entry) list {
-	l := newList()
-	for _, e := range entries {
-		l.merge(e)
-	}
-	return l
-}
+func (l list) clone() list { return list{maps.Clone(l.byNumber), maps.Clone(l.byName)} }
 
 // merge takes an entry in place of those that it overrules, and reports whether it was news.
 func (l list) merge(e Entry) bool {

@@ -29,19 +29,79 @@ type creation struct {
 	after                    group.Number // the last that the sender knows to have been used
 	machine                  Deployment   // its version counts only if the catalog has not met its name
 	seed                     uint64       // random; the groups' IDs come from it
+	onlyNew                  bool         // a name that was deleted is passed over
 	names                    []string
 }
 
-// An op is the first byte of a command. After opAdvance and opReinstate comes a
-// list of entries, and after opUpgrade a Deployment.
+// An op is the first byte of a command.
 type op byte
 
 const (
-	opCreate op = 1 + iota
-	opAdvance
-	opReinstate
-	opUpgrade
+	opCreate    op = 1 + iota // a creation follows
+	opAdvance                 // entries
+	opReinstate               // entries; no client sends it, but stored logs have it
+	opUpgrade                 // a Deployment
+	opCreateNew               // a creation
+	opImport                  // entries
+	opFound                   // a floor, and Deployments
+	opSucceed                 // a step, as for all the rest
+	opChoose
+	opChooseAgain
+	opDrop
+	opUnlist
 )
+
+// A step is a command of a succession. It has no effect unless its route's entry lists the group that it names.
+type step struct {
+	op        op
+	number    group.Number
+	id        group.ID
+	from      group.ID     // for opSucceed
+	successor group.ID     // for opSucceed and opChooseAgain
+	source    group.Source // for opChoose
+}
+
+func (s step) encode() []byte {
+	w := codec.Writer{byte(s.op)}
+	w.Uint(uint64(s.number))
+	w.Fixed(uint64(s.id))
+	switch s.op {
+	case opSucceed:
+		w.Fixed(uint64(s.from))
+		w.Fixed(uint64(s.successor))
+	case opChooseAgain:
+		w.Fixed(uint64(s.successor))
+	case opChoose:
+		writeSource(&w, s.source)
+	}
+	return w
+}
+
+func decodeStep(command []byte) (step, error) {
+	r := codec.NewReader(command)
+	s := step{op: op(r.Byte()), number: group.Number(r.Uint()), id: readID(&r)}
+	switch s.op {
+	case opSucceed:
+		s.from, s.successor = readID(&r), readID(&r)
+	case opChooseAgain:
+		s.successor = readID(&r)
+	case opChoose:
+		s.source = readSource(&r)
+	}
+	return s, r.Err()
+}
+
+func writeSource(w *codec.Writer, s group.Source) {
+	w.Byte(byte(s.Node))
+	w.Uint(s.Last)
+	w.Uint(s.LastTerm)
+	w.Uint(s.Term)
+	w.Fixed(s.Digest)
+}
+
+func readSource(r *codec.Reader) group.Source {
+	return group.Source{Node: group.Node(r.Byte()), Last: r.Uint(), LastTerm: r.Uint(), Term: r.Uint(), Digest: r.Fixed()}
+}
 
 func (c creation) check() error {
 	switch {
@@ -62,6 +122,9 @@ func (c creation) check() error {
 
 func (c creation) encode() []byte {
 	w := codec.Writer{byte(opCreate)}
+	if c.onlyNew {
+		w[0] = byte(opCreateNew)
+	}
 	w.Uint(uint64(c.replicas))
 	w.Uint(uint64(c.nodesPerWorker))
 	w.Uint(uint64(len(c.sites)))
@@ -81,10 +144,11 @@ func (c creation) encode() []byte {
 
 func decodeCreation(command []byte) (creation, error) {
 	r := codec.NewReader(command)
-	if op(r.Byte()) != opCreate {
+	kind := op(r.Byte())
+	if kind != opCreate && kind != opCreateNew {
 		r.Fail()
 	}
-	c := creation{replicas: readInt(&r), nodesPerWorker: readInt(&r)}
+	c := creation{onlyNew: kind == opCreateNew, replicas: readInt(&r), nodesPerWorker: readInt(&r)}
 	for range r.Count() {
 		c.sites = append(c.sites, site{zone: readInt(&r), host: readInt(&r), down: r.Bool()})
 	}
@@ -117,32 +181,83 @@ func decodeHead(stored []byte) (head, error) {
 	return h, r.Err()
 }
 
+// extended, in an entry's stage byte, says that the entry goes on after its version.
+const extended = 0x80
+
 func (e Entry) write(w *codec.Writer) {
+	stage := byte(e.Stage)
+	if e.Floor != 0 || e.First != 0 {
+		stage |= extended
+	}
 	w.Uint(uint64(e.Revision))
-	w.Byte(byte(e.Stage))
+	w.Byte(stage)
 	w.Fixed(uint64(e.ID))
 	w.String(e.Name)
 	w.Uint(uint64(e.Number))
 	writeInts(w, e.Shards)
 	w.String(e.Machine)
 	w.Uint(uint64(e.Version))
+	if stage&extended == 0 {
+		return
+	}
+	w.Uint(e.Floor)
+	w.Uint(uint64(e.First))
+	w.Uint(uint64(e.From))
+	w.Bool(e.Source != nil)
+	if e.Source != nil {
+		writeSource(w, *e.Source)
+	}
+	w.Uint(uint64(len(e.Predecessors)))
+	for _, p := range e.Predecessors {
+		w.Fixed(uint64(p.ID))
+		writeInts(w, p.Shards)
+		w.Uint(uint64(p.Version))
+		w.Int(p.EndedAt)
+		w.Bool(p.Dropped)
+	}
+}
+
+func readEntry(r *codec.Reader) Entry {
+	revision, stage := Revision(r.Uint()), r.Byte()
+	e := Entry{Revision: revision, Stage: Stage(stage &^ extended)}
+	e.Group = group.Group{
+		ID: readID(r), Name: r.String(), Number: group.Number(r.Uint()),
+		Shards: readShards(r), Machine: r.String(), Version: uint32(r.Uint()),
+	}
+	if e.Number == 0 || !ValidName(e.Name) || e.Stage < Pending || e.Stage > Erased {
+		r.Fail()
+	}
+	if stage&extended == 0 {
+		return e
+	}
+	e.Floor, e.First, e.From = r.Uint(), group.ID(r.Uint()), group.ID(r.Uint())
+	if r.Bool() {
+		e.Source = new(readSource(r))
+	}
+	for range r.Count() {
+		g := group.Group{ID: readID(r), Name: e.Name, Number: e.Number, Shards: readShards(r), Machine: e.Machine, Version: uint32(r.Uint())}
+		e.Predecessors = append(e.Predecessors, Predecessor{Group: g, EndedAt: r.Int(), Dropped: r.Bool()})
+	}
+	return e
+}
+
+func readID(r *codec.Reader) group.ID {
+	id := group.ID(r.Fixed())
+	if id == 0 {
+		r.Fail()
+	}
+	return id
 }
 
 // maxShard bounds the shard numbers that an entry may name.
 const maxShard = 1 << 16
 
-func readEntry(r *codec.Reader) Entry {
-	e := Entry{Revision: Revision(r.Uint()), Stage: Stage(r.Byte())}
-	e.Group = group.Group{
-		ID: group.ID(r.Fixed()), Name: r.String(), Number: group.Number(r.Uint()),
-		Shards: readInts(r), Machine: r.String(), Version: uint32(r.Uint()),
-	}
-	named := e.ID != 0 && e.Number != 0 && ValidName(e.Name)
-	placed := e.Size() >= 1 && e.Size() <= group.MaxNodes && slices.Max(e.Shards) <= maxShard
-	if !named || !placed || e.Stage < Pending || e.Stage > Erased {
+func readShards(r *codec.Reader) []int {
+	shards := readInts(r)
+	if len(shards) < 1 || len(shards) > group.MaxNodes || slices.Max(shards) > maxShard {
 		r.Fail()
 	}
-	return e
+	return shards
 }
 
 func encodeEntries(entries ...Entry) []byte {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
@@ -13,6 +14,16 @@ import (
 var pinnedEntry = Entry{
 	Group: group.Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Number: 300, Shards: []int{7, 0, 130}, Machine: "ferrybook", Version: 6},
 	Stage: Live, Revision: 1_800_000_000_000_005,
+}
+
+var pinnedSuccessor = Entry{
+	Group: group.Group{ID: 0xc1c2c3c4c5c6c7c8, Name: "route-1", Number: 300, Shards: []int{7, 0, 130}, Machine: "ferrybook", Version: 6, Floor: 1 << 50, First: 3},
+	Stage: Pending, Revision: 1_800_000_000_000_009,
+	From: pinnedEntry.ID, Source: &group.Source{Node: 2, Last: 900, LastTerm: 12, Term: 13, Digest: 0xd1d2d3d4d5d6d7d8},
+	Predecessors: []Predecessor{
+		{Group: pinnedEntry.Group, EndedAt: 1_800_000_000_000},
+		{Group: group.Group{ID: 5, Name: "route-1", Number: 300, Shards: []int{1}, Machine: "ferrybook", Version: 7}, EndedAt: 1_800_000_000_001, Dropped: true},
+	},
 }
 
 func TestFormatOfEntries(t *testing.T) {
@@ -28,27 +39,42 @@ func TestFormatOfEntries(t *testing.T) {
 
 	var stages []Entry
 	for stage := Pending; stage <= Erased; stage++ {
-		stages = append(stages, Entry{pinnedEntry.Group, stage, pinnedEntry.Revision})
+		stages = append(stages, Entry{Group: pinnedEntry.Group, Stage: stage, Revision: pinnedEntry.Revision})
 	}
-	golden.Format[[]Entry]{Encode: func(entries []Entry) []byte { return encodeEntries(entries...) }, Decode: decodeEntries}.
-		Pin(g, "an entry at each stage", stages)
+	entries := golden.Format[[]Entry]{Encode: func(entries []Entry) []byte { return encodeEntries(entries...) }, Decode: decodeEntries}
+	entries.Pin(g, "an entry at each stage", stages)
+	entries.Pin(g, "a successor's entry", []Entry{pinnedSuccessor})
+	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.
+		Pin(g, "a creation of unused names", creation{replicas: 1, nodesPerWorker: 1, sites: sites, machine: machine, onlyNew: true, names: []string{"a"}})
 
-	golden.Format[[]Entry]{
-		Encode: func(entries []Entry) []byte {
+	copies := golden.Format[Snapshot]{
+		Encode: func(s Snapshot) []byte {
 			var items golden.Table
-			for _, it := range copyItems(entries) {
+			for _, it := range s.items() {
 				items.Add(CopyPartition, it.Key, it.Value)
 			}
 			return items.Bytes()
 		},
-		Decode: func(sample []byte) ([]Entry, error) {
-			var items []store.Item
+		Decode: func(sample []byte) (s Snapshot, _ error) {
 			for _, row := range golden.ParseTable(sample) {
-				items = append(items, store.Item{Key: []byte(row[1]), Value: []byte(row[2])})
+				part, err := openCopyItem(store.Item{Key: []byte(row[1]), Value: []byte(row[2])})
+				if err != nil {
+					return s, err
+				}
+				s = Snapshot{max(s.Catalog, part.Catalog), append(s.Entries, part.Entries...), append(s.Machines, part.Machines...)}
 			}
-			return newest(items), nil
+			return s, nil
 		},
-	}.Pin(g, "a shard's copy", []Entry{pinnedEntry})
+	}
+	copies.Pin(g, "a shard's copy", Snapshot{Catalog: group.Catalog.ID, Entries: []Entry{pinnedEntry}})
+	copies.Pin(g, "a copy that names its catalog", Snapshot{group.CatalogOf(pinnedCluster).ID, []Entry{pinnedSuccessor}, []Deployment{machine}})
+}
+
+const pinnedCluster = "abcdefghijklmnopqrst"
+
+type pinnedCommand struct {
+	op   op
+	body []byte
 }
 
 // The log has a digest of what each command wrote. So what a command does, down to the
@@ -59,10 +85,7 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 	first := group.Group{ID: newID(77, 1), Name: "a", Number: 1, Shards: []int{0}}
 	plain := []site{{host: 0}, {host: 0}, {host: 2}, {host: 2}, {host: 4}, {host: 5}, {host: 6}}
 	zoned := []site{{0, 0, false}, {0, 0, false}, {0, 2, true}, {0, 2, true}, {4, 4, false}, {4, 5, false}, {6, 6, false}, {6, 7, true}}
-	commands := []struct {
-		op   op
-		body []byte
-	}{
+	commands := []pinnedCommand{
 		{opCreate, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"a", "b", "c"}}.encode()[1:]},
 		{opAdvance, encodeEntries(Entry{Group: first, Stage: Live})},
 		{opReinstate, encodeEntries(pinnedEntry)},
@@ -71,8 +94,38 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 		{opCreate, creation{replicas: 5, nodesPerWorker: 2, sites: zoned, after: 400, machine: machine, seed: 78, names: []string{"a", "b", "d"}}.encode()[1:]},
 		{opAdvance, encodeEntries(Entry{Group: first, Stage: Erased})},
 	}
+	pinRun(g, "version 1", "", commands)
 
+	take := func(s step) pinnedCommand { return pinnedCommand{s.op, s.encode()[1:]} }
+	at := func(stage Stage, id group.ID, floor uint64) pinnedCommand {
+		e := Entry{Group: pinnedEntry.Group, Stage: stage}
+		e.ID, e.Floor = id, floor
+		return pinnedCommand{opAdvance, encodeEntries(e)}
+	}
+	var found codec.Writer
+	found.Uint(1 << 50)
+	found.Bytes(encodeDeployments([]Deployment{machine}))
+	n, old := pinnedEntry.Number, pinnedEntry.ID
+	commands = []pinnedCommand{
+		at(Deleted, old, 0),
+		{opImport, encodeEntries(pinnedEntry)},
+		{opFound, found},
+		take(step{op: opSucceed, number: n, id: old, from: old, successor: 5}),
+		take(step{op: opChoose, number: n, id: 5, source: *pinnedSuccessor.Source}),
+		take(step{op: opChooseAgain, number: n, id: 5, successor: 6}),
+		take(step{op: opChoose, number: n, id: 6}),
+		at(Live, 6, 1),
+		take(step{op: opUnlist, number: n, id: 5}),
+		take(step{op: opDrop, number: n, id: old}),
+	}
+	pinRun(g, "a founding and a succession", pinnedCluster, commands)
+	pinRun(g, "a deleted name", pinnedCluster, append(commands[1:3:3], at(Erased, old, 1<<51),
+		pinnedCommand{opCreateNew, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"route-1", "b"}}.encode()[1:]}))
+}
+
+func pinRun(g *golden.File, name, cluster string, commands []pinnedCommand) {
 	d := newDirect()
+	d.cluster = cluster
 	d.now = 1_700_000_000_000
 	var run golden.Table
 	for _, c := range commands {
@@ -87,5 +140,5 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 		run.Add("query", scope, query, Machine{}.Query(d, query))
 	}
 	run.Add("the scope that asks for the program", scopeProgram)
-	g.Pin("version 1", run.Bytes())
+	g.Pin(name, run.Bytes())
 }

@@ -5,6 +5,10 @@
 // gives an [Entry] a higher [Revision], and no entry is ever removed. So a [Client] asks only
 // for what has changed since it last asked, and every shard can hold a copy ([Copies]) for
 // the times when the catalog does not answer. Whoever meets two entries keeps the newer.
+//
+// Within one cluster the catalog only advances. So every copy and every client's memory is a past
+// state of it, and none is ever written back. A catalog that is lost or restored is replaced by that
+// of a new cluster, which is founded from the copies ([Client.Found]).
 package catalog
 
 import (
@@ -24,12 +28,33 @@ const (
 
 	keyHead        = "head"
 	keyMachines    = "machines"  // the Deployments
+	keyFounded     = "founded"   // the founding's floor
+	prefixDeleted  = "deleted/"  // has the name been deleted? Only for opCreateNew, whose sender checks the older deletions
 	prefixName     = "name/"     // is the name taken?
 	prefixNumber   = "number/"   // the key of each group's entry
 	prefixRevision = "revision/" // the entries, in the order of their last change, after all other keys
 
-	pageSize = 512 // entries; the longest still fit in state.MaxAnswer
+	pageSize = 512 // entries
 )
+
+// pageIsFull reports whether an answer ends here, although more entries may have changed.
+func pageIsFull(entries, bytes int) bool { return entries >= pageSize || bytes >= state.MaxAnswer/2 }
+
+// foundedVersion is that of a catalog which says and does nothing until it has been founded.
+const foundedVersion = 2
+
+// unfounded is its answer until then. Nothing else begins with a zero byte.
+const unfounded = "\x00"
+
+// founding returns the floor with which the catalog was founded, and whether it has been.
+func founding(tx state.Tx) (floor uint64, founded bool) {
+	if tx.Version() < foundedVersion {
+		return 0, true
+	}
+	stored, founded := tx.Get(keyFounded)
+	r := codec.NewReader(stored)
+	return r.Uint(), founded
+}
 
 func numberKey(n group.Number) string {
 	return string(binary.BigEndian.AppendUint32([]byte(prefixNumber), uint32(n)))
@@ -48,7 +73,7 @@ type Machine struct {
 // Include returns the program with the catalog's machine added.
 func Include(p state.Program) state.Program {
 	g := group.Catalog
-	return append(slices.Clip(p), state.Release{Machine: Machine{p}, Name: g.Machine, Oldest: g.Version, Newest: g.Version})
+	return append(slices.Clip(p), state.Release{Machine: Machine{p}, Name: g.Machine, Oldest: g.Version, Newest: foundedVersion})
 }
 
 // Apply answers with nothing, or with the reason for a refusal.
@@ -65,10 +90,27 @@ func apply(tx state.Tx, command []byte) error {
 	if err != nil {
 		return err
 	}
-	c := change{tx, &h}
-	switch r := codec.NewReader(command); op(r.Byte()) {
-	case opCreate:
+	r := codec.NewReader(command)
+	kind := op(r.Byte())
+	floor, founded := founding(tx)
+	switch founds := kind == opImport || kind == opFound; {
+	//guard:open-catalog-is-not-founded-again false
+	case founds && founded:
+		return nil
+		//guard:unfounded-catalog-changes-nothing false
+	case !founds && !founded:
+		return errors.New(unfounded)
+	}
+	c := change{tx, &h, floor}
+	switch kind {
+	case opCreate, opCreateNew:
 		err = c.create(command)
+	case opImport:
+		err = c.eachEntry(command, c.adopt)
+	case opFound:
+		err = c.found(command)
+	case opSucceed, opChoose, opChooseAgain, opDrop, opUnlist:
+		err = c.takeStep(command)
 	case opAdvance:
 		err = c.eachEntry(command, c.advance)
 	case opReinstate:
@@ -84,8 +126,9 @@ func apply(tx state.Tx, command []byte) error {
 
 // A change is one command's work on the list.
 type change struct {
-	tx   state.Tx
-	head *head
+	tx    state.Tx
+	head  *head
+	floor uint64 // the founding's
 }
 
 // create enters those of a creation's names that are free, as pending groups under the
@@ -102,7 +145,8 @@ func (c change) create(command []byte) error {
 	c.head.last = max(c.head.last, cr.after)
 	c.head.survey(cr.sites)
 	for _, name := range cr.names {
-		if c.taken(name) {
+		//guard:late-creation-spares-deleted-name cr.onlyNew => false
+		if c.taken(name) || cr.onlyNew && c.wasDeleted(name) {
 			continue
 		}
 		n := c.head.last + 1
@@ -136,26 +180,72 @@ func (c change) eachEntry(command []byte, do func(listed, given Entry) error) er
 	return nil
 }
 
-// advance takes a group on to a later stage.
+// advance takes a group on to a later stage. The given floor, unless 0, is an index that its name may have reached.
 func (c change) advance(listed, given Entry) error {
-	//guard:stale-entry-does-not-undo-deletion listed.Stage < given.Stage => listed.Stage != given.Stage
-	if listed.ID == given.ID && listed.Stage < given.Stage {
-		c.replace(listed, Entry{Group: listed.Group, Stage: given.Stage})
+	//guard:stale-entry-does-not-undo-deletion listed.Stage >= given.Stage => listed.Stage == given.Stage
+	if listed.ID != given.ID || listed.Stage >= given.Stage {
+		return nil
+	}
+	e := listed
+	e.Stage, e.Floor = given.Stage, max(listed.Floor, given.Floor)
+	switch {
+	case e.Stage == Live && e.From != 0 && e.Source == nil:
+		return errors.New("the successor's log has not been chosen")
+	case e.Stage == Live && (e.Floor != 0 || e.From != 0 || c.floor != 0):
+		//guard:successor-has-higher-floor e.Floor
+		e.Floor = state.Floor(state.Date(c.tx.Now(), state.TimeAbove(max(e.Floor, c.floor))))
+	case e.Stage == Erased:
+		e.From, e.Source, e.Predecessors = 0, nil, nil
+	}
+	if !e.holdsName() && e.Floor != 0 { // stored logs have deletions with no floor, and the digests of what those wrote
+		c.tx.Put(prefixDeleted+e.Name, []byte{1})
+	}
+	c.replace(listed, e)
+	return nil
+}
+
+// adopt enters an entry of the cluster from which this one is being founded.
+func (c change) adopt(listed, given Entry) error {
+	if !c.nameIsAnothers(listed, given) {
+		c.replace(listed, given)
 	}
 	return nil
 }
 
-// reinstate enters what the catalog has forgotten, unless it has since said otherwise.
+// found opens the catalog.
+func (c change) found(command []byte) error {
+	r := codec.NewReader(command[1:])
+	var floor codec.Writer
+	floor.Uint(r.Uint())
+	machines := r.Bytes()
+	if _, err := decodeDeployments(machines); err != nil || r.Err() != nil {
+		return errors.Join(err, r.Err())
+	}
+	if len(machines) > 0 {
+		c.tx.Put(keyMachines, machines)
+	}
+	c.tx.Put(keyFounded, floor)
+	return nil
+}
+
+func (c change) nameIsAnothers(listed, given Entry) bool {
+	return given.holdsName() && c.taken(given.Name) && !(listed.holdsName() && listed.Name == given.Name)
+}
+
+func (c change) wasDeleted(name string) bool {
+	_, deleted := c.tx.Get(prefixDeleted + name)
+	return deleted
+}
+
+// reinstate replays opReinstate.
 func (c change) reinstate(listed, given Entry) error {
-	nameIsAnothers := c.taken(given.Name) && !(listed.holdsName() && listed.Name == given.Name)
-	if listed.Revision >= given.Revision || given.holdsName() && nameIsAnothers {
+	if listed.Revision >= given.Revision || c.nameIsAnothers(listed, given) {
 		return nil
 	}
 	if _, err := deploy(c.tx, Deployment{given.Machine, given.Version}); err != nil {
 		return err
 	}
-	//guard:reinstated-group-is-not-pending skip
-	given.Stage = max(given.Stage, Live) // it may have run since it was seen pending
+	given.Stage = max(given.Stage, Live)
 	c.replace(listed, given)
 	return nil
 }
@@ -178,11 +268,11 @@ func (c change) entry(n group.Number) (Entry, error) {
 
 // replace stores an entry under the next revision, in place of an old one or the zero Entry.
 //
-// A revision is at least the time in microseconds. A catalog that has lost its records has
-// also lost count, and what it says from then on must still overrule what it said before.
+// A revision is at least the time in microseconds, and above the one that the entry came with. So a
+// new cluster's entries overrule its origin's in the copies, and a founding can tell how late it is.
 func (c change) replace(old, e Entry) {
 	h := c.head
-	//guard:revisions-rise-across-catalogs-loss max(h.revision+1, e.Revision+1)
+	//guard:revisions-rise-across-founding h.revision + 1
 	h.revision = max(h.revision+1, e.Revision+1, Revision(c.tx.Now())*1000)
 	h.last = max(h.last, e.Number)
 	e.Revision = h.revision
@@ -204,11 +294,15 @@ func (c change) replace(old, e Entry) {
 }
 
 // Query answers with a page of the entries that have changed since the revision in the query,
-// oldest change first. Only the last page is shorter than pageSize. An empty query asks for
+// oldest change first. Only the last page is not full. An empty query asks for
 // the Deployments.
 func (m Machine) Query(tx state.Tx, query []byte) []byte {
 	if tx.Scope() == scopeProgram {
 		return describe(m.Carried)
+	}
+	//guard:unfounded-catalog-denies-no-name !founded => !founded && false
+	if _, founded := founding(tx); !founded {
+		return []byte(unfounded)
 	}
 	if len(query) == 0 {
 		stored, _ := tx.Get(keyMachines)
@@ -220,7 +314,7 @@ func (m Machine) Query(tx state.Tx, query []byte) []byte {
 	for _, stored := range tx.Scan(revisionKey(Revision(r.Uint()) + 1)) {
 		page = append(page, stored...)
 		entries++
-		if entries == pageSize {
+		if pageIsFull(entries, len(page)) {
 			break
 		}
 	}

@@ -126,7 +126,7 @@ func (l *listing) end() {
 	l.out.Close(']')
 	l.out.Number("next", int64(l.next))
 	if l.route.ID != 0 {
-		l.out.Text("route_id", l.route.ID.String())
+		l.out.Text("route_id", l.route.RouteID().String())
 	}
 	l.out.End()
 }

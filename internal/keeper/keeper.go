@@ -62,6 +62,8 @@ type Options struct {
 	Bandwidth float64       // likewise
 	Riders    bool          // likewise
 	Restored  int64         // likewise
+	// Cluster is the cluster's ID, which names its catalog.
+	Cluster string
 	// ShardZones is the zone of each shard, if the cluster has zones.
 	ShardZones []string
 
@@ -105,17 +107,18 @@ type Keeper struct {
 
 // Start starts a keeper. It staffs the catalog as soon as it has a launcher.
 func Start(opt Options) *Keeper {
+	catalog := group.CatalogOf(opt.Cluster)
 	k := &Keeper{
 		opt: opt, loop: opt.Loop, out: mail.NewOutbox(opt.Loop, opt.Mail),
-		groups:     []group.Group{group.Catalog},
+		groups:     []group.Group{catalog},
 		crews:      map[group.Crew]*crew{},
-		crewOf:     map[group.ID]group.Crew{group.Catalog.ID: group.Catalog.Crew},
+		crewOf:     map[group.ID]group.Crew{catalog.ID: catalog.Crew},
 		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}, tried: -time.Hour},
 		cover:      cover{keepers: map[string]time.Duration{}, shards: map[int]time.Duration{}},
 		shards:     map[int]*prober{},
 		rollOrigin: opt.Loop.Rand().Uint64(),
 	}
-	k.isolation.addShards(group.Catalog)
+	k.isolation.addShards(catalog)
 	k.isolation.heard = k.loop.Now()
 	k.queue.timer = k.loop.NewTimer(k.kick)
 	k.startMembership()

@@ -169,7 +169,7 @@ func (k *Keeper) Summary() Summary {
 		for _, g := range c.groups {
 			_, _, serving := g.lead(k.loop.Now())
 			s.Ready = s.Ready && serving
-			if g.ID == group.Catalog.ID {
+			if g.IsCatalog() {
 				for i := range g.Size() {
 					if k.listed && k.nodeCause(&g.nodes[i], &c.slots[i]) == "" {
 						s.CatalogWell++

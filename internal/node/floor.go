@@ -15,6 +15,9 @@ const floorSlack = 512
 
 // floor returns the index that the next entry must leap to, or 0 if none is due.
 func (l *leader) floor() uint64 {
+	if floor := l.node.cfg.Group.Floor; floor > l.applier.state.Index() {
+		return floor
+	}
 	//guard:index-leaps-after-restore l.term
 	since := max(l.term, uint64(l.node.cfg.Restored))
 	if state.Floor(since-min(since, floorSlack)) <= l.applier.state.Index() {

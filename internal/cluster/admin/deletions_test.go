@@ -30,6 +30,7 @@ type fakeCatalog struct {
 func newFakeCatalog() *fakeCatalog { return &fakeCatalog{values: map[string][]byte{}} }
 
 func (f *fakeCatalog) Scope() string                 { return f.scope }
+func (f *fakeCatalog) Version() int                  { return 1 }
 func (f *fakeCatalog) Now() int64                    { return time.Now().UnixMilli() }
 func (f *fakeCatalog) Get(key string) ([]byte, bool) { v, ok := f.values[key]; return v, ok }
 func (f *fakeCatalog) Put(key string, v []byte)      { f.values[key] = v }
@@ -97,37 +98,6 @@ func (l lostDeletion) accept(c catalog.Courier, meanwhile func(), groups ...grou
 	after, err := provision.Inspect(l.Context(), l.shards, l.route)
 	l.must(err)
 	return !after[0].Stopped(), refusal
-}
-
-// Bug Z1.
-func TestALostDeletionNeverStrikesARouteThatHasGoneOn(t *testing.T) {
-	for _, withCatalog := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
-			l := loseADeletion(t)
-			groups := []group.Group{l.route}
-			if withCatalog {
-				groups = append(groups, group.Catalog)
-			}
-			if goesOn, err := l.accept(l.list, func() {}, groups...); !goesOn || err != nil {
-				t.Fatalf("the route goes on: %v, %v", goesOn, err)
-			}
-			l.must(l.keeper.Reinstate(t.Context())) // as when it comes to staff the catalog
-			for who, c := range map[string]*catalog.Client{"the keeper": l.keeper, "a new client": catalog.NewClient(l.list, catalog.Config{})} {
-				if g, err := c.Lookup(t.Context(), "r"); g.ID != l.route.ID {
-					t.Errorf("%s does not find the route: %v", who, err)
-				}
-			}
-		})
-	}
-}
-
-func TestARouteWhoseDeletionIsReinstatedFirstDoesNotGoOn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := loseADeletion(t)
-		if goesOn, err := l.accept(l.list, func() { l.must(l.keeper.Reinstate(t.Context())) }, l.route); goesOn || err != nil {
-			t.Errorf("the route goes on: %v, %v", goesOn, err)
-		}
-	})
 }
 
 func TestNoRouteGoesOnWhileTheCatalogIsSilent(t *testing.T) {

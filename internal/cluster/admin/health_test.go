@@ -31,6 +31,8 @@ type lateCatalog struct {
 	scope  string
 }
 
+func (*lateCatalog) Version() int { return 1 }
+
 func (c *lateCatalog) Do(_ context.Context, _ group.Group, r mail.Request) (state.Outcome, error) {
 	o := state.Outcome{Status: state.Decided}
 	if r.Verb == mail.Write {

@@ -77,81 +77,10 @@ func (s *Server) acceptLosses(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeout(r.Context(), lossTimeout)
 	defer cancel()
 	inventories, err := s.inspect(ctx, a.Routes)
-	if err == nil && slices.ContainsFunc(stopped(inventories), ofCatalog) {
-		var changed bool
-		if changed, err = s.preferRoutesOnDisk(ctx); changed {
-			inventories, err = s.inspect(ctx, a.Routes)
-		}
-	}
 	if err == nil {
 		err = s.accept(ctx, stopped(inventories))
 	}
 	answerLosses(w, describeLosses(slices.DeleteFunc(inventories, s.gone)), err)
-}
-
-// preferRoutesOnDisk lets the disks decide between routes of two histories that have one name or number, as when
-// `up` has made its routes anew on volumes that were not mounted. The newer entry would win, and nothing would lead
-// to the other's records again. It gives way if those are mostly there, and no disk has a trace of it. It stays if it
-// is mostly there, and the other is not. Anything between is refused: even one record may be all that is left of the real ledger.
-func (s *Server) preferRoutesOnDisk(ctx context.Context) (changed bool, _ error) {
-	if err := s.checkCopies(ctx); err != nil {
-		return false, err
-	}
-	list := s.cluster.Load().catalog
-	displaced, copied, err := list.Displaced(ctx)
-	if err != nil || len(displaced) == 0 {
-		return false, err
-	}
-	inventories, err := provision.Inspect(ctx, s.Shards, slices.Concat(displaced, list.Known(catalog.Pending, catalog.Live))...)
-	if err != nil {
-		return false, err
-	}
-	for _, inv := range inventories {
-		if inv.Count(provision.Unreachable) > 0 {
-			return false, fmt.Errorf("%s: %w; nothing is accepted, and the call can be repeated", inv.Group.Name, provision.ErrUnreachable)
-		}
-	}
-	isThere := func(inv provision.Inventory) bool { return len(shardsWithLog(inv)) >= inv.Group.Quorum() }
-	hasTrace := func(inv provision.Inventory) bool {
-		//guard:no-displaced-route-is-preferred-to-one-whose-records-are-there inv.Count(provision.Empty) < inv.Group.Size() => false
-		return inv.Count(provision.Empty) < inv.Group.Size() || copied[inv.Group.ID]
-	}
-	var preferred []group.Group
-	for _, inv := range inventories[:len(displaced)] {
-		var rivals []provision.Inventory
-		for _, other := range inventories {
-			if g, o := inv.Group, other.Group; o.ID != g.ID && (o.Name == g.Name || o.Number == g.Number) {
-				rivals = append(rivals, other)
-			}
-		}
-		switch {
-		//guard:no-loss-is-accepted-while-disks-do-not-decide-between-two-histories len(shardsWithLog(inv)) < 5
-		case len(shardsWithLog(inv)) == 0:
-		case !isThere(inv) && slices.ContainsFunc(rivals, isThere):
-		case isThere(inv) && !slices.ContainsFunc(rivals, hasTrace):
-			preferred = append(preferred, inv.Group)
-		default:
-			return false, fmt.Errorf("%w: %s has a log on %s, and a newer route has its name or number. Nothing is accepted: see \"Disks of two histories\" in the runbook",
-				errTwoHistories, inv.Group.Name, strings.Join(shardsWithLog(inv), ", "))
-		}
-	}
-	for _, g := range preferred {
-		slog.Warn("a route whose records are on the disks takes the place of a newer one whose records are not", "route", g.Name)
-	}
-	//guard:displaced-route-whose-records-are-there-is-preferred skip
-	list.Prefer(preferred...)
-	return len(preferred) > 0, nil
-}
-
-var errTwoHistories = errors.New("the disks do not decide between two histories")
-
-func shardsWithLog(inv provision.Inventory) (shards []string) {
-	for _, r := range inv.Records {
-		if r.Condition == provision.Intact || r.Condition == provision.Behind {
-			shards = append(shards, topology.ID(topology.Store, inv.Group.Shard(r.Node)))
-		}
-	}
-	return shards
 }
 
 // gone reports whether a route has turned out to be deleted since it was inspected.
@@ -159,7 +88,7 @@ func (s *Server) gone(inv provision.Inventory) bool {
 	return !ofCatalog(inv) && s.cluster.Load().catalog.Stage(inv.Group) != catalog.Live
 }
 
-func ofCatalog(inv provision.Inventory) bool { return inv.Group.ID == group.Catalog.ID }
+func ofCatalog(inv provision.Inventory) bool { return inv.Group.IsCatalog() }
 
 func answerLosses(w http.ResponseWriter, losses Losses, err error) {
 	switch {
@@ -183,7 +112,7 @@ func (s *Server) inspect(ctx context.Context, names []string) ([]provision.Inven
 	listing, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	silence := list.Refresh(listing) // the catalog may be among the losses
-	groups := append([]group.Group{group.Catalog}, list.Known(catalog.Live)...)
+	groups := append([]group.Group{list.Group()}, list.Known(catalog.Live)...)
 	if len(names) == 0 {
 		return s.inspectGroups(ctx, groups)
 	}
@@ -234,20 +163,8 @@ func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error
 	if len(losses) == 0 {
 		return nil
 	}
-	if i := slices.IndexFunc(losses, ofCatalog); i >= 0 {
-		if err := s.acceptCatalog(ctx, losses[i]); err != nil {
-			return err
-		}
-	}
-	// Whether a route exists is settled before it takes a booking. A deletion that anyone remembers
-	// is either in the catalog by then, or overruled.
-	list := s.cluster.Load().catalog
-	err := list.Reinstate(ctx)
-	if err == nil {
-		err = list.Reaffirm(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("no route's loss is accepted until %s serves, which takes a keeper, and the acceptance of any loss of its own; the call can be repeated: %w", group.Catalog.Name, err)
+	if err := s.cluster.Load().catalog.Refresh(ctx); err != nil {
+		return fmt.Errorf("no route's loss is accepted until %s serves, which takes a keeper; the call can be repeated: %w", group.Catalog.Name, err)
 	}
 	routes := slices.DeleteFunc(slices.Clone(losses), func(inv provision.Inventory) bool { return ofCatalog(inv) || s.gone(inv) })
 	if err := s.goOnInBatches(ctx, routes); err != nil {
@@ -255,17 +172,6 @@ func (s *Server) accept(ctx context.Context, losses []provision.Inventory) error
 	}
 	go s.raiseAgain(routes)
 	return nil
-}
-
-func (s *Server) acceptCatalog(ctx context.Context, loss provision.Inventory) error {
-	if err := s.checkCopies(ctx); err != nil {
-		return err
-	}
-	//guard:list-is-spread-before-catalogs-loss-is-accepted s.spreadCopies(ctx) => ctx.Err()
-	if err := s.spreadCopies(ctx); err != nil {
-		return err
-	}
-	return s.goOn(ctx, []provision.Inventory{loss})
 }
 
 // raiseAgain takes routes back to the version that the catalog has for their machine, since
@@ -286,27 +192,6 @@ func (s *Server) raiseAgain(losses []provision.Inventory) {
 	if err != nil {
 		slog.Warn("a route may have lost an upgrade: see `mayfly upgrade`", "err", err)
 	}
-}
-
-// checkCopies returns an error unless every shard answers, since any may have the only
-// copy that lists some route.
-func (s *Server) checkCopies(ctx context.Context) error {
-	down := catalog.NewCopies(s.Shards).Down(ctx)
-	if len(down) == 0 {
-		return nil
-	}
-	return fmt.Errorf("%s is rebuilt from every shard's copy, and %w (%s); start it, with an empty folder if its disk is gone",
-		group.Catalog.Name, provision.ErrUnreachable, topology.ID(topology.Store, down[0]))
-}
-
-// spreadCopies makes sure that no route is listed only on a shard that may yet go down.
-func (s *Server) spreadCopies(ctx context.Context) (err error) {
-	for range tries {
-		if err = s.cluster.Load().catalog.Spread(ctx); err == nil {
-			return nil
-		}
-	}
-	return fmt.Errorf("every shard must first be given the list of routes: %w; nothing is accepted, and the call can be repeated", err)
 }
 
 // tries is how often a write is tried. Its claim can lose to a worker that is just starting, or to another call.

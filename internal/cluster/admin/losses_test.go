@@ -25,31 +25,6 @@ import (
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
-// The catalog's five disks are empty, and only a sixth lists a route. It may go down at any time.
-func TestEveryShardIsGivenTheListBeforeTheCatalogsLossIsAccepted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		shards := memstore.NewShards(6)
-		route := catalog.Entry{Group: group.Group{Name: "g", ID: 1, Number: 1, Shards: []int{5}}, Stage: catalog.Live, Revision: 1}
-		if err := catalog.NewCopies(shards[5:]).Save(t.Context(), []catalog.Entry{route}); err != nil {
-			t.Fatal(err)
-		}
-		s := New(Config{Courier: new(mockup), Shards: shards}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 6}}}))
-		losses, _ := provision.Inspect(t.Context(), shards, group.Catalog)
-		ctx, cancel := context.WithTimeout(t.Context(), lossTimeout)
-		defer cancel()
-		s.accept(ctx, losses) // no catalog runs here, so the list is not rebuilt
-
-		if after, _ := provision.Inspect(t.Context(), shards, group.Catalog); after[0].Stopped() {
-			t.Error("the loss is not accepted")
-		}
-		for n := range shards {
-			if entries, err := catalog.ReadCopy(t.Context(), shards[n].Load()); len(entries) != 1 {
-				t.Errorf("store-%d lists %v (%v)", n, entries, err)
-			}
-		}
-	})
-}
-
 // tardyShards take a second for each call.
 type tardyShards struct{ memstore.Shards }
 
@@ -77,7 +52,7 @@ func TestTheLossOfManyRoutesIsAcceptedOnASlowStore(t *testing.T) {
 			g := group.Group{Name: fmt.Sprint("route-", n), ID: group.ID(100 + n), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Machine: "m", Version: 1}
 			entries, names = append(entries, catalog.Entry{Group: g, Stage: catalog.Live, Revision: 1}), append(names, g.Name)
 		}
-		if err := catalog.NewCopies(shards).Save(t.Context(), entries); err != nil {
+		if err := catalog.NewCopies(shards).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, Entries: entries}); err != nil {
 			t.Fatal(err)
 		}
 		calling, hangUp := context.WithCancel(t.Context())

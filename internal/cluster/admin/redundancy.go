@@ -45,7 +45,7 @@ func (s *Server) inspectShard(ctx context.Context, number int) ([]provision.Inve
 			return nil, err
 		}
 	}
-	groups := append([]group.Group{group.Catalog}, list.Known(catalog.Live)...)
+	groups := append([]group.Group{list.Group()}, list.Known(catalog.Live)...)
 	groups = slices.DeleteFunc(groups, func(g group.Group) bool { return !slices.Contains(g.Shards, number) })
 	return provision.Inspect(ctx, s.Shards, groups...)
 }

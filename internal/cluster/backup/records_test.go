@@ -64,7 +64,7 @@ func TestACheckDoesNotTakeTheManifestsWord(t *testing.T) {
 		inventories, _ := provision.Inspect(t.Context(), shards, group.Catalog, g)
 		inventories[1].Records = inventories[1].Records[empty:]
 		provision.Create(t.Context(), shards, inventories...)
-		must(t, catalog.NewCopies(shards).Save(t.Context(), []catalog.Entry{{Group: g, Stage: catalog.Live, Revision: 1}}))
+		must(t, catalog.NewCopies(shards).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, Entries: []catalog.Entry{{Group: g, Stage: catalog.Live, Revision: 1}}}))
 		for n := range shards {
 			var plain bytes.Buffer
 			node := group.Node(n + 1)
@@ -120,7 +120,7 @@ func TestEveryShardThatIsCopiedIsAskedForItsRoutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, shards := manifestOf("a b c d e"), memstore.NewShards(5)
 		route := catalog.Entry{Group: group.Group{Name: "g", ID: 1, Number: 1, Shards: []int{4}}, Stage: catalog.Live, Revision: 1}
-		if err := catalog.NewCopies(shards[4:]).Save(t.Context(), []catalog.Entry{route}); err != nil {
+		if err := catalog.NewCopies(shards[4:]).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, Entries: []catalog.Entry{route}}); err != nil {
 			t.Fatal(err)
 		}
 		if entries, err := m.listRoutes(t.Context(), lastIsSlow{shards}); len(entries) != 1 {

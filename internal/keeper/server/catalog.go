@@ -6,19 +6,17 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
-// A keeper's process has four jobs beside its core, and a shard that hangs in one of
-// them holds up none of the others. It follows the catalog, it provisions the new groups
-// in its buckets and erases the deleted ones, and, if it staffs the catalog, it keeps the
-// shards' copies of that up to date.
+// A keeper's process has several jobs beside its core, and a shard that hangs in one of them holds up none of the
+// others. It follows the catalog. In its buckets it provisions new groups, finishes successions, and erases what
+// has been deleted. If it staffs the catalog, it keeps the shards' copies of that up to date.
 
 // followEvery is how often each job is done when nothing prompts it.
 const followEvery = time.Second
@@ -61,28 +59,32 @@ func repeat(ctx context.Context, now prompt, failure string, job func(context.Co
 type catalogJobs struct {
 	*process
 	shards  store.Shards
+	courier catalog.Courier
 	catalog *catalog.Client
 	copies  *catalog.Copies
 
-	provisionNow, eraseNow, copyNow prompt
-	followed                        []group.Group // what the core was last told, or nil
-	provisioning, erasing           backlog
-	// reinstated says that the catalog has been given what it may have forgotten, and has
-	// answered ever since. It forgets only in a restore or an accepted loss, and both stop it.
-	reinstated atomic.Bool
-	savedIn    uint64 // the catalog's term in the last round of saveCopies, or 0 if that was not known
-	settled    uint64 // the date up to which its entries have been reaffirmed
+	provisionNow, succeedNow, eraseNow, copyNow prompt
+	followed                                    []group.Group // what the core was last told, or nil
+	provisioning, erasing                       backlog
+	inHand                                      sync.Map // the IDs of the successors for which a step is being taken
 }
 
 func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards, nodesPerWorker int) {
-	j := &catalogJobs{process: p, shards: shards, copies: catalog.NewCopies(shards), provisionNow: newPrompt(), eraseNow: newPrompt(), copyNow: newPrompt()}
-	j.catalog = catalog.NewClient(c, catalog.Config{NodesPerWorker: nodesPerWorker, Shards: shards, HaveRecords: provision.HaveRecords})
+	j := &catalogJobs{process: p, shards: shards, courier: c, copies: catalog.NewCopies(shards)}
+	j.provisionNow, j.succeedNow, j.eraseNow, j.copyNow = newPrompt(), newPrompt(), newPrompt(), newPrompt()
+	j.catalog = catalog.NewClient(c, catalog.Config{Cluster: p.cluster, NodesPerWorker: nodesPerWorker, Shards: shards})
 	var jobs sync.WaitGroup
 	p.registry.Store(j.catalog)
 	jobs.Go(func() { repeat(ctx, p.poked, "keeper cannot look for new groups", j.follow) })
 	jobs.Go(func() { repeat(ctx, j.provisionNow, "keeper cannot create a new group's records", j.provision) })
 	jobs.Go(func() { repeat(ctx, j.eraseNow, "keeper cannot erase a deleted group's records", j.erase) })
 	jobs.Go(func() { repeat(ctx, j.copyNow, "keeper cannot keep the shards' copies of the catalog", j.saveCopies) })
+	for range 2 { // since one may be copying for minutes
+		var waiting backlog
+		jobs.Go(func() {
+			repeat(ctx, j.succeedNow, "keeper cannot finish a succession", func(ctx context.Context) error { return j.succeed(ctx, &waiting) })
+		})
+	}
 	jobs.Wait()
 }
 
@@ -94,8 +96,8 @@ func (j *catalogJobs) follow(ctx context.Context) error {
 	err := j.catalog.Refresh(ctx)
 	live := j.catalog.Known(catalog.Live)
 	j.pending.Store(int64(len(j.catalog.Known(catalog.Pending))))
-	if err != nil {
-		j.reinstated.Store(false)
+	for i := range live {
+		live[i].Floor = max(live[i].Floor, state.Floor(uint64(j.restored)))
 	}
 	if err != nil && len(live) == 0 {
 		return err
@@ -107,8 +109,9 @@ func (j *catalogJobs) follow(ctx context.Context) error {
 	}
 	if err == nil && len(j.catalog.Known(catalog.Pending)) > 0 {
 		j.provisionNow.send()
+		j.succeedNow.send()
 	}
-	if len(j.catalog.Known(catalog.Deleting)) > 0 {
+	if len(j.waiting(hasGarbage)) > 0 {
 		j.eraseNow.send()
 	}
 	return err
@@ -127,16 +130,29 @@ func (j *catalogJobs) own(ctx context.Context, groups ...group.Group) ([]group.G
 // which may be cut off from a shard. Any number of keepers can create or erase them at once.
 const standInAfter = 5 * time.Second
 
+// standInForCopyAfter is the same for a succession, in which each keeper that stands in may copy a whole log.
+const standInForCopyAfter = 20 * time.Second
+
+// waiting returns the groups whose entries call for a job.
+func (j *catalogJobs) waiting(calls func(catalog.Entry) bool) (groups []group.Group) {
+	for _, e := range j.catalog.Entries() {
+		if calls(e) {
+			groups = append(groups, e.Group)
+		}
+	}
+	return groups
+}
+
 // A backlog says since when each group has been waiting for a job.
 type backlog map[group.ID]time.Time
 
 // due returns those of the waiting groups that are in the keeper's buckets, or have waited long.
-func (j *catalogJobs) due(ctx context.Context, b *backlog, waiting []group.Group) ([]group.Group, error) {
+func (j *catalogJobs) due(ctx context.Context, b *backlog, patience time.Duration, waiting []group.Group) ([]group.Group, error) {
 	var overdue, others []group.Group
 	next := backlog{}
 	for _, g := range waiting {
 		next[g.ID] = cmp.Or((*b)[g.ID], time.Now())
-		if time.Since(next[g.ID]) > standInAfter {
+		if time.Since(next[g.ID]) > patience {
 			overdue = append(overdue, g)
 		} else {
 			others = append(others, g)
@@ -149,21 +165,23 @@ func (j *catalogJobs) due(ctx context.Context, b *backlog, waiting []group.Group
 
 // provision creates the records of the pending groups that are due.
 func (j *catalogJobs) provision(ctx context.Context) error {
-	pending, err := j.due(ctx, &j.provisioning, j.catalog.Known(catalog.Pending))
+	isNew := func(e catalog.Entry) bool { return e.Stage == catalog.Pending && !e.Succeeding() }
+	pending, err := j.due(ctx, &j.provisioning, standInAfter, j.waiting(isNew))
 	if err != nil || len(pending) == 0 {
 		return err
 	}
-	created, err := Provision(ctx, j.catalog, shardDisks{j.shards, j.restored}, pending)
+	created, err := Provision(ctx, j.catalog, shardDisks{j.shards, j.catalog}, withFloors(ctx, j.catalog, j.shards, j.restored, pending))
 	if created > 0 {
 		j.poked.send()
 	}
 	return err
 }
 
-// erase erases the deleted groups that are due, first those that hold a name.
+// erase erases the deleted routes and dropped predecessors that are due, first those that hold a name.
 func (j *catalogJobs) erase(ctx context.Context) error {
 	const atOnce = 256
-	deleted, err := j.due(ctx, &j.erasing, slices.Concat(j.catalog.Known(catalog.Deleting), j.catalog.Known(catalog.Deleted)))
+	later := j.waiting(func(e catalog.Entry) bool { return hasGarbage(e) && e.Stage != catalog.Deleting })
+	deleted, err := j.due(ctx, &j.erasing, standInAfter, slices.Concat(j.catalog.Known(catalog.Deleting), later))
 	if err != nil {
 		return err
 	}
@@ -173,66 +191,17 @@ func (j *catalogJobs) erase(ctx context.Context) error {
 	return err
 }
 
-// saveCopies brings the copies up to date. First it ends a restore, or an acceptance of the
-// catalog's loss that was cut short, by giving the catalog what only the copies have. Then it
-// has the list overrule whatever else is left of the history that was given up.
+// saveCopies brings the copies up to date.
 func (j *catalogJobs) saveCopies(ctx context.Context) error {
 	if own, err := j.own(ctx, group.Catalog); len(own) == 0 {
-		j.reinstated.Store(false)
 		return err
 	}
-	if err := j.catalog.Refresh(ctx); err != nil {
+	snapshot, err := j.catalog.Snapshot(ctx)
+	if err != nil {
 		return nil // which follow reports
 	}
-	term, err := j.term(ctx)
-	if err != nil {
-		return err
-	}
-	return j.saveCopiesIn(ctx, term)
-}
-
-// saveCopiesIn is saveCopies, once the catalog has answered. Its term is 0 if the keeper does not know it.
-//
-// What is saved counts as being on the disks, so a memory of another history must yield to them first, in Reinstate.
-// A keeper that was paused may not have seen the catalog stop, but the catalog goes back only in a new term.
-// To reinstate once too often costs only the reading.
-func (j *catalogJobs) saveCopiesIn(ctx context.Context, term uint64) error {
-	//guard:keeper-reinstates-in-each-term-before-it-saves-copies true
-	sameTerm := term != 0 && term == j.savedIn
-	j.savedIn = term
-	if !j.reinstated.Swap(true) || !sameTerm {
-		if err := j.catalog.Reinstate(ctx); err != nil {
-			j.reinstated.Store(false)
-			return err
-		}
-	}
-	if err := j.settle(ctx); err != nil {
-		slog.Debug("the catalog has yet to reaffirm its groups", "err", err)
-	}
-	if err := j.copies.Save(ctx, j.catalog.Entries()); err != nil {
+	if err := j.copies.Save(ctx, snapshot); err != nil {
 		slog.Debug("a shard's copy of the catalog is behind", "err", err)
 	}
 	return nil
-}
-
-// settle has the entries reaffirmed that are older than the last restore, or the catalog's last accepted
-// loss, which dates its term. Its index would not show either, since that leaps only at the next write.
-func (j *catalogJobs) settle(ctx context.Context) error {
-	term, err := j.term(ctx)
-	date := max(term, uint64(j.restored))
-	if err != nil || date == j.settled {
-		return err
-	}
-	if err := j.catalog.Settle(ctx, date); err != nil {
-		return err
-	}
-	j.settled = date
-	return nil
-}
-
-// term returns the term of the catalog's leader, or 0 if the keeper knows of none.
-func (j *catalogJobs) term(ctx context.Context) (uint64, error) {
-	return store.Await(ctx, func(done func(uint64, error)) {
-		j.runner.Post(func() { done(j.keeper.Term(group.Catalog), nil) })
-	})
 }

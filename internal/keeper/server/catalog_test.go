@@ -29,11 +29,11 @@ func TestAnyKeeperTakesOnAGroupThatHasWaitedLong(t *testing.T) {
 		go p.runner.Run(t.Context())
 		j := &catalogJobs{process: p}
 		old, young := group.Group{ID: 1, Crew: 1}, group.Group{ID: 2, Crew: 2}
-		if due, err := j.due(t.Context(), &j.provisioning, []group.Group{old}); err != nil || len(due) > 0 {
+		if due, err := j.due(t.Context(), &j.provisioning, standInAfter, []group.Group{old}); err != nil || len(due) > 0 {
 			t.Fatalf("at once, it takes on %v (%v)", due, err)
 		}
 		time.Sleep(6 * time.Second)
-		if due, err := j.due(t.Context(), &j.provisioning, []group.Group{old, young}); err != nil || len(due) != 1 || due[0].ID != old.ID {
+		if due, err := j.due(t.Context(), &j.provisioning, standInAfter, []group.Group{old, young}); err != nil || len(due) != 1 || due[0].ID != old.ID {
 			t.Fatalf("after six seconds, it takes on %v (%v)", due, err)
 		}
 	})

@@ -1,12 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,164 +16,143 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// erase empties the records of groups that are being deleted, and tells the catalog how
+// hasGarbage reports whether an entry has records for erase.
+func hasGarbage(e catalog.Entry) bool {
+	return isDeletion(e) || slices.ContainsFunc(e.Predecessors, func(p catalog.Predecessor) bool { return p.Dropped })
+}
+
+func isDeletion(e catalog.Entry) bool {
+	return e.Stage == catalog.Deleting || e.Stage == catalog.Deleted
+}
+
+// erase empties the records of deleted routes and of dropped predecessors, and tells the catalog how
 // far it has come. It can die at any step, and any number of keepers can do it at once.
 //
-// It can also be held up at any step, while the disks go back and an operator lets a group go on.
-// So it first notes the shards' boots, then asks the catalog, and closes records only under those
-// boots. Disks that go back after the catalog has answered have others.
-func erase(ctx context.Context, c *catalog.Client, shards store.Shards, groups ...group.Group) error {
-	seen := seenShards{shards, readBoots(ctx, shards, groups), time.Now()}
-	deletions, err := c.Deletions(ctx, groups...)
+// It can also be held up at any step. The catalog never takes back its word, but the disks may
+// be restored for a new cluster, in which the route goes on. So it first notes the shards' boots, then
+// asks the catalog, and closes records only under those boots. A new cluster's shards have others.
+func erase(ctx context.Context, c *catalog.Client, shards store.Shards, routes ...group.Group) error {
+	seen := seeShards(ctx, shards, shardsOf(slices.Concat(routes, catalog.WithRecords(entriesOf(c.Entries(), routes)))))
+	snapshot, err := c.Snapshot(ctx)
 	if err != nil {
 		return err
 	}
-	var all errgroup.Group // a group that fails does not keep the others back
-	for _, e := range deletions {
-		all.Go(func() error { return eraseGroup(ctx, c, seen, e) })
+	// A copy that lacked the deletion could bring the name back in a restore. But a disk with no room for it needs the erasing most.
+	catalog.SaveOn(ctx, seen, snapshot, shardsOf(routes))
+	var all errgroup.Group // a route that fails does not keep the others back
+	for _, e := range entriesOf(snapshot.Entries, routes) {
+		if isDeletion(e) {
+			all.Go(func() error { return eraseRoute(ctx, c, seen, e) })
+			continue
+		}
+		for _, p := range e.Predecessors {
+			if p.Dropped {
+				all.Go(func() error { return erasePredecessor(ctx, c, seen, p.Group) })
+			}
+		}
 	}
 	return all.Wait()
 }
 
-// readBoots returns the boot of each of the groups' shards that answers.
-func readBoots(ctx context.Context, shards store.Shards, groups []group.Group) map[int]store.Boot {
-	partitions := map[int]string{}
-	for _, g := range groups {
-		for _, n := range g.Nodes() {
-			partitions[g.Shard(n)] = g.Partition(n)
-		}
+func erasePredecessor(ctx context.Context, c *catalog.Client, shards store.Shards, g group.Group) error {
+	if done := eraseGroups(ctx, shards, false, g); done.err != nil {
+		return done.err
 	}
-	boots := map[int]store.Boot{}
-	var mu sync.Mutex
-	var reads sync.WaitGroup
-	for shard, partition := range partitions {
-		reads.Go(func() {
-			page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, store.Counter(partition), done) })
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				boots[shard] = page.Boot
-			}
-		})
-	}
-	reads.Wait()
-	return boots
+	return c.Unlist(ctx, g)
 }
 
-// eraseWithin is how long the catalog's word is acted on. That is for a catalog that goes back
-// while the group's own shards keep their boots, and only narrows the gap: see known issue Z45.
-const eraseWithin = 10 * time.Second
-
-// seenShards closes records only under the boots that were seen before the catalog was asked.
-type seenShards struct {
-	store.Shards
-	boots map[int]store.Boot
-	asked time.Time
-}
-
-func (s seenShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
-	switch {
-	case b.Incarnation != store.LastIncarnation:
-		s.Shards.Claim(shard, b, done)
-	case s.boots[shard] == 0:
-		go done(store.Claim{}, fmt.Errorf("store-%d does not answer", shard))
-	//guard:eraser-does-not-act-on-old-answer false
-	case time.Since(s.asked) > eraseWithin:
-		go done(store.Claim{}, errors.New("the catalog must be asked again"))
-	default:
-		//guard:eraser-closes-records-only-under-boots-that-it-saw skip
-		b.Boot = s.boots[shard]
-		s.Shards.Claim(shard, b, done)
-	}
-}
-
-// eraseGroup carries out one deletion.
+// eraseRoute carries out one deletion.
 //
-// The name stays taken until a majority of the records are gone. From then on the group
-// can neither commit a write nor confirm a read, whichever of its workers are awake and
+// The name stays taken until a majority of each group's records are closed. From then on none
+// can commit a write or confirm a read, whichever of its workers are awake and
 // whoever still sends to them. So two groups never answer under one name.
-func eraseGroup(ctx context.Context, c *catalog.Client, shards store.Shards, e catalog.Entry) error {
-	g := e.Group
-	errs := make([]error, g.Size())
-	var records sync.WaitGroup
-	for i, n := range g.Nodes() {
-		records.Go(func() { errs[i] = eraseRecord(ctx, shards, g.Shard(n), g.Partition(n)) })
+//
+// What shows how far the indexes have come stays until the catalog has that, for the next group of the name.
+func eraseRoute(ctx context.Context, c *catalog.Client, shards store.Shards, e catalog.Entry) error {
+	done := eraseGroups(ctx, shards, e.Stage == catalog.Deleting, catalog.WithRecords([]catalog.Entry{e})...)
+	e.Floor = max(e.Floor, floorAfter(done.reached))
+	switch {
+	case done.err == nil && done.reached == 0:
+		return c.Advance(ctx, catalog.Erased, e.Group)
+		//guard:deleted-group-holds-its-name-until-majority-is-erased !done.silenced => false
+	case !done.silenced || e.Stage == catalog.Deleted:
+		return done.err
 	}
-	records.Wait()
+	if err := errors.Join(done.err, c.Advance(ctx, catalog.Deleted, e.Group)); err != nil {
+		return err
+	}
+	e.Stage = catalog.Deleted
+	return eraseRoute(ctx, c, shards, e)
+}
 
-	left := slices.DeleteFunc(errs, func(err error) bool { return err == nil })
-	silenced := g.Size()-len(left) >= g.Quorum()
-	if silenced && e.Stage < catalog.Deleted {
-		if err := provision.SpreadReached(ctx, shards, c.ShardCount(), g); err != nil {
-			return err
+// An erasure is how far eraseGroups has come.
+type erasure struct {
+	silenced bool   // most of each group's records are done
+	reached  uint64 // the latest date that they have kept
+	err      error  // of a record that is not done
+}
+
+func eraseGroups(ctx context.Context, shards store.Shards, keepDates bool, groups ...group.Group) erasure {
+	done := erasure{silenced: true}
+	for _, g := range groups {
+		dates, errs := make([]uint64, g.Size()), make([]error, g.Size())
+		var records sync.WaitGroup
+		for i, n := range g.Nodes() {
+			records.Go(func() { dates[i], errs[i] = eraseRecord(ctx, shards, g.Shard(n), g.Partition(n), keepDates) })
+		}
+		records.Wait()
+		left := slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+		done.silenced = done.silenced && g.Size()-len(left) >= g.Quorum()
+		done.reached = max(done.reached, slices.Max(dates))
+		if len(left) > 0 {
+			done.err = cmp.Or(done.err, fmt.Errorf("%s: %w", g.Name, left[0]))
 		}
 	}
-	if len(left) == 0 {
-		return c.AdvanceDeletion(ctx, e, catalog.Erased)
-	}
-	err := fmt.Errorf("%s: %w", g.Name, left[0])
-	//guard:deleted-group-holds-its-name-until-majority-is-erased silenced => true
-	if silenced && e.Stage == catalog.Deleting {
-		return errors.Join(err, c.AdvanceDeletion(ctx, e, catalog.Deleted))
-	}
-	return err
+	return done
 }
 
 // eraseRecord takes the last claim that there can be on a partition, and deletes its items.
 // Every eraser makes the same bid, and a store lets a bid that has won win again.
 //
-// If the group's indexes have ever leapt, one item stays, by which the next of its name begins above them.
-// On a disk that has no room for that, a counter does. What showed the date goes only after one of the two is stored.
-func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition string) error {
+// With keepDate, if the group's indexes have ever leapt, it returns how far they have come, and leaves the items that show it.
+func eraseRecord(ctx context.Context, shards store.Shards, shard int, partition string, keepDate bool) (reached uint64, _ error) {
 	//guard:erased-record-can-never-be-claimed store.LastIncarnation => 1 << 32
 	bid := store.Bid{Partition: partition, Incarnation: store.LastIncarnation}
 	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
+	var shownBy []string
+	if err == nil && keepDate {
+		reached, shownBy, err = provision.RecordReached(ctx, shards, shard, partition)
+	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	reached, shownBy, err := provision.RecordReached(ctx, shards, shard, partition)
-	if err != nil {
-		return err
+	//guard:record-keeps-its-date-until-catalog-has-it true
+	if reached == 0 {
+		shownBy = nil
 	}
-	if reached != 0 {
-		if err := store.AwaitWrite(ctx, shards, shard, claim, store.Batch{Puts: []store.Item{provision.DateItem(reached)}}); err != nil {
-			// A very full disk takes only deletes. They make room for the next try, which must find the same date.
-			madeRoom, failure := deleteAllBut(ctx, shards, shard, claim, append(shownBy, provision.DateKey)...)
-			if madeRoom || failure != nil {
-				return errors.Join(err, failure)
-			}
-			//guard:record-with-no-room-for-its-date-keeps-it-as-counter provision.ClaimDate(ctx, shards, shard, partition, reached) => ctx.Err()
-			if err := provision.ClaimDate(ctx, shards, shard, partition, reached); err != nil {
-				return err
-			}
-		}
-	}
-	_, err = deleteAllBut(ctx, shards, shard, claim, provision.DateKey)
-	return err
+	return reached, deleteAllBut(ctx, shards, shard, claim, shownBy...)
 }
 
-// deleteAllBut reports whether it found anything to delete.
-func deleteAllBut(ctx context.Context, shards store.Shards, shard int, claim store.Claim, keep ...string) (found bool, _ error) {
+func deleteAllBut(ctx context.Context, shards store.Shards, shard int, claim store.Claim, keep ...string) error {
 	for {
 		q := store.Query{Partition: claim.Partition, KeysOnly: true}
 		page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
 		page.Items = slices.DeleteFunc(page.Items, func(it store.Item) bool { return slices.Contains(keep, string(it.Key)) })
 		switch {
 		case err != nil:
-			return found, err
+			return err
 		case page.Boot != claim.Boot:
-			return found, store.ErrRestarted // this may be another disk than the one claimed
+			return store.ErrRestarted // this may be another disk than the one claimed
 		case len(page.Items) == 0:
-			return found, nil
+			return nil
 		}
-		found = true
 		for items := range slices.Chunk(page.Items, store.MaxOps) {
 			var batch store.Batch
 			for _, it := range items {
 				batch.Deletes = append(batch.Deletes, it.Key)
 			}
 			if err := store.AwaitWrite(ctx, shards, shard, claim, batch); err != nil {
-				return found, err
+				return err
 			}
 		}
 	}

@@ -60,7 +60,8 @@ func TestAnErasedRecordLeavesNothingInS3(t *testing.T) {
 		t.Fatalf("%d objects were stored, and not 3", n)
 	}
 
-	check(eraseRecord(t.Context(), oneStore{st}, 0, claim.Partition))
+	_, err = eraseRecord(t.Context(), oneStore{st}, 0, claim.Partition, true)
+	check(err)
 	for limit := time.Now().Add(5 * time.Second); objects() > 0; time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(limit) {
 			t.Fatalf("%d objects are left, and no later claim can sweep them", objects())
@@ -95,5 +96,6 @@ func TestARecordWhoseObjectIsGoneCanBeErased(t *testing.T) {
 		t.Fatal("a value whose object is gone is read")
 	}
 
-	b.check(eraseRecord(t.Context(), oneStore{st}, 0, claim.Partition))
+	_, err = eraseRecord(t.Context(), oneStore{st}, 0, claim.Partition, true)
+	b.check(err)
 }

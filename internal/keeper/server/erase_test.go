@@ -1,14 +1,20 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -53,45 +59,6 @@ func TestANameIsFreeOnlyOnceAMajorityOfItsRecordsAreErased(t *testing.T) {
 	}
 }
 
-// A crammed disk takes no put while it has more than a few items.
-type crammed struct{ store.Shards }
-
-func (c crammed) Write(shard int, claim store.Claim, b store.Batch, done func(error)) {
-	c.Read(shard, store.Query{Partition: claim.Partition, KeysOnly: true}, func(p store.Page, _ error) {
-		if len(b.Puts) > 0 && len(p.Items) > 3 {
-			done(diskstore.ErrFull)
-			return
-		}
-		c.Shards.Write(shard, claim, b, done)
-	})
-}
-
-func TestADeletionMakesRoomForItsDateOnAFullDisk(t *testing.T) {
-	b := newBirth(t)
-	g, shards := b.pending[0], b.disks.shards.(memstore.Shards)
-	inv := b.inspect(g)
-	inv.Reborn = true
-	_, err := provision.Create(t.Context(), shards, inv)
-	b.check(err)
-	date, shard, partition := b.inspect(g).Term(), g.Shard(1), g.Partition(1)
-	disk := shards[shard].Load()
-	claim, err := disk.Claim(t.Context(), store.Bid{Partition: partition, Incarnation: 7})
-	b.check(err)
-	for key := range 3 * store.MaxOps {
-		b.check(disk.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: fmt.Append(nil, key), Value: []byte("v")}}}))
-	}
-
-	if err := eraseRecord(t.Context(), crammed{shards}, shard, partition); !errors.Is(err, diskstore.ErrFull) {
-		t.Fatalf("with no room for its date, the first try got %v", err)
-	}
-	b.check(eraseRecord(t.Context(), crammed{shards}, shard, partition))
-	page, err := disk.Read(t.Context(), store.Query{Partition: partition})
-	b.check(err)
-	if len(page.Items) != 1 || provision.DateOf(page.Items[0]) != date {
-		t.Errorf("%q is left, and not the date %d", page.Items, date)
-	}
-}
-
 // A brimming disk takes claims and deletes, and no put.
 type brimming struct{ store.Shards }
 
@@ -107,10 +74,11 @@ func (s brimming) Write(shard int, claim store.Claim, b store.Batch, done func(e
 func TestARouteIsDeletedFromDisksWithNoRoomAtAll(t *testing.T) {
 	deleteRoute := func(leapt bool) error {
 		b := newBirth(t)
-		g, inv := b.pending[0], b.inspect(b.pending[0])
-		inv.Reborn = leapt
-		errs, err := provision.Create(t.Context(), b.disks.shards, inv)
-		b.check(errors.Join(err, errs[0]))
+		g, err := b.provision()
+		b.check(err)
+		if leapt {
+			b.createAYearAhead(g)
+		}
 		b.check(b.client.Advance(t.Context(), catalog.Deleting, g))
 		b.check(b.client.Refresh(t.Context()))
 		for range 5 {
@@ -129,28 +97,67 @@ func TestARouteIsDeletedFromDisksWithNoRoomAtAll(t *testing.T) {
 	}
 }
 
-// Bug Y2. The first life was dated by a clock that was a year ahead.
-func TestARecordThatIsErasedFromADiskWithNoRoomKeepsItsDate(t *testing.T) {
+// Bug Y2. The first life was dated by a clock that was a year ahead, and erasers die before they tell the catalog.
+func TestARouteThatIsErasedFromDisksWithNoRoomKeepsItsDate(t *testing.T) {
 	t.Parallel()
 	b := newBirth(t)
-	g, shards := b.pending[0], b.disks.shards
+	g, shards := b.pending[0], b.disks.shards.(memstore.Shards)
 	date := b.createAYearAhead(g)
-	for range 3 {
-		eraseRecord(t.Context(), brimming{shards}, g.Shard(1), g.Partition(1))
-		if reached, _, err := provision.RecordReached(t.Context(), shards, g.Shard(1), g.Partition(1)); reached != date {
-			t.Fatalf("the record shows %d, and not %d (%v)", reached, date, err)
+	disk, partition := shards[g.Shard(1)].Load(), g.Partition(1)
+	claim, err := disk.Claim(t.Context(), store.Bid{Partition: partition, Incarnation: 7})
+	b.check(err)
+	for key := range 3 * store.MaxOps {
+		b.check(disk.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: fmt.Append(nil, key), Value: []byte("v")}}}))
+	}
+	expectItems := func(most int) {
+		if page, err := disk.Read(t.Context(), store.Query{Partition: partition}); err != nil || len(page.Items) > most {
+			t.Errorf("%d items are left: %v", len(page.Items), err)
 		}
 	}
-	if r := b.inspect(g).Records[0]; r.Condition != provision.Empty {
-		t.Errorf("the record is %s, so a zombie could confirm a read from it", r.Condition)
+	b.check(b.client.Advance(t.Context(), catalog.Deleting, g))
+	for range 3 {
+		eraseGroups(t.Context(), brimming{shards}, true, g)
+	}
+	expectItems(1)
+	b.check(erase(t.Context(), b.client, brimming{shards}, g))
+	expectItems(0)
+	b.check(b.client.Refresh(t.Context()))
+	if e := b.client.Entries()[0]; e.Stage != catalog.Erased || e.Floor < state.Floor(date) {
+		t.Errorf("the date %d is lost: the entry is %+v", date, e)
 	}
 }
 
-// createAYearAhead creates a group's records, and returns their date.
+// createAYearAhead gives a group records whose term is a date, and returns that.
 func (b birth) createAYearAhead(g group.Group) uint64 {
-	inv := b.inspect(g)
-	inv.Reborn, inv.Restored = true, time.Now().AddDate(1, 0, 0).UnixMilli()
-	errs, err := provision.Create(b.Context(), b.disks.shards, inv)
-	b.check(errors.Join(append(errs, err)...))
-	return b.inspect(g).Term()
+	date := uint64(time.Now().AddDate(1, 0, 0).UnixMilli())
+	b.save(g, date, "", g.Nodes()...)
+	return date
+}
+
+// save has some nodes join in a term and store an entry, and returns how many could.
+func (b birth) save(g group.Group, term uint64, data string, nodes ...group.Node) (saved int) {
+	ctx, stop := context.WithCancel(b.Context())
+	defer stop()
+	runner := loop.NewRunner(time.Millisecond)
+	go runner.Run(ctx)
+	records := b.inspect(g).Records
+	for _, n := range nodes {
+		bid := store.Bid{Partition: g.Partition(n), Incarnation: records[n-1].Incarnation + 1, Token: 1}
+		claim, err := store.Await(ctx, func(done func(store.Claim, error)) { b.disks.shards.Claim(g.Shard(n), bid, done) })
+		if err != nil {
+			continue
+		}
+		stored := make(chan struct{})
+		runner.Post(func() {
+			a := &record.Access{Loop: runner.Loop, Shards: runner.Shards(b.disks.shards), Group: g, Self: n, Claim: claim, Meter: &mail.Meter{}}
+			wal.Load(a, n, func(r wal.Record, _ error) {
+				log := wal.Open(a, r, sync.OnceFunc(func() { close(stored) }))
+				log.Join(r.Epoch(), term)
+				log.Append(r.Last+1, wal.Entry{Term: term, Data: []byte(data)})
+			})
+		})
+		<-stored
+		saved++
+	}
+	return saved
 }

@@ -2,29 +2,33 @@ package server
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
 // A listing is the catalog's state machine, run in place. It is its own courier and its own Tx.
 type listing struct {
 	state.Tx
-	index  uint64
-	scope  string
-	values map[string][]byte
+	mu      sync.Mutex
+	cluster string
+	now     int64
+	index   uint64
+	scope   string
+	values  map[string][]byte
 }
 
 func (l *listing) Do(_ context.Context, _ group.Group, r mail.Request) (state.Outcome, error) {
@@ -33,8 +37,19 @@ func (l *listing) Do(_ context.Context, _ group.Group, r mail.Request) (state.Ou
 	if r.Verb == mail.Write {
 		run = machine.Apply
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.values == nil {
+		return state.Outcome{}, errors.New("the catalog has stopped")
+	}
 	l.scope = r.Scope
 	return state.Outcome{Status: state.Decided, Index: l.index, Answer: run(l, r.Body)}, nil
+}
+
+func (l *listing) stop() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.values = nil
 }
 
 func (l *listing) Scope() string                 { return l.scope }
@@ -42,7 +57,8 @@ func (l *listing) Get(key string) ([]byte, bool) { v, ok := l.values[key]; retur
 func (l *listing) Put(key string, v []byte)      { l.values[key] = v }
 
 func (l *listing) Delete(key string) { delete(l.values, key) }
-func (l *listing) Now() int64        { return 0 }
+func (l *listing) Now() int64        { return l.now }
+func (l *listing) Version() int      { return int(group.CatalogOf(l.cluster).Version) }
 
 func (l *listing) Scan(from string) iter.Seq2[string, []byte] {
 	return func(yield func(string, []byte) bool) {
@@ -66,6 +82,7 @@ type birth struct {
 func newBirth(t *testing.T) birth {
 	b := birth{T: t, listing: &listing{values: map[string][]byte{}}, disks: shardDisks{shards: memstore.NewShards(5)}}
 	b.client = catalog.NewClient(b.listing, catalog.Config{ShardHosts: []string{"a", "b", "c", "d", "e"}})
+	b.disks.catalog = b.client
 	b.check(b.client.Create(t.Context(), "", []string{"route"}, 5))
 	b.check(b.client.Refresh(t.Context()))
 	b.pending = b.client.Known(catalog.Pending)
@@ -83,6 +100,20 @@ func (b birth) inspect(g group.Group) provision.Inventory {
 	inventories, err := b.disks.Inspect(b.Context(), g)
 	b.check(err)
 	return inventories[0]
+}
+
+// provision does the keeper's job for the pending groups, and returns the last as the catalog then has it.
+func (b birth) provision() (group.Group, error) {
+	b.check(b.client.Refresh(b.Context()))
+	pending := withFloors(b.Context(), b.client, b.disks.shards, 0, b.client.Known(catalog.Pending))
+	_, err := Provision(b.Context(), b.client, b.disks, pending)
+	return b.entry(pending[len(pending)-1].Name).Group, err
+}
+
+func (b birth) entry(name string) catalog.Entry {
+	b.check(b.client.Refresh(b.Context()))
+	e, _ := b.client.Entry(name)
+	return e
 }
 
 // A catalog has forgotten a group, and gives its name, number and shards to another.
@@ -107,8 +138,8 @@ func TestAGroupThatIsNoLongerPendingIsNotCreated(t *testing.T) {
 	}
 }
 
-// The term is what lifts a group's indexes above those of any that had its name.
-func TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm(t *testing.T) {
+// The floor is what lifts a group's indexes above those of any that had its name.
+func TestAGroupThatMayHaveANamesakeHasAFloor(t *testing.T) {
 	for past, want := range map[string]bool{"none": false, "it was deleted": true, "the catalog went back": true} {
 		b := newBirth(t)
 		switch past {
@@ -118,12 +149,10 @@ func TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm(t *testing.T) {
 		case "the catalog went back":
 			b.listing.index = state.Floor(1_800_000_000_000)
 		}
-		b.check(b.client.Refresh(t.Context()))
-		pending := b.client.Known(catalog.Pending)
-		_, err := Provision(t.Context(), b.client, b.disks, pending)
+		g, err := b.provision()
 		b.check(err)
-		if term := b.inspect(pending[0]).Term(); state.Floor(term) != 0 != want {
-			t.Errorf("%s: the group begins in term %d", past, term)
+		if state.HasLeapt(g.Floor) != want {
+			t.Errorf("%s: the group begins at index %d", past, g.Floor)
 		}
 	}
 }
@@ -132,11 +161,7 @@ func TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm(t *testing.T) {
 func TestALifeIsDatedAfterThoseThatWereErased(t *testing.T) {
 	b := newBirth(t)
 	first, shards := b.pending[0], b.disks.shards.(memstore.Shards)
-	inv := b.inspect(first)
-	inv.Reborn, inv.Restored = true, time.Now().AddDate(1, 0, 0).UnixMilli()
-	_, err := provision.Create(t.Context(), shards, inv)
-	b.check(err)
-	given := state.Floor(b.inspect(first).Term()) + 20_000*30*24*3600
+	given := state.Floor(b.createAYearAhead(first)) + 20_000*30*24*3600
 
 	for range 2 {
 		g := b.client.Known(catalog.Pending)[0]
@@ -146,10 +171,9 @@ func TestALifeIsDatedAfterThoseThatWereErased(t *testing.T) {
 		b.check(b.client.Create(t.Context(), "", []string{g.Name}, 5))
 		b.check(b.client.Refresh(t.Context()))
 	}
-	pending := b.client.Known(catalog.Pending)
-	_, err = Provision(t.Context(), b.client, b.disks, pending)
+	next, err := b.provision()
 	b.check(err)
-	if floor := state.Floor(b.inspect(pending[0]).Term()); floor <= given {
+	if floor := next.Floor; floor <= given {
 		t.Errorf("it begins at index %d, and %d has been given out", floor, given)
 	}
 }
@@ -171,8 +195,7 @@ func TestAUsedNameIsCreatedWhileItsOldShardsAreDown(t *testing.T) {
 
 		create := func(name string) error {
 			b.check(b.client.Create(t.Context(), "", []string{name}, 5))
-			b.check(b.client.Refresh(t.Context()))
-			_, err := Provision(t.Context(), b.client, b.disks, b.client.Known(catalog.Pending))
+			_, err := b.provision()
 			return err
 		}
 		b.check(create("new"))
@@ -194,10 +217,7 @@ func (b birth) createAgain(first group.Group) (group.Group, error) {
 		b.disks.shards.(memstore.Shards)[shard].Store(nil)
 	}
 	b.check(b.client.Create(b.Context(), "", []string{first.Name}, 5))
-	b.check(b.client.Refresh(b.Context()))
-	pending := b.client.Known(catalog.Pending)
-	_, err := Provision(b.Context(), b.client, b.disks, pending)
-	return pending[0], err
+	return b.provision()
 }
 
 // Bug Y1. Two of the three records that are erased had been lost, so only the third had the date.
@@ -221,19 +241,56 @@ func TestALifeIsDatedAfterOneWhoseShardsAreAllDown(t *testing.T) {
 
 		next, err := b.createAgain(first)
 		b.check(err)
-		if term := b.inspect(next).Term(); term <= date {
-			t.Errorf("it is dated %d, and the one before %d", term, date)
+		if next.Floor <= state.Floor(date) {
+			t.Errorf("it begins at index %d, and the one before at %d", next.Floor, state.Floor(date))
 		}
 	})
 }
 
-// What is left of bug Y1. An older program tells no other shard of what it erases.
+// Bug Y1, for a stored deletion whose entry has no floor.
 func TestANameThatAnOlderProgramDeletedIsCreatedWhileItsOldShardsAreDown(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, _ := newWideBirth(t)
 		b.check(b.client.Advance(t.Context(), catalog.Erased, b.pending...))
-		_, err := b.createAgain(b.pending[0])
-		knownissue.Expect(t, "Y1", "read how far the indexes of route have come", err)
+		if next, err := b.createAgain(b.pending[0]); err != nil || !state.HasLeapt(next.Floor) {
+			t.Errorf("it begins at index %d: %v", next.Floor, err)
+		}
 	})
+}
+
+func TestALifeIsDatedAfterOneThatLeftItsDateInItsRecords(t *testing.T) {
+	b := newBirth(t)
+	date := b.createAYearAhead(b.pending[0])
+	b.check(b.client.Advance(t.Context(), catalog.Erased, b.pending...))
+	b.check(b.client.Create(t.Context(), "", []string{"route"}, 5))
+	if next, err := b.provision(); err != nil || next.Floor <= state.Floor(date) {
+		t.Errorf("it begins at index %d: %v", next.Floor, err)
+	}
+}
+
+// noCopies takes no write to the copies on the shards below a number.
+type noCopies struct {
+	store.Shards
+	below int
+}
+
+func (s noCopies) Write(shard int, claim store.Claim, b store.Batch, done func(error)) {
+	if claim.Partition == catalog.CopyPartition && shard < s.below {
+		go done(errors.New("no copy is taken"))
+		return
+	}
+	s.Shards.Write(shard, claim, b, done)
+}
+
+func TestAGroupGoesLiveOnlyOnceMostOfItsShardsListIt(t *testing.T) {
+	b := newBirth(t)
+	shards := b.disks.shards
+	for _, without := range []int{3, 2} {
+		b.disks.shards = noCopies{shards, without}
+		_, err := b.provision()
+		if live := b.entry("route").Stage == catalog.Live; live != (without == 2) {
+			t.Fatalf("without %d copies, live is %v: %v", without, live, err)
+		}
+	}
 }

@@ -24,6 +24,6 @@ func (p *process) liveGroups() ([]group.Group, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), store.Timeout)
 	defer cancel()
-	err := c.Refresh(ctx)
-	return c.Known(catalog.Live), err
+	entries, err := c.Confirmed(ctx)
+	return catalog.Groups(entries, catalog.Live), err
 }

@@ -46,11 +46,12 @@ type Config struct {
 	LauncherSecurity auth.Security     `json:"launcher_security"`
 
 	NodesPerWorker int           `json:"nodes_per_worker"`
-	ColdStart      time.Duration `json:"cold_start"`         // the launchers' median
-	Retention      time.Duration `json:"retention"`          // of each group's history
-	Bandwidth      float64       `json:"bandwidth"`          // of each worker, in bytes a second; 0 if not known
-	Riders         bool          `json:"riders"`             // see invocation.Orders
-	Restored       int64         `json:"restored,omitempty"` // likewise
+	ColdStart      time.Duration `json:"cold_start"` // the launchers' median
+	Retention      time.Duration `json:"retention"`  // of each group's history
+	Bandwidth      float64       `json:"bandwidth"`  // of each worker, in bytes a second; 0 if not known
+	Riders         bool          `json:"riders"`     // see invocation.Orders
+	// Restored is the date of a stored cluster's last restore, if that kept the cluster's ID. Its floor is in no entry.
+	Restored int64 `json:"restored,omitempty"`
 }
 
 // Run runs a keeper over the stand-in platform until ctx is done.
@@ -91,10 +92,10 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 		}
 		invoker = v
 	}
-	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt(), restored: cfg.Restored}
+	p := &process{runner: loop.NewRunner(time.Millisecond), post: post, poked: newPrompt(), cluster: cfg.Store.Cluster, restored: cfg.Restored}
 	p.runner.Post(func() {
 		p.keeper = keeper.Start(keeper.Options{
-			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Restored: cfg.Restored, ShardZones: cfg.ShardZones,
+			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Cluster: p.cluster, ShardZones: cfg.ShardZones,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen, Registry: p.readRegistry,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload, post}, Elastic: !machines,
 			Logger: slog.With("keeper", cfg.Name),
@@ -120,7 +121,8 @@ type process struct {
 	pending  atomic.Int64
 	registry atomic.Pointer[catalog.Client] // once its jobs have started
 
-	restored int64 // see Config
+	cluster  string // its ID
+	restored int64  // see Config
 }
 
 func (p *process) listen(at mailbox.Address) (stop func()) {

@@ -3,6 +3,7 @@
 package group
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -25,7 +26,7 @@ type Node uint8
 // MaxNodes is the size of the largest group.
 const MaxNodes = 5
 
-// A Group is one Raft group. Only Crew ever changes.
+// A Group is one Raft group. Once it may run, only Crew changes within one cluster.
 type Group struct {
 	ID     ID     `json:"id,string"`
 	Name   string `json:"name"`
@@ -35,11 +36,16 @@ type Group struct {
 
 	Machine string `json:"machine"` // the name of its state machine
 	Version uint32 `json:"version"` // of that machine when the group was made; its log may raise it
+
+	// Floor, unless 0, is the index that the group leaps to before it takes a command. It is above
+	// all that were given out under its name by another group, or in another cluster.
+	Floor uint64 `json:"floor,omitempty"`
+	// First is the ID of the route's first group, if this is a successor.
+	First ID `json:"first,string,omitzero"`
 }
 
-// Catalog is the group that lists all the others. It is found without a lookup,
-// and its name is one that no client can ask for.
-var Catalog = Group{ID: 1<<64 - 1, Name: "$catalog", Shards: []int{0, 1, 2, 3, 4}, Machine: "$catalog", Version: 1}
+// RouteID returns what tells the group's route from others that have had its name. A succession keeps it.
+func (g Group) RouteID() ID { return cmp.Or(g.First, g.ID) }
 
 // Size returns the number of nodes.
 func (g Group) Size() int { return len(g.Shards) }

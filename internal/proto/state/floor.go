@@ -16,6 +16,9 @@ func Floor(time uint64) uint64 {
 	return min(time, lastTime) * indexesPerMillisecond
 }
 
+// TimeAbove returns the first time whose Floor is above an index that has leapt.
+func TimeAbove(index uint64) uint64 { return index/indexesPerMillisecond + 1 }
+
 // IsTime reports whether a term is a time that a later one can pass, and so may date an event.
 func IsTime(term uint64) bool { return term >= firstTime && term < lastTime }
 

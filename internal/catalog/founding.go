@@ -1,0 +1,117 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// ErrNoCopy means that no shard has a copy of the catalog to found another from.
+var ErrNoCopy = errors.New("no shard has a copy of the list of routes")
+
+// ErrTwoHistories means that the copies are not all past states of one catalog.
+var ErrTwoHistories = errors.New("the disks are from two histories of one cluster")
+
+// An Origin is what the shards' copies hold between them.
+type Origin struct {
+	Entries  []Entry // the newest, in order of number
+	Machines []Deployment
+	Catalogs map[group.ID]bool // those of which there is a copy
+	// Doubt, unless nil, is why a catalog that was founded on this might lack a route.
+	Doubt error
+}
+
+// Origin reads every shard's copy.
+func (c *Copies) Origin(ctx context.Context) Origin {
+	o, merged, seen := Origin{Catalogs: map[group.ID]bool{}}, newList(), sightings{}
+	results := c.readAll(ctx, 0)
+	for range cap(results) {
+		r := <-results
+		//guard:founding-needs-every-shard false
+		if r.err != nil {
+			o.Doubt = fmt.Errorf("every shard must give its copy of the list of routes: %w", r.err)
+		}
+		for _, it := range r.items {
+			part, err := openCopyItem(it)
+			if err != nil {
+				continue // the other shards have it
+			}
+			if part.Catalog != 0 {
+				o.Catalogs[part.Catalog] = true
+			}
+			o.raise(part.Machines...)
+			for _, e := range part.Entries {
+				merged.merge(e)
+				if err := seen.note(r.shard, e); err != nil {
+					o.Doubt = err
+				}
+			}
+		}
+	}
+	o.Entries = merged.entries()
+	for _, e := range o.Entries {
+		o.raise(Deployment{e.Machine, e.Version})
+	}
+	//guard:founding-needs-some-copy false
+	if o.Doubt == nil && len(o.Catalogs) == 0 {
+		o.Doubt = ErrNoCopy
+	}
+	return o
+}
+
+// raise keeps the highest version of each machine.
+func (o *Origin) raise(machines ...Deployment) {
+	for _, d := range machines {
+		if i := find(o.Machines, d.Name); i >= 0 {
+			o.Machines[i].Version = max(o.Machines[i].Version, d.Version)
+		} else {
+			o.Machines = append(o.Machines, d)
+		}
+	}
+}
+
+// Time returns the logged time of the last change, in Unix milliseconds.
+func (o Origin) Time() uint64 { return uint64(highestRevision(o.Entries)) / 1000 }
+
+// sightings has a live entry for each number. One catalog never gives a number to two routes. But a
+// stored cluster's catalog may have been replaced under the same cluster ID, and a disk may be from before.
+type sightings map[group.Number]struct {
+	Entry
+	shard int
+}
+
+func (f sightings) note(shard int, e Entry) error {
+	if e.Stage != Live {
+		return nil
+	}
+	other, ok := f[e.Number]
+	//guard:founding-refuses-two-histories ok => ok && false
+	if ok && other.RouteID() != e.RouteID() {
+		return fmt.Errorf("%w: store-%d lists %s as group %v, and store-%d has %s as group %v in its place; leave out the disks of one",
+			ErrTwoHistories, other.shard, other.Name, other.ID, shard, e.Name, e.ID)
+	}
+	other.Entry, other.shard = e, shard
+	f[e.Number] = other
+	return nil
+}
+
+// Found gives a new cluster's catalog its origin's list, and then opens it. All its groups, present
+// and future, begin at the floor or above. It changes nothing in a catalog that is open, however late it comes.
+func (c *Client) Found(ctx context.Context, o Origin, floor uint64) error {
+	entries := slices.Clone(o.Entries)
+	for i := range entries {
+		//guard:founding-raises-every-floor entries[i].Floor
+		entries[i].Floor = max(entries[i].Floor, floor)
+	}
+	if err := c.writeEntries(ctx, opImport, entries); err != nil {
+		return err
+	}
+	w := codec.Writer{byte(opFound)}
+	w.Uint(floor)
+	w.Bytes(encodeDeployments(o.Machines))
+	return c.write(ctx, w)
+}

@@ -1,0 +1,154 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// A Snapshot is a state that a catalog has had, which is all that a copy may be made from.
+type Snapshot struct {
+	Catalog  group.ID
+	Entries  []Entry // in order of number
+	Machines []Deployment
+}
+
+// Snapshot reads the catalog.
+func (c *Client) Snapshot(ctx context.Context) (Snapshot, error) {
+	entries, err := c.Confirmed(ctx)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	machines, err := c.Deployments(ctx)
+	return Snapshot{c.group.ID, entries, machines}, err
+}
+
+// items returns the items of a copy. Even that of an empty list has one.
+func (s Snapshot) items() (items []store.Item) {
+	add := func(kind byte, highest Revision, data []byte) {
+		key := copyKey(highest, data)
+		items = append(items, store.Item{Key: key, Value: codec.Seal(data, kind, key)})
+	}
+	if len(s.Machines) > 0 {
+		add(machineVersions, 0, encodeDeployments(s.Machines))
+	}
+	kind, tag := byte(plainEntries), []byte(nil)
+	if s.Catalog != group.Catalog.ID {
+		kind, tag = taggedEntries, binary.BigEndian.AppendUint64(nil, uint64(s.Catalog))
+	}
+	runs := map[group.Number][]Entry{0: nil}
+	for _, e := range s.Entries {
+		runs[e.Number/copyItemSize] = append(runs[e.Number/copyItemSize], e)
+	}
+	for _, n := range slices.Sorted(maps.Keys(runs)) {
+		add(kind, highestRevision(runs[n]), slices.Concat(tag, encodeEntries(runs[n]...)))
+	}
+	return items
+}
+
+// Save brings every shard's copy up to date with a snapshot.
+func (c *Copies) Save(ctx context.Context, s Snapshot) error {
+	all := make([]int, c.shards.Count())
+	for shard := range all {
+		all[shard] = shard
+	}
+	return errors.Join(slices.Collect(maps.Values(SaveOn(ctx, c.shards, s, all)))...)
+}
+
+// SaveOn brings the copies on some shards up to date with a snapshot, and returns the errors by shard.
+// Any number of callers may do so at once, and an older snapshot takes nothing from a newer.
+func SaveOn(ctx context.Context, shards store.Shards, s Snapshot, on []int) map[int]error {
+	items, highest := s.items(), highestRevision(s.Entries)
+	failed := map[int]error{}
+	var mu sync.Mutex
+	var saves sync.WaitGroup
+	for _, shard := range on {
+		saves.Go(func() {
+			err := saveCopy(ctx, shards, shard, items, highest)
+			// A rival is most likely saving the same items, so it is given the time to.
+			for wait := probeEvery / 2; wait < time.Second && errors.Is(err, store.ErrFenced) && clock.Sleep(ctx, wait+rand.N(wait)); wait *= 2 {
+				err = saveCopy(ctx, shards, shard, items, highest)
+			}
+			if err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failed[shard] = err
+			}
+		})
+	}
+	saves.Wait()
+	return failed
+}
+
+// saveCopy gives a shard the items that it lacks, and then removes its others. It leaves those
+// with a revision above highest, which come from a list that is newer than this one.
+func saveCopy(ctx context.Context, shards store.Shards, shard int, items []store.Item, highest Revision) error {
+	found := readCopy(ctx, shards, shard, store.Query{To: sinceKey(highest + 1), Prefix: len(store.LostValue) + 1})
+	if found.err != nil {
+		return found.err
+	}
+	// An item that the disk has lost is put again if it is wanted. If not, it is deleted like any other.
+	found.items = slices.DeleteFunc(found.items, func(it store.Item) bool {
+		return string(it.Value) == store.LostValue && len(without([]store.Item{it}, items)) == 0
+	})
+	batches := difference(found.items, items)
+	if len(batches) == 0 {
+		return nil
+	}
+
+	// A new claim for each change keeps a late write from undoing a later one.
+	bid := store.Bid{Partition: CopyPartition, Incarnation: found.counter + 1, Token: rand.Uint64()}
+	claim, err := store.Await(ctx, func(done func(store.Claim, error)) { shards.Claim(shard, bid, done) })
+	if err != nil {
+		return err
+	}
+	for _, batch := range batches {
+		if err := store.AwaitWrite(ctx, shards, shard, claim, batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// difference returns the writes that turn one copy into another, the deletions last.
+func difference(held, wanted []store.Item) (batches []store.Batch) {
+	const bytesPerWrite = 512 << 10
+	room := 0
+	for _, it := range without(wanted, held) {
+		if room < len(it.Value) {
+			batches, room = append(batches, store.Batch{}), bytesPerWrite
+		}
+		last := &batches[len(batches)-1]
+		last.Puts, room = append(last.Puts, it), room-len(it.Value)
+		if len(last.Puts) == store.MaxOps {
+			room = 0
+		}
+	}
+	var deletes [][]byte
+	for _, it := range without(held, wanted) {
+		deletes = append(deletes, it.Key)
+	}
+	for keys := range slices.Chunk(deletes, store.MaxOps) {
+		batches = append(batches, store.Batch{Deletes: keys})
+	}
+	return batches
+}
+
+// without returns the items whose keys are not among those of the others.
+func without(items, others []store.Item) []store.Item {
+	keys := map[string]bool{}
+	for _, it := range others {
+		keys[string(it.Key)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(items), func(it store.Item) bool { return keys[string(it.Key)] })
+}

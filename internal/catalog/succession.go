@@ -1,0 +1,159 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// A route goes back only as a new group, in a succession:
+//
+//  1. [Client.Succeed] ends its group, and lists a pending successor with a new ID. No record of the
+//     old group finishes a rejoin from then on.
+//  2. A keeper closes the old records, and only then chooses the best log. [Client.Choose] stores that choice.
+//  3. A keeper copies that log into the successor's records. If it has vanished, [Client.ChooseAgain]
+//     replaces the successor, so no ID ever stands for two logs.
+//  4. [Client.Advance] makes the successor live.
+//
+// Each step names the ID that it is meant for, so a step that is late or repeated does nothing.
+
+// MaxPredecessors is how many a route can have at a time.
+const MaxPredecessors = 16
+
+// The refusals of a succession's steps. Nothing has changed after any of them.
+var (
+	ErrChanged             = errors.New("the route has changed meanwhile")
+	ErrNoPredecessor       = errors.New("the route has no such predecessor")
+	ErrSucceeding          = errors.New("the route's succession has not finished")
+	ErrTooManyPredecessors = fmt.Errorf("the route has %d predecessors, so drop one first", MaxPredecessors)
+
+	refusals = []error{ErrChanged, ErrNoPredecessor, ErrSucceeding, ErrTooManyPredecessors, ErrNotFound}
+)
+
+// Succeed ends a route's group, and has a new one go on from its log, or with from not 0 from that
+// of a predecessor. A keeper does the rest. If g is a successor that has yet to go live, it is replaced.
+func (c *Client) Succeed(ctx context.Context, g group.Group, from group.ID) error {
+	from = cmp.Or(from, g.ID)
+	if e := c.numbered(g.Number); e.ID == g.ID && e.Succeeding() && (from == e.ID || from == e.From) {
+		return c.Refresh(ctx)
+	}
+	return c.take(ctx, step{op: opSucceed, number: g.Number, id: g.ID, from: from, successor: newID(c.cfg.Random(), g.Number)})
+}
+
+// Choose stores the log that a successor begins with, unless it has one. The caller has closed
+// all the records of the group that ended, and has read the logs since.
+func (c *Client) Choose(ctx context.Context, successor group.Group, source group.Source) error {
+	return c.take(ctx, step{op: opChoose, number: successor.Number, id: successor.ID, source: source})
+}
+
+// ChooseAgain replaces a successor whose source has vanished, unless it has gone live.
+func (c *Client) ChooseAgain(ctx context.Context, successor group.Group) error {
+	return c.take(ctx, step{op: opChooseAgain, number: successor.Number, id: successor.ID, successor: newID(c.cfg.Random(), successor.Number)})
+}
+
+// Drop has a keeper erase the records of one of a route's predecessors.
+func (c *Client) Drop(ctx context.Context, name string, id group.ID) error {
+	if err := c.Refresh(ctx); err != nil {
+		return err
+	}
+	e, ok := c.Entry(name)
+	switch {
+	case !ok:
+		return ErrNotFound
+	case id == 0:
+		return ErrNoPredecessor
+	}
+	return c.take(ctx, step{op: opDrop, number: e.Number, id: id})
+}
+
+// Unlist removes a dropped predecessor, whose records the caller has erased.
+func (c *Client) Unlist(ctx context.Context, predecessor group.Group) error {
+	return c.take(ctx, step{op: opUnlist, number: predecessor.Number, id: predecessor.ID})
+}
+
+func (c *Client) take(ctx context.Context, s step) error {
+	if err := c.write(ctx, s.encode()); err != nil {
+		return err
+	}
+	return c.Refresh(ctx)
+}
+
+// takeStep is the machine's side of take.
+func (c change) takeStep(command []byte) error {
+	s, err := decodeStep(command)
+	if err != nil {
+		return err
+	}
+	listed, err := c.entry(s.number)
+	if err != nil {
+		return err
+	}
+	e := listed
+	isPending := e.ID == s.id && e.Succeeding()
+	i := slices.IndexFunc(e.Predecessors, func(p Predecessor) bool { return p.ID == s.id })
+	switch {
+	case (s.op == opSucceed || s.op == opDrop) && e.Stage != Pending && e.Stage != Live:
+		return ErrNotFound
+	case s.op == opSucceed:
+		return c.succeed(listed, s)
+	case s.op == opChooseAgain && isPending:
+		s.from = e.From
+		return c.succeed(listed, s)
+		//guard:successors-log-is-chosen-once e.Source == nil => true
+	case s.op == opChoose && isPending && e.Source == nil:
+		e.Source = &s.source
+		if s.source.Last == 0 { // nothing ties it to its predecessor's version
+			d, err := deploy(c.tx, Deployment{e.Machine, e.Version})
+			if err != nil {
+				return err
+			}
+			e.Version = d.Version
+		}
+	case s.op == opDrop && i < 0:
+		return ErrNoPredecessor
+		//guard:source-of-succession-is-not-dropped false
+	case s.op == opDrop && e.Succeeding():
+		return ErrSucceeding
+	case s.op == opDrop:
+		e.Predecessors[i].Dropped = true
+	case s.op == opUnlist && i >= 0 && e.Predecessors[i].Dropped:
+		e.Predecessors = slices.Delete(e.Predecessors, i, i+1)
+	default:
+		return nil
+	}
+	c.replace(listed, e)
+	return nil
+}
+
+// succeed puts a pending successor in the place of a live group, or of another successor that is pending.
+func (c change) succeed(listed Entry, s step) error {
+	switch {
+	case listed.ID != s.id && listed.Ended().ID == s.id && listed.From == s.from:
+		return nil // it has been done
+		//guard:group-is-ended-only-by-its-id listed.ID != s.id => false
+	case listed.ID != s.id || listed.Stage != Live && !listed.Succeeding():
+		return ErrChanged
+	}
+	e := listed
+	// A successor that never ran has only copies, and none before its source is chosen.
+	if e.Stage == Live || e.Source != nil {
+		e.Predecessors = append(e.Predecessors, Predecessor{Group: e.Group, EndedAt: c.tx.Now(), Dropped: e.Stage != Live})
+	}
+	from, ok := e.Predecessor(s.from)
+	kept := slices.DeleteFunc(slices.Clone(e.Predecessors), func(p Predecessor) bool { return p.Dropped })
+	switch {
+	case !ok || from.Dropped:
+		return ErrNoPredecessor
+	case len(kept) > MaxPredecessors || len(e.Predecessors) > 2*MaxPredecessors:
+		return ErrTooManyPredecessors
+	}
+	e.First = e.RouteID()
+	//guard:successor-has-new-id s.successor => e.ID
+	e.ID, e.Stage, e.Version, e.From, e.Source = s.successor, Pending, from.Version, from.ID, nil
+	c.replace(listed, e)
+	return nil
+}

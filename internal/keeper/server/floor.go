@@ -1,0 +1,84 @@
+package server
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// This file finds out how far a name's indexes may have come. The catalog sets a floor by its logged time,
+// which is enough unless a clock has been wrong. What is found here keeps the floor rising even then.
+
+// floorAfter returns the floor of a date, or with no date the least that still asks the catalog for a leap.
+func floorAfter(date uint64) uint64 { return max(state.Floor(date), 1) }
+
+// reached returns the latest date that the records of some groups show. With an error, it is the latest of those that answered.
+func reached(ctx context.Context, shards store.Shards, groups ...group.Group) (latest uint64, _ error) {
+	const atOnce = 32
+	var mu sync.Mutex
+	var reads errgroup.Group
+	reads.SetLimit(atOnce * group.MaxNodes)
+	for _, g := range groups {
+		for _, n := range g.Nodes() {
+			reads.Go(func() error {
+				date, _, err := provision.RecordReached(ctx, shards, g.Shard(n), g.Partition(n))
+				mu.Lock()
+				defer mu.Unlock()
+				latest = max(latest, date)
+				return err
+			})
+		}
+	}
+	err := reads.Wait()
+	return latest, err
+}
+
+// withFloors returns pending groups, each with an index that its name may have reached as its Floor.
+// It waits for no shard beyond one timeout. restored is as in Config.
+func withFloors(ctx context.Context, c *catalog.Client, shards store.Shards, restored int64, pending []group.Group) []group.Group {
+	floors, unread := map[string]uint64{}, map[string][]group.Group{}
+	for _, g := range pending {
+		floors[g.Name] = state.Floor(uint64(restored))
+		if c.HasLeapt() {
+			floors[g.Name] = floorAfter(uint64(restored))
+		}
+	}
+	var all []group.Group
+	for _, e := range c.Entries() {
+		floor, wanted := floors[e.Name]
+		var earlier []group.Group
+		switch {
+		case !wanted:
+			continue
+		case e.Succeeding():
+			from, _ := e.Predecessor(e.From)
+			earlier = []group.Group{e.Ended(), from.Group}
+		case e.Stage >= catalog.Deleted && e.Floor == 0: // a stored deletion that left its date in its records
+			earlier = []group.Group{e.Group}
+		}
+		floors[e.Name], unread[e.Name], all = max(floor, e.Floor), append(unread[e.Name], earlier...), append(all, earlier...)
+	}
+	seen, dated := seeShards(ctx, shards, shardsOf(all)), make([]group.Group, len(pending))
+	var names errgroup.Group
+	names.SetLimit(16)
+	for i, g := range pending {
+		names.Go(func() error {
+			g.Floor = floors[g.Name]
+			if len(unread[g.Name]) > 0 {
+				date, _ := reached(ctx, seen, unread[g.Name]...) // what cannot be read may be lost for good
+				g.Floor = max(g.Floor, floorAfter(date))
+			}
+			dated[i] = g
+			return nil
+		})
+	}
+	names.Wait()
+	return dated
+}

@@ -1,0 +1,75 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A Founding describes a cluster that is to be given its catalog.
+type Founding struct {
+	Cluster string // its ID
+	From    string // the ID of the cluster that its disks were restored from, or "" if they are empty
+	After   uint64 // the latest time that is known of that cluster, in Unix milliseconds
+}
+
+// Found opens a new cluster's catalog, and returns the routes that have lost most of their records.
+// The catalog's records must exist, and its keeper must be running.
+//
+// After a restore the catalog is built from every shard's copy of the origin's list. It fails with [catalog.ErrNoCopy]
+// if there is none. It can be repeated after any error, and changes nothing once the catalog is open.
+func Found(ctx context.Context, shards catalog.Shards, courier catalog.Courier, f Founding) (stopped []string, err error) {
+	c := catalog.NewClient(courier, catalog.Config{Cluster: f.Cluster})
+	origin := catalog.NewCopies(shards).Origin(ctx)
+	switch {
+	//guard:cluster-has-one-catalog false
+	case origin.Catalogs[c.Group().ID]:
+		return nil, nil
+	case f.From == "":
+		return nil, open(ctx, c, shards, catalog.Origin{}, 0)
+	case origin.Doubt != nil:
+		return nil, origin.Doubt
+	}
+	groups := catalog.WithRecords(origin.Entries)
+	if used := shardsOf(groups); len(used) > 0 && used[len(used)-1] >= shards.Count() {
+		return nil, fmt.Errorf("a route has a record on store-%d, and this cluster has only %d shards", used[len(used)-1], shards.Count())
+	}
+	inventories, err := provision.Inspect(ctx, shards, catalog.Groups(origin.Entries, catalog.Live)...)
+	if err != nil {
+		return nil, err
+	}
+	for _, inv := range inventories {
+		if inv.Stopped() {
+			stopped = append(stopped, inv.Group.Name)
+		}
+	}
+	earlier := []uint64{f.After, origin.Time()}
+	for _, e := range origin.Entries {
+		earlier = append(earlier, state.TimeAbove(e.Floor))
+		if e.Stage == catalog.Erased && e.Floor == 0 && slices.Max(e.Shards) < shards.Count() { // as in withFloors
+			groups = append(groups, e.Group)
+		}
+	}
+	latest, err := reached(ctx, shards, groups...)
+	if err != nil {
+		return nil, fmt.Errorf("read how far the routes' indexes have come: %w", err)
+	}
+	return stopped, open(ctx, c, shards, origin, state.Floor(state.Date(time.Now().UnixMilli(), append(earlier, latest)...)))
+}
+
+// open opens the catalog, and has the copies show that. The catalog's keeper brings them to the shards that miss this.
+func open(ctx context.Context, c *catalog.Client, shards catalog.Shards, origin catalog.Origin, floor uint64) error {
+	if err := c.Found(ctx, origin, floor); err != nil {
+		return err
+	}
+	snapshot, err := c.Snapshot(ctx)
+	if err == nil {
+		catalog.NewCopies(shards).Save(ctx, snapshot)
+	}
+	return err
+}

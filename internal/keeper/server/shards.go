@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// shardsOf lists the shards on which some groups have records.
+func shardsOf(groups []group.Group) (shards []int) {
+	for _, g := range groups {
+		shards = append(shards, g.Shards...)
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards)
+}
+
+// seenShards reaches only the shards that have answered a first read, and bids only under the boots which that showed.
+// A silent shard thus costs its user one timeout.
+type seenShards struct {
+	store.Shards
+	boots map[int]store.Boot
+}
+
+func seeShards(ctx context.Context, shards store.Shards, which []int) seenShards {
+	seen := seenShards{shards, map[int]store.Boot{}}
+	var mu sync.Mutex
+	var reads sync.WaitGroup
+	for _, shard := range which {
+		reads.Go(func() {
+			page, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, store.Counter(catalog.CopyPartition), done) })
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				seen.boots[shard] = page.Boot
+			}
+		})
+	}
+	reads.Wait()
+	return seen
+}
+
+func (s seenShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
+	if s.boots[shard] == 0 {
+		go done(store.Claim{}, errSilent(shard))
+		return
+	}
+	//guard:eraser-closes-records-only-under-boots-that-it-saw skip
+	b.Boot = s.boots[shard]
+	s.Shards.Claim(shard, b, done)
+}
+
+func (s seenShards) Read(shard int, q store.Query, done func(store.Page, error)) {
+	if s.boots[shard] == 0 {
+		go done(store.Page{}, errSilent(shard))
+		return
+	}
+	s.Shards.Read(shard, q, done)
+}
+
+func errSilent(shard int) error { return fmt.Errorf("store-%d does not answer", shard) }

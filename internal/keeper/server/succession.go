@@ -1,0 +1,151 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/store"
+)
+
+// ErrNoRoom means that a shard could not hold the successors' records beside their predecessors'.
+var ErrNoRoom = errors.New("there is no room for the successor's records")
+
+// CheckRoom comes before any group is ended. It takes a [provision.Survey] of each group whose log is to
+// be copied, and the free bytes of each shard that has a limit.
+func CheckRoom(surveys []provision.Inventory, free map[int]int64) error {
+	needed := map[int]int64{}
+	for _, inv := range surveys {
+		for _, shard := range inv.Group.Shards {
+			needed[shard] += int64(inv.Bytes)
+		}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(needed)) {
+		if room, limited := free[shard]; limited && room <= needed[shard] {
+			return fmt.Errorf("%w: store-%d needs %d MB for them, and has %d", ErrNoRoom, shard, needed[shard]>>20+1, max(room, 0)>>20)
+		}
+	}
+	return nil
+}
+
+// stepSuccessions takes one step for each of some pending successors, whichever its entry calls for. A keeper keeps
+// nothing between steps, so any keeper can take the next, and several can take the same. restored is as in Config.
+func stepSuccessions(ctx context.Context, c *catalog.Client, shards store.Shards, restored int64, successors []group.Group) error {
+	seen := seeShards(ctx, shards, shardsOf(catalog.WithRecords(entriesOf(c.Entries(), successors)))) // as in erase
+	snapshot, err := c.Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	var closing []catalog.Entry
+	var copying []group.Group
+	for _, e := range entriesOf(snapshot.Entries, successors) {
+		switch {
+		case !e.Succeeding():
+		case e.Source == nil:
+			closing = append(closing, e)
+		default:
+			copying = append(copying, e.Group)
+		}
+	}
+	err = chooseSources(ctx, c, seen, snapshot, closing)
+	if len(copying) == 0 {
+		return err
+	}
+	_, failure := Provision(ctx, c, shardDisks{shards, c}, withFloors(ctx, c, seen, restored, copying))
+	return errors.Join(err, failure)
+}
+
+// chooseSources closes the records of the groups that some of a snapshot's entries have ended, and has the catalog store the best logs.
+//
+// The copies hear of the end first. A catalog that is founded from them, or from a backup
+// of the same disks, then goes on with the succession, and takes no closed group for live.
+func chooseSources(ctx context.Context, c *catalog.Client, shards store.Shards, snapshot catalog.Snapshot, entries []catalog.Entry) (failure error) {
+	//guard:copies-hear-of-end-before-closing shardsOf(catalog.WithRecords(entries)) => nil
+	failed := catalog.SaveOn(ctx, shards, snapshot, shardsOf(catalog.WithRecords(entries)))
+	var successors []group.Group
+	var successions []provision.Succession
+	for _, e := range entries {
+		if err := checkCopied(e.Ended(), failed); err != nil {
+			failure = fmt.Errorf("%s: %w", e.Name, err)
+			continue
+		}
+		from, _ := e.Predecessor(e.From)
+		successors, successions = append(successors, e.Group), append(successions, provision.Succession{Ended: e.Ended(), From: from.Group})
+	}
+	choices, err := provision.Choose(ctx, shards, successions...)
+	if err != nil {
+		return err
+	}
+	errs := make([]error, len(choices))
+	var writes sync.WaitGroup
+	for i, choice := range choices {
+		if choice.Err != nil {
+			errs[i] = fmt.Errorf("%s: %w", successors[i].Name, choice.Err)
+			continue
+		}
+		writes.Go(func() { errs[i] = c.Choose(ctx, successors[i], choice.Source) })
+	}
+	writes.Wait()
+	return cmp.Or(failure, cmp.Or(errs...))
+}
+
+// succeed takes a step in the successions that are due, and that no other of the keeper's jobs has in hand.
+func (j *catalogJobs) succeed(ctx context.Context, b *backlog) error {
+	const atOnce = 64
+	due, err := j.due(ctx, b, standInForCopyAfter, j.waiting(catalog.Entry.Succeeding))
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(due, atOnce) {
+		batch = slices.DeleteFunc(batch, func(g group.Group) bool {
+			_, taken := j.inHand.LoadOrStore(g.ID, true)
+			return taken
+		})
+		if len(batch) == 0 {
+			continue
+		}
+		failure := stepSuccessions(ctx, j.catalog, j.shards, j.restored, batch)
+		for _, g := range batch {
+			j.inHand.Delete(g.ID)
+		}
+		if failure == nil {
+			j.poked.send()
+		}
+		go j.raiseVersions(ctx, batch)
+		err = cmp.Or(err, failure)
+	}
+	return err
+}
+
+// raiseVersions takes those of some successors that are live to the version that the catalog has for their machine,
+// since the upgrade may be among what was lost. `mayfly upgrade` lists those for which it fails.
+func (j *catalogJobs) raiseVersions(ctx context.Context, successors []group.Group) {
+	snapshot, _ := j.catalog.Snapshot(ctx)
+	for _, g := range catalog.Groups(entriesOf(snapshot.Entries, successors), catalog.Live) {
+		for _, d := range snapshot.Machines {
+			if g.Machine == d.Name && g.Version < d.Version {
+				go j.raiseVersion(ctx, g, d.Version)
+			}
+		}
+	}
+}
+
+func (j *catalogJobs) raiseVersion(ctx context.Context, g group.Group, version uint32) {
+	const tries = 6 // each waits for a leader as long as the courier does
+	var err error
+	for range tries {
+		if _, err = j.courier.Do(ctx, g, mail.Request{Verb: mail.Upgrade, From: uint64(version)}); err == nil || ctx.Err() != nil {
+			return
+		}
+	}
+	slog.Warn("a route may have lost an upgrade: see `mayfly upgrade`", "route", g.Name, "err", err)
+}

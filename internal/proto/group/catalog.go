@@ -1,0 +1,34 @@
+package group
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"strings"
+)
+
+// Catalog is the group that lists all the others. It is found without a lookup, and its name is
+// one that no client can ask for. Every cluster's catalog has this name, crew and shards.
+// For its ID and version, see CatalogOf.
+var Catalog = Group{ID: 1<<64 - 1, Name: "$catalog", Shards: []int{0, 1, 2, 3, 4}, Machine: "$catalog", Version: 1}
+
+// IsCatalog reports whether g is some cluster's catalog.
+func (g Group) IsCatalog() bool { return g.Name == Catalog.Name }
+
+const clusterIDSize = 20
+
+// NewClusterID returns a random ID for a cluster.
+func NewClusterID() string { return strings.ToLower(rand.Text()[:clusterIDSize]) }
+
+// CatalogOf returns the catalog of the cluster with an ID. Its own ID comes from that one, so it shares
+// no record with the catalog of the cluster that its disks were restored from.
+//
+// Stored clusters whose IDs are shorter than those of NewClusterID have their records under Catalog itself.
+func CatalogOf(cluster string) Group {
+	g := Catalog
+	if len(cluster) >= clusterIDSize {
+		sum := sha256.Sum256([]byte(cluster))
+		g.ID, g.Version = ID(max(binary.BigEndian.Uint64(sum[:]), 1)), 2
+	}
+	return g
+}
