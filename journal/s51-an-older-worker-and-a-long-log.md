@@ -19,3 +19,7 @@ No other way to keep the log short is safe. To store only its first 4 MB is [A47
 and only a leader can make a new one, which is elected with that log. To store it in a form that the older program cannot read has that one give the record up as damaged.
 
 **Test.** `wal.TestAnOlderProgramRewritesALongLog` is expected to fail. It stands in for that program with a writer that makes no parts.
+
+## Closed
+
+Programs with different protocol numbers now [refuse each other](one-protocol.md), so an older worker never meets such a log. Test: `e2e.TestProgramsOfTwoProtocolsRefuseEachOther`.

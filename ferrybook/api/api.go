@@ -28,7 +28,13 @@ func endpoint(op ledger.Op, method, path string, parameters ...string) gateway.E
 	return gateway.Endpoint{
 		Name: op.String(), Method: method, Path: "/v1/routes/{route}/sailings" + path, Machine: ledger.Name,
 		Parameters: parameters,
-		Parse:      func(r *gateway.Request) (state.Command, error) { return parse(op, r) },
-		Render:     renderAnswer,
+		Parse: func(r *gateway.Request) (state.Command, gateway.Renderer, error) {
+			scope, c, err := parse(op, r)
+			if err != nil {
+				return state.Command{}, nil, err
+			}
+			render := func(out *gateway.Reply, o state.Outcome) error { return renderAnswer(out, c, o) }
+			return state.Command{Scope: scope, Body: c.Encode()}, render, nil
+		},
 	}
 }

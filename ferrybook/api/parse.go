@@ -7,28 +7,24 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/base/strict"
 	"github.com/ferrybook/mayfly/internal/gateway"
-	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // parse returns the valid command that a request makes for an op.
-func parse(op ledger.Op, r *gateway.Request) (state.Command, error) {
-	c, scope := ledger.Command{Op: op, Booking: r.PathValue("booking")}, ledger.Directory
+func parse(op ledger.Op, r *gateway.Request) (scope string, c ledger.Command, _ error) {
+	c, scope = ledger.Command{Op: op, Booking: r.PathValue("booking")}, ledger.Directory
 	if op == ledger.ListSailings {
 		c.From = r.Query.Text("from")
 		c.Count = int(min(cmp.Or(r.Query.Number("limit"), ledger.MaxListed), ledger.MaxListed))
 	} else {
 		scope = r.PathValue("sailing")
 		if err := ledger.CheckName("sailing", scope); err != nil {
-			return state.Command{}, err
+			return "", c, err
 		}
 	}
 	if err := parseBody(&c, r.Body); err != nil {
-		return state.Command{}, err
+		return "", c, err
 	}
-	if err := c.Validate(); err != nil {
-		return state.Command{}, err
-	}
-	return state.Command{Scope: scope, Body: c.Encode()}, nil
+	return scope, c, c.Validate()
 }
 
 func parseBody(c *ledger.Command, body []byte) error {

@@ -37,13 +37,9 @@ func statusOf(op ledger.Op, code ledger.Code) int {
 }
 
 // renderAnswer answers with what the ledger said.
-func renderAnswer(r *gateway.Reply, sent state.Command, o state.Outcome) error {
+func renderAnswer(r *gateway.Reply, c ledger.Command, o state.Outcome) error {
 	if o.Status == state.Retired {
 		return errRetired
-	}
-	c, err := ledger.DecodeCommand(sent.Body)
-	if err != nil {
-		return err
 	}
 	a, err := ledger.DecodeAnswer(c, o.Index, o.At, o.Answer)
 	if err != nil {

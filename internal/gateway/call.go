@@ -28,6 +28,7 @@ type call struct {
 
 	route, key string
 	command    state.Command
+	render     Renderer
 
 	to  *route       // nil until it has been looked up
 	via *destination // once it is in flight
@@ -104,7 +105,7 @@ func (c *call) readArguments(query string, body []byte) error {
 		c.wait = time.Duration(min(q.Number("wait_ms"), maxWait.Milliseconds())) * time.Millisecond
 		err = strict.NoBody(body)
 	} else if q.Only(c.endpoint.Parameters...); q.Err == nil {
-		c.command, err = c.endpoint.Parse(&c.Request)
+		c.command, c.render, err = c.endpoint.Parse(&c.Request)
 	}
 	c.Body = nil
 	return badRequest(cmp.Or(q.Err, err))

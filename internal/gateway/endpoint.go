@@ -14,7 +14,7 @@ import (
 const maxSegments = 10
 
 // An Endpoint is one method on one shape of path. An application is a list of them.
-// Each has either Parse and Render, or Entry, or Document.
+// Each has one of Parse, Entry and Document.
 type Endpoint struct {
 	Name   string // in metrics
 	Method string // any but GET is a write, and needs an Idempotency-Key
@@ -25,12 +25,9 @@ type Endpoint struct {
 
 	// Parameters lists what the query may have. Parse is not called for any other.
 	Parameters []string
-	// Parse returns the scope and body of a request's command or query. Its error is told to the client, in a 400.
+	// Parse returns the scope and body of a request's command or query, and how to answer it. Its error is told to the client, in a 400.
 	// It must give the same bytes for the same request, or a retry would count as a reused key.
-	Parse func(*Request) (state.Command, error)
-	// Render answers with an outcome that is Decided, Retired or OverLimit. It may run on the courier's loop,
-	// so it must not wait. It returns a [*Problem] to refuse, and any other error if it cannot read the outcome.
-	Render func(*Reply, state.Command, state.Outcome) error
+	Parse func(*Request) (state.Command, Renderer, error)
 
 	// Entry makes the endpoint a group's log, which can be paged and followed. It appends one decision.
 	Entry func(*Reply, *state.Decision) error
@@ -40,6 +37,10 @@ type Endpoint struct {
 
 	segments []string
 }
+
+// A Renderer answers with an outcome that is Decided, Retired or OverLimit. It may run on the courier's loop,
+// so it must not wait. It returns a [*Problem] to refuse, and any other error if it cannot read the outcome.
+type Renderer func(*Reply, state.Outcome) error
 
 // readyz is every gateway's own endpoint.
 var readyz = Endpoint{Name: "ready", Method: "GET", Path: "/readyz"}

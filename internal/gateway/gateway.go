@@ -284,7 +284,7 @@ func (g *Gateway) tell(c *call, o state.Outcome, err error, out *Reply) error {
 
 	switch o.Status {
 	case state.Decided, state.Retired, state.OverLimit:
-		err := c.endpoint.Render(out, c.command, o)
+		err := c.render(out, o)
 		if _, refused := err.(*Problem); err != nil && !refused {
 			return broken(c.to, err)
 		}
