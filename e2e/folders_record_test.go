@@ -129,9 +129,15 @@ func recordFolder(t *testing.T, into string) {
 
 // compact keeps the sample small: each of a shard's commits takes a page.
 func (r *recorder) compact(shards string) {
+	var stores []*diskstore.Store
 	for _, dir := range must(filepath.Glob(filepath.Join(r.Dir, shards))) {
 		r.vitals(filepath.Base(dir))
-		check(r.t, diskstore.Compact(dir))
+		stores = append(stores, must(diskstore.Open(dir)))
+		defer os.Remove(filepath.Join(dir, "RESERVE"))
+	}
+	for _, st := range stores {
+		eventually(r.t, "the shard is purged", func() bool { return st.Usage().OldestFreed.IsZero() })
+		check(r.t, st.Close())
 	}
 }
 

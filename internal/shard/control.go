@@ -20,6 +20,7 @@ import (
 const (
 	CountersPath = "/v1/counters" // GET a [Counters]
 	DoubtsPath   = "/v1/doubts"   // GET a [Doubts]
+	ScrubPath    = "/v1/scrub"    // POST to have the disk read afresh, and get a [Doubts]
 	SlowdownPath = "/v1/slowdown" // GET or PUT a [Slowdown]
 )
 
@@ -49,6 +50,10 @@ type Counters struct {
 	Connections int64 `json:"connections"` // open now
 	// Trouble says what is wrong with the shard's lease or its own disk, if anything.
 	Trouble string `json:"trouble,omitempty"`
+	// Unwritable says that the trouble keeps it from taking writes.
+	Unwritable bool `json:"unwritable,omitempty"`
+	// FreeBytes is the room on its own disk. It is nil for an outside store.
+	FreeBytes *int64 `json:"free_bytes,omitempty"`
 }
 
 // Doubts are the partitions that a shard's own disk cannot be relied on to hold. A shard
@@ -125,9 +130,10 @@ func (s *Server) Counters() Counters {
 		Items: m.items.Load(), WriteParts: m.writeParts.Load(), ReadParts: m.readParts.Load(), Connections: m.connections.Load(),
 	}
 	if err := s.lease.Err(); err != nil {
-		c.Trouble = err.Error()
+		c.Trouble, c.Unwritable = err.Error(), true
 	} else if s.disk != nil {
-		c.Trouble = diskTrouble(s.disk.Usage())
+		usage := s.disk.Usage()
+		c.Trouble, c.Unwritable, c.FreeBytes = diskTrouble(usage), usage.Full, &usage.FreeBytes
 	}
 	return c
 }
@@ -142,6 +148,13 @@ func diskTrouble(u diskstore.Usage) string {
 	return ""
 }
 
+func (s *Server) doubts() Doubts {
+	if s.disk == nil {
+		return Doubts{}
+	}
+	return s.disk.Doubts()
+}
+
 // Control returns the control port's handlers. The caller guards them.
 func (s *Server) Control() *http.ServeMux {
 	mux := http.NewServeMux()
@@ -151,11 +164,13 @@ func (s *Server) Control() *http.ServeMux {
 		httpjson.Answer(w, s.Counters())
 	})
 	mux.HandleFunc("GET "+DoubtsPath, func(w http.ResponseWriter, _ *http.Request) {
-		var doubts Doubts
+		httpjson.Answer(w, s.doubts())
+	})
+	mux.HandleFunc("POST "+ScrubPath, func(w http.ResponseWriter, _ *http.Request) {
 		if s.disk != nil {
-			doubts = s.disk.Doubts()
+			s.disk.BeginScrub()
 		}
-		httpjson.Answer(w, doubts)
+		httpjson.Answer(w, s.doubts())
 	})
 	mux.HandleFunc("GET "+SlowdownPath, func(w http.ResponseWriter, _ *http.Request) {
 		httpjson.Answer(w, Slowdown{s.delays.getSlowdown()})
@@ -208,6 +223,12 @@ func (s *Server) metrics() *prometheus.Registry {
 		gauge("mayfly_store_disk_full", "Whether the shard refuses new data for want of room.", func() float64 {
 			if s.disk.Usage().Full {
 				return 1
+			}
+			return 0
+		})
+		gauge("mayfly_store_freed_age_seconds", "How long ago the oldest value was freed that may still be in the shard's files.", func() float64 {
+			if at := s.disk.Usage().OldestFreed; !at.IsZero() {
+				return time.Since(at).Seconds()
 			}
 			return 0
 		})

@@ -15,6 +15,7 @@ const version = 1
 
 // checkpoint makes the log so far needless, but for the values in it, or stops the store.
 func (s *Store) checkpoint() {
+	asked := s.scrubs.asked.Load()
 	s.committing.Lock()
 	//guard:disk-nothing-is-committed-between-checkpoint-and-its-log insert early := s.freeze(); s.committing.Unlock(); s.committing.Lock()
 	s.rotate()
@@ -26,7 +27,9 @@ func (s *Store) checkpoint() {
 	}
 	if err := s.writeCheckpoint(all, salt, from); err != nil {
 		s.fail(err)
+		return
 	}
+	s.scrubs.checkpointed.Store(asked)
 }
 
 // writeCheckpoint replaces the checkpoint. A crash leaves the old one or the new.

@@ -85,20 +85,22 @@ type crashTest struct {
 
 func TestRandomCrashes(t *testing.T) {
 	for seed := range *crashSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			c := &crashTest{T: t, dice: rand.New(rand.NewPCG(seed, 0)), noise: noise(1 << 16), disk: newDisk(), told: newContents()}
-			c.disk.before = c.beforeCall
-			c.reopen()
-			defer func() {
-				c.finishAll()
-				c.disk.before = nil
-				c.store.Close()
-			}()
-			for step := 0; step < 250 && !t.Failed(); step++ {
-				c.step()
-			}
-		})
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { crashAtRandom(t, seed, (*crashTest).step) })
+	}
+}
+
+func crashAtRandom(t *testing.T, seed uint64, step func(*crashTest)) {
+	t.Parallel()
+	c := &crashTest{T: t, dice: rand.New(rand.NewPCG(seed, 0)), noise: noise(1 << 16), disk: newDisk(), told: newContents()}
+	c.disk.before = c.beforeCall
+	c.reopen()
+	defer func() {
+		c.finishAll()
+		c.disk.before = nil
+		c.store.Close()
+	}()
+	for n := 0; n < 250 && !t.Failed(); n++ {
+		step(c)
 	}
 }
 

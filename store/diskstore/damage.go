@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -157,17 +158,19 @@ func (s *Store) lossKeys(partition string) (items []store.Item) {
 
 // Doubts are the partitions that a disk cannot be relied on to hold.
 type Doubts struct {
-	Unchecked []string `json:"unchecked,omitempty"` // not read through since the store was opened, or last found a loss or failed to read
-	Damaged   []string `json:"damaged,omitempty"`   // with lost values that have not been put again or deleted
+	Boot      store.Boot `json:"boot,omitempty"`
+	Scrubbing bool       `json:"scrubbing,omitempty"` // a scrub that was asked for under this boot has not ended
+	Unchecked []string   `json:"unchecked,omitempty"` // not read through since the store was opened, or last found a loss or failed to read
+	Damaged   []string   `json:"damaged,omitempty"`   // with lost values that have not been put again or deleted
 }
 
 // Doubts returns the doubts as they stand. Every value of any other partition has been read or
 // written since the store was opened, and since it last found a loss anywhere. Damage that has
-// come since then, and that nothing has read, is in neither list: see known issue Z24.
+// come since then, and that nothing has read, is in neither list: [Store.BeginScrub] finds it.
 func (s *Store) Doubts() Doubts {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	d := Doubts{Unchecked: slices.Collect(maps.Keys(s.unchecked))}
+	d := Doubts{Boot: s.boot, Scrubbing: s.scrubs.pending(), Unchecked: slices.Collect(maps.Keys(s.unchecked))}
 	for partition := range s.lost {
 		if len(s.lostIn(partition)) > 0 {
 			d.Damaged = append(d.Damaged, partition)
@@ -188,10 +191,41 @@ const (
 	urgentScrubRest = 10 * time.Millisecond
 )
 
+// scrubs counts the calls of BeginScrub, and how many of them came before the latest
+// scrub and the latest checkpoint that have ended.
+type scrubs struct{ asked, read, checkpointed atomic.Int64 }
+
+func (c *scrubs) pending() bool { return min(c.read.Load(), c.checkpointed.Load()) < c.asked.Load() }
+
+// BeginScrub has every value read from the disk after this call, and a new checkpoint written.
+// The store's [Doubts] say that it is scrubbing until then.
+func (s *Store) BeginScrub() {
+	s.scrubs.asked.Add(1)
+	s.cleaner.renew.Store(true)
+}
+
+func (s *Store) scrubIfAsked() {
+	asked := s.scrubs.asked.Load()
+	if asked == s.scrubs.read.Load() {
+		return
+	}
+	for _, seg := range s.segmentsWhere(func(seg *segment) bool { return seg.held > 0 }) {
+		if f, err := s.folder.open(seg.id.String()); err == nil { // the cleaner may close seg.file
+			f.uncache(0, 0) // or memory would answer for the disk
+			f.Close()
+		}
+	}
+	s.scrub(urgentScrubRest)
+	if s.Err() == nil {
+		s.scrubs.read.Store(asked)
+	}
+}
+
 func (s *Store) scrubLoop(every time.Duration) {
 	s.scrub(urgentScrubRest)
 	for last := time.Now(); s.rest(tick); {
 		s.scrubPartitions(s.Doubts().Unchecked, urgentScrubRest) // also those whose read has failed
+		s.scrubIfAsked()
 		if time.Since(last) >= every {
 			// The checkpoint and the log's frames are read only by a restart. Rather than
 			// check them, make them needless.

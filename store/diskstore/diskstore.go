@@ -72,6 +72,7 @@ type Store struct {
 
 	room    room
 	cleaner cleaner
+	scrubs  scrubs
 }
 
 type partitions map[string]*partition

@@ -1,10 +1,10 @@
 package diskstore
 
 import (
-	"errors"
-	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/ferrybook/mayfly/store"
 )
 
 // An Extent is some bytes of a file.
@@ -60,19 +60,17 @@ func inspect(f folder, dir string) (v Vitals, _ error) {
 	return v, nil
 }
 
-// Compact leaves a store that is closed with no garbage, as is wanted of a sample.
-func Compact(dir string) error {
-	f, err := openFolder(dir)
+// View lends a store that is closed to a function that only reads it, and changes nothing.
+func View(dir string, read func(store.Store)) error {
+	f, err := lockFolder(dir)
 	if err != nil {
 		return err
 	}
-	s, err := open(f, usualSizes)
-	if err != nil {
+	s := newStore(f, usualSizes)
+	defer s.closeFiles()
+	if _, err := s.survey(); err != nil {
 		return err
 	}
-	s.checkpoint()
-	s.drain(s.segmentsWhere(s.removable))
-	s.checkpoint()
-	s.removeDead()
-	return errors.Join(s.Err(), s.Close(), os.RemoveAll(filepath.Join(dir, reserveName)))
+	read(s)
+	return nil
 }

@@ -64,7 +64,7 @@ func (s *Store) openSegments() ([]string, error) {
 		if !ok {
 			continue
 		}
-		seg := &segment{id: id}
+		seg := &segment{id: id, freedAt: time.Now()} // nothing says which files have freed values
 		if seg.file, err = s.folder.open(name); err != nil {
 			return nil, err
 		}

@@ -88,6 +88,7 @@ func (s *Store) fitsCount(partition string) bool {
 func (s *Store) victimsOnAFullDisk(candidates []*segment, free int64) (victims []*segment) {
 	room := free - s.needed() + s.sizes.reserve/2
 	for _, seg := range s.space.segments {
+		seg.purging = false // its gaps are needed, so the purge begins again when there is room
 		room += seg.usableGaps()
 	}
 	room = min(room, maxDrain)

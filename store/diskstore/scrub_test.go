@@ -1,7 +1,6 @@
 package diskstore
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -9,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -106,7 +104,7 @@ func TestAPartitionThatCannotBeReadHoldsUpNoOthersScrub(t *testing.T) {
 	})
 }
 
-// The runbook's gate opens on a disk's word that it has no doubts.
+// Bug Z24. A disk is destroyed on the others' word that they have no doubts.
 func TestADiskDoesNotVouchForDamageThatNothingHasRead(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -116,12 +114,43 @@ func TestADiskDoesNotVouchForDamageThatNothingHasRead(t *testing.T) {
 		synctest.Wait()
 		spoil(d, s, "p", false)
 		time.Sleep(time.Hour)
-		var err error
-		if doubts := s.Doubts(); len(doubts.Unchecked)+len(doubts.Damaged) == 0 {
-			err = errors.New("an hour after it lost a value, the disk has no doubts")
+		s.working.Go(s.cleanLoop)
+		s.BeginScrub()
+		for s.Doubts().Scrubbing {
+			time.Sleep(time.Millisecond)
 		}
-		knownissue.Expect(t, "Z24", "has no doubts", err)
+		expectDoubts(t, s, "as soon as the scrub has ended", nil, []string{"p"})
 	})
+}
+
+// The damage comes behind a scrub that is under way, and ahead of the second question.
+func TestAScrubThatHasBegunAnswersNoLaterQuestion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		d, s := scrubbed(t, "p")
+		s.BeginScrub()
+		s.working.Go(s.scrubIfAsked)
+		synctest.Wait()
+		spoil(d, s, "p", false)
+		s.BeginScrub()
+		time.Sleep(time.Minute)
+		s.clean()
+		if !s.Doubts().Scrubbing {
+			t.Error("the first scrub has passed for the second")
+		}
+	})
+}
+
+// Only a restart reads the checkpoint.
+func TestAScrubLeavesAStoreThatOpens(t *testing.T) {
+	t.Parallel()
+	d, s := scrubbed(t, "p")
+	d.names[checkpointName].synced[headerSize] ^= 1
+	s.BeginScrub()
+	for s.scrubIfAsked(); s.Doubts().Scrubbing; {
+		s.clean()
+	}
+	check(t, mustOpen(t, d.cut(nil)).Close())
 }
 
 // Bug Z72.

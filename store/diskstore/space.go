@@ -1,6 +1,9 @@
 package diskstore
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // A segment is an open log file or blob file.
 type segment struct {
@@ -13,6 +16,8 @@ type segment struct {
 	size  int64
 	held  int64 // bytes of the values that indexes, readers and waiting writes hold
 	walks int   // that began while it existed, and so may read any part of it
+	// freedAt is when it first had a value that no key leads to, if it has any: see purge.go.
+	freedAt time.Time
 
 	// Only a blob file has these.
 	pages []int32 // how many holds touch each page
@@ -20,6 +25,7 @@ type segment struct {
 
 	// Only the cleaner changes these.
 	draining bool // its values are being copied out, so it takes no new ones
+	purging  bool // it is to be drained whatever that gains, and takes none either
 	damaged  bool // so it cannot be drained
 	nameless bool // someone had deleted its file at the last tick
 	age      int  // in ticks
@@ -47,6 +53,8 @@ type Usage struct {
 	Full        bool  // see [ErrFull]
 	LossesFound int64 // since the store was opened
 	LostValues  int   // that have been found, and not yet put again or deleted
+	// OldestFreed is when the oldest value was freed that may still be in a file, or zero if none is.
+	OldestFreed time.Time
 }
 
 // Usage returns the store's usage as it stands.
@@ -58,12 +66,12 @@ func (s *Store) Usage() Usage {
 	for partition := range s.lost {
 		u.LostValues += len(s.lostIn(partition))
 	}
-	for _, seg := range s.space.segments {
+	for seg := range s.space.files {
 		u.FileBytes += seg.size
 		u.LiveBytes += seg.held
-	}
-	for _, seg := range s.space.spares {
-		u.FileBytes += seg.size
+		if !seg.freedAt.IsZero() && (u.OldestFreed.IsZero() || seg.freedAt.Before(u.OldestFreed)) {
+			u.OldestFreed = seg.freedAt
+		}
 	}
 	return u
 }
@@ -138,8 +146,10 @@ func (s *space) mostFreed() (best *segment) {
 	return best
 }
 
-//guard:disk-walk-keeps-its-files-as-they-are seg.walks == 0 => true
-func (seg *segment) takesValues() bool { return seg.id.isBlob() && !seg.draining && seg.walks == 0 }
+func (seg *segment) takesValues() bool {
+	//guard:disk-walk-keeps-its-files-as-they-are seg.walks == 0 => true
+	return seg.id.isBlob() && !seg.draining && !seg.purging && seg.walks == 0
+}
 
 // freeRun returns the first run of at least n free pages from a page on, or an empty one.
 func (seg *segment) freeRun(from, n int) (first, end int) {
