@@ -80,6 +80,12 @@ type Stats struct {
 
 	Starting int `json:"starting"` // in their cold start now
 	Running  int `json:"running"`
+	Capacity int `json:"capacity,omitempty"` // for both together; 0 for no limit
+
+	// Trouble says what has lately kept a worker from running, and Remedy what to do. Unusable says that none can run.
+	Trouble  string `json:"trouble,omitempty"`
+	Remedy   string `json:"remedy,omitempty"`
+	Unusable bool   `json:"unusable,omitempty"`
 
 	Invoked    uint64 `json:"invoked"`
 	Throttled  uint64 `json:"throttled"`

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
@@ -27,6 +28,8 @@ type Gate func(context.Context, store.Store) (keep func(context.Context, *Lease)
 // await tries the gate until it is passed, or ctx is done.
 func (gate Gate) await(ctx context.Context, cfg Config, st store.Store) (keep func(context.Context, *Lease) error, passed bool) {
 	complain := time.Now().Add(3 * time.Second) // the machines that it needs may be just behind
+	var explainer explainer                     // which answers during the tries too, since one may take seconds
+	defer explainer.stop()
 	for wait := 20 * time.Millisecond; ; wait = min(wait*3/2, 500*time.Millisecond) {
 		keep, err := gate(ctx, st)
 		if err == nil || ctx.Err() != nil {
@@ -36,7 +39,8 @@ func (gate Gate) await(ctx context.Context, cfg Config, st store.Store) (keep fu
 			slog.Error("the shard stays down", "shard", cfg.Number, "cause", err)
 			complain = time.Now().Add(complainEvery)
 		}
-		explainWhile(ctx, cfg, err.Error(), func() { clock.Sleep(ctx, wait) })
+		explainer.say(ctx, cfg, err.Error())
+		clock.Sleep(ctx, wait)
 	}
 }
 
@@ -60,16 +64,36 @@ func lacksStamp(err error) bool {
 	return errors.Is(err, codec.ErrDamaged) || errors.Is(err, stamp.ErrOlder)
 }
 
-// explainWhile has the control port say why the shard is down, until wait returns.
-func explainWhile(ctx context.Context, cfg Config, why string, wait func()) {
-	var serving sync.WaitGroup
-	defer serving.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+// An explainer has the control port say why the shard is down, from its first say until it is stopped.
+type explainer struct {
+	why     atomic.Value
+	serving sync.WaitGroup
+	cancel  context.CancelFunc
+}
+
+func (e *explainer) say(ctx context.Context, cfg Config, why string) {
+	if e.why.Swap(why) != nil {
+		return
+	}
+	ctx, e.cancel = context.WithCancel(ctx)
 	explain := http.NewServeMux()
 	explain.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		httpjson.Refuse(w, http.StatusServiceUnavailable, CodeStaysDown, why)
+		httpjson.Refuse(w, http.StatusServiceUnavailable, CodeStaysDown, e.why.Load().(string))
 	})
-	serving.Go(func() { httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, explain) }) // the log says it too
+	e.serving.Go(func() { httpjson.Serve(ctx, cfg.Control, cfg.ControlSecurity, explain) }) // the log says it too
+}
+
+func (e *explainer) stop() {
+	if e.cancel != nil {
+		e.cancel()
+		e.serving.Wait()
+	}
+}
+
+// explainWhile says why the shard is down until wait returns.
+func explainWhile(ctx context.Context, cfg Config, why string, wait func()) {
+	var e explainer
+	defer e.stop()
+	e.say(ctx, cfg, why)
 	wait()
 }

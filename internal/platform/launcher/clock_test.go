@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -38,6 +39,9 @@ func TestAMachineWhoseClockIsOutvotedRunsNoWorker(t *testing.T) {
 	until(t, "the worker is ended, and its keeper told", func() bool { return len(r.exits) == 1 })
 	if err := invoke(); !errors.Is(err, platform.ErrThrottled) {
 		t.Fatalf("after the clock has gone wrong, a launch gets %v", err)
+	}
+	if s, err := r.Stats(t.Context()); !s.Unusable || !strings.Contains(s.Trouble, "clock") || !strings.Contains(s.Remedy, "NTP") {
+		t.Errorf("the launcher does not say why: %+v, %v", s, err)
 	}
 }
 

@@ -64,6 +64,7 @@ type launcher struct {
 	workers map[string]*worker
 	stats   platform.Stats
 	triedAt time.Time // see mayTry
+	trouble trouble
 
 	clock    verdict
 	hasLeapt func() bool       // since that verdict; nil if the clock is not checked
@@ -73,7 +74,8 @@ type launcher struct {
 // A worker is one launch of an invocation.
 type worker struct {
 	platform.Process
-	process *process
+	process   *process
+	lastWords func() string // see output
 
 	payload   []byte // until it has started
 	coldStart time.Duration
@@ -106,7 +108,7 @@ func newLauncher(cfg Config, sender sender) (*launcher, error) {
 		sayHung:     rate.Sometimes{Interval: 10 * time.Second},
 	}
 	l.life, l.end = context.WithCancel(context.Background())
-	l.stats = platform.Stats{Host: cfg.Host, PID: os.Getpid(), StartedAt: time.Now().UnixMilli(), Sandbox: l.nursery.enforced.String()}
+	l.stats = platform.Stats{Host: cfg.Host, PID: os.Getpid(), StartedAt: time.Now().UnixMilli(), Sandbox: l.nursery.enforced.String(), Capacity: cfg.Capacity}
 	l.setWeather(cfg.Weather)
 	if !l.nursery.enforced.Seccomp {
 		slog.Warn("this kernel cannot keep workers from listening", "sandbox", l.stats.Sandbox)
@@ -140,8 +142,9 @@ func (l *launcher) invoke(orders invocation.Orders, payload []byte) error {
 		full = !trial
 	}
 	if full {
+		l.noteTrouble(fmt.Sprintf("it had no room for more than %d workers", l.cfg.Capacity), makeRoom)
 		l.sayFull.Do(func() { // a log that nobody reads must not hold the lock
-			go slog.Error("this machine refuses to start more workers: raise --nodes-per-worker, add machines, or see --max-workers", "workers", l.cfg.Capacity)
+			go slog.Error("this machine refuses to start more workers: "+makeRoom, "workers", l.cfg.Capacity)
 		})
 	}
 	//guard:machine-whose-clock-is-outvoted-starts-no-worker !l.clockIsGood() => false
@@ -217,6 +220,7 @@ func (l *launcher) live(w *worker) {
 	status, cpu := w.process.wait()
 	axed := !axe.Stop()
 	clean := status.Exited() && status.ExitStatus() == 0
+	lastWords := w.lastWords()
 
 	l.mu.Lock()
 	delete(l.workers, w.ID)
@@ -226,6 +230,7 @@ func (l *launcher) live(w *worker) {
 		l.stats.Clean++
 	case status.Signal() != syscall.SIGKILL:
 		l.stats.Crashed++
+		l.noteTrouble(describeCrash(status, lastWords), mendProgram)
 	case !axed:
 		l.stats.Killed++
 	case w.allotted < l.cfg.Lifetime:
@@ -240,13 +245,17 @@ func (l *launcher) live(w *worker) {
 // killIfHung ends a worker whose program has not come as far as the library. Nobody will hear
 // of it or fence it, and its keeper goes on launching others, so such workers would pile up.
 func (l *launcher) killIfHung(w *worker) {
-	if l.isHung(w) && w.process.signal(syscall.SIGKILL) {
+	hung := l.isHung(w) && w.process.signal(syscall.SIGKILL)
+	if hung {
 		l.sayHung.Do(func() {
 			slog.Error("killed a worker whose program hangs at its start: it has not read its standard input", "program", l.cfg.Worker, "after", l.startWithin)
 		})
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if hung {
+		l.noteTrouble("a worker's program hung at its start", mendProgram)
+	}
 	l.killOvertaken()
 }
 
@@ -322,7 +331,10 @@ func (l *launcher) olderIsStarting(w *worker) bool {
 var setForEach = []string{invocation.EnvWorker, invocation.EnvHost, invocation.EnvDeadline, invocation.EnvBoard, "GOMAXPROCS"}
 
 func (l *launcher) start(w *worker) (born time.Time, err error) {
-	w.process, err = l.nursery.start(l.cfg.Worker, w.payload, func() []string {
+	output, lastWords := l.output()
+	defer output.Close()
+	w.lastWords = lastWords
+	w.process, err = l.nursery.start(l.cfg.Worker, w.payload, output, func() []string {
 		born = time.Now()
 		return append(l.env,
 			invocation.EnvWorker+"="+w.ID,
@@ -337,6 +349,7 @@ func (l *launcher) start(w *worker) (born time.Time, err error) {
 	l.stats.Starting--
 	if err != nil {
 		l.stats.Unstarted++
+		l.noteTrouble("it could not start a worker: "+err.Error(), mendProgram)
 		return born, err
 	}
 	l.stats.Started++
@@ -383,7 +396,7 @@ func (l *launcher) getStats() platform.Stats {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.stats.Running = len(l.workers)
-	return l.stats
+	return l.explain(l.stats)
 }
 
 func (l *launcher) getWeather() platform.Weather {

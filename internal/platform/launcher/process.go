@@ -47,12 +47,12 @@ func (n *nursery) close() {
 }
 
 // start starts a program. Its standard input is a file in memory, so nothing
-// has to stay and feed it, and its output is the launcher's own standard error,
-// so nothing has to stay and copy that. env is called just before the fork.
-func (n *nursery) start(program string, stdin []byte, env func() []string) (*process, error) {
+// has to stay and feed it, and with a nil output it writes to the launcher's own standard
+// error, so nothing has to stay and copy that. env is called just before the fork.
+func (n *nursery) start(program string, stdin []byte, output *os.File, env func() []string) (*process, error) {
 	p := &process{pidfd: -1}
 	done := make(chan error)
-	n.forks <- func() { done <- p.fork(program, stdin, env(), n.board) }
+	n.forks <- func() { done <- p.fork(program, stdin, output, env(), n.board) }
 	return p, <-done
 }
 
@@ -66,7 +66,7 @@ type process struct {
 	reaped bool // from then on, pid may be someone else's
 }
 
-func (p *process) fork(program string, stdin []byte, env []string, board *os.File) (err error) {
+func (p *process) fork(program string, stdin []byte, output *os.File, env []string, board *os.File) (err error) {
 	fd, err := unix.MemfdCreate("payload", unix.MFD_CLOEXEC)
 	if err != nil {
 		return os.NewSyscallError("memfd_create", err)
@@ -81,6 +81,9 @@ func (p *process) fork(program string, stdin []byte, env []string, board *os.Fil
 		return err
 	}
 	files := []uintptr{uintptr(fd), uintptr(syscall.Stderr), uintptr(syscall.Stderr)}
+	if output != nil {
+		files[1], files[2] = output.Fd(), output.Fd()
+	}
 	if board != nil {
 		files, env = append(files, board.Fd()), append(env, invocation.EnvBoard+"="+strconv.Itoa(boardFile))
 	}
