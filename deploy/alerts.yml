@@ -24,9 +24,25 @@ groups:
           summary: "{{ $value }} routes have no leader whose writes commit"
           description: "`mayfly status` names them and says why. mayfly_routes_down{cause} counts them by reason."
 
+      - alert: MayflyCatalogNotServing
+        # After a restart nobody may know of any route, so the alert above stays silent.
+        expr: mayfly_catalog_serving == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The catalog of routes is down, so no record can catch up, and every route may be down too"
+          description: "`mayfly status` says why, and what to do."
+
+      - alert: MayflyNoGateway
+        expr: max without (process) (mayfly_server_up{process=~"gateway-.*"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway answers, so no call reaches any route"
+          description: "Start `mayfly up` on a gateway's machine."
+
       - alert: MayflyNoKeeper
-        # With no keeper to count them there are no routes, so the alert above stays silent.
-        expr: mayfly_keepers_unreachable > 0 and mayfly_routes == 0
+        expr: mayfly_keepers_unreachable == mayfly_keepers
         for: 1m
         labels: {severity: page}
         annotations:
@@ -60,11 +76,13 @@ groups:
           description: "Compare mayfly_store_service_seconds_total and mayfly_cpu_seconds_total with a good day's."
 
       - alert: MayflyUnobserved
-        expr: absent(mayfly_routes)
+        # The second half is for a Prometheus that also watches another cluster, under another job.
+        expr: absent(mayfly_routes) or (group by (job) (up{job=~"mayfly.*"}) unless on (job) mayfly_routes and on () mayfly_routes)
         for: 2m
         labels: {severity: page}
         annotations:
           summary: "The admin port does not answer, so no other alert can fire"
+          description: "The whole cluster may be down, or its machines may not have joined it. `mayfly status` says which."
 
   - name: mayfly-margin # nobody feels it yet, but there is less to spare
     rules:

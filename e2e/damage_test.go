@@ -67,8 +67,9 @@ func (c cluster) flipBitInValue(shard string, q store.Query, back int) {
 	c.t.Helper()
 	c.vitals(shard)
 	dir := filepath.Join(c.Dir, shard)
-	check(c.t, diskstore.Compact(dir)) // which leaves no value in a frame that a restart reads
 	st := must(diskstore.Open(dir))
+	st.BeginScrub() // which leaves no value in a frame that a restart reads
+	eventually(c.t, shard+" is scrubbed", func() bool { return !st.Doubts().Scrubbing })
 	items := must(st.Read(c.t.Context(), q)).Items
 	check(c.t, st.Close())
 	value := items[len(items)-1-back%len(items)].Value
@@ -192,7 +193,7 @@ func TestAFlippedBitInAValueCostsOnlyThatValue(t *testing.T) {
 	c.says("repaired a table from a peer")
 }
 
-// Bug Z2: whoever sees the runbook's gate open may take another disk away.
+// Bug Z2: whoever is told that it is safe may take another disk away.
 func TestADiskIsNotShownAsRefilledUntilItsTablesAreRepaired(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1")
@@ -214,7 +215,10 @@ func TestADiskIsNotShownAsRefilledUntilItsTablesAreRepaired(t *testing.T) {
 		now := c.route("route-1")
 		return now.Serving && now.Term > was.Term && now.Nodes[0].Term == now.Term
 	})
-	eventually(t, "no node is recovering", func() bool {
+	eventually(t, "no node is recovering, or another shard is safe to stop", func() bool {
+		if _, err := c.mayfly("safe-to", "stop", was.Nodes[1].StoreShard); err == nil {
+			return true
+		}
 		_, metrics := c.request("GET", c.AdminURL()+"/metrics", "")
 		return strings.Contains(metrics, `mayfly_nodes{role="recovering"} 0`) && strings.Contains(metrics, `mayfly_nodes{role="absent"} 0`)
 	})

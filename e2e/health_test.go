@@ -27,8 +27,7 @@ func TestHealthSeesAnIdleRouteLoseItsShards(t *testing.T) {
 	}
 	health := func() (int, string) { return c.request("GET", c.AdminURL()+"/healthz", "") }
 	status := func() string {
-		out, err := command(t, nil, "status", "--admin", c.Admin)
-		check(t, err)
+		out, _ := c.mayfly("status")
 		return out
 	}
 
@@ -47,7 +46,7 @@ func TestHealthSeesAnIdleRouteLoseItsShards(t *testing.T) {
 		code, body := health()
 		return code == http.StatusServiceUnavailable && strings.Contains(body, why)
 	})
-	if out := status(); !strings.Contains(out, why) || !strings.Contains(out, "store-7 does not answer") {
+	if out, err := c.mayfly("status"); err == nil || !strings.Contains(out, why) || !strings.Contains(out, "store-7 does not answer") {
 		t.Errorf("status:\n%s", out)
 	}
 

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/text"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
@@ -21,27 +24,38 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status [ROUTE]",
 		Short: "Show routes, leaders, terms, incarnations and worker ages",
-		Long: `Show every route of a running cluster, or one route's nodes in detail.
+		Long: `Show every route of a running cluster, or one route's nodes in detail. If a route
+or the catalog cannot be served, it says why and what to do, and exits with 1.
 The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 		Example: "  mayfly status\n  mayfly status route-1\n  mayfly status --admin keeper1:8081 --json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var view admin.Table = new(admin.Routes)
-			path := "/v1/routes"
+			path, outagePath := "/v1/routes", admin.OutagePath
 			if len(args) == 1 {
-				view, path = new(admin.Route), path+"/"+args[0]
+				view, path = new(admin.Route), path+"/"+url.PathEscape(args[0])
+				outagePath += "?route=" + url.QueryEscape(args[0])
 			}
-			ctx, cancel := context.WithTimeout(cmd.Context(), 15*time.Second)
+			ctx, cancel := context.WithTimeout(cmd.Context(), 30*time.Second)
 			defer cancel()
+			outage, err := lastingOutage(ctx, &port, outagePath)
+			if err != nil {
+				return err
+			}
 			if err := port.call(ctx, http.MethodGet, path, nil, view); err != nil {
 				return err
 			}
 			if asJSON {
 				enc := text.NewJSONEncoder(cmd.OutOrStdout())
 				enc.SetIndent("", "  ")
-				return enc.Encode(view)
+				err = enc.Encode(view)
+			} else {
+				err = view.WriteTable(cmd.OutOrStdout())
 			}
-			return view.WriteTable(cmd.OutOrStdout())
+			if err == nil && outage.Down != "" {
+				err = errors.New(outage.String())
+			}
+			return err
 		},
 	}
 	port.addFlags(cmd)
@@ -49,6 +63,17 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 	// journal entry.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
+}
+
+// lastingOutage gives an election the time to end, since some route is often in one.
+func lastingOutage(ctx context.Context, port *adminPort, path string) (admin.Outage, error) {
+	for end := time.Now().Add(2 * time.Second); ; clock.Sleep(ctx, 250*time.Millisecond) {
+		var outage admin.Outage
+		err := port.call(ctx, http.MethodGet, path, nil, &outage)
+		if err != nil || outage.Down == "" || time.Now().After(end) {
+			return outage, err
+		}
+	}
 }
 
 // An adminPort is how a command reaches a running cluster.
@@ -90,6 +115,8 @@ func statusHint(err error) string {
 		return "\nSet MAYFLY_ADMIN_TOKEN to the cluster's."
 	case refused && p.Status == http.StatusBadRequest && p.Code == "": // how a TLS port answers plain HTTP
 		return "\nIf it runs with --tls, give --ca the ca.pem in its data folder."
+	case errors.As(err, new(net.Error)):
+		return "\nStart `mayfly up` there, or give --admin another of the cluster's machines."
 	}
 	return ""
 }

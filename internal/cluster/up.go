@@ -177,6 +177,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	r.agent = agent.New(&r.supervisor, control)
 	r.api = admin.New(admin.Config{
 		Control: control, Courier: &r.courier, Shards: &r.shards,
+		Cluster: m.cluster, Stores: m.storeURLs(),
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, MaxWorkers: m.clusterWorkers(),
 		Restored: m.restored,
 	}, m.topology)
@@ -268,7 +269,7 @@ func open(ctx context.Context, api *admin.Server, create bool) bool {
 	for complain := time.Now().Add(complainEvery); ; {
 		var err error
 		if create {
-			err = api.Create(ctx, "", api.Routes...)
+			err = api.CreateNew(ctx, "", api.Routes...)
 			create = err != nil
 		}
 		if err == nil {

@@ -23,16 +23,18 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 )
 
 // Config is what a Server needs.
 type Config struct {
+	Cluster string           // its ID
 	Control *httpjson.Client // reaches every machine's agent and every server's control port
 	Courier catalog.Courier
 	Shards  catalog.Shards // nil to do without
 	Gateway live.Gateway   // for the live page's seat map
+	// Stores has the URLs that the shards are dealt over.
+	Stores []string
 
 	// Routes must exist before the cluster counts as ready.
 	Routes         []string
@@ -79,10 +81,9 @@ func New(cfg Config, t topology.Topology) *Server {
 // SetTopology tells the server that the cluster has changed.
 func (s *Server) SetTopology(t topology.Topology) {
 	cfg := catalog.Config{
-		NodesPerWorker: s.NodesPerWorker, MaxWorkers: s.MaxWorkers,
+		Cluster: s.Cluster, NodesPerWorker: s.NodesPerWorker, MaxWorkers: s.MaxWorkers,
 		ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards,
 	}
-	cfg.HaveRecords = provision.HaveRecords
 	s.cluster.Store(&cluster{t, catalog.NewClient(s.Courier, cfg)})
 }
 
@@ -103,6 +104,8 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	api.HandleFunc("GET /v1/losses", s.getLosses)
 	api.HandleFunc("POST /v1/losses/accept", s.acceptLosses)
 	api.Handle("POST "+InitPath, Init(refuseInit))
+	api.HandleFunc("GET "+OutagePath, s.getOutage)
+	api.HandleFunc("POST "+SafetyPath, s.postSafety)
 	api.Handle("GET /v1/processes", &s.processes)
 	api.Handle("GET /v1/totals", &s.totals)
 	api.Handle("GET /metrics", s.metrics())
@@ -199,6 +202,7 @@ func withProblems(mux *http.ServeMux) http.HandlerFunc {
 // parameters lists the query parameters of the calls that take any.
 var parameters = map[string][]string{
 	"PUT /v1/routes/{route}": {"machine"},
+	"GET " + OutagePath:      {repeatable},
 	"GET /v1/losses":         {repeatable},
 	"GET /v1/processes/{id}/debug/pprof/{profile...}": {"seconds", "debug", "gc"},
 	"GET /v1/live/routes/{route}/sailings":            {"from", "limit"},

@@ -21,6 +21,8 @@ type Routes struct {
 	// Unreachable names the keepers that did not answer. Until others stand in
 	// for them, the nodes of their routes are shown as absent.
 	Unreachable []string `json:"unreachable,omitempty"`
+
+	catalog Route
 }
 
 // A Route is one group, as its keeper last heard of it. It answers GET and PUT
@@ -35,6 +37,9 @@ type Route struct {
 	Serving bool   `json:"serving"`           // the leader has committed in its term, and its writes land
 	Trouble string `json:"trouble,omitempty"` // why the route is not serving
 	Nodes   []Node `json:"nodes"`
+
+	cause  keeper.Cause
+	shards []int
 }
 
 // Absent is the role of a node that no worker runs. The others are mail.Role's.
@@ -66,6 +71,7 @@ type Node struct {
 	BytesToAnswer uint64 `json:"bytes_to_answer,omitempty"` // read before its first answer as leader
 
 	partition string // of its record
+	cause     keeper.Cause
 }
 
 // Processes answers GET /v1/processes.

@@ -3,16 +3,15 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/store"
 )
 
 // A node votes as soon as its log is sound, and does not read its tables. Only the shard knows
@@ -24,6 +23,7 @@ import (
 type doubts struct {
 	unchecked, damaged map[shardPartition]bool
 	silent             []string
+	boots              map[string]store.Boot // of the others; 0 on an outside store
 }
 
 type shardPartition struct{ shard, partition string }
@@ -33,15 +33,10 @@ func placeOf(g group.Group, n group.Node) shardPartition {
 }
 
 func (s *Server) askDoubts(ctx context.Context) doubts {
-	replies, silent := askAll(ctx, s.servers(topology.Store), func(ctx context.Context, addr string) (d shard.Doubts, err error) {
-		err = s.Control.Get(ctx, addr, shard.DoubtsPath, &d)
-		if problem, ok := errors.AsType[*httpjson.Problem](err); ok && problem.Status == http.StatusNotFound {
-			err = nil // an older program
-		}
-		return d, err
-	})
-	d := doubts{map[shardPartition]bool{}, map[shardPartition]bool{}, silent}
+	replies, silent := askAll(ctx, s.servers(topology.Store), call[shard.Doubts](s.Control, http.MethodGet, shard.DoubtsPath, nil))
+	d := doubts{map[shardPartition]bool{}, map[shardPartition]bool{}, silent, map[string]store.Boot{}}
 	for _, r := range replies {
+		d.boots[r.from] = r.value.Boot
 		for _, partition := range r.value.Unchecked {
 			d.unchecked[shardPartition{r.from, partition}] = true
 		}
@@ -111,7 +106,7 @@ func (s *Server) gatherUnproven(ctx context.Context) (u unproven) {
 	listing, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
 	stale := list.Refresh(listing) != nil
-	u = unproven{count(list.Known(catalog.Live)...), count(group.Catalog)}
+	u = unproven{count(list.Known(catalog.Live)...), count(list.Group())}
 	if stale {
 		u.ofRoutes = max(u.ofRoutes, 1)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -27,22 +28,25 @@ import (
 func (s *Server) metrics() http.HandlerFunc {
 	relayed := &view[relay]{gather: s.gatherRelay}
 	counted := &view[unproven]{gather: s.gatherUnproven}
+	served := &view[service]{gather: s.gatherService}
 	return func(w http.ResponseWriter, r *http.Request) {
 		var (
 			totals    Totals
 			summaries []reply[keeper.Summary]
 			others    relay
 			doubted   unproven
+			own       service
 			wg        sync.WaitGroup
 		)
 		wg.Go(func() { totals, _ = s.totals.get(r.Context()) })
 		wg.Go(func() { summaries, _ = s.summaries.get(r.Context()) })
 		wg.Go(func() { others, _ = relayed.get(r.Context()) })
 		wg.Go(func() { doubted, _ = counted.get(r.Context()) })
+		wg.Go(func() { own, _ = served.get(r.Context()) })
 		wg.Wait()
 
-		own := prometheus.NewRegistry()
-		own.MustRegister(prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) {
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) {
 			series(ch).totals(totals)
 			for id, up := range others.up {
 				series(ch).add("server_up", "Whether a shard or gateway answered.", up, "process", id)
@@ -50,9 +54,9 @@ func (s *Server) metrics() http.HandlerFunc {
 			for _, a := range s.avoided(summaries) {
 				series(ch).add("avoided", "Slow or failing parts that the cluster is working round.", 1, "kind", "part", a.Kind, a.Part)
 			}
-			series(ch).keepers(summaries, len(s.servers(topology.Keeper)), doubted)
+			series(ch).keepers(summaries, len(s.servers(topology.Keeper)), doubted, own)
 		}))
-		all := prometheus.Gatherers{own, prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) { return others.families, nil })}
+		all := prometheus.Gatherers{registry, prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) { return others.families, nil })}
 		promhttp.HandlerFor(all, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}).ServeHTTP(w, r)
 	}
 }
@@ -104,7 +108,7 @@ func (ch series) totals(t Totals) {
 	}
 }
 
-func (ch series) keepers(summaries []reply[keeper.Summary], keepers int, doubted unproven) {
+func (ch series) keepers(summaries []reply[keeper.Summary], keepers int, doubted unproven, own service) {
 	var sum keeper.Summary
 	nodes, down, troubled := map[mail.Role]int{}, map[keeper.Cause]int{}, map[keeper.Cause]int{}
 	for _, r := range summaries {
@@ -120,6 +124,7 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int, doubted
 			troubled[cause] += k.Troubled[cause]
 		}
 	}
+	sum.Listed = max(sum.Listed, own.routes)
 	// A keeper that holds no buckets has nothing bad to say, so what no keeper speaks for must count too.
 	down[keeper.Unheard] += max(sum.Listed-sum.Groups, 0)
 	// A node is recovering until its disk is known to hold its record. The keepers may have counted the same ones.
@@ -130,10 +135,12 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int, doubted
 	}
 	sum.CatalogWell = min(sum.CatalogWell, group.Catalog.Size()-doubted.ofCatalog)
 	ch.add("catalog_nodes_unwell", "Nodes of the catalog that no keeper knows to be well.", float64(group.Catalog.Size()-sum.CatalogWell))
+	ch.add("catalog_serving", "Whether the catalog answered a read, and most of its shards take writes.", own.catalog)
+	ch.add("keepers", "Keepers in the cluster.", float64(keepers))
 	ch.add("keepers_unreachable", "Keepers that did not answer.", float64(keepers-len(summaries)))
 	ch.add("launchers_failing", "Launchers that a keeper cannot use.", float64(sum.FailingLaunchers))
 	ch.add("routes", "Routes in the catalog.", float64(sum.Listed))
-	ch.add("routes_serving", "Routes with a leader whose writes commit.", float64(min(sum.Serving, sum.Listed)))
+	ch.add("routes_serving", "Routes with a leader whose writes commit.", float64(min(sum.Serving, sum.Listed-own.unstorable)))
 	ch.add("workers_starting", "Workers launched and not yet heard from.", float64(sum.Starting))
 	ch.add("workers_queued", "Workers wanted and not yet launched.", float64(sum.Queued))
 	for role, n := range nodes {
@@ -145,6 +152,29 @@ func (ch series) keepers(summaries []reply[keeper.Summary], keepers int, doubted
 			ch.add("nodes_troubled", "Nodes with something wrong, whether or not their routes serve.", float64(troubled[cause]), "cause", string(cause))
 		}
 	}
+}
+
+// A service is what this machine finds for itself, since keepers that know of no route report none down.
+type service struct {
+	catalog    float64 // 1 if it serves
+	routes     int
+	unstorable int // routes most of whose shards take no writes, which an idle one does not notice
+}
+
+func (s *Server) gatherService(ctx context.Context) (own service) {
+	asked := make(chan serverStates)
+	go func() { asked <- s.askServers(ctx, topology.Store) }()
+	list := s.cluster.Load().catalog
+	err, shards := list.Refresh(ctx), <-asked
+	if err == nil && shards.canStore(group.Catalog.Shards) {
+		own.catalog = 1
+	}
+	for _, g := range list.Known(catalog.Pending, catalog.Live) {
+		if own.routes++; !shards.canStore(g.Shards) {
+			own.unstorable++
+		}
+	}
+	return own
 }
 
 // A relay is Mayfly's metrics from every gateway and shard, labelled with the

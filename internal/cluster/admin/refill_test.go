@@ -2,9 +2,7 @@ package admin
 
 import (
 	"bytes"
-	"os"
 	"os/exec"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -15,16 +13,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 )
 
-// An operator lets the old disk go, and takes the next, when the runbook's command shows 0.
-func TestTheRunbookCallsADiskRefilledOnlyWhenEveryNodeIsWell(t *testing.T) {
-	runbook, err := os.ReadFile("../../../docs/runbook.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	filter := regexp.MustCompile(`The refill is over when.*\s+curl -s \$A/metrics \| (.*)`).FindSubmatch(runbook)
-	if filter == nil {
-		t.Fatal("the runbook does not say when a refill is over")
-	}
+// Operators' own scripts let the old disk go, and take the next, when this sum is 0.
+func TestTheMetricsShowADiskRefilledOnlyWhenEveryNodeIsWell(t *testing.T) {
+	const sum = `awk '/^mayfly_(nodes.role="(recovering|absent)"|nodes_troubled|routes_down|catalog_nodes_unwell|keepers_unreachable)/ {n += $2} END {print n}'`
 	for name, test := range map[string]struct {
 		role                  mail.Role
 		down, troubled        keeper.Cause
@@ -52,14 +43,14 @@ func TestTheRunbookCallsADiskRefilledOnlyWhenEveryNodeIsWell(t *testing.T) {
 		summary.Nodes[test.role]++
 		registry := prometheus.NewRegistry()
 		registry.MustRegister(prometheus.CollectorFunc(func(ch chan<- prometheus.Metric) {
-			series(ch).keepers([]reply[keeper.Summary]{{value: summary}}, 1+test.silentKeepers, test.doubted)
+			series(ch).keepers([]reply[keeper.Summary]{{value: summary}}, 1+test.silentKeepers, test.doubted, service{})
 		}))
 		families, _ := registry.Gather()
 		var metrics bytes.Buffer
 		for _, f := range families {
 			expfmt.MetricFamilyToText(&metrics, f)
 		}
-		cmd := exec.CommandContext(t.Context(), "sh", "-c", string(filter[1]))
+		cmd := exec.CommandContext(t.Context(), "sh", "-c", sum)
 		cmd.Stdin = &metrics
 		out, err := cmd.Output()
 		shown := strings.Fields(string(out))

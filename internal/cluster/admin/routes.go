@@ -16,7 +16,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/shard"
 )
 
 // catalogPatience is how long the list of routes waits for the catalog. The
@@ -47,7 +46,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	if !ok {
 		list = unstaffed(group.Catalog)
 	}
-	if !list.Serving {
+	if view.catalog = list; !list.Serving {
 		view.Trouble = "the catalog of routes is not serving: " + list.Trouble
 	}
 	summaries, _ := s.summaries.get(ctx)
@@ -65,20 +64,9 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 func (s *Server) askShards(ctx context.Context) (troubles []string) {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
-	replies, _ := askAll(ctx, s.servers(topology.Store), func(ctx context.Context, addr string) (string, error) {
-		var counters shard.Counters
-		err := s.Control.Get(ctx, addr, shard.CountersPath, &counters)
-		if problem, ok := errors.AsType[*httpjson.Problem](err); ok && problem.Code == shard.CodeStaysDown {
-			return " stays down: " + problem.Detail, nil
-		}
-		if counters.Trouble != "" {
-			return ": " + counters.Trouble, nil
-		}
-		return "", err
-	})
-	for _, r := range replies {
-		if r.value != "" {
-			troubles = append(troubles, r.from+r.value)
+	for _, state := range s.askServers(ctx, topology.Store)[topology.Store] {
+		if state.trouble != "" {
+			troubles = append(troubles, state.trouble)
 		}
 	}
 	return troubles
@@ -106,7 +94,7 @@ func (s *Server) askKeepers(ctx context.Context, name string) (routes map[group.
 }
 
 func describe(g keeper.GroupView, hosts map[string]string) Route {
-	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g)}
+	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Term: g.Term, Leader: int(g.Leader), Serving: g.Serving, Trouble: routeTrouble(g), cause: g.Cause, shards: g.Shards}
 	for _, n := range g.Nodes {
 		var trouble string
 		if !g.Serving || n.Cause.Abnormal() {
@@ -118,7 +106,7 @@ func describe(g keeper.GroupView, hosts map[string]string) Route {
 			Worker: n.Worker, StoreShard: topology.ID(topology.Store, n.Shard), Trouble: cmp.Or(trouble, n.LastPanic), Newest: n.Newest,
 			Host: hosts[n.Worker], AgeMS: n.Age.Milliseconds(), LifeMS: n.Life.Milliseconds(), Commit: n.Commit, Overdue: n.Overdue,
 			BytesWritten: n.BytesWritten, BytesLogged: n.BytesLogged, BytesToVote: n.BytesToVote, BytesToAnswer: n.BytesToAnswer,
-			partition: g.Partition(n.Node),
+			partition: g.Partition(n.Node), cause: n.Cause,
 		})
 	}
 	return r
@@ -135,7 +123,7 @@ func (s *Server) describeListed(g group.Group) Route {
 
 // unstaffed describes a group that no keeper has spoken for.
 func unstaffed(g group.Group) Route {
-	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Trouble: unreported}
+	r := Route{Route: g.Name, ID: g.ID.String(), Machine: g.Machine, Version: g.Version, Trouble: unreported, shards: g.Shards}
 	for _, n := range g.Nodes() {
 		r.Nodes = append(r.Nodes, Node{Node: int(n), Role: Absent, StoreShard: topology.ID(topology.Store, g.Shard(n))})
 	}
@@ -175,6 +163,13 @@ func (s *Server) findRoute(ctx context.Context, name string) (Route, error) {
 		return Route{}, err
 	}
 	return s.describeListed(g), nil
+}
+
+// Entries returns the catalog's entries as of now.
+func (s *Server) Entries(ctx context.Context) ([]catalog.Entry, error) {
+	list := s.cluster.Load().catalog
+	err := list.Refresh(ctx)
+	return list.Entries(), err
 }
 
 // ServeCopies answers with the entries in the shards' copies of the catalog, since a
@@ -258,7 +253,16 @@ func (s *Server) delete(ctx context.Context, route string) error {
 // Create creates those of the routes that are missing, for a state machine or else for
 // the cluster's first. It does not wait for their workers. After an error, call it again.
 func (s *Server) Create(ctx context.Context, machine string, routes ...string) error {
-	if err := s.cluster.Load().catalog.Create(ctx, machine, routes, s.Replicas); err != nil {
+	return s.create(ctx, s.cluster.Load().catalog.Create, machine, routes)
+}
+
+// CreateNew is Create, but leaves out the routes that have been deleted.
+func (s *Server) CreateNew(ctx context.Context, machine string, routes ...string) error {
+	return s.create(ctx, s.cluster.Load().catalog.CreateNew, machine, routes)
+}
+
+func (s *Server) create(ctx context.Context, create func(context.Context, string, []string, int) error, machine string, routes []string) error {
+	if err := create(ctx, machine, routes, s.Replicas); err != nil {
 		return err
 	}
 	s.catalogChanged()

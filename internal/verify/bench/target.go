@@ -81,6 +81,12 @@ func (t *Target) Ask(ctx context.Context, method, path string, in, out any) erro
 	return nil
 }
 
+// Safety puts a question to the cluster. The answer may take as long as a scrub.
+func (t *Target) Safety(ctx context.Context, q admin.Question) (answer admin.Safety, err error) {
+	err = t.admin.Do(ctx, "POST", t.Admin, admin.SafetyPath, q, &answer)
+	return answer, err
+}
+
 // View returns the routes and their nodes.
 func (t *Target) View(ctx context.Context) ([]admin.Route, error) {
 	var view admin.Routes

@@ -1,7 +1,9 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/bench"
 	"github.com/ferrybook/mayfly/store/diskstore"
 )
 
@@ -36,7 +39,24 @@ func (t *trial) expendable() []admin.Process {
 	if n == 0 {
 		t.do(func() error { return skip("a route with one node cannot lose a disk") })
 	}
-	return some(t.rng, shards, n)
+	chosen := some(t.rng, shards, n)
+	t.do(func() error { return t.safeToDestroy(ids(chosen)) })
+	return chosen
+}
+
+// safeToDestroy waits for the word that an operator would, so that the trial tests that too.
+func (t *trial) safeToDestroy(shards []string) error {
+	ctx, cancel := context.WithTimeout(t.ctx, rebuild)
+	defer cancel()
+	var last admin.Safety
+	for ; ctx.Err() == nil; bench.Sleep(ctx, time.Second) {
+		if answer, err := t.target.Safety(ctx, admin.Question{Action: admin.Destroy, Targets: shards}); answer.Safe {
+			return nil
+		} else if err == nil {
+			last = answer
+		}
+	}
+	return cmp.Or(t.ctx.Err(), fmt.Errorf("%w in %v: %s", errBroken, rebuild, last.Reason))
 }
 
 // offline kills the shards, and changes each one's folder while they stay dead.

@@ -3,8 +3,43 @@ package guards
 // The guards of the operator's commands.
 var adminGuards = []guard{
 	{
+		name:    "safe-to-destroy-no-predecessor",
+		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		symptom: `has a predecessor: it is called safe`,
+	},
+	{
+		name:    "safe-to-counts-only-trusted-records",
+		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		symptom: `is suspect.*: it is called safe`,
+	},
+	{
+		name:    "safe-to-counts-no-record-read-before-a-restart",
+		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		symptom: `has restarted since.*: it is called safe`,
+	},
+	{
+		name:    "safe-to-counts-no-damaged-record",
+		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		symptom: `has lost a table.*: it is called safe`,
+	},
+	{
+		name:    "safe-to-counts-no-scrub-of-another-boot",
+		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		symptom: `restarted during the scrub.*: it is called safe`,
+	},
+	{
+		name:    "safe-to-keeps-a-majority",
+		test:    test{"internal/cluster/admin", "TestWhatIsSafeToTakeAway"},
+		symptom: `two are dead.*: it is called safe`,
+	},
+	{
+		name:    "safe-to-destroy-only-after-a-scrub",
+		test:    test{"e2e", "TestTheLastGoodCopiesAreNotSafeToDestroy"},
+		symptom: `has lost a table, and yet`,
+	},
+	{
 		name: "disk-in-doubt-its-nodes-count-as-recovering",
-		test: test{"internal/cluster/admin", "TestTheRunbookCallsADiskRefilledOnlyWhenEveryNodeIsWell"},
+		test: test{"internal/cluster/admin", "TestTheMetricsShowADiskRefilledOnlyWhenEveryNodeIsWell"},
 	},
 	{
 		name: "disk-in-doubt-no-files-are-deleted-on-its-strength",

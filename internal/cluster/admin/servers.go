@@ -1,0 +1,116 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/protocol"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/mailbox/mailserver"
+)
+
+// A serverState is what a server has just said of itself.
+type serverState struct {
+	topology.Server
+	answered bool
+	working  bool   // it can do its part
+	trouble  string // a sentence that begins with its ID, if anything is wrong
+	remedy   string // for that
+	capacity int    // of a launcher
+}
+
+// serverStates has the servers of each kind that was asked, by number.
+type serverStates map[topology.Kind][]serverState
+
+// askServers asks every server of some kinds at once.
+func (s *Server) askServers(ctx context.Context, kinds ...topology.Kind) serverStates {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	states, t := serverStates{}, s.Topology()
+	var wg sync.WaitGroup
+	for _, k := range kinds {
+		ofKind := make([]serverState, len(t.Servers[k]))
+		for n, server := range t.Servers[k] {
+			wg.Go(func() { ofKind[n] = s.askServer(ctx, server) })
+		}
+		states[k] = ofKind
+	}
+	wg.Wait()
+	return states
+}
+
+func (s *Server) askServer(ctx context.Context, server topology.Server) serverState {
+	state := serverState{Server: server, answered: true, working: true}
+	var err error
+	switch server.Kind {
+	case topology.Store:
+		var counters shard.Counters
+		err = s.Control.Get(ctx, server.Control, shard.CountersPath, &counters)
+		state.trouble, state.working = counters.Trouble, !counters.Unwritable
+		if counters.Unwritable {
+			state.remedy = mendShards
+		}
+	case topology.Launcher:
+		var stats platform.Stats
+		stats, err = platform.At(s.Control, server.Address).Stats(ctx)
+		state.trouble, state.remedy, state.working, state.capacity = stats.Trouble, stats.Remedy, !stats.Unusable, stats.Capacity
+	case topology.Mailbox:
+		err = s.Control.Get(ctx, server.Control, mailserver.StatsPath, nil)
+	case topology.Keeper:
+		_, err = s.keepers.Summary(ctx, server.Control)
+	case topology.Gateway:
+		err = s.Control.Get(ctx, server.Control, "/metrics", nil)
+	}
+	switch problem, refused := errors.AsType[*httpjson.Problem](err); {
+	case refused && problem.Code == shard.CodeStaysDown:
+		state.trouble = server.ID() + " stays down: " + problem.Detail
+		state.remedy = "give a shard that stays down the machines or the disk that it asks for, and never empty it (\"A shard stays down\" in the runbook)"
+	case refused || errors.As(err, new(*protocol.MismatchError)):
+		state.trouble = fmt.Sprintf("%s on %s does not work with this machine: %v", server.ID(), server.Host, err)
+		state.remedy = "give every machine the same release of `mayfly`, cluster file and secret"
+	case err != nil:
+		state.answered = false
+	case state.trouble != "":
+		state.trouble = server.ID() + ": " + state.trouble
+	}
+	state.working = state.working && err == nil
+	return state
+}
+
+// works reports whether a shard can take writes. One that the cluster file lacks cannot.
+func (states serverStates) works(shard int) bool {
+	return shard < len(states[topology.Store]) && states[topology.Store][shard].working
+}
+
+// whyNot says why a shard does not work.
+func (states serverStates) whyNot(shard int) string {
+	id := topology.ID(topology.Store, shard)
+	if shard >= len(states[topology.Store]) {
+		return id + " is not in this machine's cluster file"
+	}
+	state := states[topology.Store][shard]
+	return cmp.Or(state.trouble, id+" on "+state.Host+" does not answer")
+}
+
+// canStore reports whether a majority of a group's shards work.
+func (states serverStates) canStore(shards []int) bool {
+	working := 0
+	for _, n := range shards {
+		if states.works(n) {
+			working++
+		}
+	}
+	return working > len(shards)/2
+}
+
+// noneWorks reports whether the cluster has servers of a kind, and none that works.
+func (states serverStates) noneWorks(k topology.Kind) bool {
+	return len(states[k]) > 0 && !slices.ContainsFunc(states[k], func(s serverState) bool { return s.working })
+}
