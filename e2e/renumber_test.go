@@ -88,6 +88,38 @@ func TestARunningClusterIgnoresAFileThatDropsOrMovesShards(t *testing.T) {
 	}
 }
 
+func TestAStoppedShardStaysInTheFileWhileItHasRecords(t *testing.T) {
+	t.Parallel()
+	r := newRoster(t)
+	machines, route := r.foundSix()
+	c := machines[0]
+	shards := func() int { return len(must(datadir.ReadCard(c.Dir)).ShardHosts) }
+
+	t.Log("a machine does not start with a file that swaps two running shards")
+	machines[4].Kill()
+	r.list(0, 1, 3, 2, 4, 5)
+	machines[4].refuses("it is running on "+r.host(2), "--cluster", r.file(), "--machine", r.host(4))
+
+	t.Log("two stopped ones are swapped, and then one is dropped")
+	machines[5].Kill()
+	r.list(0, 1, 2, 3, 5, 4)
+	c.says("and has records")
+	r.list(0, 1, 2, 3, 4)
+	c.says("store-5, which is on " + r.host(5) + " and has records")
+	machines[4].refuses("and has records", "--cluster", r.file(), "--machine", r.host(4))
+	if shards() != 6 {
+		t.Fatal("the file has been taken up")
+	}
+	c.seatIsTaken(route)
+
+	t.Log("it can go once it has none")
+	for _, listed := range get[admin.Routes](c, "/v1/routes").Routes {
+		check(t, c.admin("DELETE", "/v1/routes/"+listed.Route, nil, nil))
+	}
+	eventually(t, "the file is taken up", func() bool { return shards() == 5 })
+	check(t, machines[4].Restart(deadline(t)))
+}
+
 func TestAStartWithAFileThatDropsOrMovesShardsLosesNothing(t *testing.T) {
 	t.Parallel()
 	r := newRoster(t)
@@ -102,14 +134,11 @@ func TestAStartWithAFileThatDropsOrMovesShardsLosesNothing(t *testing.T) {
 		machines[i].refuses("this machine would not run it", "--cluster", r.file(), "--machine", r.host(i))
 	}
 
-	t.Log("one is dropped, and the route waits for it, as for any shard after all have stopped")
-	machines = r.run(0, 1, 2, 3, 4)
-	eventually(t, "the route names the shard", func() bool {
-		var now admin.Route
-		err := machines[0].admin("GET", "/v1/routes/"+route, nil, &now)
-		return err == nil && !now.Serving && strings.Contains(now.Trouble, "store-5 does not answer")
-	})
-	killAll(machines)
+	t.Log("one is dropped, and none starts")
+	r.list(0, 1, 2, 3, 4)
+	for i := range 5 {
+		machines[i].refuses("store-5, which is on "+r.host(5)+" and has records", "--cluster", r.file(), "--machine", r.host(i))
+	}
 
 	t.Log("three are replaced, and what they held waits for them")
 	machines = r.run(0, 1, 6, 7, 8, 5)

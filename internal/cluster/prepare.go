@@ -59,6 +59,9 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	if err := m.recallCluster(ctx); err != nil {
 		return err
 	}
+	if err := m.checkShardList(ctx); err != nil {
+		return err
+	}
 	if err := m.checkFunctions(ctx); err != nil {
 		return fmt.Errorf("--lambda: %w", err)
 	}

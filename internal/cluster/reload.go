@@ -60,6 +60,9 @@ func (r *running) reload(ctx context.Context) (err error) {
 	if err := r.checkNoShardIsLeft(ctx, next.topology); err != nil {
 		return err
 	}
+	if err := r.checkNoRecordIsLeft(ctx, next.topology); err != nil {
+		return err
+	}
 	if err := next.checkNoDiskIsLeft(); err != nil {
 		return err
 	}
@@ -92,7 +95,7 @@ func (r *running) checkNoShardIsLeft(ctx context.Context, next topology.Topology
 			if err != nil {
 				return nil
 			}
-			return fmt.Errorf("%s is running on %s, and the cluster would go on without its records: keep the machines with shards in their order and at their counts, and stop one before you take it out", s.ID(), s.Host)
+			return fmt.Errorf("%s is running on %s, and the cluster would go on without its records: keep the machines with shards in their order and at their counts, and stop one before you replace it", s.ID(), s.Host)
 		})
 	}
 	return probes.Wait()
