@@ -37,9 +37,9 @@ func CheckRoom(surveys []provision.Inventory, free map[int]int64) error {
 	return nil
 }
 
-// stepSuccessions takes one step for each of some pending successors, whichever its entry calls for. A keeper keeps
+// StepSuccessions takes one step for each of some pending successors, whichever its entry calls for. A keeper keeps
 // nothing between steps, so any keeper can take the next, and several can take the same. restored is as in Config.
-func stepSuccessions(ctx context.Context, c *catalog.Client, shards store.Shards, restored int64, successors []group.Group) error {
+func StepSuccessions(ctx context.Context, c *catalog.Client, shards store.Shards, restored int64, successors []group.Group) error {
 	seen := seeShards(ctx, shards, shardsOf(catalog.WithRecords(entriesOf(c.Entries(), successors)))) // as in erase
 	snapshot, err := c.Snapshot(ctx)
 	if err != nil {
@@ -113,7 +113,7 @@ func (j *catalogJobs) succeed(ctx context.Context, b *backlog) error {
 		if len(batch) == 0 {
 			continue
 		}
-		failure := stepSuccessions(ctx, j.catalog, j.shards, j.restored, batch)
+		failure := StepSuccessions(ctx, j.catalog, j.shards, j.restored, batch)
 		for _, g := range batch {
 			j.inHand.Delete(g.ID)
 		}

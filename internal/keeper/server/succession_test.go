@@ -14,7 +14,7 @@ import (
 
 // step takes one step of the route's succession, as a keeper would that has just started.
 func (b birth) step() error {
-	return stepSuccessions(b.Context(), b.client, b.disks.shards, 0, []group.Group{b.entry("route").Group})
+	return StepSuccessions(b.Context(), b.client, b.disks.shards, 0, []group.Group{b.entry("route").Group})
 }
 
 // finish returns the route's entry once its succession is over.
@@ -106,7 +106,7 @@ func atEachCall(t *testing.T, happen func(*lateKeeper) (check func())) {
 				}
 			}
 			for range 2 {
-				stepSuccessions(t.Context(), l.keeper, l, 0, l.keeper.Known(catalog.Pending))
+				StepSuccessions(t.Context(), l.keeper, l, 0, l.keeper.Known(catalog.Pending))
 			}
 			synctest.Wait()
 			if ended = check == nil; !ended {
