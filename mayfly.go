@@ -96,6 +96,11 @@ type Tx = interface {
 	// rests on a time that has passed on the clock but not in the log, the log
 	// is brought up to date and the query is run again.
 	Reached(t int64) bool
+	// Deadline returns when a lease or a timeout that was to end at t does end. That is t,
+	// unless the clock has leapt over t with nothing to confirm it, as across a lone
+	// machine's reboot: the lease then lasts for the rest of its time. Set one to
+	// Deadline(Now()+length), and test it with Reached(Deadline(t)).
+	Deadline(t int64) int64
 
 	// Get returns the value of one of the scope's keys.
 	Get(key string) (value []byte, ok bool)

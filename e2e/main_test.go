@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -110,7 +111,7 @@ func begin(t *testing.T, o spawn.Options) cluster {
 
 func beginIn(t *testing.T, dir string, o spawn.Options) cluster {
 	t.Helper()
-	o.Program, o.Dir = program("mayfly"), dir
+	o.Program, o.Dir = cmp.Or(o.Program, program("mayfly")), dir
 	c, err := spawn.Begin(o)
 	check(t, err)
 	t.Cleanup(func() {

@@ -26,7 +26,7 @@ func (locks) Apply(tx mayfly.Tx, command []byte) []byte {
 	case holder != "" && holder != owner:
 		return []byte("held by " + holder)
 	case verb == "acquire" && lease > 0:
-		tx.Put("lease", fmt.Appendln(nil, owner, tx.Now()+int64(lease)))
+		tx.Put("lease", fmt.Appendln(nil, owner, tx.Deadline(tx.Now()+int64(lease))))
 		// The index only grows, so what the lock guards can turn old owners away.
 		return fmt.Append(nil, "acquired with token ", tx.Index())
 	case verb == "release":
@@ -47,7 +47,7 @@ func (locks) Query(tx mayfly.Tx, _ []byte) []byte {
 func holder(tx mayfly.Tx) (owner string) {
 	var expires int64
 	lease, _ := tx.Get("lease")
-	if _, err := fmt.Sscan(string(lease), &owner, &expires); err != nil || tx.Reached(expires) {
+	if _, err := fmt.Sscan(string(lease), &owner, &expires); err != nil || tx.Reached(tx.Deadline(expires)) {
 		return ""
 	}
 	return owner

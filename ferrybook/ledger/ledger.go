@@ -9,7 +9,8 @@
 //
 // A hold expires by logged time alone. Nothing is written when it does: whoever
 // next loads the seats or the booking compares its expiry with the log's time,
-// which is the same on every node and never runs backwards.
+// which is the same on every node and never runs backwards. If the clock has leapt
+// over the expiry with nothing to confirm it, Tx.Deadline says when it is instead.
 package ledger
 
 import (
@@ -37,6 +38,10 @@ func (Ledger) Name() string { return Name }
 
 // Versions returns the versions that the ledger has. From version 2 on, a booking's name has a mark.
 func (Ledger) Versions() (oldest, newest int) { return 1, 2 }
+
+// LeastVersion has every route raised to version 2 before its next command. A name with no mark
+// could be given out again, so version 1 is only for replaying old logs: see journal/ledger-version-1.md.
+func (Ledger) LeastVersion() int { return 2 }
 
 // Apply carries out a write.
 func (Ledger) Apply(tx mayfly.Tx, command []byte) []byte { return answer(tx, command, true) }
@@ -101,6 +106,7 @@ func hold(tx mayfly.Tx, c Command) (Booking, Code) {
 		return Booking{}, SeatTaken
 	}
 	b := newBooking(c, wanted, tx.Index(), tx.Now())
+	b.ExpiresAt = tx.Deadline(b.ExpiresAt)
 	//guard:bookings-name-has-mark false
 	if tx.Version() >= 2 {
 		b.Name += markSeparator + mark(c, tx.Now())
@@ -133,7 +139,7 @@ func change(tx mayfly.Tx, c Command) (Booking, Code) {
 	case c.Op == Refund && before.State == Sold:
 		after.State = Refunded
 	case c.Op == Extend && before.State == Held:
-		after.ExpiresAt = max(before.ExpiresAt, tx.Now()+c.TTL)
+		after.ExpiresAt = max(tx.Deadline(before.ExpiresAt), tx.Deadline(tx.Now()+c.TTL))
 	default:
 		return before, WrongState
 	}
@@ -183,7 +189,7 @@ func loadSeats(tx mayfly.Tx) (seats, Code) {
 	if !ok {
 		return seats{}, NoSuchSailing
 	}
-	s, ok := decodeSeats(value, tx.Reached)
+	s, ok := decodeSeats(value, tx)
 	if !ok {
 		return seats{}, Damaged
 	}
@@ -200,7 +206,7 @@ func loadBooking(tx mayfly.Tx, name string) (Booking, Code) {
 	if finish(&r) != nil || len(b.Seats) == 0 {
 		return Booking{}, Damaged
 	}
-	if b.State == Held && tx.Reached(b.ExpiresAt) {
+	if b.State == Held && tx.Reached(tx.Deadline(b.ExpiresAt)) {
 		b.State = Expired
 	}
 	return b, OK

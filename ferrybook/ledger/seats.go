@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 )
 
@@ -134,26 +135,33 @@ func newSeats(capacity int) seats {
 // decodeSeats returns a view of value as it stands at logged time, with the
 // seats of expired holds free. Expiry is written back only along with some
 // other change, so it costs no timer and no entry of its own.
-func decodeSeats(value []byte, reached func(int64) bool) (s seats, ok bool) {
+func decodeSeats(value []byte, tx mayfly.Tx) (s seats, ok bool) {
 	r := codec.NewReader(value)
 	s.SeatMap = readSeatMap(&r)
 	s.leases = value[len(value)-r.Len():]
 	if r.Err() != nil || len(s.leases)%leaseSize != 0 {
 		return seats{}, false
 	}
-	if s.leases.len() == 0 || !reached(s.leases.at(0).expiresAt()) {
+	if s.leases.len() == 0 || !tx.Reached(s.leases.at(0).expiresAt()) {
 		return s, true
 	}
-	expired := sort.Search(s.leases.len(), func(i int) bool { return !reached(s.leases.at(i).expiresAt()) })
+	passed := sort.Search(s.leases.len(), func(i int) bool { return !tx.Reached(s.leases.at(i).expiresAt()) })
 	s.held = slices.Clone(s.held)
-	for i := range expired {
-		seat := s.leases.at(i).seat()
-		if !s.exists(seat) {
+	var putOff leases // by a leap of the clock
+	for i := range passed {
+		switch l := s.leases.at(i); {
+		case !s.exists(l.seat()):
 			return seats{}, false
+			//guard:unconfirmed-leap-frees-no-seat true
+		case tx.Reached(tx.Deadline(l.expiresAt())):
+			s.held.unset(l.seat())
+		default:
+			putOff = binary.BigEndian.AppendUint64(putOff, uint64(l))
 		}
-		s.held.unset(seat)
 	}
-	s.leases = s.leases[expired*leaseSize:]
+	if s.leases = s.leases[passed*leaseSize:]; putOff != nil {
+		s.leases = append(putOff, s.leases...)
+	}
 	return s, true
 }
 

@@ -79,6 +79,7 @@ type proposer struct {
 
 	version       uint32 // of the state machine, for the next entry
 	tickDue       bool   // an entry is wanted even if there is no write
+	anchorDue     bool   // or at least one with an anchor, and no stamp
 	awaitingClock bool   // the next entry waits for the time to be known
 	awaitingState bool   // or for the state to catch up, or to make room
 	hurry         bool   // see shortHanded
@@ -271,7 +272,8 @@ func (l *leader) stateReady() bool {
 
 // propose runs the writes that wait, and logs those that got through as one entry.
 func (l *leader) propose() {
-	if len(l.next) == 0 && !l.tickDue || l.transferred() {
+	stamped := len(l.next) > 0 || l.tickDue
+	if !stamped && !l.anchorDue || l.transferred() {
 		return
 	}
 	l.awaitingState = !l.stateReady()
@@ -287,16 +289,20 @@ func (l *leader) propose() {
 		return
 	}
 	draft, began := l.applier.state.Draft(timestamp, l.version), l.job.Loop.Worked()
+	if !stamped {
+		draft.Stamp = 0
+	}
+	l.anchor(&draft.Batch, timestamp)
 	e := &execution{before: l.applier.state.Index()}
-	if floor := l.floor(); floor != 0 {
+	if floor := l.floor(); floor != 0 && stamped {
 		l.node.reached("the index leaps")
 		draft.Leap(floor)
-	} else if e = l.execute(&draft); len(e.writes) == 0 && !l.tickDue {
+	} else if e = l.execute(&draft); len(e.writes) == 0 && !l.tickDue && stamped {
 		return
 	}
 	e.written = l.applier.state.Written()
 	batch := draft.Close(l.term)
-	l.hearsay.since = cmp.Or(l.hearsay.since, l.applier.state.At())
+	l.hearsay.since = cmp.Or(l.hearsay.since, max(timestamp, l.applier.state.At()))
 	e.logIndex, e.commands, e.reads = l.log.Head().Last+1, batch.Commands, l.readIndex.cover()
 	if e.logIndex != l.applier.state.LogIndex() {
 		panic(fmt.Sprintf("the state is at position %d, and its entry would be logged at %d", l.applier.state.LogIndex(), e.logIndex))
@@ -305,7 +311,7 @@ func (l *leader) propose() {
 	l.applier.spent(began)
 
 	l.work += entryWork
-	l.tickDue, l.last = false, l.now()
+	l.tickDue, l.anchorDue, l.last = false, false, l.now()
 	//guard:entries-are-paced 0
 	l.pace = l.paceAfter(len(e.writes))
 	if len(l.next) > 0 && !l.executing.Waiting() {
@@ -442,7 +448,9 @@ func (l *leader) progress() {
 
 func (l *leader) maintain() {
 	if now, ok := l.loggedTime(); ok && l.applier.state.LogIndex() >= l.termStart {
-		l.applier.state.Maintain(now)
+		confirmed, _ := l.confirmedTime(now)
+		//guard:unconfirmed-leap-trims-nothing-before-it-is-logged min(now, confirmed) => max(now, confirmed)
+		l.applier.state.Maintain(min(now, confirmed))
 	}
 }
 
@@ -523,6 +531,7 @@ func (l *leader) tick() {
 	l.hearsay.retry()
 	//guard:idle-group-logs-time-that-runs-on skip
 	l.keepTimeLogged()
+	l.keepAnchored()
 	l.weigh()
 	// Followers can commit without the leader's shard. But the leader could take no
 	// snapshot, and would in the end refuse every write.

@@ -36,6 +36,7 @@ type route struct {
 	index, first uint64
 	version      int
 	now          int64
+	timeline     state.Timeline
 	scopes       map[string]*scope
 	listed       map[string][]byte
 	history      []state.Decision
@@ -65,6 +66,16 @@ func (c *Cluster) Pass(ms int64) {
 	for _, r := range c.routes {
 		r.index, r.now = r.index+1, r.now+ms
 	}
+}
+
+// Leap is Pass for time that nothing confirms.
+func (c *Cluster) Leap(ms int64) {
+	c.mu.Lock()
+	for _, r := range c.routes {
+		r.timeline = r.timeline.After(state.Batch{ClockLeap: state.ClockLeap{From: r.now, To: r.now + ms}}, r.now)
+	}
+	c.mu.Unlock()
+	c.Pass(ms)
 }
 
 // Upgrade raises every route to the ledger's newest version.
@@ -192,6 +203,7 @@ func (t *tx) Index() uint64                { return t.route.index }
 func (t *tx) Version() int                 { return t.route.version }
 func (t *tx) Now() int64                   { return t.route.now }
 func (t *tx) Reached(at int64) bool        { return t.route.now >= at }
+func (t *tx) Deadline(at int64) int64      { return t.route.timeline.Deadline(at) }
 func (t *tx) Put(key string, value []byte) { t.scope.values[key] = value }
 func (t *tx) Delete(key string)            { delete(t.scope.values, key) }
 func (t *tx) Keep()                        { t.scope.kept[t.route.index] = t.body }

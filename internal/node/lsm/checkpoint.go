@@ -15,7 +15,7 @@ import (
 // prepared meanwhile, so a flush never waits for a merge's reads, nor does a
 // stream of flushes starve the merges.
 type upkeep struct {
-	now       int64 // the group's time, as of the last Maintain
+	now       int64 // the running time, as of the last Maintain
 	writing   bool
 	owed      bool          // a flush is due, and waits for the entry's end
 	nextFlush time.Duration // see limits.pause
@@ -31,13 +31,16 @@ type upkeep struct {
 func (t *Tree) Advance(p Progress, size int) {
 	a := t.active
 	a.progress, a.logged, a.midway = p, a.logged+size, false
+	if a.since == 0 && len(a.history)+a.passed > 0 {
+		a.since = p.At - p.Timeline.Skipped
+	}
 	if t.owed {
 		t.Maintain(t.now)
 	}
 }
 
-// Maintain starts what upkeep is due, and carries on while more is. now is the
-// group's time.
+// Maintain starts what upkeep is due, and carries on while more is. now is the running
+// time, by which the history ages: the group's, less every leap of the clock that nothing confirmed.
 func (t *Tree) Maintain(now int64) {
 	if t.now, t.owed = now, false; !t.Ready() {
 		return
@@ -98,8 +101,8 @@ func (t *Tree) flushSize() int {
 func (t *Tree) swollen() bool { return t.active.size >= t.flushSize()*amplification || t.Full() }
 
 func (t *Tree) flushDue() bool {
-	a, retention := t.active, t.cfg.Retention.Milliseconds()
-	stale := len(a.history) > 0 && retention > 0 && t.now-a.history[0].at >= retention/4
+	a, retention := t.active, t.cfg.Retention
+	stale := a.since != 0 && retention > 0 && t.now-a.since >= min(retention/4, maxStale).Milliseconds()
 	laborious := a.read >= replayBytes || len(a.history)+a.passed >= replayCommands
 	return a.logged >= t.flushSize() || a.logged > 0 && (stale || laborious) || t.swollen() || t.trimDue()
 }
@@ -133,6 +136,9 @@ func (t *Tree) checkpoint(f *flush) {
 	if f != nil {
 		t.bury(m, f.changes.retired)
 		f.install(m)
+		if len(f.changes.retired) > 0 && !t.manifest.hasDead() {
+			m.buried = m.lastNoted()
+		}
 		//guard:flush-trims-only-history-whose-rows-it-has insert m.trim(t.active.salvaged)
 		tables, history = f.tables, f.history
 	}

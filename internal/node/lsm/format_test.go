@@ -31,7 +31,7 @@ func samplePlain(n int) []byte {
 }
 
 var sampleManifest = &manifest{
-	Progress: Progress{9, 2, 30, 1_800_000_000_000, 3},
+	Progress: Progress{LogIndex: 9, Term: 2, Index: 30, At: 1_800_000_000_000, Version: 3},
 	trimmed:  4,
 	runs: []run{{level: 1, role: input, floor: []byte("b"), tables: []table{
 		{state.TableID{Maker: 7, Serial: 5, Pieces: 2}, []byte("a"), []byte("c"), 100, 60, 10, false},

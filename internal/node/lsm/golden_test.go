@@ -56,7 +56,13 @@ func TestFormatOfPlainBytes(t *testing.T) {
 	indexes.Pin(g, "an index with no filter", &index{lasts: lasts})
 
 	g.Unwritten("lsm.manifest.parts", "lsm.manifest.stored", "lsm.table.history")
-	golden.Format[*manifest]{Encode: (*manifest).encode, Decode: decodeManifest}.Pin(g, "a manifest", pinnedManifest())
+	manifests := golden.Format[*manifest]{Encode: (*manifest).encode, Decode: decodeManifest}
+	manifests.Pin(g, "a manifest", pinnedManifest())
+	extended := pinnedManifest()
+	extended.buried, extended.Timeline = 2000, state.Timeline{
+		Anchor: state.Anchor{Boot: 0xc1c2c3c4c5c6c7c9, Uptime: 70_000, Time: 9000}, Leaps: []state.ClockLeap{{From: 1000, To: 8000}}, Skipped: 7500, Awaited: 12_000,
+	}
+	manifests.Pin(g, "a manifest with a timeline", extended)
 
 	series := &bundle{[]volume{{state.TableID{Maker: 8, Serial: 1, Pieces: 2}, 1000, 5000, 4}, {state.TableID{Maker: 8, Serial: 2, Pieces: 3}, 3000, 9000, 40}}}
 	name := state.TableID{Maker: 8, Serial: 0x8000_0002, Pieces: 1}

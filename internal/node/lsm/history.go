@@ -16,7 +16,7 @@ type note struct {
 
 func indexKey(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
 
-// Note appends to the history. Indexes ascend, and times never descend.
+// Note appends to the history. Indexes ascend, and running times never descend.
 func (t *Tree) Note(index uint64, at int64, data []byte) {
 	t.active.history = append(t.active.history, note{index, at, data})
 	t.active.size += len(data) + rowOverhead
@@ -27,11 +27,18 @@ func (t *Tree) Note(index uint64, at int64, data []byte) {
 func (t *Tree) Trimmed() uint64 { return t.manifest.trimmed }
 
 // LastStored returns the last index in the newest snapshot's history, even if that has been given up, or 0.
-func (t *Tree) LastStored() uint64 {
-	if v := t.manifest.volumes; len(v) > 0 {
+func (t *Tree) LastStored() uint64 { return t.manifest.lastNoted() }
+
+func (m *manifest) lastNoted() uint64 {
+	if v := m.volumes; len(v) > 0 {
 		return v[len(v)-1].last
 	}
-	return t.manifest.trimmed
+	return m.trimmed
+}
+
+// Ages reports whether there are commands, in the history or the log, that will be given up in time.
+func (t *Tree) Ages() bool {
+	return t.cfg.Retention > 0 && (t.active.since != 0 || len(t.manifest.volumes) > 0)
 }
 
 // History yields the history from an index on. A miss ends it early, and leaves

@@ -24,6 +24,9 @@ const (
 	amplification = 8
 	// maxUnflushed bounds the bytes of changes in memory, give or take one entry.
 	maxUnflushed = 12 << 20
+	// maxStale bounds how long a command waits for a flush. A volume goes when its
+	// last command is due to, so this is also by how much its first may outlast the retention.
+	maxStale = time.Hour
 )
 
 // limits are the sizes and times that shape a snapshot. None bears on safety.
@@ -53,6 +56,14 @@ func scaled(scale int) limits {
 		scale: scale, block: block, table: 4 * block, part: max(4*block, 512), listed: 256 << 10, volumes: bundleFrom, series: 4,
 		fanIn: 3, flush: 2 * block, grace: max(10*time.Second/time.Duration(scale), 500*time.Millisecond),
 	}
+}
+
+// graceWithin returns the grace period for a worker with so long to live. It must list its partition,
+// wait the period out and delete, or its successor starts on the same garbage afresh.
+func (l limits) graceWithin(life time.Duration) time.Duration {
+	const steps = 8 * time.Second // each waits for a tick, and the handover begins early
+	//guard:erasure-grace-fits-workers-life l.grace
+	return min(l.grace, max(life-steps, 0)/4)
 }
 
 // ofHistory returns the limits for a volume. Its blocks are shorter, since most reads

@@ -16,6 +16,7 @@ type Progress struct {
 	Index          uint64 // of the last command
 	At             int64  // logged time
 	Version        uint32 // of the state machine
+	Timeline       state.Timeline
 }
 
 // A manifest lists the tables of a snapshot. It never changes once stored.
@@ -24,6 +25,7 @@ type manifest struct {
 	runs    []run    // oldest first, so levels never rise along the list
 	volumes []volume // the history, oldest first; some may be bundles
 	trimmed uint64   // the last index that the history has given up
+	buried  uint64   // once it has given up this index too, no table may keep a retired family's rows
 
 	// These are known once it has been packed or read.
 	parts  []state.TableID // that hold it, if it is too large for one piece
@@ -65,7 +67,7 @@ type table struct {
 type volume struct {
 	id        state.TableID
 	last      uint64
-	at        int64 // the logged time of last
+	at        int64 // the running time of last; see Tree.Maintain
 	kilobytes int   // plain, rounded up
 }
 
@@ -121,6 +123,13 @@ func (m *manifest) tables() iter.Seq[table] {
 	}
 }
 
+// hasDead reports whether any table may hold rows of a retired family.
+func (m *manifest) hasDead() bool {
+	return slices.ContainsFunc(m.runs, func(r run) bool {
+		return slices.ContainsFunc(r.tables, func(t table) bool { return t.dead > 0 })
+	})
+}
+
 // listed returns about how many bytes the manifest spends on the tables of state.
 func (m *manifest) listed() (n int) {
 	for _, r := range m.runs {
@@ -153,13 +162,22 @@ func readID(r *codec.Reader, prev *state.TableID) state.TableID {
 	return *prev
 }
 
+// extended is set in the stored version of a manifest that has a timeline and the index buried. No machine's version is so high.
+const extended = 1 << 31
+
 func (m *manifest) encode() []byte {
 	w := make(codec.Writer, 0, 1024+8*len(m.volumes))
 	w.Uint(m.LogIndex)
 	w.Uint(m.Term)
 	w.Uint(m.Index)
 	w.Int(m.At)
-	w.Uint(uint64(m.Version))
+	if m.Timeline.Anchor.Boot == 0 && m.buried == 0 {
+		w.Uint(uint64(m.Version))
+	} else {
+		w.Uint(uint64(m.Version | extended))
+		m.Timeline.Encode(&w)
+		w.Uint(m.buried)
+	}
 	w.Uint(m.trimmed)
 	var id state.TableID
 	w.Uint(uint64(len(m.runs)))
@@ -195,7 +213,11 @@ func writeVolumes(w *codec.Writer, volumes []volume, id state.TableID) {
 
 func decodeManifest(plain []byte) (*manifest, error) {
 	r := codec.NewReader(plain)
-	m := &manifest{Progress: Progress{r.Uint(), r.Uint(), r.Uint(), r.Int(), uint32(r.Uint())}, trimmed: r.Uint()}
+	m := &manifest{Progress: Progress{LogIndex: r.Uint(), Term: r.Uint(), Index: r.Uint(), At: r.Int(), Version: uint32(r.Uint())}}
+	if m.Version&extended != 0 {
+		m.Version, m.Timeline, m.buried = m.Version&^extended, state.DecodeTimeline(&r), r.Uint()
+	}
+	m.trimmed = r.Uint()
 	var id state.TableID
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 		run := run{level: int(r.Byte()), role: role(r.Byte()), floor: r.Bytes()}

@@ -74,13 +74,16 @@ func (t *Tree) planMerge() *step {
 	return nil
 }
 
-// planSweep picks a table that is at least half dead. The tables of a merge's
-// inputs are about to go anyway.
+// planSweep picks a table that is at least half dead, which is worth the room. Once the history
+// has given up a retirement, any dead row will do: what was retired must not be kept for good.
+// The tables of a merge's inputs are about to go anyway.
 func (t *Tree) planSweep() *step {
+	//guard:erasure-sweeps-every-dead-row false
+	overdue := t.manifest.trimmed >= t.manifest.buried
 	for i, r := range t.manifest.runs {
 		for j := range r.tables {
 			tb := &r.tables[j]
-			if r.role != settled || tb.dead == 0 || tb.dead < tb.size/2 {
+			if r.role != settled || tb.dead == 0 || tb.dead < tb.size/2 && !overdue {
 				continue
 			}
 			s := &step{from: i, to: i + 1, swept: j, oldest: i == 0}

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"cmp"
 	"sort"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 // been shown. Only the flush of those changes drops volumes, and only up to that mark.
 // So every snapshot has either a note or the rows that stand for it. A leader that dies
 // in between loses the rows and the mark alike, and the next one starts over.
+
+// leastSalvage is how long volumes are shown before that alone makes a flush due.
+const leastSalvage = 500 * time.Millisecond
 
 // A salvage is the showing of one volume, or of the next stretch of a bundle.
 type salvage struct {
@@ -39,7 +43,7 @@ func (m *manifest) trim(index uint64) {
 	}
 }
 
-// horizon returns the logged time before which history need not be kept.
+// horizon returns the running time before which history need not be kept.
 func (t *Tree) horizon() int64 {
 	if t.cfg.Retention <= 0 {
 		return 0
@@ -63,8 +67,15 @@ func (t *Tree) planSalvage() {
 	if t.salvage != nil || t.swollen() {
 		return
 	}
+	// What has been shown is flushed now and then, or a short-lived leader would always die first.
+	now := t.job.Loop.Now()
+	if began := t.active.salvageBegan; began != 0 && now-began >= max(t.shelf.grace, leastSalvage) && t.trimDue() {
+		return
+	}
 	expired := t.manifest.expired(t.horizon())
 	if rest := endingFrom(expired, t.active.salvaged+1); len(rest) > 0 {
+		//guard:erasure-flushes-long-salvage skip
+		t.active.salvageBegan = cmp.Or(t.active.salvageBegan, now)
 		t.salvage = &salvage{last: rest[0].last}
 		t.yield(t.salvageStride)
 	}

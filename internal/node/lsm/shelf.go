@@ -23,6 +23,8 @@ import (
 type Config struct {
 	Record *record.Access
 	Cache  *Cache
+	// Life is how long the node's worker has left. Zero means long.
+	Life time.Duration
 	// Scale divides every size threshold, so that tests reach deep merges with
 	// little data. Zero means 1.
 	Scale int
@@ -56,6 +58,7 @@ type Shelf struct {
 	cfg    Config
 	access *record.Access
 	limits limits
+	grace  time.Duration // see graceWithin
 	maker  uint64
 	serial uint32
 
@@ -120,7 +123,8 @@ func NewShelf(cfg Config, root state.Root) *Shelf {
 		nextScan:  never,
 	}
 	s.limits.volumes = cmp.Or(cfg.BundleFrom, s.limits.volumes)
-	s.nextList = loop.Now() + loop.Jitter(s.limits.grace/2)
+	s.grace = s.limits.graceWithin(cmp.Or(cfg.Life, never))
+	s.nextList = loop.Now() + loop.Jitter(s.grace/2)
 	s.begin(root)
 	return s
 }
@@ -289,14 +293,28 @@ func (s *Shelf) Stored(root state.Root) {
 func (s *Shelf) Tidy() {
 	now := s.access.Loop.Now()
 	if now >= s.nextList {
-		s.list(func() { s.access.Loop.Defer(s.discardLost) }) // after mend
+		s.list(func() {
+			s.access.Loop.Defer(s.discardLost) // after mend
+			s.hurry()
+		})
 	}
-	switch {
+	s.collect()
+}
+
+// hurry takes the next step of Tidy at once, if the worker may not live to its next call.
+func (s *Shelf) hurry() {
+	if s.grace == 0 {
+		s.access.Loop.Defer(s.collect)
+	}
+}
+
+func (s *Shelf) collect() {
+	switch now := s.access.Loop.Now(); {
 	case len(s.deleted) >= maxDeleted && s.cfg.Reclaim != nil:
 		s.cfg.Reclaim()
 	case now < s.nextScan:
 	case validID(s.unread):
-		s.readFirst(func() {})
+		s.readFirst(s.hurry)
 	default:
 		s.discard(s.garbage(now))
 	}
@@ -329,14 +347,14 @@ func (s *Shelf) garbage(now time.Duration) (due []state.TableID) {
 			continue
 		}
 		if st.doom == 0 {
-			st.doom = now + s.limits.grace
+			st.doom = now + s.grace
 			s.stock[id] = st
 		}
 		if st.doom <= now {
 			due = append(due, id)
 		}
-		ripe = ripe || st.doom+s.limits.grace/4 <= now
-		s.nextScan = min(s.nextScan, st.doom+s.limits.grace/4)
+		ripe = ripe || st.doom+s.grace/4 <= now
+		s.nextScan = min(s.nextScan, st.doom+s.grace/4)
 	}
 	if !ripe || !s.listed { // an earlier claim may have left a bundle of them
 		return nil

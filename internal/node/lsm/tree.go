@@ -61,8 +61,11 @@ type changes struct {
 	read     int              // about how many bytes those take
 	progress Progress         // at the end of the last whole entry
 	logged   int              // bytes of log
+	since    int64            // the running time of the first entry with a command, or 0
 	salvaged uint64           // the history up to here is not needed by these rows or older ones
 	midway   bool             // part of the next entry is here too
+
+	salvageBegan time.Duration // on the loop's clock, or 0
 }
 
 // A fetch is a read under way, and the holds that want its pieces.

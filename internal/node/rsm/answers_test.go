@@ -113,7 +113,7 @@ func TestASnapshotsLastDecisionIsNamedUnlessItDiverged(t *testing.T) {
 			return ok
 		})
 		want.LogIndex, want.Term, want.Version = 2, got.Term, got.Version
-		if got != want {
+		if !reflect.DeepEqual(got, want) {
 			t.Errorf("with the %s answer, %+v is named, not %+v", answer, got, want)
 		}
 	}

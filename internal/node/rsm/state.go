@@ -90,7 +90,8 @@ func Open(cfg Config, root state.Root) *State {
 }
 
 func (s *State) opened(p lsm.Progress) {
-	s.applied.Index, s.applied.At = p.Index, p.At
+	//guard:unconfirmed-leaps-are-in-snapshot p.Timeline => state.Timeline{}
+	s.applied.Index, s.applied.At, s.applied.Timeline = p.Index, p.At, p.Timeline
 	s.written = Written{Progress: p}
 	s.lastOpened, s.named = s.tree.LastStored(), s.written
 }
@@ -123,6 +124,12 @@ func (s *State) Index() uint64 { return s.applied.Index }
 
 // At returns the logged time of that index.
 func (s *State) At() int64 { return s.applied.At }
+
+// Timeline returns what the entries so far say of the clock.
+func (s *State) Timeline() *state.Timeline { return &s.applied.Timeline }
+
+// Ages reports whether the state has anything that it gives up in time.
+func (s *State) Ages() bool { return s.tree.Ages() }
 
 // Written is the progress as of the last decision, or of the snapshot that was opened if there is none since.
 type Written struct {
@@ -184,6 +191,9 @@ func (s *State) decide(txn *lsm.Txn, c state.Command, before lsm.Progress) (o st
 // under returns the progress with the time and version at which b's commands run.
 func (s *State) under(b state.Batch) lsm.Progress {
 	p := s.applied
+	if b.Anchor.Boot != 0 && s.next == 0 {
+		p.Timeline = p.Timeline.After(b, p.At)
+	}
 	p.At, p.Version = max(p.At, b.Stamp), max(p.Version, b.Version)
 	return p
 }
@@ -195,13 +205,14 @@ func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool
 		s.digest.addWrites(s.tx.txn, s.tx.retiring, s.tx.keeping)
 		s.tx.commit(c)
 		note := encodeNote(c, o, s.tx.keeping)
-		s.tree.Note(o.Index, o.At, note)
+		s.tree.Note(o.Index, o.At-s.tx.timeline.Skipped, note)
 		s.decided, s.decider = o.Index, commandName{c.Scope, c.ID}
 		o.Answer = note[len(note)-len(o.Answer):] // the machine may reuse its buffer
 	} else {
 		s.tx.txn.Pass()
 	}
 	s.step(b)
+	s.applied.Timeline.Awaited = s.tx.timeline.Awaited
 	s.next++
 	return o
 }
@@ -216,10 +227,12 @@ func (s *State) step(b state.Batch) {
 }
 
 // finish ends the entry b, whose commands have all been taken. Every command takes
-// one index, and so does a batch with a Stamp and no commands. The zero Batch takes none.
+// one index, and so does a batch with a Stamp and no commands. One with neither takes none.
 func (s *State) finish(term uint64, b state.Batch) {
 	if len(b.Commands) == 0 && b.Stamp != 0 {
 		s.step(b)
+	} else if len(b.Commands) == 0 {
+		s.applied.Timeline = s.under(b).Timeline
 	}
 	if b.Leap() != 0 {
 		s.applied.Index = max(s.applied.Index, b.Leap())
@@ -272,8 +285,10 @@ func (s *State) query(txn *lsm.Txn, scope string, query []byte) state.Outcome {
 
 // Maintain starts a checkpoint, a merge step or a trim of the history if one is
 // due and none is running, and carries on while more are due. Only a leader
-// calls it: after applying, and about once a second. now is the group's time.
+// calls it: after applying, and about once a second. now is the group's time, less any leap that is not yet logged.
 func (s *State) Maintain(now int64) {
+	//guard:unconfirmed-leap-ages-no-history skip
+	now -= s.applied.Timeline.Skipped
 	if now/1000 != s.now/1000 {
 		for key, w := range s.waiting {
 			if now-w.tried > abandoned || w.idle && w.hold.Crowds() {

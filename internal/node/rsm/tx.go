@@ -54,6 +54,7 @@ type tx struct {
 	now      int64
 	version  uint32
 	until    int64 // the earliest time that Reached has denied
+	timeline state.Timeline
 	writable bool
 	retiring bool
 	//guard:refusals-are-remembered insert wrote bool
@@ -71,7 +72,7 @@ type tx struct {
 func (t *tx) begin(txn *lsm.Txn, scope string, p lsm.Progress, writable bool) {
 	buf := lsm.AppendFamily(t.buf[:0], scopeFamily, scope)
 	*t = tx{
-		txn: txn, scope: scope, index: p.Index, now: p.At, version: p.Version,
+		txn: txn, scope: scope, index: p.Index, now: p.At, version: p.Version, timeline: p.Timeline,
 		writable: writable, buf: buf, family: len(buf), archiveBuf: t.archiveBuf,
 	}
 }
@@ -167,6 +168,12 @@ func (t *tx) Reached(at int64) bool {
 		t.until = at
 	}
 	return at <= t.now
+}
+
+func (t *tx) Deadline(at int64) int64 {
+	at = t.timeline.Deadline(at)
+	t.timeline.Awaited = max(t.timeline.Awaited, at)
+	return at
 }
 
 func (t *tx) Get(key string) ([]byte, bool) {

@@ -44,6 +44,7 @@ type world struct {
 	bundled   int // see lsm.Config.BundleFrom
 	cache     int
 	retention time.Duration
+	life      time.Duration // see lsm.Config
 	machine   state.Machine
 	newest    uint32 // its version
 }
@@ -177,7 +178,7 @@ func (n *node) restart() {
 	}
 	n.state, n.lost = nil, nil
 	n.shelf = lsm.NewShelf(lsm.Config{
-		Record: n.access, Cache: lsm.NewCache(n.cache), Scale: n.scale, BundleFrom: n.bundled,
+		Record: n.access, Cache: lsm.NewCache(n.cache), Scale: n.scale, BundleFrom: n.bundled, Life: n.life,
 		Lost: func(err error) { n.lost = err }, Reclaim: n.restart,
 	}, n.stored)
 	var tidy func()

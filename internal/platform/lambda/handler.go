@@ -79,7 +79,7 @@ func Handler(machines ...state.Machine) func(context.Context, json.RawMessage) e
 		defer shards.Close()
 
 		process.Run(ctx, process.Config{
-			Orders: orders, Name: name, Host: lambdacontext.FunctionName, Deadline: deadline,
+			Orders: orders, Name: name, Host: lambdacontext.FunctionName, Deadline: deadline, Invoked: payload.Invoked,
 			Clock:   mail.HostOf(name), // it shares none with a gateway, and counts as a machine of its own
 			Program: program, Shards: shards, Post: post, Log: slog.With("worker", name),
 		})

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/config"
@@ -46,6 +47,7 @@ func (p *Platform) Check(ctx context.Context, function string) error {
 // on the keeper's connection. Lambda may run such an event late or twice, and
 // the bids in the payload make that harmless.
 func (p *Platform) Launch(ctx context.Context, function string, payload invocation.Payload) error {
+	payload.Invoked = time.Now().UnixMilli()
 	body, err := json.Marshal(payload)
 	if err != nil {
 		return err

@@ -29,6 +29,8 @@ type Payload struct {
 	Bucket string `json:"bucket,omitempty"`
 	// Spares name the mailbox servers by which the keeper hears the worker's lane, if it has lost the lane's own.
 	Spares []string `json:"spares,omitempty"`
+	// Invoked is when a function was, by its keeper's clock, in Unix milliseconds. That bears out the clock of a group of one node.
+	Invoked int64 `json:"invoked,omitempty"`
 }
 
 // Orders say which nodes to run.

@@ -22,7 +22,7 @@ type Command struct {
 // A Batch is the content of one log entry.
 type Batch struct {
 	// Stamp is the leader's time in Unix milliseconds. Logged time is the
-	// highest stamp so far, so it never runs backwards.
+	// highest stamp so far, so it never runs backwards. An entry with none takes no index.
 	Stamp int64
 	// Version is the version of the machine under which the commands run. It never
 	// falls along the log.
@@ -32,9 +32,15 @@ type Batch struct {
 	Digest uint64
 	// Weight is about how many bytes they added to the state and its history, which whoever
 	// runs them again must hold and store. It decides no outcome.
-	Weight   int
-	Commands []Command
+	Weight int
+	// Few entries have an Anchor, and only those a ClockLeap. Both count before the commands run.
+	Anchor    Anchor
+	ClockLeap ClockLeap
+	Commands  []Command
 }
+
+// hasAnchor is set in the stored version of such an entry. No machine's version is so high.
+const hasAnchor = 1 << 31
 
 // A Status says what became of a call.
 type Status uint8
@@ -112,9 +118,16 @@ func (b Batch) Encode() []byte {
 	}
 	w := make(codec.Writer, 0, size)
 	w.Int(b.Stamp)
+	if b.Anchor.Boot != 0 {
+		b.Version |= hasAnchor
+	}
 	w.Uint(uint64(b.Version))
 	w.Fixed(b.Digest)
 	w.Uint(uint64(b.Weight))
+	if b.Anchor.Boot != 0 {
+		b.Anchor.encode(&w)
+		b.ClockLeap.encode(&w)
+	}
 	for _, c := range b.Commands {
 		c.Encode(&w)
 	}
@@ -136,7 +149,11 @@ func DecodeBatch(data []byte) (Batch, error) {
 }
 
 func decodeHeader(r *codec.Reader) Batch {
-	return Batch{Stamp: r.Int(), Version: uint32(r.Uint()), Digest: r.Fixed(), Weight: int(uint32(r.Uint()))}
+	b := Batch{Stamp: r.Int(), Version: uint32(r.Uint()), Digest: r.Fixed(), Weight: int(uint32(r.Uint()))}
+	if b.Version&hasAnchor != 0 {
+		b.Version, b.Anchor, b.ClockLeap = b.Version&^hasAnchor, decodeAnchor(r), decodeClockLeap(r)
+	}
+	return b
 }
 
 // PeekBatch is DecodeBatch without the commands, for data that is known to be a batch.

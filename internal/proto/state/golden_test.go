@@ -15,6 +15,10 @@ func TestFormatOfEntries(t *testing.T) {
 	second := Command{Scope: "evening", ID: "order-8"}
 	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.
 		Pin(g, "a log entry", Batch{Stamp: at, Version: 6, Digest: 0x0102030405060708, Weight: 400, Commands: []Command{first, second}})
+	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.Pin(g, "a log entry with an anchor", Batch{
+		Stamp: at, Version: 6, Digest: 0x0102030405060708, Weight: 400, Commands: []Command{first},
+		Anchor: Anchor{Boot: 0xc1c2c3c4c5c6c7c9, Uptime: 70_000, Time: at}, ClockLeap: ClockLeap{From: at - 90_000, To: at},
+	})
 	golden.Format[Page]{Encode: Page.Encode, Decode: DecodePage}.Pin(g, "a page of history", Page{Next: 303, Decisions: []Decision{
 		{Index: 300, At: at, Command: first, Status: Decided, Answer: []byte("held"), Quote: 200},
 		{Index: 302, At: at + 1, Command: second, Status: OverLimit, Answer: []byte{byte(KeyLimit)}},

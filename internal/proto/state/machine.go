@@ -17,6 +17,7 @@ type (
 		Version() int
 		Now() int64
 		Reached(t int64) bool
+		Deadline(t int64) int64
 
 		Get(key string) (value []byte, ok bool)
 		Put(key string, value []byte)

@@ -14,12 +14,14 @@ const genesis = 1_800_000_000_000
 
 // A clock is a machine's. It runs at some rate against real time, and shows some time of day.
 type clock struct {
-	name  uint32 // see mail.Peer
-	rate  float64
-	skew  time.Duration // at the time set
-	set   time.Duration
-	wrong bool              // at some time in the run
-	word  func() vouch.Word // of its launcher, where a test plays that part
+	name   uint32 // see mail.Peer
+	rate   float64
+	skew   time.Duration // at the time set
+	set    time.Duration
+	gained time.Duration // by its monotonic clock, as of then
+	boots  uint64
+	wrong  bool              // at some time in the run
+	word   func() vouch.Word // of its launcher, where a test plays that part
 }
 
 func (c *clock) ahead(now time.Duration) time.Duration {
@@ -28,8 +30,28 @@ func (c *clock) ahead(now time.Duration) time.Duration {
 
 func (c *clock) wall(now time.Duration) int64 { return genesis + (now + c.ahead(now)).Milliseconds() }
 
+func (c *clock) uptime(now time.Duration) time.Duration {
+	return now + c.gained + c.ahead(now) - c.skew
+}
+
+// boot returns that of p's machine. It must be called in a turn of p.
+func (p *process) boot() vouch.Boot {
+	c := p.clock()
+	return vouch.Boot{ID: (c.boots+1)<<32 | uint64(c.name), Uptime: c.uptime(p.w.now) - p.elapsed}
+}
+
+// invoked returns the time that a new worker is given as a function is by its keeper. That also stands in
+// for the launchers' checks, which are not simulated. A lone machine has neither.
+func (w *world) invoked() int64 {
+	if w.plan.machines == 1 {
+		return 0
+	}
+	return genesis + w.now.Milliseconds()
+}
+
 // upset makes a clock jump, and gives it a rate.
 func (c *clock) upset(now time.Duration, rate float64, jump time.Duration) {
+	c.gained = c.uptime(now) - now
 	c.rate, c.skew, c.set, c.wrong = rate, c.ahead(now)+jump, now, true
 }
 

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -211,19 +210,6 @@ func (s *service) playLauncher(c *clock, word func() vouch.Word) {
 		k.kill()
 	}
 	s.runFor(recovery, nil)
-}
-
-// To its processes, a lone machine whose clock is set a year ahead is just like one that was frozen for
-// a year. The holds of that one must expire.
-func TestALoneMachinesWrongClockExpiresNoHold(t *testing.T) {
-	s, c := alone(t, time.Hour)
-	b := s.booking(hold)
-	s.misstamp(c, year)
-	var err error
-	if got := s.stateOf(b); got != ledger.Held {
-		err = fmt.Errorf("a hold for a day is %v after %v", got, s.now.Round(time.Second))
-	}
-	knownissue.Expect(t, "N5", "a hold for a day is expired", err)
 }
 
 // One machine of a cluster has all the workers. Its launcher stalls, and its clock goes wrong and stays so.

@@ -16,6 +16,7 @@ type model struct {
 	machine state.Machine
 	index   uint64
 	at      int64
+	leaps   []state.ClockLeap // every one that stands
 	version uint32
 	decided int // how many commands the machine has answered
 	scopes  map[string]*scope
@@ -56,6 +57,19 @@ func (m *model) scope(name string) *scope {
 func (m model) tick(index uint64, at int64) *model {
 	m.index, m.at = index, at
 	return &m
+}
+
+// leap takes note of a leap of the clock. One backwards undoes as much of those before it as no stamp has reached.
+func (m *model) leap(l state.ClockLeap) {
+	m.leaps = slices.Clone(m.leaps)
+	if l.To > l.From {
+		m.leaps = append(m.leaps, l)
+	}
+	for i, back := len(m.leaps)-1, l.From-l.To; i >= 0 && back > 0; i-- {
+		was := m.leaps[i]
+		m.leaps[i].To = min(was.To, max(was.To-back, was.From, m.at))
+		back -= was.To - m.leaps[i].To
+	}
 }
 
 // apply carries out a command at the model's index and time.
@@ -131,6 +145,10 @@ func (t tx) List(label []byte)            { t.s.label, t.s.listed = label, true 
 func (t tx) Keep()                        { t.d.kept = true }
 func (t tx) Quote(index uint64)           { t.d.Quote = index }
 func (t tx) Retire()                      { t.s.retired = true }
+
+func (t tx) Deadline(at int64) int64 {
+	return (&state.Timeline{Leaps: t.m.leaps}).Deadline(at)
+}
 
 func (t tx) Get(key string) ([]byte, bool) {
 	value, ok := t.s.keys[key]

@@ -116,6 +116,12 @@ func (w *world) commit(r *route, e wal.Entry) {
 	if ahead := time.Duration(at-genesis)*ms - w.now; at > 0 && ahead > clockSlack && w.timely(r) {
 		w.fail(LoggedTime, "the time of %s is dragged %v ahead", r.Name, ahead)
 	}
+	if l := b.ClockLeap; l.From != l.To {
+		if l.To > l.From && w.wrongClocks(r) == 0 && !w.rebooted {
+			w.fail(LoggedTime, "%s puts deadlines off by %v, and no clock has leapt", r.Name, time.Duration(l.To-l.From)*ms)
+		}
+		m.leap(l)
+	}
 	w.checkLeap(r, e.Term, b)
 	var outcomes []state.Outcome
 	for _, c := range b.Commands {
@@ -131,6 +137,9 @@ func (w *world) commit(r *route, e wal.Entry) {
 		w.reach("a tick is logged")
 		m = m.tick(max(m.index+1, b.Leap()), at)
 		r.models = append(r.models, m)
+	}
+	if b.Stamp == 0 {
+		r.latest().leaps = m.leaps // which changes no answer before the next stamp
 	}
 	r.log = append(r.log, entry{e, outcomes, m})
 	w.checkSurvival(r)

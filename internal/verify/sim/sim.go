@@ -82,6 +82,7 @@ type world struct {
 	nodeClocks [group.MaxNodes + 1]clock // see Options.NodeClocks
 	leaps      bool                      // see Options.Leaps
 	zones      int                       // see Options
+	rebooted   bool                      // a machine of the workers has
 	strictTime bool                      // a route is not excused for having heard only wrong clocks
 
 	hosts     []*host

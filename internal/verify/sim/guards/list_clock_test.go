@@ -133,4 +133,54 @@ var clockGuards = []guard{
 		test:    test{"internal/verify/sim", "TestHoldsEndAfterLoggedTimeHasBeenDraggedAhead"},
 		symptom: `a hold for \w+ is held, .* after its time`,
 	},
+	{
+		name:    "unconfirmed-leap-is-logged",
+		test:    test{"internal/verify/sim", "TestALoneMachinesWrongClockExpiresNoHold"},
+		symptom: `a hold for a day is expired`,
+	},
+	{
+		name:    "unconfirmed-by-another-boots-clock",
+		test:    test{"internal/verify/sim", "TestOnlyADeadlineThatWasLeaptOverIsPutOff"},
+		symptom: `a hold is expired, and should be held`,
+	},
+	{
+		name:    "idle-group-anchors-while-deadlines-wait",
+		test:    test{"internal/verify/sim", "TestOnlyADeadlineThatWasLeaptOverIsPutOff"},
+		symptom: `a hold is held, and should be expired`,
+	},
+	{
+		name:    "monotonic-clock-confirms-time",
+		test:    test{"internal/verify/sim", "TestTimeThatIsConfirmedEndsAHold"},
+		symptom: `puts deadlines off by`,
+	},
+	{
+		name:    "functions-callers-confirm-time",
+		test:    test{"internal/verify/sim", "TestTimeThatIsConfirmedEndsAHold"},
+		symptom: `puts deadlines off by`,
+	},
+	{
+		name:    "unconfirmed-leap-ages-no-history",
+		test:    test{"internal/verify/sim", "TestALeapThatNothingConfirmsTrimsNoLog"},
+		symptom: `trimmed before its time`,
+	},
+	{
+		name:    "unconfirmed-leap-trims-nothing-before-it-is-logged",
+		test:    test{"internal/verify/sim", "TestALeapThatNothingConfirmsTrimsNoLog"},
+		symptom: `trimmed before its time`,
+	},
+	{
+		name:    "unconfirmed-leaps-are-in-snapshot",
+		test:    test{"internal/verify/sim", "TestOnlyADeadlineThatWasLeaptOverIsPutOff"},
+		symptom: `UNSAFE: right answer: .* read_booking`,
+	},
+	{
+		name:    "stamped-leap-is-not-undone",
+		test:    test{"internal/proto/state", "TestALeapIsUndoneOnlyAsFarAsNoStampHasFollowedIt"},
+		symptom: `falls due at`,
+	},
+	{
+		name:    "unconfirmed-leap-frees-no-seat",
+		test:    test{"ferrybook/ledger", "TestAHoldThatTheClockLeapsOverLastsForTheRestOfItsTime"},
+		symptom: `the seats are`,
+	},
 }

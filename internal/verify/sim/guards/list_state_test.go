@@ -169,4 +169,24 @@ var stateGuards = []guard{
 		test:    test{"internal/verify/sim", "TestATableThatTheNodesHaveMissedIsSearchedFirst"},
 		symptom: `\d+ logs are offered that the route cannot go on from`,
 	},
+	{
+		name:    "leader-raises-least-version",
+		test:    test{"internal/verify/sim", "TestARouteAtVersion1IsRaisedBeforeItsNextCommand"},
+		symptom: `should have a mark`,
+	},
+	{
+		name:    "erasure-sweeps-every-dead-row",
+		test:    test{"internal/node/rsm", "TestARetiredScopeIsErasedHoweverShortTheWorkersLives"},
+		symptom: `the retired value is kept: true`,
+	},
+	{
+		name:    "erasure-grace-fits-workers-life",
+		test:    test{"internal/node/rsm", "TestARetiredScopeIsErasedHoweverShortTheWorkersLives"},
+		symptom: `the retired value is kept: true`,
+	},
+	{
+		name:    "erasure-flushes-long-salvage",
+		test:    test{"internal/node/rsm", "TestAHistoryThatTakesLongerToReadThanAWorkerLivesIsTrimmed"},
+		symptom: `bytes of \d+ are left`,
+	},
 }

@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/ferrybook/mayfly/ferrybook/client"
+)
+
+// foundIn returns those of some texts that are in any file under a folder.
+func foundIn(t *testing.T, dir string, texts ...string) (found []string) {
+	check(t, filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) (err error) {
+		data, _ := os.ReadFile(path) // it may be a folder, or have just gone
+		if filepath.Ext(path) == ".zst" {
+			data, err = zstd.DecodeTo(nil, data)
+		}
+		for _, text := range texts {
+			if bytes.Contains(data, []byte(text)) && !slices.Contains(found, text) {
+				found = append(found, text)
+			}
+		}
+		return err
+	}))
+	return found
+}
+
+func (c cluster) foundInNewBackup(texts ...string) []string {
+	dir := filepath.Join(c.t.TempDir(), "backup")
+	succeeds(c.t, "Backed up", "backup", "--data", c.Dir, dir)
+	return foundIn(c.t, dir, texts...)
+}
+
+// The details are random, so that no compression hides them. The workers' lives are shorter than the usual grace for garbage.
+func TestACustomersDetailsAreErasedAfterARetirement(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--log-retention", "5s", "--lifetime", "10s")
+	route := c.client().Route("route-1")
+	sailed, next := route.Sailing("sailed"), route.Sailing("next")
+	early, late, refused, kept := rand.Text(), rand.Text(), rand.Text(), rand.Text()
+	must(sailed.Open(deadline(t), 9))
+	must(next.Open(deadline(t), 99))
+
+	// The first hold outlives the log, and so moves to a table. Most of that is another sailing's.
+	for i := range 20 {
+		must(next.Hold(deadline(t), client.Hold{Count: 1, Customer: "grace", Details: kept + strings.Repeat(".", 900)}))
+		if i == 10 {
+			must(sailed.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada", Details: early, TTL: 100 * time.Millisecond}))
+		}
+	}
+	eventually(t, "the log is empty", func() bool {
+		last := must(next.Seats(deadline(t))).Index
+		status, _ := c.request("GET", c.URL()+"/v1/routes/route-1/log?from="+fmt.Sprint(last), "")
+		return status == http.StatusGone
+	})
+	if len(c.foundInNewBackup(early)) == 0 || len(foundIn(t, c.Dir, early)) == 0 {
+		t.Fatal("the search misses details that are still kept")
+	}
+
+	b := must(sailed.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada", Details: late}))
+	must(sailed.Sell(deadline(t), b.Name))
+	must(sailed.Retire(deadline(t)))
+	eventually(t, "the details leave new backups", func() bool { return len(c.foundInNewBackup(early, late)) == 0 })
+
+	// A call that comes too late is in Raft's log, though not in the history.
+	if _, err := sailed.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada", Details: refused}); err == nil {
+		t.Fatal("a retired sailing takes a hold")
+	}
+	eventually(t, "a refused call's details leave new backups", func() bool { return len(c.foundInNewBackup(refused)) == 0 })
+	if len(c.foundInNewBackup(kept)) == 0 {
+		t.Error("the other sailing's details are gone too")
+	}
+}

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A machine whose clock has been set a day ahead reads the same as one that was off or frozen for a day. Stamps
+// follow the clock either way. But unless something confirms that the time has passed, the log records a leap,
+// which ends no deadline and ages no history: see state.Timeline.
+//
+// Another machine's clock confirms it. So does this machine's monotonic clock, from the log's last anchor on.
+
+// Across a reboot only the log shows how long the machine had run. So an idle group that has
+// no other machine's clock logs an anchor this often.
+const (
+	anchorForDeadlines = 5 * time.Second  // while one is pending
+	anchorForHistory   = 10 * time.Minute // while there is some to trim
+)
+
+// confirmedTime returns what the group's time should be, when the clocks say t. anchored reports whether the
+// log's anchor tells as much to a later leader on this machine.
+func (l *leader) confirmedTime(t int64) (confirmed int64, anchored bool) {
+	s, now := l.applier.state, l.anchorAt(t)
+	last := s.Timeline().Anchor
+	if last.Boot == 0 {
+		return now.Time, false // a new log, or one from before there were anchors
+	}
+	confirmed = last.Time
+	//guard:unconfirmed-by-another-boots-clock true
+	if last.Boot == now.Boot {
+		//guard:monotonic-clock-confirms-time skip
+		confirmed += max(now.Uptime-last.Uptime, 0)
+		if near(confirmed, now.Time) {
+			return now.Time, true
+		}
+	}
+	confirmed = max(confirmed, s.At(), min(now.Time, l.node.clock.witnessed(t)))
+	if near(confirmed, now.Time) {
+		confirmed = now.Time
+	}
+	return confirmed, false
+}
+
+func near(a, b int64) bool { return max(a-b, b-a) <= maxDoubt }
+
+func (l *leader) anchorAt(t int64) state.Anchor {
+	boot := l.node.cfg.Boot
+	return state.Anchor{Boot: boot.ID, Uptime: (boot.Uptime + l.now()).Milliseconds(), Time: max(t, l.applier.state.At())}
+}
+
+// anchor gives an entry that is made at time t what the log has yet to learn of the clock.
+func (l *leader) anchor(b *state.Batch, t int64) {
+	confirmed, anchored := l.confirmedTime(t)
+	if anchored && b.Stamp != 0 {
+		return
+	}
+	b.Anchor = l.anchorAt(t)
+	//guard:unconfirmed-leap-is-logged false
+	if confirmed != b.Anchor.Time {
+		l.node.reached("the clock has leapt, and nothing confirms it")
+		b.ClockLeap = state.ClockLeap{From: confirmed, To: b.Anchor.Time}
+	}
+}
+
+// keepAnchored follows each tick. The entry that it asks for has no stamp, so a clock
+// that is wrong while nobody calls leaves logged time alone.
+func (l *leader) keepAnchored() {
+	s, c := l.applier.state, &l.node.clock
+	if !l.replayed || s.At() == 0 || c.invoked.wall != 0 || c.checked() {
+		return
+	}
+	t, known := l.loggedTime()
+	if !known {
+		return
+	}
+	_, anchored := l.confirmedTime(t)
+	line := s.Timeline()
+	logged := max(s.At(), line.Anchor.Time)
+	//guard:idle-group-anchors-while-deadlines-wait logged < line.Awaited => false
+	forDeadlines := logged < line.Awaited && t >= min(logged+anchorForDeadlines.Milliseconds(), line.Awaited)
+	forHistory := s.Ages() && t >= logged+anchorForHistory.Milliseconds()
+	if !anchored || forDeadlines || forHistory {
+		l.anchorDue = true
+		l.schedule()
+	}
+}
+
+// checked reports whether another machine's clock has a part in the group's time, as a node's or through the launcher's word.
+func (c *clock) checked() bool { return c.word != nil || c.machines(c.loop.Now()) > 1 }
+
+// witnessed returns the latest time that another machine's clock bears out, or 0, when the group's time is t.
+func (c *clock) witnessed(t int64) int64 {
+	switch now := c.loop.Now(); {
+	case c.checked():
+		return t
+	case c.invoked.wall != 0:
+		//guard:functions-callers-confirm-time max( => min(0,
+		return max(c.invoked.least(now), c.couriers.least(now))
+	}
+	return 0
+}

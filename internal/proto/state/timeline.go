@@ -1,0 +1,108 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+)
+
+// An Anchor is what the group's time was at one reading of a machine's monotonic clock. A later
+// leader under the same boot of that machine can tell from it how much time has really passed.
+type Anchor struct {
+	Boot   uint64 // 0 if there is no anchor
+	Uptime int64  // in milliseconds
+	Time   int64  // in Unix milliseconds
+}
+
+// A ClockLeap is a move of the clock that nothing has confirmed, from the time that it should have shown.
+type ClockLeap struct{ From, To int64 }
+
+// A Timeline is what the log knows of the clock behind its stamps. See journal/clock-leaps.md.
+type Timeline struct {
+	Anchor  Anchor      // the latest
+	Leaps   []ClockLeap // forwards and in order; only those that may still put a deadline off
+	Skipped int64       // milliseconds in all leaps so far
+	Awaited int64       // no deadline that a command has named falls due after this
+}
+
+// Deadline returns when a deadline falls due. Each leap over it puts it off by the leap's length.
+func (t *Timeline) Deadline(deadline int64) int64 {
+	for _, l := range t.Leaps {
+		if l.From < deadline && deadline <= l.To {
+			deadline += l.To - l.From
+		}
+	}
+	return deadline
+}
+
+// lastDue returns a time by which every deadline up to one has fallen due.
+func lastDue(deadline int64, leaps ...ClockLeap) int64 {
+	for _, l := range leaps {
+		if l.From < deadline {
+			deadline = max(deadline, min(deadline, l.To)+l.To-l.From)
+		}
+	}
+	return deadline
+}
+
+// After returns the timeline after an entry with an anchor. at is the logged time before that entry.
+//
+// A leap begins no earlier than at, and only what lies beyond at can be taken back.
+// So a deadline that has fallen due stays so.
+func (t Timeline) After(b Batch, at int64) Timeline {
+	leaps, length := slices.Clone(t.Leaps), b.ClockLeap.To-b.ClockLeap.From
+	if length > 0 {
+		leaps = append(leaps, b.ClockLeap)
+		t.Skipped += length
+		t.Awaited = lastDue(t.Awaited, b.ClockLeap)
+	}
+	for i := len(leaps) - 1; i >= 0 && length < 0 && leaps[i].To > at; i-- {
+		//guard:stamped-leap-is-not-undone max(leaps[i].From, at) => leaps[i].From
+		undone := min(-length, leaps[i].To-max(leaps[i].From, at))
+		leaps[i].To -= undone
+		t.Skipped -= undone
+		length += undone
+	}
+	t.Anchor, t.Leaps = b.Anchor, nil
+	for i, l := range leaps {
+		if l.From < l.To && lastDue(l.To, leaps[i:]...) > at {
+			t.Leaps = append(t.Leaps, l)
+		}
+	}
+	return t
+}
+
+func (a Anchor) encode(w *codec.Writer) {
+	w.Fixed(a.Boot)
+	w.Int(a.Uptime)
+	w.Int(a.Time)
+}
+
+func decodeAnchor(r *codec.Reader) Anchor { return Anchor{r.Fixed(), r.Int(), r.Int()} }
+
+func (l ClockLeap) encode(w *codec.Writer) {
+	w.Int(l.From)
+	w.Int(l.To)
+}
+
+func decodeClockLeap(r *codec.Reader) ClockLeap { return ClockLeap{r.Int(), r.Int()} }
+
+// Encode appends the timeline to w.
+func (t Timeline) Encode(w *codec.Writer) {
+	t.Anchor.encode(w)
+	w.Int(t.Skipped)
+	w.Int(t.Awaited)
+	w.Uint(uint64(len(t.Leaps)))
+	for _, l := range t.Leaps {
+		l.encode(w)
+	}
+}
+
+// DecodeTimeline undoes Timeline.Encode.
+func DecodeTimeline(r *codec.Reader) Timeline {
+	t := Timeline{Anchor: decodeAnchor(r), Skipped: r.Int(), Awaited: r.Int()}
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		t.Leaps = append(t.Leaps, decodeClockLeap(r))
+	}
+	return t
+}
