@@ -5,13 +5,12 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 )
 
 // refundLostBooking has ada buy a seat, in a life of the route that is then lost. In the next, a customer
 // buys one at the same index, so many milliseconds later by the log. It fails if ada's refund finds that.
 func refundLostBooking(t *testing.T, upgraded bool, customer string, later int64) error {
-	buy := func(customer string, after int64) (*sailing, string) {
+	buy := func(upgraded bool, customer string, after int64) (*sailing, string) {
 		s := newSailing()
 		if upgraded {
 			s.Upgrade()
@@ -25,8 +24,8 @@ func refundLostBooking(t *testing.T, upgraded bool, customer string, later int64
 		}
 		return s, held.Booking.Name
 	}
-	_, lost := buy("ada", 0)
-	s, _ := buy(customer, later)
+	_, lost := buy(upgraded, "ada", 0)
+	s, _ := buy(upgraded || ledger.Ledger{}.LeastVersion() > 1, customer, later)
 	if a, _ := s.do(t, ledger.Command{Op: ledger.Refund, Booking: lost}); a.Code != ledger.NoSuchBooking {
 		return fmt.Errorf("the refund of the lost %s gives back %s's seat: %v", lost, a.Booking.Customer, a.Code)
 	}
@@ -44,7 +43,9 @@ func TestALostBookingsNameLeadsToNoOther(t *testing.T) {
 
 // The index does not leap here, as it does not when nobody knows that the route has gone back.
 func TestALostBookingsNameLeadsToNoOtherAtVersion1(t *testing.T) {
-	knownissue.Expect(t, "U8", "gives back grace's seat", refundLostBooking(t, false, "grace", 1000))
+	if err := refundLostBooking(t, false, "grace", 1000); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestABookingKeepsItsNameThroughAnUpgrade(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 // A Deployment is a state machine that the cluster's groups run, and the version at
 // which a new group starts. That is not the newest that the workers have: a group made
 // while a new program is being tried must not stand in the way of going back.
+// Nor is it ever below the machine's least: see state.Release.
 type Deployment struct {
 	Name    string
 	Version uint32
@@ -52,13 +53,25 @@ func decodeDeployments(data []byte) ([]Deployment, error) {
 	return list, r.Err()
 }
 
-// describe lists a program's machines, each at its newest version.
+// describe lists a program's machines, each at its newest version. Those that have a least one follow again, at that.
 func describe(p state.Program) []byte {
-	var list []Deployment
+	var newest, least []Deployment
 	for _, r := range p {
-		list = append(list, Deployment{r.Name, r.Newest})
+		newest = append(newest, Deployment{r.Name, r.Newest})
+		if r.Least != 0 {
+			least = append(least, Deployment{r.Name, r.Least})
+		}
 	}
-	return encodeDeployments(list)
+	return encodeDeployments(append(newest, least...))
+}
+
+// leastOf returns the least version of a machine in what describe has listed, or 0.
+func leastOf(program []Deployment, name string) uint32 {
+	rest := program[find(program, name)+1:]
+	if i := find(rest, name); i >= 0 {
+		return rest[i].Version
+	}
+	return 0
 }
 
 // find returns the place of a name in the list, or -1. The empty name is the first.
@@ -103,7 +116,27 @@ func applyUpgrade(tx state.Tx, command []byte) error {
 
 // Deployments lists the state machines of the cluster's groups, the first one first.
 func (c *Client) Deployments(ctx context.Context) ([]Deployment, error) {
-	return c.readDeployments(ctx, scope)
+	deployed, _, err := c.deployments(ctx)
+	return deployed, err
+}
+
+// deployments returns the catalog's list and the worker program's. It first raises any that is below its machine's least version.
+func (c *Client) deployments(ctx context.Context) (deployed, program []Deployment, err error) {
+	if deployed, err = c.readDeployments(ctx, scope); err != nil {
+		return nil, nil, err
+	}
+	if program, err = c.readDeployments(ctx, scopeProgram); err != nil {
+		return nil, nil, err
+	}
+	for i, d := range deployed {
+		if least := leastOf(program, d.Name); d.Version < least {
+			deployed[i].Version = least
+			if err := c.Upgrade(ctx, deployed[i]); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	return deployed, program, nil
 }
 
 func (c *Client) readDeployments(ctx context.Context, scope string) ([]Deployment, error) {
@@ -125,11 +158,11 @@ func (c *Client) Upgrade(ctx context.Context, d Deployment) error {
 // say only about a machine that no group runs yet, so starting the wrong one changes
 // nothing here.
 func (c *Client) resolve(ctx context.Context, machine string) (Deployment, error) {
-	for _, source := range []string{scope, scopeProgram} {
-		list, err := c.readDeployments(ctx, source)
-		if err != nil {
-			return Deployment{}, err
-		}
+	deployed, program, err := c.deployments(ctx)
+	if err != nil {
+		return Deployment{}, err
+	}
+	for _, list := range [][]Deployment{deployed, program} {
 		if i := find(list, machine); i >= 0 {
 			return list[i], nil
 		}

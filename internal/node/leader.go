@@ -115,6 +115,11 @@ func (m *member) becomeLeader() {
 	l.hearsay = hearsay{leader: l, found: map[mail.Place]bool{}}
 	l.hearsay.admits(m.heard)
 	m.leader = l
+	if least := m.eligibility.release.Least; l.version < least {
+		//guard:leader-raises-least-version skip
+		l.version = least
+		l.logTick()
+	}
 	m.addLoad(m.demand)
 	m.job.Logger.Debug("leading", "term", l.term)
 	if m.cfg.Trace != nil {

@@ -19,6 +19,9 @@ type Release struct {
 	Machine
 	Name           string
 	Oldest, Newest uint32
+	// Least is the oldest version that takes new commands. Those before it only replay, and
+	// a leader raises its group past them unasked. It is 0 unless the machine has a LeastVersion.
+	Least uint32
 }
 
 // Describe asks a machine for its name and versions. One that does not say is named
@@ -40,7 +43,11 @@ func Describe(m Machine) (Release, error) {
 	if oldest < 1 || newest < oldest || newest > math.MaxInt32 {
 		return Release{}, fmt.Errorf("machine %q has versions %d to %d, and they must count up from 1", name, oldest, newest)
 	}
-	return Release{m, name, uint32(oldest), uint32(newest)}, nil
+	r := Release{Machine: m, Name: name, Oldest: uint32(oldest), Newest: uint32(newest)}
+	if raised, ok := m.(interface{ LeastVersion() int }); ok {
+		r.Least = min(uint32(raised.LeastVersion()), r.Newest)
+	}
+	return r, nil
 }
 
 // typeName returns the import path and name of m's type. Every program has a package

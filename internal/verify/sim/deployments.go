@@ -19,6 +19,7 @@ type sternFirst struct {
 
 func (m sternFirst) Name() string         { return m.name }
 func (m sternFirst) Versions() (int, int) { return 1, m.newest }
+func (sternFirst) LeastVersion() int      { return 1 }
 
 func (m sternFirst) Apply(tx state.Tx, command []byte) []byte {
 	c, err := ledger.DecodeCommand(command)

@@ -70,7 +70,7 @@ type member struct {
 // addRoute makes a route without a catalog.
 func (w *world) addRoute(size int) {
 	n := group.Number(len(w.routes) + 1)
-	g := group.Group{ID: group.ID(n), Name: fmt.Sprintf("r%d", n), Number: n, Crew: group.CrewOf(n, w.plan.nodesPerWorker), Machine: ledger.Name, Version: 1}
+	g := group.Group{ID: group.ID(n), Name: fmt.Sprintf("r%d", n), Number: n, Crew: group.CrewOf(n, w.plan.nodesPerWorker), Machine: ledger.Name, Version: programOf(w.ledger())[0].Least}
 	for i := range size {
 		g.Shards = append(g.Shards, (int(n-1)+i)%len(w.shards))
 	}
