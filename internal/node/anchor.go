@@ -72,7 +72,7 @@ func (l *leader) keepAnchored() {
 		return
 	}
 	t, known := l.loggedTime()
-	if !known {
+	if !known || l.ahead { // keepTimeLogged then logs the time itself
 		return
 	}
 	_, anchored := l.confirmedTime(t)

@@ -30,6 +30,11 @@ func (m sternFirst) Apply(tx state.Tx, command []byte) []byte {
 	return m.Ledger.Apply(tx, command)
 }
 
+// An unraisedLedger stays at version 1 until it is told otherwise, as a user's machine does.
+type unraisedLedger struct{ ledger.Ledger }
+
+func (unraisedLedger) LeastVersion() int { return 1 }
+
 // An olderLedger has only version 1.
 type olderLedger struct{ ledger.Ledger }
 
@@ -45,10 +50,13 @@ var (
 
 // ledger returns the machine that the run's workers are meant to have.
 func (w *world) ledger() state.Machine {
-	if w.plan.deployments {
+	switch {
+	case w.plan.deployments:
 		return newerLedger
+	case w.plan.raised:
+		return ledger.Ledger{}
 	}
-	return ledger.Ledger{}
+	return unraisedLedger{}
 }
 
 // deployed returns a strike that replaces some workers with ones that run m, for a time.

@@ -106,7 +106,7 @@ func inTurn(ops []*witness) []*witness {
 }
 
 // specification wraps the model for Porcupine. Of the log's models, by index, it takes
-// only the first, and the machine and the version that an operator had set at each.
+// only the first, and at each the machine and the version that an operator had set, and the clock's leaps.
 func specification(logged []*model) porcupine.Model {
 	type progress struct {
 		*model
@@ -126,7 +126,7 @@ func specification(logged []*model) porcupine.Model {
 				}
 				m = m.tick(got.Index, got.At)
 				set := modelAt(logged, got.Index)
-				m.machine, m.version = set.machine, set.version
+				m.machine, m.version, m.leaps = set.machine, set.version, set.leaps
 			}
 			var want state.Outcome
 			if op.Verb == mail.Read {

@@ -19,6 +19,7 @@ type plan struct {
 	wary           bool // workers notice their long pauses, as real ones do; without it zombies do their worst
 	keepers        int
 	catalog        bool // the routes are created through one, while faults last
+	raised         bool // routes run the ledger as it is released, and so never at version 1
 	deployments    bool // workers may be started with other programs
 	scale          int  // see snapshot.Config
 	retention      time.Duration
@@ -136,6 +137,7 @@ func stormPlan(d dice) plan {
 		keepers:        pick(d, 1, 1, 1, 2),
 		scale:          pick(d, 1, 64, 1024, 4096, 16384, 16384),
 		retention:      pick(d, time.Hour, time.Hour, 5*time.Second, time.Second, 200*ms),
+		raised:         true,
 		lifetime:       pick(d, 10*time.Minute, 10*time.Minute, time.Minute, d.span(8*time.Second, 30*time.Second)),
 		coldStart:      d.span(10*ms, 300*ms),
 		storeDelay:     pick(d, delay.Latency{P50: 10 * ms, P99: 80 * ms}, delay.Latency{P50: ms, P99: 5 * ms}),
