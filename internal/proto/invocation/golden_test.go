@@ -36,6 +36,7 @@ func TestFormatOfThePayload(t *testing.T) {
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Table: 7, Bucket: "ledger",
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
 	})
+	route.Floor, route.First = 1<<50, 0xc1c2c3c4c5c6c7c8
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a function's payload", Payload{
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Invoked: 1_800_000_000_000,
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},
