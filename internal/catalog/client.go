@@ -55,8 +55,6 @@ type Config struct {
 	// shards can have a Fallback in their place.
 	Shards   Shards `json:"-"`
 	Fallback Source `json:"-"`
-	// HaveRecords is not used.
-	HaveRecords any `json:"-"`
 	// Deleted, if set, is told of each group that has been deleted or has ended, at least once. It must not wait.
 	Deleted func(group.ID) `json:"-"`
 	// Random, if set, replaces the usual source of IDs.

@@ -179,7 +179,7 @@ func TestOnlyAnExplicitCreationUsesADeletedName(t *testing.T) {
 	d, shards, groups := established(t, []string{"a", "b"})
 	c := clientWithCopies(d, shards)
 	check(t, c.Advance(t.Context(), Erased, groups[0]))
-	check(t, c.Advance(t.Context(), Deleting, groups[1]))
+	check(t, c.Advance(t.Context(), Deleted, groups[1]))
 	save(t, c)
 	for _, d := range []*direct{refound(t, d, shards), d} {
 		c := clientWithCopies(d, shards)

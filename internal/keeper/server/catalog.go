@@ -59,7 +59,6 @@ func repeat(ctx context.Context, now prompt, failure string, job func(context.Co
 type catalogJobs struct {
 	*process
 	shards  store.Shards
-	courier catalog.Courier
 	catalog *catalog.Client
 	copies  *catalog.Copies
 
@@ -70,7 +69,7 @@ type catalogJobs struct {
 }
 
 func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards, nodesPerWorker int) {
-	j := &catalogJobs{process: p, shards: shards, courier: c, copies: catalog.NewCopies(shards)}
+	j := &catalogJobs{process: p, shards: shards, copies: catalog.NewCopies(shards)}
 	j.provisionNow, j.succeedNow, j.eraseNow, j.copyNow = newPrompt(), newPrompt(), newPrompt(), newPrompt()
 	j.catalog = catalog.NewClient(c, catalog.Config{Cluster: p.cluster, NodesPerWorker: nodesPerWorker, Shards: shards})
 	var jobs sync.WaitGroup
@@ -79,6 +78,13 @@ func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards 
 	jobs.Go(func() { repeat(ctx, j.provisionNow, "keeper cannot create a new group's records", j.provision) })
 	jobs.Go(func() { repeat(ctx, j.eraseNow, "keeper cannot erase a deleted group's records", j.erase) })
 	jobs.Go(func() { repeat(ctx, j.copyNow, "keeper cannot keep the shards' copies of the catalog", j.saveCopies) })
+	versions := &raiser{catalog: j.catalog, courier: c, raised: map[group.ID]bool{}}
+	jobs.Go(func() {
+		repeat(ctx, nil, "keeper cannot give a route back its upgrade", func(ctx context.Context) error {
+			own, err := j.own(ctx, j.waiting(versions.mayBeBehind)...)
+			return cmp.Or(err, versions.raise(ctx, own))
+		})
+	})
 	for range 2 { // since one may be copying for minutes
 		var waiting backlog
 		jobs.Go(func() {

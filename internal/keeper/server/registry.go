@@ -24,6 +24,7 @@ func (p *process) liveGroups() ([]group.Group, error) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), store.Timeout)
 	defer cancel()
+	//guard:registry-reads-the-catalog c.Confirmed(ctx) => c.Entries(), ctx.Err()
 	entries, err := c.Confirmed(ctx)
 	return catalog.Groups(entries, catalog.Live), err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -13,7 +12,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -120,32 +118,7 @@ func (j *catalogJobs) succeed(ctx context.Context, b *backlog) error {
 		if failure == nil {
 			j.poked.send()
 		}
-		go j.raiseVersions(ctx, batch)
 		err = cmp.Or(err, failure)
 	}
 	return err
-}
-
-// raiseVersions takes those of some successors that are live to the version that the catalog has for their machine,
-// since the upgrade may be among what was lost. `mayfly upgrade` lists those for which it fails.
-func (j *catalogJobs) raiseVersions(ctx context.Context, successors []group.Group) {
-	snapshot, _ := j.catalog.Snapshot(ctx)
-	for _, g := range catalog.Groups(entriesOf(snapshot.Entries, successors), catalog.Live) {
-		for _, d := range snapshot.Machines {
-			if g.Machine == d.Name && g.Version < d.Version {
-				go j.raiseVersion(ctx, g, d.Version)
-			}
-		}
-	}
-}
-
-func (j *catalogJobs) raiseVersion(ctx context.Context, g group.Group, version uint32) {
-	const tries = 6 // each waits for a leader as long as the courier does
-	var err error
-	for range tries {
-		if _, err = j.courier.Do(ctx, g, mail.Request{Verb: mail.Upgrade, From: uint64(version)}); err == nil || ctx.Err() != nil {
-			return
-		}
-	}
-	slog.Warn("a route may have lost an upgrade: see `mayfly upgrade`", "route", g.Name, "err", err)
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"testing/synctest"
@@ -8,6 +9,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -200,5 +202,49 @@ func TestRoomIsCheckedForAllSuccessorsTogether(t *testing.T) {
 	}
 	if err := CheckRoom(surveys, map[int]int64{0: 100 << 20, 2: 100 << 20}); !errors.Is(err, ErrNoRoom) {
 		t.Errorf("with room for one of two: %v", err)
+	}
+}
+
+// upgrades is a group that notes the versions that it is ordered to, and does not answer the first time.
+type upgrades []uint64
+
+func (u *upgrades) Do(_ context.Context, _ group.Group, r mail.Request) (state.Outcome, error) {
+	if *u = append(*u, r.From); len(*u) == 1 {
+		return state.Outcome{}, errors.New("no leader")
+	}
+	return state.Outcome{Status: state.Decided}, nil
+}
+
+func TestASuccessorIsGivenBackAnUpgradeThatWasLost(t *testing.T) {
+	l := newEnding(t)
+	l.check(l.client.Upgrade(t.Context(), catalog.Deployment{Name: "m", Version: 2}))
+	e, orders := l.finish(), upgrades{}
+	r := &raiser{l.client, &orders, map[group.ID]bool{}}
+	for range 4 {
+		if r.mayBeBehind(e) {
+			r.raise(t.Context(), []group.Group{e.Group})
+		}
+	}
+	if e.Version != 1 || len(orders) != 2 || orders[1] != 2 {
+		t.Errorf("its log begins at version %d, and it is ordered to %v", e.Version, orders)
+	}
+}
+
+func TestTheRegistryGivesOnlyTheCatalogsPresentWord(t *testing.T) {
+	l := newLateKeeper(t)
+	p := new(process)
+	p.registry.Store(catalog.NewClient(l.listing, catalog.Config{Shards: l.shards}))
+	if live, err := p.liveGroups(); err != nil || len(live) != 1 {
+		t.Fatalf("%v are live: %v", live, err)
+	}
+	l.check(l.client.Succeed(t.Context(), l.g, 0))
+	values := l.listing.values
+	l.listing.stop()
+	if live, err := p.liveGroups(); err == nil {
+		t.Errorf("with no catalog, a group that has ended is called live: %v", live)
+	}
+	l.listing.values = values
+	if live, err := p.liveGroups(); err != nil || len(live) > 0 {
+		t.Errorf("a group that has ended is called live: %v, %v", live, err)
 	}
 }

@@ -53,7 +53,7 @@ var catalogGuards = []guard{
 	{
 		name:    "deleted-route-stays-deleted",
 		test:    test{"internal/catalog", "TestOnlyAnExplicitCreationUsesADeletedName"},
-		symptom: `are made again|being deleted`,
+		symptom: `are made again`,
 	},
 	{
 		name:    "founding-raises-every-floor",
@@ -149,5 +149,10 @@ var catalogGuards = []guard{
 		name:    "eraser-closes-records-only-under-boots-that-it-saw",
 		test:    test{"internal/keeper/server", "TestAnEraserThatIsHeldUpSparesAGroupThatHasGoneOn"},
 		symptom: `the group that went on`,
+	},
+	{
+		name:    "registry-reads-the-catalog",
+		test:    test{"internal/keeper/server", "TestTheRegistryGivesOnlyTheCatalogsPresentWord"},
+		symptom: `is called live`,
 	},
 }
