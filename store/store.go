@@ -37,7 +37,8 @@ type Bid struct {
 	Incarnation Incarnation
 	Token       uint64
 	// Boot, if not zero, is one that a read has just shown. Whoever passes the bid on gives it to
-	// no other boot, and may answer ErrRestarted if in doubt. A store takes no notice of this.
+	// no other boot, and may answer ErrRestarted if in doubt. A store checks it only if its
+	// boot can change while it is open.
 	Boot Boot
 }
 

@@ -51,11 +51,19 @@ func (b *boots) toServer(own store.Boot) store.Boot {
 	return b.server
 }
 
+// bootOf returns the server's boot that a bid names, or nil if it names none.
+func (s *Store) bootOf(b store.Bid) *int64 {
+	if b.Boot == 0 {
+		return nil
+	}
+	return new(int64(s.boots.toServer(b.Boot)))
+}
+
 // EndBoot gives the store a new boot, if it still has this one. It is for a caller who has seen the
-// rows go back in time with nothing else to show it, as when a machine is resumed from a snapshot.
+// rows go back in time with nothing else to show it, as when a machine is resumed from a snapshot,
+// and for one who must end every claim at once.
 func (s *Store) EndBoot(ctx context.Context, boot store.Boot) error {
-	const sql = "WITH ended AS (UPDATE nonce SET value = gen_random_uuid() WHERE boot() = $1) SELECT true"
-	return s.query(ctx, sql, []any{int64(s.boots.toServer(boot))}, new(bool))
+	return s.query(ctx, "SELECT end_boot($1)", []any{int64(s.boots.toServer(boot))}, new(bool))
 }
 
 // boot returns the store's boot for an answer under the server's.

@@ -123,16 +123,18 @@ func (s *Store) reading(queries []store.Query) (statement, func() []store.Result
 }
 
 // claiming takes its locks in the order in which write_all does.
-func claiming(bids []store.Bid, boots *[]uint64) statement {
+func (s *Store) claiming(bids []store.Bid, boots *[]int64) statement {
 	var (
 		names                [][]byte
 		incarnations, tokens []uint64
+		bidBoots             []*int64
 	)
 	for _, b := range bids {
 		names, incarnations, tokens = append(names, []byte(b.Partition)), append(incarnations, uint64(b.Incarnation)), append(tokens, b.Token)
+		bidBoots = append(bidBoots, s.bootOf(b))
 	}
-	const sql = `SELECT array_agg(boot ORDER BY place) FROM (SELECT place, claim(name, bid, bidder) AS boot FROM (
-		SELECT * FROM unnest($1::bytea[], $2::numeric[], $3::numeric[]) WITH ORDINALITY AS b(name, bid, bidder, place)
+	const sql = `SELECT array_agg(boot ORDER BY place) FROM (SELECT place, claim(name, bid, bidder, bid_boot) AS boot FROM (
+		SELECT * FROM unnest($1::bytea[], $2::numeric[], $3::numeric[], $4::bigint[]) WITH ORDINALITY AS b(name, bid, bidder, bid_boot, place)
 		ORDER BY lock_of(name), place) AS sorted) AS claimed`
-	return statement{sql, []any{names, incarnations, tokens}, []any{boots}}
+	return statement{sql, []any{names, incarnations, tokens, bidBoots}, []any{boots}}
 }

@@ -200,22 +200,25 @@ func (s *Store) Claim(ctx context.Context, b store.Bid) (store.Claim, error) {
 	if err != nil {
 		return store.Claim{}, err
 	}
-	if boot == 0 {
+	switch {
+	case boot < 0:
+		return store.Claim{}, store.ErrRestarted
+	case boot == 0:
 		return store.Claim{}, store.ErrFenced
 	}
 	return store.Claim{Partition: b.Partition, Boot: s.boot(store.Boot(boot)), Incarnation: b.Incarnation}, nil
 }
 
-// claim returns the boot, or 0 if the bid loses.
-func (s *Store) claim(ctx context.Context, b store.Bid) (uint64, error) {
+// claim returns what the function of that name in schema.sql does.
+func (s *Store) claim(ctx context.Context, b store.Bid) (int64, error) {
 	if o, shared, err := s.share(ctx, load{bids: []store.Bid{b}}); shared {
 		if err != nil {
 			return 0, err
 		}
 		return o.boots[0], nil
 	}
-	var boot uint64
-	if err := s.query(ctx, "SELECT claim($1, $2, $3)", []any{[]byte(b.Partition), uint64(b.Incarnation), b.Token}, &boot); err != nil {
+	var boot int64
+	if err := s.query(ctx, "SELECT claim($1, $2, $3, $4)", []any{[]byte(b.Partition), uint64(b.Incarnation), b.Token, s.bootOf(b)}, &boot); err != nil {
 		return 0, err
 	}
 	return boot, nil

@@ -67,6 +67,25 @@ func TestConformance(t *testing.T) {
 	})
 }
 
+// Z45: the bid has passed every check on its way, and the boot ends before it lands.
+func TestABidChangesNothingUnderAnotherBoot(t *testing.T) {
+	t.Parallel()
+	s := mustOpen(t, pgtest.New(t).URL, "s")
+	late := store.Bid{Partition: "p", Incarnation: store.LastIncarnation, Boot: mustClaim(t, s, 1).Boot}
+	if err := s.EndBoot(t.Context(), late.Boot); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := s.Claim(t.Context(), late); !errors.Is(err, store.ErrRestarted) {
+		t.Errorf("alone, it gets %v", err)
+	}
+	timely := store.Bid{Partition: "p", Incarnation: 3, Boot: mustClaim(t, s, 2).Boot}
+	o, err := s.carry(t.Context(), func() load { return load{bids: []store.Bid{late, timely}} })
+	if err != nil || o.boots[0] >= 0 || store.Boot(o.boots[1]) != timely.Boot {
+		t.Errorf("in a shared transaction, it and a timely one get %v, %v", o.boots, err)
+	}
+	mustClaim(t, s, 4)
+}
+
 func TestBootChangesWheneverDataCouldBeLost(t *testing.T) {
 	t.Parallel()
 	pg := pgtest.New(t)

@@ -78,15 +78,29 @@ CREATE OR REPLACE FUNCTION lock_of(name bytea) RETURNS bigint STABLE LANGUAGE sq
   SELECT hashtextextended(encode(name, 'hex'), 'fences'::regclass::oid::bigint)
 $$;
 
--- claim returns the boot, or 0 if the bid loses.
-CREATE OR REPLACE FUNCTION claim(name bytea, bid numeric, bidder numeric) RETURNS bigint LANGUAGE plpgsql AS $$
-DECLARE present bigint := boot();
+-- claim returns the boot, or 0 if the bid loses. A bid that names another boot gets -1, and changes nothing.
+CREATE OR REPLACE FUNCTION claim(name bytea, bid numeric, bidder numeric, bid_boot bigint) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE present bigint;
 BEGIN
   PERFORM pg_advisory_xact_lock(lock_of(name));
+  LOCK TABLE fences IN ROW EXCLUSIVE MODE; -- as the insert would, but before the boot is read: see end_boot
+  present := boot();
+  IF bid_boot <> present THEN
+    RETURN -1;
+  END IF;
   INSERT INTO fences AS f SELECT name, bid, bidder WHERE bid > 0
     ON CONFLICT (partition) DO UPDATE SET incarnation = bid, token = bidder
     WHERE f.incarnation < bid OR (f.incarnation = bid AND f.token = bidder);
   RETURN CASE WHEN FOUND THEN present ELSE 0 END;
+END $$;
+
+-- end_boot ends a boot, if it is the present one. It first waits for the claims that
+-- have read that boot, so none of them lands after it.
+CREATE OR REPLACE FUNCTION end_boot(ending bigint) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  LOCK TABLE fences IN SHARE MODE;
+  UPDATE nonce SET value = gen_random_uuid() WHERE boot() = ending;
+  RETURN FOUND;
 END $$;
 
 -- write_under is a write whose boot has been checked. One that changes nothing needs no

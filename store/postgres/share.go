@@ -77,7 +77,7 @@ func (l load) size() (n int) {
 
 // An outcome has a member for each of a load's.
 type outcome struct {
-	boots    []uint64
+	boots    []int64
 	verdicts []string
 	pages    []store.Result
 }
@@ -98,7 +98,7 @@ func (s *Store) carry(ctx context.Context, next func() load) (outcome, error) {
 			statements = append(statements, s.writing(l.writes, &o.verdicts))
 		}
 		if len(l.bids) > 0 {
-			statements = append(statements, claiming(l.bids, &o.boots))
+			statements = append(statements, s.claiming(l.bids, &o.boots))
 		}
 		return statements
 	})
