@@ -42,7 +42,7 @@ func connect(card datadir.Card, instance string) (*connection, error) {
 	life, stop := context.WithCancel(context.Background())
 	c := &connection{instance: instance, courier: courier.NewClient(life, post, card.NodesPerWorker)}
 	c.catalog = catalog.NewClient(c.courier, catalog.Config{
-		NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards, Deleted: c.courier.Forget,
+		Cluster: card.Cluster, NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards, Deleted: c.courier.Forget,
 	})
 	c.close = func() error { stop(); return errors.Join(post.Close(), shards.Close()) }
 	return c, nil
@@ -53,7 +53,7 @@ const lookEvery = 500 * time.Millisecond
 
 // A dialer keeps a connection to whichever instance of a cluster runs on the shards
 // in its card. A cluster that was stopped and started again is a new instance. One
-// that was restored is another cluster or lineage, whose shards tell the dialer nothing.
+// that was restored is another cluster, whose shards tell the dialer nothing.
 type dialer struct {
 	card    datadir.Card
 	current atomic.Pointer[connection]
@@ -66,10 +66,10 @@ type dialer struct {
 }
 
 func newDialer(card datadir.Card) (*dialer, error) {
-	// A machine that has yet to join names no instance. Its last has the lineage that the shards ask for.
+	// A machine that has yet to join names no instance.
 	card.Store.Instance = cmp.Or(card.Store.Instance, card.LastInstance)
-	if card.Store.Instance == "" && card.Restored != 0 {
-		return nil, errors.New("the cluster has not run in this folder since it was restored")
+	if card.Cluster == "" {
+		return nil, errors.New("no cluster has run in this folder since it was made or restored")
 	}
 	first, err := connect(card, card.Store.Instance)
 	if err != nil {

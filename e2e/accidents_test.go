@@ -713,6 +713,7 @@ func TestAMachineThatASecondRestoreForgetsStaysOut(t *testing.T) {
 			succeeds(t, "Restored", "restore", backup, "--data", s.data(i), "--cluster", s.file(), "--machine", s.host(i))
 			machines[i] = s.begin(i)
 		}
+		machines[0].found()
 	}
 	restore(6)
 	check(t, machines[0].WaitReady(deadline(t)))
@@ -720,7 +721,11 @@ func TestAMachineThatASecondRestoreForgetsStaysOut(t *testing.T) {
 	machines[5].runsOn()
 
 	restore(5)
-	machines[0].staysDown("store-5", "it was last used by another copy")
+	if machines[0].id() == machines[5].id() {
+		t.Error("two restores of one backup have one ID")
+	}
+	machines[5].says("this machine's folder belongs to cluster " + machines[5].id())
+	machines[0].says("every shard must give its copy of the list of routes: store-5")
 
 	t.Log("it is restored too, and the drill's bookings are gone")
 	machines[5].Kill()

@@ -360,9 +360,14 @@ func TestTheRunbookOnFiveMachines(t *testing.T) {
 	}
 	machines = s.beginAll()
 	eventually(t, "it says why", func() bool { return strings.Contains(machines[4].Output(), "this machine's folder belongs to cluster") })
+	if out, err := machines[0].init(); err == nil || !strings.Contains(out, s.host(4)+" belongs to cluster") {
+		t.Errorf("init said %v: %s", err, out)
+	}
 	machines[4].Kill()
 	runbook(4).run("Restore", 1)
-	check(t, machines[4].Restart(deadline(t)))
+	check(t, machines[4].BeginAgain())
+	machines[4].found()
+	check(t, machines[0].WaitReady(deadline(t)))
 	for route, holds := range saved {
 		machines[0].has(route, holds)
 	}
@@ -398,5 +403,5 @@ func TestABackupOfPostgreSQLIsRestoredBesideTheOriginal(t *testing.T) {
 
 	check(t, trial.Stop())
 	c.Kill()
-	c.keepsDown("store-0", "last used by another copy", "--store", url("trial"))
+	c.refuses("it is --store number 1 of 1 of cluster "+trial.id(), "--store", url("trial"))
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
@@ -124,7 +125,7 @@ func TestARestoreIsDatedAfterAnEventThatNoSeedSees(t *testing.T) {
 		runbook(i).run("Restore", 1)
 	}
 	s.begin(5)
-	c = s.beginAll()[0]
+	c = s.foundAll()[0]
 	check(t, c.WaitReady(deadline(t)))
 	if next := open("after"); next <= given+aMonthOfIndexes {
 		t.Errorf("the route goes on from index %d, and had come to %d", next, given)
@@ -139,7 +140,7 @@ func dateAhead(t *testing.T, dir, route string) bool {
 		return st != nil
 	})
 	defer st.Close()
-	groups := must(backup.ListedIn(t.Context(), st))
+	groups := catalog.Groups(must(catalog.ReadCopy(t.Context(), st)), catalog.Live)
 	i := slices.IndexFunc(groups, func(g group.Group) bool { return g.Name == route })
 	if i < 0 {
 		return false
@@ -201,14 +202,17 @@ func TestAnUpThatEndsBeforeARestoredClustersFirstStartMovesNoDate(t *testing.T) 
 	rehearsal{t, filepath.Dir(c.Dir), []string{"D=" + c.Dir, "B=backup"}}.run("Backup", 0)
 	c.Kill()
 	card, folder := must(datadir.ReadCard(c.Dir)), must(datadir.Lock(c.Dir))
-	card.Restored = time.Now().AddDate(1, 0, 0).UnixMilli() // so that a new route's term is ahead of the clock
+	card.Restored = time.Now().AddDate(1, 0, 0).UnixMilli() // so that a new route's index is ahead of the clock
 	check(t, folder.WriteCard(card))
 	folder.Unlock()
 	check(t, c.Restart(deadline(t)))
 	check(t, c.WaitReady(deadline(t)))
 	check(t, c.admin("PUT", "/v1/routes/isles", nil, nil))
 	c.allSettled("isles")
-	term := c.settled("isles").Term
+	open := func(sailing string) uint64 {
+		return must(c.client().Route("isles").Sailing(sailing).Open(deadline(t), 20)).Index
+	}
+	given := open("before")
 	c.Kill()
 	db.Run("pg_dump", "--format=custom", "--file=dump", db.URL)
 	db.Exec("CREATE DATABASE trial")
@@ -219,22 +223,18 @@ func TestAnUpThatEndsBeforeARestoredClustersFirstStartMovesNoDate(t *testing.T) 
 		check(t, os.Mkdir(s.data(i), 0o700))
 		rehearsal{t, s.dir, []string{"D=" + s.data(i), "B=" + filepath.Join(filepath.Dir(c.Dir), "backup"), "host=" + s.host(i)}}.run("Restore", 1)
 	}
-	// Two machines take turns, since each reads the terms that the other has raised. They are too few to start.
-	for round := range 3 {
+	// Two machines take turns. They are too few to start.
+	for range 3 {
 		for i := range 2 {
 			m := s.begin(i)
 			m.says("Mayfly is starting")
 			m.Kill()
-			// One event takes at most 25 days, and the other machine's terms count as a second.
-			ahead := time.Duration(must(datadir.ReadCard(s.data(i))).Restored-int64(term)) * time.Millisecond
-			if ahead < 12*24*time.Hour || ahead > 50*24*time.Hour {
-				t.Fatalf("in round %d the restore is dated %.0f days after the last event", round, ahead.Hours()/24)
-			}
 		}
 	}
-	c = s.beginAll()[0]
+	c = s.foundAll()[0]
 	check(t, c.WaitReady(deadline(t)))
-	if next := must(c.client().Route("isles").Sailing("after").Open(deadline(t), 20)).Index; next <= state.Floor(term)+aMonthOfIndexes {
-		t.Errorf("the route goes on from index %d, and had come to %d", next, state.Floor(term))
+	const fiftyDays = 50 * 24 * 3600_000 // one event takes at most 25
+	if next := open("after"); next <= given+aMonthOfIndexes || next > state.Floor(state.TimeAbove(given)+fiftyDays) {
+		t.Errorf("the route goes on from index %d, and had come to %d", next, given)
 	}
 }

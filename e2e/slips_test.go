@@ -255,12 +255,13 @@ func TestTwoRestoresOfOneBackupDoNotMix(t *testing.T) {
 		for i := range 5 {
 			restore(i)
 		}
-		machines := s.beginAll()
+		machines := s.foundAll()
 		check(t, machines[0].WaitReady(deadline(t)))
 		return machines
 	}
 
 	first := run()
+	firstID := first[0].id()
 	for _, m := range first {
 		m.Kill()
 		check(t, os.Rename(m.Dir, m.Dir+".first"))
@@ -272,15 +273,14 @@ func TestTwoRestoresOfOneBackupDoNotMix(t *testing.T) {
 	m.Kill()
 	swap(t, m.Dir, m.Dir+".first")
 	check(t, m.BeginAgain())
-	second[0].staysDown("store-3", "it was last used by another copy")
+	m.says("this machine's folder belongs to cluster " + firstID)
 
 	t.Log("it is restored again, and given only that disk")
 	m.Kill()
 	check(t, os.Rename(m.Dir, m.Dir+".aside"))
 	restore(3)
 	swap(t, filepath.Join(m.Dir, "store-3"), filepath.Join(m.Dir+".aside", "store-3"))
-	check(t, m.BeginAgain())
-	second[0].staysDown("store-3", "it was last used by another copy")
+	m.refuses("it is store-3 of cluster "+firstID, m.Flags...)
 
 	t.Log("what that folder remembered has cost no other shard its records")
 	m.Kill()

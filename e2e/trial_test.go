@@ -3,7 +3,6 @@ package e2e
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,13 +13,12 @@ import (
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
-// The trial has the original's ID, secret and addresses, with other folders and another database.
+// The trial has the original's secret and addresses, with other folders and another database.
 func TestATrialAndItsOriginalKeepTheirOwnLibraryClients(t *testing.T) {
 	t.Parallel()
 	db := pgtest.New(t)
@@ -62,6 +60,7 @@ func TestATrialAndItsOriginalKeepTheirOwnLibraryClients(t *testing.T) {
 	}
 
 	machines = begin("trial")
+	machines[4].found()
 	trial := dial(machines[0])
 	unanswered("the original's", original)
 
@@ -116,7 +115,7 @@ func TestARouteThatIsCreatedBetweenTwoDumpsServesAfterTheRestore(t *testing.T) {
 	c.seatIsFree(route)
 }
 
-// The original's database has nothing that the trial lacks, so its history makes it seem to be the trial's own, and behind.
+// The original's database has nothing that the trial lacks, so only its stamp shows that it is not the trial's own, and behind.
 func TestATrialThatHasRunLeavesTheOriginalsDatabaseAlone(t *testing.T) {
 	t.Parallel()
 	db := pgtest.New(t)
@@ -137,11 +136,7 @@ func TestATrialThatHasRunLeavesTheOriginalsDatabaseAlone(t *testing.T) {
 	trial.runsOn()
 	check(t, trial.Stop())
 
-	trial = beginIn(t, dir, spawn.Options{Flags: on("postgres")})
-	for n := range 5 {
-		trial.staysDown(fmt.Sprint("store-", n), "last used by another copy")
-	}
-	trial.Kill()
+	refusesToStart(t, dir, "it is --store number 1 of 1 of cluster "+c.id(), on("postgres")...)
 	check(t, c.Restart(deadline(t)))
 	c.seatIsTaken("route-1")
 }
@@ -162,9 +157,6 @@ func TestNoIndexComesAgainIfTheCardIsLostAfterARestore(t *testing.T) {
 	check(t, os.Remove(filepath.Join(dir, datadir.CardFile)))
 	c = beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "1", "--cluster-id", lost.Cluster}})
 	check(t, c.WaitReady(deadline(t)))
-	if now := must(datadir.ReadCard(dir)).LastInstance; group.LineageOf(now) != group.LineageOf(lost.LastInstance) {
-		t.Errorf("instance %s is not of the lineage of %s", now, lost.LastInstance)
-	}
 	if next := c.nextIndex("new"); next <= given {
 		t.Errorf("the route goes on from index %d, and had come to %d", next, given)
 	}

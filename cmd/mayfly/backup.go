@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
-	"github.com/ferrybook/mayfly/internal/cluster"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 )
 
@@ -50,56 +48,6 @@ majority of its records on shards that are up.`,
 	// a backup lacks saved writes. Use it while a route has lost most of its records. See journal/slips.md.
 	cmd.Flags().BoolVar(&partial, "partial", false, "back up what is left, although some routes have lost most of their records")
 	cmd.MarkFlagDirname("data")
-	return cmd
-}
-
-func restoreCommand() *cobra.Command {
-	var s cluster.Settings
-	var checkOnly bool
-	// A cluster file may hold any flag of `up`, and only a few of them matter here.
-	upFlags := pflag.NewFlagSet("up", pflag.ContinueOnError)
-	s.Bind(upFlags)
-	cmd := &cobra.Command{
-		Use:   "restore FOLDER",
-		Short: "Make a data folder from a backup",
-		Long: `Make this machine's data folder, which must be empty, from a backup. The result
-is a new cluster with the shape and the routes of the old one. It never hears
-the old one, so it may run beside it.
-
-With --cluster, run it on every machine. Each needs the backup's backup.json and
-the files of its own shards. Without, this machine takes all the shards.`,
-		Example: "  mayfly restore backups/monday --data restored\n  mayfly restore backups/monday --cluster cluster.toml\n  mayfly restore backups/monday --check",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			out := cmd.OutOrStdout()
-			if checkOnly {
-				m, err := backup.Check(cmd.Context(), args[0])
-				if err != nil {
-					return err
-				}
-				fmt.Fprintf(out, "The backup is whole: %s\n", describe(m))
-				warnOfOutsideStore(out, m, "Check its backup with its own tools")
-				return nil
-			}
-			if err := s.Complete(upFlags); err != nil {
-				return err
-			}
-			m, id, err := cluster.Restore(cmd.Context(), s, upFlags, args[0])
-			if err != nil {
-				return err
-			}
-			fmt.Fprintf(out, "Restored and checked: %s\n%s now belongs to cluster %s. Start it with `mayfly up`.\n", describe(m), s.Data, id)
-			warnOfLosses(out, m)
-			warnOfOutsideStore(out, m, "First restore that under a new name, with its own tools, and give it to `up` as --store")
-			return nil
-		},
-	}
-	for _, name := range []string{"data", "cluster", "machine", "secret-file"} {
-		cmd.Flags().AddFlag(upFlags.Lookup(name))
-	}
-	// --check finds a flaw before the backup is needed; there is no figure to measure. It is off because it restores
-	// nothing. Use it on each backup that you keep. See journal/s4-backup-called-whole.md.
-	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read the whole backup, and say whether it could be restored")
 	return cmd
 }
 

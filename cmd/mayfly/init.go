@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 func initCommand() *cobra.Command {
@@ -54,4 +56,12 @@ The admin port's token, if it has one, is taken from MAYFLY_ADMIN_TOKEN.`,
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagsMutuallyExclusive("data", "admin")
 	return cmd
+}
+
+func announceFounding(w io.Writer, id string, from stamp.Origin) {
+	ledger := "with an empty ledger"
+	if from != (stamp.Origin{}) {
+		ledger = from.String()
+	}
+	fmt.Fprintf(w, "Founding a new cluster, %s, %s.\n", id, ledger)
 }

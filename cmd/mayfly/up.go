@@ -18,6 +18,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 func upCommand() *cobra.Command {
@@ -45,7 +46,7 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 			out, began := logs.NonBlocking(cmd.OutOrStdout()), time.Now()
 			return cluster.Up(cmd.Context(), s, cluster.Events{
 				Started: func(info cluster.Info) { announce(out, info) },
-				Founded: func(id string) { fmt.Fprintf(out, "Founding a new cluster, %s, with an empty ledger.\n", id) },
+				Founded: func(id string, from stamp.Origin) { announceFounding(out, id, from) },
 				Ready: func(info cluster.Info) {
 					fmt.Fprintf(out, "Ready after %.1f s: every route can be served.\n", time.Since(began).Seconds())
 					if demo {

@@ -2,81 +2,108 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
-// found creates the catalog's records, on the machine that drew the cluster's ID. Its card says
-// so until they exist, so a founding that is cut short goes on, and no other is ever begun.
+// found is a machine's part in a founding. The one that drew the cluster's ID makes the catalog. Its card says
+// so until that is done, so a founding that is cut short goes on, and no other is ever begun. The
+// others only keep their keepers back until the catalog has records.
 func (r *running) found(ctx context.Context, mirror *progress.Mirror) error {
-	// The first routes are placed on the shards that are up, so the others get a while to come.
-	const latecomers, complainEvery = 10 * time.Second, 10 * time.Second
+	records := r.awaitCatalog
+	if r.founding {
+		r.awaitShards(ctx)
+		records = func(ctx context.Context) error { return r.createCatalog(ctx, mirror) }
+	}
+	if !untilFounded(ctx, records) {
+		return nil
+	}
+	r.noCatalog = false
+	if err := r.apply(); err != nil {
+		return err
+	}
+	if r.founding && !untilFounded(ctx, r.openCatalog) {
+		return nil
+	}
+	r.founding = false
+	r.member.EndFounding()
+	return r.writeCard()
+}
+
+// untilFounded repeats a step of the founding, and reports whether it succeeded before ctx was done.
+func untilFounded(ctx context.Context, step func(context.Context) error) bool {
+	const complainAfter, complainEvery = 5 * time.Second, 30 * time.Second
+	for complain := time.Now().Add(complainAfter); ; {
+		err := step(ctx)
+		if err == nil || !clock.Sleep(ctx, 100*time.Millisecond) {
+			return err == nil
+		}
+		if time.Now().After(complain) {
+			slog.Warn("the new cluster has no catalog yet", "cause", err)
+			complain = time.Now().Add(complainEvery)
+		}
+	}
+}
+
+// awaitShards gives all the shards a while to come, since the first routes are placed on those that are up.
+func (r *running) awaitShards(ctx context.Context) {
+	const latecomers = 10 * time.Second
 	copies := catalog.NewCopies(&r.shards)
 	for began := time.Now(); time.Since(began) < latecomers && ctx.Err() == nil; {
 		if len(copies.Down(ctx)) == 0 {
-			break
+			return
 		}
 	}
+}
+
+func (r *running) createCatalog(ctx context.Context, mirror *progress.Mirror) error {
 	// A shard cannot list a DynamoDB table, and so counts as used from its first second.
 	onDynamoDB := func(n int) bool { return storeKind(r.storeURL(n)) == "dynamodb" }
 	telling := slices.DeleteFunc(slices.Clone(group.Catalog.Shards), onDynamoDB)
-	var complained time.Time
-	for {
-		// The card may be an old one. Records that have existed and are gone are a loss.
-		var err error
-		if mirror.CountUsed(ctx, telling) < group.Catalog.Quorum() {
-			err = provision.Found(ctx, &r.shards)
-		}
-		if err == nil {
+	// The card may be an old one. Records that have existed and are gone are a loss. Restored
+	// shards are in use from the start, and there the copies of the list show whether it is over.
+	if r.origin.Cluster == "" && mirror.CountUsed(ctx, telling) >= group.Catalog.Quorum() {
+		found, err := r.inspectCatalog(ctx)
+		if err == nil && found.Stopped() {
 			r.founding = false
-			return r.apply()
-		}
-		if ctx.Err() != nil {
 			return nil
 		}
-		if time.Since(complained) > complainEvery {
-			slog.Warn("the new cluster has no catalog yet", "cause", err)
-			complained = time.Now()
-		}
-		time.Sleep(200 * time.Millisecond)
+		return r.awaitCatalog(ctx)
 	}
+	return provision.Found(ctx, &r.shards, group.CatalogOf(r.cluster))
 }
 
-// latestShards is a [store.Shards] that follows changes to the cluster file.
-type latestShards struct{ client atomic.Pointer[remote.Client] }
+func (r *running) awaitCatalog(ctx context.Context) error {
+	found, err := r.inspectCatalog(ctx)
+	if err == nil && found.Count(provision.Intact) < found.Group.Quorum() {
+		err = fmt.Errorf("%s has yet to create it", r.topology.Seeds()[0].Host)
+	}
+	return err
+}
 
-func (s *latestShards) set(cfg remote.Config) error {
-	client, err := remote.Dial(cfg)
+func (r *running) inspectCatalog(ctx context.Context) (provision.Inventory, error) {
+	found, err := provision.Inspect(ctx, &r.shards, group.CatalogOf(r.cluster))
 	if err != nil {
-		return err
+		return provision.Inventory{}, err
 	}
-	if old := s.client.Swap(client); old != nil {
-		time.AfterFunc(2*store.Timeout, func() { old.Close() }) // once its calls have ended
+	return found[0], nil
+}
+
+// openCatalog gives the catalog the routes of the cluster's origin, if it has one, and lets it serve.
+func (r *running) openCatalog(ctx context.Context) error {
+	founding := keeperserver.Founding{Cluster: r.cluster, From: r.origin.Cluster, After: uint64(r.restored)}
+	stopped, err := keeperserver.Found(ctx, &r.shards, &r.courier, founding)
+	if err == nil && len(stopped) > 0 {
+		slog.Error("some routes were restored without most of their records: see `mayfly accept-loss`", "routes", stopped)
 	}
-	return nil
+	return err
 }
-
-func (s *latestShards) close() { s.client.Load().Close() }
-
-func (s *latestShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
-	s.client.Load().Claim(shard, b, done)
-}
-
-func (s *latestShards) Write(shard int, c store.Claim, b store.Batch, done func(error)) {
-	s.client.Load().Write(shard, c, b, done)
-}
-
-func (s *latestShards) Read(shard int, q store.Query, done func(store.Page, error)) {
-	s.client.Load().Read(shard, q, done)
-}
-
-func (s *latestShards) Count() int { return s.client.Load().Count() }

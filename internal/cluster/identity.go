@@ -26,6 +26,9 @@ import (
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
+// storePatience is how long a store has to answer a check.
+const storePatience = 15 * time.Second
+
 // recallCluster finds out which cluster the folder belongs to, if it says, and
 // checks that the shards' stores belong there too.
 func (m *machine) recallCluster(ctx context.Context) error {
@@ -33,40 +36,40 @@ func (m *machine) recallCluster(ctx context.Context) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	m.cluster, m.founding, m.lastInstance = cmp.Or(card.Cluster, m.ClusterID), card.Founding, card.LastInstance
-	m.restored, m.lifted, m.mark = card.Restored, card.Lifted, card.Mark
-	if m.ClusterID != "" && m.ClusterID != m.cluster {
-		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, m.cluster)
+	m.cluster, m.founding, m.lastInstance = card.Cluster, card.Founding, card.LastInstance
+	m.origin, m.restored = card.Origin, card.Restored
+	switch owner := cmp.Or(card.Cluster, card.Origin.Cluster); {
+	case m.ClusterID == "":
+	case owner == "":
+		m.cluster, m.founding = m.ClusterID, false
+	case owner != m.ClusterID:
+		return fmt.Errorf("--cluster-id: %s belongs to cluster %s", m.Data, owner)
 	}
-	if card.Cluster == "" && (m.ClusterID != "" || m.File != "") {
-		m.founding = false // the ID comes from elsewhere
+	if card.Cluster == "" && m.File != "" {
+		m.founding = false // the seeds decide
+	}
+	if card.Cluster == "" && card.Origin != (stamp.Origin{}) {
+		if err := m.finishRestore(ctx); err != nil {
+			return err
+		}
 	}
 	if err := m.checkStores(ctx, card); err != nil {
 		return err
 	}
-	if m.File == "" && m.ClusterID != "" && card.Cluster == "" && !m.stamped {
-		return fmt.Errorf("--cluster-id: none of this machine's stores belongs to cluster %s: check --store, $%s and the volumes", m.ClusterID, envStore)
-	}
-	if m.ClusterID != "" && card.Cluster == "" {
-		m.recallRestore(ctx)
-	}
-	if card.Restored != 0 && card.LastInstance == "" {
-		if m.mark == "" { // it is stored before any seed hears of it
-			m.mark = instance.NewMark()
-			card.Mark = m.mark
-			if err := m.folder.WriteCard(card); err != nil && !errors.Is(err, syscall.ENOSPC) { // see writeCard
-				return err
-			}
-		}
-		return m.dateRestore(ctx, card)
+	if m.File == "" && m.cluster != "" && card.Cluster == "" && !m.stamped {
+		return fmt.Errorf("--cluster-id: %w", errNoStoreOf(m.cluster))
 	}
 	return nil
+}
+
+func errNoStoreOf(cluster string) error {
+	return fmt.Errorf("none of this machine's stores belongs to cluster %s: check --store, $%s and the volumes", cluster, envStore)
 }
 
 // checkStores refuses stores that are not those of this machine's shards. Each shard checks its
 // own again when it starts, but by then others would be running. One shard of each is enough to try.
 func (m *machine) checkStores(ctx context.Context, card datadir.Card) error {
-	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, storePatience)
 	defer cancel()
 	var places []shard.Config
 	for _, s := range m.ownShards() {
@@ -83,14 +86,20 @@ func (m *machine) checkStores(ctx context.Context, card datadir.Card) error {
 	checks.Wait()
 	for i, err := range errs {
 		if err != nil {
-			return fmt.Errorf("%s: %w", cmp.Or(places[i].Dir, "the --store of "+topology.ID(topology.Store, places[i].Number)), err)
+			return inStore(places[i], err)
 		}
 	}
 	m.stamped = slices.Contains(stamped, true)
 	return m.checkNoDiskIsLeft()
 }
 
-// checkStore checks one folder, database or table, and reports whether it has been used.
+// inStore says which shard's store an error is about.
+func inStore(cfg shard.Config, err error) error {
+	return fmt.Errorf("%s: %w", cmp.Or(cfg.Dir, "the --store of "+topology.ID(topology.Store, cfg.Number)), err)
+}
+
+// checkStore checks one folder, database or table, and reports whether it is in use. One that
+// this machine has restored is not.
 func (m *machine) checkStore(ctx context.Context, cfg shard.Config, card datadir.Card) (stamped bool, _ error) {
 	copied := card.Cluster != "" && card.Path != m.Data
 	found, wanted, err := shard.Inspect(ctx, cfg)
@@ -102,11 +111,17 @@ func (m *machine) checkStore(ctx context.Context, cfg shard.Config, card datadir
 		return false, nil // and so does a database that is down
 	case err != nil || found.Stamp == stamp.Stamp{}:
 		return false, err
+	case found.Stamp == wanted.From(m.origin):
+		return false, m.checkOlderRoutes(ctx, cfg)
+	case m.cluster == "" && m.origin != stamp.Origin{} && !m.mayBeFounded(found.Stamp):
+		return true, fmt.Errorf("%w. If `mayfly restore` was cut short, run it again", wanted.From(m.origin).Admit(found.Stamp))
+	case m.cluster == "" && len(m.topology.Machines) == 1 && found.Cluster == "":
+		return true, fmt.Errorf("it is %v, and %s has not been restored", found.Stamp, m.Data)
 	case m.cluster == "" && len(m.topology.Machines) == 1:
 		return true, fmt.Errorf("it is %v, and %s has no %s to say that it is that cluster's folder. If the cluster is stopped and this is meant, give --cluster-id %s and the flags that it ran with",
 			found.Stamp, m.Data, datadir.CardFile, found.Cluster)
 	case m.cluster == "": // the other machines will say
-		wanted.Cluster = found.Cluster
+		wanted.Cluster, wanted.Origin = found.Cluster, found.Origin
 	}
 	if err := wanted.Admit(found.Stamp); err != nil || cfg.Dir != "" || m.cluster == "" {
 		return true, err
@@ -125,20 +140,15 @@ func (m *machine) checkIdle(ctx context.Context, cfg shard.Config, wantCopy bool
 		return err
 	}
 	defer st.Close()
-	if m.lastInstance == "" && m.ClusterID == "" {
-		lineage, isCopy, err := progress.CopyOf(ctx, st, cfg)
-		if err != nil {
-			return err
-		}
-		if isCopy {
-			m.copyOf.Store(lineage)
-		}
-	}
 	err = progress.CheckIdle(ctx, st, cfg, progress.Recall(m.Data)[cfg.Number], wantCopy)
 	if errors.Is(err, progress.ErrOriginal) {
-		return fmt.Errorf("%w, while %s has been restored, copied or moved. A trial needs a copy of the store. To take the store over for good, give --cluster-id %s once", err, m.Data, m.cluster)
+		return m.errNeedsCopy(err, m.cluster)
 	}
 	return err
+}
+
+func (m *machine) errNeedsCopy(original error, cluster string) error {
+	return fmt.Errorf("%w, while %s is restored, copied or moved. A trial needs a copy as its --store. To take the store over for good, give --cluster-id %s once", original, m.Data, cluster)
 }
 
 // checkNoDiskIsLeft returns an error if a shard's folder would go unused, which means
@@ -178,22 +188,20 @@ func (m *machine) identifyTable(ctx context.Context) error {
 // newMember returns this machine's part in agreeing on the cluster and its instance.
 func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Member {
 	return instance.New(instance.Config{
-		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance, Mark: m.mark,
-		State: instance.State{Cluster: m.cluster, Stamped: m.stamped, Restored: m.restored, NodesPerWorker: m.NodesPerWorker, OwnDisks: !m.hasOutsideStore()},
-		CopyOf: func() (string, bool) {
-			lineage, onCopy := m.copyOf.Load().(string)
-			return lineage, onCopy
+		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance,
+		State: instance.State{
+			Cluster: m.cluster, Stamped: m.stamped, Founding: m.founding, Origin: m.origin, Restored: m.restored, NodesPerWorker: m.NodesPerWorker,
 		},
-		Remember: func(ctx context.Context, cluster string, drawn bool) error {
-			m.cluster, m.founding = cluster, drawn
+		Remember: func(ctx context.Context, s instance.State) error {
+			m.cluster, m.founding, m.origin, m.restored = s.Cluster, s.Founding, s.Origin, s.Restored
 			if err := m.checkStores(ctx, datadir.Card{}); err != nil {
 				return err
 			}
 			if err := m.folder.WriteCard(m.card()); err != nil {
 				return err
 			}
-			if drawn {
-				on.Founded(cluster)
+			if s.Founding {
+				on.Founded(s.Cluster, s.Origin)
 			}
 			return nil
 		},
@@ -201,14 +209,14 @@ func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Membe
 }
 
 // writeCard brings the card up to date. A full disk must not keep the servers from starting, and
-// only library clients and backups need the news. The end of a founding is never left unsaid.
+// only library clients and backups need the news. The end of a founding is never left unsaid, nor a new format.
 func (m *machine) writeCard() error {
 	err := m.folder.WriteCard(m.card())
 	if !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
 	last, unread := datadir.ReadCard(m.Data)
-	if unread != nil || last.Founding {
+	if unread != nil || last.Founding || last.Format != datadir.Format {
 		return err
 	}
 	slog.Error("library clients and backups will not find the cluster until there is room, and `up` is started again", "err", err)

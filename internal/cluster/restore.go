@@ -5,153 +5,210 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"io/fs"
+	"path/filepath"
 	"slices"
-	"syscall"
-	"time"
+	"sync/atomic"
 
 	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
-	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
-	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
-// Restore makes this machine's data folder from the backup in dir, and returns the
-// ID of the restored cluster. f holds the flags that s was completed from.
-func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (m backup.Manifest, id string, err error) {
-	m, err = backup.ReadManifest(dir)
-	if err != nil {
-		return m, "", err
-	}
-	if f.Changed("nodes-per-worker") && s.NodesPerWorker != m.NodesPerWorker {
-		return m, "", fmt.Errorf("the backup has nodes-per-worker = %d, and %s has %d", m.NodesPerWorker, s.File, s.NodesPerWorker)
-	}
-	t, self, err := s.survey()
-	if err != nil {
-		return m, "", err
-	}
-	target := backup.Target{Data: s.Data, Self: self}
-	if len(t.Machines) > 1 {
-		target.ShardHosts = t.Hosts(topology.Store)
-	}
-	card, err := backup.Restore(ctx, dir, m, target)
-	return m, card.Cluster, err
-}
+// A restore takes a machine's folder and stores out of their cluster, and leaves them with an origin
+// in its place. The cluster that is founded on them has a new ID, so nothing of the old one reaches it.
 
-// dateRestore moves the date of a restore past all that the outside stores show. Restore has not seen those,
-// so it is done as the restored cluster first starts, before the seeds agree on the date. Only their dates
-// count, so other machines' shards are read too, as far as they can be from here. In case no seed
-// reaches this machine's, their records are given the date as well.
-func (m *machine) dateRestore(ctx context.Context, card datadir.Card) error {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
-	defer cancel()
-	reached, err := m.reachedIn(ctx, m.ownShards())
-	if err != nil {
-		return err
+// Restore makes this machine's data folder from the backup in dir. f holds the flags that s was completed from.
+func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (b backup.Manifest, err error) {
+	if b, err = backup.ReadManifest(dir); err != nil {
+		return b, err
 	}
-	// An `up` that ended before the first start has left terms at its own date. That is no
-	// event: it is after all that the records showed, and no index has been given out since.
-	isNews := reached != 0 && reached != uint64(m.lifted)
-	if isNews {
-		m.dateAfter(reached)
+	if f.Changed("nodes-per-worker") && s.NodesPerWorker != b.NodesPerWorker {
+		return b, fmt.Errorf("the backup has nodes-per-worker = %d, and %s has %d", b.NodesPerWorker, s.File, s.NodesPerWorker)
 	}
-	if len(m.topology.Machines) == 1 {
-		return nil
+	if s.ClusterID != "" && s.ClusterID != b.Cluster {
+		return b, fmt.Errorf("--cluster-id: the backup is of cluster %s", b.Cluster)
 	}
-	if isNews { // the card comes first, so that no term is ever raised to a date that it lacks
-		m.lifted = m.restored
-		card.Restored, card.Lifted = m.restored, m.lifted
-		if err := m.folder.WriteCard(card); err != nil && !errors.Is(err, syscall.ENOSPC) { // see writeCard
-			return err
+	s.Roles.Shards = len(b.Shards)
+	m := &machine{Settings: s, origin: b.Origin()}
+	if m.topology, m.self, err = m.survey(); err != nil {
+		return b, err
+	}
+	target := backup.Target{Data: s.Data, Self: m.self}
+	if len(m.topology.Machines) > 1 {
+		target.ShardHosts = m.topology.Hosts(topology.Store)
+	}
+	if b.Outside() != "" {
+		stores := m.outsideStores()
+		if err := m.checkRestore(ctx, stores, true); err != nil {
+			return b, err
 		}
+		target.TakeStores = func(ctx context.Context) error { return eachStore(ctx, stores, shard.Restore) }
 	}
-	if err := m.eachOutside(ctx, m.ownShards(), m.liftTerms); err != nil {
-		return err
-	}
-	ctx, cancel = context.WithTimeout(ctx, 20*time.Second)
-	defer cancel()
-	own := func(s topology.Server) bool { return slices.Contains(m.ownShards(), s) }
-	if reached, err = m.reachedIn(ctx, slices.DeleteFunc(slices.Clone(m.topology.Servers[topology.Store]), own)); err != nil {
-		slog.Warn("the restore is dated without another machine's records", "cause", err)
-	}
-	m.dateAfter(reached)
-	return nil
+	return b, backup.Restore(ctx, dir, b, target)
 }
 
-// recallRestore takes the date and lineage of the last restore from the shards, for a folder that has lost its card.
-// A route that has had no write since then has yet to leap by it. A shard that cannot be read will not serve either.
-func (m *machine) recallRestore(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
-	defer cancel()
-	for _, s := range m.ownShards() {
-		err := stepOn(ctx, m.configureShard(s), func(ctx context.Context, st store.Store, shard int, _ []group.Group) error {
-			date, lineage, err := progress.Restored(ctx, st, shard)
-			if date > m.restored { // the machine has run since, so it must not pass for newly restored
-				m.restored, m.lastInstance = date, group.InstanceName("forgotten", lineage, m.NodesPerWorker)
-			}
-			return err
-		})
-		if err != nil {
-			slog.Warn("a shard cannot say whether the cluster has been restored", "shard", s.Number, "cause", err)
-		}
+// RestoreInPlace restores this machine from its own stores, and returns the cluster that they were of.
+// It keeps what the machine has witnessed, so a disk that is behind stays so.
+func RestoreInPlace(ctx context.Context, s Settings) (from string, err error) {
+	m := &machine{Settings: s}
+	if m.topology, m.self, err = m.survey(); err != nil {
+		return "", err
 	}
+	if m.Data, err = filepath.Abs(m.Data); err != nil {
+		return "", err
+	}
+	if m.folder, err = datadir.Lock(m.Data); err != nil {
+		return "", fmt.Errorf("--data: %w", err)
+	}
+	defer m.folder.Unlock()
+	card, err := datadir.ReadCard(m.Data)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	m.origin.Cluster = cmp.Or(m.ClusterID, card.Cluster, card.Origin.Cluster)
+	stores := append(m.outsideStores(), m.ownDisks()...)
+	if err := m.checkInPlace(ctx, card, stores); err != nil {
+		return "", err
+	}
+
+	// The card comes first, so that the machine never runs in the old cluster with half of its stores.
+	card.Cluster, card.LastInstance, card.Store = "", "", remote.Config{}
+	card.Origin, card.Founding = m.origin, m.File == ""
+	if err := m.folder.WriteCard(card); err != nil {
+		return "", err
+	}
+	return m.origin.Cluster, eachStore(ctx, stores, shard.Restore)
 }
 
-// A shardStep is given a shard's store and number, and the groups that its copy of the catalog lists.
-type shardStep func(context.Context, store.Store, int, []group.Group) error
-
-// reachedIn returns the latest time that those of some shards show which are in outside stores. With an error, it is the latest of fewer.
-func (m *machine) reachedIn(ctx context.Context, shards []topology.Server) (latest uint64, err error) {
-	err = m.eachOutside(ctx, shards, func(ctx context.Context, st store.Store, shard int, groups []group.Group) error {
-		reached, err := provision.StoreReached(ctx, st, shard, groups...)
-		latest = max(latest, reached)
+// checkInPlace returns an error unless a folder with this card may be restored from some stores.
+func (m *machine) checkInPlace(ctx context.Context, card datadir.Card, stores []shard.Config) error {
+	copied := card.Path != m.Data
+	switch {
+	case m.origin.Cluster == "":
+		return fmt.Errorf("%s holds no cluster: see that its volume is mounted. If it is lost, name the cluster with --cluster-id", m.Data)
+	case card.Cluster == "" && card.Origin.Backup != "":
+		return fmt.Errorf("%s has just been %v", m.Data, card.Origin)
+	case !copied && isRunning(ctx, card.Store):
+		return fmt.Errorf("cluster %s is running: stop `up` on every machine first", card.Cluster)
+	}
+	if err := cmp.Or(m.checkCard(), m.checkNoDiskIsLeft()); err != nil {
 		return err
+	}
+	err := m.checkRestore(ctx, stores, copied)
+	if errors.Is(err, stamp.ErrWrong) && m.ClusterID == "" {
+		return fmt.Errorf("%w. To go on from another cluster's stores, put only those in place, and name it with --cluster-id on every machine", err)
+	}
+	return err
+}
+
+// isRunning reports whether most of a cluster's first shards answer.
+func isRunning(ctx context.Context, shards remote.Config) bool {
+	if len(shards.Shards) == 0 {
+		return false
+	}
+	_, err := remote.RunningInstance(ctx, shards)
+	return err == nil
+}
+
+// finishRestore takes the outside stores of a restored folder, in case `mayfly restore` was not given them.
+func (m *machine) finishRestore(ctx context.Context) error {
+	brief, cancel := context.WithTimeout(ctx, storePatience)
+	defer cancel()
+	stores := slices.DeleteFunc(m.outsideStores(), func(cfg shard.Config) bool {
+		found, _, _ := shard.Inspect(brief, cfg) // checkRestore reports a failure
+		return m.mayBeFounded(found.Stamp)
 	})
-	return latest, err
-}
-
-func (m *machine) dateAfter(reached uint64) {
-	if reached != 0 {
-		m.restored = max(m.restored, int64(state.Date(time.Now().UnixMilli(), reached)))
+	if err := m.checkRestore(ctx, stores, true); err != nil {
+		return err
 	}
+	return eachStore(ctx, stores, shard.Restore)
 }
 
-func (m *machine) liftTerms(ctx context.Context, st store.Store, shard int, groups []group.Group) error {
-	return provision.LiftTerms(ctx, st, shard, uint64(m.lifted), groups...)
+// mayBeFounded reports whether a restored machine shares a store with others that may have founded its cluster
+// already. The stamp is checked once the seeds have said.
+func (m *machine) mayBeFounded(found stamp.Stamp) bool {
+	return len(m.topology.Machines) > 1 && found.Stores > 0 && found.Cluster != "" && found.Cluster != m.origin.Cluster
 }
 
-// eachOutside takes a step on each of some shards that is in an outside store, and returns the first error.
-func (m *machine) eachOutside(ctx context.Context, shards []topology.Server, step shardStep) (failure error) {
-	for _, s := range shards {
-		if cfg := m.configureShard(s); cfg.Dir == "" {
-			if err := stepOn(ctx, cfg, step); err != nil {
-				failure = cmp.Or(failure, fmt.Errorf("the --store of %s: %w", topology.ID(topology.Store, cfg.Number), err))
-			}
+// outsideStores returns every shard of each database or table that this machine uses. A
+// database is taken whole, so that it is never left with shards of two clusters.
+func (m *machine) outsideStores() (stores []shard.Config) {
+	own := m.ownShards()
+	for _, s := range m.topology.Servers[topology.Store] {
+		shares := func(other topology.Server) bool { return m.storeURL(other.Number) == m.storeURL(s.Number) }
+		if storeKind(m.storeURL(s.Number)) != "disk" && slices.ContainsFunc(own, shares) {
+			stores = append(stores, m.configureShard(s))
 		}
 	}
-	return failure
+	return stores
 }
 
-func stepOn(ctx context.Context, cfg shard.Config, step shardStep) error {
-	if found, _, err := shard.Inspect(ctx, cfg); err != nil || found.Stamp == (stamp.Stamp{}) {
-		return err
+func (m *machine) ownDisks() (disks []shard.Config) {
+	for _, s := range m.ownShards() {
+		if cfg := m.configureShard(s); cfg.Dir != "" {
+			disks = append(disks, cfg)
+		}
 	}
-	st, err := shard.Open(ctx, cfg)
-	if err != nil {
-		return err
+	return disks
+}
+
+// checkRestore returns an error unless all of some stores may be taken, and changes none. With
+// wantCopy, a database must be a copy unless --cluster-id says otherwise. A table must always be
+// one, since nothing can fence the functions that go to the original.
+func (m *machine) checkRestore(ctx context.Context, stores []shard.Config, wantCopy bool) error {
+	var used atomic.Bool
+	err := eachStore(ctx, stores, func(ctx context.Context, cfg shard.Config) error {
+		found, err := shard.CheckRestore(ctx, cfg)
+		if err != nil || found == (stamp.Stamp{}) {
+			return err
+		}
+		if used.Store(true); cfg.Dir != "" || found.Origin == m.origin {
+			return nil
+		}
+		st, err := shard.OpenAsFound(ctx, cfg)
+		if err != nil {
+			return err
+		}
+		defer st.Close()
+		err = progress.CheckIdle(ctx, st, cfg, nil, cfg.IsTable() || wantCopy && m.ClusterID == "")
+		switch {
+		case !errors.Is(err, progress.ErrOriginal):
+			return err
+		case cfg.IsTable():
+			return fmt.Errorf("%w. Restore the table under a new name, and give that as --store", err)
+		}
+		return m.errNeedsCopy(err, m.origin.Cluster)
+	})
+	if isAll := len(stores) == len(m.topology.Servers[topology.Store]); err == nil && isAll && !used.Load() {
+		return errNoStoreOf(m.origin.Cluster)
 	}
-	defer st.Close()
-	groups, err := backup.ListedIn(ctx, st)
-	if err != nil {
-		return err
+	return err
+}
+
+// eachStore takes a step on some shards' stores at once, and returns the error of the first that fails.
+func eachStore(ctx context.Context, stores []shard.Config, step func(context.Context, shard.Config) error) error {
+	const atOnce = 16
+	var steps errgroup.Group
+	steps.SetLimit(atOnce)
+	errs := make([]error, len(stores))
+	for i, cfg := range stores {
+		steps.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, storePatience)
+			defer cancel()
+			if err := step(ctx, cfg); err != nil {
+				errs[i] = inStore(cfg, err)
+			}
+			return nil
+		})
 	}
-	return step(ctx, st, cfg.Number, groups)
+	steps.Wait()
+	return cmp.Or(errs...)
 }

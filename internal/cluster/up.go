@@ -32,6 +32,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/timecheck"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
 	"github.com/ferrybook/mayfly/store"
 )
@@ -40,7 +41,7 @@ import (
 type Events struct {
 	Started func(Info)
 	// Founded is called on the machine that draws a new cluster's ID.
-	Founded func(cluster string)
+	Founded func(cluster string, from stamp.Origin)
 	// Ready is called once every route can be served, on a machine that has a
 	// keeper or a gateway. The rest have no reason to ask.
 	Ready func(Info)
@@ -69,17 +70,15 @@ type machine struct {
 	links          links
 	databases      map[string]database // by URL
 
-	cluster      string // its ID; empty until it is known
-	stamped      bool   // its stores are in use, though the ID is not known
-	founding     bool   // see datadir.Card
-	restored     int64  // likewise
-	lifted       int64  // likewise
-	instance     string // empty until it has joined one
-	mark         string // see datadir.Card
-	lastInstance string // the last one that it has run in
+	cluster      string       // its ID; empty until it is known
+	stamped      bool         // its stores are in use, though the ID is not known
+	founding     bool         // see datadir.Card
+	origin       stamp.Origin // likewise
+	restored     int64        // likewise
+	instance     string       // empty until it has joined one
+	lastInstance string       // the last one that it has run in
 
-	copyOf atomic.Value // a string as in instance.State, if checkStores has found a copy
-	table  store.Boot   // of the DynamoDB table that its keepers vouch for
+	table store.Boot // of the DynamoDB table that its keepers vouch for
 }
 
 // Up runs this machine's servers until ctx is done. If it fails to start them,
@@ -117,7 +116,7 @@ func Up(ctx context.Context, s Settings, on Events) error {
 			if err := m.join(life, member); err != nil {
 				return err
 			}
-			r := &running{machine: m, member: member}
+			r := &running{machine: m, member: member, noCatalog: m.founding || member.SawFounding()}
 			if err := r.run(life, &api, on); err != nil {
 				return err
 			}
@@ -151,6 +150,7 @@ type running struct {
 	shards     latestShards
 	courier    latestCourier
 	formerMail []formerMail
+	noCatalog  bool // the founding has yet to create its records
 }
 
 // run runs the machine's servers until its instance ends, or ctx is done. Nothing
@@ -222,7 +222,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		})
 	}
 	tasks.Go(func() (err error) { // the one task that changes the machine
-		if m.founding {
+		if r.noCatalog {
 			err = r.found(ctx, mirror)
 		}
 		if err == nil && m.File != "" {
@@ -238,8 +238,8 @@ func (r *running) apply() error {
 	var children []agent.Child
 	var specs []supervisor.Spec
 	for _, s := range r.topology.On(r.self) {
-		if s.Kind == topology.Keeper && r.founding {
-			continue // its workers would race for the catalog's records
+		if s.Kind == topology.Keeper && r.noCatalog {
+			continue // its workers would take the catalog's records for lost
 		}
 		child, cfg := r.configure(s)
 		input, err := json.Marshal(cfg)

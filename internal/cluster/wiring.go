@@ -169,7 +169,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		return child, gateway.Config{
 			Listen: d.bind, Shared: shared, Security: l.booking, Internal: control, InternalSecurity: l.control,
 			Admin: m.control(), AdminSecurity: l.control.Client(),
-			Host: s.Host, Mail: m.mail(), Catalog: catalog.Config{NodesPerWorker: m.NodesPerWorker},
+			Host: s.Host, Mail: m.mail(), Catalog: catalog.Config{Cluster: m.cluster, NodesPerWorker: m.NodesPerWorker},
 		}
 	}
 	panic("unknown kind of server: " + s.Kind)
@@ -181,7 +181,7 @@ func (m *machine) runsSeveralGateways() bool {
 
 func (m *machine) configureShard(s topology.Server) shard.Config {
 	cfg := shard.Config{
-		Cluster: m.cluster, Instance: m.instance, Restored: m.restored, Admin: m.control(),
+		Cluster: m.cluster, Instance: m.instance, Origin: m.origin, Admin: m.control(),
 		Number: s.Number, URL: m.pooledURL(s.Number, len(m.topology.Servers[topology.Store])), Stores: len(m.Stores),
 		Listen: m.ports.bind(s.Address), Security: m.links.store, Control: m.ports.bind(s.Control), ControlSecurity: m.links.control,
 		Latency: m.StoreLatency, SlowSpells: m.StoreSpells, SlowTogether: m.StoreTogether, SerialWrites: m.StoreSerial,

@@ -20,6 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/delay"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/dynamo"
@@ -32,9 +33,9 @@ type Config struct {
 	// and Instance too.
 	Cluster  string `json:"cluster"`
 	Instance string `json:"instance"`
-	// Restored is as in datadir.Card. The shard keeps a copy, in case the data folders are lost.
-	Restored int64 `json:"restored,omitempty"`
-	Number   int   `json:"number"`
+	// Origin is what the cluster was restored from. The shard takes over a store that was restored from the same.
+	Origin stamp.Origin `json:"origin,omitzero"`
+	Number int          `json:"number"`
 	// URL chooses the store. Empty, or "disk:", means files in Dir; see
 	// docs/stores.md for the others.
 	URL string `json:"url,omitempty"`
@@ -138,7 +139,7 @@ type mortal interface {
 // sweepErasedEvery is a variable for a test's sake.
 var sweepErasedEvery = time.Hour
 
-// Open opens the store that cfg names. It stamps one that is empty, and refuses
+// Open opens the store that cfg names. It stamps one that is empty or newly restored, and refuses
 // one that is another shard's or an older version's.
 func Open(ctx context.Context, cfg Config) (store.Store, error) {
 	switch cfg.scheme() {
@@ -154,7 +155,7 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 		if err := stampShared(ctx, cfg); err != nil {
 			return nil, err
 		}
-		st, err := postgres.Open(ctx, cfg.URL, fmt.Sprint("mayfly_shard_", cfg.Number))
+		st, err := postgres.Open(ctx, cfg.URL, cfg.schema())
 		if err != nil {
 			return nil, err
 		}
@@ -168,7 +169,12 @@ func Open(ctx context.Context, cfg Config) (store.Store, error) {
 		if err != nil {
 			return nil, err
 		}
-		st.BelongTo(cfg.Cluster, cfg.storeStamp().Number)
+		first, err := stamp.First(ctx, st)
+		if err != nil {
+			st.Close()
+			return nil, err
+		}
+		st.BelongTo(first.Cluster, first.Number)
 		if cfg.Number < max(cfg.Stores, 1) { // the first shard of each table
 			st.SweepErasedEvery(sweepErasedEvery)
 		}
@@ -181,7 +187,7 @@ func openDisk(cfg Config) (*diskstore.Store, error) {
 	if cfg.Dir == "" {
 		return nil, errors.New("a shard on disk needs a folder")
 	}
-	err := cfg.shardStamp().ApplyToFolder(cfg.Dir)
+	err := cfg.shardStamp().ApplyToFolder(cfg.Dir, cfg.shardStamp().From(cfg.Origin))
 	if lacksStamp(err) {
 		err = fmt.Errorf("%w: %w", diskstore.ErrDamaged, err)
 	}

@@ -47,6 +47,8 @@ func (cfg Config) Location() string {
 	return location
 }
 
+func (cfg Config) schema() string { return fmt.Sprint("mayfly_shard_", cfg.Number) }
+
 // shardStamp is the stamp of the shard's own folder or schema.
 func (cfg Config) shardStamp() stamp.Stamp {
 	return stamp.Stamp{Cluster: cfg.Cluster, Number: cfg.Number}
@@ -92,7 +94,7 @@ func stampShared(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer shared.Close()
-	if _, err := cfg.storeStamp().Apply(ctx, shared); err != nil {
+	if _, err := cfg.storeStamp().Apply(ctx, shared, cfg.storeStamp().From(cfg.Origin)); err != nil {
 		return fmt.Errorf("its --store: %w", err)
 	}
 	return nil
@@ -114,19 +116,24 @@ type pinned struct {
 
 var errUnpinned = errors.New("the database has restarted or been replaced, and is yet to be checked")
 
-var stampQuery = store.Counter(stamp.Partition)
-
 // pin checks the stamps. A boot never comes back, so any later answer under the boot
 // that came before them is from the database that has them.
 func pin(ctx context.Context, st *postgres.Store, cfg Config) (store.Store, error) {
-	page, err := st.Read(ctx, stampQuery)
-	p := &pinned{Store: st, boot: page.Boot, stopped: make(chan struct{})}
+	restored := cfg.shardStamp().From(cfg.Origin)
+	found, err := stamp.Read(ctx, st)
+	//guard:founding-ends-restored-schemas-boot false
+	if err == nil && found.Stamp == restored { // the restore may have been cut short before it ended the boot
+		if err = st.EndBoot(ctx, found.Boot); err == nil {
+			found, err = stamp.Read(ctx, st)
+		}
+	}
+	p := &pinned{Store: st, boot: found.Boot, stopped: make(chan struct{})}
 	p.stop = sync.OnceFunc(func() { close(p.stopped) })
 	if err == nil {
 		err = stampShared(ctx, cfg)
 	}
 	if err == nil {
-		_, err = cfg.shardStamp().Apply(ctx, p)
+		_, err = cfg.shardStamp().Apply(ctx, p, restored)
 	}
 	if err != nil {
 		st.Close()

@@ -19,13 +19,14 @@ import (
 //
 //	owners/BUCKET/CLUSTER.NUMBER
 //
-// Copies share the cluster and the number, and no other tables do. A copy of the bucket has another name, and so
+// The cluster is the one that first used the table. Copies share that and the number, and no other tables do.
+// A copy of the bucket has another name, and so
 // no owner yet. The object is only ever created. To hand a bucket over an operator deletes it, since no table's
 // role may ask whether another table still exists.
 
 var errNoOwner = errors.New("has no owner")
 
-// BelongTo says which of which cluster's tables this is. From then on it sweeps only while it
+// BelongTo says which of which cluster's tables this, or its original, was at first. From then on it sweeps only while it
 // owns its bucket. It makes no call, and must come before any claim or sweep.
 func (s *Store) BelongTo(cluster string, number int) {
 	s.ownerKey = fmt.Sprintf("owners/%s/%s.%d", *s.bucket.name, cluster, number)

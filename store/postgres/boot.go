@@ -53,6 +53,7 @@ func (b *boots) toServer(own store.Boot) store.Boot {
 
 // bootOf returns the server's boot that a bid names, or nil if it names none.
 func (s *Store) bootOf(b store.Bid) *int64 {
+	//guard:postgres-checks-bids-boot true
 	if b.Boot == 0 {
 		return nil
 	}

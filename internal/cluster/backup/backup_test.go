@@ -1,15 +1,18 @@
 package backup
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/shard/dump"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // The commands themselves are tested in package e2e.
 
 func manifestOf(hosts string) (m Manifest) {
+	m.Cluster, m.checksum = "original", checksum([]byte("{}"))
 	for _, host := range strings.Fields(hosts) {
 		m.Shards = append(m.Shards, Shard{Host: host, Store: "disk", Dump: &dump.Summary{}})
 	}
@@ -32,29 +35,17 @@ func TestShardsThatWereApartStayApart(t *testing.T) {
 	}
 }
 
-func TestMachinesAgreeOnTheNewClusterOnlyIfTheyRestoreTheSame(t *testing.T) {
-	id := func(backup, self, hosts string) string {
+func TestMachinesAreOfOneOriginOnlyIfTheyRestoreTheSame(t *testing.T) {
+	origin := func(backup, self string) stamp.Origin {
 		m := manifestOf("a b c d e")
-		m.Cluster, m.checksum = "original", backup
-		target := Target{Self: self}
-		if hosts != "" {
-			target.ShardHosts = strings.Fields(hosts)
+		m.checksum = checksum([]byte(strconv.Quote(backup)))
+		card, err := m.card(Target{Self: self, ShardHosts: strings.Fields("a b c d e")})
+		if err != nil || card.Cluster != "" || card.Founding {
+			t.Fatalf("the card is %+v: %v", card, err)
 		}
-		card, err := m.card(target)
-		if err != nil {
-			t.Fatal(err)
-		}
-		return card.Cluster
+		return card.Origin
 	}
-	first := id("monday", "a", "a b c d e")
-	if other := id("monday", "b", "a b c d e"); other != first {
-		t.Errorf("%s and %s", first, other)
-	}
-	seen := map[string]bool{"original": true}
-	for _, id := range []string{first, id("tuesday", "a", "a b c d e"), id("monday", "v", "v w x y z"), id("monday", "a", ""), id("monday", "a", "")} {
-		if seen[id] {
-			t.Errorf("two clusters are called %s", id)
-		}
-		seen[id] = true
+	if a, b, other := origin("monday", "a"), origin("monday", "b"), origin("tuesday", "a"); a != b || a == other {
+		t.Errorf("one backup gives %v and %v, and another %v", a, b, other)
 	}
 }

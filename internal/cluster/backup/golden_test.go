@@ -12,7 +12,7 @@ import (
 
 func TestFormatOfTheManifest(t *testing.T) {
 	g := golden.Open(t, "manifest")
-	g.Unwritten("backup.Manifest.checksum")
+	g.Unwritten("backup.Manifest.checksum", "backup.Manifest.Dated")
 	g.Pin("the files", golden.Table{{ManifestFile, dumpPath("", 3)}}.Bytes())
 	format := golden.Format[Manifest]{
 		Encode: func(m Manifest) []byte { return golden.Must(m.encode()) },
@@ -26,15 +26,18 @@ func TestFormatOfTheManifest(t *testing.T) {
 			return m, err
 		},
 	}
-	format.Pin(g, "one without a shard", Manifest{Shards: []Shard{{Host: "host-1", Store: "disk", Down: true}}})
-	format.Pin(g, "one of a restored cluster", Manifest{Restored: 1_800_000_000_000})
-	format.Pin(g, "one that shows an event", Manifest{Dated: 1_800_000_000_000})
-	format.Pin(g, "backup.json", Manifest{
+	format.Reads(g, "one without a shard", Manifest{Shards: []Shard{{Host: "host-1", Store: "disk", Down: true}}})
+	format.Reads(g, "one of a restored cluster", Manifest{Restored: 1_800_000_000_000})
+	format.Reads(g, "one that shows an event", Manifest{Dated: 1_800_000_000_000})
+	whole := Manifest{
 		Cluster: "cluster", Began: time.Date(2027, 1, 4, 20, 30, 0, 0, time.UTC), Replicas: 5, NodesPerWorker: 20,
 		Lost: []string{"route-7"},
 		Shards: []Shard{
 			{Host: "host-1", Store: "disk", Dump: &dump.Summary{Partitions: 2, Items: 30, Bytes: 400, SHA256: "0a0b"}},
 			{Host: "host-2", Store: "postgres"},
 		},
-	})
+	}
+	format.Reads(g, "backup.json", whole)
+	whole.Restored, whole.Shards[1].Down = 1_800_000_000_000, true
+	format.Pin(g, "backup.json, format 3", whole)
 }

@@ -28,12 +28,14 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // ManifestFile is the name of the manifest in a backup.
 const ManifestFile = datadir.BackupFile
 
-const format = 2
+// A backup of format 2 is read as it is. The number was raised for the sake of what the dumps hold.
+const oldestFormat, format = 2, 3
 
 // A Manifest describes a backup, and the shape of the cluster that it is of. The
 // placement of each route is in the catalog, among the shards' records.
@@ -47,7 +49,7 @@ type Manifest struct {
 	Lost []string `json:"lost,omitempty"`
 	// Restored is as in the cluster's datadir.Card.
 	Restored int64 `json:"restored,omitempty"`
-	// Dated is the date of the last event that any dump shows. A machine that is restored reads only its own.
+	// Dated is the date of the last event that any dump shows. Only format 2 has it.
 	Dated uint64 `json:"dated,omitempty"`
 
 	checksum string // set by ReadManifest
@@ -60,6 +62,11 @@ type Shard struct {
 	Dump  *dump.Summary `json:"dump,omitempty"` // nil for an outside store
 	// Down says that it did not answer. It has no dump, and refills after a restore.
 	Down bool `json:"down,omitempty"`
+}
+
+// Origin returns that of a cluster which is restored from the backup.
+func (m Manifest) Origin() stamp.Origin {
+	return stamp.Origin{Cluster: m.Cluster, Backup: m.checksum[:16]}
 }
 
 // Outside returns the kind of outside store that the cluster has, or "" if all its
@@ -143,8 +150,8 @@ func ReadManifest(dir string) (m Manifest, err error) {
 		return m, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	switch {
-	case e.Format != format:
-		return m, fmt.Errorf("%s has format %d, and this program reads %d", path, e.Format, format)
+	case e.Format < oldestFormat || e.Format > format:
+		return m, fmt.Errorf("%s has format %d, and this program reads %d to %d", path, e.Format, oldestFormat, format)
 	case e.SHA256 != checksum(e.Manifest):
 		return m, fmt.Errorf("%s is damaged, or has been edited", path)
 	}

@@ -6,16 +6,14 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
 // A record is what a dump has shown of one partition. The running cluster cannot say that: a
 // record may have refilled since the dump's moment, and a read of its head shows no lost value.
 type record struct {
-	intactHead bool   // its newest value reads back, and does not say that the record is lost
-	lostValue  bool   // of its log, or of a table
-	date       uint64 // of its last event, if it shows one
+	intactHead bool // its newest value reads back, and does not say that the record is lost
+	lostValue  bool // of its log, or of a table
 }
 
 // records are those of one dump, by partition.
@@ -28,26 +26,12 @@ func (all records) note(partition string, it store.Item) {
 	if ofLog, intact := provision.JudgeItem(partition, it); ofLog {
 		r.intactHead = intact
 	}
-	head, _ := provision.HeadOf(partition, it)
-	if date := max(head.Term, provision.DateOf(it)); state.IsTime(date) {
-		r.date = max(r.date, date)
-	}
 	all[partition] = r
 }
 
-// lastDate returns the latest date in any of the dumps, or 0.
-func lastDate(dumps []records) (date uint64) {
-	for _, all := range dumps {
-		for _, r := range all {
-			date = max(date, r.date)
-		}
-	}
-	return date
-}
-
 // liveGroups returns the catalog and the routes that it lists.
-func liveGroups(entries []catalog.Entry) []group.Group {
-	return append([]group.Group{group.Catalog}, catalog.Groups(entries, catalog.Live)...)
+func (m *Manifest) liveGroups(entries []catalog.Entry) []group.Group {
+	return append([]group.Group{group.CatalogOf(m.Cluster)}, catalog.Groups(entries, catalog.Live)...)
 }
 
 // noteStopped adds to m.Lost the groups that might not come back from the dumps.

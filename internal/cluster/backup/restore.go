@@ -3,8 +3,6 @@ package backup
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"encoding/base32"
 	"errors"
 	"fmt"
 	"io"
@@ -12,18 +10,12 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/internal/cluster/instance"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
-	"github.com/ferrybook/mayfly/internal/keeper/provision"
-	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/shard/dump"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
@@ -46,7 +38,7 @@ func Check(ctx context.Context, dir string) (Manifest, error) {
 	return m, nil
 }
 
-// judge reads every dump, and adds to m.Lost. An older program may have called a backup whole that is not.
+// judge reads every dump, and adds to m.Lost. A stored manifest may call a backup whole that is not.
 func (m *Manifest) judge(ctx context.Context, dir string) error {
 	dumps, copies := make([]records, len(m.Shards)), make([][]store.Item, len(m.Shards))
 	err := eachShard(ctx, m.allShards(), func(ctx context.Context, n int) error {
@@ -64,7 +56,7 @@ func (m *Manifest) judge(ctx context.Context, dir string) error {
 	if err != nil || len(m.allShards()) == 0 {
 		return err
 	}
-	m.noteStopped(liveGroups(catalog.InCopies(slices.Concat(copies...))), dumps)
+	m.noteStopped(m.liveGroups(catalog.InCopies(slices.Concat(copies...))), dumps)
 	return nil
 }
 
@@ -113,96 +105,50 @@ type Target struct {
 	// ShardHosts names the machine of each shard of the restored cluster. It is nil
 	// for a machine on its own, which takes them all.
 	ShardHosts []string
+	// TakeStores is the last step before the folder counts as restored. It may be nil.
+	TakeStores func(context.Context) error
 }
 
 // Restore makes a machine's data folder from the backup in dir, of which it needs the
 // manifest and the dumps of the machine's own shards. The folder must be empty or
-// missing. Restore returns the card that it leaves there.
-func Restore(ctx context.Context, dir string, m Manifest, t Target) (card datadir.Card, err error) {
-	card, err = m.card(t)
+// missing, or hold a restore that was cut short.
+func Restore(ctx context.Context, dir string, m Manifest, t Target) error {
+	card, err := m.card(t)
 	if err != nil {
-		return card, err
+		return err
 	}
 	own := slices.DeleteFunc(m.allShards(), func(n int) bool { return card.ShardHosts[n] != t.Self })
-	if card.Restored, err = m.date(ctx, dir, own); err != nil {
-		return card, err
+	if err := m.check(ctx, dir, own); err != nil {
+		return err
 	}
-	data, err := lockEmpty(t.Data)
+	data, err := lockIf(t.Data, clearUnfinished)
 	if err != nil {
-		return card, err
+		return err
 	}
 	defer data.Unlock()
 
 	if err := data.Write(datadir.RestoringFile, nil); err != nil {
-		return card, err
+		return err
 	}
 	err = eachShard(ctx, own, func(ctx context.Context, n int) error {
-		err := m.restoreShard(ctx, dir, t.Data, stamp.Stamp{Cluster: card.Cluster, Number: n})
-		if err != nil || card.Alone || m.Dated != 0 {
-			return err
-		}
-		// An older program's manifest does not tell the seeds of the dates in this dump.
-		return withStore(shardDir(t.Data, n), func(st *diskstore.Store) error {
-			groups, err := ListedIn(ctx, st)
-			if err != nil {
-				return err
-			}
-			return provision.LiftTerms(ctx, st, n, uint64(card.Restored), groups...)
-		})
+		return m.restoreShard(ctx, dir, t.Data, stamp.Stamp{Origin: card.Origin, Number: n})
 	})
+	if err == nil && t.TakeStores != nil {
+		err = t.TakeStores(ctx)
+	}
 	if err != nil {
-		return card, err
+		return err
 	}
 	if err := data.WriteCard(card); err != nil {
-		return card, err
-	}
-	return card, os.Remove(filepath.Join(t.Data, datadir.RestoringFile))
-}
-
-// date checks some shards' dumps, and returns the time of their restore. That is after each event
-// which they or the manifest show, whatever the clock says. The seeds agree on the latest of their dates.
-func (m Manifest) date(ctx context.Context, dir string, shards []int) (int64, error) {
-	reached := make([]uint64, len(m.Shards))
-	err := eachShard(ctx, shards, func(ctx context.Context, n int) (err error) {
-		reached[n], err = m.reached(ctx, dir, n)
 		return err
-	})
-	earlier := append(reached, uint64(m.Restored), m.Dated)
-	if slices.ContainsFunc(earlier, state.IsTime) {
-		earlier = append(earlier, uint64(m.Began.UnixMilli())) // indexes were still being given out
 	}
-	return int64(state.Date(time.Now().UnixMilli(), earlier...)), err
+	return os.Remove(filepath.Join(t.Data, datadir.RestoringFile))
 }
 
-// reached returns how far the indexes in a dump have come: see [provision.Reached]. It takes two
-// passes, since a snapshot comes before the head that names it.
-func (m Manifest) reached(ctx context.Context, dir string, shard int) (reached uint64, err error) {
-	scan := func(see func(partition string, it store.Item)) error {
-		return m.readDump(dir, shard, func(r io.Reader) (dump.Summary, error) { return dump.Scan(untilDone{ctx, r}, see) })
-	}
-	note := func(time uint64) {
-		if state.IsTime(time) {
-			reached = max(reached, time)
-		}
-	}
-	roots := map[string]state.Root{}
-	err = scan(func(partition string, it store.Item) {
-		note(provision.DateOf(it))
-		if head, ok := provision.HeadOf(partition, it); ok {
-			note(head.Term)
-			roots[partition] = head.Root
-		}
-	})
-	if err != nil {
-		return 0, err
-	}
-	err = scan(func(partition string, it store.Item) { note(provision.SnapshotReached(roots[partition], it)) })
-	return reached, err
-}
-
-// card returns the card of the restored cluster.
+// card returns the card of a restored folder, which belongs to no cluster yet.
 func (m Manifest) card(t Target) (datadir.Card, error) {
 	card := datadir.Card{Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, Alone: t.ShardHosts == nil}
+	card.Origin, card.Founding, card.Restored = m.Origin(), card.Alone, max(m.Began.UnixMilli(), m.Restored, int64(m.Dated))
 	for _, s := range m.Shards {
 		card.Stores = append(card.Stores, s.Store)
 	}
@@ -212,18 +158,6 @@ func (m Manifest) card(t Target) (datadir.Card, error) {
 		return card, err
 	} else {
 		card.ShardHosts = t.ShardHosts[:len(m.Shards)]
-	}
-
-	// The restored cluster's history parts from the original's, so their disks must
-	// never mix: it is a cluster of its own.
-	switch {
-	case m.Outside() != "": // that store's own tools restore its stamp too
-		card.Cluster = m.Cluster
-	case card.Alone:
-		card.Cluster = instance.NewName()
-	default: // each machine works out the same name, and one with another backup does not
-		sum := sha256.Sum256(fmt.Append(nil, m.checksum, card.ShardHosts))
-		card.Cluster = strings.ToLower(base32.StdEncoding.EncodeToString(sum[:10]))
 	}
 	return card, nil
 }
@@ -266,16 +200,6 @@ func (m Manifest) restoreShard(ctx context.Context, dir, data string, own stamp.
 }
 
 func shardDir(data string, n int) string { return filepath.Join(data, topology.ID(topology.Store, n)) }
-
-// ListedIn returns the catalog, and every group in a shard's copy of it.
-func ListedIn(ctx context.Context, st store.Store) ([]group.Group, error) {
-	entries, err := catalog.ReadCopy(ctx, st)
-	groups := []group.Group{group.Catalog}
-	for _, e := range entries {
-		groups = append(groups, e.Group)
-	}
-	return groups, err
-}
 
 func withStore(dir string, use func(*diskstore.Store) error) error {
 	st, err := diskstore.Open(dir)

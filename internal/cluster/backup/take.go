@@ -180,7 +180,6 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 		return err
 	}
 	m.noteStopped(groups, dumps)
-	m.Dated = lastDate(dumps)
 	return m.refuseLosses(o)
 }
 
@@ -202,7 +201,7 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed
 	if err != nil {
 		return nil, nil, err
 	}
-	groups = liveGroups(entries)
+	groups = m.liveGroups(entries)
 	for _, g := range catalog.Groups(listed, catalog.Live) {
 		if !slices.ContainsFunc(groups, func(known group.Group) bool { return known.ID == g.ID }) {
 			groups = append(groups, g)
@@ -240,7 +239,7 @@ func askCatalog(ctx context.Context, card datadir.Card) []catalog.Entry {
 	defer post.Close()
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	c := catalog.NewClient(courier.NewClient(ctx, post, 1), catalog.Config{NodesPerWorker: card.NodesPerWorker})
+	c := catalog.NewClient(courier.NewClient(ctx, post, 1), catalog.Config{Cluster: card.Cluster, NodesPerWorker: card.NodesPerWorker})
 	c.Refresh(ctx)
 	return c.Entries()
 }
@@ -358,32 +357,4 @@ func (r pacedReader) Read(p []byte) (int, error) {
 		return n, err
 	}
 	return n, err
-}
-
-// lockEmpty takes a folder that has no files, and makes it if need be. It may have
-// empty folders, which is what unused volumes look like.
-func lockEmpty(dir string) (*datadir.Folder, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	locked, err := datadir.Lock(dir)
-	if err != nil {
-		return nil, err
-	}
-	err = fs.WalkDir(os.DirFS(dir), ".", func(path string, d fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return err
-		case d.Name() == "lost+found":
-			return fs.SkipDir
-		case !d.IsDir():
-			return fmt.Errorf("%s is not empty, it has %s: move it aside, or name another folder", dir, path)
-		}
-		return nil
-	})
-	if err != nil {
-		locked.Unlock()
-		return nil, err
-	}
-	return locked, nil
 }

@@ -42,24 +42,26 @@ const (
 	DumpSuffix = ".dump.zst"
 )
 
-// format is the layout of a data folder. Up to 2, a group's records were named after
-// the group and not its ID, so they would all seem to be lost.
-const format = 3
+// The layouts of a data folder. Up to 2, a group's records were named after the group and not
+// its ID, so they would all seem to be lost. A folder of format 3 is read as it is. Its card is
+// rewritten before any server starts, so that programs from before 4 refuse it.
+const (
+	oldestFormat = 3
+	Format       = 4
+)
 
 // A Card says how to reach the cluster that last ran in a folder, and how it was
 // laid out. It holds the tokens of the mailboxes and the store.
 type Card struct {
 	Format  int    `json:"format"`  // of the whole folder; set by WriteCard
-	Cluster string `json:"cluster"` // the ID that its shards are stamped with
-	// Founding says that this machine drew that ID, and has yet to create the catalog's records.
+	Cluster string `json:"cluster"` // the ID that its shards are stamped with; empty until it is founded
+	// Founding says that this machine drew that ID, and has yet to open its catalog.
 	// With no ID yet, it says that a lone machine has been told to draw one.
 	Founding bool `json:"founding,omitempty"`
-	// Restored is when the cluster was last restored from a backup, in Unix milliseconds, or 0.
+	// Origin is what the cluster was restored from.
+	Origin stamp.Origin `json:"origin,omitzero"`
+	// Restored is a time that the indexes of all routes must leap past after a restore, in Unix milliseconds, or 0.
 	Restored int64 `json:"restored,omitempty"`
-	// Lifted is the date to which `up` has raised the terms in this machine's outside stores since then, or 0.
-	Lifted int64 `json:"lifted,omitempty"`
-	// Mark is drawn when `up` first runs in a restored folder, and may become a part of the cluster's lineage.
-	Mark string `json:"mark,omitempty"`
 	// LastInstance is the last that the machine was in. Store names one only while it still is.
 	LastInstance string `json:"last_instance,omitempty"`
 	// Path is where the folder was when `up` last ran in it. A restored one has none.
@@ -87,7 +89,7 @@ type Card struct {
 func ReadCard(dir string) (Card, error) {
 	var card Card
 	if _, err := os.Stat(filepath.Join(dir, RestoringFile)); err == nil {
-		return card, fmt.Errorf("a restore into %s has not finished: if it was cut short, set the folder aside and restore again", dir)
+		return card, fmt.Errorf("a restore into %s has not finished: if it was cut short, run it again", dir)
 	}
 	path := filepath.Join(dir, CardFile)
 	data, err := os.ReadFile(path)
@@ -101,10 +103,10 @@ func ReadCard(dir string) (Card, error) {
 		return card, fmt.Errorf("%s: %w", path, err)
 	}
 	switch {
-	case card.Format < format:
+	case card.Format < oldestFormat:
 		return Card{}, fmt.Errorf("%s: %w", dir, stamp.ErrOlder)
-	case card.Format > format:
-		return Card{}, fmt.Errorf("%s is from a newer version of Mayfly: it has format %d, and this one reads %d", dir, card.Format, format)
+	case card.Format > Format:
+		return Card{}, fmt.Errorf("%s is from a newer version of Mayfly: it has format %d, and this one reads %d", dir, card.Format, Format)
 	}
 	return card, nil
 }
@@ -155,7 +157,7 @@ func (f *Folder) Path() string { return f.dir.Name() }
 
 // WriteCard replaces the card.
 func (f *Folder) WriteCard(card Card) error {
-	card.Format = format
+	card.Format = Format
 	data, err := json.MarshalIndent(card, "", "  ")
 	if err != nil {
 		return err

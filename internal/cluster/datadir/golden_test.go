@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/delay"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
@@ -16,6 +17,7 @@ import (
 // The members "mail" and "store" are also those of a worker's payload.
 func TestFormatOfTheCard(t *testing.T) {
 	g := golden.Open(t, "card")
+	g.Unwritten("auth.Security.CertFile", "auth.Security.KeyFile", "auth.Security.OtherTokens", "auth.Security.TokenFile") // only servers have these
 	g.Pin("the files", golden.Table{{SecretFile, CardFile, CAFile, ProgressFile, RestoringFile}}.Bytes())
 
 	dir := t.TempDir()
@@ -36,7 +38,7 @@ func TestFormatOfTheCard(t *testing.T) {
 			return ReadCard(dir)
 		},
 	}
-	file.Pin(g, "cluster.json", Card{
+	whole := Card{
 		Format: 3, Cluster: "cluster", Founding: true, LastInstance: "instance",
 		Path: "/var/lib/mayfly", Listen: "host-1:8080", Admin: "host-1:8081",
 		Mail: natsbox.Config{
@@ -54,8 +56,13 @@ func TestFormatOfTheCard(t *testing.T) {
 		},
 		NodesPerWorker: 20, Replicas: 5, ShardHosts: []string{"host-1"}, ShardZones: []string{"north"}, Stores: []string{"disk"}, Alone: true,
 		ShardControls: []string{"host-1:12300"}, SecretFile: "/etc/mayfly/secret",
-	})
-	file.Pin(g, "a restored cluster.json", Card{Format: 3, Cluster: "cluster", Restored: 1_800_000_000_000})
-	file.Pin(g, "a restored cluster.json, with its terms lifted", Card{Format: 3, Cluster: "cluster", Restored: 1_800_000_000_000, Lifted: 1_800_000_000_000})
-	file.Pin(g, "a restored cluster.json, with its mark", Card{Format: 3, Cluster: "cluster", Restored: 1_800_000_000_000, Mark: "abcdef"})
+	}
+	restored := Card{Format: 3, Cluster: "cluster", Restored: 1_800_000_000_000}
+	file.Reads(g, "cluster.json", whole)
+	file.Reads(g, "a restored cluster.json", restored)
+	file.Reads(g, "a restored cluster.json, with its terms lifted", restored)
+	file.Reads(g, "a restored cluster.json, with its mark", restored)
+
+	whole.Format, whole.Origin, whole.Restored = 4, stamp.Origin{Cluster: "original", Backup: "backup"}, restored.Restored
+	file.Pin(g, "cluster.json, format 4", whole)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // parse reads a state such as "ours/x5": a cluster, and an instance that began at 5.
@@ -54,7 +55,8 @@ func TestWhichCluster(t *testing.T) {
 		"old restored restored - -":     "restored",
 		"old old restored restored new": "different clusters",
 	} {
-		got, err := pollOf(0, "new", answers).cluster()
+		seed, err := pollOf(0, "new", answers).cluster()
+		got := seed.Cluster
 		if got != want && (err == nil || got != "" || !strings.Contains(err.Error(), want)) {
 			t.Errorf("%s: got %q, %v; want %q", answers, got, err, want)
 		}
@@ -104,12 +106,11 @@ type box struct {
 	member  atomic.Pointer[Member]
 	stop    func()
 
-	mu       sync.Mutex
-	cluster  string // what its folder says
-	restored int64  // likewise
-	last     string // likewise
-	mark     string // likewise
-	cause    error  // of its latest wait
+	mu      sync.Mutex
+	cluster string       // what its folder says
+	origin  stamp.Origin // likewise
+	last    string       // likewise
+	cause   error        // of its latest wait
 }
 
 // newBoxes returns five boxes for seeds and two for others. Every call uses the same names.
@@ -147,8 +148,8 @@ func fileOf(boxes []*box) topology.Topology {
 func (b *box) start(file []*box) {
 	b.stop()
 	control, _ := httpjson.NewClient(auth.Security{})
-	m := New(Config{Self: b.host, Topology: fileOf(file), State: State{Cluster: b.cluster, Restored: b.restored}, Last: b.last, Mark: b.mark, Control: control,
-		Remember: func(_ context.Context, cluster string, _ bool) error { b.cluster = cluster; return nil },
+	m := New(Config{Self: b.host, Topology: fileOf(file), State: State{Cluster: b.cluster, Origin: b.origin}, Last: b.last, Control: control,
+		Remember: func(_ context.Context, s State) error { b.cluster, b.origin = s.Cluster, s.Origin; return nil },
 	})
 	b.member.Store(m)
 	ctx, cancel := context.WithCancel(b.t.Context())
@@ -173,6 +174,7 @@ func foundAll(t *testing.T, boxes []*box) State {
 	t.Helper()
 	startAll(boxes, boxes)
 	eventually(t, boxes[len(boxes)-1].found)
+	defer boxes[0].member.Load().EndFounding()
 	return agreed(t, boxes)
 }
 
@@ -202,6 +204,7 @@ func agreed(t *testing.T, boxes []*box) (s State) {
 		states := map[State]bool{}
 		for _, b := range boxes {
 			s = b.state()
+			s.Founding = false // which only one machine is
 			states[s] = true
 		}
 		if len(states) > 1 || s.Instance == "" {

@@ -11,10 +11,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
@@ -36,8 +38,8 @@ const (
 	codeDisputed = "disputed_shard"
 )
 
-// NewName draws the name of a cluster or an instance, of 80 bits.
-func NewName() string { return strings.ToLower(rand.Text()[:16]) }
+// newName draws the name of an instance, of 80 bits.
+func newName() string { return strings.ToLower(rand.Text()[:16]) }
 
 // Config is what a Member needs.
 type Config struct {
@@ -47,13 +49,9 @@ type Config struct {
 	Control  *httpjson.Client
 	// Last is the instance that the machine was last in, if any.
 	Last string
-	// Mark is as in datadir.Card.
-	Mark string
-	// CopyOf, if not nil, returns State.CopyOf and State.OnCopy. They are known once the cluster's ID is.
-	CopyOf func() (lineage string, onCopy bool)
-	// Remember stores the cluster's ID, once it has been learned or drawn, or
-	// refuses it. Nobody hears of it from this machine before then.
-	Remember func(ctx context.Context, cluster string, drawn bool) error
+	// Remember stores the machine's state, once its cluster's ID has been learned or drawn, or
+	// refuses that. Nobody hears of it from this machine before then.
+	Remember func(context.Context, State) error
 }
 
 // A Member is one machine's part in the agreement. Join and Watch take turns, and
@@ -62,7 +60,8 @@ type Member struct {
 	cfg   Config
 	nonce string // tells this process from any other that has the same name
 
-	naming sync.Mutex // is held while the cluster's ID is learned or drawn, and taken before mu
+	naming      sync.Mutex // is held while the cluster's ID is learned or drawn, and taken before mu
+	sawFounding atomic.Bool
 
 	mu       sync.Mutex
 	state    State
@@ -81,13 +80,6 @@ type question struct {
 
 // New returns a member that is in no instance.
 func New(cfg Config) *Member {
-	cfg.State.Lineage, cfg.State.Joined = group.LineageOf(cfg.Last), cfg.Last != ""
-	if !cfg.State.Joined {
-		cfg.State.Lineage = cfg.Mark
-	}
-	if cfg.CopyOf != nil {
-		cfg.State.CopyOf, cfg.State.OnCopy = cfg.CopyOf()
-	}
 	return &Member{
 		cfg: cfg, nonce: rand.Text(), state: cfg.State, topology: cfg.Topology, shards: cfg.Topology.ShardsOn(cfg.Self),
 		found: map[string]string{}, disputed: map[string]string{},
@@ -132,10 +124,10 @@ func (m *Member) snapshot() (State, topology.Topology) {
 	return m.state, m.topology
 }
 
-func (m *Member) setState(s State) {
+func (m *Member) update(change func(*State)) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.state = s
+	change(&m.state)
 }
 
 // Join waits until the machine is in an instance. Until then it tells waiting,
@@ -157,9 +149,9 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 		if p.own.Cluster != "" {
 			cause = m.settle(ctx, p)
 		} else {
-			var cluster string
-			cluster, cause = p.cluster()
-			if err := m.learn(ctx, cluster); err != nil {
+			var seed State
+			seed, cause = p.cluster()
+			if err := m.learn(ctx, seed); err != nil {
 				return State{}, err
 			}
 		}
@@ -174,33 +166,41 @@ func (m *Member) Join(ctx context.Context, waiting func(cause error)) (State, er
 	return State{}, ctx.Err()
 }
 
-// learn takes up the cluster that the seeds have named, if they have.
-func (m *Member) learn(ctx context.Context, cluster string) error {
+// learn takes up a seed's cluster, if that names one.
+func (m *Member) learn(ctx context.Context, seed State) error {
 	m.naming.Lock()
 	defer m.naming.Unlock()
-	if own, _ := m.snapshot(); cluster == "" || own.Cluster != "" {
+	own, _ := m.snapshot()
+	if seed.Cluster == "" || own.Cluster != "" {
 		return nil
 	}
-	return m.remember(ctx, cluster, false)
+	own.Cluster, own.Origin = seed.Cluster, seed.Origin
+	m.sawFounding.Store(seed.Founding)
+	return m.remember(ctx, own)
 }
 
-func (m *Member) remember(ctx context.Context, cluster string, drawn bool) error {
-	if err := m.cfg.Remember(ctx, cluster, drawn); err != nil {
+func (m *Member) remember(ctx context.Context, own State) error {
+	if err := m.cfg.Remember(ctx, own); err != nil {
 		return err
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.state.Cluster = cluster
-	if m.cfg.CopyOf != nil {
-		m.state.CopyOf, m.state.OnCopy = m.cfg.CopyOf()
-	}
+	m.update(func(s *State) { *s = own })
 	return nil
+}
+
+// SawFounding reports whether another machine was founding the cluster when this process learned of it.
+func (m *Member) SawFounding() bool { return m.sawFounding.Load() }
+
+// EndFounding is told that the machine has done its part in the founding.
+func (m *Member) EndFounding() {
+	m.sawFounding.Store(false)
+	m.update(func(s *State) { s.Founding = false })
 }
 
 // Found draws the ID of a new cluster, and returns it. Empty machines look the same on that
 // day as on the day when their volumes are not mounted, so only an operator may ask for it.
 // It needs every seed, since a silent one may be the only one whose volume is mounted, and it
-// fails if any machine that answers knows better.
+// fails if any machine that answers knows better. Restored seeds need only agree among
+// themselves: a machine that the restore left out belongs to another cluster.
 func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
 	_, t := m.snapshot()
 	seeds := m.poll(ctx, t.Seeds())
@@ -219,11 +219,17 @@ func (m *Member) Found(ctx context.Context) (cluster string, _ error) {
 
 	m.naming.Lock()
 	defer m.naming.Unlock()
-	if err := m.poll(ctx, t.Machines).evidence(); err != nil {
+	own, _ := m.snapshot()
+	heard := t.Machines
+	if own.awaitsFounding() {
+		heard = t.Seeds()
+	}
+	p := m.poll(ctx, heard)
+	if err := cmp.Or(p.evidence(), seeds.checkOrigin(own.Origin, m.cfg.Self), p.checkOrigin(own.Origin, m.cfg.Self)); err != nil {
 		return "", err
 	}
-	cluster = NewName()
-	return cluster, m.remember(ctx, cluster, true)
+	own.Cluster, own.Founding, own.Restored = group.NewClusterID(), true, seeds.restored()
+	return own.Cluster, m.remember(ctx, own)
 }
 
 // ServeFound answers a call with the outcome of Found.
@@ -263,26 +269,15 @@ func (m *Member) Watch(ctx context.Context) {
 // none, it says why.
 func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	fresh := p.own
-	fresh.Instance = group.InstanceName(NewName(), p.lineage(), fresh.NodesPerWorker)
+	fresh.Instance = group.InstanceName(newName(), fresh.NodesPerWorker)
 	next, cause := p.instance(fresh)
 	draws := next.Instance == fresh.Instance
-	// A machine with disks of its own is judged by their stamps and histories, except as it picks the lineage.
-	exempt := p.hasShards && p.own.OwnDisks && (p.own.Joined || !draws)
-	if err := p.checkLineage(next, draws); err != nil && !exempt {
-		next, cause, draws = State{}, err, false
-	}
 	if draws {
 		survivor := m.survivor(ctx)
 		fresh.Began = time.Now().UnixMilli()
 		next = cmp.Or(survivor, fresh)
 	}
-	own := p.own
-	own.Instance, own.Began = next.Instance, next.Began
-	if own.Instance != "" {
-		own.Lineage, own.Joined = group.LineageOf(own.Instance), true
-		own.Restored = p.restored(own.Lineage)
-	}
-	m.setState(own)
+	m.update(func(s *State) { s.Instance, s.Began, s.Restored = next.Instance, next.Began, p.restored() })
 	if draws {
 		// Another seed may have drawn since the poll. The later of the two sees that now, before it starts anything.
 		_, t := m.snapshot()
@@ -312,7 +307,7 @@ func (m *Member) poll(ctx context.Context, seeds []topology.Machine) poll {
 }
 
 // pollFor asks all the seeds at once, as a machine with some shards. One that is starting
-// stops at a majority with an offer that it may take, so that a seed that hangs does not hold it up. A seed
+// stops at a majority with an offer, so that a seed that hangs does not hold it up. A seed
 // needs that majority besides itself, or must hear the rest out.
 func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards []int) poll {
 	own, _ := m.snapshot()
@@ -332,22 +327,23 @@ func (m *Member) pollFor(ctx context.Context, seeds []topology.Machine, shards [
 	}
 	p.rank = slices.Index(p.seeds, m.cfg.Self)
 
-	var offer State
+	var offered bool
 	for range seeds {
 		r := <-replies
 		problem, refused := errors.AsType[*httpjson.Problem](r.err)
+		_, differs := errors.AsType[*protocol.MismatchError](r.err)
 		switch {
 		case r.err == nil:
 			p.answers[r.rank] = &r.state
-			if r.state.Instance != "" && r.state.Cluster == own.Cluster {
-				offer = r.state
-			}
+			offered = offered || r.state.Instance != "" && r.state.Cluster == own.Cluster
+		case differs:
+			p.mismatch = fmt.Errorf("%s: %w", p.seeds[r.rank], r.err)
 		case refused && problem.Code == codeStranger:
 			p.disowned++
 		case refused && problem.Code == codeDisputed:
 			p.disputes = append(p.disputes, problem.Detail)
 		}
-		if own.Instance == "" && offer.Instance != "" && p.answered() >= p.majority()+min(p.rank+1, 1) && p.checkLineage(offer, false) == nil {
+		if own.Instance == "" && offered && p.answered() >= p.majority()+min(p.rank+1, 1) {
 			break
 		}
 	}

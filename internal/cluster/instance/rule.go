@@ -2,7 +2,8 @@
 // and on which running copy of it.
 //
 // A cluster's ID is drawn once, when an operator says so, and is stamped on its disks.
-// A copy of the disks has it too, and the secret, and perhaps even the addresses. So
+// A restore takes it off them, and the cluster that is founded next has another.
+// But a mere copy of the disks has the ID, and the secret, and perhaps even the addresses. So
 // what tells copies apart is never taken from a disk. An instance is a random name that
 // is drawn when a stopped cluster starts, and passes between the memories of its machines.
 // All mail goes under that name, and a shard answers only callers that know it.
@@ -27,6 +28,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
 // A State is what a machine believes, and what a seed answers.
@@ -35,17 +38,10 @@ type State struct {
 	// Stamped says that the machine's stores belong to some cluster, even if it
 	// does not know its own.
 	Stamped bool `json:"stamped"`
-	// Restored is as in datadir.Card. A machine that was not restored itself learns it from the seeds.
-	Restored int64 `json:"restored,omitempty"`
-	// Lineage is that of the last instance that the machine was in, if it has Joined one.
-	// If not it is the folder's mark after a restore, and otherwise empty. See lineage.go.
-	Lineage string `json:"lineage,omitempty"`
-	Joined  bool   `json:"joined,omitempty"`
-	// OnCopy says that a new folder was given a copy of an outside store, which last ran in the lineage CopyOf.
-	OnCopy bool   `json:"on_copy,omitempty"`
-	CopyOf string `json:"copy_of,omitempty"`
-	// OwnDisks says that the machine's shards, if it has any, use no outside store.
-	OwnDisks bool `json:"own_disks,omitempty"`
+	// Founding, Origin and Restored are as in datadir.Card. A machine with a new folder learns the last two from the seeds.
+	Founding bool         `json:"founding,omitempty"`
+	Origin   stamp.Origin `json:"origin,omitzero"`
+	Restored int64        `json:"restored,omitempty"`
 
 	Instance string `json:"instance"` // empty while it is in none
 	Began    int64  `json:"began"`    // when Instance was drawn, in Unix milliseconds
@@ -53,6 +49,9 @@ type State struct {
 	// NodesPerWorker decides every mailbox's name, so an instance has only one.
 	NodesPerWorker int `json:"nodes_per_worker"`
 }
+
+// awaitsFounding reports whether the machine has been restored, and has joined no cluster since.
+func (s State) awaitsFounding() bool { return s.Cluster == "" && s.Origin != stamp.Origin{} }
 
 // A poll is one round of asking the seeds.
 type poll struct {
@@ -65,6 +64,8 @@ type poll struct {
 	// disputes has the objections of the seeds whose files give one of this machine's
 	// shards to another.
 	disputes []string
+	// mismatch is the refusal of a seed whose program has another protocol number.
+	mismatch error
 	// hasShards says that this machine would run some.
 	hasShards bool
 	// impatient says that a seed of lower rank has had time to draw an instance.
@@ -107,32 +108,55 @@ func (p poll) confirmation() error {
 	return p.whyUnanswered()
 }
 
-// cluster returns the cluster that a machine which knows of none belongs to.
-func (p poll) cluster() (string, error) {
-	votes := map[string]int{}
+// cluster returns the answer of a seed whose cluster is that of this machine, which knows of none.
+func (p poll) cluster() (State, error) {
+	if p.answered() < p.majority() {
+		return State{}, p.whyUnanswered()
+	}
+	votes, word, restoring := map[string]int{}, map[string]State{}, p.own.awaitsFounding()
 	for _, a := range p.answers {
-		if a != nil && a.Cluster != "" {
-			votes[a.Cluster]++
+		if a == nil {
+			continue
+		}
+		restoring = restoring || a.awaitsFounding()
+		if a.Cluster != "" {
+			if votes[a.Cluster]++; !word[a.Cluster].Founding {
+				word[a.Cluster] = *a
+			}
 		}
 	}
 
-	var best string
+	var best State
 	var tied bool
 	for cluster, n := range votes {
-		if n >= votes[best] {
-			best, tied = cluster, n == votes[best]
+		if n >= votes[best.Cluster] {
+			best, tied = word[cluster], n == votes[best.Cluster]
 		}
 	}
 	switch {
-	case p.answered() < p.majority():
-		return "", p.whyUnanswered()
 	case tied:
-		return "", fmt.Errorf("the machines %v belong to different clusters", p.seeds)
-	case best != "":
+		return State{}, fmt.Errorf("the machines %v belong to different clusters", p.seeds)
+	case best.Cluster == "" && restoring:
+		return State{}, errors.New("the seeds have been restored: once all are up, run `mayfly init`")
+	case best.Cluster == "":
+		return State{}, cmp.Or(p.evidence(), errUnfounded)
+	//guard:restored-machine-joins-only-its-origins-cluster false
+	case p.own.awaitsFounding() && best.Origin != p.own.Origin:
+		return State{}, fmt.Errorf("this machine was %v, and some seeds belong to cluster %s, which was %v: %w", p.own.Origin, best.Cluster, best.Origin, errLeftOut)
+	case best.Founding:
 		return best, nil
+	// A founding needs every seed. So this one has been restored again since, for another cluster.
+	//guard:restored-seed-joins-only-a-founding false
+	case p.own.awaitsFounding() && p.rank >= 0:
+		return State{}, fmt.Errorf("this machine was restored after cluster %s was founded: %w", best.Cluster, errLeftOut)
+	//guard:few-seeds-do-not-outvote-a-restore false
+	case restoring && votes[best.Cluster] < p.majority():
+		return State{}, fmt.Errorf("some seeds have been restored, and some still belong to cluster %s: %w", best.Cluster, errLeftOut)
 	}
-	return "", cmp.Or(p.evidence(), errUnfounded)
+	return best, nil
 }
+
+var errLeftOut = errors.New("stop and restore every seed, and then run `mayfly init`. To join the cluster that most seeds are in, a machine needs a new data folder")
 
 var errUnfounded = errors.New("no seed knows of a cluster. If it is new, run `mayfly init`; if not, see that the data volumes are mounted")
 
@@ -150,6 +174,28 @@ func (p poll) evidence() error {
 	return nil
 }
 
+// checkOrigin returns an error unless every machine that has answered is of an origin.
+func (p poll) checkOrigin(origin stamp.Origin, of string) error {
+	for rank, a := range p.answers {
+		//guard:founding-needs-one-origin false
+		if a != nil && a.Origin != origin {
+			return fmt.Errorf("the machines must be restored alike: %s was %v, and %s was %v", of, origin, p.seeds[rank], a.Origin)
+		}
+	}
+	return nil
+}
+
+// restored returns the latest State.Restored in this machine's cluster.
+func (p poll) restored() int64 {
+	latest := p.own.Restored
+	for _, a := range p.answers {
+		if a != nil && a.Cluster == p.own.Cluster {
+			latest = max(latest, a.Restored)
+		}
+	}
+	return latest
+}
+
 // instance returns the next state of a machine that knows its cluster. fresh is
 // that state with an instance that was just drawn. An error says why the machine
 // is in no instance.
@@ -164,7 +210,7 @@ func (p poll) instance(fresh State) (State, error) {
 	var fellows, strangers []int // by rank: the seeds of this cluster, and of others
 	for rank, a := range p.answers {
 		switch {
-		case a == nil || a.Cluster == "":
+		case a == nil || a.Cluster == "" && (!a.awaitsFounding() || a.Origin == p.own.Origin):
 		case a.Cluster != p.own.Cluster:
 			strangers = append(strangers, rank)
 		default:
@@ -175,21 +221,30 @@ func (p poll) instance(fresh State) (State, error) {
 		}
 	}
 
-	if len(offers) > 0 {
-		return p.choose(offers)
-	}
 	switch {
+	case len(strangers) >= p.majority(): // a machine that a restore has left running stops too
+		return State{}, p.errStranger(strangers[0])
+	case len(offers) > 0:
+		return p.choose(offers)
 	case p.own.Instance != "":
 		return p.own, nil
 	case len(fellows) < p.majority() && len(strangers) > 0:
-		rank := strangers[0]
-		return State{}, fmt.Errorf("this machine's folder belongs to cluster %s, and that of %s to cluster %s", p.own.Cluster, p.seeds[rank], p.answers[rank].Cluster)
+		return State{}, p.errStranger(strangers[0])
 	case len(fellows) < p.majority():
 		return State{}, p.errSilent()
 	case p.rank == fellows[0], p.rank >= 0 && p.impatient:
 		return fresh, nil
 	}
 	return State{}, fmt.Errorf("%s has yet to start the cluster", p.seeds[fellows[0]])
+}
+
+func (p poll) errStranger(rank int) error {
+	other := p.answers[rank]
+	whose := "to cluster " + other.Cluster
+	if other.awaitsFounding() {
+		whose = "has been " + other.Origin.String()
+	}
+	return fmt.Errorf("this machine's folder belongs to cluster %s, and that of %s %s", p.own.Cluster, p.seeds[rank], whose)
 }
 
 // choose returns the instance to be in, of those that the seeds are in. The seeds
@@ -211,6 +266,8 @@ func (p poll) choose(offers []State) (State, error) {
 // whyUnanswered says why seeds have not answered.
 func (p poll) whyUnanswered() error {
 	switch {
+	case p.mismatch != nil:
+		return p.mismatch
 	case len(p.disputes) > 0:
 		return fmt.Errorf("%s: every cluster file must list the machines with shards in the same order", slices.Min(p.disputes))
 	case p.disowned > 0:

@@ -3,7 +3,6 @@ package progress
 import (
 	"context"
 	"errors"
-	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -451,21 +450,6 @@ func TestAnyMachineKnowsThatTheSeedsAreBehind(t *testing.T) {
 	}
 }
 
-// An operator has restored the seeds, which leaves them no memory, and has left another machine as it was.
-func TestAMachineThatIsNoWitnessDoesNotUndoARestore(t *testing.T) {
-	site, disk := newSite(t, fiveAnd(withShard)...), newVolume(t)
-	r := site[1].run(disk)
-	backup := disk.copy()
-	r.counts(3)
-	site[5].overhears()
-	powerOff(site[:5]...)
-	for _, m := range site[:5] {
-		os.Remove(filepath.Join(m.dir, datadir.ProgressFile))
-	}
-	powerOn(site[:5]...)
-	site[1].run(backup).mustBeIntact()
-}
-
 // Many machines were last in a copy of the cluster, and one more is dead.
 func TestMachinesThatAreNoWitnessesKeepNoGoodDiskOut(t *testing.T) {
 	site, disk := newSite(t, fiveAnd(slices.Repeat([]topology.Roles{withLauncher}, 7)...)...), newVolume(t)
@@ -725,76 +709,6 @@ func TestAnyMachineThatComesLateIsHeard(t *testing.T) {
 	}
 }
 
-// It is left out of a restore. It then follows the restored shard, and so can tell when that goes back.
-func TestAMachineThatMissedARestoreKnowsWhatCameAfterIt(t *testing.T) {
-	for _, how := range []string{"is up", "comes late"} {
-		t.Run("it "+how, func(t *testing.T) {
-			site, disk := newSite(t, fiveAnd(withLauncher)...), newVolume(t)
-			r, left := site[1].run(disk), site[5]
-			backup := disk.copy()
-			r.counts(3)
-			left.overhears()
-			powerOff(site[:5]...)
-			for _, m := range site[:5] {
-				os.Remove(filepath.Join(m.dir, datadir.ProgressFile))
-			}
-			powerOn(site[:5]...)
-			cutOff(how == "comes late", left)
-			site[1].run(backup)
-			cutOff(false, left)
-			disk = backup.copy()
-			r = site[1].run(disk)
-			r.mustBeIntact()
-
-			old, revert := disk.copy(), snapshot(site[:5]...)
-			r.counts(5)
-			left.overhears()
-			revert()
-			powerOn(site[:5]...)
-			site[1].isFoundOut(old, disk.copy())
-		})
-	}
-}
-
-// An older program refuses a count with a field that it does not know.
-func TestAnOlderWitnessIsNotToldOfARestore(t *testing.T) {
-	site, disk := newSite(t, fiveAnd(withLauncher, withLauncher)...), newVolume(t)
-	r := site[1].run(disk)
-	backup := disk.copy()
-	r.counts(20)
-	leaveOut(site)
-	powerOn(site[6])
-	for _, m := range slices.Concat(site[:1], site[2:5], site[6:]) {
-		m.older.Store(true)
-	}
-	site[1].run(backup).mustBeIntact()
-	for i, want := range map[int]bool{0: false, 5: true} {
-		if h := site[i].mirror.Load().recall(1).History; h[0].Restored != want {
-			t.Errorf("m%d has been told %v", i, h)
-		}
-	}
-}
-
-// Bug A55. The program's file has been replaced, and the shard restarts before its `up` does.
-func TestAShardServesUnderAnOlderUp(t *testing.T) {
-	site, disk := newSite(t, fiveAnd()...), newVolume(t)
-	site[1].run(disk)
-	disk = disk.copy()
-	r := site[1].run(disk)
-	value := seal(map[string]any{"history": r.history}, r.claim.Partition)
-	if err := disk.Write(t.Context(), r.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
-		t.Fatal(err)
-	}
-	for _, m := range site {
-		m.older.Store(true)
-	}
-	old, disk := disk.copy(), disk.copy()
-	r = site[1].run(disk)
-	r.mustBeIntact()
-	r.counts(3)
-	site[1].isFoundOut(old, disk.copy())
-}
-
 func TestAFrontMachinesWordKeepsALease(t *testing.T) {
 	for name, front := range map[string]topology.Roles{"a keeper": withKeeper, "a gateway": withGateway} {
 		t.Run(name, func(t *testing.T) {
@@ -1036,65 +950,6 @@ func slowDown(machines ...*machine) {
 	}
 }
 
-// leaveOut has every machine but the last stop, and start again without its memory, as after a restore.
-func leaveOut(site []*machine) {
-	restored := site[:len(site)-1]
-	powerOff(site...)
-	for _, m := range restored {
-		os.Remove(filepath.Join(m.dir, datadir.ProgressFile))
-	}
-	powerOn(restored...)
-}
-
-// In each story a launcher's machine misses a restore, and comes back much later.
-func TestAMachineThatMissedARestoreStopsNothing(t *testing.T) {
-	begin := func(t *testing.T) (site []*machine, disk, backup *volume) {
-		site, disk = newSite(t, fiveAnd(withLauncher)...), newVolume(t)
-		r := site[1].run(disk)
-		backup = disk.copy()
-		r.counts(20)
-		leaveOut(site)
-		return site, disk, backup
-	}
-	comesBack := func(site []*machine, r *running, disk *volume) {
-		powerOn(site[5])
-		r.eventuallyAnswers("once it is back")
-		r.counts(1)
-		site[1].run(disk.copy()).mustBeIntact()
-	}
-	t.Run("by an older program", func(t *testing.T) {
-		site, _, backup := begin(t)
-		r := site[1].run(backup)
-		unmarked := report{1: r.history}.withoutRestores()
-		value := seal(map[string]any{"history": unmarked[1]}, r.claim.Partition)
-		if err := backup.Write(t.Context(), r.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
-			t.Fatal(err)
-		}
-		for _, m := range site[:5] {
-			m.mirror.Store(NewMirror(m.cfg, maps.Clone(unmarked)))
-		}
-		powerOn(site[5])
-		disk := backup.copy()
-		r = site[1].run(disk)
-		r.mustBeIntact()
-		comesBack(site, r, disk)
-	})
-	t.Run("of a database's rows, under their boot", func(t *testing.T) {
-		site, db, backup := begin(t)
-		db.data.Store(backup.data.Load())
-		comesBack(site, site[1].run(db), db)
-	})
-	t.Run("and the shard's machine is replaced", func(t *testing.T) {
-		site, _, backup := begin(t)
-		site[1].run(backup)
-		site[1].mirror.Store(NewMirror(site[1].cfg, report{}))
-		disk := volumeOf(memstore.NewShards(1)[0].Load())
-		r := site[1].run(disk)
-		powerOn(site[5])
-		r.counts(1)
-	})
-}
-
 // The first start of this program overrules nobody whom the last would have heard.
 func TestAnOlderProgramsDiskIsFoundOutByAnyMachine(t *testing.T) {
 	site, disk := newSite(t, fiveAnd(withLauncher)...), newVolume(t)
@@ -1160,7 +1015,6 @@ func TestAShardWhoseUpHangsStopsWhereItsUpWouldHaveStoppedIt(t *testing.T) {
 	}{
 		"only a launcher hears it": {func(site []*machine) { cutOff(true, site[:5]...) }, "none of [m0 m2 m3 m4] notes its counts"},
 		"another has its address":  {func(site []*machine) { site[0].successor.Store(new("m1")) }, "m0 takes no count"},
-		"a program is older":       {func(site []*machine) { site[5].older.Store(true) }, "m5 takes no count"},
 		"a file gives it to another": {func(site []*machine) {
 			cfg, machines := site[0].cfg, slices.Clone(site[0].cfg.Topology().Machines)
 			machines[1].Host = "spare"

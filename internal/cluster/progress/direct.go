@@ -57,7 +57,7 @@ func (d *disk) tellDirectly(ctx context.Context, h History, given receipt) error
 		//guard:shard-whose-up-hangs-stops-if-machine-knows-better false
 		case isBehind(r.err):
 			return errRestart
-		case refused && (problem.Status == http.StatusNotFound || isWitness && problem.Code == codeDisowned): // an older program would be left untold
+		case refused && isWitness && problem.Code == codeDisowned:
 			d.disowned = fmt.Errorf("its machine's `up` does not answer, and %s takes no count from the shard itself: %w", r.host, problem)
 		//guard:only-witness-keeps-lease-of-shard-whose-up-hangs isWitness => true
 		case isWitness && r.err == nil:

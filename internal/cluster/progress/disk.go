@@ -21,7 +21,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
@@ -44,17 +43,14 @@ type entry struct {
 	// Location is where an outside store was when the entry was written, and Boot is the boot that it had.
 	Location string     `json:"location,omitempty"`
 	Boot     store.Boot `json:"boot,omitempty"`
-	// Marks says that the program which wrote it marks restores in the history.
-	Marks bool `json:"marks,omitempty"`
-	// Lineage is that of the instance which wrote it, and Restored is the date of that cluster's last restore.
-	Lineage  string `json:"lineage,omitempty"`
-	Restored int64  `json:"restored,omitempty"`
+	// Cluster is the one that wrote it.
+	Cluster string `json:"cluster,omitempty"`
 }
 
 // nextRun returns the boot under which the store is to count. An outside store keeps its boot when
 // its shard restarts, and the run goes on. But one that has been displaced meanwhile needs a run
 // of its own: counting on in the old one would pass for work that its successor lacks. So does one
-// that has been restored, since the mark is on the run that it ends.
+// that has been restored, so that its original's witnesses can tell.
 func (e entry) nextRun(boot store.Boot, v Verdict) store.Boot {
 	switch {
 	case len(v.Missed) > 0, v.Restored:
@@ -147,16 +143,9 @@ func (d *disk) admit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !found.Marks {
-		found.History.presumeRestore()
-	}
 	var v Verdict
 	if err := d.call(ctx, judgePath, found.History, &v); err != nil {
 		return err
-	}
-	// An original that was stopped when it was copied has nothing that its trial lacks, and so passes for being behind.
-	if len(v.Missed) > 0 && found.Location != "" && found.Location == d.cfg.Location() && !group.SameLineage(found.Lineage, group.LineageOf(d.cfg.Instance)) {
-		return errOtherLineage
 	}
 	if len(v.Unheard) > 0 {
 		// As one of a minority, a disk may be behind. It is not serving, so several cannot count on each other.
@@ -175,14 +164,15 @@ func (d *disk) admit(ctx context.Context) error {
 	}
 	// Functions write to a table while no shard counts, so a copy that has every count may yet lack
 	// bookings. It is refused whether or not functions run now, since they may have before, until an
-	// operator has had the witnesses forget the original.
+	// operator restores from it.
 	//
 	// A copy has another boot than its entry, until a trial serves it. That begins a run which these witnesses have
 	// not heard of, as no restart on a table does. Only the table of the shard's first run is then known to be no copy.
 	//guard:trial-does-not-make-copy-of-table-original false
 	tried := v.Ahead && len(found.History) > 0 && found.History[0].Boot != page.Boot
+	restored := v.Restored || d.cfg.Origin.Cluster != "" && found.Cluster != d.cfg.Cluster
 	//guard:copy-of-table-needs-restore false
-	if d.cfg.IsTable() && (d.rebooted || tried) && found.History.heldRecords() && !v.Restored {
+	if d.cfg.IsTable() && (d.rebooted || tried) && found.History.heldRecords() && !restored {
 		return errAnotherTable
 	}
 	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))
@@ -198,15 +188,11 @@ func (d *disk) redundancy(ctx context.Context) (r shard.Redundancy, err error) {
 	return r, err
 }
 
-// call tells the shard's `up` of a history. That may be an older program, whose file has been replaced.
+// call tells the shard's `up` of a history.
 func (d *disk) call(ctx context.Context, path string, h History, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*askTimeout)
 	defer cancel()
-	r := report{d.cfg.Number: h}
-	err := d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, r, answer)
-	if refusesMarks(err) {
-		err = d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, r.withoutRestores(), answer)
-	}
+	err := d.up.Do(ctx, http.MethodPost, d.cfg.Admin, path, report{d.cfg.Number: h}, answer)
 	if isBehind(err) {
 		return errRestart
 	}
@@ -461,7 +447,7 @@ func (d *disk) store(ctx context.Context) error {
 			return errRestart
 		}
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, true, group.LineageOf(d.cfg.Instance), d.cfg.Restored}, d.claim.Partition)
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cfg.Cluster}, d.claim.Partition)
 	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
 		//guard:count-that-may-land-late-is-fenced skip
 		d.reclaim = !errors.Is(err, diskstore.ErrFull)
@@ -539,21 +525,6 @@ func (d *disk) awaitWhole(ctx context.Context) {
 	}
 }
 
-var errOtherLineage = errors.New("its --store was last used by another copy of this cluster, on the other side of a restore. Give the right one, or an empty one")
-
-// Restored returns the date of the last restore that a shard has run under, or 0, and the lineage that it ran in.
-func Restored(ctx context.Context, st store.Store, number int) (date int64, lineage string, _ error) {
-	e, _, err := readEntry(ctx, st, number)
-	return e.Restored, e.Lineage, err
-}
-
-// CopyOf reports whether a database has neither the location nor the boot under which a shard last ran on it,
-// and returns the lineage of that run.
-func CopyOf(ctx context.Context, st store.Store, cfg shard.Config) (lineage string, isCopy bool, _ error) {
-	e, page, err := readEntry(ctx, st, cfg.Number)
-	return e.Lineage, e.Location != "" && e.Location != cfg.Location() && e.Boot != page.Boot, err
-}
-
 var errAnotherTable = errors.New("its --store is not the table that it last served, but a copy, which may lack bookings. Give the right one, or restore the data folders too: see \"A shard stays down\" in the runbook")
 
 // errRestart has the shard start again, and be judged.
@@ -574,7 +545,7 @@ var (
 func CheckIdle(ctx context.Context, st store.Store, cfg shard.Config, remembered History, wantCopy bool) error {
 	const lag = 3 // steps by which a machine's own folder may have been behind when it was killed
 	first, page, err := readEntry(ctx, st, cfg.Number)
-	if err != nil || len(first.History) == 0 || !wantCopy && first.History.Count() <= remembered.Count()+lag {
+	if err != nil || len(first.History) == 0 || !wantCopy && len(remembered) > 0 && first.History.Count() <= remembered.Count()+lag {
 		return err
 	}
 	clock.Sleep(ctx, 5*CountEvery/2)

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/shard"
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -98,11 +99,14 @@ func TestACopyOfATableServesOnlyAfterARestore(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		copied, restored bool
+		wrote, origin    string // clusters
 		want             error
 	}{
-		"the same table":         {},
-		"a copy":                 {copied: true, want: errAnotherTable},
-		"a copy after a restore": {copied: true, restored: true},
+		"the same table":                     {},
+		"a copy":                             {copied: true, want: errAnotherTable},
+		"a copy after a restore":             {copied: true, restored: true},
+		"a copy after a restore in place":    {copied: true, wrote: "old", origin: "old"},
+		"a copy of that, once it has served": {copied: true, wrote: "new", origin: "old", want: errAnotherTable},
 	} {
 		up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { httpjson.Answer(w, Verdict{Restored: c.restored}) }))
 		defer up.Close()
@@ -115,10 +119,10 @@ func TestACopyOfATableServesOnlyAfterARestore(t *testing.T) {
 		if c.copied {
 			served++
 		}
-		last := entry{History: restart(nil, served).Advance(nil, true), Boot: served, Marks: true}
+		last := entry{History: restart(nil, served).Advance(nil, true), Boot: served, Cluster: c.wrote}
 		golden.Must(0, table.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: seal(last, claim.Partition)}}}))
 
-		gate := Gate(shard.Config{URL: "dynamodb://table", Admin: up.Listener.Addr().String()}, client)
+		gate := Gate(shard.Config{Cluster: "new", Origin: stamp.Origin{Cluster: c.origin}, URL: "dynamodb://table", Admin: up.Listener.Addr().String()}, client)
 		if _, err := gate(t.Context(), table); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
@@ -155,7 +159,7 @@ func TestACopyOfATableThatHasBeenTriedIsStillRefused(t *testing.T) {
 		if c.witnessed {
 			known = trial
 		}
-		last := entry{History: trial, Boot: claim.Boot, Marks: !c.older}
+		last := entry{History: trial, Boot: claim.Boot}
 		golden.Must(0, table.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: seal(last, claim.Partition)}}}))
 
 		v := golden.Must(Judge(trial, []Witness{{History: known, Vouches: true}}, true))

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +58,7 @@ type lookout struct {
 // A sighting is a machine's answer to a look.
 type sighting struct {
 	recollection
-	Time time.Time `json:"time,omitzero"` // by its clock, unless its program is older
+	Time time.Time `json:"time,omitzero"` // by its clock
 }
 
 // newLookout returns the lookout of a shard, which has nobody to ask until it is given a receipt.
@@ -213,8 +212,7 @@ func (l *lookout) ask(ctx context.Context, m topology.Machine) error {
 	began, own := time.Now(), l.told.Load().last()
 	known, err := l.recall(ctx, m, Run{Boot: own.Boot, Count: own.Count})
 	told := *l.told.Load() // the shard may have counted meanwhile
-	isLeftOut := known.History.predates(told) && !slices.Contains(l.given.Load().Witnesses, m.Host)
-	if err == nil && known.knowsBetter(told) && !isLeftOut {
+	if err == nil && known.knowsBetter(told) {
 		l.behind.Store(true)
 	}
 

@@ -13,7 +13,7 @@
 // where the witnesses did not see it is refused, because the log of a copy of the cluster could
 // win an election here.
 //
-// This file is the rule, and is pure. disk.go is the shard's part, and witness.go is `up`'s.
+// This file is the rule, and is pure. disk.go is the shard's part, and witness.go and judge.go are `up`'s.
 package progress
 
 import (
@@ -33,9 +33,6 @@ type Run struct {
 	Count uint64 `json:"count"`
 	// Ended says that the same disk went on from exactly Count, under another boot.
 	Ended bool `json:"ended,omitempty"`
-	// Restored says that the disk went on from here when no witness remembered the shard, as after
-	// `mayfly restore`. An operator has thus given up whatever else followed.
-	Restored bool `json:"restored,omitempty"`
 	// Partial says that the disk was still refilling, and has had only the records in Holds.
 	// An empty stand-in thus takes nothing from the real disk but what it has refilled.
 	Partial bool     `json:"partial,omitempty"`
@@ -127,29 +124,6 @@ func (h History) outran(disk History) bool {
 		//guard:witness-that-saw-run-go-on-is-not-outvoted false
 		return r.Ended && r.Count < seen.Count
 	})
-}
-
-// predates reports whether a machine with this history has heard nothing of a disk since that was last restored.
-func (h History) predates(disk History) bool {
-	for _, r := range slices.Backward(disk) {
-		if r.Restored {
-			return true
-		}
-		//guard:restore-overrules-only-what-came-before-it false
-		if h.index(r.Boot) >= 0 {
-			break
-		}
-	}
-	return false
-}
-
-// presumeRestore marks a history from a program that marked no restores. Any of its runs may have ended in
-// one. So, as under that program, a machine that is no witness is heard only if it knows of the latest.
-func (h History) presumeRestore() {
-	if i := h.index(h.latest().Boot); i > 0 {
-		//guard:upgrade-overrules-no-machine-that-knows-disks-latest-run h[i-1].Restored => h[i].Restored
-		h[i-1].Restored = true
-	}
 }
 
 // A Witness is what one machine remembers of a shard.
@@ -257,9 +231,6 @@ func (v Verdict) Begin(disk History, boot store.Boot) History {
 	next := Run{Boot: boot, Partial: own.Partial || len(v.Missed) > 0 || len(disk) == 0}
 
 	h := merge(disk, slices.Concat(v.Missed, v.Heard))
-	if v.Restored {
-		h[h.index(disk.latest().Boot)].Restored = true
-	}
 	switch i := h.index(own.Boot); {
 	case i < 0 || h[i].Count != own.Count: // the disk is empty, or the run went on without it
 	case own.Count == 0:

@@ -1,10 +1,8 @@
 package progress
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -52,7 +50,6 @@ type machine struct {
 	mirror  atomic.Pointer[Mirror] // nil while it is off
 	cutOff  atomic.Bool            // nobody can call it, but for its own shard
 	joining atomic.Bool
-	older   atomic.Bool            // its program refuses the mark of a restore
 	hold    atomic.Pointer[func()] // is called before each answer
 	// successor is a host at whose address it has found another `up`.
 	successor atomic.Pointer[string]
@@ -89,17 +86,11 @@ func (m *machine) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		(*hold)()
 	}
 	mirror := m.mirror.Load()
-	body, _ := io.ReadAll(r.Body)
-	r.Body = io.NopCloser(bytes.NewReader(body))
 	switch {
 	case mirror == nil, m.cutOff.Load() && (r.URL.Path == recallPath || r.URL.Path == mirrorPath || r.URL.Path == directPath || r.Method == http.MethodGet && !strings.HasPrefix(r.URL.Path, shard.RedundancyPath)):
 		panic(http.ErrAbortHandler)
 	case m.joining.Load():
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "not_joined", "")
-	case m.older.Load() && r.URL.Path == directPath:
-		http.NotFound(w, r)
-	case m.older.Load() && bytes.Contains(body, []byte("restored")):
-		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", "")
 	case strings.HasPrefix(r.URL.Path, shard.RedundancyPath):
 		httpjson.Answer(w, shard.Redundancy{Needed: "a route needs it"})
 	default:

@@ -95,8 +95,8 @@ func Create(ctx context.Context, shards store.Shards, groups ...Inventory) ([]er
 }
 
 // Found inspects the catalog's records, and is then [Provisioner.Create].
-func Found(ctx context.Context, shards store.Shards) error {
-	errs, err := each(ctx, shards, []group.Group{group.Catalog}, func(p Provisioner, g group.Group, done func(error)) {
+func Found(ctx context.Context, shards store.Shards, catalog group.Group) error {
+	errs, err := each(ctx, shards, []group.Group{catalog}, func(p Provisioner, g group.Group, done func(error)) {
 		p.Inspect(g, func(inv Inventory) { p.Create(inv, done) })
 	})
 	if err != nil {

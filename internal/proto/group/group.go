@@ -87,36 +87,10 @@ func CrewOf(n Number, nodesPerWorker int) Crew {
 	return Crew((int(n) + nodesPerWorker - 1) / nodesPerWorker)
 }
 
-// InstanceName returns the name of an instance of a cluster, given a random one. It ends with the lineage and the
+// InstanceName returns the name of an instance of a cluster, given a random one. It ends with the
 // nodes per worker, since a client that follows the cluster to a new instance learns only its name.
-func InstanceName(random, lineage string, nodesPerWorker int) string {
-	if lineage != "" {
-		random += "_" + lineage
-	}
+func InstanceName(random string, nodesPerWorker int) string {
 	return random + "-" + strconv.Itoa(nodesPerWorker)
-}
-
-// MarkSize is the length of each of the marks of which a lineage is made.
-const MarkSize = 6
-
-// SameLineage reports whether two lineages are of one restore, or both of none. See package instance.
-func SameLineage(a, b string) bool {
-	for i := 0; i+MarkSize <= len(a); i += MarkSize {
-		for j := 0; j+MarkSize <= len(b); j += MarkSize {
-			if a[i:i+MarkSize] == b[j:j+MarkSize] {
-				return true
-			}
-		}
-	}
-	return a == b
-}
-
-// LineageOf returns the part of an instance's name that a restart keeps and a restore draws
-// anew. It is empty until the first restore.
-func LineageOf(instance string) string {
-	name, _, _ := strings.Cut(instance, "-")
-	_, lineage, _ := strings.Cut(name, "_")
-	return lineage
 }
 
 // NodesPerWorkerIn returns what an instance's name says, or 0 if it is from before names did.

@@ -15,7 +15,8 @@ import (
 // that it can be read without opening the store, which would write to the folder.
 const File = "STAMP"
 
-const unfinished = File + ".new"
+// Unfinished ends the name of a file that WriteFile has yet to put in place.
+const Unfinished = ".new"
 
 // ReadFolder returns the stamp of a shard's folder, and changes nothing.
 func ReadFolder(dir string) (Stamp, error) {
@@ -38,22 +39,21 @@ func ReadFolder(dir string) (Stamp, error) {
 	}
 	for _, e := range entries {
 		// A store keeps nothing in folders, and a new volume has lost+found.
-		if !e.IsDir() && e.Name() != unfinished {
+		if !e.IsDir() && e.Name() != File+Unfinished {
 			return Stamp{}, ErrOlder
 		}
 	}
 	return Stamp{}, nil
 }
 
-// ApplyToFolder stamps a folder that is empty or missing, and returns an error
-// unless the folder then has this stamp.
-func (s Stamp) ApplyToFolder(dir string) error {
+// ApplyToFolder stamps a folder that is missing, or that [Stamp.Admit] admits, and refuses any other.
+func (s Stamp) ApplyToFolder(dir string, replaces ...Stamp) error {
 	found, err := ReadFolder(dir)
-	if err != nil {
+	if err != nil || found == s {
 		return err
 	}
-	if found != (Stamp{}) {
-		return s.Admit(found)
+	if err := s.Admit(found, replaces...); err != nil {
+		return err
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -61,12 +61,12 @@ func (s Stamp) ApplyToFolder(dir string) error {
 	return s.Replace(dir)
 }
 
-// Replace stamps a folder that has no records, whatever it had for a stamp.
+// Replace stamps a folder, whatever it had for a stamp.
 func (s Stamp) Replace(dir string) error { return WriteFile(dir, File, s.encodeTwice()) }
 
 // WriteFile replaces a file durably, for its owner's eyes only. A crash leaves the old one or the new.
 func WriteFile(dir, name string, data []byte) error {
-	file, err := os.OpenFile(filepath.Join(dir, name+".new"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, name+Unfinished), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ var ours = Stamp{Cluster: "ours", Number: 3}
 func TestAFolderKeepsItsFirstStamp(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "store-3")
 	// This is a new volume, on which an earlier try was cut short.
-	err := errors.Join(os.MkdirAll(filepath.Join(dir, "lost+found"), 0o700), os.WriteFile(filepath.Join(dir, unfinished), []byte("ha"), 0o600))
+	err := errors.Join(os.MkdirAll(filepath.Join(dir, "lost+found"), 0o700), os.WriteFile(filepath.Join(dir, File+Unfinished), []byte("ha"), 0o600))
 	if err := errors.Join(err, ours.ApplyToFolder(dir), ours.ApplyToFolder(dir)); err != nil {
 		t.Fatal(err)
 	}

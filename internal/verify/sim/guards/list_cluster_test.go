@@ -13,16 +13,6 @@ var clusterGuards = []guard{
 		symptom: `two machines run store-\d+`,
 	},
 	{
-		name:    "seed-draws-only-in-lineage-that-most-back",
-		test:    test{"internal/cluster/instance", "TestEveryOrderOfRestoresAndStarts"},
-		symptom: `may take the instance of seed \d: true`,
-	},
-	{
-		name:    "new-lineage-has-marks-of-most-seeds",
-		test:    test{"internal/cluster/instance", "TestEveryOrderOfRestoresAndStarts"},
-		symptom: `may take the instance of seed \d: false`,
-	},
-	{
 		name:    "new-shard-needs-most-of-seeds",
 		test:    test{"internal/cluster/instance", "TestAMachineNeedsAMajorityForItsShards"},
 		symptom: `has joined .* on the word of two seeds`,
@@ -36,5 +26,45 @@ var clusterGuards = []guard{
 		name:    "backups-lost-values-count-against-it",
 		test:    test{"internal/cluster/backup", "TestARouteIsJudgedByItsDumps"},
 		symptom: `ddtww: stopped is false`,
+	},
+	{
+		name:    "restored-machine-joins-only-its-origins-cluster",
+		test:    test{"internal/cluster/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
+		symptom: `another restored machine joins original: true`,
+	},
+	{
+		name:    "restored-seed-joins-only-a-founding",
+		test:    test{"internal/cluster/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
+		symptom: `a restored seed joins first`,
+	},
+	{
+		name:    "few-seeds-do-not-outvote-a-restore",
+		test:    test{"internal/cluster/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
+		symptom: `a new folder joins original: true`,
+	},
+	{
+		name:    "founding-needs-one-origin",
+		test:    test{"internal/cluster/instance", "TestOnlySeedsThatWereRestoredAlikeFoundACluster"},
+		symptom: `a cluster is founded, although`,
+	},
+	{
+		name:    "repeated-restore-clears-only-its-own-files",
+		test:    test{"internal/cluster/backup", "TestARestoreThatIsCutShortCanBeRepeated"},
+		symptom: `a cluster's disk had`,
+	},
+	{
+		name:    "postgres-checks-bids-boot",
+		test:    test{"store/postgres", "TestABidChangesNothingUnderAnotherBoot"},
+		symptom: `alone, it gets <nil>`,
+	},
+	{
+		name:    "restore-ends-schemas-boot",
+		test:    test{"internal/shard", "TestARestoreFencesWhoeverHasTheDatabaseOpen"},
+		symptom: `after the restore, a write of the old cluster gets <nil>`,
+	},
+	{
+		name:    "founding-ends-restored-schemas-boot",
+		test:    test{"internal/shard", "TestARestoreFencesWhoeverHasTheDatabaseOpen"},
+		symptom: `after the founding, a write of the old cluster gets <nil>`,
 	},
 }

@@ -179,16 +179,6 @@ var progressGuards = []guard{
 		symptom: `got <nil>, want .*see that one of`,
 	},
 	{
-		name:    "restore-overrules-only-what-came-before-it",
-		test:    test{"internal/cluster/progress", "TestAMachineThatMissedARestoreKnowsWhatCameAfterIt"},
-		symptom: `an old disk's record passes for intact`,
-	},
-	{
-		name:    "upgrade-overrules-no-machine-that-knows-disks-latest-run",
-		test:    test{"internal/cluster/progress", "TestAnOlderProgramsDiskIsFoundOutByAnyMachine"},
-		symptom: `an old disk's record passes for intact`,
-	},
-	{
 		name:    "machine-that-is-no-witness-has-no-vote",
 		test:    test{"internal/cluster/progress", "TestMachinesThatAreNoWitnessesKeepNoGoodDiskOut"},
 		symptom: `the newest disk's record counts as lost`,

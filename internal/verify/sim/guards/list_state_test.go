@@ -77,7 +77,7 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "restore-is-dated-after-events-that-its-backup-shows",
-		test:    test{"internal/cluster/backup", "TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows"},
+		test:    test{"internal/proto/state", "TestNoClockGivesAnIndexAgainOrOneThatIsTooLarge"},
 		symptom: `goes on from index \d+, and \d+ has been given out`,
 	},
 	{

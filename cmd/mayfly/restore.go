@@ -1,0 +1,91 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ferrybook/mayfly/internal/cluster"
+	"github.com/ferrybook/mayfly/internal/cluster/backup"
+)
+
+func restoreCommand() *cobra.Command {
+	var s cluster.Settings
+	var checkOnly, inPlace bool
+	// A cluster file may hold any flag of `up`, and only a few of them matter here.
+	upFlags := pflag.NewFlagSet("up", pflag.ContinueOnError)
+	s.Bind(upFlags)
+	cmd := &cobra.Command{
+		Use:   "restore {FOLDER | --in-place}",
+		Short: "Make a new cluster from a backup, or from a stopped cluster's own stores",
+		Long: `Make this machine's data folder, which must be empty, from a backup. The result
+is a new cluster, with a new ID, and the shape and the routes of the old one. It
+never hears the old one, so it may run beside it.
+
+With --in-place, take a stopped cluster's own folder and stores instead. That is
+the way on when the catalog is lost. It changes no route's records.
+
+On a lone machine, the next "mayfly up" founds the new cluster. With --cluster,
+run this on every machine, start them, and run "mayfly init" once. Each needs the
+backup's backup.json and the files of its own shards.
+
+Give --store as "mayfly up" will have it. With a backup it must be a copy of the
+database or table. In place, only a DynamoDB table must be a copy.
+If the command is cut short, run it again.`,
+		Example: `  mayfly restore backups/monday --data restored
+  mayfly restore backups/monday --cluster cluster.toml
+  mayfly restore backups/monday --check
+  mayfly restore --in-place --data data`,
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) > 1 || inPlace == (len(args) == 1) {
+				return errors.New("give either the folder of one backup, or --in-place")
+			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			out := cmd.OutOrStdout()
+			if checkOnly {
+				m, err := backup.Check(cmd.Context(), args[0])
+				if err != nil {
+					return err
+				}
+				fmt.Fprintf(out, "The backup is whole: %s\n", describe(m))
+				warnOfOutsideStore(out, m, "Check its backup with its own tools")
+				return nil
+			}
+			if err := s.Complete(upFlags); err != nil {
+				return err
+			}
+			next := "Start `mayfly up` there, which founds a new cluster."
+			if s.File != "" {
+				next = "Once every machine is restored, start them, and run `mayfly init` to found a new cluster."
+			}
+			if inPlace {
+				from, err := cluster.RestoreInPlace(cmd.Context(), s)
+				if err == nil {
+					fmt.Fprintf(out, "Restored in place: %s no longer belongs to cluster %s.\n%s\n", s.Data, from, next)
+				}
+				return err
+			}
+			m, err := cluster.Restore(cmd.Context(), s, upFlags, args[0])
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(out, "Restored and checked: %s\n%s is ready. %s\n", describe(m), s.Data, next)
+			warnOfLosses(out, m)
+			warnOfOutsideStore(out, m, "Those come from a copy under a new name, made with its own tools, which `up` needs as --store")
+			return nil
+		},
+	}
+	for _, name := range []string{"data", "cluster", "machine", "secret-file", "store", "shards", "cluster-id"} {
+		cmd.Flags().AddFlag(upFlags.Lookup(name))
+	}
+	// --check finds a flaw before the backup is needed; there is no figure to measure. It is off because it restores
+	// nothing. Use it on each backup that you keep. See journal/s4-backup-called-whole.md.
+	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read the whole backup, and say whether it could be restored")
+	cmd.Flags().BoolVar(&inPlace, "in-place", false, "restore from this machine's own stores, and not from a backup")
+	cmd.MarkFlagsMutuallyExclusive("check", "in-place")
+	return cmd
+}

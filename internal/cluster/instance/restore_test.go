@@ -1,0 +1,116 @@
+package instance
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+)
+
+// restore does as `up` does in a folder that has just been restored. The zero Origin gives a new folder.
+func (b *box) restore(file []*box, from stamp.Origin) {
+	b.stop()
+	b.cluster, b.last, b.origin, b.cause = "", "", from, nil
+	b.start(file)
+}
+
+func restoreAll(boxes, file []*box, from stamp.Origin) {
+	for _, b := range boxes {
+		b.stop()
+	}
+	for _, b := range boxes {
+		b.restore(file, from)
+	}
+}
+
+func (b *box) doesNotFound(why string) {
+	b.t.Helper()
+	eventually(b.t, func() error {
+		err := b.found()
+		if err == nil {
+			b.t.Fatalf("a cluster is founded, although %s", why)
+		}
+		if !strings.Contains(err.Error(), why) {
+			return err
+		}
+		return nil
+	})
+}
+
+func TestAMachineThatWasLeftRunningStaysOutOfARestoredCluster(t *testing.T) {
+	t.Parallel()
+	boxes := newBoxes(t)
+	original := foundAll(t, boxes)
+	from := stamp.Origin{Cluster: original.Cluster, Backup: "monday"}
+	seed, other := boxes[4], boxes[6]
+	boxes[5].stop()
+	restoreAll(boxes[:4], boxes, from)
+	for _, b := range boxes[:4] {
+		b.staysOut(errLeftOut.Error())
+	}
+	boxes[0].doesNotFound("m4 belongs to cluster " + original.Cluster)
+
+	seed.restore(boxes, from)
+	eventually(t, seed.found)
+	if restored := agreed(t, boxes[:5]); restored.Cluster == original.Cluster || restored.Origin != from {
+		t.Fatalf("%+v is restored as %+v", original, restored)
+	}
+	boxes[0].member.Load().EndFounding()
+	other.staysOut("this machine's folder belongs to cluster " + original.Cluster)
+	other.restore(boxes, from)
+	boxes[5].restore(boxes, stamp.Origin{})
+	agreed(t, boxes)
+}
+
+func TestOnlySeedsThatWereRestoredAlikeFoundACluster(t *testing.T) {
+	t.Parallel()
+	boxes, from := newBoxes(t), stamp.Origin{Cluster: "original", Backup: "monday"}
+	for _, odd := range []stamp.Origin{{}, {Cluster: "original"}, {Cluster: "original", Backup: "tuesday"}} {
+		for _, seed := range []*box{boxes[0], boxes[3]} {
+			restoreAll(boxes[:5], boxes, from)
+			seed.restore(boxes, odd)
+			boxes[1].doesNotFound("restored alike")
+		}
+	}
+
+	t.Log("nor do empty seeds found an empty one beside a machine that was restored")
+	restoreAll(boxes[:5], boxes, stamp.Origin{})
+	boxes[5].restore(boxes, from)
+	boxes[1].doesNotFound("restored alike")
+}
+
+// Whatever the seeds are, and whichever of them answer. "ran ran ran restored restored" was Z71,
+// and "ran new new restored restored" was Z59.
+func TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster(t *testing.T) {
+	t.Parallel()
+	from := stamp.Origin{Cluster: "original", Backup: "monday"}
+	// The cluster that was left running is the original, or an earlier restore of the same backup.
+	for _, ran := range []State{{Cluster: "original"}, {Cluster: "first", Origin: from}} {
+		restored, fresh := State{Origin: from}, State{}
+		kinds := []*State{nil, &ran, &restored, &fresh}
+		for mix := range 4 * 4 * 4 * 4 * 4 {
+			p, count, names := poll{seeds: make([]string, 5)}, map[*State]int{}, ""
+			for range p.seeds {
+				p.answers, names = append(p.answers, kinds[mix%4]), fmt.Sprint(names, []string{" -", " ran", " restored", " new"}[mix%4])
+				count[kinds[mix%4]]++
+				mix /= 4
+			}
+			joins := func(own State, rank int) bool {
+				p.own, p.rank = own, rank
+				_, err := p.cluster()
+				return err == nil
+			}
+			most := count[&ran] >= p.majority()
+			if joins(restored, 0) {
+				t.Fatalf("%s: a restored seed joins %s", names, ran.Cluster)
+			}
+			if got := joins(restored, -1); got != (most && ran.Origin == from) {
+				t.Fatalf("%s: another restored machine joins %s: %v", names, ran.Cluster, got)
+			}
+			if got := joins(fresh, 0); count[&restored] > 0 && got != most {
+				t.Fatalf("%s: a new folder joins %s: %v", names, ran.Cluster, got)
+			}
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"context"
+
+	"github.com/ferrybook/mayfly/internal/shard/stamp"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/postgres"
+)
+
+// This file takes a store away from the cluster that cfg.Origin names, for a restore.
+
+// OpenAsFound opens a shard's part of an outside store, and neither checks its stamp nor writes one.
+func OpenAsFound(ctx context.Context, cfg Config) (store.Store, error) {
+	if cfg.scheme() == "postgres" {
+		return postgres.Open(ctx, cfg.URL, cfg.schema())
+	}
+	return openShared(ctx, cfg)
+}
+
+// formerStamps returns those that a restore may replace in a place, given the one that it has: the
+// old cluster's, or that of another restore of it, on which nothing has been founded.
+func (cfg Config) formerStamps(place, found stamp.Stamp) []stamp.Stamp {
+	former := []stamp.Stamp{place.Of(cfg.Origin.Cluster)}
+	if found.Origin.Cluster == cfg.Origin.Cluster && cfg.scheme() != "disk" { // a disk holds what its own restore put there
+		former = append(former, place.From(found.Origin))
+	}
+	return former
+}
+
+// CheckRestore returns the stamp of the shard's own part of its store, and an error
+// unless Restore would take that. It changes nothing.
+func CheckRestore(ctx context.Context, cfg Config) (own stamp.Stamp, err error) {
+	check := func(_ store.Store, place, found stamp.Stamp) error {
+		own = found
+		return place.Of(cfg.Origin.Cluster).Admit(found, append(cfg.formerStamps(place, found), place.From(cfg.Origin))...)
+	}
+	if cfg.scheme() != "disk" {
+		err = cfg.eachPlace(ctx, check)
+	} else if own, err = stamp.ReadFolder(cfg.Dir); err == nil {
+		err = check(nil, cfg.shardStamp(), own)
+	}
+	return own, err
+}
+
+// Restore stamps the shard's store with cfg.Origin, unless it is empty. It may be repeated.
+//
+// A stamp fences nobody who has the store open, so a PostgreSQL schema's boot is ended too. The caller
+// has seen to the rest: it holds a disk's data folder, and a table is a copy, which nobody has opened.
+func Restore(ctx context.Context, cfg Config) error {
+	if cfg.scheme() == "disk" {
+		found, err := stamp.ReadFolder(cfg.Dir)
+		if err != nil || found == (stamp.Stamp{}) {
+			return err
+		}
+		return cfg.shardStamp().From(cfg.Origin).ApplyToFolder(cfg.Dir, cfg.formerStamps(cfg.shardStamp(), found)...)
+	}
+	return cfg.eachPlace(ctx, func(st store.Store, place, found stamp.Stamp) error {
+		if found == (stamp.Stamp{}) {
+			return nil
+		}
+		boot, err := place.From(cfg.Origin).Apply(ctx, st, cfg.formerStamps(place, found)...)
+		if db, ok := st.(*postgres.Store); ok && err == nil {
+			//guard:restore-ends-schemas-boot (ctx, boot) => (ctx, boot+1)
+			return db.EndBoot(ctx, boot)
+		}
+		return err
+	})
+}
+
+// eachPlace takes a step on the shard's database or table, and then on its own schema if it has one.
+func (cfg Config) eachPlace(ctx context.Context, step func(st store.Store, place, found stamp.Stamp) error) error {
+	visit := func(open func(context.Context, Config) (store.Store, error), place stamp.Stamp) error {
+		st, err := open(ctx, cfg)
+		if err != nil {
+			return err
+		}
+		defer st.Close()
+		found, err := stamp.Read(ctx, st)
+		if err != nil {
+			return err
+		}
+		return step(st, place, found.Stamp)
+	}
+	if err := visit(openShared, cfg.storeStamp()); err != nil || cfg.IsTable() {
+		return err
+	}
+	return visit(OpenAsFound, cfg.shardStamp())
+}
