@@ -57,7 +57,7 @@ func (c *call) find(endpoints []*Endpoint, method, path string) error {
 		segments = append(segments, s)
 	}
 	for _, e := range endpoints {
-		if e.Method == method && e.fits(segments) {
+		if (e.Method == method || method == http.MethodHead && e.public()) && e.fits(segments) {
 			c.endpoint = e
 			return c.readRoute()
 		}

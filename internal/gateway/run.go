@@ -82,7 +82,7 @@ func (c copies) Load(ctx context.Context, since catalog.Revision) (entries []cat
 }
 
 // protocols are offered in the TLS handshake.
-var protocols = []string{"h2", "http/1.1"}
+var protocols = []string{"h2", "http/1.1", "http/1.0"}
 
 // Run serves the endpoints until ctx is done.
 func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
