@@ -150,3 +150,6 @@ type Shards interface {
 	Write(shard int, c Claim, b Batch, done func(error))
 	Read(shard int, q Query, done func(Page, error))
 }
+
+// CountPrefix, with a shard's number, names the partition in which that shard counts every second.
+const CountPrefix = "$progress/"

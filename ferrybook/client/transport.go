@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/resolve"
 )
 
 const (
@@ -33,7 +35,7 @@ type host struct {
 func newTransport() *transport {
 	usual := &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		DialContext:         resolve.Dialer(&net.Dialer{Timeout: 2 * time.Second}),
 		ForceAttemptHTTP2:   true,
 		MaxIdleConnsPerHost: 1024,
 		IdleConnTimeout:     90 * time.Second,

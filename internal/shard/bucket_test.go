@@ -16,7 +16,6 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/golden"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -120,5 +119,9 @@ func TestAShardStartsThoughItsFirstCallIsNeverAnswered(t *testing.T) {
 }
 
 func TestAShardStartsThoughALaterCallIsNeverAnswered(t *testing.T) {
-	knownissue.Expect(t, "Z29", "still down", startWithoutAnswer(t, "GetItem"))
+	for _, kind := range []string{"GetItem", "UpdateItem", "PutItem"} {
+		if err := startWithoutAnswer(t, kind); err != nil {
+			t.Errorf("%s: %v", kind, err)
+		}
+	}
 }

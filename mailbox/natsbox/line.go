@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/nats-io/nats.go"
+	"golang.org/x/time/rate"
 
 	"github.com/ferrybook/mayfly/internal/health"
 	"github.com/ferrybook/mayfly/mailbox"
@@ -93,12 +94,12 @@ func (l *line) run() {
 	})
 	defer overdue.Stop()
 
-	complained := false
+	complaints := rate.Sometimes{Interval: time.Minute}
 	for wait := minRedial; l.life.Err() == nil; wait = min(2*wait, maxRedial) {
-		err := l.serve(func() { overdue.Stop(); wait, complained = minRedial, false })
-		if err != nil && !away(err) && !complained {
-			slog.Warn("mailbox server refuses the connection", "subjects", l.prefix+">", "err", err)
-			complained = true
+		err := l.serve(func() { overdue.Stop(); wait = minRedial })
+		if err != nil && !away(err) {
+			complaints.Do(func() { slog.Warn("mailbox server refuses the connection", "subjects", l.prefix+">", "err", err) })
+			wait = maxRedial
 		}
 		p.mu.Lock()
 		l.conn, l.socket, l.probing = nil, nil, false
@@ -116,22 +117,27 @@ func (l *line) run() {
 // rather than one that will not have us.
 func away(err error) bool {
 	_, network := errors.AsType[net.Error](err)
-	return network || errors.Is(err, nats.ErrNoServers) || errors.Is(err, io.EOF)
+	return network || errors.Is(err, nats.ErrNoServers) || errors.Is(err, io.EOF) || errors.Is(err, context.Canceled)
 }
 
 // serve connects, and returns when the connection has ended.
 func (l *line) serve(connected func()) error {
 	p := l.post
-	ctx, hangUp := context.WithCancel(l.life)
-	defer hangUp()
+	ctx, hangUp := context.WithCancelCause(l.life)
+	defer hangUp(nil)
 	d := &dialer{ctx: ctx}
 	conn, err := nats.Connect(l.url, slices.Concat(p.credentials, []nats.Option{
 		nats.SetCustomDialer(d), nats.SkipHostLookup(), nats.Timeout(giveUpAfter),
 		nats.NoReconnect(), nats.IgnoreDiscoveredServers(),
 		nats.FlusherTimeout(0),       // a socket's writes never wait
 		nats.SkipSubjectValidation(), // see validName
-		nats.ClosedHandler(func(*nats.Conn) { hangUp() }),
+		nats.ClosedHandler(func(*nats.Conn) { hangUp(nil) }),
 		nats.ErrorHandler(func(_ *nats.Conn, _ *nats.Subscription, err error) {
+			// A server that refuses a subscription forgets it, and keeps the connection. Only a new one asks again.
+			if !errors.Is(err, nats.ErrSlowConsumer) {
+				hangUp(err)
+				return
+			}
 			slog.Warn("mail is being dropped", "subjects", l.prefix+">", "err", err)
 		}),
 	})...)
@@ -162,7 +168,7 @@ func (l *line) serve(connected func()) error {
 	p.mu.Unlock()
 
 	<-ctx.Done()
-	return nil
+	return context.Cause(ctx)
 }
 
 // become changes the state, and so the way that letters take.

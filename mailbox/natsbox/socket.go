@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
+	"github.com/ferrybook/mayfly/internal/base/resolve"
 )
 
 // maxBacklog bounds what waits for a server that is not reading. The memory is
@@ -26,10 +27,10 @@ type dialer struct {
 func (d *dialer) Dial(network, addr string) (net.Conn, error) {
 	// A line that only listens never probes. If its server's machine vanishes
 	// the kernel finds out, without waking the process.
-	conn, err := (&net.Dialer{
+	conn, err := resolve.Dialer(&net.Dialer{
 		Timeout:         time.Second,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3},
-	}).DialContext(d.ctx, network, addr)
+	})(d.ctx, network, addr)
 	if err != nil {
 		return nil, err
 	}

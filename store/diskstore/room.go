@@ -18,7 +18,7 @@ import (
 var ErrFull = errors.New("disk full")
 
 // CountPrefix begins the name of the partition in which a shard counts how far it has come.
-const CountPrefix = "$progress/"
+const CountPrefix = store.CountPrefix
 
 const reserveName = "RESERVE"
 

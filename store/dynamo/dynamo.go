@@ -40,6 +40,7 @@ import (
 	"github.com/aws/smithy-go/middleware"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/ferrybook/mayfly/internal/base/resolve"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/internal/limiter"
 )
@@ -51,8 +52,11 @@ type Store struct {
 	boot   store.Boot
 	seen   atomic.Pointer[time.Time] // when a call began that this very table has answered
 
-	arn      string // the table's
-	ownerKey string // of the object that names the bucket's owner; see [Store.BelongTo]
+	counts   []string // as in [Served]
+	watching sync.Once
+
+	arn      atomic.Value // the table's, as a string, once it has been described
+	ownerKey string       // of the object that names the bucket's owner; see [Store.BelongTo]
 
 	http     *http.Client
 	requests *limiter.Limiter
@@ -79,6 +83,12 @@ var errClosed = errors.New("dynamo: closed")
 // "sk". The bucket is the table's alone. Credentials, and the region if the URL
 // has none, come from wherever the AWS SDK looks for them.
 func Open(ctx context.Context, rawURL string) (*Store, error) {
+	return OpenServed(ctx, rawURL, Served{})
+}
+
+// OpenServed is [Open] for a table that must be the one which some shards serve, or else the
+// error is [ErrAnotherTable]. While they count, it can do without DescribeTable.
+func OpenServed(ctx context.Context, rawURL string, served Served) (*Store, error) {
 	at, err := parse(rawURL)
 	if err != nil {
 		return nil, err
@@ -89,7 +99,7 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 	}
 	// A client of our own, whose connections Close can end.
 	transport := cfg.HTTPClient.(*awshttp.BuildableClient).GetTransport()
-	transport.DialContext = limiter.Dialer().DialContext
+	transport.DialContext = resolve.Dialer(limiter.Dialer())
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, maxRequests
 	s := &Store{http: &http.Client{Transport: transport}, requests: limiter.New(maxRequests), reads: limiter.New(maxRequests), writers: map[string]*writer{}}
 	cfg.HTTPClient = newSender(s.http, s.requests)
@@ -109,8 +119,13 @@ func Open(ctx context.Context, rawURL string) (*Store, error) {
 		o.DisableLogOutputChecksumValidationSkipped = true // a range has no checksum
 	})}
 	s.life, s.end = context.WithCancel(context.Background())
-	s.seen.Store(new(time.Now()))
-	if err := s.learnIdentity(ctx); err != nil {
+	s.seen.Store(new(time.Time))
+	s.boot, s.counts = served.Boot, served.Counts
+	identify := s.confirm
+	if len(s.counts) == 0 {
+		identify = s.learnIdentity
+	}
+	if err := identify(ctx); err != nil {
 		s.Close()
 		return nil, fmt.Errorf("dynamo: table %s: %w", at.table, err)
 	}

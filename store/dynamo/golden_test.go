@@ -18,7 +18,7 @@ import (
 
 func TestFormatOfBodies(t *testing.T) {
 	g := golden.Open(t, "bodies")
-	g.Unwritten("dynamo.head.Fence", "dynamo.head.serial", "store.Fence.Incarnation", "store.Fence.Token") // attributes of their own
+	g.Unwritten("dynamo.head.Fence", "dynamo.head.serial", "dynamo.head.boot", "store.Fence.Incarnation", "store.Fence.Token") // attributes of their own
 	spilled := cell{object: stem(0x0102030405060708, 9) + "a1a2a3a4a5a6a7a8", offset: 300, size: 4000}
 	golden.Format[head]{Encode: head.encode, Decode: func(sample []byte) (h head, err error) {
 		err = h.decode(sample)

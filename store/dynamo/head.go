@@ -13,6 +13,8 @@ type head struct {
 	serial  uint64   // how often the head has been replaced by a write
 	shed    uint64   // the highest serial of any change that has left for a row
 	changes []change // oldest first, one for a key at most
+
+	boot store.Boot // of its writer, in a partition of counts; see counts.go
 }
 
 // A change is a put or a delete.

@@ -34,17 +34,16 @@ func (s *Store) identify(ctx context.Context) (store.Boot, string, error) {
 	return max(1, store.Boot(h.Sum64())), aws.ToString(out.Table.TableArn), nil
 }
 
-// learnIdentity sets the boot and the ARN. It asks again if there is no answer in time, since a shard
-// often starts during a fault, and should serve as soon as that has ended.
-func (s *Store) learnIdentity(ctx context.Context) (err error) {
-	for range 10 {
-		err = inTime(ctx, func(ctx context.Context) (err error) {
-			s.boot, s.arn, err = s.identify(ctx)
-			return err
-		})
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
-			break
-		}
+// learnIdentity sets the boot and the ARN.
+func (s *Store) learnIdentity(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 10*store.Timeout)
+	defer cancel()
+	began := time.Now()
+	boot, arn, err := s.identify(ctx)
+	if err == nil {
+		s.boot = boot
+		s.arn.Store(arn)
+		s.see(began)
 	}
 	return err
 }
@@ -66,6 +65,9 @@ func (s *Store) whileTheTableLasts(ctx context.Context, in middleware.Initialize
 	}()
 	switch in.Parameters.(type) {
 	case *dynamodb.DescribeTableInput, *dynamodb.CreateTableInput, *dynamodb.DeleteTableInput: // these touch no item
+		return next.HandleInitialize(ctx, in)
+	}
+	if ctx.Value(unguardedKey{}) != nil { // a read that is to identify the table
 		return next.HandleInitialize(ctx, in)
 	}
 
@@ -94,23 +96,29 @@ func (s *Store) see(began time.Time) {
 	}
 }
 
-// wasJustSeen reads both clocks, since the monotonic one stands still while a machine is suspended.
-func (s *Store) wasJustSeen() bool {
-	seen, now := *s.seen.Load(), time.Now()
+func (s *Store) wasJustSeen() bool { return isRecent(*s.seen.Load()) }
+
+// isRecent reads both clocks, since the monotonic one stands still while a machine is suspended.
+func isRecent(seen time.Time) bool {
+	now := time.Now()
 	return now.Sub(seen) < swapTime && now.Round(0).Sub(seen) < swapTime
 }
 
-// confirm returns nil if the table is still the one that was opened, and stops the store if it is another.
-func (s *Store) confirm(ctx context.Context) error {
+// ErrAnotherTable means that the table of a name is not, or is no longer, the store's own.
+var ErrAnotherTable = errors.New("the table has been replaced")
+
+// describe returns nil if the table is still the one that was opened, and stops the store if it is another.
+func (s *Store) describe(ctx context.Context) error {
 	began := time.Now()
-	boot, _, err := s.identify(ctx)
+	boot, arn, err := s.identify(ctx)
 	switch {
 	case err != nil:
 		return fmt.Errorf("cannot identify the table: %w", err)
 	case boot != s.boot:
 		s.end()
-		return errors.New("the table has been replaced")
+		return ErrAnotherTable
 	}
+	s.arn.Store(arn)
 	s.see(began)
 	return nil
 }

@@ -48,7 +48,7 @@ func (s *Store) TakeBucket(ctx context.Context) error {
 	}
 	put := inTime(ctx, func(ctx context.Context) error {
 		_, err := s.bucket.s3.PutObject(ctx, &s3.PutObjectInput{
-			Bucket: s.bucket.name, Key: &s.ownerKey, Body: strings.NewReader(s.arn), IfNoneMatch: aws.String("*"),
+			Bucket: s.bucket.name, Key: &s.ownerKey, Body: strings.NewReader(s.arn.Load().(string)), IfNoneMatch: aws.String("*"),
 		})
 		return err
 	})
@@ -70,6 +70,11 @@ func (s *Store) checkOwner(ctx context.Context) error {
 	if s.ownerKey == "" {
 		return nil
 	}
+	if s.arn.Load() == nil {
+		if err := s.describe(ctx); err != nil {
+			return err
+		}
+	}
 	name := *s.bucket.name
 	out, err := s.bucket.s3.GetObject(ctx, &s3.GetObjectInput{Bucket: &name, Key: &s.ownerKey})
 	if _, missing := errors.AsType[*types.NoSuchKey](err); missing {
@@ -83,7 +88,7 @@ func (s *Store) checkOwner(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("dynamo: cannot read who owns bucket %s: %w", name, err)
-	case string(owner) != s.arn:
+	case string(owner) != s.arn.Load():
 		return fmt.Errorf("dynamo: bucket %s belongs to another table of this cluster, %s, and one would delete values that the other needs: "+
 			"give table %s a copy of the bucket or, if the other has stopped for good, delete s3://%[1]s/%[4]s", name, owner, *s.table.name, s.ownerKey)
 	}

@@ -108,7 +108,7 @@ func TestOnlyCopiesOfOneTableContendForABucket(t *testing.T) {
 	if want := "owners/" + first + "/ours.0"; owner.ownerKey != want {
 		t.Errorf("the owner is named in %s, and other versions look in %s", owner.ownerKey, want)
 	}
-	golden.Must(owner.bucket.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &second, Key: &owner.ownerKey, Body: strings.NewReader(owner.arn)}))
+	golden.Must(owner.bucket.s3.PutObject(t.Context(), &s3.PutObjectInput{Bucket: &second, Key: &owner.ownerKey, Body: strings.NewReader(owner.arn.Load().(string))}))
 	cloud.Restore()
 	for _, c := range []struct {
 		who, table, bucket, cluster string

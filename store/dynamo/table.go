@@ -15,12 +15,13 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/dynamodb/types"
 	"github.com/aws/smithy-go"
 
+	"github.com/ferrybook/mayfly/internal/base/hedge"
 	"github.com/ferrybook/mayfly/store"
 )
 
 // A table makes every call to DynamoDB. Under a partition's name it holds
 //
-//	sk = "head"            inc, bid, seq, body
+//	sk = "head"            inc, bid, seq, body, and in a partition of counts, boot
 //	sk = "k" + hex(key)    body
 //
 // Numbers are strings of sixteen hex digits, which compare as they should.
@@ -68,6 +69,9 @@ func (t table) head(ctx context.Context, partition string) (h head, err error) {
 		h.serial = parse("seq")
 		err = errors.Join(err, h.decode(bytesOf(out.Item["body"])))
 	}
+	if out.Item["boot"] != nil {
+		h.boot = store.Boot(parse("boot"))
+	}
 	if err != nil {
 		return head{}, fmt.Errorf("dynamo: the head of %s: %w", partition, err)
 	}
@@ -88,6 +92,9 @@ func (t table) replace(ctx context.Context, partition string, h head, copies []c
 	}
 	put.Item["inc"], put.Item["bid"] = number(uint64(h.Incarnation)), number(h.Token)
 	put.Item["seq"], put.Item["body"] = number(h.serial), binary(h.encode())
+	if h.boot != 0 {
+		put.Item["boot"] = number(uint64(h.boot))
+	}
 	if len(copies) == 0 {
 		_, err := t.db.PutItem(ctx, &dynamodb.PutItemInput{
 			TableName: t.name, Item: put.Item,
@@ -187,7 +194,7 @@ func classify(err error) error {
 // persist makes a call, and makes it again for as long as it is put off.
 func persist[In, Out any](ctx context.Context, call func(context.Context, In, ...func(*dynamodb.Options)) (Out, error), in In) (Out, error) {
 	for tries := 0; ; tries++ {
-		out, err := call(ctx, in)
+		out, err := repeatWhileSilent(ctx, func(ctx context.Context) (Out, error) { return call(ctx, in) })
 		err = classify(err)
 		if !isPutOff(err) {
 			return out, err
@@ -196,6 +203,24 @@ func persist[In, Out any](ctx context.Context, call func(context.Context, In, ..
 			return out, err
 		}
 	}
+}
+
+// repeatWhileSilent does for a patient caller, such as a shard that is starting, what a worker does
+// for itself. Each try stays open, so that a table which is only slow is heard too.
+func repeatWhileSilent[Out any](ctx context.Context, call func(context.Context) (Out, error)) (Out, error) {
+	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) <= 2*store.Timeout {
+		return call(ctx)
+	}
+	const tries = 8 // the first has been ended by then, and its failure is the answer
+	type answer struct {
+		out Out
+		err error
+	}
+	a, _ := hedge.First(ctx, tries, store.Timeout, func(ctx context.Context, _ int) (answer, error) {
+		out, err := call(ctx)
+		return answer{out, err}, nil
+	}, nil)
+	return a.out, a.err
 }
 
 // isPutOff reports whether a call has had no effect, and may succeed later.

@@ -6,6 +6,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -20,6 +21,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrybook/mayfly/internal/base/resolve"
 )
 
 // Security is what one end of a link needs. The zero value is an open link in
@@ -185,9 +188,16 @@ func (s Security) Dial(ctx context.Context, addr string, protocols ...string) (n
 	if err != nil {
 		return nil, err
 	}
-	if cfg == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	conn, err := resolve.Dialer(new(net.Dialer))(ctx, "tcp", addr)
+	if err != nil || cfg == nil {
+		return conn, err
 	}
-	cfg.NextProtos = protocols
-	return (&tls.Dialer{Config: cfg}).DialContext(ctx, "tcp", addr)
+	host, _, _ := net.SplitHostPort(addr)
+	cfg.NextProtos, cfg.ServerName = protocols, cmp.Or(cfg.ServerName, host)
+	secured := tls.Client(conn, cfg)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return secured, nil
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/resolve"
 	"github.com/ferrybook/mayfly/internal/base/strict"
 )
 
@@ -133,7 +134,7 @@ func NewClient(s auth.Security) (*Client, error) {
 	if cfg != nil {
 		scheme = "https://"
 	}
-	transport := &http.Transport{TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute}
+	transport := &http.Transport{DialContext: resolve.Dialer(new(net.Dialer)), TLSClientConfig: cfg, MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute}
 	return &Client{http: &http.Client{Transport: transport}, scheme: scheme, token: s.Token, instance: s.Instance}, nil
 }
 
@@ -142,7 +143,7 @@ func NewClient(s auth.Security) (*Client, error) {
 // connecting after a time, where net/http would go on for minutes after the call has ended.
 func (c *Client) Polling(patience time.Duration) *Client {
 	transport := c.http.Transport.(*http.Transport).Clone()
-	transport.DialContext = (&net.Dialer{Timeout: patience}).DialContext
+	transport.DialContext = resolve.Dialer(&net.Dialer{Timeout: patience})
 	transport.TLSHandshakeTimeout = patience
 	polling := *c
 	polling.http, polling.repeats = &http.Client{Transport: transport}, true

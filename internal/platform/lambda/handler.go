@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/aws/aws-lambda-go/lambdacontext"
 
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
@@ -106,7 +108,14 @@ func openShards(ctx context.Context, payload invocation.Payload) (shards, error)
 	if own := dynamo.BucketOf(url); own != "" && payload.Bucket != "" && own != payload.Bucket {
 		return nil, fmt.Errorf("the function's %s has the bucket %s, and the cluster's --store has %s: give both the same, and copy into it what the other holds", EnvStore, own, payload.Bucket)
 	}
-	table, err := dynamo.Open(ctx, url)
+	served := dynamo.Served{Boot: payload.Table}
+	for n := range min(len(cfg.Shards), group.MaxNodes) {
+		served.Counts = append(served.Counts, store.CountPrefix+strconv.Itoa(n))
+	}
+	table, err := dynamo.OpenServed(ctx, url, served)
+	if errors.Is(err, dynamo.ErrAnotherTable) {
+		return nil, fmt.Errorf("the table in the function's %s: %w", EnvStore, errNotServed)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +127,8 @@ func openShards(ctx context.Context, payload invocation.Payload) (shards, error)
 	return newEveryShard(table), nil
 }
 
+var errNotServed = errors.New("it is not the one in the cluster's --store, or most of the shards do not serve it")
+
 // checkTable returns an error unless a table is the very one that the invoking
 // cluster's shards serve. A restored copy has the same stamp, but another boot.
 func checkTable(ctx context.Context, table store.Store, cluster string, boot store.Boot) error {
@@ -126,7 +137,7 @@ func checkTable(ctx context.Context, table store.Store, cluster string, boot sto
 	case err != nil:
 		return err
 	case found.Boot != boot:
-		return errors.New("it is not the one in the cluster's --store, or most of the shards do not serve it")
+		return errNotServed
 	case found.Stamp == stamp.Stamp{}:
 		return errors.New("no shard has stamped it yet")
 	}

@@ -8,13 +8,16 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/lambda"
 	"github.com/aws/aws-sdk-go-v2/service/lambda/types"
 
+	"github.com/ferrybook/mayfly/internal/base/resolve"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 )
@@ -26,7 +29,9 @@ type Platform struct{ client *lambda.Client }
 // NewPlatform takes credentials, region and endpoint from wherever the AWS SDK
 // looks for them.
 func NewPlatform(ctx context.Context) (*Platform, error) {
-	cfg, err := config.LoadDefaultConfig(ctx)
+	client := awshttp.NewBuildableClient()
+	dial := resolve.Dialer(client.GetDialer())
+	cfg, err := config.LoadDefaultConfig(ctx, config.WithHTTPClient(client.WithTransportOptions(func(t *http.Transport) { t.DialContext = dial })))
 	if err != nil {
 		return nil, fmt.Errorf("lambda: %w", err)
 	}
@@ -39,6 +44,8 @@ func NewPlatform(ctx context.Context) (*Platform, error) {
 
 // Check returns an error unless the function exists and may be invoked.
 func (p *Platform) Check(ctx context.Context, function string) error {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second) // so that it can be tried again
+	defer cancel()
 	_, err := p.client.Invoke(ctx, &lambda.InvokeInput{FunctionName: &function, InvocationType: types.InvocationTypeDryRun})
 	return err
 }
