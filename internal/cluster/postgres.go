@@ -133,13 +133,33 @@ func (s *Settings) pooledURL(shard, shards int) string {
 	if storeKind(url) != "postgres" {
 		return url
 	}
-	own, _, _ := postgres.Describe(url) // checkMinorities has refused a malformed URL
-	sharing := 0
+	var all []string
 	for n := range shards {
-		server, _, _ := postgres.Describe(s.storeURL(n))
-		if server == own {
-			sharing++
+		if url := s.storeURL(n); storeKind(url) == "postgres" {
+			all = append(all, url)
 		}
 	}
-	return postgres.SizePool(url, sharing)
+	return postgres.Share(url, all)
+}
+
+// checkDatabases looks for what would stop this machine's shards only later, under load or at a failover.
+// It refuses that on a first start. A machine that has served must serve on, so it only logs it.
+func (m *machine) checkDatabases(ctx context.Context) error {
+	checked := map[string]bool{}
+	for _, s := range m.ownShards() {
+		url := m.configureShard(s).URL
+		if storeKind(url) != "postgres" || checked[url] {
+			continue
+		}
+		if checked[url] = true; m.hasServed() {
+			go func() {
+				if err := postgres.Check(ctx, url); err != nil && ctx.Err() == nil {
+					slog.Error("a --store needs attention", "shard", s.ID(), "err", err)
+				}
+			}()
+		} else if err := postgres.Check(ctx, url); err != nil {
+			return fmt.Errorf("the --store of %s: %w", s.ID(), err)
+		}
+	}
+	return nil
 }

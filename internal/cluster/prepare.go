@@ -56,13 +56,16 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	if err := m.checkMinorities(ctx); err != nil {
 		return fmt.Errorf("--store: %w", err)
 	}
-	if err := m.recallCluster(ctx); err != nil {
+	if err := m.awaitService(ctx, m.checkDatabases); err != nil {
+		return err
+	}
+	if err := m.awaitService(ctx, m.recallCluster); err != nil {
 		return err
 	}
 	if err := m.checkShardList(ctx); err != nil {
 		return err
 	}
-	if err := m.checkFunctions(ctx); err != nil {
+	if err := m.awaitService(ctx, m.checkFunctions); err != nil {
 		return fmt.Errorf("--lambda: %w", err)
 	}
 	if m.File == "" && m.cluster == "" && !m.founding {

@@ -95,8 +95,11 @@ func (s *Store) runAdmitted(ctx context.Context, statements []statement) error {
 func run(ctx context.Context, c *pgx.Conn, approved approval, statements []statement) error {
 	var loaded time.Time
 	var batch pgx.Batch
-	const admit = "SELECT admit(CASE WHEN $2 AND pg_conf_load_time() > $3 THEN '' ELSE $1 END, $2)"
-	batch.Queue(admit, approved.text, approved.waits, approved.loaded).QueryRow(func(row pgx.Row) error { return row.Scan(&loaded) })
+	const admit = "SELECT admit(CASE WHEN $2 AND pg_conf_load_time() > $3 OR $4 <> " + sessionSQL + " THEN '' ELSE $1 END, $2)"
+	// A pooler's mode can be changed under a connection, whose next call may then run in another shard's schema.
+	//guard:call-runs-only-in-its-own-session any(nil)
+	own := c.PgConn().CustomData()[sessionKey]
+	batch.Queue(admit, approved.text, approved.waits, approved.loaded, own).QueryRow(func(row pgx.Row) error { return row.Scan(&loaded) })
 	for _, st := range statements {
 		batch.Queue(st.sql, st.args...).QueryRow(func(row pgx.Row) error { return row.Scan(st.results...) })
 	}
@@ -135,10 +138,15 @@ func keepWarning(c *pgconn.PgConn, n *pgconn.Notice) {
 // then goes away can still be promoted.
 func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 	for {
-		var text string
+		var text, current string
 		var a arrangement
-		if err := c.QueryRow(ctx, "SELECT arrangement(), pg_conf_load_time()").Scan(&text, &a.loaded); err != nil {
+		const sql = "SELECT arrangement(), pg_conf_load_time(), " + sessionSQL + ", " + streamedAsSQL
+		if err := c.QueryRow(ctx, sql).Scan(&text, &a.loaded, &current, &a.slot, &a.application); err != nil {
 			return approval{}, err
+		}
+		if current != c.PgConn().CustomData()[sessionKey] {
+			c.Close(ctx)
+			return approval{}, errSharedSession
 		}
 		if err := json.Unmarshal([]byte(text), &a); err != nil {
 			return approval{}, err

@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -22,38 +21,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/ferrybook/mayfly/internal/base/resolve"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/internal/limiter"
 )
-
-const (
-	// connections is the size of the pool, unless the URL has pool_max_conns.
-	connections = 8
-	// serverConnections is how many the shards on one server may have together. It
-	// leaves room under PostgreSQL's default limit of 100. Five shards get 13 each, of
-	// which their counts take one when the server is slow.
-	serverConnections = 65
-)
-
-// session holds the settings of every connection.
-var session = map[string]string{
-	// The fence must be read with a snapshot taken after its lock was granted.
-	"default_transaction_isolation": "read committed",
-	// Every statement walks a primary key, whatever the statistics say.
-	"enable_seqscan":    "off",
-	"enable_bitmapscan": "off",
-	"plan_cache_mode":   "force_generic_plan",
-	"jit":               "off",
-	"statement_timeout": "10s",
-	// Only a warning tells that a commit did not wait for the standby.
-	"client_min_messages": "warning",
-	// A shard gives up a silent connection, or loses power, without the server's hearing of it. By
-	// default the server would keep that session, and its locks, for over two hours.
-	"tcp_keepalives_idle":     "2",
-	"tcp_keepalives_interval": "1",
-	"tcp_keepalives_count":    "3",
-	"tcp_user_timeout":        "10s",
-}
 
 // A Store is a [store.MultiStore].
 type Store struct {
@@ -116,21 +87,6 @@ func Locate(url string) (string, error) {
 	return strings.Join(slices.Compact(servers), ",") + "/" + c.Database, nil
 }
 
-// SizePool returns the URL for a shard that is one of so many on its server. A call to a quick
-// server has a connection to itself, so the pool's size bounds the calls that a shard can make.
-func SizePool(url string, shards int) string {
-	if strings.Contains(url, "pool_max_conns") {
-		return url
-	}
-	separator := "?"
-	if strings.Contains(url, "?") {
-		separator = "&"
-	}
-	// No shard takes more than half, since the server may have other users, or two names.
-	size := max(connections, serverConnections/max(shards, 2))
-	return fmt.Sprint(url, separator, "pool_max_conns=", size)
-}
-
 func parse(url string) (*pgxpool.Config, Failover, error) {
 	cfg, err := pgxpool.ParseConfig(url)
 	if err != nil {
@@ -141,6 +97,13 @@ func parse(url string) (*pgxpool.Config, Failover, error) {
 	delete(cfg.ConnConfig.RuntimeParams, "insecure") // see CheckTLS
 	if f != Synchronous && f != Minority && f != AcceptLoss {
 		return nil, "", fmt.Errorf("postgres: failover must be %s, %s or %s", Synchronous, Minority, AcceptLoss)
+	}
+	delete(cfg.ConnConfig.RuntimeParams, sharersParameter)
+	cfg.ConnConfig.ConnectTimeout = cmp.Or(cfg.ConnConfig.ConnectTimeout, 3*time.Second)
+	cfg.ConnConfig.OnNotice = keepWarning
+	cfg.ConnConfig.LookupFunc, cfg.ConnConfig.DialFunc = resolve.Host, limiter.Dialer().DialContext
+	if namesSeveralServers(cfg.ConnConfig) {
+		cfg.ConnConfig.DialFunc = oneOfSeveral.DialContext
 	}
 	return cfg, f, nil
 }
@@ -156,28 +119,14 @@ func Open(ctx context.Context, url, schema string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !strings.Contains(url, "pool_max_conns") {
-		cfg.MaxConns = connections
-	}
-	if cfg.ConnConfig.ConnectTimeout == 0 {
-		cfg.ConnConfig.ConnectTimeout = 3 * time.Second
-	}
-	params := cfg.ConnConfig.RuntimeParams
-	maps.Copy(params, session)
-	params["search_path"], params["application_name"] = pgx.Identifier{schema}.Sanitize(), schema
-	cfg.ConnConfig.OnNotice = keepWarning
-	cfg.ConnConfig.DialFunc = limiter.Dialer().DialContext
-	if namesSeveralServers(cfg.ConnConfig) {
-		cfg.ConnConfig.DialFunc = oneOfSeveral.DialContext
-	}
-	cfg.AfterConnect = new(setup).ensure
-	pool, err := pgxpool.NewWithConfig(ctx, cfg)
+	cfg.ConnConfig.RuntimeParams["application_name"] = schema
+	pool, size, err := openPool(ctx, url, cfg, schema)
 	if err != nil {
 		return nil, fmt.Errorf("postgres: %w", err)
 	}
-	s := &Store{pool: pool, calls: limiter.New(int(cfg.MaxConns)), failover: failover, vetting: newVetting(), boots: boots{draw: failover != Synchronous}}
-	s.pace.connections, s.pace.slow = int(cfg.MaxConns), slowCall
-	s.repeats.pace.connections, s.repeats.pace.slow, s.repeats.ended = int(cfg.MaxConns), slowCall, map[row]chan struct{}{}
+	s := &Store{pool: pool, calls: limiter.New(size), failover: failover, vetting: newVetting(), boots: boots{draw: failover != Synchronous}}
+	s.pace.connections, s.pace.slow = size, slowCall
+	s.repeats.pace.connections, s.repeats.pace.slow, s.repeats.ended = size, slowCall, map[row]chan struct{}{}
 	s.approved.Store(&approval{})
 	if err := s.query(ctx, "SELECT boot()", nil, new(int64)); err != nil {
 		s.Close()

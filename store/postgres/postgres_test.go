@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -219,11 +220,12 @@ func TestShardsShareTheirServersConnections(t *testing.T) {
 		{"postgres://h/db", 20, 8},
 		{"postgres://h/db?pool_max_conns=3", 1, 3},
 	} {
-		cfg, _, err := parse(SizePool(c.url, c.shards))
+		url := Share(c.url, slices.Repeat([]string{c.url}, c.shards))
+		cfg, _, err := parse(url)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if int(cfg.MaxConns) != c.want {
+		if cfg.MaxConns = wantedSize(url, cfg); int(cfg.MaxConns) != c.want {
 			t.Errorf("one of %d shards at %s has %d connections, want %d", c.shards, c.url, cfg.MaxConns, c.want)
 		}
 	}

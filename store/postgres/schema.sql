@@ -255,3 +255,11 @@ BEGIN
   INSERT INTO mayfly_server.standbys SELECT true, new_timeline, new_names WHERE arrangement() = judged
     ON CONFLICT (one) DO UPDATE SET timeline = new_timeline, names = new_names;
 END $$;
+
+-- A server that refuses what every call needs is left as it was.
+SELECT boot();
+DO $$ BEGIN
+  PERFORM arrangement();
+EXCEPTION WHEN insufficient_privilege OR feature_not_supported OR undefined_function OR object_not_in_prerequisite_state THEN
+  RAISE 'refusing to run on a server that hides its timeline (pg_current_wal_lsn, pg_walfile_name) or its standbys, since a failover would go unseen: %', SQLERRM;
+END $$;

@@ -55,6 +55,8 @@ type arrangement struct {
 	Senders map[int]string `json:"senders"` // Physical again, by the process that serves each
 
 	loaded time.Time // when the session that showed it last read the settings
+
+	slot, application string // see streamedAsSQL
 }
 
 // A note is the row of the table mayfly_server.standbys.
@@ -78,9 +80,22 @@ func (a arrangement) lacksStandby() bool {
 	return slices.ContainsFunc(a.Note.Names, func(name string) bool { return !slices.Contains(a.Physical, name) })
 }
 
-// standbyName returns the name under which the server streamed the log while it was a
-// standby, unless its primary_conninfo gave another.
-func (a arrangement) standbyName() string { return cmp.Or(a.Name, "walreceiver") }
+// streamedAsSQL selects what a standby, promoted or not, shows of its link to the primary: its
+// slot, and its application_name, which only a member of pg_read_all_settings can see.
+const streamedAsSQL = `current_setting('primary_slot_name'), coalesce((
+	SELECT substring(setting FROM '(?:^|[ ?&])application_name *= *''?([^ ''&]+)') FROM pg_settings WHERE name = 'primary_conninfo'), '')`
+
+// slotName spells a standby's name as a slot's, as Patroni does.
+var slotName = strings.NewReplacer("-", "_", ".", "_").Replace
+
+// streamedAs reports whether the server streamed the log under a name while it was a standby. That is its
+// cluster_name as a rule. Patroni gives all its members the same one, and names each in its link to the primary.
+func (a arrangement) streamedAs(name string) bool {
+	if strings.EqualFold(name, cmp.Or(a.Name, "walreceiver")) {
+		return true
+	}
+	return !notStandby.MatchString(a.Name) && name != "" && (strings.EqualFold(name, a.application) || strings.EqualFold(slotName(name), a.slot))
+}
 
 // judge returns the note that must be stored, and why the shard may not serve.
 func (a arrangement) judge(failover Failover) (note, error) {
@@ -97,7 +112,7 @@ func (a arrangement) judge(failover Failover) (note, error) {
 	case len(last.Names) > 1:
 		return *last, fmt.Errorf("this server was promoted from among the standbys %q, and the others would fall behind unseen", last.Names)
 	//guard:promoted-standby-is-one-that-was-waited-for false
-	case !strings.EqualFold(a.standbyName(), last.Names[0]):
+	case !a.streamedAs(last.Names[0]):
 		return *last, fmt.Errorf("this server was promoted with the cluster_name %q, and commits waited only for %q, so it may lack acknowledged writes", a.Name, last.Names[0])
 	}
 

@@ -420,3 +420,55 @@ func TestAStandbyThatNoCallHasSeenConfirmsNothing(t *testing.T) {
 		t.Error("the call was answered, and nothing shows which standby has confirmed it")
 	}
 }
+
+// nameAsPatroniDoes leaves the standby's name only in its link to the primary.
+func (p *pair) nameAsPatroniDoes() {
+	p.synchronize()
+	p.standby.Exec("ALTER SYSTEM SET cluster_name = 'ferry'", fmt.Sprintf("ALTER SYSTEM SET primary_conninfo = '%s&application_name=spare'", p.primary.URL))
+	p.standby.Stop()
+	p.attach()
+	p.save("renamed")
+}
+
+func TestAStandbyThatPatroniHasNamedServesOnceItIsPromoted(t *testing.T) {
+	for name, remedy := range map[string]func(*pair){
+		"by its slot": func(p *pair) {
+			p.primary.Exec("SELECT pg_create_physical_replication_slot('spare')")
+			p.standby.Set("primary_slot_name", "spare")
+		},
+		"by its application_name": func(p *pair) {
+			p.primary.Exec("GRANT pg_read_all_settings TO plain")
+			p.standby.Await("pg_has_role('plain', 'pg_read_all_settings', 'member')")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t, "")
+			p.nameAsPatroniDoes()
+			both := pgtest.URLOfAny(p.primary, p.standby) + p.options
+			if err := Check(t.Context(), both); err == nil || !strings.Contains(err.Error(), "would be refused after a failover") {
+				t.Errorf("while it cannot show its name, the check says %v", err)
+			}
+			remedy(p)
+			if err := Check(t.Context(), both); err != nil {
+				t.Error(err)
+			}
+			p.primary.Stop()
+			if keys := p.failOver(); !slices.Equal(keys, []string{"renamed", "synchronous"}) {
+				t.Errorf("the promoted standby has %q", keys)
+			}
+		})
+	}
+}
+
+func TestWhichServersStreamedUnderAName(t *testing.T) {
+	for want, servers := range map[bool][]arrangement{
+		true:  {{Name: "DB-2"}, {Name: "ferry", slot: "db_2"}, {Name: "ferry", application: "db-2"}},
+		false: {{}, {Name: "ferry"}, {Name: "ferry", slot: "db_3", application: "db-3"}, {Name: "nofailover", slot: "db_2", application: "db-2"}},
+	} {
+		for _, a := range servers {
+			if a.streamedAs("db-2") != want {
+				t.Errorf("%+v: want %t", a, want)
+			}
+		}
+	}
+}

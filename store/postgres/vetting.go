@@ -75,9 +75,13 @@ func awaitWaitingCommit(ctx context.Context, c *pgx.Conn) error {
 	if err != nil {
 		return err
 	}
+	pid, err := beginSession(ctx, committer, "pg_catalog")
+	if err != nil {
+		committer.Close(ctx)
+		return err
+	}
 	committing, stop := context.WithTimeout(ctx, proveWithin)
 	defer stop() // which cancels a commit that still waits
-	pid := committer.PgConn().PID()
 	go func() {
 		defer stop()
 		defer committer.Close(context.Background())

@@ -55,6 +55,18 @@ var storeGuards = []guard{
 		symptom: `with the server down, a read got`,
 	},
 	{
+		name: "counts-that-stand-still-identify-no-table",
+		test: test{"store/dynamo", "TestACopyWhoseCountsStandStillIsNotUsed"}, symptom: `the function uses the table`,
+	},
+	{
+		name: "counts-of-another-boot-identify-no-table",
+		test: test{"store/dynamo", "TestATableThatOtherShardsServeIsNotUsed"}, symptom: `the function uses the table`,
+	},
+	{
+		name: "call-runs-only-in-its-own-session",
+		test: test{"store/postgres", "TestAPoolerThatChangesItsModeMixesNoShards"}, symptom: `ran in the schema "s`,
+	},
+	{
 		name:    "promoted-standby-is-one-that-was-waited-for",
 		test:    test{"store/postgres", "TestWhichArrangementsAreSafe"},
 		symptom: `in the noted standby's place: .* with the error <nil>`,
