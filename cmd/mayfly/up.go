@@ -16,6 +16,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/protocol"
 	"github.com/ferrybook/mayfly/internal/cluster"
 	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
@@ -43,6 +44,7 @@ MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
 			os.Setenv(invocation.EnvLogLevel, s.LogLevel.String())
 			logAs("up")
 			logs.NeverWait()
+			cmd.SetContext(supervisor.AsService(cmd.Context()))
 			out, began := logs.NonBlocking(cmd.OutOrStdout()), time.Now()
 			return cluster.Up(cmd.Context(), s, cluster.Events{
 				Started: func(info cluster.Info) { announce(out, info) },
@@ -100,6 +102,7 @@ func serveCommand() *cobra.Command {
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			supervisor.AsChild()
 			logAs(args[0])
 			// The program's file may have been replaced while `up` ran.
 			if err := protocol.Check("the running `up`", parent); err != nil {

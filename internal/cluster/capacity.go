@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -31,9 +29,8 @@ func workersThatFit() int {
 	if unix.Sysinfo(&machine) == nil {
 		most = min(most, int(uint64(machine.Totalram)*uint64(machine.Unit)/bytesPerWorker))
 	}
-	limit, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
-	if bytes, err := strconv.Atoi(strings.TrimSpace(string(limit))); err == nil {
-		most = min(most, bytes/bytesPerWorker)
+	for _, allowed := range workersWithinLimits(os.DirFS("/")) {
+		most = min(most, allowed)
 	}
 	return max(most, 1)
 }
@@ -54,7 +51,13 @@ func (s *Settings) checkWorkers() error {
 	if most == 0 || needed <= most {
 		return nil
 	}
-	return fmt.Errorf("--routes %d needs %d workers, and this machine can run %d: raise --nodes-per-worker so that routes share workers, or see --max-workers", s.Routes, needed, most)
+	var under string
+	for limit, allowed := range workersWithinLimits(os.DirFS("/")) {
+		if max(allowed, 1) == most {
+			under = " under its limit on " + limit
+		}
+	}
+	return fmt.Errorf("--routes %d needs %d workers, and this machine can run %d%s: raise --nodes-per-worker so that routes share workers, or see --max-workers", s.Routes, needed, most, under)
 }
 
 // launcherCapacity returns how many workers each of this machine's launchers may run. A successor

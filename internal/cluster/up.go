@@ -90,7 +90,9 @@ func Up(ctx context.Context, s Settings, on Events) error {
 			m.folder.Unlock()
 		}
 	}()
-	if err := m.prepare(ctx); err != nil {
+	if err := m.prepare(ctx); ctx.Err() != nil {
+		return nil // it was told to stop
+	} else if err != nil {
 		return err
 	}
 	control, err := httpjson.NewFleetClient(m.links.control)

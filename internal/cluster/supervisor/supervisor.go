@@ -158,6 +158,9 @@ func (c *child) run() (ran bool, err error) {
 		return false, err
 	}
 	err = cmd.Wait()
+	awaited.Lock()
+	delete(awaited.pids, cmd.Process.Pid)
+	awaited.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.process, c.status.PID = nil, 0
@@ -183,9 +186,12 @@ func (c *child) launch() (*exec.Cmd, error) {
 		cmd.Stdout, cmd.Stderr, c.flush = out, out, flush
 	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	awaited.Lock()
+	defer awaited.Unlock()
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
+	awaited.pids[cmd.Process.Pid] = true
 	if !c.status.Started.IsZero() {
 		c.status.Restarts++
 	}

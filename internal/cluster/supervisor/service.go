@@ -1,0 +1,71 @@
+package supervisor
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// AsService has the process outlive SIGHUP and the reader of its output, and do the
+// work of init if it is a container's first. The context ends if its terminal is closed.
+func AsService(ctx context.Context) context.Context {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // the write fails instead
+	hangUps := make(chan os.Signal, 1)
+	signal.Notify(hangUps, syscall.SIGHUP)
+	ctx, stop := context.WithCancel(ctx)
+	go func(hadTerminal bool) {
+		defer stop()
+		for <-hangUps; !hadTerminal || hasTerminal(); <-hangUps {
+			slog.Warn("SIGHUP: certificates, token files and the cluster file's machines are reloaded whenever they change; other settings take a restart")
+		}
+	}(hasTerminal())
+	if os.Getpid() == 1 {
+		go reapOrphans()
+	}
+	return ctx
+}
+
+// AsChild lets a server, and the workers that inherit this from it, outlive a SIGHUP to the whole group.
+func AsChild() { signal.Ignore(syscall.SIGHUP) }
+
+func hasTerminal() bool {
+	_, err := unix.IoctlGetTermios(syscall.Stderr, unix.TCGETS)
+	return err == nil
+}
+
+// awaited holds the children that a supervisor will wait for. It is locked while one is started.
+var awaited = struct {
+	sync.Mutex
+	pids map[int]bool
+}{pids: map[int]bool{}}
+
+// reapOrphans waits for the other children, such as the workers of a launcher that has
+// died. Each would otherwise keep one of the container's process IDs for good.
+func reapOrphans() {
+	for {
+		var info unix.Siginfo
+		err := unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT, nil)
+		// The child's ID comes first in the part of Siginfo that has no names.
+		pid := int((*struct {
+			_   [3]int32
+			_   [0]uintptr
+			pid int32
+		})(unsafe.Pointer(&info)).pid)
+		awaited.Lock()
+		orphan := err == nil && !awaited.pids[pid]
+		if orphan {
+			syscall.Wait4(pid, nil, syscall.WNOHANG, nil)
+		}
+		awaited.Unlock()
+		if !orphan {
+			time.Sleep(firstWait)
+		}
+	}
+}
