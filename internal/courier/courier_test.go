@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -46,7 +47,7 @@ func newRig() *rig {
 }
 
 func (r *rig) hear(reply mail.Reply) {
-	reply.Group = three.ID
+	reply.Group = cmp.Or(reply.Group, three.ID)
 	r.loop.Turn(r.loop.Now(), 0, func() { r.Deliver(mail.Encode(&reply)) })
 }
 

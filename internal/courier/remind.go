@@ -34,8 +34,7 @@ func (c *Courier) remind() {
 	}
 }
 
-// Forget ends the reminders to a group that has been deleted. They begin again if it answers after an
-// accepted loss, which can undo a deletion.
+// Forget ends the reminders to a group that has been deleted or succeeded. No such group serves again.
 func (c *Courier) Forget(g group.ID) {
 	if d := c.groups[g]; d != nil {
 		d.deleted = true
@@ -44,17 +43,10 @@ func (c *Courier) Forget(g group.ID) {
 
 // noteCommitted keeps the latest place that a group's replies have named.
 func (c *Courier) noteCommitted(d *destination, p mail.Place) {
-	if !p.Supersedes(d.committed) {
+	if !d.committed.Before(p) {
 		return
 	}
-	// A first place may be from before the deletion, but nothing shows that, and a needless reminder does no harm.
-	//guard:group-that-first-answers-after-its-deletion-is-reminded d.committed.LogIndex == 0 || !p.Comparable(d.committed) && d.committed.Before(p) => d.committed.LogIndex != 0 && !p.Comparable(d.committed) && d.committed.Before(p)
-	revived := d.deleted && (d.committed.LogIndex == 0 || !p.Comparable(d.committed) && d.committed.Before(p))
-	if revived {
-		//guard:undone-deletion-starts-reminders-again skip
-		d.deleted = false
-	}
-	if d.committed.LogIndex == 0 || revived && !slices.Contains(c.witnessed, d) {
+	if d.committed.LogIndex == 0 {
 		if len(c.witnessed) == 0 {
 			c.loop.After(remindEvery, c.remind)
 		}

@@ -2,10 +2,12 @@ package courier
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // newIdleRig is a rig whose call node 1 has answered, in term 9.
@@ -65,26 +67,24 @@ func TestALateAnswerOfADeletedGroupStartsNoTimer(t *testing.T) {
 	}
 }
 
-// Bug Z32. The deletion is undone before the next reminder is due, or long after.
-func TestAGroupWhoseDeletionIsUndoneIsRemindedAgain(t *testing.T) {
+// Bugs Z32 and Z47. A route goes on after its group was forgotten, before the next reminder is due or
+// long after, and whether or not that group had ever answered.
+func TestTheSuccessorOfAForgottenGroupIsReminded(t *testing.T) {
 	for _, after := range []time.Duration{0, time.Minute} {
-		r := newIdleRig()
-		r.Forget(three.ID)
-		r.reminded(after)
-		r.hear(mail.Reply{Verdict: mail.NotLeader, From: 1, Leader: 1, Term: 2000, Committed: mail.Place{Era: 1, Term: 2000, LogIndex: 3}})
-		if got := r.reminded(3 * remindEvery); len(got) != 3 {
-			t.Errorf("after %v: reminded %v", after, got)
+		for _, r := range []*rig{newIdleRig(), newRig()} {
+			r.Forget(three.ID)
+			r.reminded(after)
+			next := three
+			next.ID, next.Crew = three.ID+1, 2
+			serial := r.serial + 1
+			r.loop.Turn(r.loop.Now(), 0, func() {
+				r.Do(next, mail.Request{Verb: mail.Write}, func(state.Outcome, error) {})
+			})
+			r.hear(mail.Reply{Group: next.ID, Serial: serial, Verdict: mail.Answered, From: 1, Leader: 1, Term: 2, Committed: mail.Place{Term: 2, LogIndex: 3}})
+			isOthers := func(slot string) bool { return !strings.HasPrefix(slot, "slot-2-") }
+			if got := slices.DeleteFunc(r.reminded(3*remindEvery), isOthers); len(got) != 3 {
+				t.Errorf("after %v: reminded %v", after, got)
+			}
 		}
-	}
-}
-
-// Bug Z47. The courier's call had no answer before the deletion.
-func TestAGroupThatFirstAnswersAfterItsDeletionIsUndoneIsReminded(t *testing.T) {
-	t.Parallel()
-	r := newRig()
-	r.Forget(three.ID)
-	r.hear(mail.Reply{Serial: 1, Verdict: mail.Answered, From: 1, Leader: 1, Term: 2000, Committed: mail.Place{Era: 1, Term: 2000, LogIndex: 3}})
-	if got := r.reminded(3 * remindEvery); len(got) != 3 {
-		t.Errorf("reminded %v", got)
 	}
 }

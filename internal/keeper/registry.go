@@ -56,6 +56,7 @@ func (k *Keeper) readRegistry() {
 			k.loop.After(health.Retry, k.readRegistry)
 			return
 		}
+		//guard:registry-is-read-after-query-has-come insert queries = append(queries, r.waiting...)
 		k.answerQueries(queries, live)
 		k.readRegistry()
 	})

@@ -243,7 +243,6 @@ func (n *Node) stored() {
 			n.cfg.Changed()
 		}
 		n.tables.Stored(head.Root)
-		n.member.enterEra(head)
 		n.member.replica.Stored()
 	case n.phase == abandoning && version == n.log.Version():
 		n.reclaim() // to start from a clean slate, tables and all

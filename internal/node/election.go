@@ -140,9 +140,6 @@ func (e *election) readTerms() {
 		e.reading[n] = true
 		wal.PeekHardState(m.job, n, func(v wal.View, err error) {
 			e.reading[n] = false
-			if err == nil {
-				m.learnEra(v) // its node drops this one's letters, and may send none
-			}
 			if err == nil && !v.Trusted() {
 				m.replica.AdvanceTerm(v.Term)
 			}

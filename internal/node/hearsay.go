@@ -37,8 +37,7 @@ func (l *leader) committed() mail.Place {
 	if w.LogIndex == 0 {
 		return mail.Place{}
 	}
-	p := l.member.place(w.Term, w.LogIndex)
-	p.Index, p.At, p.Decided = w.Index, w.At, w.Decided
+	p := mail.Place{Term: w.Term, LogIndex: w.LogIndex, Index: w.Index, At: w.At, Decided: w.Decided}
 	if w.Decided {
 		p.Scope, p.ID = w.Scope, w.ID
 	}
@@ -61,13 +60,9 @@ func (l *leader) written() (w rsm.Written, ok bool) {
 
 // know notes a place that a leader has named, if this log has it. Another may be from after a loss, and would hide that.
 func (m *member) know(p mail.Place) {
-	if !m.logDenies(p) && p.Supersedes(m.knew) {
+	if !m.logDenies(p) && m.knew.Before(p) {
 		m.knew = p
 	}
-}
-
-func (m *member) place(term, logIndex uint64) mail.Place {
-	return mail.Place{Restored: m.cfg.Restored, Era: uint64(m.era), Term: term, LogIndex: logIndex}
 }
 
 // logDenies reports whether the log's terms show that it does not have an entry.
@@ -86,10 +81,8 @@ func (m *member) logDenies(p mail.Place) bool {
 func (h *hearsay) lacks(p mail.Place) (lacks, ok bool) {
 	l := h.leader
 	switch {
-	case p.LogIndex == 0 || !p.Comparable(l.member.place(0, 0)):
+	case p.LogIndex == 0:
 		return false, true
-	case max(p.Term, l.term)-min(p.Term, l.term) >= maxTermLeap/2:
-		return false, true // an older program may have accepted a loss, and begun no era
 	case l.member.logDenies(p):
 		return true, true
 	// The terms agree, or a snapshot hides them. A term that was lost whole can be won again, but at another time.
@@ -163,7 +156,7 @@ func (h *hearsay) confirmed(read uint64) {
 	l.job.Logger.Error("a gateway has had an answer from an entry that the route's log lacks", "position", h.lacking.LogIndex, "term", h.lacking.Term)
 	for _, n := range l.node.cfg.Group.Nodes() {
 		if n != l.node.cfg.Self {
-			l.node.send(n, mail.Peer{Signal: mail.SignalBehind, Term: l.term, Epoch: uint64(l.member.era)})
+			l.node.send(n, mail.Peer{Signal: mail.SignalBehind, Term: l.term})
 		}
 	}
 	l.member.job.Loop.Defer(l.node.markBehind)
@@ -198,7 +191,7 @@ func (n *Node) testify() {
 
 // hearTestimony keeps it for when this node leads, since the group may have no leader now, and it is not repeated.
 func (n *Node) hearTestimony(p mail.Place) {
-	if p.Supersedes(n.heard) {
+	if n.heard.Before(p) {
 		n.heard = p
 	}
 	if n.phase == joined && n.member.leader != nil {

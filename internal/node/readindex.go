@@ -153,10 +153,6 @@ func (ri *readIndex) readTerms() {
 		//guard:suspect-record-proves-no-read !v.Trusted() => false
 		//guard:rolled-back-record-proves-no-read !v.Trusted() => v.Joined == 0
 		case err != nil || !v.Trusted():
-		//guard:record-of-another-era-proves-no-read false
-		case v.Era != l.member.era: // it may be from after an accepted loss that this leader slept through
-		//guard:record-that-is-leap-behind-proves-no-read false
-		case v.Term+maxTermLeap < l.term: // or after one that an older program accepted
 		//guard:later-term-refutes-read-with-or-without-vote v.Term > l.term && v.Vote != 0
 		case v.Term > l.term:
 			l.replica.AdvanceTerm(v.Term)

@@ -49,7 +49,7 @@ func (r *registry) Ask(asker *loop.Loop, id group.ID, answer func(live bool)) {
 	}
 	r.loop.Defer(func() {
 		r.send(r.slot.Crew.Keeper(), r.unsent)
-		r.unsent, r.patience = nil, health.Retry
+		r.unsent, r.patience = nil, health.Doubt
 		r.repeat.Within(r.patience)
 	})
 }
@@ -59,18 +59,16 @@ func (r *registry) send(to mailbox.Address, groups []group.ID) {
 	r.out.Send(to, &mail.RegistryQuery{Slot: r.slot, Number: r.number, Groups: groups})
 }
 
-// askAgain soon turns to every keeper, since the crew's own may be dead, or cut off from the worker or the catalog.
+// askAgain turns to every keeper, since the crew's own may be dead, or cut off from the worker or the catalog.
 func (r *registry) askAgain() {
 	maps.DeleteFunc(r.questions, func(_ group.ID, q question) bool { return q.asker.Closed() })
 	if len(r.questions) == 0 {
 		return
 	}
-	to := r.slot.Crew.Keeper()
-	if r.patience > health.Retry {
-		to.Name = mail.AllKeepers
-	}
+	//guard:registry-is-asked-through-any-keeper r.slot.Crew.Keeper()
+	to := mailbox.Address{Lane: r.slot.Crew.Lane(), Name: mail.AllKeepers}
 	r.send(to, slices.Sorted(maps.Keys(r.questions)))
-	r.patience = min(r.patience*3/2, health.Tick/2)
+	r.patience = min(r.patience*3/2, health.Stall)
 	r.repeat.Reset(r.patience)
 }
 
@@ -78,6 +76,8 @@ func (r *registry) receive(a *mail.RegistryAnswer) {
 	tell := func(id group.ID, live bool) {
 		q, ok := r.questions[id]
 		// An answer to an earlier query, or to another worker's, may be from before the group ended.
+		//guard:registrys-answer-counts-only-for-earlier-question a.Number < q.first => false
+		//guard:registrys-answer-counts-only-for-its-own-worker a.Number > r.number => false
 		if a.Number < q.first || a.Number > r.number {
 			return
 		}

@@ -1,7 +1,6 @@
 package provision
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -107,11 +106,12 @@ func TestALossIsAcceptedBesideAnErasedRecord(t *testing.T) {
 	next.rejoinsAt(1)
 }
 
-func TestNoLossOfAnErasedGroupIsAccepted(t *testing.T) {
+func TestAGroupWithAClosedMajorityHasStopped(t *testing.T) {
 	b := withStrayLog(t)
 	b.close(3, 4, 5)
-	if err := b.accept(); !errors.Is(err, ErrErased) {
-		t.Fatal(err)
-	}
 	b.expect("iiccc")
+	if !b.inspect().Stopped() {
+		t.Fatal("an operator is offered no loss")
+	}
+	b.succeed().rejoinsAt(2)
 }

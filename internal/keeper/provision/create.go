@@ -114,7 +114,7 @@ func (c creation) copySnapshot(a *record.Access, done func(error)) {
 }
 
 func (c creation) writeRecord(a *record.Access, end func(error)) {
-	wal.Load(a, a.Self, func(r wal.Record, err error) {
+	wal.Peek(a, a.Self, func(r wal.View, err error) {
 		if err != nil || !r.Lost() { // another keeper has written it since it was inspected
 			end(err)
 			return
@@ -124,7 +124,8 @@ func (c creation) writeRecord(a *record.Access, end func(error)) {
 				end(err)
 				return
 			}
-			log := wal.Open(a, r, func() { end(nil) })
+			log := wal.Open(a, wal.Record{View: r}, func() { end(nil) })
+			//guard:successors-records-have-chosen-log skip
 			log.Reset(c.log.Root, c.log.Entries)
 			log.Join(wal.Provisioned, max(c.inv.Source.Term, r.Term))
 			a.Loop.After(store.Timeout*time.Duration(1+log.Tail()>>20), func() { end(errTimeout) })
@@ -150,6 +151,8 @@ func (p Provisioner) bid(g group.Group, seen Record, bid store.Bid, done func(er
 		case a.Loop.Closed():
 		case err != nil:
 			end(err)
+		//guard:only-disks-that-were-inspected-are-provisioned false
+		//guard:only-disks-that-were-inspected-are-copied-to false
 		case c.Boot != seen.Boot:
 			end(store.ErrRestarted) // this may be another disk than the one inspected
 		default:

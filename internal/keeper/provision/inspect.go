@@ -93,6 +93,7 @@ func (p Provisioner) load(g group.Group, n group.Node, done func(wal.Record, err
 	p.gate.enterFor(g.Shard(n), 2*shortRecord, func(leave func()) {
 		wal.LoadShort(p.access(g, n), n, shortRecord, func(r wal.Record, err error) {
 			if leave(); err != nil {
+				//guard:inspection-reads-few-records-whole-at-once insert p.gate = nil
 				p.loadLong(g, n, done)
 				return
 			}

@@ -79,12 +79,14 @@ func (s loss) stage(t *testing.T) bed {
 // goesOnFrom accepts the loss, and checks the terms of the log that every node then has.
 func (b bed) goesOnFrom(terms []uint64) {
 	b.Helper()
-	if best, _ := b.inspect().Best(); best.Last != uint64(len(terms)) {
+	if best, _ := b.survey().Best(); best.Last != uint64(len(terms)) {
 		b.Errorf("an operator is told of a log up to entry %d, and not %d", best.Last, len(terms))
 	}
-	if err := b.accept(); err != nil {
-		b.Fatal(err)
-	}
+	b.succeed().rejoinsWith(terms)
+}
+
+func (b bed) rejoinsWith(terms []uint64) {
+	b.Helper()
 	if trouble := b.rejoin(); trouble != "" {
 		b.Fatal(trouble)
 	}
@@ -94,7 +96,7 @@ func (b bed) goesOnFrom(terms []uint64) {
 			for at := l.First(); at <= l.Head().Last; at++ {
 				got = append(got, l.Term(at))
 			}
-			if head := l.Head(); !slices.Equal(got, terms) || head.Term < termMargin || head.Era <= 2 {
+			if head := l.Head(); !slices.Equal(got, terms) || head.Term <= head.LastTerm || head.Era != 0 {
 				b.Errorf("node %d has entries of the terms %v, and not %v, and the head %+v", i+1, got, terms, head)
 			}
 		}
@@ -131,39 +133,16 @@ func TestAnAcceptedLossKeepsWhatMemosHold(t *testing.T) {
 	}
 }
 
-// Bug V10. A worker takes one of the records after the inspection, so the acceptance gets only as far as that one.
+// Bugs V10 and V20. Someone takes one of the new records after the inspection, so the copy does not get to that one.
 func TestAnAcceptanceThatIsRepeatedKeepsWhatMemosHold(t *testing.T) {
 	for name, then := range map[string]func(*wal.Log){"intact": nil, "behind": (*wal.Log).Lose} {
 		for _, taken := range []group.Node{1, 4, 5} {
 			t.Run(name, func(t *testing.T) {
 				b := loss{terms: ones(1), extra: ones(1), wiped: 3, memos: []memory{{ones(4), 2}}, then: then}.stage(t)
-				inv := b.inspect()
-				b.claim(taken)
-				if errs, _ := AcceptLoss(t.Context(), b.shards, inv); errs[0] == nil {
-					t.Fatal("it was not cut short")
-				}
-				b.goesOnFrom(ones(4))
+				b.choose(b)
+				b.succeedInTwoTries(taken).rejoinsWith(ones(4))
 			})
 		}
-	}
-}
-
-// Bug V20. Before the acceptance is repeated, the workers of the intact records hear each other, and take the later era.
-func TestAnEraThatSpreadsFromHalfAnAcceptanceShutsOutNoMemo(t *testing.T) {
-	for _, taken := range []group.Node{4, 5} {
-		b := loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 2}}}.stage(t)
-		inv := b.inspect()
-		b.claim(taken)
-		if errs, _ := AcceptLoss(t.Context(), b.shards, inv); errs[0] == nil {
-			t.Fatal("it was not cut short")
-		}
-		b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
-			era := max(logs[3].Head().Era, logs[4].Head().Era)
-			logs[3].SetEra(era)
-			logs[4].SetEra(era)
-			done()
-		})
-		b.goesOnFrom(ones(4))
 	}
 }
 
@@ -198,21 +177,29 @@ func (s *busyShards) Read(shard int, q store.Query, done func(store.Page, error)
 
 // Bug V21.
 func TestTheLossOfManyLongLogsIsAccepted(t *testing.T) {
+	t.Parallel()
 	b := loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 2}}}.stage(t)
 	shards := &busyShards{Shards: b.shards}
-	losses, _ := Inspect(t.Context(), shards, slices.Repeat([]group.Group{b.group}, 50)...)
+	losses, _ := Survey(t.Context(), shards, slices.Repeat([]group.Group{b.group}, 50)...)
 	for _, inv := range losses {
 		if best, _ := inv.Best(); best.Last != 4 || inv.Count(Unreachable) > 0 {
 			t.Fatalf("the best log ends at %d, and %d records are unreachable", best.Last, inv.Count(Unreachable))
 		}
 	}
 
-	var groups []group.Group
-	for id := range group.ID(50) {
-		groups = append(groups, group.Group{ID: id + 1, Shards: b.group.Shards})
+	choices, _ := Choose(t.Context(), shards, slices.Repeat([]Succession{{b.group, b.group}}, 50)...)
+	var successors []Inventory
+	for i, choice := range choices {
+		if choice.Err != nil {
+			t.Fatal("no log is chosen:", choice.Err)
+		}
+		next := b
+		next.group.ID += group.ID(i + 1)
+		inv := next.inspect()
+		inv.From, inv.Source = b.group, choice.Source
+		successors = append(successors, inv)
 	}
-	losses, _ = Inspect(t.Context(), shards, groups...)
-	if errs, _ := AcceptLoss(t.Context(), shards, losses...); cmp.Or(errs...) != nil {
-		t.Error(cmp.Or(errs...))
+	if errs, _ := Create(t.Context(), shards, successors...); cmp.Or(errs...) != nil {
+		t.Error("a log is not copied:", cmp.Or(errs...))
 	}
 }

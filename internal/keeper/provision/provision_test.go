@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
@@ -22,7 +21,7 @@ type bed struct {
 }
 
 func newBed(t *testing.T, size int) bed {
-	return bed{t, group.Group{Name: "g", Shards: []int{0, 1, 2, 3, 4}[:size]}, memstore.NewShards(size)}
+	return bed{t, group.Group{ID: 1, Name: "g", Shards: []int{0, 1, 2, 3, 4}[:size]}, memstore.NewShards(size)}
 }
 
 func (b bed) inspect() Inventory {
@@ -35,11 +34,6 @@ func (b bed) inspect() Inventory {
 
 func (b bed) create(inv Inventory) error {
 	errs, _ := Create(b.Context(), b.shards, inv)
-	return errs[0]
-}
-
-func (b bed) accept() error {
-	errs, _ := AcceptLoss(b.Context(), b.shards, b.inspect())
 	return errs[0]
 }
 
@@ -56,7 +50,7 @@ func (b bed) expect(want string) {
 }
 
 func (b bed) claim(n group.Node) store.Claim {
-	bid := store.Bid{Partition: b.group.Partition(n), Incarnation: b.inspect().Records[n-1].Incarnation + 1}
+	bid := store.Bid{Partition: b.group.Partition(n), Incarnation: min(b.inspect().Records[n-1].Incarnation, store.LastIncarnation-1) + 1}
 	claim, _ := b.shards[n-1].Load().Claim(b.Context(), bid)
 	return claim
 }
@@ -143,38 +137,24 @@ func TestAHalfErasedRecordNeedsNoMark(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLossOfAMajorityIsAccepted(t *testing.T) {
+func TestOnlyTheLossOfAMajorityStopsAGroup(t *testing.T) {
 	for _, size := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			b := newBed(t, size)
 			b.create(b.inspect())
-			for range 2 {
+			for round := range uint64(2) {
 				b.run()
-				before := b.inspect().Term()
-				minority := b.group.Nodes()[:size/2]
-				b.wipe(minority...)
-				b.accept()
-				b.expect("ee"[:size/2] + "iii"[:size/2+1])
-
+				b.wipe(b.group.Nodes()[:size/2]...)
+				if b.inspect().Stopped() || b.survey().Stopped() {
+					t.Fatal("an operator is offered the loss of a minority")
+				}
 				b.damage(group.Node(size))
 				if !b.inspect().Stopped() {
 					t.Fatal("the group has not stopped")
 				}
-				if size == 1 {
-					// No record is left to show the term, so only the clock can pass it. Here the
-					// group's life takes under a millisecond.
-					time.Sleep(time.Until(time.UnixMilli(int64(before) + 2)))
-				}
-				if err := b.accept(); err != nil {
-					t.Fatal(err)
-				}
-				b.expect(map[int]string{1: "i", 3: "iid", 5: "iiiid"}[size]) // see withReserve
-				if b.inspect().Stopped() {
-					t.Fatal("the group has not gone on")
-				}
-				if term := b.inspect().Term(); term < 1e12 || term <= before {
-					t.Errorf("it goes on from term %d, after %d", term, before)
-				}
+				b = b.succeed()
+				b.expect("iiiii"[:size])
+				b.rejoinsAt(min(uint64(size-1), round+1))
 			}
 		})
 	}
@@ -186,10 +166,10 @@ func TestALossIsNotAcceptedWhileAShardIsDown(t *testing.T) {
 	b.run()
 	b.wipe(1, 2, 3)
 	b.shards[4].Store(nil)
-	if err := b.accept(); !errors.Is(err, ErrUnreachable) {
+	if err := b.choose(b).Err; !errors.Is(err, ErrUnreachable) {
 		t.Fatal(err)
 	}
-	b.expect("eeeiu")
+	b.expect("eeecu")
 }
 
 func TestARecordThatIsMarkedLostKeepsItsLog(t *testing.T) {
@@ -205,9 +185,7 @@ func TestARecordThatIsMarkedLostKeepsItsLog(t *testing.T) {
 	if !b.inspect().Stopped() {
 		t.Error("the group would go on")
 	}
-	if err := b.accept(); err != nil {
-		t.Fatal(err)
-	}
+	b = b.succeed()
 	b.expect("iii")
 	if best, _ := b.inspect().Best(); best.Last != 2 {
 		t.Errorf("it goes on from entry %d", best.Last)
@@ -252,16 +230,14 @@ func TestARecordThatCannotBeReadIsMarkedToo(t *testing.T) {
 		mend()
 	}
 	b.expect("bbb")
-	if err := b.accept(); err != nil {
-		t.Fatal(err)
-	}
+	b = b.succeed()
 	b.expect("iii")
 	if best, _ := b.inspect().Best(); best.Last != 2 {
 		t.Errorf("it goes on from entry %d", best.Last)
 	}
 }
 
-// The best log is on a disk that is behind. No other record may cease to be lost before that one.
+// The best log is on a disk that is behind. No new record may go without it.
 func TestAnAcceptanceThatIsCutShortGivesUpNoMoreThanItSaid(t *testing.T) {
 	b := newBed(t, 3)
 	b.run()
@@ -269,16 +245,19 @@ func TestAnAcceptanceThatIsCutShortGivesUpNoMoreThanItSaid(t *testing.T) {
 	if _, err := MarkLost(t.Context(), b.shards[2].Load(), b.group.Partition(3)); err != nil {
 		t.Fatal(err)
 	}
-	inv := b.inspect()
+	next, inv := b.successor(b)
 	best := b.shards[2].Swap(nil)
-	if errs, _ := AcceptLoss(t.Context(), b.shards, inv); errs[0] == nil {
-		t.Fatal("it was accepted on a shard that is down")
+	if err := next.create(inv); !errors.Is(err, ErrUnreachable) {
+		t.Fatal("with that shard down, the copy ends with", err)
 	}
 	b.shards[2].Store(best)
-	b.expect("eeb")
+	b.expect("eec")
+	next.expect("eee")
+	next.finish(inv)
+	next.rejoinsAt(1)
 }
 
-// A log that was given up reads back when the operator is asked, and not when the loss is accepted.
+// A log that was given up reads back when it is chosen, and not when it is to be copied.
 func TestALogThatIsMisreadAgainIsNotEmptied(t *testing.T) {
 	b := newBed(t, 1)
 	b.run()
@@ -289,12 +268,14 @@ func TestALogThatIsMisreadAgainIsNotEmptied(t *testing.T) {
 		t.Fatal(err)
 	}
 	mend()
-	claim := b.claim(1)
-	inv := b.inspect()
-	disk.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: page.Items[0].Key, Value: []byte("rot")}}})
-	if errs, _ := AcceptLoss(t.Context(), b.shards, inv); !errors.Is(errs[0], ErrMisread) {
-		t.Fatalf("got %v", errs[0])
+	next, inv := b.successor(b)
+	disk.Write(t.Context(), b.claim(1), store.Batch{Puts: []store.Item{{Key: page.Items[0].Key, Value: []byte("rot")}}})
+	if err := next.create(inv); !errors.Is(err, ErrSourceGone) {
+		t.Fatalf("got %v", err)
 	}
+	next.expect("e")
 	mend()
-	b.expect("b")
+	b.expect("c")
+	next.finish(inv)
+	next.rejoinsAt(1)
 }

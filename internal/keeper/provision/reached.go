@@ -198,7 +198,6 @@ func (inv *Inventory) noteNamesakes(ctx context.Context, shards store.Shards) (e
 	for _, g := range slices.Backward(inv.Namesakes) {
 		if inv.reached, err = groupReached(ctx, shards, g, g.Quorum()); err != nil {
 			if spread, ok := spreadReached(ctx, shards, inv.ShardCount, g); ok {
-				//guard:life-is-dated-after-what-other-shards-know-of-last max(inv.reached, spread) => min(inv.reached, spread)
 				inv.reached, err = max(inv.reached, spread), nil
 			}
 		}

@@ -88,48 +88,6 @@ func (b bed) rejoin() (trouble string) {
 	return trouble
 }
 
-// A loss was once accepted by a clock that was far ahead, and later another by a right one. So a
-// disk from in between has a later term than the group. It comes back, and is found behind.
-func TestADiskFromBeforeAnAcceptedLossUndoesNothing(t *testing.T) {
-	for name, restarted := range map[string]bool{"beside trusted records": false, "beside suspects": true} {
-		t.Run(name, func(t *testing.T) {
-			b := newBed(t, 5)
-			b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
-				logs[4].SetVote(1e15, 0)
-				done()
-			})
-			b.run()
-			old := b.shards[4].Load()
-			b.wipe(b.group.Nodes()...)
-			if err := b.accept(); err != nil {
-				t.Fatal(err)
-			}
-			b.run()
-			b.run()
-			want, _ := b.inspect().Best()
-
-			b.shards[4].Store(old)
-			if _, err := MarkLost(t.Context(), old, b.group.Partition(5)); err != nil {
-				t.Fatal(err)
-			}
-			if restarted {
-				b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
-					for _, l := range logs[:4] {
-						l.Join(2, l.Head().Term) // the epoch of an earlier boot
-					}
-					done()
-				})
-			}
-			b.rejoin()
-			for _, r := range b.inspect().Records {
-				if !r.Trusted() || r.Last != want.Last || r.LastTerm != want.LastTerm {
-					t.Errorf("node %d has entry %d of term %d, and the group had entry %d of term %d", r.Node, r.Last, r.LastTerm, want.Last, want.LastTerm)
-				}
-			}
-		})
-	}
-}
-
 // largeEntry is a size of which a log can hold six.
 const largeEntry = wal.MaxTail/6 - 100
 
@@ -177,9 +135,7 @@ func TestAMemoIsTakenWholeOrTheGroupWaits(t *testing.T) {
 			}
 			want := last
 			if stopped {
-				if err := b.accept(); err != nil {
-					t.Fatal(err)
-				}
+				b = b.succeed()
 				b.rejoin()
 				want = 4
 			}
@@ -216,10 +172,7 @@ func TestAMemoThatDoesNotJoinTheLogStopsTheGroup(t *testing.T) {
 	if stopped, trouble := b.inspect().Stopped(), b.rejoin(); !stopped || trouble == "" {
 		t.Fatalf("the nodes say %q, and an operator is offered a loss: %v", trouble, stopped)
 	}
-	if err := b.accept(); err != nil {
-		t.Fatal(err)
-	}
-	if trouble := b.rejoin(); trouble != "" {
+	if trouble := b.succeed().rejoin(); trouble != "" {
 		t.Error(trouble)
 	}
 }

@@ -24,7 +24,6 @@ func (inv Inventory) withReserve() Inventory {
 	for _, is := range []func(Record) bool{Record.intact, Record.lost} {
 		for i, r := range inv.Records {
 			if is(r) && lacks(r) {
-				//guard:acceptance-makes-no-majority-of-records-that-lack-best-log false
 				inv.Records[i].staysLost = room <= 0
 				room--
 			}

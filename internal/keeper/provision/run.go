@@ -33,6 +33,7 @@ func Survey(ctx context.Context, shards store.Shards, groups ...group.Group) ([]
 
 // Choose is [Provisioner.Choose].
 func Choose(ctx context.Context, shards store.Shards, successions ...Succession) ([]Choice, error) {
+	//guard:acceptance-reads-few-records-at-once gated(Provisioner.Choose) => Provisioner.Choose
 	return each(ctx, shards, successions, gated(Provisioner.Choose))
 }
 
@@ -113,7 +114,6 @@ func AcceptLoss(ctx context.Context, shards store.Shards, groups ...Inventory) (
 		inv.reached, _ = groupReached(ctx, shards, inv.Group, inv.Group.Size()) // what cannot be read may be what is lost
 		return nil
 	})
-	//guard:acceptance-changes-few-records-at-once gated(Provisioner.AcceptLoss) => Provisioner.AcceptLoss
 	return each(ctx, shards, groups, gated(Provisioner.AcceptLoss))
 }
 

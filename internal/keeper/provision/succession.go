@@ -33,6 +33,7 @@ var ErrSourceGone = errors.New("the log that it was to go on from is no longer o
 // The caller has had the catalog's word that the group has ended. So each of its records is then either
 // closed, or on a disk that returns under a new boot, and is refused its rejoin by the registry.
 func (p Provisioner) Choose(s Succession, done func(Choice)) {
+	//guard:log-is-chosen-after-closing insert $1
 	sideBySide(p.Loop, slices.CompactFunc([]group.Group{s.Ended, s.From}, sameID), p.close, func(err error) {
 		if err != nil {
 			done(Choice{Err: fmt.Errorf("%w: %w", ErrUnreachable, err)})
@@ -49,6 +50,8 @@ func sameID(a, b group.Group) bool { return a.ID == b.ID }
 func (p Provisioner) close(g group.Group, done func(error)) {
 	sideBySide(p.Loop, g.Nodes(), func(n group.Node, done func(error)) {
 		p.Shards.Read(g.Shard(n), store.Counter(g.Partition(n)), func(page store.Page, err error) {
+			//guard:ended-groups-records-are-closed true
+			//guard:successor-has-partitions-of-its-own true
 			if err != nil || page.Incarnation == store.LastIncarnation {
 				done(err)
 				return
@@ -91,6 +94,7 @@ func (p Provisioner) findSource(g group.Group, source group.Source, done func(wa
 				continue
 			}
 			for _, log := range extend(base, found.memos) {
+				//guard:only-log-that-was-chosen-is-copied log.Last == source.Last
 				if log.Last == source.Last && log.Digest() == source.Digest {
 					done(log, nil)
 					return

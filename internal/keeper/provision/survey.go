@@ -115,6 +115,9 @@ func (p Provisioner) checkSnapshots(inv Inventory, limit time.Duration, reject f
 			check(rest[1:])
 		default:
 			census.IsGone(rest[0].Root, func(gone bool) {
+				//guard:snapshot-that-is-still-on-disks-is-not-given-up true
+				//guard:log-whose-snapshot-is-gone-is-not-offered false
+				//guard:intact-log-is-not-offered-if-table-that-it-needs-is-gone gone && !rest[0].intact()
 				if gone {
 					rest[0].snapshotLost = true
 					reject(&rest[0])
@@ -131,6 +134,7 @@ func (inv Inventory) remember(found logs) (best wal.Record) {
 	var holder *Record
 	var extended bool
 	offer := func(r *Record, base wal.Record) {
+		//guard:accepted-loss-draws-on-memos found.memos => nil
 		all := extend(base, found.memos)
 		// Of two that are equally up to date, one that needs no memo is the better.
 		if l := all[len(all)-1]; holder == nil || !best.IsUpToDate(l.Head) || extended && len(all) == 1 && l.IsUpToDate(best.Head) {

@@ -12,7 +12,7 @@ import (
 func (r *rejoin) unsearched(vs views) group.Node {
 	for _, n := range r.lost(vs) {
 		if vs[n].Closed() {
-			continue // its memos are from another history
+			continue // it counts as empty
 		}
 		if !r.searched[n] && !r.trustedMajority(vs) {
 			return n

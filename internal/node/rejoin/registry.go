@@ -34,7 +34,7 @@ type permit struct {
 
 func (r *rejoin) askRegistry() {
 	p := &r.permit
-	if r.Record.Group.Name == group.Catalog.Name { // it ends only with its cluster
+	if r.Record.Group.IsCatalog() { // it ends only with its cluster
 		p.granted = true
 		return
 	}
@@ -55,6 +55,7 @@ func (r *rejoin) askRegistry() {
 
 // whenLive goes on once the registry has said that the group is live.
 func (r *rejoin) whenLive(then func()) {
+	//guard:rejoin-asks-registry true
 	if r.permit.granted {
 		then()
 		return

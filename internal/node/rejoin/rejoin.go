@@ -20,7 +20,7 @@
 // A set of every record holds each committed entry only if at most a minority has
 // lost anything. So it does not count while a majority is known to be lost, being
 // empty, damaged or behind. Nothing that a node writes changes that: the group waits
-// until the disks are back, or until package provision says otherwise.
+// until the disks are back, or an operator has it succeeded.
 //
 // A record may also have lost something unseen, and then a majority may have. So a set of
 // every record includes the lost ones' memos (see [wal.Memo]). The log is extended from those,
@@ -237,7 +237,7 @@ func (r *rejoin) finish(vs views, term uint64) {
 	r.Done()
 }
 
-// era returns the group's era. A lost record's may be from before any number of accepted losses.
+// era returns the group's era. A lost record's may be any earlier one.
 func (r *rejoin) era(vs views) (era wal.Era) {
 	for _, n := range r.Record.Group.Nodes() {
 		if r.offersLog(vs, n) {
@@ -369,9 +369,7 @@ func (r *rejoin) sameEpochs(vs views) bool {
 		if v.Epoch() != r.first[n].Epoch() {
 			return false
 		}
-		// It has been found lost, or provisioned. In an accepted loss the best log is
-		// provisioned first, and this set may have read that one too soon.
-		//guard:rejoin-that-acceptance-overtakes-starts-again false
+		// It has been found lost.
 		//guard:damage-changes-epoch-of-witness !v.Trusted() => !v.Trusted() && !v.Abandoned()
 		if v.Joined != r.first[n].Joined && !v.Trusted() {
 			return false
@@ -389,7 +387,7 @@ func (r *rejoin) counts(vs views, n group.Node) bool {
 
 // offersLog reports whether n is a witness whose log may be taken.
 //
-// A lost record's log may be from before an accepted loss, and only a clock says that
+// A lost record's log may be from an earlier era, and only a clock says that
 // its terms are lower than the group's. It is not needed: the records that are not lost
 // are a majority, so one of them has held each committed entry.
 //

@@ -29,6 +29,8 @@ func (v View) Epoch() Epoch { return v.HardState.Epoch(v.Boot) }
 // Trusted reports whether the record holds all that its node ever promised: it
 // rejoined in this epoch, and within an epoch nothing is lost. A closed record is not trusted:
 // its term stands still, and would prove to its last leader for ever that it still leads.
+//
+//guard:closed-record-proves-no-read !v.Closed() => true
 func (v View) Trusted() bool { return v.Joined == v.Epoch() && !v.Closed() }
 
 // Closed reports whether the record's group has been deleted or succeeded, so that no node can claim it again.

@@ -267,7 +267,6 @@ func MarkEra(c store.Claim, newest store.Item, term uint64, era Era) (store.Item
 	}
 	base, _ := parseKey(newest.Key) // DecodeHead has checked it
 	head.Era = era
-	//guard:intact-record-takes-acceptances-term-with-its-era false
 	if term > head.Term {
 		head.Term, head.Vote = term, 0
 	}

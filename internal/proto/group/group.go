@@ -68,6 +68,7 @@ func (g Group) Shard(n Node) int { return g.Shards[n-1] }
 // the group's name is there for people.
 func (g Group) Partition(n Node) string {
 	//guard:group-that-is-made-again-has-records-of-its-own g.Name + "." + g.ID.String() => g.Name
+	//guard:successor-has-partitions-of-its-own g.ID.String() => ""
 	return g.Name + "." + g.ID.String() + "/" + strconv.Itoa(int(n))
 }
 

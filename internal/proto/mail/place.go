@@ -4,10 +4,6 @@ import "github.com/ferrybook/mayfly/internal/base/codec"
 
 // A Place names an entry that a group has committed. The zero Place names none.
 type Place struct {
-	// Entries are comparable only if these are the same, since a restore or an accepted loss may undo any.
-	Restored int64
-	Era      uint64
-
 	Term, LogIndex uint64
 	// An index of the entry's, or if that ends a snapshot of the last decision there, and its logged time. They outlast a snapshot. Both are 0 if they are not known.
 	Index uint64
@@ -18,19 +14,9 @@ type Place struct {
 	Scope, ID string
 }
 
-// Comparable reports whether no restore or accepted loss is known to lie between two places.
-func (p Place) Comparable(other Place) bool {
-	return p.Restored == other.Restored && p.Era == other.Era
-}
-
 // Before reports whether p comes before another place in one log.
 func (p Place) Before(other Place) bool {
 	return p.Term < other.Term || p.Term == other.Term && p.LogIndex < other.LogIndex
-}
-
-// Supersedes reports whether p is the one to remember, of two places that came in that order.
-func (p Place) Supersedes(earlier Place) bool {
-	return p.LogIndex != 0 && (!p.Comparable(earlier) || earlier.Before(p))
 }
 
 func (p Place) encode(w *codec.Writer) {
@@ -39,8 +25,6 @@ func (p Place) encode(w *codec.Writer) {
 	if !named {
 		return
 	}
-	w.Int(p.Restored)
-	w.Uint(p.Era)
 	w.Uint(p.Term)
 	w.Uint(p.LogIndex)
 	w.Uint(p.Index)
@@ -55,7 +39,6 @@ func decodePlace(r *codec.Reader) Place {
 		return Place{}
 	}
 	return Place{
-		Restored: r.Int(), Era: r.Uint(),
 		Term: r.Uint(), LogIndex: r.Uint(), Index: r.Uint(), At: r.Int(), Decided: r.Bool(), Scope: r.String(), ID: r.String(),
 	}
 }

@@ -57,17 +57,10 @@ func (w *world) askWithHelp(op *operation) (rescued bool) {
 // acceptLoss reports whether there was one to accept.
 func (w *world) acceptLoss(r *route) (stopped bool) {
 	w.withProvisioner(func(p provision.Provisioner) {
-		p.Inspect(r.Group, func(inv provision.Inventory) {
-			stopped = inv.Stopped()
-			p.AcceptLoss(inv, func(error) {})
-		})
+		p.Inspect(r.Group, func(inv provision.Inventory) { stopped = inv.Stopped() })
 	})
-	if stopped && r.latest().index < state.Floor(uint64(genesis+w.now.Milliseconds())) { // or else U8
-		r.acceptedAt = w.now
-	}
 	if stopped {
-		w.say("OPERATOR", "accepts the loss of %s", r.Name)
-		w.reach("an operator accepts a loss")
+		w.end(r, r.Group).finishAtOnce()
 	}
 	return stopped
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,7 @@ func (w *world) foundCatalog() {
 type catalogClient struct {
 	*catalog.Client
 	*task
+	own *gateway // a courier that it has to itself, if it does
 }
 
 func (w *world) newCatalogClient(p *process) *catalogClient {
@@ -72,7 +74,7 @@ func (c *catalogClient) Do(_ context.Context, _ group.Group, request mail.Reques
 				done(op.outcome, err)
 			}
 		}
-		w.begin(op, pick(w.dice, w.gateways...), func() { tell(nil) })
+		w.begin(op, cmp.Or(c.own, pick(w.dice, w.gateways...)), func() { tell(nil) })
 		w.after(courier.Deadline, func() { tell(courier.ErrTimeout) })
 	})
 }

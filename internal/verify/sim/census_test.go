@@ -53,7 +53,7 @@ func TestATableThatTheDisksKnowToBeLostIsSearchedFirst(t *testing.T) {
 			l, logs := loop.New(1), -1
 			l.Turn(0, 0, func() {
 				p := provision.Provisioner{Loop: l, Shards: spoiltDisks{directShards{s.world, l}, lost, delay}}
-				p.Inspect(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
+				p.Survey(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
 			})
 			for logs < 0 {
 				l.Turn(l.Now()+10*ms, 0, func() {})
@@ -89,7 +89,7 @@ func TestATableThatTheNodesHaveMissedIsSearchedFirst(t *testing.T) {
 			l, logs := loop.New(1), -1
 			l.Turn(0, 0, func() {
 				p := provision.Provisioner{Loop: l, Shards: slowTables{directShards{s.world, l}}}
-				p.Inspect(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
+				p.Survey(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
 			})
 			for logs < 0 {
 				l.Turn(l.Now()+10*ms, 0, func() {})
@@ -139,7 +139,7 @@ func TestAnIntactLogWhoseTableIsGoneIsNotOffered(t *testing.T) {
 		s.staysDown()
 		inspect := func() (found provision.Inventory) {
 			s.withProvisioner(func(p provision.Provisioner) {
-				p.Inspect(s.r.Group, func(inv provision.Inventory) { found = inv })
+				p.Survey(s.r.Group, func(inv provision.Inventory) { found = inv })
 			})
 			return found
 		}
@@ -180,7 +180,7 @@ func TestOneLostValueHidesNoOtherFromEverySearch(t *testing.T) {
 			l, logs := loop.New(seed), -1
 			l.Turn(0, 0, func() {
 				p := provision.Provisioner{Loop: l, Shards: decoyDisks{spoiltDisks{directShards{s.world, l}, lost, delay}}}
-				p.Inspect(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
+				p.Survey(s.r.Group, func(inv provision.Inventory) { logs = inv.Count(provision.Behind) })
 			})
 			for logs < 0 {
 				l.Turn(l.Now()+10*ms, 0, func() {})

@@ -36,15 +36,20 @@ type gateway struct {
 	waiting []*operation
 }
 
-func (w *world) startGateway(i int, h *host) {
-	g := &gateway{process: w.spawn(fmt.Sprintf("gateway%d", i+1), h)}
-	w.gateways[i] = g
+func (w *world) startCourier(name string, h *host) *gateway {
+	g := &gateway{process: w.spawn(name, h)}
 	g.courier = courier.New(g.loop, g.process)
 	if w.plan.machines > 0 {
 		g.courier.SetHost(h.clock.name)
 	}
 	g.deliver = g.courier.Deliver
 	g.listen(g.courier.Address())
+	return g
+}
+
+func (w *world) startGateway(i int, h *host) {
+	g := w.startCourier(fmt.Sprintf("gateway%d", i+1), h)
+	w.gateways[i] = g
 	g.ended = func() {
 		w.after(0, func() {
 			w.startGateway(i, h)

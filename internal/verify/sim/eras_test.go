@@ -5,37 +5,46 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 )
 
 // In the stories in this file a paused leader outlives an accepted loss, and no term tells it from its successors.
 
-// setEra rewrites the era of some records, and starts new workers. An older program sets it to 0.
+// setEra gives some records an era, as an acceptance did before there were successions, and starts new workers.
 func (s *stage) setEra(era wal.Era, nodes ...group.Node) {
 	for _, n := range nodes {
-		m := s.r.member(n)
-		s.current[n].kill()
-		fence := store.Fence{Incarnation: m.partition().fence.Incarnation + 1}
-		_, values := m.items()
-		mark, err := wal.MarkEra(store.Claim{Partition: m.name, Incarnation: fence.Incarnation}, values[len(values)-1], 0, era)
-		if err != nil {
-			s.t.Fatal(err)
-		}
-		m.shard.change(m.name, fence, store.Batch{Puts: []store.Item{mark}})
-		m.rereadHead()
-		s.start(n)
+		s.rewriteRecord(n, func(l *wal.Log) { l.SetEra(era) })
 	}
 	s.wait(100 * ms)
 }
 
-// turnsUp brings back an old disk of E's, which is found behind.
+// rewriteRecord changes a node's record under a claim of its own, and starts a new worker.
+func (s *stage) rewriteRecord(n group.Node, change func(*wal.Log)) {
+	m := s.r.member(n)
+	s.current[n].kill()
+	s.withProvisioner(func(p provision.Provisioner) {
+		p.Shards.Claim(s.r.Shard(n), store.Bid{Partition: m.name, Incarnation: m.partition().fence.Incarnation + 1}, func(c store.Claim, _ error) {
+			a := &record.Access{Loop: p.Loop, Shards: p.Shards, Group: s.r.Group, Self: n, Claim: c, Meter: &mail.Meter{}}
+			wal.Load(a, n, func(r wal.Record, _ error) { change(wal.Open(a, r, func() {})) })
+		})
+	})
+	s.start(n)
+}
+
+// turnsUp brings back an old disk of E's. A keeper that is behind with the news staffs the record on it.
 func (s *stage) turnsUp(disk map[group.Node]*version) {
 	s.current[E].kill()
 	s.failOver(disk)
-	s.markLost(E)
+	s.staffPredecessor(E)
+	s.start(E)
 	s.must("E rejoins", s.trusted(E))
+	s.raise(s.r.predecessor.member(E).head.Term, A, B, C, D, E)
 }
 
 // This is "forgotten leader is asked for a read", but an old disk has brought the route near its term.
@@ -55,9 +64,9 @@ func forgottenLeadersVeryTerm(s *stage) {
 	s.raise(1e15, A, B, C, D, E)
 	old := s.openSailing()
 	s.wait(time.Second)
+	term := s.r.term
 	s.forget(old)
-	delete(s.r.leaders, s.r.term) // a term is won once in an era
-	s.raise(s.r.term-1, A, B, C, D, E)
+	s.raise(term-1, A, B, C, D, E)
 	s.readsFrom(old)
 }
 
@@ -79,8 +88,8 @@ func oldDiskOfAHigherEra(s *stage) {
 	s.mustNotYieldTo(old)
 }
 
-// The forgotten leader hears of the new era and reads it, and must not take it for its own.
-func forgottenLeaderReadsTheEra(s *stage) {
+// The route comes near the forgotten leader's term by itself.
+func routeComesNearAForgottenLeadersTerm(s *stage) {
 	old := s.forgetLeader()
 	s.raise(1e15-10, A, B, C, D, E)
 	s.mustNotYieldTo(old)
@@ -109,37 +118,35 @@ func survivorsHearAForgottenLeader(s *stage) {
 	s.mustLack(1e15+1, D, E)
 }
 
-// An older program has written most of the records since the acceptance, and left its era out.
+// Only two of the records have the era of an old acceptance.
 func recordsWithoutTheEra(s *stage) {
 	s.setEra(1<<41, A, B)
 	s.candidates = []*instance{s.current[A]}
 	s.must("a sailing opens", s.ask(0, "s1", open))
 }
 
-// The same, but those that have the era never stand, so no letter names it. C needs their votes.
+// The same, but those that have the era never stand. C needs their votes.
 func onlyRecordsNameTheEra(s *stage) {
 	s.bar(from(s.current[D], s.current[E]), peer)
 	s.setEra(1<<41, A, B)
 	s.elect(C)
 }
 
-// The loss is accepted by an older program, so only the leap of the term gives the zombie away.
-func acceptanceBeginsNoEra(s *stage) {
-	old := s.forgetLeader()
-	s.setEra(0, A, B, C, D, E)
-	s.mustNotYieldTo(old)
-	if s.term(B) > 1e15 { // a snapshot may have kept the saved write from harm
-		s.t.Fatal("UNSAFE: B follows the old leader")
+// An old acceptance has made the time the records' term, and the route has had no write since.
+func oldAcceptanceHasYetToLeap(s *stage) {
+	s.openSailing()
+	for _, n := range s.r.Nodes() {
+		s.rewriteRecord(n, func(l *wal.Log) {
+			l.SetEra(1 << 41)
+			l.SetVote(genesis, 0)
+		})
 	}
-}
-
-func acceptanceBeginsNoEraBeforeARead(s *stage) {
-	s.raise(1e15, A, B, C, D, E)
-	old := s.openSailing()
-	s.wait(time.Second)
-	s.forget(old)
-	s.setEra(0, A, B, C, D, E)
-	s.readsFrom(old)
+	s.candidates = []*instance{s.current[A]}
+	held := s.call(0, hold)
+	s.must("a seat is held", func() bool { return held.answered })
+	if held.outcome.Index <= state.Floor(genesis) {
+		s.t.Fatalf("UNSAFE: index %d may have been given out before the loss", held.outcome.Index)
+	}
 }
 
 func (s *stage) mustNotYieldTo(old *instance) {

@@ -132,17 +132,14 @@ func TestAMajorityGoesBackAndOnlyAGatewayKnows(t *testing.T) {
 }
 
 // This is the story "only a paused leader knows the term", but one disk from shortly before that
-// term turns up. Its rejoin takes the route so near the zombie's term that the rest is no leap.
+// term turns up.
 func TestAnOldDiskBringsARouteNearAPausedLeadersTerm(t *testing.T) {
 	var err error
 	playBothWays(t, func(s *stage) {
 		s.raise(1e15-10, A, B, C, D, E)
 		disk := s.disks(E)
 		zombie := s.forgetLeader()
-		s.current[E].kill()
-		s.failOver(disk)
-		s.markLost(E)
-		s.must("E rejoins", s.trusted(E))
+		s.turnsUp(disk)
 		if s.yieldsTo(zombie) {
 			err = errors.New("a saved write has given way to the old leader's entries")
 		}
@@ -170,7 +167,7 @@ func TestALogWhoseHugeSnapshotIsGoneIsNotOffered(t *testing.T) {
 		mend := s.misreadSnapshot()
 		l, inspected := loop.New(1), false
 		l.Turn(0, 0, func() {
-			provision.Provisioner{Loop: l, Shards: slowTables{directShards{s.world, l}}}.Inspect(s.r.Group, func(inv provision.Inventory) {
+			provision.Provisioner{Loop: l, Shards: slowTables{directShards{s.world, l}}}.Survey(s.r.Group, func(inv provision.Inventory) {
 				if inspected = true; inv.Count(provision.Behind) > 0 {
 					err = errors.New("a log is offered that the route cannot go on from")
 				}

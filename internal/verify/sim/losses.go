@@ -92,7 +92,7 @@ func (w *world) damage(m *member, among []store.Item) bool {
 // Little more can be learned from the run, so this waits for the storm's last quarter.
 func ruin(w *world, t target) bool {
 	anyLost := slices.ContainsFunc(w.groups(), (*route).hasLost)
-	if anyLost || w.now < w.plan.calm+w.plan.stormy*3/4 {
+	if anyLost || w.successions || w.now < w.plan.calm+w.plan.stormy*3/4 {
 		return false
 	}
 	for _, r := range w.groups() {

@@ -100,24 +100,21 @@ func gapIsAccepted(s *stage) {
 	s.must("a sailing opens", s.ask(0, "s2", open))
 }
 
-// The acceptance is cut short when only the intact records are in its era. That ends the wait, so there is nothing
-// left to accept. The term must have leapt all the same, or the lost bookings' indexes would be given out again.
+// The acceptance is cut short when only three of the new records are there, and is taken up
+// again. The lost bookings' indexes must not be given out again: see checkIndexIsNew.
 func gapsAcceptanceIsCutShort(s *stage) {
 	s.stopForAGap()
 	s.r.ruined, s.pastGivenUp = true, true
-	s.withProvisioner(func(p provision.Provisioner) {
-		p.Inspect(s.r.Group, func(inv provision.Inventory) {
-			inv.Records = inv.Records[C-1:]
-			p.AcceptLoss(inv, func(error) {})
-		})
-	})
-	for _, n := range []group.Node{C, D, E} {
-		s.start(n)
-	}
-	s.must("all rejoin", s.trusted(A, B, C, D, E))
-	if term := s.term(D); term < s.r.term+1000 {
-		s.t.Fatalf("UNSAFE: the route goes on from a loss in term %d, so its indexes do not leap", term)
-	}
+	succession, keeper := s.beginSuccession()
+	stalled := s.bar(by(keeper), writes, s.on(A, B))
+	s.must("the keeper copies the log", stalled.holds)
+	s.wait(100 * ms)
+	keeper.kill()
+	succession.finishAtOnce()
+	stalled.lift()
+	s.staff()
+	s.candidates = []*instance{s.current[D]}
+	s.must("a sailing opens", s.ask(0, "s2", open))
 }
 
 // After that acceptance A's disk is back, with its memo, and every shard restarts. The route has

@@ -25,7 +25,7 @@ type leadership struct {
 
 // Led, Committed, Decided and Reached make an instance a node.Trace.
 func (k *instance) Led(who node.Who, term uint64) {
-	w, r := k.w, k.w.route(who.Group)
+	w, r := k.w, k.w.members[who.Claim.Partition].route // which may be a predecessor
 	w.say(k.name, "LEADS %s in term %d", r.Name, term)
 	if l := r.leaders[term]; l != nil && *l != (leadership{k, who}) {
 		w.fail(OneLeader, "%s and %s both lead %s in term %d", l.worker, k, r.Name, term)
@@ -145,11 +145,10 @@ func (w *world) commit(r *route, e wal.Entry) {
 	w.checkSurvival(r)
 }
 
-// checkLeap lets an index be skipped only up to the floor of a restore, or of the entry's own term.
+// checkLeap lets an index be skipped only up to a floor that a group has been given, or that of the entry's own term.
 func (w *world) checkLeap(r *route, term uint64, b state.Batch) {
 	to := b.Leap()
-	isDue := func(time uint64) bool { return to == state.Floor(time) && to > r.latest().index }
-	if to != 0 && !isDue(term) && !slices.ContainsFunc(w.restores, isDue) {
+	if to != 0 && (to <= r.latest().index || to != state.Floor(term) && !slices.Contains(w.floors, to)) {
 		w.fail(EqualLogs, "the index of %s leaps from %d to %d in term %d for no reason", r.Name, r.latest().index, to, term)
 	}
 }
@@ -168,6 +167,10 @@ func (w *world) checkIndexIsNew(op *operation) {
 // checkAnswer is told of each answer that a client gets.
 func (w *world) checkAnswer(op *operation) {
 	r, got := op.route, op.outcome
+	if r.succeeded {
+		w.fail(OneHistory, "%v is answered by a group whose successor was live before it began", op)
+		return
+	}
 	if w.pastGivenUp {
 		w.checkIndexIsNew(op)
 		return

@@ -110,14 +110,9 @@ func (w *world) startKeeper(i int, h *host) {
 		w.after(w.span(10*ms, time.Second), func() { w.startKeeper(i, h) })
 	}
 	p.post(func() {
-		var restored int64
-		if w.leaps {
-			restored = genesis + w.now.Milliseconds()
-			w.restores = append(w.restores, uint64(restored))
-		}
 		k := keeper.Start(keeper.Options{
 			Name: p.name, Host: h.name, ColdStart: w.plan.coldStart, Retention: w.plan.retention, Bandwidth: w.plan.bandwidth, Riders: !w.plan.noRiders,
-			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log, Restored: restored,
+			Loop: p.loop, Shards: p, Platform: fakePlatform{p}, Mail: p, Listen: p.listen, Logger: p.log,
 			ShardZones: w.shardZones(), Registry: w.registryOf(p),
 		})
 		p.deliver = k.Deliver
@@ -128,7 +123,18 @@ func (w *world) startKeeper(i int, h *host) {
 			w.followCatalog(i, k, w.newCatalogClient(p))
 			return
 		}
-		k.SetGroups(w.liveGroups())
+		var floor uint64
+		if w.leaps {
+			floor = w.newFloor()
+		}
+		p.relist = func() {
+			groups := w.liveGroups()
+			for i := range groups {
+				groups[i].Floor = max(groups[i].Floor, floor)
+			}
+			k.SetGroups(groups)
+		}
+		p.relist()
 	})
 }
 

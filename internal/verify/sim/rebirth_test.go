@@ -125,7 +125,7 @@ func acceptedLossKeepsTheLogsThatAreLeft(s *stage) {
 	s.must("a seat is held", s.ask(0, "s1", hold))
 }
 
-// Bug A83. The operator is told that the route goes on from the logs of D and E. Those go too, before anyone has copied them.
+// Bug A83. The operator is told that the route goes on from the logs of D and E. Those go too, before any worker has run.
 func TestLogsThatAreLostJustAfterAnAcceptanceAreNotGivenUpInSilence(t *testing.T) {
 	play(t, func(s *stage) {
 		s.openSailing()
@@ -136,11 +136,9 @@ func TestLogsThatAreLostJustAfterAnAcceptanceAreNotGivenUpInSilence(t *testing.T
 		}
 		s.acceptLoss(s.r)
 		mount := s.unmount(D, E)
-		for _, n := range []group.Node{A, B, C} {
-			s.start(n)
-		}
-		s.staysDown()
-		s.saysWhatToDo(A)
+		s.staff()
+		s.elect(A)
+		s.must("a seat is held", s.ask(0, "s1", hold))
 		mount()
 		s.must("all rejoin", s.trusted(A, B, C, D, E))
 	})

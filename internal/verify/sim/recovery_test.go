@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -154,7 +153,15 @@ func (s *stage) misread(choose func(pieces, values []store.Item) []store.Item) (
 // goesOnAfterAcceptance has an operator accept the loss, and the route serve again.
 func (s *stage) goesOnAfterAcceptance() {
 	s.t.Helper()
-	s.acceptLoss(s.r)
+	if !s.acceptLoss(s.r) && s.result.Failure == nil {
+		s.t.Fatal("an operator is offered no loss")
+	}
+	s.staff()
+}
+
+// staff starts a worker for each node, and waits until all have rejoined.
+func (s *stage) staff() {
+	s.t.Helper()
 	for _, n := range s.r.Nodes() {
 		s.start(n)
 	}
@@ -199,7 +206,7 @@ func snapshotIsMisreadForOneStart(s *stage) {
 func snapshotIsGoneForGood(s *stage) {
 	mend := s.misreadSnapshot()
 	s.withProvisioner(func(p provision.Provisioner) {
-		p.Inspect(s.r.Group, func(inv provision.Inventory) {
+		p.Survey(s.r.Group, func(inv provision.Inventory) {
 			if inv.Count(provision.Damaged) < s.r.Quorum() || inv.Count(provision.Behind) > 0 {
 				s.t.Errorf("%d records are damaged, and %d are offered as logs", inv.Count(provision.Damaged), inv.Count(provision.Behind))
 			}
@@ -223,16 +230,16 @@ func leaderWithNoEntryFromBeforeAnAcceptedLoss(s *stage) {
 	s.acceptsALossAbove(s.elect(A))
 }
 
-// acceptsALossAbove cuts a leader off and loses every disk. The route must go on in a later term than that leader's.
+// acceptsALossAbove cuts a leader off and loses every disk. The route must go on unmoved by that leader.
 func (s *stage) acceptsALossAbove(old *instance) {
-	s.bar(either(from(old), to(old)))
+	isolation := s.bar(either(from(old), to(old)))
 	s.failOver(map[group.Node]*version{A: nil, B: nil, C: nil, D: nil, E: nil})
 	s.r.ruined, s.pastGivenUp = true, true
 	s.wait(3 * time.Second)
 	s.goesOnAfterAcceptance()
-	if term := s.term(B); term <= s.r.term {
-		s.t.Fatalf("UNSAFE: the route goes on in term %d, and a zombie leads term %d", term, s.r.term)
-	}
+	old.pause(false)
+	isolation.drop()
+	s.mustNotYieldTo(old)
 }
 
 // forgetLeader pauses a leader in a term that is far ahead of the time, and has it forgotten.
@@ -287,7 +294,7 @@ func onlyAPausedLeaderKnowsTheTerm(s *stage) {
 }
 
 // The forgotten leader is asked for a read, and its reads are quicker than its writes. Every record
-// is trusted and shows no later term than its own.
+// of the route is trusted and shows no later term than its own.
 func forgottenLeaderIsAskedForARead(s *stage) {
 	s.raise(1e15, A, B, C, D, E)
 	old := s.openSailing()
@@ -296,7 +303,7 @@ func forgottenLeaderIsAskedForARead(s *stage) {
 	s.readsFrom(old)
 }
 
-// readsFrom opens a second sailing, and asks a paused leader for it.
+// readsFrom opens a second sailing, and has a gateway that is behind with the news ask a paused leader for it.
 func (s *stage) readsFrom(old *instance) {
 	s.candidates = []*instance{s.current[B]}
 	s.must("a second sailing opens", s.ask(1, "s2", open))
@@ -304,15 +311,13 @@ func (s *stage) readsFrom(old *instance) {
 	s.bar(from(old), writes)
 	s.bar(s.through(0), not(either(from(old), to(old))))
 	terms := s.bar(from(old), s.reads(A, B, C, D, E))
-	read := s.r.operation("s2", readSeats)
+	read := s.r.predecessor.operation("s2", readSeats)
 	s.begin(read, s.gateways[0], func() {})
 	s.wait(5 * ms)
 	old.resume()
 	s.must("A reads the terms", func() bool { return len(terms.kept) >= s.r.Size() })
 	terms.lift()
-	if s.try(func() bool { return read.answered }) && ledger.Code(read.outcome.Answer[0]) != ledger.OK {
-		s.t.Fatal("UNSAFE: a read does not show a sailing that was opened before it")
-	}
+	s.try(func() bool { return read.answered }) // see OneHistory
 }
 
 // E misses a rightful leap of the term. No record is a suspect, so only the leader's letters tell of it.
@@ -340,7 +345,6 @@ func (s *stage) markLost(n group.Node) *instance {
 
 // A booking is left only on A and B, which count as lost. D rejoins, and has read them for
 // the second time when C is found lost too. An operator accepts that, and then D reads C.
-// The acceptance does not fence D, as it has yet to fence a lost record's worker, and as an older program's never does.
 func acceptanceOvertakesARejoin(s *stage) {
 	backup := s.backup(C)
 	s.openOnBareMajority()
@@ -354,11 +358,9 @@ func acceptanceOvertakesARejoin(s *stage) {
 	s.must("A and B store D's term", func() bool { return s.term(D) > s.r.term && s.term(A) == s.term(D) && s.term(B) == s.term(D) })
 	s.bar(from(d), s.reads(A, B))
 	s.bar(from(s.markLost(C)))
-	s.acceptLossWithoutFencing(D)
-	s.try(s.trusted(D))
-	for _, n := range []group.Node{A, B, C, E} {
-		s.start(n)
-	}
+	s.acceptLoss(s.r)
+	s.try(s.r.predecessor.member(D).trusted)
+	s.staff()
 }
 
 // The same, but only A has the booking, and D has searched A's record for memos before the acceptance. So
@@ -383,19 +385,8 @@ func acceptanceOvertakesASearchForMemos(s *stage) {
 	s.wait(10 * ms)
 	s.bar(from(d), s.reads(A))
 	s.bar(from(s.markLost(C)))
-	s.acceptLossWithoutFencing(D)
+	s.acceptLoss(s.r)
 	late.drop()
-	s.try(s.trusted(D))
-	for _, n := range []group.Node{A, B, C, E} {
-		s.start(n)
-	}
-}
-
-func (s *stage) acceptLossWithoutFencing(n group.Node) {
-	s.withProvisioner(func(p provision.Provisioner) {
-		p.Inspect(s.r.Group, func(inv provision.Inventory) {
-			inv.Records = slices.Delete(inv.Records, int(n)-1, int(n))
-			p.AcceptLoss(inv, func(error) {})
-		})
-	})
+	s.try(s.r.predecessor.member(D).trusted)
+	s.staff()
 }

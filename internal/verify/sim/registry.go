@@ -1,6 +1,9 @@
 package sim
 
 import (
+	"context"
+	"time"
+
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
@@ -13,8 +16,14 @@ const catalogFails = "the catalog is down when a rejoin asks it"
 func (w *world) registryOf(p *process) func(done func([]group.Group, error)) {
 	if w.catalog != nil {
 		c := w.newCatalogClient(p)
+		c.own = w.startCourier(p.name+"'s", p.host)
 		return func(done func([]group.Group, error)) {
-			c.call(c.Refresh, func(err error) { done(c.Known(catalog.Live), err) })
+			var entries []catalog.Entry
+			read := func(ctx context.Context) (err error) {
+				entries, err = c.Confirmed(ctx)
+				return err
+			}
+			c.call(read, func(err error) { done(catalog.Groups(entries, catalog.Live), err) })
 		}
 	}
 	return func(done func([]group.Group, error)) {
@@ -26,7 +35,7 @@ func (w *world) registryOf(p *process) func(done func([]group.Group, error)) {
 		var read func()
 		read = func() {
 			switch live := w.liveGroups(); {
-			case w.now >= w.catalogDown:
+			case w.now >= w.catalogDown && p != w.cutFromCatalog:
 				w.after(w.plan.mailDelay, func() { p.post(func() { done(live, nil) }) })
 			case w.now >= deadline:
 				p.post(func() { done(nil, errTimeout) })
@@ -46,4 +55,13 @@ func (w *world) liveGroups() (live []group.Group) {
 		}
 	}
 	return live
+}
+
+// relist has each keeper learn within a second which routes are live.
+func (w *world) relist() {
+	for _, p := range w.keepers {
+		if p.relist != nil {
+			w.after(w.span(ms, time.Second), func() { p.post(p.relist) })
+		}
+	}
 }

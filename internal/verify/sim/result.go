@@ -25,6 +25,7 @@ const (
 	FinalElection   Check = "final election"     // no term that has been won could be won again
 	ConfirmedLeader Check = "confirmed leader"   // no read is answered by a leader that was deposed before it
 	OneList         Check = "one list of routes" // all clients of the catalog agree, and none misses a route that exists
+	OneHistory      Check = "one history"        // no group answers or rejoins once its successor is live
 	WholeRecord     Check = "whole record"       // a record can always be recovered, snapshot included
 	LoggedTime      Check = "logged time"        // it follows real time while most clocks do
 )

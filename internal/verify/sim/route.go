@@ -23,6 +23,9 @@ type route struct {
 	ruined bool
 	// ended says that an operator has accepted its loss, so that the registry no longer lists it.
 	ended bool
+	// predecessor is the group that it was until its last succession. Such a one has succeeded set.
+	predecessor *route
+	succeeded   bool
 	// misled says that its leader has taken the time from wrong clocks alone.
 	misled bool
 	// acceptedAt is when an operator last accepted its loss, or 0.

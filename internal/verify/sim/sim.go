@@ -16,7 +16,7 @@
 // fourth act, in which a minority's faults stay (linger.go). Either act with faults may have
 // slow parts too (slow.go). Some runs then jolt a busy cluster whose mail and processor time
 // are limited (capacity.go). Last, an operator rescues the routes that were ruined
-// (aftermath.go). Checks watch
+// (aftermath.go, succession.go). Checks watch
 // throughout: the disks and the mail (watch.go, promises.go), the nodes and the clients
 // against a model (oracle.go), and at the end the clients' history alone
 // (linearizable.go).
@@ -51,8 +51,10 @@ type Options struct {
 	// NodeClocks gives each node number a clock, and tells no worker its machine, as on Lambda.
 	// No route is then excused for having heard too few.
 	NodeClocks bool
-	// Leaps has each keeper say that the cluster was restored as it started, so that the indexes leap.
+	// Leaps has each keeper raise the routes' floors as it starts, as a restore would, so that the indexes leap.
 	Leaps bool
+	// Successions has an operator accept losses by mistake, in the storm: see acceptByMistake.
+	Successions bool
 	// Zones deals the launchers and the shards over so many zones, and tells the keepers.
 	Zones int
 	// Wary has the workers of every seed notice their long pauses, as real ones do.
@@ -72,18 +74,19 @@ type world struct {
 	over     chan struct{} // closed at the end, for the tasks that still wait
 	messages int           // that workers have sent
 
-	stormy     bool
-	cuts       []*cut
-	mailCuts   []*cut // that only letters meet
-	launchCuts []*cut // that only calls to launchers meet
-	blocks     []*block
-	hindrances []*hindrance
-	nemesis    *nemesis                  // nil if the run has a storm instead
-	nodeClocks [group.MaxNodes + 1]clock // see Options.NodeClocks
-	leaps      bool                      // see Options.Leaps
-	zones      int                       // see Options
-	rebooted   bool                      // a machine of the workers has
-	strictTime bool                      // a route is not excused for having heard only wrong clocks
+	stormy      bool
+	cuts        []*cut
+	mailCuts    []*cut // that only letters meet
+	launchCuts  []*cut // that only calls to launchers meet
+	blocks      []*block
+	hindrances  []*hindrance
+	nemesis     *nemesis                  // nil if the run has a storm instead
+	nodeClocks  [group.MaxNodes + 1]clock // see Options.NodeClocks
+	leaps       bool                      // see Options.Leaps
+	successions bool                      // see Options
+	zones       int                       // see Options
+	rebooted    bool                      // a machine of the workers has
+	strictTime  bool                      // a route is not excused for having heard only wrong clocks
 
 	hosts     []*host
 	shards    []*shard
@@ -100,17 +103,18 @@ type world struct {
 
 	capacity
 
-	restores    []uint64 // the times that keepers have been told
+	floors      []uint64 // that groups have been given
 	pastGivenUp bool     // by an operator: see aftermath.go
 
-	routes      []*route
-	catalog     *directory         // nil if the keepers are handed the routes
-	catalogDown time.Duration      // until when its stand-in is: see registryOf
-	members     map[string]*member // by partition
-	byID        map[group.ID]*route
-	needs       map[state.Root][][]byte // the keys of each snapshot
-	pieces      map[string][]byte       // every piece that was ever stored
-	ticket      int64                   // orders the clients' calls and answers
+	routes         []*route
+	catalog        *directory         // nil if the keepers are handed the routes
+	catalogDown    time.Duration      // until when its stand-in is: see registryOf
+	cutFromCatalog *process           // a keeper for which that stays down
+	members        map[string]*member // by partition
+	byID           map[group.ID]*route
+	needs          map[state.Root][][]byte // the keys of each snapshot
+	pieces         map[string][]byte       // every piece that was ever stored
+	ticket         int64                   // orders the clients' calls and answers
 }
 
 // A director plays a story: a schedule that chance would seldom find.
@@ -133,9 +137,10 @@ func Run(seed uint64, opt Options) Result {
 	if p.nodeClocks = opt.NodeClocks; !p.nodeClocks {
 		p.machines = [...]int{0, 0, 0, 5, 3, 2, 1}[seed%7]
 	}
+	p.catalog = p.catalog && !opt.Leaps && !opt.Successions
 	p.wary = opt.Wary || seed%4 == 3
 	w := newWorld(d, p, opt)
-	w.leaps, w.zones = opt.Leaps, opt.Zones
+	w.leaps, w.successions, w.zones = opt.Leaps, opt.Successions, opt.Zones
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
 	for i := range w.keepers {
 		w.startKeeper(i, w.newHost("keeper%d", i+1))
@@ -210,6 +215,11 @@ func (w *world) weather() {
 			w.follower(w.routes[0], 1)
 		}
 	}
+	if w.successions {
+		for range 3 {
+			w.after(w.upto(w.plan.stormy), w.acceptByMistake)
+		}
+	}
 	if w.chance(slowShare) {
 		w.slowSomeParts(pick(w.dice, w.groups()...))
 	}
@@ -226,6 +236,7 @@ func (w *world) weather() {
 func (w *world) recover() {
 	w.heal()
 	w.recoverCatalog()
+	w.awaitSuccessions()
 	if len(w.viable()) < len(w.routes) {
 		w.runFor(recovery, nil) // for a ruined route to show what it will do
 	}

@@ -112,15 +112,25 @@ func TestStory(t *testing.T) {
 		{"forgotten leader's very term", forgottenLeadersVeryTerm},
 		{"leader from between two acceptances", leaderFromBetweenTwoAcceptances},
 		{"old disk of a higher era", oldDiskOfAHigherEra},
-		{"forgotten leader reads the era", forgottenLeaderReadsTheEra},
+		{"route comes near a forgotten leader's term", routeComesNearAForgottenLeadersTerm},
 		{"survivors hear a forgotten leader", survivorsHearAForgottenLeader},
 		{"records without the era", recordsWithoutTheEra},
 		{"only records name the era", onlyRecordsNameTheEra},
-		{"acceptance begins no era", acceptanceBeginsNoEra},
-		{"acceptance begins no era before a read", acceptanceBeginsNoEraBeforeARead},
+		{"old acceptance has yet to leap", oldAcceptanceHasYetToLeap},
 		{"follower misses a leap", followerMissesALeap},
 		{"acceptance overtakes a rejoin", acceptanceOvertakesARejoin},
 		{"acceptance overtakes a search for memos", acceptanceOvertakesASearchForMemos},
+
+		{"real disks return after an acceptance", realDisksReturnAfterAnAcceptance},
+		{"predecessor is asked for a write", predecessorIsAskedForAWrite},
+		{"predecessor is asked for a read", predecessorIsAskedForARead},
+		{"write is saved while the records are closed", writeIsSavedWhileTheRecordsAreClosed},
+		{"copy held up until a loss", copyHeldUpUntilALoss},
+		{"source goes before it is copied", sourceGoesBeforeItIsCopied},
+		{"each record has lost another table", eachRecordHasLostAnotherTable},
+		{"registry's answer outlives its claim", registrysAnswerOutlivesItsClaim},
+		{"registry's answer outlives its worker", registrysAnswerOutlivesItsWorker},
+		{"catalog is down", catalogIsDown},
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			t.Parallel()

@@ -65,6 +65,10 @@ func (w *world) written(c *call) {
 			m.head = head
 		}
 	}
+	if m.route.succeeded {
+		w.checkPredecessor(m)
+		return
+	}
 	w.recovered(m, c.batch)
 	if w.pastGivenUp {
 		return

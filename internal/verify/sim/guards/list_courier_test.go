@@ -99,14 +99,4 @@ var courierGuards = []guard{
 		test:    test{"internal/verify/sim", "TestAGatewayThatKnowsOfALostWriteNeedsNoCall"},
 		symptom: `UNSAFE: the route goes on`,
 	},
-	{
-		name:    "undone-deletion-starts-reminders-again",
-		test:    test{"internal/courier", "TestAGroupWhoseDeletionIsUndoneIsRemindedAgain"},
-		symptom: `reminded \[\]`,
-	},
-	{
-		name:    "group-that-first-answers-after-its-deletion-is-reminded",
-		test:    test{"internal/courier", "TestAGroupThatFirstAnswersAfterItsDeletionIsUndoneIsReminded"},
-		symptom: `reminded \[\]`,
-	},
 }

@@ -101,11 +101,6 @@ var nodeGuards = []guard{
 		story: "two wrong machines and a gateway on one",
 	},
 	{
-		name:    "index-leaps-after-restore",
-		test:    test{"internal/verify/sim", "TestSeedsWhoseIndexesLeap"},
-		symptom: `no index has leapt`,
-	},
-	{
 		name:    "idle-group-logs-time-that-runs-on",
 		test:    test{"internal/verify/sim", "TestHoldsEndAfterLoggedTimeHasBeenDraggedAhead"},
 		symptom: `a hold for \w+ is held, .* after its time`,
@@ -192,19 +187,6 @@ var nodeGuards = []guard{
 		name:    "leader-that-misses-its-majority-reads-terms",
 		test:    test{"internal/verify/sim", "TestALeaderThatHearsNoPeerSoonStoresARejoinsTerm"},
 		symptom: `the rejoins still wait for A`,
-	},
-	{
-		name:  "leap-of-term-is-not-taken-from-letter",
-		story: "acceptance begins no era",
-	},
-	{
-		name:    "letter-from-another-era-is-dropped",
-		test:    test{"internal/verify/sim", "TestAnOldDiskBringsARouteNearAPausedLeadersTerm"},
-		symptom: `a saved write has given way to the old leader's entries`,
-	},
-	{
-		name:  "era-is-stored-before-it-is-named",
-		story: "forgotten leader reads the era",
 	},
 	{
 		name:    "record-names-table-that-its-node-missed",

@@ -17,23 +17,80 @@ var provisionGuards = []guard{
 		symptom: `\d+ records are intact, and \d+ unreachable`,
 	},
 	{
-		name:    "acceptance-changes-few-records-at-once",
-		test:    test{"internal/keeper/provision", "TestTheLossOfManyLongLogsIsAccepted"},
-		symptom: `node \d: EOF`,
-	},
-	{
-		name:    "acceptance-makes-no-majority-of-records-that-lack-best-log",
-		test:    test{"internal/verify/sim", "TestLogsThatAreLostJustAfterAnAcceptanceAreNotGivenUpInSilence"},
-		symptom: `UNSAFE: kept promise: .* is trusted, and lacks`,
-	},
-	{
 		name:    "accepted-loss-takes-no-memo-from-before-earlier-one",
 		test:    test{"internal/keeper/provision", "TestAnAcceptedLossKeepsWhatMemosHold"},
 		symptom: `has entries of the terms \[1 5\]`,
 	},
 	{
-		name:    "life-is-dated-after-what-other-shards-know-of-last",
-		test:    test{"internal/keeper/server", "TestALifeIsDatedAfterOneWhoseShardsAreAllDown"},
-		symptom: `it is dated \d+, and the one before \d+`,
+		name:    "successor-has-partitions-of-its-own",
+		test:    test{"internal/keeper/provision", "TestRealDisksThatReturnAfterAnAcceptanceAreNotOverwritten"},
+		symptom: `the real records have been overwritten`,
+	},
+	{
+		name:  "ended-groups-records-are-closed",
+		story: "predecessor is asked for a write",
+	},
+	{
+		name:  "closed-record-proves-no-read",
+		story: "predecessor is asked for a read",
+	},
+	{
+		name:  "log-is-chosen-after-closing",
+		code:  []string{"if true { p.choose(s.From, func(c Choice) { p.close(s.Ended, func(error) { done(c) }) }); return }"},
+		story: "write is saved while the records are closed",
+	},
+	{
+		name:    "only-log-that-was-chosen-is-copied",
+		test:    test{"internal/keeper/provision", "TestOnlyTheLogThatWasChosenIsCopied"},
+		symptom: `the new records may differ`,
+	},
+	{
+		name:  "only-disks-that-were-inspected-are-provisioned",
+		story: "creation held up until a loss",
+	},
+	{
+		name:  "only-disks-that-were-inspected-are-copied-to",
+		story: "copy held up until a loss",
+	},
+	{
+		name:  "successors-records-have-chosen-log",
+		story: "accepted loss keeps the logs that are left",
+	},
+	{
+		name:  "snapshot-that-is-still-on-disks-is-not-given-up",
+		story: "snapshot is misread for one start",
+	},
+	{
+		name:    "log-whose-snapshot-is-gone-is-not-offered",
+		test:    test{"internal/verify/sim", "TestStory/snapshot is gone for good"},
+		symptom: `are offered as logs`,
+	},
+	{
+		name:    "intact-log-is-not-offered-if-table-that-it-needs-is-gone",
+		test:    test{"internal/verify/sim", "TestAnIntactLogWhoseTableIsGoneIsNotOffered"},
+		symptom: `the log of node . is offered`,
+	},
+	{
+		name:    "accepted-loss-draws-on-memos",
+		test:    test{"internal/keeper/provision", "TestAnAcceptedLossKeepsWhatMemosHold"},
+		symptom: `has entries of the terms`,
+	},
+	{
+		name:    "inspection-reads-few-records-whole-at-once",
+		test:    test{"internal/keeper/provision", "TestTheLossOfManyLongLogsIsAccepted"},
+		symptom: `records are unreachable`,
+	},
+	{
+		name:    "acceptance-reads-few-records-at-once",
+		test:    test{"internal/keeper/provision", "TestTheLossOfManyLongLogsIsAccepted"},
+		symptom: `no log is chosen`,
+	},
+	{
+		name:  "index-leaps-to-floor-of-its-entry",
+		story: "gap's acceptance is cut short",
+	},
+	{
+		name:  "dated-term-still-makes-index-leap",
+		story: "old acceptance has yet to leap",
 	},
 }

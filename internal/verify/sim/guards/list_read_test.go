@@ -73,12 +73,4 @@ var readGuards = []guard{
 		name:  "read-shows-retirement-only-once-it-is-committed",
 		story: "read sees a retirement that is never committed",
 	},
-	{
-		name:  "record-that-is-leap-behind-proves-no-read",
-		story: "acceptance begins no era before a read",
-	},
-	{
-		name:  "record-of-another-era-proves-no-read",
-		story: "old disk and a forgotten leader's read",
-	},
 }

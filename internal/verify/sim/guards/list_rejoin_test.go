@@ -51,10 +51,6 @@ var rejoinGuards = []guard{
 		symptom: `the rest cannot take the writes that a worker remembered`,
 	},
 	{
-		name:  "lost-record-does-not-keep-its-era",
-		story: "old disk of a higher era",
-	},
-	{
 		name:    "log-of-lost-witness-is-not-taken",
 		test:    test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
 		symptom: `has entry \d+ of term \d+, and the group had`,
@@ -63,10 +59,6 @@ var rejoinGuards = []guard{
 		name:    "lost-record-does-not-keep-its-own-log",
 		test:    test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
 		symptom: `has entry \d+ of term \d+, and the group had`,
-	},
-	{
-		name:  "rejoin-that-acceptance-overtakes-starts-again",
-		story: "acceptance overtakes a search for memos",
 	},
 	{
 		name:    "closed-record-shows-every-term",
@@ -85,5 +77,32 @@ var rejoinGuards = []guard{
 	{
 		name:  "suspects-witness-only-in-unchanged-epochs",
 		story: "three rollbacks in turn",
+	},
+	{
+		name:    "lost-record-does-not-keep-its-era",
+		test:    test{"internal/keeper/provision", "TestADiskFromBeforeAnAcceptedLossUndoesNothing"},
+		symptom: `in era`,
+	},
+	{
+		name:  "rejoin-asks-registry",
+		story: "real disks return after an acceptance",
+	},
+	{
+		name:  "registrys-answer-counts-only-for-earlier-question",
+		story: "registry's answer outlives its claim",
+	},
+	{
+		name:  "registrys-answer-counts-only-for-its-own-worker",
+		story: "registry's answer outlives its worker",
+	},
+	{
+		name:    "registry-is-read-after-query-has-come",
+		test:    test{"internal/keeper", "TestAQueryIsAnsweredOnlyByAReadThatBeganAfterIt"},
+		symptom: `is answered as live`,
+	},
+	{
+		name:    "registry-is-asked-through-any-keeper",
+		test:    test{"internal/verify/sim", "TestAnyKeeperAnswersForTheRegistry"},
+		symptom: `has no answer`,
 	},
 }

@@ -67,7 +67,7 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "accepted-loss-is-dated-after-events-before-it",
-		test:    test{"internal/keeper/provision", "TestAClockThatIsBehindGivesNoIndexOutAgain"},
+		test:    test{"internal/proto/state", "TestNoClockGivesAnIndexAgainOrOneThatIsTooLarge"},
 		symptom: `goes on from index \d+, and \d+ has been given out`,
 	},
 	{

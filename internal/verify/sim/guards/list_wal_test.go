@@ -121,10 +121,6 @@ var walGuards = []guard{
 		symptom: `it is misjudged`,
 	},
 	{
-		name:  "intact-record-takes-acceptances-term-with-its-era",
-		story: "gap's acceptance is cut short",
-	},
-	{
 		name:  "worker-remembers-until-record-is-stored-as-lost",
 		story: "shards restart again before the mark",
 	},
