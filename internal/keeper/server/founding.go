@@ -39,14 +39,8 @@ func Found(ctx context.Context, shards catalog.Shards, courier catalog.Courier, 
 	if used := shardsOf(groups); len(used) > 0 && used[len(used)-1] >= shards.Count() {
 		return nil, fmt.Errorf("a route has a record on store-%d, and this cluster has only %d shards", used[len(used)-1], shards.Count())
 	}
-	inventories, err := provision.Inspect(ctx, shards, catalog.Groups(origin.Entries, catalog.Live)...)
-	if err != nil {
+	if stopped, err = findStopped(ctx, shards, origin.Entries); err != nil {
 		return nil, err
-	}
-	for _, inv := range inventories {
-		if inv.Stopped() {
-			stopped = append(stopped, inv.Group.Name)
-		}
 	}
 	earlier := []uint64{f.After, origin.Time()}
 	for _, e := range origin.Entries {
@@ -60,6 +54,22 @@ func Found(ctx context.Context, shards catalog.Shards, courier catalog.Courier, 
 		return nil, fmt.Errorf("read how far the routes' indexes have come: %w", err)
 	}
 	return stopped, open(ctx, c, shards, origin, state.Floor(state.Date(time.Now().UnixMilli(), append(earlier, latest)...)))
+}
+
+// findStopped names the routes that have run, and lost most of their records.
+func findStopped(ctx context.Context, shards catalog.Shards, entries []catalog.Entry) (stopped []string, _ error) {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e catalog.Entry) bool { return e.Stage > catalog.Live })
+	inventories, err := provision.Inspect(ctx, shards, catalog.Groups(entries, catalog.Pending, catalog.Live)...)
+	for i, inv := range inventories {
+		e := entries[i]
+		if e.Source != nil {
+			inv.Source = *e.Source
+		}
+		if inv.Stopped() && (e.Stage == catalog.Live || inv.Used()) { // the copies may not have heard that it went live
+			stopped = append(stopped, e.Name)
+		}
+	}
+	return stopped, err
 }
 
 // open opens the catalog, and has the copies show that. The catalog's keeper brings them to the shards that miss this.

@@ -63,6 +63,23 @@ func TestAFoundingReportsTheRoutesThatHaveStopped(t *testing.T) {
 	}
 }
 
+// The route served before the copies had heard that it was live, and then most of its disks were lost.
+func TestAGroupThatHasRunIsNotBornAgainFromALaggingCopy(t *testing.T) {
+	b := newBirth(t)
+	g, err := b.provision()
+	b.check(err)
+	b.save(g, 2, "sale", 1, 2, 5)
+	for _, shard := range g.Shards[:4] {
+		b.disks.shards.(memstore.Shards)[shard].Store(memstore.New())
+	}
+	next, stopped := b.refound()
+	_, err = next.provision()
+	b.check(err)
+	if len(stopped) != 1 || !b.inspect(g).Stopped() {
+		t.Errorf("its loss is covered up: %v have stopped", stopped)
+	}
+}
+
 // The clock is a year behind each event.
 func TestAFoundingIsDatedAfterEarlierEvents(t *testing.T) {
 	ahead := uint64(time.Now().AddDate(1, 0, 0).UnixMilli())
