@@ -49,16 +49,16 @@ func (d shardDisks) Initialize(ctx context.Context, groups ...provision.Inventor
 	}
 	failed := catalog.SaveOn(ctx, d.shards, snapshot, shardsOf(created))
 	for i, inv := range groups {
-		errs[i] = cmp.Or(errs[i], checkCopied(inv.Group, failed))
+		errs[i] = cmp.Or(errs[i], checkCopied(inv.Group, failed, inv.Group.Quorum()))
 	}
 	return errs, nil
 }
 
-// checkCopied returns an error if the copies on most of a group's shards are among those that failed.
-func checkCopied(g group.Group, failed map[int]error) error {
+// checkCopied returns an error unless the copies on so many of a group's shards have been saved.
+func checkCopied(g group.Group, failed map[int]error, needed int) error {
 	lacking := slices.DeleteFunc(slices.Clone(g.Shards), func(shard int) bool { return failed[shard] == nil })
 	//guard:entry-reaches-copies-before-it-is-staffed true
-	if len(lacking) < g.Quorum() {
+	if g.Size()-len(lacking) >= needed {
 		return nil
 	}
 	return fmt.Errorf("save the list of routes on store-%d: %w", lacking[0], failed[lacking[0]])

@@ -43,18 +43,25 @@ func StepSuccessions(ctx context.Context, c *catalog.Client, shards store.Shards
 	if err != nil {
 		return err
 	}
+	entries := slices.DeleteFunc(entriesOf(snapshot.Entries, successors), func(e catalog.Entry) bool { return !e.Succeeding() })
+
+	// Each shard's copy hears of a step before that shard's records do. A catalog that is founded from the same disks, or from
+	// a backup of them, then takes no closed group for live, and chooses no second log for a successor that has begun with one.
+	//guard:copies-hear-of-each-step-of-succession-first shardsOf(catalog.WithRecords(entries)) => nil
+	failed := catalog.SaveOn(ctx, seen, snapshot, shardsOf(catalog.WithRecords(entries)))
 	var closing []catalog.Entry
 	var copying []group.Group
-	for _, e := range entriesOf(snapshot.Entries, successors) {
-		switch {
-		case !e.Succeeding():
+	for _, e := range entries {
+		switch lacking := checkCopied(e.Group, failed, e.Size()); {
+		case lacking != nil:
+			err = fmt.Errorf("%s: %w", e.Name, lacking)
 		case e.Source == nil:
 			closing = append(closing, e)
 		default:
 			copying = append(copying, e.Group)
 		}
 	}
-	err = chooseSources(ctx, c, seen, snapshot, closing)
+	err = errors.Join(err, chooseSources(ctx, c, seen, closing))
 	if len(copying) == 0 {
 		return err
 	}
@@ -63,21 +70,11 @@ func StepSuccessions(ctx context.Context, c *catalog.Client, shards store.Shards
 }
 
 // chooseSources closes the records of the groups that some of a snapshot's entries have ended, and has the catalog store the best logs.
-//
-// The copies hear of the end first. A catalog that is founded from them, or from a backup
-// of the same disks, then goes on with the succession, and takes no closed group for live.
-func chooseSources(ctx context.Context, c *catalog.Client, shards store.Shards, snapshot catalog.Snapshot, entries []catalog.Entry) (failure error) {
-	//guard:copies-hear-of-end-before-closing shardsOf(catalog.WithRecords(entries)) => nil
-	failed := catalog.SaveOn(ctx, shards, snapshot, shardsOf(catalog.WithRecords(entries)))
-	var successors []group.Group
+func chooseSources(ctx context.Context, c *catalog.Client, shards store.Shards, entries []catalog.Entry) error {
 	var successions []provision.Succession
 	for _, e := range entries {
-		if err := checkCopied(e.Ended(), failed); err != nil {
-			failure = fmt.Errorf("%s: %w", e.Name, err)
-			continue
-		}
 		from, _ := e.Predecessor(e.From)
-		successors, successions = append(successors, e.Group), append(successions, provision.Succession{Ended: e.Ended(), From: from.Group})
+		successions = append(successions, provision.Succession{Ended: e.Ended(), From: from.Group})
 	}
 	choices, err := provision.Choose(ctx, shards, successions...)
 	if err != nil {
@@ -87,13 +84,13 @@ func chooseSources(ctx context.Context, c *catalog.Client, shards store.Shards, 
 	var writes sync.WaitGroup
 	for i, choice := range choices {
 		if choice.Err != nil {
-			errs[i] = fmt.Errorf("%s: %w", successors[i].Name, choice.Err)
+			errs[i] = fmt.Errorf("%s: %w", entries[i].Name, choice.Err)
 			continue
 		}
-		writes.Go(func() { errs[i] = c.Choose(ctx, successors[i], choice.Source) })
+		writes.Go(func() { errs[i] = c.Choose(ctx, entries[i].Group, choice.Source) })
 	}
 	writes.Wait()
-	return cmp.Or(failure, cmp.Or(errs...))
+	return cmp.Or(errs...)
 }
 
 // succeed takes a step in the successions that are due, and that no other of the keeper's jobs has in hand.

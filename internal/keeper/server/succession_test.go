@@ -164,6 +164,24 @@ func TestARestoreAnywhereInASuccessionLeavesARouteThatServes(t *testing.T) {
 	})
 }
 
+// The three disks that had the second entry come back without it, so the new cluster may have to choose another log.
+func TestARestoreAnywhereInASuccessionGivesNoIDTwoLogs(t *testing.T) {
+	t.Parallel()
+	atEachCall(t, func(l *lateKeeper) func() {
+		l.listing.stop()
+		l.swap(l.swap(nil))
+		for _, shard := range l.g.Shards[2:] {
+			l.shards[shard].Store(memstore.New())
+		}
+		restored, _ := l.refound()
+		return func() {
+			l.check(restored.client.Succeed(l.Context(), restored.entry("route").Group, 0))
+			next := restored.finish()
+			l.expectLog(next.Group, next.Source.Last)
+		}
+	})
+}
+
 func TestARouteThatIsDeletedAnywhereInASuccessionLeavesNothing(t *testing.T) {
 	t.Parallel()
 	atEachCall(t, func(l *lateKeeper) func() {

@@ -121,7 +121,7 @@ var catalogGuards = []guard{
 		symptom: `live is true`,
 	},
 	{
-		name:    "copies-hear-of-end-before-closing",
+		name:    "copies-hear-of-each-step-of-succession-first",
 		test:    test{"internal/keeper/server", "TestARestoreAnywhereInASuccessionLeavesARouteThatServes"},
 		symptom: `the restored route has`,
 	},
