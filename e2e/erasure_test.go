@@ -77,7 +77,11 @@ func TestACustomersDetailsAreErasedAfterARetirement(t *testing.T) {
 		t.Fatal("a retired sailing takes a hold")
 	}
 	eventually(t, "a refused call's details leave new backups", func() bool { return len(c.foundInNewBackup(refused)) == 0 })
+	eventually(t, "the details leave the shards' files", func() bool { return len(foundIn(t, c.Dir, early, late, refused)) == 0 })
 	if len(c.foundInNewBackup(kept)) == 0 {
 		t.Error("the other sailing's details are gone too")
 	}
+
+	check(t, c.admin("DELETE", "/v1/routes/route-1", nil, nil))
+	eventually(t, "a deleted route's details leave the files", func() bool { return len(foundIn(t, c.Dir, kept)) == 0 })
 }
