@@ -63,7 +63,7 @@ cluster is down, so its step is taken by the catalog's keeper, when that starts 
 acceptance that was cut short. In between, the catalog may say 404 of a route that exists. What must not happen is that the name is created
 anew, so a creation still reads the copies first, and tells the catalog which numbers are taken.
 
-**An accepted loss keeps the ID.** We had hoped that a new one would make old disks harmless, and the notes of accepted losses needless. It does not.
+**An accepted loss kept the ID,** until [the catalog was made to only advance](catalog-only-advances.md). We had hoped that a new one would make old disks harmless, and the notes of accepted losses needless. It does not.
 Old disks bring the old catalog back with them, and it names the old IDs. Surviving records would also have to be copied whole to new partitions, by a
 job that outlives crashes, and no route's loss could be accepted while the catalog was down. Whether a disk is old is a question about the disk.
 

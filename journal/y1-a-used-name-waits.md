@@ -1,6 +1,6 @@
 # Y1. A name that had been used before was not created while most of its earlier route's shards were down
 
-**Fixed** if any shard that answers was told of the deletion. **Open** if none was. It came with the fix for [U8](u8-names-at-version-1.md).
+**Fixed.** It came with the fix for [U8](u8-names-at-version-1.md).
 
 **Showed.** In a test with eight shards in memory. A route was deleted and erased, and three of its five shards went down. A new name was created on the five that were left, and the old one was not.
 [deploy.md](../docs/deploy.md) promises that a new route waits for a shard only if there are too few others.
@@ -21,3 +21,5 @@ An older eraser leaves no date, so that wait is of no use. But its work shows on
 
 **Test.** `server.TestAUsedNameIsCreatedWhileItsOldShardsAreDown`, `server.TestALifeIsDatedAfterOneWhoseShardsAreAllDown`, `e2e.TestARouteIsMadeAgainWhileItsOldShardIsDown`, and a guard.
 `server.TestANameThatAnOlderProgramDeletedIsCreatedWhileItsOldShardsAreDown` is expected to fail.
+
+**Closed** by [a catalog that only advances](catalog-only-advances.md). The eraser gives the date to the catalog, so the next life reads it from the entry. For a deletion that `cb00b65` stored, it reads those old records that answer, and waits for none. See `server.TestANameThatAnOlderProgramDeletedIsCreatedWhileItsOldShardsAreDown`.

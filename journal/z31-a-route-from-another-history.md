@@ -1,6 +1,6 @@
 # Z31. A disk from a history that was given up brings back a route that has no records
 
-**Open.** It takes a route that was created only in that history, under a name and a number that the list does not have, and the disk being there when a keeper takes over the catalog. A keeper's memory can do the same.
+**Fixed.** It takes a route that was created only in that history, under a name and a number that the list does not have, and the disk being there when a keeper takes over the catalog. A keeper's memory can do the same.
 
 **Showed.** In a test of the catalog. The route is listed again. It has at most a minority of its records, so it waits for its disks, and `/readyz` fails. No other route is touched. `mayfly delete` ends it for good.
 
@@ -18,3 +18,5 @@
 A mark that names its leap, and is heeded only in the catalog's own answers, would tell the histories apart, but not which is wanted. It is a new format, which older programs would copy and reinstate, and clients would have to drop entries that they have already taken.
 
 **Test.** `catalog.TestADiskFromAHistoryThatWasGivenUpAddsNoGroup` is expected to fail.
+
+**Closed** by [a catalog that only advances](catalog-only-advances.md). Nothing is written back from a copy, and a client drops what it took from one when the catalog answers. The two tests now have different scenes: a disk counts at a founding, and not afterwards. See `catalog.TestADiskFromAHistoryThatWasGivenUpChangesNoGroup` and `catalog.TestARouteThatOnlyOneDiskListsKeepsItsName`.

@@ -1,6 +1,6 @@
 # Z45. A deletion that the catalog has lost can still erase its route, if the route's own shards never restarted
 
-**Open.** It takes a route that is mostly on other shards than the catalog, and a deletion that has not been answered, and that no copy has yet. The eraser is held up between its last look at the clock
+**Fixed.** It takes a route that is mostly on other shards than the catalog, and a deletion that has not been answered, and that no copy has yet. The eraser is held up between its last look at the clock
 and the arrival of its bids. Meanwhile the catalog's disks go back, and their loss is accepted.
 
 **Showed.** In a test of the eraser. The route is listed, and its records are erased, with whatever it has taken since. It refuses to serve. An operator did ask for that deletion, and was never told that it had failed.
@@ -15,3 +15,5 @@ and the arrival of its bids. Meanwhile the catalog's disks go back, and their lo
 - Have the acceptance claim every route's records, and the eraser bid by comparison. That is a new call for every store, which older shards lack, and it replaces the workers of routes that lost nothing.
 
 **Test.** `server.TestABidThatIsHeldUpSparesAGroupWhoseShardsRanOn` is expected to fail.
+
+**Closed** by [a catalog that only advances](catalog-only-advances.md). A catalog no longer forgets a deletion. It goes back only in a new cluster, all of whose shards have new boots, and the eraser's bids name the old ones. `server.TestAnEraserThatIsHeldUpSparesAGroupThatOutlivesItsCatalog` holds the eraser up before each of its calls.

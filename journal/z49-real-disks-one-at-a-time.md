@@ -1,6 +1,6 @@
 # Z49. After a loss was accepted by mistake, real disks that return one at a time leave their ledger orphaned
 
-**Open.** It takes an acceptance while no volume was mounted, routes that were then made anew, and volumes that are put back in turn while the cluster serves.
+**Fixed.** It takes an acceptance while no volume was mounted, routes that were then made anew, and volumes that are put back in turn while the cluster serves.
 
 **Showed.** As in [Z33](z33-a-remembered-namesake.md), but the volumes were mounted six seconds apart. After the fifth there was no loss to accept, the route was the empty one, and nothing named the real records.
 
@@ -17,3 +17,5 @@
 The runbook now says to stop every `up` before the real disks are put back.
 
 **Test.** `catalog.TestRealDisksThatReturnOneAtATimeKeepTheirGroupListed` is expected to fail.
+
+**Closed** by [a catalog that only advances](catalog-only-advances.md). A route's loss now makes a new group, and the real records stay listed as its predecessor's. The catalog's loss makes a new cluster, which refuses the real disks unchanged. See `server.TestALossThatWasAcceptedByMistakeIsUndone`.
