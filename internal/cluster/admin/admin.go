@@ -101,8 +101,7 @@ func (s *Server) Handler(security auth.Security) http.Handler {
 	api.HandleFunc("POST /v1/routes/{route}/accept-divergence", s.acceptDivergence)
 	api.HandleFunc("GET /v1/state-machines", s.getStateMachines)
 	api.HandleFunc("POST /v1/state-machines/upgrade", s.postUpgrade)
-	api.HandleFunc("GET /v1/losses", s.getLosses)
-	api.HandleFunc("POST /v1/losses/accept", s.acceptLosses)
+	s.addLossCalls(api)
 	api.Handle("POST "+InitPath, Init(refuseInit))
 	api.HandleFunc("GET "+OutagePath, s.getOutage)
 	api.HandleFunc("POST "+SafetyPath, s.postSafety)
@@ -201,9 +200,10 @@ func withProblems(mux *http.ServeMux) http.HandlerFunc {
 
 // parameters lists the query parameters of the calls that take any.
 var parameters = map[string][]string{
-	"PUT /v1/routes/{route}": {"machine"},
-	"GET " + OutagePath:      {repeatable},
-	"GET /v1/losses":         {repeatable},
+	"PUT /v1/routes/{route}":                          {"machine"},
+	"GET " + OutagePath:                               {repeatable},
+	"GET /v1/predecessors":                            {repeatable},
+	"GET /v1/losses":                                  {repeatable},
 	"GET /v1/processes/{id}/debug/pprof/{profile...}": {"seconds", "debug", "gc"},
 	"GET /v1/live/routes/{route}/sailings":            {"from", "limit"},
 }

@@ -18,6 +18,8 @@ type Routes struct {
 	ShardTroubles []string `json:"shard_troubles,omitempty"`
 	// Avoided lists the slow or failing parts that the cluster is working round.
 	Avoided []keeper.Avoided `json:"avoided,omitempty"`
+	// Predecessors counts those of all routes. GET /v1/predecessors lists them.
+	Predecessors int `json:"predecessors,omitempty"`
 	// Unreachable names the keepers that did not answer. Until others stand in
 	// for them, the nodes of their routes are shown as absent.
 	Unreachable []string `json:"unreachable,omitempty"`

@@ -1,187 +1,261 @@
 package admin
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
+	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
-	"github.com/ferrybook/mayfly/internal/verify/knownissue"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
 
-// tardyShards take a second for each call.
-type tardyShards struct{ memstore.Shards }
-
-func (s tardyShards) Read(shard int, q store.Query, done func(store.Page, error)) {
-	time.AfterFunc(time.Second, func() { s.Shards.Read(shard, q, done) })
+// A wreck is a cluster in memory whose catalog serves, and whose routes have lost every record.
+type wreck struct {
+	*testing.T
+	courier catalog.Courier
+	disks   memstore.Shards
+	list    *catalog.Client
+	routes  []group.Group
 }
 
-func (s tardyShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
-	time.AfterFunc(time.Second, func() { s.Shards.Claim(shard, b, done) })
-}
-
-func (s tardyShards) Write(shard int, c store.Claim, b store.Batch, done func(error)) {
-	time.AfterFunc(time.Second, func() { s.Shards.Write(shard, c, b, done) })
-}
-
-// Bug Y3. Every disk is lost, and each record is claimed by a new worker every ten minutes.
-func TestTheLossOfManyRoutesIsAcceptedOnASlowStore(t *testing.T) {
+func withWreck(t *testing.T, routes int, test func(*wreck)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const routes, lifetime = 2000, 10 * time.Minute
-		shards := memstore.NewShards(5)
-		var entries []catalog.Entry
+		t.Cleanup(func() { time.Sleep(2 * time.Minute) }) // the calls that are under way end
+		w := &wreck{T: t, courier: newFakeCatalog(), disks: memstore.NewShards(5)}
+		w.list = catalog.NewClient(w.courier, catalog.Config{ShardHosts: []string{"a", "b", "c", "d", "e"}})
 		var names []string
-		for n := range group.Number(routes) {
-			g := group.Group{Name: fmt.Sprint("route-", n), ID: group.ID(100 + n), Number: n + 1, Shards: []int{0, 1, 2, 3, 4}, Machine: "m", Version: 1}
-			entries, names = append(entries, catalog.Entry{Group: g, Stage: catalog.Live, Revision: 1}), append(names, g.Name)
+		for n := range routes {
+			names = append(names, fmt.Sprint("route-", n))
 		}
-		if err := catalog.NewCopies(shards).Save(t.Context(), catalog.Snapshot{Catalog: group.Catalog.ID, Entries: entries}); err != nil {
-			t.Fatal(err)
+		w.must(w.list.Create(t.Context(), "", names, 5))
+		w.routes, _ = w.list.List(t.Context())
+		w.must(w.list.Advance(t.Context(), catalog.Live, w.routes...))
+		snapshot, err := w.list.Snapshot(t.Context())
+		w.must(errors.Join(err, catalog.NewCopies(w.disks).Save(t.Context(), snapshot)))
+		w.provide(w.list.Group())
+		test(w)
+	})
+}
+
+func (w *wreck) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+// provide gives a group its records.
+func (w *wreck) provide(g group.Group) {
+	inventories, _ := provision.Inspect(w.Context(), w.disks, g)
+	if errs, err := provision.Create(w.Context(), w.disks, inventories...); err != nil || errs[0] != nil {
+		w.Error(err, errs)
+	}
+}
+
+// accept accepts every loss, beside a keeper, and returns the answer.
+func (w *wreck) accept(shards catalog.Shards) *httptest.ResponseRecorder {
+	go func() {
+		for clock.Sleep(w.Context(), time.Second) {
+			w.list.Refresh(w.Context())
+			for batch := range slices.Chunk(w.list.Known(catalog.Pending), 64) {
+				keeperserver.StepSuccessions(w.Context(), w.list, shards, 0, batch)
+			}
 		}
-		calling, hangUp := context.WithCancel(t.Context())
+	}()
+	s, answer := New(Config{Courier: w.courier, Shards: shards}, topology.New(nil)), httptest.NewRecorder()
+	s.Handler(auth.Security{}).ServeHTTP(answer, httptest.NewRequestWithContext(w.Context(), "POST", "http://localhost/v1/losses/accept", strings.NewReader(`{"all":true}`)))
+	return answer
+}
+
+// goesOn checks that one call lets every route go on.
+func (w *wreck) goesOn(shards catalog.Shards) {
+	began := time.Now()
+	if answer := w.accept(shards); answer.Code != http.StatusOK {
+		w.Errorf("the answer is %d: %s", answer.Code, answer.Body)
+	}
+	w.Log("it took", time.Since(began))
+	w.must(w.list.Refresh(w.Context()))
+	after, _ := provision.Inspect(w.Context(), w.disks, w.list.Known(catalog.Live)...)
+	if n := len(w.routes) - len(slices.DeleteFunc(after, provision.Inventory.Stopped)); n > 0 {
+		w.Errorf("%d routes are still stopped", n)
+	}
+}
+
+// endsNone checks that a call leaves each route its group, and says something.
+func (w *wreck) endsNone(shards catalog.Shards, says string) {
+	answer := w.accept(shards)
+	w.must(w.list.Refresh(w.Context()))
+	if slices.ContainsFunc(w.routes, func(g group.Group) bool { return w.list.Stage(g) != catalog.Live }) {
+		w.Error("a group has ended")
+	}
+	if !strings.Contains(answer.Body.String(), says) {
+		w.Errorf("the answer is %d: %s", answer.Code, answer.Body)
+	}
+}
+
+// claim claims a record as a new worker does, unless it is closed.
+func (w *wreck) claim(g group.Group, n group.Node, raise store.Incarnation) {
+	disk := w.disks[g.Shard(n)].Load()
+	if page, _ := disk.Read(w.Context(), store.Counter(g.Partition(n))); page.Incarnation != store.LastIncarnation {
+		disk.Claim(w.Context(), store.Bid{Partition: g.Partition(n), Incarnation: page.Incarnation + raise, Token: 1})
+	}
+}
+
+// Bug Y3. Each record is claimed by a new worker every ten minutes.
+func TestTheLossOfManyRoutesIsAcceptedOnASlowStore(t *testing.T) {
+	const routes, lifetime = 2000, 10 * time.Minute
+	withWreck(t, routes, func(w *wreck) {
 		go func() {
-			for i := 0; clock.Sleep(calling, lifetime/routes/5); i++ {
-				shard := i / routes % 5
-				disk, partition := shards[shard].Load(), entries[i%routes].Partition(group.Node(shard+1))
-				page, _ := disk.Read(calling, store.Counter(partition))
-				disk.Claim(calling, store.Bid{Partition: partition, Incarnation: page.Incarnation + 1, Token: 1})
+			for i := 0; clock.Sleep(w.Context(), lifetime/routes/5); i++ {
+				w.claim(w.routes[i%routes], group.Node(1+i/routes%5), 1)
 			}
 		}()
-
-		s := New(Config{Courier: newFakeCatalog(), Shards: tardyShards{shards}}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
-		body, _ := json.Marshal(Acceptance{Routes: names})
-		answer, began := httptest.NewRecorder(), time.Now()
-		s.acceptLosses(answer, httptest.NewRequestWithContext(calling, http.MethodPost, "/", bytes.NewReader(body)))
-		if hangUp(); answer.Code != http.StatusOK {
-			t.Errorf("the answer is %d: %s", answer.Code, answer.Body)
-		}
-		t.Log("it took", time.Since(began))
-		after, _ := provision.Inspect(t.Context(), shards, catalog.Groups(entries, catalog.Live)...)
-		if n := len(stopped(after)); n > 0 {
-			t.Errorf("%d routes are still stopped", n)
-		}
-		time.Sleep(2 * time.Minute) // the calls that are under way end
+		w.goesOn(tardyShards{w.disks})
 	})
 }
 
-// outbidShards let only one more group's bids win each time that the records are inspected.
-type outbidShards struct {
-	memstore.Shards
-	mu     sync.Mutex
-	winner string
-}
-
-func (s *outbidShards) Read(shard int, q store.Query, done func(store.Page, error)) {
-	if s.mu.Lock(); q.Last {
-		s.winner = ""
-	}
-	s.mu.Unlock()
-	s.Shards.Read(shard, q, done)
-}
-
-func (s *outbidShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	name, _, _ := strings.Cut(b.Partition, ".")
-	if s.winner = cmp.Or(s.winner, name); name != s.winner {
-		go done(store.Claim{}, store.ErrFenced)
-		return
-	}
-	s.Shards.Claim(shard, b, done)
-}
-
-// Bug Y3. The routes share workers, whose successors outbid most of each try.
+// Bug Y3. Most of each try's bids lose.
 func TestAnAcceptanceGoesOnWhileEachTryGetsARouteThrough(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		shards := &outbidShards{Shards: memstore.NewShards(5)}
-		var groups []group.Group
-		for id := range group.ID(2 * tries) {
-			groups = append(groups, group.Group{Name: fmt.Sprint("route-", id), ID: 100 + id, Shards: []int{0, 1, 2, 3, 4}})
-		}
-		s := New(Config{Courier: new(mockup), Shards: shards}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
-		losses, _ := provision.Inspect(t.Context(), shards, groups...)
-		if err := s.goOn(t.Context(), losses); err != nil {
-			t.Error(err)
-		}
-	})
+	withWreck(t, 10, func(w *wreck) { w.goesOn(&outbidShards{Shards: w.disks}) })
 }
 
-// What is left of bug Y3. The route shares a worker that is replaced again and again, as others' acceptances fence it.
+// Bug Y3. The route shares a worker that is replaced again and again.
 func TestALossIsAcceptedOnASlowStoreWhileItsWorkerIsReplaced(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		shards, g := memstore.NewShards(5), group.Group{Name: "route", ID: 100, Shards: []int{0, 1, 2, 3, 4}}
-		s := New(Config{Courier: new(mockup), Shards: tardyShards{shards}}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
-		calling, hangUp := context.WithCancel(t.Context())
+	withWreck(t, 1, func(w *wreck) {
 		go func() {
-			for n := store.Incarnation(1); clock.Sleep(calling, 2300*time.Millisecond); n++ {
-				for _, node := range g.Nodes() {
-					shards[g.Shard(node)].Load().Claim(calling, store.Bid{Partition: g.Partition(node), Incarnation: 2 * n, Token: 1})
+			for clock.Sleep(w.Context(), 2300*time.Millisecond) {
+				for _, n := range w.routes[0].Nodes() {
+					w.claim(w.routes[0], n, 2)
 				}
 			}
 		}()
-		losses, _ := provision.Inspect(calling, s.Shards, g)
-		knownissue.Expect(t, "Y3", store.ErrFenced.Error(), s.goOn(calling, losses))
-		hangUp()
-		time.Sleep(time.Minute) // the calls that are under way end
+		w.goesOn(tardyShards{w.disks})
 	})
 }
 
-// watchedShards have some disks come back at the first write, and note whether anyone bids for a partition.
-type watchedShards struct {
-	memstore.Shards
-	comeBack  func()
-	partition string
-	claimed   atomic.Bool
-}
-
-func (s *watchedShards) Claim(shard int, b store.Bid, done func(store.Claim, error)) {
-	if b.Partition == s.partition {
-		s.claimed.Store(true)
-	}
-	s.Shards.Claim(shard, b, done)
-}
-
-func (s *watchedShards) Write(shard int, c store.Claim, b store.Batch, done func(error)) {
-	s.comeBack()
-	s.Shards.Write(shard, c, b, done)
-}
-
 // The acceptance of many routes can take minutes, in which the disks of the last may come back.
-func TestTheLastOfManyLossesIsInspectedAgainWhenItsTurnComes(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		var groups []group.Group
-		for id := range group.ID(lossBatch + 1) {
-			groups = append(groups, group.Group{Name: fmt.Sprint("route-", id), ID: 100 + id, Shards: []int{0, 1, 2, 3, 4}})
+func TestDisksThatReturnDuringAnAcceptanceKeepTheirRecords(t *testing.T) {
+	withWreck(t, ordersAtOnce+1, func(w *wreck) {
+		last, list := w.routes[ordersAtOnce], w.courier
+		read := func() (all []store.Item) {
+			for _, n := range last.Nodes() {
+				page, _ := w.disks[last.Shard(n)].Load().Read(w.Context(), store.Query{Partition: last.Partition(n)})
+				all = append(all, page.Items...)
+			}
+			return all
 		}
-		shards := &watchedShards{Shards: memstore.NewShards(5), partition: groups[lossBatch].Partition(1)}
-		s := New(Config{Courier: new(mockup), Shards: shards}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
-		losses, _ := provision.Inspect(t.Context(), shards, groups...)
-		shards.comeBack = sync.OnceFunc(func() { provision.Create(t.Context(), shards.Shards, losses[lossBatch]) })
-		if err := s.goOnInBatches(t.Context(), losses); err != nil || shards.claimed.Load() {
-			t.Errorf("a record that is back has been bid for: %v (%v)", shards.claimed.Load(), err)
+		var returned []store.Item
+		comeBack := sync.OnceFunc(func() {
+			w.provide(last)
+			returned = read()
+		})
+		w.courier = courierFunc(func(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+			if r.Verb == mail.Write {
+				comeBack()
+			}
+			return list.Do(ctx, g, r)
+		})
+		if w.goesOn(w.disks); len(returned) == 0 || fmt.Sprint(read()) != fmt.Sprint(returned) {
+			w.Error("the records that came back have changed")
 		}
-		if after, _ := provision.Inspect(t.Context(), shards, groups...); len(stopped(after)) > 0 {
-			t.Errorf("%d routes are still stopped", len(stopped(after)))
+	})
+}
+
+func TestARouteThatHasItsRecordsKeepsItsGroup(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		w.provide(w.routes[0])
+		w.endsNone(w.disks, `"losses":[]`)
+	})
+}
+
+func TestNoRouteGoesOnWhileTheCatalogIsSilent(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		w.courier = new(mockup)
+		w.endsNone(w.disks, "unavailable")
+	})
+}
+
+// silentShard fails every read of the last shard.
+type silentShard struct{ memstore.Shards }
+
+func (s silentShard) Read(shard int, q store.Query, done func(store.Page, error)) {
+	if shard == len(s.Shards)-1 {
+		go done(store.Page{}, context.DeadlineExceeded)
+		return
+	}
+	s.Shards.Read(shard, q, done)
+}
+
+func TestNoRouteGoesOnWhileOneOfItsShardsIsSilent(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) { w.endsNone(silentShard{w.disks}, "store-4") })
+}
+
+func TestNoRouteRevertsToAPredecessorWithoutALog(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		w.goesOn(w.disks)
+		second := w.list.Known(catalog.Live)[0]
+		w.must(w.list.Succeed(w.Context(), second, 0))
+		w.goesOn(w.disks)
+		third := w.list.Known(catalog.Live)[0]
+
+		s := New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil))
+		_, err := s.revert(w.Context(), third.Name, w.routes[0].ID.String())
+		if w.must(w.list.Refresh(w.Context())); w.list.Stage(third) != catalog.Live {
+			w.Error("a group has ended")
+		}
+		if !errors.Is(err, errNoLog) {
+			w.Errorf("the call gets %v", err)
+		}
+	})
+}
+
+// putBackLog stores a log of one entry in the first of a predecessor's records.
+func (w *wreck) putBackLog(g group.Group) {
+	claim, err := w.disks[g.Shard(1)].Load().Claim(w.Context(), store.Bid{Partition: g.Partition(1), Incarnation: store.LastIncarnation})
+	w.must(err)
+	writing, done := context.WithCancel(w.Context())
+	runner := loop.NewRunner(time.Millisecond)
+	runner.Post(func() {
+		a := &record.Access{Loop: runner.Loop, Shards: runner.Shards(w.disks), Group: g, Self: 1, Claim: claim, Meter: new(mail.Meter)}
+		log := wal.Open(a, wal.Record{}, done)
+		log.Reset(state.Root{}, []wal.Entry{{Term: 1, Data: []byte("a sale")}})
+		log.Join(wal.Provisioned, 1)
+	})
+	runner.Run(writing)
+}
+
+func TestARevertThatIsRepeatedChangesNothing(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		first, s := w.routes[0], New(Config{Courier: w.courier, Shards: w.disks}, topology.New(nil))
+		w.goesOn(w.disks)
+		w.putBackLog(first)
+		for _, changes := range []bool{true, false} {
+			answer, err := s.revert(w.Context(), first.Name, first.ID.String())
+			w.must(errors.Join(err, w.list.Refresh(w.Context())))
+			if e, _ := w.list.Entry(first.Name); answer.Changed != changes || len(e.Predecessors) != 2 || e.Source.Last != 1 {
+				w.Errorf("the route has %d predecessors, and began with %+v (%+v)", len(e.Predecessors), e.Source, answer)
+			}
 		}
 	})
 }

@@ -49,6 +49,9 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	if view.catalog = list; !list.Serving {
 		view.Trouble = "the catalog of routes is not serving: " + list.Trouble
 	}
+	for _, e := range s.cluster.Load().catalog.Entries() {
+		view.Predecessors += len(e.Predecessors)
+	}
 	summaries, _ := s.summaries.get(ctx)
 	view.Avoided = s.avoided(summaries)
 	view.ShardTroubles = s.askShards(ctx)
@@ -115,7 +118,10 @@ func describe(g keeper.GroupView, hosts map[string]string) Route {
 // describeListed describes a group that only the catalog knows of.
 func (s *Server) describeListed(g group.Group) Route {
 	r := unstaffed(g)
-	if s.cluster.Load().catalog.Stage(g) == catalog.Pending {
+	switch e, _ := s.cluster.Load().catalog.Entry(g.Name); {
+	case e.Succeeding():
+		r.Trouble = "its log is being copied to a new group, which takes a keeper, and all its shards with room for the copy"
+	case e.Stage == catalog.Pending:
 		r.Trouble = "it is new, and its records are being created, which takes a keeper and all its shards"
 	}
 	return r

@@ -43,6 +43,9 @@ func (v Routes) WriteTable(w io.Writer) error {
 	}
 	down, warnings := v.troubles()
 	warnings = append(warnings, avoidedLines(v.Avoided)...)
+	if v.Predecessors > 0 {
+		warnings = append(warnings, fmt.Sprintf("records from before accepted losses are kept (%d): see `mayfly predecessors`", v.Predecessors))
+	}
 	if len(v.Unreachable) > 0 {
 		warnings = append(warnings, "no answer from "+strings.Join(v.Unreachable, ", "))
 	}

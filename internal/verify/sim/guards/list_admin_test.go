@@ -46,23 +46,23 @@ var adminGuards = []guard{
 		test: test{"internal/cluster/admin", "TestNoFilesAreDeletedOnTheStrengthOfADiskInDoubt"},
 	},
 	{
-		name: "many-losses-are-inspected-again-and-accepted-in-batches",
-		test: test{"internal/cluster/admin", "TestTheLastOfManyLossesIsInspectedAgainWhenItsTurnComes"},
+		name:    "only-a-stopped-route-has-its-loss-accepted",
+		test:    test{"internal/cluster/admin", "TestARouteThatHasItsRecordsKeepsItsGroup"},
+		symptom: `a group has ended`,
 	},
 	{
-		name: "list-is-spread-before-catalogs-loss-is-accepted",
-		test: test{"internal/cluster/admin", "TestEveryShardIsGivenTheListBeforeTheCatalogsLossIsAccepted"},
+		name:    "no-group-ends-while-one-of-its-shards-is-silent",
+		test:    test{"internal/cluster/admin", "TestNoRouteGoesOnWhileOneOfItsShardsIsSilent"},
+		symptom: `a group has ended`,
 	},
 	{
-		name: "displaced-route-whose-records-are-there-is-preferred",
-		test: test{"internal/cluster/admin", "TestTheDisksDecideBetweenRoutesOfTwoHistories"},
+		name:    "no-route-reverts-to-a-predecessor-without-a-log",
+		test:    test{"internal/cluster/admin", "TestNoRouteRevertsToAPredecessorWithoutALog"},
+		symptom: `a group has ended`,
 	},
 	{
-		name: "no-displaced-route-is-preferred-to-one-whose-records-are-there",
-		test: test{"internal/cluster/admin", "TestTheDisksDecideBetweenRoutesOfTwoHistories"},
-	},
-	{
-		name: "no-loss-is-accepted-while-disks-do-not-decide-between-two-histories",
-		test: test{"internal/cluster/admin", "TestNoLossIsAcceptedOnDisksOfTwoHistories"},
+		name:    "a-repeated-revert-ends-no-group",
+		test:    test{"internal/cluster/admin", "TestARevertThatIsRepeatedChangesNothing"},
+		symptom: `has 3 predecessors`,
 	},
 }

@@ -1,0 +1,133 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+var errNoLog = errors.New("no disk that is mounted has a log of that predecessor, so there is nothing to go back to")
+
+// predecessors describes the predecessors of the named routes, or of all.
+func (s *Server) predecessors(ctx context.Context, names []string) (Predecessors, error) {
+	entries, err := s.entries(ctx, names)
+	if err != nil {
+		return Predecessors{}, err
+	}
+	var groups []group.Group
+	var routes []catalog.Entry
+	for _, e := range entries {
+		for _, p := range e.Predecessors {
+			groups, routes = append(groups, p.Group), append(routes, e)
+		}
+	}
+	surveys, err := provision.Survey(ctx, s.Shards, groups...)
+	view := Predecessors{Predecessors: []Predecessor{}}
+	for i, inv := range surveys {
+		view.Predecessors = append(view.Predecessors, describePredecessor(routes[i], inv))
+	}
+	return view, err
+}
+
+func describePredecessor(e catalog.Entry, inv provision.Inventory) Predecessor {
+	p, _ := e.Predecessor(inv.Group.ID)
+	return Predecessor{
+		Route: e.Name, ID: p.ID.String(), EndedAt: p.EndedAt, Dropped: p.Dropped,
+		Records: describeRecords(inv), Log: bestLog(inv),
+		Returned: e.From == p.ID && e.Source != nil && compareLogs(bestLog(inv), sourceLog(e)) > 0,
+	}
+}
+
+// findPredecessor asks the catalog for a route, and its predecessor with an ID.
+func (s *Server) findPredecessor(ctx context.Context, route, id string) (catalog.Entry, group.Group, error) {
+	list := s.cluster.Load().catalog
+	if err := list.Refresh(ctx); err != nil {
+		return catalog.Entry{}, group.Group{}, err
+	}
+	e, ok := list.Entry(route)
+	if !ok {
+		return e, group.Group{}, fmt.Errorf("%w: %.80q", catalog.ErrNotFound, route)
+	}
+	for _, p := range e.Predecessors {
+		if p.ID.String() == id {
+			return e, p.Group, nil
+		}
+	}
+	return e, group.Group{}, fmt.Errorf("%w as %.80q, or it has been dropped: see `mayfly predecessors`", catalog.ErrNoPredecessor, id)
+}
+
+func (s *Server) surveyPredecessor(ctx context.Context, route, id string) (catalog.Entry, provision.Inventory, error) {
+	e, g, err := s.findPredecessor(ctx, route, id)
+	if err != nil {
+		return e, provision.Inventory{}, err
+	}
+	surveys, err := provision.Survey(ctx, s.Shards, g)
+	if err != nil {
+		return e, provision.Inventory{}, err
+	}
+	return e, surveys[0], nil
+}
+
+func (s *Server) predecessor(ctx context.Context, route, id string) (Predecessor, error) {
+	e, inv, err := s.surveyPredecessor(ctx, route, id)
+	if err != nil {
+		return Predecessor{}, err
+	}
+	return describePredecessor(e, inv), nil
+}
+
+// revert has a route go on from a predecessor's log, in a new group, and waits until that is live.
+func (s *Server) revert(ctx context.Context, route, id string) (Reverted, error) {
+	e, inv, err := s.surveyPredecessor(ctx, route, id)
+	if err != nil {
+		return Reverted{}, err
+	}
+	if err := checkAnswered(inv); err != nil {
+		return Reverted{}, err
+	}
+	//guard:no-route-reverts-to-a-predecessor-without-a-log false
+	if bestLog(inv) == nil {
+		return Reverted{}, errNoLog
+	}
+	// A call that is repeated must not take away what has been sold since the first.
+	//guard:a-repeated-revert-ends-no-group false
+	repeated := e.From == inv.Group.ID && !describePredecessor(e, inv).Returned && !s.hasStopped(ctx, e)
+	if !repeated {
+		if err := s.succeed(ctx, []succession{{ends: e.Group, from: inv}}); err != nil {
+			return Reverted{}, err
+		}
+	}
+	return Reverted{Changed: !repeated || e.Succeeding()}, s.awaitSuccessors(ctx, []string{route})
+}
+
+// hasStopped reports whether a route's live group is seen to have lost its records.
+func (s *Server) hasStopped(ctx context.Context, e catalog.Entry) bool {
+	inventories, err := provision.Inspect(ctx, s.Shards, e.Group)
+	return err == nil && e.Stage == catalog.Live && inventories[0].Stopped()
+}
+
+// drop has a predecessor's records erased, and waits for that as for a route's deletion.
+func (s *Server) drop(ctx context.Context, route, id string) (map[string]bool, error) {
+	_, g, err := s.findPredecessor(ctx, route, id)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.cluster.Load().catalog.Drop(ctx, route, g.ID); err != nil {
+		return nil, err
+	}
+	s.catalogChanged()
+	defer s.routes.forget()
+	ctx, cancel := context.WithTimeout(ctx, deleteTimeout)
+	defer cancel()
+	if !s.awaitEntry(ctx, route, func(e catalog.Entry) bool {
+		_, listed := e.Predecessor(g.ID)
+		return !listed
+	}) {
+		return nil, errors.New("it is dropped, and its records are still being erased, which takes a keeper and all its shards")
+	}
+	return map[string]bool{"dropped": true}, nil
+}

@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/shard"
+)
+
+// A succession is an order to end a route's group, and to go on in a new one. The admin port only puts
+// it in the catalog, and writes to no shard. Any keeper does the rest: see [catalog.Client.Succeed].
+type succession struct {
+	ends group.Group
+	from provision.Inventory // of ends, or of a predecessor
+}
+
+// ordersAtOnce is how many commands the catalog is sent at a time.
+const ordersAtOnce = 64
+
+// succeed orders successions. It orders none unless all could finish, since a group that has ended serves nothing.
+func (s *Server) succeed(ctx context.Context, orders []succession) error {
+	if len(orders) == 0 {
+		return nil
+	}
+	var surveys []provision.Inventory
+	for _, o := range orders {
+		//guard:no-group-ends-while-one-of-its-shards-is-silent checkAnswered(o.from) => ctx.Err()
+		if err := checkAnswered(o.from); err != nil {
+			return err
+		}
+		surveys = append(surveys, o.from)
+	}
+	if err := keeperserver.CheckRoom(surveys, s.freeBytes(ctx)); err != nil {
+		return err
+	}
+	defer s.catalogChanged()
+	var calls errgroup.Group
+	calls.SetLimit(ordersAtOnce)
+	for _, o := range orders {
+		calls.Go(func() error {
+			slog.Warn("an operator ends a route's group", "route", o.ends.Name, "id", o.ends.ID, "from", o.from.Group.ID, "consequence", consequence(bestLog(o.from)))
+			if err := s.cluster.Load().catalog.Succeed(ctx, o.ends, o.from.Group.ID); err != nil {
+				return fmt.Errorf("%s: %w", o.ends.Name, err)
+			}
+			return nil
+		})
+	}
+	return calls.Wait()
+}
+
+// checkAnswered fails if one of a group's shards was silent. It may hold the best log.
+func checkAnswered(inv provision.Inventory) error {
+	for _, r := range describeRecords(inv) {
+		if r.Condition == provision.Unreachable {
+			return fmt.Errorf("%s: %w (%s); start it, with an empty folder if its disk is gone", inv.Group.Name, provision.ErrUnreachable, r.StoreShard)
+		}
+	}
+	return nil
+}
+
+// freeBytes returns the room on each shard that has a disk of its own.
+func (s *Server) freeBytes(ctx context.Context) map[int]int64 {
+	shards, free := s.servers(topology.Store), map[int]int64{}
+	replies, _ := askAll(ctx, shards, call[shard.Counters](s.Control, "GET", shard.CountersPath, nil))
+	for _, r := range replies {
+		if r.value.FreeBytes != nil {
+			free[slices.IndexFunc(shards, func(p peer) bool { return p.name == r.from })] = *r.value.FreeBytes
+		}
+	}
+	return free
+}
+
+// awaitSuccessors waits until none of some routes is between two groups.
+func (s *Server) awaitSuccessors(ctx context.Context, routes []string) error {
+	defer s.catalogChanged()
+	for _, route := range routes {
+		if !s.awaitEntry(ctx, route, func(e catalog.Entry) bool { return !e.Succeeding() }) {
+			return fmt.Errorf("the new group of %s has yet to go live, which takes a keeper and all its shards: see `mayfly status`", route)
+		}
+	}
+	return nil
+}
+
+// awaitEntry reads the catalog until a route's entry is as wanted, and reports whether that was before ctx was done.
+// A route that has been deleted has the zero entry.
+func (s *Server) awaitEntry(ctx context.Context, route string, wanted func(catalog.Entry) bool) bool {
+	for list := s.cluster.Load().catalog; ; list.Refresh(ctx) {
+		if e, _ := list.Entry(route); wanted(e) && len(list.Entries()) > 0 { // a new topology brings a client that knows nothing
+			return true
+		}
+		if !clock.Sleep(ctx, 100*time.Millisecond) {
+			return false
+		}
+	}
+}
+
+func describeRecords(inv provision.Inventory) (records []LossRecord) {
+	for _, r := range inv.Records {
+		records = append(records, LossRecord{Node: int(r.Node), StoreShard: topology.ID(topology.Store, inv.Group.Shard(r.Node)), Condition: r.Condition})
+	}
+	return records
+}
+
+// bestLog returns nil if no record has an entry.
+func bestLog(inv provision.Inventory) *BestLog {
+	best, _ := inv.Best()
+	if best.Last == 0 {
+		return nil
+	}
+	return &BestLog{
+		StoreShard: topology.ID(topology.Store, inv.Group.Shard(best.Node)),
+		Position:   best.Last, Term: best.LastTerm, Bytes: inv.Bytes, Remembered: best.Remembered(),
+	}
+}
+
+// sourceLog returns the log that a route's group began with, or nil if that had no entry.
+func sourceLog(e catalog.Entry) *BestLog {
+	if e.Source == nil || e.Source.Last == 0 {
+		return nil
+	}
+	return &BestLog{StoreShard: topology.ID(topology.Store, e.Shard(e.Source.Node)), Position: e.Source.Last, Term: e.Source.LastTerm}
+}
+
+// compareLogs orders two logs of one group by how up to date they are.
+func compareLogs(a, b *BestLog) int {
+	a, b = cmp.Or(a, new(BestLog)), cmp.Or(b, new(BestLog))
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Position, b.Position))
+}
