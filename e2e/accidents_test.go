@@ -207,6 +207,7 @@ func TestADatabaseThatIsRestoredInPlaceIsBehind(t *testing.T) {
 
 	t.Log("an operator who meant it goes on from the dump")
 	c.waitsForDisks("$catalog")
+	c.replaceCatalog("--store", db.URL)
 	c.mustAcceptLoss("It goes on from the log on", "--all")
 	c.seatIsTaken("route-1")
 	c.seatIsFree("route-2")
@@ -229,6 +230,7 @@ func TestADatabaseThatIsRestoredUnderItsWorkersUndoesNoBooking(t *testing.T) {
 	c.waitsForDisks("route-2")
 	c.waitsForDisks("$catalog")
 	c.awaitMemos(g)
+	c.replaceCatalog("--store", db.URL)
 	c.mustAcceptLoss("with what workers remembered", "--all")
 	c.seatIsTaken("route-1")
 	c.seatIsTaken("route-2")
@@ -439,8 +441,7 @@ func TestThreeMachinesThatAreRolledBackAreBehind(t *testing.T) {
 	}
 	c := machines[0]
 	c.says("it waits to hear from")
-	s.begin(3)
-	s.begin(4)
+	machines[3], machines[4] = s.begin(3), s.begin(4)
 	c.waitsForDisks("route-1")
 	if trouble := c.route("route-1").Trouble; !strings.Contains(trouble, "3 of its 5 records") {
 		t.Errorf("the route says %q", trouble)
@@ -448,6 +449,12 @@ func TestThreeMachinesThatAreRolledBackAreBehind(t *testing.T) {
 
 	t.Log("accepting the loss goes on from the newest log")
 	c.waitsForDisks("$catalog")
+	killAll(machines)
+	for i, m := range machines {
+		succeeds(t, "Restored in place", m.inPlace("--cluster", s.file(), "--machine", s.host(i))...)
+	}
+	c = s.foundAll()[0]
+	c.awaitShards()
 	c.mustAcceptLoss("store-0 behind", "--all")
 	c.has("route-1", crowd.saved())
 }

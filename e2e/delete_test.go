@@ -137,6 +137,7 @@ func TestADeletionOutlivesShardsAndTheCatalog(t *testing.T) {
 	c.unmount(catalogShards...)
 	check(t, c.BeginAgain())
 	c.waitsForDisks("$catalog")
+	c.replaceCatalog()
 	c.mustAcceptLoss("The loss is accepted", "--all")
 	check(t, c.WaitReady(deadline(t)))
 	c.isNoRoute("gone")

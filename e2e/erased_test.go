@@ -3,13 +3,10 @@ package e2e
 import (
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -38,6 +35,8 @@ func TestOneDiskThatRemembersALostDeletionStopsNoRoute(t *testing.T) {
 	check(t, c.BeginAgain())
 	c.waitsForDisks("$catalog")
 	c.waitsForDisks("r")
+	old := c.id()
+	c.replaceCatalog()
 	c.mustAcceptLoss("The loss is accepted", "--all")
 	c.seatIsFree("r")
 	c.allSettled("r")
@@ -46,14 +45,11 @@ func TestOneDiskThatRemembersALostDeletionStopsNoRoute(t *testing.T) {
 	c.Kill()
 	check(t, os.RemoveAll(filepath.Join(c.Dir, "store-3")))
 	check(t, os.Rename(filepath.Join(newer, "store-3"), filepath.Join(c.Dir, "store-3")))
-	check(t, c.Restart(deadline(t)))
-	c.seatIsTaken("r")
-	eventually(t, "the disk is named", func() bool {
-		return slices.ContainsFunc(c.route("r").Nodes, func(n admin.Node) bool { return strings.Contains(n.Trouble, "store-3 was erased") })
-	})
+	c.refuses("it is store-3 of cluster " + old)
 
 	t.Log("an empty one refills")
-	c.wipe("store-3")
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "store-3")))
+	check(t, c.Restart(deadline(t)))
 	c.allSettled("r")
 	c.seatIsTaken("r")
 }

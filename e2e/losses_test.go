@@ -16,11 +16,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/node/rejoin"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
+	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
 
@@ -48,18 +51,23 @@ func (c cluster) seatIsTaken(route string) {
 	}
 }
 
-// waitsForDisks waits until a route says why it has stopped, and checks that it has.
 func (c cluster) waitsForDisks(route string) {
 	c.t.Helper()
-	eventually(c.t, route+" says that its records are gone", func() bool {
+	c.waitsBecause(route, "empty or damaged")
+}
+
+// waitsBecause waits until a route says why it has stopped, and checks that it has.
+func (c cluster) waitsBecause(route, why string) {
+	c.t.Helper()
+	eventually(c.t, route+" says: "+why, func() bool {
 		var r admin.Route
-		return c.admin("GET", "/v1/routes/"+route, nil, &r) == nil && strings.Contains(r.Trouble, "empty or damaged")
+		return c.admin("GET", "/v1/routes/"+route, nil, &r) == nil && strings.Contains(r.Trouble, why)
 	})
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
 	defer cancel()
 	name := strings.Replace(route, "$catalog", "route-unknown", 1)
 	if err := c.holdSeat(ctx, name, "eve"); !errors.Is(err, context.DeadlineExceeded) {
-		c.t.Fatalf("%s has lost its records, and a call got %v", route, err)
+		c.t.Fatalf("%s should wait, and a call got %v", route, err)
 	}
 }
 
@@ -134,6 +142,39 @@ func (c cluster) mustAcceptLoss(want string, args ...string) {
 	if out, err := c.acceptLoss(append(args, "--yes")...); err != nil || !strings.Contains(out, want) {
 		c.t.Fatalf("accept-loss %v: %v\n%s", args, err, out)
 	}
+}
+
+// replaceCatalog goes on after the catalog's loss: it restores a lone machine in place, with some flags,
+// and waits until the new cluster is founded.
+func (c cluster) replaceCatalog(flags ...string) {
+	c.t.Helper()
+	c.restoreInPlace(flags...)
+	c.isNoRoute("route-unknown")
+}
+
+// listed returns a route's newest entry in the shards' copies of the catalog.
+func (c cluster) listed(route string) catalog.Entry {
+	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	defer shards.Close()
+	entries, _ := catalog.NewCopies(shards).Load(deadline(c.t), 0)
+	for _, e := range entries {
+		if e.Name == route && e.Stage <= catalog.Live {
+			return e
+		}
+	}
+	return catalog.Entry{}
+}
+
+// awaitCopy waits until a shard's copy of the catalog lists a route as live.
+func (c cluster) awaitCopy(shard int, route string) {
+	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	defer shards.Close()
+	eventually(c.t, "the shard lists "+route, func() bool {
+		page, _ := store.Await(deadline(c.t), func(done func(store.Page, error)) {
+			shards.Read(shard, store.Query{Partition: catalog.CopyPartition}, done)
+		})
+		return slices.ContainsFunc(catalog.InCopies(page.Items), func(e catalog.Entry) bool { return e.Name == route && e.Stage == catalog.Live })
+	})
 }
 
 func shardsOf(r admin.Route) (shards []string) {
@@ -246,12 +287,19 @@ func TestRoutesDoWithoutTheCatalogsShards(t *testing.T) {
 	check(t, c.admin("PUT", "/v1/routes/extra", nil, nil))
 	c.seatIsFree("extra")
 
-	t.Log("one of them does not start")
+	t.Log("a route whose records are trusted serves on without any, even by a new worker")
+	for _, id := range catalogShards {
+		c.keepDead(id)
+	}
+	c.killWorkers()
+	c.seatIsTaken(route)
+
+	t.Log("one of them does not start, and no record rejoins without the catalog")
 	c.Kill()
 	mount := c.unmount("store-2")
 	check(t, os.WriteFile(filepath.Join(c.Dir, "store-2"), nil, 0o600))
 	check(t, c.BeginAgain())
-	c.seatIsTaken(route)
+	c.waitsBecause(route, rejoin.AwaitsCatalog)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if err := c.holdSeat(ctx, "unknown", "eve"); !errors.Is(err, context.DeadlineExceeded) {
@@ -259,6 +307,7 @@ func TestRoutesDoWithoutTheCatalogsShards(t *testing.T) {
 	}
 	mount()
 	check(t, c.WaitReady(deadline(t)))
+	c.seatIsTaken(route)
 
 	t.Log("all five are lost, and only the other shards know that the cluster existed")
 	before := get[admin.Routes](c, "/v1/routes").Routes
@@ -267,10 +316,10 @@ func TestRoutesDoWithoutTheCatalogsShards(t *testing.T) {
 	check(t, os.Remove(filepath.Join(c.Dir, datadir.ProgressFile)))
 	check(t, c.BeginAgain())
 	c.waitsForDisks("$catalog")
-	c.seatIsTaken(route)
+	c.waitsBecause(route, rejoin.AwaitsCatalog)
 
-	t.Log("accepting the catalog's loss forgets no route, and excuses none")
-	c.mustAcceptLoss("The loss is accepted", "$catalog")
+	t.Log("a new catalog forgets no route, and excuses none")
+	c.replaceCatalog()
 	check(t, c.admin("PUT", "/v1/routes/later", nil, nil))
 	c.seatIsFree("later")
 	c.seatIsTaken(route)
@@ -288,8 +337,8 @@ func TestRoutesDoWithoutTheCatalogsShards(t *testing.T) {
 	check(t, c.WaitReady(deadline(t)))
 }
 
-// The catalog's records have been provisioned, and nothing more: a restore can leave it so too.
-func TestAKeeperRebuildsTheListAfterAnAcceptanceThatWasCutShort(t *testing.T) {
+// The new catalog's records have been provisioned, and nothing more: none of its workers has started.
+func TestTheListIsRebuiltAfterAFoundingThatWasCutShort(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--shards", "6", "--replicas", "1", "--routes", "6")
 	route := c.routeOutsideCatalog().Route
@@ -300,13 +349,17 @@ func TestAKeeperRebuildsTheListAfterAnAcceptanceThatWasCutShort(t *testing.T) {
 	check(t, c.BeginAgain())
 	c.waitsForDisks("$catalog")
 
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
-	defer shards.Close()
-	eventually(t, "the catalog serves", func() bool {
-		provision.AcceptLoss(deadline(t), shards, must(provision.Inspect(deadline(t), shards, group.Catalog))...)
-		return c.route("$catalog").Serving
+	usual, old := c.Flags, c.id()
+	c.Flags = append(slices.Clone(usual), "--cold-start", "2m")
+	c.restoreInPlace()
+	eventually(t, "the new catalog has its records", func() bool {
+		id := c.id()
+		return id != "" && id != old && len(must(datadir.ReadCard(c.Dir)).Store.Shards) > 0 &&
+			!slices.ContainsFunc(c.records(group.CatalogOf(id)), func(r provision.Record) bool { return r.Condition != provision.Intact })
 	})
-	c.says("the catalog has forgotten groups")
+	c.Kill()
+	c.Flags = usual
+	check(t, c.BeginAgain())
 	c.seatIsTaken(route)
 	eventually(t, "it has the route again", func() bool { return c.admin("DELETE", "/v1/routes/"+route, nil, nil) == nil })
 	if !c.isErased(want) {
@@ -314,25 +367,51 @@ func TestAKeeperRebuildsTheListAfterAnAcceptanceThatWasCutShort(t *testing.T) {
 	}
 }
 
-func TestAWholeClustersLossIsAccepted(t *testing.T) {
+func TestAWholeClustersLossTakesAnInit(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1")
 	c.seatIsFree("route-1")
+	old := c.id()
 	c.Kill()
 	mountOne := c.unmount("store-0")
 	c.unmount(catalogShards[1:]...)
 	check(t, c.BeginAgain())
 	c.waitsForDisks("$catalog")
-	c.mustAcceptLoss("The loss is accepted", "--all")
-	check(t, c.WaitReady(deadline(t)))
+	fails(t, "cannot be accepted", "accept-loss", "--all", "--yes", "--admin", c.Admin)
+	c.Kill()
+	check(t, os.Rename(c.Dir, c.Dir+".old"))
+	succeeds(t, "", "init", "--data", c.Dir)
+	check(t, c.Restart(deadline(t)))
 	crowd := gather(t, c.client(), "route-1")
 
 	t.Log("a disk from before turns up, and its log loses")
 	was := c.settled("route-1")
+	c.settled("$catalog")
 	mountOne()
-	c.refilled("route-1", was, "store-0")
+	c.staysDown("store-0", old)
 	c.seatIsFree("route-1")
+	c.wipe("store-0")
+	c.refilled("route-1", was, "store-0")
 	crowd.audit()
+}
+
+// The operator restores in place while no volume is mounted.
+func TestARestoreOnEmptyDisksFoundsNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1")
+	ada, original, real := c.sellSeat("route-1", "ada"), c.id(), t.TempDir()
+	c.exchangeDisks(real, t.TempDir(), c.killWorkers, catalogShards...)
+	c.waitsForDisks("$catalog")
+	c.restoreInPlace()
+	c.says(catalog.ErrNoCopy.Error())
+
+	c.Kill()
+	for _, id := range catalogShards {
+		mountOver(t, filepath.Join(c.Dir, id), filepath.Join(real, id), filepath.Join(t.TempDir(), id))
+	}
+	c.replaceCatalog("--cluster-id", original)
+	c.mustAcceptLoss("", "--all") // the real disks may count as behind the empty ones by now
+	c.hasSale("route-1", ada)
 }
 
 func TestANewRouteWaitsOnlyIfItCannotDoWithoutAShard(t *testing.T) {

@@ -83,16 +83,21 @@ func (c cluster) awaitMemos(g group.Group) {
 	})
 }
 
-// Bug V10. Every disk is wiped under workers that run on. Only their memos have the booking then.
+// Bug V10. Every disk of a route is wiped under workers that run on. Only their memos have the booking then.
+// Most of those disks are the catalog's too, so the memos must outlast a restore.
 func TestAnAcceptedLossKeepsABookingThatWorkersRemembered(t *testing.T) {
 	t.Parallel()
-	c := start(t, "--routes", "1", "--store-latency", "0,0")
+	c := start(t, "--routes", "1", "--shards", "6", "--store-latency", "0,0")
 	shards, g := shardsOf(c.settled("route-1")), c.group("route-1")
 	c.seatIsFree("route-1")
+	for shard := range 6 {
+		c.awaitCopy(shard, "route-1")
+	}
 	c.wipe(shards...)
 	c.waitsForDisks("route-1")
 	c.awaitMemos(g)
 	c.waitsForDisks("$catalog")
+	c.replaceCatalog()
 	c.mustAcceptLoss("with what workers remembered", "--all")
 	c.seatIsTaken("route-1")
 }

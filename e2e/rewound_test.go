@@ -14,7 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
-// The route keeps its ID, as after a restore.
+// The log keeps its route_id, as after a restore.
 func TestAfterAnAcceptedLossOldNamesLeadNowhereAndFollowersAreTold(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1", "--replicas", "1", "--store-latency", "0,0")

@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"bufio"
+	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -9,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
@@ -169,49 +172,43 @@ func TestABackupOfMissingDisksIsNotCalledWhole(t *testing.T) {
 
 func TestOldDisksDoNotUndoWhatCameAfterAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
-	c := start(t)
-	c.seatIsFree("route-1")
-	old, recent := t.TempDir(), t.TempDir()
-	meanwhile := c.killWorkers // at first, or their memos would save the booking
-	exchange := func(out, in string, shards ...string) {
-		var revivals []func()
-		for _, id := range shards {
-			revivals = append(revivals, c.keepDead(id))
-			check(t, os.Rename(filepath.Join(c.Dir, id), filepath.Join(out, id)))
-			os.Rename(filepath.Join(in, id), filepath.Join(c.Dir, id)) // at first there is none
-		}
-		meanwhile()
-		meanwhile = func() {}
-		for _, revive := range revivals {
-			revive()
-		}
-	}
-	exchange(old, recent, catalogShards...)
-	c.waitsForDisks("route-2")
+	c := start(t, "--shards", "8", "--routes", "0")
+	route := c.routeThatSparesCatalog()
+	shards, old, recent := shardsOf(c.route(route)), t.TempDir(), t.TempDir()
+	c.settled("$catalog")
+	c.exchangeDisks(old, recent, c.killWorkers, shards...)
+	c.waitsForDisks(route)
 	c.mustAcceptLoss("Everything is lost", "--all")
-	c.seatIsFree("route-2")
+	c.seatIsFree(route)
 
-	exchange(recent, old, catalogShards...)
-	c.waitsForDisks("route-2")
+	c.exchangeDisks(recent, old, func() {}, shards...)
+	c.waitsForDisks(route)
 
-	t.Log("beside the new disks, old ones are overwritten")
-	exchange(old, recent, catalogShards[2:]...)
-	c.seatIsTaken("route-2")
+	t.Log("beside the new disks, old ones are refilled")
+	c.exchangeDisks(old, recent, func() {}, shards[2:]...)
+	c.seatIsTaken(route)
 }
 
-func TestTheCatalogsLossIsNotAcceptedWhileAShardIsDown(t *testing.T) {
+func TestALostCatalogIsNotReplacedWhileAShardIsDown(t *testing.T) {
 	t.Parallel()
-	c := start(t, "--shards", "6")
-	revive := c.keepDead("store-5")
+	c := start(t, "--shards", "7")
+	c.awaitCopy(6, "route-1")
+	c.keepDead("store-5")
 	c.wipe(catalogShards...)
 	c.waitsForDisks("$catalog")
-	fails(t, "store-5", "accept-loss", "--admin", c.Admin, "$catalog", "--yes")
-	c.waitsForDisks("$catalog")
-	revive()
-	eventually(t, "it is accepted", func() bool {
-		_, err := c.acceptLoss("$catalog", "--yes")
-		return err == nil
-	})
+	fails(t, "restore --in-place", "accept-loss", "--admin", c.Admin, "$catalog", "--yes")
+
+	succeeds(t, "Restored in place", c.inPlace()...)
+	inUse := must(diskstore.Open(filepath.Join(c.Dir, "store-5")))
+	check(t, c.BeginAgain())
+	c.says("the cluster is not ready yet")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := c.holdSeat(ctx, "unknown", "eve"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("without a shard that may list it, an unknown name got %v", err)
+	}
+	check(t, inUse.Close())
+	c.isNoRoute("unknown")
 }
 
 func TestAShardWithoutItsStampRefills(t *testing.T) {
