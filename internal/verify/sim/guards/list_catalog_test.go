@@ -3,12 +3,14 @@ package guards
 // The guards of the list of groups.
 var catalogGuards = []guard{
 	{
-		name: "function-is-sent-only-to-table-that-most-of-its-groups-shards-serve",
-		test: test{"internal/keeper/server", "TestATableIsNamedOnlyIfMostOfAGroupsShardsServeIt"},
+		name:    "function-is-sent-only-to-table-that-most-of-its-groups-shards-serve",
+		test:    test{"internal/keeper/server", "TestATableIsNamedOnlyIfMostOfAGroupsShardsServeIt"},
+		symptom: `the payload names table 7`,
 	},
 	{
-		name: "group-that-is-made-again-has-records-of-its-own",
-		test: test{"internal/keeper/server", "TestANewGroupSharesNoRecordWithAForgottenOne"},
+		name:    "group-that-is-made-again-has-records-of-its-own",
+		test:    test{"internal/keeper/server", "TestANewGroupSharesNoRecordWithAForgottenOne"},
+		symptom: `only \d+ of the new group's records are empty`,
 	},
 	{
 		name:    "slow-copy-of-catalog-is-waited-for",
