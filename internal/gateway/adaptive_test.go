@@ -118,6 +118,9 @@ func (r result) p99() time.Duration {
 }
 
 func TestThreeTimesTheLoadEveryTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	m := newModel(1, 1400, 1400, 1400, 1400)
 	m.offer(4000, 10*time.Second)
@@ -134,6 +137,9 @@ func TestThreeTimesTheLoadEveryTime(t *testing.T) {
 }
 
 func TestBurstsAndStallsAreNotRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	for seed := range uint64(5) {
 		m := newModel(seed, 1400, 1400, 1400, 1400)
@@ -192,6 +198,9 @@ func TestOnlyAnOverloadedWorkersCallsAreRefused(t *testing.T) {
 // Here a round takes 150 ms however many calls share it, once more than a few do.
 // Refusing some would make none of the others faster.
 func TestSheddingThatBuysNothingIsUndone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	m := newModel(1, 1e9)
 	m.store = 10 * time.Millisecond
@@ -217,6 +226,9 @@ func (m *model) offerLate(wait, length time.Duration) (refusals int) {
 }
 
 func TestALateNetworkIsNotOverload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	for seed := range uint64(20) {
 		m := newModel(seed, 1e9)
@@ -229,6 +241,9 @@ func TestALateNetworkIsNotOverload(t *testing.T) {
 
 // A delay that grows for two seconds cannot be told from a queue, but for trying to shorten it.
 func TestADelayThatWasTakenForOverloadIsSoonFoundOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	for seed := range uint64(20) {
 		m := newModel(seed, 1e9)
@@ -246,6 +261,9 @@ func TestADelayThatWasTakenForOverloadIsSoonFoundOut(t *testing.T) {
 // A stall halves the throughput too, and its calls wait long. Taken for a delay, it would
 // leave the limit aiming at seconds.
 func TestAStallDoesNotEndTheShedding(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	m := newModel(1, 1400, 1400)
 	m.offer(2000, 10*time.Second)
@@ -281,6 +299,9 @@ func TestALightLoadIsNotRefusedAfterAnOutage(t *testing.T) {
 
 // A gateway that has been kept from its sockets finds a rush of calls there.
 func TestTheRushAfterTheGatewaysOwnPauseIsNotRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	const rate, pause, rush = 4000, 300 * time.Millisecond, 60 * time.Millisecond
 	for seed := range uint64(5) {
@@ -325,6 +346,9 @@ func (m *model) outage(rate float64, length time.Duration, heldBack bool) (durin
 }
 
 func TestTheBacklogOfAnOutageIsNotRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	for _, heldBack := range []bool{false, true} {
 		for length := time.Second; length <= 4*time.Second; length += time.Second {
@@ -339,6 +363,9 @@ func TestTheBacklogOfAnOutageIsNotRefused(t *testing.T) {
 }
 
 func TestOverloadIsShedAfterALullAndSoonAfterAnOutage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	m := newModel(1, 1400, 1400)
 	m.offer(2000, 10*time.Second)
@@ -360,6 +387,9 @@ func TestOverloadIsShedAfterALullAndSoonAfterAnOutage(t *testing.T) {
 
 // The overload is real while other programs have the cores. Afterwards only the refusals keep it up.
 func TestTheBacklogOfAnOverloadDrains(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	for seed := range uint64(10) {
 		m := newModel(seed, 1400, 1400)
@@ -377,6 +407,9 @@ func TestTheBacklogOfAnOverloadDrains(t *testing.T) {
 
 // The customers come back after a second and a quarter, whatever Retry-After says.
 func TestTheBacklogOfALongOutageDrains(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	m := newModel(1, 1400, 1400)
 	m.pause = func(*route) time.Duration { return 1250 * time.Millisecond }

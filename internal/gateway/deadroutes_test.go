@@ -12,6 +12,9 @@ import (
 // With three of eight shards down, 18% of the routes have no quorum. This is one of four
 // gateways at the peak, and the last route has a sale.
 func TestManyDeadRoutesCostTheOthersNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	const rate, dead = 20_000, 357
 	epoch := time.Unix(0, 0)

@@ -121,6 +121,9 @@ func peak(seed uint64) *world {
 }
 
 func TestNoHealthyRouteIsRefused(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	slowdown := func(w *world, from, to, over time.Duration) {
 		began := w.now

@@ -115,6 +115,9 @@ func TestDeadRoutesLeaveRoomForOthers(t *testing.T) {
 
 // The cluster here serves one queue at 5,000 calls a second.
 func TestOverloadIsShedAndForgotten(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	synctest.Test(t, func(t *testing.T) {
 		var (
 			mu   sync.Mutex

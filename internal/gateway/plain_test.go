@@ -41,6 +41,9 @@ func transcript(answers io.Reader) (text string) {
 }
 
 func TestPlainRequestsAreAnsweredAsNetHTTPWould(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel() // net/http sleeps before it hangs up on some of these
 	cases := []string{
 		get + put + five + get + "GET /openapi.json HTTP/1.1\r\nHost: h\r\n\r\nPOST /readyz HTTP/1.1\r\nHost: h\r\n\r\n",

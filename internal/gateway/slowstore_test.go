@@ -11,6 +11,9 @@ import (
 // The workers here have room for every call, so a refusal makes no other call faster.
 // A gateway may mistake the change for a queue, but 5 s later it must know better.
 func TestASlowStoreIsNoLastingOverload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	const usual = 25 * time.Millisecond
 	slowdown := func(w *world, rate float64, to time.Duration) {

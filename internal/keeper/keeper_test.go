@@ -153,6 +153,9 @@ func TestKeeperIsSoonBackAfterAPartition(t *testing.T) {
 }
 
 func TestRetirementsAreStaggered(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for _, c := range []struct {
 		lifetime       time.Duration
 		nodesPerWorker int
@@ -456,6 +459,9 @@ func turmoil(t *testing.T, seed int) []launchRecord {
 }
 
 func TestTurmoil(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for seed := range 60 {
 		turmoil(t, seed)
 	}

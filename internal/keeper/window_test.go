@@ -75,6 +75,9 @@ func TestAfterAKillEveryCrewGetsItsQuorumBeforeTheRest(t *testing.T) {
 }
 
 func TestTheWindowWidensWhileWorkersStartPromptly(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	w := newWorld(t, 1000, 1, 1)
 	w.steady()
 	w.each(func(f *fakeWorker) { f.exit(false) })
@@ -91,6 +94,9 @@ func TestTheWindowWidensWhileWorkersStartPromptly(t *testing.T) {
 
 // Bug O14. The cores are idle, so the window can only do harm. The rest of the five seconds is for the elections.
 func TestSlowStartsDoNotKeepTheWindowShut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for name, c := range map[string]struct {
 		routes, launchers int
 		told, takes       time.Duration

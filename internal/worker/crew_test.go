@@ -182,6 +182,9 @@ func (c *crew) trade(tb testing.TB, bookings int) {
 }
 
 func TestACrewSharesItsCallsAndItsLeading(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	const groups, bookings = 100, 5000
 	c := newCrew(t, groups)
 	before := c.writeCalls
@@ -198,6 +201,9 @@ func TestACrewSharesItsCallsAndItsLeading(t *testing.T) {
 
 // Every worker leads as many groups, and only the second one's get any traffic.
 func TestAHandoverPassesOverABusyWorker(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	c := newCrew(t, 100)
 	c.listeners[c.groups[0].Crew.Keeper().Name] = c.countLeaders
 	c.pass(2 * health.Tick)

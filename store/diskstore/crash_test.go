@@ -84,6 +84,9 @@ type crashTest struct {
 }
 
 func TestRandomCrashes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for seed := range *crashSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { crashAtRandom(t, seed, (*crashTest).step) })
 	}

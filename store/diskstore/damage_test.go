@@ -179,6 +179,9 @@ func TestAnIdleStoreVouchesForItsLastWrite(t *testing.T) {
 
 // Each of the calls that opening and reading make fails in turn.
 func TestAFailingDiskIsNotDamage(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	original, _ := filled(t)
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EACCES, syscall.EIO} {
 		for failing, calls := 1, 1; calls >= failing-1; failing++ {
@@ -380,6 +383,9 @@ func TestSettingAsideSurvivesACrash(t *testing.T) {
 
 // The real volume turns up under a store that has been running in its empty place.
 func TestAReplacedFolderIsLeftAlone(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	volume, _ := filledFolder(t)
 	list := func(dir string) string { entries, _ := os.ReadDir(dir); return fmt.Sprint(entries) }
 	before, dir := list(volume), filepath.Join(t.TempDir(), "store")
@@ -400,6 +406,9 @@ func TestAReplacedFolderIsLeftAlone(t *testing.T) {
 }
 
 func TestAStoreWhoseFilesAreDeletedStops(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for _, writes := range []bool{false, true} {
 		dir := t.TempDir()
 		s := mustOpenFolder(t, dir)

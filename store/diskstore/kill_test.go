@@ -30,6 +30,9 @@ var (
 // all at once, and is killed at random. It reports all that its callers learn, and the folder
 // must then hold that.
 func TestRealKills(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	if *victimsDir != "" {
 		beVictim(*victimsDir)
 	}

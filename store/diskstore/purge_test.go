@@ -134,6 +134,9 @@ func TestPurgesCopyLittleOnABusyStoreAndNothingOnAnIdleOne(t *testing.T) {
 }
 
 func TestRandomCrashesDuringPurges(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for seed := range *crashSeeds / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			crashAtRandom(t, seed, func(c *crashTest) {

@@ -108,6 +108,9 @@ func ones(n int) []uint64 { return slices.Repeat([]uint64{1}, n) }
 
 // Bug V10.
 func TestAnAcceptedLossKeepsWhatMemosHold(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for name, c := range map[string]struct {
 		loss
 		want []uint64
@@ -177,6 +180,9 @@ func (s *busyShards) Read(shard int, q store.Query, done func(store.Page, error)
 
 // Bug V21.
 func TestTheLossOfManyLongLogsIsAccepted(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	b := loss{terms: ones(2), wiped: 3, memos: []memory{{ones(4), 2}}}.stage(t)
 	shards := &busyShards{Shards: b.shards}

@@ -25,6 +25,9 @@ import (
 // if its roll call goes unanswered for a moment. So that letter must reach a worker which
 // has never heard of the new server, whichever of the five that is.
 func TestTheFirstRollCallReachesAWorkerWithTheOldListOfServers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	var servers []natsbox.Server
 	for range 5 {
 		s, err := mailserver.Start(mailserver.Config{Listen: "127.0.0.1:0"})

@@ -99,6 +99,9 @@ func TestABusyRouteKeepsItsHistoryForTheWholeRetention(t *testing.T) {
 
 // The same route for a day, which is more volumes than a manifest should list.
 func TestBundlesKeepTheListOfALongHistoryShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	const perSecond, retention = 5, 168 * time.Hour
 	access := &record.Access{Loop: loop.New(1)}
 	tree := Open(TreeConfig{Shelf: NewShelf(Config{Record: access}, state.Root{}), Retention: retention}, state.Root{})

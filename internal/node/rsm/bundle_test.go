@@ -51,6 +51,9 @@ func (n *node) auditNames() {
 }
 
 func TestABundledHistoryAgreesWithModelThroughFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

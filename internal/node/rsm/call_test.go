@@ -62,6 +62,9 @@ func TestACallThatIsAloneIsNeverRefused(t *testing.T) {
 }
 
 func TestACallCannotFetchMoreThanAWorkerHolds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	w := newWorld(t, 1, 1, func(w *world) { w.cache = 1 << 20 })
 	n := w.nodes[0]

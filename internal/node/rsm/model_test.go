@@ -357,6 +357,9 @@ func (t *trial) run(steps int) {
 }
 
 func TestStateAgreesWithModelThroughFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	for seed := range uint64(48) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -410,6 +413,9 @@ func runTrial(t *testing.T, seed uint64) *trial {
 }
 
 func TestASeedReplays(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	a, b := runTrial(t, 1), runTrial(t, 1)
 	a.same("store calls", a.leader.meter, b.leader.meter)

@@ -49,6 +49,9 @@ func (documents) Apply(tx state.Tx, command []byte) (answer []byte) {
 // Commands that read much and write little make no snapshot due. A new leader has to fetch
 // all that they read, and answers nothing meanwhile.
 func TestAReplayDoesNotFetchMoreThanARecoveryHasTimeFor(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	const count = 400
 	w := newWorld(t, 1, 1, func(w *world) { w.machine = documents{} })
 	n := w.nodes[0]
@@ -161,6 +164,9 @@ func TestAReplayHasFewRetriesHoweverShortTheyAre(t *testing.T) {
 
 // Each query reads 20 MB, one value after another, and keeps it all until it ends.
 func TestWhatCallsKeepInMemoryHasATotal(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	const calls, each, maxAtOnce = 6, 80, 16 << 20 // a call that is refused before then has kept nothing
 	w := newWorld(t, 1, 1, func(w *world) { w.machine = documents{} })
 	n := w.nodes[0]

@@ -187,6 +187,9 @@ func TestACopyPassesOverADamagedPeer(t *testing.T) {
 }
 
 func TestACopySurvivesItsWorkers(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	t.Parallel()
 	w := newWorld(t, 1, 3, small)
 	n, follower := w.nodes[0], w.nodes[1]

@@ -26,6 +26,9 @@ func Root() string {
 // skipped, or fails if this is CI.
 func emulator(t testing.TB, name string) string {
 	t.Helper()
+	if testing.Short() {
+		t.Skip("it starts an emulator")
+	}
 	path := filepath.Join(Root(), "bin", "emulators", name)
 	if _, err := os.Stat(path); err != nil {
 		give := t.Skipf

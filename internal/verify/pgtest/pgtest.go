@@ -104,6 +104,9 @@ func (s *Server) Await(condition string) {
 }
 
 func find(t testing.TB) (bin string) {
+	if testing.Short() {
+		t.Skip("it starts PostgreSQL")
+	}
 	if debian, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb"); len(debian) > 0 {
 		return filepath.Dir(debian[len(debian)-1])
 	}

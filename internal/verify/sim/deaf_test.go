@@ -105,7 +105,7 @@ func TestAWorkerThatHasLostItsPeersHoldsUpNoRejoin(t *testing.T) {
 // out for a while yet, as it does over TCP. About one seed in a hundred was late.
 func TestARouteOutlastsDeafMachinesAndAStorm(t *testing.T) {
 	t.Parallel()
-	fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: deafSeeds}.serve(t, func(s *service) {
+	fleet{routes: 1, nodesPerWorker: 1, lifetime: 10 * time.Minute, seeds: scaled(deafSeeds)}.serve(t, func(s *service) {
 		s.keepCalling(hold, recovery, time.Second+s.upto(time.Second))
 		leader, others := s.roles()
 		s.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })

@@ -15,7 +15,7 @@ import (
 // serveRoutes is serve for routes of any size. The faults stay to the end.
 func serveRoutes(t *testing.T, keepers int, sizes []int, test func(*service)) {
 	t.Helper()
-	serveRoutesOn(t, max(serviceSeeds, 3), keepers, sizes, test)
+	serveRoutesOn(t, max(scaled(serviceSeeds), 3), keepers, sizes, test)
 }
 
 func serveRoutesOn(t *testing.T, seeds uint64, keepers int, sizes []int, test func(*service)) {

@@ -33,7 +33,7 @@ type fleet struct {
 // serve runs a test on services of one route.
 func serve(t *testing.T, lifetime time.Duration, test func(*service)) {
 	t.Helper()
-	fleet{routes: 1, nodesPerWorker: 1, lifetime: lifetime, seeds: max(serviceSeeds, 3)}.serve(t, test)
+	fleet{routes: 1, nodesPerWorker: 1, lifetime: lifetime, seeds: max(scaled(serviceSeeds), 3)}.serve(t, test)
 }
 
 // serve runs a test on one service for each seed. Then it heals everything, and makes

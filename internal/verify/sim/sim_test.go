@@ -10,11 +10,14 @@ import (
 )
 
 var (
-	seeds = flag.Int("sim.seeds", defaultSeeds, "how many seeds TestSeeds runs")
+	seeds = flag.Int("sim.seeds", defaultSeeds, "how many seeds TestSeeds runs; the other sweeps keep in proportion")
 	// -sim.hunt ends a search sooner, by a time that was not measured. It is off because it overlooks late answers.
 	// The guards' tests turn it on. See journal/search.md.
 	hunt = flag.Bool("sim.hunt", false, "stop at the first breach of safety, and overlook all else")
 )
+
+// scaled returns a sweep's usual number of seeds, in proportion to -sim.seeds.
+func scaled(usual int) uint64 { return uint64(max(1, usual*(*seeds)/defaultSeeds)) }
 
 func TestSeeds(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
@@ -28,7 +31,7 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	tally := sweep(Range{1, *seeds})
-	if *hunt {
+	if *hunt || testing.Short() {
 		return
 	}
 	// Every fault must have been tried, and every check must have had something to compare.
@@ -59,7 +62,7 @@ func never(counts map[string]Count) (names []string) {
 
 // A seed gives the same trace each time, and the same result with no trace.
 func TestReplay(t *testing.T) {
-	for seed := range uint64(defaultSeeds / 80) {
+	for seed := range scaled(defaultSeeds / 80) {
 		var first, second bytes.Buffer
 		a, b, quiet := Run(seed, Options{Trace: &first}), Run(seed, Options{Trace: &second}), Run(seed, Options{})
 		if !bytes.Equal(first.Bytes(), second.Bytes()) {

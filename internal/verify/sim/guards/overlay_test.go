@@ -40,6 +40,9 @@ func main() { print(new(till).sell(2, 9, -1)) }
 `
 
 func TestOneBuildServesManyGuards(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds programs")
+	}
 	dir := t.TempDir()
 	must(t, os.WriteFile(filepath.Join(dir, "go.mod"), []byte("module sample\n"), 0o666))
 	must(t, os.WriteFile(filepath.Join(dir, "main.go"), []byte(sample), 0o666))
