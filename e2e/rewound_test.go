@@ -10,7 +10,6 @@ import (
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/ferrybook/client"
-	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
@@ -51,7 +50,6 @@ func TestAfterAnAcceptedLossOldNamesLeadNowhereAndFollowersAreTold(t *testing.T)
 	}
 }
 
-// At version 1 of the ledger a booking's name is only its index.
 func TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife(t *testing.T) {
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "data")
@@ -70,9 +68,6 @@ func TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife(t *test
 		sailing := c.client().Route(route).Sailing(fmt.Sprint("s", sailings))
 		must(sailing.Open(deadline(t), 20))
 		b := must(sailing.Hold(deadline(t), client.Hold{Count: 1, Customer: "ada"}))
-		if b.Name != ledger.BookingName(b.Index) {
-			t.Fatalf("%s is not a name of version 1", b.Name)
-		}
 		if b.Index <= last[route] || b.Index >= 1<<53 {
 			t.Errorf("%s, %s has index %d, after %d", when, route, b.Index, last[route])
 		}

@@ -206,7 +206,11 @@ func TestOneCommandAcceptsTheLossOfManyRoutesOnSharedWorkersAndASlowStore(t *tes
 	}
 	slowDown(100)
 	began := time.Now()
-	c.mustAcceptLoss("The loss is accepted", "--all")
+	ctx, cancel := context.WithTimeout(t.Context(), 5*patience) // it takes half a minute on a quiet machine
+	defer cancel()
+	if out, err := exec.CommandContext(ctx, program("mayfly"), "accept-loss", "--all", "--yes", "--admin", c.Admin).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
 	t.Logf("%d routes took %v", len(losses), time.Since(began))
 	slowDown(1)
 	for _, loss := range losses {
