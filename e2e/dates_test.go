@@ -16,8 +16,11 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/loop"
+	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
@@ -148,9 +151,24 @@ func dateAhead(t *testing.T, dir, route string) bool {
 	partition := groups[i].Partition(1)
 	newest := must(st.Read(t.Context(), wal.Newest(partition)))
 	claim := must(st.Claim(t.Context(), store.Bid{Partition: partition, Incarnation: newest.Incarnation + 1}))
-	value := must(wal.MarkEra(claim, newest.Items[0], uint64(time.Now().AddDate(1, 0, 0).UnixMilli()), 0))
-	check(t, st.Write(t.Context(), claim, store.Batch{Puts: []store.Item{value}}))
+	values := must(st.Read(t.Context(), store.Query{Partition: partition, From: wal.Newest(partition).From}))
+	l := loop.New(1)
+	l.Turn(0, 0, func() {
+		a := &record.Access{Loop: l, Shards: oneStore{t: t, st: st}, Group: groups[i], Self: 1, Claim: claim, Meter: &mail.Meter{}}
+		wal.Open(a, must(wal.Assemble(partition, values.Items)), func() {}).SetVote(uint64(time.Now().AddDate(1, 0, 0).UnixMilli()), 0)
+	})
 	return true
+}
+
+// oneStore makes a write at once, and never answers.
+type oneStore struct {
+	store.Shards
+	t  *testing.T
+	st store.Store
+}
+
+func (s oneStore) Write(_ int, c store.Claim, b store.Batch, _ func(error)) {
+	check(s.t, s.st.Write(s.t.Context(), c, b))
 }
 
 // undate makes a backup's manifest what an older program would have written.

@@ -61,7 +61,6 @@ type Options struct {
 	Retention time.Duration // for the workers' orders
 	Bandwidth float64       // likewise
 	Riders    bool          // likewise
-	Restored  int64         // likewise
 	// Cluster is the cluster's ID, which names its catalog.
 	Cluster string
 	// ShardZones is the zone of each shard, if the cluster has zones.

@@ -255,7 +255,7 @@ func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 	alone := k.alone()
 	o := invocation.Orders{
 		Invocation: strconv.FormatUint(k.loop.Rand().Uint64(), 36) + launcherMark + at.Name,
-		Slot:       s.Slot, Handover: s.launch.reason.relieves(), Retention: k.opt.Retention, Restored: k.opt.Restored, Bandwidth: k.opt.Bandwidth,
+		Slot:       s.Slot, Handover: s.launch.reason.relieves(), Retention: k.opt.Retention, Bandwidth: k.opt.Bandwidth,
 		Riders: k.opt.Riders, StoreLatency: s.storeLatency(),
 	}
 	for _, g := range s.crew.groups {

@@ -67,8 +67,8 @@ func (n *Node) waitWhileClosed() {
 			n.stop() // the disk has been changed, and its keeper will find it a bid
 			return
 		default:
-			n.setTrouble(fmt.Sprintf("its record on store-%d was erased when the route was deleted, and can never be used again: "+
-				"give that shard an empty disk if its routes can spare it, or delete the route again (see \"An erased record\" in the runbook)", shard))
+			n.setTrouble(fmt.Sprintf("its record on store-%d was closed by a deletion or an accepted loss, and can never be used again: "+
+				"give that shard an empty disk if its routes can spare it, or see `mayfly accept-loss`", shard))
 		}
 		n.life.After(health.Tick, n.waitWhileClosed)
 	})

@@ -32,17 +32,8 @@ func JudgeItem(partition string, it store.Item) (ofLog, intact bool) {
 	return true, intact
 }
 
-// HeadOf returns the head in an item, if it is a value of a log, and reads back.
-func HeadOf(partition string, it store.Item) (wal.Head, bool) {
-	if !wal.IsValue(it.Key) {
-		return wal.Head{}, false
-	}
-	head, err := wal.DecodeHead(partition, it)
-	return head, err == nil
-}
-
 func showsIntact(partition string, newest store.Page) (bool, error) {
-	if len(newest.Items) == 0 || newest.Incarnation == store.LastIncarnation { // empty, or being erased
+	if len(newest.Items) == 0 || newest.Incarnation == store.LastIncarnation { // empty, or closed
 		return false, nil
 	}
 	head, err := wal.DecodeHead(partition, newest.Items[0])
@@ -90,7 +81,7 @@ func needsMark(partition string, newest store.Page) bool {
 	if len(newest.Items) == 0 || !wal.IsValue(newest.Items[0].Key) {
 		return false
 	}
-	if newest.Incarnation == store.LastIncarnation { // a record that is being erased counts for nothing
+	if newest.Incarnation == store.LastIncarnation { // a closed record counts for nothing, and is never written to
 		return false
 	}
 	// A head that does not read back is marked too: it may read again after another restart.

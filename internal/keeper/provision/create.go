@@ -31,9 +31,6 @@ func (p Provisioner) Create(inv Inventory, done func(error)) {
 		p.Loop.Defer(func() { done(nil) })
 		return
 	}
-	if inv.Reborn {
-		inv.Source.Term = max(inv.Source.Term, p.date(inv)) // so its indexes begin above the other's: see node/floor.go
-	}
 	p.findSource(inv.From, inv.Source, func(log wal.Record, err error) {
 		if err != nil {
 			done(err)

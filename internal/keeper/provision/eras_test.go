@@ -61,8 +61,11 @@ func TestADiskFromBeforeAnAcceptedLossUndoesNothing(t *testing.T) {
 			}
 			b.rejoin()
 			for _, r := range b.inspect().Records {
-				if !r.Trusted() || r.Last != want.Last || r.LastTerm != want.LastTerm || r.Era != oldEra {
-					t.Errorf("node %d has entry %d of term %d, in era %d, and the group had entry %d of term %d", r.Node, r.Last, r.LastTerm, r.Era, want.Last, want.LastTerm)
+				if !r.Trusted() || r.Last != want.Last || r.LastTerm != want.LastTerm {
+					t.Errorf("node %d has entry %d of term %d, and the group had entry %d of term %d", r.Node, r.Last, r.LastTerm, want.Last, want.LastTerm)
+				}
+				if r.Era != oldEra {
+					t.Errorf("node %d is in era %d", r.Node, r.Era)
 				}
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
@@ -70,11 +71,15 @@ func sortOutSilence(ctx context.Context, shards store.Shards, inventories []Inve
 	}
 	maps.DeleteFunc(unanswered, func(_, count int) bool { return count < perShard })
 	silent := slices.Collect(maps.Keys(unanswered))
-	errs := inParallel(len(silent), func(i int) error {
-		q := store.Key(group.Catalog.Partition(1), []byte(DateKey))
-		_, err := store.Await(ctx, func(done func(store.Page, error)) { shards.Read(silent[i], q, done) })
-		return err
-	})
+	errs := make([]error, len(silent))
+	var reads sync.WaitGroup
+	for i, shard := range silent {
+		reads.Go(func() {
+			q := store.Key(group.Catalog.Partition(1), []byte("none"))
+			_, errs[i] = store.Await(ctx, func(done func(store.Page, error)) { shards.Read(shard, q, done) })
+		})
+	}
+	reads.Wait()
 	hungUp, down = map[int]bool{}, map[int]bool{}
 	for i, shard := range silent {
 		hungUp[shard], down[shard] = errs[i] == nil, errs[i] != nil

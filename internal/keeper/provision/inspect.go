@@ -11,16 +11,6 @@ import (
 
 // Inspect reads each of a group's records, and changes nothing.
 func (p Provisioner) Inspect(g group.Group, done func(Inventory)) {
-	p.inspect(g, func(inv Inventory) {
-		if inv.Stopped() {
-			p.findBest(inv, censusTime, done)
-			return
-		}
-		done(inv)
-	})
-}
-
-func (p Provisioner) inspect(g group.Group, done func(Inventory)) {
 	inv := Inventory{Group: g, Records: make([]Record, g.Size())}
 	sideBySide(p.Loop, g.Nodes(), func(n group.Node, done func(error)) {
 		p.inspectInTurn(g, n, func(r Record) {
@@ -52,8 +42,8 @@ func (p Provisioner) inspectInTurn(g group.Group, n group.Node, done func(Record
 func inspectRecord(a *record.Access, done func(Record)) {
 	load := func() {
 		wal.Load(a, a.Self, func(r wal.Record, err error) {
-			r, salvaged := salvage(r)
-			done(Record{View: r.View, Node: a.Self, Condition: condition(r.View, err), salvaged: salvaged, missing: r.Missing})
+			r = salvage(r)
+			done(Record{View: r.View, Node: a.Self, Condition: condition(r.View, err), missing: r.Missing})
 		})
 	}
 	// A node marks its damaged log in the head, unless it has no peer to rebuild it from.

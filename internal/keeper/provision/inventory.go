@@ -27,17 +27,16 @@ type Record struct {
 	Node      group.Node
 	Condition Condition
 
-	staysLost    bool // see withReserve
-	salvaged     bool // its log is the one from before it was abandoned
-	snapshotLost bool
-	unusable     bool          // its log or its snapshot does not read back
-	digest       uint64        // of its log, if that is the best; see group.Source
-	missing      state.TableID // see wal.Record
-	remembered   *wal.Memo     // its log as memos extend it, if that makes it the best; View ends there too
+	missing state.TableID // see wal.Record
+
+	// Only a survey sets these.
+	unusable   bool   // its log or its snapshot does not read back
+	remembered bool   // memos make its log the best, and View ends where they do
+	digest     uint64 // of its log, if that is the best
 }
 
 // Remembered reports whether the end of the record's log is from memos.
-func (r Record) Remembered() bool { return r.remembered != nil }
+func (r Record) Remembered() bool { return r.remembered }
 
 func (r Record) lost() bool { return r.Condition != Intact && r.Condition != Unreachable }
 
@@ -56,17 +55,6 @@ type Inventory struct {
 	// From and Source tell Create which log of which predecessor a successor begins with.
 	From   group.Group
 	Source group.Source
-
-	// Reborn tells Create that another group may have had this one's name.
-	Reborn bool
-	// Namesakes are those that are known to have, oldest first.
-	Namesakes []group.Group
-	// ShardCount is how many shards the cluster has. Any may know how far a namesake has come.
-	ShardCount int
-	// Restored is as in invocation.Orders. A second life or an accepted loss is dated after it.
-	Restored int64
-
-	reached uint64 // likewise: see reached.go
 
 	gap bool // a memo has shown that the intact records lack what may be committed, and cannot be given it
 
@@ -89,7 +77,7 @@ func (inv Inventory) lost() int { return inv.Count(Empty, Behind, Closed, Damage
 // record does not show. It counts only while that incarnation still has the record.
 func (inv Inventory) NoteLostSnapshot(n group.Node, by store.Incarnation) {
 	if r := &inv.Records[n-1]; r.Condition == Intact && r.Incarnation == by {
-		r.Condition, r.snapshotLost = Damaged, true
+		r.Condition = Damaged
 	}
 }
 
@@ -121,7 +109,7 @@ func (inv Inventory) Covers(logIndex uint64) bool {
 	return inv.Count(Intact) >= inv.Group.Quorum() && !slices.ContainsFunc(inv.Records, isBehind)
 }
 
-// Best returns the record with the most up-to-date log, if any has one.
+// Best returns the record with the most up-to-date log, if any has one. Only a survey looks beyond the heads.
 func (inv Inventory) Best() (best Record, ok bool) {
 	for _, r := range inv.Records {
 		if r.hasLog() && (!ok || !best.IsUpToDate(r.Head)) {

@@ -2,13 +2,9 @@ package provision
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
-	"github.com/ferrybook/mayfly/internal/base/codec"
-	"github.com/ferrybook/mayfly/internal/node/record"
 	"github.com/ferrybook/mayfly/internal/node/wal"
-	"github.com/ferrybook/mayfly/store"
 )
 
 // checkMemos finds out whether a group waits though only a minority of its records are lost. It
@@ -59,28 +55,6 @@ func stopsForAMemo(views []wal.View, records []wal.Record) bool {
 // isBest reports whether a rejoin could take a record's log.
 func isBest(v wal.View, views []wal.View) bool {
 	return !v.Lost() && !slices.ContainsFunc(views, func(other wal.View) bool { return !other.Lost() && !v.IsUpToDate(other.Head) })
-}
-
-// extendInEra is markEra for the record that takes what the memos have. It does both in one
-// step: once the record is in the new era, an acceptance that is repeated adds no memo to it.
-func extendInEra(a *record.Access, term uint64, era wal.Era, m wal.Memo, end func(error)) {
-	wal.Load(a, a.Self, func(r wal.Record, err error) {
-		switch {
-		case a.Loop.Closed():
-		case errors.Is(err, codec.ErrDamaged), err == nil && r.CannotTake(m):
-			end(ErrMisread)
-		case err != nil:
-			end(err)
-		default:
-			log := wal.Open(a, r, func() { end(nil) })
-			log.Extend(m)
-			log.SetEra(era)
-			if term > r.Term {
-				log.SetVote(term, 0)
-			}
-			a.Loop.After(store.Timeout, func() { end(errTimeout) })
-		}
-	})
 }
 
 // extend returns a log, and then those that memos make of it, with the most up to date last. One

@@ -2,14 +2,17 @@
 //
 // An empty record cannot say whether its group is new or its disk is gone. So a
 // node never takes one for new: while a majority of its group's records are lost,
-// it waits (see package rejoin). Only this package ends that wait, on two
-// occasions: when a group is created, and when an operator accepts a loss.
+// it waits (see package rejoin). Only this package creates records, and only for a
+// group that has never run: a new one, or the successor of one that has ended.
 //
-// Both go in three steps. The caller inspects the records, then makes sure that it
-// may initialize them, and then does. Only disks that have stayed in place since
+// That goes in three steps. The caller inspects the records (inspect.go), then makes sure that it
+// may create them, and then does (create.go). Only disks that have stayed in place since
 // the first step are written to, so a caller that is held up for hours after the
 // second cannot cover up a loss that came meanwhile. Nothing is left behind but
 // the records themselves, so there is nothing to excuse a later loss either.
+//
+// A successor begins with the best log that a predecessor's records and memos make (survey.go),
+// which is chosen once those are closed (succession.go). They are only read.
 package provision
 
 import (

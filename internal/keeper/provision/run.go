@@ -2,7 +2,6 @@ package provision
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -62,37 +61,9 @@ func inspectAll(ctx context.Context, shards store.Shards, groups []group.Group, 
 	return inventories, nil
 }
 
-// HaveRecords says which groups have a record that is not empty. It fails unless all their shards answer.
-func HaveRecords(ctx context.Context, shards store.Shards, groups ...group.Group) (map[group.ID]bool, error) {
-	inventories, err := Inspect(ctx, shards, groups...)
-	if err != nil {
-		return nil, err
-	}
-	hasRecord := map[group.ID]bool{}
-	for _, inv := range inventories {
-		if inv.Count(Unreachable) > 0 {
-			return nil, fmt.Errorf("%s: %w", inv.Group.Name, ErrUnreachable)
-		}
-		hasRecord[inv.Group.ID] = inv.Count(Empty) < inv.Group.Size()
-	}
-	return hasRecord, nil
-}
-
-// Create is [Provisioner.Create], for each group whose namesakes can be read.
+// Create is [Provisioner.Create].
 func Create(ctx context.Context, shards store.Shards, groups ...Inventory) ([]error, error) {
-	groups = slices.Clone(groups)
-	errs := inParallel(len(groups), func(i int) error { return groups[i].noteNamesakes(ctx, shards) })
-	places := make([]int, len(groups))
-	for i := range places {
-		places[i] = i
-	}
-	return each(ctx, shards, places, gated(func(p Provisioner, i int, done func(error)) {
-		if errs[i] != nil {
-			p.Loop.Defer(func() { done(errs[i]) })
-			return
-		}
-		p.Create(groups[i], done)
-	}))
+	return each(ctx, shards, groups, gated(Provisioner.Create))
 }
 
 // Found inspects the catalog's records, and is then [Provisioner.Create].
@@ -104,17 +75,6 @@ func Found(ctx context.Context, shards store.Shards, catalog group.Group) error 
 		return err
 	}
 	return errs[0]
-}
-
-// AcceptLoss is [Provisioner.AcceptLoss].
-func AcceptLoss(ctx context.Context, shards store.Shards, groups ...Inventory) ([]error, error) {
-	groups = slices.Clone(groups)
-	inParallel(len(groups), func(i int) error {
-		inv := &groups[i]
-		inv.reached, _ = groupReached(ctx, shards, inv.Group, inv.Group.Size()) // what cannot be read may be what is lost
-		return nil
-	})
-	return each(ctx, shards, groups, gated(Provisioner.AcceptLoss))
 }
 
 // gated has all the calls of do share a gate.

@@ -75,7 +75,7 @@ func (p Provisioner) choose(g group.Group, done func(Choice)) {
 		for i, r := range found.records {
 			inv.Records = append(inv.Records, Record{View: r.View, Node: group.Node(i + 1), Condition: condition(r.View, found.errs[i]), missing: r.Missing})
 		}
-		p.weigh(inv, found, wholeCensus, func(inv Inventory) {
+		p.findBest(inv, found, wholeCensus, func(inv Inventory) {
 			best, _ := inv.Best()
 			done(Choice{Source: group.Source{Node: best.Node, Last: best.Last, LastTerm: best.LastTerm, Term: inv.Term(), Digest: best.digest}})
 		})

@@ -18,17 +18,14 @@ const censusTime = 10 * time.Second
 
 // Survey is Inspect, and also finds the log with which a successor would begin. The group may have ended.
 func (p Provisioner) Survey(g group.Group, done func(Inventory)) {
-	p.inspect(g, func(inv Inventory) { p.findBest(inv, censusTime, done) })
-}
-
-// findBest gives an inventory its best log, and that log's size.
-func (p Provisioner) findBest(inv Inventory, limit time.Duration, done func(Inventory)) {
-	wasClaimed := func(r Record) bool { return r.Incarnation > 0 }
-	if inv.Count(Unreachable) > 0 || !slices.ContainsFunc(inv.Records, wasClaimed) {
-		done(inv)
-		return
-	}
-	p.readLogs(inv.Group, func(found logs) { p.weigh(inv, found, limit, done) })
+	p.Inspect(g, func(inv Inventory) {
+		wasClaimed := func(r Record) bool { return r.Incarnation > 0 }
+		if inv.Count(Unreachable) > 0 || !slices.ContainsFunc(inv.Records, wasClaimed) {
+			done(inv)
+			return
+		}
+		p.readLogs(g, func(found logs) { p.findBest(inv, found, censusTime, done) })
+	})
 }
 
 // logs is all that a group's records hold but their tables.
@@ -45,8 +42,7 @@ func (p Provisioner) readLogs(g group.Group, done func(logs)) {
 	found := logs{records: make([]wal.Record, g.Size()), errs: make([]error, g.Size())}
 	sideBySide(p.Loop, g.Nodes(), func(n group.Node, done func(error)) {
 		note := func(r wal.Record, err error) {
-			found.records[n-1], _ = salvage(r)
-			found.errs[n-1] = err
+			found.records[n-1], found.errs[n-1] = salvage(r), err
 			done(nil)
 		}
 		p.load(g, n, func(r wal.Record, err error) {
@@ -64,9 +60,9 @@ func (p Provisioner) readLogs(g group.Group, done func(logs)) {
 	})
 }
 
-// weigh is findBest, once the logs have been read. A record that could not be
-// searched for memos counts as unreachable, so that no log is chosen without it.
-func (p Provisioner) weigh(inv Inventory, found logs, limit time.Duration, done func(Inventory)) {
+// findBest gives an inventory its best log, and that log's size. A record that could
+// not be searched for memos counts as unreachable, so that no log is chosen without it.
+func (p Provisioner) findBest(inv Inventory, found logs, limit time.Duration, done func(Inventory)) {
 	// A record that its node is writing can look damaged, and that must not make its group look stopped.
 	stopped := inv.Stopped()
 	reject := func(r *Record) {
@@ -119,7 +115,6 @@ func (p Provisioner) checkSnapshots(inv Inventory, limit time.Duration, reject f
 				//guard:log-whose-snapshot-is-gone-is-not-offered false
 				//guard:intact-log-is-not-offered-if-table-that-it-needs-is-gone gone && !rest[0].intact()
 				if gone {
-					rest[0].snapshotLost = true
 					reject(&rest[0])
 				}
 				check(rest[1:])
@@ -150,8 +145,8 @@ func (inv Inventory) remember(found logs) (best wal.Record) {
 		offer(&inv.Records[0], wal.Record{})
 	}
 	if holder.digest = best.Digest(); extended {
-		holder.remembered = &wal.Memo{Head: best.Head, Entries: best.Entries}
-		holder.Last, holder.LastTerm, holder.Term, holder.Era = best.Last, best.LastTerm, max(holder.Term, best.LastTerm), max(holder.Era, best.Era)
+		holder.remembered = true
+		holder.Last, holder.LastTerm, holder.Term = best.Last, best.LastTerm, max(holder.Term, best.LastTerm)
 	}
 	return best
 }

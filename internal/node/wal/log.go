@@ -188,8 +188,8 @@ func (l *Log) SetEra(era Era) {
 // Mend gives a log that lacks a mark what it has lost, and reports whether it could. The record is
 // then as if its shard had restarted with every write of that worker's.
 //
-// The log must be a prefix of the one in memory, and from the same epoch and era. Any other may be from after
-// an accepted loss, which the worker has slept through. The snapshot stays, since its tables are on this disk.
+// The log must be a prefix of the one in memory, and from the same epoch and era. Any other may have been
+// through a rejoin that the worker has slept through. The snapshot stays, since its tables are on this disk.
 func (l *Log) Mend(m Mark) bool {
 	had, last := m.log, l.head.Last
 	//guard:only-record-of-same-epoch-is-mended had.head.Joined != l.head.Joined => false
@@ -198,7 +198,7 @@ func (l *Log) Mend(m Mark) bool {
 	}
 	//guard:record-of-another-era-is-not-mended false
 	if had.head.Era != l.head.Era {
-		return false // an acceptance leaves the epoch of an intact record as it was
+		return false // an acceptance in place left the epoch of an intact record as it was
 	}
 	//guard:only-prefix-is-mended had.Term(last) != l.head.LastTerm => false
 	if last < had.start || last > had.head.Last || had.Term(last) != l.head.LastTerm {

@@ -72,7 +72,7 @@ func memos(partition string, items []store.Item) (all []Memo) {
 	return all
 }
 
-// Counts reports whether no loss has been accepted since the memo was made, given all the group's records.
+// Counts reports whether the memo is of the group's era, given all its records.
 func (m Memo) Counts(records []View) bool {
 	//guard:memo-from-before-accepted-loss-does-not-count !v.Lost() && v.Era == m.Era => true
 	return slices.ContainsFunc(records, func(v View) bool { return !v.Lost() && v.Era == m.Era })

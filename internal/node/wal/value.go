@@ -27,18 +27,12 @@ type Epoch uint64
 // to rejoin. Such a record is suspect, but it is not lost.
 const Provisioned Epoch = 1
 
-// An Era names a stretch of a group's life between two accepted losses. The first is 0.
+// An Era names a stretch of a group's life between two losses that were accepted in place, before
+// there were successions. No new one begins. A group's records hand theirs on, so that
+// a memo or a disk from before such a loss is still known for what it is. It is 0 in any other group.
 //
-// Such a loss may take every trace of a term with it, so no term tells a zombie from before
-// the loss from a leader after it. An era does, by its random part. The rest counts up from
-// the records that were left, so of two records that are not lost, the later has the higher.
+// Of two records that are not lost, the later has the higher.
 type Era uint64
-
-// Next returns an era after e, given a random number.
-func (e Era) Next(random uint64) Era {
-	const randomBits = 40
-	return (e>>randomBits+1)<<randomBits | Era(random>>(64-randomBits))
-}
 
 // A HardState is what a node has promised, and whether it may be believed.
 type HardState struct {
@@ -46,7 +40,7 @@ type HardState struct {
 	Vote   group.Node
 	Joined Epoch  // in which the node last rejoined, or Provisioned; 0 if the record is lost
 	Repair uint64 // drawn anew each time the record is abandoned as damaged
-	Era    Era    // means nothing if the record is lost; an older program sets it back to 0
+	Era    Era    // means nothing if the record is lost
 }
 
 // Epoch returns the record's epoch under a boot of its shard.
@@ -133,7 +127,7 @@ func (s HardState) seal(w codec.Writer, name []byte) codec.Writer {
 	body.Fixed(uint64(s.Joined))
 	body.Uint(s.Repair)
 	if s.Era != 0 {
-		body.Uint(uint64(s.Era)) // older programs stop before it
+		body.Uint(uint64(s.Era))
 	}
 	w.Bytes(codec.Seal(body, version, name))
 	return w
@@ -171,7 +165,7 @@ func (v *value) item(partition string, at id) store.Item {
 		w.Bytes(e.Data)
 	}
 	if v.Abandoned() && v.missing != (state.TableID{}) {
-		v.missing.Encode(&w) // older programs stop before it
+		v.missing.Encode(&w)
 	}
 	return store.Item{Key: key, Value: codec.Seal(w, version, name)}
 }
@@ -256,20 +250,4 @@ func markLost(partition string, newest store.Item, repair uint64, at id) (store.
 	head.Joined, head.Repair = 0, 0
 	lost := value{Head: head, base: base}
 	return lost.item(partition, at), nil
-}
-
-// MarkEra returns the value that puts a record in an era, and in a term if it has not come
-// so far, given its newest value. It is written under c.
-func MarkEra(c store.Claim, newest store.Item, term uint64, era Era) (store.Item, error) {
-	head, err := DecodeHead(c.Partition, newest)
-	if err != nil {
-		return store.Item{}, err
-	}
-	base, _ := parseKey(newest.Key) // DecodeHead has checked it
-	head.Era = era
-	if term > head.Term {
-		head.Term, head.Vote = term, 0
-	}
-	marked := value{Head: head, base: base}
-	return marked.item(c.Partition, id{c.Incarnation, 1}), nil
 }

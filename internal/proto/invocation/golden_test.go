@@ -24,10 +24,6 @@ func TestFormatOfThePayload(t *testing.T) {
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}, Riders: true},
 	})
-	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload after a restore", Payload{
-		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`),
-		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}, Restored: 1_800_000_000_000},
-	})
 	golden.Format[Payload]{Encode: golden.JSON[Payload]().Encode, Decode: Decode}.Pin(g, "a payload with spares", Payload{
 		Version: Version, Store: json.RawMessage(`null`), Mail: json.RawMessage(`null`), Spares: []string{"0a1b2c3d"},
 		Orders: Orders{Slot: route.Slot(2), Assignments: []Assignment{{Group: route, Incarnation: 9}}},

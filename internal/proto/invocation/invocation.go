@@ -42,8 +42,6 @@ type Orders struct {
 	// asked to hand each node over before that node is claimed.
 	Handover  bool          `json:"relieve,omitempty"`
 	Retention time.Duration `json:"retention"` // of each group's history
-	// Restored is when the cluster was last restored from a backup, in Unix milliseconds, or 0.
-	Restored int64 `json:"restored,omitempty"`
 	// Bandwidth is the bytes a second that the worker can move to and from the store,
 	// or 0 if that is not known.
 	Bandwidth float64 `json:"bandwidth,omitempty"`

@@ -133,6 +133,7 @@ func predecessorIsAskedForARead(s *stage) {
 // D and E are closed. A, B and C save a booking before they are.
 func writeIsSavedWhileTheRecordsAreClosed(s *stage) {
 	s.openSailing()
+	s.wait(2 * time.Second) // until all have one snapshot
 	succession, keeper := s.beginSuccession()
 	closing := s.bar(by(keeper), bids, s.on(A, B, C))
 	s.must("the keeper closes the records", closing.holds)
@@ -171,9 +172,12 @@ func TestClosingBeforeEndingLetsTwoGroupsAnswer(t *testing.T) {
 // creates them. The first wakes when the only disks that have a later booking are gone.
 func copyHeldUpUntilALoss(s *stage) {
 	s.openSailing()
+	s.wait(2 * time.Second) // until all have one snapshot
 	succession, keeper := s.beginSuccession()
-	late := s.bar(by(keeper), bids, func(*packet) bool { return succession.next != nil })
-	s.must("the keeper bids for the new records", late.holds)
+	late := s.bar(by(keeper), loads, func(*packet) bool { return succession.next != nil })
+	s.must("the keeper reads the log that it is to copy", late.holds)
+	keeper.pause(false)
+	late.lift()
 	succession.finishAtOnce()
 	s.staff()
 	s.bar(to(s.current[D], s.current[E]), peer)
@@ -183,7 +187,7 @@ func copyHeldUpUntilALoss(s *stage) {
 	real := s.disks(A, B, C)
 	s.killWorkers()
 	s.failOver(map[group.Node]*version{A: nil, B: nil, C: nil})
-	late.lift()
+	keeper.resume()
 	s.wait(100 * ms)
 	for _, n := range s.r.Nodes() {
 		s.start(n)
