@@ -2,18 +2,14 @@ package e2e
 
 import (
 	"io"
-	"math"
 	"net"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 
-	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/store"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // detain returns an address that passes one connection on to target once pass is closed.
@@ -74,16 +70,10 @@ func (c cluster) backUpAround(change func()) error {
 }
 
 // The catalog would come back with the route, from the two late dumps, and the route without most
-// of its records. The shards' copies of the catalog are always a little behind it, and here they stay so.
+// of its records.
 func TestARouteThatIsCreatedAsABackupBeginsFailsIt(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1", "--shards", "5")
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
-	defer shards.Close()
-	for n := range shards.Count() {
-		bid := store.Bid{Partition: catalog.CopyPartition, Incarnation: math.MaxUint64}
-		must(store.Await(deadline(t), func(done func(store.Claim, error)) { shards.Claim(n, bid, done) }))
-	}
 	err := c.backUpAround(func() {
 		check(t, c.admin("PUT", "/v1/routes/late", nil, nil))
 		must(c.client().Route("late").Sailing("first").Open(deadline(t), 1))
