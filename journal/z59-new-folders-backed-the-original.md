@@ -19,3 +19,5 @@ An empty store looks like a replacement's. We did not try the rule on DynamoDB.
 **Test.** `instance.TestANewFolderOnACopyDoesNotBackTheOriginal`, and `TestNewFoldersThatCannotTellTheirStoreDoNotBackTheOriginal`, which is expected to fail. The look at the database was checked only by hand, on real processes.
 
 A tester met that cost: PostgreSQL came back at a new address, and three seeds had new folders. The other two then wrongly said that a restore had parted them. Keep their folders, and give `--cluster-id` to the three.
+
+**Closed.** A restore now takes the original's ID off the copy's stamp, so a new folder on it cannot join the original, and no restored seed ever does. A new folder on a copy that no restored machine has yet been given is still a replacement machine of the original. Tests: `instance.TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster` and `e2e.TestATrialNeverJoinsSeedsOfItsOriginal`. See [A restore makes a new cluster](new-cluster.md).
