@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -102,6 +103,9 @@ func (r *running) inspectCatalog(ctx context.Context) (provision.Inventory, erro
 func (r *running) openCatalog(ctx context.Context) error {
 	founding := keeperserver.Founding{Cluster: r.cluster, From: r.origin.Cluster, After: uint64(r.restored)}
 	stopped, err := keeperserver.Found(ctx, &r.shards, &r.courier, founding)
+	if errors.Is(err, catalog.ErrNoCopy) {
+		return fmt.Errorf("%w: if its volumes were not mounted, stop `up`, mount them, and run `mayfly restore --in-place --cluster-id %s`", err, r.origin.Cluster)
+	}
 	if err == nil && len(stopped) > 0 {
 		slog.Error("some routes were restored without most of their records: see `mayfly accept-loss`", "routes", stopped)
 	}

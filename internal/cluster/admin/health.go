@@ -36,7 +36,9 @@ func (s *Server) checkReady(ctx context.Context) error {
 // patience, so no check may ask twice.
 func (s *Server) checkServing(ctx context.Context) ([]reply[keeper.Summary], error) {
 	c := s.cluster.Load().catalog
-	if err := c.Refresh(ctx); err != nil {
+	if err := c.Refresh(ctx); errors.Is(err, catalog.ErrUnfounded) {
+		return nil, fmt.Errorf("%w: the log of its first shard's machine says what that waits for", catalog.ErrUnfounded)
+	} else if err != nil {
 		return nil, errors.New("the list of routes cannot be read")
 	}
 	entries, made := c.Entries(), map[string]bool{} // a deleted route keeps its entry
