@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -103,23 +104,25 @@ func TestEachEventIsDatedAfterTheRestoreInTheCard(t *testing.T) {
 	check(t, c.WaitReady(deadline(t)))
 
 	runbook := rehearsal{t, t.TempDir(), []string{"D=" + c.Dir, "B=backup"}}
-	runbook.run("Backup", 0) // in which no term is a time
-
-	check(t, c.admin("PUT", "/v1/routes/isles", nil, nil))
-	if term := c.settled("isles").Term; term <= uint64(card.Restored) {
-		t.Errorf("a new route is dated %d, and the restore %d", term, card.Restored)
+	runbook.run("Backup", 0)
+	given := state.Floor(uint64(card.Restored))
+	leaps := func(event, route string) {
+		if next := must(c.client().Route(route).Sailing("after").Open(deadline(t), 20)).Index; next < given {
+			t.Errorf("after %s the index is %d, and the restore leapt to %d", event, next, given)
+		}
 	}
 
+	check(t, c.admin("PUT", "/v1/routes/isles", nil, nil))
+	leaps("a new route", "isles")
+
+	given = c.nextIndex("before") + aMonthOfIndexes
 	c.wipe(shardsOf(c.route("route-1"))...)
 	c.waitsForDisks("route-1")
 	c.mustAcceptLoss("The loss is accepted", "route-1")
-	if term := c.settled("route-1").Term; term <= uint64(card.Restored) {
-		t.Errorf("an accepted loss is dated %d, and the restore %d", term, card.Restored)
-	}
+	leaps("an accepted loss", "route-1")
 
 	c.Kill()
 	runbook.run("Restore", 0)
-	if next := must(datadir.ReadCard(c.Dir)).Restored; next <= card.Restored {
-		t.Errorf("a second restore is dated %d, and the first %d", next, card.Restored)
-	}
+	check(t, c.Restart(deadline(t)))
+	leaps("a second restore", "route-1")
 }

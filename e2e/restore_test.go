@@ -9,11 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -188,5 +190,32 @@ func TestNoWorkerTakesANewCatalogForALostOne(t *testing.T) {
 		if strings.Contains(m.Output(), "acknowledged writes may be missing") {
 			t.Fatal("a new cluster says that it may have lost writes")
 		}
+	}
+}
+
+// Z30 and Z31. After the backup, the old cluster deletes one route and makes another.
+func TestWhatTheOldClustersListSaysLaterStaysOutOfARestore(t *testing.T) {
+	t.Parallel()
+	old := start(t, "--routes", "1")
+	old.seatIsFree("route-1")
+	old.allSettled("route-1")
+	backup, dir := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "data")
+	succeeds(t, "Backed up", "backup", backup, "--data", old.Dir)
+	check(t, old.admin("DELETE", "/v1/routes/route-1", nil, nil))
+	check(t, old.admin("PUT", "/v1/routes/later", nil, nil))
+	old.seatIsFree("later")
+	old.Kill()
+	succeeds(t, "Restored", "restore", backup, "--data", dir)
+	c := beginIn(t, dir, spawn.Options{Flags: old.Flags})
+	check(t, c.WaitReady(deadline(t)))
+
+	c.Kill()
+	swap(t, filepath.Join(c.Dir, "store-0"), filepath.Join(old.Dir, "store-0"))
+	c.refuses("it is store-0 of cluster " + old.id())
+	swap(t, filepath.Join(c.Dir, "store-0"), filepath.Join(old.Dir, "store-0"))
+	check(t, c.Restart(deadline(t)))
+	c.seatIsTaken("route-1")
+	if routes := get[admin.Routes](c, "/v1/routes").Routes; len(routes) != 1 {
+		t.Errorf("the restored cluster has %+v", routes)
 	}
 }
