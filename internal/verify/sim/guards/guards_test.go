@@ -98,7 +98,7 @@ func (g guard) trial() trial {
 	case g.bound != "":
 		return trial{test{simulator, "TestBound/" + g.bound}, nil, "liveness: broken at"}
 	case g.test.name != "":
-		return trial{g.test, nil, cmp.Or(g.symptom, `\w+_test\.go:`)}
+		return trial{g.test, nil, g.symptom}
 	}
 	return trial{test{simulator, "TestSeeds"}, append(ignore, "-test.cpu", "4", "-sim.hunt", "-sim.seeds", "20000"), unsafe}
 }
@@ -196,7 +196,7 @@ func TestEachMarkerIsListed(t *testing.T) {
 	}
 }
 
-func TestEachGuardHasATest(t *testing.T) {
+func TestEachGuardHasATestAndASymptom(t *testing.T) {
 	tests := map[string]string{} // the text of each folder's
 	for _, g := range guards {
 		trial := g.trial()
@@ -211,6 +211,9 @@ func TestEachGuardHasATest(t *testing.T) {
 		}
 		if function, _, _ := strings.Cut(trial.name, "/"); !strings.Contains(tests[trial.folder], "\nfunc "+function+"(") {
 			t.Errorf("%s: %s has no %s", g.name, trial.folder, function)
+		}
+		if always, err := regexp.MatchString(trial.symptom, ""); always || err != nil {
+			t.Errorf("%s needs a symptom, a regular expression for what its test says without it: %v", g.name, err)
 		}
 		if story := cmp.Or(g.story, g.bound); story != "" && !strings.Contains(tests[simulator], `"`+story+`"`) {
 			t.Errorf("%s: the simulator has no story %q", g.name, story)

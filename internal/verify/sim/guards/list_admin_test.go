@@ -38,12 +38,14 @@ var adminGuards = []guard{
 		symptom: `has lost a table, and yet`,
 	},
 	{
-		name: "disk-in-doubt-its-nodes-count-as-recovering",
-		test: test{"internal/cluster/admin", "TestTheMetricsShowADiskRefilledOnlyWhenEveryNodeIsWell"},
+		name:    "disk-in-doubt-its-nodes-count-as-recovering",
+		test:    test{"internal/cluster/admin", "TestTheMetricsShowADiskRefilledOnlyWhenEveryNodeIsWell"},
+		symptom: `in doubt: it shows "0\\n"`,
 	},
 	{
-		name: "disk-in-doubt-no-files-are-deleted-on-its-strength",
-		test: test{"internal/cluster/admin", "TestNoFilesAreDeletedOnTheStrengthOfADiskInDoubt"},
+		name:    "disk-in-doubt-no-files-are-deleted-on-its-strength",
+		test:    test{"internal/cluster/admin", "TestNoFilesAreDeletedOnTheStrengthOfADiskInDoubt"},
+		symptom: `OthersIntact:true Refilled:true`,
 	},
 	{
 		name:    "only-a-stopped-route-has-its-loss-accepted",
