@@ -95,6 +95,7 @@ func (s Stamp) Apply(ctx context.Context, st store.Store, replaces ...Stamp) (st
 		switch {
 		case errors.Is(err, store.ErrFenced), errors.Is(err, store.ErrRestarted):
 			time.Sleep(rand.N(100 * time.Millisecond)) // so that a rival can finish
+		case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil: // the store has given up on one call
 		case err != nil:
 			return 0, err
 		}
