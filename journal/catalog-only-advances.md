@@ -68,4 +68,6 @@ The registry's cost does not stand out from the noise in a restart. This is the 
 A cluster whose catalog's loss was accepted by `cb00b65` has had two catalogs under one ID, so its stamps do not tell their disks apart. The other history's copy changes nothing in the running catalog,
 and a founding refuses disks that give one number to two routes. But such a disk's copy is still overwritten if it is older, and is mounted in the running cluster. Restoring in place gives the cluster a new ID, which ends that.
 
+If `cb00b65` was stopped in the midst of such an acceptance, the catalog lacks routes that the copies list. It then refuses to create them, and asks for a restore in place.
+
 A library client does not watch the catalog. It learns of a successor when a call to the old group fails, which takes up to 10 s.

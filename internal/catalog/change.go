@@ -64,6 +64,10 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 			return fmt.Errorf("%s: %w", g.Name, ErrDeleting)
 		}
 	}
+	//guard:emptied-catalog-gives-out-no-name err != nil => err != nil && false
+	if err := c.checkNotEmptied(ctx, missing); err != nil {
+		return err
+	}
 	if err := c.checkRoom(len(missing), cr.replicas); err != nil {
 		return err
 	}

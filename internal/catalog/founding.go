@@ -99,6 +99,30 @@ func (f sightings) note(shard int, e Entry) error {
 	return nil
 }
 
+// ErrEmptied means that the catalog has forgotten routes, which would start afresh if they were created.
+var ErrEmptied = errors.New("the shards list routes that the catalog does not: stop the cluster, and run `mayfly restore --in-place`")
+
+// checkNotEmptied comes before some names are created. A stored catalog of version 1 may have been
+// emptied by an accepted loss, and stopped before it had been given its list again.
+func (c *Client) checkNotEmptied(ctx context.Context, names []string) error {
+	if c.group.Version >= foundedVersion || c.cfg.Shards == nil {
+		return nil
+	}
+	copied, _, err := NewCopies(c.cfg.Shards).LoadAll(ctx, 0)
+	if err != nil {
+		return fmt.Errorf("read the copies of the catalog: %w", err)
+	}
+	listed, err := c.Confirmed(ctx)
+	if err != nil {
+		return err
+	}
+	unused := c.Unused(names)
+	if slices.ContainsFunc(copied, func(e Entry) bool { return e.Stage == Live && (len(listed) == 0 || slices.Contains(unused, e.Name)) }) {
+		return ErrEmptied
+	}
+	return nil
+}
+
 // Found gives a new cluster's catalog its origin's list, and then opens it. All its groups, present
 // and future, begin at the floor or above. It changes nothing in a catalog that is open, however late it comes.
 func (c *Client) Found(ctx context.Context, o Origin, floor uint64) error {

@@ -238,3 +238,15 @@ func TestARouteThatOnlyOneDiskListsKeepsItsName(t *testing.T) {
 	shards[3].Store(later[3].Load())
 	expectGroups(t, create(t, clientWithCopies(refound(t, old, shards), shards), []string{"b"}, 5), groups)
 }
+
+func TestAStoredCatalogThatWasEmptiedGivesOutNoName(t *testing.T) {
+	old, shards, groups := established(t, []string{"a"})
+	c := clientWithCopies(newDirect(), shards)
+	for _, name := range []string{"a", "new"} {
+		if err := c.CreateNew(t.Context(), "", []string{name}, 5); !errors.Is(err, ErrEmptied) {
+			t.Errorf("%s starts afresh: %v", name, err)
+		}
+	}
+	save(t, c)
+	expectGroups(t, listing(t, refound(t, old, shards), Live), groups)
+}

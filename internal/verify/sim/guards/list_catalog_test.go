@@ -157,4 +157,9 @@ var catalogGuards = []guard{
 		test:    test{"internal/keeper/server", "TestTheRegistryGivesOnlyTheCatalogsPresentWord"},
 		symptom: `is called live`,
 	},
+	{
+		name:    "emptied-catalog-gives-out-no-name",
+		test:    test{"internal/catalog", "TestAStoredCatalogThatWasEmptiedGivesOutNoName"},
+		symptom: `starts afresh`,
+	},
 }
