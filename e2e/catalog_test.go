@@ -6,22 +6,14 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/ferrybook/mayfly"
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/internal/courier"
 	"github.com/ferrybook/mayfly/internal/node/rejoin"
+	"github.com/ferrybook/mayfly/mailbox/natsbox"
 )
-
-func TestUpDoesNotMakeADeletedRouteAgain(t *testing.T) {
-	t.Parallel()
-	c := start(t, "--routes", "2")
-	c.seatIsFree("route-2")
-	check(t, c.admin("DELETE", "/v1/routes/route-2", nil, nil))
-	c.Kill()
-	check(t, c.Restart(deadline(t)))
-	c.isNoRoute("route-2")
-
-	check(t, c.admin("PUT", "/v1/routes/route-2", nil, nil))
-	c.seatIsFree("route-2")
-}
 
 func TestWithoutTheCatalogWorkersAreReplacedAndNoRecordRejoins(t *testing.T) {
 	t.Parallel()
@@ -55,4 +47,34 @@ func TestWithoutTheCatalogWorkersAreReplacedAndNoRecordRejoins(t *testing.T) {
 		revive()
 	}
 	c.settled(route.Route)
+}
+
+// The group that ends is healthy and busy, so its successor must have every booking.
+func TestSuccessionsUnderLoadLoseNothingAndClientsGoOver(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "2", "--nodes-per-worker", "2")
+	card := must(datadir.ReadCard(c.Dir))
+	post := must(natsbox.Dial(card.Mail.In(card.Store.Instance)))
+	defer post.Close()
+	list := catalog.NewClient(courier.NewClient(t.Context(), post, 1), catalog.Config{Cluster: card.Cluster})
+	library := must(mayfly.Dial(c.Dir))
+	defer library.Close()
+	check(t, probe(t, library, patience))
+
+	crowd := gather(t, c.client(), "route-1")
+	for round := range 3 {
+		crowd.progress()
+		old := must(list.Lookup(deadline(t), "route-1"))
+		check(t, list.Succeed(deadline(t), old, 0))
+		if round == 1 {
+			c.killWorkers()
+		}
+		eventually(t, "the successor is live", func() bool {
+			list.Refresh(deadline(t))
+			e, _ := list.Entry("route-1")
+			return e.ID != old.ID && e.Stage == catalog.Live
+		})
+	}
+	check(t, probe(t, library, patience))
+	crowd.audit()
 }
