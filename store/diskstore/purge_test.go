@@ -161,7 +161,7 @@ func BenchmarkWritesDuringAPurge(b *testing.B) {
 	defer s.Close()
 	claim := mustClaim(b, s, "p")
 	for i := range 256 {
-		check(b, s.Write(b.Context(), claim, table(fmt.Sprint(i, "/"), 128, 8<<10)))
+		check(b, s.Write(b.Context(), claim, table(fmt.Sprint(i, "/"), 32, 32<<10)))
 	}
 	measure := func(name string, until func() bool) {
 		var took []time.Duration
