@@ -206,7 +206,7 @@ func (rm *removal) takesRecordOf(g group.Group) bool {
 func (rm *removal) weigh(e evidence) (remainder, error) {
 	left := remainder{map[int][]string{}, map[int]bool{}}
 	for _, entry := range e.entries {
-		if err := rm.checkEntry(entry); err != nil {
+		if err := rm.checkEntry(entry, e.servers); err != nil {
 			return left, err
 		}
 	}
@@ -218,8 +218,9 @@ func (rm *removal) weigh(e evidence) (remainder, error) {
 	return left, rm.checkServers(e)
 }
 
-func (rm *removal) checkEntry(e catalog.Entry) error {
-	if e.Stage == catalog.Pending && rm.takesRecordOf(e.Group) {
+func (rm *removal) checkEntry(e catalog.Entry, servers serverStates) error {
+	waitsAnyway := slices.ContainsFunc(e.Shards, func(n int) bool { return !servers.works(n) })
+	if e.Stage == catalog.Pending && rm.takesRecordOf(e.Group) && !waitsAnyway {
 		return fmt.Errorf("the records of %s are being created, which takes all its shards", e.Name)
 	}
 	// A predecessor's records may all differ, and none is ever refilled.

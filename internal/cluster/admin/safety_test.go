@@ -73,6 +73,10 @@ func TestWhatIsSafeToTakeAway(t *testing.T) {
 		"it is being created":              {func(_ *removal, e evidence) { e.entries[0].Stage = catalog.Pending }, "being created"},
 		"the other gateways are down":      {func(_ *removal, e evidence) { e.servers.fail(topology.Gateway, 1, 2, 3, 4) }, "a gateway"},
 		"the other launchers have no room": {func(_ *removal, e evidence) { e.servers.fail(topology.Launcher, 1, 2) }, "at least 6 workers"},
+		"its creation waits for a dead one": {func(_ *removal, e evidence) {
+			e.entries[0].Stage = catalog.Pending
+			e.servers.fail(topology.Store, 1)
+		}, ""},
 		"it has a predecessor": {func(_ *removal, e evidence) {
 			e.entries[0].Predecessors = []catalog.Predecessor{{Group: e.entries[0].Group}}
 		}, "would be lost for good"},
