@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -22,4 +24,14 @@ func TestAMachineRefusesRoutesWhoseWorkersItCannotRun(t *testing.T) {
 		t.Errorf("a route beyond the limit: %v", err)
 	}
 	must(c.client().Route("fourth").Sailing("noon").Open(deadline(t), 10))
+}
+
+// Their workers would fit. Their nodes take a core for every 2,000 routes.
+func TestAMachineRefusesRoutesWhoseNodesItCannotRun(t *testing.T) {
+	t.Parallel()
+	routes := fmt.Sprint(min(2100*runtime.NumCPU(), 1_000_000))
+	out, err := command(t, nil, "up", "--data", t.TempDir(), "--routes", routes, "--nodes-per-worker", "667")
+	if err == nil || !strings.Contains(out, "routes going") || !strings.Contains(out, "larger machines") {
+		t.Errorf("up says %q, and ends with %v", out, err)
+	}
 }

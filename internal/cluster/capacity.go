@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 )
@@ -16,6 +18,10 @@ import (
 const (
 	workersPerCore = 260
 	bytesPerWorker = 4 << 20
+	// nodesAsOneWorker further nodes on a worker cost as much again. See journal/how-many-routes.md.
+	nodesAsOneWorker = 40
+	// routesPerKeeper is the most that one keeper has been seen to start promptly.
+	routesPerKeeper = 6000
 )
 
 // workersThatFit returns the default of --max-workers.
@@ -58,6 +64,30 @@ func (s *Settings) checkWorkers() error {
 		}
 	}
 	return fmt.Errorf("--routes %d needs %d workers, and this machine can run %d%s: raise --nodes-per-worker so that routes share workers, or see --max-workers", s.Routes, needed, most, under)
+}
+
+// routesThatFit returns the most routes whose nodes the cluster can keep going, or 0 if this machine
+// cannot tell, or --max-workers overrules its estimate. Several machines get even shares of the nodes.
+// There the workers are left out of the sum, since a launcher that has too many refuses them.
+func (m *machine) routesThatFit() int {
+	if !m.estimated || !m.runs(topology.Launcher) {
+		return 0
+	}
+	nodes := (m.MaxWorkers - group.Catalog.Size()) * nodesAsOneWorker
+	if machines := len(slices.Compact(m.topology.Hosts(topology.Launcher))); machines > 1 {
+		nodes *= machines
+	} else {
+		nodes = nodes * m.NodesPerWorker / (m.NodesPerWorker + nodesAsOneWorker - 1)
+	}
+	return max(nodes/m.Replicas, 1)
+}
+
+// checkRoutes returns an error if --routes would never all be served.
+func (m *machine) checkRoutes() error {
+	if most := m.routesThatFit(); most != 0 && m.Routes > most {
+		return fmt.Errorf("--routes %d: %w", m.Routes, admin.TooManyRoutes(most))
+	}
+	return nil
 }
 
 // launcherCapacity returns how many workers each of this machine's launchers may run. A successor

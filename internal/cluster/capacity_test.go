@@ -52,3 +52,33 @@ func TestAMachinesLaunchersShareItsCapacity(t *testing.T) {
 		t.Errorf("a launcher may run %d workers, and not half of 500 and their successors", capacity)
 	}
 }
+
+// On four cores, 20,000 routes on few enough workers were accepted, and never served.
+func TestUpRefusesMoreNodesThanItsCoresCanKeepGoing(t *testing.T) {
+	for _, test := range []struct {
+		flags    string
+		machines int
+		refused  bool
+	}{
+		{"--routes 20000", 1, true},
+		{"--routes 6000", 1, false},
+		{"--routes 20000 --replicas 1", 1, false},
+		{"--routes 20000 --max-workers 1040", 1, false},
+		{"--routes 20000", 5, false},
+		{"--routes 20000", 2, true},
+	} {
+		s, err := complete(t, test.flags+" --nodes-per-worker 667")
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.MaxWorkers = 4 * workersPerCore
+		machines := make([]topology.Machine, test.machines)
+		for i := range machines {
+			machines[i] = topology.Machine{Host: strings.Repeat("m", i), Roles: topology.Roles{Launchers: 1}}
+		}
+		m := &machine{Settings: s, topology: topology.New(machines)}
+		if err := m.checkRoutes(); (err != nil) != test.refused {
+			t.Errorf("up %s on %d machines: %v", test.flags, test.machines, err)
+		}
+	}
+}

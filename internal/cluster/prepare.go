@@ -25,6 +25,9 @@ func (m *machine) prepare(ctx context.Context) (err error) {
 	if m.topology, m.self, err = m.survey(); err != nil {
 		return err
 	}
+	if err := m.checkRoutes(); err != nil {
+		return err
+	}
 	if m.Data, err = filepath.Abs(m.Data); err != nil {
 		return err
 	}

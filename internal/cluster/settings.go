@@ -70,6 +70,7 @@ type Settings struct {
 
 	Routes, Replicas, NodesPerWorker int
 	MaxWorkers                       int
+	estimated                        bool // MaxWorkers is, and was not given
 	Worker                           string
 	Functions                        []string
 	Stores                           []string
@@ -120,7 +121,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.Roles.Shards, "shards", 0, fmt.Sprintf("store shards, which can be added but never removed; the data folder remembers it (default: one for every %d workers, and from %d to %d)", workersPerShard, fewestShards, mostShards))
 	f.IntVar(&s.Roles.Mailboxes, "mailboxes", 0, fmt.Sprintf("mailbox servers (default: one for every %d workers, and from 2 to %d)", workersPerMailbox, mostMailboxes))
 	f.IntVar(&s.Roles.Launchers, "launchers", 1, "launchers")
-	f.IntVar(&s.Roles.Keepers, "keepers", 1, "keepers")
+	f.IntVar(&s.Roles.Keepers, "keepers", 0, fmt.Sprintf("keepers (default: one for every %d routes)", routesPerKeeper))
 	f.IntVar(&s.Roles.Gateways, "gateways", 0, fmt.Sprintf("gateways, which share --listen; /v1/processes lists an address for each (default: one for every %d routes, and from 1 to %d)", routesPerGateway, mostGateways))
 
 	f.StringVar(&s.File, "cluster", "", "run this machine's part of the cluster in a TOML `file`")
@@ -228,11 +229,14 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 	if s.File == "" && !f.Changed("gateways") {
 		s.Roles.Gateways = min(max(s.Routes/routesPerGateway, 1), mostGateways)
 	}
+	if s.File == "" && !f.Changed("keepers") {
+		s.Roles.Keepers = min(max(s.Routes-1, 0)/routesPerKeeper+1, topology.MaxPerKind)
+	}
 	if len(s.Functions) > 0 && !f.Changed("launchers") {
 		s.Roles.Launchers = 0
 	}
 	if s.MaxWorkers == 0 {
-		s.MaxWorkers = workersThatFit()
+		s.MaxWorkers, s.estimated = workersThatFit(), true
 	}
 	if err := s.check(); err != nil {
 		return err

@@ -181,7 +181,8 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 		Control: control, Courier: &r.courier, Shards: &r.shards,
 		Cluster: m.cluster, Stores: m.storeURLs(),
 		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, MaxWorkers: m.clusterWorkers(),
-		Restored: m.restored,
+		MaxRoutes: m.routesThatFit(),
+		Restored:  m.restored,
 	}, m.topology)
 	mirror := progress.NewMirror(progress.Config{
 		Self: m.self, Topology: r.api.Topology, Control: control, Folder: m.folder,

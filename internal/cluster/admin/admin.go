@@ -41,6 +41,7 @@ type Config struct {
 	Replicas       int // of a new route
 	NodesPerWorker int
 	MaxWorkers     int   // see catalog.Config
+	MaxRoutes      int   // 0 for no limit
 	Restored       int64 // see datadir.Card
 }
 

@@ -40,3 +40,13 @@ func TestACreationThatADeletionOvertakesCanBeRepeated(t *testing.T) {
 		}
 	})
 }
+
+func TestARouteBeyondTheLimitIsRefused(t *testing.T) {
+	list := &slowCatalog{lateCatalog{values: map[string][]byte{}, reads: -1}}
+	s := New(Config{Courier: list, Replicas: 5, MaxRoutes: 2}, topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}}))
+	for _, name := range []string{"a", "b", "b", "c"} {
+		if err := s.Create(t.Context(), "", name); name == "c" && err != TooManyRoutes(2) || name != "c" && err != nil {
+			t.Errorf("route %s: %v", name, err)
+		}
+	}
+}

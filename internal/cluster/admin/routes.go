@@ -209,6 +209,8 @@ func (s *Server) putRoute(w http.ResponseWriter, r *http.Request) {
 		httpjson.Refuse(w, http.StatusServiceUnavailable, "unavailable", name+" has been deleted meanwhile; the call can be repeated")
 	case errors.Is(err, catalog.ErrInvalid):
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", err.Error())
+	case errors.As(err, new(TooManyRoutes)):
+		httpjson.Refuse(w, http.StatusConflict, "too_many_workers", err.Error())
 	case errors.Is(err, catalog.ErrFull):
 		httpjson.Refuse(w, http.StatusConflict, "too_many_workers", err.Error()+": start `mayfly up` with a higher --nodes-per-worker, or see --max-workers")
 	case err != nil:
@@ -259,6 +261,9 @@ func (s *Server) delete(ctx context.Context, route string) error {
 // Create creates those of the routes that are missing, for a state machine or else for
 // the cluster's first. It does not wait for their workers. After an error, call it again.
 func (s *Server) Create(ctx context.Context, machine string, routes ...string) error {
+	if err := s.checkRouteCount(ctx, routes); err != nil {
+		return err
+	}
 	return s.create(ctx, s.cluster.Load().catalog.Create, machine, routes)
 }
 
@@ -273,6 +278,27 @@ func (s *Server) create(ctx context.Context, create func(context.Context, string
 	}
 	s.catalogChanged()
 	return nil
+}
+
+// TooManyRoutes is the error for more routes than the number that it holds.
+type TooManyRoutes int
+
+func (most TooManyRoutes) Error() string {
+	return fmt.Sprintf("the cores and memory can keep at most %d routes going: raise --nodes-per-worker, use more or larger machines, or overrule this estimate with --max-workers", int(most))
+}
+
+// checkRouteCount refuses to add routes beyond MaxRoutes.
+func (s *Server) checkRouteCount(ctx context.Context, routes []string) error {
+	if s.MaxRoutes == 0 {
+		return nil
+	}
+	list := s.cluster.Load().catalog
+	groups, err := list.List(ctx)
+	added := slices.DeleteFunc(slices.Clone(routes), func(name string) bool { _, exists := list.Cached(name); return exists })
+	if err == nil && len(added) > 0 && len(groups)+len(added) > s.MaxRoutes {
+		return TooManyRoutes(s.MaxRoutes)
+	}
+	return err
 }
 
 // catalogChanged drops the views that list routes, and tells the keepers.
