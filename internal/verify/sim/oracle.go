@@ -117,7 +117,7 @@ func (w *world) commit(r *route, e wal.Entry) {
 		w.fail(LoggedTime, "the time of %s is dragged %v ahead", r.Name, ahead)
 	}
 	if l := b.ClockLeap; l.From != l.To {
-		if l.To > l.From && w.wrongClocks(r) == 0 && !w.rebooted {
+		if l.To > l.From && w.wrongClocks(r) == 0 && !w.uptimeLost {
 			w.fail(LoggedTime, "%s puts deadlines off by %v, and no clock has leapt", r.Name, time.Duration(l.To-l.From)*ms)
 		}
 		m.leap(l)

@@ -155,7 +155,7 @@ func (p *process) resume() {
 	}
 	p.w.say(p.name, "resumes")
 	if p.paused = false; p.frozen {
-		p.since = p.w.now
+		p.since, p.w.uptimeLost = p.w.now, true
 	}
 	for _, f := range p.pending {
 		f()
