@@ -1,6 +1,6 @@
 # N5. A machine's only clock expires its holds
 
-This is fixed in a cluster. On a lone machine it is open, and no program can close it.
+This is fixed: first in a cluster, and then on a lone machine, where we had thought that no program could close it. See the last paragraph.
 
 **Showed.** A lone machine's clock was a year ahead, and 327 holds for a day expired. In a cluster, one machine had all the workers, and its launcher was paused while its clock was a year ahead:
 of 1,469 holds for a day 774 expired, and 695 seats were given twice.
@@ -27,4 +27,6 @@ Have the clock set before `up` starts, or run a cluster of several machines. Hol
 **Cost.** A route on one machine takes no write for 2.2 s after a leap of over 1.8 s. One whose launcher or `up` is stalled for 10 s moves, and until then can be off by 10 s of drift. A launcher whose clock no other machine has agreed with for that long starts [only one node of a route](u21-paused-ups.md). Workers have one more open file, and under an older launcher they go without.
 
 **Test.** `sim.TestOneMachineWithAStalledLauncherExpiresNoHold`, `launcher.TestOnlyAGoodVerdictOnALeapIsPosted` and `TestAWorkerCanReadItsLaunchersWord`.
-For what is left, `sim.TestALoneMachinesWrongClockExpiresNoHold` is expected to fail.
+
+**Closed.** The pairs above still read alike, but they need not be told apart. A leap that nothing confirms now [puts off the deadlines that it passes](clock-leaps.md), and ages no history. So the right-hand column gives way: after a real outage such holds last for the rest of their time.
+A lone machine all of whose clocks run fast makes no leap, and ends holds early by that rate. `sim.TestALoneMachinesWrongClockExpiresNoHold` passes.

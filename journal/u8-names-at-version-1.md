@@ -1,6 +1,6 @@
 # U8. At version 1 of the ledger, a lost booking's name could lead to another customer's booking
 
-This is fixed wherever Mayfly knows that a route has gone back, and open where it does not. It is what was left of [G1](g1-reused-names.md).
+This is fixed: see the last paragraph. It is what was left of [G1](g1-reused-names.md).
 
 **Showed.** As G1, on a route that had not been upgraded, which includes any that is restored from a backup from before version 2. Indexes and lock tokens came again at any version.
 
@@ -56,4 +56,6 @@ A deleted route whose indexes had leapt leaves eight bytes on each shard, and it
 **Test.** `e2e.TestNoIndexComesAgainAfterARestoreAnAcceptedLossOrARoutesSecondLife`, `sim.TestSeedsWhoseIndexesLeap`, `rsm.TestTheHistoryAndTheReceiptsOutlastALeapOfTheIndex` and
 `server.TestAGroupThatMayHaveANamesakeBeginsInALiftedTerm`.
 For clocks that are behind, `provision.TestAClockThatIsBehindGivesNoIndexOutAgain` and `backup.TestARestoreByAClockThatIsBehindIsDatedAfterWhatItsBackupShows`. `e2e.TestEachEventIsDatedAfterTheRestoreInTheCard` follows the card's date into a backup, a new route and an acceptance.
-`server.TestALifeIsDatedAfterThoseThatWereErased`, `state.TestAnEventIsDatedAfterAllThatASnapshotImplies`, `catalog.TestAnUpgradeThatAGroupShowsIsReinstated` and the six in `e2e/dates_test.go`. For what is left, `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` is expected to fail.
+`server.TestALifeIsDatedAfterThoseThatWereErased`, `state.TestAnEventIsDatedAfterAllThatASnapshotImplies`, `catalog.TestAnUpgradeThatAGroupShowsIsReinstated` and the six in `e2e/dates_test.go`.
+
+**Closed.** [No route takes a command at version 1](ledger-version-1.md) any more, so every new name has a mark, and no old name has one. `ledger.TestALostBookingsNameLeadsToNoOtherAtVersion1` passes. An index can still come again after a loss that nobody sees.
