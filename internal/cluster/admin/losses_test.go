@@ -124,6 +124,9 @@ func (w *wreck) claim(g group.Group, n group.Node, raise store.Incarnation) {
 
 // Bug Y3. Each record is claimed by a new worker every ten minutes.
 func TestTheLossOfManyRoutesIsAcceptedOnASlowStore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	const routes, lifetime = 2000, 10 * time.Minute
 	withWreck(t, routes, func(w *wreck) {
 		go func() {

@@ -91,6 +91,9 @@ func TestRecoveryAtEveryStep(t *testing.T) { recoverAtEveryStep(t, MaxTail) }
 func TestRecoveryAtEveryStepOfALogInParts(t *testing.T) { recoverAtEveryStep(t, 25) }
 
 func recoverAtEveryStep(t *testing.T, room int) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
 	for seed := range uint64(300) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		d := &disk{items: map[string][]byte{}}

@@ -30,8 +30,12 @@ func TestSeeds(t *testing.T) {
 			}
 		})
 	}
+	if testing.Short() {
+		sweep(Range{1, 20})
+		return
+	}
 	tally := sweep(Range{1, *seeds})
-	if *hunt || testing.Short() {
+	if *hunt {
 		return
 	}
 	// Every fault must have been tried, and every check must have had something to compare.
