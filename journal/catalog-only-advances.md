@@ -19,6 +19,7 @@ A client takes entries from the copies while the catalog is silent, and drops th
 [catalog.md](catalog.md) rejected a new ID, because old disks bring the old catalog back with them. That catalog is now either behind, or another cluster's.
 
 The price: the catalog's loss takes a full stop, no record rejoins while the catalog is down, and a succession needs room for a second copy of the route.
+The catalog, the keeper's server and `proto/group` grew from about 2,900 lines to 3,950, without tests. They now hold the founding, the succession and the dating, which replace code in other packages too.
 
 ## The choices
 

@@ -228,14 +228,6 @@ func (g *crewGroup) lead(now time.Duration) (term uint64, leader group.Node, ser
 	return term, leader, serving && g.voters() >= g.Quorum()
 }
 
-// Term returns the highest term that a group's nodes report, or 0.
-func (k *Keeper) Term(g group.Group) (term uint64) {
-	if c := k.crews[g.Crew]; c != nil && c.byID[g.ID] != nil {
-		term, _, _ = c.byID[g.ID].lead(k.loop.Now())
-	}
-	return term
-}
-
 // View describes the groups in the keeper's buckets and their workers: all of
 // them if name is empty, or else the one with that name.
 func (k *Keeper) View(name string) View {

@@ -252,6 +252,7 @@ func TestTheRegistryGivesOnlyTheCatalogsPresentWord(t *testing.T) {
 	l := newLateKeeper(t)
 	p := new(process)
 	p.registry.Store(catalog.NewClient(l.listing, catalog.Config{Shards: l.shards}))
+	l.check(p.registry.Load().Refresh(t.Context()))
 	if live, err := p.liveGroups(); err != nil || len(live) != 1 {
 		t.Fatalf("%v are live: %v", live, err)
 	}
