@@ -7,6 +7,7 @@
 //
 // Start a cluster of them with
 //
+//	mayfly init --data data
 //	mayfly up --worker ./my-worker --routes 0 --gateways 0
 //
 // and call it through a [Client]. Workers are killed and replaced all the time.

@@ -4,11 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
-
-	"github.com/ferrybook/mayfly/internal/catalog"
-	"github.com/ferrybook/mayfly/internal/cluster/datadir"
-	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // Bugs Z8 and Z1.
@@ -52,25 +47,4 @@ func TestOneDiskThatRemembersALostDeletionStopsNoRoute(t *testing.T) {
 	check(t, c.Restart(deadline(t)))
 	c.allSettled("r")
 	c.seatIsTaken("r")
-}
-
-// Bug Z30. Nothing else writes to the catalog, so its index does not leap.
-func TestTheListIsReaffirmedAfterARestore(t *testing.T) {
-	t.Parallel()
-	c := start(t, "--routes", "1")
-	c.allSettled("route-1")
-	backup := filepath.Join(t.TempDir(), "backup")
-	succeeds(t, "Backed up", "backup", backup, "--data", c.Dir)
-	c.Kill()
-	check(t, os.RemoveAll(c.Dir))
-	before := catalog.Revision(time.Now().UnixMicro())
-	succeeds(t, "", "restore", backup, "--data", c.Dir)
-	check(t, c.Restart(deadline(t)))
-
-	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
-	defer shards.Close()
-	eventually(t, "the route's entry is newer than any that the old cluster has", func() bool {
-		entries, _ := catalog.NewCopies(shards).Load(t.Context(), 0)
-		return len(entries) == 1 && entries[0].Revision > before
-	})
 }

@@ -1,6 +1,7 @@
 // Command locks is a whole worker program: a lock service with leases.
 //
 //	go build -o bin/locks ./examples/locks
+//	bin/mayfly init --data data
 //	bin/mayfly up --worker bin/locks --routes 0 --gateways 0
 //	go run ./examples/locks/try data
 //
