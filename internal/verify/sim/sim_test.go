@@ -16,8 +16,14 @@ var (
 	hunt = flag.Bool("sim.hunt", false, "stop at the first breach of safety, and overlook all else")
 )
 
-// scaled returns a sweep's usual number of seeds, in proportion to -sim.seeds.
-func scaled(usual int) uint64 { return uint64(max(1, usual*(*seeds)/defaultSeeds)) }
+// scaled returns a sweep's usual number of seeds, in proportion to -sim.seeds, which -short limits.
+func scaled(usual int) uint64 {
+	budget := *seeds
+	if testing.Short() {
+		budget = min(budget, 20)
+	}
+	return uint64(max(1, usual*budget/defaultSeeds))
+}
 
 func TestSeeds(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
@@ -30,12 +36,8 @@ func TestSeeds(t *testing.T) {
 			}
 		})
 	}
-	if testing.Short() {
-		sweep(Range{1, 20})
-		return
-	}
-	tally := sweep(Range{1, *seeds})
-	if *hunt {
+	tally := sweep(Range{1, int(scaled(defaultSeeds))})
+	if *hunt || testing.Short() {
 		return
 	}
 	// Every fault must have been tried, and every check must have had something to compare.
