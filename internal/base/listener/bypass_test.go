@@ -19,8 +19,8 @@ var mayListen = map[string]string{
 	"internal/base/auth/auth.go":       "makes the sockets",
 	"internal/base/listener/pool.go":   "accepts for the gateway, the shards and the mailbox servers",
 	"internal/base/httpjson/server.go": "admits each connection to a Pool",
-	"internal/gateway/http1.go":       "is given connections by a Pool",
-	"internal/gateway/http2.go":       "is given connections by a Pool",
+	"internal/gateway/http1.go":        "is given connections by a Pool",
+	"internal/gateway/http2.go":        "is given connections by a Pool",
 	"mailbox/mailserver/mailserver.go": "is given connections by a Pool",
 	"internal/base/port/port.go":       "only tries a port, and accepts nothing",
 }
