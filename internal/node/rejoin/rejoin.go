@@ -110,6 +110,7 @@ type poll struct {
 // a node's worker says that it has started or rejoins, and only makes the rejoin quicker.
 func Start(cfg Config) (arrived func(group.Node)) {
 	r := &rejoin{Config: cfg}
+	r.askRegistry()
 	r.begin()
 	return r.arrived
 }
@@ -131,7 +132,7 @@ func (r *rejoin) begin() {
 			r.Record.Loop.After(lastPoll, r.begin)
 			return
 		}
-		r.raiseTerm(vs)
+		r.whenLive(func() { r.raiseTerm(vs) })
 	})
 }
 
@@ -160,12 +161,7 @@ func (r *rejoin) askForTerm(n group.Node) {
 }
 
 func (r *rejoin) witness() {
-	r.gather(func(vs views) {
-		if !r.permit.granted {
-			r.askRegistry()
-		}
-		r.whenLive(func() { r.choose(vs, 0, wal.Record{}) })
-	})
+	r.gather(func(vs views) { r.choose(vs, 0, wal.Record{}) })
 }
 
 // choose finishes from the second witness set. loaded is the whole record of the
