@@ -196,14 +196,12 @@ func TestAnAcceptedLossIsDatedAfterTheIndexesThatAreLeft(t *testing.T) {
 
 func TestAnUpgradeThatIsLostIsMadeAgain(t *testing.T) {
 	t.Parallel()
-	dir := filepath.Join(t.TempDir(), "data")
-	check(t, os.CopyFS(dir, os.DirFS(filepath.Join(oldFolders, "v1", "data"))))
-	c := beginIn(t, dir, spawn.Options{Flags: []string{"--routes", "0", "--shards", "5", "--replicas", "1", "--random-kills", "0", "--store-latency", "0,0"}})
-	check(t, c.WaitReady(deadline(t)))
+	c := deploy(t, "bank1", "--gateways", "0", "--routes", "0", "--replicas", "1", "--store-latency", "0,0")
 	check(t, c.admin("PUT", "/v1/routes/isles", nil, nil))
 	c.settled("isles")
+	c.roll("bank2", true)
 	eventually(t, "the upgrade is made", func() bool {
-		return c.admin("POST", "/v1/state-machines/upgrade", map[string]any{"name": "ferrybook", "version": 2}, nil) == nil
+		return c.admin("POST", "/v1/state-machines/upgrade", map[string]any{"name": "bank", "version": 2}, nil) == nil
 	})
 	c.wipeAndForget(shardsOf(c.route("isles"))...)
 	c.waitsForDisks("isles")

@@ -97,8 +97,10 @@ func TestOnlyADeadlineThatWasLeaptOverIsPutOff(t *testing.T) {
 }
 
 func TestALeapThatNothingConfirmsTrimsNoLog(t *testing.T) {
+	t.Parallel()
 	for name, leap := range unconfirmedLeaps {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			s, c := alone(t, 10*time.Minute)
 			s.runFor(s.plan.retention/2, nil)
 			leap(s, c, year)

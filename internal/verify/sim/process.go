@@ -155,7 +155,8 @@ func (p *process) resume() {
 	}
 	p.w.say(p.name, "resumes")
 	if p.paused = false; p.frozen {
-		p.since, p.w.uptimeLost = p.w.now, true
+		p.since = p.w.now
+		p.w.uptimeLost = p.w.uptimeLost || p.node != 0
 	}
 	for _, f := range p.pending {
 		f()

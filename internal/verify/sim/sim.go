@@ -85,7 +85,7 @@ type world struct {
 	leaps       bool                      // see Options.Leaps
 	successions bool                      // see Options
 	zones       int                       // see Options
-	uptimeLost    bool                      // a monotonic clock has missed some time, in a freeze or a reboot
+	uptimeLost  bool                      // a monotonic clock has missed some time, in a freeze or a reboot
 	strictTime  bool                      // a route is not excused for having heard only wrong clocks
 
 	hosts     []*host
