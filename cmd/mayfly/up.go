@@ -34,7 +34,9 @@ carries on. It founds no cluster unasked: a lone machine needs "mayfly init --da
 first, and machines with a cluster file wait for "mayfly init".
 
 With MAYFLY_TOKEN set, the booking API needs that bearer token, and with
-MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.`,
+MAYFLY_ADMIN_TOKEN the admin API. Without them they listen on loopback only.
+MAYFLY_TOKEN_FILE and MAYFLY_ADMIN_TOKEN_FILE name files of tokens instead, one
+on each line. Those, and --tls-cert, are reloaded when they change.`,
 		Example: "  mayfly init --data data    # once\n  mayfly up --data data --routes 20\n  mayfly up --cluster cluster.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
