@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,7 +47,7 @@ func (l *Load) audit(ctx context.Context) error {
 		// The last stretch runs until it finds the log's end, which the checker must be shown.
 		last := r.logFrom + (max(r.logEnd, r.logFrom)-r.logFrom)/stretch*stretch
 		l.readStretches(ctx, group, r, r.logFrom, last, nil)
-		group.Go(func() error { return l.readLog(ctx, r, last, math.MaxUint64, nil) })
+		group.Go(func() error { return l.readLog(ctx, r, last, math.MaxUint64, nil, new(atomic.Uint64)) })
 	}
 	return group.Wait()
 }
@@ -57,16 +58,19 @@ const (
 	logReaders = 32
 )
 
+// readStretches passes over the stretches that a page has shown to be empty. An index that has leapt leaves billions.
 func (l *Load) readStretches(ctx context.Context, group *errgroup.Group, r *route, from, to uint64, recall func([]history.Booked)) {
-	for ; from < to; from += stretch {
+	var gapEnd atomic.Uint64
+	for ; from < to; from = max(from+stretch, gapEnd.Load()) {
 		start := from
-		group.Go(func() error { return l.readLog(ctx, r, start, min(start+stretch, to), recall) })
+		group.Go(func() error { return l.readLog(ctx, r, start, min(start+stretch, to), recall, &gapEnd) })
 	}
 }
 
 // readLog records the log from <= index < to, or what is left of that. If recall
-// is not nil, it is told of the bookings that were made there.
-func (l *Load) readLog(ctx context.Context, r *route, from, to uint64, recall func([]history.Booked)) (err error) {
+// is not nil, it is told of the bookings that were made there. If a page's first entry
+// lies beyond to, gapEnd is set to its index.
+func (l *Load) readLog(ctx context.Context, r *route, from, to uint64, recall func([]history.Booked), gapEnd *atomic.Uint64) (err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("%s: %w", r.name, err)
@@ -98,6 +102,9 @@ func (l *Load) readLog(ctx context.Context, r *route, from, to uint64, recall fu
 		}
 		if err := inOrder(entries, from, next); err != nil {
 			return err
+		}
+		if len(entries) > 0 && entries[0].Answer.Index > to {
+			gapEnd.Store(entries[0].Answer.Index)
 		}
 		if recall != nil {
 			bookings, _ := parser.Bookings(body) // which has just been parsed without error
