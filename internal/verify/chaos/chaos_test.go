@@ -30,6 +30,7 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 		{"shared workers", "--nodes-per-worker=2", "storm pause-leaders wipe-shards"},
 		{"the operator", "", "swap-shards run-a-copy back-up"},
 		{"lost disks", "", "unmount-shards flip-bit"},
+		{"accepted losses", "--shards=7 --replicas=3", "accepted-loss mistaken-loss"},
 		{"programs", "", "wrong-worker changed-worker"},
 		{"slow parts", "--gateways=2", "stutter-mailbox stutter-leaders stutter-gateway"},
 		{"slow parts of shared workers", "--nodes-per-worker=2", "stutter-leaders stutter-shard stutter-all"},
@@ -38,7 +39,7 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			flags := append(strings.Fields(c.flags), "--routes=4", "--shards=5")
+			flags := strings.Fields("--routes=4 --shards=5 " + c.flags)
 			var crash func(context.Context) error
 			if c.name == "postgres" {
 				db := pgtest.New(t)

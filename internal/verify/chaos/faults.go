@@ -62,6 +62,8 @@ var faults = append([]fault{
 	{"swap-shards", "safety operator", "two shards' folders are swapped across a restart, and then put back", swapShards},
 	{"unmount-shards", "safety operator", "most shards' volumes are missing across a restart, and then put back", unmountShards},
 	{"stale-volumes", "safety operator", "every shard comes back with an older disk, and then with the right one", staleVolumes},
+	{"accepted-loss", "safety operator", "most of some routes' disks are wiped, and the loss is accepted while the keepers die", loseMajorities},
+	{"mistaken-loss", "safety operator", "the loss of unmounted volumes is accepted, they return one by one, and the routes go back to them", acceptByMistake},
 	{"run-a-copy", "safety operator", "a copy of the data folder runs beside the cluster, on the same mailbox servers", runACopy},
 	{"back-up", "safety operator", "a backup is taken under load, and restored beside the cluster likewise", backUp},
 

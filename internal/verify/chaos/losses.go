@@ -24,26 +24,12 @@ func unmountShards(t *trial) {
 	majority := len(shards)/2 + 1
 	shards = some(t.rng, shards, majority+t.rng.IntN(len(shards)-majority+1))
 	t.count("volumes missing", len(shards))
-	away := func(dir string) string { return dir + ".unmounted" }
-	mount := func(dir string) error {
-		if _, err := os.Stat(away(dir)); err != nil {
-			return nil // it is in place
-		}
-		return errors.Join(os.RemoveAll(dir), os.Rename(away(dir), dir))
-	}
-	defer func() { // the disks go back even if the run is cut short
-		if t.err != nil {
-			t.own.Kill()
-			for _, s := range shards {
-				mount(s.DataDir)
-			}
-		}
-	}()
+	defer t.mountIfCutShort(shards)
 
 	down := t.load.Elapsed()
 	t.own.Kill()
 	for _, s := range shards {
-		t.do(func() error { return os.Rename(s.DataDir, away(s.DataDir)) })
+		t.do(func() error { return unmount(s.DataDir) })
 	}
 	t.do(t.own.BeginAgain)
 	t.struck = t.load.Elapsed()
@@ -58,6 +44,27 @@ func unmountShards(t *trial) {
 
 	t.offline(shards, mount)
 	t.recovers(0)
+}
+
+func unmounted(dir string) string { return dir + ".unmounted" }
+
+func unmount(dir string) error { return os.Rename(dir, unmounted(dir)) }
+
+func mount(dir string) error {
+	if _, err := os.Stat(unmounted(dir)); err != nil {
+		return nil // it is in place
+	}
+	return errors.Join(os.RemoveAll(dir), os.Rename(unmounted(dir), dir))
+}
+
+// mountIfCutShort puts the disks back after a trial that has failed.
+func (t *trial) mountIfCutShort(shards []admin.Process) {
+	if t.err != nil {
+		t.own.Kill()
+		for _, s := range shards {
+			mount(s.DataDir)
+		}
+	}
 }
 
 // staleVolumes runs every shard on a copy of its disk from some seconds before. A route that
@@ -112,10 +119,13 @@ func (t *trial) lossIsReported() bool {
 
 // stops reports whether some route has a majority of its records on the shards.
 func (t *trial) stops(shards []string) bool {
-	return slices.ContainsFunc(t.view, func(r admin.Route) bool {
-		spared := slices.DeleteFunc(slices.Clone(r.Nodes), func(n admin.Node) bool { return slices.Contains(shards, n.StoreShard) })
-		return 2*len(spared) < len(r.Nodes)
-	})
+	return slices.ContainsFunc(t.view, func(r admin.Route) bool { return isStopped(r, shards) })
+}
+
+func isStopped(r admin.Route, lost []string) bool { return 2*recordsOn(r, lost) > len(r.Nodes) }
+
+func recordsOn(r admin.Route, shards []string) int {
+	return len(slices.DeleteFunc(slices.Clone(r.Nodes), func(n admin.Node) bool { return !slices.Contains(shards, n.StoreShard) }))
 }
 
 // flipBit damages one shard, and leaves the rest to the cluster.

@@ -61,7 +61,7 @@ func (w *watcher) note(view []admin.Route, load *bench.Load) {
 	}
 }
 
-// name returns a route's name in the history. One that somebody has deleted and made again
+// name returns a route's name in the history. One that has been made again, or whose loss was accepted,
 // is another group, with terms of its own.
 func (w *watcher) name(route admin.Route) string {
 	first := cmp.Or(w.ids[route.Route], route.ID)
