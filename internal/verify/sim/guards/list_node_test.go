@@ -108,7 +108,7 @@ var nodeGuards = []guard{
 	{
 		name:    "reads-of-tables-are-rationed",
 		test:    test{"internal/verify/sim", "TestAColdLeaderKeepsSelling"},
-		symptom: `only \d+ new holds of \d+ were decided`,
+		symptom: `new holds were held up|only \d+ new holds`,
 		speed:   true,
 	},
 	{

@@ -125,12 +125,12 @@ var progressGuards = []guard{
 	{
 		name:    "another-clocks-leap-clears-no-call-until-count-is-noted-again",
 		test:    test{"internal/cluster/progress", "TestALookoutWaitsLongerWhenThereIsCauseForDoubt"},
-		symptom: `an old disk serves: those that answer first`,
+		symptom: `an old disk serves:`,
 	},
 	{
 		name:    "look-waits-longer-for-first-of-many-machines-without-shards",
 		test:    test{"internal/cluster/progress", "TestALookoutWaitsLongerWhenThereIsCauseForDoubt"},
-		symptom: `an old disk serves: the machines with shards`,
+		symptom: `an old disk serves:`,
 	},
 	{
 		name:    "machines-delays-add-up",

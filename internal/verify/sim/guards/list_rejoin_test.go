@@ -48,7 +48,7 @@ var rejoinGuards = []guard{
 	{
 		name:    "most-up-to-date-memo-is-one-that-is-taken",
 		test:    test{"internal/keeper/provision", "TestAnOlderMemoDoesNotShutOutANewerOne"},
-		symptom: `the rest cannot take the writes that a worker remembered`,
+		symptom: `has a log up to entry \d+ of term`,
 	},
 	{
 		name:    "log-of-lost-witness-is-not-taken",

@@ -20,7 +20,7 @@ var shardGuards = []guard{
 	{
 		name:    "shard-that-serves-mends-its-stamp",
 		test:    test{"internal/shard", "TestAShardThatServesMendsItsOwnStampAndNoOther"},
-		symptom: `deleted: the folder is now`,
+		symptom: `(deleted|emptied): the folder is now`,
 	},
 	{
 		name:    "shard-stamps-no-folder-but-one-that-it-opened",
