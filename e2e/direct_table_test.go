@@ -42,6 +42,15 @@ func onLambda(endpoint, store string) spawn.Options {
 	}
 }
 
+// startFunction returns the endpoint of a Lambda that runs the worker with some environment.
+func startFunction(t *testing.T, env ...string) string {
+	dir := t.TempDir()
+	must(spawn.Build(t.Context(), dir, "github.com/ferrybook/mayfly/cmd/mayfly-lambda"))
+	return awstest.StartLambda(t, awstest.Function{
+		Name: "ferry", Program: filepath.Join(dir, "mayfly-lambda"), Timeout: 10 * time.Minute, Concurrency: 30, Env: env, Log: io.Discard,
+	}).Endpoint
+}
+
 // Bug Z4. A function goes directly to the table that its payload names, past every shard's gate.
 func TestNoFunctionIsSentToATableThatIsBehind(t *testing.T) {
 	// listen stands in for Lambda, and counts the invocations, and those that name a table.
@@ -62,8 +71,12 @@ func TestNoFunctionIsSentToATableThatIsBehind(t *testing.T) {
 	}
 	cloud := awstest.StartStorage(t)
 	name, url := cloud.NewStore(t)
+	c := begin(t, onLambda(startFunction(t), url)) // a founding needs workers
+	check(t, c.WaitReady(deadline(t)))
+	c.Kill()
+
 	endpoint, _, named := listen()
-	c := begin(t, onLambda(endpoint, url))
+	c = beginIn(t, c.Dir, onLambda(endpoint, url))
 	eventually(t, "functions are sent to the table that the shards serve", func() bool { return named.Load() > 0 })
 	c.runsOn()
 	old := copyTable(t, cloud, name)
@@ -81,14 +94,8 @@ func TestNoFunctionIsSentToATableThatIsBehind(t *testing.T) {
 
 // Bug Z25. Functions that go to the table directly need no shard, so nobody counts their work.
 func TestATableGoesBackToWhenItsShardsWereDown(t *testing.T) {
-	cloud, dir := awstest.StartStorage(t), t.TempDir()
-	must(spawn.Build(t.Context(), dir, "github.com/ferrybook/mayfly/cmd/mayfly-lambda"))
-	directlyOn := func(url string) spawn.Options {
-		return onLambda(awstest.StartLambda(t, awstest.Function{
-			Name: "ferry", Program: filepath.Join(dir, "mayfly-lambda"), Timeout: 10 * time.Minute, Concurrency: 30,
-			Env: []string{lambda.EnvStore + "=" + url}, Log: io.Discard,
-		}).Endpoint, url)
-	}
+	cloud := awstest.StartStorage(t)
+	directlyOn := func(url string) spawn.Options { return onLambda(startFunction(t, lambda.EnvStore+"="+url), url) }
 	name, url := cloud.NewStore(t)
 	c := begin(t, directlyOn(url))
 	check(t, c.WaitReady(deadline(t)))
