@@ -12,7 +12,7 @@ import (
 
 // A package that writes with package codec has a format. This is how a new one is noticed.
 func TestEveryFormatIsPinnedAndListed(t *testing.T) {
-	guide, err := os.ReadFile("docs/formats.md")
+	guide, err := os.ReadFile("docs/reference/formats.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,10 +25,10 @@ func TestEveryFormatIsPinnedAndListed(t *testing.T) {
 			return err != nil || writes.Match(source)
 		})
 		if hasFormat && len(samples) == 0 {
-			t.Errorf("%s has a format and no samples of it: see docs/formats.md", pkg)
+			t.Errorf("%s has a format and no samples of it: see docs/reference/formats.md", pkg)
 		}
-		if len(samples) > 0 && !strings.Contains(string(guide), "(../"+pkg+"/testdata)") {
-			t.Errorf("docs/formats.md does not list %s/testdata", pkg)
+		if len(samples) > 0 && !strings.Contains(string(guide), "(../../"+pkg+"/testdata)") {
+			t.Errorf("docs/reference/formats.md does not list %s/testdata", pkg)
 		}
 	}
 }

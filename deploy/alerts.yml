@@ -110,7 +110,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.process }} does not answer"
-          description: "A route survives two such shards, and not three. docs/runbook.md says how to replace one."
+          description: "A route survives two such shards, and not three. docs/operate/replace-a-disk.md says how to replace one."
 
       - alert: MayflyStoreShardFailing
         expr: sum by (process) (rate(mayfly_store_errors_total[5m])) > 1

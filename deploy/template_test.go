@@ -82,7 +82,7 @@ func deployment(t *testing.T) (tp template, guide string, s cluster.Settings) {
 	text, err := os.ReadFile("aws/template.yaml")
 	check(t, err)
 	check(t, yaml.Unmarshal(text, &tp))
-	text, err = os.ReadFile("../docs/aws.md")
+	text, err = os.ReadFile("../docs/operate/aws.md")
 	check(t, err)
 
 	file := regexp.MustCompile("(?s)```toml\n(.*?)```").FindSubmatch(text)[1]

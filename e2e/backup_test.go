@@ -24,7 +24,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
-// A rehearsal runs the commands of docs/runbook.md as they are written.
+// A rehearsal runs the manual's commands as they are written.
 type rehearsal struct {
 	t   *testing.T
 	dir string   // where they run
@@ -34,8 +34,12 @@ type rehearsal struct {
 // run runs the nth block of commands, from 0, under a heading.
 func (r rehearsal) run(heading string, n int) (output string) {
 	r.t.Helper()
-	_, section, _ := strings.Cut(string(must(os.ReadFile("../docs/runbook.md"))), "\n## "+heading+"\n")
-	section, _, _ = strings.Cut(section, "\n## ")
+	var manual string
+	for _, page := range []string{"operate/backup.md", "operate/upgrade.md", "runbook.md"} {
+		manual += string(must(os.ReadFile("../docs/" + page)))
+	}
+	_, section, _ := strings.Cut(manual, "\n## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n#")
 	blocks := regexp.MustCompile(`\n(\n    .*)+`).FindAllString(section, -1)
 	if n >= len(blocks) {
 		r.t.Fatalf("the runbook has %d blocks of commands under %q", len(blocks), heading)

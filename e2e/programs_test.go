@@ -36,7 +36,7 @@ func deploy(t *testing.T, first string, flags ...string) deployment {
 }
 
 func (d deployment) install(name string) {
-	rehearsal{d.t, bin, []string{"NEW=" + name, "WORKER=" + d.worker}}.run("Upgrading", 0)
+	rehearsal{d.t, bin, []string{"NEW=" + name, "WORKER=" + d.worker}}.run("Upgrading a worker program", 0)
 }
 
 // roll installs a program, and waits until every worker runs it. They are replaced as
@@ -185,7 +185,7 @@ func TestUpgradeAndRollbackUnderLoad(t *testing.T) {
 	eventually(t, "every worker has said that it has version 2", func() bool {
 		return get[admin.StateMachines](d.cluster, "/v1/state-machines").StateMachines[0].Possible == 2
 	})
-	rehearsal{t, bin, []string{"ADMIN=" + d.Admin, "MACHINE=bank", "VERSION=2"}}.run("Upgrading", 1)
+	rehearsal{t, bin, []string{"ADMIN=" + d.Admin, "MACHINE=bank", "VERSION=2"}}.run("Upgrading a worker program", 1)
 	after := must(deposit{"route-1", "after"}.send(deadline(t), load.api))
 	load.answers.Store(deposit{"route-1", "after"}, after)
 	load.progress()

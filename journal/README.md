@@ -49,7 +49,32 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [search.md](search.md) | making the seeds find subtle bugs; seeds to detection for every guard |
 | [soak.md](soak.md) | what millions of seeds found with faults that stay |
 | [load-generator.md](load-generator.md) | open-loop load and the checker; how they flattered, and a heavier day |
+| [new-cluster.md](new-cluster.md) | only `init` founds a cluster, and every restore makes a new one |
+| [catalog-only-advances.md](catalog-only-advances.md) | why nobody's memory of the catalog is ever written back |
+| [one-protocol.md](one-protocol.md) | one protocol number, in place of allowances for older programs |
+| [ledger-version-1.md](ledger-version-1.md) | raising every route past version 1 of the ledger |
+| [clock-leaps.md](clock-leaps.md) | a leap of the clock that nothing confirms expires no hold |
+| [erasure.md](erasure.md) | when a retired sailing's details are gone |
+| [endpoints.md](endpoints.md) | a gateway for any application |
+| [outside-services.md](outside-services.md) | asking again when NATS, a name server or DynamoDB refuses or stalls |
+| [postgresql-as-people-run-it.md](postgresql-as-people-run-it.md) | poolers, connection limits and Patroni |
+| [up-as-a-service.md](up-as-a-service.md) | signals, containers and health checks |
+| [as-people-type-it.md](as-people-type-it.md) | tokens, secrets and settings as people save and type them |
+| [admitted-limits.md](admitted-limits.md) | trials of the limits that the documents had admitted |
 | [bugs.md](bugs.md) | every bug that a test found up to `52f117e`, and the test that now guards it |
+
+## Old runs
+
+[The manual](../docs/reference/performance.md) has the present figures.
+
+| file | contents |
+|---|---|
+| [runs-on-one-machine.md](runs-on-one-machine.md) | the peak on 32 cores; PostgreSQL, etcd and Dragonboat under the same load |
+| [runs-on-many-machines.md](runs-on-many-machines.md) | 8 to 156 machines, with slow ones and a lost zone; their [results](results) |
+| [runs-of-recycling.md](runs-of-recycling.md) | what it costs to replace workers, with routes of 200 MB |
+| [runs-on-postgres.md](runs-on-postgres.md) | load and faults with PostgreSQL as the store |
+| [earlier-checks.md](earlier-checks.md), [soak.txt](soak.txt) | the tallies of soaks and independent checks |
+| [promise-list.md](promise-list.md) | every promise of `52f117e`, with what an independent check found |
 
 ## Bugs
 
@@ -58,21 +83,14 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Open, worst first
 
+[The manual](../docs/limitations.md) has their symptoms, remedies and tests.
+
 - [N1](n1-all-who-knew-went-back.md) Disks go back, and so has everyone who knew better
-- [N2](n2-folder-is-missing.md) A lone machine whose data folder is missing founds an empty ledger
 - [N3](n3-the-last-second.md) Most disks lose their last second, and the workers go too
 - [A24](a24-only-others-know.md) A disk lost its last second with its worker, and only other processes knew of the writes
 - [A120](a120-sent-away-before-the-memo.md) At full launchers, the keeper ended the last worker that knew of a booking just as its shard came back
-- [Z59](z59-new-folders-backed-the-original.md) New folders let a seed that was left out draw a trial into the original
-- [Z71](z71-most-seeds-were-left-running.md) Restored machines join an original whose seeds run at the addresses in their file
 - [N4](n4-memory-goes-back.md) A machine's memory goes back, and those who know are out of reach
-- [Z49](z49-real-disks-one-at-a-time.md) After a loss was accepted by mistake, real disks that return one at a time leave their ledger orphaned
-- [Z73](z73-a-keeper-missed-the-outage.md) A keeper that is paused between its check and its save still saves its memory over the real routes
-- [Z24](z24-damage-that-nothing-has-read.md) Damage that nothing has read passes the runbook's gate
-- [Z45](z45-a-late-bid-on-the-same-boot.md) A deletion that the catalog has lost can still erase its route, if the route's own shards never restarted
-- [N5](n5-only-clock.md) A machine's only clock expires its holds
 - [U40](u40-only-frozen-machines-are-heard.md) A route that is heard only on frozen machines stamps a hold too early
-- [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name could lead to another customer's booking
 - [L3](l3-restart-beside-a-dead-shard.md) One dead or full shard, and a restart of others, stops routes until an operator acts
 - [A38](a38-three-ups-that-hang.md) On several machines, routes stop within five seconds if the `up` of every witness hangs
 - [U7](u7-tie-of-clocks.md) A tie of clocks stops a route's writes
@@ -82,12 +100,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [M7](m7-deaf-on-a-lane.md) A gateway that alone has lost a lane's three servers cannot call its routes
 - [Z14](z14-a-keeper-that-loses-large-packets.md) A keeper whose machine loses large packets fences healthy workers
 - [G10](g10-a-backlog-that-feeds-itself.md) The backlog of a long outage kept a busy cluster refusing calls
-- [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
-- [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down
-- [Z58](z58-an-older-program-starts-a-restore.md) A restored cluster waits for an operator if an older program starts it
 - [Z10](z10-created-between-dumps.md) A route that is created between the dumps of two databases comes back stopped
-- [Z31](z31-a-route-from-another-history.md) A disk from a history that was given up brings back a route that has no records
-- [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
 - [M8](m8-the-time-to-copy-a-record.md) Writes wait while a record that the majority needs is copied
 - [O7](o7-restart-of-a-busy-machine.md) A machine with very many workers for its cores takes over five seconds to restart
 - [O10](o10-long-stop-of-the-mail.md) A busy cluster can take over five seconds to come back from a stop of all its mailbox servers
@@ -95,7 +108,6 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 - [L72](l72-moves-wait-in-turn.md) A crew is moved too slowly from a machine that has lost shards and mail
 - [L70](l70-a-leader-that-cannot-commit.md) On a slow network, a leader that cannot commit is replaced too late
 - [L5](l5-calls-in-a-row.md) Recovery made store calls one after another
-- [Z29](z29-an-unanswered-call-at-the-start.md) One unanswered call keeps a starting shard down on DynamoDB
 - [A131](a131-a-rejoin-beside-an-unheard-worker.md) On a slow network, a rejoin beside a worker without mail takes over five seconds
 - [A240](a240-a-restarting-shard-and-a-slow-network.md) A leader whose shard keeps restarting is replaced too late, if the network slows just then
 - [L71](l71-a-leader-whose-copies-lagged.md) A follower whose copies lagged replays for over five seconds when it comes to lead
@@ -106,6 +118,15 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: lost data and wrong answers
 
+- [N2](n2-folder-is-missing.md) A lone machine whose data folder is missing founds an empty ledger
+- [Z59](z59-new-folders-backed-the-original.md) New folders let a seed that was left out draw a trial into the original
+- [Z71](z71-most-seeds-were-left-running.md) Restored machines join an original whose seeds run at the addresses in their file
+- [Z49](z49-real-disks-one-at-a-time.md) After a loss was accepted by mistake, real disks that return one at a time leave their ledger orphaned
+- [Z73](z73-a-keeper-missed-the-outage.md) A keeper that is paused between its check and its save still saves its memory over the real routes
+- [Z24](z24-damage-that-nothing-has-read.md) Damage that nothing has read passes the runbook's gate
+- [Z45](z45-a-late-bid-on-the-same-boot.md) A deletion that the catalog has lost can still erase its route, if the route's own shards never restarted
+- [N5](n5-only-clock.md) A machine's only clock expires its holds
+- [U8](u8-names-at-version-1.md) At version 1 of the ledger, a lost booking's name could lead to another customer's booking
 - [Z39](z39-two-tables-and-one-bucket.md) The original's sweeps deleted objects that a restored DynamoDB table needed
 - [Z9](z9-a-trial-took-the-clients.md) On an outside store, a restored cluster or a trial took the original's library clients
 - [Z38](z38-a-trials-second-start.md) A trial that had run marked the original's records as lost
@@ -217,6 +238,11 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: hangs
 
+- [Y3](y3-an-inspection-outlasts-its-minute.md) On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
+- [Y1](y1-a-used-name-waits.md) A name that had been used before was not created while most of its earlier route's shards were down
+- [Z58](z58-an-older-program-starts-a-restore.md) A restored cluster waits for an operator if an older program starts it
+- [Z31](z31-a-route-from-another-history.md) A disk from a history that was given up brings back a route that has no records
+- [S51](s51-an-older-worker-and-a-long-log.md) An older program's worker panics if it must store a log of over 4 MB
 - [Z28](z28-a-refused-table-took-the-bucket.md) A DynamoDB table that was refused kept the right one from its bucket
 - [Z70](z70-parted-on-disks.md) On disks, an older seed's start parted every machine without shards
 - [Z55](z55-a-restore-split-in-two.md) One restored cluster split into two lineages, and never served again
@@ -313,6 +339,7 @@ One file for each: how it showed, who found it, its cause, the fix, what that co
 
 ### Fixed: other broken promises
 
+- [Z29](z29-an-unanswered-call-at-the-start.md) One unanswered call keeps a starting shard down on DynamoDB
 - [Z74](z74-trimmed-twice.md) A follower that had missed nothing was ended with `log_trimmed`
 - [Z57](z57-a-trials-date-went-home.md) A machine that stayed out of a trial took the trial's date home
 - [Z19](z19-a-false-rewind.md) A follower was told that the log had gone back, when a leader was only paused

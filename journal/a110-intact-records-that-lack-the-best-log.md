@@ -7,7 +7,7 @@ An operator accepted that the route would go on from that. It was lost before an
 
 **Cause.** A83's fix kept only lost records from becoming a majority that lacks the best log. Where a memo stops a route, the intact ones can be such a majority already.
 
-**Fix.** The acceptance marks as many of those as lost as it takes to [make the rest a minority](../internal/keeper/provision/reserve.go). They keep their logs, so a second acceptance can go on from them.
+**Fix.** The acceptance marks as many of those as lost as it takes to make the rest a minority. They keep their logs, so a second acceptance can go on from them.
 One that has taken a better log since the inspection is not marked.
 
 **Cost.** As for A83: until they have rejoined, the loss of one more record can stop the route again.

@@ -9,7 +9,7 @@ It was repeated, and found nothing to do. The best log was lost before anyone ha
 
 **Cause.** The new era alone ends such a wait, and the marks came after it.
 
-**Fix.** The [marks](../internal/keeper/provision/reserve.go) go first. If one fails, no loss has been accepted yet. The first 4,000 of those stories then passed.
+**Fix.** The marks go first. If one fails, no loss has been accepted yet. The first 4,000 of those stories then passed.
 
 **Cost.** One more claim, read and write in turn, for such a route. After an acceptance that failed, `mayfly status` may show up to two more records as behind. They keep their logs.
 

@@ -47,7 +47,7 @@ there are fewer ideas than before, but not fewer lines.
 - *A new cluster's first run is whole.* A folder that had lost `progress` then believed an empty stand-in, and refused the real disk as a copy's.
 - *The witnesses can hear of a run before the disk does.* A shard that crashed at every start would push its real past out of the history. The disk goes first, with a count of zero.
 - *Three seeds are enough to ask.* If whole data folders are the volumes, each goes back to its own reboot, and only the last two know enough to stop a route. They may
-  start last. In a cluster of five that wait costs nothing, so it has no limit. In a larger one, a single seed is done without after 3 s, and [that gap is written down](../docs/promises.md#and-a-route-is-never-silently-born-again).
+  start last. In a cluster of five that wait costs nothing, so it has no limit. In a larger one, a single seed is done without after 3 s, and [that gap is written down](../docs/internals/rollbacks.md).
   At first two were: three of eight machines that were rolled back, and started five seconds early, then lost 32 of 1,965 holds. The price is that with two seeds dead, a cluster that has stopped waits for one of them.
 - *A new instance is the sign of a stop.* It was wrong both ways. A gateway that stays up keeps the instance alive, and so does restarting the waiting seeds one by one: 189 to 420 holds were lost in
   three such runs. And the sign never went out, so with one machine of five dead, no shard came back from a restart. Now a witness says whether it has its knowledge from the shard itself, or only from its folder.

@@ -45,7 +45,7 @@ simulator's story also passes when that figure is three times too high.
 
 ## Results
 
-[docs/recycling.md](../docs/recycling.md#a-cold-leader-with-a-long-past) has the commands and the figures.
+[runs-of-recycling.md](runs-of-recycling.md#a-cold-leader-with-a-long-past) has the commands and the figures.
 
 The scheduler and the smaller blocks alone (52b82dc), with no refusals, cured the reported case: one kill each at 1,300
 and 2,000 old calls a second left gaps of 290 and 392 ms. We did not measure those two apart on real processes. In the

@@ -42,7 +42,7 @@ The waits are within the old program's range. The processor time is 2% more at t
 
 ## Several machines
 
-**They pay much more,** and have been measured only at a small size, as a rule in one to three runs with all the machines on four cores. Each row was measured by itself, and [docs/scale.md](../docs/scale.md) has not been run again.
+**They pay much more,** and have been measured only at a small size, as a rule in one to three runs with all the machines on four cores. Each row was measured by itself, and [runs-on-many-machines.md](runs-on-many-machines.md) has not been run again.
 
 | what is done | what it costs |
 |---|---|
@@ -122,6 +122,6 @@ None of these was measured on the main job.
 - Each gateway sends every idle route that it has used one message in three seconds, and requests, answers and appends are 20 to 40 bytes longer, and by the last write's scope and ID, 260 bytes more at most ([A24](a24-only-others-know.md)).
 - A log of over 3 MB is stored in parts ([A48](a48-a-large-memo-stops-a-route.md)). An older program's worker panics if it must copy one of over 4 MB ([S51](s51-an-older-worker-and-a-long-log.md)).
 - A deleted route whose indexes had leapt leaves eight bytes on each of its shards ([U8](u8-names-at-version-1.md)), and any deleted route leaves a counter on every shard ([Y1](y1-a-used-name-waits.md)).
-- After a restore an instance's name has a lineage. `cluster.json`, a shard's entry, a worker's payload and some letters have [more optional members](../docs/formats.md#changing-a-format), and a bucket has an object that names its owner.
+- After a restore an instance's name has a lineage. `cluster.json`, a shard's entry, a worker's payload and some letters have [more optional members](../docs/reference/formats.md#changing-a-format), and a bucket has an object that names its owner.
 - A seed's answer has the members `on_copy` and `copy_of` ([Z59](z59-new-folders-backed-the-original.md)), and `own_disks` ([Z70](z70-parted-on-disks.md)).
 - A request that arrives too late gets 503, and not 400 ([Z6](z6-a-late-request-called-bad.md)).

@@ -4,7 +4,7 @@
 from everyone to everyone. These choices were made by argument. Only the views were measured, and no rival was built.
 
 **Machines never talk to agree,** but for [two names](identity.md), which came later. Each draws the whole map from the cluster file and derives every credential, the certificate authority
-included, from one secret. The price is that every machine holds that secret (see [security.md](../docs/security.md)), and that a change means
+included, from one secret. The price is that every machine holds that secret (see [security.md](../docs/operate/secure.md)), and that a change means
 copying the file. Having launchers register themselves with the keepers would have spared the copy, but the admin port needs the list too, and a
 restarted keeper would have had to wait for them all to call again. The keeper had such a call for a while; it was removed unused.
 

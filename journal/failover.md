@@ -8,7 +8,7 @@ late at once. An election timeout short enough for the first would fire during t
 and each needless term stops a route again.
 
 Figures are from `mayfly chaos --routes 200 --rate 1000 --fill 200MB` on a 32-core AMD EPYC VM
-that was busy with other work. [docs/recycling.md](../docs/recycling.md) has the runs and their commits.
+that was busy with other work. [runs-of-recycling.md](runs-of-recycling.md) has the runs and their commits.
 
 ## Evidence instead of a timer
 

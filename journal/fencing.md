@@ -37,7 +37,7 @@ incarnations does not help, because that leader has never heard of the new one. 
 ## Five nodes, or one fenced writer
 
 A fence alone makes one writer safe, with no Raft at all. We kept that rival one flag away, as `--replicas 1`. These figures are from
-[the comparison with other systems](../docs/performance.md#against-other-systems), which has the commands: 2,000 routes on shared workers, writes only, runs of 10 s on a quiet host,
+[the comparison with other systems](runs-on-one-machine.md#against-other-systems), which has the commands: 2,000 routes on shared workers, writes only, runs of 10 s on a quiet host,
 three at the lower rate and one at the higher. Runs so short show the direction, and little more.
 
 | | five nodes | one |

@@ -1,6 +1,6 @@
 # G2. A slow store made the gateway refuse nine calls in ten
 
-**Partly fixed.** What is left is a [known issue](../README.md#known-issues).
+**Partly fixed.** What is left is a [known issue](../docs/limitations.md).
 
 **Showed.** At 1,000 holds a second, as the shards slowed, 87 to 92% of the calls were refused for all 17 s that it lasted. The admitted ones waited no less for it.
 

@@ -11,7 +11,7 @@ happened after an accepted loss, which like a restore keeps the route's ID.
 that they saw, and stop with `ErrRewound` unless it is still there. That needs no clock, no new format, and no knowledge of why the log went back.
 
 **Cost.** A follower makes two calls for each page: one that waits, and a read. So it hears of a write one read later. A follower that speaks HTTP itself, or that saves
-its place between runs, must make the same comparison, as docs/api.md says.
+its place between runs, must make the same comparison, as docs/reference/booking-api.md says.
 
 **Test.** `trail.TestAFollowerSkipsNothingInSilence`, `e2e.TestAFollowerOfARouteThatIsMadeAgainSkipsNothingInSilence` and
 `e2e.TestAfterAnAcceptedLossOldNamesLeadNowhereAndFollowersAreTold`.

@@ -1,6 +1,6 @@
 # L20. With O8's first fix, a full launcher killed paused workers
 
-**Showed.** 475 workers on two cores were stopped with SIGSTOP for 20 s, and 328 of them were killed. [The API](../docs/api.md) promises that one stays until it wakes, or until `--lifetime`.
+**Showed.** 475 workers on two cores were stopped with SIGSTOP for 20 s, and 328 of them were killed. [The API](../docs/reference/booking-api.md) promises that one stays until it wakes, or until `--lifetime`.
 
 **Found by:** not recorded.
 

@@ -63,7 +63,7 @@ the other leader, and only an answer brings the term down. The same 50 are maile
 
 ## The gaps after a partition
 
-In the [run on 156 machines](../docs/scale.md), gaps of up to 3.6 s went on for 9 s after a one-way partition had healed, while a few links
+In the [run on 156 machines](runs-on-many-machines.md), gaps of up to 3.6 s went on for 9 s after a one-way partition had healed, while a few links
 were still dead. The simulator has no mailbox servers, so we used real processes: 17 `mayfly up` on loopback addresses in one network namespace,
 with nftables dropping packets between them. That was 5 shards, 3 mailbox servers, 7 launchers, 2 keepers and a gateway, with 18 routes and
 300 writes a second, on a 32-core VM that other work kept at a load of 30 to 40. One machine each of shards, mailboxes, launchers and keepers was cut off

@@ -21,7 +21,7 @@ its own clock would stop a bare majority if that clock were wrong. Reads send no
 
 **Cost.** None on a lone machine. On several, and on Lambda, every call takes a round trip and a millisecond more, and four letters unless it shares a round with others, or eight if its route is on two machines.
 In the simulator, quiet routes with 40 writes and 40 reads took 1,060 letters for 745, and a write 21 ms for 18. Asking every peer took 1,470. **So mailbox servers that were sized for the old mail have less room.**
-The first call after a chosen peer has stopped waits 80 ms. If too few peers answer, or their clocks are tied, a call waits up to 1.5 s, a read too. The figures in docs/scale.md are from before.
+The first call after a chosen peer has stopped waits 80 ms. If too few peers answer, or their clocks are tied, a call waits up to 1.5 s, a read too. The figures in runs-on-many-machines.md are from before.
 
 That narrows the room for [O7](o7-restart-of-a-busy-machine.md) and [O10](o10-long-stop-of-the-mail.md). [U50](u50-asking-the-time-in-slow-mail.md) took back some of it, and changed these waits.
 

@@ -18,7 +18,7 @@ We built the first, for a follower that is only behind: it takes the leader's sn
 - In a second story no disk was lost at first. Two workers were down, and the two followers that were behind took the snapshot's name. Then the leader's disk alone was lost, and every worker came back. The route stopped with three records lost, and asked for
   an operator: the most up-to-date logs began at a snapshot that was on no disk. Without the change it elected a leader and took a write.
 
-[Promise 1](../docs/promises.md#1-an-acknowledged-write-is-never-lost) rests on each of the three being whole, so it was taken out.
+[Promise 1](../docs/internals/safety.md#1-an-acknowledged-write-is-never-lost) rests on each of the three being whole, so it was taken out.
 
 **Cost.** None.
 

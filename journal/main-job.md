@@ -19,7 +19,7 @@ The first complete version is tagged `baseline`: commit `c29780829501`. On a 32-
 
 It already had the design below. What came after it is mostly about CPU time and disk bandwidth:
 [wake-ups.md](wake-ups.md), [gateway.md](gateway.md), [store.md](store.md). Present figures are in
-[docs/performance.md](../docs/performance.md).
+[runs-on-one-machine.md](runs-on-one-machine.md).
 
 ## The decisions that shaped everything else
 

@@ -4,7 +4,7 @@
 
 Each rare miss of the 5 s had been mended with one more condition ([soak.md](soak.md)). A leader gave way for nine reasons. Seven things judged whether
 a shard answers, and a host could carry four kinds of mark. Nobody could change one without a soak, and none would notice a part that is 60 ms late.
-[ARCHITECTURE.md](../ARCHITECTURE.md#health) says what took their place. [slow-workers.md](slow-workers.md) has what was then built on it.
+[The manual](../docs/internals/health.md) says what took their place. [slow-workers.md](slow-workers.md) has what was then built on it.
 
 | in `node`, `keeper`, `worker`, `courier` and `health` | `64985a6` | `4935a2e` |
 |---|--:|--:|
@@ -67,7 +67,7 @@ Nine in ten misses since have had that fault.
 Two candidates used to defer to each other, because a candidate backed itself for 100 ms and its pre-votes took 120.
 
 We proposed to allow such runs 8 s, as a power cut on a slow store is allowed. An independent review refused that as a limit raised after a failure, and pointed out that the demand had
-already found real flaws. So it stands, and [soak.txt](../docs/soak.txt) has the seeds that miss it. Those that we traced are replays and reads of twenty or more store calls in a row, on the simulator's smallest tables.
+already found real flaws. So it stands, and [soak.txt](soak.txt) has the seeds that miss it. Those that we traced are replays and reads of twenty or more store calls in a row, on the simulator's smallest tables.
 
 ## The soak
 

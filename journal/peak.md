@@ -1,7 +1,7 @@
 # A heavy day's peak on one machine
 
 **The goal is missed.** With a follower on every log, the peak and its generator need 25 of the machine's 32 cores between bursts, and no run of it has been valid.
-The best ten-minute run had a write p99 of 1.3 s, against 50 ms. [docs/performance.md](../docs/performance.md) has the runs.
+The best ten-minute run had a write p99 of 1.3 s, against 50 ms. [runs-on-one-machine.md](runs-on-one-machine.md) has the runs.
 
 ## The problem
 

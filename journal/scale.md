@@ -1,6 +1,6 @@
 # What broke at each size
 
-The results are in [docs/scale.md](../docs/scale.md). All machines were AMD EPYC VMs with 2 or 4 cores, but for some that made the load.
+The results are in [runs-on-many-machines.md](runs-on-many-machines.md). All machines were AMD EPYC VMs with 2 or 4 cores, but for some that made the load.
 
 ## 18 machines, 1,000 workers
 

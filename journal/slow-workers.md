@@ -36,7 +36,7 @@ Write p99 in ms from 5 s after the fault began, over 12 seeds of `go test ./inte
 | a host and a shard lose 5% of their packets | 320 | **29 to 403** | **30 to 640** |
 
 With real processes on a busy 32-core VM, one run each of `mayfly bench --routes 100 --rate 1000 --scenario stutter-leaders --duration 50s`: 28.7 ms became 33.8 with one node a worker,
-and 35.3 became 39.9 with 50. [docs/scale.md](../docs/scale.md) has real networks.
+and 35.3 became 39.9 with 50. [runs-on-many-machines.md](runs-on-many-machines.md) has real networks.
 
 ## A slow shard
 

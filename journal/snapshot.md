@@ -37,7 +37,7 @@ storm,kill-all-workers`, once each way, at load averages of 13 to 76. Commit b06
 | all workers killed, until every route writes | over 20 s | 2.4 s |
 
 Only 20 of the 200 routes were large. Both runs came before the fixes in [failover.md](failover.md), and the
-repeated calls described there will have had a part in the 20 s. [docs/recycling.md](../docs/recycling.md)
+repeated calls described there will have had a part in the 20 s. [runs-of-recycling.md](runs-of-recycling.md)
 has the later figures.
 
 ## The shape

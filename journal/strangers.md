@@ -2,7 +2,7 @@
 
 A review needed no token to stop the cluster. A hundred connections with large headers and no body took `up` to 2 GB, and a few that
 opened and reset HTTP/2 streams stopped a gateway. Each server had limits of its own, or none, and the gateway's put strangers and
-customers in one queue, so that a stranger could push a customer out. [docs/security.md](../docs/security.md#strangers) has the rules now.
+customers in one queue, so that a stranger could push a customer out. [The manual](../docs/reference/ports.md#limits-on-connections) has the rules now.
 
 All figures are from a 32-core AMD EPYC VM **that was busy with other work** (load average 20 to 67 for the runs after, 1 to 31 for those
 before), on loopback, one run of 10 s each. The cluster was `mayfly up --routes 2 --shards 5 --random-kills 0` under `taskset` on four cores,

@@ -17,7 +17,7 @@ three quarters of the machine. And a page that is touched for the first time fau
 ## What was tried
 
 Single runs of 10 to 45 s, so read them for direction. Goals were judged on the long runs in
-[docs/performance.md](../docs/performance.md).
+[runs-on-one-machine.md](runs-on-one-machine.md).
 
 | change | commit | before | after |
 |---|---|---|---|
@@ -44,13 +44,13 @@ more wake-up. A booking crosses six napping loops, so the period is a straight t
 2 ms won for its slack: it is the only setting at which the machine stays under the point where queues
 form, and the only one whose p99 held still. **That did not last.** It was a 44 s run on a good host, and we
 went on to spend its slack on earlier repeats and a shorter period for gateways. Four-minute runs of the result
-took 20 cores and missed the goal by far ([docs/performance.md](../docs/performance.md)).
+took 20 cores and missed the goal by far ([runs-on-one-machine.md](runs-on-one-machine.md)).
 
 ## How many nodes should share a worker
 
 | nodes a worker | workers | letters a write | what happened at the peak |
 |---|---|---|---|
-| 1 | 10,000 | 9.3 | does not fit one machine: 2.9 cores for each 1,000 writes/s ([docs/scale.md](../docs/scale.md)) |
+| 1 | 10,000 | 9.3 | does not fit one machine: 2.9 cores for each 1,000 writes/s ([runs-on-many-machines.md](runs-on-many-machines.md)) |
 | 250 | 40 | 2.0 to 2.7 | over the machine's CPU time, before HTTP/2 |
 | **286** | 35 | 2.0 | the best over minutes: p99 68 ms in 120 s, and 64 in 240 |
 | 334 | 30 | 1.6 to 2.4 | p99 68 ms in 120 s, with a 1.5 ms period |

@@ -3,7 +3,7 @@
 **Fixed.** It came with the fix for [U8](u8-names-at-version-1.md).
 
 **Showed.** In a test with eight shards in memory. A route was deleted and erased, and three of its five shards went down. A new name was created on the five that were left, and the old one was not.
-[deploy.md](../docs/deploy.md) promises that a new route waits for a shard only if there are too few others.
+[deploy.md](../docs/operate/deploy.md) promises that a new route waits for a shard only if there are too few others.
 
 **Found by** a review.
 

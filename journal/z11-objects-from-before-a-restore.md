@@ -7,7 +7,7 @@
 **Cause.** A sweep takes only objects of its own table's boot. The others belong to the table that it was restored from, which shares the bucket.
 
 **Tried.** Sweeping every boot of an erased record. That frees them, but a deletion in a trial then destroys the original's bookings: `dynamo.TestADeletionInATrialLeavesTheOriginalsValues` failed. A table cannot tell
-whether it is a trial, nor which other restored tables refer to an object. So it is not fixed, and [aws.md](../docs/aws.md#dynamodb) says how an operator removes them.
+whether it is a trial, nor which other restored tables refer to an object. So it is not fixed, and [aws.md](../docs/operate/aws.md#restoring-a-table) says how an operator removes them.
 
 A bucket now has an [owner](z39-two-tables-and-one-bucket.md), and we did not let that sweep every boot. A trial can own the bucket of an original that runs an older program, or that has not run since.
 And an operator may hand a bucket back after a restore that was a mistake. Either way the original's bookings would be gone.

@@ -12,7 +12,7 @@ The copy serves once no witness remembers the shard, as after `mayfly restore`. 
 The rule holds without `--lambda` too, since functions may have run before this start. `--cluster-id` does not overrule it, since [N2](n2-folder-is-missing.md) has operators give that at every start.
 A copy that had been tried still passed: see [Z27](z27-a-copy-that-was-tried.md). A shard of an older program is not cured. If the data folders have been lost or have gone back to before the shard's first count, that is [N1](n1-all-who-knew-went-back.md).
 
-**Cost.** A whole copy of a DynamoDB table is refused too. A move to another table, or a trial on a copied folder, now takes `mayfly backup` and `mayfly restore`, as [aws.md](../docs/aws.md#dynamodb) already advised. So indexes leap, and followers of the log stop.
+**Cost.** A whole copy of a DynamoDB table is refused too. A move to another table, or a trial on a copied folder, now takes `mayfly backup` and `mayfly restore`, as [aws.md](../docs/operate/aws.md#restoring-a-table) already advised. So indexes leap, and followers of the log stop.
 A first start and a restart need nothing. No format changes, and no call is added.
 
 **Test.** `e2e.TestATableGoesBackToWhenItsShardsWereDown` and `progress.TestACopyOfATableServesOnlyAfterARestore`. `e2e.TestACopyOfATableServesOnceTheDataFolderIsRestored` follows the runbook's way on.

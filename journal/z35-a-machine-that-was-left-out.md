@@ -7,7 +7,7 @@ stopped, because that machine took its disks for behind. In a test, restored see
 
 **Cause.** The two have one ID, and a machine joined whichever instance of that ID the seeds were in.
 
-**Fix.** A machine that has run stays in its [lineage](../internal/cluster/instance/lineage.go), and says why it does not join. A restored one joins an earlier lineage than its own only if a majority of the seeds back that, as they do when it was merely restored last.
+**Fix.** A machine that has run stays in its lineage, and says why it does not join. A restored one joins an earlier lineage than its own only if a majority of the seeds back that, as they do when it was merely restored last.
 Neither rule binds a machine with shards on its own disks: their stamps and histories tell.
 
 **Cost.** A machine that is left out of a restore stays out, as it always has on disks, until it is restored too or given a new data folder. Restored machines wait while a seed that was left out runs. One that is restored late waits for three seeds that were not.

@@ -13,7 +13,7 @@ give the table a copy of the bucket, or delete that object if the owner has stop
 Other clusters, and a cluster's other tables, have other objects, so they may share the bucket as before. A copy of the bucket has another name, and so no owner.
 A table that is restored under its old name has the old ARN, and its original is gone. The handover is by hand, since no table's role may ask whether another table exists. The roles are as they were.
 
-What the original deleted between the backup and the handover must still be [undeleted](../docs/aws.md#dynamodb), as in any restore. An older program neither looks for the owner nor names one, so an original that runs it still sweeps.
+What the original deleted between the backup and the handover must still be [undeleted](../docs/operate/aws.md#restoring-a-table), as in any restore. An older program neither looks for the owner nor names one, so an original that runs it still sweeps.
 If a trial takes such a bucket first, the original is refused once it is upgraded, until the object is deleted.
 
 **Cost.** A restore has one more step. A shard needs S3 in order to start. A sweep that finds garbage makes one more call. While a bucket has no owner, nothing is swept and routes' deletions wait, until any shard starts.

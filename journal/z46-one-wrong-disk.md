@@ -10,6 +10,6 @@ In a test, with only two real disks back and the rest empty, it began again empt
 **Fix.** If a displaced route has any log, the newer wins only if most of its records have one, and most of the older's do not. The older wins only in the reverse case, and if no disk has a record of the newer or lists it.
 Such a disk may also have the catalog's best log, which would overrule the choice. Anything else is refused before a byte is written.
 
-**Cost.** The operator must first [take one history's disks away](../docs/runbook.md#disks-of-two-histories). Until then the catalog's loss is not accepted, and so no route's.
+**Cost.** The operator must first take one history's disks away. Until then the catalog's loss is not accepted, and so no route's.
 
 **Test.** `admin.TestNoLossIsAcceptedOnDisksOfTwoHistories`.

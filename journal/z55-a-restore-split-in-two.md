@@ -7,7 +7,7 @@ two had lost their folders, and were given `--cluster-id`; one had been off whil
 
 **Cause.** A seed chose the lineage alone, or from the first three answers, and a machine that had run could never follow.
 
-**Fix.** Each restored folder has a random mark, and a new [lineage](../internal/cluster/instance/lineage.go) is the marks of a majority of the seeds. Lineages that share a mark are the same, so a restore has
+**Fix.** Each restored folder has a random mark, and a new lineage is the marks of a majority of the seeds. Lineages that share a mark are the same, so a restore has
 only one, whatever crashes. No seed draws an instance unless a majority is of its lineage. Under `--cluster-id`, a lost card's lineage is read from the shards.
 
 **Cost.** `cluster.json` has the member `mark`. A seed that was left out no longer counts towards the majority that starts a cluster. For older programs, see [Z56](z56-a-trial-joined-a-left-out-seed.md).

@@ -5,7 +5,7 @@ A confirmed hold was lost, and the original waited for `accept-loss`.
 
 **Found by** an independent tester, on real processes.
 
-**Cause.** A new folder backed any [lineage](../internal/cluster/instance/lineage.go), so the seed that was left out had a majority.
+**Cause.** A new folder backed any lineage, so the seed that was left out had a majority.
 
 **Fix.** A new folder looks at its database. If that has neither the address nor the boot under which its shard last ran, it is a copy, and the machine does not back the lineage of that run.
 It still joins that lineage if a majority backs it without its help.

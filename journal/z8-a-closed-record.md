@@ -12,7 +12,7 @@ After a restart every record is suspect, so a rejoin needs each to store a new t
 so that the node acknowledges nothing of an earlier one, and this node can acknowledge nothing. It counts as lost, so a route whose majority is closed waits for ever, as a deleted one must.
 What an eraser has left there, which could not be marked as behind, is no longer taken for a log. `accept-loss` passes over a closed record, and refuses a route whose majority is closed.
 
-A keeper that has found a record closed for some seconds gives its node no bid. The node stays, names the disk and [the way out](../docs/runbook.md#an-erased-record), and leaves when the disk is changed.
+A keeper that has found a record closed for some seconds gives its node no bid. The node stays, names the disk and [the way out](../docs/operate/lost-disks.md#a-closed-record), and leaves when the disk is changed.
 
 **Cost.** The route has one record fewer until an operator empties that disk. An older worker still waits for the closed record, and an older keeper must be restarted after the disk is changed.
 

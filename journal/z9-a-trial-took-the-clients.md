@@ -8,7 +8,7 @@ invoice 2 a second time. When the original was back, that write was gone.
 **Cause.** With an outside store a restore keeps the cluster's ID, and shards named their instance to any caller with that ID. So did those of a second restore of one backup, on disks.
 The date of the restore cannot tell them apart: each machine has its own, and the cluster's can rise at a plain restart.
 
-**Fix.** An instance's name has a [lineage](../internal/cluster/instance/lineage.go), which a restart takes from the last name, and a restore draws anew. A shard names its instance only to callers of
+**Fix.** An instance's name has a lineage, which a restart takes from the last name, and a restore draws anew. A shard names its instance only to callers of
 its lineage. That holds for every kind of store, both ways, and for older clients. Workers never follow a cluster to another instance. Keepers and gateways go with their machine: see [Z35](z35-a-machine-that-was-left-out.md).
 
 **Cost.** `Dial` refuses a restored folder in which the cluster has yet to run. An older program draws names without a lineage, so it still has the bug, and it

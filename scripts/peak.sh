@@ -1,5 +1,5 @@
 #!/bin/bash
-# peak.sh ROW [bench flags]: runs one row of docs/performance.md, and prints its summary.
+# peak.sh ROW [bench flags]: runs one row of journal/runs-on-one-machine.md, and prints its summary.
 # The rows need 32 cores to themselves. Flags that are given override the row's own.
 set -u
 shared="--routes 2000 --nodes-per-worker 667"

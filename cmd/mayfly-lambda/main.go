@@ -1,5 +1,5 @@
 // Command mayfly-lambda is mayfly-worker as an AWS Lambda function; see
-// docs/aws.md.
+// docs/operate/aws.md.
 package main
 
 import (

@@ -66,6 +66,6 @@ func warnOfLosses(w io.Writer, m backup.Manifest) {
 
 func warnOfOutsideStore(w io.Writer, m backup.Manifest, advice string) {
 	if kind := m.Outside(); kind != "" {
-		fmt.Fprintf(w, "The backup has the cluster's name and shape, but NOT the records that are in %s.\n%s: see docs/runbook.md.\n", kind, advice)
+		fmt.Fprintf(w, "The backup has the cluster's name and shape, but NOT the records that are in %s.\n%s: see docs/operate/backup.md.\n", kind, advice)
 	}
 }

@@ -17,8 +17,8 @@ func deleteCommand() *cobra.Command {
 		Use:   "delete ROUTE --yes",
 		Short: "Delete a route with all its bookings, and free its space",
 		Long: `Deletes a route with its sailings, bookings and log. Only a backup can bring them
-back. A route that is made again under the name starts empty, and "mayfly up" makes
-those of its --routes again when it next starts.
+back. A route that is made again under the name starts empty. "mayfly up" never
+makes it again, even if it is one of its --routes.
 
 It can be repeated. The admin port's token, if it has one, is taken from
 MAYFLY_ADMIN_TOKEN.`,

@@ -61,7 +61,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.Float64Var(&w.OldRate, "old-rate", 0, "so many more `calls` a second on the past bookings of each route that has any")
 	flags.Float64Var(&w.OldWrites, "old-writes", 0.33, "`share` of --old-rate that are refunds; the rest are reads")
 	// --revisit saves growing a large past again; the time saved was not measured. It is off because another run on
-	// those sailings would spoil the check. Use it with --data. It has no journal entry; see docs/testing.md.
+	// those sailings would spoil the check. Use it with --data. It has no journal entry; see docs/internals/bench.md.
 	flags.BoolVar(&w.Revisit, "revisit", false, "count the sailings of earlier runs as old ones; no other run may be using them")
 	// Retiring bounds the state of a long run; its effect on speed was not measured. It is off because it takes away
 	// the past that old calls turn to. Use it to watch for growth. See journal/growth.md.
@@ -249,7 +249,7 @@ func (o *output) register(flags *pflag.FlagSet) {
 	// journal entry.
 	flags.BoolVar(&o.json, "json", false, "print the result as JSON")
 	flags.StringVar(&o.file, "out", "", "also save the result as JSON in this `file`")
-	// --compact brings a result down to about 12 kB a minute (docs/testing.md; it has no journal entry). It is off
+	// --compact brings a result down to about 12 kB a minute (docs/internals/bench.md; it has no journal entry). It is off
 	// because the histograms are then gone. Use it for a result that is to be kept in the repository.
 	flags.BoolVar(&o.compact, "compact", false, "leave each second's histograms out of the JSON")
 }

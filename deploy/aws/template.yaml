@@ -1,7 +1,7 @@
 AWSTemplateFormatVersion: "2010-09-09"
 Description: >-
   Mayfly's store and its worker function, and what its servers need to reach
-  them. See docs/aws.md. This template has been linted, and never deployed.
+  them. See docs/operate/aws.md. This template has been linted, and never deployed.
 
 Parameters:
   CodeBucket:

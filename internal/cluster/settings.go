@@ -28,7 +28,7 @@ import (
 const (
 	// The two tokens keep other users from the booking and admin ports. Their cost was not measured. They are unset
 	// so that a first try needs no set-up, and the ports then stay on loopback. Set both to serve the network, or on
-	// a machine that others use. See journal/c3-a-port-taken-by-another-user.md and docs/security.md.
+	// a machine that others use. See journal/c3-a-port-taken-by-another-user.md and docs/operate/secure.md.
 	EnvToken        = "MAYFLY_TOKEN"
 	EnvAdminToken   = "MAYFLY_ADMIN_TOKEN"
 	envStore        = "MAYFLY_STORE"
@@ -105,12 +105,12 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.IntVar(&s.Replicas, "replicas", 5, "nodes in a new route's group: 1, 3 or 5; the data folder remembers it")
 	// Sharing workers saves processor time: a write took 2.0 letters at 286 nodes a worker, for 9.3 at one, with
 	// which the peak does not fit one machine. It is off because one kill then takes many routes' nodes. Turn it on
-	// when a machine nears 100 workers a core. See journal/wake-ups.md and the README's known issue O7.
+	// when a machine nears 100 workers a core. See journal/wake-ups.md and O7 in docs/limitations.md.
 	f.IntVar(&s.NodesPerWorker, "nodes-per-worker", 1, "nodes that a worker hosts, each of another route; the data folder remembers it")
 	f.IntVar(&s.MaxWorkers, "max-workers", 0, fmt.Sprintf("the most workers that this machine takes on (default: %d for each core, and one for every %d MB)", workersPerCore, bytesPerWorker>>20))
 	f.StringVar(&s.Worker, "worker", "", "the worker `program` (default: mayfly-worker, beside this one)")
 	// Functions spare you the launchers' machines. No gain was measured: they have run only against emulators. They
-	// are off because they need an AWS account. Turn them on as docs/aws.md says. See journal/dynamodb.md.
+	// are off because they need an AWS account. Turn them on as docs/operate/aws.md says. See journal/dynamodb.md.
 	f.StringSliceVar(&s.Functions, "lambda", nil, "AWS Lambda `functions` to run the workers on, in place of launchers")
 	// An outside store lets a shard's machine keep no records. No gain in speed was measured. It is off because a
 	// shard's own disk needs no other service. Turn it on where disks do not last. See journal/outside-stores.md.
@@ -165,7 +165,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	// Write p99 was 78 ms for 36, and 113 for 95. This is the rule under which the peers were measured.
 	f.BoolVar(&s.StoreSerial, "store-serial", false, "let a node have one store write under way at a time; those that wait share the next")
 	f.Float64Var(&s.Bandwidth, "worker-bandwidth", 75, "`MB/s` that one worker can move to or from the store; 0 for no cap"+unlessReal)
-	// A delay shows what a cloud queue would cost: at 16 ms, the README records a p99 of 225 ms. It is off because
+	// A delay shows what a cloud queue would cost: at 16 ms, write p99 was 225 ms. It is off because
 	// the mailboxes are meant to be near. Turn it on before you choose ones that are not. No journal entry has that
 	// figure; journal/mailboxes.md is on the mailboxes.
 	f.Var(&s.MailFaults.Latency, "mailbox-latency", "lognormal delay of every message")

@@ -37,7 +37,7 @@ type Config struct {
 	Origin stamp.Origin `json:"origin,omitzero"`
 	Number int          `json:"number"`
 	// URL chooses the store. Empty, or "disk:", means files in Dir; see
-	// docs/stores.md for the others.
+	// docs/reference/stores.md for the others.
 	URL string `json:"url,omitempty"`
 	Dir string `json:"dir,omitempty"`
 	// Stores is how many URLs the cluster's shards are dealt over. 0 means 1.

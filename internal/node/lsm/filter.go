@@ -15,7 +15,7 @@ import (
 //
 // Filters are stored, and one that denies a key makes a retry look like a new
 // request. So hashKey, pick and mayHold are part of the format, as
-// docs/formats.md defines it. How newFilter finds the cells' values is not.
+// docs/reference/formats.md defines it. How newFilter finds the cells' values is not.
 type filter struct {
 	seed    uint8
 	segment uint32   // cells in a segment: a power of two

@@ -12,7 +12,7 @@ import (
 // A file is samples, each under a heading. A sample is lines of hex, or if it is plain
 // text, its own lines behind a mark.
 const (
-	preamble = "# Samples of formats, which are added to and never changed: see docs/formats.md.\n"
+	preamble = "# Samples of formats, which are added to and never changed: see docs/reference/formats.md.\n"
 	heading  = "== "
 	textMark = "|"
 )

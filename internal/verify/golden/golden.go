@@ -1,9 +1,10 @@
 // Package golden pins formats, by holding their code to bytes that are kept in the
-// repository. docs/formats.md lists the formats, and says how to change one.
+// repository. docs/reference/formats.md lists the formats, and says how to change one.
 //
 // A package's samples are in testdata/NAME.golden. `make golden` appends those that
 // are missing. Nothing here ever changes or removes one: bytes that have been written
-// to a disk cannot be changed either.
+// to a disk cannot be changed either. Only the samples of a format that is never stored may
+// be deleted and made again, when the protocol number is raised.
 package golden
 
 import (
@@ -64,7 +65,7 @@ func (g *File) close() {
 		g.t.Error(err)
 	}
 	for _, gap := range gaps {
-		g.t.Errorf("%s: no sample has %s: see \"Changing a format\" in docs/formats.md", g.path, gap)
+		g.t.Errorf("%s: no sample has %s: see \"Changing a format\" in docs/reference/formats.md", g.path, gap)
 	}
 }
 
@@ -112,7 +113,7 @@ func (g *File) Pin(name string, written []byte) []byte {
 	}
 	sample := g.Recall(name, func() []byte { return written })
 	if !bytes.Equal(written, sample) {
-		g.t.Errorf("%s: %q is now written otherwise: see \"Changing a format\" in docs/formats.md (-pinned +written)\n%s",
+		g.t.Errorf("%s: %q is now written otherwise: see \"Changing a format\" in docs/reference/formats.md (-pinned +written)\n%s",
 			g.path, name, cmp.Diff(render(sample), render(written)))
 	}
 	return sample

@@ -1,5 +1,5 @@
 // Package knownissue marks a test as expected to fail, because it shows a bug
-// that is listed under "Known issues" in the README.
+// that is listed in docs/limitations.md.
 package knownissue
 
 import (
@@ -17,7 +17,7 @@ func Expect(t testing.TB, id, symptom string, err error) {
 	t.Helper()
 	switch {
 	case err == nil:
-		t.Errorf("known issue %s has gone: make this an ordinary test, and take it out of the README", id)
+		t.Errorf("known issue %s has gone: make this an ordinary test, and take it out of docs/limitations.md", id)
 	case !strings.Contains(err.Error(), symptom):
 		t.Errorf("known issue %s should show as %q, and this is something else: %v", id, symptom, err)
 	default:

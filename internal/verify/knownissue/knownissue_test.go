@@ -33,16 +33,14 @@ func TestOnlyTheExpectedFailurePasses(t *testing.T) {
 	}
 }
 
-func TestTheReadmeListsWhatIsExpectedToFail(t *testing.T) {
+func TestTheManualListsWhatIsExpectedToFail(t *testing.T) {
 	project := os.DirFS("../../..")
-	readme, err := fs.ReadFile(project, "README.md")
+	page, err := fs.ReadFile(project, "docs/limitations.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	untested := map[string]bool{}
-	for _, line := range regexp.MustCompile(`(?m)^- \*\*(\w+)\.`).FindAllStringSubmatch(section, -1) {
+	for _, line := range regexp.MustCompile(`(?m)^- \*\*(\w+)\.`).FindAllStringSubmatch(string(page), -1) {
 		untested[line[1]] = true
 	}
 
@@ -55,7 +53,7 @@ func TestTheReadmeListsWhatIsExpectedToFail(t *testing.T) {
 		for _, call := range expect.FindAllSubmatch(source, -1) {
 			id := string(call[1])
 			if _, listed := untested[id]; !listed {
-				t.Errorf("%s expects %s to fail, which the README does not list", path, id)
+				t.Errorf("%s expects %s to fail, which docs/limitations.md does not list", path, id)
 			}
 			untested[id] = false
 		}
@@ -66,7 +64,7 @@ func TestTheReadmeListsWhatIsExpectedToFail(t *testing.T) {
 	}
 	for id, missing := range untested {
 		if missing {
-			t.Errorf("the README lists %s, and no test shows it", id)
+			t.Errorf("docs/limitations.md lists %s, and no test shows it", id)
 		}
 	}
 }

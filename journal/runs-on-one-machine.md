@@ -1,8 +1,10 @@
-# Performance on one machine
+# Runs on one machine
+
+These runs are from before `52f117e`. [The manual](../docs/reference/performance.md) has the present figures.
 
 **With a follower on every log, a heavy day's peak does not fit one 32-core machine beside its load generator.** No answer was wrong, but all three
 ten-minute runs are invalid, since the generator fell behind. The one on a quiet host had a write p99 of 1.3 s, against a goal of 50 ms. The two on a busy host collapsed.
-For many machines, see [scale.md](scale.md). [journal/peak.md](../journal/peak.md) says what was tried, and where the time goes.
+For many machines, see [the runs](runs-on-many-machines.md). [peak.md](peak.md) says what was tried, and where the time goes.
 
 ## The runs
 

@@ -8,7 +8,7 @@ that costs against our goals.
 That is 1,005 workers with one node each, and 1,000 writes and 1,000 reads a second. The twenty busiest routes
 hold 200 MB on each node. Delays, bandwidth and random kills are the defaults, and every answer is checked.
 It needs 7 cores and 22 GB of disk. No promise was broken in any run on this page. The runs were made with `--fill`, which wrote
-the past straight into the store and [has been removed](../journal/snapshot.md#filling-routes); `--past` grows one through the API.
+the past straight into the store and [has been removed](snapshot.md#filling-routes); `--past` grows one through the API.
 
 The machine was a 32-core AMD EPYC VM with 128 GB, **shared with other work**, which shows in the times. The first
 column is commit fe07853, at load averages of 20 to 53: that command once, three more storms, and a calm
@@ -44,7 +44,7 @@ In the calm 10 minutes the longest gap on a route was 167 ms, and 403 ms in the 
 handover or the busy machine caused either. Some trials restart the whole cluster, servers too, and that stopped a route
 for 3.8 to 5.3 s, counted from the kill.
 The idle figure is taken just after load; a cluster that has only been started takes 4.7.
-[journal/failover.md](../journal/failover.md) has the slower storms that came before these, and why.
+[failover.md](failover.md) has the slower storms that came before these, and why.
 
 ## One route, pushed harder
 
@@ -93,14 +93,14 @@ between new holds, and one election for a killed leader.
 | 20 storms | 2,000 | 505f2ed | 710 ms | 2 once, else 1 at most |
 | 20 storms, with 8 nodes a worker and four routes filled by `--fill 200MB`, and `--give-up 4` | 2,000 on each of the four | 354fff8 | 1,345 ms | 2 once, else 1 at most |
 
-The largest worker had 107 MB, or 112 with eight nodes. [journal/cold-leader.md](../journal/cold-leader.md) says how such a route used to fail.
+The largest worker had 107 MB, or 112 with eight nodes. [cold-leader.md](cold-leader.md) says how such a route used to fail.
 
 ## Shared workers
 
 With `--nodes-per-worker 50` a storm kills 8 workers of 25. In six storms (613f2f5 and fe07853) every route wrote again
 in 0.2 to 0.9 s, and used at most one term. The write p99 was 39 to 42 ms over 30 s; over 10 s it was 45, 43 and **532**.
 A worker with 50 nodes reached 157 MB. In one storm 35 routes used a term though their leader and a quorum were
-counted as alive. We did not find out why, and it did not recur in seven more. It was [looked for again](../journal/admitted-limits.md).
+counted as alive. We did not find out why, and it did not recur in seven more. It was [looked for again](admitted-limits.md).
 
 ## A lost disk, and workers that live too briefly to refill it
 
@@ -126,4 +126,4 @@ Thirty minutes at 7f96ed4, with 1,887 workers started and 196 killed:
 | of the gateway | 87 | 107 | 109 | 111 | 112 | 112 | 112 |
 
 What the partitions held was read from minute 12 on, key by key, so it includes whatever killed workers left. All but
-32 MB of the folder was the logs of Pebble, which the shards used then. [Their own engine](../journal/engine.md) keeps far less.
+32 MB of the folder was the logs of Pebble, which the shards used then. [Their own engine](engine.md) keeps far less.

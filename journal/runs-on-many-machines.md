@@ -1,4 +1,6 @@
-# On many machines
+# Runs on many machines
+
+These runs are from before `52f117e`. [The manual](../docs/reference/performance.md) has the present figures.
 
 Ferrybook's peak is 2,000 routes, 40,000 writes and as many reads a second. On 120 machines, with heavy traffic and one node a worker,
 **Mayfly misses its goals for the tail and for the loss of a zone.** No run found a wrong answer or a lost write.
@@ -15,7 +17,7 @@ are stopped for 60 ms in every 80. Then 30% of the workers are killed at once, a
 
 ![Write latency and throughput over the long run, with the faults marked](img/scale.svg)
 
-A short rehearsal led to one fix, and the long run to [three more](../journal/scale.md#120-machines-in-three-zones), and **has not been repeated since.** The short runs last 100 s, and came before and after all four. Their churn is only
+A short rehearsal led to one fix, and the long run to [three more](scale.md#120-machines-in-three-zones), and **has not been repeated since.** The short runs last 100 s, and came before and after all four. Their churn is only
 15 s, with no burst and no planned replacement in it, so compare them with each other.
 
 | | goal | **15 minutes** | short, before the fixes | short, after them | the same, 50 nodes a worker |
@@ -55,7 +57,7 @@ and only a third of that was in Mayfly's processes. At any time, 10 to 49 of the
 | at the peak | 3.1 to 7.3 | 11 to 23 | 33, in the run with no slow machine |
 
 A booking makes six round trips, and waits for a store whose share of p99 is 31 ms. So at this load the network alone rules out 50 ms.
-But the load is Mayfly's: a write, with its read and its follower, cost 13 letters and 9 store calls, before each call had to [ask the time](../journal/m10-two-frozen-machines.md). These runs had no slow machine, and came before the fixes:
+But the load is Mayfly's: a write, with its read and its follower, cost 13 letters and 9 store calls, before each call had to [ask the time](m10-two-frozen-machines.md). These runs had no slow machine, and came before the fixes:
 
 | load, for 20 to 30 s | write p50 | p99 | result |
 |---|--:|--:|---|
@@ -73,7 +75,7 @@ Five machines each have a shard and a launcher, and three more a gateway, a keep
 |---|--:|--:|---|
 | sends everything 60 ms late | 48.6, 41.5: **0.85** | 43.8, 52.0: **1.19** | `df615ea` |
 | loses 5% of its packets, with Linux's usual 200 ms before it resends | 41.0, 54.5: 1.33 | 43.3, 137.2: 3.17 | `df615ea` |
-| the same, with [20 ms](../journal/scale.md#packet-loss), as now | 35.1, 45.8: **1.30, missed** | 52.5, 50.7: **0.97** | `3bb2724` and that change |
+| the same, with [20 ms](scale.md#packet-loss), as now | 35.1, 45.8: **1.30, missed** | 52.5, 50.7: **0.97** | `3bb2724` and that change |
 
 The figure before a fault varies from 35 to 49 ms, and from 43 to 55, with the machines' hosts. The ratios are no more exact than that.
 The late machine had lost all its workers when we looked, after 20 s. Resending sooner needs Linux 6.15.
@@ -113,7 +115,7 @@ hosts = ["a[21-40]"]
 launchers = 1
 ```
 
-With `MAYFLY_TOKEN` and `MAYFLY_ADMIN_TOKEN` set everywhere, as in [deploy.md](deploy.md), and six eight-core machines outside the zones for the load:
+With `MAYFLY_TOKEN` and `MAYFLY_ADMIN_TOKEN` set everywhere, as in [the manual](../docs/operate/deploy.md), and six eight-core machines outside the zones for the load:
 
     mayfly up --cluster cluster.toml                  # on every machine
     mayfly init --admin a01:8081                      # once
@@ -147,8 +149,8 @@ It is still the only run at this size with the faults below ([plot](img/scale-15
 | an empty machine in its place, refilling | 1163-1190 | 38.9 | 51 | 0.8 s |
 | **the whole run** | 30-1230 | **41.0** | 8,716 | 21.4 s |
 
-The partitions cut off more than a route is built to ride out, so some routes waited for the healing. After the first, gaps ended up to 5.2 s later, which was not traced, and which the simulator [does not repeat](../journal/admitted-limits.md).
-After the second, gaps of up to 3.6 s went on for 9 s, for a reason that has [since been fixed](../journal/lasting-faults.md#the-gaps-after-a-partition). Promise 3 was checked only as one write an index.
+The partitions cut off more than a route is built to ride out, so some routes waited for the healing. After the first, gaps ended up to 5.2 s later, which was not traced, and which the simulator [does not repeat](admitted-limits.md).
+After the second, gaps of up to 3.6 s went on for 9 s, for a reason that has [since been fixed](lasting-faults.md#the-gaps-after-a-partition). Promise 3 was checked only as one write an index.
 
 ## How it grows
 
@@ -169,7 +171,7 @@ Writes a second, in thousands, with as many reads; and the write p99 in ms. The 
 
 15 machines never reached their limit, so 60 carry **at most 2.3 times** their load at 50 ms, against a goal of 3.4.
 Throughput does grow with the machines; it is the wait that creeps up. At about 25,000 writes/s a unit, p50 is 28 ms on 15 machines,
-33 on 60 and 39 on 135, which leaves no room under a p99 of 50. [The journal](../journal/scale.md) has what is known of why.
+33 on 60 and 39 on 135, which leaves no room under a p99 of 50. [The journal](scale.md) has what is known of why.
 
 **20,000 routes** (100,000 nodes, 250 a worker) on the 135 machines were offered 405,000 writes/s and as many reads, after a warm-up of 20 s.
 They decided 401,500, on 123 cores of their own and with every answer right, but were falling behind: p50 56 ms, p99 2.8 s.
@@ -181,5 +183,20 @@ Nothing has run on more than 156. These use the real code against fakes, in one 
 
 | | |
 |---|---|
-| one keeper, 100,000 nodes, 1,000 launchers ([journal](../journal/keeper.md)) | half a core, and 1.8 s of CPU to replace 30,000 workers |
+| one keeper, 100,000 nodes, 1,000 launchers ([journal](keeper.md)) | half a core, and 1.8 s of CPU to replace 30,000 workers |
 | the admin port, 1,000 machines, 100,000 nodes (`go test ./internal/cluster/admin -run '^$' -bench Views`, 32-core AMD EPYC VM) | every route in 0.31 s, every process in 0.13 s, `/metrics` in 0.02 s |
+
+## What each role used
+
+This is from the runs on 120 machines, with one node a worker. They were enough to carry the load, and too few to hold p99 at 50 ms or to lose a zone.
+
+| role | for 2,000 routes, 40,000 writes/s and as many reads | how busy | cores in Mayfly's processes |
+|---|--:|--:|--:|
+| launchers | 60, with 167 workers each, at up to 10 MB | 65% | 64 |
+| shards | 27 | 50% | 11 |
+| mailboxes | 21; a server uses one core | 50% | 10 |
+| gateways | 12 | 50% | 7 |
+| keepers | 3, beside gateways, so that any two machines can be lost or cut off; one can keep 20,000 workers (simulated) | | 1 |
+
+With 100 nodes a worker and light traffic, 15 such machines took 32,000 writes/s on 1,000 routes, and 30 took 40,000 on 2,000.
+With 10 MB routes and twenty of 200 MB, the fullest of 40 shards ended at 7.8 GB, and two without a very busy route at 5.2 and 5.5.

@@ -18,9 +18,9 @@ The latest whole check was on `0a166e2`: 25 parts, with 274 faults and about 780
 put old and empty ones in their place, set clocks wrong, restored backups, failed PostgreSQL over, and upgraded from `52f117e`. It did not try DynamoDB, S3, Lambda, an outside NATS, or routes of more than a few MB.
 
 **Of the 96 promises, 63 are kept, 7 partly kept and 26 broken.** The check itself saw seven broken, and the other 19 are broken by known issues that it did not meet.
-It lost no write and got no wrong answer, but where it staged known issues. It found one new breach, of U3: [bug Z14](../journal/z14-a-keeper-that-loses-large-packets.md), which is open.
+It lost no write and got no wrong answer, but where it staged known issues. It found one new breach, of U3: [bug Z14](z14-a-keeper-that-loses-large-packets.md), which is open.
 
-**"Kept" is no proof.** Testers who attacked the real system after `0a166e2` found bugs that this check does not reach, lost writes among them. They are the [journal](../journal/README.md#bugs)'s Z files.
+**"Kept" is no proof.** Testers who attacked the real system after `0a166e2` found bugs that this check does not reach, lost writes among them. They are the [journal](README.md#bugs)'s Z files.
 
 Some runs are not in the rows. One missed U2 (8.4 s) and U5 (39 tries of over 11 s) while two other clusters kept its cores full, and passed without them. One missed U5 when a thin link slowed the clients' own packets too,
 so that fault now spares the gateways' machines. Five failed by mistakes in the checker, which were mended.
@@ -28,9 +28,9 @@ so that fault now spares the gateways' machines. Five failed by mistakes in the 
 A rerun on `834fc47` had ended only seven parts when this was written, and is not in the rows. `core1`, `core3`, `core4`, `clocks`, `library` and `size` kept their promises. **`core2` broke U10 and U2:**
 `up` ended by itself on five machines, in an episode that stopped everything and a keeper. That was the harness: the shell that had started the check exited at that moment, while the processes were stopped. Doing so on purpose ended them again, and without it the same faults passed.
 
-**Kept** means that the check compared the promise and found no breach. **Partly** means the same, of only a part of it. **Broken** means that the check found a breach, or that a [known issue](../README.md#known-issues) is one.
+**Kept** means that the check compared the promise and found no breach. **Partly** means the same, of only a part of it. **Broken** means that the check found a breach, or that a [known issue](../docs/limitations.md) is one.
 A bug that loses a write also spoils whatever rested on that write, such as a retry's answer, a page of the log, or what the library is told. It is named only in the rows that it breaks first.
-"Bug" marks the ID of a bug in the [journal](../journal/README.md), which has nothing to do with the IDs of these rows.
+"Bug" marks the ID of a bug in the [journal](README.md), which has nothing to do with the IDs of these rows.
 
 The checker can fail. It noticed all 28 ways in which a record was spoilt on purpose, and the real bugs N1, N2, N5, A38, L3 and L10.
 
