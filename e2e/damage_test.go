@@ -99,7 +99,7 @@ func (c cluster) says(what string) {
 // older report may be from before the disk was lost. The record must then be whole, with no further wait.
 func (c cluster) shownAsOnDisk(name string, shard int) {
 	c.t.Helper()
-	g := group.Catalog
+	g := group.CatalogOf(c.id())
 	if name != "$catalog" {
 		g = c.group(name)
 	}

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
@@ -158,6 +160,41 @@ func TestRealDisksThatReturnTogetherStopTheEmptiedRouteUntilItReverts(t *testing
 	fails(t, "A predecessor may hold more", "accept-loss", route, "--admin", c.Admin)
 	succeeds(t, "goes on from that log", c.onPredecessor("revert", route, first.ID, "--yes")...)
 	c.hasSale(route, ada, grace)
+}
+
+// The group that a revert ends is well. Its workers and a gateway sleep through that, and a library client is not told.
+func TestAGroupThatHasEndedAnswersNothing(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--store-latency", "0,0")
+	ada, first := c.sellSeat("route-1", "ada"), c.settled("route-1")
+	putBack := c.hideRecords("route-1")
+	c.waitsForDisks("route-1")
+	c.mustAcceptLoss("Everything is lost", "route-1")
+	grace, library := c.sellSeat("route-1", "grace"), c.library()
+	before := must(library.Read(deadline(t), "route-1", "noon", nil)).Index
+	putBack()
+
+	sleepers := append(c.processes(admin.KindGateway), c.workersOf("route-1")...)
+	for _, p := range sleepers {
+		c.signal(p, syscall.SIGSTOP)
+	}
+	succeeds(t, "goes on from that log", c.onPredecessor("revert", "route-1", first.ID, "--yes")...)
+	for _, p := range sleepers {
+		c.signal(p, syscall.SIGCONT)
+	}
+	// The successor's log ends with ada's sale until its next entry, which leaps.
+	isOfSuccessor := func(index uint64) bool { return index == ada.Index || index > before }
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	readers.Go(func() {
+		if m, err := c.client().Route("route-1").Sailing("noon").Seats(deadline(t)); err != nil || !isOfSuccessor(m.Index) {
+			t.Errorf("the group ended at index %d, and a read gets %+v (%v)", before, m, err)
+		}
+	})
+	if r, err := library.Read(deadline(t), "route-1", "noon", nil); err != nil || !isOfSuccessor(r.Index) {
+		t.Errorf("the group ended at index %d, and the library reads at %d (%v)", before, r.Index, err)
+	}
+	c.hasSale("route-1", ada, grace)
 }
 
 // The real disks are the catalog's too. The running servers remember the list of routes, and must not write it back.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
@@ -25,6 +26,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/memstore"
 )
@@ -212,6 +214,21 @@ func (s silentShard) Read(shard int, q store.Query, done func(store.Page, error)
 
 func TestNoRouteGoesOnWhileOneOfItsShardsIsSilent(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) { w.endsNone(silentShard{w.disks}, "store-4") })
+}
+
+func TestNoGroupEndsWithoutRoomForItsCopy(t *testing.T) {
+	port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		httpjson.Answer(w, shard.Counters{FreeBytes: new(int64(1 << 20))})
+	}))
+	defer port.Close()
+	top := topology.New([]topology.Machine{{Host: "m", Roles: topology.Roles{Shards: 5}}})
+	top.Locate(func(string, int) string { return port.Listener.Addr().String() })
+	control, _ := httpjson.NewClient(auth.Security{})
+	s, g := New(Config{Control: control, Courier: new(mockup)}, top), group.Group{Name: "route", Shards: []int{3}}
+	err := s.succeed(t.Context(), []succession{{ends: g, from: provision.Inventory{Group: g, Bytes: 2 << 20}}})
+	if !errors.Is(err, keeperserver.ErrNoRoom) || !strings.Contains(err.Error(), "store-3") {
+		t.Errorf("the order gets %v", err)
+	}
 }
 
 func TestNoRouteRevertsToAPredecessorWithoutALog(t *testing.T) {
