@@ -43,3 +43,7 @@ however little is written, and trims the history too, so the folder is under 250
 
 The first folder had a hold with ten minutes left, by an oversight in the script. That showed when the programs were built
 with their clock ten years ahead. The recorder now refuses a live hold, and the test passes ten years ahead and two behind.
+
+**The folders `v2-*`** were written by the programs of `cb00b65`, before eras and lineages were removed. They went through a restore (on disks, and on PostgreSQL under one machine
+and five), a route's loss and the catalog's. Two were stopped before their index had leapt. Each keeps the answers that were undone too, so that new indexes are checked against those.
+They have live holds: no read of one is recorded, and the test demands only that it is held until it is due. The recorder drove commands that no longer exist, and is in commit `63295a7`.

@@ -37,6 +37,8 @@ A flag or a catalog entry that says "go on anyway" would still be there at the n
 empty records once, and leaves nothing else. The route goes on from a term that is the time in milliseconds. The lost records may have held any
 term, and an old disk that turned up with a higher one would beat the new log, and erase writes made after the acceptance.
 
+That overwrote real disks which came back after a mistaken acceptance. A route now [goes on as a new group](predecessors.md).
+
 ## Routes without the catalog
 
 | where to remember the list | |

@@ -1,6 +1,6 @@
 # Y3. On a slow store, `accept-loss` for many routes ran out of time, and accepted nothing
 
-**Fixed** for the time. **Open** for shared workers whose successors outbid it. It came with the fixes for [V10](v10-an-acceptance-threw-memos-away.md) and [V21](v21-too-many-logs-at-once.md).
+**Fixed.** It came with the fixes for [V10](v10-an-acceptance-threw-memos-away.md) and [V21](v21-too-many-logs-at-once.md).
 
 **Showed.** In a test with stores in memory whose reads take a second. Three disks were lost. The inspection of 50 routes ended within the admin port's minute, and that of 500 did not.
 To repeat the call did not help, since nothing is accepted until every route has been inspected.
@@ -13,7 +13,7 @@ To repeat the call did not help, since nothing is accepted until every route has
 
 - The [gate](../internal/keeper/provision/gate.go) counts bytes. A first read asks for 256 KB, so 64 go at a time. Unless that shows the whole record, it is read as before.
 - The call may take an hour. Each store call in it has its own limit.
-- Over 64 losses are [accepted in batches](../internal/cluster/admin/losses.go), and each is inspected again when its turn comes. Without that, new workers had claimed the records by then, and a call for 2,000 routes failed after 39 minutes.
+- Over 64 losses are accepted in batches, and each is inspected again when its turn comes. Without that, new workers had claimed the records by then, and a call for 2,000 routes failed after 39 minutes.
   It also keeps an acceptance from acting on what was read long ago.
 - A try that gets any route through does not count among the five. Without that, both of two calls on real processes failed: see below.
 
@@ -30,3 +30,7 @@ A shard that falls silent after the first ends the call with the earlier batches
 **Test.** `provision.TestTheLossOfManyRoutesIsInspectedOnASlowStore`, `admin.TestTheLossOfManyRoutesIsAcceptedOnASlowStore`, `admin.TestAnAcceptanceGoesOnWhileEachTryGetsARouteThrough`, `provision.TestALongRecordIsReadWhole`, and two guards.
 `admin.TestALossIsAcceptedOnASlowStoreWhileItsWorkerIsReplaced` is expected to fail. It stands in for the successors with claims at a fixed pace.
 The shards in V21's test now count bytes too, and show every record as long.
+
+**Closed** by [successions](predecessors.md). No bid beats the one that closes a record, and no worker bids for the successor's until it is live. The admin port's batches and tries are gone.
+The three tests in `admin` pass, and 2,000 routes still take 16 minutes of simulated time. On real processes, with the figures above and a sixth shard that spared the catalog, one call accepted all 150 routes in 33 s:
+see `e2e.TestOneCommandAcceptsTheLossOfManyRoutesOnSharedWorkersAndASlowStore`.
