@@ -63,6 +63,7 @@ func testPurge(t *testing.T, secret store.Batch, how string) {
 	write := func(b store.Batch) { check(t, s.Write(t.Context(), claim, b)) }
 	neighbour := store.Item{Key: []byte("neighbour"), Value: noise(1000)} // on the same page
 	both := store.Batch{Puts: append([]store.Item{neighbour}, secret.Puts...)}
+	write(table("u", 3, 3000)) // which keeps the blob file alive
 	work := func() {}
 
 	if how == "refused" {
@@ -133,6 +134,51 @@ func TestPurgesCopyLittleOnABusyStoreAndNothingOnAnIdleOne(t *testing.T) {
 	})
 }
 
+// A shard with no bookings still replaces its count and its nodes' terms.
+func TestPurgesOfShortValuesLeaveTheTablesWhereTheyAre(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s, err := open(newDisk(), usualSizes)
+		check(t, err)
+		defer s.Close()
+		claim, n := mustClaim(t, s, "p"), 0
+		check(t, s.Write(t.Context(), claim, table("t", 50, 10000)))
+		cleanFor(s, 10*time.Minute, func() {
+			n++
+			check(t, s.Write(t.Context(), claim, putValue(fmt.Sprint(n%20), fmt.Sprint(n))))
+		})
+		if copied := s.Usage().CopiedBytes; copied > 10000 {
+			t.Errorf("it has copied %d bytes", copied)
+		}
+	})
+}
+
+func TestAWipeSparesWhatABackupHasYetToRead(t *testing.T) {
+	t.Parallel()
+	s := mustOpen(t, newDisk())
+	defer s.Close()
+	claim, doomed := mustClaim(t, s, "p"), table("t", 4, 3000)
+	check(t, s.Write(t.Context(), claim, doomed))
+	seen := wipingVisitor{newContents(), func() {
+		check(t, s.Write(t.Context(), claim, undo(doomed)))
+		s.wipe(s.segmentsWhere(func(seg *segment) bool { return seg.id.isBlob() })[0])
+	}}
+	check(t, s.Walk(seen))
+	if lost := s.Usage().LossesFound; lost > 0 {
+		t.Errorf("the backup has lost %d values", lost)
+	}
+}
+
+type wipingVisitor struct {
+	*contents
+	wipe func()
+}
+
+func (v wipingVisitor) Begin(store.Boot) error {
+	v.wipe()
+	return nil
+}
+
 func TestRandomCrashesDuringPurges(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it is slow")
@@ -143,8 +189,13 @@ func TestRandomCrashesDuringPurges(t *testing.T) {
 				if c.dice.IntN(10) == 0 {
 					c.finishAll() // among them a drain, which the one cleaner would have ended
 					c.store.beginPurge()
+					if c.store.Err() == nil {
+						c.startRead()
+						c.store.wipeNext()
+					}
 				}
 				if c.store.Err() != nil {
+					c.finishAll()
 					c.store.Close()
 					c.reopen()
 				}
@@ -155,13 +206,13 @@ func TestRandomCrashesDuringPurges(t *testing.T) {
 }
 
 // BenchmarkWritesDuringAPurge times a log's writes, at 500 a second, on a real disk with 256 MB of tables.
-// Every file has a freed value, so the purge copies them all.
+// Every table loses its first piece, which shares a page with the next, so the purge copies and wipes them all.
 func BenchmarkWritesDuringAPurge(b *testing.B) {
 	s := mustOpenFolder(b, b.TempDir())
 	defer s.Close()
 	claim := mustClaim(b, s, "p")
 	for i := range 256 {
-		check(b, s.Write(b.Context(), claim, table(fmt.Sprint(i, "/"), 32, 32<<10)))
+		check(b, s.Write(b.Context(), claim, table(fmt.Sprint(i, "/"), 32, 32_000)))
 	}
 	measure := func(name string, until func() bool) {
 		var took []time.Duration
@@ -180,6 +231,9 @@ func BenchmarkWritesDuringAPurge(b *testing.B) {
 	for b.Loop() {
 		began := time.Now()
 		measure("before", func() bool { return time.Since(began) > 20*time.Second })
+		for i := range 256 {
+			check(b, s.Write(b.Context(), claim, undo(table(fmt.Sprint(i, "/"), 1, 0))))
+		}
 		s.mu.Lock()
 		for seg := range s.space.files {
 			seg.freedAt = began.Add(-time.Hour)

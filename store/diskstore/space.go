@@ -17,7 +17,8 @@ type segment struct {
 	held  int64 // bytes of the values that indexes, readers and waiting writes hold
 	walks int   // that began while it existed, and so may read any part of it
 	// freedAt is when it first had a value that no key leads to, if it has any: see purge.go.
-	freedAt time.Time
+	freedAt    time.Time
+	freedBytes int64 // since it was last wiped
 
 	// Only a blob file has these.
 	pages []int32 // how many holds touch each page
@@ -25,7 +26,7 @@ type segment struct {
 
 	// Only the cleaner changes these.
 	draining bool // its values are being copied out, so it takes no new ones
-	purging  bool // it is to be drained whatever that gains, and takes none either
+	purging  bool // it is to be drained or wiped, and takes none either
 	damaged  bool // so it cannot be drained
 	nameless bool // someone had deleted its file at the last tick
 	age      int  // in ticks

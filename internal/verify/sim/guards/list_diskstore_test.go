@@ -3,6 +3,16 @@ package guards
 // The guards of the disk engine.
 var diskstoreGuards = []guard{
 	{
+		name:    "disk-wipe-spares-what-a-walk-may-read",
+		test:    test{"store/diskstore", "TestAWipeSparesWhatABackupHasYetToRead"},
+		symptom: `the backup has lost`,
+	},
+	{
+		name:    "disk-wipe-spares-held-pages",
+		test:    test{"store/diskstore", "TestRandomCrashesDuringPurges"},
+		symptom: `does not hold what callers were told`,
+	},
+	{
 		name:    "disk-slow-scan-keeps-what-is-newer",
 		test:    test{"store/diskstore", "TestSlowScanKeepsWhatIsNewer"},
 		symptom: `the last item is .*Value:\[111 108 100\]`,
@@ -30,27 +40,27 @@ var diskstoreGuards = []guard{
 	{
 		name:    "disk-in-doubt-until-partition-has-been-read-through",
 		test:    test{"store/diskstore", "TestAPartitionIsInDoubtUntilItIsReadThroughAndMended"},
-		symptom: `at the start, the doubts are {Unchecked:\[\]`,
+		symptom: `at the start, the doubts are .*Unchecked:\[\]`,
 	},
 	{
 		name:    "disk-in-doubt-all-of-it-once-loss-is-found",
 		test:    test{"store/diskstore", "TestOneLossHasTheWholeDiskReadAgain"},
-		symptom: `after one read, the doubts are {Unchecked:\[\]`,
+		symptom: `after one read, the doubts are .*Unchecked:\[\]`,
 	},
 	{
 		name:    "disk-in-doubt-still-if-loss-is-found-during-its-scrub",
 		test:    test{"store/diskstore", "TestAScrubDoesNotVouchForWhatItReadBeforeALoss"},
-		symptom: `its doubts are {Unchecked:\[\]`,
+		symptom: `its doubts are .*Unchecked:\[\]`,
 	},
 	{
 		name:    "disk-in-doubt-all-of-it-if-its-probe-fails",
 		test:    test{"store/diskstore", "TestDamageThatTakesTheCheckpointTooIsFound"},
-		symptom: `after one read, the doubts are {Unchecked:\[\]`,
+		symptom: `after one read, the doubts are .*Unchecked:\[\]`,
 	},
 	{
 		name:    "disk-in-doubt-partition-whose-scrub-fails",
 		test:    test{"store/diskstore", "TestAScrubThatFailsPutsItsPartitionInDoubt"},
-		symptom: `after a scrub that failed, the doubts are {Unchecked:\[\]`,
+		symptom: `after a scrub that failed, the doubts are .*Unchecked:\[\]`,
 	},
 	{
 		name:    "disk-frame-is-synced",
