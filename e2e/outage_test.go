@@ -40,6 +40,15 @@ func (c cluster) tellsOutage(words ...string) {
 // pages checks that the shipped alerts page, if the metrics stay for three minutes as they are now.
 func (c cluster) pages() {
 	c.t.Helper()
+	if err := c.testAlerts(`group(` + page + `)`); err != nil {
+		c.t.Errorf("nobody is paged: %v", err)
+	}
+}
+
+const page = `ALERTS{severity="page", alertstate="firing"}`
+
+// testAlerts returns an error unless an expression is then 1. Prometheus has some other series too, at 1.
+func (c cluster) testAlerts(expr string, others ...string) error {
 	if _, err := exec.LookPath("promtool"); err != nil && os.Getenv("CI") == "" {
 		c.t.Skip("the alerts are tested with promtool, from Debian's package prometheus")
 	}
@@ -50,20 +59,25 @@ func (c cluster) pages() {
 		_, metrics := c.request("GET", c.AdminURL()+"/metrics", "")
 		for line := range strings.Lines(metrics) {
 			if fields := strings.Fields(line); len(fields) == 2 {
-				series = append(series, object{"series": fields[0], "values": strings.Repeat(fields[1]+" ", 4)})
+				name, labels, _ := strings.Cut(strings.TrimSuffix(fields[0], "}"), "{")
+				series = append(series, object{"series": name + `{job="mayfly",` + labels + "}", "values": strings.Repeat(fields[1]+" ", 4)})
 			}
 		}
+	}
+	for _, name := range others {
+		series = append(series, object{"series": name, "values": "1x3"})
 	}
 	path := filepath.Join(c.t.TempDir(), "test.yml")
 	check(c.t, os.WriteFile(path, must(json.Marshal(object{
 		"rule_files": []string{must(filepath.Abs("../deploy/alerts.yml"))},
 		"tests": []object{{"interval": "1m", "input_series": series, "promql_expr_test": []object{{
-			"expr": `group(ALERTS{severity="page", alertstate="firing"})`, "eval_time": "3m", "exp_samples": []object{{"labels": "{}", "value": 1}},
+			"expr": expr, "eval_time": "3m", "exp_samples": []object{{"labels": "{}", "value": 1}},
 		}}}},
 	})), 0o600))
 	if out, err := exec.Command("promtool", "test", "rules", path).CombinedOutput(); err != nil {
-		c.t.Errorf("nobody is paged: %v\n%s", err, out)
+		return fmt.Errorf("%w\n%s", err, out)
 	}
+	return nil
 }
 
 func (c cluster) keepAllDead(kind string) {
@@ -124,6 +138,21 @@ func TestEveryKindOfOutageIsToldAndPages(t *testing.T) {
 			c.pages()
 		})
 	}
+}
+
+func TestAClusterThatServesPagesNobodyUntilItHasGone(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--gateways", "2", "--keepers", "2")
+	for _, id := range []string{"store-0", "store-1", "gateway-1", "keeper-1", "mailbox-1"} {
+		c.keepDead(id)
+	}
+	c.seatIsFree("route-1")
+	eventually(t, "the status passes, and nobody is paged", func() bool {
+		_, err := c.mayfly("status")
+		return err == nil && c.testAlerts(`group(absent(`+page+`))`) == nil
+	})
+	c.Kill()
+	check(t, c.testAlerts(`group(`+page+`)`, `up{job="mayfly-staging"}`, `mayfly_routes{job="mayfly-staging"}`))
 }
 
 func TestAnOutageOfNATSIsTold(t *testing.T) {

@@ -132,3 +132,21 @@ func TestWhatIsSafeOnOutsideStores(t *testing.T) {
 	c.keepDead("store-2")
 	c.notSafeTo("it is not safe", "destroy", "store-1")
 }
+
+func TestADiskWithAPredecessorsRecordIsNotSafeToDestroy(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--replicas", "3")
+	c.seatIsFree("route-1")
+	was := c.settled("route-1")
+	shards := shardsOf(was)
+	c.safeTo("stop", shards[0])
+	c.wipeAndForget(shards[:2]...)
+	c.waitsForDisks("route-1")
+	c.notSafeTo("it is not safe", "destroy", shards[2])
+
+	c.mustAcceptLoss("The loss is accepted", "route-1")
+	c.safeTo("stop", shards[2])
+	c.notSafeTo("predecessor "+was.ID, "destroy", shards[2])
+	must(command(t, nil, c.onPredecessor("drop", "route-1", was.ID, "--yes")...))
+	c.safeTo("destroy", shards[2])
+}

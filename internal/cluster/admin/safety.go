@@ -68,7 +68,7 @@ func (s *Server) postSafety(w http.ResponseWriter, r *http.Request) {
 		httpjson.Refuse(w, http.StatusBadRequest, "bad_request", err.Error())
 		return
 	}
-	left, err := rm.judge(r.Context())
+	left, err := rm.judge(r.Context(), rm.look)
 	if err != nil {
 		httpjson.Answer(w, Safety{Reason: rm.sharing + err.Error()})
 		return
@@ -147,9 +147,9 @@ type remainder struct {
 }
 
 // judge returns why the removal is not safe, or what it would leave.
-func (rm *removal) judge(ctx context.Context) (remainder, error) {
+func (rm *removal) judge(ctx context.Context, look func(context.Context) (remainder, error)) (remainder, error) {
 	began := time.Now()
-	left, err := rm.look(ctx)
+	left, err := look(ctx)
 	if err != nil || !rm.destroys && len(left.missing) == 0 {
 		return left, err
 	}
@@ -162,7 +162,7 @@ func (rm *removal) judge(ctx context.Context) (remainder, error) {
 	if len(left.missing) > 0 {
 		clock.Sleep(ctx, startGrace-time.Since(began))
 	}
-	return rm.look(ctx)
+	return look(ctx)
 }
 
 // evidence is what one look has found.

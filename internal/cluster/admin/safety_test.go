@@ -1,14 +1,21 @@
 package admin
 
 import (
+	"context"
+	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
 )
 
@@ -103,7 +110,37 @@ func TestWhatIsSafeToTakeAway(t *testing.T) {
 func TestNothingIsSafeWithoutTheCatalog(t *testing.T) {
 	t.Parallel()
 	rm, _ := newMockup(t, 2, 1).newRemoval(Question{Stop, []string{"m1"}})
-	if _, err := rm.judge(t.Context()); err == nil || !strings.Contains(err.Error(), "the catalog does not answer") {
+	if _, err := rm.judge(t.Context(), rm.look); err == nil || !strings.Contains(err.Error(), "the catalog does not answer") {
 		t.Error(err)
+	}
+}
+
+// Bug Z24. Each disk finds its damage only at the end of a scrub.
+func TestNoDiskIsSafeToDestroyUntilTheOthersScrubsHaveEnded(t *testing.T) {
+	t.Parallel()
+	top, servers := fiveWellMachines()
+	e := wellRoute(servers)
+	for n := range top.Servers[topology.Store] {
+		var calls atomic.Int32 // since the scrub was asked for
+		port := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			d := shard.Doubts{Boot: 7}
+			if r.URL.Path == shard.ScrubPath || calls.Load() > 0 {
+				if d.Scrubbing = calls.Add(1) < 4; !d.Scrubbing {
+					d.Damaged = []string{e.entries[0].Partition(group.Node(n + 1))}
+				}
+			}
+			httpjson.Answer(w, d)
+		}))
+		t.Cleanup(port.Close)
+		top.Servers[topology.Store][n].Control = port.Listener.Addr().String()
+	}
+	control, _ := httpjson.NewClient(auth.Security{})
+	rm, _ := New(Config{Control: control}, top).newRemoval(Question{Destroy, []string{"store-0"}})
+	_, err := rm.judge(t.Context(), func(ctx context.Context) (remainder, error) {
+		e.doubts = rm.askDoubts(ctx)
+		return rm.weigh(e)
+	})
+	if err == nil || !strings.Contains(err.Error(), "not yet repaired") {
+		t.Errorf("every other copy is damaged, and the objection is %v", err)
 	}
 }

@@ -34,8 +34,8 @@ var adminGuards = []guard{
 	},
 	{
 		name:    "safe-to-destroy-only-after-a-scrub",
-		test:    test{"e2e", "TestTheLastGoodCopiesAreNotSafeToDestroy"},
-		symptom: `has lost a table, and yet`,
+		test:    test{"internal/cluster/admin", "TestNoDiskIsSafeToDestroyUntilTheOthersScrubsHaveEnded"},
+		symptom: `the objection is <nil>`,
 	},
 	{
 		name:    "disk-in-doubt-its-nodes-count-as-recovering",
