@@ -16,6 +16,7 @@ import (
 
 	"github.com/ferrybook/mayfly/ferrybook/client"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
 // This file has losses that are accepted by mistake, while the real disks are only unmounted.
@@ -278,6 +279,44 @@ func TestAPredecessorOutlivesABackupAndGoesWithItsRoute(t *testing.T) {
 
 	check(t, c.admin("DELETE", "/v1/routes/route-1", nil, nil))
 	eventually(t, "its predecessor is erased", func() bool { return c.isErased(firstGroup) })
+}
+
+// Such a backup was called whole, and the cluster that was restored from it served the route empty.
+func TestNoBackupIsWholeWithoutAShardOfASuccession(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--replicas", "1", "--store-latency", "0,0")
+	ada, first, real, standIns := c.sellSeat("route-1", "ada"), c.settled("route-1"), t.TempDir(), t.TempDir()
+	c.settled("$catalog")
+	c.exchangeDisks(real, standIns, c.killWorkers, shardsOf(first)...)
+	c.waitsForDisks("route-1")
+	c.mustAcceptLoss("Everything is lost", "route-1")
+	c.exchangeDisks(standIns, real, func() {}, shardsOf(first)...)
+	c.awaitShards()
+	c.settled("$catalog")
+
+	reviveKeeper := c.keepDead("keeper-0")
+	var revert sync.WaitGroup
+	defer revert.Wait()
+	revert.Go(func() { command(t, nil, c.onPredecessor("revert", "route-1", first.ID, "--yes")...) })
+	eventually(t, "the second group has ended", func() bool { return len(c.predecessors("route-1")) == 2 })
+	reviveShard := c.keepDead(shardsOf(first)[0])
+	reviveKeeper()
+	eventually(t, "the copies show the succession", func() bool { return c.listed("route-1").Succeeding() })
+	if out, err := command(t, nil, "backup", t.TempDir(), "--data", c.Dir); err == nil || !strings.Contains(out, "records of route-1") {
+		t.Errorf("a backup without the route's only shard is not refused: %s", out)
+	}
+
+	t.Log("with that shard it is whole, and the restored cluster finishes the succession")
+	reviveKeeper = c.keepDead("keeper-0")
+	reviveShard()
+	c.awaitShards()
+	backup, dir := t.TempDir(), t.TempDir()
+	succeeds(t, "Backed up", "backup", backup, "--data", c.Dir)
+	reviveKeeper()
+	succeeds(t, "Restored", "restore", backup, "--data", dir)
+	restored := beginIn(t, dir, spawn.Options{Flags: c.Flags})
+	check(t, restored.WaitReady(deadline(t)))
+	restored.hasSale("route-1", ada)
 }
 
 // restoreFromBackup backs a lone machine up, and restores that in a new folder at the same path.

@@ -1,9 +1,12 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -70,6 +73,45 @@ func TestARestoreInPlaceThatIsCutShortIsRepeated(t *testing.T) {
 	if c.id() == original {
 		t.Error("the cluster has kept its ID")
 	}
+}
+
+// The command itself is killed, a little later each time, and must take up whatever it has left.
+func TestARestoreThatIsKilledIsRepeated(t *testing.T) {
+	t.Parallel()
+	old := start(t, "--routes", "1", "--shards", "6")
+	ada, backup, dir := old.sellSeat("route-1", "ada"), t.TempDir(), t.TempDir()
+	succeeds(t, "Backed up", "backup", backup, "--data", old.Dir)
+	old.Kill()
+	check(t, os.WriteFile(filepath.Join(dir, datadir.RestoringFile), nil, 0o600)) // its first step
+	for life := 5 * time.Millisecond; ; life += life / 4 {
+		ctx, cancel := context.WithTimeout(t.Context(), life)
+		out, _ := exec.CommandContext(ctx, program("mayfly"), "restore", backup, "--data", dir).CombinedOutput()
+		cancel()
+		if _, err := datadir.ReadCard(dir); err == nil {
+			break
+		}
+		if len(out) > 0 || life > patience {
+			t.Fatalf("a restore that is repeated does not finish: %s", out)
+		}
+	}
+	c := beginIn(t, dir, spawn.Options{Flags: old.Flags})
+	check(t, c.WaitReady(deadline(t)))
+	c.hasSale("route-1", ada)
+}
+
+func TestARestoreInPlaceNamesADiskThatIsNotMounted(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--replicas", "1")
+	ada, disk, away := c.sellSeat("route-1", "ada"), filepath.Join(c.Dir, shardsOf(c.settled("route-1"))[0]), t.TempDir()
+	restore := c.inPlace()
+	swap(t, disk, away)
+	succeeds(t, disk+" is EMPTY", restore...)
+	swap(t, disk, away)
+	if out, err := command(t, nil, restore...); err != nil || strings.Contains(out, "EMPTY") {
+		t.Fatalf("with all its disks: %v\n%s", err, out)
+	}
+	check(t, c.Restart(deadline(t)))
+	c.hasSale("route-1", ada)
 }
 
 func TestAFoundingAfterARestoreOutlastsCrashes(t *testing.T) {
@@ -218,4 +260,51 @@ func TestWhatTheOldClustersListSaysLaterStaysOutOfARestore(t *testing.T) {
 	if routes := get[admin.Routes](c, "/v1/routes").Routes; len(routes) != 1 {
 		t.Errorf("the restored cluster has %+v", routes)
 	}
+}
+
+// The founding waits for a machine that was forgotten, and the operator begins again on all of them.
+func TestARestoreInPlaceThatIsRepeatedDuringTheFoundingPartsNoMachines(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 0\nreplicas = 1", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\nshards = 1\n")
+	machines := append(s.foundAll(), s.begin(5))
+	c := machines[0]
+	check(t, c.WaitReady(deadline(t)))
+	route := c.routeWith(func(shards []string) bool { return shards[0] == "store-5" })
+	ada := c.sellSeat(route, "ada")
+	restore := func(i int) []string { return machines[i].inPlace("--cluster", s.file(), "--machine", s.host(i)) }
+	allCards := func(what string, of []cluster, ok func(datadir.Card) bool) {
+		for _, m := range of {
+			eventually(t, what, func() bool { return ok(must(datadir.ReadCard(m.Dir))) })
+		}
+	}
+
+	killAll(machines)
+	for i := range 5 {
+		succeeds(t, "Restored in place", restore(i)...)
+	}
+	copy(machines, s.foundAll())
+	allCards("the seeds have the new ID", machines[:5], func(card datadir.Card) bool { return card.Cluster != "" })
+	killAll(machines)
+	for i := range 5 {
+		args := restore(i)
+		before := contents(t, machines[i].Dir)
+		out, _ := command(t, nil, args...)
+		if !strings.Contains(out, "Restore only the machines that were left out") || !maps.Equal(before, contents(t, machines[i].Dir)) {
+			t.Fatalf("a second restore is not turned away during the founding: %s", out)
+		}
+	}
+	succeeds(t, "Restored in place", restore(5)...)
+	machines = append(s.beginAll(), s.begin(5))
+	check(t, machines[0].WaitReady(deadline(t)))
+	machines[0].hasSale(route, ada)
+
+	t.Log("once the founding is over, the cluster can be restored again")
+	allCards("the machines have seen the catalog", machines, func(card datadir.Card) bool { return !card.AwaitsCatalog })
+	killAll(machines)
+	for i := range machines {
+		succeeds(t, "Restored in place", restore(i)...)
+	}
+	machines = append(s.foundAll(), s.begin(5))
+	check(t, machines[0].WaitReady(deadline(t)))
+	machines[0].hasSale(route, ada)
 }

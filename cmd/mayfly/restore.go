@@ -63,11 +63,15 @@ If the command is cut short, run it again.`,
 				next = "Once every machine is restored, start them, and run `mayfly init` to found a new cluster."
 			}
 			if inPlace {
-				from, err := cluster.RestoreInPlace(cmd.Context(), s)
-				if err == nil {
-					fmt.Fprintf(out, "Restored in place: %s no longer belongs to cluster %s.\n%s\n", s.Data, from, next)
+				from, empty, err := cluster.RestoreInPlace(cmd.Context(), s)
+				if err != nil {
+					return err
 				}
-				return err
+				fmt.Fprintf(out, "Restored in place: %s no longer belongs to cluster %s.\n%s\n", s.Data, from, next)
+				for _, dir := range empty {
+					fmt.Fprintf(out, "%s is EMPTY. If its disk can be had, first mount it and run this again: it can never join the new cluster later.\n", dir)
+				}
+				return nil
 			}
 			m, err := cluster.Restore(cmd.Context(), s, upFlags, args[0])
 			if err != nil {

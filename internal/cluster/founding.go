@@ -40,6 +40,20 @@ func (r *running) found(ctx context.Context, mirror *progress.Mirror) error {
 	return r.writeCard()
 }
 
+// endRestore notes on the card when the catalog has opened. Every shard has then taken the new ID, so
+// another restore in place would give them all one origin. Until then it could give them two, which nothing joins.
+func (r *running) endRestore(ctx context.Context) error {
+	isOpen := func(ctx context.Context) error {
+		_, err := r.api.Entries(ctx)
+		return err
+	}
+	if !untilFounded(ctx, isOpen) {
+		return nil
+	}
+	r.awaitsCatalog = false
+	return r.writeCard()
+}
+
 // untilFounded repeats a step of the founding, and reports whether it succeeded before ctx was done.
 func untilFounded(ctx context.Context, step func(context.Context) error) bool {
 	const complainAfter, complainEvery = 5 * time.Second, 30 * time.Second

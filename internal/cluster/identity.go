@@ -37,7 +37,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		return err
 	}
 	m.cluster, m.founding, m.lastInstance = card.Cluster, card.Founding, card.LastInstance
-	m.origin, m.restored = card.Origin, card.Restored
+	m.origin, m.awaitsCatalog, m.restored = card.Origin, card.AwaitsCatalog, card.Restored
 	switch owner := cmp.Or(card.Cluster, card.Origin.Cluster); {
 	case m.ClusterID == "":
 	case owner == "":
@@ -49,6 +49,7 @@ func (m *machine) recallCluster(ctx context.Context) error {
 		m.founding = false // the seeds decide
 	}
 	if card.Cluster == "" && card.Origin != (stamp.Origin{}) {
+		m.awaitsCatalog = true
 		if err := m.finishRestore(ctx); err != nil {
 			return err
 		}

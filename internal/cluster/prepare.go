@@ -164,7 +164,8 @@ func (m *machine) findSecret() (secret []byte, isNew bool, err error) {
 
 func (m *machine) card() datadir.Card {
 	card := datadir.Card{
-		Cluster: m.cluster, Founding: m.founding, Origin: m.origin, Restored: m.restored, LastInstance: m.lastInstance, Path: m.Data, Listen: m.booking.address, Admin: m.admin.address,
+		Cluster: m.cluster, Founding: m.founding, Origin: m.origin, AwaitsCatalog: m.awaitsCatalog, Restored: m.restored,
+		LastInstance: m.lastInstance, Path: m.Data, Listen: m.booking.address, Admin: m.admin.address,
 		Mail: m.mail(), Store: m.store(0), NodesPerWorker: m.NodesPerWorker, Replicas: m.Replicas,
 		ShardHosts: m.topology.Hosts(topology.Store), ShardZones: m.topology.Zones(topology.Store), Alone: len(m.topology.Machines) == 1,
 	}

@@ -55,37 +55,42 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (b b
 	return b, backup.Restore(ctx, dir, b, target)
 }
 
-// RestoreInPlace restores this machine from its own stores, and returns the cluster that they were of.
-// It keeps what the machine has witnessed, so a disk that is behind stays so.
-func RestoreInPlace(ctx context.Context, s Settings) (from string, err error) {
+// RestoreInPlace restores this machine from its own stores, and returns the cluster that they were of, and the
+// folders of its disks that are empty. It keeps what the machine has witnessed, so a disk that is behind stays so.
+func RestoreInPlace(ctx context.Context, s Settings) (from string, empty []string, err error) {
 	m := &machine{Settings: s}
 	if m.topology, m.self, err = m.survey(); err != nil {
-		return "", err
+		return "", nil, err
 	}
 	if m.Data, err = filepath.Abs(m.Data); err != nil {
-		return "", err
+		return "", nil, err
 	}
 	if m.folder, err = datadir.Lock(m.Data); err != nil {
-		return "", fmt.Errorf("--data: %w", err)
+		return "", nil, fmt.Errorf("--data: %w", err)
 	}
 	defer m.folder.Unlock()
 	card, err := datadir.ReadCard(m.Data)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return "", err
+		return "", nil, err
 	}
 	m.origin.Cluster = cmp.Or(m.ClusterID, card.Cluster, card.Origin.Cluster)
 	stores := append(m.outsideStores(), m.ownDisks()...)
 	if err := m.checkInPlace(ctx, card, stores); err != nil {
-		return "", err
+		return "", nil, err
 	}
 
 	// The card comes first, so that the machine never runs in the old cluster with half of its stores.
 	card.Cluster, card.LastInstance, card.Store = "", "", remote.Config{}
 	card.Origin, card.Founding = m.origin, m.File == ""
 	if err := m.folder.WriteCard(card); err != nil {
-		return "", err
+		return "", nil, err
 	}
-	return m.origin.Cluster, eachStore(ctx, stores, shard.Restore)
+	for _, disk := range m.ownDisks() {
+		if found, _ := stamp.ReadFolder(disk.Dir); found == (stamp.Stamp{}) { // checkInPlace has read it too
+			empty = append(empty, disk.Dir)
+		}
+	}
+	return m.origin.Cluster, empty, eachStore(ctx, stores, shard.Restore)
 }
 
 // checkInPlace returns an error unless a folder with this card may be restored from some stores.
@@ -98,6 +103,11 @@ func (m *machine) checkInPlace(ctx context.Context, card datadir.Card, stores []
 		return fmt.Errorf("%s has just been %v", m.Data, card.Origin)
 	case !copied && isRunning(ctx, card.Store):
 		return fmt.Errorf("cluster %s is running: stop `up` on every machine first", card.Cluster)
+	//guard:no-restore-in-place-during-a-founding false
+	case card.AwaitsCatalog && card.Cluster != "" && m.ClusterID == "":
+		return fmt.Errorf("%s has been %v already, and the founding of cluster %s goes on when it is started, with no further `mayfly init`. "+
+			"Restore only the machines that were left out. If every machine with a shard has joined that cluster, and it is to be replaced too, give --cluster-id %[3]s",
+			m.Data, card.Origin, card.Cluster)
 	}
 	if err := cmp.Or(m.checkCard(), m.checkNoDiskIsLeft()); err != nil {
 		return err

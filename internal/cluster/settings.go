@@ -320,7 +320,7 @@ func (s *Settings) injected() (flags []string) {
 // values that they last had in the data folder.
 func (s *Settings) recallShape(f *pflag.FlagSet) error {
 	card, err := datadir.ReadCard(s.Data)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && card.Replicas == 0 { // `init` gives it no shape
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, datadir.ErrUnfinished) || err == nil && card.Replicas == 0 { // `init` gives it no shape
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("--data: %w", err)

@@ -70,13 +70,14 @@ type machine struct {
 	links          links
 	databases      map[string]database // by URL
 
-	cluster      string       // its ID; empty until it is known
-	stamped      bool         // its stores are in use, though the ID is not known
-	founding     bool         // see datadir.Card
-	origin       stamp.Origin // likewise
-	restored     int64        // likewise
-	instance     string       // empty until it has joined one
-	lastInstance string       // the last one that it has run in
+	cluster       string       // its ID; empty until it is known
+	stamped       bool         // its stores are in use, though the ID is not known
+	founding      bool         // see datadir.Card
+	origin        stamp.Origin // likewise
+	awaitsCatalog bool         // likewise
+	restored      int64        // likewise
+	instance      string       // empty until it has joined one
+	lastInstance  string       // the last one that it has run in
 
 	table store.Boot // of the DynamoDB table that its keepers vouch for
 }
@@ -227,6 +228,9 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	tasks.Go(func() (err error) { // the one task that changes the machine
 		if r.noCatalog {
 			err = r.found(ctx, mirror)
+		}
+		if err == nil && r.awaitsCatalog {
+			err = r.endRestore(ctx)
 		}
 		if err == nil && m.File != "" {
 			r.followFile(ctx)

@@ -43,6 +43,18 @@ func (m *Manifest) noteStopped(groups []group.Group, dumps []records) {
 	}
 }
 
+// noteUnfinished adds to m.Lost the routes that are in a succession, and have a shard that is left out. That may
+// hold the only good log, and a restored cluster would finish the succession without it, and ask nobody.
+func (m *Manifest) noteUnfinished(entries []catalog.Entry) {
+	isLeftOut := func(shard int) bool { return shard >= len(m.Shards) || m.Shards[shard].Down }
+	for _, e := range entries {
+		//guard:backup-of-a-succession-needs-all-its-shards e.Succeeding() => false
+		if e.Succeeding() && slices.ContainsFunc(e.Shards, isLeftOut) && !slices.Contains(m.Lost, e.Name) {
+			m.Lost = append(m.Lost, e.Name)
+		}
+	}
+}
+
 // stopped reports whether a group might wait for its disks after a restore. A lost table
 // counts as a lost log does, since the peers may have lost the same one, or have other snapshots.
 func (m *Manifest) stopped(g group.Group, dumps []records) bool {

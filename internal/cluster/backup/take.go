@@ -158,7 +158,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	defer shards.Close()
 	var groups []group.Group
 	if len(sources) > 0 {
-		groups, m.Lost, err = m.findLosses(ctx, shards, askCatalog(ctx, card))
+		groups, err = m.findLosses(ctx, shards, askCatalog(ctx, card))
 		if err != nil {
 			return err
 		}
@@ -191,17 +191,17 @@ func (m *Manifest) refuseLosses(o Options) error {
 		"If such a route was just then being created, deleted or repaired, try again", m.Incomplete())
 }
 
-// findLosses returns all the groups, and the names of those of which a majority of the records are
+// findLosses returns all the live groups, and adds to m.Lost those of which a majority of the records are
 // lost, or on shards that are left out. That spares a long copy. The dumps have the last word.
 //
 // It fails if a route has a record beyond the shards that are being copied. A machine's
 // cluster file may be behind those of the others.
-func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed []catalog.Entry) (groups []group.Group, lost []string, _ error) {
+func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed []catalog.Entry) ([]group.Group, error) {
 	entries, err := m.listRoutes(ctx, shards)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	groups = m.liveGroups(entries)
+	groups := m.liveGroups(entries)
 	for _, g := range catalog.Groups(listed, catalog.Live) {
 		if !slices.ContainsFunc(groups, func(known group.Group) bool { return known.ID == g.ID }) {
 			groups = append(groups, g)
@@ -209,7 +209,7 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed
 	}
 	for _, g := range groups {
 		if last := slices.Max(g.Shards); last >= shards.Count() {
-			return nil, nil, fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
+			return nil, fmt.Errorf("%s has a record on %s, which this machine's cluster file does not list", g.Name, topology.ID(topology.Store, last))
 		}
 	}
 	inventories, err := provision.Inspect(ctx, shards, groups...)
@@ -221,12 +221,13 @@ func (m *Manifest) findLosses(ctx context.Context, shards *remote.Client, listed
 		}
 		switch {
 		case inv.Stopped():
-			lost = append(lost, inv.Group.Name)
+			m.Lost = append(m.Lost, inv.Group.Name)
 		case inv.Count(provision.Intact) < inv.Group.Quorum():
-			return nil, nil, fmt.Errorf("too few of the records of %s could be read: try again", inv.Group.Name)
+			return nil, fmt.Errorf("too few of the records of %s could be read: try again", inv.Group.Name)
 		}
 	}
-	return groups, lost, err
+	m.noteUnfinished(slices.Concat(entries, listed))
+	return groups, err
 }
 
 // askCatalog returns the catalog's own list, or nothing if it does not answer. The copies lag, and a

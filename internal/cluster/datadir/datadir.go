@@ -6,7 +6,7 @@
 //	ca.pem        with --tls, the authority that vouches for its ports
 //	progress      how far the cluster's shards have come
 //	progress.*    how far one has come since, if `up` was hanging
-//	restoring     says that `mayfly restore` has begun, and has not finished
+//	awaitsCatalog     says that `mayfly restore` has begun, and has not finished
 //	store-N/      shard N's stamp and records
 package datadir
 
@@ -60,6 +60,8 @@ type Card struct {
 	Founding bool `json:"founding,omitempty"`
 	// Origin is what the cluster was restored from.
 	Origin stamp.Origin `json:"origin,omitzero"`
+	// AwaitsCatalog says that this machine has been restored, and has yet to see the new cluster's catalog open.
+	AwaitsCatalog bool `json:"awaits_catalog,omitempty"`
 	// Restored is a time that the indexes of all routes must leap past after a restore, in Unix milliseconds, or 0.
 	Restored int64 `json:"restored,omitempty"`
 	// LastInstance is the last that the machine was in. Store names one only while it still is.
@@ -84,12 +86,15 @@ type Card struct {
 	SecretFile    string   `json:"secret_file"`
 }
 
+// ErrUnfinished means that a folder holds part of a backup, and is of use only to another restore.
+var ErrUnfinished = errors.New("has not finished: if it was cut short, run it again")
+
 // ReadCard reads the card in dir. If no cluster has run there, the error wraps
 // fs.ErrNotExist.
 func ReadCard(dir string) (Card, error) {
 	var card Card
 	if _, err := os.Stat(filepath.Join(dir, RestoringFile)); err == nil {
-		return card, fmt.Errorf("a restore into %s has not finished: if it was cut short, run it again", dir)
+		return card, fmt.Errorf("a restore into %s %w", dir, ErrUnfinished)
 	}
 	path := filepath.Join(dir, CardFile)
 	data, err := os.ReadFile(path)

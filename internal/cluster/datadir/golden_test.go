@@ -65,4 +65,5 @@ func TestFormatOfTheCard(t *testing.T) {
 
 	whole.Format, whole.Origin, whole.Restored = 4, stamp.Origin{Cluster: "original", Backup: "backup"}, restored.Restored
 	file.Pin(g, "cluster.json, format 4", whole)
+	file.Pin(g, "cluster.json during a founding", Card{Format: 4, Cluster: "cluster", Origin: whole.Origin, AwaitsCatalog: true})
 }

@@ -159,7 +159,7 @@ func (d *disk) admit(ctx context.Context) error {
 	// A database keeps its boot when its shard restarts, so a damaged entry does not show that it has a new one.
 	//guard:databases-damaged-entry-does-not-show-that-its-boot-is-new found.Boot != 0 => true
 	d.rebooted = found.Boot != page.Boot && (found.Boot != 0 || d.cfg.Location() == "")
-	if err := d.markLosses(ctx, found.History, v); err != nil {
+	if err := d.markLosses(ctx, found, v); err != nil {
 		return err
 	}
 	// Functions write to a table while no shard counts, so a copy that has every count may yet lack
@@ -205,18 +205,28 @@ func (d *disk) call(ctx context.Context, path string, h History, answer any) err
 	return nil
 }
 
+var errReplaced = errors.New("its disk was last used before the upgrade, and another has taken its place since. If a loss was accepted meanwhile, " +
+	"it may hold bookings that no other has. To go on as now, put the other disk back, or an empty one. To go back, stop the cluster, " +
+	"mount all the disks of that time, and run `mayfly restore --in-place` and then `mayfly accept-loss`")
+
 // markLosses marks the records that a verdict finds lost. Their logs stay, for an operator
 // who accepts the loss. A crash leaves the history as it was, so the rest are marked next time.
-func (d *disk) markLosses(ctx context.Context, found History, v Verdict) error {
+func (d *disk) markLosses(ctx context.Context, found entry, v Verdict) error {
 	if len(v.Missed) == 0 {
 		return nil
 	}
-	evidence := fmt.Sprintf("it has counted to %d, and the shard has been seen to count to %d", found.Count(), v.Missed.Count())
+	evidence := fmt.Sprintf("it has counted to %d, and the shard has been seen to count to %d", found.History.Count(), v.Missed.Count())
 	//guard:empty-table-stands-in-for-no-other d.lister == nil && len(found) > 0
 	if d.lister == nil {
 		// An empty one is refused too. It could not say which records it had refilled, so
 		// its first count would put the real store behind.
 		return fmt.Errorf("its --store is behind: %s. Give the right one, or restore the data folders too", evidence)
+	}
+	// Before folder format 4 an entry named no cluster, and an accepted loss kept the old names. So such a disk
+	// may hold the only copy of a history that was given up, under the names of records that would refill.
+	//guard:replaced-disk-from-before-format-4-is-not-refilled false
+	if found.Cluster != d.cfg.Cluster && d.cfg.Origin.Cluster == "" && found.History.wasReplaced(v.Missed) {
+		return errReplaced
 	}
 	partitions, err := d.partitions(ctx)
 	if err != nil {

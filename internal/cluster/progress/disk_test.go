@@ -39,11 +39,11 @@ func TestAShardGivesUpAStoreThatAnotherHasTaken(t *testing.T) {
 func TestAnEmptyStoreThatCannotBeListedStandsInForNoOther(t *testing.T) {
 	unlisted := struct{ store.Store }{memstore.New()}
 	d := &disk{Store: unlisted}
-	if err := d.markLosses(t.Context(), nil, Verdict{}); err != nil {
+	if err := d.markLosses(t.Context(), entry{}, Verdict{}); err != nil {
 		t.Errorf("a new shard's store is refused: %v", err)
 	}
 	used := restart(nil, 1).Advance(nil, true)
-	if err := d.markLosses(t.Context(), nil, Verdict{Missed: used}); err == nil {
+	if err := d.markLosses(t.Context(), entry{}, Verdict{Missed: used}); err == nil {
 		t.Error("it is let in, although the shard has run on another")
 	}
 }

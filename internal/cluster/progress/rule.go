@@ -103,6 +103,11 @@ func (h History) heldRecords() bool {
 	return slices.ContainsFunc(h, func(r Run) bool { return r.Count > 0 && (!r.Partial || len(r.Holds) > 0) })
 }
 
+// wasReplaced reports whether a disk with this history has records, and has missed a run of another disk that had all of its own.
+func (h History) wasReplaced(missed History) bool {
+	return h.heldRecords() && slices.ContainsFunc(missed, func(r Run) bool { return h.index(r.Boot) < 0 && !r.Partial })
+}
+
 // lacks returns the runs of another history that h does not reach.
 func (h History) lacks(other History) History {
 	return slices.DeleteFunc(slices.Clone(other), h.reaches)

@@ -33,6 +33,21 @@ var clusterGuards = []guard{
 		symptom: `another restored machine joins original: true`,
 	},
 	{
+		name:    "backup-of-a-succession-needs-all-its-shards",
+		test:    test{"e2e", "TestNoBackupIsWholeWithoutAShardOfASuccession"},
+		symptom: `only shard is not refused: Backed up`,
+	},
+	{
+		name:    "no-restore-in-place-during-a-founding",
+		test:    test{"e2e", "TestARestoreInPlaceThatIsRepeatedDuringTheFoundingPartsNoMachines"},
+		symptom: `a second restore is not turned away during the founding`,
+	},
+	{
+		name:    "replaced-disk-from-before-format-4-is-not-refilled",
+		test:    test{"e2e", "TestRealDisksFromBeforeAnOlderProgramsAcceptanceKeepTheirSale"},
+		symptom: `the real disk of store-0 is being refilled`,
+	},
+	{
 		name:    "restored-seed-joins-only-a-founding",
 		test:    test{"internal/cluster/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
 		symptom: `a restored seed joins first`,

@@ -1,0 +1,49 @@
+# Accidents around restores and successions
+
+Once restores made new clusters, and accepted losses new groups, real processes on embedded disks were put through accidents
+that no test had. One client a route held and sold seats throughout, and its record was checked against the logs.
+
+## A killed restore could not be repeated
+
+`mayfly restore BACKUP` was killed after 30 to 150 ms. The next run answered "run it again", as did every later one: it read the
+folder's card for defaults, and an unfinished folder has no readable card. The existing test called the package, not the command.
+The command now takes no defaults from such a folder, and `TestARestoreThatIsKilledIsRepeated` kills the program itself.
+
+## A second restore in place parted the machines for good
+
+Six machines of cluster P were stopped, five were restored in place, and `init` drew Q. The founding waited for the sixth. The operator then began
+again on all six. Five were now restored from Q, and one from P. No `--cluster-id` was accepted by both, so the sixth
+disk could never join, and with one replica it held whole routes.
+
+- **Cards that list their ancestors** would let the sixth machine in. That is a lineage again, in the seeds' rule and in every shard's check.
+- **Letting `--cluster-id` overrule an unfounded stamp** is one line, but two commands would then pass any disk into any cluster.
+- **Going back to P by itself** needs every machine to know that Q never served, and only the first seed does.
+- **Refusing** won. A restored machine's card says that it has yet to see the new catalog open, and until then a restore in place changes
+  nothing there. The catalog opens only once every shard has the new ID, so afterwards all have one origin.
+
+Only the last was built. If the first seed's folder is lost during the founding, the catalog never opens, and `--cluster-id Q` on every machine goes on. That was run.
+
+## A backup passed over a route in a succession
+
+A backup judged only live groups. A revert waited for the route's only shard, the backup was called whole without that shard, and the
+restored cluster finished the succession from nothing: 41 acknowledged writes were missing, and the route served.
+A succession needs all its shards, so its backup now does too. A majority would not do, since after a loss one record may have the only good log.
+
+## Z49 outlived the upgrade
+
+`cb00b65` accepted the loss of five unmounted disks. After the upgrade they were mounted in turn, `/healthz` stayed at 200, and all 148 real writes
+were gone from the routes. With the list of routes remembered, the real records were overwritten too. Mounted all at once, they stopped the cluster, and could be had back.
+
+Nothing on a disk says that an older program accepted its loss. But its count shows that no newer program has used it, and the witnesses show that
+another disk has since had all the shard's records. Such a disk is now refused, and no record on it is marked. A restore in place takes it.
+
+- Giving every upgraded cluster a new ID would close this too, but would cost every user an `init` and every shard at the upgrade.
+- The first idea was to refuse after any stand-in. That would have locked out the only record of a route with one replica, which an empty stand-in never replaces.
+
+The price is that a disk from before the upgrade, once wholly replaced, must be emptied by hand even if no loss was ever accepted.
+The rule misses an acceptance after which the stand-in never had all its records, as when some other route stayed stopped. That is reasoned.
+
+## An unmounted disk and a restore in place
+
+The restore succeeds, since the disk may be gone, and the new cluster refuses that disk for good. Nothing said so. The command now
+names each empty folder, while mounting the disk and repeating it still helps.
