@@ -136,7 +136,7 @@ func (m *machine) checkStore(ctx context.Context, cfg shard.Config, card datadir
 // checkIdle refuses an outside store on which the cluster is already running. With wantCopy it also
 // refuses the one that the cluster last ran on, which this folder would take from the original.
 func (m *machine) checkIdle(ctx context.Context, cfg shard.Config, wantCopy bool) error {
-	st, err := shard.Open(ctx, cfg)
+	st, err := shard.View(ctx, cfg)
 	if err != nil {
 		return err
 	}

@@ -98,7 +98,7 @@ func (m *machine) checkOlderRoutes(ctx context.Context, cfg shard.Config) error 
 	if !m.databases[m.storeURL(cfg.Number)].minority {
 		return nil
 	}
-	st, err := shard.OpenAsFound(ctx, cfg)
+	st, err := shard.View(ctx, cfg)
 	if err != nil {
 		return err
 	}

@@ -115,8 +115,10 @@ func (m *machine) checkInPlace(ctx context.Context, card datadir.Card, stores []
 	err := m.checkRestore(ctx, stores, copied)
 	if errors.Is(err, stamp.ErrWrong) && m.ClusterID == "" {
 		return fmt.Errorf("%w. To go on from another cluster's stores, put only those in place, and name it with --cluster-id on every machine", err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return m.checkNoTableIsBehind(ctx, stores)
 }
 
 // isRunning reports whether most of a cluster's first shards answer.
@@ -183,7 +185,7 @@ func (m *machine) checkRestore(ctx context.Context, stores []shard.Config, wantC
 		if used.Store(true); cfg.Dir != "" || found.Origin == m.origin {
 			return nil
 		}
-		st, err := shard.OpenAsFound(ctx, cfg)
+		st, err := shard.View(ctx, cfg)
 		if err != nil {
 			return err
 		}

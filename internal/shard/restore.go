@@ -10,14 +10,6 @@ import (
 
 // This file takes a store away from the cluster that cfg.Origin names, for a restore.
 
-// OpenAsFound opens a shard's part of an outside store, and neither checks its stamp nor writes one.
-func OpenAsFound(ctx context.Context, cfg Config) (store.Store, error) {
-	if cfg.scheme() == "postgres" {
-		return postgres.Open(ctx, cfg.URL, cfg.schema())
-	}
-	return openShared(ctx, cfg)
-}
-
 // formerStamps returns those that a restore may replace in a place, given the one that it has: the
 // old cluster's, or that of another restore of it, on which nothing has been founded.
 func (cfg Config) formerStamps(place, found stamp.Stamp) []stamp.Stamp {
@@ -36,7 +28,7 @@ func CheckRestore(ctx context.Context, cfg Config) (own stamp.Stamp, err error) 
 		return place.Of(cfg.Origin.Cluster).Admit(found, append(cfg.formerStamps(place, found), place.From(cfg.Origin))...)
 	}
 	if cfg.scheme() != "disk" {
-		err = cfg.eachPlace(ctx, check)
+		err = cfg.eachPlace(ctx, cfg.view, check)
 	} else if own, err = stamp.ReadFolder(cfg.Dir); err == nil {
 		err = check(nil, cfg.shardStamp(), own)
 	}
@@ -55,7 +47,7 @@ func Restore(ctx context.Context, cfg Config) error {
 		}
 		return cfg.shardStamp().From(cfg.Origin).ApplyToFolder(cfg.Dir, cfg.formerStamps(cfg.shardStamp(), found)...)
 	}
-	return cfg.eachPlace(ctx, func(st store.Store, place, found stamp.Stamp) error {
+	return cfg.eachPlace(ctx, cfg.open, func(st store.Store, place, found stamp.Stamp) error {
 		if found == (stamp.Stamp{}) {
 			return nil
 		}
@@ -69,9 +61,9 @@ func Restore(ctx context.Context, cfg Config) error {
 }
 
 // eachPlace takes a step on the shard's database or table, and then on its own schema if it has one.
-func (cfg Config) eachPlace(ctx context.Context, step func(st store.Store, place, found stamp.Stamp) error) error {
-	visit := func(open func(context.Context, Config) (store.Store, error), place stamp.Stamp) error {
-		st, err := open(ctx, cfg)
+func (cfg Config) eachPlace(ctx context.Context, open func(context.Context, string) (store.Store, error), step func(st store.Store, place, found stamp.Stamp) error) error {
+	visit := func(schema string, place stamp.Stamp) error {
+		st, err := open(ctx, schema)
 		if err != nil {
 			return err
 		}
@@ -82,8 +74,8 @@ func (cfg Config) eachPlace(ctx context.Context, step func(st store.Store, place
 		}
 		return step(st, place, found.Stamp)
 	}
-	if err := visit(openShared, cfg.storeStamp()); err != nil || cfg.IsTable() {
+	if err := visit(clusterSchema, cfg.storeStamp()); err != nil || cfg.IsTable() {
 		return err
 	}
-	return visit(OpenAsFound, cfg.shardStamp())
+	return visit(cfg.schema(), cfg.shardStamp())
 }

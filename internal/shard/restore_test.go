@@ -36,9 +36,31 @@ func TestARestoreFencesWhoeverHasTheDatabaseOpen(t *testing.T) {
 
 	t.Log("the second shard's restore is cut short between its stamp and its boot")
 	cfg := Config{Cluster: "new", Origin: origin, Number: 1, URL: url}
-	st := golden.Must(OpenAsFound(ctx, cfg))
+	st := golden.Must(cfg.open(ctx, cfg.schema()))
 	defer st.Close()
 	golden.Must(cfg.shardStamp().From(origin).Apply(ctx, st, cfg.shardStamp().Of("old")))
 	golden.Must(Open(ctx, cfg)).Close()
 	second("founding")
+}
+
+// The URL has the parameter that a recovered copy needs, and names the original by mistake.
+func TestADatabaseThatIsOnlyCheckedIsLeftAsItIs(t *testing.T) {
+	t.Parallel()
+	ctx, db := t.Context(), pgtest.New(t)
+	cfg := Config{Origin: stamp.Origin{Cluster: "old"}, URL: db.URL + "&failover=accept-loss"}
+	check := func(cluster, unchanged string) {
+		t.Helper()
+		shared, _, err := Inspect(ctx, cfg)
+		if own := golden.Must(CheckRestore(ctx, cfg)); err != nil || shared.Cluster != cluster || own.Cluster != cluster {
+			t.Errorf("the stamps are %v and %v, and not those of cluster %q: %v", shared, own, cluster, err)
+		}
+		if err := db.Try("psql", db.URL, "--command", "SELECT 1 / ("+unchanged+")::integer"); err != nil {
+			t.Errorf("the database has changed, and %s is false: %v", unchanged, err)
+		}
+	}
+	check("", "NOT EXISTS (SELECT FROM pg_namespace WHERE nspname LIKE 'mayfly%')")
+
+	golden.Must(Open(ctx, Config{Cluster: "old", URL: db.URL})).Close()
+	db.Exec("UPDATE mayfly_server.standbys SET names = '{away}'")
+	check("old", "SELECT names = '{away}' FROM mayfly_server.standbys")
 }

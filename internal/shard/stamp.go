@@ -47,6 +47,11 @@ func (cfg Config) Location() string {
 	return location
 }
 
+// IsAt reports whether the shard's database is at a [Config.Location], however that spells its servers.
+func (cfg Config) IsAt(ctx context.Context, location string) bool {
+	return location != "" && cfg.Location() != "" && postgres.SameLocation(ctx, location, cfg.Location())
+}
+
 func (cfg Config) schema() string { return fmt.Sprint("mayfly_shard_", cfg.Number) }
 
 // shardStamp is the stamp of the shard's own folder or schema.
@@ -67,7 +72,7 @@ func Inspect(ctx context.Context, cfg Config) (found stamp.Reading, wanted stamp
 		found.Stamp, err = stamp.ReadFolder(cfg.Dir)
 		return found, cfg.shardStamp(), err
 	}
-	shared, err := openShared(ctx, cfg)
+	shared, err := cfg.view(ctx, clusterSchema)
 	if err != nil {
 		return found, wanted, err
 	}
@@ -76,11 +81,21 @@ func Inspect(ctx context.Context, cfg Config) (found stamp.Reading, wanted stamp
 	return found, cfg.storeStamp(), err
 }
 
-// openShared opens the part of an outside store that belongs to no one shard.
-func openShared(ctx context.Context, cfg Config) (store.Store, error) {
+// View opens a shard's part of an outside store only to read it, whichever cluster it belongs to.
+func View(ctx context.Context, cfg Config) (store.Store, error) { return cfg.view(ctx, cfg.schema()) }
+
+func (cfg Config) view(ctx context.Context, schema string) (store.Store, error) {
+	if cfg.scheme() == "postgres" {
+		return postgres.View(ctx, cfg.URL, schema)
+	}
+	return cfg.open(ctx, schema) // to open a table changes nothing
+}
+
+// open opens a table, or one schema of a database, and neither checks its stamp nor writes one.
+func (cfg Config) open(ctx context.Context, schema string) (store.Store, error) {
 	switch cfg.scheme() {
 	case "postgres":
-		return postgres.Open(ctx, cfg.URL, clusterSchema)
+		return postgres.Open(ctx, cfg.URL, schema)
 	case "dynamodb":
 		return dynamo.Open(ctx, cfg.URL)
 	}
@@ -89,7 +104,7 @@ func openShared(ctx context.Context, cfg Config) (store.Store, error) {
 
 // stampShared stamps the shard's database or table, or checks its stamp.
 func stampShared(ctx context.Context, cfg Config) error {
-	shared, err := openShared(ctx, cfg)
+	shared, err := cfg.open(ctx, clusterSchema)
 	if err != nil {
 		return err
 	}

@@ -174,9 +174,13 @@ func (s *Store) review(ctx context.Context, c *pgx.Conn) (approval, error) {
 // refuse returns the error for an unsafe arrangement. It logs each new reason once
 // the store is open, since its callers only try again.
 func (s *Store) refuse(reason error) error {
-	err := fmt.Errorf(`%w: %w (see docs/operate/postgres-standbys.md)`, ErrUnsafeFailover, reason)
+	err := errUnsafe(reason)
 	if last := s.refusal.Swap(err.Error()); last != nil && last != err.Error() {
 		slog.Error("the shard serves nothing", "err", err)
 	}
 	return err
+}
+
+func errUnsafe(reason error) error {
+	return fmt.Errorf(`%w: %w (see docs/operate/postgres-standbys.md)`, ErrUnsafeFailover, reason)
 }

@@ -13,8 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -69,22 +67,6 @@ func Identify(ctx context.Context, url string) (identity string, _ error) {
 		return "", fmt.Errorf("postgres: %w", err)
 	}
 	return identity, nil
-}
-
-// Locate returns the servers and the database that a URL names, whoever logs in and
-// however its servers are ordered.
-func Locate(url string) (string, error) {
-	cfg, _, err := parse(url)
-	if err != nil {
-		return "", err
-	}
-	c := cfg.ConnConfig
-	servers := []string{net.JoinHostPort(c.Host, fmt.Sprint(c.Port))}
-	for _, other := range c.Fallbacks {
-		servers = append(servers, net.JoinHostPort(other.Host, fmt.Sprint(other.Port)))
-	}
-	slices.Sort(servers)
-	return strings.Join(slices.Compact(servers), ",") + "/" + c.Database, nil
 }
 
 func parse(url string) (*pgxpool.Config, Failover, error) {

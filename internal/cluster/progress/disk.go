@@ -215,7 +215,7 @@ func (d *disk) markLosses(ctx context.Context, found entry, v Verdict) error {
 	if len(v.Missed) == 0 {
 		return nil
 	}
-	evidence := fmt.Sprintf("it has counted to %d, and the shard has been seen to count to %d", found.History.Count(), v.Missed.Count())
+	evidence := showBehind(found.History, v.Missed)
 	//guard:empty-table-stands-in-for-no-other d.lister == nil && len(found) > 0
 	if d.lister == nil {
 		// An empty one is refused too. It could not say which records it had refilled, so
@@ -545,6 +545,8 @@ var (
 	ErrInUse = errors.New("another cluster is running on it, from a copy of this one's data folder or on another machine")
 	// ErrOriginal means that an outside store is not a copy, but the very one that a shard last ran on.
 	ErrOriginal = errors.New("it is the very store that the cluster last ran on, and not a copy")
+	// ErrStoreBehind means that a shard has counted further than a store shows.
+	ErrStoreBehind = errors.New("it is behind")
 )
 
 // CheckIdle returns ErrInUse if a shard is counting in an outside store. With wantCopy it returns
@@ -568,8 +570,22 @@ func CheckIdle(ctx context.Context, st store.Store, cfg shard.Config, remembered
 		return ErrInUse
 	case later.Incarnation != page.Incarnation: // it waits for a witness
 		return ErrInUse
-	case wantCopy && (first.Boot == page.Boot || first.Location != "" && first.Location == cfg.Location()):
+	case wantCopy && (first.Boot == page.Boot || cfg.IsAt(ctx, first.Location)):
 		return ErrOriginal
 	}
 	return nil
+}
+
+// CheckNotBehind returns an error if a store lacks something that a machine remembers of its shard.
+func CheckNotBehind(ctx context.Context, st store.Store, number int, remembered History) error {
+	found, _, err := readEntry(ctx, st, number)
+	//guard:table-that-is-behind-is-not-restored-in-place err == nil => false
+	if missed := found.History.lacks(remembered); err == nil && len(missed) > 0 {
+		return fmt.Errorf("%w: %s", ErrStoreBehind, showBehind(found.History, missed))
+	}
+	return err
+}
+
+func showBehind(found, missed History) string {
+	return fmt.Sprintf("it has counted to %d, and the shard has been seen to count to %d", found.Count(), missed.Count())
 }

@@ -78,6 +78,21 @@ var clusterGuards = []guard{
 		symptom: `after the restore, a write of the old cluster gets <nil>`,
 	},
 	{
+		name:    "look-at-a-database-is-rolled-back",
+		test:    test{"internal/shard", "TestADatabaseThatIsOnlyCheckedIsLeftAsItIs"},
+		symptom: `the database has changed`,
+	},
+	{
+		name:    "database-is-known-by-any-name-of-its-server",
+		test:    test{"e2e", "TestATrialIsRefusedTheOriginalsDatabaseUnderAnotherName"},
+		symptom: `<nil>; want "it is the very store"`,
+	},
+	{
+		name:    "table-that-is-behind-is-not-restored-in-place",
+		test:    test{"e2e", "TestATableThatIsBehindIsRestoredOnlyIntoAnEmptyFolder"},
+		symptom: `<nil>; want "it is behind"`,
+	},
+	{
 		name:    "founding-ends-restored-schemas-boot",
 		test:    test{"internal/shard", "TestARestoreFencesWhoeverHasTheDatabaseOpen"},
 		symptom: `after the founding, a write of the old cluster gets <nil>`,

@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ferrybook/mayfly/internal/verify/awstest"
+	"github.com/ferrybook/mayfly/internal/verify/pgtest"
+)
+
+// The server has restarted, so its boot no longer shows that it is the original.
+func TestATrialIsRefusedTheOriginalsDatabaseUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	db := pgtest.New(t)
+	c := start(t, "--routes", "1", "--store", db.URL)
+	c.seatIsFree("route-1")
+	backup := filepath.Join(t.TempDir(), "backup")
+	succeeds(t, "Backed up", "backup", "--data", c.Dir, backup)
+	c.Kill()
+	db.Stop()
+	db.Start()
+
+	for _, url := range []string{strings.Replace(db.URL, "127.0.0.1", "localhost", 1), pgtest.URLOfAny(db, pgtest.Reserve(t))} {
+		fails(t, "it is the very store", "restore", backup, "--data", t.TempDir(), "--store", url)
+	}
+	check(t, c.Restart(deadline(t)))
+	c.seatIsTaken("route-1")
+}
+
+// A point-in-time recovery of a table that was in use is always behind.
+func TestATableThatIsBehindIsRestoredOnlyIntoAnEmptyFolder(t *testing.T) {
+	cloud := awstest.StartStorage(t)
+	name, url := cloud.NewStore(t)
+	c := start(t, "--routes", "1", "--store-latency", "0,0", "--store", url)
+	c.seatIsFree("route-1")
+	original := c.id()
+	c.Kill()
+	copied := copyTable(t, cloud, name)
+	check(t, c.Restart(deadline(t)))
+	c.runsOn()
+
+	fails(t, "it is behind", c.inPlace("--store", copied)...)
+	check(t, c.Restart(deadline(t))) // so nothing has changed
+
+	restore := c.inPlace("--store", copied, "--cluster-id", original)
+	check(t, os.RemoveAll(c.Dir))
+	check(t, os.Mkdir(c.Dir, 0o700))
+	succeeds(t, "Restored in place", restore...)
+	c.Flags[len(c.Flags)-1] = copied
+	check(t, c.Restart(deadline(t)))
+	c.seatIsTaken("route-1")
+}
