@@ -44,4 +44,7 @@ func TestFormatOfTheAPI(t *testing.T) {
 		Invoked: 3, Throttled: 4, Duplicated: 5, Started: 6, Unstarted: 7,
 		Clean: 8, TimedOut: 9, RandomKilled: 10, Killed: 11, Crashed: 12, ExitedCPU: time.Minute,
 	})
+	golden.JSON[Stats]().Pin(g, "a launcher in trouble", Stats{
+		Host: "host-1", Capacity: 64, Trouble: "its workers crash", Remedy: "mend the worker program", Unusable: true,
+	})
 }
