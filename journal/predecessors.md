@@ -37,7 +37,7 @@ no disk has a log, which would only empty the route.
 - **We expected real disks to serve at once in a cluster restored from them.** The empty folders that stood in for them had counted further, so they are behind. It takes one more `accept-loss`,
   which goes on from their logs.
 - **The first run of `mayfly chaos` with an accepted loss never ended.** Its audit read the log in stretches of 20,000 indexes, and the index had leapt by some 10¹⁵. No earlier fault had made it leap.
-- **The first form of the fault `mistaken-loss` reverted nothing,** since each route kept a whole record. It now goes for all of one route's shards first.
+- **The first form of the fault `mistaken-loss` reverted nothing,** since each route kept a whole record. It now goes for all of one route's shards first, and lets those that it must spare fall behind.
 
 ## What was run
 

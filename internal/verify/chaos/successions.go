@@ -42,10 +42,19 @@ func acceptByMistake(t *trial) {
 		return
 	}
 	defer t.mountIfCutShort(shards)
+	// The records that one route keeps fall behind first, so that only the missing volumes have its last writes.
+	var kept []string
+	for _, n := range t.view[slices.IndexFunc(t.view, func(r admin.Route) bool { return isStopped(r, ids(shards)) })].Nodes {
+		if !slices.Contains(ids(shards), n.StoreShard) {
+			kept = append(kept, n.StoreShard)
+			t.down([]string{n.StoreShard})
+		}
+	}
+	t.sleep(time.Second)
 	t.down(t.all(admin.KindGateway))
 	t.offline(shards, unmount)
 	t.kill(t.all(admin.KindWorker)) // or their memos would save the routes
-	t.do(func() error { return t.resume(t.ctx, ids(shards)) })
+	t.do(func() error { return t.resume(t.ctx, append(kept, ids(shards)...)) })
 	t.acceptLosses()
 	for one := range slices.Chunk(shards, 1) {
 		t.settle()
