@@ -13,3 +13,5 @@ One that has taken a better log since the inspection is not marked.
 **Cost.** As for A83: until they have rejoined, the loss of one more record can stop the route again.
 
 **Test.** `provision.TestAnAcceptanceLeavesNoMajorityOfIntactRecordsThatLackTheBestLog`, and a guard. It has not been staged on real processes.
+
+**Since [successions](successions.md).** Every record of a successor has the best log before it goes live, so nothing is marked. The test is `provision.TestEveryRecordOfASuccessorHasTheBestLog`.

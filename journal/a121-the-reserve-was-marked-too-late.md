@@ -14,3 +14,5 @@ It was repeated, and found nothing to do. The best log was lost before anyone ha
 **Cost.** One more claim, read and write in turn, for such a route. After an acceptance that failed, `mayfly status` may show up to two more records as behind. They keep their logs.
 
 **Test.** `provision.TestAnAcceptanceThatIsRepeatedLeavesNoMajorityThatLacksTheBestLog`, and a guard. It has not been staged on real processes.
+
+**Since [successions](successions.md).** There is no reserve, and a copy that is cut short leaves the group pending. The test is `provision.TestEveryRecordOfASuccessorHasTheBestLog`.

@@ -22,3 +22,5 @@ We later staged it on thirteen machines, with real processes. A first acceptance
 built to hide it. In two runs of `e938bad` the route then took up the zombie's term, though it lost no hold. In one run of the fixed program it did not.
 
 **Test.** `sim.TestAnOldDiskBringsARouteNearAPausedLeadersTerm`, and the stories in `eras_test.go`: *old disk and a forgotten leader's read*, *forgotten leader's very term*, *survivors hear a forgotten leader* and seven more.
+
+**Since [successions](successions.md).** The paused leader is of another group, so its letters reach no node of the route. Eras in mail and the bound on a leap of the term are gone. The stories stay.

@@ -13,3 +13,5 @@ If that failed, or a rejoin came first, there was no loss left to accept.
 **Cost.** If an acceptance is cut short and the disks then come back, the indexes leap though nothing was lost.
 
 **Test.** The story *gap's acceptance is cut short*.
+
+**Since [successions](successions.md).** The floor is in the successor's entry, and the term no longer carries it. The story "gap's acceptance is cut short" checks the next index.

@@ -14,3 +14,5 @@ That left a route that comes within 1,000 terms of the zombie's, which the eras 
 **Cost.** A node that has missed a rightful leap counts towards reads only once it has stored the term.
 
 **Test.** The stories *forgotten leader is asked for a read* and *acceptance begins no era before a read*.
+
+**Since [successions](successions.md).** The forgotten leader reads its own group's records, which are closed or suspect, and neither kind proves a read.

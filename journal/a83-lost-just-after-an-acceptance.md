@@ -13,3 +13,5 @@ With the best one the others are a majority, so the route goes on. Without it th
 **Cost.** Until those records have rejoined, `mayfly status` shows them as lost, and the loss of one more can stop the route again.
 
 **Test.** `sim.TestLogsThatAreLostJustAfterAnAcceptanceAreNotGivenUpInSilence`. `provision.TestOnlyTheLossOfAMajorityIsAccepted` demanded that no record be left lost, and now names the one that is.
+
+**Since [successions](successions.md).** All five new records have the log, so the route goes on with it, and no longer stops. The test demands that.

@@ -14,3 +14,5 @@ which was to take the memo. That one then took the era too, as a worker does tha
 **Cost.** One more claim, read and write in turn, for a route whose acceptance draws on memos.
 
 **Test.** `provision.TestAnEraThatSpreadsFromHalfAnAcceptanceShutsOutNoMemo`, and a guard.
+
+**Since [successions](successions.md).** An acceptance writes nothing beside the memos, so half of one shuts out none. The scene is part of `provision.TestAnAcceptanceThatIsRepeatedKeepsWhatMemosHold`.

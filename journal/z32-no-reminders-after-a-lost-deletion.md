@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `courier.TestAGroupWhoseDeletionIsUndoneIsRemindedAgain` and `catalog.TestNobodyIsToldOfADeletionThatIsOverruled`.
+
+**Since [successions](successions.md).** A forgotten group never serves again, so the courier no longer revives one. The test is `courier.TestTheSuccessorOfAForgottenGroupIsReminded`.

@@ -11,3 +11,5 @@
 **Cost.** If that is a late answer from before the deletion, the deleted route is sent a letter every three seconds for as long as the client runs.
 
 **Test.** `courier.TestAGroupThatFirstAnswersAfterItsDeletionIsUndoneIsReminded`.
+
+**Since [successions](successions.md).** As for [Z32](z32-no-reminders-after-a-lost-deletion.md), whose test now has this case too.
