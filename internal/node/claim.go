@@ -153,8 +153,8 @@ func (n *Node) checkAgainstMemory(r wal.Record) {
 		//guard:lost-record-is-given-memo skip
 		n.log.Remember(n.had, r.Memos)
 	}
-	// If the loss is accepted, the group must go on above this term, in which a zombie may still
-	// lead. With every record gone, only a clock would say how high that is.
+	// The group must go on above this term, in which a zombie may still lead. If another
+	// disk has gone back unseen, no other record may show it.
 	if head := n.log.Head(); head.Lost() && head.Term < n.had.Term() {
 		//guard:lost-record-is-given-term-that-its-worker-remembers skip
 		n.log.SetVote(n.had.Term(), 0)

@@ -22,6 +22,26 @@ func onlyFollowersRemember(s *stage) {
 	s.must("all rejoin", s.trusted(A, B, C, D, E))
 }
 
+// Only A, B and C know of A's term, which has no entry but on A. That worker is cut off, so B's alone remembers the term.
+func onlyAWorkerRemembersTheTerm(s *stage) {
+	old := s.backup(C)
+	unaware := s.bar(to(s.current[D], s.current[E]), peer)
+	s.raise(100, A, B, C)
+	s.bar(from(s.current[A]), raft(raftpb.MsgApp))
+	zombie := s.elect(A)
+	s.bar(either(from(zombie), to(zombie)))
+	s.current[C].kill()
+	s.failOver(map[group.Node]*version{A: nil, B: nil, C: old})
+	s.wait(2 * time.Second)
+	unaware.drop()
+	s.start(A)
+	s.start(C)
+	s.must("all rejoin", s.trusted(A, B, C, D, E))
+	if term := s.term(D); term <= s.r.term && s.result.Failure == nil {
+		s.t.Fatalf("UNSAFE: the route goes on in term %d, and a zombie leads term %d", term, s.r.term)
+	}
+}
+
 // The workers of A and B die as soon as they have written anything, and their successors write more.
 func memoOutlivesItsWorker(s *stage) {
 	old := s.backup(C)

@@ -93,6 +93,7 @@ func TestStory(t *testing.T) {
 		{"majority is mended from memory", majorityIsMendedFromMemory},
 		{"two workers outlive their disks", twoWorkersOutliveTheirDisks},
 		{"only followers remember", onlyFollowersRemember},
+		{"only a worker remembers the term", onlyAWorkerRemembersTheTerm},
 		{"memo outlives its worker", memoOutlivesItsWorker},
 		{"shards restart again before the memo", shardsRestartAgainBeforeTheMemo},
 		{"memo shows a gap", memoShowsAGap},

@@ -195,7 +195,7 @@ var nodeGuards = []guard{
 	},
 	{
 		name:  "lost-record-is-given-term-that-its-worker-remembers",
-		story: "leader with no entry from before an accepted loss",
+		story: "only a worker remembers the term",
 	},
 	{
 		name:  "votes-are-confirmed",
