@@ -48,7 +48,7 @@ Neither touches the log. [N3, A24 and A120](a24-only-others-know.md) are no near
 
 **Evidence.** The simulator's operator now makes successors with the real provisioner, and a stand-in for the catalog. Its check *one history* fails if a predecessor answers a call that
 began after its successor went live, or has a record rejoin. `TestSeedsInWhichLossesAreAcceptedByMistake` accepts losses of healthy routes in the storm, with two keepers that pause at any step and callers that stay with the old group.
-The route keeps its model and its clients' history, so every check goes on across the two groups. SWEEP
+The route keeps its model and its clients' history, so every check goes on across the two groups. In 3,000 seeds it accepted 6,696 losses, 58 sources went before they were copied, and none broke safety. Seed 1209 was late with a page of the history, on a slow network, 3 s after its succession had ended. That looks like [L5](l5-calls-in-a-row.md).
 
 Each of these has a guard that a story or a test catches: partitions of its own, the closing, choosing after it, the digest, the rule for late writers, and the registry.
 Ending before closing is the order of the catalog's stages, and no line of the provisioner. `TestClosingBeforeEndingLetsTwoGroupsAnswer` plays the other order, and demands the harm.

@@ -10,4 +10,9 @@
 
 **Fix.** None has been tried.
 
-**Test.** `sim.TestSeedsThatASoakFoundLateAreInTime` plays the two of `dcd26a5`, and is expected to fail.
+**One of them, traced.** In that seed two of the three nodes share a machine, and the third is rejoining. It has lately told the time, but answers no heartbeat, so each new leader holds the read for 1.5 s in the hope of
+another machine's clock. The rejoin deposes the first before then, and the second is killed. A script showed the 1.5 s, but did not reach five, and was not kept.
+
+**Test.** `sim.TestSeedsThatASoakFoundLateAreInTime` is expected to fail. The [registry](registry.md) gave every seed another story, so the two of `dcd26a5` no longer show this, which is no fix.
+A soak of 23,716 seeds at `41a46506` broke no check of safety, and found one that is late, which the test now plays. In seed 5002176 every host is slow, two shards of three restart, and a worker's life
+ends during its rejoin, whose successor then loses its claim.
