@@ -23,6 +23,8 @@ Both were built. This is the time from starting `up` on a stopped cluster until 
 | after the second read of the witnesses (`abdc3142`) | 3.73, 3.62, 3.55, 4.02, 3.97 | 3.73 |
 | beside the first read, before anything is written | 3.89, 4.11, 3.93, 3.69, 3.99 | 3.93 |
 
+With 100 routes and one node a worker, on seven cores, the median was 3.12 s with no registry and 3.15 s asking first.
+
 Asking last lets most of a rejoin overlap the catalog's own, and may be 0.2 s quicker, which is within the spread. Asking first won all the same. A rejoin that cannot finish then costs its
 route no election, and the rejoins of an ended group write no terms and copy no tables into records that an operator may want to go back to. If records come to be moved, that design must check whether it needs the later question.
 

@@ -38,7 +38,6 @@ type Record struct {
 // Remembered reports whether the end of the record's log is from memos.
 func (r Record) Remembered() bool { return r.remembered }
 
-
 func (r Record) intact() bool { return r.Condition == Intact }
 
 func (r Record) hasLog() bool {
