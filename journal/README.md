@@ -60,6 +60,16 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [postgresql-as-people-run-it.md](postgresql-as-people-run-it.md) | poolers, connection limits and Patroni |
 | [up-as-a-service.md](up-as-a-service.md) | signals, containers and health checks |
 | [as-people-type-it.md](as-people-type-it.md) | tokens, secrets and settings as people save and type them |
+| [successions.md](successions.md) | an accepted loss makes a new group |
+| [successions-model.md](successions-model.md) | a model of that, searched whole |
+| [registry.md](registry.md) | no record rejoins until the catalog says that its group is live |
+| [predecessors.md](predecessors.md) | keeping what an accepted loss ends, and going back to it |
+| [safe-to-stop.md](safe-to-stop.md) | saying whether a machine or a disk can be spared |
+| [telling-an-outage.md](telling-an-outage.md) | paging without traffic; a status that names the cause |
+| [freed-bytes.md](freed-bytes.md) | removing deleted data from a shard's files |
+| [how-many-routes.md](how-many-routes.md) | refusing more routes than the machines can run |
+| [guards.md](guards.md) | guards that let code move |
+| [quick-tests.md](quick-tests.md) | `make quick`, and CI in parts |
 | [admitted-limits.md](admitted-limits.md) | trials of the limits that the documents had admitted |
 | [bugs.md](bugs.md) | every bug that a test found up to `52f117e`, and the test that now guards it |
 
