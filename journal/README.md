@@ -66,10 +66,11 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [predecessors.md](predecessors.md) | keeping what an accepted loss ends, and going back to it |
 | [safe-to-stop.md](safe-to-stop.md) | saying whether a machine or a disk can be spared |
 | [telling-an-outage.md](telling-an-outage.md) | paging without traffic; a status that names the cause |
-| [freed-bytes.md](freed-bytes.md) | removing deleted data from a shard's files |
 | [how-many-routes.md](how-many-routes.md) | refusing more routes than the machines can run |
 | [guards.md](guards.md) | guards that let code move |
 | [quick-tests.md](quick-tests.md) | `make quick`, and CI in parts |
+| [accidents-around-restores.md](accidents-around-restores.md) | what new accidents found in restores and accepted losses |
+| [manual.md](manual.md) | a page for each task; what following them found |
 | [admitted-limits.md](admitted-limits.md) | trials of the limits that the documents had admitted |
 | [bugs.md](bugs.md) | every bug that a test found up to `52f117e`, and the test that now guards it |
 
