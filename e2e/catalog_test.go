@@ -65,7 +65,7 @@ func TestSuccessionsUnderLoadLoseNothingAndClientsGoOver(t *testing.T) {
 	for round := range 3 {
 		crowd.progress()
 		old := must(list.Lookup(deadline(t), "route-1"))
-		check(t, list.Succeed(deadline(t), old, 0))
+		check(t, list.Succeed(deadline(t), old, 0, catalog.LogEnd{}))
 		if round == 1 {
 			c.killWorkers()
 		}

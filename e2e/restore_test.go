@@ -308,3 +308,39 @@ func TestARestoreInPlaceThatIsRepeatedDuringTheFoundingPartsNoMachines(t *testin
 	check(t, machines[0].WaitReady(deadline(t)))
 	machines[0].hasSale(route, ada)
 }
+
+// Only the first seed makes the catalog, so the founding ends with its folder.
+func TestAFoundingThatHasLostItsFirstSeedIsReplaced(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1")+"[[machines]]\nhosts = ['NET6']\nshards = 1\n")
+	machines := append(s.foundAll(), s.begin(5))
+	check(t, machines[0].WaitReady(deadline(t)))
+	ada := machines[0].sellSeat("route-1", "ada")
+	restoreAll := func(flags ...string) {
+		killAll(machines)
+		for i, m := range machines {
+			succeeds(t, "Restored in place", m.inPlace(append(flags, "--cluster", s.file(), "--machine", s.host(i))...)...)
+		}
+	}
+	haveJoined := func(machines []cluster) {
+		for _, m := range machines {
+			eventually(t, "a shard has the new ID", func() bool {
+				stamps, _ := filepath.Glob(filepath.Join(m.Dir, "*", stamp.File))
+				return len(stamps) == 1 && must(stamp.ReadFolder(filepath.Dir(stamps[0]))).Cluster != ""
+			})
+		}
+	}
+
+	restoreAll()
+	copy(machines, s.foundAll()) // which waits for the sixth
+	haveJoined(machines[:5])
+	machines[0].Kill()
+	check(t, os.Rename(machines[0].Dir, machines[0].Dir+".lost"))
+	machines[0], machines[5] = s.begin(0), s.begin(5)
+	haveJoined(machines)
+
+	restoreAll("--cluster-id", machines[1].id())
+	c := append(s.foundAll(), s.begin(5))[0]
+	check(t, c.WaitReady(deadline(t)))
+	c.hasSale("route-1", ada)
+}

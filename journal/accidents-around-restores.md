@@ -21,13 +21,27 @@ disk could never join, and with one replica it held whole routes.
 - **Refusing** won. A restored machine's card says that it has yet to see the new catalog open, and until then a restore in place changes
   nothing there. The catalog opens only once every shard has the new ID, so afterwards all have one origin.
 
-Only the last was built. If the first seed's folder is lost during the founding, the catalog never opens, and `--cluster-id Q` on every machine goes on. That was run.
+Only the last was built. If the first seed's folder is lost during the founding, the catalog never opens, and `--cluster-id Q` on every machine goes on
+(`TestAFoundingThatHasLostItsFirstSeedIsReplaced`).
 
 ## A backup passed over a route in a succession
 
 A backup judged only live groups. A revert waited for the route's only shard, the backup was called whole without that shard, and the
 restored cluster finished the succession from nothing: 41 acknowledged writes were missing, and the route served.
 A succession needs all its shards, so its backup now does too. A majority would not do, since after a loss one record may have the only good log.
+
+## A succession excused any later loss
+
+The restore above showed a wider fault. A keeper chose the best log that it could see, whenever it got to it. So a reboot without a volume, between the operator's
+command and the end of the copy, had the route serve a shorter log or an empty one, and nobody was asked. That was by design, and the design was too generous: before successions, an acceptance
+ended with its command.
+
+The order now carries the end of the log that the command found, and the catalog refuses a choice that ends earlier. The route waits, and goes on by itself when the
+disk returns. `accept-loss` lists it as a new loss, and accepting that replaces the order. Both ways were run, the second on a restored `--partial` backup.
+
+- Not choosing again when a source vanishes would need no new field. But it leaves the time before the first choice, which lasts as long as any shard or every keeper is down.
+- Pinning the log's digest would also refuse a better log, from a real disk that returns meanwhile.
+- `accept-loss` judges such a route with the keeper's own function. A survey gives up looking for lost tables after ten seconds, so it could show a log that no keeper takes, and leave no way on.
 
 ## Z49 outlived the upgrade
 

@@ -16,9 +16,25 @@ type Entry struct {
 
 	// From is the predecessor whose log the group begins with, or 0 if it is the route's first.
 	From group.ID `json:"from,string,omitzero"`
+	// Least is where that log ended when an operator agreed to it. No log that ends earlier is chosen.
+	Least LogEnd `json:"least,omitzero"`
 	// Source is that log. It is nil until the predecessor's records are closed, and then never changes.
 	Source       *group.Source `json:"source,omitempty"`
 	Predecessors []Predecessor `json:"predecessors,omitempty"` // oldest first
+}
+
+// A LogEnd is the last entry of a log. An empty log has the zero LogEnd.
+type LogEnd struct {
+	Term     uint64 `json:"term"`
+	Position uint64 `json:"position"`
+}
+
+// EndOf returns where a source ends.
+func EndOf(s group.Source) LogEnd { return LogEnd{s.LastTerm, s.Last} }
+
+// Compare orders two logs of one group by how up to date they are.
+func (a LogEnd) Compare(b LogEnd) int {
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Position, b.Position))
 }
 
 // A Predecessor is a group that has ended. It never serves again, and its records stay until it is dropped.

@@ -57,6 +57,7 @@ type step struct {
 	number    group.Number
 	id        group.ID
 	from      group.ID     // for opSucceed
+	least     LogEnd       // likewise
 	successor group.ID     // for opSucceed and opChooseAgain
 	source    group.Source // for opChoose
 }
@@ -69,6 +70,7 @@ func (s step) encode() []byte {
 	case opSucceed:
 		w.Fixed(uint64(s.from))
 		w.Fixed(uint64(s.successor))
+		s.least.write(&w)
 	case opChooseAgain:
 		w.Fixed(uint64(s.successor))
 	case opChoose:
@@ -82,7 +84,7 @@ func decodeStep(command []byte) (step, error) {
 	s := step{op: op(r.Byte()), number: group.Number(r.Uint()), id: readID(&r)}
 	switch s.op {
 	case opSucceed:
-		s.from, s.successor = readID(&r), readID(&r)
+		s.from, s.successor, s.least = readID(&r), readID(&r), readLogEnd(&r)
 	case opChooseAgain:
 		s.successor = readID(&r)
 	case opChoose:
@@ -90,6 +92,13 @@ func decodeStep(command []byte) (step, error) {
 	}
 	return s, r.Err()
 }
+
+func (a LogEnd) write(w *codec.Writer) {
+	w.Uint(a.Term)
+	w.Uint(a.Position)
+}
+
+func readLogEnd(r *codec.Reader) LogEnd { return LogEnd{r.Uint(), r.Uint()} }
 
 func writeSource(w *codec.Writer, s group.Source) {
 	w.Byte(byte(s.Node))
@@ -203,6 +212,7 @@ func (e Entry) write(w *codec.Writer) {
 	w.Uint(e.Floor)
 	w.Uint(uint64(e.First))
 	w.Uint(uint64(e.From))
+	e.Least.write(w)
 	w.Bool(e.Source != nil)
 	if e.Source != nil {
 		writeSource(w, *e.Source)
@@ -230,7 +240,7 @@ func readEntry(r *codec.Reader) Entry {
 	if stage&extended == 0 {
 		return e
 	}
-	e.Floor, e.First, e.From = r.Uint(), group.ID(r.Uint()), group.ID(r.Uint())
+	e.Floor, e.First, e.From, e.Least = r.Uint(), group.ID(r.Uint()), group.ID(r.Uint()), readLogEnd(r)
 	if r.Bool() {
 		e.Source = new(readSource(r))
 	}

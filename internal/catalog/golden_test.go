@@ -19,7 +19,7 @@ var pinnedEntry = Entry{
 var pinnedSuccessor = Entry{
 	Group: group.Group{ID: 0xc1c2c3c4c5c6c7c8, Name: "route-1", Number: 300, Shards: []int{7, 0, 130}, Machine: "ferrybook", Version: 6, Floor: 1 << 50, First: 3},
 	Stage: Pending, Revision: 1_800_000_000_000_009,
-	From: pinnedEntry.ID, Source: &group.Source{Node: 2, Last: 900, LastTerm: 12, Term: 13, Digest: 0xd1d2d3d4d5d6d7d8},
+	From: pinnedEntry.ID, Least: LogEnd{11, 800}, Source: &group.Source{Node: 2, Last: 900, LastTerm: 12, Term: 13, Digest: 0xd1d2d3d4d5d6d7d8},
 	Predecessors: []Predecessor{
 		{Group: pinnedEntry.Group, EndedAt: 1_800_000_000_000},
 		{Group: group.Group{ID: 5, Name: "route-1", Number: 300, Shards: []int{1}, Machine: "ferrybook", Version: 7}, EndedAt: 1_800_000_000_001, Dropped: true},
@@ -110,7 +110,7 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 		at(Deleted, old, 0),
 		{opImport, encodeEntries(pinnedEntry)},
 		{opFound, found},
-		take(step{op: opSucceed, number: n, id: old, from: old, successor: 5}),
+		take(step{op: opSucceed, number: n, id: old, from: old, least: pinnedSuccessor.Least, successor: 5}),
 		take(step{op: opChoose, number: n, id: 5, source: *pinnedSuccessor.Source}),
 		take(step{op: opChooseAgain, number: n, id: 5, successor: 6}),
 		take(step{op: opChoose, number: n, id: 6}),

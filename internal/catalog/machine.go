@@ -195,7 +195,7 @@ func (c change) advance(listed, given Entry) error {
 		//guard:successor-has-higher-floor e.Floor
 		e.Floor = state.Floor(state.Date(c.tx.Now(), state.TimeAbove(max(e.Floor, c.floor))))
 	case e.Stage == Erased:
-		e.From, e.Source, e.Predecessors = 0, nil, nil
+		e.From, e.Least, e.Source, e.Predecessors = 0, LogEnd{}, nil, nil
 	}
 	if !e.holdsName() && e.Floor != 0 { // stored logs have deletions with no floor, and the digests of what those wrote
 		c.tx.Put(prefixDeleted+e.Name, []byte{1})

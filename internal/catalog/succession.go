@@ -14,7 +14,8 @@ import (
 //
 //  1. [Client.Succeed] ends its group, and lists a pending successor with a new ID. No record of the
 //     old group finishes a rejoin from then on.
-//  2. A keeper closes the old records, and only then chooses the best log. [Client.Choose] stores that choice.
+//  2. A keeper closes the old records, and only then chooses the best log. [Client.Choose] stores that choice,
+//     unless the log is worse than the one that the operator agreed to. The route then waits.
 //  3. A keeper copies that log into the successor's records. If it has vanished, [Client.ChooseAgain]
 //     replaces the successor, so no ID ever stands for two logs.
 //  4. [Client.Advance] makes the successor live.
@@ -29,19 +30,20 @@ var (
 	ErrChanged             = errors.New("the route has changed meanwhile")
 	ErrNoPredecessor       = errors.New("the route has no such predecessor")
 	ErrSucceeding          = errors.New("the route's succession has not finished")
+	ErrWorseLog            = errors.New("the log that it was to go on from is not on the disks: bring them back, or see `mayfly accept-loss`")
 	ErrTooManyPredecessors = fmt.Errorf("the route has %d predecessors, so drop one first", MaxPredecessors)
 
-	refusals = []error{ErrChanged, ErrNoPredecessor, ErrSucceeding, ErrTooManyPredecessors, ErrNotFound}
+	refusals = []error{ErrChanged, ErrNoPredecessor, ErrSucceeding, ErrWorseLog, ErrTooManyPredecessors, ErrNotFound}
 )
 
 // Succeed ends a route's group, and has a new one go on from its log, or with from not 0 from that
-// of a predecessor. A keeper does the rest. If g is a successor that has yet to go live, it is replaced.
-func (c *Client) Succeed(ctx context.Context, g group.Group, from group.ID) error {
+// of a predecessor, which must reach least. A keeper does the rest. If g is a successor that has yet to go live, it is replaced.
+func (c *Client) Succeed(ctx context.Context, g group.Group, from group.ID, least LogEnd) error {
 	from = cmp.Or(from, g.ID)
-	if e := c.numbered(g.Number); e.ID == g.ID && e.Succeeding() && (from == e.ID || from == e.From) {
+	if e := c.numbered(g.Number); e.ID == g.ID && e.Succeeding() && (from == e.ID || from == e.From && least == e.Least) {
 		return c.Refresh(ctx)
 	}
-	return c.take(ctx, step{op: opSucceed, number: g.Number, id: g.ID, from: from, successor: newID(c.cfg.Random(), g.Number)})
+	return c.take(ctx, step{op: opSucceed, number: g.Number, id: g.ID, from: from, least: least, successor: newID(c.cfg.Random(), g.Number)})
 }
 
 // Choose stores the log that a successor begins with, unless it has one. The caller has closed
@@ -101,8 +103,11 @@ func (c change) takeStep(command []byte) error {
 	case s.op == opSucceed:
 		return c.succeed(listed, s)
 	case s.op == opChooseAgain && isPending:
-		s.from = e.From
+		s.from, s.least = e.From, e.Least
 		return c.succeed(listed, s)
+		//guard:succession-excuses-no-later-loss false
+	case s.op == opChoose && isPending && e.Source == nil && EndOf(s.source).Compare(e.Least) < 0:
+		return ErrWorseLog
 		//guard:successors-log-is-chosen-once e.Source == nil => true
 	case s.op == opChoose && isPending && e.Source == nil:
 		e.Source = &s.source
@@ -151,7 +156,7 @@ func (c change) succeed(listed Entry, s step) error {
 	case len(kept) > MaxPredecessors || len(e.Predecessors) > 2*MaxPredecessors:
 		return ErrTooManyPredecessors
 	}
-	e.First = e.RouteID()
+	e.First, e.Least = e.RouteID(), s.least
 	//guard:successor-has-new-id s.successor => e.ID
 	e.ID, e.Stage, e.Version, e.From, e.Source = s.successor, Pending, from.Version, from.ID, nil
 	c.replace(listed, e)

@@ -31,7 +31,7 @@ func (r route) entry() Entry {
 // succeed takes all the steps of a succession.
 func (r route) succeed(from group.ID) Entry {
 	r.Helper()
-	check(r.T, r.Succeed(r.Context(), r.entry().Group, from))
+	check(r.T, r.Succeed(r.Context(), r.entry().Group, from, LogEnd{}))
 	next := r.entry().Group
 	check(r.T, r.Choose(r.Context(), next, group.Source{Node: 1, Last: 9}))
 	check(r.T, r.Advance(r.Context(), Live, next))
@@ -49,14 +49,14 @@ func TestAnOrderThatIsRepeatedOrLateEndsNoOtherGroup(t *testing.T) {
 	r := newRoute(t)
 	first := r.entry()
 	second := r.succeed(0)
-	check(t, r.Succeed(t.Context(), first.Group, 0))
+	check(t, r.Succeed(t.Context(), first.Group, 0, LogEnd{}))
 	check(t, r.ChooseAgain(t.Context(), second.Group))
 	if e := r.entry(); e.ID != second.ID || e.Stage != Live {
 		t.Fatalf("a late order has ended the successor: %+v", e)
 	}
 	third := r.succeed(first.ID)
-	r.refuses(r.Succeed(t.Context(), first.Group, 0), ErrChanged)
-	r.refuses(r.Succeed(t.Context(), second.Group, 0), ErrChanged)
+	r.refuses(r.Succeed(t.Context(), first.Group, 0, LogEnd{}), ErrChanged)
+	r.refuses(r.Succeed(t.Context(), second.Group, 0, LogEnd{}), ErrChanged)
 	if third.From != first.ID || third.RouteID() != first.ID || third.ID == first.ID || len(third.Predecessors) != 2 {
 		t.Errorf("going back gave %+v", third)
 	}
@@ -67,7 +67,7 @@ func TestAnOrderThatIsRepeatedOrLateEndsNoOtherGroup(t *testing.T) {
 
 func TestAnIDStandsForOneLog(t *testing.T) {
 	r := newRoute(t)
-	check(t, r.Succeed(t.Context(), r.entry().Group, 0))
+	check(t, r.Succeed(t.Context(), r.entry().Group, 0, LogEnd{}))
 	next := r.entry().Group
 	if r.Advance(t.Context(), Live, next); r.entry().Stage == Live {
 		t.Fatal("it went live with no log")
@@ -75,7 +75,7 @@ func TestAnIDStandsForOneLog(t *testing.T) {
 	for _, last := range []uint64{7, 8} {
 		check(t, r.Choose(t.Context(), next, group.Source{Last: last}))
 	}
-	check(t, r.Succeed(t.Context(), next, 0))
+	check(t, r.Succeed(t.Context(), next, 0, LogEnd{}))
 	if e := r.entry(); e.ID != next.ID || e.Source.Last != 7 {
 		t.Fatalf("its log has changed to %+v", e.Source)
 	}
@@ -97,10 +97,10 @@ func TestAPredecessorStaysUntilItIsDropped(t *testing.T) {
 	r.refuses(r.Drop(t.Context(), "a", second.ID), ErrNoPredecessor)
 	r.refuses(r.Drop(t.Context(), "b", first.ID), ErrNotFound)
 	check(t, r.Drop(t.Context(), "a", first.ID))
-	r.refuses(r.Succeed(t.Context(), second.Group, first.ID), ErrNoPredecessor)
+	r.refuses(r.Succeed(t.Context(), second.Group, first.ID, LogEnd{}), ErrNoPredecessor)
 	check(t, r.Unlist(t.Context(), first.Group))
 
-	check(t, r.Succeed(t.Context(), second.Group, 0))
+	check(t, r.Succeed(t.Context(), second.Group, 0, LogEnd{}))
 	r.refuses(r.Drop(t.Context(), "a", second.ID), ErrSucceeding)
 	if e := r.entry(); len(e.Predecessors) != 1 || e.Ended().ID != second.ID {
 		t.Errorf("the predecessors are %+v", e.Predecessors)
@@ -117,7 +117,7 @@ func TestTheLongestEntriesFitInCommandsPagesAndCopies(t *testing.T) {
 		r.succeed(0)
 	}
 	e := r.entry()
-	r.refuses(r.Succeed(t.Context(), e.Group, 0), ErrTooManyPredecessors)
+	r.refuses(r.Succeed(t.Context(), e.Group, 0, LogEnd{}), ErrTooManyPredecessors)
 
 	many := Snapshot{Catalog: group.Catalog.ID}
 	for i, name := range names("%064d", 2*pageSize) {

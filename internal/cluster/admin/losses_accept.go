@@ -42,9 +42,10 @@ func (s *Server) accept(ctx context.Context, names []string) (Losses, error) {
 		case inv.Group.IsCatalog():
 			return Losses{}, errCatalogLost
 		default:
-			orders = append(orders, succession{ends: inv.Group, from: inv})
+			orders = append(orders, succession{ends: inv.Group, from: inv, log: bestLog(inv)})
 		}
 	}
+	orders = append(orders, found.stalled...)
 	view := found.describe()
 	if err := s.succeed(ctx, orders); err != nil {
 		return Losses{}, err
@@ -58,7 +59,7 @@ func (s *Server) accept(ctx context.Context, names []string) (Losses, error) {
 	}
 	// The keeper chose after closing the records, when the disks may have been others.
 	for i, o := range orders {
-		if e, _ := s.cluster.Load().catalog.Entry(o.ends.Name); e.Source != nil && compareLogs(bestLog(o.from), sourceLog(e)) != 0 {
+		if e, _ := s.cluster.Load().catalog.Entry(o.ends.Name); e.Source != nil && compareLogs(o.log, sourceLog(e)) != 0 {
 			view.Losses[i].Consequence = "Its records changed during the call. " + consequence(sourceLog(e))
 			slog.Warn("a route goes on from another log than was foreseen", "route", e.Name, "consequence", consequence(sourceLog(e)))
 		}
@@ -70,6 +71,7 @@ func (s *Server) accept(ctx context.Context, names []string) (Losses, error) {
 type inspection struct {
 	entries     []catalog.Entry
 	inventories []provision.Inventory // of the catalog, and of the entries that are live
+	stalled     []succession          // would replace those that have lost their logs
 }
 
 // inspect reads the records of the named routes, or of all, and adds what their nodes have found.
@@ -90,7 +92,11 @@ func (s *Server) inspect(ctx context.Context, names []string) (inspection, error
 			inv.NoteLostSnapshot(1, store.Incarnation(r.Nodes[0].Incarnation))
 		}
 	}
-	return inspection{entries, inventories}, err
+	if err != nil {
+		return inspection{}, err
+	}
+	stalled, err := s.findStalled(ctx, entries)
+	return inspection{entries, inventories, stalled}, err
 }
 
 // surveyStopped replaces the inventory of each route that has stopped with a survey, which finds its best log.
@@ -162,6 +168,10 @@ func (found inspection) describe() Losses {
 		if inv.Stopped() {
 			view.Losses = append(view.Losses, loss)
 		}
+	}
+	for _, o := range found.stalled {
+		const why = "The log that it was to go on from has left the disks. "
+		view.Losses = append(view.Losses, Loss{Route: o.ends.Name, Records: describeRecords(o.from), Consequence: why + consequence(o.log)})
 	}
 	return view
 }

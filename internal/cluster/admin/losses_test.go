@@ -235,7 +235,7 @@ func TestNoRouteRevertsToAPredecessorWithoutALog(t *testing.T) {
 	withWreck(t, 1, func(w *wreck) {
 		w.goesOn(w.disks)
 		second := w.list.Known(catalog.Live)[0]
-		w.must(w.list.Succeed(w.Context(), second, 0))
+		w.must(w.list.Succeed(w.Context(), second, 0, catalog.LogEnd{}))
 		w.goesOn(w.disks)
 		third := w.list.Known(catalog.Live)[0]
 
@@ -278,4 +278,45 @@ func TestARevertThatIsRepeatedChangesNothing(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The disk with the log is unmounted just after the operator has seen it.
+func TestASuccessionWaitsForTheLogThatWasAgreedTo(t *testing.T) {
+	for name, returns := range map[string]bool{"the disk returns": true, "its loss is accepted too": false} {
+		t.Run(name, func(t *testing.T) {
+			withWreck(t, 1, func(w *wreck) {
+				first, list := w.routes[0], w.courier
+				w.goesOn(w.disks)
+				w.putBackLog(first)
+				slot := &w.disks[first.Shard(1)]
+				real := slot.Load()
+				unmount := sync.OnceFunc(func() { slot.Store(memstore.New()) })
+				s := New(Config{Shards: w.disks, Courier: courierFunc(func(ctx context.Context, g group.Group, r mail.Request) (state.Outcome, error) {
+					if r.Verb == mail.Write {
+						unmount()
+					}
+					return list.Do(ctx, g, r)
+				})}, topology.New(nil))
+				ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+				defer cancel()
+				if _, err := s.revert(ctx, first.Name, first.ID.String()); err == nil {
+					w.Fatal("the route goes on without the log that was agreed to")
+				}
+				if view, err := s.losses(w.Context(), nil); err != nil || len(view.Losses) != 1 || !strings.Contains(view.Losses[0].Consequence, "Everything is lost") {
+					w.Fatalf("the losses are %+v (%v)", view, err)
+				}
+
+				var want uint64
+				if returns {
+					slot.Store(real)
+					w.must(s.awaitSuccessors(w.Context(), []string{first.Name}))
+					want = 1
+				}
+				w.goesOn(w.disks)
+				if e, _ := w.list.Entry(first.Name); e.Source.Last != want || len(e.Predecessors) != 2 {
+					w.Errorf("the route began with %+v, and has %d predecessors", e.Source, len(e.Predecessors))
+				}
+			})
+		})
+	}
 }

@@ -97,7 +97,7 @@ func (s *Server) revert(ctx context.Context, route, id string) (Reverted, error)
 	//guard:a-repeated-revert-ends-no-group false
 	repeated := e.From == inv.Group.ID && !describePredecessor(e, inv).Returned && !s.hasStopped(ctx, e)
 	if !repeated {
-		if err := s.succeed(ctx, []succession{{ends: e.Group, from: inv}}); err != nil {
+		if err := s.succeed(ctx, []succession{{ends: e.Group, from: inv, log: bestLog(inv)}}); err != nil {
 			return Reverted{}, err
 		}
 	}

@@ -120,7 +120,7 @@ func (s *Server) describeListed(g group.Group) Route {
 	r := unstaffed(g)
 	switch e, _ := s.cluster.Load().catalog.Entry(g.Name); {
 	case e.Succeeding():
-		r.Trouble = "its log is being copied to a new group, which takes a keeper, and all its shards with room for the copy"
+		r.Trouble = "its log is being copied to a new group, which takes a keeper, and all its shards with room for the copy. If that log has left the disks since, `mayfly accept-loss` says so"
 	case e.Stage == catalog.Pending:
 		r.Trouble = "it is new, and its records are being created, which takes a keeper and all its shards"
 	}

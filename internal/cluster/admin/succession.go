@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -24,6 +23,7 @@ import (
 type succession struct {
 	ends group.Group
 	from provision.Inventory // of ends, or of a predecessor
+	log  *BestLog            // the least that it may go on from
 }
 
 // ordersAtOnce is how many commands the catalog is sent at a time.
@@ -50,8 +50,8 @@ func (s *Server) succeed(ctx context.Context, orders []succession) error {
 	calls.SetLimit(ordersAtOnce)
 	for _, o := range orders {
 		calls.Go(func() error {
-			slog.Warn("an operator ends a route's group", "route", o.ends.Name, "id", o.ends.ID, "from", o.from.Group.ID, "consequence", consequence(bestLog(o.from)))
-			if err := s.cluster.Load().catalog.Succeed(ctx, o.ends, o.from.Group.ID); err != nil {
+			slog.Warn("an operator ends a route's group", "route", o.ends.Name, "id", o.ends.ID, "from", o.from.Group.ID, "consequence", consequence(o.log))
+			if err := s.cluster.Load().catalog.Succeed(ctx, o.ends, o.from.Group.ID, o.log.end()); err != nil {
 				return fmt.Errorf("%s: %w", o.ends.Name, err)
 			}
 			return nil
@@ -133,8 +133,39 @@ func sourceLog(e catalog.Entry) *BestLog {
 	return &BestLog{StoreShard: topology.ID(topology.Store, e.Shard(e.Source.Node)), Position: e.Source.Last, Term: e.Source.LastTerm}
 }
 
-// compareLogs orders two logs of one group by how up to date they are.
-func compareLogs(a, b *BestLog) int {
-	a, b = cmp.Or(a, new(BestLog)), cmp.Or(b, new(BestLog))
-	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Position, b.Position))
+func (l *BestLog) end() catalog.LogEnd {
+	if l == nil {
+		return catalog.LogEnd{}
+	}
+	return catalog.LogEnd{Term: l.Term, Position: l.Position}
+}
+
+func compareLogs(a, b *BestLog) int { return a.end().Compare(b.end()) }
+
+// findStalled returns an order for each route whose succession waits for a log that has since left the disks.
+func (s *Server) findStalled(ctx context.Context, entries []catalog.Entry) (orders []succession, _ error) {
+	var waiting []catalog.Entry
+	var sources []group.Group
+	for _, e := range entries {
+		if from, _ := e.Predecessor(e.From); e.Succeeding() && e.Source == nil && e.Least != (catalog.LogEnd{}) {
+			waiting, sources = append(waiting, e), append(sources, from.Group)
+		}
+	}
+	// A survey may give up its search for lost tables, and so show a log that no keeper takes.
+	choices, err := provision.Foresee(ctx, s.Shards, sources...)
+	if err != nil {
+		return nil, err
+	}
+	sources = nil
+	for i, e := range waiting {
+		if e.Source = &choices[i].Source; choices[i].Err == nil && catalog.EndOf(*e.Source).Compare(e.Least) < 0 {
+			from, _ := e.Predecessor(e.From)
+			orders, sources = append(orders, succession{ends: e.Group, log: sourceLog(e)}), append(sources, from.Group)
+		}
+	}
+	surveys, err := provision.Survey(ctx, s.Shards, sources...)
+	for i, inv := range surveys {
+		orders[i].from = inv
+	}
+	return orders, err
 }

@@ -36,6 +36,11 @@ func Choose(ctx context.Context, shards store.Shards, successions ...Succession)
 	return each(ctx, shards, successions, gated(Provisioner.Choose))
 }
 
+// Foresee returns the logs that Choose would now take from some groups, and changes nothing.
+func Foresee(ctx context.Context, shards store.Shards, groups ...group.Group) ([]Choice, error) {
+	return each(ctx, shards, groups, gated(Provisioner.choose))
+}
+
 func inspectAll(ctx context.Context, shards store.Shards, groups []group.Group, inspect func(Provisioner, group.Group, func(Inventory))) ([]Inventory, error) {
 	inventories, err := each(ctx, shards, groups, gated(inspect))
 	if err != nil {

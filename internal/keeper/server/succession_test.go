@@ -60,7 +60,7 @@ func newEnding(t *testing.T) *lateKeeper {
 	l := newLateKeeper(t)
 	l.save(l.g, 2, "open", 1, 2, 3, 4, 5)
 	l.save(l.g, 2, "sale", 3, 4, 5)
-	l.check(l.keeper.Succeed(t.Context(), l.g, 0))
+	l.check(l.keeper.Succeed(t.Context(), l.g, 0, catalog.LogEnd{}))
 	return l
 }
 
@@ -70,7 +70,7 @@ func TestALossThatWasAcceptedByMistakeIsUndone(t *testing.T) {
 	l.save(l.g, 2, "ada", 1, 2, 3, 4, 5)
 	l.save(l.g, 2, "alan", 1, 2, 3, 4, 5)
 	real := l.swap(nil)
-	l.check(l.client.Succeed(t.Context(), l.g, 0))
+	l.check(l.client.Succeed(t.Context(), l.g, 0, catalog.LogEnd{}))
 	empty := l.finish()
 	l.expectLog(empty.Group, 0)
 	l.save(empty.Group, 9, "grace", 1, 2, 3, 4, 5)
@@ -79,7 +79,7 @@ func TestALossThatWasAcceptedByMistakeIsUndone(t *testing.T) {
 	l.saveCopies()
 	l.check(erase(t.Context(), l.client, l.shards, empty.Group))
 	l.expectLog(l.g, 2)
-	l.check(l.client.Succeed(t.Context(), empty.Group, l.g.ID))
+	l.check(l.client.Succeed(t.Context(), empty.Group, l.g.ID, catalog.LogEnd{}))
 	back := l.finish()
 	l.expectLog(back.Group, 2)
 	if l.save(l.g, 3, "zombie", 1, 2, 3, 4, 5) > 0 || !state.HasLeapt(empty.Floor) || back.Floor <= empty.Floor {
@@ -175,7 +175,7 @@ func TestARestoreAnywhereInASuccessionGivesNoIDTwoLogs(t *testing.T) {
 		}
 		restored, _ := l.refound()
 		return func() {
-			l.check(restored.client.Succeed(l.Context(), restored.entry("route").Group, 0))
+			l.check(restored.client.Succeed(l.Context(), restored.entry("route").Group, 0, catalog.LogEnd{}))
 			next := restored.finish()
 			l.expectLog(next.Group, next.Source.Last)
 		}
@@ -256,7 +256,7 @@ func TestTheRegistryGivesOnlyTheCatalogsPresentWord(t *testing.T) {
 	if live, err := p.liveGroups(); err != nil || len(live) != 1 {
 		t.Fatalf("%v are live: %v", live, err)
 	}
-	l.check(l.client.Succeed(t.Context(), l.g, 0))
+	l.check(l.client.Succeed(t.Context(), l.g, 0, catalog.LogEnd{}))
 	values := l.listing.values
 	l.listing.stop()
 	if live, err := p.liveGroups(); err == nil {

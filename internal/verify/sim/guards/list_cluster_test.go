@@ -48,6 +48,11 @@ var clusterGuards = []guard{
 		symptom: `the real disk of store-0 is being refilled`,
 	},
 	{
+		name:    "succession-excuses-no-later-loss",
+		test:    test{"internal/cluster/admin", "TestASuccessionWaitsForTheLogThatWasAgreedTo"},
+		symptom: `the route goes on without the log that was agreed to`,
+	},
+	{
 		name:    "restored-seed-joins-only-a-founding",
 		test:    test{"internal/cluster/instance", "TestNoMixOfSeedsLeadsARestoreIntoAnEarlierCluster"},
 		symptom: `a restored seed joins first`,
