@@ -57,7 +57,19 @@ another disk has since had all the shard's records. Such a disk is now refused, 
 The price is that a disk from before the upgrade, once wholly replaced, must be emptied by hand even if no loss was ever accepted.
 The rule misses an acceptance after which the stand-in never had all its records, as when some other route stayed stopped. That is reasoned.
 
+## `accept-loss` answered during a founding
+
+Until the new catalog opens, the copies of the list are its origin's, and count for nothing. So `accept-loss --all` said that there was no loss, and
+before the catalog had records, that the catalog was lost. The first showed as a failure of `TestThreeMachinesThatAreRolledBackAreBehind` on busy cores.
+It now says that the cluster is still being founded.
+
 ## An unmounted disk and a restore in place
 
 The restore succeeds, since the disk may be gone, and the new cluster refuses that disk for good. Nothing said so. The command now
 names each empty folder, while mounting the disk and repeating it still helps.
+
+## An acceptance that the older program left unfinished
+
+The upgrade does not refuse one. `cb00b65` was killed at various moments of `accept-loss`, for the catalog and for routes, on one machine and on six.
+Each time the routes stayed stopped, one more `accept-loss` let them go on, and no write of the surviving logs was missing. So no refusal was added.
+The kills were timed, not placed, so some step may have been missed.

@@ -99,6 +99,15 @@ func (f sightings) note(shard int, e Entry) error {
 	return nil
 }
 
+// AwaitsFounding reports whether the shards have copies of another catalog, and none of the client's.
+func (c *Client) AwaitsFounding(ctx context.Context) bool {
+	if c.cfg.Shards == nil {
+		return false
+	}
+	copied := NewCopies(c.cfg.Shards).Origin(ctx).Catalogs
+	return len(copied) > 0 && !copied[c.group.ID]
+}
+
 // ErrEmptied means that the catalog has forgotten routes, which would start afresh if they were created.
 var ErrEmptied = errors.New("the shards list routes that the catalog does not: stop the cluster, and run `mayfly restore --in-place`")
 

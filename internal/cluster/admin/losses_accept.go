@@ -122,6 +122,9 @@ func (s *Server) entries(ctx context.Context, names []string) (entries []catalog
 	defer cancel()
 	silence := list.Refresh(listing)
 	if silence != nil {
+		if list.AwaitsFounding(ctx) {
+			return nil, catalog.ErrUnfounded
+		}
 		if err := list.Recall(ctx); err != nil {
 			return nil, err
 		}

@@ -320,3 +320,17 @@ func TestASuccessionWaitsForTheLogThatWasAgreedTo(t *testing.T) {
 		})
 	}
 }
+
+// The shards have the list of the cluster that they were restored from, and its routes may have stopped.
+func TestNoLossIsDeniedDuringAFounding(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		cluster := group.NewClusterID()
+		s := New(Config{Cluster: cluster, Courier: new(mockup), Shards: w.disks}, topology.New(nil))
+		for _, when := range []string{"before", "after"} {
+			if view, err := s.losses(w.Context(), nil); !errors.Is(err, catalog.ErrUnfounded) {
+				w.Errorf("%s the catalog has records, the losses are %+v (%v)", when, view, err)
+			}
+			w.provide(group.CatalogOf(cluster))
+		}
+	})
+}
