@@ -15,6 +15,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/lan"
 	"github.com/ferrybook/mayfly/internal/base/listener"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
 	"github.com/ferrybook/mayfly/store/wire"
@@ -124,6 +125,9 @@ func (s *Server) admitHello(body []byte) error {
 		return fmt.Errorf("this shard belongs to cluster %s", own.Cluster)
 	case hello.Shard != own.Shard:
 		return fmt.Errorf("this is shard %d", own.Shard)
+	//guard:stored-lineage-keeps-originals-client-out false
+	case !group.SameLineage(group.LineageOf(hello.Instance), group.LineageOf(own.Instance)): // a client would take it for a restart
+		return errors.New("this shard belongs to another instance of the cluster, and a restore has parted the two")
 	case hello.Instance != own.Instance:
 		return &wire.OtherInstanceError{Running: own.Instance}
 	}

@@ -194,6 +194,7 @@ func TestOnlyTheShardThatIsMeantAnswers(t *testing.T) {
 		"this is shard 1":         bid(Config{Shards: []string{addr}, Cluster: "ours", Instance: "now"}, 0),
 		"belongs to cluster ours": bid(Config{Shards: []string{"", addr}, Cluster: "theirs", Instance: "now"}, 1),
 		"another instance":        bid(Config{Shards: []string{"", addr}, Cluster: "ours", Instance: "earlier"}, 1),
+		"a restore has parted":    bid(Config{Shards: []string{"", addr}, Cluster: "ours", Instance: "earlier_aaaaaa-1"}, 1),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

@@ -80,6 +80,7 @@ type question struct {
 
 // New returns a member that is in no instance.
 func New(cfg Config) *Member {
+	cfg.State.Last = cfg.Last
 	return &Member{
 		cfg: cfg, nonce: rand.Text(), state: cfg.State, topology: cfg.Topology, shards: cfg.Topology.ShardsOn(cfg.Self),
 		found: map[string]string{}, disputed: map[string]string{},
@@ -269,7 +270,7 @@ func (m *Member) Watch(ctx context.Context) {
 // none, it says why.
 func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	fresh := p.own
-	fresh.Instance = group.InstanceName(newName(), fresh.NodesPerWorker)
+	fresh.Instance = group.InstanceName(group.WithLineageOf(p.last(), newName()), fresh.NodesPerWorker)
 	next, cause := p.instance(fresh)
 	draws := next.Instance == fresh.Instance
 	if draws {
@@ -277,7 +278,9 @@ func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 		fresh.Began = time.Now().UnixMilli()
 		next = cmp.Or(survivor, fresh)
 	}
-	m.update(func(s *State) { s.Instance, s.Began, s.Restored = next.Instance, next.Began, p.restored() })
+	m.update(func(s *State) {
+		s.Instance, s.Began, s.Restored, s.Last = next.Instance, next.Began, p.restored(), cmp.Or(next.Instance, s.Last)
+	})
 	if draws {
 		// Another seed may have drawn since the poll. The later of the two sees that now, before it starts anything.
 		_, t := m.snapshot()

@@ -45,6 +45,8 @@ type State struct {
 
 	Instance string `json:"instance"` // empty while it is in none
 	Began    int64  `json:"began"`    // when Instance was drawn, in Unix milliseconds
+	// Last is the latest instance that the machine has been in, if any.
+	Last string `json:"last,omitempty"`
 
 	// NodesPerWorker decides every mailbox's name, so an instance has only one.
 	NodesPerWorker int `json:"nodes_per_worker"`
@@ -208,10 +210,11 @@ func (p poll) instance(fresh State) (State, error) {
 	}
 	var offers []State
 	var fellows, strangers []int // by rank: the seeds of this cluster, and of others
+	last := p.last()
 	for rank, a := range p.answers {
 		switch {
 		case a == nil || a.Cluster == "" && (!a.awaitsFounding() || a.Origin == p.own.Origin):
-		case a.Cluster != p.own.Cluster:
+		case a.Cluster != p.own.Cluster, a.isPartedFrom(last):
 			strangers = append(strangers, rank)
 		default:
 			fellows = append(fellows, rank)
@@ -240,6 +243,9 @@ func (p poll) instance(fresh State) (State, error) {
 
 func (p poll) errStranger(rank int) error {
 	other := p.answers[rank]
+	if other.Cluster == p.own.Cluster {
+		return fmt.Errorf("this machine and %s have been parted by a restore: give the one that was left out a new data folder, and the restored --store", p.seeds[rank])
+	}
 	whose := "to cluster " + other.Cluster
 	if other.awaitsFounding() {
 		whose = "has been " + other.Origin.String()

@@ -21,6 +21,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/store"
 	"github.com/ferrybook/mayfly/store/diskstore"
@@ -45,6 +46,7 @@ type entry struct {
 	Boot     store.Boot `json:"boot,omitempty"`
 	// Cluster is the one that wrote it.
 	Cluster string `json:"cluster,omitempty"`
+	Lineage string `json:"lineage,omitempty"` // see group.LineageOf
 }
 
 // nextRun returns the boot under which the store is to count. An outside store keeps its boot when
@@ -159,6 +161,12 @@ func (d *disk) admit(ctx context.Context) error {
 	// A database keeps its boot when its shard restarts, so a damaged entry does not show that it has a new one.
 	//guard:databases-damaged-entry-does-not-show-that-its-boot-is-new found.Boot != 0 => true
 	d.rebooted = found.Boot != page.Boot && (found.Boot != 0 || d.cfg.Location() == "")
+	restored := v.Restored || d.cfg.Origin.Cluster != "" && found.Cluster != d.cfg.Cluster
+	parted := !restored && !group.SameLineage(found.Lineage, group.LineageOf(d.cfg.Instance))
+	//guard:stored-lineage-spares-originals-database parted => parted && false
+	if parted && len(v.Missed) > 0 && d.cfg.IsAt(ctx, found.Location) {
+		return errOtherLineage
+	}
 	if err := d.markLosses(ctx, found, v); err != nil {
 		return err
 	}
@@ -170,7 +178,6 @@ func (d *disk) admit(ctx context.Context) error {
 	// not heard of, as no restart on a table does. Only the table of the shard's first run is then known to be no copy.
 	//guard:trial-does-not-make-copy-of-table-original false
 	tried := v.Ahead && len(found.History) > 0 && found.History[0].Boot != page.Boot
-	restored := v.Restored || d.cfg.Origin.Cluster != "" && found.Cluster != d.cfg.Cluster
 	//guard:copy-of-table-needs-restore false
 	if d.cfg.IsTable() && (d.rebooted || tried) && found.History.heldRecords() && !restored {
 		return errAnotherTable
@@ -457,7 +464,7 @@ func (d *disk) store(ctx context.Context) error {
 			return errRestart
 		}
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cfg.Cluster}, d.claim.Partition)
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cfg.Cluster, group.LineageOf(d.cfg.Instance)}, d.claim.Partition)
 	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
 		//guard:count-that-may-land-late-is-fenced skip
 		d.reclaim = !errors.Is(err, diskstore.ErrFull)
@@ -536,6 +543,8 @@ func (d *disk) awaitWhole(ctx context.Context) {
 }
 
 var errAnotherTable = errors.New("its --store is not the table that it last served, but a copy, which may lack bookings. Give the right one, or restore the data folders too: see \"A shard stays down\" in the runbook")
+
+var errOtherLineage = errors.New("its --store was last used by another copy of this cluster, on the other side of a restore. Give the right one, or an empty one")
 
 // errRestart has the shard start again, and be judged.
 var errRestart = fmt.Errorf("%w: %w", errBehind, store.ErrRestarted)

@@ -129,6 +129,28 @@ func TestACopyOfATableServesOnlyAfterARestore(t *testing.T) {
 	}
 }
 
+// Both have one ID, as after a restore in format 3. The original's records would be marked as lost.
+func TestTheDatabaseOfAnotherLineageIsNotTakenForAnOldOne(t *testing.T) {
+	t.Parallel()
+	for origin, want := range map[string]error{"": errOtherLineage, "restored in place": nil} {
+		up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			httpjson.Answer(w, Verdict{Missed: History{{Boot: 7, Count: 9}}})
+		}))
+		defer up.Close()
+		client := golden.Must(httpjson.NewClient(auth.Security{}))
+		defer client.Close()
+		cfg := shard.Config{Cluster: "ours", Origin: stamp.Origin{Cluster: origin}, Instance: "x_aaaaaa-1", URL: "postgres://127.0.0.1/original", Admin: up.Listener.Addr().String()}
+
+		db := memstore.New()
+		claim := golden.Must(db.Claim(t.Context(), store.Bid{Partition: partitionOf(0), Incarnation: 1}))
+		last := entry{History: restart(nil, claim.Boot).Advance(nil, true), Boot: claim.Boot, Location: cfg.Location()}
+		golden.Must(0, db.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: seal(last, claim.Partition)}}}))
+		if _, err := Gate(cfg, client)(t.Context(), db); !errors.Is(err, want) {
+			t.Errorf("with origin %q: got %v, want %v", origin, err, want)
+		}
+	}
+}
+
 // Bug Z27. A trial has given the copy's entries its boot, and the witnesses forgive a disk that is only ahead.
 func TestACopyOfATableThatHasBeenTriedIsStillRefused(t *testing.T) {
 	t.Parallel()

@@ -83,6 +83,21 @@ var clusterGuards = []guard{
 		symptom: `after the restore, a write of the old cluster gets <nil>`,
 	},
 	{
+		name:    "stored-lineage-keeps-left-out-machine-out",
+		test:    test{"internal/cluster/instance", "TestAMachineThatAStoredRestoreLeftOutStaysOut"},
+		symptom: `has joined the restored cluster`,
+	},
+	{
+		name:    "stored-lineage-keeps-originals-client-out",
+		test:    test{"store/remote", "TestOnlyTheShardThatIsMeantAnswers"},
+		symptom: `want "a restore has parted"`,
+	},
+	{
+		name:    "stored-lineage-spares-originals-database",
+		test:    test{"internal/cluster/progress", "TestTheDatabaseOfAnotherLineageIsNotTakenForAnOldOne"},
+		symptom: `with origin "": got <nil>`,
+	},
+	{
 		name:    "look-at-a-database-is-rolled-back",
 		test:    test{"internal/shard", "TestADatabaseThatIsOnlyCheckedIsLeftAsItIs"},
 		symptom: `the database has changed`,
