@@ -44,7 +44,7 @@ type entry struct {
 	// Location is where an outside store was when the entry was written, and Boot is the boot that it had.
 	Location string     `json:"location,omitempty"`
 	Boot     store.Boot `json:"boot,omitempty"`
-	// Cluster is the one that wrote it.
+	// Cluster is the last that has counted in the store, and so has witnesses who know of its run.
 	Cluster string `json:"cluster,omitempty"`
 	Lineage string `json:"lineage,omitempty"` // see group.LineageOf
 }
@@ -110,6 +110,7 @@ type disk struct {
 	token    uint64      // of its bids
 	reclaim  bool        // the next write needs a new claim
 	history  History
+	cluster  string  // see entry
 	stored   History // the latest that the store has confirmed, or else the one that the run began with
 	storedAt time.Time
 	counted  uint64      // the highest count that the store has confirmed
@@ -185,6 +186,7 @@ func (d *disk) admit(ctx context.Context) error {
 	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))
 	//guard:databases-first-count-is-read-back-too found.History.Count() => 0
 	d.stored, d.counted = d.history, found.History.Count()
+	d.cluster = found.Cluster
 	d.whole.Store(d.lister == nil)
 	d.claim, err = d.Claim(ctx, store.Bid{Partition: partitionOf(d.cfg.Number), Incarnation: page.Incarnation + 1, Token: d.token})
 	return err
@@ -464,7 +466,11 @@ func (d *disk) store(ctx context.Context) error {
 			return errRestart
 		}
 	}
-	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cfg.Cluster, group.LineageOf(d.cfg.Instance)}, d.claim.Partition)
+	//guard:store-stays-restored-until-it-has-counted true
+	if d.history.last().Count > 0 {
+		d.cluster = d.cfg.Cluster
+	}
+	value := seal(entry{d.history, d.cfg.Location(), d.claim.Boot, d.cluster, group.LineageOf(d.cfg.Instance)}, d.claim.Partition)
 	if err := d.Write(ctx, d.claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: value}}}); err != nil {
 		//guard:count-that-may-land-late-is-fenced skip
 		d.reclaim = !errors.Is(err, diskstore.ErrFull)

@@ -129,10 +129,40 @@ func TestACopyOfATableServesOnlyAfterARestore(t *testing.T) {
 	}
 }
 
+// listed is a store that can be listed, as a database can, and has no records.
+type listed struct{ store.Store }
+
+func (listed) Partitions(context.Context) ([]string, error) { return nil, nil }
+
+// The shard has written its run into the table, and is killed before any witness has heard of it.
+func TestATableThatIsRestoredInPlaceOutlastsACrashAtItsFirstCount(t *testing.T) {
+	t.Parallel()
+	table := memstore.New()
+	claim := golden.Must(table.Claim(t.Context(), store.Bid{Partition: partitionOf(0), Incarnation: 1}))
+	last := entry{History: restart(nil, claim.Boot+1).Advance(nil, true), Boot: claim.Boot + 1, Cluster: "old"}
+	golden.Must(0, table.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: seal(last, claim.Partition)}}}))
+	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		found, _, _ := readEntry(r.Context(), table, 0)
+		httpjson.Answer(w, golden.Must(Judge(found.History, []Witness{{History: last.History, Vouches: true}}, true)))
+	}))
+	defer up.Close()
+	client := golden.Must(httpjson.NewClient(auth.Security{}))
+	defer client.Close()
+
+	cfg := shard.Config{Cluster: "new", Origin: stamp.Origin{Cluster: "old"}, URL: "dynamodb://table", Admin: up.Listener.Addr().String()}
+	for start := range 3 {
+		d := newDisk(table, cfg, client)
+		if err := d.admit(t.Context()); err != nil {
+			t.Fatalf("start %d is refused: %v", start, err)
+		}
+		golden.Must(0, d.store(t.Context()))
+	}
+}
+
 // Both have one ID, as after a restore in format 3. The original's records would be marked as lost.
 func TestTheDatabaseOfAnotherLineageIsNotTakenForAnOldOne(t *testing.T) {
 	t.Parallel()
-	for origin, want := range map[string]error{"": errOtherLineage, "restored in place": nil} {
+	for origin, refused := range map[string]bool{"": true, "restored in place": false} {
 		up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			httpjson.Answer(w, Verdict{Missed: History{{Boot: 7, Count: 9}}})
 		}))
@@ -145,8 +175,8 @@ func TestTheDatabaseOfAnotherLineageIsNotTakenForAnOldOne(t *testing.T) {
 		claim := golden.Must(db.Claim(t.Context(), store.Bid{Partition: partitionOf(0), Incarnation: 1}))
 		last := entry{History: restart(nil, claim.Boot).Advance(nil, true), Boot: claim.Boot, Location: cfg.Location()}
 		golden.Must(0, db.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: seal(last, claim.Partition)}}}))
-		if _, err := Gate(cfg, client)(t.Context(), db); !errors.Is(err, want) {
-			t.Errorf("with origin %q: got %v, want %v", origin, err, want)
+		if _, err := Gate(cfg, client)(t.Context(), listed{db}); errors.Is(err, errOtherLineage) != refused || !refused && err != nil {
+			t.Errorf("with origin %q: got %v", origin, err)
 		}
 	}
 }

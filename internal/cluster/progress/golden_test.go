@@ -26,6 +26,7 @@ func TestFormatOfHistories(t *testing.T) {
 	sealed[entry](partitionOf(3)).Reads(g, "its own, from a program that marks restores", entry{History: h, Boot: 7})
 	sealed[entry](partitionOf(3)).Reads(g, "its own, after a restore", entry{History: h, Boot: 7, Lineage: "lineage"})
 	sealed[entry](partitionOf(3)).Pin(g, "its own, with its cluster", entry{History: h, Boot: 7, Cluster: "cluster"})
+	sealed[entry](partitionOf(3)).Pin(g, "its own, with a lineage", entry{History: h, Boot: 7, Lineage: "lineage"})
 	sealed[report](datadir.ProgressFile).Pin(g, "a data folder's", report{3: h})
 	sealed[report](datadir.ProgressFile).Reads(g, "a data folder's, after a restore", report{3: {{Boot: 7, Count: 100, Ended: true}, {Boot: 8}}})
 	golden.JSON[recollection]().Pin(g, "a seed's answer", recollection{History: h, FirstHand: true})

@@ -98,6 +98,11 @@ var clusterGuards = []guard{
 		symptom: `with origin "": got <nil>`,
 	},
 	{
+		name:    "store-stays-restored-until-it-has-counted",
+		test:    test{"internal/cluster/progress", "TestATableThatIsRestoredInPlaceOutlastsACrashAtItsFirstCount"},
+		symptom: `start 1 is refused`,
+	},
+	{
 		name:    "look-at-a-database-is-rolled-back",
 		test:    test{"internal/shard", "TestADatabaseThatIsOnlyCheckedIsLeftAsItIs"},
 		symptom: `the database has changed`,
