@@ -74,12 +74,17 @@ func (s *Store) transact(ctx context.Context, statements func() []statement) err
 }
 
 // runAdmitted runs statements, and again after a review if the arrangement has changed.
-func (s *Store) runAdmitted(ctx context.Context, statements []statement) error {
+func (s *Store) runAdmitted(ctx context.Context, statements []statement) (err error) {
 	c, err := s.pool.Acquire(ctx)
 	if err != nil {
 		return err
 	}
 	defer c.Release()
+	defer func() {
+		if err != nil {
+			endFailingSession(ctx, c.Conn())
+		}
+	}()
 	err = run(ctx, c.Conn(), *s.approved.Load(), statements)
 	if codeOf(err) != codeRearranged {
 		return err

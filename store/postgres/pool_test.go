@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -142,4 +143,26 @@ func TestAPoolerThatChangesItsModeMixesNoShards(t *testing.T) {
 		}
 	}
 	t.Error("the change was not noticed")
+}
+
+// Managed services make a database read-only while its disk is full.
+func TestAStoreRecoversFromASettingThatItsSessionsBeganWith(t *testing.T) {
+	pg, url := withPlainUser(t)
+	s := mustOpen(t, url, "mayfly_shard_0")
+	claim := mustClaim(t, s, 1)
+	awaitCode := func(want string) {
+		t.Helper()
+		for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+			err := s.Write(t.Context(), claim, put("k"))
+			if codeOf(err) == want && (err == nil) == (want == "") {
+				return
+			} else if time.Since(began) > time.Minute {
+				t.Fatalf("a write still gets %v", err)
+			}
+		}
+	}
+	pg.Exec("ALTER USER plain SET default_transaction_read_only = on", "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'plain'")
+	awaitCode("25006")
+	pg.Exec("ALTER USER plain RESET default_transaction_read_only")
+	awaitCode("")
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -56,7 +57,18 @@ func beginSession(ctx context.Context, c *pgx.Conn, schema string) (pid uint32, 
 	const sql = "SELECT pg_backend_pid(), count(set_config(name, value, false)) FROM unnest($1::text[], $2::text[]) AS s(name, value)"
 	err := c.QueryRow(ctx, sql, unprepared, names, values).Scan(&pid, nil)
 	c.PgConn().CustomData()[sessionKey] = fmt.Sprint(pid, path)
+	c.PgConn().CustomData()[beganKey] = time.Now()
 	return pid, err
+}
+
+const beganKey = "began"
+
+// endFailingSession follows a call that has failed. A session keeps the settings that its role and database had
+// at the login, such as being read-only, and would fail on once they are mended. Each lasts a second, to spare the server.
+func endFailingSession(ctx context.Context, c *pgx.Conn) {
+	if time.Since(c.PgConn().CustomData()[beganKey].(time.Time)) > time.Second {
+		c.Close(ctx)
+	}
 }
 
 // backend returns the server's process that has answered. A pooler gives its clients a made-up one at the login.
