@@ -42,6 +42,7 @@ func TestABadStartIsExplainedAndChangesNothing(t *testing.T) {
 		"--listen " + busy.Addr().String():  "--listen " + busy.Addr().String() + ": the port is in use",
 		"--admin " + busy.Addr().String():   "the port is in use",
 		"--worker /no/such/program":         "--worker",
+		"--store password=secret":           `unknown kind of store "password":`,
 		"--store floppy://a":                `unknown kind of store "floppy"`,
 		"--data " + file("plain", ""):       "not a directory",
 		"--secret-file " + file("s", "abc"): "shorter than",

@@ -32,7 +32,8 @@ func (cfg Config) scheme() string {
 }
 
 func (cfg Config) errUnknownStore() error {
-	return fmt.Errorf("unknown kind of store %.16q", cfg.scheme())
+	kind, _, _ := strings.Cut(cfg.scheme(), "=") // as in psql's "password=..."
+	return fmt.Errorf("unknown kind of store %.16q: want postgres://USER@HOST/DATABASE or dynamodb://TABLE?bucket=BUCKET", kind)
 }
 
 // IsTable reports whether the store is a DynamoDB table, to which workers may also go directly.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -18,9 +19,10 @@ import (
 )
 
 // FromEnv returns the tokens in a variable, or in the file that the variable NAME_FILE names.
-// There is one on each line. A client presents the first, and a server admits them all.
+// There is one on each line, but for a file's lines that begin with #. A client presents the first, and a server admits them all.
 func FromEnv(name string) (Security, error) {
 	lines, file := []byte(os.Getenv(name)), os.Getenv(name+"_FILE")
+	parse := parseTokens
 	var err error
 	switch {
 	case file == "" && len(lines) == 0:
@@ -28,16 +30,27 @@ func FromEnv(name string) (Security, error) {
 	case file != "" && len(lines) > 0:
 		return Security{}, fmt.Errorf("set %s or %[1]s_FILE, but not both", name)
 	case file != "":
-		name += "_FILE"
+		name, parse = name+"_FILE", parseTokenFile
 		if lines, err = text.ReadFile(file); err != nil {
 			return Security{}, fmt.Errorf("%s: %w", name, err)
 		}
 	}
-	tokens, err := parseTokens(lines)
+	tokens, err := parse(lines)
 	if err != nil {
 		return Security{}, fmt.Errorf("%s: %w", name, err)
 	}
 	return Security{Token: tokens[0], OtherTokens: strings.Join(tokens[1:], "\n"), TokenFile: file}, nil
+}
+
+var comment = regexp.MustCompile(`(?m)^[\s\pZ\x{feff}]*#.*`)
+
+// parseTokenFile admits no comment as a token, since anyone could guess that.
+func parseTokenFile(file ...[]byte) ([]string, error) {
+	tokens, err := parseTokens(comment.ReplaceAll(file[0], nil))
+	if err != nil && comment.Match(file[0]) {
+		err = fmt.Errorf("%w (a line that begins with # is a comment)", err)
+	}
+	return tokens, err
 }
 
 func parseTokens(file ...[]byte) (tokens []string, _ error) {
@@ -62,7 +75,7 @@ func (s Security) tokens() []string {
 	if s.TokenFile == "" {
 		return given()
 	}
-	return follow(given, parseTokens, s.TokenFile)
+	return follow(given, parseTokenFile, s.TokenFile)
 }
 
 // CurrentToken is Token, or what has since taken its place in TokenFile.

@@ -22,8 +22,8 @@ func ReadFile(path string) ([]byte, error) {
 
 const lineEnds = "\r\n\ufeff"
 
-// Trim removes the spaces, line ends and byte-order mark around a value.
-func Trim(value string) string { return strings.Trim(value, " \t"+lineEnds) }
+// Trim removes the spaces (those that a web page adds too), line ends and byte-order mark around a value.
+func Trim(value string) string { return strings.Trim(value, " \t\u00a0\u200b"+lineEnds) }
 
 // TrimEnviron trims the variables that Mayfly reads, by itself or through the clients of
 // PostgreSQL and AWS. One that was made from a file often ends in a newline.
