@@ -404,6 +404,7 @@ func TestARestoreOnEmptyDisksFoundsNothing(t *testing.T) {
 	c.waitsForDisks("$catalog")
 	c.restoreInPlace()
 	c.says(catalog.ErrNoCopy.Error())
+	c.tellsOutage(catalog.ErrUnfounded.Error())
 
 	c.Kill()
 	for _, id := range catalogShards {

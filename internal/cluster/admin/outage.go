@@ -2,12 +2,14 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -37,7 +39,7 @@ func (o Outage) String() string {
 
 const (
 	mendShards = "bring the shards back with their disks: start `mayfly up` where it is down, make room on a disk that is full, " +
-		"and see that an outside --store is up. Empty no disk to hurry it (\"A store outage\" in the runbook)"
+		"and see that an outside --store is up, with its synchronous standby if it has one. Empty no disk to hurry it (\"A store outage\" in the runbook)"
 	mendCatalog = "mend what the catalog's nodes name: mount missing disks, and set wrong clocks. If most of its disks are gone for good, " +
 		"stop every machine, and see `mayfly restore --in-place`"
 	mendMail = "see that the mailbox servers, or the NATS servers of --nats, are up, and that keepers and workers can reach them"
@@ -59,6 +61,12 @@ var remedies = map[keeper.Cause]string{
 func (s *Server) getOutage(w http.ResponseWriter, r *http.Request) {
 	asked := make(chan serverStates, 1)
 	go func() { asked <- s.askServers(r.Context(), topology.Kinds...) }()
+	read := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(r.Context(), patience/2)
+		defer cancel()
+		read <- s.cluster.Load().catalog.Refresh(ctx)
+	}()
 	view, _ := s.routes.get(context.WithoutCancel(r.Context()))
 	routes := append([]Route{view.catalog}, view.Routes...)
 	if names := r.URL.Query()[repeatable]; names != nil {
@@ -67,7 +75,12 @@ func (s *Server) getOutage(w http.ResponseWriter, r *http.Request) {
 			routes = named
 		}
 	}
-	httpjson.Answer(w, diagnose(routes, <-asked))
+	o := diagnose(routes, <-asked)
+	if errors.Is(<-read, catalog.ErrUnfounded) { // its group serves, and no keeper knows of a route
+		o.Down = catalog.ErrUnfounded.Error()
+		o.addRemedy("start every shard, and read in the log of the first shard's machine what the founding waits for")
+	}
+	httpjson.Answer(w, o)
 }
 
 // diagnose joins the keepers' word on the routes to the servers' word on themselves. Either may be
