@@ -49,6 +49,7 @@ why one won, and what we got wrong. Start with the first. [The bugs](#bugs) sinc
 | [search.md](search.md) | making the seeds find subtle bugs; seeds to detection for every guard |
 | [soak.md](soak.md) | what millions of seeds found with faults that stay |
 | [load-generator.md](load-generator.md) | open-loop load and the checker; how they flattered, and a heavier day |
+| [wrong-stores.md](wrong-stores.md) | accidents around restores on PostgreSQL and DynamoDB: a check changes no database, and a stored lineage is kept |
 | [new-cluster.md](new-cluster.md) | only `init` founds a cluster, and every restore makes a new one |
 | [catalog-only-advances.md](catalog-only-advances.md) | why nobody's memory of the catalog is ever written back |
 | [one-protocol.md](one-protocol.md) | one protocol number, in place of allowances for older programs |

@@ -20,7 +20,7 @@ Only `mayfly init` and `mayfly restore` lead to a founding, and every founding d
 3. A shard stamps its store with the new ID only if the store has that origin. On PostgreSQL it first ends the boot.
 4. The founder builds a catalog from every shard's copy of the list, and dates it, so that no index comes again.
 
-Shards, mail and clients already refused another cluster's ID. So nothing new is needed to keep the two apart, and lineages, marks and lifted terms are gone.
+Shards, mail and clients already refused another cluster's ID. So nothing new is needed to keep the two apart, and no lineage, mark or lifted term is made any more.
 
 A stamp fences nobody who has the store open. A disk is safe since the command holds its folder's lock. On PostgreSQL the restore ends each schema's boot, and
 `claim` compares the bid's boot in the transaction that would raise the fence. Ending a boot waits for claims that have read the old one; that lock is reasoned, and has no test.
@@ -64,6 +64,6 @@ five empty records, and said what they say of any. Now a machine that learns the
 
 - A mistaken `init` founds an empty ledger. Nothing on an empty machine can tell.
 - Machines that a restore leaves out, with most of the seeds among them, sell on as the old cluster. Only stopping them helps. `--in-place` refuses while most of the first five shards answer.
-- A cluster that an earlier version restored on an outside store keeps the ID that it shares with its original, and no lineage now parts the two. They are as any copy of a folder is: the seeds' call-back and the
-  witnesses judge them. One `restore --in-place` gives it an ID of its own.
+- A cluster that an earlier version restored on an outside store keeps the ID that it shares with its original. The witnesses [proved not to be enough](wrong-stores.md#a-stored-lineage-is-kept) to part the two,
+  so it keeps its lineage too. One `restore --in-place` gives it an ID of its own.
 - If the first seed loses its folder within a founding, nobody finishes it. Restore in place, and run `init` again. That is reasoned, not run.
