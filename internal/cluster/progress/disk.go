@@ -44,7 +44,7 @@ type entry struct {
 	// Location is where an outside store was when the entry was written, and Boot is the boot that it had.
 	Location string     `json:"location,omitempty"`
 	Boot     store.Boot `json:"boot,omitempty"`
-	// Cluster is the last that has counted in the store, and so has witnesses who know of its run.
+	// Cluster is the one that wrote it. After a restore it changes with the first count, when the witnesses know of the run.
 	Cluster string `json:"cluster,omitempty"`
 	Lineage string `json:"lineage,omitempty"` // see group.LineageOf
 }
@@ -186,7 +186,9 @@ func (d *disk) admit(ctx context.Context) error {
 	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))
 	//guard:databases-first-count-is-read-back-too found.History.Count() => 0
 	d.stored, d.counted = d.history, found.History.Count()
-	d.cluster = found.Cluster
+	if d.cluster = d.cfg.Cluster; restored {
+		d.cluster = found.Cluster
+	}
 	d.whole.Store(d.lister == nil)
 	d.claim, err = d.Claim(ctx, store.Bid{Partition: partitionOf(d.cfg.Number), Incarnation: page.Incarnation + 1, Token: d.token})
 	return err
