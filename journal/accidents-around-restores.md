@@ -61,7 +61,7 @@ The rule misses an acceptance after which the stand-in never had all its records
 
 Until the new catalog opens, the copies of the list are its origin's, and count for nothing. So `accept-loss --all` said that there was no loss, and
 before the catalog had records, that the catalog was lost. The first showed as a failure of `TestThreeMachinesThatAreRolledBackAreBehind` on busy cores.
-It now says that the cluster is still being founded.
+It now says that the cluster is still being founded. Reading the other caller of the copies showed the same fault there: a shard was told that no route needed its disk.
 
 ## An unmounted disk and a restore in place
 

@@ -334,3 +334,15 @@ func TestNoLossIsDeniedDuringAFounding(t *testing.T) {
 		}
 	})
 }
+
+// A shard would set a damaged disk aside, or count an empty one as refilled, on that answer.
+func TestNoDiskCanBeSparedDuringAFounding(t *testing.T) {
+	withWreck(t, 1, func(w *wreck) {
+		cluster := group.NewClusterID()
+		w.provide(group.CatalogOf(cluster))
+		s := New(Config{Cluster: cluster, Courier: new(mockup), Shards: w.disks}, topology.New(nil))
+		if inventories, err := s.inspectShard(w.Context(), 0); !errors.Is(err, catalog.ErrUnfounded) {
+			w.Errorf("a disk of a stopped route is judged %+v (%v)", redundancy(0, inventories), err)
+		}
+	})
+}

@@ -41,6 +41,9 @@ func (s *Server) inspectShard(ctx context.Context, number int) ([]provision.Inve
 		if copied, _ := catalog.NewCopies(s.Shards).Exist(ctx); !copied {
 			return nil, errors.New("neither the catalog nor any shard says which routes there are")
 		}
+		if list.AwaitsFounding(ctx) {
+			return nil, catalog.ErrUnfounded
+		}
 		if err := list.Recall(ctx); err != nil {
 			return nil, err
 		}
