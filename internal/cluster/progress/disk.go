@@ -227,7 +227,7 @@ func (d *disk) markLosses(ctx context.Context, found entry, v Verdict) error {
 		return nil
 	}
 	evidence := showBehind(found.History, v.Missed)
-	//guard:empty-table-stands-in-for-no-other d.lister == nil && len(found) > 0
+	//guard:empty-table-stands-in-for-no-other d.lister == nil && len(found.History) > 0
 	if d.lister == nil {
 		// An empty one is refused too. It could not say which records it had refilled, so
 		// its first count would put the real store behind.
