@@ -54,3 +54,6 @@ six seconds, up to 300 times, on busy cores. A test that takes longer ran only o
 
 The copy of a function first declared the parameters again. That does not compile where a parameter is named like its type, as in `sizes sizes`.
 The copy is now a closure over them.
+
+The first guards that named tests of `e2e` were not caught, since those build their own programs, which lacked the overlay.
+The tests now get it in `GOFLAGS`. Such a guard takes over half a minute, so prefer a test within the package.

@@ -77,8 +77,8 @@ func (g guard) seek(t *testing.T) detection {
 	list, err := own.write(dir)
 	must(t, err)
 	must(t, goTool(t.Context(), root, "build", "-overlay", list, "-o", program, "./internal/verify/sim/soak"))
-	ran, _ := runWithout(t.Context(), g.name, dir, program, "-json", report, "-ignore", g.ignored(), // it is meant to fail
-		"-first", strconv.FormatUint(*first, 10), "-seeds", strconv.Itoa(*seeds), "-breaches", strconv.Itoa(*finds))
+	ran, _ := without(t.Context(), g.name, dir, program, "-json", report, "-ignore", g.ignored(),
+		"-first", strconv.FormatUint(*first, 10), "-seeds", strconv.Itoa(*seeds), "-breaches", strconv.Itoa(*finds)).CombinedOutput() // it is meant to fail
 	saved, err := os.ReadFile(report)
 	if err != nil {
 		t.Fatalf("%s: %v\n%s", g.name, err, ran)

@@ -118,12 +118,12 @@ func goTool(ctx context.Context, dir string, args ...string) error {
 	return nil
 }
 
-// runWithout runs a program that was built with the overlay, with one guard turned off.
-func runWithout(ctx context.Context, guard, dir, program string, args ...string) ([]byte, error) {
+// without returns the command for a program that was built with the overlay, with one guard turned off.
+func without(ctx context.Context, guard, dir, program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Dir = dir
 	cmd.Env = append(cmd.Environ(), switchVariable+"="+guard)
-	return cmd.CombinedOutput()
+	return cmd
 }
 
 func TestEachGuardIsNeeded(t *testing.T) {
@@ -153,7 +153,11 @@ func TestEachGuardIsNeeded(t *testing.T) {
 			t.Parallel()
 			must(t, builds[folder]())
 			args := append([]string{"-test.run", only(trial.name), "-test.timeout", "30m"}, trial.flags...)
-			out, failure := runWithout(t.Context(), g.name, folder, program, args...)
+			list, err := written()
+			must(t, err)
+			cmd := without(t.Context(), g.name, folder, program, args...)
+			cmd.Env = append(cmd.Env, "GOFLAGS=-overlay="+list+" "+os.Getenv("GOFLAGS")) // for the programs that the test builds
+			out, failure := cmd.CombinedOutput()
 			said, err := trial.objection(out, failure)
 			if err != nil {
 				t.Fatalf("%v:\n%s", err, out)

@@ -59,10 +59,10 @@ func TestOneBuildServesManyGuards(t *testing.T) {
 	must(t, goTool(t.Context(), dir, "build", "-o", released))
 
 	for guard, want := range map[string]string{"": "2", "condition": "11", "statement": "0", "value": "4", "part": "1", "field": "42"} {
-		if got, err := runWithout(t.Context(), guard, dir, switched); string(got) != want {
+		if got, err := without(t.Context(), guard, dir, switched).CombinedOutput(); string(got) != want {
 			t.Errorf("without %q it sells %s, want %s: %v", guard, got, want, err)
 		}
-		if got, err := runWithout(t.Context(), guard, dir, released); string(got) != "2" {
+		if got, err := without(t.Context(), guard, dir, released).CombinedOutput(); string(got) != "2" {
 			t.Errorf("a released program heeds the switch of %q, and sells %s: %v", guard, got, err)
 		}
 	}
