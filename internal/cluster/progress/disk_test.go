@@ -1,6 +1,7 @@
 package progress
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -162,7 +163,7 @@ func TestATableThatIsRestoredInPlaceOutlastsACrashAtItsFirstCount(t *testing.T) 
 // Both have one ID, as after a restore in format 3. The original's records would be marked as lost.
 func TestTheDatabaseOfAnotherLineageIsNotTakenForAnOldOne(t *testing.T) {
 	t.Parallel()
-	for origin, refused := range map[string]bool{"": true, "restored in place": false} {
+	for origin, refused := range map[string]bool{"": true, "former": false} {
 		up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			httpjson.Answer(w, Verdict{Missed: History{{Boot: 7, Count: 9}}})
 		}))
@@ -173,7 +174,7 @@ func TestTheDatabaseOfAnotherLineageIsNotTakenForAnOldOne(t *testing.T) {
 
 		db := memstore.New()
 		claim := golden.Must(db.Claim(t.Context(), store.Bid{Partition: partitionOf(0), Incarnation: 1}))
-		last := entry{History: restart(nil, claim.Boot).Advance(nil, true), Boot: claim.Boot, Location: cfg.Location()}
+		last := entry{History: restart(nil, claim.Boot).Advance(nil, true), Boot: claim.Boot, Location: cfg.Location(), Cluster: cmp.Or(origin, "ours")}
 		golden.Must(0, db.Write(t.Context(), claim, store.Batch{Puts: []store.Item{{Key: entryKey, Value: seal(last, claim.Partition)}}}))
 		if _, err := Gate(cfg, client)(t.Context(), listed{db}); errors.Is(err, errOtherLineage) != refused || !refused && err != nil {
 			t.Errorf("with origin %q: got %v", origin, err)
