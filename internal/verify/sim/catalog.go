@@ -12,7 +12,6 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/keeper"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -201,15 +200,15 @@ func (w *world) find(c *catalogClient, name string, exists bool, then func()) {
 // followCatalog does for a keeper's core what its process does, once a second: it reads
 // the list, passes on the routes that may run, and provisions the rest. Here every keeper
 // provisions every route, which the real ones do only while they disagree on their beats.
-func (w *world) followCatalog(i int, k *keeper.Keeper, c *catalogClient) {
-	later := func() { c.p.loop.After(time.Second, func() { w.followCatalog(i, k, c) }) }
+func (w *world) followCatalog(i int, setGroups func([]group.Group), c *catalogClient) {
+	later := func() { c.p.loop.After(time.Second, func() { w.followCatalog(i, setGroups, c) }) }
 	c.call(c.Refresh, func(err error) {
 		if err != nil {
 			later()
 			return
 		}
 		provisioned, pending := c.Known(catalog.Live), c.Known(catalog.Pending)
-		k.SetGroups(provisioned)
+		setGroups(provisioned)
 		w.catalog.staffed[i] = len(provisioned)
 		if len(pending) == 0 {
 			later()
@@ -226,7 +225,7 @@ func (w *world) followCatalog(i int, k *keeper.Keeper, c *catalogClient) {
 				later()
 				return
 			}
-			w.followCatalog(i, k, c)
+			w.followCatalog(i, setGroups, c)
 		})
 	})
 }

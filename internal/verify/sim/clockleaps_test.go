@@ -26,7 +26,7 @@ func (s *service) wantAt(moment time.Duration, b ledger.Booking, want ledger.Sta
 
 // rebootClock ends every worker, and has the next ones find their machine under another boot, with its clock so far on.
 func (s *service) rebootClock(c *clock, later time.Duration) {
-	s.uptimeLost = true
+	s.uptimeLost = s.now + later
 	c.boots++
 	c.upset(s.now, 1, later)
 	c.gained += later // by chance its monotonic clock would bear that out

@@ -117,8 +117,10 @@ func (w *world) commit(r *route, e wal.Entry) {
 		w.fail(LoggedTime, "the time of %s is dragged %v ahead", r.Name, ahead)
 	}
 	if l := b.ClockLeap; l.From != l.To {
-		if l.To > l.From && w.wrongClocks(r) == 0 && !w.uptimeLost {
-			w.fail(LoggedTime, "%s puts deadlines off by %v, and no clock has leapt", r.Name, time.Duration(l.To-l.From)*ms)
+		by := time.Duration(l.To-l.From) * ms
+		missed := w.uptimeLost > 0 && by <= w.uptimeLost+clockSlack
+		if by > 0 && !missed && w.wrongClocks(r) == 0 {
+			w.fail(LoggedTime, "%s puts deadlines off by %v, and no clock has leapt by over %v", r.Name, by, w.uptimeLost)
 		}
 		m.leap(l)
 	}

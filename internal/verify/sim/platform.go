@@ -119,21 +119,21 @@ func (w *world) startKeeper(i int, h *host) {
 		for i, l := range w.launchers {
 			k.AddLaunchers(keeper.Launcher{Name: l.name, Host: l.host.name, Zone: w.zone(i)})
 		}
-		if w.catalog != nil {
-			w.followCatalog(i, k, w.newCatalogClient(p))
-			return
-		}
 		var floor uint64
 		if w.leaps {
 			floor = w.newFloor()
 		}
-		p.relist = func() {
-			groups := w.liveGroups()
+		setGroups := func(groups []group.Group) {
 			for i := range groups {
 				groups[i].Floor = max(groups[i].Floor, floor)
 			}
 			k.SetGroups(groups)
 		}
+		if w.catalog != nil {
+			w.followCatalog(i, setGroups, w.newCatalogClient(p))
+			return
+		}
+		p.relist = func() { setGroups(w.liveGroups()) }
 		p.relist()
 	})
 }

@@ -29,6 +29,7 @@ type process struct {
 
 	// The monotonic clock read elapsed at the world's time since.
 	elapsed, since time.Duration
+	missed         time.Duration // by that clock, in freezes
 
 	worked time.Duration // what its loop's stopwatch reads
 
@@ -155,8 +156,10 @@ func (p *process) resume() {
 	}
 	p.w.say(p.name, "resumes")
 	if p.paused = false; p.frozen {
+		if p.missed += p.w.now - p.since; p.node != 0 {
+			p.w.uptimeLost = max(p.w.uptimeLost, p.missed)
+		}
 		p.since = p.w.now
-		p.w.uptimeLost = p.w.uptimeLost || p.node != 0
 	}
 	for _, f := range p.pending {
 		f()

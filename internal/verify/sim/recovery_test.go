@@ -288,8 +288,9 @@ func (s *stage) yieldsTo(old *instance) bool {
 
 // This is the story "leader from before an accepted loss", but only the paused leader outlives the disks.
 func onlyAPausedLeaderKnowsTheTerm(s *stage) {
-	if s.yieldsTo(s.forgetLeader()) {
-		s.t.Fatal("UNSAFE: a saved write has given way to the old leader's entries")
+	s.mustNotYieldTo(s.forgetLeader())
+	if s.term(B) > 1e15 { // a snapshot may have kept the saved write from harm
+		s.t.Fatal("UNSAFE: B follows the old leader")
 	}
 }
 

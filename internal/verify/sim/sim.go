@@ -85,7 +85,7 @@ type world struct {
 	leaps       bool                      // see Options.Leaps
 	successions bool                      // see Options
 	zones       int                       // see Options
-	uptimeLost  bool                      // a monotonic clock has missed some time, in a freeze or a reboot
+	uptimeLost  time.Duration             // the most that any worker's monotonic clock has missed, in freezes or a reboot
 	strictTime  bool                      // a route is not excused for having heard only wrong clocks
 
 	hosts     []*host
@@ -137,7 +137,7 @@ func Run(seed uint64, opt Options) Result {
 	if p.nodeClocks = opt.NodeClocks; !p.nodeClocks {
 		p.machines = [...]int{0, 0, 0, 5, 3, 2, 1}[seed%7]
 	}
-	p.catalog = p.catalog && !opt.Leaps && !opt.Successions
+	p.catalog = p.catalog && !opt.Successions
 	p.wary = opt.Wary || seed%4 == 3
 	w := newWorld(d, p, opt)
 	w.leaps, w.successions, w.zones = opt.Leaps, opt.Successions, opt.Zones
