@@ -8,8 +8,11 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/backup"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
+	"github.com/ferrybook/mayfly/store"
+	"github.com/ferrybook/mayfly/store/remote"
 )
 
 // detain returns an address that passes one connection on to target once pass is closed.
@@ -69,14 +72,40 @@ func (c cluster) backUpAround(change func()) error {
 	return <-result
 }
 
+// saveCopies returns a function that sets the shards' copies of the catalog back to what they are now, for good.
+func (c cluster) saveCopies() (setBack func()) {
+	shards := must(remote.Dial(must(datadir.ReadCard(c.Dir)).Store))
+	c.t.Cleanup(func() { shards.Close() })
+	read := func(n int) []store.Item {
+		q := store.Query{Partition: catalog.CopyPartition}
+		return must(store.Await(deadline(c.t), func(done func(store.Page, error)) { shards.Read(n, q, done) })).Items
+	}
+	var saved [][]store.Item
+	for n := range shards.Count() {
+		saved = append(saved, read(n))
+	}
+	return func() {
+		for n, items := range saved {
+			bid := store.Bid{Partition: catalog.CopyPartition, Incarnation: store.LastIncarnation}
+			claim := must(store.Await(deadline(c.t), func(done func(store.Claim, error)) { shards.Claim(n, bid, done) }))
+			for _, it := range read(n) {
+				check(c.t, store.AwaitWrite(deadline(c.t), shards, n, claim, store.Batch{Deletes: [][]byte{it.Key}}))
+			}
+			check(c.t, store.AwaitWrite(deadline(c.t), shards, n, claim, store.Batch{Puts: items}))
+		}
+	}
+}
+
 // The catalog would come back with the route, from the two late dumps, and the route without most
-// of its records.
+// of its records. The shards' copies of the catalog are always a little behind it, and here they stay so.
 func TestARouteThatIsCreatedAsABackupBeginsFailsIt(t *testing.T) {
 	t.Parallel()
 	c := start(t, "--routes", "1", "--shards", "5")
+	setBack := c.saveCopies()
 	err := c.backUpAround(func() {
 		check(t, c.admin("PUT", "/v1/routes/late", nil, nil))
 		must(c.client().Route("late").Sailing("first").Open(deadline(t), 1))
+		setBack() // only now, since no route serves until they have listed it as pending
 	})
 	if err == nil || !strings.Contains(err.Error(), "late") {
 		t.Errorf("the backup ended with %v, and should have named the route", err)

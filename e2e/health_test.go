@@ -27,7 +27,10 @@ func TestHealthSeesAnIdleRouteLoseItsShards(t *testing.T) {
 	}
 	health := func() (int, string) { return c.request("GET", c.AdminURL()+"/healthz", "") }
 	status := func() string {
-		out, _ := c.mayfly("status")
+		out, err := c.mayfly("status")
+		if err != nil {
+			return "" // it must succeed while every route serves
+		}
 		return out
 	}
 

@@ -115,7 +115,7 @@ func TestEachEventIsDatedAfterTheRestoreInTheCard(t *testing.T) {
 	check(t, c.admin("PUT", "/v1/routes/isles", nil, nil))
 	leaps("a new route", "isles")
 
-	given = c.nextIndex("before") + aMonthOfIndexes
+	given = max(given, c.nextIndex("before")) + aMonthOfIndexes
 	c.wipe(shardsOf(c.route("route-1"))...)
 	c.waitsForDisks("route-1")
 	c.mustAcceptLoss("The loss is accepted", "route-1")

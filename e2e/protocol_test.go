@@ -1,13 +1,17 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ferrybook/mayfly"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
@@ -63,6 +67,49 @@ func TestProgramsOfTwoProtocolsRefuseEachOther(t *testing.T) {
 	t.Run("a worker", func(t *testing.T) {
 		c := begin(t, spawn.Options{Flags: []string{"--routes", "1", "--worker", filepath.Join(next, "mayfly-worker")}})
 		eventually(t, "it says why it leaves", func() bool { return namesBothProtocols(c.Output()) })
+	})
+
+	// Bug S51. The worker's file is replaced under records that the other program has written.
+	t.Run("a worker beside old records", func(t *testing.T) {
+		d := deploy(t, "mayfly-worker", "--routes", "1")
+		ada, g := d.sellSeat("route-1", "ada"), d.group("route-1")
+		revive := d.withoutWorkers()
+		d.install(filepath.Join(next, "mayfly-worker"))
+		revive()
+		eventually(t, "it says why it leaves", func() bool { return namesBothProtocols(d.Output()) })
+		before := d.records(g)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if err := d.holdSeat(ctx, "route-1", "eve"); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("a call gets %v", err)
+		}
+		if after := d.records(g); !reflect.DeepEqual(after, before) {
+			t.Errorf("the records were %+v, and are %+v", before, after)
+		}
+		d.install("mayfly-worker")
+		d.hasSale("route-1", ada)
+	})
+
+	// Bug Z58.
+	t.Run("a seed of a restored cluster", func(t *testing.T) {
+		s := newSite(t, fiveMachines(t, "routes = 1", "mailboxes = 1"))
+		machines := s.foundAll()
+		check(t, machines[0].WaitReady(deadline(t)))
+		ada := machines[0].sellSeat("route-1", "ada")
+		killAll(machines)
+		for i, m := range machines {
+			succeeds(t, "Restored in place", m.inPlace("--cluster", s.file(), "--machine", s.host(i))...)
+		}
+		seed := s.foundAll()[0]
+		check(t, seed.WaitReady(deadline(t)))
+		seed.Kill()
+		seed.Program = filepath.Join(next, "mayfly")
+		check(t, seed.BeginAgain())
+		eventually(t, "it says why it runs nothing", func() bool { return namesBothProtocols(seed.Output()) })
+		seed.Kill()
+		seed.Program = program("mayfly")
+		check(t, seed.Restart(deadline(t)))
+		seed.hasSale("route-1", ada)
 	})
 
 	t.Run("a server whose file was replaced", func(t *testing.T) {

@@ -221,13 +221,27 @@ func TestWhatIsConfirmedHasNothingFromTheCopies(t *testing.T) {
 	})
 }
 
-// Bug Z49, for a stored cluster that made its routes anew under its own ID. The newer list would win, and orphan the real records.
+// Bugs Z33, Z46 and Z49, for a stored cluster that made its routes anew under its own ID. The newer list would win, and orphan the real records.
 func TestNoCatalogIsFoundedOnDisksOfTwoHistories(t *testing.T) {
-	_, shards, _ := established(t, []string{"a", "b"})
-	_, real, _ := established(t, []string{"a", "b"})
-	shards[3].Store(real[3].Load())
-	if doubt := NewCopies(shards).Origin(t.Context()).Doubt; !errors.Is(doubt, ErrTwoHistories) {
-		t.Errorf("one history is taken for the other: %v", doubt)
+	// Each shard has a disk from the older history, from the newer, or an empty one.
+	for _, disks := range []string{"nnnonnn", "oooon", "ooonn", "oon..", "oooo.n", "onnn.", "oo...", "ooo..", "n...."} {
+		shards, histories := memstore.NewShards(len(disks)), map[rune][]group.Group{}
+		for _, history := range "on" {
+			_, own, groups := established(t, []string{"a", "b"})
+			for i, from := range disks {
+				if from == history {
+					shards[i].Store(own[i].Load())
+					histories[history] = groups
+				}
+			}
+		}
+		origin := NewCopies(shards).Origin(t.Context())
+		if len(histories) == 1 {
+			check(t, origin.Doubt)
+			expectGroups(t, Groups(origin.Entries, Live), histories[rune(disks[0])])
+		} else if !errors.Is(origin.Doubt, ErrTwoHistories) {
+			t.Errorf("on disks %s, one history is taken for the other: %v", disks, origin.Doubt)
+		}
 	}
 }
 

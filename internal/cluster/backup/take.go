@@ -158,6 +158,7 @@ func (m *Manifest) download(ctx context.Context, card datadir.Card, into string,
 	defer shards.Close()
 	var groups []group.Group
 	if len(sources) > 0 {
+		//guard:backup-asks-the-catalog-itself askCatalog(ctx, card) => nil
 		groups, err = m.findLosses(ctx, shards, askCatalog(ctx, card))
 		if err != nil {
 			return err

@@ -108,3 +108,19 @@ func TestAMemoFromBeforeAnAcceptanceInPlaceStopsNothing(t *testing.T) {
 	}
 	b.rejoinsAt(1)
 }
+
+// Bug Z8. An eraser closed the fifth record and died, in a history that the acceptance gave up.
+func TestALossIsAcceptedBesideAClosedRecord(t *testing.T) {
+	b := withStrayLog(t)
+	b.acceptInPlace(1, 2, 3, 4)
+	b.withLogs(func(_ []*record.Access, logs []*wal.Log, done func()) {
+		for _, l := range logs[:4] {
+			l.Append(2, wal.Entry{Term: oldDate}) // as its first leader did
+		}
+		logs[4].Append(3, wal.Entry{Term: 77})
+		done()
+	})
+	b.close(5)
+	b.wipe(2, 3)
+	b.succeed().rejoinsWith([]uint64{1, oldDate})
+}

@@ -41,11 +41,13 @@ func erase(ctx context.Context, c *catalog.Client, shards store.Shards, routes .
 	catalog.SaveOn(ctx, seen, snapshot, shardsOf(routes))
 	var all errgroup.Group // a route that fails does not keep the others back
 	for _, e := range entriesOf(snapshot.Entries, routes) {
+		//guard:eraser-takes-only-catalogs-word true
 		if isDeletion(e) {
 			all.Go(func() error { return eraseRoute(ctx, c, seen, e) })
 			continue
 		}
 		for _, p := range e.Predecessors {
+			//guard:eraser-spares-predecessor-until-it-is-dropped true
 			if p.Dropped {
 				all.Go(func() error { return erasePredecessor(ctx, c, seen, p.Group) })
 			}

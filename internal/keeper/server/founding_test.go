@@ -106,7 +106,7 @@ func TestAFoundingIsDatedAfterEarlierEvents(t *testing.T) {
 		next := b.unfounded()
 		_, err := next.found("origin", prepare(b))
 		b.check(err)
-		if floor := next.entry("route").Floor; floor <= state.Floor(ahead) {
+		if floor := next.entry("route").Floor; floor <= state.Floor(ahead)+aMonthOfIndexes {
 			t.Errorf("it begins at index %d, before %s", floor, event)
 		}
 	}

@@ -161,7 +161,7 @@ func TestAGroupThatMayHaveANamesakeHasAFloor(t *testing.T) {
 func TestALifeIsDatedAfterThoseThatWereErased(t *testing.T) {
 	b := newBirth(t)
 	first, shards := b.pending[0], b.disks.shards.(memstore.Shards)
-	given := state.Floor(b.createAYearAhead(first)) + 20_000*30*24*3600
+	given := state.Floor(b.createAYearAhead(first)) + aMonthOfIndexes
 
 	for range 2 {
 		g := b.client.Known(catalog.Pending)[0]

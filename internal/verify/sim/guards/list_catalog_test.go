@@ -162,4 +162,19 @@ var catalogGuards = []guard{
 		test:    test{"internal/catalog", "TestAStoredCatalogThatWasEmptiedGivesOutNoName"},
 		symptom: `starts afresh`,
 	},
+	{
+		name:    "backup-asks-the-catalog-itself",
+		test:    test{"e2e", "TestARouteThatIsCreatedAsABackupBeginsFailsIt"},
+		symptom: `the backup ended with <nil>`,
+	},
+	{
+		name:    "eraser-takes-only-catalogs-word",
+		test:    test{"internal/keeper/server", "TestALossThatWasAcceptedByMistakeIsUndone"},
+		symptom: `has 0 entries, and not 2`,
+	},
+	{
+		name:    "eraser-spares-predecessor-until-it-is-dropped",
+		test:    test{"internal/keeper/server", "TestALossThatWasAcceptedByMistakeIsUndone"},
+		symptom: `has 0 entries, and not 2`,
+	},
 }

@@ -67,8 +67,8 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "accepted-loss-is-dated-after-events-before-it",
-		test:    test{"internal/proto/state", "TestNoClockGivesAnIndexAgainOrOneThatIsTooLarge"},
-		symptom: `goes on from index \d+, and \d+ has been given out`,
+		test:    test{"internal/keeper/server", "TestAClockThatIsBehindGivesNoIndexOutAgain"},
+		symptom: `an accepted loss .* goes on from index \d+, and \d+ has been given out`,
 	},
 	{
 		name:    "clock-in-far-future-leaves-room-for-later-dates",
@@ -77,8 +77,8 @@ var stateGuards = []guard{
 	},
 	{
 		name:    "restore-is-dated-after-events-that-its-backup-shows",
-		test:    test{"internal/proto/state", "TestNoClockGivesAnIndexAgainOrOneThatIsTooLarge"},
-		symptom: `goes on from index \d+, and \d+ has been given out`,
+		test:    test{"internal/keeper/server", "TestAFoundingIsDatedAfterEarlierEvents"},
+		symptom: `it begins at index \d+, before the backup`,
 	},
 	{
 		name:    "bookings-name-has-mark",
