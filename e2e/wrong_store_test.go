@@ -1,27 +1,46 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/verify/awstest"
+	"github.com/ferrybook/mayfly/internal/verify/knownissue"
 	"github.com/ferrybook/mayfly/internal/verify/pgtest"
 )
 
-// The server has restarted, so its boot no longer shows that it is the original.
-func TestATrialIsRefusedTheOriginalsDatabaseUnderAnotherName(t *testing.T) {
-	t.Parallel()
-	db := pgtest.New(t)
-	c := start(t, "--routes", "1", "--store", db.URL)
+// stoppedOriginal returns a cluster whose server has restarted since, so its boot no longer shows that it is the original.
+func stoppedOriginal(t *testing.T) (c cluster, db *pgtest.Server, backup string) {
+	db = pgtest.New(t)
+	c = start(t, "--routes", "1", "--store", db.URL)
 	c.seatIsFree("route-1")
-	backup := filepath.Join(t.TempDir(), "backup")
+	backup = filepath.Join(t.TempDir(), "backup")
 	succeeds(t, "Backed up", "backup", "--data", c.Dir, backup)
 	c.Kill()
 	db.Stop()
 	db.Start()
+	return c, db, backup
+}
 
+func TestATrialIsRefusedTheOriginalsDatabaseBehindAPooler(t *testing.T) {
+	t.Parallel()
+	c, db, backup := stoppedOriginal(t)
+	var taken error
+	if out, err := command(t, nil, "restore", backup, "--data", t.TempDir(), "--store", db.Pooler("").URL); !strings.Contains(out, "it is the very store") {
+		taken = fmt.Errorf("%v: %s", err, out)
+	}
+	knownissue.Expect(t, "Z80", "Restored and checked", taken)
+	c.restoreInPlace("--store", db.URL)
+	check(t, c.WaitReady(deadline(t)))
+	c.seatIsTaken("route-1")
+}
+
+func TestATrialIsRefusedTheOriginalsDatabaseUnderAnotherName(t *testing.T) {
+	t.Parallel()
+	c, db, backup := stoppedOriginal(t)
 	for _, url := range []string{strings.Replace(db.URL, "127.0.0.1", "localhost", 1), pgtest.URLOfAny(db, pgtest.Reserve(t))} {
 		fails(t, "it is the very store", "restore", backup, "--data", t.TempDir(), "--store", url)
 	}
