@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/cluster/progress"
@@ -100,4 +104,24 @@ func TestAnAcceptedLossKeepsABookingThatWorkersRemembered(t *testing.T) {
 	c.replaceCatalog()
 	c.mustAcceptLoss("with what workers remembered", "--all")
 	c.seatIsTaken("route-1")
+}
+
+// The same, but those are all the disks. No copy of the catalog names the memos then, and nothing may serve.
+func TestAClusterThatLosesEveryDiskUnderItsWorkersSellsNoSeatAgain(t *testing.T) {
+	t.Parallel()
+	c := start(t, "--routes", "1", "--store-latency", "0,0")
+	shards, g := shardsOf(c.settled("route-1")), c.group("route-1")
+	c.seatIsFree("route-1")
+	c.wipe(shards...)
+	c.waitsForDisks("route-1")
+	c.awaitMemos(g)
+	c.waitsForDisks("$catalog")
+	fails(t, "cannot be accepted", "accept-loss", "--all", "--yes", "--admin", c.Admin)
+	c.restoreInPlace()
+	c.says(catalog.ErrNoCopy.Error())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := c.holdSeat(ctx, "route-1", "eve"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("the route should wait, and a call got %v", err)
+	}
 }
