@@ -54,8 +54,12 @@ another disk has since had all the shard's records. Such a disk is now refused, 
 - Giving every upgraded cluster a new ID would close this too, but would cost every user an `init` and every shard at the upgrade.
 - The first idea was to refuse after any stand-in. That would have locked out the only record of a route with one replica, which an empty stand-in never replaces.
 
-The price is that a disk from before the upgrade, once wholly replaced, must be emptied by hand even if no loss was ever accepted.
-The rule misses an acceptance after which the stand-in never had all its records, as when some other route stayed stopped. That is reasoned.
+That rule asked the wrong question. It missed an acceptance after which the stand-in never had all its records, as when some other route stayed stopped.
+And it refused a disk that only this release had replaced, though this release's acceptances overwrite nothing. What matters is which release ran the stand-in.
+So a run now notes the folder's format, and a disk is refused if it would give up any record after a stand-in's run that has no such note.
+`TestADiskThatAnOlderProgramReplacedGivesUpNoRecord` has each case.
+
+The price is that a disk which `cb00b65` replaced must be emptied by hand, or restored in place, even if no loss was ever accepted.
 
 ## `accept-loss` answered during a founding
 

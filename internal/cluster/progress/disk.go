@@ -20,6 +20,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/keeper/provision"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/shard"
@@ -184,6 +185,9 @@ func (d *disk) admit(ctx context.Context) error {
 		return errAnotherTable
 	}
 	d.history = v.Begin(found.History, found.nextRun(page.Boot, v))
+	if run := &d.history[len(d.history)-1]; run.Count == 0 {
+		run.Format = datadir.Format
+	}
 	//guard:databases-first-count-is-read-back-too found.History.Count() => 0
 	d.stored, d.counted = d.history, found.History.Count()
 	if d.cluster = d.cfg.Cluster; restored {
@@ -216,7 +220,7 @@ func (d *disk) call(ctx context.Context, path string, h History, answer any) err
 	return nil
 }
 
-var errReplaced = errors.New("its disk was last used before the upgrade, and another has taken its place since. If a loss was accepted meanwhile, " +
+var errReplaced = errors.New("its disk was last used before the upgrade, and the older release went on with another. If a loss was accepted meanwhile, " +
 	"it may hold bookings that no other has. To go on as now, put the other disk back, or an empty one. To go back, stop the cluster, " +
 	"mount all the disks of that time, and run `mayfly restore --in-place` and then `mayfly accept-loss`")
 
@@ -236,7 +240,7 @@ func (d *disk) markLosses(ctx context.Context, found entry, v Verdict) error {
 	// Before folder format 4 an entry named no cluster, and an accepted loss kept the old names. So such a disk
 	// may hold the only copy of a history that was given up, under the names of records that would refill.
 	//guard:replaced-disk-from-before-format-4-is-not-refilled false
-	if found.Cluster != d.cfg.Cluster && d.cfg.Origin.Cluster == "" && found.History.wasReplaced(v.Missed) {
+	if found.Cluster != d.cfg.Cluster && d.cfg.Origin.Cluster == "" && found.History.wasReplacedInFormat3(v.Missed) {
 		return errReplaced
 	}
 	partitions, err := d.partitions(ctx)

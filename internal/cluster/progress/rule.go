@@ -37,6 +37,8 @@ type Run struct {
 	// An empty stand-in thus takes nothing from the real disk but what it has refilled.
 	Partial bool     `json:"partial,omitempty"`
 	Holds   []string `json:"holds,omitempty"` // partitions, sorted
+	// Format is that of the data folder when the run began. Before format 4 it was not noted.
+	Format int `json:"format,omitempty"`
 }
 
 // A History lists a shard's runs, on whatever disks, with the latest last. An empty disk has none.
@@ -103,9 +105,11 @@ func (h History) heldRecords() bool {
 	return slices.ContainsFunc(h, func(r Run) bool { return r.Count > 0 && (!r.Partial || len(r.Holds) > 0) })
 }
 
-// wasReplaced reports whether a disk with this history has records, and has missed a run of another disk that had all of its own.
-func (h History) wasReplaced(missed History) bool {
-	return h.heldRecords() && slices.ContainsFunc(missed, func(r Run) bool { return h.index(r.Boot) < 0 && !r.Partial })
+// wasReplacedInFormat3 reports whether a disk with this history has records to give up, and another stood in for it before format 4.
+func (h History) wasReplacedInFormat3(missed History) bool {
+	//guard:partial-stand-in-of-format-3-counts-too r.Format == 0 => r.Format == 0 && !r.Partial
+	stoodIn := slices.ContainsFunc(missed, func(r Run) bool { return h.index(r.Boot) < 0 && r.Format == 0 })
+	return stoodIn && h.heldRecords() && missed.heldRecords()
 }
 
 // lacks returns the runs of another history that h does not reach.
@@ -245,7 +249,7 @@ func (v Verdict) Begin(disk History, boot store.Boot) History {
 	}
 	// A disk that has missed nothing may go on with its run.
 	if earlier, resumes := h.find(boot); resumes {
-		next.Count, next.Holds = earlier.Count, earlier.Holds
+		next.Count, next.Holds, next.Format = earlier.Count, earlier.Holds, earlier.Format
 		h = slices.DeleteFunc(h, func(r Run) bool { return r.Boot == boot })
 	}
 	h = append(h, next)
@@ -255,7 +259,7 @@ func (v Verdict) Begin(disk History, boot store.Boot) History {
 // Renew returns the history with which a disk that is serving goes on in another run.
 func (h History) Renew(boot store.Boot) History {
 	own := h.last()
-	next := append(slices.Clone(h), Run{Boot: boot, Partial: own.Partial, Holds: own.Holds})
+	next := append(slices.Clone(h), Run{Boot: boot, Partial: own.Partial, Holds: own.Holds, Format: own.Format})
 	next[len(h)-1].Ended = true
 	return next[max(0, len(next)-maxRuns):]
 }

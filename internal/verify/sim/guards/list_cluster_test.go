@@ -48,6 +48,11 @@ var clusterGuards = []guard{
 		symptom: `the real disk of store-0 is being refilled`,
 	},
 	{
+		name:    "partial-stand-in-of-format-3-counts-too",
+		test:    test{"internal/cluster/progress", "TestADiskThatAnOlderProgramReplacedGivesUpNoRecord"},
+		symptom: `it had only some: got <nil>`,
+	},
+	{
 		name:    "succession-excuses-no-later-loss",
 		test:    test{"internal/cluster/admin", "TestASuccessionWaitsForTheLogThatWasAgreedTo"},
 		symptom: `the route goes on without the log that was agreed to`,
