@@ -33,11 +33,24 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
   mayfly bench --routes 200 --rate 4000 --lifetime 2m --duration 4m
   mayfly bench --scenario overload --rate 10000 --multiple 4
   mayfly bench --scenario kill-leader --routes 1 --past 200MB --details 1000 --old-rate 1300
+  mayfly bench --machines 40 --routes 200 --rate 2000 --phases idle,steady,pause-front,hiccups
   mayfly bench --admin keeper1:8081 --part 2/4 --start-at 1800000000 --out 2.json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !slices.Contains(bench.Scenarios, cfg.Scenario) {
 				return fmt.Errorf("--scenario must be one of %s", strings.Join(bench.Scenarios, ", "))
+			}
+			switch given := cmd.Flags().Changed; {
+			case f.layout.Machines != 0 && !given("scenario"):
+				cfg.Scenario = bench.Machines
+				if err := bench.CheckPhases(cfg.Phases); err != nil {
+					return fmt.Errorf("--phases: %w", err)
+				}
+				if cfg.Victims < 1 {
+					return errors.New("--victims must be at least 1")
+				}
+			case given("phases") || given("victims"):
+				return errors.New("--phases and --victims go with --machines, and not with --scenario")
 			}
 			if f.workload.Part.Of > 1 && (startAt == 0 || f.target.Admin == "") {
 				return errors.New("--part needs --admin and --start-at")
@@ -52,7 +65,7 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 				if result == nil {
 					return false, err
 				}
-				f.describe(result, own)
+				f.describe(result, t, own)
 				return result.Broken(), errors.Join(f.give(cmd.OutOrStdout(), result), result.Err())
 			})
 		},
@@ -63,7 +76,9 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 	flags.StringVar(&cfg.Scenario, "scenario", bench.Steady, "one of "+strings.Join(bench.Scenarios, ", "))
 	flags.Float64Var(&cfg.SaleRate, "sale-rate", 20000, "writes a second at the sailing that is on sale")
 	flags.Float64Var(&cfg.Multiple, "multiple", 2, "the overload, as a multiple of --rate")
-	flags.IntVar(&cfg.Repeat, "repeat", 1, "how many kills or storms in a row, each with a phase of its own")
+	flags.IntVar(&cfg.Repeat, "repeat", 1, "how many kills, storms or stalls in a row, each with a phase of its own")
+	flags.StringSliceVar(&cfg.Phases, "phases", []string{bench.Idle, bench.Steady}, "with --machines, in order: any `names` of "+strings.Join(bench.PhaseNames(), ", "))
+	flags.IntVar(&cfg.Victims, "victims", 1, "how many launchers' machines such a phase harms")
 	flags.IntVar(&cfg.Cores, "generator-cores", 0, "most cores for making the load (default: enough for the rate)")
 	flags.Var(&f.workload.Part, "part", "be one of several generators, which share --rate and the routes")
 	flags.Int64Var(&startAt, "start-at", 0, "start the load at this Unix time, in `seconds`")

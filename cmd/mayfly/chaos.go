@@ -43,7 +43,7 @@ The faults, and the sets that they are in besides "all":
 			if err := chaos.CheckFaults(cfg.Faults); err != nil {
 				return err
 			}
-			if f.target.Admin == "" { // so that losing one of a kind differs from losing all
+			if f.target.Admin == "" && f.layout.Machines == 0 { // so that losing one of a kind differs from losing all
 				f.upFlags = append([]string{"--gateways=2", "--keepers=2"}, f.upFlags...)
 			}
 			return f.with(cmd, func(t *bench.Target, own *spawn.Cluster) (bool, error) {
@@ -52,7 +52,8 @@ The faults, and the sets that they are in besides "all":
 				if result == nil {
 					return false, err
 				}
-				f.describe(result.Result, own)
+				result.Fleet = t.DescribeFleet()
+				f.describe(result.Result, t, own)
 				return result.Broken(), errors.Join(f.give(cmd.OutOrStdout(), result), result.Err())
 			})
 		},

@@ -23,6 +23,12 @@ import (
 	"github.com/ferrybook/mayfly/internal/verify/spawn"
 )
 
+// inMemory is where many machines keep their data, since one disk would have to take the syncs of all.
+const inMemory = "/dev/shm"
+
+// fleetPatience is how long they may take to be ready.
+const fleetPatience = 3 * time.Minute
+
 // loadFlags are what bench and chaos share: which cluster to load, with what,
 // and where the results go.
 type loadFlags struct {
@@ -35,6 +41,8 @@ type loadFlags struct {
 	history  string
 	past     byteSize
 	program  string
+	layout   spawn.Layout
+	procs    int
 	output
 }
 
@@ -79,6 +87,10 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.StringVar(&f.program, "program", "", "start the cluster with this mayfly `program`, which may be of another build (default: this one)")
 	flags.StringVar(&f.data, "data", "", "the started cluster's `folder`, which is kept (default: a temporary one)")
 	flags.StringVar(&f.log, "log", "", "save the started cluster's output in this `file`")
+	flags.IntVar(&f.layout.Machines, "machines", 0, "start `N` machines on loopback addresses, with their data in "+inMemory+" unless --data is given (default: a lone one)")
+	flags.IntVar(&f.layout.Shards, "shard-machines", 0, "how many of them have a shard (default: a fifth, and at least 5)")
+	flags.IntVar(&f.layout.Fronts, "front-machines", 0, "how many have a gateway and a mailbox server; the rest have a launcher (default: a tenth, and at least 3)")
+	flags.IntVar(&f.procs, "machine-procs", 2, "GOMAXPROCS of those machines' programs")
 
 	upCommand().Flags().VisitAll(func(up *pflag.Flag) {
 		if flags.Lookup(up.Name) == nil && up.Name != "listen" {
@@ -107,8 +119,11 @@ func (f *loadFlags) applyProfile(flags *pflag.FlagSet) {
 }
 
 // describe adds to a result what it should say of the cluster that was started for it.
-func (f *loadFlags) describe(result *bench.Result, own *spawn.Cluster) {
+func (f *loadFlags) describe(result *bench.Result, t *bench.Target, own *spawn.Cluster) {
 	result.Flags = f.publicFlags()
+	if t.Fleet != nil {
+		own = t.Fleet.Front()
+	}
 	if own != nil {
 		result.Build = commitOf(own.Program)
 	}
@@ -155,7 +170,7 @@ func (f *loadFlags) publicFlags() (flags []string) {
 	return flags
 }
 
-// A loadRun uses a cluster, which own is if it was started for the purpose. It
+// A loadRun uses a cluster, which own is if a lone machine was started for the purpose. It
 // reports whether the history shows a broken promise.
 type loadRun func(t *bench.Target, own *spawn.Cluster) (broken bool, err error)
 
@@ -168,7 +183,13 @@ func (f *loadFlags) with(cmd *cobra.Command, run loadRun) error {
 	if err := f.workload.Check(); err != nil {
 		return err
 	}
-	dir, err := os.MkdirTemp("", "mayfly-"+cmd.Name()+"-")
+	parent := ""
+	if f.layout.Machines != 0 {
+		parent = inMemory
+	} else if f.layout != (spawn.Layout{}) || cmd.Flags().Changed("machine-procs") {
+		return errors.New("--shard-machines, --front-machines and --machine-procs go with --machines")
+	}
+	dir, err := os.MkdirTemp(parent, "mayfly-"+cmd.Name()+"-")
 	if err != nil {
 		return err
 	}
@@ -178,12 +199,15 @@ func (f *loadFlags) with(cmd *cobra.Command, run loadRun) error {
 	if own != nil {
 		defer own.Stop()
 	}
+	if target != nil && target.Fleet != nil {
+		defer target.Fleet.Stop()
+	}
 	if err != nil {
 		return err
 	}
 	keep := f.history != ""
 	if !keep {
-		f.history = dir + ".history"
+		f.history = filepath.Join(os.TempDir(), filepath.Base(dir)+".history")
 	}
 	broken, err := run(target, own)
 	if keep || broken {
@@ -213,6 +237,10 @@ func (f *loadFlags) cluster(ctx context.Context, dir string, progress io.Writer)
 		opts.Log = log // open until this process ends
 	}
 	fmt.Fprintln(progress, "starting a cluster in", opts.Dir)
+	if f.layout.Machines != 0 {
+		target, err := f.startFleet(ctx, opts)
+		return target, nil, err
+	}
 	own, err := spawn.Start(ctx, opts)
 	if err != nil {
 		return nil, nil, err
@@ -221,9 +249,27 @@ func (f *loadFlags) cluster(ctx context.Context, dir string, progress io.Writer)
 	return target, own, err
 }
 
+func (f *loadFlags) startFleet(ctx context.Context, opts spawn.Options) (*bench.Target, error) {
+	if f.procs < 1 {
+		return nil, errors.New("--machine-procs must be at least 1")
+	}
+	opts.Env = []string{"GOMAXPROCS=" + strconv.Itoa(f.procs)}
+	ctx, cancel := context.WithTimeout(ctx, fleetPatience)
+	defer cancel()
+	fleet, err := spawn.StartFleet(ctx, f.layout, opts)
+	if err != nil {
+		return nil, err
+	}
+	target, err := bench.OwnFleet(ctx, fleet)
+	if err != nil {
+		fleet.Stop()
+	}
+	return target, err
+}
+
 func (f *loadFlags) connect(ctx context.Context) (err error) {
-	if len(f.upFlags) > 0 || f.data != "" || f.program != "" {
-		return errors.New("--data, --program and the flags of `up` do not apply to the running cluster at --admin")
+	if len(f.upFlags) > 0 || f.data != "" || f.program != "" || f.layout.Machines != 0 {
+		return errors.New("--data, --program, --machines and the flags of `up` do not apply to the running cluster at --admin")
 	}
 	var ca []byte
 	if f.ca != "" {

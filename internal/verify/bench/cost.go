@@ -16,7 +16,10 @@ type Cost struct {
 	// MostMemory is the most that the whole cluster had at any reading.
 	MostMemory int64          `json:"most_memory_bytes,omitempty"`
 	Counters   admin.Counters `json:"counters,omitempty"`
-	// Stale names servers that were too slow to tell their counters, which may then be too low.
+	Threads    int            `json:"threads,omitempty"` // of a fleet, at the end
+	// Unheard names machines that did not answer. The cores and memory have only their last known figures.
+	Unheard []string `json:"unheard,omitempty"`
+	// Stale names machines and servers that were too slow to tell their counters, which may then be too low.
 	Stale   []string `json:"stale,omitempty"`
 	Disk    Disk     `json:"disk,omitzero"`
 	Machine Machine  `json:"machine,omitzero"`
@@ -48,14 +51,18 @@ type Machine struct {
 	Busy   float64 `json:"busy_cores"`
 	Stolen float64 `json:"stolen_cores"` // a virtual machine's waits for its host
 	// Wanted is how many of the generator's threads were waiting for a core, on average.
-	Wanted float64 `json:"wanted_cores"`
+	Wanted  float64 `json:"wanted_cores"`
+	Packets float64 `json:"loopback_packets_per_s"`
+	Sockets int     `json:"sockets"` // of TCP, at the end
 }
 
 func (r reading) since(then reading) Cost {
 	seconds := r.at.Sub(then.at).Seconds()
-	c := CostBetween(then.totals, r.totals)
+	c, used := CostBetween(then.totals, r.totals), CostBetween(then.used, r.used)
+	c.Kinds, c.Cluster, c.Unheard, c.Threads = used.Kinds, used.Cluster, used.Unheard, r.threads
 	c.Generator = Use{1, (r.ownCPU - then.ownCPU).Seconds() / seconds, r.ownMemory, r.ownMemory}
-	c.Machine = Machine{(r.busy - then.busy) / seconds, (r.stolen - then.stolen) / seconds, max(0, r.queued-then.queued) / seconds}
+	c.Machine = Machine{(r.busy - then.busy) / seconds, (r.stolen - then.stolen) / seconds, max(0, r.queued-then.queued) / seconds,
+		float64(r.packets-then.packets) / seconds, r.sockets}
 	c.RouteBytes = r.routeBytes
 	if c.Kinds != nil {
 		c.MostMemory = r.mostMemory
@@ -67,10 +74,10 @@ func (r reading) since(then reading) Cost {
 	return c
 }
 
-// CostBetween returns what the cluster used between two of its totals. It is empty if
-// either lacks a machine, whose work would seem to have cost nothing.
+// CostBetween returns what the cluster used between two of its totals. It names the
+// machines that either lacks, whose work would seem to have cost nothing.
 func CostBetween(then, now admin.Totals) (c Cost) {
-	if then.At == 0 || now.At <= then.At || len(then.Unreachable)+len(now.Unreachable) > 0 {
+	if then.At == 0 || now.At <= then.At {
 		return c
 	}
 	c.Seconds = (time.Duration(now.At-then.At) * time.Millisecond).Seconds()
@@ -80,11 +87,16 @@ func CostBetween(then, now admin.Totals) (c Cost) {
 		c.Kinds[kind] = Use{u.Processes, cores, u.MemoryBytes, u.PeakBytes}
 		c.Cluster.add(c.Kinds[kind])
 	}
-	c.Stale = slices.Concat(then.Stale, now.Stale)
+	c.Unheard = union(then.Unreachable, now.Unreachable)
+	c.Stale = union(c.Unheard, then.Stale, now.Stale)
 	for name, n := range now.Counters {
 		c.Counters[name] = n - min(n, then.Counters[name])
 	}
 	return c
+}
+
+func union(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }
 
 // add takes in another part's cost. Only the first part has measured the cluster.

@@ -304,11 +304,11 @@ func TestASweepCountsTheRoutesThatNeverAnswered(t *testing.T) {
 
 func TestAMachineThatIsNotHeardIsNotFree(t *testing.T) {
 	then := admin.Totals{At: 1000, Kinds: map[string]admin.Usage{admin.KindWorker: {CPUSeconds: 1}}}
-	now := admin.Totals{At: 2000, Kinds: then.Kinds, Unreachable: []string{"worker7"}}
+	now := admin.Totals{At: 2000, Kinds: map[string]admin.Usage{admin.KindWorker: {CPUSeconds: 3}}, Unreachable: []string{"worker7"}}
 	r := Result{Scenario: Steady, Phases: []Phase{{Name: Steady, Cost: CostBetween(then, now)}}}
 	var text strings.Builder
 	r.Print(&text)
-	if !strings.Contains(text.String(), "unknown cores, unknown MB") {
+	if !strings.Contains(text.String(), "2.00 cores, unknown MB, unknown MB at most, WITHOUT worker7") {
 		t.Error(&text)
 	}
 }

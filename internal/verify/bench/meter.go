@@ -22,7 +22,8 @@ const sampleEvery = 5 * time.Second
 // disks are seen only if it runs on this machine alone.
 type meter struct {
 	target *Target
-	off    bool // another part measures the cluster
+	off    bool    // another part measures the cluster
+	census *census // nil unless the target is a fleet
 
 	mu         sync.Mutex
 	last       sample
@@ -31,8 +32,10 @@ type meter struct {
 }
 
 type sample struct {
-	totals admin.Totals
-	disk   Disk
+	totals  admin.Totals
+	used    admin.Totals // the census's, or else the same
+	threads int
+	disk    Disk
 }
 
 // A reading is the meters at one moment, with the peaks since the one before.
@@ -45,10 +48,16 @@ type reading struct {
 	ownMemory    int64
 	busy, stolen float64 // seconds of this machine's cores
 	queued       float64 // seconds that this process's threads have waited for one
+	packets      uint64  // on loopback
+	sockets      int
 }
 
 func newMeter(t *Target, part Part) *meter {
-	return &meter{target: t, off: !part.first(), writtenBy: map[int]uint64{}}
+	m := &meter{target: t, off: !part.first(), writtenBy: map[int]uint64{}}
+	if t.Fleet != nil {
+		m.census = newCensus(t.Fleet)
+	}
+	return m
 }
 
 // watch takes samples until it is stopped.
@@ -73,9 +82,14 @@ func (m *meter) sample(ctx context.Context) {
 	if m.off {
 		return
 	}
-	m.last.totals, _ = m.target.Totals(ctx)
+	if m.census != nil {
+		m.last.used, m.last.threads = m.census.take()
+	} else {
+		m.last.totals, _ = m.target.Totals(ctx)
+		m.last.used = m.last.totals
+	}
 	var memory int64
-	for _, u := range m.last.totals.Kinds {
+	for _, u := range m.last.used.Kinds {
 		memory += u.MemoryBytes
 	}
 	m.mostMemory = max(m.mostMemory, memory)
@@ -117,14 +131,23 @@ func bytesUsedBy(dir string) (used int64) {
 }
 
 func (l *Load) read(ctx context.Context) reading {
-	r := reading{at: time.Now(), routeBytes: l.holdings().Bytes}
+	r := l.meter.read(ctx)
+	r.routeBytes = l.holdings().Bytes
+	if l.target.Fleet != nil { // only the cluster knows its counters
+		r.totals, _ = l.target.Totals(ctx)
+	}
+	return r
+}
+
+func (m *meter) read(ctx context.Context) reading {
+	r := reading{at: time.Now()}
 	var self syscall.Rusage
 	syscall.Getrusage(syscall.RUSAGE_SELF, &self)
 	r.ownCPU, r.ownMemory = time.Duration(self.Utime.Nano()+self.Stime.Nano()), self.Maxrss<<10
 	r.busy, r.stolen = machineTime()
 	r.queued = queuedTime()
+	r.packets, r.sockets = machineNetwork()
 
-	m := l.meter
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.sample(ctx)
@@ -141,6 +164,22 @@ func machineTime() (busy, stolen float64) {
 	stat, _ := proc.Stat()
 	cpu := stat.CPUTotal
 	return cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, cpu.Steal
+}
+
+func machineNetwork() (packets uint64, sockets int) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	devices, _ := proc.NetDev()
+	if stat, err := proc.NetSockstat(); err == nil {
+		for _, p := range stat.Protocols {
+			if p.Protocol == "TCP" {
+				sockets = p.InUse
+			}
+		}
+	}
+	return devices["lo"].RxPackets, sockets
 }
 
 func queuedTime() (seconds float64) {

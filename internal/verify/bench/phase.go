@@ -27,6 +27,9 @@ type Phase struct {
 	Gap       series.Gap `json:"longest_gap"`
 	HoldGap   series.Gap `json:"longest_hold_gap"`
 	Elections *Elections `json:"elections,omitempty"`
+	// Recovery is how many seconds after a kill, a storm or the start of a stall the waits
+	// were back to normal, or -1 if they never were.
+	Recovery *int `json:"recovery_s,omitempty"`
 
 	Tries      int           `json:"tries"`
 	HTTP1      float64       `json:"http1_share"`   // of the tries

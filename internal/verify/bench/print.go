@@ -25,6 +25,9 @@ func (r *Result) Print(w io.Writer) {
 			fmt.Fprintln(w, "the figures for each write are right only once 'mayfly bench report' has summed all the parts")
 		}
 	}
+	if r.Fleet != nil {
+		r.Fleet.print(w)
+	}
 	r.Past.print(w)
 	for i := range r.Phases {
 		r.Phases[i].print(w)
@@ -142,6 +145,9 @@ func (p *Phase) printCost(w io.Writer) {
 		return
 	}
 	fmt.Fprintf(w, "  the cluster had %d MB of memory at most\n", c.MostMemory/1e6)
+	if len(c.Unheard) > 0 {
+		fmt.Fprintf(w, "  those figures are WITHOUT the work of %s, which did not answer\n", strings.Join(c.Unheard, ", "))
+	}
 	c.Disk.print(w, c.RouteBytes)
 	if len(c.Stale) > 0 {
 		fmt.Fprintf(w, "  the counts below are DOUBTFUL: %s did not tell theirs in time\n", strings.Join(c.Stale, ", "))
@@ -168,6 +174,10 @@ func known(format string, value float64) string {
 // printSummary ends with the phase that the scenario is about: of several, the one with the longest gap.
 // It stays under 1,500 characters, for tools that keep only the end of the output.
 func (r *Result) printSummary(w io.Writer) {
+	if r.Scenario == Machines {
+		r.printMachines(w)
+		return
+	}
 	var p *Phase
 	for i := range r.Phases {
 		q := &r.Phases[i]
@@ -177,22 +187,19 @@ func (r *Result) printSummary(w io.Writer) {
 		if p == nil || q.HoldGap.Length > p.HoldGap.Length {
 			p = q
 		}
-		if r.Scenario == KillLeader || r.Scenario == Storm {
-			fmt.Fprintf(w, "%s %d: gap for new holds %v; %v; write p99 %v\n", q.Name, i, q.HoldGap, q.Elections, q.Writes.P99)
+		if q.Recovery != nil {
+			fmt.Fprintf(w, "%s %d: gap for new holds %v; %v; write p99 %v; %s\n", q.Name, i, q.HoldGap, q.Elections, q.Writes.P99, r.backToNormal(*q.Recovery))
 		}
 	}
 	if p == nil {
 		return
 	}
 	r.printScenario(w, p)
-	verdict, flag := "valid, and every answer right", ""
-	if err := r.Err(); err != nil {
-		verdict, flag = fmt.Sprintf("FAILED: %.400s", strings.ReplaceAll(err.Error(), "\n", "; ")), " (FAILED: do not quote)"
+	flag := ""
+	if r.Err() != nil {
+		flag = " (FAILED: do not quote)"
 	}
-	if r.Check != nil {
-		verdict = fmt.Sprintf("%d wrong answers; %s", r.Check.Violations(), verdict)
-	}
-	fmt.Fprintln(w, verdict)
+	fmt.Fprintln(w, r.verdict())
 	refused, unanswered := p.undecided()
 	fmt.Fprintf(w, "%.0f writes/s, %.0f reads/s, %d unanswered, %d refused, longest gap %v\n",
 		p.Writes.Goodput+p.OldWrites.Goodput, p.Reads.Goodput+p.OldReads.Goodput, unanswered, refused, p.Gap.Length)
@@ -209,12 +216,41 @@ func (r *Result) printSummary(w io.Writer) {
 	waits("write", p.Writes)
 }
 
+func (r *Result) verdict() string {
+	verdict := "valid, and every answer right"
+	if err := r.Err(); err != nil {
+		verdict = fmt.Sprintf("FAILED: %.400s", strings.ReplaceAll(err.Error(), "\n", "; "))
+	}
+	if r.Check != nil {
+		verdict = fmt.Sprintf("%d wrong answers; %s", r.Check.Violations(), verdict)
+	}
+	return verdict
+}
+
+func (r *Result) backToNormal(seconds int) string {
+	if seconds < 0 {
+		return "never back to normal"
+	}
+	return fmt.Sprintf("back to normal (p99 was %v before) after %d s", r.Phases[0].Writes.P99, seconds)
+}
+
+func (c *Cost) coresByKind(separator string) string {
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(c.Kinds)) {
+		parts = append(parts, fmt.Sprintf("%s %.2f", kind, c.Kinds[kind].Cores))
+	}
+	return strings.Join(parts, separator)
+}
+
 func (p *Phase) summarizeCost(w io.Writer) {
 	c := &p.Cost
 	fmt.Fprintf(w, "%s cores, %s MB, %s MB at most", known("%.2f", c.Cluster.Cores),
 		known("%.0f", float64(c.Cluster.MemoryBytes)/1e6), known("%.0f", float64(c.MostMemory)/1e6))
-	for _, kind := range slices.Sorted(maps.Keys(c.Kinds)) {
-		fmt.Fprintf(w, "; %s %.2f", kind, c.Kinds[kind].Cores)
+	if len(c.Unheard) > 0 {
+		fmt.Fprintf(w, ", WITHOUT %.100s", strings.Join(c.Unheard, ", "))
+	}
+	if c.Kinds != nil {
+		fmt.Fprint(w, "; ", c.coresByKind("; "))
 	}
 	fmt.Fprintf(w, "\n%s store writes (%s parts), %.2f empty ones, %.2f store reads and %s letters a write\n",
 		known("%.2f", p.Overall.StoreWrites), known("%.2f", p.Overall.WriteParts), p.Overall.StorePolls, p.Overall.StoreReads, known("%.2f", p.Overall.Letters))
@@ -241,11 +277,7 @@ func (r *Result) printScenario(w io.Writer, p *Phase) {
 			p.Name, before.Writes.P99, p.Writes.P99, Onset, float64(r.Slowdown))
 		fmt.Fprintf(w, "before: %s. At the onset: %s. From then on: %s\n", before.churn(), r.Phases[1].churn(), p.churn())
 	case r.Recovery != nil:
-		back := fmt.Sprintf("back to normal (p99 was %v before) after %d s", before.Writes.P99, *r.Recovery)
-		if *r.Recovery < 0 {
-			back = "never back to normal"
-		}
 		fmt.Fprintf(w, "overload: %.0f writes/s offered, %.0f decided (%.0f before), admitted p99 %v, %.1f%% refused for good; %s\n",
-			p.Writes.Offered, p.Writes.Goodput, before.Writes.Goodput, p.Writes.AdmittedP99, 100*ratio(p.Writes.Refused, p.Writes.Calls), back)
+			p.Writes.Offered, p.Writes.Goodput, before.Writes.Goodput, p.Writes.AdmittedP99, 100*ratio(p.Writes.Refused, p.Writes.Calls), r.backToNormal(*r.Recovery))
 	}
 }

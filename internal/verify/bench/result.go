@@ -21,6 +21,7 @@ type Result struct {
 	Flags    []string `json:"flags,omitempty"` // of the cluster, if the run started it
 	Routes   int      `json:"routes"`
 	Build    string   `json:"build,omitempty"` // its commit, likewise
+	Fleet    *Fleet   `json:"fleet,omitempty"` // its machines, if it started several
 	Past     Past     `json:"past"`
 	Parts    int      `json:"parts"` // how many are summed here
 	Start    int64    `json:"start"` // Unix milliseconds
@@ -70,11 +71,19 @@ func (r *Result) Summarize() {
 	if r.Scenario == Overload && len(r.Phases) >= 3 {
 		r.Recovery = new(r.recovery(r.Phases[0], r.Phases[2]))
 	}
+	for i, p := range r.Phases {
+		if isBlow(p.Name) {
+			r.Phases[i].Recovery = new(r.recovery(r.Phases[0], p))
+		}
+	}
 	_, slow := slowPartNamed(r.Scenario)
 	if slow && len(r.Phases) >= 3 && r.Phases[0].Writes.P99 > 0 && r.Phases[0].Writes.P99 != series.Forever {
 		r.Slowdown = r.Phases[2].Writes.P99 / r.Phases[0].Writes.P99
 	}
 }
+
+// isBlow reports whether a phase begins with a fault that is soon over.
+func isBlow(phase string) bool { return phase == KillLeader || phase == Storm || phase == Stall }
 
 // Compact drops each second's histograms, which are most of a result. It can then
 // still be shown and plotted, but neither merged nor given a window.

@@ -25,11 +25,12 @@ const (
 	DeadShard  = "dead-shard"  // one store shard is down
 	KillLeader = "kill-leader" // the worker that leads route-1 is killed
 	Storm      = "storm"       // 30% of the workers are killed together
+	Stall      = "stall"       // every store shard is stopped for a second
 )
 
 // Scenarios lists them, and the slow parts.
 var Scenarios = func() []string {
-	names := []string{Steady, Sale, Overload, SlowShard, DeadShard, KillLeader, Storm}
+	names := []string{Steady, Sale, Overload, SlowShard, DeadShard, KillLeader, Storm, Stall}
 	for _, p := range SlowParts {
 		names = append(names, p.Name)
 	}
@@ -44,7 +45,9 @@ type Config struct {
 	Duration time.Duration // of each phase
 	SaleRate float64
 	Multiple float64         // of the overload
-	Repeat   int             // how many kills or storms, each with a phase; one, if zero
+	Repeat   int             // how many kills, storms or stalls, each with a phase; one, if zero
+	Phases   []string        // of the scenario Machines
+	Victims  int             // how many launchers' machines such a phase harms; one, if zero
 	StartAt  time.Time       // as soon as may be, if zero
 	Sweeps   []time.Duration // when to write to every route at once
 	Cores    int             // that the generator may use while it makes load; zero leaves the runtime alone
@@ -103,6 +106,16 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	}
 	cfg.Warmup, cfg.Duration = cfg.Warmup.Round(time.Second), cfg.Duration.Round(time.Second)
 	cfg.GiveUp = cfg.giveUp()
+	fleet := t.DescribeFleet()
+	if cfg.Scenario == Machines && slices.Contains(cfg.Phases, Idle) {
+		var err error
+		if fleet.Idle, err = measureIdle(ctx, t, cfg.Duration/2); err != nil {
+			return nil, err
+		}
+	}
+	if fleet != nil {
+		fleet.print(cfg.Progress)
+	}
 	fmt.Fprintf(cfg.Progress, "seed %d: preparing %d routes and their past, through %d gateways\n", cfg.Seed, t.Routes, len(t.Gateways))
 	l, err := NewLoad(ctx, t, cfg.Workload, cfg.History)
 	if err != nil {
@@ -128,7 +141,7 @@ func Run(ctx context.Context, t *Target, cfg Config) (*Result, error) {
 	err = errors.Join(err, undo())
 
 	result, finishErr := l.Finish(ctx, cfg.Check, cfg.Progress)
-	result.Scenario, result.Phases, result.Sweeps = cfg.Scenario, phases, sweeps
+	result.Scenario, result.Phases, result.Sweeps, result.Fleet = cfg.Scenario, phases, sweeps, fleet
 	result.Summarize()
 	result.judgeSilences()
 	err = cmp.Or(err, finishErr)
@@ -154,9 +167,15 @@ func (l *Load) plan(ctx context.Context, cfg Config) (steps []step, undo func() 
 		}
 		harm, undo, err := l.prepareShardFault(ctx, cfg)
 		return []step{before, {name: cfg.Scenario, pace: 1, enter: harm}}, undo, err
-	case KillLeader, Storm:
-		kills := slices.Repeat([]step{{name: cfg.Scenario, pace: 1, enter: l.killer(cfg.Scenario)}}, max(cfg.Repeat, 1))
-		return append([]step{before}, kills...), undo, nil
+	case KillLeader, Storm, Stall:
+		blow := step{name: cfg.Scenario, pace: 1, enter: l.killer(cfg.Scenario)}
+		if cfg.Scenario == Stall {
+			blow.enter = l.stall
+		}
+		return append([]step{before}, slices.Repeat([]step{blow}, max(cfg.Repeat, 1))...), undo, nil
+	case Machines:
+		steps, undo = l.planMachines(cfg)
+		return steps, undo, nil
 	}
 	part, ok := slowPartNamed(cfg.Scenario)
 	if !ok {
@@ -260,6 +279,30 @@ func (l *Load) killer(scenario string) func(context.Context) error {
 		l.HoldEverywhere(struck)
 		return nil
 	}
+}
+
+// stall stops every shard for a second, and then asks every route for a new hold.
+func (l *Load) stall(ctx context.Context) error {
+	if !l.Part.first() {
+		return nil
+	}
+	shards, err := l.target.Processes(ctx, admin.KindStore)
+	if err != nil {
+		return err
+	}
+	var ids []string
+	for _, s := range shards {
+		ids = append(ids, s.ID)
+	}
+	// A signal that was given up on might arrive after the one that heals.
+	struck, always := l.Elapsed(), context.WithoutCancel(ctx)
+	if err = l.strike(always, admin.Signal{Signal: "STOP"}, ids...); err == nil {
+		err = Sleep(ctx, time.Second)
+	}
+	err = errors.Join(err, l.strike(always, admin.Signal{Signal: "CONT"}, ids...))
+	l.Mark(Stall, struck)
+	l.HoldEverywhere(l.Elapsed())
+	return err
 }
 
 // schedule sets the pace of the whole run beforehand, so that it changes on time

@@ -21,6 +21,8 @@ type Target struct {
 
 	AdminSecurity, BookingSecurity auth.Security
 
+	Fleet *spawn.Fleet // the cluster's machines, if this process started several
+
 	admin *httpjson.Client
 }
 
@@ -126,6 +128,15 @@ func Own(ctx context.Context, c *spawn.Cluster) (*Target, error) {
 		return nil, err
 	}
 	return t, t.Connect(ctx)
+}
+
+// OwnFleet is Own for a cluster of many machines.
+func OwnFleet(ctx context.Context, f *spawn.Fleet) (*Target, error) {
+	t, err := Own(ctx, f.Front())
+	if err == nil {
+		t.Fleet = f
+	}
+	return t, err
 }
 
 // Secure gives the target the environment's tokens, and an authority to trust.

@@ -148,13 +148,15 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 		}
 		select {
 		case <-c.exited:
-			return fmt.Errorf("mayfly up ended (%v):\n%s", c.err, c.output)
+			return c.ended()
 		case <-ctx.Done():
 			return fmt.Errorf("the cluster is not ready: %w\n%s", err, c.output)
 		case <-time.After(50 * time.Millisecond):
 		}
 	}
 }
+
+func (c *Cluster) ended() error { return fmt.Errorf("mayfly up ended (%v):\n%s", c.err, c.output) }
 
 func (c *Cluster) ready(ctx context.Context) error {
 	client, err := httpjson.NewClient(auth.Security{CA: c.CA()})
@@ -227,11 +229,16 @@ func (c *Cluster) State() string {
 func (c *Cluster) Output() string { return c.output.String() }
 
 // Signal signals `up` and all that it started, at one instant.
-func (c *Cluster) Signal(sig syscall.Signal) {
+func (c *Cluster) Signal(sig syscall.Signal) { c.signal(-c.pid, sig) }
+
+// SignalUp signals `up` alone.
+func (c *Cluster) SignalUp(sig syscall.Signal) { c.signal(c.pid, sig) }
+
+func (c *Cluster) signal(pid int, sig syscall.Signal) {
 	select {
 	case <-c.exited: // the id may be another's by now
 	default:
-		syscall.Kill(-c.pid, sig)
+		syscall.Kill(pid, sig)
 	}
 }
 

@@ -1,0 +1,225 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/verify/spawn"
+)
+
+// Machines is the scenario of a fleet, whose phases are Config.Phases.
+const Machines = "machines"
+
+// Idle is the phase with no load, not even followers. It can only come first, and has half the usual length.
+const Idle = "idle"
+
+// A MachineFault is harm to whole machines of a fleet. Each is both a phase here and a fault of package chaos.
+type MachineFault struct {
+	Name, About string
+	// Start does the harm to so many machines, if it is of a kind that takes a number. Unless it fails, heal must be called.
+	Start func(f *spawn.Fleet, victims int, rng *rand.Rand) (heal func() error, err error)
+}
+
+// MachineFaults lists them.
+var MachineFaults = []MachineFault{
+	{"pause-front", "the `up` of a machine in front is stopped", harm(lastFront, pauseUp)},
+	{"pause-seed", "the `up` of a seed is stopped", harm(lastSeed, pauseUp)},
+	{"pause-launcher", "the `up` of a launcher's machine is stopped", harm(lastMachines, pauseUp)},
+	{"hiccups", "each second, any one machine's `up` is stopped for 0.3 s", inTurn(pauseUp)},
+	{"freezes", "each second, any one whole machine is stopped for 0.3 s", inTurn(freeze)},
+	{"dead-launchers", "launchers' machines are dead, and refuse connections", harm(lastMachines, kill)},
+	{"hung-launchers", "launchers' machines are stopped whole, and answer nothing", harm(lastMachines, freeze)},
+}
+
+func lastFront(f *spawn.Fleet, _ int) []*spawn.Cluster { return f.Ups[f.FirstLauncher()-1:][:1] }
+func lastSeed(f *spawn.Fleet, _ int) []*spawn.Cluster  { return f.Ups[group.MaxNodes-1:][:1] }
+
+// lastMachines returns n that have only a launcher, or none if there are fewer.
+func lastMachines(f *spawn.Fleet, n int) []*spawn.Cluster {
+	if n > f.Machines-f.FirstLauncher() {
+		return nil
+	}
+	return f.Ups[f.Machines-n:]
+}
+
+// A blow harms one machine, and returns what undoes that.
+type blow func(*spawn.Cluster) (heal func() error)
+
+func pauseUp(up *spawn.Cluster) func() error {
+	up.SignalUp(syscall.SIGSTOP)
+	return func() error { up.SignalUp(syscall.SIGCONT); return nil }
+}
+
+func freeze(up *spawn.Cluster) func() error {
+	up.Signal(syscall.SIGSTOP)
+	return func() error { up.Signal(syscall.SIGCONT); return nil }
+}
+
+func kill(up *spawn.Cluster) func() error {
+	up.Kill()
+	return up.BeginAgain
+}
+
+func harm(choose func(*spawn.Fleet, int) []*spawn.Cluster, strike blow) func(*spawn.Fleet, int, *rand.Rand) (func() error, error) {
+	return func(f *spawn.Fleet, victims int, _ *rand.Rand) (func() error, error) {
+		var heals []func() error
+		for _, up := range choose(f, victims) {
+			heals = append(heals, strike(up))
+		}
+		if heals == nil {
+			return nil, fmt.Errorf("%w: only %d machines have nothing but a launcher", ErrNoVictim, f.Machines-f.FirstLauncher())
+		}
+		return func() (err error) {
+			for _, heal := range heals {
+				if failed := heal(); failed != nil {
+					err = failed
+				}
+			}
+			return err
+		}, nil
+	}
+}
+
+func inTurn(strike blow) func(*spawn.Fleet, int, *rand.Rand) (func() error, error) {
+	const stopped, every = 300 * time.Millisecond, time.Second
+	return func(f *spawn.Fleet, _ int, rng *rand.Rand) (func() error, error) {
+		lasting, end := context.WithCancel(context.Background())
+		var striking sync.WaitGroup
+		rng = rand.New(rand.NewPCG(rng.Uint64(), 0))
+		striking.Go(func() {
+			for ; lasting.Err() == nil; Sleep(lasting, every-stopped) {
+				wake := strike(f.Ups[rng.IntN(f.Machines)])
+				Sleep(lasting, stopped)
+				wake()
+			}
+		})
+		return func() error { end(); striking.Wait(); return nil }, nil
+	}
+}
+
+func machineFaultNamed(name string) (f MachineFault, ok bool) {
+	i := slices.IndexFunc(MachineFaults, func(f MachineFault) bool { return f.Name == name })
+	if i < 0 {
+		return f, false
+	}
+	return MachineFaults[i], true
+}
+
+// PhaseNames lists the phases that a fleet can have.
+func PhaseNames() []string {
+	names := []string{Idle, Steady}
+	for _, f := range MachineFaults {
+		names = append(names, f.Name)
+	}
+	return names
+}
+
+// CheckPhases returns an error unless a fleet can have these phases.
+func CheckPhases(phases []string) error {
+	for i, name := range phases {
+		if !slices.Contains(PhaseNames(), name) || name == Idle && i > 0 {
+			return fmt.Errorf("the phases are %s, and %s can only come first", strings.Join(PhaseNames(), ", "), Idle)
+		}
+	}
+	if len(phases) == 0 {
+		return fmt.Errorf("there must be a phase, such as %s", Steady)
+	}
+	return nil
+}
+
+// planMachines returns the steps under load. Between two phases one fault ends and the next begins,
+// and those seconds are reported apart.
+func (l *Load) planMachines(cfg Config) (steps []step, undo func() error) {
+	rng, harmed := l.dice(diceOfFaults), false
+	var heal func() error
+	undo = func() (err error) {
+		if heal != nil {
+			err, heal = heal(), nil
+		}
+		return err
+	}
+	for _, name := range cfg.Phases {
+		fault, harms := machineFaultNamed(name)
+		change := func(context.Context) error {
+			err := undo()
+			if harms && err == nil {
+				heal, err = fault.Start(l.target.Fleet, max(cfg.Victims, 1), rng)
+			}
+			return err
+		}
+		if harms || harmed {
+			steps = append(steps, step{name: "onset of " + name, pace: 1, enter: change, length: Onset})
+		}
+		if harmed = harms; name != Idle {
+			steps = append(steps, step{name: name, pace: 1})
+		}
+	}
+	return steps, undo
+}
+
+// A Fleet describes the machines that a run started.
+type Fleet struct {
+	spawn.Layout
+	ReadySeconds float64 `json:"ready_s"`
+	Idle         Cost    `json:"idle,omitzero"`
+}
+
+// DescribeFleet returns nil unless the target is a fleet.
+func (t *Target) DescribeFleet() *Fleet {
+	if t.Fleet == nil {
+		return nil
+	}
+	return &Fleet{Layout: t.Fleet.Layout, ReadySeconds: t.Fleet.Ready.Seconds()}
+}
+
+// measureIdle returns what a fleet costs while nobody asks anything of it.
+func measureIdle(ctx context.Context, t *Target, length time.Duration) (Cost, error) {
+	const settle = 3 * time.Second
+	m := newMeter(t, Part{})
+	if err := Sleep(ctx, settle); err != nil {
+		return Cost{}, err
+	}
+	then := m.read(ctx)
+	err := Sleep(ctx, length)
+	return m.read(ctx).since(then), err
+}
+
+func (f *Fleet) print(w io.Writer) {
+	fmt.Fprintf(w, "%d machines, %d with shards and %d in front, were ready in %.1f s\n", f.Machines, f.Shards, f.Fronts, f.ReadySeconds)
+	if f.Idle.Kinds != nil {
+		fmt.Fprintf(w, "%s: %s\n", Idle, f.Idle.brief())
+	}
+}
+
+// printMachines gives each phase a line, and each onset a word.
+func (r *Result) printMachines(w io.Writer) {
+	r.Fleet.print(w)
+	onset := ""
+	for _, p := range r.Phases {
+		if !slices.Contains(PhaseNames(), p.Name) {
+			onset = fmt.Sprintf(" (%v at the onset)", p.Writes.P99)
+			continue
+		}
+		flag := ""
+		if p.Invalid != "" {
+			flag = " INVALID"
+		}
+		fmt.Fprintf(w, "%s%s: write p50 %v, p99 %v%s, read p99 %v; %s\n", p.Name, flag, p.Writes.P50, p.Writes.P99, onset, p.Reads.P99, p.Cost.brief())
+		onset = ""
+	}
+	fmt.Fprintln(w, r.verdict())
+}
+
+// brief says in one line what a fleet used.
+func (c *Cost) brief() string {
+	return fmt.Sprintf("%.2f cores (%s), %d MB, %d threads, %d sockets, %.0f packets/s; the host had %.1f cores busy and %.1f stolen",
+		c.Cluster.Cores, c.coresByKind(", "), c.Cluster.MemoryBytes/1e6, c.Threads, c.Machine.Sockets, c.Machine.Packets, c.Machine.Busy, c.Machine.Stolen)
+}
