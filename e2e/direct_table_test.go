@@ -54,8 +54,8 @@ func startFunction(t *testing.T, env ...string) string {
 // Bug Z4. A function goes directly to the table that its payload names, past every shard's gate.
 func TestNoFunctionIsSentToATableThatIsBehind(t *testing.T) {
 	// listen stands in for Lambda, and counts the invocations, and those that name a table.
-	listen := func() (endpoint string, all, named *atomic.Int64) {
-		all, named = new(atomic.Int64), new(atomic.Int64)
+	listen := func() (string, *atomic.Int64, *atomic.Int64) {
+		all, named := new(atomic.Int64), new(atomic.Int64)
 		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			var p invocation.Payload
 			if json.NewDecoder(r.Body).Decode(&p) == nil {
