@@ -19,7 +19,7 @@ import (
 
 // disks returns the shards, if their records are in folders within reach.
 func (t *trial) disks() []admin.Process {
-	t.owned()
+	t.started()
 	shards := t.processes(admin.KindStore)
 	for _, s := range shards {
 		if files, _ := os.ReadDir(s.DataDir); len(files) == 0 {
@@ -80,10 +80,16 @@ func empty(dir string) error {
 // forget has the shards come back changed. Meanwhile some leaders sleep and are
 // replaced, and they wake to a shard that no longer knows that.
 func (t *trial) forget(shards []admin.Process, change func(dir string) error) {
+	t.forgetBy(func() {
+		t.offline(shards, change)
+		t.do(func() error { return t.resume(t.ctx, ids(shards)) })
+	})
+}
+
+func (t *trial) forgetBy(loseData func()) {
 	t.pause(t.leaders())
 	t.lasting(t.Outage)
-	t.offline(shards, change)
-	t.do(func() error { return t.resume(t.ctx, ids(shards)) })
+	loseData()
 	t.sleep(time.Duration(t.rng.Int64N(int64(500 * time.Millisecond))))
 	t.recovers(0)
 	t.settle()
@@ -97,7 +103,6 @@ func wipeShards(t *trial) { t.forget(t.expendable(), empty) }
 
 func rollBackShards(t *trial) {
 	shards := t.expendable()
-	older := func(dir string) string { return dir + ".older" }
 	t.pause(ids(shards))
 	t.sleep(200 * time.Millisecond) // for system calls to finish
 	for _, s := range shards {
@@ -107,12 +112,16 @@ func rollBackShards(t *trial) {
 		t.do(func() error { return os.CopyFS(older(s.DataDir), os.DirFS(s.DataDir)) })
 	}
 	t.heal()
-	t.forget(shards, func(dir string) error {
-		if err := os.RemoveAll(dir); err != nil {
-			return err
-		}
-		return os.Rename(older(dir), dir)
-	})
+	t.forget(shards, rollBack)
+}
+
+func older(dir string) string { return dir + ".older" }
+
+func rollBack(dir string) error {
+	if err := os.RemoveAll(dir); err != nil {
+		return err
+	}
+	return os.Rename(older(dir), dir)
 }
 
 // damageShard lets the shard refuse to start, or refuse reads: either is loud.

@@ -17,6 +17,7 @@ import (
 // unmountShards starts the cluster without most of its volumes, or without any. A route
 // that went on from what is left would give answers that the checker refuses.
 func unmountShards(t *trial) {
+	t.owned()
 	shards := t.disks()
 	if t.err != nil {
 		return
@@ -59,8 +60,8 @@ func mount(dir string) error {
 
 // mountIfCutShort puts the disks back after a trial that has failed.
 func (t *trial) mountIfCutShort(shards []admin.Process) {
-	if t.err != nil {
-		t.own.Kill()
+	if cluster, _ := t.started(); t.err != nil {
+		cluster.Kill()
 		for _, s := range shards {
 			mount(s.DataDir)
 		}
@@ -83,7 +84,8 @@ func staleVolumes(t *trial) {
 	defer func() { // the disks go back even if the run is cut short
 		for _, s := range shards {
 			if stale[s.DataDir] {
-				t.own.Kill()
+				cluster, _ := t.started()
+				cluster.Kill()
 				exchange(s.DataDir)
 			}
 			os.RemoveAll(other(s.DataDir))
@@ -130,6 +132,7 @@ func recordsOn(r admin.Route, shards []string) int {
 
 // flipBit damages one shard, and leaves the rest to the cluster.
 func flipBit(t *trial) {
+	t.owned()
 	shards := some(t.rng, t.expendable(), 1)
 	if t.err != nil {
 		return

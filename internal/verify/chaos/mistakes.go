@@ -28,6 +28,7 @@ import (
 
 // swapShards mounts two volumes in each other's places while the cluster is down.
 func swapShards(t *trial) {
+	t.owned()
 	shards := some(t.rng, t.disks(), 2)
 	if t.err != nil {
 		return
@@ -59,6 +60,7 @@ func swapShards(t *trial) {
 
 // runACopy runs every byte of the data folder, secret and all, beside the cluster.
 func runACopy(t *trial) {
+	t.owned()
 	shards := t.disks()
 	dir := t.scratch()
 	for _, name := range []string{datadir.CardFile, datadir.SecretFile, datadir.ProgressFile} {
@@ -86,6 +88,7 @@ func copyFile(to, from string) error {
 
 // backUp takes a backup under load, restores it, and runs that beside the cluster.
 func backUp(t *trial) {
+	t.owned()
 	t.disks()
 	dir := t.scratch()
 	if t.err != nil {

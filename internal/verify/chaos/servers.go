@@ -55,9 +55,8 @@ func badMail(t *trial) {
 }
 
 func killEverything(t *trial) {
-	if t.owned(); t.err == nil {
-		t.restart(t.own.Flags)
-	}
+	_, flags := t.started()
+	t.restart(*flags)
 	t.recovers(0)
 }
 

@@ -239,33 +239,52 @@ func (t *trial) probe(name string, goal time.Duration, routes map[string]bool) [
 	return waits
 }
 
-// owned skips the fault unless this run started the cluster.
+// owned skips the fault unless this run started the cluster, and that is a lone machine.
 func (t *trial) owned() {
 	if t.own == nil && t.err == nil {
-		t.err = skip("it needs a cluster that chaos started")
+		t.err = skip("it needs a lone machine that chaos started")
 	}
 }
 
 // under runs the rest of the trial on the cluster restarted with more flags.
 func (t *trial) under(flags ...string) {
-	if t.owned(); t.err == nil {
-		t.usual = append([]string{}, t.own.Flags...)
+	if _, usual := t.started(); t.err == nil {
+		t.usual = append([]string{}, *usual...)
 		t.restart(slices.Concat(t.usual, flags))
 		t.settle()
 		t.begin()
 	}
 }
 
+// A started is the cluster that chaos started: a lone machine, or a fleet.
+type started interface {
+	Kill()
+	Restart(context.Context) error
+}
+
+// started skips the fault, and returns nil, if the cluster is somebody else's. Its flags apply from its next start.
+func (t *trial) started() (cluster started, flags *[]string) {
+	switch {
+	case t.own != nil:
+		return t.own, &t.own.Flags
+	case t.target.Fleet != nil:
+		return t.target.Fleet, &t.target.Fleet.Flags
+	}
+	t.do(func() error { return skip("it needs a cluster that chaos started") })
+	return nil, new([]string)
+}
+
 // restart is kill -9 of every process, and then `up` again.
 func (t *trial) restart(flags []string) {
+	cluster, next := t.started()
 	t.do(func() error {
 		from := t.load.Elapsed()
 		defer t.load.Mark("restart", from)
-		t.own.Kill()
-		t.own.Flags, t.struck = flags, t.load.Elapsed()
+		cluster.Kill()
+		*next, t.struck = flags, t.load.Elapsed()
 		ctx, cancel := context.WithTimeout(t.ctx, rebuild)
 		defer cancel()
-		if err := t.own.Restart(ctx); err != nil {
+		if err := cluster.Restart(ctx); err != nil {
 			return cmp.Or(t.ctx.Err(), fmt.Errorf("%w: %v", errBroken, err))
 		}
 		return t.load.Rediscover(ctx)

@@ -27,7 +27,8 @@ import (
 // its own, which takes no privilege. All die with the process that started them.
 type Fleet struct {
 	Layout
-	Ups []*Cluster // by machine
+	Ups   []*Cluster // by machine
+	Flags []string   // that all are given
 	// Ready is the time from the first machine's start until all had joined and every route could be served.
 	Ready time.Duration
 }
@@ -38,16 +39,20 @@ func StartFleet(ctx context.Context, l Layout, o Options) (*Fleet, error) {
 	if err := l.Complete(); err != nil {
 		return nil, err
 	}
-	host := loopbackHosts()
-	file, err := writeClusterFile(o.Dir, l.Tables(host))
+	dir, err := filepath.Abs(o.Dir)
 	if err != nil {
 		return nil, err
 	}
-	f, began := &Fleet{Layout: l}, time.Now()
+	host := loopbackHosts()
+	file, err := writeClusterFile(dir, l.Tables(host))
+	if err != nil {
+		return nil, err
+	}
+	f, began := &Fleet{Layout: l, Flags: o.Flags}, time.Now()
 	for i := 0; i < l.Machines && err == nil; i++ {
 		own := o
-		own.Dir, own.Listen, own.Admin = filepath.Join(o.Dir, fmt.Sprint("machine-", i)), host(i)+":8080", host(i)+":8081"
-		own.Flags = slices.Concat(o.Flags, []string{"--cluster=" + file, "--machine=" + host(i)})
+		own.Dir, own.Listen, own.Admin = filepath.Join(dir, fmt.Sprint("machine-", i)), host(i)+":8080", host(i)+":8081"
+		own.Flags = slices.Concat(o.Flags, []string{"--cluster=" + file, "--machine=" + host(i)}) // see Restart
 		if o.Log != nil {
 			own.Log = labelled{o.Log, host(i) + " "}
 		}
@@ -77,10 +82,7 @@ func loopbackHosts() func(machine int) string {
 	return func(i int) string { return fmt.Sprintf("127.%d.%d.%d", second, third+i/perByte, 1+i%perByte) }
 }
 
-func writeClusterFile(dir, tables string) (file string, err error) {
-	if dir, err = filepath.Abs(dir); err != nil {
-		return "", err
-	}
+func writeClusterFile(dir, tables string) (string, error) {
 	file, secret := filepath.Join(dir, "cluster.toml"), filepath.Join(dir, "secret")
 	return file, errors.Join(
 		os.MkdirAll(dir, 0o700),
@@ -173,6 +175,17 @@ func (f *Fleet) Kill() {
 	for _, up := range f.Ups {
 		<-up.exited
 	}
+}
+
+// Restart starts every machine again after Kill, and waits until the cluster is ready.
+func (f *Fleet) Restart(ctx context.Context) error {
+	for _, up := range f.Ups {
+		up.Flags = slices.Concat(f.Flags, up.Flags[len(up.Flags)-2:])
+		if err := up.BeginAgain(); err != nil {
+			return err
+		}
+	}
+	return f.WaitReady(ctx)
 }
 
 // Stop ends every machine, and leaves the folder. It may be called more than once.
