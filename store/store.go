@@ -62,6 +62,9 @@ type Batch struct {
 	// other copy may land before or after that, for as long as the claim stands. A store
 	// takes no notice of this.
 	Hedged bool
+	// Critical marks one of the rare calls by which a single store that has gone back in time
+	// could do harm. A shard takes more care over those, and a store takes no notice.
+	Critical bool
 }
 
 // A Query asks for the items with From <= key < To, in key order. An empty To
@@ -77,6 +80,7 @@ type Query struct {
 	// MaxBytes ends the page after the item that reaches it, so a page always
 	// makes progress. Zero, or anything above MaxPage, means MaxPage.
 	MaxBytes int
+	Critical bool // as in a Batch
 }
 
 // Key returns the query for exactly one key.

@@ -31,7 +31,7 @@ type progress struct {
 	held     int           // bytes of the budget
 	due      time.Duration // when to answer
 	started  time.Duration
-	turn     uint64 // its number under the lease
+	ticket   ticket
 	finished bool
 }
 
@@ -57,7 +57,7 @@ func (l *loop) admit(from *conn, n int) (c *call) {
 
 // arrive draws the delay of a call that has been read in full.
 func (l *loop) arrive(c *call) {
-	c.turn = l.lease.Admit() // so that it is cleared while it waits for the store
+	c.ticket = l.lease.admit(&c.request, &c.conn.clock) // so that it is cleared while it waits for the store
 	var effect time.Duration
 	effect, c.due = l.delays.draw(&c.request, l.now())
 	l.agenda.add(effect, c)

@@ -33,6 +33,7 @@ type socket interface {
 type conn struct {
 	socket
 	closed bool
+	clock  callersClock
 
 	// The frame being read: its header, then the part of its body that is wanted,
 	// then the part that is not.

@@ -25,10 +25,13 @@ type Lease struct {
 	missed atomic.Pointer[error] // why the latest try to renew it failed
 	lapse  atomic.Pointer[error] // that a renewal has ended since watch last looked
 
-	screens        atomic.Bool
-	calls, cleared atomic.Uint64 // calls are numbered as they come
-	makeWaiting    sync.Once
-	waiting        chan struct{}
+	// Every call passes the first turnstile. The few by which one forgetful record does harm pass Critical too.
+	Turnstile
+	Critical Turnstile
+	lookout  atomic.Pointer[func() time.Duration]
+
+	makeWaiting sync.Once
+	waiting     chan struct{}
 
 	attachments func() uint64 // of the store's standbys; nil if it can have none
 	covered     atomic.Uint64
@@ -61,16 +64,12 @@ func (l *Lease) Cover(attachments uint64) { l.covered.Store(attachments) }
 // IsCovered reports whether that holds for all attachments so far. Answers wait until it does.
 func (l *Lease) IsCovered() bool { return l == nil || l.covered.Load() == l.Attachments() }
 
-// Screen says whether each answer must wait for Clear. The lease is measured by the machine's own
-// clocks, which go back with it if it is resumed from a snapshot of its memory.
-func (l *Lease) Screen(on bool) { l.screens.Store(on) }
-
-// Admit is told that a call has come, and returns its number. That is 0 if it need not be cleared.
+// Admit is Turnstile.Admit, and wakes whoever reads Waiting.
 func (l *Lease) Admit() uint64 {
-	if l == nil || !l.screens.Load() {
+	call := l.Turnstile.Admit()
+	if call == 0 {
 		return 0
 	}
-	call := l.calls.Add(1)
 	select {
 	case l.Waiting() <- struct{}{}:
 	default:
@@ -82,21 +81,6 @@ func (l *Lease) Admit() uint64 {
 func (l *Lease) Waiting() chan struct{} {
 	l.makeWaiting.Do(func() { l.waiting = make(chan struct{}, 1) })
 	return l.waiting
-}
-
-// Calls returns the number of the last call that has come.
-func (l *Lease) Calls() uint64 { return l.calls.Load() }
-
-// Clear lets calls be answered, up to what Calls returned before another machine was asked.
-func (l *Lease) Clear(calls uint64) {
-	for was := l.cleared.Load(); was < calls && !l.cleared.CompareAndSwap(was, calls); {
-		was = l.cleared.Load()
-	}
-}
-
-// IsClear reports whether a call may be answered.
-func (l *Lease) IsClear(call uint64) bool {
-	return call == 0 || call <= l.cleared.Load() || !l.screens.Load()
 }
 
 // Renew is told when the step began that has shown the shard to be the present one.

@@ -68,10 +68,10 @@ func (l *loop) run(ctx context.Context, door *door) error {
 				l.welcome(door, p)
 			}
 		}
+		timeout = min(l.lease.tend(), time.Second)
 		l.advance()
 
 		// The poller counts in whole milliseconds.
-		timeout = time.Second
 		if len(l.agenda) > 0 {
 			timeout = min(timeout, l.agenda[0].at-l.now())
 		}
@@ -113,9 +113,9 @@ func (l *loop) runAgenda(now time.Duration) {
 		case !c.finished:
 			l.inStore++
 			c.start()
-		//guard:answer-waits-until-its-call-is-cleared l.lease.IsClear(c.turn) => true
+		//guard:answer-waits-until-its-call-is-cleared l.lease.clears(c.ticket) => true
 		//guard:answers-wait-until-new-standby-is-covered l.lease.IsCovered() => true
-		case l.lease.IsClear(c.turn) && l.lease.IsCovered():
+		case l.lease.clears(c.ticket) && l.lease.IsCovered():
 			l.answer(c.conn, &c.answer)
 			l.release(c)
 		case l.lease.holds():

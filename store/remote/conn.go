@@ -80,8 +80,9 @@ func (c *conn) send(call *wire.Call, done callback) bool {
 		c.timer.Reset(store.Timeout)
 	}
 	c.number++
-	call.Number = c.number
-	c.pending[c.number] = pending{time.Now(), done}
+	now := time.Now()
+	call.Number, call.Clock, call.Critical = c.number, now.UnixMilli(), call.HasCriticalPart()
+	c.pending[c.number] = pending{now, done}
 	c.unsent = call.Append(c.unsent)
 	select {
 	case c.wake <- struct{}{}:

@@ -25,6 +25,8 @@ func framed[T any](appendFrame func(*T, []byte) []byte, parse func(*T, []byte) e
 func TestFormatOfFrames(t *testing.T) {
 	g := golden.Open(t, "frames")
 	g.Unwritten("store.Batch.Hedged")
+	g.Unwritten("store.Batch.Critical")
+	g.Unwritten("store.Query.Critical")
 	g.Unwritten("store.Bid.Boot")
 	framed((*Hello).Append, func(h *Hello, body []byte) (err error) {
 		*h, err = ParseHello(body)
@@ -36,7 +38,7 @@ func TestFormatOfFrames(t *testing.T) {
 	calls := framed((*Call).Append, (*Call).Parse)
 	calls.Pin(g, "a claim", Call{Number: 300, Op: Claim, Bid: store.Bid{Partition: partition, Incarnation: 9, Token: 0xa1a2a3a4a5a6a7a8}})
 	calls.Pin(g, "a write", Call{
-		Number: 301, Op: Write, Claim: store.Claim{Partition: partition, Boot: boot, Incarnation: 9},
+		Number: 301, Op: Write, Clock: 1_800_000_000_000, Critical: true, Claim: store.Claim{Partition: partition, Boot: boot, Incarnation: 9},
 		Batch: store.Batch{Puts: items, Deletes: [][]byte{[]byte("gone")}},
 	})
 	calls.Pin(g, "a read of the last item", Call{Number: 302, Op: Read, Query: store.Query{Partition: partition, From: []byte("a"), To: []byte("z"), Last: true, Prefix: 40}})

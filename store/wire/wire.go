@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
@@ -52,6 +53,16 @@ type Call struct {
 	Query   store.Query
 	Writes  []store.Write
 	Queries []store.Query
+
+	Clock    int64 // the caller's when it sent the call, in Unix milliseconds
+	Critical bool  // see HasCriticalPart
+}
+
+// HasCriticalPart reports whether any of the call's batches or queries is marked so. Only Critical travels.
+func (c *Call) HasCriticalPart() bool {
+	return c.Batch.Critical || c.Query.Critical ||
+		slices.ContainsFunc(c.Writes, func(w store.Write) bool { return w.Batch.Critical }) ||
+		slices.ContainsFunc(c.Queries, func(q store.Query) bool { return q.Critical })
 }
 
 // An Answer holds the results of a call. That of a claim is Page.Boot.
@@ -168,6 +179,8 @@ func (c *Call) Append(dst []byte) []byte {
 	w := begin(dst)
 	w.Uint(c.Number)
 	w.Byte(byte(c.Op))
+	w.Int(c.Clock)
+	w.Bool(c.Critical)
 	switch c.Op {
 	case Claim:
 		w.String(c.Bid.Partition)
@@ -253,7 +266,7 @@ func NumberOf(start []byte) uint64 {
 // Parse sets c from a frame's body.
 func (c *Call) Parse(body []byte) error {
 	r := codec.NewReader(body)
-	*c = Call{Number: r.Uint(), Op: Op(r.Byte())}
+	*c = Call{Number: r.Uint(), Op: Op(r.Byte()), Clock: r.Int(), Critical: r.Bool()}
 	switch c.Op {
 	case Claim:
 		c.Bid = store.Bid{Partition: r.String(), Incarnation: store.Incarnation(r.Uint()), Token: r.Fixed()}

@@ -32,6 +32,7 @@ type Access struct {
 	Meter     *mail.Meter
 	Scheduler *Scheduler      // of the worker
 	Latency   *health.Latency // of its own shard; may be nil
+	Critical  bool            // its reads are; see store.Query
 }
 
 // Job returns a copy whose calls and timers can be cancelled on their own, by
@@ -126,7 +127,7 @@ func (a *Access) TryRead(n group.Node, q store.Query, done func(store.Page, erro
 
 // read calls done even if Loop has been closed.
 func (a *Access) read(n group.Node, q store.Query, done func(store.Page, error)) {
-	q.Partition = a.Group.Partition(n)
+	q.Partition, q.Critical = a.Group.Partition(n), a.Critical
 	a.Meter.Reads++
 	a.Shards.Read(a.Group.Shard(n), q, func(p store.Page, err error) {
 		a.Meter.BytesRead += uint64(p.Size())

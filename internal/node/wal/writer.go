@@ -178,6 +178,7 @@ func (w *writer) issue() {
 		w.newest.Puts = append(w.newest.Puts, w.memo.Puts...)
 	}
 
+	w.newest.Critical = l.head.Term != w.confirmed.head.Term || l.head.Vote != w.confirmed.head.Vote
 	w.newest.Hedged = true
 	w.send()
 	w.newest.Hedged = false // a repeat is a hedge already
