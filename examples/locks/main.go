@@ -13,9 +13,10 @@ import (
 	"fmt"
 
 	"github.com/ferrybook/mayfly"
+	"github.com/ferrybook/mayfly/mayflylambda"
 )
 
-func main() { mayfly.Main(locks{}) }
+func main() { mayflylambda.Main(locks{}) }
 
 type locks struct{}
 

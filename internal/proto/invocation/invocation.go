@@ -71,6 +71,9 @@ const (
 	EnvBoard    = "MAYFLY_BOARD"    // the number of the open file that holds a vouch.Board, if there is one
 )
 
+// EnvLambda is set by AWS Lambda, in every function.
+const EnvLambda = "AWS_LAMBDA_RUNTIME_API"
+
 // EnvLogLevel sets how much a worker logs: debug, info, warn (the default) or error.
 const EnvLogLevel = "MAYFLY_LOG"
 
