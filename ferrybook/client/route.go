@@ -9,7 +9,6 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
-	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/trail"
 )
@@ -76,7 +75,7 @@ func (r Route) Log(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
 			yield(Entry{}, err)
 			return
 		}
-		for e, err := range r.entries(ctx, from, 0) {
+		for e, err := range r.entries(ctx, from, false) {
 			if e.Index > end.Index || !yield(e, err) {
 				return
 			}
@@ -84,13 +83,13 @@ func (r Route) Log(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
 	}
 }
 
-// Follow is Log, but waits at the log's end for more, until ctx is done or the
+// Follow is Log, but goes on with each write as a gateway pushes it, until ctx is done or the
 // route has been out of reach for the client's Patience.
 func (r Route) Follow(ctx context.Context, from uint64) iter.Seq2[Entry, error] {
-	return r.entries(ctx, from, max(min(5*time.Second, r.client.cfg.Patience/2), time.Millisecond))
+	return r.entries(ctx, from, true)
 }
 
-func (r Route) entries(ctx context.Context, from uint64, wait time.Duration) iter.Seq2[Entry, error] {
+func (r Route) entries(ctx context.Context, from uint64, follow bool) iter.Seq2[Entry, error] {
 	type page struct {
 		Entries []Entry `json:"entries"`
 		Next    uint64  `json:"next"`
@@ -98,8 +97,8 @@ func (r Route) entries(ctx context.Context, from uint64, wait time.Duration) ite
 	}
 	return func(yield func(Entry, error) bool) {
 		var id string
-		get := func(from uint64, limit int, wait time.Duration) (trail.Page[Entry], error) {
-			p, err := read[page](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=%d&wait_ms=%d", r.path, from, limit, wait.Milliseconds()))
+		get := func(from uint64) (trail.Page[Entry], error) {
+			p, err := read[page](ctx, r.client, fmt.Sprintf("%s/log?from=%d&limit=5000", r.path, from))
 			id = cmp.Or(id, p.RouteID)
 			if p.RouteID != "" && p.RouteID != id {
 				err = &Problem{Status: http.StatusNotFound, Code: ErrNoSuchRoute, Detail: "the route has been deleted, and another has its name"}
@@ -107,18 +106,26 @@ func (r Route) entries(ctx context.Context, from uint64, wait time.Duration) ite
 			return trail.Page[Entry]{Entries: p.Entries, Next: p.Next}, err
 		}
 		log := trail.Log[Entry]{
-			Read:    func(from uint64) (trail.Page[Entry], error) { return get(from, 5000, 0) },
+			Read:    get,
 			Trimmed: trimmedAt,
 			Index:   func(e Entry) uint64 { return e.Index },
 			Same:    func(a, b Entry) bool { return a.Place == b.Place && a.Sailing == b.Sailing && a.Key == b.Key },
 		}
-		if wait > 0 {
-			log.Wait = func(from uint64) error {
-				_, err := get(from, 1, wait)
-				return err
-			}
+		if follow {
+			log.Tail = func(from uint64) iter.Seq2[[]Entry, error] { return r.tail(ctx, from) }
 		}
 		log.From(from)(yield)
+	}
+}
+
+// tail yields what one stream of the log brings.
+func (r Route) tail(ctx context.Context, from uint64) iter.Seq2[[]Entry, error] {
+	return func(yield func([]Entry, error) bool) {
+		for e := range events[Entry](ctx, r.client, fmt.Sprintf("%s/log?from=%d", r.path, from)) {
+			if e != nil && !yield([]Entry{*e}, nil) {
+				return
+			}
+		}
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// A feed is the callers that wait at one index of a group's history. It keeps one request
-// with the leader at a time, so a thousand of them cost the leader what one does.
+// A feed is the calls of mail.Follow that wait at one index of a group's history. It keeps one
+// request with the leader at a time, so a thousand of them cost the leader what one does.
 //
 // The leader holds a request for mail.Hold at most. Silence for any longer means trouble, and
 // the request is then repeated like any other.
@@ -27,35 +27,48 @@ type feed struct {
 // the caller has had such a page, and it was empty, it is known to lack nothing. It goes on as a
 // Tail, for which any page will do. So however long it waits, it needs one confirmation.
 type waiter struct {
-	verb  mail.Verb
+	from  uint64
 	limit int
 	asked bool // the feed's request was sent after it began
+	atEnd bool // a leader has said that the history ends before from
 
 	until time.Duration
 	timer *loop.Timer
-	empty state.Outcome // what it gets if nothing comes: Behind, until a leader has said that the history ends here
 	done  func(state.Outcome, error)
 }
 
-// expire leaves w in its feed's list. Taking a crowd out one by one would hold up the loop for seconds.
+// expire leaves w in its list. Taking a crowd out one by one would hold up the loop for seconds.
 func (w *waiter) expire() {
-	done, empty := w.done, w.empty
+	if w.atEnd {
+		w.finish(state.Outcome{Status: state.Decided, Answer: state.Page{Next: w.from}.Encode()}, nil)
+	} else {
+		w.finish(state.Outcome{Status: state.Behind}, nil)
+	}
+}
+
+func (w *waiter) finish(o state.Outcome, err error) {
+	done := w.done
+	w.timer.Stop()
 	*w = waiter{}
-	done(empty, nil)
+	done(o, err)
 }
 
 func (w *waiter) expired() bool { return w.done == nil }
 
 // follow has a call wait for decisions from r.From on, for r.Wait.
 func (c *Courier) follow(d *destination, r mail.Request, done func(state.Outcome, error)) {
-	f := d.feeds[r.From]
+	w := &waiter{from: max(r.From, 1), limit: r.Limit, until: c.loop.Now() + r.Wait, done: done}
+	w.timer = c.loop.After(min(max(r.Wait, 0), Deadline), w.expire)
+	if r.Verb == mail.Tail {
+		c.tail(d, w)
+		return
+	}
+	f := d.feeds[w.from]
 	if f == nil {
-		f = &feed{to: d, from: r.From}
-		d.feeds[r.From] = f
+		f = &feed{to: d, from: w.from}
+		d.feeds[w.from] = f
 		c.loop.Defer(func() { c.sendFeed(f) })
 	}
-	w := &waiter{verb: r.Verb, limit: r.Limit, until: c.loop.Now() + r.Wait, empty: state.Outcome{Status: state.Behind}, done: done}
-	w.timer = c.loop.After(min(max(r.Wait, 0), Deadline), w.expire)
 	f.waiters = append(f.waiters, w)
 }
 
@@ -66,21 +79,18 @@ func (c *Courier) sendFeed(f *feed) {
 		delete(f.to.feeds, f.from)
 		return
 	}
-	r := mail.Request{Verb: mail.Tail, From: f.from}
+	r := mail.Request{Verb: mail.Follow, From: f.from}
 	for _, w := range f.waiters {
 		w.asked, r.Limit = true, max(r.Limit, w.limit)
-		if w.verb == mail.Follow {
-			r.Verb = mail.Follow
-		}
 	}
 	c.start(f.to.Group, r, func(o state.Outcome, err error) {
-		f.receive(o, err, c.loop.Now())
+		c.feedAnswered(f, o, err)
 		c.loop.Defer(func() { c.sendFeed(f) })
 	})
 }
 
-// receive gives the answer to the feed's request to those whom it serves.
-func (f *feed) receive(o state.Outcome, err error, now time.Duration) {
+// feedAnswered gives the answer to the feed's request to those whom it serves.
+func (c *Courier) feedAnswered(f *feed, o state.Outcome, err error) {
 	if err == ErrTimeout {
 		return // each has a time of its own
 	}
@@ -91,15 +101,14 @@ func (f *feed) receive(o state.Outcome, err error, now time.Duration) {
 		switch {
 		case w.expired():
 		//guard:follower-shares-only-request-that-was-sent-after-it-began false
-		case w.verb == mail.Follow && !w.asked:
+		case !w.asked:
 			f.waiters = append(f.waiters, w)
 		case empty:
-			w.verb, w.empty = mail.Tail, o
-			w.timer.Reset(max(w.until-now, 0))
-			f.waiters = append(f.waiters, w)
+			w.atEnd = true
+			w.timer.Reset(max(w.until-c.loop.Now(), 0))
+			c.tail(f.to, w)
 		default:
-			w.timer.Stop()
-			w.done(o, err)
+			w.finish(o, err)
 		}
 	}
 }

@@ -107,7 +107,8 @@ func TestALateFollowerWaitsForTheNextRequest(t *testing.T) {
 		f.wait(1, time.Second)
 		f.wait(1, time.Second)
 		f.answer(decisions)
-		if len(f.outcomes) != decisions || !slices.Equal(f.verbs(), []mail.Verb{mail.Follow, mail.Follow}) {
+		want := [][]mail.Verb{{mail.Follow, mail.Tail, mail.Follow}, {mail.Follow, mail.Follow}}[decisions] // the first goes on as a Tail
+		if len(f.outcomes) != decisions || !slices.Equal(f.verbs(), want) {
 			t.Errorf("after a page of %d, %d are answered, and it has sent %v", decisions, len(f.outcomes), f.verbs())
 		}
 	}

@@ -33,6 +33,8 @@ type call struct {
 	to  *route       // nil until it has been looked up
 	via *destination // once it is in flight
 
+	watches bool // its answer is server-sent events
+
 	// Of a log call.
 	from   uint64
 	limit  int
@@ -42,13 +44,14 @@ type call struct {
 
 // direct reports whether the call is a write or read on a known route, as nearly all are.
 // Such a call waits for the courier and for nothing else.
-func (c *call) direct() bool { return c.to != nil && c.endpoint.Parse != nil }
+func (c *call) direct() bool { return c.to != nil && c.endpoint.Parse != nil && !c.watches }
 
 // find sets the call's endpoint and route from a path that is still escaped.
 //
 // http.ServeMux is no use here: it answers in plain text, and redirects paths
 // that it thinks unclean.
 func (c *call) find(endpoints []*Endpoint, method, path string) error {
+	c.escaped = path
 	segments := c.segments[:0]
 	for s := range strings.SplitSeq(path, "/") {
 		if len(segments) == cap(segments) {
@@ -76,7 +79,7 @@ func (c *call) find(endpoints []*Endpoint, method, path string) error {
 }
 
 func (c *call) readRoute() error {
-	if c.route = c.PathValue("route"); !c.endpoint.public() && !catalog.ValidName(c.route) {
+	if c.route = c.PathValue("route"); !c.endpoint.public() && c.endpoint.Serve == nil && !catalog.ValidName(c.route) {
 		return badRequest(errors.New("a route's name must match [A-Za-z0-9_-]{1,64}"))
 	}
 	return nil

@@ -14,7 +14,7 @@ import (
 const maxSegments = 10
 
 // An Endpoint is one method on one shape of path. An application is a list of them.
-// Each has one of Parse, Entry and Document.
+// Each has one of Parse, Entry, Serve and Document.
 type Endpoint struct {
 	Name   string // in metrics
 	Method string // any but GET is a write, and needs an Idempotency-Key
@@ -32,10 +32,20 @@ type Endpoint struct {
 	// Entry makes the endpoint a group's log, which can be paged and followed. It appends one decision.
 	Entry func(*Reply, *state.Decision) error
 
+	// Serve answers the request by itself, on a goroutine, for what takes more than one call or is no JSON. Only the token and
+	// the body's size have been checked. Its Path may end in {name...}, and needs no {route}. The request's context ends when the
+	// client leaves. The answer may be flushed in parts, and a write fails if the client has not taken it within 10 s.
+	Serve func(*Gateway, http.ResponseWriter, *http.Request)
+	Open  bool // Serve needs no token
+
+	MaxBody int // in bytes, if it is to be more than 64 KiB
+
 	// Document is JSON that anyone may read, without a token.
 	Document []byte
 
 	segments []string
+	rest     bool // the last of them stands for all that follows
+	handlers *share
 }
 
 // A Renderer answers with an outcome that is Decided, Retired or OverLimit. It may run on the courier's loop,
@@ -49,6 +59,7 @@ var readyz = Endpoint{Name: "ready", Method: "GET", Path: "/readyz"}
 func compile(endpoints []Endpoint) (table []*Endpoint) {
 	for _, e := range slices.Concat(endpoints, []Endpoint{readyz}) {
 		e.segments = strings.Split(e.Path, "/")
+		e.rest, e.handlers, e.MaxBody = strings.HasSuffix(e.Path, "...}"), new(share), max(e.MaxBody, maxBody)
 		table = append(table, &e)
 	}
 	return table
@@ -57,10 +68,10 @@ func compile(endpoints []Endpoint) (table []*Endpoint) {
 func (e *Endpoint) writes() bool { return e.Method != http.MethodGet }
 
 // public reports whether the endpoint calls no group, and so needs no token.
-func (e *Endpoint) public() bool { return e.Parse == nil && e.Entry == nil }
+func (e *Endpoint) public() bool { return e.Parse == nil && e.Entry == nil && e.Serve == nil }
 
 func (e *Endpoint) fits(segments []string) bool {
-	if len(segments) != len(e.segments) {
+	if len(segments) != len(e.segments) && (!e.rest || len(segments) < len(e.segments)) {
 		return false
 	}
 	for i, want := range e.segments {
@@ -77,7 +88,8 @@ type Request struct {
 	Body  []byte
 
 	endpoint *Endpoint
-	segments [maxSegments]string // of the path, still escaped
+	escaped  string              // the path
+	segments [maxSegments]string // its first
 }
 
 // PathValue returns what the path has for a wildcard. It is empty if there is no such wildcard, or a bad escape.
@@ -87,6 +99,10 @@ func (r *Request) PathValue(name string) string {
 			value, _ := url.PathUnescape(r.segments[i])
 			return value
 		}
+	}
+	if e := r.endpoint; e.rest && e.segments[len(e.segments)-1] == "{"+name+"...}" {
+		value, _ := url.PathUnescape(strings.SplitN(r.escaped, "/", len(e.segments))[len(e.segments)-1])
+		return value
 	}
 	return ""
 }

@@ -19,6 +19,8 @@ type head struct {
 	authorized  bool     // it bears the token
 	keys        []string // the values of Idempotency-Key
 	conditional bool     // see isCondition
+	events      bool     // see acceptsEvents
+	lastEventID string
 }
 
 // isCondition reports whether a header makes a request depend on a state that no endpoint checks. To ignore
@@ -32,19 +34,37 @@ func isCondition(method, name string) bool {
 type exchange struct {
 	head
 	call
+	misdirected error // why it has no endpoint or route, if so
 }
 
-// understand works out the call. unread is what is wrong with the body, if it
+// locate finds the endpoint, from the head alone.
+func (g *Gateway) locate(x *exchange) {
+	x.call = call{}
+	x.misdirected = x.find(g.endpoints, x.method, x.path)
+}
+
+// maxBody returns the limit on the body of an exchange that has been located.
+func (x *exchange) maxBody() int {
+	if x.endpoint == nil || !x.authorized {
+		return maxBody
+	}
+	return x.endpoint.MaxBody
+}
+
+// understand works out the call of an exchange that has been located. unread is what is wrong with the body, if it
 // could not be had.
 func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
-	wrong := x.find(g.endpoints, x.method, x.path)
+	x.start = time.Now()
+	wrong := x.misdirected
 	switch public := x.endpoint != nil && x.endpoint.public(); {
-	case !public && !x.authorized:
+	case !public && !x.authorized && (x.endpoint == nil || !x.endpoint.Open):
 		return errUnauthorized
 	case wrong != nil || unread != nil:
 		return cmp.Or(wrong, unread)
 	case public:
 		return badRequest(strict.NoBody(body))
+	case x.endpoint.Serve != nil:
+		return nil
 	case x.conditional:
 		return errConditional
 	case x.endpoint.writes():
@@ -52,13 +72,16 @@ func (g *Gateway) understand(x *exchange, body []byte, unread error) error {
 			return err
 		}
 	}
-	x.to = g.known(x.route, x.endpoint.Machine)
+	x.to, x.watches = g.known(x.route, x.endpoint.Machine), x.events && x.endpoint.Entry != nil
 	if x.direct() {
 		if err := g.screen(x.to); err != nil {
 			return err
 		}
 	}
-	return x.readArguments(x.query, body)
+	if err := x.readArguments(x.query, body); err != nil || !x.watches {
+		return err
+	}
+	return x.resume(x.lastEventID)
 }
 
 // conclude makes out the refusal, if there is one, and counts the answer.

@@ -8,6 +8,7 @@
 // A request passes through server.go (its connection), plain.go, http1.go or http2.go,
 // exchange.go (its token), call.go and its [Endpoint] (what it asks for), limiter.go and adaptive.go (whether
 // there is room), gateway.go or log.go (the route's outcome) and reply.go.
+// One that takes several steps or stays open goes to handler.go, and from there to route.go and events.go.
 package gateway
 
 import (
@@ -70,6 +71,9 @@ type Gateway struct {
 	pages *limiter // log calls that are reading
 	waits *limiter // log calls that wait at the end
 
+	watchers, handlers *limiter // event streams, and calls of [Endpoint.Serve]
+	handlerBytes       atomic.Int64
+
 	cluster *adaptiveLimit // of all writes and reads
 	workers sync.Map       // of *adaptiveLimit, by group.Slot: of those that wait on one worker
 	backoff backoff
@@ -81,11 +85,12 @@ type Gateway struct {
 // A route is a group, and what this gateway has outstanding with it.
 type route struct {
 	group.Group
-	calls, pages, waits share
-	nodes               []destination
-	leader              func() group.Node
-	owing               atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
-	backlog             backlog
+	calls, pages, waits, watchers share
+	rendered                      renderedPage
+	nodes                         []destination
+	leader                        func() group.Node
+	owing                         atomic.Pointer[time.Time] // since when it has answered no call; nil if it has
+	backlog                       backlog
 }
 
 // A destination is the worker of one of a route's nodes, and the route's share of it.
@@ -113,6 +118,8 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 		calls:       newLimiter(cmp.Or(limits.Calls, defaultCalls)),
 		pages:       newLimiter(maxPages),
 		waits:       newLimiter(maxWaits),
+		watchers:    newLimiter(maxWatchers),
+		handlers:    newLimiter(maxHandlers),
 		cluster:     newAdaptiveLimit(nil),
 		connections: listener.NewPool(limits.ofPort()),
 	}
@@ -185,7 +192,7 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 	defer g.calls.leave(&g.lookups)
 	found, err := g.backend.Catalog.Lookup(ctx, name)
 	if errors.Is(err, catalog.ErrNotFound) {
-		return nil, &Problem{Status: http.StatusNotFound, Code: "no_such_route", Detail: "no route has this name"}
+		return nil, errNoSuchRoute
 	}
 	if err != nil {
 		return nil, err

@@ -60,7 +60,8 @@ func record(g *Gateway, req *http.Request, body string) *httptest.ResponseRecord
 	x := exchange{head: head{method: req.Method, path: req.URL.EscapedPath(), query: req.URL.RawQuery, keys: req.Header["Idempotency-Key"]}}
 	x.authorized = g.admits("")
 	var out Reply
-	g.respond(&x, []byte(body), nil, nil, &out)
+	g.locate(&x)
+	g.respond(&x.call, g.understand(&x, []byte(body), nil), nil, &out)
 	w := httptest.NewRecorder()
 	out.writeTo(w)
 	return w

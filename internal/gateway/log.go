@@ -29,14 +29,14 @@ func (g *Gateway) readLog(ctx context.Context, gone <-chan struct{}, c *call, ou
 	l := beginListing(c, out)
 	err := errBehind
 	if c.follows() {
-		err = g.await(mail.Follow, gone, c, &l)
+		err = l.take(g.awaitPage(c.to, c.waiting(mail.Follow, l.next), gone))
 	}
 	for err == errBehind {
 		err = g.fill(ctx, c, &l)
 		if err == nil && l.room == c.limit && c.waitLeft() > 0 {
 			// This call has now seen the log's end, after it began. Whatever it lists
 			// from here on, or nothing, misses no write acknowledged before.
-			err = g.await(mail.Tail, gone, c, &l)
+			err = l.take(g.awaitPage(c.to, c.waiting(mail.Tail, l.next), gone))
 		}
 	}
 	l.end()
@@ -48,13 +48,11 @@ func (c *call) follows() bool { return c.to != nil && c.wait > 0 && !c.behind }
 
 func (c *call) waitLeft() time.Duration { return c.wait - time.Since(c.start) }
 
-// dispatchWait has the courier wait at the log's end, for as long as the call may.
-func (g *Gateway) dispatchWait(c *call, request mail.Request, done func(state.Outcome, error)) error {
-	r := c.to
+// dispatchWait has the courier wait at the log's end.
+func (g *Gateway) dispatchWait(r *route, request mail.Request, done func(state.Outcome, error)) error {
 	if !g.waits.enter(&r.waits) {
 		return errOverloaded
 	}
-	request.Limit, request.Wait = c.limit, c.waitLeft()
 	g.backend.Dispatch(r.Group, request, func(o state.Outcome, err error) {
 		g.waits.leave(&r.waits) // and no sooner: the courier waits on for a client that has left
 		done(o, err)
@@ -62,23 +60,27 @@ func (g *Gateway) dispatchWait(c *call, request mail.Request, done func(state.Ou
 	return nil
 }
 
-// await lists what the log's end has or gets, before the call's wait is over.
-func (g *Gateway) await(verb mail.Verb, gone <-chan struct{}, c *call, l *listing) error {
+// awaitPage is dispatchWait, and waits. gone is closed if the client leaves.
+func (g *Gateway) awaitPage(r *route, request mail.Request, gone <-chan struct{}) (state.Outcome, error) {
 	type result struct {
 		state.Outcome
 		err error
 	}
 	done := make(chan result, 1)
-	refusal := g.dispatchWait(c, mail.Request{Verb: verb, From: l.next}, func(o state.Outcome, err error) { done <- result{o, err} })
-	if refusal != nil {
-		return refusal
+	if refusal := g.dispatchWait(r, request, func(o state.Outcome, err error) { done <- result{o, err} }); refusal != nil {
+		return state.Outcome{}, refusal
 	}
 	select {
 	case <-gone:
-		return context.Canceled
+		return state.Outcome{}, context.Canceled
 	case got := <-done:
-		return l.take(got.Outcome, got.err)
+		return got.Outcome, got.err
 	}
+}
+
+// waiting returns the request by which a call waits at an index, for as long as it may.
+func (c *call) waiting(verb mail.Verb, from uint64) mail.Request {
+	return mail.Request{Verb: verb, From: from, Limit: c.limit, Wait: c.waitLeft()}
 }
 
 // fill lists what the log holds now.

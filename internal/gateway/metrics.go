@@ -44,6 +44,8 @@ func newMetrics(g *Gateway) *metrics {
 	m.connections = add.NewGauge(prometheus.GaugeOpts{Name: "connections", Help: "Open client connections."})
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "calls_in_flight", Help: "Writes and reads that wait on a route."},
 		func() float64 { return float64(g.calls.inside.Load()) })
+	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "watchers", Help: "Open streams of server-sent events."},
+		func() float64 { return float64(g.watchers.inside.Load()) })
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "route_quota", Help: "The calls that each route may have in flight while the cluster is overloaded, or 0."},
 		g.cluster.loadQuota)
 	add.NewGaugeFunc(prometheus.GaugeOpts{Name: "overloaded_workers", Help: "Workers to which calls are being rationed."},

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -64,7 +65,7 @@ func parsePlain(data []byte) (h plainHead, ok bool) {
 			once = &h.key
 		case is("Connection"):
 			once = &connection
-		case is("Transfer-Encoding"), is("Expect"), is("Trailer"), isCondition(h.method, name):
+		case is("Transfer-Encoding"), is("Expect"), is("Trailer"), isCondition(h.method, name), is("Accept") && acceptsEvents(value):
 			return h, false
 		default:
 			continue
@@ -137,7 +138,7 @@ func (g *Gateway) servePlain(c *conn) (more bool) {
 			return false
 		}
 		head, plain := parsePlain(c.ahead)
-		if !plain || !c.authorize(head.authorization) {
+		if !plain || !c.authorize(head.authorization) || !p.locate(head) {
 			c.SetWriteDeadline(time.Time{}) // the last answer's may have passed
 			return true
 		}
@@ -149,15 +150,22 @@ func (g *Gateway) servePlain(c *conn) (more bool) {
 	}
 }
 
-// serve answers one request. It fails if the connection is of no more use.
-func (p *plainConn) serve(h plainHead) error {
-	g, x := p.gateway, &p.exchange
-	body, unread := p.readBody(h.bodySize)
-	x.call, x.head = call{start: time.Now()}, head{method: h.method, authorized: true, keys: x.keys[:0]}
+// locate finds a request's endpoint, and reports whether it can do without net/http.
+func (p *plainConn) locate(h plainHead) bool {
+	x := &p.exchange
+	x.head = head{method: h.method, authorized: true, keys: x.keys[:0]}
 	x.path, x.query, _ = strings.Cut(h.target, "?")
 	if h.key != "" {
 		x.keys = append(x.keys, h.key)
 	}
+	p.gateway.locate(x)
+	return x.endpoint == nil || x.endpoint.Serve == nil
+}
+
+// serve answers one request. It fails if the connection is of no more use.
+func (p *plainConn) serve(h plainHead) error {
+	g, x := p.gateway, &p.exchange
+	body, unread := p.readBody(h.bodySize)
 	refusal := g.understand(x, body, unread)
 	direct := refusal == nil && x.direct()
 	if direct {
@@ -194,7 +202,7 @@ func (p *plainConn) readBody(size int) ([]byte, error) {
 	}
 	p.SetReadDeadline(time.Now().Add(listener.ReadTimeout))
 	p.renewed = time.Time{}
-	return p.receive(io.LimitReader(p.conn, int64(size)), int64(size))
+	return p.receive(io.LimitReader(p.conn, int64(size)), int64(size), maxBody)
 }
 
 func (p *plainConn) send(r *Reply, last bool) error {
@@ -210,7 +218,7 @@ func (p *plainConn) send(r *Reply, last bool) error {
 		_, err := p.Conn.Write(r.wire)
 		return err
 	}
-	defer p.holdAnswer(r)()
+	defer p.holdAnswer(len(r.json))()
 	_, err := p.Conn.Write(r.wire)
 	if err == nil {
 		_, err = p.Conn.Write(r.json)
@@ -223,16 +231,29 @@ func (r *Reply) appendHead(b []byte, now time.Time, last bool) []byte {
 	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(r.status), 10)
 	b = append(append(b, ' '), http.StatusText(r.status)...)
 	b = append(append(b, "\r\nDate: "...), dateOf(now)...)
-	b = append(append(b, "\r\nContent-Type: "...), r.contentType()...)
-	b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), int64(len(r.json)), 10)
-	if name, value := r.header(); name != "" {
-		b = append(append(b, "\r\n"...), http.CanonicalHeaderKey(name)...)
-		b = append(append(b, ": "...), value...)
+	if r.status != http.StatusNotModified && r.status != http.StatusNoContent {
+		b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), int64(len(r.json)), 10)
+	}
+	for _, f := range r.appendHeaders(make([]h2.Field, 0, 4)) {
+		b = append(appendCanonical(append(b, "\r\n"...), f.Name), ": "...)
+		b = append(b, f.Value...)
 	}
 	if last {
 		b = append(b, "\r\nConnection: close"...)
 	}
 	return append(b, "\r\n\r\n"...)
+}
+
+// appendCanonical appends a header's name, which is in lower case, with its words in capitals.
+func appendCanonical(b []byte, name string) []byte {
+	start := len(b)
+	b = append(b, name...)
+	for i := start; i < len(b); i++ {
+		if (i == start || b[i-1] == '-') && 'a' <= b[i] && b[i] <= 'z' {
+			b[i] -= 'a' - 'A'
+		}
+	}
+	return b
 }
 
 // A date is one second's Date header.

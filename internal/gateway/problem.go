@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -30,7 +31,7 @@ var (
 	errMalformed    = &Problem{Status: 400, Code: "bad_request", Detail: "the request is not valid HTTP, or its line and headers are over 8 KiB"}
 	errConditional  = &Problem{Status: 400, Code: "bad_request", Detail: "this call takes no If-Match or If-Unmodified-Since, and a write no If-None-Match"}
 	errUnauthorized = &Problem{Status: 401, Code: "unauthorized", Detail: "the bearer token is missing or wrong"}
-	errTooLarge     = &Problem{Status: 413, Code: "body_too_large", Detail: "the body is over 64 KiB"}
+	errNoSuchRoute  = &Problem{Status: 404, Code: "no_such_route", Detail: "no route has this name"}
 	errKeyReused    = &Problem{Status: 422, Code: "key_reused", Detail: "the Idempotency-Key was first used for another request"}
 	errOverloaded   = &Problem{Status: 429, Code: "overloaded", Detail: "there is too much to do" + retryAdvice}
 	errInternal     = &Problem{Status: 500, Code: "internal", Detail: "the route's answer could not be read" + retryAdvice}
@@ -42,6 +43,10 @@ var (
 
 	errUnexpectedStatus = errors.New("the outcome has an unexpected status")
 )
+
+func tooLarge(most int) error {
+	return &Problem{Status: http.StatusRequestEntityTooLarge, Code: "body_too_large", Detail: fmt.Sprintf("the body is over %d KiB", most>>10)}
+}
 
 // badRequest turns what is wrong with a request, if anything, into a 400.
 func badRequest(err error) error {

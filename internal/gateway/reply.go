@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/ferrybook/mayfly/internal/base/h2"
 )
 
 // A Reply is an answer being written. Its JSON is appended member by member to
@@ -13,7 +15,9 @@ import (
 type Reply struct {
 	status int
 	allow  string
-	wait   int // with 429: seconds
+	wait   int    // with 429: seconds
+	kind   string // the body's media type, unless it is JSON
+	extra  []h2.Field
 	json   []byte
 	wire   []byte // all of it, as plain HTTP/1.1
 }
@@ -29,6 +33,9 @@ func (r *Reply) release() {
 }
 
 func (r *Reply) contentType() string {
+	if r.kind != "" {
+		return r.kind
+	}
 	if r.status >= 400 {
 		return "application/problem+json"
 	}
@@ -50,11 +57,21 @@ func (r *Reply) header() (name, value string) {
 	return "", ""
 }
 
-func (r *Reply) writeTo(w http.ResponseWriter) {
-	w.Header().Set("Content-Type", r.contentType())
-	w.Header().Set("Content-Length", strconv.Itoa(len(r.json)))
+// appendHeaders appends all but Date and Content-Length.
+func (r *Reply) appendHeaders(fields []h2.Field) []h2.Field {
+	if r.status != http.StatusNotModified && r.status != http.StatusNoContent {
+		fields = append(fields, h2.Field{Name: "content-type", Value: r.contentType()})
+	}
 	if name, value := r.header(); name != "" {
-		w.Header().Set(name, value)
+		fields = append(fields, h2.Field{Name: name, Value: value})
+	}
+	return append(fields, r.extra...)
+}
+
+func (r *Reply) writeTo(w http.ResponseWriter) {
+	w.Header().Set("Content-Length", strconv.Itoa(len(r.json)))
+	for _, f := range r.appendHeaders(nil) {
+		w.Header().Set(f.Name, f.Value)
 	}
 	w.WriteHeader(r.status)
 	w.Write(r.json)
@@ -62,7 +79,18 @@ func (r *Reply) writeTo(w http.ResponseWriter) {
 
 // Begin starts the answer afresh.
 func (r *Reply) Begin(status int) {
-	r.status, r.allow, r.json = status, "", append(r.json[:0], '{')
+	r.status, r.allow, r.kind, r.extra, r.json = status, "", "", r.extra[:0], append(r.json[:0], '{')
+}
+
+// Bytes makes the answer a body of any media type, in place of Begin and End.
+func (r *Reply) Bytes(status int, mediaType string, body []byte) {
+	r.Begin(status)
+	r.kind, r.json = mediaType, append(r.json[:0], body...)
+}
+
+// Header adds a header, after Begin or Bytes. The name is in lower case, and the value seldom repeats.
+func (r *Reply) Header(name, value string) {
+	r.extra = append(r.extra, h2.Field{Name: name, Value: value, Sensitive: true})
 }
 
 // End ends the answer.
@@ -70,7 +98,7 @@ func (r *Reply) End() { r.json = append(r.json, '}', '\n') }
 
 // next starts a member, or with no name an element.
 func (r *Reply) next(name string) {
-	if last := r.json[len(r.json)-1]; last != '{' && last != '[' {
+	if last := r.json[len(r.json)-1]; last != '{' && last != '[' && last != ' ' { // a space begins an event's data
 		r.json = append(r.json, ',')
 	}
 	if name != "" {

@@ -14,7 +14,8 @@ import (
 const maxWatches = 1024
 
 // A tail holds the requests that wait at the end of the history. It answers each as soon as
-// there is a decision to list, or else with an empty page after mail.Hold.
+// there is a decision to list, or else with an empty page after mail.Hold. A mail.Tail stays
+// after a page, and is pushed the next, until it has had an empty one.
 //
 // A page lists only what is committed, so it is a true stretch of the history whoever sends
 // it, a deposed leader too. That is all that mail.Tail asks for.
@@ -37,8 +38,8 @@ type tail struct {
 // A watch is a request that waits in the tail.
 type watch struct {
 	*mail.Request
-	next  uint64        // there is no decision from Request.From up to here
-	until time.Duration // when an empty page will do
+	start, next  uint64        // of its next page, which has no decision before next
+	until, lease time.Duration // when an empty page will do, and when a Tail must have one
 
 	// The first entry that is proposed, and the first read that arrives, after the request has.
 	logIndex, read uint64
@@ -52,15 +53,22 @@ func (t *tail) start(l *leader) {
 
 func (t *tail) add(request *mail.Request) {
 	l := t.leader
-	if slices.ContainsFunc(t.watches, func(w watch) bool { return idOf(w.Request) == idOf(request) }) {
-		return
+	from, until := max(request.From, 1), l.now()+mail.Hold
+	if i := slices.IndexFunc(t.watches, func(w watch) bool { return w.standsFor(request) }); i >= 0 {
+		switch w := &t.watches[i]; {
+		case request.Verb != mail.Tail || request.Serial < w.Serial:
+			return
+		case request.Serial == w.Serial:
+			until = w.until // or repeats would put off its answer
+		}
+		t.watches = slices.Delete(t.watches, i, i+1)
 	}
 	if len(t.watches) == maxWatches {
 		l.member.reply(request, mail.Reply{Verdict: mail.Busy})
 		return
 	}
 	w := watch{
-		Request: request, next: max(request.From, 1), until: l.now() + mail.Hold,
+		Request: request, start: from, next: from, until: until, lease: l.now() + mail.Lease,
 		//guard:stored-terms-confirm-only-earlier-followers l.readIndex.arrived + 1 => l.readIndex.arrived
 		logIndex: max(l.applier.state.LogIndex(), l.termStart) + 1, read: l.readIndex.arrived + 1,
 	}
@@ -70,6 +78,11 @@ func (t *tail) add(request *mail.Request) {
 	if !t.serve(&w) {
 		t.watches = append(t.watches, w)
 	}
+}
+
+// standsFor reports whether a request repeats the watch, or is another Tail of the same courier.
+func (w *watch) standsFor(r *mail.Request) bool {
+	return w.Courier == r.Courier && (w.Serial == r.Serial || w.Verb == mail.Tail && r.Verb == mail.Tail)
 }
 
 // advance answers what can be answered. It follows each commit and each confirmation.
@@ -86,7 +99,7 @@ func (t *tail) advance() {
 	}
 }
 
-// serve answers a watch if it can, and reports whether it has.
+// serve answers a watch if it can, and reports whether that has ended it.
 func (t *tail) serve(w *watch) bool {
 	l := t.leader
 	expired := l.now() >= w.until
@@ -105,6 +118,9 @@ func (t *tail) serve(w *watch) bool {
 	}
 	//guard:follower-sees-only-what-is-committed l.applier.state.Index()
 	committed := l.applier.committedIndex()
+	if w.Verb == mail.Tail && w.next > committed+1 { // it serves other callers than the one who named that index
+		w.start, w.next = min(w.start, committed+1), committed+1
+	}
 	if committed < w.next && !expired {
 		return false
 	}
@@ -113,8 +129,16 @@ func (t *tail) serve(w *watch) bool {
 		w.next = committed + 1
 		return false
 	}
+	if w.Verb == mail.Tail {
+		o.Index = w.start - 1
+	}
 	l.member.reply(w.Request, mail.Reply{Verdict: mail.Answered, Outcome: o, Committed: l.committed()})
-	return true
+	if w.Verb != mail.Tail || o.Status != state.Decided || state.IsEmptyPage(o.Answer) {
+		return true
+	}
+	w.start = state.NextOfPage(o.Answer)
+	w.next, w.until = w.start, min(l.now()+mail.Hold, w.lease)
+	return t.serve(w)
 }
 
 // confirmed reports whether the leader has led since a watch arrived, or need not have.

@@ -48,6 +48,12 @@ func NewClient(ctx context.Context, socket net.Conn, limits Limits) (*Client, er
 // returns false. Otherwise answer is called once, and is lent the body. It must
 // not wait, as the connection is not read meanwhile.
 func (client *Client) Send(header []Field, body []byte, answer func(status int, body []byte, err error)) bool {
+	return client.SendForPieces(header, body, nil, answer)
+}
+
+// SendForPieces is Send for an answer that may go on for ever. If its status is 200, its body is lent to piece
+// as it comes, and not to answer. piece must not wait, and returns false to cancel the rest.
+func (client *Client) SendForPieces(header []Field, body []byte, piece func([]byte) bool, answer func(status int, body []byte, err error)) bool {
 	c := &client.c
 	c.mu.Lock()
 	defer c.unlock()
@@ -55,7 +61,7 @@ func (client *Client) Send(header []Field, body []byte, answer func(status int, 
 		return false
 	}
 	s := c.add((c.last + 1) | 1)
-	s.answer = answer
+	s.answer, s.piece = answer, piece
 	c.send(s, header, body)
 	return true
 }

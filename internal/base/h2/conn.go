@@ -1,10 +1,10 @@
-// Package h2 is HTTP/2 for many small exchanges: whole requests in, whole answers
-// out, by callback.
+// Package h2 is HTTP/2 for many small exchanges: whole requests in, and answers
+// out, by callback. An answer is whole too, unless it is sent in pieces (pieces.go).
 //
 // A connection has two goroutines however many streams it carries. One read
 // brings every request that has arrived, and one write takes every answer that
-// is ready. net/http spends a goroutine and several hand-overs on each stream,
-// to offer streaming, which nothing here needs (journal/gateway.md).
+// is ready. net/http spends a goroutine and several hand-overs on each stream
+// (journal/gateway.md).
 //
 // conn.go, receive.go and send.go are what both ends share. Frames and header
 // compression are golang.org/x/net's.
@@ -54,6 +54,9 @@ type Limits struct {
 	Header  int           // bytes of one message's headers
 	Body    int           // bytes of its body
 	Timeout time.Duration // for the peer to do its part of an exchange
+
+	// Larger, if set, returns the limit on a body that has passed Body. It is called with the connection locked.
+	Larger func(*Stream) int
 }
 
 // An end is what differs between a server and a client. Its methods are called
@@ -124,8 +127,13 @@ type Stream struct {
 
 	server *serverConn
 	served bool // the handler has it
-	gone   chan struct{}
+	gone   func()
 	answer func(status int, body []byte, err error)
+
+	// Of an answer in pieces.
+	more    bool          // this end's body goes on after what is unsent
+	drained chan struct{} // closed when nothing is unsent
+	piece   func([]byte) bool
 }
 
 // Get returns the first value of a header, whose name is in lower case.

@@ -3,6 +3,7 @@ package h2
 import (
 	"errors"
 	"io"
+	"net/http"
 	"runtime"
 	"strconv"
 	"strings"
@@ -230,7 +231,11 @@ func (c *conn) takeData(f *http2.DataFrame) error {
 		c.reset(f.StreamID, http2.ErrCodeStreamClosed)
 		return nil
 	}
-	if s.received += len(f.Data()); s.received > c.limits.Body {
+	if s.piece != nil && statusOf(s) == http.StatusOK {
+		c.takePiece(s, f)
+		return nil
+	}
+	if s.received += len(f.Data()); s.received > c.limits.Body && (c.limits.Larger == nil || s.received > c.limits.Larger(s)) {
 		s.Err = ErrBodyTooLarge
 	} else {
 		before := cap(s.Body)

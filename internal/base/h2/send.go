@@ -118,6 +118,11 @@ func (c *conn) send(s *Stream, header []Field, body []byte) {
 		c.end.sent(s)
 		return
 	}
+	c.postpone(s, body)
+}
+
+// postpone keeps the rest of a body until there is room for it.
+func (c *conn) postpone(s *Stream, body []byte) {
 	s.unsent, s.since = bytes.Clone(body), c.ticks
 	c.blocked = append(c.blocked, s)
 	c.charge(s, streamCost+len(body))
@@ -130,7 +135,7 @@ func (c *conn) sendBody(s *Stream, body []byte) []byte {
 		if n <= 0 {
 			break
 		}
-		c.framer.WriteData(s.id, n == len(body), body[:n])
+		c.framer.WriteData(s.id, n == len(body) && !s.more, body[:n])
 		body, c.window, s.window = body[n:], c.window-n, s.window-n
 	}
 	return body
@@ -149,8 +154,12 @@ func (c *conn) resume() {
 			if len(s.unsent) > 0 {
 				return false
 			}
-			s.unsent = nil
-			c.end.sent(s)
+			if s.unsent = nil; s.more {
+				c.charge(s, 0)
+				close(s.drained)
+			} else {
+				c.end.sent(s)
+			}
 			return true
 		})
 	}
@@ -158,7 +167,9 @@ func (c *conn) resume() {
 
 func (c *conn) unblock(s *Stream) {
 	if s.unsent != nil {
-		s.unsent = nil
+		if s.unsent = nil; s.more {
+			close(s.drained)
+		}
 		c.blocked = slices.DeleteFunc(c.blocked, func(other *Stream) bool { return other == s })
 	}
 }

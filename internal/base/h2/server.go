@@ -21,7 +21,7 @@ type Server struct {
 	Idle    time.Duration // without a request, after which it hangs up
 
 	// Handle is given each request once all of it is here. It must not wait, as
-	// the connection is not read meanwhile. It must see that Respond is called.
+	// the connection is not read meanwhile. It must see that Respond is called, or Begin and End.
 	Handle func(*Stream)
 
 	// Hold, if set, is told how many bytes wait on the client to send or to read,
@@ -152,21 +152,33 @@ func (s *Stream) Respond(status int, header []Field, body []byte) {
 	if s.served = false; !c.has(s) || c.err != nil {
 		return
 	}
+	c.account(s, body)
+	c.status(status)
+	if status != http.StatusNoContent && status != http.StatusNotModified {
+		c.encoder.WriteField(Field{Name: "content-length", Value: strconv.Itoa(len(body)), Sensitive: true})
+	}
+	if s.Get(":method") == http.MethodHead {
+		body = nil
+	}
+	c.send(s, header, body)
+}
+
+// account enters a body, or a piece of one, in the connection's credit.
+func (c *serverConn) account(s *Stream, body []byte) {
 	if s.Wanted {
 		c.credit.earn(answerCredit + len(body))
 	} else {
 		c.credit.spend(len(body) / sentPerCost)
 	}
+}
+
+// status adds the headers with which every answer starts.
+func (c *serverConn) status(status int) {
 	if now := time.Now(); now.Unix() != c.second {
 		c.second, c.date = now.Unix(), now.UTC().Format(http.TimeFormat)
 	}
 	c.field(":status", statuses[status])
 	c.field("date", c.date)
-	c.encoder.WriteField(Field{Name: "content-length", Value: strconv.Itoa(len(body)), Sensitive: true})
-	if s.Get(":method") == http.MethodHead {
-		body = nil
-	}
-	c.send(s, header, body)
 }
 
 var statuses = func() (all [600]string) {
@@ -176,22 +188,26 @@ var statuses = func() (all [600]string) {
 	return all
 }()
 
-// Gone returns a channel that is closed if the client stops waiting for s.
+// Gone returns a channel that is closed if the client stops waiting for s. It takes the place of OnGone.
 func (s *Stream) Gone() <-chan struct{} {
+	gone := make(chan struct{})
+	s.OnGone(func() { close(gone) })
+	return gone
+}
+
+// OnGone has f called, with the connection locked, if the client stops waiting for s or has done so.
+func (s *Stream) OnGone(f func()) {
 	c := s.server
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if s.gone == nil {
-		if s.gone = make(chan struct{}); !c.has(s) {
-			close(s.gone)
-		}
+	if s.gone = f; !c.has(s) {
+		f()
 	}
-	return s.gone
 }
 
 func (c *serverConn) lost(s *Stream, _ error) {
 	if s.gone != nil {
-		close(s.gone)
+		s.gone()
 	}
 }
 
@@ -202,7 +218,7 @@ func (c *serverConn) sent(s *Stream) {
 
 func (c *serverConn) tick() {
 	for id, s := range c.streams {
-		if !s.served && c.late(s.since) {
+		if (!s.served || s.unsent != nil) && c.late(s.since) {
 			c.reset(id, http2.ErrCodeCancel)
 		}
 	}

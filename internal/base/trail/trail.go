@@ -3,6 +3,7 @@
 // After a restore or an accepted loss a reader that only counted would never learn that entries
 // are gone. If the log gives their indexes out again, it would skip the new ones too.
 // Each page is therefore read from the last entry that was seen, which must still be there.
+// What is pushed to a follower has no such check, so it counts only after a page has been read that way.
 package trail
 
 import (
@@ -24,57 +25,30 @@ type Page[E any] struct {
 type Log[E any] struct {
 	// Read returns the page at an index. It is never stale, and has two entries if the log has.
 	Read func(from uint64) (Page[E], error)
-	// Wait, unless it is nil, returns once there may be an entry at or after an index.
-	Wait func(from uint64) error
+	// Tail, unless it is nil, yields the entries from an index on as they come, and may yield none. All are
+	// of one history: the log's, at some moment before the first yield. It may end at any time, but not at once for ever.
+	Tail func(from uint64) iter.Seq2[[]E, error]
 	// Trimmed returns the index at which the log now starts, if err says that it no longer reaches back so far.
 	Trimmed func(err error) (first uint64, ok bool)
 	Index   func(E) uint64
 	Same    func(a, b E) bool
 }
 
-// From yields the entries from an index on. With Wait it follows the log, and without it ends at the
+// From yields the entries from an index on. With Tail it follows the log, and without it ends at the
 // last page. An error is the last thing yielded.
 func (l Log[E]) From(from uint64) iter.Seq2[E, error] {
 	return func(yield func(E, error) bool) {
 		// The entry before the first is read too, so that a quiet log has one to be known by.
-		r := reader[E]{Log: l, from: from, at: max(from, 2) - 1, next: max(from, 1)}
-		// passed is the furthest that reading has come.
-		for passed := uint64(0); ; passed = max(passed, r.next) {
-			page, err := r.read()
-			//guard:follower-finds-entry-to-know-log-by err == nil && r.unanchored() => false
-			for back := uint64(1); err == nil && r.unanchored(); back = min(back, 1<<59) * 16 {
-				r.at -= min(back, r.at-1)
-				page, err = r.read()
-			}
-			// An index that had no entry has one now, and it would be left out for coming before from.
-			//guard:follower-notices-new-entry-behind-it from => 0
-			if len(page.Entries) > 0 && l.Index(page.Entries[0]) < min(passed, from) {
-				page, err = Page[E]{}, ErrRewound
-			}
-			for _, e := range page.Entries {
-				if l.Index(e) >= from && !yield(e, nil) {
-					return
-				}
-			}
-			if err == nil && l.Wait != nil {
-				err = l.Wait(r.next)
-				if _, trimmed := l.Trimmed(err); trimmed {
-					err = nil // the next read finds out whether anything is missed
-				}
-			}
-			if err != nil {
-				yield(*new(E), err)
-				return
-			}
-			if l.Wait == nil && page.Last {
-				return
-			}
+		r := reader[E]{Log: l, yield: yield, from: from, at: max(from, 2) - 1, next: max(from, 1)}
+		for r.page() && (l.Tail == nil || r.follow()) {
 		}
 	}
 }
 
 type reader[E any] struct {
 	Log[E]
+	yield  func(E, error) bool
+	passed uint64 // the furthest that reading has come
 	from   uint64 // the first index that is wanted
 	seen   *E     // the last entry, if there has been one
 	at     uint64 // its index, or else where reading began
@@ -83,9 +57,71 @@ type reader[E any] struct {
 	oldest bool   // nothing before at can be read
 }
 
+// page reads and yields one page, and reports whether to go on.
+func (r *reader[E]) page() bool {
+	page, err := r.read()
+	//guard:follower-finds-entry-to-know-log-by err == nil && r.unanchored() => false
+	for back := uint64(1); err == nil && r.unanchored(); back = min(back, 1<<59) * 16 {
+		r.at -= min(back, r.at-1)
+		page, err = r.read()
+	}
+	// An index that had no entry has one now, and it would be left out for coming before from.
+	//guard:follower-notices-new-entry-behind-it r.from => 0
+	if len(page.Entries) > 0 && r.Index(page.Entries[0]) < min(r.passed, r.from) {
+		page, err = Page[E]{}, ErrRewound
+	}
+	return r.give(page.Entries, err) && (r.Tail != nil || !page.Last)
+}
+
+// follow yields what one Tail brings, and reports whether to go on.
+func (r *reader[E]) follow() bool {
+	start, checked := r.next, false
+	for entries, err := range r.Tail(start) {
+		if _, trimmed := r.Trimmed(err); trimmed {
+			return true // the next read finds out whether anything is missed
+		} else if err != nil {
+			return r.give(nil, err)
+		}
+		//guard:follower-reads-before-it-takes-what-is-pushed false
+		if !checked {
+			if checked = true; !r.page() {
+				return false
+			}
+		}
+		if r.next < start {
+			return true
+		}
+		for len(entries) > 0 && r.Index(entries[0]) < r.next {
+			entries = entries[1:]
+		}
+		if n := len(entries); n > 0 {
+			r.seen, r.at = new(entries[n-1]), r.Index(entries[n-1])
+			r.next = r.at + 1
+		}
+		if !r.give(entries, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// give yields the entries that are wanted, and then any error. It reports whether to go on.
+func (r *reader[E]) give(entries []E, err error) bool {
+	r.passed = max(r.passed, r.next)
+	for _, e := range entries {
+		if r.Index(e) >= r.from && !r.yield(e, nil) {
+			return false
+		}
+	}
+	if err != nil {
+		r.yield(*new(E), err)
+	}
+	return err == nil
+}
+
 // unanchored reports whether a follower has no entry to know the log by, and may find one further
 // back. Not every index has an entry, so the one before its first may have none.
-func (r *reader[E]) unanchored() bool { return r.Wait != nil && r.seen == nil && r.at > 1 && !r.oldest }
+func (r *reader[E]) unanchored() bool { return r.Tail != nil && r.seen == nil && r.at > 1 && !r.oldest }
 
 // read returns the entries after the last that was seen.
 func (r *reader[E]) read() (Page[E], error) {

@@ -2,6 +2,7 @@ package trail
 
 import (
 	"errors"
+	"iter"
 	"strings"
 	"testing"
 )
@@ -19,7 +20,8 @@ func (trimmedError) Error() string { return "trimmed" }
 var errEnd = errors.New("the story ends")
 
 // follow reads a log that becomes the next of the logs each time that its reader waits at the end.
-func follow(from uint64, logs ...string) (seen string, _ error) {
+// The new log's entries are pushed to the reader, or else it is only woken.
+func follow(pushed bool, from uint64, logs ...string) (seen string, _ error) {
 	l := Log[entry]{
 		Read: func(from uint64) (Page[entry], error) {
 			log := logs[0]
@@ -34,16 +36,24 @@ func follow(from uint64, logs ...string) (seen string, _ error) {
 			}
 			return page, nil
 		},
-		Wait: func(from uint64) error {
-			if from > uint64(len(logs[0])) {
-				if logs = logs[1:]; len(logs) == 0 {
-					return errEnd
+		Tail: func(from uint64) iter.Seq2[[]entry, error] {
+			return func(yield func([]entry, error) bool) {
+				if from > uint64(len(logs[0])) {
+					if logs = logs[1:]; len(logs) == 0 {
+						yield(nil, errEnd)
+						return
+					}
+				}
+				if first := uint64(strings.Count(logs[0], "-") + 1); from < first {
+					yield(nil, trimmedError(first))
+					return
+				}
+				for index := from; pushed && index <= uint64(len(logs[0])); index++ {
+					if letter := logs[0][index-1]; letter != '.' && !yield([]entry{{index, letter}}, nil) {
+						return
+					}
 				}
 			}
-			if first := uint64(strings.Count(logs[0], "-") + 1); from < first {
-				return trimmedError(first)
-			}
-			return nil
 		},
 		Trimmed: func(err error) (uint64, bool) { first, ok := err.(trimmedError); return uint64(first), ok },
 		Index:   func(e entry) uint64 { return e.index },
@@ -95,8 +105,10 @@ func TestAFollowerSkipsNothingInSilence(t *testing.T) {
 		{"the same, and its first index too", 7, []string{"a..", "-------d"}, "", trimmedError(8)},
 		{"what was not read is trimmed", 1, []string{"ab", "---d"}, "ab", trimmedError(4)},
 	} {
-		if got, err := follow(tc.from, tc.logs...); got != tc.want || err != tc.err {
-			t.Errorf("%s: got %q and %v, want %q and %v", tc.name, got, err, tc.want, tc.err)
+		for _, pushed := range []bool{false, true} {
+			if got, err := follow(pushed, tc.from, tc.logs...); got != tc.want || err != tc.err {
+				t.Errorf("pushed %v: %s: got %q and %v, want %q and %v", pushed, tc.name, got, err, tc.want, tc.err)
+			}
 		}
 	}
 }

@@ -189,6 +189,12 @@ func IsEmptyPage(data []byte) bool {
 	return r.Len() == 0
 }
 
+// NextOfPage returns the Next of an encoded page.
+func NextOfPage(data []byte) uint64 {
+	r := codec.NewReader(data)
+	return r.Uint()
+}
+
 // DecodePage undoes Page.Encode.
 func DecodePage(data []byte) (Page, error) {
 	r := codec.NewReader(data)

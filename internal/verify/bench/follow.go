@@ -7,29 +7,28 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/sse"
 	"github.com/ferrybook/mayfly/internal/verify/bench/httpclient"
 	"github.com/ferrybook/mayfly/internal/verify/check"
 	"github.com/ferrybook/mayfly/internal/verify/check/history"
 )
 
-const (
-	// longPoll is the query of a follower's call, but for the index. The wait is shorter
-	// than Promised, so that a load which has been hushed for that long has no call open.
-	longPoll = "/log?limit=1000&wait_ms=4000&from="
-	// restFor is how often a follower that has nothing to wait for looks again.
-	restFor = 20 * time.Millisecond
-)
+// restFor is how often a follower that has nothing to wait for looks again.
+const restFor = 20 * time.Millisecond
 
-// A follower reads one route's log as it grows, with one long poll after another. Like a
-// consumer with a connection of its own, it stays with one gateway until a call fails.
+// A follower reads one route's log as it grows, as server-sent events. Like a
+// consumer with a connection of its own, it stays with one gateway until its stream fails.
 type follower struct {
 	load  *Load
 	route *route
 
 	mu       sync.Mutex
 	gateway  int
-	failures int    // in a row
-	next     uint64 // it has seen every write before this index
+	failures int             // in a row
+	next     uint64          // it has seen every write before this index
+	began    history.Time    // when it asked for its stream
+	partial  []byte          // of an event
+	entries  []history.Entry // a buffer
 	unseen   []acknowledgment
 	stopped  bool
 	wrong    error // the answer that stopped it, if one did
@@ -60,57 +59,91 @@ func (f *follower) acknowledged(index uint64, now time.Duration) {
 	}
 }
 
-// poll makes the next call. While the load is hushed, a follower that has seen all rests too.
+// poll opens the next stream.
 func (f *follower) poll() {
 	l := f.load
 	f.mu.Lock()
-	from, gateway, stopped := f.next, f.gateway, f.stopped
-	resting := len(f.unseen) == 0 && l.pace.at(l.Elapsed()) == 0
+	from, gateway, stopped, resting := f.next, f.gateway, f.stopped, f.resting()
+	f.began, f.partial = l.clock.Now(), f.partial[:0]
 	f.mu.Unlock()
 	switch {
 	case stopped:
 	case resting:
 		l.pool.After(restFor, f.poll)
 	default:
-		request := httpclient.Request{Method: "GET", Path: "/v1/routes/" + f.route.name + longPoll + strconv.FormatUint(from, 10)}
-		start := l.clock.Now()
-		l.pool.StartPoll(gateway, request, func(status int, body []byte, _ error) {
-			l.pool.After(f.answered(history.Poll{Start: start, End: l.clock.Now(), From: from}, status, body), f.poll)
-		})
+		request := httpclient.Request{Method: "GET", Path: "/v1/routes/" + f.route.name + "/log?from=" + strconv.FormatUint(from, 10), Events: f.take}
+		l.pool.StartPoll(gateway, request, func(status int, body []byte, _ error) { l.pool.After(f.ended(status, body), f.poll) })
 	}
 }
 
-// answered takes the end of a call, and returns how long to wait before the next.
-func (f *follower) answered(p history.Poll, status int, body []byte) time.Duration {
+// resting reports whether the load is hushed, and the follower has seen all. It then ends its stream at the
+// next heartbeat, which comes within Promised. So a load that has been hushed for that long has no call open.
+func (f *follower) resting() bool {
+	return len(f.unseen) == 0 && f.load.pace.at(f.load.Elapsed()) == 0
+}
+
+// take reads a piece of the stream, and reports whether it wants more.
+func (f *follower) take(piece []byte) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.stopped {
+		return false
+	}
+	if len(f.partial) > 0 {
+		piece = append(f.partial, piece...)
+	}
+	rest, err := f.read(piece)
+	f.partial, f.failures = append(f.partial[:0], rest...), 0
+	if f.wrong, f.stopped = err, err != nil; err == nil && len(f.entries) > 0 {
+		f.see(f.entries)
+	}
+	return !f.stopped && !f.resting()
+}
+
+// read sets f.entries to those of the whole events in a piece.
+func (f *follower) read(piece []byte) (rest []byte, _ error) {
+	parser := parsers.Get().(*history.Parser)
+	defer parsers.Put(parser)
+	for f.entries = f.entries[:0]; ; {
+		size, whole, _ := sse.Split(piece, false)
+		if size == 0 {
+			return piece, nil
+		}
+		piece = piece[size:]
+		event := sse.Parse(whole)
+		if event.Data == nil {
+			continue
+		}
+		e, err := parser.Entry(event.Data)
+		if id, _ := strconv.ParseUint(string(event.ID), 10, 64); err != nil || id != e.Answer.Index {
+			return nil, fmt.Errorf("the event %.200q", whole)
+		}
+		f.entries = append(f.entries, e)
+	}
+}
+
+// ended takes the end of a stream, and returns how long to wait before the next.
+func (f *follower) ended(status int, body []byte) time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch {
-	case f.stopped:
-	case history.Answer{Status: uint16(status)}.Undecided():
+	case f.stopped, f.resting():
+	case status == 200, history.Answer{Status: uint16(status)}.Undecided():
 		f.gateway++
 		f.failures++
 		return f.load.Profile.backoff(f.failures, status == 429)
 	case status == 410: // the log was trimmed ahead of it, and it stays behind
 		f.stopped = true
 	default:
-		f.wrong = f.see(p, status, body)
-		f.failures, f.stopped = 0, f.wrong != nil
+		f.stopped, f.wrong = true, fmt.Errorf("status %d: %.200s", status, body)
 	}
 	return 0
 }
 
-// see records a page, and times the writes that it has shown.
-func (f *follower) see(p history.Poll, status int, body []byte) error {
-	if status != 200 {
-		return fmt.Errorf("status %d: %.200s", status, body)
-	}
-	parser := parsers.Get().(*history.Parser)
-	defer parsers.Put(parser)
-	entries, next, err := parser.Log(body)
-	if err != nil {
-		return err
-	}
-	p.Next, p.Listing = next, history.ListingOf(entries)
+// see records some entries, and times the writes that they show.
+func (f *follower) see(entries []history.Entry) {
+	next := entries[len(entries)-1].Answer.Index + 1
+	p := history.Poll{Start: f.began, End: f.load.clock.Now(), From: f.next, Next: next, Listing: history.ListingOf(entries)}
 	f.route.recorder.Poll(p)
 	f.next = next
 
@@ -123,7 +156,6 @@ func (f *follower) see(p history.Poll, status int, body []byte) error {
 		}
 	}
 	f.unseen = waiting
-	return nil
 }
 
 // catchingUp reports whether the follower may yet see an acknowledged write.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/base/rawio"
+	"github.com/ferrybook/mayfly/internal/base/sse"
 )
 
 // shared is one lane's HTTP/2 connections to a server. A request takes the first
@@ -52,8 +53,11 @@ func (p *Pool) send(s *server, lane *shared, r Request, answer Answer) bool {
 	if len(r.Body) > 0 {
 		header = append(header, h2.Field{Name: "content-type", Value: "application/json"})
 	}
+	if r.Events != nil {
+		header = append(header, h2.Field{Name: "accept", Value: sse.MediaType})
+	}
 	for _, c := range lane.all() {
-		sent := c.Send(header, r.Body, answer)
+		sent := c.SendForPieces(header, r.Body, r.Events, answer)
 		if sent {
 			return true
 		}

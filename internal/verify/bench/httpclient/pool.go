@@ -44,6 +44,10 @@ type Request struct {
 	Method, Path string
 	Key          string // the Idempotency-Key of a write
 	Body         []byte // JSON
+
+	// Events, if set, asks for server-sent events, and is lent their bytes as they come. It must not wait,
+	// and returns false to end the exchange. Only StartPoll heeds it.
+	Events func([]byte) bool
 }
 
 // An Answer is told how an exchange ended, and is lent the body. It must not wait.

@@ -241,7 +241,7 @@ type Page struct {
 	Clock      int
 }
 
-// A Poll is one call of the log by a follower, which claims to list every write with
+// A Poll is what a follower got at one time, from a call or from a stream. It claims to list every write with
 // From <= index < Next. The entries are recorded in full when the log is read at the end.
 type Poll struct {
 	Start, End Time

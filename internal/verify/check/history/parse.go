@@ -43,6 +43,15 @@ func (p *Parser) Log(body []byte) (entries []Entry, next uint64, err error) {
 	return entries, v.GetUint64("next"), nil
 }
 
+// Entry reads the data of one event of a log.
+func (p *Parser) Entry(data []byte) (Entry, error) {
+	v, err := p.json.ParseBytes(data)
+	if err != nil {
+		return Entry{}, err
+	}
+	return entry(v), nil
+}
+
 // A Booked is a booking that a page of the log shows being made.
 type Booked struct{ Sailing, Booking, Details []byte }
 

@@ -75,6 +75,26 @@ var courierGuards = []guard{
 		symptom: `after a page of 0, 0 are answered`,
 	},
 	{
+		name:    "stream-notices-lost-page",
+		test:    test{"internal/courier", "TestAStreamHasNoGapAndNoRepeat"},
+		symptom: `a page is lost: the caller has`,
+	},
+	{
+		name:    "stream-leaves-out-what-it-has-had",
+		test:    test{"internal/courier", "TestAStreamHasNoGapAndNoRepeat"},
+		symptom: `pages overlap: the caller has`,
+	},
+	{
+		name:    "stream-gives-no-page-to-caller-behind-it",
+		test:    test{"internal/courier", "TestASlowCallerCostsTheStreamNothing"},
+		symptom: `a caller whose pages are gone has status 1`,
+	},
+	{
+		name:    "follower-reads-before-it-takes-what-is-pushed",
+		test:    test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
+		symptom: `pushed true: it goes back and grows past the reader: got "abcyz"`,
+	},
+	{
 		name:    "follower-finds-entry-to-know-log-by",
 		test:    test{"internal/base/trail", "TestAFollowerSkipsNothingInSilence"},
 		symptom: `and leaps: got "z" and the story ends`,

@@ -1,0 +1,166 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/sse"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	// heartbeatEvery is the longest that an event stream is silent while its route answers.
+	heartbeatEvery = 3 * time.Second
+	mostPause      = time.Second
+)
+
+// heartbeat is a comment, which shows proxies and the client that the stream lives, and shows the gateway that the client does.
+var heartbeat = []byte(":\n\n")
+
+// acceptsEvents reports whether the value of an Accept header asks for server-sent events.
+func acceptsEvents(accept string) bool {
+	if len(accept) < len(sse.MediaType) {
+		return false
+	}
+	for offer := range strings.SplitSeq(strings.ToLower(accept), ",") {
+		kind, parameters, _ := strings.Cut(offer, ";")
+		_, weight, weighted := strings.Cut(parameters, "q=")
+		if strings.TrimSpace(kind) == sse.MediaType && (!weighted || strings.Trim(weight, "0. ") != "") {
+			return true
+		}
+	}
+	return false
+}
+
+// resume has a log call go on after the event that a Last-Event-ID header names.
+func (c *call) resume(lastEventID string) error {
+	if lastEventID == "" {
+		return nil
+	}
+	index, err := strconv.ParseUint(lastEventID, 10, 63)
+	if err != nil {
+		return badRequest(errors.New("the Last-Event-ID header must be the id of an event, which is a whole number"))
+	}
+	c.from = index + 1
+	return nil
+}
+
+// watch answers a call with server-sent events. It returns a refusal only if it has sent nothing.
+func (g *Gateway) watch(ctx context.Context, c *call, w *response) error {
+	r, err := g.Route(ctx, c.route, c.endpoint.Machine)
+	if err != nil {
+		return err
+	}
+	c.to = r.route
+	if !g.watchers.enter(&r.watchers) {
+		return errOverloaded
+	}
+	defer g.watchers.leave(&r.watchers)
+	return sendEvents(ctx, w, r, (&logWatcher{Route: r, endpoint: c.endpoint, from: c.from}).next)
+}
+
+// sendEvents sends what next returns, until that fails or the client leaves. next waits for so long at most, and its
+// bytes may be shared. It is not called while the client has yet to take the last, so a slow client only falls behind.
+func sendEvents(ctx context.Context, w *response, r *Route, next func(context.Context, time.Duration) ([]byte, error)) error {
+	events, err := next(ctx, 0)
+	if err != nil && problemOf(err) != errOverloaded {
+		return err
+	}
+	w.header.Set("Content-Type", sse.MediaType)
+	w.header.Set("Cache-Control", "no-store")
+	w.header.Set("X-Accel-Buffering", "no") // or nginx would hold the events back
+	if r.ID != 0 {
+		w.header.Set("Route-Id", r.RouteID().String())
+	}
+	for wait := leastPause; ctx.Err() == nil; events, err = next(ctx, heartbeatEvery) {
+		switch {
+		case err == nil:
+			wait = leastPause
+		case problemOf(err) == errOverloaded: // the client would only come back, at a greater cost
+			pause(ctx, wait)
+			wait = min(2*wait, mostPause)
+		default: // the client hears all about it when it asks to go on
+			w.Write([]byte(": " + problemOf(err).Code + "\n\n"))
+			return nil
+		}
+		if len(events) == 0 {
+			events = heartbeat
+		}
+		if _, err := w.Write(events); err != nil || w.FlushError() != nil {
+			return nil
+		}
+	}
+	return nil
+}
+
+// appendEvent appends an event, whose data is a JSON value that render appends.
+func (r *Reply) appendEvent(id uint64, render func() error) error {
+	r.json = append(strconv.AppendUint(append(r.json, "id: "...), id, 10), "\ndata: "...)
+	start := len(r.json)
+	err := render()
+	if data := r.json[start:]; bytes.IndexByte(data, '\n') >= 0 || bytes.IndexByte(data, '\r') >= 0 { // in JSON they are only white space
+		r.json = append(r.json[:start], strings.NewReplacer("\r", " ", "\n", " ").Replace(string(data))...)
+	}
+	r.json = append(r.json, "\n\n"...)
+	return err
+}
+
+// A logWatcher is one client's place in a log.
+type logWatcher struct {
+	*Route
+	endpoint *Endpoint
+	from     uint64
+}
+
+func (l *logWatcher) next(ctx context.Context, wait time.Duration) ([]byte, error) {
+	o, err := l.tail(ctx, l.from, wait)
+	if err != nil || o.Status != state.Decided {
+		_, err = pageOf(l.route, o, err)
+		return nil, err
+	}
+	l.from = max(l.from, state.NextOfPage(o.Answer))
+	if state.IsEmptyPage(o.Answer) {
+		return nil, nil
+	}
+	if l.watchers.inside.Load() == 1 || len(o.Answer) > sharedPage {
+		return l.render(o)
+	}
+	last := &l.rendered
+	last.Lock()
+	defer last.Unlock()
+	if last.page != &o.Answer[0] || last.endpoint != l.endpoint {
+		last.page, last.endpoint = &o.Answer[0], l.endpoint
+		last.events, last.err = l.render(o)
+	}
+	return last.events, last.err
+}
+
+// sharedPage is the largest page whose events a route keeps for its other watchers.
+const sharedPage = 32 << 10
+
+// A renderedPage is a route's latest page as events. The courier gives the same bytes to all who wait at one index.
+type renderedPage struct {
+	sync.Mutex
+	page     *byte
+	endpoint *Endpoint
+	events   []byte
+	err      error
+}
+
+func (l *logWatcher) render(o state.Outcome) ([]byte, error) {
+	page, err := pageOf(l.route, o, nil)
+	out := Reply{status: http.StatusOK, json: make([]byte, 0, 2*len(o.Answer)+128*len(page.Decisions))}
+	for i := range page.Decisions {
+		d := &page.Decisions[i]
+		if err := out.appendEvent(d.Index, func() error { return l.endpoint.Entry(&out, d) }); err != nil {
+			return nil, broken(l.route, err)
+		}
+	}
+	return out.json, err
+}

@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A Route is a group, for a handler to call. It is safe for concurrent use. Its errors suit [Refuse].
+type Route struct {
+	*route
+	gateway *Gateway
+}
+
+// Route finds the group with a name, which must run a state machine. It waits only the first time.
+func (g *Gateway) Route(ctx context.Context, name, machine string) (*Route, error) {
+	r := g.known(name, machine)
+	if r == nil {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		var err error
+		if r, err = g.lookUp(ctx, name, machine); err != nil {
+			return nil, err
+		}
+	}
+	return &Route{r, g}, nil
+}
+
+// Backend returns the cluster, for a handler that bounds its own calls.
+func (g *Gateway) Backend() Backend { return g.backend }
+
+// Do carries a Write, Read or History to the group, if there is room for it. As with any
+// other call, it waits on when its client has left.
+func (r *Route) Do(ctx context.Context, request mail.Request) (state.Outcome, error) {
+	g, c := r.gateway, call{start: time.Now(), to: r.route}
+	ctx = context.WithoutCancel(ctx)
+	if request.Verb == mail.History {
+		if !g.pages.enter(&r.pages) {
+			return state.Outcome{}, errOverloaded
+		}
+		defer g.pages.leave(&r.pages)
+		return g.backend.Courier.Do(ctx, r.Group, request)
+	}
+	if err := g.screen(r.route); err != nil {
+		return state.Outcome{}, err
+	}
+	if err := g.enter(&c); err != nil {
+		return state.Outcome{}, err
+	}
+	o, err := g.backend.Courier.Do(ctx, r.Group, request)
+	if g.leave(&c); err == nil {
+		g.observe(&c, time.Now())
+	}
+	return o, err
+}
+
+// Tail returns the next decisions from an index on, as soon as there are any, or else an empty page after
+// wait, which is 9 s at most. The caller goes on from the page's Next, and must not change its bytes.
+//
+// All callers near the log's end share what the leader pushes to this gateway. One that is further back reads the history.
+// Either way a page has only what is committed, but nothing proves that it has all of that.
+func (r *Route) Tail(ctx context.Context, from uint64, wait time.Duration) (state.Page, error) {
+	o, err := r.tail(ctx, from, wait)
+	return pageOf(r.route, o, err)
+}
+
+func (r *Route) tail(ctx context.Context, from uint64, wait time.Duration) (state.Outcome, error) {
+	for until := time.Now().Add(wait); ; wait = time.Until(until) {
+		o, err := r.pushed(ctx, from, wait)
+		if err == nil && o.Status == state.Decided && !state.IsEmptyPage(o.Answer) {
+			return o, nil
+		}
+		if err == nil {
+			err = r.stillListed()
+		}
+		if err != nil || o.Status != state.Behind {
+			return o, err
+		}
+		o, err = r.Do(ctx, mail.Request{Verb: mail.History, From: from, Limit: defaultLogLimit})
+		if err != nil || o.Status != state.Decided || !state.IsEmptyPage(o.Answer) || time.Until(until) <= 0 {
+			return o, err
+		}
+		if next := state.NextOfPage(o.Answer); next > from {
+			from = next
+		} else if err := pause(ctx, leastPause); err != nil {
+			return o, err
+		}
+	}
+}
+
+// pushed waits for a page of the courier's stream.
+func (r *Route) pushed(ctx context.Context, from uint64, wait time.Duration) (state.Outcome, error) {
+	return r.gateway.awaitPage(r.route, mail.Request{Verb: mail.Tail, From: from, Limit: defaultLogLimit, Wait: wait}, ctx.Done())
+}
+
+// stillListed fails once the route is deleted, or its name has passed to another group.
+func (r *Route) stillListed() error {
+	switch listed, ok := r.gateway.backend.Catalog.Cached(r.Name); {
+	case !ok || listed.RouteID() != r.RouteID():
+		return errNoSuchRoute
+	case listed.ID != r.ID:
+		return errUnavailable
+	}
+	return nil
+}
+
+// leastPause is how long a watcher waits before it asks again for what it could not have.
+const leastPause = 20 * time.Millisecond
+
+// pause waits for d to 2 d.
+func pause(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d + rand.N(d)):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
