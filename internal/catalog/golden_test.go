@@ -28,7 +28,7 @@ var pinnedSuccessor = Entry{
 
 func TestFormatOfEntries(t *testing.T) {
 	g := golden.Open(t, "entries")
-	g.Unwritten("group.Group.Crew")
+	g.Unwritten("group.Group.Crew", "group.Group.Moves")
 	machine := Deployment{Name: "ferrybook", Version: 6}
 	sites := []site{{}, {host: 1}, {zone: 2, host: 2}, {host: 1, down: true}}
 	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.

@@ -77,6 +77,8 @@ func (c *crew) add(listed group.Group) {
 	for i := range g.Size() {
 		c.slots[i].size++
 		c.slots[i].unproven++
+		c.slots[i].newcomers++
+		g.nodes[i].newcomer = new(newcomer)
 	}
 }
 
@@ -88,6 +90,7 @@ func (k *Keeper) reconcile(c *crew) {
 	for i := range c.slots {
 		k.sweep(&c.slots[i])
 		k.checkLaunch(&c.slots[i])
+		k.offerNewcomers(&c.slots[i])
 	}
 	for _, g := range c.groups {
 		k.checkShards(g)
@@ -118,7 +121,7 @@ func (k *Keeper) quietUntil(c *crew, retires [group.MaxNodes]time.Duration) time
 		if s.size == 0 {
 			continue
 		}
-		if s.holder == nil || s.staff > 1 || s.launching() || s.holder.rollCall.open || k.reasonToMove(s) != nil {
+		if s.holder == nil || s.staff > 1 || s.newcomers > 0 || s.launching() || s.holder.rollCall.open || k.reasonToMove(s) != nil {
 			return 0
 		}
 		until = min(until, s.holder.heard+health.Silence, retires[i])

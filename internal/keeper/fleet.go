@@ -3,6 +3,7 @@ package keeper
 import (
 	"errors"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -18,6 +19,8 @@ const (
 	launcherMark = "@"
 	// shortlist is how many launchers are compared for each launch.
 	shortlist = 16
+	// sample is how many are asked for their workers when one is in doubt.
+	sample = 16
 	// rest is how long a launcher that has throttled a launch is left alone. It
 	// is then given one at a time, so that the first in line gets the next free
 	// start, until it has accepted probation in a row.
@@ -31,7 +34,8 @@ type fleet struct {
 	hosts   map[string]*hostState // by Launcher.Host
 	open    []*launcherState      // those that can be asked for a worker now
 	failing int
-	tried   time.Duration // see tryLaunchers
+	tried   time.Duration    // see tryLaunchers
+	untried []*launcherState // since then
 }
 
 // mostlyFailing reports whether the keeper may be cut off from the fleet.
@@ -233,6 +237,7 @@ func (k *Keeper) distrust(s *launcherState, err error) {
 	k.fleet.failing++
 	k.reconsider(s)
 	k.listWorkers(s)
+	k.trySample()
 	k.tryLaunchers()
 	for _, w := range slices.Clone(s.workers) {
 		if w.state == alive {
@@ -242,15 +247,29 @@ func (k *Keeper) distrust(s *launcherState, err error) {
 	}
 }
 
-// tryLaunchers asks every launcher for its workers, at most once a tick. What has silenced one worker
-// or launcher may have taken others too, and launches would find them one timeout after another.
+// tryLaunchers asks a sample of the launchers for their workers, at most once a tick. What
+// has silenced one worker or launcher may have taken others too, and launches would find them one timeout after another.
+//
+// Each that fails has another sample asked. So one fault costs the same in any cluster, and a great one is soon known in full.
 func (k *Keeper) tryLaunchers() {
-	if f, now := &k.fleet, k.loop.Now(); now >= f.tried+health.Tick {
-		f.tried = now
-		k.loop.After(health.Retry, k.kick) // see mayWake
-		for _, s := range f.open {
-			k.listWorkers(s)
-		}
+	f, now := &k.fleet, k.loop.Now()
+	if now < f.tried+health.Tick {
+		return
+	}
+	f.tried, f.untried = now, slices.Clone(f.open)
+	if len(f.untried) > sample {
+		k.loop.Rand().Shuffle(len(f.untried), reflect.Swapper(f.untried))
+	}
+	k.loop.After(health.Retry, k.kick) // see mayWake
+	k.trySample()
+}
+
+func (k *Keeper) trySample() {
+	f := &k.fleet
+	next := f.untried[:min(len(f.untried), sample)]
+	f.untried = f.untried[len(next):]
+	for _, s := range next {
+		k.listWorkers(s)
 	}
 }
 

@@ -8,26 +8,49 @@ import (
 	"github.com/ferrybook/mayfly/store"
 )
 
-// forget stops staffing a group that may no longer run. Erasing its records fences its
-// nodes, but an idle one would not find out, so they are also asked to leave.
-func (k *Keeper) forget(g group.Group) {
-	c := k.crews[g.Crew]
-	if c == nil || c.byID[g.ID] == nil {
-		return
+// forget stops staffing groups that may no longer run, or have moved.
+func (k *Keeper) forget(groups []group.Group) {
+	var shrunk []*crew
+	for _, g := range groups {
+		c := k.crews[g.Crew]
+		if c == nil || c.byID[g.ID] == nil {
+			continue
+		}
+		if _, moved := k.byID[g.ID]; !moved { // see recall for the rest
+			k.disband(g)
+		}
+		c.remove(c.byID[g.ID])
+		for i := range c.slots {
+			if s := &c.slots[i]; !s.launching() {
+				k.setLaunchReason(s, nothing) // any counters that it is reading are for the old list
+			}
+		}
+		shrunk = append(shrunk, c)
 	}
+	k.resettle(shrunk)
+}
+
+// disband asks the nodes of a group that has ended to leave. Erasing its records fences them, but an idle one would not soon find out.
+func (k *Keeper) disband(g group.Group) {
 	leave := &mail.HandoverRequest{Upto: map[group.ID]store.Incarnation{g.ID: store.LastIncarnation}}
 	for _, n := range g.Nodes() {
 		k.out.Send(g.Slot(n).Address(), leave)
 	}
-	c.remove(c.byID[g.ID])
-	for i := range c.slots {
-		s := &c.slots[i]
-		if !s.launching() {
-			k.setLaunchReason(s, nothing) // any counters that it is reading are for the old list
-		}
-		s.settle()
+}
+
+// forgetEmptyCrews drops the crews that have no group, and no trace of a worker. No number is given to a second crew.
+func (k *Keeper) forgetEmptyCrews() {
+	for i := range k.membership.buckets {
+		b := &k.membership.buckets[i]
+		b.crews = slices.DeleteFunc(b.crews, func(c *crew) bool {
+			empty := len(c.groups) == 0 && c.count(func(s *slot) bool { return len(s.workers) > 0 || s.state != content }) == 0
+			if empty {
+				c.timer.Stop()
+				delete(k.crews, c.id)
+			}
+			return empty
+		})
 	}
-	k.reconcile(c)
 }
 
 // remove undoes add.
@@ -35,6 +58,7 @@ func (c *crew) remove(g *crewGroup) {
 	c.groups = slices.DeleteFunc(c.groups, func(other *crewGroup) bool { return other == g })
 	delete(c.byID, g.ID)
 	for i := range g.Size() {
+		c.slots[i].admit(&g.nodes[i])
 		c.slots[i].size--
 		if !g.nodes[i].proven {
 			c.slots[i].unproven--

@@ -15,10 +15,12 @@
 //
 // [Keeper] is a pure core, and package server connects one to the world. Every event
 // ends in reconcile, which looks at one crew and decides what its slots want; see
-// crew.go. Those that want a worker queue for the platform in order of need; see queue.go.
+// crew.go. Those that want a worker queue for the platform in order of need; see queue.go. A running
+// worker is offered the nodes of groups that join its crew; see offer.go.
 package keeper
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -88,7 +90,7 @@ type Keeper struct {
 	groups []group.Group // in order of number, the catalog first
 	listed bool          // the catalog has been read
 	crews  map[group.Crew]*crew
-	crewOf map[group.ID]group.Crew // for each of the groups
+	byID   map[group.ID]group.Group // the groups
 
 	membership membership
 	isolation  isolation
@@ -111,7 +113,7 @@ func Start(opt Options) *Keeper {
 		opt: opt, loop: opt.Loop, out: mail.NewOutbox(opt.Loop, opt.Mail),
 		groups:     []group.Group{catalog},
 		crews:      map[group.Crew]*crew{},
-		crewOf:     map[group.ID]group.Crew{catalog.ID: catalog.Crew},
+		byID:       map[group.ID]group.Group{catalog.ID: catalog},
 		fleet:      fleet{byName: map[string]*launcherState{}, hosts: map[string]*hostState{}, tried: -time.Hour},
 		cover:      cover{keepers: map[string]time.Duration{}, shards: map[int]time.Duration{}},
 		shards:     map[int]*prober{},
@@ -125,44 +127,48 @@ func Start(opt Options) *Keeper {
 }
 
 // SetGroups tells the keeper which groups may run. The list is in order of number.
+// A group that has moved leaves one crew and joins another.
 func (k *Keeper) SetGroups(groups []group.Group) {
-	before := k.groups[1:]
+	before, was := k.groups, k.byID
 	k.groups, k.listed = slices.Concat(k.groups[:1], groups), true
-	for _, g := range without(before, groups) {
-		k.forget(g)
-		delete(k.crewOf, g.ID)
+	k.byID = make(map[group.ID]group.Group, len(k.groups))
+	for _, g := range k.groups {
+		k.byID[g.ID] = g
 	}
-	fresh := without(groups, before)
+	k.forget(without(before, k.byID))
+	fresh := without(groups, was)
 	for _, g := range fresh {
 		k.isolation.addShards(g)
-		k.crewOf[g.ID] = g.Crew
 	}
 	k.enrol(fresh)
 }
 
-// without returns the groups that are not among the others.
-func without(groups, others []group.Group) []group.Group {
-	ids := make(map[group.ID]bool, len(others))
-	for _, g := range others {
-		ids[g.ID] = true
+// without returns the groups that are not among the others as they are.
+func without(groups []group.Group, others map[group.ID]group.Group) (rest []group.Group) {
+	for _, g := range groups {
+		if other, ok := others[g.ID]; !ok || other.Moves != g.Moves {
+			rest = append(rest, g)
+		}
 	}
-	return slices.DeleteFunc(slices.Clone(groups), func(g group.Group) bool { return ids[g.ID] })
+	return rest
 }
 
 // enrol adds those of the groups that are in the keeper's buckets to their crews.
 func (k *Keeper) enrol(groups []group.Group) {
 	var grown []*crew
 	for _, g := range groups {
-		c := k.crew(g.Crew)
-		if c == nil || c.byID[g.ID] != nil {
-			continue
-		}
-		c.add(g)
-		if len(grown) == 0 || grown[len(grown)-1] != c {
+		if c := k.crew(g.Crew); c != nil && c.byID[g.ID] == nil {
+			c.add(g)
 			grown = append(grown, c)
 		}
 	}
-	for _, c := range grown {
+	k.resettle(grown)
+}
+
+// resettle follows a change to the groups of some crews, which may be listed many times.
+func (k *Keeper) resettle(crews []*crew) {
+	slices.SortFunc(crews, func(a, b *crew) int { return cmp.Compare(a.id, b.id) })
+	for _, c := range slices.Compact(crews) {
 		for i := range c.slots {
 			c.slots[i].settle()
 		}

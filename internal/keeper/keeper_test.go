@@ -239,8 +239,9 @@ func TestRationedStormRestoresQuorumsFirst(t *testing.T) {
 	w.until("all staffed", 30*time.Second, w.staffed)
 }
 
-func TestNewGroupsAreMendedIntoASharedCrew(t *testing.T) {
+func TestNewGroupsAreMendedIntoASharedCrewThatDeclinesThem(t *testing.T) {
 	w := newWorld(t, 30, 100, 5)
+	w.declining = true
 	k := w.steady()
 	for range 5 {
 		w.addGroups(1, 100)

@@ -61,6 +61,7 @@ func (k *Keeper) tick() {
 	k.checkActive()
 	k.checkIsolation()
 	if k.active() {
+		k.forgetEmptyCrews()
 		k.checkNeeds()
 		k.checkRoom()
 		maps.DeleteFunc(m.keepers, func(name string, heard time.Duration) bool {

@@ -136,8 +136,6 @@ func (k *Keeper) setLaunchReason(s *slot, reason launchReason) {
 	case s.state == content:
 		s.launch.wanted = k.loop.Now()
 		k.transition(s, unread, reason)
-	case s.state != unread && s.launch.counters.size != s.size:
-		k.transition(s, unread, reason) // the crew has grown
 	case reason != s.launch.reason:
 		k.transition(s, s.state, reason)
 	}
@@ -212,6 +210,11 @@ func (k *Keeper) heldUntil(s *slot) time.Duration {
 func (k *Keeper) beginCounterRead(s *slot) {
 	v := &counterRead{loop: k.loop.Child(), answered: make([]bool, len(s.crew.groups)), left: s.size, size: s.size}
 	s.launch.counters = v
+	for _, g := range s.crew.groups {
+		if c := g.nodes[s.Node-1].newcomer; c != nil {
+			c.covered = true
+		}
+	}
 	k.transition(s, reading, s.launch.reason)
 	v.loop.After(health.Doubt, func() { k.transition(s, ready, s.launch.reason) })
 	k.read(s, v, firstRepeat)
@@ -222,22 +225,7 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 		if v.answered[i] || !g.Has(s.Node) {
 			continue
 		}
-		k.opt.Shards.Read(g.Shard(s.Node), store.Counter(g.Partition(s.Node)), func(p store.Page, err error) {
-			if err != nil {
-				return
-			}
-			// On a slow store every answer is too late for its own counterRead, but serves the next.
-			n := &g.nodes[s.Node-1]
-			//guard:closed-records-counter-is-not-remembered false
-			if p.Incarnation == store.LastIncarnation { // which no bid beats, and which the shard's next disk will not have
-				n.closedAt = cmp.Or(n.closedAt, k.loop.Now())
-			} else {
-				k.checkRival(s, n, p.Incarnation)
-				n.counter, n.closedAt = max(n.counter, p.Incarnation), 0
-			}
-			if n.counter > 1 && len(s.workers) == 0 {
-				k.tryLaunchers() // the first claim made the record, and a later one's worker may only be paused
-			}
+		k.readCounter(s, g, func() {
 			if v.loop.Closed() || v.answered[i] {
 				return
 			}
@@ -251,6 +239,29 @@ func (k *Keeper) read(s *slot, v *counterRead, wait time.Duration) {
 	v.loop.After(wait, func() { k.read(s, v, 2*wait) })
 }
 
+// readCounter reads the counter of one of a slot's nodes, and tells done if that is answered.
+func (k *Keeper) readCounter(s *slot, g *crewGroup, done func()) {
+	k.opt.Shards.Read(g.Shard(s.Node), store.Counter(g.Partition(s.Node)), func(p store.Page, err error) {
+		if err != nil {
+			return
+		}
+		// On a slow store every answer is too late for its own counterRead, but serves the next.
+		n := &g.nodes[s.Node-1]
+		//guard:closed-records-counter-is-not-remembered false
+		if p.Incarnation == store.LastIncarnation { // which no bid beats, and which the shard's next disk will not have
+			n.closedAt = cmp.Or(n.closedAt, k.loop.Now())
+		} else {
+			k.checkRival(s, n, p.Incarnation)
+			n.counter, n.closedAt = max(n.counter, p.Incarnation), 0
+		}
+		if n.counter > 1 && len(s.workers) == 0 {
+			k.tryLaunchers() // the first claim made the record, and a later one's worker may only be paused
+		}
+		done()
+	})
+}
+
+// orders leaves out the groups that have joined the crew since its counters were read. The worker is offered those.
 func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 	alone := k.alone()
 	o := invocation.Orders{
@@ -260,8 +271,12 @@ func (k *Keeper) orders(s *slot, at *launcherState) invocation.Orders {
 	}
 	for _, g := range s.crew.groups {
 		if n := &g.nodes[s.Node-1]; g.Has(s.Node) {
+			if c := n.newcomer; c != nil && !c.covered && !c.counted && len(o.Assignments) > 0 {
+				continue
+			}
+			s.admit(n)
 			if n.bid = max(n.bid, n.reported+1); !alone {
-				n.bid = max(n.counter, n.reported) + 1
+				n.bid = max(n.counter, n.reported, n.offer) + 1
 			}
 			// As a rule the group has just been deleted, and the keeper is about to hear of it.
 			// If not, the node is given no bid, and waits for another disk.
@@ -278,6 +293,7 @@ func (k *Keeper) launch(s *slot, at *launcherState) {
 	o, reason, backoff := k.orders(s, at), s.launch.reason, k.reasonToMove(s)
 	s.launch.invocation, s.launch.at, s.launch.launcher = o.Invocation, k.loop.Now(), at
 	k.transition(s, asking, reason)
+	s.settle() // for the newcomers in its orders
 	k.ask(at, o, func(err error) {
 		switch {
 		case err == nil:

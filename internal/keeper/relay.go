@@ -43,7 +43,7 @@ func (k *Keeper) relayReply(r *mail.Reply) {
 
 // staffed returns a group if it is in one of this keeper's buckets, or else nil.
 func (k *Keeper) staffed(id group.ID) *crewGroup {
-	if c := k.crews[k.crewOf[id]]; c != nil {
+	if c := k.crews[k.byID[id].Crew]; c != nil {
 		return c.byID[id]
 	}
 	return nil

@@ -190,7 +190,7 @@ func (w *worker) needsCutOffShard(g *crewGroup) bool {
 // beingRelieved reports whether a younger worker is taking all of w's nodes to another host.
 func (k *Keeper) beingRelieved(w *worker) bool {
 	return slices.ContainsFunc(w.slot.workers, func(next *worker) bool {
-		takesAll := next.deadline > w.deadline && next.has >= w.slot.size && !next.straggler()
+		takesAll := next.deadline > w.deadline && next.has >= w.slot.due() && !next.straggler()
 		return takesAll && (next.Host != w.Host || len(k.fleet.hosts) == 1)
 	})
 }

@@ -33,8 +33,11 @@ func (k *Keeper) callRoll(s *slot, r *rollCall) {
 		r.grace = max(r.grace, now+health.Doubt)
 	}
 	r.last = now
-	k.out.Send(s.Address(), &mail.RollCall{Number: k.rollOrigin + uint64(now)})
+	k.out.Send(s.Address(), &mail.RollCall{Number: k.rollNumber()})
 }
+
+// rollNumber returns the number of a roll call that is asked now.
+func (k *Keeper) rollNumber() uint64 { return k.rollOrigin + uint64(k.loop.Now()) }
 
 // answers reports whether a report was written after a roll call was first asked.
 func (k *Keeper) answers(report *mail.Report, r rollCall) bool {

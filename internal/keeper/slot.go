@@ -27,6 +27,8 @@ type node struct {
 	reported  store.Incarnation // the highest that any worker has reported
 	counter   store.Incarnation // the highest that was read from the store
 	bid       store.Incarnation // of the latest launch
+	offer     store.Incarnation // the bid of the latest offer
+	newcomer  *newcomer         // nil unless it is one
 	closedAt  time.Duration     // since when its record has been read as closed, or 0
 	proven    bool              // it has been seen past recovering
 	shardless bool              // no worker would be of use to it; see checkShards
@@ -40,6 +42,9 @@ type slot struct {
 	crew    *crew
 	size    int       // how many nodes it has
 	workers []*worker // in the order first heard; the dead are kept a while
+
+	newcomers int // nodes
+	offer     offer
 
 	staffing // what settle makes of them
 
@@ -63,7 +68,7 @@ type slot struct {
 
 // A staffing is who runs a slot's nodes.
 type staffing struct {
-	holder   *worker // has every node, or is about to; the youngest, if two have
+	holder   *worker // has every node that is due, or is about to; the youngest, if two have
 	staff    int     // workers that have any node
 	voting   int     // nodes that are past recovering
 	unproven int     // nodes that have never been
@@ -87,6 +92,7 @@ func (s *slot) settle() {
 		for i := range w.Nodes {
 			if n := s.node(w.Nodes[i].Group); n != nil {
 				n.reported = max(n.reported, w.Nodes[i].Incarnation)
+				s.admit(n)
 			}
 		}
 	}
@@ -102,7 +108,7 @@ func (s *slot) settle() {
 		if w.has > 0 {
 			s.staff++
 		}
-		if s.size > 0 && w.has >= s.size && (s.holder == nil || w.deadline > s.holder.deadline) {
+		if w.has > 0 && w.has >= s.due() && (s.holder == nil || w.deadline > s.holder.deadline) {
 			s.holder = w
 		}
 	}
@@ -141,7 +147,7 @@ func (s *slot) node(id group.ID) *node {
 // group that is down. That happens when a bid loses to a dead worker's late one.
 func (s *slot) stranded() bool {
 	return s.lacking() && slices.ContainsFunc(s.crew.groups, func(g *crewGroup) bool {
-		return g.Has(s.Node) && g.nodes[s.Node-1].worker == nil && g.down()
+		return g.Has(s.Node) && g.nodes[s.Node-1].worker == nil && g.nodes[s.Node-1].newcomer == nil && g.down()
 	})
 }
 

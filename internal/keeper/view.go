@@ -236,21 +236,21 @@ func (k *Keeper) View(name string) View {
 		v.Groups, v.Workers = make([]GroupView, 0, v.Summary.Groups+1), make([]WorkerView, 0, v.Summary.Workers)
 	}
 	now := k.loop.Now()
-	var last *crew // a crew's groups come together
+	seen := map[*crew]bool{}
 	for _, g := range k.groups {
 		c := k.crews[g.Crew]
 		if c == nil || name != "" && name != g.Name {
 			continue
 		}
 		v.Groups = append(v.Groups, k.groupView(c.byID[g.ID], c, now))
-		for i := 0; i < len(c.slots) && c != last; i++ {
+		for i := 0; i < len(c.slots) && !seen[c]; i++ {
 			for _, w := range c.slots[i].workers {
 				if w.state != ended && w.deadline > now {
 					v.Workers = append(v.Workers, w.view(now))
 				}
 			}
 		}
-		last = c
+		seen[c] = true
 	}
 	return v
 }

@@ -90,6 +90,7 @@ func (k *Keeper) heardReport(s *slot, r *mail.Report) {
 		s.knownVacant, s.rollCall, s.spoke = false, rollCall{}, 0
 	}
 	k.release(s)
+	k.recall(w)
 	k.checkLinks(w)
 	k.checkSpeed(w)
 	for i := range s.crew.slots {
@@ -331,7 +332,7 @@ func (k *Keeper) sweep(s *slot) {
 func (t *Totals) count(before, after *mail.Report) {
 	t.Letters += growth(before.Letters, after.Letters)
 	t.Messages += growth(before.Messages, after.Messages)
-	// A worker only ever drops nodes from its list, and keeps their order.
+	// A worker keeps the order of its list, and adds nodes only at the end.
 	earlier := before.Nodes
 	for i := range after.Nodes {
 		old, n := &mail.NodeReport{}, &after.Nodes[i]

@@ -52,6 +52,7 @@ type world struct {
 	hung                  map[string]bool // calls to these launchers time out
 	full                  map[string]bool
 	suspect               bool // every record
+	declining             bool // every offer
 	rationed              bool
 	ration                int
 	perStart, startsUntil time.Duration // the cores start one worker after another
@@ -62,6 +63,7 @@ type world struct {
 	gone      map[group.Slot]int // by receiver
 	released  int                // Gones and HandoverDones to the slot itself
 	dismissed int                // requests to hand over
+	offers    int
 	timeouts  int
 	censuses  int
 	busy      time.Duration // real time spent in keepers
@@ -90,7 +92,7 @@ func (w *world) addGroups(count, nodesPerWorker int) {
 	for range count {
 		n := group.Number(len(w.groups) + 1)
 		w.groups = append(w.groups, group.Group{
-			ID: group.ID(n), Name: fmt.Sprint("route-", n), Number: n, Shards: []int{0, 1, 2, 3, 4}, Crew: group.CrewOf(n, nodesPerWorker),
+			ID: group.ID(n), Name: fmt.Sprint("route-", n), Number: n, Shards: []int{0, 1, 2, 3, 4}, Crew: 1 + group.Crew(len(w.groups)/nodesPerWorker),
 		})
 	}
 }
@@ -271,6 +273,19 @@ func (k *fakeKeeper) Send(to mailbox.Address, letter []byte) {
 			} else {
 				w.gone[s]++
 			}
+		case *mail.TakeOn:
+			w.offers++
+			w.post(func() {
+				for _, f := range w.workers[s] {
+					f.takeOn(m)
+				}
+			})
+		case *mail.GiveUp:
+			w.post(func() {
+				for _, f := range w.workers[s] {
+					f.giveUp(m)
+				}
+			})
 		case *mail.RollCall:
 			w.post(func() {
 				for _, f := range w.workers[s] {
@@ -385,6 +400,29 @@ func (w *world) spawn(launcher string, o invocation.Orders) {
 		f.exit(false)
 	})
 	f.tick()
+}
+
+func (f *fakeWorker) takeOn(offer *mail.TakeOn) {
+	if f.paused || offer.Worker != f.name {
+		return
+	}
+	for _, a := range offer.Assignments {
+		had := slices.ContainsFunc(f.Assignments, func(own invocation.Assignment) bool { return own.Group.ID == a.Group.ID })
+		if !had && !f.world.declining {
+			f.Assignments = append(slices.Clip(f.Assignments), a)
+			f.nodes = append(f.nodes, mail.NodeReport{Group: a.Group.ID, Role: mail.Recovering})
+			f.loop.After(30*ms+time.Duration(len(f.nodes)), func() { f.claim(a) })
+		}
+	}
+	f.hear(&mail.RollCall{Number: offer.RollCall})
+}
+
+func (f *fakeWorker) giveUp(left *mail.GiveUp) {
+	for _, a := range f.Assignments {
+		if !f.paused && !f.loop.Closed() && a.Group.Moves < left.Moves[a.Group.ID] {
+			f.lose(a.Group.ID)
+		}
+	}
 }
 
 func (f *fakeWorker) claim(a invocation.Assignment) {

@@ -40,6 +40,7 @@ type crew struct {
 	courier   *courier.Courier
 
 	writeCalls int
+	leap       time.Duration // of the wall clock
 }
 
 func newCrew(tb testing.TB, groups int) *crew {
@@ -76,7 +77,7 @@ func newCrew(tb testing.TB, groups int) *crew {
 func (c *crew) pass(d time.Duration) {
 	for end := c.loop.Now() + d; c.loop.Now() < end; {
 		now := c.loop.Now() + time.Millisecond
-		c.loop.Turn(now, 1_800_000_000_000+now.Milliseconds())
+		c.loop.Turn(now, 1_800_000_000_000+(now+c.leap).Milliseconds())
 	}
 }
 

@@ -42,6 +42,9 @@ func NewCache(limit int) *Cache {
 	return c
 }
 
+// Grow raises the cache's limit.
+func (c *Cache) Grow(limit int) { c.limit = max(c.limit, limit) }
+
 func (s *segment) link(e *entry) {
 	e.segment, e.prev, e.next = s, &s.ring, s.ring.next
 	e.prev.next, e.next.prev = e, e

@@ -26,13 +26,15 @@ type Node uint8
 // MaxNodes is the size of the largest group.
 const MaxNodes = 5
 
-// A Group is one Raft group. Once it may run, only Crew changes within one cluster.
+// A Group is one Raft group. Once it may run, only Crew and Moves change within one cluster.
 type Group struct {
 	ID     ID     `json:"id,string"`
 	Name   string `json:"name"`
 	Number Number `json:"number"`
 	Shards []int  `json:"shards"` // Shards[i] holds the record of node i+1
 	Crew   Crew   `json:"crew"`   // see CrewOf
+	// Moves counts its changes of crew. Of two descriptions of a group, the one with more is right.
+	Moves uint32 `json:"moves,omitempty"`
 
 	Machine string `json:"machine"` // the name of its state machine
 	Version uint32 `json:"version"` // of that machine when the group was made; its log may raise it

@@ -63,6 +63,14 @@ type Assignment struct {
 	Incarnation store.Incarnation `json:"incarnation"`
 }
 
+// Check returns an error unless the node is one of a slot's.
+func (a Assignment) Check(slot group.Slot) error {
+	if g := a.Group; g.ID == 0 || g.Size() > group.MaxNodes || !g.Has(slot.Node) || g.Crew != slot.Crew {
+		return fmt.Errorf("payload assigns %q, which has no node in %v", g.Name, slot)
+	}
+	return nil
+}
+
 // The stand-in platform tells a worker about itself through its environment.
 const (
 	EnvWorker   = "MAYFLY_WORKER"   // the process's name
@@ -91,8 +99,8 @@ func Decode(data []byte) (Payload, error) {
 		return p, errors.New("payload assigns no node")
 	}
 	for _, a := range p.Orders.Assignments {
-		if g := a.Group; g.ID == 0 || g.Size() > group.MaxNodes || !g.Has(p.Orders.Slot.Node) || g.Crew != p.Orders.Slot.Crew {
-			return p, fmt.Errorf("payload assigns %q, which has no node in %v", g.Name, p.Orders.Slot)
+		if err := a.Check(p.Orders.Slot); err != nil {
+			return p, err
 		}
 	}
 	return p, nil

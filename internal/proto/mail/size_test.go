@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/invocation"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 	"github.com/ferrybook/mayfly/mailbox"
 	"github.com/ferrybook/mayfly/store"
@@ -32,7 +33,9 @@ func TestTheLargestMessagesFitALetter(t *testing.T) {
 	}
 	decision := state.MaxScope + state.MaxID + state.MaxBody + state.MaxAnswer + 64
 	page := &Reply{Group: 1, Outcome: state.Outcome{Answer: make([]byte, state.MaxHistory+decision)}}
-	for _, m := range []Message{report, relieve, page} {
+	longest := group.Group{ID: 1e19, Name: strings.Repeat("n", 64), Shards: []int{1e4, 1e4, 1e4, 1e4, 1e4}, Machine: strings.Repeat("<", state.MaxName), Floor: 1e18, First: 1e19}
+	offer := &TakeOn{Assignments: slices.Repeat([]invocation.Assignment{{Group: longest, Incarnation: 1e9}}, MaxTakeOn)}
+	for _, m := range []Message{report, relieve, page, offer} {
 		if size := len(Encode(m)); size+fullLetter > mailbox.MaxLetter {
 			t.Errorf("a %T can take %d bytes", m, size)
 		}

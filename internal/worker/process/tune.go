@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -19,16 +20,21 @@ const (
 	heapSlack = 8 << 20
 )
 
-// tune sets the garbage collector for a worker of so many nodes, until ctx is done. It
-// leaves alone what the environment has set.
-func tune(ctx context.Context, nodes int) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(96<<20 + int64(nodes)<<20) // one node fits the smallest function, 128 MB
-	}
+// tuner returns a function that sets the garbage collector for a worker which has grown to so many nodes,
+// until ctx is done. It leaves alone what the environment has set.
+func tuner(ctx context.Context) func(nodes int) {
 	oneOfManyCores := runtime.GOMAXPROCS(0) == 1 && runtime.NumCPU() > 1
-	if os.Getenv("GOGC") == "" && oneOfManyCores && group.Crowded(nodes) {
+	lendCores := sync.OnceFunc(func() {
 		debug.SetGCPercent(200) // in case collect falls behind
 		go collect(ctx)
+	})
+	return func(nodes int) {
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(96<<20 + int64(nodes)<<20) // one node fits the smallest function, 128 MB
+		}
+		if os.Getenv("GOGC") == "" && oneOfManyCores && group.Crowded(nodes) {
+			lendCores()
+		}
 	}
 }
 

@@ -9,7 +9,7 @@ var guards = slices.Concat(
 	clusterGuards,
 	courierGuards,
 	diskstoreGuards,
-	keeperGuards,
+	keeperGuards, crewGuards,
 	nodeGuards,
 	progressGuards,
 	provisionGuards,
