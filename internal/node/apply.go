@@ -116,7 +116,7 @@ func (a *applier) resume() {
 // and asks for a snapshot once a recovery would take too long. That moves only the time of
 // a snapshot, on which no outcome depends.
 func (a *applier) spent(since time.Duration) {
-	nodes := max(a.cfg.Siblings, 1)
+	nodes := a.cfg.Siblings()
 	a.uncovered += a.job.Loop.Worked() - since
 	slow := a.uncovered >= min(maxReplay, workerReplay*time.Duration(a.cfg.Group.Size())/time.Duration(nodes))
 	long := a.log.Tail() >= workerTail/nodes && !a.state.Busy() && len(a.roots) == 0

@@ -263,7 +263,7 @@ func (l *leader) schedule() { l.pacer.Within(max(l.last+l.pace-l.now(), 0)) }
 
 // paceAfter returns how long the next entry waits after one of so many commands.
 func (l *leader) paceAfter(commands int) time.Duration {
-	if l.node.cfg.Crowded {
+	if l.node.crowded() {
 		return min(leastPace+time.Duration(commands)*crowdedPacePerCommand, crowdedMostPace)
 	}
 	return min(leastPace+time.Duration(commands)*pacePerCommand, mostPace)
@@ -326,7 +326,7 @@ func (l *leader) propose() {
 		l.moved = l.now()
 		l.resend.Reset(health.Call)
 	}
-	l.hurry = !l.node.cfg.Crowded && l.shortHanded() // a crowded worker sends every write twice
+	l.hurry = !l.node.crowded() && l.shortHanded() // a crowded worker sends every write twice
 	l.log.Hurry(l.hurry)
 	l.replica.Propose(batch.Encode())
 	l.readIndex.evaluateWaiting()

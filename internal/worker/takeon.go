@@ -28,9 +28,10 @@ func (w *Worker) takeOn(offer *mail.TakeOn) {
 			w.cfg.Logger.Debug("the worker declines a node", "route", a.Group.Name, "because", why)
 			continue
 		}
-		w.start(w.add(a))
+		n := w.add(a)
+		w.resize()
+		w.start(n)
 	}
-	w.resize()
 	w.answerRoll(offer.RollCall)
 }
 
