@@ -26,9 +26,9 @@ type call struct {
 	Request
 	start time.Time // when all of the request was here
 
-	route, key string
-	command    state.Command
-	render     Renderer
+	route   string
+	command state.Command
+	render  Renderer
 
 	to  *route       // nil until it has been looked up
 	via *destination // once it is in flight
@@ -91,7 +91,7 @@ func (c *call) readKey(values []string) error {
 	if len(values) != 1 || values[0] == "" || len(values[0]) > maxKey || strings.ContainsFunc(values[0], invisible) {
 		return badRequest(errors.New("a write needs one Idempotency-Key header, of 1 to 64 visible ASCII characters"))
 	}
-	c.key = values[0]
+	c.Key = values[0]
 	return nil
 }
 
@@ -118,7 +118,7 @@ func (c *call) readArguments(query string, body []byte) error {
 func (c *call) mailed() mail.Request {
 	r := mail.Request{Verb: mail.Read, Command: c.command}
 	if c.endpoint.writes() {
-		r.Verb, r.ID = mail.Write, c.key
+		r.Verb, r.ID = mail.Write, cmp.Or(r.ID, c.Key)
 	}
 	return r
 }

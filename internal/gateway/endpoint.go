@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,10 +19,11 @@ const maxSegments = 10
 type Endpoint struct {
 	Name   string // in metrics
 	Method string // any but GET is a write, and needs an Idempotency-Key
+	Reads  bool   // it is a read, whatever its method
 	// Path has wildcards in braces. Unless the endpoint is a Document it
 	// begins with /v1/, and {route} names the group that is called.
 	Path    string
-	Machine string // the state machine that the group must run
+	Machine string // the state machine that the group must run; if empty, any that no other endpoint names
 
 	// Parameters lists what the query may have. Parse is not called for any other.
 	Parameters []string
@@ -48,8 +50,8 @@ type Endpoint struct {
 	handlers *share
 }
 
-// A Renderer answers with an outcome that is Decided, Retired or OverLimit. It may run on the courier's loop,
-// so it must not wait. It returns a [*Problem] to refuse, and any other error if it cannot read the outcome.
+// A Renderer answers with an outcome that is Decided, Retired or OverLimit, and if its endpoint names no machine with any but Reused.
+// It may run on the courier's loop, so it must not wait. It returns a [*Problem] to refuse, and any other error if it cannot read the outcome.
 type Renderer func(*Reply, state.Outcome) error
 
 // readyz is every gateway's own endpoint.
@@ -65,7 +67,21 @@ func compile(endpoints []Endpoint) (table []*Endpoint) {
 	return table
 }
 
-func (e *Endpoint) writes() bool { return e.Method != http.MethodGet }
+func (e *Endpoint) writes() bool { return e.Method != http.MethodGet && !e.Reads }
+
+// checkMachine refuses a group whose state machine is not for an endpoint that wants another, or any.
+func (g *Gateway) checkMachine(runs, wanted string) error {
+	detail := ""
+	switch {
+	case wanted != "" && runs != wanted:
+		detail = fmt.Sprintf("not %q", wanted)
+	case wanted == "" && slices.ContainsFunc(g.endpoints, func(e *Endpoint) bool { return e.Machine == runs }):
+		detail = "which has calls of its own; /openapi.json lists them"
+	default:
+		return nil
+	}
+	return &Problem{Status: http.StatusNotFound, Code: "no_such_route", Detail: fmt.Sprintf("the group with this name runs the state machine %q, %s", runs, detail)}
+}
 
 // public reports whether the endpoint calls no group, and so needs no token.
 func (e *Endpoint) public() bool { return e.Parse == nil && e.Entry == nil && e.Serve == nil }
@@ -86,6 +102,7 @@ func (e *Endpoint) fits(segments []string) bool {
 type Request struct {
 	Query strict.Query // whatever it finds wrong is refused, after Parse
 	Body  []byte
+	Key   string // a write's Idempotency-Key, which is its command's ID unless Parse gives that one
 
 	endpoint *Endpoint
 	escaped  string              // the path

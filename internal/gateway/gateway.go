@@ -15,7 +15,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"strings"
 	"sync"
@@ -179,7 +178,7 @@ func (g *Gateway) known(name, machine string) *route {
 		g.routes.CompareAndDelete(name, r)
 		return nil
 	}
-	if r.Machine != machine {
+	if g.checkMachine(r.Machine, machine) != nil {
 		return nil
 	}
 	return r
@@ -197,8 +196,8 @@ func (g *Gateway) lookUp(ctx context.Context, name, machine string) (*route, err
 	if err != nil {
 		return nil, err
 	}
-	if found.Machine != machine {
-		return nil, &Problem{Status: http.StatusNotFound, Code: "no_such_route", Detail: fmt.Sprintf("the group with this name runs the state machine %q, not %q", found.Machine, machine)}
+	if err := g.checkMachine(found.Machine, machine); err != nil {
+		return nil, err
 	}
 	fresh := g.newRoute(found)
 	known, _ := g.routes.LoadOrStore(found.Name, fresh)
@@ -289,16 +288,16 @@ func (g *Gateway) tell(c *call, o state.Outcome, err error, out *Reply) error {
 	}
 	g.observe(c, time.Now())
 
-	switch o.Status {
-	case state.Decided, state.Retired, state.OverLimit:
+	switch s := o.Status; {
+	case s == state.Reused:
+		return errKeyReused
+	case s == state.Decided, s == state.Retired, s == state.OverLimit, c.endpoint.Machine == "":
 		err := c.render(out, o)
 		if _, refused := err.(*Problem); err != nil && !refused {
 			return broken(c.to, err)
 		}
 		return err
-	case state.Reused:
-		return errKeyReused
-	case state.Failed: // the worker has logged why
+	case s == state.Failed: // the worker has logged why
 		return errFailed
 	}
 	return broken(c.to, errUnexpectedStatus)
