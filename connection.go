@@ -31,9 +31,14 @@ type connection struct {
 func connect(card datadir.Card, instance string) (*connection, error) {
 	card.Store.Instance = instance
 	card.NodesPerWorker = cmp.Or(group.NodesPerWorkerIn(instance), card.NodesPerWorker)
-	shards, err := remote.Dial(card.Store) // only for their copies of the catalog
-	if err != nil {
-		return nil, err
+	var shards catalog.Shards // only for their copies of the catalog
+	hangUp := func() error { return nil }
+	if len(card.Store.Shards) > 0 { // those of mayflytest have no address
+		dialed, err := remote.Dial(card.Store)
+		if err != nil {
+			return nil, err
+		}
+		shards, hangUp = dialed, dialed.Close
 	}
 	post, err := natsbox.Dial(card.Mail.In(instance))
 	if err != nil {
@@ -44,7 +49,7 @@ func connect(card datadir.Card, instance string) (*connection, error) {
 	c.catalog = catalog.NewClient(c.courier, catalog.Config{
 		Cluster: card.Cluster, NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards, Deleted: c.courier.Forget,
 	})
-	c.close = func() error { stop(); return errors.Join(post.Close(), shards.Close()) }
+	c.close = func() error { stop(); return errors.Join(post.Close(), hangUp()) }
 	return c, nil
 }
 

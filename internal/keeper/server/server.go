@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,6 +53,10 @@ type Config struct {
 	Riders         bool          `json:"riders"`     // see invocation.Orders
 	// Restored is the date of a stored cluster's last restore, if that kept the cluster's ID. Its floor is in no entry.
 	Restored int64 `json:"restored,omitempty"`
+
+	// For a cluster inside a test: the shards in place of those that Store names, and where to log.
+	Shards catalog.Shards `json:"-"`
+	Logger *slog.Logger   `json:"-"`
 }
 
 // Run runs a keeper over the stand-in platform until ctx is done.
@@ -72,11 +77,15 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	if payload.Mail, err = json.Marshal(cfg.Mail); err != nil {
 		return err
 	}
-	shards, err := remote.Dial(cfg.Store)
-	if err != nil {
-		return fmt.Errorf("store: %w", err)
+	shards := cfg.Shards
+	if shards == nil {
+		dialed, err := remote.Dial(cfg.Store)
+		if err != nil {
+			return fmt.Errorf("store: %w", err)
+		}
+		defer dialed.Close()
+		shards = dialed
 	}
-	defer shards.Close()
 	post, err := natsbox.Dial(cfg.Mail)
 	if err != nil {
 		return fmt.Errorf("mail: %w", err)
@@ -98,7 +107,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 			Name: cfg.Name, Host: cfg.Host, ColdStart: cfg.ColdStart, Retention: cfg.Retention, Bandwidth: cfg.Bandwidth, Riders: cfg.Riders, Cluster: p.cluster, ShardZones: cfg.ShardZones,
 			Loop: p.runner.Loop, Shards: p.runner.Shards(shards), Mail: post, Listen: p.listen, Registry: p.readRegistry,
 			Platform: loopPlatform{ctx, p.runner, invoker, payload, post}, Elastic: !machines,
-			Logger: slog.With("keeper", cfg.Name),
+			Logger: cmp.Or(cfg.Logger, slog.Default()).With("keeper", cfg.Name),
 		})
 		p.keeper.AddLaunchers(cfg.Launchers...)
 	})
