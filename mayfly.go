@@ -24,8 +24,9 @@
 // creating, and are read from the store when they are used, so a group may hold
 // far more than a worker's memory.
 //
-// Every command carries an ID that its sender chose, unique within the scope.
-// The first answer is remembered under it until the scope is retired.
+// Every command carries an ID, unique within the scope, under which its first answer
+// is remembered. An ID that the client picks, or one from [NewID], expires, and is then
+// forgotten. Any other is remembered until the scope is retired.
 //
 // # Promises
 //
@@ -35,7 +36,10 @@
 //   - Without a quorum or the store, calls wait or fail. They are never answered wrongly.
 package mayfly
 
-import "iter"
+import (
+	"iter"
+	"time"
+)
 
 // A Machine is the application. It keeps all of its state in the [Tx], and must be
 // deterministic: no clock, no chance, no I/O, and no order taken from a map.
@@ -79,6 +83,13 @@ type Versioned interface {
 	Versions() (oldest, newest int)
 }
 
+// A Retaining machine needs less history than the cluster's --log-retention keeps. Every command
+// is stored in the history as well as in the keys that it writes, so this saves room.
+type Retaining interface {
+	Machine
+	Retention() time.Duration
+}
+
 // A Tx is one call's view of one scope. It is valid only during the call. It copies
 // the values that it takes and returns, so the machine may change them. A key is at most
 // 1 KiB and a value 512 KiB, and one command may write about 2 MiB in all.
@@ -109,8 +120,19 @@ type Tx = interface {
 	Put(key string, value []byte)
 	// Delete removes a key.
 	Delete(key string)
+	// DeleteRange removes the keys from one up to, but not including, another. With to
+	// empty it goes on to the scope's last key. A million keys take no longer than a hundred.
+	DeleteRange(from, to string)
 	// Scan yields the scope's keys from a key on, in order.
 	Scan(from string) iter.Seq2[string, []byte]
+
+	// SetTimer has a command of at most 1 KiB applied to the scope, once and with no caller,
+	// soon after logged time has reached Deadline(at). It replaces the scope's timer with that
+	// name, which is 1 to 128 bytes. Other calls may come between the time and the command, so
+	// they must still ask Reached. If the command panics, it is tried again later.
+	SetTimer(name string, at int64, command []byte)
+	// StopTimer removes the scope's timer with a name, if there is one.
+	StopTimer(name string)
 
 	// Keep keeps the command for as long as the scope, so that answers can quote it.
 	// The history holds it anyway, so this costs far less than a Put of its bytes.
@@ -124,7 +146,7 @@ type Tx = interface {
 	List(label []byte)
 	// Listed yields the directory's scopes and labels from a name on, in order.
 	Listed(from string) iter.Seq2[string, []byte]
-	// Retire drops the scope's keys, its IDs and its listing when the command
+	// Retire drops the scope's keys, timers, IDs and listing when the command
 	// ends. Every later call on the scope is refused.
 	Retire()
 }

@@ -167,7 +167,9 @@ history %d: acquire grace 1000
 	}{
 		{"office", "printer", "a1", mayfly.ErrIDReused},
 		{"garage", "printer", "x", mayfly.ErrNoGroup},
-		{"office", "printer", "", mayfly.ErrInvalid},
+		{"office", "printer", strings.Repeat("x", mayfly.MaxID+1), mayfly.ErrInvalid},
+		{"office", "printer", "until-1000000000000-x", mayfly.ErrExpired},
+		{"office", "printer", "", nil},
 		{"office", strings.Repeat("x", mayfly.MaxScope+1), "x", mayfly.ErrInvalid},
 	} {
 		if _, err := api.Write(deadline(t), tc.group, tc.scope, tc.id, []byte("release ada")); !errors.Is(err, tc.want) {

@@ -55,7 +55,8 @@ type leader struct {
 	tail      tail               // the requests that wait for new decisions, which are not among them
 	watchdog  watchdog
 	lobby     lobby
-	handover  *handover // while it looks for a transferee, or waits for one to win
+	alarm     *loop.Timer // see watchTimers
+	handover  *handover   // while it looks for a transferee, or waits for one to win
 
 	hearsay hearsay
 
@@ -109,6 +110,7 @@ func (m *member) becomeLeader() {
 	_, l.version = m.eligibility.versions()
 	l.resend = l.job.Loop.After(health.Call, l.retransmit)
 	l.lobby.timer = l.job.Loop.NewTimer(l.serveLobby)
+	l.alarm = l.job.Loop.NewTimer(l.maintain)
 	l.watchdog.start(l)
 	l.readIndex.start(l)
 	l.tail.start(l)
@@ -225,7 +227,7 @@ func (l *leader) upgrade(request *mail.Request) {
 // so that a crowd of them cannot shut out the rest.
 func (l *leader) full(request *mail.Request) bool {
 	room := min(maxBacklog-l.backlog, maxTail-l.log.Tail())
-	return room < 16*request.Size()
+	return room < min(16*request.Size(), maxBacklog/2+request.Size())
 }
 
 // admit queues a write for the next entry. While the leader is still replaying, it
@@ -363,6 +365,7 @@ func (l *leader) execute(draft *rsm.Draft) *execution {
 		}
 	}
 	l.next = slices.Delete(l.next, 0, taken)
+	l.fireTimers(draft, e)
 	return e
 }
 
@@ -456,6 +459,7 @@ func (l *leader) maintain() {
 		confirmed, _ := l.confirmedTime(now)
 		//guard:unconfirmed-leap-trims-nothing-before-it-is-logged min(now, confirmed) => max(now, confirmed)
 		l.applier.state.Maintain(min(now, confirmed))
+		l.watchTimers(min(now, confirmed))
 	}
 }
 

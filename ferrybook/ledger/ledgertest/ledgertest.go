@@ -191,11 +191,12 @@ func (r *route) page(from uint64, limit int) state.Outcome {
 }
 
 type tx struct {
-	route *route
-	scope *scope
-	name  string
-	body  []byte
-	quote uint64
+	state.Tx // nil: the ledger uses none of the methods that are left out
+	route    *route
+	scope    *scope
+	name     string
+	body     []byte
+	quote    uint64
 }
 
 func (t *tx) Scope() string                { return t.name }

@@ -20,6 +20,7 @@ type upkeep struct {
 	owed      bool          // a flush is due, and waits for the entry's end
 	nextFlush time.Duration // see limits.pause
 	step      *step
+	measuring bool // see Tree.hidden
 	salvage   *salvage
 	series    state.TableID     // the last volume that it has made in a series
 	planned   *manifest         // the last that was searched for a step
@@ -126,7 +127,7 @@ func (t *Tree) Flush() {
 }
 
 // Busy reports whether upkeep is under way.
-func (t *Tree) Busy() bool { return t.writing || t.step != nil || t.salvage != nil }
+func (t *Tree) Busy() bool { return t.writing || t.step != nil || t.salvage != nil || t.measuring }
 
 // checkpoint writes the next snapshot, with a flush if f is not nil, and a step if one is ready.
 func (t *Tree) checkpoint(f *flush) {

@@ -17,6 +17,8 @@ type cursor struct {
 	block *block
 	i     int
 
+	passed int // tables that it has walked to their ends
+
 	row  row // the present one, after a load that succeeded
 	done bool
 }
@@ -34,19 +36,24 @@ func (c *cursor) load(src source) bool {
 		switch {
 		case c.block != nil && c.i < len(c.block.starts):
 			c.row = c.block.rowAt(c.block.starts[c.i])
-			return true
+			to, hidden := c.tables[0].cuts.over(c.row.key)
+			if !hidden {
+				return true
+			}
+			c.skip([]byte(to))
 		case c.block != nil:
 			c.block, c.n = nil, c.n+1
 		case len(c.tables) == 0, c.family != nil && bytes.Compare(familyOf(c.tables[0].first), c.family) > 0:
 			c.done = true
 			return true
+		case c.index == nil && len(c.tables[0].cuts) > 0 && c.skipUnread():
 		case c.index == nil:
 			if c.index, _ = src(&c.tables[0], 0).(*index); c.index == nil {
 				return false
 			}
 			c.n = 1 + c.index.find(c.from)
 		case c.n > len(c.index.lasts), c.family != nil && c.index.share(c.family) == 0:
-			c.tables, c.index = c.tables[1:], nil
+			c.tables, c.index, c.n, c.passed = c.tables[1:], nil, 0, c.passed+1
 		default:
 			if c.block, _ = src(&c.tables[0], c.n).(*block); c.block == nil {
 				return false
@@ -54,6 +61,43 @@ func (c *cursor) load(src source) bool {
 			c.i, _ = c.block.find(c.from)
 		}
 	}
+}
+
+// anticipate asks for the start of as many further tables as the cursor has passed, after a miss. So a
+// long walk does not wait for each table in turn, and a short one fetches nothing in vain.
+func (c *cursor) anticipate(src source) {
+	for i := 1; i <= min(c.passed, readAhead) && i < len(c.tables); i++ {
+		if tb := &c.tables[i]; bytes.HasPrefix(tb.first, c.family) && !tb.void() {
+			src(tb, 0)
+		}
+	}
+}
+
+// skip moves the cursor on to a key that is after its row. It must then be loaded.
+func (c *cursor) skip(to []byte) {
+	c.from = to
+	if rest := (&run{tables: c.tables}).from(to); len(rest) < len(c.tables) {
+		c.tables, c.index, c.block, c.n = rest, nil, nil, 0
+	} else if c.index != nil {
+		if n := 1 + c.index.find(to); n != c.n || c.block == nil {
+			c.n, c.block = n, nil
+		} else {
+			c.i, _ = c.block.find(to)
+		}
+	}
+}
+
+// skipUnread skips a cut that lies where the cursor would begin its next table, and reports whether there is one.
+func (c *cursor) skipUnread() bool {
+	begin := c.tables[0].first
+	if bytes.Compare(begin, c.from) < 0 {
+		begin = c.from
+	}
+	to, hidden := c.tables[0].cuts.over(begin)
+	if hidden {
+		c.skip([]byte(to))
+	}
+	return hidden
 }
 
 func (c *cursor) piece() pieceID { return pieceID{c.tables[0].id, c.n} }
@@ -90,6 +134,16 @@ func (cs cursors) pass(key []byte, src source) bool {
 		}
 	}
 	return ok
+}
+
+// skip moves loaded cursors on to a key without reading what lies before it, and loads them again.
+func (cs cursors) skip(to []byte, src source) bool {
+	for _, c := range cs {
+		if !c.done && compareRow(c.row, to) < 0 {
+			c.skip(to)
+		}
+	}
+	return cs.load(src)
 }
 
 // seek moves the cursors on to the first row at or after key, and loads them.

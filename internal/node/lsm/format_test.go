@@ -34,8 +34,8 @@ var sampleManifest = &manifest{
 	Progress: Progress{LogIndex: 9, Term: 2, Index: 30, At: 1_800_000_000_000, Version: 3},
 	trimmed:  4,
 	runs: []run{{level: 1, role: input, floor: []byte("b"), tables: []table{
-		{state.TableID{Maker: 7, Serial: 5, Pieces: 2}, []byte("a"), []byte("c"), 100, 60, 10, false},
-		{state.TableID{Maker: 8, Serial: 1, Pieces: 33}, []byte("d"), []byte("e"), 200, 200, 0, false},
+		{id: state.TableID{Maker: 7, Serial: 5, Pieces: 2}, first: []byte("a"), last: []byte("c"), size: 100, largest: 60, dead: 10},
+		{id: state.TableID{Maker: 8, Serial: 1, Pieces: 33}, first: []byte("d"), last: []byte("e"), size: 200, largest: 200},
 	}}},
 	volumes: []volume{{state.TableID{Maker: 7, Serial: 2, Pieces: 2}, 10, 500, 1}, {state.TableID{Maker: 7, Serial: 4, Pieces: 3}, 30, 900, 40}},
 }
@@ -152,6 +152,7 @@ func TestNoBlockPushesOutAnIndex(t *testing.T) {
 
 func FuzzManifest(f *testing.F) {
 	f.Add(sampleManifest.encode())
+	f.Add(markedManifest().encode())
 	f.Fuzz(func(t *testing.T, plain []byte) {
 		m, err := decodeManifest(plain)
 		if err != nil {

@@ -27,6 +27,13 @@ func pinnedManifest() *manifest {
 	}
 }
 
+func markedManifest() *manifest {
+	m := pinnedManifest()
+	m.Timer, m.Expiring = 1_800_000_005_000, Expiring{Count: 70, Made: 1_799_999_999_000, Until: 1_800_000_060_000}
+	m.runs[0].tables[0].cuts = cuts{{"b", "d"}, {"k", "z\x00"}}
+	return m
+}
+
 // The bytes of a piece before they are compressed.
 func TestFormatOfPlainBytes(t *testing.T) {
 	g := golden.Open(t, "plain")
@@ -55,7 +62,7 @@ func TestFormatOfPlainBytes(t *testing.T) {
 	})
 	indexes.Pin(g, "an index with no filter", &index{lasts: lasts})
 
-	g.Unwritten("lsm.manifest.parts", "lsm.manifest.stored", "lsm.table.history")
+	g.Unwritten("lsm.manifest.parts", "lsm.manifest.stored", "lsm.table.history", "lsm.table.hidden", "lsm.table.measured")
 	manifests := golden.Format[*manifest]{Encode: (*manifest).encode, Decode: decodeManifest}
 	manifests.Pin(g, "a manifest", pinnedManifest())
 	extended := pinnedManifest()
@@ -63,6 +70,7 @@ func TestFormatOfPlainBytes(t *testing.T) {
 		Anchor: state.Anchor{Boot: 0xc1c2c3c4c5c6c7c9, Uptime: 70_000, Time: 9000}, Leaps: []state.ClockLeap{{From: 1000, To: 8000}}, Skipped: 7500, Awaited: 12_000,
 	}
 	manifests.Pin(g, "a manifest with a timeline", extended)
+	manifests.Pin(g, "a manifest with cuts, a timer and receipts that expire", markedManifest())
 
 	series := &bundle{[]volume{{state.TableID{Maker: 8, Serial: 1, Pieces: 2}, 1000, 5000, 4}, {state.TableID{Maker: 8, Serial: 2, Pieces: 3}, 3000, 9000, 40}}}
 	name := state.TableID{Maker: 8, Serial: 0x8000_0002, Pieces: 1}
@@ -129,6 +137,11 @@ func TestFormatOfPieces(t *testing.T) {
 	}
 
 	sealed = g.Pin("the head of a manifest that lists bundles", dumpParcels(packAs(bundledVersion, pinnedID, [][]byte{[]byte(literal)})))
+	if plain, err := unpack(pieceIn(sealed, pinnedID, 0)); err != nil || string(plain) != "plain" {
+		t.Errorf("the head is read as %q, %v", plain, err)
+	}
+
+	sealed = g.Pin("the head of a manifest with cuts", dumpParcels(packAs(markedVersion, pinnedID, [][]byte{[]byte(literal)})))
 	if plain, err := unpack(pieceIn(sealed, pinnedID, 0)); err != nil || string(plain) != "plain" {
 		t.Errorf("the head is read as %q, %v", plain, err)
 	}

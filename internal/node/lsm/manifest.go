@@ -17,6 +17,14 @@ type Progress struct {
 	At             int64  // logged time
 	Version        uint32 // of the state machine
 	Timeline       state.Timeline
+	Timer          int64 // no timer is due before this time; 0 if there is none
+	Expiring       Expiring
+}
+
+// Expiring sums up the receipts that expire, since there were last none.
+type Expiring struct {
+	Count       uint64
+	Made, Until int64 // when the last was made, and by when all have expired
 }
 
 // A manifest lists the tables of a snapshot. It never changes once stored.
@@ -61,6 +69,11 @@ type table struct {
 	largest     int  // how many of those its largest family takes
 	dead        int  // about how many belong to retired families; never 0 if any do
 	history     bool // it stands for a volume
+
+	cuts cuts // ranges of its rows that have been deleted since
+	// These are not stored: see Tree.hidden.
+	hidden   int
+	measured bool
 }
 
 // A volume is a table of history, whose keys are indexes.
@@ -134,7 +147,7 @@ func (m *manifest) hasDead() bool {
 func (m *manifest) listed() (n int) {
 	for _, r := range m.runs {
 		for _, t := range r.tables {
-			n += len(t.first) + len(t.last) + 16
+			n += len(t.first) + len(t.last) + 16 + t.cuts.size()
 		}
 	}
 	return n
@@ -165,18 +178,37 @@ func readID(r *codec.Reader, prev *state.TableID) state.TableID {
 // extended is set in the stored version of a manifest that has a timeline and the index buried. No machine's version is so high.
 const extended = 1 << 31
 
+// marked is set there too if the manifest goes on with its timer and its receipts, and each table with its cuts.
+const marked = 1 << 32
+
+func (m *manifest) isMarked() bool {
+	return m.Timer != 0 || m.Expiring != Expiring{} || slices.ContainsFunc(m.runs, func(r run) bool {
+		return slices.ContainsFunc(r.tables, func(t table) bool { return len(t.cuts) > 0 })
+	})
+}
+
 func (m *manifest) encode() []byte {
 	w := make(codec.Writer, 0, 1024+8*len(m.volumes))
 	w.Uint(m.LogIndex)
 	w.Uint(m.Term)
 	w.Uint(m.Index)
 	w.Int(m.At)
-	if m.Timeline.Anchor.Boot == 0 && m.buried == 0 {
-		w.Uint(uint64(m.Version))
-	} else {
-		w.Uint(uint64(m.Version | extended))
+	head := uint64(m.Version)
+	if m.Timeline.Anchor.Boot != 0 || m.buried != 0 {
+		head |= extended
+	}
+	if m.isMarked() {
+		head |= marked
+	}
+	if w.Uint(head); head&extended != 0 {
 		m.Timeline.Encode(&w)
 		w.Uint(m.buried)
+	}
+	if head&marked != 0 {
+		w.Int(m.Timer)
+		w.Uint(m.Expiring.Count)
+		w.Int(m.Expiring.Made)
+		w.Int(m.Expiring.Until)
 	}
 	w.Uint(m.trimmed)
 	var id state.TableID
@@ -193,6 +225,9 @@ func (m *manifest) encode() []byte {
 			w.Uint(uint64(t.size))
 			w.Uint(uint64(t.largest))
 			w.Uint(uint64(t.dead))
+			if head&marked != 0 {
+				t.cuts.encode(&w)
+			}
 		}
 	}
 	writeVolumes(&w, m.volumes, id)
@@ -213,9 +248,13 @@ func writeVolumes(w *codec.Writer, volumes []volume, id state.TableID) {
 
 func decodeManifest(plain []byte) (*manifest, error) {
 	r := codec.NewReader(plain)
-	m := &manifest{Progress: Progress{LogIndex: r.Uint(), Term: r.Uint(), Index: r.Uint(), At: r.Int(), Version: uint32(r.Uint())}}
-	if m.Version&extended != 0 {
-		m.Version, m.Timeline, m.buried = m.Version&^extended, state.DecodeTimeline(&r), r.Uint()
+	m := &manifest{Progress: Progress{LogIndex: r.Uint(), Term: r.Uint(), Index: r.Uint(), At: r.Int()}}
+	head := r.Uint()
+	if m.Version = uint32(head &^ extended); head&extended != 0 {
+		m.Timeline, m.buried = state.DecodeTimeline(&r), r.Uint()
+	}
+	if head&marked != 0 {
+		m.Timer, m.Expiring = r.Int(), Expiring{r.Uint(), r.Int(), r.Int()}
 	}
 	m.trimmed = r.Uint()
 	var id state.TableID
@@ -224,6 +263,9 @@ func decodeManifest(plain []byte) (*manifest, error) {
 		for n := r.Count(); n > 0 && r.Err() == nil; n-- {
 			t := table{id: readID(&r, &id), first: r.Bytes(), last: r.Bytes()}
 			t.size, t.largest, t.dead = readSize(&r), readSize(&r), readSize(&r)
+			if head&marked != 0 {
+				t.cuts = decodeCuts(&r)
+			}
 			run.tables = append(run.tables, t)
 		}
 		if run.level >= maxLevels || run.role > output {
@@ -267,7 +309,9 @@ func (m *manifest) pack(id state.TableID, s *Shelf) (parcels []parcel) {
 		}
 	}
 	sealed := byte(version)
-	if slices.ContainsFunc(m.volumes, func(v volume) bool { return isBundle(v.id) }) {
+	if m.isMarked() {
+		sealed = markedVersion
+	} else if slices.ContainsFunc(m.volumes, func(v volume) bool { return isBundle(v.id) }) {
 		sealed = bundledVersion
 	}
 	parcels = append(parcels, packAs(sealed, id, [][]byte{compress(head)}))

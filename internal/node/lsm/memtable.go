@@ -7,8 +7,9 @@ import "slices"
 type memtable struct {
 	values map[string][]byte
 	keys   []string
-	sorted int // how many keys, from the first, are in order
-	size   int // about how many bytes of memory it takes
+	cuts   cuts // its own rows are newer than these
+	sorted int  // how many keys, from the first, are in order
+	size   int  // about how many bytes of memory it takes
 }
 
 // rowOverhead is about what a row takes in memory beyond its key and value.
@@ -27,24 +28,39 @@ func (m *memtable) put(key string, value []byte) {
 	}
 }
 
+// cut deletes a range: its own rows there, and those of all that is older.
+func (m *memtable) cut(c cut) {
+	keys := m.sort()
+	i, _ := slices.BinarySearch(keys, c.from)
+	j, _ := slices.BinarySearch(keys, c.to)
+	for _, key := range keys[i:j] {
+		m.size -= len(key) + len(m.values[key]) + rowOverhead
+		delete(m.values, key)
+	}
+	m.keys = slices.Delete(keys, i, j)
+	m.sorted, m.cuts = len(m.keys), m.cuts.with(c)
+	m.size += len(c.from) + len(c.to) + cutOverhead
+}
+
 func (m *memtable) reset() {
-	if len(m.keys) > 0 {
+	if m.size > 0 {
 		clear(m.values)
-		m.keys, m.sorted, m.size = m.keys[:0], 0, 0
+		m.keys, m.sorted, m.size, m.cuts = m.keys[:0], 0, 0, nil
 	}
 }
 
+// sort sorts the new keys, and merges them into the rest from the end.
 func (m *memtable) sort() []string {
-	if len(m.keys)-m.sorted > 16 {
-		slices.Sort(m.keys)
-		m.sorted = len(m.keys)
+	fresh := m.keys[m.sorted:]
+	slices.Sort(fresh)
+	if end := m.sorted; end > 0 {
+		for n, key := range slices.Backward(slices.Clone(fresh)) {
+			i, _ := slices.BinarySearch(m.keys[:end], key)
+			copy(m.keys[i+n+1:], m.keys[i:end])
+			m.keys[i+n], end = key, i
+		}
 	}
-	for ; m.sorted < len(m.keys); m.sorted++ {
-		key := m.keys[m.sorted]
-		i, _ := slices.BinarySearch(m.keys[:m.sorted], key)
-		copy(m.keys[i+1:], m.keys[i:m.sorted])
-		m.keys[i] = key
-	}
+	m.sorted = len(m.keys)
 	return m.keys
 }
 

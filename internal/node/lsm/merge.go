@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/node/record"
@@ -11,7 +12,7 @@ import (
 
 // A step makes at most one table, which a checkpoint then installs. It is either
 // the next stretch of a merge, or a sweep, which rewrites one table without its
-// retired families.
+// retired families and the rows that its cuts hide.
 //
 // Runs are named by their place in the manifest. That holds from planning to
 // installing, since all that can come between is a flush, which appends.
@@ -19,10 +20,12 @@ type step struct {
 	merge    *merge
 	from, to int  // the input runs
 	swept    int  // the table's place in run from, or -1 in a merge
+	sweptTo  int  // the end of the void tables after it, which go too
 	oldest   bool // no older run has rows for a deletion to hide
 
 	reaper  reaper
 	retired []string // families that flushes have retired since it was planned
+	cuts    cuts     // and the ranges that they have deleted
 
 	builder builder
 	waiting bool // for a piece
@@ -69,33 +72,9 @@ func (t *Tree) planMerge() *step {
 			t.merges[level] = newMerge(runs[s.from:s.to])
 		}
 		s.merge = t.merges[level]
+		//guard:merge-sees-cuts-made-between-its-steps skip
+		s.merge.renew(runs[s.from:s.to])
 		return s
-	}
-	return nil
-}
-
-// planSweep picks a table that is at least half dead, which is worth the room. Once the history
-// has given up a retirement, any dead row will do: what was retired must not be kept for good.
-// The tables of a merge's inputs are about to go anyway.
-func (t *Tree) planSweep() *step {
-	//guard:erasure-sweeps-every-dead-row false
-	overdue := t.manifest.trimmed >= t.manifest.buried
-	for i, r := range t.manifest.runs {
-		for j := range r.tables {
-			tb := &r.tables[j]
-			if r.role != settled || tb.dead == 0 || tb.dead < tb.size/2 && !overdue {
-				continue
-			}
-			s := &step{from: i, to: i + 1, swept: j, oldest: i == 0}
-			if bytes.HasPrefix(tb.last, familyOf(tb.first)) {
-				// Only a retired family in the table's range counts as dead, and this
-				// range has just one. So there is no need to read it.
-				s.merge = newMerge(nil)
-			} else {
-				s.merge = newMerge([]run{{tables: r.tables[j : j+1]}})
-			}
-			return s
-		}
 	}
 	return nil
 }
@@ -108,10 +87,26 @@ func newMerge(inputs []run) *merge {
 	return m
 }
 
+// renew moves the cursors to the latest manifest's entries for their tables, which may have
+// more cuts. It drops what was read ahead for blocks that they have skipped.
+func (m *merge) renew(inputs []run) {
+	reached := map[state.TableID]int{}
+	for i, c := range m.cursors {
+		tables := inputs[len(inputs)-1-i].tables
+		if c.tables = tables[len(tables)-len(c.tables):]; len(c.tables) > 0 {
+			reached[c.tables[0].id] = c.n
+		}
+	}
+	maps.DeleteFunc(m.ahead, func(id pieceID, _ store.Item) bool {
+		n, current := reached[id.table]
+		return !current || id.n < n
+	})
+}
+
 func (t *Tree) start(s *step) {
 	s.builder = builder{limits: t.limits, filtered: true}
 	s.reaper = newReaper(t.manifest.runs, s.from, s.to)
-	s.retired = slices.Clone(t.frozen.retired)
+	s.retired, s.cuts = slices.Clone(t.frozen.retired), slices.Clone(t.frozen.cuts)
 	t.step = s
 	t.yield(t.work)
 }
@@ -226,12 +221,16 @@ func (s *step) install(m *manifest, l limits) (replaced []state.TableID) {
 			family := []byte(name)
 			d.bury(family, d.index.share(family))
 		}
+		//guard:step-inherits-cuts-made-while-it-ran skip
+		d.mark(s.cuts)
 		made = []table{d.table}
 	}
 	if s.swept >= 0 {
 		r := &inputs[0]
-		replaced = []state.TableID{r.tables[s.swept].id}
-		if r.tables = slices.Replace(r.tables, s.swept, s.swept+1, made...); len(r.tables) == 0 {
+		for _, t := range r.tables[s.swept:s.sweptTo] {
+			replaced = append(replaced, t.id)
+		}
+		if r.tables = slices.Replace(r.tables, s.swept, s.sweptTo, made...); len(r.tables) == 0 {
 			m.runs = slices.Delete(m.runs, s.from, s.to)
 		}
 		return replaced

@@ -28,6 +28,8 @@ const (
 	// bundledVersion seals a manifest that lists bundles. A program that knew none would take
 	// their volumes for garbage.
 	bundledVersion = 2
+	// markedVersion seals a manifest that has cuts, timers or receipts that expire.
+	markedVersion = 3
 
 	maxPieces = store.MaxOps - 1
 	maxPlain  = 8 << 20 // bytes in a piece before compression
@@ -116,8 +118,8 @@ func verify(it store.Item) error {
 
 func unseal(it store.Item) ([]byte, error) {
 	body, err := codec.Open(it.Value, version, it.Key)
-	if errors.Is(err, codec.ErrVersion) {
-		return codec.Open(it.Value, bundledVersion, it.Key)
+	for v := byte(bundledVersion); v <= markedVersion && errors.Is(err, codec.ErrVersion); v++ {
+		body, err = codec.Open(it.Value, v, it.Key)
 	}
 	return body, err
 }

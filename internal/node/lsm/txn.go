@@ -14,12 +14,13 @@ import (
 // only after Commit. Where it needs a piece that is not here, it starts the
 // fetch, carries on as if the keys were absent, and counts as missed.
 type Txn struct {
-	tree    *Tree
-	hold    *Hold
-	missed  bool
-	writes  memtable
-	retired []string
-	blocks  []span // that it has read, one each
+	tree      *Tree
+	hold      *Hold
+	missed    bool
+	writes    memtable
+	retired   []string
+	deletions []deletion
+	blocks    []span // that it has read, one each
 
 	// These decide whether it may fetch. See objection.
 	priority record.Priority
@@ -154,6 +155,9 @@ func (x *Txn) Get(key []byte) []byte {
 		if value, ok := m.values[string(key)]; ok {
 			return value
 		}
+		if _, hidden := m.cuts.over(key); hidden {
+			return nil
+		}
 	}
 	hash, runs, sure := hashKey(key), x.tree.manifest.runs, true
 	for i := len(runs) - 1; i >= 0; i-- {
@@ -162,6 +166,9 @@ func (x *Txn) Get(key []byte) []byte {
 			continue
 		}
 		tb, count := &tables[0], 1
+		if _, hidden := tb.cuts.over(key); hidden {
+			continue
+		}
 		if tb.id.Pieces <= smallTable {
 			count = smallTable
 		}
@@ -214,7 +221,7 @@ func (x *Txn) Writes() iter.Seq2[string, []byte] {
 // Discard drops the transaction's writes so far.
 func (x *Txn) Discard() {
 	x.writes.reset()
-	x.retired = nil
+	x.retired, x.deletions = nil, nil
 }
 
 // Retire gives up a family for good. Its rows linger until merges drop them, so
@@ -248,28 +255,67 @@ const maxLiving = 1024
 // Scan yields the keys of from's family, and their values, starting at from.
 func (x *Txn) Scan(from []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
+		for key, value := range x.Rows(from) {
+			if value != nil && !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+// Rows is Scan, but also yields, with no value, the deleted keys that it has to pass. Which those are
+// depends on the merges so far, so they may only bound the caller's work.
+func (x *Txn) Rows(from []byte) iter.Seq2[[]byte, []byte] {
+	all := x.memtables()
+	return x.rows(all[:], from, readAhead/2)
+}
+
+// rows walks some memtables, newest first, and the tables. At a miss it fetches so many pieces.
+func (x *Txn) rows(memtables []*memtable, from []byte, ahead int) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
 		family := familyOf(from)
+		begin, _ := past(memtables, from)
 		var cs cursors
 		for _, r := range slices.Backward(x.tree.manifest.runs) {
-			cs = append(cs, newCursor(&r, from, family))
+			cs = append(cs, newCursor(&r, begin, family))
 		}
-		src := func(tb *table, n int) piece { return x.piece(tb, n, readAhead/2) }
+		src := func(tb *table, n int) piece { return x.piece(tb, n, ahead) }
 		for next, ok := string(from), cs.load(src); ok; {
-			var least row
-			for _, m := range x.memtables() {
-				if r, ok := m.seek(next); ok && (least.key == nil || compareRow(r, least.key) < 0) {
-					least = r
-				}
-			}
+			least := leastIn(memtables, next)
 			if c := cs.least(); c != nil && (least.key == nil || compareRow(c.row, least.key) < 0) {
+				if to, hidden := past(memtables, c.row.key); hidden {
+					ok = cs.skip(to, src)
+					continue
+				}
 				least = c.row
 			}
-			if !bytes.HasPrefix(least.key, family) || least.value != nil && !yield(least.key, least.value) {
+			if !bytes.HasPrefix(least.key, family) || !yield(least.key, least.value) {
 				return
 			}
 			next, ok = string(least.key)+"\x00", cs.pass(least.key, src)
 		}
+		for _, c := range cs {
+			c.anticipate(src)
+		}
 	}
+}
+
+// leastIn returns the newest row of the least key, from one on, that the memtables show.
+func leastIn(memtables []*memtable, from string) (least row) {
+	for i, m := range memtables {
+		r, ok := m.seek(from)
+		for ok {
+			to, hidden := past(memtables[:i], r.key)
+			if !hidden {
+				break
+			}
+			r, ok = m.seek(string(to))
+		}
+		if ok && (least.key == nil || compareRow(r, least.key) < 0) {
+			least = r
+		}
+	}
+	return least
 }
 
 // Commit makes the writes of a transaction that has not missed part of the tree.
@@ -307,6 +353,9 @@ func (x *Txn) countReads() {
 }
 
 func (x *Txn) apply() {
+	for _, d := range x.deletions {
+		d.apply(&x.tree.active.memtable)
+	}
 	for _, key := range x.writes.keys {
 		x.tree.active.put(key, x.writes.values[key])
 	}

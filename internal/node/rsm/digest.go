@@ -40,6 +40,10 @@ func (d *digest) addWrites(txn *lsm.Txn, retiring, keeping bool) {
 		}
 		sum += uint64(row)
 	}
+	txn.Cuts(func(from, to string) {
+		d.add(xxhash.Sum64String(from))
+		d.add(xxhash.Sum64String(to))
+	})
 	if retiring {
 		sum++
 	}

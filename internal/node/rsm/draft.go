@@ -26,15 +26,18 @@ func (s *State) Draft(stamp int64, version uint32) Draft {
 }
 
 // OutgrownReason is why an outgrown state fails a write.
-const OutgrownReason = "the group holds as much as one can, and takes only commands that retire a scope"
+const OutgrownReason = "the group holds as much as one can, and takes only commands that retire a scope or delete a range"
 
 // Add runs c and adds it to the entry. A command that misses, or whose outcome is
 // Failed or Overloaded, changes nothing and stays out, so the log holds only commands
 // that a machine has been seen to get through. The outcome has yet to be made Complete.
 func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
-	s, name := d.state, commandName{c.Scope, c.ID}
+	s, name := d.state, nameOf(c)
 	if !s.tree.Ready() {
 		return state.Outcome{}, false
+	}
+	if o, refused := farOff(c, max(s.applied.At, d.Stamp)); refused {
+		return o, true
 	}
 	first := false
 	hold, refusal := s.attempt(s.holds[name], func(txn *lsm.Txn) {
@@ -56,7 +59,7 @@ func (d *Draft) Add(c state.Command) (o state.Outcome, ok bool) {
 	case o.Status == state.Failed:
 		s.failed()
 		return o, true
-	case first && s.Outgrown() && !s.tx.retiring:
+	case first && s.Outgrown() && !s.tx.retiring && !s.tx.cutting:
 		return state.Outcome{Status: state.Failed, Answer: []byte(OutgrownReason)}, true
 	}
 	before := s.tree.Unflushed()
@@ -82,4 +85,4 @@ func (d *Draft) Close(term uint64) state.Batch {
 }
 
 // forget lets go of what has been fetched for a command that missed.
-func (s *State) forget(c state.Command) { delete(s.holds, commandName{c.Scope, c.ID}) }
+func (s *State) forget(c state.Command) { delete(s.holds, nameOf(c)) }

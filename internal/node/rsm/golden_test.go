@@ -1,6 +1,7 @@
 package rsm
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
@@ -59,10 +60,33 @@ func TestFormatOfReceipts(t *testing.T) {
 	var call tx
 	call.begin(nil, "morning", lsm.Progress{}, false)
 	keys.Add("a machine's key", call.key("b17"))
-	keys.Add("a short ID's receipt", call.receiptKey(strings.Repeat("i", 16)))
-	keys.Add("a long ID's receipt", call.receiptKey(strings.Repeat("i", 17)))
+	keys.Add("a short ID's receipt", call.receiptKey(strings.Repeat("i", 16), 0))
+	keys.Add("a long ID's receipt", call.receiptKey(strings.Repeat("i", 17), 0))
 	keys.Add("a kept command", call.keptKey(300))
 	keys.Add("a listing", listingKey("morning"))
 	g.Pin("the key space", keys.Bytes())
 
+	expiring, fired := first, first
+	expiring.Expires, fired.Due = at+60_000, at-3
+	notes.Pin(g, "a row of history with an ID that expires", noted{state.Decision{Index: 300, At: at, Command: expiring, Status: state.Decided, Answer: []byte("held")}, false})
+	notes.Pin(g, "a row of history for a timer", noted{state.Decision{Index: 300, At: at, Command: fired, Status: state.Decided, Answer: []byte("held")}, false})
+	golden.Format[timer]{Encode: timer.encode, Decode: func(sample []byte) (timer, error) { return decodeTimer(sample), nil }}.
+		Pin(g, "a timer", timer{due: at, failing: at - 1000, command: []byte("expire")})
+	var timed golden.Table
+	timed.Add("a receipt that expires", call.receiptKey("order-7", at))
+	timed.Add("a timer", call.timerKey("lease"))
+	timed.Add("a timer in the queue", queueKey(at, "morning", "lease"))
+	timed.Add("the body that puts a timer off", putOff)
+	g.Pin("the keys of timers, and of IDs that expire", timed.Bytes())
+}
+
+func FuzzNoteAndTimer(f *testing.F) {
+	f.Add(encodeNote(state.Command{Scope: "s", ID: "i", Expires: 9}, state.Outcome{Status: state.Decided, At: 5}, false))
+	f.Add(timer{due: 7, command: []byte("c")}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decodeNote(1, data).decision()
+		if m := decodeTimer(data); !reflect.DeepEqual(decodeTimer(m.encode()).encode(), m.encode()) {
+			t.Errorf("%+v does not read back", m)
+		}
+	})
 }

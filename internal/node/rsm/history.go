@@ -107,7 +107,7 @@ func (s *State) LacksReceipt(scope, id string, index uint64, at int64) (lacks, o
 		s.tx.begin(txn, scope, s.applied, false)
 		//guard:retired-scope-needs-no-receipt false
 		retired := s.tx.retired()
-		_, first := decodeReceipt(txn.Get(s.tx.receiptKey(id)))
+		_, first := decodeReceipt(txn.Get(s.tx.receiptKey(id, 0)))
 		//guard:accepted-divergence-may-have-undone-receipt txn.Get(divergedKey(index)) == nil => true
 		lacks = !retired && (first.Index != index || first.At != at) && txn.Get(divergedKey(index)) == nil && !txn.Missed()
 		return state.Outcome{Status: state.Decided}
@@ -139,7 +139,8 @@ func (s *State) Name(w Written) (named Written, ok bool) {
 		if txn.Get(divergedKey(index)) == nil && data != nil && !txn.Missed() {
 			n := decodeNote(index, data)
 			named.Index, named.At = index, n.outcome.At
-			named.Decided, named.Scope, named.ID = true, string(n.scope), n.id.String()
+			name := nameOf(n.decision().Command).lasting()
+			named.Decided, named.Scope, named.ID = true, name.scope, name.id
 		}
 		return state.Outcome{Status: state.Decided}
 	})

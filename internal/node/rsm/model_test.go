@@ -60,6 +60,8 @@ func (script) Apply(tx state.Tx, command []byte) []byte {
 			tx.Quote(index)
 		case "retire":
 			tx.Retire()
+		default:
+			timed(tx, verb, key, value)
 		}
 	}
 	return answer
@@ -75,6 +77,7 @@ type model struct {
 	index    uint64
 	at       int64
 	kept     map[uint64]state.Command
+	timers   map[[2]string]modelTimer
 
 	// These are of the call in progress.
 	scope string
@@ -84,7 +87,8 @@ type model struct {
 
 func newModel() *model {
 	return &model{data: map[string]map[string][]byte{}, listed: map[string][]byte{},
-		retired: map[string]bool{}, receipts: map[[2]string]state.Decision{}, kept: map[uint64]state.Command{}}
+		retired: map[string]bool{}, receipts: map[[2]string]state.Decision{}, kept: map[uint64]state.Command{},
+		timers: map[[2]string]modelTimer{}}
 }
 
 func sorted(m map[string][]byte, from string) iter.Seq2[string, []byte] {
@@ -154,17 +158,21 @@ func (m *model) apply(b state.Batch) (outcomes []state.Outcome) {
 	}
 	for _, c := range b.Commands {
 		m.index++
-		first, seen := m.receipts[[2]string{c.Scope, c.ID}]
+		first, seen := m.receipts[[2]string{c.Scope, c.Name()}]
 		o := state.Outcome{Status: state.Decided, Index: first.Index, At: first.At, Answer: first.Answer, Quote: first.Quote}
 		switch {
+		case c.Due != 0:
+			o = m.fire(c)
 		case m.retired[c.Scope]:
 			o = m.query(c.Scope, nil)
+		case c.Expires != 0 && c.Expires <= m.at:
+			o = state.Outcome{Status: state.Expired, Index: m.index, At: m.at}
 		case seen && !bytes.Equal(first.Body, c.Body):
 			o = state.Outcome{Status: state.Reused, Index: m.index, At: m.at}
 		case !seen:
 			o = m.run(c.Scope, c.Body)
 			d := state.Decision{Index: o.Index, At: o.At, Command: c, Status: state.Decided, Answer: o.Answer, Quote: o.Quote}
-			m.receipts[[2]string{c.Scope, c.ID}], m.history = d, append(m.history, d)
+			m.receipts[[2]string{c.Scope, c.Name()}], m.history = d, append(m.history, d)
 			if m.retired[c.Scope] {
 				delete(m.listed, c.Scope)
 			}
@@ -181,7 +189,8 @@ type trial struct {
 	log      []state.Batch
 	outcomes [][]state.Outcome
 	sent     []state.Command
-	scopes   int // the scopes in use are the next few
+	timed    bool // see timed_model_test.go
+	scopes   int  // the scopes in use are the next few
 	leader   *node
 	copying  map[*lsm.Shelf]func()
 }
@@ -199,6 +208,9 @@ func (t *trial) reading() string {
 func (t *trial) command() state.Command {
 	if len(t.sent) > 0 && t.rand.IntN(8) == 0 {
 		c := t.sent[t.rand.IntN(len(t.sent))]
+		if t.timed { // mostly one that has yet to expire
+			c = t.sent[len(t.sent)-1-t.rand.IntN(min(len(t.sent), 200))]
+		}
 		if t.rand.IntN(3) == 0 {
 			c.Body = append(slices.Clip(c.Body), ';')
 		}
@@ -207,6 +219,8 @@ func (t *trial) command() state.Command {
 	var ops []string
 	for range 1 + t.rand.IntN(3) {
 		switch n := t.rand.IntN(300); {
+		case t.timed && t.rand.IntN(3) == 0:
+			ops = append(ops, t.timedOp())
 		case n < 130:
 			ops = append(ops, "put "+t.key()+" "+strings.Repeat(t.key(), t.rand.IntN(8)))
 		case n < 180:
@@ -228,6 +242,9 @@ func (t *trial) command() state.Command {
 		id = fmt.Sprintf([]string{"%08x", "%08X"}[t.rand.IntN(2)]+"-d9cb-469f-a165-70867728950e", len(t.sent))
 	}
 	t.sent = append(t.sent, state.Command{Scope: t.scope(), ID: id, Body: []byte(strings.Join(ops, ";"))})
+	if t.timed && t.rand.IntN(3) > 0 {
+		t.sent[len(t.sent)-1].Expires = t.loop.Wall() + t.rand.Int64N(20_000)
+	}
 	return t.sent[len(t.sent)-1]
 }
 
@@ -335,6 +352,9 @@ func (t *trial) run(steps int) {
 	t.elect(t.nodes[0])
 	for range steps {
 		someone := t.nodes[t.rand.IntN(len(t.nodes))]
+		if t.timed {
+			t.fire()
+		}
 		switch n := t.rand.IntN(200); {
 		case n < 110:
 			t.write()
@@ -369,15 +389,19 @@ func TestStateAgreesWithModelThroughFaults(t *testing.T) {
 	}
 }
 
-func runTrial(t *testing.T, seed uint64) *trial {
+func runTrial(t *testing.T, seed uint64) *trial { return runTrialOf(t, seed, false) }
+
+func runTrialOf(t *testing.T, seed uint64, timed bool) *trial {
 	w := newWorld(t, seed, []int{3, 5, 1, 3}[seed%4], func(w *world) {
 		w.scale = []int{64, 256, 1024}[w.rand.IntN(3)]
 		w.cache = []int{0, 8 << 10, 1 << 20}[w.rand.IntN(3)]
 		w.flaky = []float64{0, 0.02, 0.1}[w.rand.IntN(3)]
 		w.retention = []time.Duration{0, 8 * time.Second}[w.rand.IntN(2)]
 	})
-	tr := &trial{world: w, model: newModel(), copying: map[*lsm.Shelf]func(){}}
-	tr.run(1000)
+	tr := &trial{world: w, model: newModel(), copying: map[*lsm.Shelf]func(){}, timed: timed}
+	if tr.run(1000); timed {
+		tr.drain()
+	}
 
 	// Once all is quiet, every partition holds the same snapshot and no garbage,
 	// and each is enough on its own.

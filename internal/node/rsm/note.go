@@ -1,6 +1,7 @@
 package rsm
 
 import (
+	"cmp"
 	"encoding/hex"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
@@ -14,6 +15,8 @@ type note struct {
 	body    []byte
 	kept    bool // see Tx.Keep
 	outcome state.Outcome
+
+	expires, due int64 // of the command
 }
 
 // A note's first byte is its status and these flags.
@@ -21,8 +24,10 @@ const (
 	keptFlag = 0x80 >> iota
 	uuidFlag
 	quoteFlag
+	expiresFlag
+	timerFlag
 
-	statusMask = quoteFlag - 1
+	statusMask = timerFlag - 1
 )
 
 func encodeNote(c state.Command, o state.Outcome, kept bool) []byte {
@@ -37,6 +42,11 @@ func encodeNote(c state.Command, o state.Outcome, kept bool) []byte {
 	if o.Quote != 0 {
 		head |= quoteFlag
 	}
+	if c.Due != 0 {
+		head |= timerFlag
+	} else if c.Expires != 0 {
+		head |= expiresFlag
+	}
 	w := make(codec.Writer, 0, 16+c.Size()+len(o.Answer))
 	w.Byte(head)
 	w.String(c.Scope)
@@ -49,6 +59,9 @@ func encodeNote(c state.Command, o state.Outcome, kept bool) []byte {
 	w.Bytes(c.Body)
 	if o.Quote != 0 {
 		w.Uint(o.Index - o.Quote)
+	}
+	if at := cmp.Or(c.Due, c.Expires); at != 0 {
+		w.Int(at - o.At)
 	}
 	return append(w, o.Answer...)
 }
@@ -63,13 +76,18 @@ func decodeNote(index uint64, data []byte) note {
 	if head&quoteFlag != 0 {
 		n.outcome.Quote = index - r.Uint()
 	}
+	if head&timerFlag != 0 {
+		n.due = n.outcome.At + r.Int()
+	} else if head&expiresFlag != 0 {
+		n.expires = n.outcome.At + r.Int()
+	}
 	n.outcome.Answer = rest(data, &r)
 	return n
 }
 
 func (n note) decision() state.Decision {
 	o := n.outcome
-	c := state.Command{Scope: string(n.scope), ID: n.id.String(), Body: n.body}
+	c := state.Command{Scope: string(n.scope), ID: n.id.String(), Body: n.body, Expires: n.expires, Due: n.due}
 	return state.Decision{Index: o.Index, At: o.At, Command: c, Status: o.Status, Answer: o.Answer, Quote: o.Quote}
 }
 

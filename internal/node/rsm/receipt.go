@@ -10,8 +10,8 @@ import (
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
-// A receipt is what a scope remembers under a request ID, until it is retired: which
-// body the ID came with, and the first outcome.
+// A receipt is what a scope remembers under a request ID, until it is retired or the ID expires:
+// which body the ID came with, and the first outcome.
 //
 // The history has both, in tables that are written once and never merged. So at first a
 // receipt is only the index of its note. Before the history gives that note up, salvage
@@ -67,7 +67,7 @@ func rest(b []byte, r *codec.Reader) []byte { return b[len(b)-r.Len() : len(b) :
 // recall returns the first outcome under c's ID, or Reused if that was another
 // command's. It returns false if the ID is new.
 func (t *tx) recall(c state.Command) (o state.Outcome, found bool) {
-	stored := t.txn.Get(t.receiptKey(c.ID))
+	stored := t.txn.Get(t.receiptKey(c.ID, c.Expires))
 	if stored == nil {
 		return state.Outcome{}, false
 	}
@@ -103,7 +103,7 @@ func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 	//guard:trim-leaves-name-of-last-decision false
 	if index == s.tree.LastStored() {
 		var name state.Command
-		if !tx.retired() {
+		if !tx.retired() && n.expires == 0 && n.due == 0 {
 			name.Scope, name.ID = string(n.scope), n.id.String()
 		}
 		txn.Put(lastTrimmedKey, append(binary.BigEndian.AppendUint64(nil, index), encodeNote(name, state.Outcome{At: n.outcome.At}, false)...))
@@ -111,9 +111,13 @@ func (s *State) salvage(txn *lsm.Txn, index uint64, data []byte) {
 	if tx.retired() {
 		return
 	}
-	//guard:receipts-outlive-history encodeFullReceipt(n.body, n.outcome) => nil
-	txn.Put(tx.receiptKey(n.id.String()), encodeFullReceipt(n.body, n.outcome))
-	//guard:receipt-of-broken-limit-outlives-history insert if n.outcome.Status != state.Decided { txn.Put(tx.receiptKey(n.id.String()), nil) }
+	//guard:receipt-that-expires-outlives-history n.expires > s.ended => false
+	if n.due == 0 && (n.expires == 0 || n.expires > s.ended) {
+		key := tx.receiptKey(n.id.String(), n.expires)
+		//guard:receipts-outlive-history encodeFullReceipt(n.body, n.outcome) => nil
+		txn.Put(key, encodeFullReceipt(n.body, n.outcome))
+		//guard:receipt-of-broken-limit-outlives-history insert if n.outcome.Status != state.Decided { txn.Put(key, nil) }
+	}
 	//guard:kept-commands-outlive-history false
 	if n.kept {
 		txn.Put(tx.keptKey(index), notNil(bytes.Clone(n.body)))

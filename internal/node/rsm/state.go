@@ -44,6 +44,9 @@ type State struct {
 	decided uint64      // the index of the last decision among those before it, or 0
 	decider commandName // and its command
 	written Written
+	ended   int64 // the logged time at the end of the last whole entry
+	purged  int64 // and at the last purge
+	timers
 
 	// See Name.
 	lastOpened uint64  // the index of the last decision in the snapshot that was opened, or 0
@@ -61,7 +64,21 @@ type State struct {
 	now     int64                     // as of the last Maintain
 }
 
-type commandName struct{ scope, id string }
+type commandName struct {
+	scope, id    string
+	expires, due int64
+}
+
+func nameOf(c state.Command) commandName { return commandName{c.Scope, c.ID, c.Expires, c.Due} }
+
+// lasting returns the name if its receipt lasts as long as its scope, and otherwise none.
+func (n commandName) lasting() commandName {
+	//guard:receipt-that-has-expired-is-no-loss false
+	if n.expires != 0 || n.due != 0 {
+		return commandName{}
+	}
+	return n
+}
 
 // entryOverhead is about what a log entry takes beyond its commands.
 const entryOverhead = 64
@@ -79,7 +96,7 @@ func Open(cfg Config, root state.Root) *State {
 	}
 	s.tree = lsm.Open(lsm.TreeConfig{
 		Shelf:        cfg.Shelf,
-		Retention:    cfg.Retention,
+		Retention:    time.Duration(earlier(int64(cfg.Retention), int64(cfg.Release.Retention))),
 		Salvage:      s.salvage,
 		Rare:         archived,
 		Opened:       s.opened,
@@ -92,6 +109,8 @@ func Open(cfg Config, root state.Root) *State {
 func (s *State) opened(p lsm.Progress) {
 	//guard:unconfirmed-leaps-are-in-snapshot p.Timeline => state.Timeline{}
 	s.applied.Index, s.applied.At, s.applied.Timeline = p.Index, p.At, p.Timeline
+	//guard:timers-outlive-snapshot p.Timer => 0
+	s.applied.Timer, s.applied.Expiring, s.ended = p.Timer, p.Expiring, p.At
 	s.written = Written{Progress: p}
 	s.lastOpened, s.named = s.tree.LastStored(), s.written
 }
@@ -128,14 +147,14 @@ func (s *State) At() int64 { return s.applied.At }
 // Timeline returns what the entries so far say of the clock.
 func (s *State) Timeline() *state.Timeline { return &s.applied.Timeline }
 
-// Ages reports whether the state has anything that it gives up in time.
-func (s *State) Ages() bool { return s.tree.Ages() }
+// Ages reports whether the state has anything that it gives up in time, or a timer.
+func (s *State) Ages() bool { return s.tree.Ages() || s.applied.Timer != 0 }
 
 // Written is the progress as of the last decision, or of the snapshot that was opened if there is none since.
 type Written struct {
 	lsm.Progress
 	Decided   bool   // so the history has a decision at that index
-	Scope, ID string // of its command
+	Scope, ID string // of its command, if that has a receipt for good
 }
 
 // Written returns the last write.
@@ -150,7 +169,7 @@ const maxHolds = 128
 // It fetches only what it keeps. Otherwise, in a long backlog, each command's fetches
 // would evict those of the ones before it, and the next look would fetch them all again.
 func (s *State) Anticipate(c state.Command) (more bool) {
-	hold := s.holds[commandName{c.Scope, c.ID}]
+	hold := s.holds[nameOf(c)]
 	if !s.tree.Ready() || hold == nil && len(s.holds) >= maxHolds {
 		return false
 	}
@@ -162,7 +181,7 @@ func (s *State) Anticipate(c state.Command) (more bool) {
 
 // try is decide for a command that is in the log. After a miss, c has a hold.
 func (s *State) try(c state.Command, before lsm.Progress) (o state.Outcome, first bool) {
-	key := commandName{c.Scope, c.ID}
+	key := nameOf(c)
 	hold := s.holds[key]
 	o, first = s.decide(s.tree.Begin(hold), c, before)
 	if s.tx.txn.Missed() && hold == nil {
@@ -178,11 +197,18 @@ func (s *State) decide(txn *lsm.Txn, c state.Command, before lsm.Progress) (o st
 	tx, at := &s.tx, before
 	at.Index++
 	tx.begin(txn, c.Scope, at, true)
+	if c.Due != 0 {
+		return tx.fire(c, s.cfg.Release.Apply)
+	}
 	if tx.retired() {
 		return tx.outcome(state.Retired, nil), false
 	}
-	if earlier, found := tx.recall(c); found {
-		return earlier, false
+	//guard:expired-id-is-refused false
+	if c.Expires != 0 && c.Expires <= at.At {
+		return tx.outcome(state.Expired, nil), false
+	}
+	if before, found := tx.recall(c); found {
+		return before, false
 	}
 	tx.id, tx.isNew = c.ID, !txn.Missed()
 	return tx.run(s.cfg.Release.Apply, c.Body), true
@@ -203,15 +229,24 @@ func (s *State) take(b state.Batch, c state.Command, o state.Outcome, first bool
 	s.digest.addOutcome(o)
 	if first {
 		s.digest.addWrites(s.tx.txn, s.tx.retiring, s.tx.keeping)
-		s.tx.commit(c)
+		if s.tx.commit(c); c.Due != 0 {
+			c.Body = s.tx.fired
+		}
 		note := encodeNote(c, o, s.tx.keeping)
 		s.tree.Note(o.Index, o.At-s.tx.timeline.Skipped, note)
-		s.decided, s.decider = o.Index, commandName{c.Scope, c.ID}
+		s.decided, s.decider = o.Index, nameOf(c).lasting()
 		o.Answer = note[len(note)-len(o.Answer):] // the machine may reuse its buffer
 	} else {
+		if c.Due != 0 {
+			s.digest.addWrites(s.tx.txn, false, false)
+			s.tx.txn.Commit()
+		}
 		s.tx.txn.Pass()
 	}
 	s.step(b)
+	if s.queuedAt(s.tx.earliest); first && c.Expires != 0 {
+		s.noteExpiring(c.Expires)
+	}
 	s.applied.Timeline.Awaited = s.tx.timeline.Awaited
 	s.next++
 	return o
@@ -248,7 +283,8 @@ func (s *State) finish(term uint64, b state.Batch) {
 		s.written = Written{s.applied, uint64(s.digest) == b.Digest, s.decider.scope, s.decider.id}
 		s.written.Index = s.decided
 	}
-	s.next, s.digest, s.decided = 0, 0, 0
+	s.next, s.digest, s.decided, s.ended = 0, 0, 0, s.applied.At
+	s.purge()
 	s.tree.Advance(s.applied, size)
 }
 

@@ -14,19 +14,25 @@ import (
 // The key space. A scope is two families, which are retired together: its data, and its
 // archive. Nearly every look into an archive is for a new ID, and ends at a filter. Kept
 // apart, the data fills a third as many blocks, and only those need be in memory. The
-// directory is one more family.
+// directory is one more family, and so are the queue of timers and the receipts that expire.
 const (
 	scopeFamily     = 's'
 	archiveFamily   = 'a'
 	directoryFamily = 'd'
+	queueFamily     = 't'
+	expiringFamily  = 'e'
 
 	dataKey    = 'k' // then the machine's key, or in the directory a scope
 	receiptKey = 'r' // in an archive, and then the digest of a request ID
 	keptKey    = 'c' // in an archive, and then the index of a command that the history has given up
+	timerKey   = 't' // in an archive, and then a timer's name
 )
 
-// archived reports whether a key is in some scope's archive.
-func archived(key []byte) bool { return lsm.KindOf(key) == archiveFamily }
+// archived reports whether a key is in some scope's archive, or is a receipt that expires.
+func archived(key []byte) bool {
+	kind := lsm.KindOf(key)
+	return kind == archiveFamily || kind == expiringFamily
+}
 
 var directory = append(lsm.AppendFamily(nil, directoryFamily, ""), dataKey)
 
@@ -59,6 +65,9 @@ type tx struct {
 	retiring bool
 	//guard:refusals-are-remembered insert wrote bool
 	keeping  bool
+	cutting  bool
+	earliest int64  // for which it has queued a timer, or 0
+	fired    []byte // the command of the timer that it runs
 	quote    uint64
 	breached state.Limit  // the first that the machine broke
 	panicked *state.Panic // if the machine did
@@ -84,7 +93,10 @@ func (t *tx) key(key string) []byte {
 
 func (t *tx) archive() []byte { return lsm.AppendFamily(t.archiveBuf[:0], archiveFamily, t.scope) }
 
-func (t *tx) receiptKey(id string) []byte {
+func (t *tx) receiptKey(id string, expires int64) []byte {
+	if expires != 0 {
+		return t.expiringKey(id, expires)
+	}
 	t.archiveBuf = appendDigest(append(t.archive(), receiptKey), id)
 	return t.archiveBuf
 }
@@ -116,7 +128,7 @@ func (t *tx) run(method func(state.Tx, []byte) []byte, input []byte) state.Outco
 		return o
 	}
 	t.txn.Discard()
-	t.retiring, t.keeping = false, false
+	t.retiring, t.keeping, t.cutting, t.earliest = false, false, false, 0
 	if t.breached != 0 {
 		return t.outcome(state.OverLimit, []byte{byte(t.breached)})
 	}
@@ -151,9 +163,9 @@ func (t *tx) commit(c state.Command) {
 		t.txn.Retire(t.buf[:t.family])
 		t.txn.Retire(t.archive())
 		t.txn.Put(listingKey(t.scope), nil)
-	} else {
+	} else if c.Due == 0 {
 		//guard:refusals-are-remembered insert if !t.wrote { t.txn.Commit(); return }
-		t.txn.Put(t.receiptKey(c.ID), encodeShortReceipt(t.index))
+		t.txn.Put(t.receiptKey(c.ID, c.Expires), encodeShortReceipt(t.index))
 	}
 	t.txn.Commit()
 }
@@ -197,6 +209,10 @@ func (t *tx) write(key, value []byte) {
 	}
 	//guard:state-keeps-copy-of-value bytes.Clone(value) => value
 	t.txn.Put(key, bytes.Clone(value))
+	t.weigh()
+}
+
+func (t *tx) weigh() {
 	if t.txn.Size() > state.MaxWritten {
 		t.breach(state.WrittenLimit)
 	}
@@ -219,6 +235,17 @@ func notNil(value []byte) []byte {
 func (t *tx) Put(key string, value []byte) { t.write(t.writableKey(key), notNil(value)) }
 func (t *tx) Delete(key string)            { t.write(t.writableKey(key), nil) }
 func (t *tx) List(label []byte)            { t.write(listingKey(t.scope), notNil(label)) }
+
+func (t *tx) DeleteRange(from, to string) {
+	t.mustWrite()
+	first, end := bytes.Clone(t.writableKey(from)), t.writableKey(to)
+	if to == "" {
+		end[t.family]++
+	}
+	t.cutting = true
+	t.txn.Cut(first, end)
+	t.weigh()
+}
 
 func (t *tx) Retire() {
 	t.mustWrite()

@@ -8,7 +8,7 @@ import "github.com/ferrybook/mayfly/internal/base/codec"
 const (
 	MaxScope   = 128
 	MaxID      = 128
-	MaxBody    = 32 << 10
+	MaxBody    = 128 << 10
 	MaxHistory = 512 << 10 // bytes in a Page, give or take one Decision
 )
 
@@ -17,7 +17,18 @@ const (
 type Command struct {
 	Scope, ID string
 	Body      []byte
+	// Expires, unless it is 0, is the logged time from which the command is refused. It is part of the ID.
+	Expires int64
+	// Due, unless it is 0, makes this the firing of the timer that is named ID, and set for that time.
+	// Only a leader makes such a command.
+	Due int64
 }
+
+// A command with a time begins with one of these, and that time. No scope is so long.
+const (
+	markExpires = MaxScope + 1 + iota
+	markDue
+)
 
 // A Batch is the content of one log entry.
 type Batch struct {
@@ -62,6 +73,9 @@ const (
 	// Behind means that a caller which would wait at the end of the history is not known to be
 	// near it. It should read the history in the ordinary way.
 	Behind
+	// Expired means that logged time has reached the command's Expires. It may have taken
+	// effect before, and never will from now on.
+	Expired
 )
 
 // An Outcome is what a client learns.
@@ -92,10 +106,23 @@ type Page struct {
 }
 
 // Size returns about how many bytes the command takes in a batch.
-func (c Command) Size() int { return len(c.Scope) + len(c.ID) + len(c.Body) + 4 }
+func (c Command) Size() int {
+	size := len(c.Scope) + len(c.ID) + len(c.Body) + 4
+	if c.Expires != 0 || c.Due != 0 {
+		size += 8
+	}
+	return size
+}
 
 // Encode appends the command to w.
 func (c Command) Encode(w *codec.Writer) {
+	if c.Due != 0 {
+		w.Uint(markDue)
+		w.Int(c.Due)
+	} else if c.Expires != 0 {
+		w.Uint(markExpires)
+		w.Int(c.Expires)
+	}
 	w.String(c.Scope)
 	w.String(c.ID)
 	w.Bytes(c.Body)
@@ -103,11 +130,28 @@ func (c Command) Encode(w *codec.Writer) {
 
 // DecodeCommand undoes Command.Encode.
 func DecodeCommand(r *codec.Reader) Command {
-	c := Command{r.String(), r.String(), r.Bytes()}
+	var c Command
+	switch ahead := *r; ahead.Uint() {
+	case markExpires:
+		*r = ahead
+		c.Expires = readTime(r)
+	case markDue:
+		*r = ahead
+		c.Due = readTime(r)
+	}
+	c.Scope, c.ID, c.Body = r.String(), r.String(), r.Bytes()
 	if len(c.Scope) > MaxScope || len(c.ID) > MaxID || len(c.Body) > MaxBody {
 		r.Fail()
 	}
 	return c
+}
+
+func readTime(r *codec.Reader) int64 {
+	at := r.Int()
+	if at <= 0 {
+		r.Fail()
+	}
+	return at
 }
 
 // Encode returns the batch as the data of a log entry.

@@ -54,4 +54,14 @@ func TestFormatOfEntries(t *testing.T) {
 	later.Add("behind", uint8(Behind))
 	g.Cover(Behind)
 	g.Pin("the status of a follower", later.Bytes())
+
+	first.Expires, second.Due = at+60_000, at-3
+	golden.Format[Batch]{Encode: Batch.Encode, Decode: DecodeBatch}.
+		Pin(g, "a log entry with an ID that expires, and a timer", Batch{Stamp: at, Version: 6, Digest: 1, Weight: 400, Commands: []Command{first, second}})
+	var timed golden.Table
+	timed.Add("expired", uint8(Expired))
+	timed.Add("timer limit", uint8(TimerLimit), MaxTimer)
+	timed.Add("an ID that expires", first.Name())
+	g.Cover(Expired, TimerLimit)
+	g.Pin("the numbers of timers, and of IDs that expire", timed.Bytes())
 }

@@ -9,6 +9,7 @@ const (
 	MaxValue   = 512 << 10
 	MaxAnswer  = 256 << 10
 	MaxWritten = 2 << 20 // of keys and values, each key with its scope and 35 bytes more
+	MaxTimer   = 1 << 10 // in a timer's command
 )
 
 // A Limit names one of them. It is the one byte of an OverLimit outcome's answer.
@@ -19,6 +20,7 @@ const (
 	ValueLimit
 	AnswerLimit
 	WrittenLimit
+	TimerLimit
 )
 
 // Breached returns the limit that an OverLimit outcome's answer names.
@@ -39,6 +41,8 @@ func (l Limit) String() string {
 		return "the answer is over 256 KiB"
 	case WrittenLimit:
 		return "the writes are over 2 MiB together"
+	case TimerLimit:
+		return "a timer's name is not 1 to 128 bytes, or its command is over 1 KiB"
 	}
 	return fmt.Sprintf("limit %d is broken", uint8(l))
 }

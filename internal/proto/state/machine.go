@@ -22,7 +22,11 @@ type (
 		Get(key string) (value []byte, ok bool)
 		Put(key string, value []byte)
 		Delete(key string)
+		DeleteRange(from, to string)
 		Scan(from string) iter.Seq2[string, []byte]
+
+		SetTimer(name string, at int64, command []byte)
+		StopTimer(name string)
 
 		Keep()
 		Quote(index uint64)

@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 )
 
 // MaxName is the most bytes in a machine's name.
@@ -22,6 +23,8 @@ type Release struct {
 	// Least is the oldest version that takes new commands. Those before it only replay, and
 	// a leader raises its group past them unasked. It is 0 unless the machine has a LeastVersion.
 	Least uint32
+	// Retention, unless it is 0, is the longest that the machine wants its history kept.
+	Retention time.Duration
 }
 
 // Describe asks a machine for its name and versions. One that does not say is named
@@ -46,6 +49,9 @@ func Describe(m Machine) (Release, error) {
 	r := Release{Machine: m, Name: name, Oldest: uint32(oldest), Newest: uint32(newest)}
 	if raised, ok := m.(interface{ LeastVersion() int }); ok {
 		r.Least = min(uint32(raised.LeastVersion()), r.Newest)
+	}
+	if brief, ok := m.(interface{ Retention() time.Duration }); ok {
+		r.Retention = max(brief.Retention(), 0)
 	}
 	return r, nil
 }

@@ -175,6 +175,9 @@ func (m *market) learn(op *operation) {
 }
 
 func (w *world) invent(r *route) *operation {
+	if w.plan.errands && w.chance(0.5) {
+		return w.inventErrand(r)
+	}
 	if len(r.sailings) == 0 || len(r.sailings) < 3 && w.chance(0.05) {
 		r.opened++
 		r.sailings = append(r.sailings, fmt.Sprintf("s%d", r.opened))

@@ -45,13 +45,13 @@ func (r *route) witnesses() (all []*witness) {
 			op.ended = math.MaxInt64
 		}
 		// A write may have taken effect though its client was never told, or
-		// was told only that the sailing has since been retired. The log knows.
-		if op.changes() && (!op.answered || op.outcome.Status == state.Retired) {
+		// was told only that the sailing has since been retired, or that its ID has expired. The log knows.
+		if op.changes() && (!op.answered || op.outcome.Status == state.Retired || op.outcome.Status == state.Expired) {
 			if first, ok := r.firstOutcome(op.Command); ok {
 				op.outcome = first
 			}
 		}
-		if op.outcome.Status != 0 && !op.lists() {
+		if op.outcome.Status != 0 && op.outcome.Status != state.Expired && !op.lists() {
 			all = append(all, op)
 		}
 	}
@@ -69,7 +69,7 @@ func (op *witness) restsOn(write *witness) bool {
 	if write.Scope != op.Scope || !write.changes() || !write.indexed() {
 		return false
 	}
-	return op.outcome.Status == state.Retired || op.outcome.Status == state.Reused && write.ID == op.ID
+	return op.outcome.Status == state.Retired || op.outcome.Status == state.Reused && write.Name() == op.Name()
 }
 
 // inTurn sorts operations, which are given in order of call, into the one order
@@ -106,7 +106,7 @@ func inTurn(ops []*witness) []*witness {
 }
 
 // specification wraps the model for Porcupine. Of the log's models, by index, it takes
-// only the first, and at each the machine and the version that an operator had set, and the clock's leaps.
+// only the first, and at each the machine and the version that an operator had set, the clock's leaps, and where timers fired.
 func specification(logged []*model) porcupine.Model {
 	type progress struct {
 		*model
@@ -124,7 +124,7 @@ func specification(logged []*model) porcupine.Model {
 				if got.Index < m.index || got.At < m.at || op.changes() && got.Index == m.index {
 					return false, before
 				}
-				m = m.tick(got.Index, got.At)
+				m = m.withTimers(logged, got.Index).tick(got.Index, got.At)
 				set := modelAt(logged, got.Index)
 				m.machine, m.version, m.leaps = set.machine, set.version, set.leaps
 			}

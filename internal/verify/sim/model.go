@@ -20,10 +20,12 @@ type model struct {
 	version uint32
 	decided int // how many commands the machine has answered
 	scopes  map[string]*scope
+	fired   *firing // the last
 }
 
 type scope struct {
 	keys    map[string][]byte
+	timers  map[string]timer
 	last    *decision
 	label   []byte
 	listed  bool
@@ -39,7 +41,7 @@ type decision struct {
 // recall returns the first decision under a command's ID, or nil.
 func (m *model) recall(c state.Command) *state.Decision {
 	for d := m.scope(c.Scope).last; d != nil; d = d.before {
-		if d.ID == c.ID {
+		if d.ID == c.ID && d.Expires == c.Expires && d.Due == 0 {
 			return &d.Decision
 		}
 	}
@@ -74,8 +76,14 @@ func (m *model) leap(l state.ClockLeap) {
 
 // apply carries out a command at the model's index and time.
 func (m *model) apply(c state.Command) (*model, state.Outcome) {
+	if c.Due != 0 {
+		return m.fire(c)
+	}
 	if m.scope(c.Scope).retired {
 		return m, state.Outcome{Status: state.Retired}
+	}
+	if c.Expires != 0 && c.Expires <= m.at {
+		return m, state.Outcome{Status: state.Expired}
 	}
 	if d := m.recall(c); d != nil {
 		if !bytes.Equal(d.Body, c.Body) {
@@ -83,15 +91,26 @@ func (m *model) apply(c state.Command) (*model, state.Outcome) {
 		}
 		return m, outcomeOf(d)
 	}
-	next, s := *m, *m.scope(c.Scope)
-	s.keys = maps.Collect(maps.All(s.keys))
+	next, s := m.fork(c.Scope)
+	return next, next.decide(s, c)
+}
+
+// fork returns a copy of the model, and of a scope in it, that may be changed.
+func (m *model) fork(name string) (*model, *scope) {
+	next, s := *m, *m.scope(name)
+	s.keys, s.timers = maps.Collect(maps.All(s.keys)), maps.Collect(maps.All(s.timers))
 	next.scopes = maps.Collect(maps.All(m.scopes))
-	next.scopes[c.Scope] = &s
-	next.decided++
+	next.scopes[name] = &s
+	return &next, &s
+}
+
+// decide runs the machine, in a fork.
+func (m *model) decide(s *scope, c state.Command) state.Outcome {
+	m.decided++
 	d := &decision{Decision: state.Decision{Index: m.index, At: m.at, Command: c}, before: s.last}
-	d.Answer = m.machine.Apply(tx{&next, c.Scope, &s, d}, c.Body)
+	d.Answer = m.machine.Apply(tx{m, c.Scope, s, d}, c.Body)
 	s.last = d
-	return &next, outcomeOf(&d.Decision)
+	return outcomeOf(&d.Decision)
 }
 
 // outcomeOf returns a decision's outcome as a leader works it out, with no quotation yet.
@@ -152,7 +171,7 @@ func (t tx) Deadline(at int64) int64 {
 
 func (t tx) Get(key string) ([]byte, bool) {
 	value, ok := t.s.keys[key]
-	return value, ok
+	return bytes.Clone(value), ok
 }
 
 func (t tx) Scan(from string) iter.Seq2[string, []byte] { return inOrder(t.s.keys, from) }

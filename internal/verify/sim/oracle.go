@@ -129,7 +129,7 @@ func (w *world) commit(r *route, e wal.Entry) {
 	for _, c := range b.Commands {
 		next, o := m.tick(m.index+1, at).apply(c)
 		if next.decided > m.decided {
-			r.decisions = append(r.decisions, *next.recall(c))
+			r.decisions = append(r.decisions, next.scope(c.Scope).last.Decision)
 		} else {
 			w.reach("a command is logged again, or too late")
 		}
@@ -185,6 +185,10 @@ func (w *world) checkAnswer(op *operation) {
 	switch {
 	case got.Status == state.Retired:
 		want = r.latest().query(op.Command)
+	case got.Status == state.Expired:
+		if w.reach("an ID has expired"); op.Expires != 0 && op.Expires <= r.latest().at {
+			want = got
+		}
 	case op.Verb == mail.Write && got.Status == state.Reused:
 		if d := r.latest().recall(op.Command); d != nil && !bytes.Equal(d.Body, op.Body) {
 			want = got
@@ -241,7 +245,7 @@ func (w *world) checkHistory(op *operation) {
 	page, err := state.DecodePage(got.Answer)
 	n := len(page.Decisions)
 	equal := func(a, b state.Decision) bool {
-		return a.Index == b.Index && a.At == b.At && a.Scope == b.Scope && a.ID == b.ID &&
+		return a.Index == b.Index && a.At == b.At && a.Scope == b.Scope && a.ID == b.ID && a.Expires == b.Expires && a.Due == b.Due &&
 			bytes.Equal(a.Body, b.Body) && bytes.Equal(a.Answer, b.Answer) && a.Quote == b.Quote
 	}
 	w.count(historyListed, n > 0)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/delay"
-	"github.com/ferrybook/mayfly/internal/proto/state"
 )
 
 // A plan is the character of one run. Each seed draws its own, and leaves most
@@ -20,6 +19,7 @@ type plan struct {
 	keepers        int
 	catalog        bool // the routes are created through one, while faults last
 	raised         bool // routes run the ledger as it is released, and so never at version 1
+	errands        bool // see errands.go
 	deployments    bool // workers may be started with other programs
 	scale          int  // see snapshot.Config
 	retention      time.Duration
@@ -162,10 +162,10 @@ func stormPlan(d dice) plan {
 		p.nodesPerWorker = pick(d, 1, 2, 3, 3)
 	}
 	if d.chance(0.02) { // enough bytes to meet the bounds on letters and values
-		p.details, p.readShare, p.operations = state.MaxBody-200, 0.1, 250
+		p.details, p.readShare, p.operations = 32<<10-200, 0.1, 250
 	}
 	if d.chance(0.01) { // and a crowd, for those on backlogs and tails
-		p.details, p.readShare, p.clients, p.operations = state.MaxBody-200, 0.1, 100, 800
+		p.details, p.readShare, p.clients, p.operations = 32<<10-200, 0.1, 100, 800
 	}
 	variety := pick(d, 0.1, 0.2, 0.35, 0.7)
 	for m := range p.mishaps {

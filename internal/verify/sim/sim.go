@@ -59,6 +59,8 @@ type Options struct {
 	Zones int
 	// Wary has the workers of every seed notice their long pauses, as real ones do.
 	Wary bool
+	// Errands has half the calls set timers, delete ranges, and carry IDs that expire: see errands.go.
+	Errands bool
 }
 
 // A world is one run.
@@ -139,6 +141,7 @@ func Run(seed uint64, opt Options) Result {
 	}
 	p.catalog = p.catalog && !opt.Successions
 	p.wary = opt.Wary || seed%4 == 3
+	p.errands = opt.Errands && !p.deployments
 	w := newWorld(d, p, opt)
 	w.leaps, w.successions, w.zones = opt.Leaps, opt.Successions, opt.Zones
 	w.say("PLAN", "seed %d: %v", seed, w.plan)
@@ -279,6 +282,9 @@ func (w *world) audit() {
 	if w.chance(0.5) {
 		w.say("AUDIT", "every worker is killed")
 		w.killWorkers()
+	}
+	if w.plan.errands {
+		w.awaitTimers()
 	}
 	w.readBack()
 }

@@ -18,5 +18,6 @@ var guards = slices.Concat(
 	shardGuards,
 	stateGuards,
 	storeGuards,
+	timedGuards,
 	walGuards,
 )

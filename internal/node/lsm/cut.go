@@ -1,0 +1,170 @@
+package lsm
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+)
+
+// A cut is a range of keys that has been deleted: from one up to, but not including, another.
+//
+// A cut in memory hides the rows of everything older. The flush of those changes marks it on each
+// table that it touches, in the manifest, and it then hides the rows of that table alone. So no
+// row needs a sequence number, and a table without cuts costs a reader nothing.
+type cut struct{ from, to string }
+
+// cuts are in order, and neither overlap nor touch.
+type cuts []cut
+
+// cutOverhead is what a cut counts for beyond its keys. Each costs more than a row does.
+const cutOverhead = 256
+
+// with adds a cut, in place.
+func (cs cuts) with(c cut) cuts {
+	i := sort.Search(len(cs), func(i int) bool { return cs[i].to >= c.from })
+	j := sort.Search(len(cs), func(j int) bool { return cs[j].from > c.to })
+	if i < j {
+		c = cut{min(c.from, cs[i].from), max(c.to, cs[j-1].to)}
+	}
+	return slices.Replace(cs, i, j, c)
+}
+
+// over returns the end of the cut that hides a key, if one does.
+func (cs cuts) over(key []byte) (to string, hidden bool) {
+	if len(cs) == 0 {
+		return "", false
+	}
+	i := sort.Search(len(cs), func(i int) bool { return cs[i].to > string(key) })
+	if i == len(cs) || cs[i].from > string(key) {
+		return "", false
+	}
+	return cs[i].to, true
+}
+
+func (cs cuts) size() (n int) {
+	for _, c := range cs {
+		n += len(c.from) + len(c.to) + 2
+	}
+	return n
+}
+
+func (cs cuts) encode(w *codec.Writer) {
+	w.Uint(uint64(len(cs)))
+	for _, c := range cs {
+		w.String(c.from)
+		w.String(c.to)
+	}
+}
+
+func decodeCuts(r *codec.Reader) (cs cuts) {
+	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
+		c := cut{r.String(), r.String()}
+		if c.from >= c.to || len(cs) > 0 && c.from <= cs[len(cs)-1].to {
+			r.Fail()
+		}
+		cs = append(cs, c)
+	}
+	return cs
+}
+
+// mark adds the parts of the cuts that lie within the table.
+func (t *table) mark(cs cuts) {
+	first, end := string(t.first), string(t.last)+"\x00"
+	cs = cs[sort.Search(len(cs), func(i int) bool { return cs[i].to > first }):]
+	if len(cs) == 0 || cs[0].from >= end {
+		return
+	}
+	t.cuts, t.measured = slices.Clone(t.cuts), false // older manifests share the list
+	for ; len(cs) > 0 && cs[0].from < end; cs = cs[1:] {
+		t.cuts = t.cuts.with(cut{max(cs[0].from, first), min(cs[0].to, end)})
+	}
+}
+
+// mark marks the cuts of a flush on the tables that are older than it.
+func (m *manifest) mark(cs cuts) {
+	if len(cs) == 0 {
+		return
+	}
+	for _, r := range m.runs {
+		for i := range r.tables {
+			r.tables[i].mark(cs)
+		}
+	}
+}
+
+// void reports whether a cut hides all of the table.
+func (t *table) void() bool {
+	to, hidden := t.cuts.over(t.first)
+	return hidden && to > string(t.last)
+}
+
+// A deletion is one call of Txn.Cut.
+type deletion struct {
+	cut
+	few  bool     // the tree has only these keys there
+	keys []string // so they are deleted one by one
+}
+
+// Getting rid of a cut takes a new copy of each table that it touches. For a range with
+// no more rows and bytes than these, a look at its keys is far cheaper.
+const (
+	fewRows  = 64
+	fewBytes = 32 << 10
+)
+
+// Cut deletes the keys from one up to another, which are of one family. Whether it reads
+// anything depends on what is in memory, and makes no difference to what is seen.
+func (x *Txn) Cut(from, to []byte) {
+	d := deletion{cut: cut{string(from), string(to)}}
+	if d.from >= d.to {
+		return
+	}
+	x.writes.cut(d.cut)
+	if d.few = x.fetched < maxFetched/4; d.few {
+		rows, bytes, older := fewRows/x.tree.limits.scale+2, fewBytes, x.memtables()
+		//guard:small-range-is-listed-as-the-tree-has-it older[1:] => older[:]
+		for key, value := range x.rows(older[1:], from, 2) {
+			if string(key) >= d.to {
+				break
+			}
+			if rows, bytes = rows-1, bytes-len(value); rows < 0 || bytes < 0 {
+				d.few, d.keys = false, nil
+				break
+			}
+			if value != nil {
+				d.keys = append(d.keys, string(key))
+			}
+		}
+	}
+	x.deletions = append(x.deletions, d)
+}
+
+// Cut is Txn.Cut for rows that nobody will ask for again. It takes effect at once.
+func (t *Tree) Cut(from, to []byte) { t.active.cut(cut{string(from), string(to)}) }
+
+// Cuts calls f with each range that the transaction has deleted, in order. Those that touch count as one.
+func (x *Txn) Cuts(f func(from, to string)) {
+	for _, c := range x.writes.cuts {
+		f(c.from, c.to)
+	}
+}
+
+func (d deletion) apply(m *memtable) {
+	if !d.few {
+		m.cut(d.cut)
+	}
+	for _, key := range d.keys {
+		m.put(key, nil)
+	}
+}
+
+// past returns the first key, from one on, that no cut of the memtables hides.
+func past(memtables []*memtable, key []byte) (clear []byte, moved bool) {
+	for i := 0; i < len(memtables); i++ {
+		if to, hidden := memtables[i].cuts.over(key); hidden {
+			key, moved, i = []byte(to), true, -1
+		}
+	}
+	return key, moved
+}
