@@ -11,6 +11,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/gateway"
+	"github.com/ferrybook/mayfly/internal/rawapi"
 )
 
 // newCaller serves the endpoints for the length of a test.
@@ -28,7 +29,7 @@ func newCaller(t testing.TB, c *ledgertest.Cluster, s auth.Security, http2 bool)
 
 func TestOpenAPIListsEveryEndpoint(t *testing.T) {
 	served, described := []string{"ready GET /readyz"}, []string(nil)
-	for _, e := range Endpoints {
+	for _, e := range slices.Concat(Endpoints, rawapi.Endpoints) {
 		served = append(served, e.Name+" "+e.Method+" "+e.Path)
 	}
 	for path, item := range apitest.Document().Paths.Map() {
