@@ -3,6 +3,7 @@
 import { call, every } from "./api.js";
 import { drawCharts } from "./charts.js";
 import { $, count } from "./dom.js";
+import { drawMachine } from "./machine.js";
 import "./mischief.js";
 import { drawNodes } from "./nodes.js";
 import { chosen, drawRoutes } from "./routes.js";
@@ -36,7 +37,9 @@ async function drawRoute() {
   const name = chosen();
   if (!name) return;
   const route = await call(`routes/${name}`);
-  if (name === chosen()) drawNodes(route);
+  if (name !== chosen()) return;
+  drawNodes(route);
+  drawMachine(route);
 }
 
 every(1000, drawPulse, () => setStatus("down", "The cluster does not answer"));

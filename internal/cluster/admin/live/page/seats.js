@@ -2,6 +2,7 @@
 
 import { call, sleep } from "./api.js";
 import { $, count, make, resize } from "./dom.js";
+import { sellsSeats } from "./machine.js";
 import { chosen } from "./routes.js";
 
 const demoSeats = 300;
@@ -26,7 +27,7 @@ async function listSailings(route) {
 
 export async function drawSeats() {
   const route = chosen();
-  if (!route) return;
+  if (!sellsSeats(route)) return;
   if (listed.route !== route || Date.now() - listed.at > 3000) await listSailings(route);
   const sailing = $("sailing").value;
   const { map = "", free, index } = sailing ? await call(`${sailings(route)}/${sailing}`) : {};
