@@ -8,9 +8,11 @@
 // Start a cluster of them with
 //
 //	mayfly init --data data
-//	mayfly up --worker ./my-worker --routes 0 --gateways 0
+//	mayfly up --worker ./my-worker --routes 0
 //
-// and call it through a [Client]. Workers are killed and replaced all the time.
+// and call it through a [Client], or over HTTP. Package mayflytest tests it.
+//
+// Workers are killed and replaced all the time.
 // Fencing, snapshots and failover are Mayfly's business, not the machine's.
 //
 // # Groups, scopes and IDs

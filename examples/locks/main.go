@@ -2,8 +2,9 @@
 //
 //	go build -o bin/locks ./examples/locks
 //	bin/mayfly init --data data
-//	bin/mayfly up --worker bin/locks --routes 0 --gateways 0
+//	bin/mayfly up --worker bin/locks --routes 0
 //	go run ./examples/locks/try data
+//	curl http://127.0.0.1:8080/v1/routes/office/scopes/door/commands -H 'Idempotency-Key: 1' -d 'acquire ada 60000'
 //
 // Each lock is a scope. The commands are "acquire OWNER MILLISECONDS" and
 // "release OWNER", and any query asks who holds it.
