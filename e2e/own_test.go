@@ -49,7 +49,7 @@ func TestTheLockServiceAnswersCurl(t *testing.T) {
 		{[]string{printer + "/commands", "-H", token, "-H", "Idempotency-Key: 1", "-H", "Transfer-Encoding: chunked", "-d", "acquire ada 600000"}, "acquired with token 1 200"},
 		{[]string{printer, "-H", token}, "held by ada 200"},
 		{[]string{office + "/history", "-H", token}, `"scope":"printer","key":"2","command":"acquire grace 1000","answer":"held by ada"}]`},
-		{[]string{c.AdminURL() + "/metrics"}, `op="command",status="200"} 3`},
+		{[]string{c.AdminURL() + "/metrics"}, `{op="command",process="gateway-0",status="200"} 3`},
 	} {
 		if got := strings.ReplaceAll(curl(t, step.args...), "}\n", "}"); !strings.Contains(got, step.want) {
 			t.Errorf("curl %q\n got %.500s\nwant %s", step.args, got, step.want)
