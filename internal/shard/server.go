@@ -95,7 +95,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 // greet reads a connection's hello, and not a byte more.
 func (s *Server) greet(ctx context.Context, c net.Conn) error {
 	defer context.AfterFunc(ctx, func() { c.Close() })()
-	c.SetDeadline(time.Now().Add(patience))
+	c.SetDeadline(time.Now().Add(s.security.Patience(patience)))
 	hello, err := wire.Frame(c, wire.MaxHello)
 	if err == nil {
 		err = s.admitHello(hello)

@@ -115,7 +115,7 @@ func startWithin(cfg Config, limits listener.Limits) (_ *Server, err error) {
 	s, err := nats.NewServer(&nats.Options{
 		Host: bound.IP.String(), Port: bound.Port, NoSigs: true, NoSystemAccount: true,
 		CustomClientAuthentication: p, TLSConfig: tls,
-		TLSTimeout: listener.AuthTimeout.Seconds() / 2, AuthTimeout: listener.AuthTimeout.Seconds() / 2,
+		TLSTimeout: listener.AuthTimeout.Seconds(), AuthTimeout: listener.AuthTimeout.Seconds(), // the port bounds their sum
 		MaxConn: limits.Trusted + limits.Strangers, MaxControlLine: listener.MaxHeader,
 		MaxClosedClients: 1, // NATS would otherwise remember thousands, with all that they said
 		MaxPayload:       mailbox.MaxLetter,

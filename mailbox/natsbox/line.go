@@ -127,7 +127,7 @@ func (l *line) serve(connected func()) error {
 	defer hangUp(nil)
 	d := &dialer{ctx: ctx}
 	conn, err := nats.Connect(l.url, slices.Concat(p.credentials, []nats.Option{
-		nats.SetCustomDialer(d), nats.SkipHostLookup(), nats.Timeout(giveUpAfter),
+		nats.SetCustomDialer(d), nats.SkipHostLookup(), nats.Timeout(p.cfg.Security.Patience(giveUpAfter)),
 		nats.NoReconnect(), nats.IgnoreDiscoveredServers(),
 		nats.FlusherTimeout(0),       // a socket's writes never wait
 		nats.SkipSubjectValidation(), // see validName

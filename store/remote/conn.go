@@ -120,7 +120,7 @@ func (c *conn) run() {
 
 func (c *conn) dial() (net.Conn, error) {
 	time.Sleep(time.Until(c.dialAt))
-	ctx, cancel := context.WithTimeout(context.Background(), store.Timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), c.client.cfg.Security.Patience(store.Timeout))
 	defer cancel()
 	socket, err := c.client.dial(ctx, c.client.cfg.Shards[c.shard])
 	if err != nil {
@@ -207,7 +207,7 @@ func (c *conn) expire() {
 		}
 		delete(c.pending, number)
 		overdue = append(overdue, p.done)
-		if c.heard.Before(p.sent) {
+		if c.heard.Before(p.sent) && !c.isNew(now) {
 			fatal = errSilent
 		}
 	}
@@ -220,6 +220,11 @@ func (c *conn) expire() {
 	for _, done := range overdue {
 		done.fail(c.unknown(errSilent))
 	}
+}
+
+// isNew reports whether the shard has yet to answer, and should be given longer than a call is.
+func (c *conn) isNew(now time.Time) bool {
+	return c.heard.IsZero() && now.Sub(c.dialAt) < c.client.cfg.Security.Patience(0)
 }
 
 // fail closes the connection and ends its calls.

@@ -70,7 +70,10 @@ func Dial(cfg Config) (*Client, error) {
 	if _, err := cfg.Security.ClientTLS(); err != nil {
 		return nil, err
 	}
-	return &Client{cfg: cfg, dial: cfg.Security.Dial, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}, nil
+	dial := func(ctx context.Context, addr string, _ ...string) (net.Conn, error) {
+		return cfg.Security.DialWith(ctx, &net.Dialer{Timeout: store.Timeout}, addr)
+	}
+	return &Client{cfg: cfg, dial: dial, throttle: newThrottle(cfg.Bandwidth * 1e6), conns: map[int]*conn{}}, nil
 }
 
 // Count returns how many shards there are.

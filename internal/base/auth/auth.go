@@ -19,9 +19,11 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrybook/mayfly/internal/base/listener"
 	"github.com/ferrybook/mayfly/internal/base/resolve"
 )
 
@@ -181,14 +183,29 @@ func (s Security) listen(how net.ListenConfig, addr string, protocols []string) 
 	return tls.NewListener(l, cfg), nil
 }
 
+// Patience returns how long a client should give a server that has accepted its connection to answer for the
+// first time, where it would give usual in the clear. A TLS handshake costs the server as much as dozens
+// of calls. If a starved server's clients gave up and began again, it would never get to anything else.
+func (s Security) Patience(usual time.Duration) time.Duration {
+	if s.CA == "" {
+		return usual
+	}
+	return max(usual, listener.AuthTimeout)
+}
+
 // Dial connects to addr, with TLS if that is on. protocols are offered in the
 // TLS handshake. Presenting the token is left to the protocol above.
 func (s Security) Dial(ctx context.Context, addr string, protocols ...string) (net.Conn, error) {
+	return s.DialWith(ctx, new(net.Dialer), addr, protocols...)
+}
+
+// DialWith is Dial with a dialer, whose timeout does not cover the handshake.
+func (s Security) DialWith(ctx context.Context, d *net.Dialer, addr string, protocols ...string) (net.Conn, error) {
 	cfg, err := s.ClientTLS()
 	if err != nil {
 		return nil, err
 	}
-	conn, err := resolve.Dialer(new(net.Dialer))(ctx, "tcp", addr)
+	conn, err := resolve.Dialer(d)(ctx, "tcp", addr)
 	if err != nil || cfg == nil {
 		return conn, err
 	}

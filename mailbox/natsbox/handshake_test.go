@@ -1,0 +1,27 @@
+package natsbox
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/cluster/keyring"
+	"github.com/ferrybook/mayfly/mailbox"
+	"github.com/ferrybook/mayfly/mailbox/mailboxtest"
+)
+
+func TestAStarvedServerIsAskedForOneHandshake(t *testing.T) {
+	t.Parallel()
+	cfg, _ := servers(t, 1, keyring.New(keyring.NewSecret(), true).Link("mail"))
+	cfg, v := behindValve(t, cfg, 0)
+	v.frozen.Store(true)
+	p := dial(t, cfg)
+	mailboxtest.Listen(p, mailbox.Address{Name: "a"})
+	time.Sleep(giveUpAfter + 2*maxRedial)
+	v.frozen.Store(false)
+	await(t, p, 0, up)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if n := len(v.conns) / 2; n != 1 {
+		t.Errorf("%d connections", n)
+	}
+}
