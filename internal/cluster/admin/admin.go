@@ -18,6 +18,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/base/strict"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/admin/live"
@@ -50,6 +51,7 @@ type Server struct {
 	Config
 	keepers keeperserver.Client
 	cluster atomic.Pointer[cluster]
+	roll    *rollcall.Roll // of the views
 
 	routes    view[Routes]
 	processes view[Processes]
@@ -71,7 +73,7 @@ type cluster struct {
 
 // New returns the admin server of a cluster.
 func New(cfg Config, t topology.Topology) *Server {
-	s := &Server{Config: cfg, keepers: keeperserver.NewClient(cfg.Control), lastTotals: map[string]Totals{}}
+	s := &Server{Config: cfg, keepers: keeperserver.NewClient(cfg.Control), roll: newRoll(), lastTotals: map[string]Totals{}}
 	s.routes.gather, s.processes.gather, s.totals.gather = s.gatherRoutes, s.gatherProcesses, s.gatherTotals
 	s.summaries.gather, s.ready.gather, s.healthy.gather = s.gatherSummaries, s.checkReady, s.checkHealth
 	s.pulse.gather = s.gatherPulse

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/group"
@@ -32,8 +33,8 @@ func placeOf(g group.Group, n group.Node) shardPartition {
 	return shardPartition{topology.ID(topology.Store, g.Shard(n)), g.Partition(n)}
 }
 
-func (s *Server) askDoubts(ctx context.Context) doubts {
-	replies, silent := askAll(ctx, s.servers(topology.Store), call[shard.Doubts](s.Control, http.MethodGet, shard.DoubtsPath, nil))
+func (s *Server) askDoubts(ctx context.Context, roll *rollcall.Roll) doubts {
+	replies, silent := askAll(ctx, roll, s.servers(topology.Store), call[shard.Doubts](s.Control, http.MethodGet, shard.DoubtsPath, nil))
 	d := doubts{map[shardPartition]bool{}, map[shardPartition]bool{}, silent, map[string]store.Boot{}}
 	for _, r := range replies {
 		d.boots[r.from] = r.value.Boot
@@ -59,7 +60,7 @@ func (s *Server) doubtsSoon(ctx context.Context) <-chan doubts {
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()
-		asked <- s.askDoubts(ctx)
+		asked <- s.askDoubts(ctx, s.roll)
 	}()
 	return asked
 }
@@ -87,7 +88,7 @@ func (d doubts) mark(r Route) {
 type unproven struct{ ofRoutes, ofCatalog int }
 
 func (s *Server) gatherUnproven(ctx context.Context) (u unproven) {
-	d := s.askDoubts(ctx)
+	d := s.askDoubts(ctx, s.roll)
 	if len(d.unchecked)+len(d.damaged)+len(d.silent) == 0 {
 		return u
 	}

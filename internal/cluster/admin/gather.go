@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 )
 
@@ -15,6 +16,8 @@ const (
 	freshFor = 200 * time.Millisecond
 	// patience is how long a view waits for anyone.
 	patience = 2 * time.Second
+	// mutePatience is how much longer than for the rest it waits for one that did not answer the last time.
+	mutePatience = 50 * time.Millisecond
 )
 
 // A view is gathered once for all who ask for it at about the same time.
@@ -97,22 +100,21 @@ type reply[T any] struct {
 	value T
 }
 
+// newRoll returns a roll that knows of no mute peer. It suits a call that changes something, or that safety rests on.
+func newRoll() *rollcall.Roll { return &rollcall.Roll{Timeout: patience, Grace: mutePatience} }
+
 // askAll asks every peer at once. It returns the replies, and the names of the
 // peers that gave none, both in the order of peers.
-func askAll[T any](ctx context.Context, peers []peer, ask func(ctx context.Context, addr string) (T, error)) (replies []reply[T], silent []string) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	values, errs := make([]T, len(peers)), make([]error, len(peers))
-	var wg sync.WaitGroup
+func askAll[T any](ctx context.Context, roll *rollcall.Roll, peers []peer, ask func(ctx context.Context, addr string) (T, error)) (replies []reply[T], silent []string) {
+	names := make([]string, len(peers))
 	for i, p := range peers {
-		wg.Go(func() { values[i], errs[i] = ask(ctx, p.addr) })
+		names[i] = p.name
 	}
-	wg.Wait()
-	for i, p := range peers {
-		if errs[i] == nil {
-			replies = append(replies, reply[T]{p.name, values[i]})
+	for i, r := range rollcall.Ask(ctx, roll, names, func(ctx context.Context, i int) (T, error) { return ask(ctx, peers[i].addr) }) {
+		if r.Err == nil {
+			replies = append(replies, reply[T]{names[i], r.Value})
 		} else {
-			silent = append(silent, p.name)
+			silent = append(silent, names[i])
 		}
 	}
 	return replies, silent

@@ -21,7 +21,7 @@ func (s *Server) gatherSummaries(ctx context.Context) []reply[keeper.Summary] {
 	// A paused keeper must not use up the patience of a view built on this one.
 	ctx, cancel := context.WithTimeout(ctx, patience/2)
 	defer cancel()
-	summaries, _ := askAll(ctx, s.servers(topology.Keeper), s.keepers.Summary)
+	summaries, _ := askAll(ctx, s.roll, s.servers(topology.Keeper), s.keepers.Summary)
 	return summaries
 }
 

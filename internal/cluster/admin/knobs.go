@@ -48,7 +48,7 @@ func checkSignal(w http.ResponseWriter, s Signal) bool {
 // signal tells every machine, and each picks out its own.
 func (s *Server) signal(ctx context.Context, signals Signals) Signalled {
 	defer s.processes.forget()
-	replies, _ := askAll(ctx, s.machines(), call[Signalled](s.Control, http.MethodPost, "/v1/signals", signals))
+	replies, _ := askAll(ctx, newRoll(), s.machines(), call[Signalled](s.Control, http.MethodPost, "/v1/signals", signals))
 	done := Signalled{Signalled: []string{}}
 	for _, r := range replies {
 		done.Signalled = append(done.Signalled, r.value.Signalled...)
@@ -107,7 +107,7 @@ func (s *Server) getProfile(w http.ResponseWriter, r *http.Request) {
 
 // getWeather answers with the launchers' weather, their rations added up.
 func (s *Server) getWeather(w http.ResponseWriter, r *http.Request) {
-	replies, silent := askAll(r.Context(), s.servers(topology.Launcher), func(ctx context.Context, addr string) (platform.Weather, error) {
+	replies, silent := askAll(r.Context(), newRoll(), s.servers(topology.Launcher), func(ctx context.Context, addr string) (platform.Weather, error) {
 		return platform.At(s.Control, addr).Weather(ctx)
 	})
 	if len(replies) == 0 {
@@ -137,7 +137,7 @@ func (s *Server) putWeather(w http.ResponseWriter, r *http.Request) {
 	if share.Burst > 0 { // zero would mean no ration at all
 		share.Burst = max(1, share.Burst/len(launchers))
 	}
-	_, silent := askAll(r.Context(), launchers, func(ctx context.Context, addr string) (struct{}, error) {
+	_, silent := askAll(r.Context(), newRoll(), launchers, func(ctx context.Context, addr string) (struct{}, error) {
 		return struct{}{}, platform.At(s.Control, addr).SetWeather(ctx, share)
 	})
 	if len(silent) > 0 {

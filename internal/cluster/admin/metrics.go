@@ -163,7 +163,7 @@ type service struct {
 
 func (s *Server) gatherService(ctx context.Context) (own service) {
 	asked := make(chan serverStates)
-	go func() { asked <- s.askServers(ctx, topology.Store) }()
+	go func() { asked <- s.askServers(ctx, s.roll, topology.Store) }()
 	list := s.cluster.Load().catalog
 	err, shards := list.Refresh(ctx), <-asked
 	if err == nil && shards.canStore(group.Catalog.Shards) {
@@ -185,7 +185,7 @@ type relay struct {
 }
 
 func (s *Server) gatherRelay(ctx context.Context) relay {
-	replies, silent := askAll(ctx, s.servers(topology.Gateway, topology.Store), s.scrape)
+	replies, silent := askAll(ctx, s.roll, s.servers(topology.Gateway, topology.Store), s.scrape)
 	all := relay{up: map[string]float64{}}
 	for _, id := range silent {
 		all.up[id] = 0

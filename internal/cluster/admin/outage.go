@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -60,7 +61,9 @@ var remedies = map[keeper.Cause]string{
 
 func (s *Server) getOutage(w http.ResponseWriter, r *http.Request) {
 	asked := make(chan serverStates, 1)
-	go func() { asked <- s.askServers(r.Context(), topology.Kinds...) }()
+	go func() {
+		asked <- s.askServers(r.Context(), s.roll, topology.Store, topology.Mailbox, topology.Keeper, topology.Gateway)
+	}()
 	read := make(chan error, 1)
 	go func() {
 		ctx, cancel := context.WithTimeout(r.Context(), patience/2)
@@ -75,7 +78,12 @@ func (s *Server) getOutage(w http.ResponseWriter, r *http.Request) {
 			routes = named
 		}
 	}
-	o := diagnose(routes, <-asked)
+	servers := <-asked
+	o := diagnose(routes, servers)
+	if o.Down != "" { // launchers are most of a large cluster, and can only be among the causes
+		maps.Copy(servers, s.askServers(r.Context(), s.roll, topology.Launcher))
+		o = diagnose(routes, servers)
+	}
 	if errors.Is(<-read, catalog.ErrUnfounded) { // its group serves, and no keeper knows of a route
 		o.Down = catalog.ErrUnfounded.Error()
 		o.addRemedy("start every shard, and read in the log of the first shard's machine what the founding waits for")

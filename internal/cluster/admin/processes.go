@@ -7,7 +7,7 @@ import (
 )
 
 func (s *Server) gatherProcesses(ctx context.Context) Processes {
-	replies, silent := askAll(ctx, s.machines(), call[Processes](s.Control, http.MethodGet, "/v1/processes", nil))
+	replies, silent := askAll(ctx, s.roll, s.machines(), call[Processes](s.Control, http.MethodGet, "/v1/processes", nil))
 	view := Processes{Processes: []Process{}, Unreachable: silent}
 	for _, r := range replies {
 		view.Processes = append(view.Processes, r.value.Processes...)
@@ -18,7 +18,7 @@ func (s *Server) gatherProcesses(ctx context.Context) Processes {
 func (s *Server) gatherTotals(ctx context.Context) Totals {
 	machines := s.machines()
 	sum := Totals{At: time.Now().UnixMilli(), Machines: len(machines), Kinds: map[string]Usage{}, Counters: Counters{}}
-	replies, silent := askAll(ctx, machines, call[Totals](s.Control, http.MethodGet, "/v1/totals", nil))
+	replies, silent := askAll(ctx, s.roll, machines, call[Totals](s.Control, http.MethodGet, "/v1/totals", nil))
 	sum.Unreachable = silent
 
 	s.mu.Lock()

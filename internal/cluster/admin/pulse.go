@@ -31,7 +31,7 @@ func (s *Server) gatherPulse(ctx context.Context) live.Pulse {
 		totals, _ := s.totals.get(context.WithoutCancel(ctx))
 		p.Workers, p.Counters = totals.Kinds[KindWorker].Processes, totals.Counters
 	})
-	gateways, _ := askAll(ctx, s.servers(topology.Gateway), s.scrape)
+	gateways, _ := askAll(ctx, s.roll, s.servers(topology.Gateway), s.scrape)
 	for _, g := range gateways {
 		p.Gateways[g.from] = durations(g.value["mayfly_gateway_request_duration_seconds"])
 	}

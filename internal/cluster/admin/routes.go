@@ -9,9 +9,11 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/keeper"
@@ -30,8 +32,14 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 		groups, _ := s.cluster.Load().catalog.List(ctx)
 		listed <- groups
 	}()
+	var (
+		view  Routes
+		aside sync.WaitGroup
+	)
+	aside.Go(func() { summaries, _ := s.summaries.get(ctx); view.Avoided = s.avoided(summaries) })
+	aside.Go(func() { view.ShardTroubles = s.askShards(ctx) })
 	asked := s.doubtsSoon(ctx)
-	routes, silent := s.askKeepers(ctx, "")
+	routes, silent := s.askKeepers(ctx, s.roll, "")
 	doubts := <-asked
 	for _, r := range routes {
 		doubts.mark(r)
@@ -41,7 +49,8 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 			routes[g.Number] = s.describeListed(g)
 		}
 	}
-	view := Routes{Routes: []Route{}, Unreachable: silent}
+	aside.Wait()
+	view.Routes, view.Unreachable = []Route{}, silent
 	list, ok := routes[group.Catalog.Number]
 	if !ok {
 		list = unstaffed(group.Catalog)
@@ -52,9 +61,6 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	for _, e := range s.cluster.Load().catalog.Entries() {
 		view.Predecessors += len(e.Predecessors)
 	}
-	summaries, _ := s.summaries.get(ctx)
-	view.Avoided = s.avoided(summaries)
-	view.ShardTroubles = s.askShards(ctx)
 	delete(routes, group.Catalog.Number)
 	for _, n := range slices.Sorted(maps.Keys(routes)) {
 		view.Routes = append(view.Routes, routes[n])
@@ -67,7 +73,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 func (s *Server) askShards(ctx context.Context) (troubles []string) {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
-	for _, state := range s.askServers(ctx, topology.Store)[topology.Store] {
+	for _, state := range s.askServers(ctx, s.roll, topology.Store)[topology.Store] {
 		if state.trouble != "" {
 			troubles = append(troubles, state.trouble)
 		}
@@ -76,8 +82,8 @@ func (s *Server) askShards(ctx context.Context) (troubles []string) {
 }
 
 // askKeepers describes the group with a name, or all if it is empty.
-func (s *Server) askKeepers(ctx context.Context, name string) (routes map[group.Number]Route, silent []string) {
-	views, silent := askAll(ctx, s.servers(topology.Keeper), func(ctx context.Context, addr string) (keeper.View, error) {
+func (s *Server) askKeepers(ctx context.Context, roll *rollcall.Roll, name string) (routes map[group.Number]Route, silent []string) {
+	views, silent := askAll(ctx, roll, s.servers(topology.Keeper), func(ctx context.Context, addr string) (keeper.View, error) {
 		return s.keepers.View(ctx, addr, name)
 	})
 	routes = map[group.Number]Route{}
@@ -153,7 +159,7 @@ func (s *Server) getRoute(w http.ResponseWriter, r *http.Request) {
 
 // findRoute describes the catalog too, under its name.
 func (s *Server) findRoute(ctx context.Context, name string) (Route, error) {
-	routes, _ := s.askKeepers(ctx, name)
+	routes, _ := s.askKeepers(ctx, s.roll, name)
 	for _, route := range routes {
 		return route, nil
 	}

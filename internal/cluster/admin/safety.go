@@ -182,7 +182,7 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 		return remainder{}, errors.New("the catalog does not answer, so nobody can say which routes there are: see `mayfly status`")
 	}
 	e := evidence{entries: entries}
-	e.routes, _ = rm.askKeepers(ctx, "")
+	e.routes, _ = rm.askKeepers(ctx, newRoll(), "")
 	groups := append([]group.Group{rm.cluster.Load().catalog.Group()}, catalog.Groups(e.entries, catalog.Live)...)
 	groups = slices.DeleteFunc(groups, func(g group.Group) bool {
 		return !rm.takesRecordOf(g) && !slices.ContainsFunc(e.routes[g.Number].Nodes, func(n Node) bool { return rm.hosts[n.Host] })
@@ -192,8 +192,8 @@ func (rm *removal) look(ctx context.Context) (remainder, error) {
 	}
 	// These come last, so that they show a shard that has stopped or restarted since its records were read.
 	asked := make(chan doubts)
-	go func() { asked <- rm.askDoubts(ctx) }()
-	e.servers = rm.askServers(ctx, topology.Kinds...)
+	go func() { asked <- rm.askDoubts(ctx, newRoll()) }()
+	e.servers = rm.askServers(ctx, newRoll(), topology.Kinds...)
 	e.doubts = <-asked
 	return rm.weigh(e)
 }

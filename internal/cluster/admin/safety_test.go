@@ -137,7 +137,7 @@ func TestNoDiskIsSafeToDestroyUntilTheOthersScrubsHaveEnded(t *testing.T) {
 	control, _ := httpjson.NewClient(auth.Security{})
 	rm, _ := New(Config{Control: control}, top).newRemoval(Question{Destroy, []string{"store-0"}})
 	_, err := rm.judge(t.Context(), func(ctx context.Context) (remainder, error) {
-		e.doubts = rm.askDoubts(ctx)
+		e.doubts = rm.askDoubts(ctx, newRoll())
 		return rm.weigh(e)
 	})
 	if err == nil || !strings.Contains(err.Error(), "not yet repaired") {

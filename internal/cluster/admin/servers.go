@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/base/protocol"
+	"github.com/ferrybook/mayfly/internal/base/rollcall"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/platform"
 	"github.com/ferrybook/mayfly/internal/shard"
@@ -30,23 +30,29 @@ type serverState struct {
 type serverStates map[topology.Kind][]serverState
 
 // askServers asks every server of some kinds at once.
-func (s *Server) askServers(ctx context.Context, kinds ...topology.Kind) serverStates {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	states, t := serverStates{}, s.Topology()
-	var wg sync.WaitGroup
+func (s *Server) askServers(ctx context.Context, roll *rollcall.Roll, kinds ...topology.Kind) serverStates {
+	var (
+		servers []topology.Server
+		ids     []string
+	)
+	t := s.Topology()
 	for _, k := range kinds {
-		ofKind := make([]serverState, len(t.Servers[k]))
-		for n, server := range t.Servers[k] {
-			wg.Go(func() { ofKind[n] = s.askServer(ctx, server) })
+		for _, server := range t.Servers[k] {
+			servers, ids = append(servers, server), append(ids, server.ID())
 		}
-		states[k] = ofKind
 	}
-	wg.Wait()
+	states := serverStates{}
+	for i, r := range rollcall.Ask(ctx, roll, ids, func(ctx context.Context, i int) (serverState, error) { return s.askServer(ctx, servers[i]) }) {
+		if r.Err != nil {
+			r.Value = serverState{Server: servers[i]}
+		}
+		states[servers[i].Kind] = append(states[servers[i].Kind], r.Value)
+	}
 	return states
 }
 
-func (s *Server) askServer(ctx context.Context, server topology.Server) serverState {
+// askServer returns an error if the server does not answer.
+func (s *Server) askServer(ctx context.Context, server topology.Server) (serverState, error) {
 	state := serverState{Server: server, answered: true, working: true}
 	var err error
 	switch server.Kind {
@@ -76,12 +82,12 @@ func (s *Server) askServer(ctx context.Context, server topology.Server) serverSt
 		state.trouble = fmt.Sprintf("%s on %s does not work with this machine: %v", server.ID(), server.Host, err)
 		state.remedy = "give every machine the same release of `mayfly`, cluster file and secret"
 	case err != nil:
-		state.answered = false
+		return serverState{}, err
 	case state.trouble != "":
 		state.trouble = server.ID() + ": " + state.trouble
 	}
 	state.working = state.working && err == nil
-	return state
+	return state, nil
 }
 
 // works reports whether a shard can take writes. One that the cluster file lacks cannot.

@@ -73,7 +73,7 @@ func checkAnswered(inv provision.Inventory) error {
 // freeBytes returns the room on each shard that has a disk of its own.
 func (s *Server) freeBytes(ctx context.Context) map[int]int64 {
 	shards, free := s.servers(topology.Store), map[int]int64{}
-	replies, _ := askAll(ctx, shards, call[shard.Counters](s.Control, "GET", shard.CountersPath, nil))
+	replies, _ := askAll(ctx, newRoll(), shards, call[shard.Counters](s.Control, "GET", shard.CountersPath, nil))
 	for _, r := range replies {
 		if r.value.FreeBytes != nil {
 			free[slices.IndexFunc(shards, func(p peer) bool { return p.name == r.from })] = *r.value.FreeBytes
