@@ -239,6 +239,9 @@ func (f *loadFlags) cluster(ctx context.Context, dir string, progress io.Writer)
 	fmt.Fprintln(progress, "starting a cluster in", opts.Dir)
 	if f.layout.Machines != 0 {
 		target, err := f.startFleet(ctx, opts)
+		if err == nil {
+			fmt.Fprintln(progress, "one of its admin ports is", target.Admin)
+		}
 		return target, nil, err
 	}
 	own, err := spawn.Start(ctx, opts)

@@ -22,7 +22,7 @@ import (
 func (r *running) found(ctx context.Context, mirror *progress.Mirror) error {
 	records := r.awaitCatalog
 	if r.founding {
-		r.awaitShards(ctx)
+		awaitShards(ctx, catalog.NewCopies(&r.shards).Down)
 		records = func(ctx context.Context) error { return r.createCatalog(ctx, mirror) }
 	}
 	if !untilFounded(ctx, records) {
@@ -69,12 +69,18 @@ func untilFounded(ctx context.Context, step func(context.Context) error) bool {
 	}
 }
 
-// awaitShards gives all the shards a while to come, since the first routes are placed on those that are up.
-func (r *running) awaitShards(ctx context.Context) {
-	const latecomers = 10 * time.Second
-	copies := catalog.NewCopies(&r.shards)
-	for began := time.Now(); time.Since(began) < latecomers && ctx.Err() == nil; {
-		if len(copies.Down(ctx)) == 0 {
+// latecomers is how long a founding waits for one more shard.
+const latecomers = 10 * time.Second
+
+// awaitShards waits for as long as shards keep coming, since the first routes are placed on those that are up.
+func awaitShards(ctx context.Context, findDown func(context.Context) []int) {
+	down := findDown(ctx)
+	for fewest, since := len(down), time.Now(); len(down) > 0 && ctx.Err() == nil; down = findDown(ctx) {
+		if len(down) < fewest {
+			fewest, since = len(down), time.Now()
+		}
+		if time.Since(since) >= latecomers {
+			slog.Warn("the founding goes on without some shards, which will get only routes that are created once they are up", "shards", down)
 			return
 		}
 	}

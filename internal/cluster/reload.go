@@ -10,10 +10,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/store"
 )
+
+// lookEvery, times the machines, is how long an unchanged cluster file is left alone, if that is over a second.
+const lookEvery = 5 * time.Millisecond
 
 // followFile takes up changes to the cluster file's machines. A file with a
 // mistake is reported, and leaves all as it was. It is tried again, since what
@@ -21,13 +25,11 @@ import (
 func (r *running) followFile(ctx context.Context) {
 	var seen, taken []byte
 	var complaint string
-	for tick := time.Tick(time.Second); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
+	for wait := time.Second; clock.Sleep(ctx, wait); {
 		text, err := os.ReadFile(r.File)
+		if wait = time.Second; slices.Equal(text, taken) {
+			wait = max(wait, time.Duration(len(r.topology.Machines))*lookEvery)
+		}
 		steady := slices.Equal(text, seen) // half a file can be a valid one
 		if seen = text; err != nil || !steady || slices.Equal(text, taken) {
 			continue

@@ -120,6 +120,9 @@ func draw(seed uint64, lane mailbox.Lane) uint64 {
 
 // Meet reports whether the holders of two lists of servers hear each other on every lane.
 func Meet(a, b []Server) bool {
+	if slices.Equal(a, b) {
+		return len(a) > 0
+	}
 	ours, theirs := newDealer(a), newDealer(b)
 	for lane := range mailbox.Lane(dealtLanes) {
 		hand := ours.hand(lane)

@@ -34,6 +34,7 @@ type Agent struct {
 	control    *httpjson.Client
 	ledger     ledger
 	stutter    stutter
+	watched    chan struct{} // the totals have been asked for
 
 	mu       sync.Mutex
 	children map[string]Child           // by ID
@@ -48,7 +49,7 @@ type run struct {
 
 // New returns the agent of a supervisor's children, which it reaches through control.
 func New(s *supervisor.Supervisor, control *httpjson.Client) *Agent {
-	return &Agent{supervisor: s, control: control}
+	return &Agent{supervisor: s, control: control, watched: make(chan struct{}, 1)}
 }
 
 // SetChildren describes the supervisor's children.
@@ -67,9 +68,7 @@ func (a *Agent) API() *http.ServeMux {
 	mux.HandleFunc("GET /v1/processes", func(w http.ResponseWriter, r *http.Request) {
 		httpjson.Answer(w, a.processes(r.Context()))
 	})
-	mux.HandleFunc("GET /v1/totals", func(w http.ResponseWriter, r *http.Request) {
-		httpjson.Answer(w, a.totals(r.Context()))
-	})
+	mux.HandleFunc("GET /v1/totals", a.serveTotals)
 	mux.HandleFunc("POST /v1/signals", func(w http.ResponseWriter, r *http.Request) {
 		var s admin.Signals
 		if httpjson.Decode(w, r, &s) {

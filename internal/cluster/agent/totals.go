@@ -3,10 +3,13 @@ package agent
 import (
 	"context"
 	"maps"
+	"net/http"
 	"os"
 	"sync"
 	"time"
 
+	"github.com/ferrybook/mayfly/internal/base/clock"
+	"github.com/ferrybook/mayfly/internal/base/httpjson"
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
@@ -14,19 +17,33 @@ import (
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
 )
 
-// sampleEvery bounds how much of a killed server's last work the totals miss.
-const sampleEvery = 5 * time.Second
+const (
+	// sampleEvery bounds how much of a killed server's last work the totals miss.
+	sampleEvery = 5 * time.Second
+	// watchedFor is how long after a question another is expected. Only differences between answers mean anything.
+	watchedFor = 15 * time.Minute
+)
 
-// Sample keeps the totals fresh until ctx is done.
+// Sample keeps the totals fresh while somebody watches them, until ctx is done.
 func (a *Agent) Sample(ctx context.Context) {
-	for tick := time.Tick(sampleEvery); ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick:
+		case <-a.watched:
+		}
+		for began := time.Now(); time.Since(began) < watchedFor && clock.Sleep(ctx, sampleEvery); {
 			a.totals(ctx)
 		}
 	}
+}
+
+func (a *Agent) serveTotals(w http.ResponseWriter, r *http.Request) {
+	select {
+	case a.watched <- struct{}{}:
+	default:
+	}
+	httpjson.Answer(w, a.totals(r.Context()))
 }
 
 // A tally is amounts that only grow.
