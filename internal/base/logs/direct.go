@@ -5,6 +5,8 @@ import (
 	"os"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // The Go runtime writes its report of a crash straight to standard error, and the process ends
@@ -60,7 +62,7 @@ func NeverWait() {
 	case os.ModeNamedPipe, os.ModeDevice | os.ModeCharDevice:
 		// If it can be opened anew, its other writers are left as they are.
 		if fd, err := syscall.Open("/proc/self/fd/2", syscall.O_WRONLY|syscall.O_NONBLOCK|syscall.O_NOCTTY|syscall.O_CLOEXEC, 0); err == nil {
-			syscall.Dup3(fd, syscall.Stderr, 0)
+			unix.Dup2(fd, syscall.Stderr)
 			syscall.Close(fd)
 		}
 		syscall.SetNonblock(syscall.Stderr, true)
