@@ -29,6 +29,9 @@ type inCluster struct {
 }
 
 func newCluster(t testing.TB, newMachine func() mayfly.Machine) inCluster {
+	if testing.Short() {
+		t.Skip("it waits in real time")
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	c := inCluster{mayflytest.NewCluster(t, newMachine), ctx}
@@ -197,6 +200,40 @@ func TestAGroupShowsItsMachineKeysThatAreNotYetFetched(t *testing.T) {
 	}
 }
 
+// A call's rehearsals must not count against what it may fetch.
+func TestAGroupHasTheLimitOnWhatACallReads(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it is slow")
+	}
+	g := mayflytest.NewGroup(t, func() mayfly.Machine {
+		return funcs(func(tx mayfly.Tx, input string) []byte {
+			verb, number, _ := strings.Cut(input, " ")
+			n, _ := strconv.Atoi(number)
+			if verb == "put" {
+				value := make([]byte, 500_000)
+				rand.NewChaCha8([32]byte{byte(n)}).Read(value) // which does not compress
+				tx.Put(number, value)
+				return nil
+			}
+			size := 0
+			for i := range n {
+				value, _ := tx.Get(fmt.Sprint(i))
+				size += len(value)
+			}
+			return fmt.Append(nil, size)
+		})
+	})
+	for n := range 96 {
+		g.Write("s", "", fmt.Append(nil, "put ", n))
+	}
+	if r, err := g.Read("s", []byte("read 96")); !errors.Is(err, mayfly.ErrPanicked) { // none of which is in memory
+		t.Errorf("a read of 48 MB got %q and %v", r.Answer, err)
+	}
+	if r, err := g.Read("s", []byte("read 40")); err != nil || string(r.Answer) != "20000000" {
+		t.Errorf("a read of 20 MB got %q and %v", r.Answer, err)
+	}
+}
+
 func TestAdvanceRunsEachTimerAtItsOwnTime(t *testing.T) {
 	g := mayflytest.NewGroup(t, newScript)
 	const day = 24 * 3600_000
@@ -228,6 +265,35 @@ func TestATimerThatPanicsOrNeverEndsFailsItsTest(t *testing.T) {
 		if g.Advance(time.Hour); !strings.Contains(s.said(), says) {
 			t.Errorf("after %q the test was told: %s", command, s.said())
 		}
+	}
+}
+
+func TestARehearsalLeavesNothingBehind(t *testing.T) {
+	g := mayflytest.NewGroup(t, func() mayfly.Machine {
+		return funcs(func(tx mayfly.Tx, input string) []byte {
+			keys := 0
+			for range tx.Scan("") {
+				keys++
+			}
+			switch input {
+			case "fill":
+				for n := range 200 {
+					tx.Put(fmt.Sprintf("%03d", n), nil)
+				}
+			case "cut":
+				tx.DeleteRange("000", "003")
+				tx.DeleteRange("100", "")
+			}
+			return fmt.Append(nil, keys)
+		})
+	})
+	var counts string
+	for _, command := range []string{"fill", "cut", "count"} {
+		r, _ := g.Write("s", "", []byte(command))
+		counts += string(r.Answer) + " "
+	}
+	if counts != "0 200 97 " {
+		t.Errorf("the commands found %skeys", counts)
 	}
 }
 

@@ -90,7 +90,7 @@ func announce(w io.Writer, info cluster.Info) {
 	}
 	fmt.Fprintf(w, "Mayfly is starting on %s: %s\n", where, strings.Join(parts, ", "))
 	if info.Listen != "" {
-		fmt.Fprintf(w, "  bookings  %s\n", info.Listen)
+		fmt.Fprintf(w, "  API       %s\n", info.Listen)
 	}
 	fmt.Fprintf(w, "  admin     %s (open it in a browser)\n  data      %s\n", info.Admin, info.Data)
 	if len(info.Injected) > 0 {

@@ -134,6 +134,9 @@ func FuzzRequests(f *testing.F) {
 
 // Clients over HTTP add to one counter by compare-and-swap, while its workers are killed.
 func TestNoSwapIsLostOrRepeated(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits in real time")
+	}
 	c := mayflytest.NewCluster(t, newStore)
 	if err := c.Client.Create(t.Context(), "shop"); err != nil {
 		t.Fatal(err)

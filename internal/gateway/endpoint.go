@@ -74,7 +74,8 @@ func (g *Gateway) checkMachine(runs, wanted string) error {
 	detail := ""
 	switch {
 	case wanted != "" && runs != wanted:
-		detail = fmt.Sprintf("not %q", wanted)
+		detail = fmt.Sprintf("not %q: /openapi.json lists the calls under /scopes and /history, which are for your own", wanted)
+	//guard:raw-bytes-reach-no-machine-that-has-endpoints false
 	case wanted == "" && slices.ContainsFunc(g.endpoints, func(e *Endpoint) bool { return e.Machine == runs }):
 		detail = "which has calls of its own; /openapi.json lists them"
 	default:

@@ -46,6 +46,9 @@ func (echo) Query(tx mayfly.Tx, query []byte) []byte {
 
 // start returns the address of a gateway, whose route r is an echo and whose route ferry is a ledger.
 func start(t testing.TB) string {
+	if testing.Short() {
+		t.Skip("it waits in real time")
+	}
 	c := mayflytest.NewCluster(t, func() mayfly.Machine { return echo{} }, func() mayfly.Machine { return ledger.Ledger{} })
 	if err := c.Client.Create(t.Context(), "r"); err != nil {
 		t.Fatal(err)

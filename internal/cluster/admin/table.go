@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -21,7 +22,14 @@ type Table interface {
 // WriteTable prints a line for each route, and then all that is wrong.
 func (v Routes) WriteTable(w io.Writer) error {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(t, "ROUTE\tTERM\tLEADER\tNODES (incarnation, worker's age)")
+	several := slices.ContainsFunc(v.Routes, func(r Route) bool { return r.Machine != v.Routes[0].Machine })
+	machine := func(cell string) string { // a column only if it tells routes apart
+		if several {
+			return "\t" + strings.Map(printable, cell)
+		}
+		return ""
+	}
+	fmt.Fprintf(t, "ROUTE%s\tTERM\tLEADER\tNODES (incarnation, worker's age)\n", machine("STATE MACHINE"))
 	serving := 0
 	for _, r := range v.Routes {
 		leader := "none"
@@ -31,7 +39,7 @@ func (v Routes) WriteTable(w io.Writer) error {
 		if r.Serving {
 			serving++
 		}
-		fmt.Fprintf(t, "%s\t%d\t%s", r.Route, r.Term, leader)
+		fmt.Fprintf(t, "%s%s\t%d\t%s", r.Route, machine(r.Machine), r.Term, leader)
 		for _, n := range r.Nodes {
 			fmt.Fprint(t, "\t", n.cell())
 		}

@@ -36,6 +36,11 @@ var stateGuards = []guard{
 		symptom: `the value has become`,
 	},
 	{
+		name:    "raw-bytes-reach-no-machine-that-has-endpoints",
+		test:    test{"internal/rawapi", "TestBadCallsChangeNothing"},
+		symptom: `want 404 no_such_route`,
+	},
+	{
 		name:    "caller-gets-copy-of-answer",
 		test:    test{".", "TestCallersThatShareAReadDoNotShareItsAnswer"},
 		symptom: `the second caller is told "sold"`,
