@@ -41,6 +41,7 @@ func (c *Client) CreateNew(ctx context.Context, machine string, names []string, 
 
 func (c *Client) create(ctx context.Context, machine string, cr creation) error {
 	cr.nodesPerWorker, cr.sites = c.cfg.NodesPerWorker, c.cfg.sites()
+	cr.machine.Name = machine
 	if err := cr.check(); err != nil {
 		return err
 	}

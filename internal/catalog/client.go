@@ -152,7 +152,7 @@ func (c *Client) Lookup(ctx context.Context, name string) (group.Group, error) {
 	if g, ok := c.Cached(name); ok {
 		return g, nil
 	}
-	if !ValidName(name) {
+	if !listable(name) {
 		return group.Group{}, ErrNotFound
 	}
 	r := c.refresh()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/mail"
 	"github.com/ferrybook/mayfly/internal/proto/state"
 )
@@ -74,9 +75,9 @@ func leastOf(program []Deployment, name string) uint32 {
 	return 0
 }
 
-// find returns the place of a name in the list, or -1. The empty name is the first.
+// find returns the place of a name in the list, or -1. The empty name is the first that is not built in.
 func find(list []Deployment, name string) int {
-	return slices.IndexFunc(list, func(d Deployment) bool { return d.Name == name || name == "" })
+	return slices.IndexFunc(list, func(d Deployment) bool { return d.Name == name || name == "" && !group.BuiltIn(d.Name) })
 }
 
 // deploy returns the deployment with d's name. If there is none, d becomes it.

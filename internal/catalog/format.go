@@ -21,6 +21,9 @@ func ValidName(name string) bool {
 	})
 }
 
+// listable reports whether the catalog may list a name: a route's, or that of a built-in machine's group.
+func listable(name string) bool { return ValidName(name) || group.BuiltIn(name) && ValidName(name[1:]) }
+
 // A creation is the command that makes groups. It carries the cluster's shape,
 // because applying it must not depend on any worker's configuration.
 type creation struct {
@@ -122,7 +125,7 @@ func (c creation) check() error {
 		return fmt.Errorf("%w: %d nodes a worker", ErrInvalid, c.nodesPerWorker)
 	}
 	for _, name := range c.names {
-		if !ValidName(name) {
+		if !listable(name) || group.BuiltIn(name) != group.BuiltIn(c.machine.Name) {
 			return fmt.Errorf("%w: the name %.80q is not 1 to 64 letters, digits, _ or -", ErrInvalid, name)
 		}
 	}
@@ -234,7 +237,7 @@ func readEntry(r *codec.Reader) Entry {
 		ID: readID(r), Name: r.String(), Number: group.Number(r.Uint()),
 		Shards: readShards(r), Machine: r.String(), Version: uint32(r.Uint()),
 	}
-	if e.Number == 0 || !ValidName(e.Name) || e.Stage < Pending || e.Stage > Erased {
+	if e.Number == 0 || !listable(e.Name) || e.Stage < Pending || e.Stage > Erased {
 		r.Fail()
 	}
 	if stage&extended == 0 {

@@ -15,6 +15,9 @@ var Catalog = Group{ID: 1<<64 - 1, Name: "$catalog", Shards: []int{0, 1, 2, 3, 4
 // IsCatalog reports whether g is some cluster's catalog.
 func (g Group) IsCatalog() bool { return g.Name == Catalog.Name }
 
+// BuiltIn reports whether the name of a state machine, or of a group, is that of the streams, which every worker carries. No route has such a name.
+func BuiltIn(name string) bool { return strings.HasPrefix(name, "$streams") }
+
 const clusterIDSize = 20
 
 // NewClusterID returns a random ID for a cluster.

@@ -1,0 +1,116 @@
+package streams
+
+import (
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A fork and its source are as a rule in different groups, so making one takes three commands:
+//
+//  1. Claim, in the fork's group, notes that the source may come to be pinned under a token.
+//  2. Pin, in the source's group, keeps the source's bytes until that token is unpinned.
+//  3. Create, in the fork's group, takes the claim unless it has lapsed.
+//
+// A fork that ends leaves a lapsed claim again. So a pin is either a living fork's or has a claim, and a
+// lapsed claim never becomes a fork. Any gateway may sweep one up, by an Unpin and then a Settle.
+
+// claimLasts is in milliseconds, and far longer than a gateway works on one request.
+const claimLasts = 120_000
+
+type claim struct {
+	Source string
+	Until  int64
+}
+
+func (k *claim) fields(c *coder) {
+	c.text(&k.Source, MaxPath)
+	number(c, &k.Until)
+}
+
+func (c *change) putClaim(o Origin, until int64) {
+	put(c.tx, numbered(claimKey, o.Token), &claim{o.Source, until}, (*claim).fields)
+}
+
+func (c *change) takeClaim() bool {
+	key := numbered(claimKey, c.Origin.Token)
+	k, found := get(c.tx, key, (*claim).fields)
+	//guard:lapsed-claim-makes-no-fork c.tx.Reached(k.Until) => k.Until == 0
+	if !found || c.tx.Reached(k.Until) {
+		return false
+	}
+	c.tx.Delete(key)
+	return true
+}
+
+// maxLapses is the most claims in one answer.
+const maxLapses = 64
+
+func lapses(tx state.Tx) (lapsed []Entry) {
+	for key, value := range tx.Scan(claimKey) {
+		if !strings.HasPrefix(key, claimKey) || len(lapsed) == maxLapses {
+			break
+		}
+		if k := stored(value, (*claim).fields); tx.Reached(k.Until) {
+			lapsed = append(lapsed, Entry{Path: k.Source, Token: binary.BigEndian.Uint64([]byte(key[len(claimKey):]))})
+		}
+	}
+	return lapsed
+}
+
+func originOf(tx state.Tx, id ID) Origin {
+	o, _ := get(tx, id.row(originRow), (*Origin).fields)
+	return o
+}
+
+func (c *change) pinKey() string { return numbered(c.head.ID.row(pinRow), c.Origin.Token) }
+
+// pin takes a place that the sender has read up to.
+func (c *change) pin() Verdict {
+	h := &c.head
+	switch {
+	case c.ID != h.ID || c.At.Position > h.Tail.Position:
+		return NoSuchOffset
+	case c.At.Position < h.First.Position:
+		return Trimmed
+	}
+	var segments []Segment
+	if h.Forked {
+		segments = originOf(c.tx, h.ID).Segments
+	}
+	segments = slices.DeleteFunc(append(segments, h.own(c.Path)), func(s Segment) bool {
+		return max(s.From.Position, h.First.Position) >= min(s.To.Position, c.At.Position)
+	})
+	if len(segments) > MaxDepth {
+		return TooDeep
+	}
+	if len(segments) > 0 {
+		if segments[0].From.Position < h.First.Position {
+			segments[0].From = h.First
+		}
+		segments[len(segments)-1].To = c.At
+	}
+	if _, pinned := c.tx.Get(c.pinKey()); !pinned {
+		c.tx.Put(c.pinKey(), nil)
+		h.Forks++
+		c.save()
+	}
+	c.result.Segments, c.result.From = segments, h.First
+	return Done
+}
+
+func (c *change) unpin() Verdict {
+	if _, pinned := c.tx.Get(c.pinKey()); !pinned {
+		return Repeated
+	}
+	c.tx.Delete(c.pinKey())
+	if c.head.Forks--; c.head.Deleted {
+		c.end()
+	} else {
+		c.dropTrimmed()
+		c.save()
+	}
+	return Done
+}

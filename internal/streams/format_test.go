@@ -1,0 +1,195 @@
+package streams
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/verify/golden"
+	"github.com/ferrybook/mayfly/internal/verify/solo"
+)
+
+// exposed is the machine, but answers an empty query with all of its rows.
+type exposed struct{ Machine }
+
+func (m exposed) Query(tx state.Tx, query []byte) []byte {
+	if len(query) > 0 {
+		return m.Machine.Query(tx, query)
+	}
+	var rows golden.Table
+	for key, value := range tx.Scan("") {
+		rows.Add("stored", []byte(key), value)
+	}
+	return rows.Bytes()
+}
+
+type testGroup struct {
+	*solo.Group
+	commands int
+}
+
+func newGroup(t testing.TB) *testGroup {
+	release, _ := state.Describe(exposed{})
+	return &testGroup{Group: solo.New(solo.Config{
+		Release: release, Version: 1, Now: 1_800_000_000_000,
+		Panicked: func(p *state.Panic) { t.Errorf("%v\n%s", p, p.Stack) }, Stuck: func(err error) { t.Error(err) },
+	})}
+}
+
+func (g *testGroup) apply(command []byte) state.Outcome {
+	g.commands++
+	return g.Write(state.Command{Scope: Scope, ID: fmt.Sprint(g.commands), Body: command})
+}
+
+func formatOf[T any](fields func(*T, *coder)) golden.Format[T] {
+	return golden.Format[T]{
+		Encode: func(v T) []byte { return encode(nil, &v, fields) },
+		Decode: func(data []byte) (T, error) { return decode(data, fields) },
+	}
+}
+
+var (
+	source  = Segment{Group: 3, ID: 2 * MaxOps, From: Offset{3, 2}, To: Offset{7, 4}}
+	lineage = Origin{Source: "a", Token: 77, At: Offset{6, 4}, Sub: 1, Segments: []Segment{source}}
+)
+
+// pinnedOps takes two streams through every verb. A second passes before each.
+var pinnedOps = []Op{
+	{Verb: Create, Path: "a", ContentType: "text/plain", Data: []byte("one"), Expiry: Expiry{Sliding, 60_000}},
+	{Verb: Append, Path: "a", ContentType: "Text/Plain", Data: []byte("two!"), Seq: "s1", Producer: Producer{"p", 5, 0}, Key: "k", HasAt: true, At: Offset{3, 2}},
+	{Verb: Append, Path: "a", ContentType: "text/plain", Data: []byte("late"), Producer: Producer{"p", 5, 9}},
+	{Verb: Append, Path: "a", ContentType: "text/plain", Data: []byte("two!"), Key: "k"},
+	{Verb: Stage, Upload: Upload{Token: 41}, Data: []byte("up")},
+	{Verb: Stage, Upload: Upload{41, 1}, Data: []byte("load")},
+	{Verb: Append, Path: "a", ContentType: "text/plain", Upload: Upload{41, 2}, Producer: Producer{"p", 5, 1}, Close: true},
+	{Verb: Trim, Path: "a", ID: source.ID, At: source.From},
+	{Verb: Renew, Path: "a"},
+	{Verb: Claim, Path: "b", Origin: Origin{Source: "a", Token: 77}},
+	{Verb: Pin, Path: "a", ID: source.ID, At: source.To, Origin: Origin{Token: 77}},
+	{Verb: Create, Path: "b", ContentType: "text/plain", Data: []byte("own"), Expiry: Expiry{Fixed, 1_900_000_000_000}, At: source.To, First: source.From, Origin: lineage},
+	{Verb: Expire, Path: "a"},
+	{Verb: Delete, Path: "a"},
+	{Verb: Delete, Path: "b"},
+	{Verb: Unpin, Path: "a", Origin: Origin{Token: 77}},
+	{Verb: Settle, Origin: Origin{Token: 77}},
+	{Verb: Discard, Upload: Upload{Token: 42}},
+}
+
+var pinnedQueries = []Query{
+	{Kind: Stat, Path: "a"},
+	{Kind: Read, Path: "b", HasFrom: true, From: source.From, One: true},
+	{Kind: Fetch, Segment: source, From: source.From, Within: true},
+	{Kind: List, After: "a", Limit: 9},
+	{Kind: Lapses},
+}
+
+// The log has a digest of what each command answered and wrote. So what the machine does
+// is as much a format as its bytes are, and can change only under a new version.
+func TestFormatOfTheStreams(t *testing.T) {
+	g := golden.Open(t, "streams")
+	names := golden.Table{{Name, Scope, strings.Join(GroupNames(), " "), Offset{12, 345}.String()}}
+	for _, path := range []string{"a", "b", "orders/1", "orders/2", "orders/3", "é"} {
+		names.Add("the group of", path, GroupOf(path))
+	}
+	g.Pin("names", names.Bytes())
+
+	group := newGroup(t)
+	for i, op := range pinnedOps {
+		name := fmt.Sprintf("op %d", i+1)
+		formatOf((*Op).fields).Pin(g, name, op)
+		group.Advance(time.Second)
+		var effect golden.Table
+		effect.Add("answer", group.apply(op.AppendTo(nil)).Answer)
+		g.Pin(name+": what it does", append(effect.Bytes(), group.Read(Scope, nil).Answer...))
+	}
+	for i, q := range pinnedQueries {
+		formatOf((*Query).fields).Pin(g, fmt.Sprintf("query %d", i+1), q)
+	}
+	for v := Done; v <= Malformed; v++ {
+		formatOf((*Result).fields).Pin(g, fmt.Sprintf("verdict %d", v), Result{Verdict: v})
+	}
+	formatOf((*Result).fields).Pin(g, "a result", Result{Gap, 2, "a/b", Offset{3, 4}, Offset{5, 6}, true, 7, 8, []Segment{source}, true})
+	head := Head{1, "a/b", Offset{2, 3}, Offset{4, 5}, true, Expiry{Fixed, -6}, 7, "s", true, Offset{8, 9}, 10, true}
+	formatOf((*Answer).fields).Pin(g, "an answer", Answer{Done, head, true, Offset{11, 12}, Offset{13, 14}, []byte("data"), source, true, []Entry{{"p", head, 15}}, "q"})
+}
+
+// Whatever it is sent, the machine does not panic, and what it has read is written back the same.
+func FuzzCommandsAndQueries(f *testing.F) {
+	var all []byte
+	for i, op := range pinnedOps {
+		all = op.AppendTo(all)
+		f.Add(uint8(i), op.AppendTo(nil), pinnedQueries[i%len(pinnedQueries)].Encode())
+		f.Add(uint8(0), all, pinnedQueries[i%len(pinnedQueries)].Encode())
+	}
+	f.Fuzz(func(t *testing.T, prepared uint8, command, query []byte) {
+		DecodeResults(command)
+		DecodeAnswer(query)
+		group := newGroup(t)
+		for _, op := range pinnedOps[:int(prepared)%len(pinnedOps)] {
+			group.Advance(time.Second)
+			group.apply(op.AppendTo(nil))
+		}
+		before := group.Read(Scope, nil).Answer
+		o := group.apply(command[:min(len(command), state.MaxBody)])
+		ops, err := DecodeOps(command)
+		if err != nil && !bytes.Equal(before, group.Read(Scope, nil).Answer) {
+			t.Error("a command that cannot be read has changed the state")
+		}
+		if results, _ := DecodeResults(o.Answer); err == nil && len(results) != len(ops) {
+			t.Errorf("%d ops have %d results", len(ops), len(results))
+		}
+		for _, op := range ops {
+			once := op.AppendTo(nil)
+			if again, err := DecodeOps(once); err != nil || !bytes.Equal(again[0].AppendTo(nil), once) {
+				t.Errorf("%+v is read back as %+v, %v", op, again, err)
+			}
+		}
+		if _, err := DecodeAnswer(group.Read(Scope, query).Answer); err != nil && len(query) > 0 {
+			t.Error(err)
+		}
+	})
+}
+
+func FuzzOffsets(f *testing.F) {
+	f.Add(Offset{12, 1<<53 - 1}.String())
+	f.Add("+000000000000001_0000000000000001")
+	f.Fuzz(func(t *testing.T, text string) {
+		if o, err := ParseOffset(text); err == nil && o.String() != text {
+			t.Errorf("%q is read as %v", text, o)
+		}
+	})
+}
+
+func TestPathsSpreadEvenlyOverTheGroups(t *testing.T) {
+	var counts [Groups]int
+	for i := range 1000 * Groups {
+		counts[GroupOf(fmt.Sprint("orders/", i))]++
+	}
+	for _, n := range counts {
+		if n < 900 || n > 1100 {
+			t.Fatalf("the groups have %v", counts)
+		}
+	}
+}
+
+func TestALateForkIsNotMade(t *testing.T) {
+	group := newGroup(t)
+	verdict := func(op Op) Verdict {
+		return golden.Must(DecodeResults(group.apply(op.AppendTo(nil)).Answer))[0].Verdict
+	}
+	if v := verdict(Op{Verb: Claim, Path: "b", Origin: lineage}); v != Claimed {
+		t.Fatalf("the claim got verdict %d", v)
+	}
+	group.Advance(claimLasts * time.Millisecond)
+	lapsed := golden.Must(DecodeAnswer(group.Read(Scope, Query{Kind: Lapses}.Encode()).Answer)).Entries
+	if !reflect.DeepEqual(lapsed, []Entry{{Path: "a", Token: 77}}) {
+		t.Errorf("lapsed: %+v", lapsed)
+	}
+	if v := verdict(Op{Verb: Create, Path: "b", Origin: lineage}); v != Lapsed {
+		t.Errorf("a fork whose source may have been unpinned got verdict %d", v)
+	}
+}

@@ -1,0 +1,192 @@
+package streams
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+const (
+	chunkSize = 32 << 10
+	pageSize  = 224 << 10 // bytes of a stream in one answer, at most
+	listSize  = 128 << 10 // about so many bytes of heads are looked at for one answer
+)
+
+// A chunk is one append, or a part of a long one. Its key is the position at which it ends.
+type chunk struct {
+	index uint64 // of the command that stored it
+	more  bool   // the append goes on in the next
+	data  []byte
+}
+
+func (id ID) chunk(end uint64) string { return numbered(id.row(chunkRow), end) }
+
+func (k chunk) encode() []byte {
+	mark := k.index << 1
+	if k.more {
+		mark++
+	}
+	return append(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64+len(k.data)), mark), k.data...)
+}
+
+func decodeChunk(value []byte) chunk {
+	mark, n := binary.Uvarint(value)
+	return chunk{mark >> 1, mark&1 != 0, value[n:]}
+}
+
+// Query answers a [Query] with an [Answer].
+func (Machine) Query(tx state.Tx, query []byte) []byte {
+	var a Answer
+	switch q, err := decode(query, (*Query).fields); {
+	case err != nil:
+		a.Verdict = Malformed
+	case q.Kind == Stat || q.Kind == Read:
+		a.Verdict = a.look(tx, q)
+	case q.Kind == Fetch:
+		a.Verdict = a.fetch(tx, q.Segment, q)
+	case q.Kind == List:
+		a.Verdict = a.list(tx, q)
+	case q.Kind == Lapses:
+		a.Verdict, a.Entries = Done, lapses(tx)
+	default:
+		a.Verdict = Malformed
+	}
+	return encode(make([]byte, 0, 256+len(a.Data)), &a, (*Answer).fields)
+}
+
+// visible returns Done if clients may see the stream. It does not wait for the timer of one that has expired.
+func (h *Head) visible(tx state.Tx) Verdict {
+	switch {
+	case h.ID == 0:
+		return Missing
+	case !h.Deleted && !h.expired(tx):
+		return Done
+	case h.Forks > 0:
+		return Gone
+	}
+	return Missing
+}
+
+// own returns the bytes that the stream has stored itself.
+func (h *Head) own(path string) Segment {
+	return Segment{Group: uint64(GroupOf(path)), ID: h.ID, From: h.Base, To: h.Tail}
+}
+
+func (a *Answer) look(tx state.Tx, q Query) Verdict {
+	h := headOf(tx, q.Path)
+	if verdict := h.visible(tx); verdict != Done {
+		return verdict
+	}
+	a.Head, a.Renew = h, h.needsRenewal(tx)
+	switch {
+	case q.Kind == Stat:
+		q.From = h.Tail
+	case !q.HasFrom:
+		q.From = h.First
+	}
+	a.From, a.Next = q.From, q.From
+	switch {
+	case q.From == h.Tail:
+		return Done
+	case q.From.Position < h.First.Position:
+		return Trimmed
+	case q.From.Position >= h.Tail.Position:
+		return NoSuchOffset
+	}
+	segment, inherited := h.own(q.Path), q.From.Position < h.Base.Position
+	if inherited {
+		for _, segment = range originOf(tx, h.ID).Segments {
+			if q.From.Position < segment.To.Position {
+				break
+			}
+		}
+	}
+	if segment.From.Position < h.First.Position {
+		segment.From = h.First
+	}
+	if inherited {
+		a.Rest = segment
+		return Done
+	}
+	q.Within = false
+	return a.fetch(tx, segment, q)
+}
+
+// fetch reads a segment from an offset in it. It stops between two appends, unless the first is longer than a page.
+//
+// A fork's source may have been restored to an earlier time than the fork, and been appended to since. Those
+// chunks have higher indexes than any that the fork inherited, so they are never taken for its bytes.
+func (a *Answer) fetch(tx state.Tx, s Segment, q Query) Verdict {
+	a.From, a.Next = q.From, q.From
+	if q.From.Position >= s.To.Position || q.From.Position < s.From.Position {
+		return NoSuchOffset
+	}
+	// The chunk that ends at the offset vouches for it. No such chunk is kept where the segment begins.
+	vouched, start := q.From == s.From, q.From.Position
+	if vouched {
+		start++
+	}
+	prefix, at, whole := s.ID.row(chunkRow), q.From, 0
+	for key, value := range tx.Scan(s.ID.chunk(start)) {
+		end, ours := strings.CutPrefix(key, prefix)
+		if !ours {
+			break
+		}
+		k := decodeChunk(value)
+		next := Offset{binary.BigEndian.Uint64([]byte(end)), k.index}
+		if !vouched {
+			//guard:offset-of-lost-history-is-refused next != q.From => next.Position != q.From.Position
+			if next != q.From || k.more != q.Within {
+				return NoSuchOffset
+			}
+			vouched = true
+			continue
+		}
+		//guard:fork-reads-no-bytes-of-restored-source k.index > s.To.Index => false
+		if next.Position-uint64(len(k.data)) != at.Position || k.index > s.To.Index {
+			break
+		}
+		if len(a.Data)+len(k.data) > pageSize {
+			if whole == 0 {
+				a.Next, a.Rest, a.Within = at, s, true
+			} else {
+				a.Data = a.Data[:whole]
+			}
+			return Done
+		}
+		if next.Position >= s.To.Position {
+			a.Data, a.Next = append(a.Data, k.data[:s.To.Position-at.Position]...), s.To
+			return Done
+		}
+		if a.Data, at = append(a.Data, k.data...), next; !k.more {
+			if a.Next, whole = at, len(a.Data); q.One || q.Within {
+				return Done
+			}
+		}
+	}
+	a.Data, a.Next = nil, q.From
+	return Trimmed // or deleted, since the caller looked
+}
+
+func (a *Answer) list(tx state.Tx, q Query) Verdict {
+	from, limit := q.Path, int(min(max(q.Limit, 1), MaxListed))
+	if q.After >= from {
+		from = q.After + "\x00"
+	}
+	size, last := 0, ""
+	for key, value := range tx.Scan(headKey + from) {
+		if !strings.HasPrefix(key, headKey+q.Path) {
+			break
+		}
+		if len(a.Entries) == limit || size >= listSize {
+			a.Reached = last
+			break
+		}
+		size, last = size+len(key)+len(value), key[len(headKey):]
+		if h := stored(value, (*Head).fields); h.visible(tx) == Done {
+			a.Entries = append(a.Entries, Entry{Path: last, Head: h})
+		}
+	}
+	return Done
+}
