@@ -14,6 +14,7 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/cli"
 	"github.com/ferrybook/mayfly/internal/base/logs"
 	"github.com/ferrybook/mayfly/internal/base/text"
+	streamcli "github.com/ferrybook/mayfly/internal/streamapi/cli"
 )
 
 func main() {
@@ -45,6 +46,9 @@ func rootCommand() *cobra.Command {
 
 	// Booking seats.
 	root.AddCommand(cli.Commands()...)
+
+	// Streams.
+	root.AddCommand(streamcli.Commands()...)
 
 	// Loading and testing.
 	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), mistakenWorkerCommand())

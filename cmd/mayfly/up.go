@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
 	"github.com/ferrybook/mayfly/internal/proto/invocation"
-	"github.com/ferrybook/mayfly/internal/rawapi"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 )
 
@@ -113,7 +111,7 @@ func serveCommand() *cobra.Command {
 				return err
 			}
 			kind, _, _ := strings.Cut(args[0], "-")
-			if err := cluster.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin(), slices.Concat(api.Endpoints, rawapi.Endpoints)); err != nil {
+			if err := cluster.Serve(cmd.Context(), topology.Kind(kind), cmd.InOrStdin(), api.Served()); err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			return nil

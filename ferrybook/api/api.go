@@ -2,11 +2,20 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/ferrybook/mayfly/ferrybook/api/openapi"
 	"github.com/ferrybook/mayfly/ferrybook/ledger"
 	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/proto/state"
+	"github.com/ferrybook/mayfly/internal/rawapi"
+	"github.com/ferrybook/mayfly/internal/streamapi"
 )
+
+// Served returns all that one gateway serves: these endpoints, those of users' own machines, and the streams.
+func Served() []gateway.Endpoint {
+	return slices.Concat(Endpoints, rawapi.Endpoints, streamapi.Endpoints())
+}
 
 // Endpoints lists the calls, the commonest first.
 var Endpoints = []gateway.Endpoint{

@@ -11,7 +11,6 @@ import (
 	"github.com/ferrybook/mayfly/ferrybook/ledger/ledgertest"
 	"github.com/ferrybook/mayfly/internal/base/auth"
 	"github.com/ferrybook/mayfly/internal/gateway"
-	"github.com/ferrybook/mayfly/internal/rawapi"
 )
 
 // newCaller serves the endpoints for the length of a test.
@@ -29,8 +28,8 @@ func newCaller(t testing.TB, c *ledgertest.Cluster, s auth.Security, http2 bool)
 
 func TestOpenAPIListsEveryEndpoint(t *testing.T) {
 	served, described := []string{"ready GET /readyz"}, []string(nil)
-	for _, e := range slices.Concat(Endpoints, rawapi.Endpoints) {
-		served = append(served, e.Name+" "+e.Method+" "+e.Path)
+	for _, e := range Served() {
+		served = append(served, e.Name+" "+e.Method+" "+strings.Replace(e.Path, "...}", "}", 1))
 	}
 	for path, item := range apitest.Document().Paths.Map() {
 		for method, op := range item.Operations() {

@@ -31,6 +31,7 @@ import (
 	"github.com/ferrybook/mayfly/internal/cluster/supervisor"
 	"github.com/ferrybook/mayfly/internal/cluster/timecheck"
 	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/gateway"
 	"github.com/ferrybook/mayfly/internal/shard"
 	"github.com/ferrybook/mayfly/internal/shard/stamp"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
@@ -200,6 +201,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	inside := r.agent.API()
 	inside.Handle("GET /readyz", r.api.Handler(auth.Security{})) // for this machine's gateways
 	inside.HandleFunc("GET "+catalog.GroupsPath, r.api.ServeCopies)
+	inside.HandleFunc("PUT "+gateway.StreamGroupsPath, r.api.CreateStreamGroups)
 	inside.HandleFunc("GET "+shard.RedundancyPath+"{shard}", r.api.ServeRedundancy)
 	mirror.Handle(inside)
 	timecheck.Checker{Self: m.self, Topology: r.api.Topology, Control: control, Now: time.Now}.Handle(inside)

@@ -46,6 +46,9 @@ type Backend struct {
 	Catalog Catalog
 	Ready   func(context.Context) error // nil if every route can be served
 
+	// CreateStreams has the groups of the streams made, unless they exist.
+	CreateStreams func(context.Context) error
+
 	// Dispatch is Courier.Do by callback. It never waits, and nor does done.
 	// Without it, each such call takes a goroutine.
 	Dispatch func(g group.Group, r mail.Request, done func(state.Outcome, error))
@@ -126,6 +129,9 @@ func New(endpoints []Endpoint, b Backend, security auth.Security, limits Limits)
 	g.http1 = g.newHTTP1()
 	return g
 }
+
+// Guarded reports whether callers need a token.
+func (g *Gateway) Guarded() bool { return g.security.Token != "" }
 
 // admits reports whether an Authorization header bears the token.
 func (g *Gateway) admits(authorization string) bool {

@@ -81,6 +81,9 @@ func (c copies) Load(ctx context.Context, since catalog.Revision) (entries []cat
 	return entries, err
 }
 
+// StreamGroupsPath is where a gateway asks its machine's `up` for the groups of the streams.
+const StreamGroupsPath = "/v1/stream-groups"
+
 // protocols are offered in the TLS handshake.
 var protocols = []string{"h2", "http/1.1", "http/1.0"}
 
@@ -127,7 +130,10 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 		}
 		return admin.Get(ctx, cfg.Admin, "/readyz", nil)
 	}
-	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Ready: ready, Dispatch: carrier.Dispatch, Leader: carrier.Leader}, cfg.Security, cfg.Limits)
+	createStreams := func(ctx context.Context) error {
+		return admin.Do(ctx, http.MethodPut, cfg.Admin, StreamGroupsPath, nil, nil)
+	}
+	g := New(endpoints, Backend{Courier: carrier, Catalog: routes, Ready: ready, CreateStreams: createStreams, Dispatch: carrier.Dispatch, Leader: carrier.Leader}, cfg.Security, cfg.Limits)
 
 	servers, ctx := errgroup.WithContext(ctx)
 	go routes.Watch(ctx)

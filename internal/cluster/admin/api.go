@@ -11,6 +11,8 @@ import (
 // Routes answers GET /v1/routes.
 type Routes struct {
 	Routes []Route `json:"routes"`
+	// StreamGroups hold the streams, once there has been one. They are no routes, but run as those do.
+	StreamGroups []Route `json:"stream_groups,omitempty"`
 	// Trouble says why the catalog, which lists the routes, does not serve. The
 	// list may then be short.
 	Trouble string `json:"trouble,omitempty"`

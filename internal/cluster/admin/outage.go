@@ -71,7 +71,7 @@ func (s *Server) getOutage(w http.ResponseWriter, r *http.Request) {
 		read <- s.cluster.Load().catalog.Refresh(ctx)
 	}()
 	view, _ := s.routes.get(context.WithoutCancel(r.Context()))
-	routes := append([]Route{view.catalog}, view.Routes...)
+	routes := append([]Route{view.catalog}, view.groups()...)
 	if names := r.URL.Query()[repeatable]; names != nil {
 		named := slices.DeleteFunc(slices.Clone(routes), func(r Route) bool { return !slices.Contains(names, r.Route) })
 		if routes = routes[:1]; len(named) > 0 { // otherwise only the catalog can say whether they exist

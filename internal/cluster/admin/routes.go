@@ -63,7 +63,7 @@ func (s *Server) gatherRoutes(ctx context.Context) Routes {
 	}
 	delete(routes, group.Catalog.Number)
 	for _, n := range slices.Sorted(maps.Keys(routes)) {
-		view.Routes = append(view.Routes, routes[n])
+		view.add(routes[n])
 	}
 	return view
 }

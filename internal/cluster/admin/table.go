@@ -30,14 +30,10 @@ func (v Routes) WriteTable(w io.Writer) error {
 		return ""
 	}
 	fmt.Fprintf(t, "ROUTE%s\tTERM\tLEADER\tNODES (incarnation, worker's age)\n", machine("STATE MACHINE"))
-	serving := 0
-	for _, r := range v.Routes {
+	for _, r := range v.groups() {
 		leader := "none"
 		if r.Leader != 0 {
 			leader = strconv.Itoa(r.Leader)
-		}
-		if r.Serving {
-			serving++
 		}
 		fmt.Fprintf(t, "%s%s\t%d\t%s", r.Route, machine(r.Machine), r.Term, leader)
 		for _, n := range r.Nodes {
@@ -45,7 +41,10 @@ func (v Routes) WriteTable(w io.Writer) error {
 		}
 		fmt.Fprintln(t)
 	}
-	fmt.Fprintf(t, "\n%d of %d routes are serving.\n", serving, len(v.Routes))
+	fmt.Fprintf(t, "\n%d of %d routes are serving.\n", countServing(v.Routes), len(v.Routes))
+	if len(v.StreamGroups) > 0 {
+		fmt.Fprintf(t, "%d of %d groups of streams are serving.\n", countServing(v.StreamGroups), len(v.StreamGroups))
+	}
 	if err := t.Flush(); err != nil {
 		return err
 	}

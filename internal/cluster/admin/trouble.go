@@ -113,7 +113,7 @@ func (v Routes) troubles() (down, warnings []string) {
 		down = append(down, v.Trouble)
 	}
 	warnings = slices.Clone(v.ShardTroubles)
-	for _, r := range v.Routes {
+	for _, r := range v.groups() {
 		switch line := r.troubleLine(); {
 		case line == "":
 		case r.Serving:

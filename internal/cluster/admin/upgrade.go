@@ -65,7 +65,7 @@ func (s *Server) stateMachines(ctx context.Context) (StateMachines, error) {
 	if err != nil {
 		return StateMachines{}, err
 	}
-	routes := s.gatherRoutes(ctx).Routes
+	routes := s.gatherRoutes(ctx).groups()
 	view := StateMachines{StateMachines: []StateMachine{}}
 	for _, d := range deployments {
 		view.StateMachines = append(view.StateMachines, summarize(d, routes))

@@ -25,7 +25,7 @@ import (
 	keeperserver "github.com/ferrybook/mayfly/internal/keeper/server"
 	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/proto/state"
-	"github.com/ferrybook/mayfly/internal/rawapi"
+	"github.com/ferrybook/mayfly/internal/streams"
 	"github.com/ferrybook/mayfly/mailbox/mailserver"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/memstore"
@@ -131,9 +131,12 @@ func (c *Cluster) serveGateway(carrier *courier.Client) error {
 	if err != nil {
 		return err
 	}
-	routes := catalog.NewClient(carrier, catalog.Config{Cluster: c.card.Cluster, NodesPerWorker: nodesPerWorker})
+	routes := catalog.NewClient(carrier, catalog.Config{Cluster: c.card.Cluster, NodesPerWorker: nodesPerWorker, ShardHosts: c.card.ShardHosts})
 	backend := gateway.Backend{Courier: carrier, Catalog: routes, Ready: routes.Refresh, Dispatch: carrier.Dispatch, Leader: carrier.Leader}
-	g := gateway.New(slices.Concat(api.Endpoints, rawapi.Endpoints), backend, auth.Security{}, gateway.Limits{})
+	backend.CreateStreams = func(ctx context.Context) error {
+		return routes.Create(ctx, streams.Name, streams.GroupNames(), replicas)
+	}
+	g := gateway.New(api.Served(), backend, auth.Security{}, gateway.Limits{})
 	c.servers.Go(func() { g.Serve(c.life, l) })
 	c.URL = "http://" + l.Addr().String()
 	return nil

@@ -18,6 +18,7 @@ var guards = slices.Concat(
 	shardGuards,
 	stateGuards,
 	storeGuards,
+	streamGuards,
 	timedGuards,
 	walGuards,
 )

@@ -1,0 +1,151 @@
+package streamapi
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/courier"
+	"github.com/ferrybook/mayfly/internal/streams"
+)
+
+func TestAForkKeepsItsBytesWhateverBecomesOfItsSource(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "source", pattern(400_000))
+		r.want(201, "PUT", "fork", "own", headerForkedFrom, Prefix+"source")
+		r.want(204, "PATCH", "source", "", headerFirst, r.want(204, "POST", "source", "later").next())
+		r.holds("fork", "-1", pattern(400_000)+"own")
+		r.want(204, "DELETE", "source", "")
+		r.holds("fork", "-1", pattern(400_000)+"own")
+		if r.want(204, "DELETE", "fork", ""); r.stored() != 0 {
+			t.Errorf("%d bytes are stored", r.stored())
+		}
+	})
+}
+
+func TestAForkThatIsCutShortAtAnyStepIsMadeOrUndone(t *testing.T) {
+	for _, step := range []streams.Verb{streams.Claim, streams.Pin, streams.Create} {
+		for _, applied := range []bool{false, true} {
+			t.Run(fmt.Sprint(step, applied), func(t *testing.T) {
+				inRig(t, func(r *rig) {
+					r.want(201, "PUT", "source", "data")
+					r.with(func() {
+						if r.before = failing(step, courier.ErrTimeout); applied {
+							r.before, r.after = nil, r.before
+						}
+					})
+					r.want(504, "PUT", "fork", "", headerForkedFrom, Prefix+"source")
+					r.with(func() { r.before, r.after = nil, nil })
+					r.want(204, "DELETE", "source", "")
+					time.Sleep(3 * time.Minute)
+					r.want(200, "GET", ListPath, "") // which calls every group
+					if time.Sleep(time.Second); step == streams.Create && applied {
+						r.holds("fork", "-1", "data")
+						r.want(204, "DELETE", "fork", "")
+					}
+					if r.stored() != 0 {
+						t.Errorf("%d bytes are stored", r.stored())
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAForksExpiryFreesItsDeletedSource(t *testing.T) {
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "source", "data")
+		r.want(201, "PUT", "fork", "", headerForkedFrom, Prefix+"source", headerTTL, "5")
+		r.want(204, "DELETE", "source", "")
+		time.Sleep(time.Minute)
+		r.do("HEAD", "source", "")
+		time.Sleep(time.Second)
+		if r.want(404, "HEAD", "source", ""); r.stored() != 0 {
+			t.Errorf("%d bytes are stored", r.stored())
+		}
+	})
+}
+
+func TestAForkOfARestoredSourceGivesNoOtherBytes(t *testing.T) {
+	if streams.GroupOf("source") == streams.GroupOf("b") {
+		t.Fatal("the two must be in different groups")
+	}
+	inRig(t, func(r *rig) {
+		r.want(201, "PUT", "source", "kept")
+		restore := r.backup("source")
+		r.want(204, "POST", "source", "lost")
+		own := r.want(201, "PUT", "b", "", headerForkedFrom, Prefix+"source").next()
+		r.want(204, "POST", "b", "own")
+		restore()
+		r.want(204, "POST", "source", "anew")
+		r.want(410, "GET", "b", "")
+		r.holds("b", own, "own")
+	})
+}
+
+// A model of a stream is its appends. The first is empty, and stands for where it begins.
+type model struct {
+	offsets, appends []string
+	first            int
+}
+
+func (m *model) from(i int) (data string) {
+	for _, a := range m.appends[i+1:] {
+		data += a
+	}
+	return data
+}
+
+func TestRandomForksTrimsAndDeletionsMatchAModel(t *testing.T) {
+	for seed := range uint64(8) {
+		inRig(t, func(r *rig) {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			var paths []string
+			models := map[string]*model{}
+			for step := range 150 {
+				data := fmt.Sprint(step, ":", pattern(rng.IntN([]int{9, 9, 9, 70_000, 300_000}[rng.IntN(5)])))
+				fresh := fmt.Sprint("s", step)
+				if len(paths) == 0 {
+					paths, models[fresh] = []string{fresh}, &model{offsets: []string{r.want(201, "PUT", fresh, "").next()}, appends: []string{""}}
+					continue
+				}
+				n := rng.IntN(len(paths))
+				path, m := paths[n], models[paths[n]]
+				at := m.first + rng.IntN(len(m.offsets)-m.first)
+				switch rng.IntN(10) {
+				case 0:
+					r.want(204, "DELETE", path, "")
+					paths = append(paths[:n], paths[n+1:]...)
+				case 1:
+					r.want(204, "PATCH", path, "", headerFirst, m.offsets[at])
+					m.first = at
+				case 2, 3:
+					fork, sub := &model{m.offsets[: at+1 : at+1], m.appends[: at+1 : at+1], m.first}, 0
+					if at+1 < len(m.appends) && rng.IntN(2) == 0 {
+						sub = 1 + rng.IntN(len(m.appends[at+1]))
+					}
+					tail := r.want(201, "PUT", fresh, "", headerForkedFrom, Prefix+path, headerForkOffset, m.offsets[at], headerForkSubOffset, fmt.Sprint(sub)).next()
+					if sub > 0 {
+						fork.offsets, fork.appends = append(fork.offsets, tail), append(fork.appends, m.appends[at+1][:sub])
+					}
+					paths, models[fresh] = append(paths, fresh), fork
+				case 4:
+					r.holds(path, "-1", m.from(m.first))
+				case 5:
+					r.holds(path, m.offsets[at], m.from(at))
+				default:
+					next := r.want(204, "POST", path, data, "If-Match", m.offsets[len(m.offsets)-1]).next()
+					m.offsets, m.appends = append(m.offsets, next), append(m.appends, data)
+				}
+			}
+			for _, path := range paths {
+				r.holds(path, "-1", models[path].from(models[path].first))
+				r.want(204, "DELETE", path, "")
+			}
+			if time.Sleep(time.Second); r.stored() != 0 {
+				t.Errorf("with seed %d, %d bytes are left", seed, r.stored())
+			}
+		})
+	}
+}

@@ -1,0 +1,209 @@
+package streamapi
+
+import (
+	"bytes"
+	"encoding/base64"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/streams"
+)
+
+const (
+	// pollWait is how long a long poll waits. The protocol's test suite allows five seconds for all of one.
+	pollWait = 3 * time.Second
+	// eventsLast is how long a reader of server-sent events stays, before it must connect again.
+	eventsLast = time.Minute
+)
+
+// A follower reads a stream as it grows. It takes small appends from the group's feed, and
+// reads for itself whenever it cannot be sure that those follow on from what it has.
+type follower struct {
+	exchange
+	watcher *watcher
+	last    page
+	recheck time.Time // when it must read again, to renew the stream or see it expire; zero if never
+}
+
+// follow returns a follower whose last page is the answer to q. Its watcher must be closed.
+func (x exchange) follow(q streams.Query) (*follower, error) {
+	w, err := x.groupOf(x.path).feed.watch(x.path) // before the read, so that nothing falls between the two
+	if err != nil {
+		return nil, err
+	}
+	f := &follower{exchange: x, watcher: w}
+	if err := f.read(q); err != nil {
+		w.close()
+		return nil, err
+	}
+	return f, nil
+}
+
+func (f *follower) read(q streams.Query) error {
+	p, err := f.view(q)
+	if err != nil {
+		return err
+	}
+	if f.last.head.ID != 0 && p.head.ID != f.last.head.ID {
+		return errNoStream // it has been deleted, and made again
+	}
+	f.last = p
+	if e := p.head.Expiry; e.Kind == streams.Sliding {
+		f.recheck = time.Now().Add(time.Duration(e.Millis) * time.Millisecond / 2)
+	}
+	return nil
+}
+
+// advance waits for the page after the last. That is empty if nothing has come by a time, or the client has left.
+func (f *follower) advance(until time.Time) error {
+	timer := time.NewTimer(time.Until(until))
+	defer timer.Stop()
+	f.last.from, f.last.data = f.last.next, nil
+	for len(f.last.data) == 0 && !f.last.ended() {
+		due := !f.recheck.IsZero() && !time.Now().Before(f.recheck)
+		if due || !f.last.upToDate() || !f.watcher.extend(&f.last) {
+			if len(f.last.data) > 0 {
+				f.watcher.doubt()
+				break
+			}
+			if err := f.read(streams.Query{Kind: streams.Read, Path: f.path, HasFrom: true, From: f.last.next}); err != nil {
+				return err
+			}
+			continue
+		}
+		if len(f.last.data) > 0 || f.last.ended() || !time.Now().Before(until) {
+			break
+		}
+		if wake := f.recheck; !wake.IsZero() && wake.Before(until) {
+			timer.Reset(time.Until(wake))
+		} else {
+			timer.Reset(time.Until(until))
+		}
+		select {
+		case <-f.watcher.bell:
+		case <-timer.C:
+		case <-f.r.Context().Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+func (x exchange) poll(q streams.Query, cursor string) error {
+	until := time.Now().Add(pollWait)
+	f, err := x.follow(q)
+	if err != nil {
+		return err
+	}
+	defer f.watcher.close()
+	if len(f.last.data) == 0 {
+		if err := f.advance(until); err != nil {
+			return err
+		}
+	}
+	if !f.last.ended() {
+		x.set(headerCursor, nextCursor(cursor, time.Now()))
+	}
+	if len(f.last.data) > 0 {
+		x.sendPage(f.last, q.Kind == streams.Read)
+		return nil
+	}
+	x.describe(f.last)
+	x.set("Cache-Control", "no-store")
+	x.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// nextCursor returns the number of the present interval, or one above the client's. Clients put it in
+// their next URL, so that a cache never gives them one answer again and again.
+func nextCursor(last string, now time.Time) string {
+	const (
+		interval = 20 // seconds
+		mostLead = 3600 / interval
+	)
+	cursor := (now.Unix() - time.Date(2024, time.October, 9, 0, 0, 0, 0, time.UTC).Unix()) / interval
+	if n, err := strconv.ParseInt(last, 10, 63); err == nil && n >= cursor {
+		cursor = n + 1 + rand.Int64N(mostLead)
+	}
+	return strconv.FormatInt(cursor, 10)
+}
+
+func (x exchange) sendEvents(q streams.Query, cursor string) error {
+	until := time.Now().Add(eventsLast)
+	f, err := x.follow(q)
+	if err != nil {
+		return err
+	}
+	defer f.watcher.close()
+	x.set("Content-Type", "text/event-stream")
+	x.set("Cache-Control", "no-cache")
+	x.set("X-Accel-Buffering", "no") // for nginx
+	if !isText(f.last.head.ContentType) {
+		x.set("Stream-Sse-Data-Encoding", "base64")
+	}
+	x.w.WriteHeader(http.StatusOK)
+	cursor = nextCursor(cursor, time.Now())
+	// After an error the client connects again, and is told of it then.
+	for {
+		_, err := x.w.Write(appendEvents(nil, f.last, cursor))
+		if err != nil || http.NewResponseController(x.w).Flush() != nil || f.last.ended() || time.Now().After(until) {
+			return nil
+		}
+		if f.advance(until) != nil || len(f.last.data) == 0 && !f.last.ended() {
+			return nil
+		}
+	}
+}
+
+func isText(contentType string) bool {
+	return isJSON(contentType) || strings.HasPrefix(streams.MediaType(contentType), "text/")
+}
+
+// appendEvents appends a page as a data event, unless it is empty, and a control event.
+func appendEvents(b []byte, p page, cursor string) []byte {
+	next := p.next.String()
+	if len(p.data) > 0 {
+		b = append(b, "event: data\n"...)
+		switch {
+		case isJSON(p.head.ContentType):
+			b = append(appendArray(append(b, "data:"...), p.data), '\n')
+		case isText(p.head.ContentType):
+			b = appendLines(b, p.data)
+		default:
+			b = append(base64.StdEncoding.AppendEncode(append(b, "data:"...), p.data), '\n')
+		}
+		b = append(b, "id:"+next+"\n\n"...)
+	}
+	b = append(b, "event: control\ndata:{\"streamNextOffset\":\""+next+`"`...)
+	if p.ended() {
+		b = append(b, `,"streamClosed":true`...)
+	} else {
+		b = append(b, `,"streamCursor":"`+cursor+`"`...)
+	}
+	if p.upToDate() {
+		b = append(b, `,"upToDate":true`...)
+	}
+	return append(b, "}\nid:"+next+"\n\n"...)
+}
+
+// appendLines appends text as an event's data. Any of CR, LF and CRLF ends a line there, so each
+// becomes a new line of data, and none can end the event. A reader drops one space after the colon.
+func appendLines(b, text []byte) []byte {
+	for {
+		if b = append(b, "data:"...); bytes.HasPrefix(text, []byte(" ")) {
+			b = append(b, ' ')
+		}
+		end := bytes.IndexAny(text, "\r\n")
+		if end < 0 {
+			return append(append(b, text...), '\n')
+		}
+		b = append(append(b, text[:end]...), '\n')
+		if bytes.HasPrefix(text[end:], []byte("\r\n")) {
+			end++
+		}
+		text = text[end+1:]
+	}
+}

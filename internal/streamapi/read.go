@@ -1,0 +1,198 @@
+package streamapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/streams"
+)
+
+// A page is a stretch of a stream that begins and ends between appends.
+type page struct {
+	head       streams.Head
+	from, next streams.Offset
+	data       []byte // it may be shared, and must not be changed
+	index      uint64 // of the last command that head reflects
+	renew      bool
+}
+
+func (p *page) upToDate() bool { return p.next == p.head.Tail }
+func (p *page) ended() bool    { return p.upToDate() && p.head.Closed }
+
+// read answers a query of Stat or Read, with all that it takes to Fetch.
+func (s *server) read(ctx context.Context, q streams.Query) (page, error) {
+	a, index, err := s.groupOf(q.Path).ask(ctx, q)
+	if a.Verdict == streams.Gone { // its last fork may have expired in a group that nobody calls
+		for i := range s.groups {
+			s.groups[i].sweepSoon(time.Second)
+		}
+	}
+	if err := cmp.Or(err, refusals[a.Verdict]); err != nil {
+		return page{}, err
+	}
+	p := page{head: a.Head, from: a.From, next: a.Next, data: slices.Clip(a.Data), index: index, renew: a.Renew}
+	for a.Rest.ID != 0 {
+		fetch := streams.Query{Kind: streams.Fetch, Segment: a.Rest, From: a.Next, Within: a.Within, One: q.One}
+		if a, _, err = s.groups[a.Rest.Group].ask(ctx, fetch); err != nil {
+			return page{}, err
+		}
+		if a.Verdict != streams.Done {
+			return page{}, s.whyNotFetched(ctx, q.Path, p, a.Verdict)
+		}
+		p.data, p.next = append(p.data, a.Data...), a.Next
+	}
+	return p, nil
+}
+
+// whyNotFetched explains why the bytes of a page that was begun are not there.
+func (s *server) whyNotFetched(ctx context.Context, path string, p page, verdict streams.Verdict) error {
+	now, _, err := s.groupOf(path).ask(ctx, streams.Query{Kind: streams.Stat, Path: path})
+	switch {
+	case err != nil || now.Verdict != streams.Done:
+		return cmp.Or(err, refusals[now.Verdict])
+	case now.Head.ID != p.head.ID:
+		return errNoStream // so it was, between the two
+	case p.from.Position < now.Head.First.Position:
+		return refusals[streams.Trimmed]
+	case verdict == streams.Trimmed:
+		return errInheritedLost
+	}
+	return refusals[verdict]
+}
+
+// A read goes on from one segment of a fork to the next only within these.
+const (
+	joinBytes = 128 << 10
+	joinTime  = time.Second
+)
+
+// view is read for a client's own reading, which renews a sliding expiry.
+func (x exchange) view(q streams.Query) (page, error) {
+	ctx, cancel := x.context()
+	defer cancel()
+	began := time.Now()
+	p, err := x.read(ctx, q)
+	for err == nil && !p.upToDate() && p.next.Position <= p.head.Base.Position && len(p.data) < joinBytes && time.Since(began) < joinTime {
+		more, err := x.read(ctx, streams.Query{Kind: streams.Read, Path: q.Path, HasFrom: true, From: p.next})
+		if err != nil || more.head.ID != p.head.ID {
+			break // the client will meet that when it asks for more
+		}
+		more.from, more.data = p.from, append(p.data, more.data...)
+		p = more
+	}
+	if err == nil && p.renew {
+		_, err = x.write(&streams.Op{Verb: streams.Renew, Path: q.Path})
+	}
+	return p, err
+}
+
+func (x exchange) get() error {
+	params, err := x.parameters("offset", "live", "cursor")
+	if err != nil {
+		return err
+	}
+	q, offset, live := streams.Query{Kind: streams.Read, Path: x.path}, params.Get("offset"), params.Get("live")
+	if params.Has("live") && (live != "long-poll" && live != "sse" || !params.Has("offset")) {
+		return badRequest("live must be long-poll or sse, and needs an offset: -1 is the stream's beginning, and now is its end")
+	}
+	if live == "sse" { // a browser connects again by itself, with the URL that it began with
+		offset = cmp.Or(x.r.Header.Get("Last-Event-Id"), offset)
+	}
+	switch {
+	case offset == "now":
+		q.Kind = streams.Stat
+	case offset != "-1" && params.Has("offset"):
+		if q.From, err = streams.ParseOffset(offset); err != nil {
+			return badRequest("%v", err)
+		}
+		q.HasFrom = true
+	}
+	x.set("Cross-Origin-Resource-Policy", "same-site") // pages of other sites must ask, and are then checked
+	x.set("Content-Security-Policy", "sandbox")        // a stream of HTML is still only data
+	switch live {
+	case "long-poll":
+		return x.poll(q, params.Get("cursor"))
+	case "sse":
+		return x.sendEvents(q, params.Get("cursor"))
+	}
+	p, err := x.view(q)
+	if err != nil {
+		return err
+	}
+	x.sendPage(p, q.Kind == streams.Read)
+	return nil
+}
+
+// describe sets the headers that say where a page ends.
+func (x exchange) describe(p page) {
+	x.place(p.next, p.ended())
+	if p.upToDate() {
+		x.set(headerUpToDate, "true")
+	}
+	if p.head.First.Position > 0 {
+		x.set(headerFirst, p.head.First.String())
+	}
+}
+
+// sendPage answers with a page. A cache must ask each time whether it still holds, since reads are never stale.
+func (x exchange) sendPage(p page, tagged bool) {
+	x.describe(p)
+	x.set("Cache-Control", "no-store")
+	if tagged {
+		tag := p.tag()
+		x.set("Cache-Control", "no-cache")
+		x.set("Etag", tag)
+		if slices.ContainsFunc(x.r.Header["If-None-Match"], func(held string) bool { return strings.Contains(held, tag) }) {
+			x.w.WriteHeader(http.StatusNotModified)
+			return
+		}
+	}
+	body := p.data
+	if isJSON(p.head.ContentType) {
+		body = appendArray(make([]byte, 0, len(body)+2), body)
+	}
+	x.set("Content-Type", p.head.ContentType)
+	x.set("Content-Length", strconv.Itoa(len(body)))
+	x.w.WriteHeader(http.StatusOK)
+	x.w.Write(body)
+}
+
+// tag returns the page's ETag. It begins with the next offset, so that it can be an append's If-Match.
+func (p *page) tag() string {
+	end := "more"
+	if p.ended() {
+		end = "closed"
+	} else if p.upToDate() {
+		end = "open"
+	}
+	return fmt.Sprintf(`"%v:%x:%x:%s"`, p.next, p.head.ID, p.from.Position, end)
+}
+
+func (x exchange) head() error {
+	ctx, cancel := x.context()
+	defer cancel()
+	x.set("Cache-Control", "no-store")
+	p, err := x.read(ctx, streams.Query{Kind: streams.Stat, Path: x.path})
+	if err != nil {
+		return err
+	}
+	x.place(p.head.Tail, p.head.Closed)
+	x.set(headerFirst, p.head.First.String())
+	x.set("Content-Type", p.head.ContentType)
+	switch e := p.head.Expiry; e.Kind {
+	case streams.Sliding:
+		x.setNumber(headerTTL, uint64(e.Millis/1000))
+	case streams.Fixed:
+		x.set(headerExpiresAt, timeOf(e))
+	}
+	x.w.WriteHeader(http.StatusOK)
+	return nil
+}
+
+func timeOf(e streams.Expiry) string { return time.UnixMilli(e.Millis).UTC().Format(time.RFC3339Nano) }

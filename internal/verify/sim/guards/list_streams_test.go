@@ -1,0 +1,65 @@
+package guards
+
+// The guards of streams.
+var streamGuards = []guard{
+	{
+		name:    "source-outlives-deletion-while-forks-read-it",
+		test:    test{"internal/streamapi", "TestAForkKeepsItsBytesWhateverBecomesOfItsSource"},
+		symptom: `got 410, want 200`,
+	},
+	{
+		name:    "trim-spares-what-forks-read",
+		test:    test{"internal/streamapi", "TestAForkKeepsItsBytesWhateverBecomesOfItsSource"},
+		symptom: `got 410, want 200`,
+	},
+	{
+		name:    "append-with-key-is-made-once",
+		test:    test{"internal/streamapi", "TestAKeyGivesItsFirstAnswerOrIsRefused"},
+		symptom: `got 422, want 204`,
+	},
+	{
+		name:    "append-at-expected-offset",
+		test:    test{"internal/streamapi", "TestOfRivalsAtOneOffsetOneAppends"},
+		symptom: `rivals at one offset got map\[204:20\]`,
+	},
+	{
+		name:    "producers-append-is-made-once",
+		test:    test{"internal/streamapi", "TestAnAppendWhoseAnswerIsLostIsMadeOnce"},
+		symptom: `got 409, want 204`,
+	},
+	{
+		name:    "upload-is-appended-whole-or-not-at-all",
+		test:    test{"internal/streamapi", "TestAnUploadThatIsNotWholeLeavesNothing"},
+		symptom: `a holds 6 bytes, "second"`,
+	},
+	{
+		name:    "lapsed-claim-makes-no-fork",
+		test:    test{"internal/streams", "TestALateForkIsNotMade"},
+		symptom: `may have been unpinned got verdict 1`,
+	},
+	{
+		name:    "offset-of-lost-history-is-refused",
+		test:    test{"internal/streamapi", "TestAnOffsetOfAnotherHistoryIsRefused"},
+		symptom: `got 200, want 400: more`,
+	},
+	{
+		name:    "fork-reads-no-bytes-of-restored-source",
+		test:    test{"internal/streamapi", "TestAForkOfARestoredSourceGivesNoOtherBytes"},
+		symptom: `got 200, want 410: keptanew`,
+	},
+	{
+		name:    "undecided-fork-keeps-its-pin",
+		test:    test{"internal/streamapi", "TestAForkThatIsCutShortAtAnyStepIsMadeOrUndone"},
+		symptom: `got 410, want 200`,
+	},
+	{
+		name:    "follower-reads-what-came-before-the-feed",
+		test:    test{"internal/streamapi", "TestAReaderFromBeforeTheFeedReadsAgain"},
+		symptom: `an append that the feed has passed`,
+	},
+	{
+		name:    "follower-takes-only-what-follows-on",
+		test:    test{"internal/streamapi", "TestAFollowerOfALostHistoryIsRefused"},
+		symptom: `the follower got 200, "anew"`,
+	},
+}
