@@ -20,6 +20,9 @@ We built the first, for a follower that is only behind: it takes the leader's sn
 
 [Promise 1](../docs/internals/safety.md#1-an-acknowledged-write-is-never-lost) rests on each of the three being whole, so it was taken out.
 
-**Cost.** None.
+The copy itself now runs at the bandwidth that it is given. It used to read 2 MB, wait for the slowest read, write, and wait again. Now reads and writes overlap, with 2 MB under way in each direction.
+On a link of 75 MB/s, of which a worker uses 80% and every byte crosses twice, the limit is 30 MB/s. In simulated time, small tables went from 15.1 to 29.0 MB/s, and large ones from 23.0 to 28.9 (`rsm.TestACopyRunsNearItsBandwidth`).
+
+**Cost.** A copy may hold 4 MB, where it held 2.
 
 **Test.** `sim.TestARouteWritesWhileItsMajorityIsCopied`, which is expected to fail.

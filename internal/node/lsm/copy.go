@@ -49,7 +49,7 @@ func (s *Shelf) copy(root state.Root, g group.Group, sources []group.Node, from 
 	return c.job.Loop.Close
 }
 
-// A copier is one Copy. It works in rounds of about two tables, which bounds its memory.
+// A copier is one Copy. Its reads and writes overlap, within a window that bounds its memory.
 type copier struct {
 	shelf   *Shelf
 	job     *record.Access
@@ -64,6 +64,8 @@ type copier struct {
 	bundles []table         // that it lacks, and has yet to read
 	waiting []parcel        // bundles that are written once nothing else is lacking
 	covered []state.TableID // the volumes that are copied for those
+
+	reading, gathered, writing int // bytes that are being read, that are in parcels, and that are being written
 }
 
 func (c *copier) end(err error) {
@@ -135,7 +137,7 @@ func (c *copier) proceed() {
 		s.cfg.Reclaim()
 		return
 	}
-	c.round()
+	c.pump()
 }
 
 func (c *copier) read(sp span, sources []group.Node, found func([]store.Item)) {
@@ -164,46 +166,53 @@ func (c *copier) read(sp span, sources []group.Node, found func([]store.Item)) {
 }
 
 const (
-	// A round takes no more tables once it has so many plain bytes. Each counts
-	// as at least callBytes, which is about what a call costs a shard.
-	roundBytes = 2 << 20
-	callBytes  = 8 << 10
+	// A copy has about window plain bytes on their way in, and as many on their way out. Each
+	// table counts as at least callBytes, which is about what a call costs a shard.
+	window    = 2 << 20
+	callBytes = 8 << 10
+	// While other reads are under way, what has come waits until it is worth a write.
+	leastWrite = window / 4
 	// roundBundles is how many bundles are read at once.
 	roundBundles = 32
 )
 
-func (c *copier) round() {
-	n := 0
-	for size := 0; n < len(c.lacking) && size < roundBytes; n++ {
-		size += max(c.lacking[n].size, callBytes)
-	}
-	tables, pending := c.lacking[:n], n
-	c.lacking = c.lacking[n:]
-	if n == 0 {
+// pump starts the reads and writes that there is room for, so that a slow call holds up no other.
+func (c *copier) pump() {
+	if len(c.parcels) > 0 && c.writing < window && (c.gathered >= leastWrite || c.reading == 0 && (len(c.lacking) == 0 || c.gathered > 0)) {
 		c.write()
 	}
-	for _, t := range tables {
+	for len(c.lacking) > 0 && c.reading+c.gathered < window {
+		t := c.lacking[0]
+		size := max(t.size, callBytes)
+		c.lacking, c.reading = c.lacking[1:], c.reading+size
 		c.read(t.whole(), c.sources, func(pieces []store.Item) {
 			c.parcels = append(c.parcels, parcel{t.id, pieces})
-			pending--
-			if pending == 0 {
-				c.write()
-			}
+			c.reading, c.gathered = c.reading-size, c.gathered+size
+			c.pump()
 		})
+	}
+	if c.reading+c.writing == 0 {
+		c.drained()
 	}
 }
 
 func (c *copier) write() {
-	parcels := c.parcels
+	parcels, size := c.parcels, max(c.gathered, callBytes)
+	c.parcels, c.gathered, c.writing = nil, 0, c.writing+size
+	c.shelf.put(c.job.WriteYielding, parcels, func() {
+		c.writing -= size
+		c.pump()
+	})
+}
+
+// drained goes on once all that was lacking has been written.
+func (c *copier) drained() {
 	switch {
-	case len(parcels) > 0:
-		c.parcels = nil
-		c.shelf.put(c.job.WriteYielding, parcels, c.round)
 	case len(c.waiting) > 0:
 		c.shelf.put(c.job.WriteYielding, c.waiting, func() {
 			c.shelf.unname(c.covered) // a long copy is not tidied meanwhile
 			c.waiting, c.covered = nil, nil
-			c.write()
+			c.drained()
 		})
 	case len(c.bundles) > 0:
 		c.readBundles()
