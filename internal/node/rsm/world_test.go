@@ -1,6 +1,7 @@
 package rsm_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -37,16 +38,17 @@ type world struct {
 	shards []*memstore.Store
 	nodes  []*node
 
-	flaky     float64 // the share of calls that get no answer
-	page      int     // the most bytes that a read asks for, if not 0
-	hung      map[int]bool
-	scale     int
-	bundled   int // see lsm.Config.BundleFrom
-	cache     int
-	retention time.Duration
-	life      time.Duration // see lsm.Config
-	machine   state.Machine
-	newest    uint32 // its version
+	flaky       float64 // the share of calls that get no answer
+	page        int     // the most bytes that a read asks for, if not 0
+	hung        map[int]bool
+	scale       int
+	bundled     int // see lsm.Config.BundleFrom
+	cache       int
+	sharedCache *lsm.Cache // if not nil, in place of one for each node
+	retention   time.Duration
+	life        time.Duration // see lsm.Config
+	machine     state.Machine
+	newest      uint32 // its version
 }
 
 // A node is as much of one as a State and a Shelf need.
@@ -178,7 +180,7 @@ func (n *node) restart() {
 	}
 	n.state, n.lost = nil, nil
 	n.shelf = lsm.NewShelf(lsm.Config{
-		Record: n.access, Cache: lsm.NewCache(n.cache), Scale: n.scale, BundleFrom: n.bundled, Life: n.life,
+		Record: n.access, Cache: cmp.Or(n.sharedCache, lsm.NewCache(n.cache)), Scale: n.scale, BundleFrom: n.bundled, Life: n.life,
 		Lost: func(err error) { n.lost = err }, Reclaim: n.restart,
 	}, n.stored)
 	var tidy func()
