@@ -1,4 +1,4 @@
-// Command peers measures PostgreSQL, dragonboat and etcd on Ferrybook's
+// Command peers measures PostgreSQL, dragonboat, etcd and NATS JetStream on Ferrybook's
 // seat-hold workload under an injected storage delay. See README.md.
 package main
 
@@ -22,6 +22,7 @@ var (
 	linger  = flag.Duration("linger", 0, "postgres, etcd: put requests that arrive within this time in one transaction; 0 is one each (default: by rate)")
 	conns   = flag.Int("conns", 0, "postgres: connections; etcd: transactions in flight (default: by rate)")
 	workers = flag.Int("workers", 0, "dragonboat: step workers, and Pebble logs, per host; 64 at most (default: by rate)")
+	streams = flag.Int("streams", 0, "jetstream: streams that the routes are dealt over, each a Raft group (default: by rate)")
 	tickMs  = flag.Uint64("tick", 200, "dragonboat: RTTMillisecond; a heartbeat is 2 ticks, the election timeout 10")
 	// What Tan gains was not measured, or not recorded. It is off because the published comparison used Pebble. Turn
 	// it on to see whether Dragonboat does better with it. It has no journal entry; see journal/runs-on-one-machine.md.
@@ -46,12 +47,13 @@ var peers = map[string]func(*cluster) peer{
 	"postgres":   startPostgres,
 	"dragonboat": startDragonboat,
 	"etcd":       startEtcd,
+	"jetstream":  startJetStream,
 }
 
 func main() {
 	log.SetFlags(0)
 	flag.Usage = func() {
-		log.Print("usage: peers [flags] postgres|etcd|dragonboat|floors")
+		log.Print("usage: peers [flags] postgres|etcd|dragonboat|jetstream|floors")
 		flag.PrintDefaults()
 	}
 	flag.Parse()
@@ -62,6 +64,8 @@ func main() {
 		serveDragonboat(parseMember(flag.Args()[1:]))
 	case "etcd-member":
 		serveEtcd(parseMember(flag.Args()[1:]))
+	case "jetstream-member":
+		serveJetStream(parseMember(flag.Args()[1:]))
 	default:
 		if peers[name] == nil {
 			flag.Usage()
@@ -69,6 +73,9 @@ func main() {
 		}
 		if *kill && name == "postgres" {
 			log.Fatal("postgres runs as one copy, so it has no failover to measure")
+		}
+		if *kill && name == "jetstream" {
+			log.Fatal("this harness does not measure jetstream's failover")
 		}
 		fmt.Printf("# %s, %.0f writes/s for %v, %s\n", name, *rate, *measure, tune(name))
 		if wrong := bench(peers[name]); wrong > 0 {
@@ -91,6 +98,8 @@ func tune(name string) string {
 	switch light := *rate <= 4000; {
 	case name == "postgres":
 		return suggest("linger", "1ms") + suggest("conns", "300")
+	case name == "jetstream":
+		return suggest("streams", "64")
 	case name == "etcd" && light:
 		return suggest("linger", "0") + suggest("conns", "4000")
 	case name == "etcd":
