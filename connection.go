@@ -12,7 +12,6 @@ import (
 	"github.com/ferrybook/mayfly/internal/catalog"
 	"github.com/ferrybook/mayfly/internal/cluster/datadir"
 	"github.com/ferrybook/mayfly/internal/courier"
-	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/mailbox/natsbox"
 	"github.com/ferrybook/mayfly/store/remote"
 )
@@ -30,7 +29,6 @@ type connection struct {
 
 func connect(card datadir.Card, instance string) (*connection, error) {
 	card.Store.Instance = instance
-	card.NodesPerWorker = cmp.Or(group.NodesPerWorkerIn(instance), card.NodesPerWorker)
 	var shards catalog.Shards // only for their copies of the catalog
 	hangUp := func() error { return nil }
 	if len(card.Store.Shards) > 0 { // those of mayflytest have no address
@@ -45,9 +43,10 @@ func connect(card datadir.Card, instance string) (*connection, error) {
 		return nil, err
 	}
 	life, stop := context.WithCancel(context.Background())
-	c := &connection{instance: instance, courier: courier.NewClient(life, post, card.NodesPerWorker)}
+	c := &connection{instance: instance, courier: courier.NewClient(life, post)}
 	c.catalog = catalog.NewClient(c.courier, catalog.Config{
-		Cluster: card.Cluster, NodesPerWorker: card.NodesPerWorker, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards, Deleted: c.courier.Forget,
+		Cluster: card.Cluster, ShardHosts: card.ShardHosts, ShardZones: card.ShardZones, Shards: shards,
+		Deleted: c.courier.Forget, Moved: c.courier.Move,
 	})
 	c.close = func() error { stop(); return errors.Join(post.Close(), hangUp()) }
 	return c, nil
@@ -104,6 +103,7 @@ func (d *dialer) follow(ctx context.Context) {
 		answered, failed := d.answered.Swap(false), d.failed.Swap(false)
 		if !answered && (failed || d.pending.Load() > 0) {
 			d.redial(ctx)
+			go d.current.Load().catalog.Refresh(ctx) // the groups may have moved to other crews
 		}
 	}
 }

@@ -134,8 +134,7 @@ func TestTheTemplatesFunctionSuitsTheDefaults(t *testing.T) {
 	if worker.Timeout != s.Lifetime.Seconds() {
 		t.Errorf("a function lives for %v s, and a worker for %v", worker.Timeout, s.Lifetime)
 	}
-	crews := int(group.CrewOf(group.Number(s.Routes), s.NodesPerWorker))
-	workers := crews*s.Replicas + group.Catalog.Size()
+	workers := s.Routes*s.Replicas + group.Catalog.Size() // even at one node a worker
 	if n, _ := strconv.Atoi(tp.Parameters["Concurrency"].Default); n < workers*4/3 {
 		t.Errorf("a concurrency of %d leaves %d workers too little room for handovers", n, workers)
 	}

@@ -217,6 +217,9 @@ type site struct {
 // newSite writes a cluster file. Its text has NET for the site's network.
 func newSite(t *testing.T, text string) site {
 	s := site{t, fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), t.TempDir()}
+	if !strings.Contains(text, "nodes-per-worker") {
+		text = strings.Replace(text, "[settings]\n", fmt.Sprintf("[settings]\nnodes-per-worker = %q\n", *nodesPerWorker), 1)
+	}
 	check(t, os.WriteFile(s.file(), []byte(strings.ReplaceAll(text, "NET", s.network)), 0o600))
 	return s
 }

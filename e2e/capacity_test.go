@@ -10,7 +10,7 @@ import (
 // Bug O3.
 func TestAMachineRefusesRoutesWhoseWorkersItCannotRun(t *testing.T) {
 	t.Parallel()
-	out, err := command(t, nil, "up", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--admin", "127.0.0.1:0", "--routes", "3", "--max-workers", "15")
+	out, err := command(t, nil, "up", "--data", t.TempDir(), "--listen", "127.0.0.1:0", "--admin", "127.0.0.1:0", "--routes", "3", "--nodes-per-worker", "1", "--max-workers", "15")
 	if err == nil || !strings.Contains(out, "needs 20 workers") || !strings.Contains(out, "--nodes-per-worker") {
 		t.Errorf("up says %q, and ends with %v", out, err)
 	}

@@ -56,7 +56,7 @@ func TestSuccessionsUnderLoadLoseNothingAndClientsGoOver(t *testing.T) {
 	card := must(datadir.ReadCard(c.Dir))
 	post := must(natsbox.Dial(card.Mail.In(card.Store.Instance)))
 	defer post.Close()
-	list := catalog.NewClient(courier.NewClient(t.Context(), post, 1), catalog.Config{Cluster: card.Cluster})
+	list := catalog.NewClient(courier.NewClient(t.Context(), post), catalog.Config{Cluster: card.Cluster})
 	library := must(mayfly.Dial(c.Dir))
 	defer library.Close()
 	check(t, probe(t, library, patience))

@@ -120,7 +120,7 @@ func TestSIGHUPToTheWholeGroupEndsNothing(t *testing.T) {
 
 func TestRoutesBeyondAServicesLimitsAreRefused(t *testing.T) {
 	t.Parallel()
-	out, err := exec.CommandContext(deadline(t), "sh", "-c", `ulimit -n 128; exec "$0" up --data "$1"`, program("mayfly"), t.TempDir()).CombinedOutput()
+	out, err := exec.CommandContext(deadline(t), "sh", "-c", `ulimit -n 128; exec "$0" up --nodes-per-worker 1 --data "$1"`, program("mayfly"), t.TempDir()).CombinedOutput()
 	if err == nil || !strings.Contains(string(out), "open files") {
 		t.Errorf("%v: %s", err, out)
 	}

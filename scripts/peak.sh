@@ -3,7 +3,7 @@
 # The rows need 32 cores to themselves. Flags that are given override the row's own.
 set -u
 cd "$(dirname "$0")/.." || exit
-peak="--routes 2000 --nodes-per-worker 667 --rate 40000"
+peak="--routes 2000 --rate 40000"
 case ${1:-} in
 peak) flags="$peak --duration 10m" ;;
 headroom) flags="$peak --rate 60000 --duration 2m" ;;

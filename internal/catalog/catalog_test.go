@@ -178,7 +178,7 @@ func spread(g group.Group, places []string) (most int) {
 func TestNoZoneHasAMajority(t *testing.T) {
 	for _, layout := range []string{"aabbc", "aaaaaaaaaabbc", "aaabbbccc", "aabbccddeeff"} {
 		zones := strings.Split(layout, "")
-		c := NewClient(newDirect(), Config{NodesPerWorker: 4, ShardHosts: names("host-%d", len(zones)), ShardZones: zones})
+		c := packed(t, newDirect(), Packing{Most: 4}, Config{ShardHosts: names("host-%d", len(zones)), ShardZones: zones})
 		for round, replicas := range []int{5, 3, 5} { // so that some crews have groups of both sizes
 			create(t, c, names(fmt.Sprint(round, "-%d"), 201), replicas)
 		}
@@ -209,7 +209,7 @@ func TestNewGroupsAvoidShardsThatAreDown(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			hosts, zones, shards := strings.Split(tc.hosts, ""), strings.Split(tc.zones, ""), memstore.NewShards(len(tc.hosts))
-			c := NewClient(newDirect(), Config{NodesPerWorker: 10, ShardHosts: hosts, ShardZones: zones, Shards: shards})
+			c := packed(t, newDirect(), Packing{Most: 10}, Config{ShardHosts: hosts, ShardZones: zones, Shards: shards})
 			create(t, c, []string{"before"}, 5)
 			for _, s := range tc.down {
 				shards[s].Store(nil)
@@ -225,19 +225,15 @@ func TestNewGroupsAvoidShardsThatAreDown(t *testing.T) {
 }
 
 func TestCrewsShareShardsAndSplitTheBusiest(t *testing.T) {
-	c := NewClient(newDirect(), Config{NodesPerWorker: 100, ShardHosts: names("host-%d", 10)})
+	c := packed(t, newDirect(), Packing{Most: 100}, Config{ShardHosts: names("host-%d", 10)})
 	create(t, c, []string{"lone"}, 1)
 	groups := create(t, c, names("route-%d", 950), 5)
 	for i, name := range names("route-%d", 20) {
-		if g, err := c.Lookup(t.Context(), name); err != nil || g.Crew != group.Crew(i%10+1) {
+		if g, err := c.Lookup(t.Context(), name); err != nil || g.Crew != group.Crew(i%10+2) {
 			t.Errorf("%s: %v, %v", name, g, err)
 		}
 	}
-	for i, g := range groups[1:] {
-		if before := groups[i]; before.Crew == g.Crew && !slices.Equal(before.Shards, g.Shards[:before.Size()]) {
-			t.Errorf("%v and %v", before, g)
-		}
-	}
+	wantCrews(t, groups[1:], 10, 95, true)
 }
 
 func TestRefusals(t *testing.T) {
@@ -295,6 +291,8 @@ func FuzzMachine(f *testing.F) {
 	seed := creation{replicas: 3, nodesPerWorker: 2, sites: []site{{host: 0}, {host: 1}, {host: 1, down: true}, {zone: 3, host: 3}}, machine: Deployment{"m", 1}, names: []string{"a", "b", "c"}}.encode()
 	f.Add(seed, head{last: 1, crew: 1, shards: []int{9}, load: []int{1}}.encode())
 	f.Add(append([]byte{byte(opReinstate)}, encodeEntries(pinnedEntry)...), []byte{})
+	f.Add(creation{replicas: 1, nodesPerWorker: 2, crews: 1, sites: []site{{}}, machine: Deployment{"m", 1}, names: []string{"a", "b", "c"}}.encode(), []byte{})
+	f.Add(repacking{Packing{2, 1}, [][]mover{{{1, 0}}}}.encode(), []byte{})
 	f.Add(step{op: opSucceed, number: 1, id: 1, from: 1, successor: 2}.encode(), []byte{})
 	f.Add(append([]byte{byte(opReinstate)}, encodeEntries(pinnedSuccessor)...), []byte{})
 	f.Fuzz(func(t *testing.T, input, stored []byte) {

@@ -40,8 +40,7 @@ func (c *Client) CreateNew(ctx context.Context, machine string, names []string, 
 }
 
 func (c *Client) create(ctx context.Context, machine string, cr creation) error {
-	cr.nodesPerWorker, cr.sites = c.cfg.NodesPerWorker, c.cfg.sites()
-	cr.machine.Name = machine
+	cr.nodesPerWorker, cr.sites, cr.machine.Name = 1, c.cfg.sites(), machine
 	if err := cr.check(); err != nil {
 		return err
 	}
@@ -69,18 +68,22 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 	if err := c.checkNotEmptied(ctx, missing); err != nil {
 		return err
 	}
-	if err := c.checkRoom(len(missing), cr.replicas); err != nil {
+	packing, err := c.Packing(ctx)
+	if err != nil {
 		return err
 	}
+	before, after := packing.fit(&cr, c.Known(Pending, Live), missing)
+	if most := c.cfg.MaxWorkers; most > 0 && after > max(before, most) {
+		return fmt.Errorf("%w: they would need %d, and it can run %d", ErrFull, after, most)
+	}
 
-	var err error
 	cr.machine, err = c.resolve(ctx, machine)
 	if err != nil {
 		return err
 	}
 	cr.after = c.lastNumber()
 	c.markDown(ctx, cr.sites)
-	for batch := range slices.Chunk(deal(missing, cr.after+1, cr.nodesPerWorker), batchSize) {
+	for batch := range slices.Chunk(missing, batchSize) {
 		cr.names, cr.seed = batch, c.cfg.Random()
 		if err := c.write(ctx, cr.encode()); err != nil {
 			return err
@@ -94,30 +97,6 @@ func (c *Client) create(ctx context.Context, machine string, cr creation) error 
 		return err
 	}
 	return c.checkMachine(names, machine)
-}
-
-// checkRoom returns ErrFull if so many more groups would need workers beyond the limit.
-func (c *Client) checkRoom(groups, replicas int) error {
-	if c.cfg.MaxWorkers == 0 {
-		return nil
-	}
-	sizes := map[group.Crew]int{group.Catalog.Crew: group.Catalog.Size()}
-	for _, g := range c.Known(Pending, Live) {
-		sizes[g.Crew] = max(sizes[g.Crew], g.Size())
-	}
-	last, needed, added := c.lastNumber(), 0, false
-	for n := range group.Number(groups) {
-		if crew := group.CrewOf(last+1+n, c.cfg.NodesPerWorker); sizes[crew] < replicas {
-			sizes[crew], added = replicas, true
-		}
-	}
-	for _, size := range sizes {
-		needed += size
-	}
-	if added && needed > c.cfg.MaxWorkers {
-		return fmt.Errorf("%w: they would need %d, and it can run %d", ErrFull, needed, c.cfg.MaxWorkers)
-	}
-	return nil
 }
 
 func (cfg Config) sites() []site {

@@ -44,8 +44,7 @@ type Source interface {
 
 // Config is the shape of the cluster.
 type Config struct {
-	Cluster        string `json:"cluster"`          // its ID
-	NodesPerWorker int    `json:"nodes_per_worker"` // 0 means 1
+	Cluster string `json:"cluster"` // its ID
 	// MaxWorkers, if not 0, is the most workers that Create lets the groups need.
 	MaxWorkers int `json:"-"`
 	// ShardHosts and ShardZones say where each store shard is. Only Create needs them, and
@@ -57,6 +56,8 @@ type Config struct {
 	Fallback Source `json:"-"`
 	// Deleted, if set, is told of each group that has been deleted or has ended, at least once. It must not wait.
 	Deleted func(group.ID) `json:"-"`
+	// Moved, if set, is told of each group that has changed its crew, at least once. It must not wait.
+	Moved func(group.Group) `json:"-"`
 	// Random, if set, replaces the usual source of IDs.
 	Random func() uint64 `json:"-"`
 }
@@ -91,7 +92,6 @@ type refresh struct {
 
 // NewClient returns a client. It reads nothing until it is asked.
 func NewClient(c Courier, cfg Config) *Client {
-	cfg.NodesPerWorker = max(cfg.NodesPerWorker, 1)
 	if cfg.Random == nil {
 		cfg.Random = rand.Uint64
 	}
@@ -257,10 +257,10 @@ func (c *Client) confirm(changes []Entry, hints int) {
 	defer c.mu.Unlock()
 	c.listed = max(c.listed, highestRevision(changes))
 	for _, e := range changes {
-		e = c.withCrew(e)
 		c.confirmed.merge(e)
 		c.list.merge(e)
 		c.reportGone(e)
+		c.reportMove(e)
 	}
 	//guard:catalog-overrules-copies false
 	overruled := hints > 0 && hints == c.hints
@@ -285,7 +285,8 @@ func (c *Client) hint(entries []Entry) {
 	c.list, c.recalled = c.list.clone(), max(c.recalled, highestRevision(entries))
 	c.hints++
 	for _, e := range entries {
-		c.list.merge(c.withCrew(e))
+		c.list.merge(e)
+		c.reportMove(e)
 	}
 	c.announce()
 }
@@ -295,12 +296,10 @@ func (c *Client) announce() {
 	c.sorted, c.changed = nil, make(chan struct{})
 }
 
-func (c *Client) withCrew(e Entry) Entry {
-	e.Crew = group.CrewOf(e.Number, c.cfg.NodesPerWorker)
-	for i := range e.Predecessors {
-		e.Predecessors[i].Crew = e.Crew
+func (c *Client) reportMove(e Entry) {
+	if c.cfg.Moved != nil && e.Moves > 0 {
+		c.cfg.Moved(e.Group)
 	}
-	return e
 }
 
 func (c *Client) reportGone(e Entry) {

@@ -28,6 +28,7 @@ func listable(name string) bool { return ValidName(name) || group.BuiltIn(name) 
 // because applying it must not depend on any worker's configuration.
 type creation struct {
 	replicas, nodesPerWorker int
+	crews                    int          // that there should be for groups of this size; 0 only in stored logs
 	sites                    []site       // by shard
 	after                    group.Number // the last that the sender knows to have been used
 	machine                  Deployment   // its version counts only if the catalog has not met its name
@@ -47,11 +48,13 @@ const (
 	opCreateNew               // a creation
 	opImport                  // entries
 	opFound                   // a floor, and Deployments
-	opSucceed                 // a step, as for all the rest
+	opSucceed                 // a step, as for the next four
 	opChoose
 	opChooseAgain
 	opDrop
 	opUnlist
+	opEnter  // a creation that gives each group a crew; no client sends the other two, but stored logs have them
+	opRepack // a repacking
 )
 
 // A step is a command of a succession. It has no effect unless its route's entry lists the group that it names.
@@ -137,6 +140,11 @@ func (c creation) encode() []byte {
 	if c.onlyNew {
 		w[0] = byte(opCreateNew)
 	}
+	if c.crews > 0 {
+		w[0] = byte(opEnter)
+		w.Bool(c.onlyNew)
+		w.Uint(uint64(c.crews))
+	}
 	w.Uint(uint64(c.replicas))
 	w.Uint(uint64(c.nodesPerWorker))
 	w.Uint(uint64(len(c.sites)))
@@ -156,11 +164,17 @@ func (c creation) encode() []byte {
 
 func decodeCreation(command []byte) (creation, error) {
 	r := codec.NewReader(command)
-	kind := op(r.Byte())
-	if kind != opCreate && kind != opCreateNew {
+	var c creation
+	switch op(r.Byte()) {
+	case opCreate:
+	case opCreateNew:
+		c.onlyNew = true
+	case opEnter:
+		c.onlyNew, c.crews = r.Bool(), readInt(&r)
+	default:
 		r.Fail()
 	}
-	c := creation{onlyNew: kind == opCreateNew, replicas: readInt(&r), nodesPerWorker: readInt(&r)}
+	c.replicas, c.nodesPerWorker = readInt(&r), readInt(&r)
 	for range r.Count() {
 		c.sites = append(c.sites, site{zone: readInt(&r), host: readInt(&r), down: r.Bool()})
 	}
@@ -193,13 +207,19 @@ func decodeHead(stored []byte) (head, error) {
 	return h, r.Err()
 }
 
-// extended, in an entry's stage byte, says that the entry goes on after its version.
-const extended = 0x80
+// These bits of an entry's stage byte say what comes after its version.
+const (
+	crewed   = 0x40
+	extended = 0x80
+)
 
 func (e Entry) write(w *codec.Writer) {
 	stage := byte(e.Stage)
 	if e.Floor != 0 || e.First != 0 {
 		stage |= extended
+	}
+	if e.Crew != 0 {
+		stage |= crewed
 	}
 	w.Uint(uint64(e.Revision))
 	w.Byte(stage)
@@ -209,6 +229,10 @@ func (e Entry) write(w *codec.Writer) {
 	writeInts(w, e.Shards)
 	w.String(e.Machine)
 	w.Uint(uint64(e.Version))
+	if stage&crewed != 0 {
+		w.Uint(uint64(e.Crew))
+		w.Uint(uint64(e.Moves))
+	}
 	if stage&extended == 0 {
 		return
 	}
@@ -232,13 +256,16 @@ func (e Entry) write(w *codec.Writer) {
 
 func readEntry(r *codec.Reader) Entry {
 	revision, stage := Revision(r.Uint()), r.Byte()
-	e := Entry{Revision: revision, Stage: Stage(stage &^ extended)}
+	e := Entry{Revision: revision, Stage: Stage(stage &^ (crewed | extended))}
 	e.Group = group.Group{
 		ID: readID(r), Name: r.String(), Number: group.Number(r.Uint()),
 		Shards: readShards(r), Machine: r.String(), Version: uint32(r.Uint()),
 	}
 	if e.Number == 0 || !listable(e.Name) || e.Stage < Pending || e.Stage > Erased {
 		r.Fail()
+	}
+	if stage&crewed != 0 {
+		e.Crew, e.Moves = group.Crew(r.Uint()), uint32(r.Uint())
 	}
 	if stage&extended == 0 {
 		return e
@@ -248,7 +275,7 @@ func readEntry(r *codec.Reader) Entry {
 		e.Source = new(readSource(r))
 	}
 	for range r.Count() {
-		g := group.Group{ID: readID(r), Name: e.Name, Number: e.Number, Shards: readShards(r), Machine: e.Machine, Version: uint32(r.Uint())}
+		g := group.Group{ID: readID(r), Name: e.Name, Number: e.Number, Shards: readShards(r), Crew: e.Crew, Machine: e.Machine, Version: uint32(r.Uint())}
 		e.Predecessors = append(e.Predecessors, Predecessor{Group: g, EndedAt: r.Int(), Dropped: r.Bool()})
 	}
 	return e

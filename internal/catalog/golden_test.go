@@ -28,7 +28,6 @@ var pinnedSuccessor = Entry{
 
 func TestFormatOfEntries(t *testing.T) {
 	g := golden.Open(t, "entries")
-	g.Unwritten("group.Group.Crew", "group.Group.Moves")
 	machine := Deployment{Name: "ferrybook", Version: 6}
 	sites := []site{{}, {host: 1}, {zone: 2, host: 2}, {host: 1, down: true}}
 	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.
@@ -46,6 +45,15 @@ func TestFormatOfEntries(t *testing.T) {
 	entries.Pin(g, "a successor's entry", []Entry{pinnedSuccessor})
 	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.
 		Pin(g, "a creation of unused names", creation{replicas: 1, nodesPerWorker: 1, sites: sites, machine: machine, onlyNew: true, names: []string{"a"}})
+
+	moved := pinnedEntry
+	moved.Crew, moved.Moves = 200, 2
+	entries.Pin(g, "an entry with its crew", []Entry{moved})
+	golden.Format[creation]{Encode: creation.encode, Decode: decodeCreation}.
+		Pin(g, "a creation in crews", creation{replicas: 3, nodesPerWorker: 20, crews: 4, sites: sites, after: 9, machine: machine, seed: 77, onlyNew: true, names: []string{"a"}})
+	golden.Format[roster]{Encode: roster.encode, Decode: decodeRoster}.Pin(g, "a roster", roster{crew: 200, groups: 9, shards: []int{7, 0, 130}})
+	golden.Format[repacking]{Encode: repacking.encode, Decode: decodeRepacking}.
+		Pin(g, "a repacking", repacking{Packing{Most: 667, Crews: 3}, [][]mover{{{300, 2}, {4, 1}}, {{5, 0}}}})
 
 	copies := golden.Format[Snapshot]{
 		Encode: func(s Snapshot) []byte {
@@ -121,6 +129,17 @@ func TestFormatOfWhatCommandsDo(t *testing.T) {
 	pinRun(g, "a founding and a succession", pinnedCluster, commands)
 	pinRun(g, "a deleted name", pinnedCluster, append(commands[1:3:3], at(Erased, old, 1<<51),
 		pinnedCommand{opCreateNew, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"route-1", "b"}}.encode()[1:]}))
+
+	enter := func(crews int, sites []site, names ...string) pinnedCommand {
+		return pinnedCommand{opEnter, creation{replicas: 3, nodesPerWorker: 2, crews: crews, sites: sites, machine: machine, seed: 77, names: names}.encode()[1:]}
+	}
+	pinRun(g, "crews", "", []pinnedCommand{
+		{opCreate, creation{replicas: 3, nodesPerWorker: 2, sites: plain, machine: machine, seed: 77, names: []string{"a", "b", "c"}}.encode()[1:]},
+		{opRepack, repacking{Packing{Most: 2}, [][]mover{{{2, 0}, {1, 0}}, {{1, 0}}, {{3, 0}}}}.encode()[1:]},
+		{opAdvance, encodeEntries(Entry{Group: first, Stage: Deleting})},
+		enter(3, plain, "d", "e", "f"),
+		enter(3, zoned, "g", "h"),
+	})
 }
 
 func pinRun(g *golden.File, name, cluster string, commands []pinnedCommand) {

@@ -1,5 +1,5 @@
 // Package catalog lists a cluster's groups: each one's ID, name and number, its state
-// machine, and the shards that hold its nodes' records.
+// machine, the shards that hold its nodes' records, and the crew that runs them.
 //
 // The list is the state of [group.Catalog], so it is as durable as any booking. Each change
 // gives an [Entry] a higher [Revision], and no entry is ever removed. So a [Client] asks only
@@ -27,12 +27,16 @@ const (
 	scopeProgram = "program"
 
 	keyHead        = "head"
-	keyMachines    = "machines"  // the Deployments
-	keyFounded     = "founded"   // the founding's floor
+	keyMachines    = "machines" // the Deployments
+	keyFounded     = "founded"  // the founding's floor
+	keyPacking     = "packing"
+	prefixCrew     = "crew/"     // the rosters
 	prefixDeleted  = "deleted/"  // has the name been deleted? Only for opCreateNew, whose sender checks the older deletions
 	prefixName     = "name/"     // is the name taken?
 	prefixNumber   = "number/"   // the key of each group's entry
 	prefixRevision = "revision/" // the entries, in the order of their last change, after all other keys
+
+	queryPacking = "\x00" + keyPacking // any other query is a revision
 
 	pageSize = 512 // entries
 )
@@ -103,8 +107,10 @@ func apply(tx state.Tx, command []byte) error {
 	}
 	c := change{tx, &h, floor}
 	switch kind {
-	case opCreate, opCreateNew:
+	case opCreate, opCreateNew, opEnter:
 		err = c.create(command)
+	case opRepack:
+		err = c.repack(command)
 	case opImport:
 		err = c.eachEntry(command, c.adopt)
 	case opFound:
@@ -144,14 +150,15 @@ func (c change) create(command []byte) error {
 	}
 	c.head.last = max(c.head.last, cr.after)
 	c.head.survey(cr.sites)
+	seats := c.seating(cr)
 	for _, name := range cr.names {
 		//guard:late-creation-spares-deleted-name cr.onlyNew => false
 		if c.taken(name) || cr.onlyNew && c.wasDeleted(name) {
 			continue
 		}
 		n := c.head.last + 1
-		shards := c.head.place(group.CrewOf(n, cr.nodesPerWorker), cr.replicas, cr.sites)
-		g := group.Group{ID: newID(cr.seed, n), Name: name, Number: n, Shards: shards, Machine: machine.Name, Version: machine.Version}
+		crew, shards := seats.seat(name, n)
+		g := group.Group{ID: newID(cr.seed, n), Name: name, Number: n, Shards: shards, Crew: crew, Machine: machine.Name, Version: machine.Version}
 		c.replace(Entry{}, Entry{Group: g, Stage: Pending})
 	}
 	return nil
@@ -288,6 +295,7 @@ func (c change) replace(old, e Entry) {
 		c.tx.Put(prefixName+e.Name, []byte{1})
 		h.count(e.Shards, +1)
 	}
+	c.countPlace(old, e)
 	key := revisionKey(e.Revision)
 	c.tx.Put(numberKey(e.Number), []byte(key))
 	c.tx.Put(key, encodeEntries(e))
@@ -306,6 +314,10 @@ func (m Machine) Query(tx state.Tx, query []byte) []byte {
 	}
 	if len(query) == 0 {
 		stored, _ := tx.Get(keyMachines)
+		return stored
+	}
+	if string(query) == queryPacking {
+		stored, _ := tx.Get(keyPacking)
 		return stored
 	}
 	r := codec.NewReader(query)

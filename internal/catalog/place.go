@@ -10,8 +10,8 @@ import (
 type head struct {
 	revision Revision
 	last     group.Number
-	crew     group.Crew // the last that was placed
-	shards   []int      // that crew's, by node
+	crew     group.Crew // the highest
+	shards   []int      // that crew's, by node; only for opCreate and opCreateNew
 	load     []int      // nodes on each shard
 }
 
@@ -101,21 +101,4 @@ func scramble(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
-}
-
-// deal orders names so that, numbered from first on, they go round the crews
-// like cards. Names that were listed together are often busy together.
-func deal(names []string, first group.Number, nodesPerWorker int) []string {
-	seats := make([]int, len(names))
-	for i := range seats {
-		seats[i] = i
-	}
-	// round says how many of the names come before seat i in its crew.
-	round := func(i int) int { return min(i, (int(first)-1+i)%nodesPerWorker) }
-	slices.SortStableFunc(seats, func(a, b int) int { return round(a) - round(b) })
-	dealt := make([]string, len(names))
-	for i, name := range names {
-		dealt[seats[i]] = name
-	}
-	return dealt
 }

@@ -24,13 +24,17 @@ const (
 	routesPerKeeper = 6000
 )
 
+// cores returns how many this machine has.
+func cores() int {
+	if os.Getenv("GOMAXPROCS") == "" {
+		return runtime.GOMAXPROCS(0) // which heeds a container's limit
+	}
+	return runtime.NumCPU()
+}
+
 // workersThatFit returns the default of --max-workers.
 func workersThatFit() int {
-	cores := runtime.NumCPU()
-	if os.Getenv("GOMAXPROCS") == "" {
-		cores = runtime.GOMAXPROCS(0) // which heeds a container's limit
-	}
-	most := cores * workersPerCore
+	most := cores() * workersPerCore
 	var machine unix.Sysinfo_t
 	if unix.Sysinfo(&machine) == nil {
 		most = min(most, int(uint64(machine.Totalram)*uint64(machine.Unit)/bytesPerWorker))
@@ -52,8 +56,7 @@ func (s *Settings) clusterWorkers() int {
 
 // checkWorkers returns an error if --routes needs more workers than the cluster may have.
 func (s *Settings) checkWorkers() error {
-	crews := int(group.CrewOf(group.Number(s.Routes), s.NodesPerWorker))
-	needed, most := crews*s.Replicas+group.Catalog.Size(), s.clusterWorkers()
+	needed, most := s.workers()+group.Catalog.Size(), s.clusterWorkers()
 	if most == 0 || needed <= most {
 		return nil
 	}
@@ -77,7 +80,8 @@ func (m *machine) routesThatFit() int {
 	if machines := len(slices.Compact(m.topology.Hosts(topology.Launcher))); machines > 1 {
 		nodes *= machines
 	} else {
-		nodes = nodes * m.NodesPerWorker / (m.NodesPerWorker + nodesAsOneWorker - 1)
+		each := m.lonePacking().Most
+		nodes = nodes * each / (each + nodesAsOneWorker - 1)
 	}
 	return max(nodes/m.Replicas, 1)
 }

@@ -24,12 +24,14 @@ func complete(t *testing.T, flags string) (Settings, error) {
 // Bug O3.
 func TestUpRefusesOnlyWhatTheMachineCannotRun(t *testing.T) {
 	for flags, refused := range map[string]bool{
-		"":                                     false,
-		"--routes 2000 --nodes-per-worker 667": false,
-		"--routes 1000000":                     true,
-		"--routes 1000000 --lambda f":          false,
-		"--routes 3 --max-workers 20":          false,
-		"--routes 3 --max-workers 19":          true,
+		"":                                                 false,
+		"--routes 2000 --nodes-per-worker 667":             false,
+		"--routes 1000000 --nodes-per-worker 1":            true,
+		"--routes 1000000 --lambda f":                      false,
+		"--routes 30 --max-workers 10":                     false,
+		"--routes 30 --max-workers 9":                      true,
+		"--routes 3 --nodes-per-worker 1 --max-workers 20": false,
+		"--routes 3 --nodes-per-worker 1 --max-workers 19": true,
 	} {
 		if _, err := complete(t, flags); (err != nil) != refused {
 			t.Errorf("up %s: %v", flags, err)

@@ -191,7 +191,7 @@ func (m *machine) newMember(control *httpjson.Client, on Events) *instance.Membe
 	return instance.New(instance.Config{
 		Self: m.self, Topology: m.topology, Control: control, Last: m.lastInstance,
 		State: instance.State{
-			Cluster: m.cluster, Stamped: m.stamped, Founding: m.founding, Origin: m.origin, Restored: m.restored, NodesPerWorker: m.NodesPerWorker,
+			Cluster: m.cluster, Stamped: m.stamped, Founding: m.founding, Origin: m.origin, Restored: m.restored,
 		},
 		Remember: func(ctx context.Context, s instance.State) error {
 			m.cluster, m.founding, m.origin, m.restored = s.Cluster, s.Founding, s.Origin, s.Restored

@@ -64,7 +64,7 @@ func (c *latestCourier) set(cfg natsbox.Config) error {
 	}
 	life, end := context.WithCancel(context.Background())
 	former := c.current.Swap(&lazyCourier{
-		client: sync.OnceValue(func() *courier.Client { return courier.NewClient(life, post, 1) }),
+		client: sync.OnceValue(func() *courier.Client { return courier.NewClient(life, post) }),
 		close:  func() { end(); post.Close() },
 	})
 	if former != nil {

@@ -30,9 +30,6 @@ func Restore(ctx context.Context, s Settings, f *pflag.FlagSet, dir string) (b b
 	if b, err = backup.ReadManifest(dir); err != nil {
 		return b, err
 	}
-	if f.Changed("nodes-per-worker") && s.NodesPerWorker != b.NodesPerWorker {
-		return b, fmt.Errorf("the backup has nodes-per-worker = %d, and %s has %d", b.NodesPerWorker, s.File, s.NodesPerWorker)
-	}
 	if s.ClusterID != "" && s.ClusterID != b.Cluster {
 		return b, fmt.Errorf("--cluster-id: the backup is of cluster %s", b.Cluster)
 	}

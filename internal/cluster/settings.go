@@ -69,6 +69,7 @@ type Settings struct {
 	ClusterID           string
 
 	Routes, Replicas, NodesPerWorker int
+	packingGiven                     bool // NodesPerWorker was, and is not a default or a memory
 	MaxWorkers                       int
 	estimated                        bool // MaxWorkers is, and was not given
 	Worker                           string
@@ -103,10 +104,7 @@ func (s *Settings) Bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Admin, "admin", "127.0.0.1:8081", "`address` of the admin API")
 	f.IntVar(&s.Routes, "routes", 20, "create route-1 to route-`N` if they are missing")
 	f.IntVar(&s.Replicas, "replicas", 5, "nodes in a new route's group: 1, 3 or 5; the data folder remembers it")
-	// Sharing workers saves processor time: a write took 2.0 letters at 286 nodes a worker, for 9.3 at one, with
-	// which the peak does not fit one machine. It is off because one kill then takes many routes' nodes. Turn it on
-	// when a machine nears 100 workers a core. See journal/wake-ups.md and O7 in docs/limitations.md.
-	f.IntVar(&s.NodesPerWorker, "nodes-per-worker", 1, "nodes that a worker hosts, each of another route; the data folder remembers it")
+	f.Var((*nodesPerWorker)(&s.NodesPerWorker), "nodes-per-worker", "the most nodes that a worker hosts, each of another route; auto suits the routes, launchers and cores; the cluster remembers it")
 	f.IntVar(&s.MaxWorkers, "max-workers", 0, fmt.Sprintf("the most workers that this machine takes on (default: %d for each core, and one for every %d MB)", workersPerCore, bytesPerWorker>>20))
 	f.StringVar(&s.Worker, "worker", "", "the worker `program` (default: mayfly-worker, beside this one)")
 	// Functions spare you the launchers' machines. No gain was measured: they have run only against emulators. They
@@ -219,7 +217,8 @@ func (s *Settings) Complete(f *pflag.FlagSet) error {
 		return err
 	}
 	s.dropImitation(f)
-	workers := s.Routes * s.Replicas / max(s.NodesPerWorker, 1)
+	s.packingGiven = f.Changed("nodes-per-worker")
+	workers := s.workers()
 	if s.File == "" && !f.Changed("shards") && s.Roles.Shards == 0 {
 		s.Roles.Shards = max(min(workers/workersPerShard, mostShards), fewestShards, len(s.Stores))
 	}
@@ -383,7 +382,6 @@ func (s *Settings) check() error {
 	need(s.Listen != s.Admin || strings.HasSuffix(s.Admin, ":0"), "--listen and --admin must differ")
 	need(0 <= s.Routes && s.Routes <= maxRoutes, fmt.Sprintf("--routes must be from 0 to %d", maxRoutes))
 	need(s.Replicas == 1 || s.Replicas == 3 || s.Replicas == 5, "--replicas must be 1, 3 or 5")
-	need(s.NodesPerWorker >= 1, "--nodes-per-worker must be at least 1")
 	need(s.NodesPerWorker <= group.MaxNodesPerWorker, fmt.Sprintf("--nodes-per-worker must be at most %d, or a worker's report would not fit in a letter", group.MaxNodesPerWorker))
 	need(s.MaxWorkers > 0, "--max-workers must not be negative")
 	need(!repeatsAStore(s.Stores), "--store names the same store twice")

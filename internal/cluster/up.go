@@ -182,7 +182,7 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	r.api = admin.New(admin.Config{
 		Control: control, Courier: &r.courier, Shards: &r.shards,
 		Cluster: m.cluster, Stores: m.storeURLs(),
-		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, NodesPerWorker: m.NodesPerWorker, MaxWorkers: m.clusterWorkers(),
+		Gateway: m.gateway(), Routes: m.routeNames(), Replicas: m.Replicas, Packing: m.packing, MaxWorkers: m.clusterWorkers(),
 		MaxRoutes: m.routesThatFit(),
 		Restored:  m.restored,
 	}, m.topology)
@@ -219,6 +219,9 @@ func (r *running) run(ctx context.Context, controlAPI *switchable, on Events) er
 	links, door := m.links, m.admin
 	tasks.Go(func() error { return httpjson.ServeUnguarded(ctx, door.bind, links.admin, r.api.Handler(links.admin)) })
 	tasks.Go(func() error { r.agent.Sample(ctx); return nil })
+	if m.runs(topology.Keeper) {
+		tasks.Go(func() error { r.api.KeepPacked(ctx); return nil })
+	}
 	if creates := m.runs(topology.Keeper); creates || m.runs(topology.Gateway) {
 		tasks.Go(func() error {
 			if open(ctx, r.api, creates) {
@@ -278,7 +281,9 @@ func open(ctx context.Context, api *admin.Server, create bool) bool {
 	for complain := time.Now().Add(complainEvery); ; {
 		var err error
 		if create {
-			err = api.CreateNew(ctx, "", api.Routes...)
+			if err = api.Pack(ctx); err == nil {
+				err = api.CreateNew(ctx, "", api.Routes...)
+			}
 			create = err != nil
 		}
 		if err == nil {

@@ -148,7 +148,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		cfg := keeperserver.Config{
 			Name: s.ID(), Host: s.Host, Listen: listen, Security: l.control, LauncherSecurity: l.control.Client(),
 			Store: m.store(m.Bandwidth), Table: m.table, Bucket: dynamo.BucketOf(m.storeURL(0)), Mail: m.mail(),
-			NodesPerWorker: m.NodesPerWorker, ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
+			ColdStart: m.ColdStart, Retention: m.Retention, Bandwidth: m.Bandwidth * 1e6,
 			Riders: !m.hasOutsideStore(), Restored: m.restored, ShardZones: m.topology.Zones(topology.Store),
 		}
 		for _, s := range m.topology.Servers[topology.Launcher] {
@@ -169,7 +169,7 @@ func (m *machine) configure(s topology.Server) (agent.Child, any) {
 		return child, gateway.Config{
 			Listen: d.bind, Shared: shared, Security: l.booking, Internal: control, InternalSecurity: l.control,
 			Admin: m.control(), AdminSecurity: l.control.Client(),
-			Host: s.Host, Mail: m.mail(), Catalog: catalog.Config{Cluster: m.cluster, NodesPerWorker: m.NodesPerWorker},
+			Host: s.Host, Mail: m.mail(), Catalog: catalog.Config{Cluster: m.cluster},
 		}
 	}
 	panic("unknown kind of server: " + s.Kind)

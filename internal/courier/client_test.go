@@ -64,7 +64,7 @@ func TestACallIsNotRepeatedOnceItsCallerHasGone(t *testing.T) {
 	for _, verb := range []mail.Verb{mail.Write, mail.Read} {
 		synctest.Test(t, func(t *testing.T) {
 			s := new(stage)
-			try(NewClient(t.Context(), s, 1), verb, time.Second)
+			try(NewClient(t.Context(), s), verb, time.Second)
 			gone := time.Now()
 			time.Sleep(2 * Deadline)
 			s.mu.Lock()
@@ -79,7 +79,7 @@ func TestACallIsNotRepeatedOnceItsCallerHasGone(t *testing.T) {
 func TestASharedReadGoesOnForTheCallerWhoIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := new(stage)
-		c := NewClient(t.Context(), s, 1)
+		c := NewClient(t.Context(), s)
 		go try(c, mail.Read, time.Second) // the next two wait behind this one, and are sent as one
 		time.Sleep(defaultLinger / 4)
 		go try(c, mail.Read, time.Second)
@@ -93,7 +93,7 @@ func TestASharedReadGoesOnForTheCallerWhoIsLeft(t *testing.T) {
 func TestCallersWhoGiveUpBeforeACallIsLateFindANewLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &stage{leader: 1}
-		c := NewClient(t.Context(), s, 1)
+		c := NewClient(t.Context(), s)
 		if err := try(c, mail.Write, time.Second); err != nil {
 			t.Fatal(err)
 		}
@@ -111,7 +111,7 @@ func TestCallersWhoGiveUpBeforeACallIsLateFindANewLeader(t *testing.T) {
 func TestACrowdOfImpatientCallersFindsANewLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &stage{leader: 1}
-		c := NewClient(t.Context(), s, 1)
+		c := NewClient(t.Context(), s)
 		if err := try(c, mail.Write, time.Second); err != nil {
 			t.Fatal(err)
 		}

@@ -180,7 +180,7 @@ func (g *Gateway) known(name, machine string) *route {
 	}
 	r := known.(*route)
 	listed, ok := g.backend.Catalog.Cached(name)
-	if !ok || listed.ID != r.ID {
+	if !ok || listed.ID != r.ID || listed.Moves != r.Moves {
 		g.routes.CompareAndDelete(name, r)
 		return nil
 	}

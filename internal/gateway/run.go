@@ -118,11 +118,11 @@ func Run(ctx context.Context, endpoints []Endpoint, cfg Config) error {
 	// The courier outlives ctx, to answer the calls that are draining.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	carrier := courier.NewClientOn(life, cfg.Host, post, cfg.Catalog.NodesPerWorker)
+	carrier := courier.NewClientOn(life, cfg.Host, post)
 	if cfg.Admin != "" {
 		cfg.Catalog.Fallback = copies{admin, cfg.Admin}
 	}
-	cfg.Catalog.Deleted = carrier.Forget
+	cfg.Catalog.Deleted, cfg.Catalog.Moved = carrier.Forget, carrier.Move
 	routes := catalog.NewClient(carrier, cfg.Catalog)
 	ready := func(ctx context.Context) error {
 		if err := routes.Refresh(ctx); err != nil || cfg.Admin == "" {

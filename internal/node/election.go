@@ -93,7 +93,7 @@ func (e *election) leaderless() bool { return e.m.replica.Leader == 0 || e.leade
 // restarting, and so raising the term, would have it elected again each time.
 func (e *election) campaignDelay() (wait time.Duration) {
 	m := e.m
-	size, ordinal := m.cfg.Group.Size(), max(int(m.cfg.Group.Number)-1, 0)
+	size, ordinal := m.cfg.Group.Size(), m.cfg.Group.Ordinal()
 	if e.standsLast || m.cfg.Crew.Slow(m.cfg.Self) {
 		return time.Duration(size)*(stagger+m.cfg.Crew.RoundTrip()/2) + health.Retry
 	}

@@ -76,6 +76,7 @@ func (w *Worker) giveUp(left *mail.GiveUp) {
 	for _, id := range slices.Sorted(maps.Keys(left.Moves)) {
 		//guard:only-node-from-before-move-is-given-up w.had[id] < left.Moves[id] => true
 		if n := w.byID[id]; n != nil && w.had[id] < left.Moves[id] {
+			//guard:node-that-is-given-up-first-asks-its-shard n.MakeRoom() => n.HandOver()
 			n.MakeRoom()
 		}
 	}

@@ -38,12 +38,13 @@ type Config struct {
 	Stores []string
 
 	// Routes must exist before the cluster counts as ready.
-	Routes         []string
-	Replicas       int // of a new route
-	NodesPerWorker int
-	MaxWorkers     int   // see catalog.Config
-	MaxRoutes      int   // 0 for no limit
-	Restored       int64 // see datadir.Card
+	Routes   []string
+	Replicas int // of a new route
+	// Packing returns how the routes are to share workers, given what the catalog has stored.
+	Packing    func(topology.Topology, catalog.Packing) catalog.Packing
+	MaxWorkers int   // see catalog.Config
+	MaxRoutes  int   // 0 for no limit
+	Restored   int64 // see datadir.Card
 }
 
 // A Server is safe for concurrent use.
@@ -69,6 +70,9 @@ type Server struct {
 type cluster struct {
 	topology.Topology
 	catalog *catalog.Client
+
+	packing sync.Mutex
+	packed  bool // see Pack
 }
 
 // New returns the admin server of a cluster.
@@ -84,10 +88,10 @@ func New(cfg Config, t topology.Topology) *Server {
 // SetTopology tells the server that the cluster has changed.
 func (s *Server) SetTopology(t topology.Topology) {
 	cfg := catalog.Config{
-		Cluster: s.Cluster, NodesPerWorker: s.NodesPerWorker, MaxWorkers: s.MaxWorkers,
+		Cluster: s.Cluster, MaxWorkers: s.MaxWorkers,
 		ShardHosts: t.Hosts(topology.Store), ShardZones: t.Zones(topology.Store), Shards: s.Shards,
 	}
-	s.cluster.Store(&cluster{t, catalog.NewClient(s.Courier, cfg)})
+	s.cluster.Store(&cluster{Topology: t, catalog: catalog.NewClient(s.Courier, cfg)})
 }
 
 // Topology returns the cluster as it was last set.

@@ -241,7 +241,7 @@ func askCatalog(ctx context.Context, card datadir.Card) []catalog.Entry {
 	defer post.Close()
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
-	c := catalog.NewClient(courier.NewClient(ctx, post, 1), catalog.Config{Cluster: card.Cluster, NodesPerWorker: card.NodesPerWorker})
+	c := catalog.NewClient(courier.NewClient(ctx, post), catalog.Config{Cluster: card.Cluster})
 	c.Refresh(ctx)
 	return c.Entries()
 }

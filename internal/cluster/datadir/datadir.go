@@ -74,7 +74,7 @@ type Card struct {
 
 	Mail           natsbox.Config `json:"mail"`
 	Store          remote.Config  `json:"store"`
-	NodesPerWorker int            `json:"nodes_per_worker"`
+	NodesPerWorker int            `json:"nodes_per_worker"` // 0 for auto
 	Replicas       int            `json:"replicas"`
 	ShardHosts     []string       `json:"shard_hosts"` // each shard's machine, by number
 	ShardZones     []string       `json:"shard_zones,omitempty"`

@@ -11,7 +11,7 @@ func TestFormatOfQuestions(t *testing.T) {
 	g := golden.Open(t, "questions")
 	g.Pin("the paths", golden.Table{{statePath, noncePath}}.Bytes())
 	golden.JSON[question]().Pin(g, "a question", question{Host: "host-1", Nonce: "nonce", Shards: []int{0, 5}})
-	golden.JSON[State]().Pin(g, "its answer", State{Cluster: "cluster", Stamped: true, Instance: "instance", Began: 1_800_000_000_000, NodesPerWorker: 20})
+	golden.JSON[State]().Pin(g, "its answer", State{Cluster: "cluster", Stamped: true, Instance: "instance", Began: 1_800_000_000_000})
 	golden.JSON[State]().Pin(g, "an answer after a restore", State{Cluster: "cluster", Restored: 1_800_000_000_000})
 	golden.JSON[State]().Pin(g, "the answer of one that has run", State{Cluster: "cluster", Last: "instance"})
 	golden.JSON[State]().Pin(g, "a founder's answer", State{Cluster: "cluster", Founding: true, Origin: stamp.Origin{Cluster: "original", Backup: "backup"}})

@@ -91,11 +91,6 @@ func TestWhichInstance(t *testing.T) {
 	if got, _ := p.instance(State{Instance: "fresh"}); got.Instance != "fresh" {
 		t.Error("a seed waits for ever for one that does not draw")
 	}
-	p = pollOf(0, "ours", "ours ours/x1 - - -")
-	p.own.NodesPerWorker = 10
-	if _, err := p.instance(State{}); err == nil || !strings.Contains(err.Error(), "--nodes-per-worker") {
-		t.Errorf("with other mailboxes: %v", err)
-	}
 }
 
 // A box is an address at which one machine after another runs.

@@ -270,7 +270,7 @@ func (m *Member) Watch(ctx context.Context) {
 // none, it says why.
 func (m *Member) settle(ctx context.Context, p poll) (cause error) {
 	fresh := p.own
-	fresh.Instance = group.InstanceName(group.WithLineageOf(p.last(), newName()), fresh.NodesPerWorker)
+	fresh.Instance = group.WithLineageOf(p.last(), newName())
 	next, cause := p.instance(fresh)
 	draws := next.Instance == fresh.Instance
 	if draws {
@@ -298,7 +298,7 @@ func (m *Member) survivor(ctx context.Context) State {
 		return State{}
 	}
 	for _, a := range m.poll(ctx, t.Machines).answers {
-		if a != nil && a.Instance == m.cfg.Last && a.Cluster == own.Cluster && a.NodesPerWorker == own.NodesPerWorker {
+		if a != nil && a.Instance == m.cfg.Last && a.Cluster == own.Cluster {
 			return *a
 		}
 	}

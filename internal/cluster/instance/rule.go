@@ -47,9 +47,6 @@ type State struct {
 	Began    int64  `json:"began"`    // when Instance was drawn, in Unix milliseconds
 	// Last is the latest instance that the machine has been in, if any.
 	Last string `json:"last,omitempty"`
-
-	// NodesPerWorker decides every mailbox's name, so an instance has only one.
-	NodesPerWorker int `json:"nodes_per_worker"`
 }
 
 // awaitsFounding reports whether the machine has been restored, and has joined no cluster since.
@@ -263,9 +260,6 @@ func (p poll) choose(offers []State) (State, error) {
 	oldest := slices.MinFunc(offers, func(a, b State) int {
 		return cmp.Or(cmp.Compare(a.Began, b.Began), cmp.Compare(a.Instance, b.Instance))
 	})
-	if oldest.NodesPerWorker != p.own.NodesPerWorker {
-		return State{}, fmt.Errorf("the cluster runs with --nodes-per-worker %d, and this machine with %d", oldest.NodesPerWorker, p.own.NodesPerWorker)
-	}
 	return oldest, nil
 }
 

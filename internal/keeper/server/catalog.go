@@ -68,10 +68,10 @@ type catalogJobs struct {
 	inHand                                      sync.Map // the IDs of the successors for which a step is being taken
 }
 
-func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards, nodesPerWorker int) {
+func (p *process) runCatalogJobs(ctx context.Context, c catalog.Courier, shards catalog.Shards) {
 	j := &catalogJobs{process: p, shards: shards, copies: catalog.NewCopies(shards)}
 	j.provisionNow, j.succeedNow, j.eraseNow, j.copyNow = newPrompt(), newPrompt(), newPrompt(), newPrompt()
-	j.catalog = catalog.NewClient(c, catalog.Config{Cluster: p.cluster, NodesPerWorker: nodesPerWorker, Shards: shards})
+	j.catalog = catalog.NewClient(c, catalog.Config{Cluster: p.cluster, Shards: shards})
 	var jobs sync.WaitGroup
 	p.registry.Store(j.catalog)
 	jobs.Go(func() { repeat(ctx, p.poked, "keeper cannot look for new groups", j.follow) })
@@ -100,15 +100,16 @@ func (j *catalogJobs) follow(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*followEvery/2)
 	defer cancel()
 	err := j.catalog.Refresh(ctx)
-	live := j.catalog.Known(catalog.Live)
-	j.pending.Store(int64(len(j.catalog.Known(catalog.Pending))))
+	entries := j.catalog.Entries()
+	live := slices.DeleteFunc(catalog.Groups(entries, catalog.Live), func(g group.Group) bool { return g.Crew == group.Catalog.Crew })
+	j.pending.Store(int64(len(catalog.Groups(entries, catalog.Pending, catalog.Live)) - len(live)))
 	for i := range live {
 		live[i].Floor = max(live[i].Floor, state.Floor(uint64(j.restored)))
 	}
 	if err != nil && len(live) == 0 {
 		return err
 	}
-	if j.followed == nil || !slices.EqualFunc(live, j.followed, func(a, b group.Group) bool { return a.ID == b.ID }) {
+	if j.followed == nil || !slices.EqualFunc(live, j.followed, func(a, b group.Group) bool { return a.ID == b.ID && a.Moves == b.Moves }) {
 		j.followed = append([]group.Group{}, live...)
 		j.runner.Post(func() { j.keeper.SetGroups(live) })
 		j.copyNow.send()

@@ -46,11 +46,10 @@ type Config struct {
 	Launchers        []keeper.Launcher `json:"launchers"`
 	LauncherSecurity auth.Security     `json:"launcher_security"`
 
-	NodesPerWorker int           `json:"nodes_per_worker"`
-	ColdStart      time.Duration `json:"cold_start"` // the launchers' median
-	Retention      time.Duration `json:"retention"`  // of each group's history
-	Bandwidth      float64       `json:"bandwidth"`  // of each worker, in bytes a second; 0 if not known
-	Riders         bool          `json:"riders"`     // see invocation.Orders
+	ColdStart time.Duration `json:"cold_start"` // the launchers' median
+	Retention time.Duration `json:"retention"`  // of each group's history
+	Bandwidth float64       `json:"bandwidth"`  // of each worker, in bytes a second; 0 if not known
+	Riders    bool          `json:"riders"`     // see invocation.Orders
 	// Restored is the date of a stored cluster's last restore, if that kept the cluster's ID. Its floor is in no entry.
 	Restored int64 `json:"restored,omitempty"`
 
@@ -113,7 +112,7 @@ func RunOn(ctx context.Context, cfg Config, invoker Invoker) error {
 	})
 	tasks.Go(func() error { p.runner.Run(ctx); return nil })
 	tasks.Go(func() error {
-		p.runCatalogJobs(ctx, courier.NewClient(ctx, post, 1), shards, cfg.NodesPerWorker)
+		p.runCatalogJobs(ctx, courier.NewClient(ctx, post), shards)
 		return nil
 	})
 	tasks.Go(func() error { return httpjson.Serve(ctx, cfg.Listen, cfg.Security, p.routes()) })
@@ -126,7 +125,7 @@ type process struct {
 	keeper *keeper.Keeper // only on the runner's loop
 	post   *natsbox.Post
 	poked  prompt // to read the catalog
-	// pending counts the groups whose records are being created. The core is not told of those.
+	// pending counts the groups whose records are being created, or that have yet to get a crew. The core is not told of those.
 	pending  atomic.Int64
 	registry atomic.Pointer[catalog.Client] // once its jobs have started
 

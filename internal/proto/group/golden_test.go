@@ -13,7 +13,7 @@ func TestFormatOfNames(t *testing.T) {
 	golden.JSON[Group]().Pin(g, "a group that has moved", Group{ID: 1, Crew: 30, Moves: 2})
 	g.Pin("a cluster's own catalog", []byte(CatalogOf("abcdefghijklmnopqrst").Partition(2)))
 
-	route := Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Crew: CrewOf(6001, 20)}
+	route := Group{ID: 0xb1b2b3b4b5b6b7b8, Name: "route-1", Crew: 301}
 	slot, keeper := route.Slot(2).Address(), route.Crew.Keeper()
 	var names golden.Table
 	names.Add("a partition", route.Partition(2))

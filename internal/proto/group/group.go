@@ -5,7 +5,6 @@ package group
 import (
 	"cmp"
 	"strconv"
-	"strings"
 
 	"github.com/ferrybook/mayfly/mailbox"
 )
@@ -17,7 +16,7 @@ type ID uint64
 
 func (id ID) String() string { return strconv.FormatUint(uint64(id), 36) }
 
-// A Number is a group's place in the catalog, from 1. It decides the group's crew.
+// A Number is a group's place in the catalog, from 1.
 type Number uint32
 
 // A Node is one of a group's durable identities, numbered from 1.
@@ -32,7 +31,7 @@ type Group struct {
 	Name   string `json:"name"`
 	Number Number `json:"number"`
 	Shards []int  `json:"shards"` // Shards[i] holds the record of node i+1
-	Crew   Crew   `json:"crew"`   // see CrewOf
+	Crew   Crew   `json:"crew"`   // 0 for the catalog, and for a stored group that has yet to be given one
 	// Moves counts its changes of crew. Of two descriptions of a group, the one with more is right.
 	Moves uint32 `json:"moves,omitempty"`
 
@@ -48,6 +47,14 @@ type Group struct {
 
 // RouteID returns what tells the group's route from others that have had its name. A succession keeps it.
 func (g Group) RouteID() ID { return cmp.Or(g.First, g.ID) }
+
+// Ordinal returns a number by which a crew's groups can share out its workers evenly. Number would not do: groups go
+// round the crews, so with five crews those of each would all be alike. Any twenty in a row still differ in turn.
+func (g Group) Ordinal() int {
+	n := max(uint32(g.Number), 1) - 1
+	h := n / 20 * 0x9e3779b9
+	return int(n%20 + (h^h>>15)*0x85ebca6b>>24)
+}
 
 // Size returns the number of nodes.
 func (g Group) Size() int { return len(g.Shards) }
@@ -77,31 +84,13 @@ func (g Group) Partition(n Node) string {
 // Slot returns where n runs.
 func (g Group) Slot(n Node) Slot { return Slot{g.Crew, n} }
 
-// A Crew is the set of workers that run a run of groups together: one worker
-// for each node number. With one node a worker, each group has its own crew.
+// A Crew is the set of workers that run some groups together: one worker
+// for each node number. The catalog says which groups, and has crew 0 to itself.
 type Crew uint32
 
 // MaxNodesPerWorker keeps a worker's orders within one request, and its report
 // within one letter.
 const MaxNodesPerWorker = 2000
-
-// CrewOf returns the crew of a group. The catalog has crew 0 to itself.
-func CrewOf(n Number, nodesPerWorker int) Crew {
-	return Crew((int(n) + nodesPerWorker - 1) / nodesPerWorker)
-}
-
-// InstanceName returns the name of an instance of a cluster, given a random one. It ends with the
-// nodes per worker, since a client that follows the cluster to a new instance learns only its name.
-func InstanceName(random string, nodesPerWorker int) string {
-	return random + "-" + strconv.Itoa(nodesPerWorker)
-}
-
-// NodesPerWorkerIn returns what an instance's name says, or 0 if it is from before names did.
-func NodesPerWorkerIn(instance string) int {
-	_, digits, _ := strings.Cut(instance, "-")
-	n, _ := strconv.Atoi(digits)
-	return n
-}
 
 // Crowded reports whether workers of so many nodes have enough mail in common to
 // gain from waiting a little for more.

@@ -25,7 +25,7 @@ func TestAgainstACluster(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	cluster, err := spawn.Start(t.Context(), spawn.Options{Program: program, Dir: t.TempDir(), Flags: []string{"--routes=4", "--gateways=2"}})
+	cluster, err := spawn.Start(t.Context(), spawn.Options{Program: program, Dir: t.TempDir(), Flags: []string{"--routes=4", "--nodes-per-worker=1", "--gateways=2"}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -35,11 +35,12 @@ func TestPromisesHoldOnRealProcesses(t *testing.T) {
 		{"slow parts", "--gateways=2", "stutter-mailbox stutter-leaders stutter-gateway"},
 		{"slow parts of shared workers", "--nodes-per-worker=2", "stutter-leaders stutter-shard stutter-all"},
 		{"everything at once", "", "mayhem"},
+		{"everything at once, on the default workers", "--nodes-per-worker=auto", "mayhem"},
 		{"postgres", "", "kill-leaders crash-database storm"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			flags := strings.Fields("--routes=4 --shards=5 " + c.flags)
+			flags := strings.Fields("--routes=4 --shards=5 --nodes-per-worker=1 " + c.flags)
 			var crash func(context.Context) error
 			if c.name == "postgres" {
 				db := pgtest.New(t)

@@ -33,11 +33,10 @@ import (
 )
 
 const (
-	host           = "test"
-	anyPort        = "127.0.0.1:0"
-	replicas       = 3
-	nodesPerWorker = 1
-	startsWithin   = time.Minute
+	host         = "test"
+	anyPort      = "127.0.0.1:0"
+	replicas     = 3
+	startsWithin = time.Minute
 )
 
 // A Cluster runs until its test ends.
@@ -62,9 +61,9 @@ func Start(t testing.TB, newProgram func() (state.Program, error)) (*Cluster, er
 		return nil, err
 	}
 	t.Cleanup(mail.Close)
-	id, instance := rand.Text(), group.InstanceName(rand.Text()[:8], nodesPerWorker)
+	id, instance := rand.Text(), rand.Text()[:8]
 	c := &Cluster{Folder: t.TempDir(), t: t, card: datadir.Card{
-		Cluster: id, NodesPerWorker: nodesPerWorker, Replicas: replicas, Alone: true, ShardHosts: slices.Repeat([]string{host}, group.MaxNodes),
+		Cluster: id, Replicas: replicas, Alone: true, ShardHosts: slices.Repeat([]string{host}, group.MaxNodes),
 		Store: remote.Config{Cluster: id, Instance: instance},
 		Mail:  natsbox.Config{Servers: []natsbox.Server{{URL: mail.Addr(), Host: host}}}.In(instance),
 	}}
@@ -82,7 +81,7 @@ func Start(t testing.TB, newProgram func() (state.Program, error)) (*Cluster, er
 		c.servers.Wait()
 		c.kill(func(group.Crew) bool { return true })
 	})
-	carrier := courier.NewClient(c.life, post, nodesPerWorker)
+	carrier := courier.NewClient(c.life, post)
 	if err := c.found(carrier); err != nil {
 		return nil, fmt.Errorf("found the cluster: %w", err)
 	}
@@ -113,7 +112,7 @@ func (c *Cluster) found(carrier *courier.Client) error {
 	}
 	cfg := keeperserver.Config{
 		Name: "keeper", Host: host, Listen: anyPort, Store: c.card.Store, Mail: c.card.Mail, Shards: c.shards, Logger: slog.New(slog.DiscardHandler),
-		Launchers: []keeper.Launcher{{Name: host, Host: host}}, NodesPerWorker: nodesPerWorker,
+		Launchers: []keeper.Launcher{{Name: host, Host: host}},
 	}
 	c.servers.Go(func() {
 		if err := keeperserver.RunOn(c.life, cfg, c.launcher); c.life.Err() == nil {
@@ -131,7 +130,7 @@ func (c *Cluster) serveGateway(carrier *courier.Client) error {
 	if err != nil {
 		return err
 	}
-	routes := catalog.NewClient(carrier, catalog.Config{Cluster: c.card.Cluster, NodesPerWorker: nodesPerWorker, ShardHosts: c.card.ShardHosts})
+	routes := catalog.NewClient(carrier, catalog.Config{Cluster: c.card.Cluster, ShardHosts: c.card.ShardHosts})
 	backend := gateway.Backend{Courier: carrier, Catalog: routes, Ready: routes.Refresh, Dispatch: carrier.Dispatch, Leader: carrier.Leader}
 	backend.CreateStreams = func(ctx context.Context) error {
 		return routes.Create(ctx, streams.Name, streams.GroupNames(), replicas)

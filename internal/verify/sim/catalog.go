@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -53,7 +52,7 @@ type catalogClient struct {
 
 func (w *world) newCatalogClient(p *process) *catalogClient {
 	c := &catalogClient{task: newTask(p)}
-	cfg := catalog.Config{NodesPerWorker: w.plan.nodesPerWorker, Random: newDice(w.Uint64()).Uint64}
+	cfg := catalog.Config{Random: newDice(w.Uint64()).Uint64}
 	for _, s := range w.shards {
 		cfg.ShardHosts = append(cfg.ShardHosts, s.host.name)
 	}
@@ -127,7 +126,7 @@ func (c *catalogClient) check() {
 			w.reach("catalog: a route is created")
 		}
 		w.count(routeListed, true)
-		if i >= len(w.routes) || !reflect.DeepEqual(g, w.routes[i].Group) {
+		if i >= len(w.routes) || !w.agrees(w.routes[i], g) {
 			w.fail(OneList, "%s lists %+v in place %d, and another client has been told otherwise", c.p, g, i+1)
 			return
 		}
@@ -153,7 +152,13 @@ func (w *world) useCatalog() {
 // create tries until it succeeds, as the admin API tells its callers to.
 func (w *world) create(c *catalogClient, name string, replicas int) {
 	w.say(c.p.name, "creates %s", name)
-	c.call(func(ctx context.Context) error { return c.Create(ctx, ledger.Name, []string{name}, replicas) }, func(err error) {
+	create := func(ctx context.Context) error {
+		if _, err := c.Repack(ctx, catalog.Packing{Most: w.plan.nodesPerWorker}); err != nil {
+			return err
+		}
+		return c.Create(ctx, ledger.Name, []string{name}, replicas)
+	}
+	c.call(create, func(err error) {
 		if err != nil {
 			w.reach("catalog: a creation is tried again")
 			w.after(100*ms, func() { w.create(c, name, replicas) })

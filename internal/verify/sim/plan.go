@@ -14,6 +14,7 @@ import (
 type plan struct {
 	sizes          []int // of each group
 	nodesPerWorker int
+	moves          bool // the routes change crews, and have the same shards so that running workers take them on
 	noRiders       bool // as on PostgreSQL and DynamoDB
 	wary           bool // workers notice their long pauses, as real ones do; without it zombies do their worst
 	keepers        int
@@ -262,6 +263,9 @@ func (p plan) String() string {
 	}
 	if p.followers > 0 && !p.catalog {
 		s += fmt.Sprintf("\n  %d followers wait on the first route", p.followers)
+	}
+	if p.moves {
+		s += "\n  routes change crews"
 	}
 	if p.catalog {
 		s += "\n  (the routes are created meanwhile)"

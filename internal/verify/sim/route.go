@@ -73,9 +73,13 @@ type member struct {
 // addRoute makes a route without a catalog.
 func (w *world) addRoute(size int) {
 	n := group.Number(len(w.routes) + 1)
-	g := group.Group{ID: group.ID(n), Name: fmt.Sprintf("r%d", n), Number: n, Crew: group.CrewOf(n, w.plan.nodesPerWorker), Machine: ledger.Name, Version: programOf(w.ledger())[0].Least}
+	g := group.Group{ID: group.ID(n), Name: fmt.Sprintf("r%d", n), Number: n, Crew: 1 + group.Crew(len(w.routes)/w.plan.nodesPerWorker), Machine: ledger.Name, Version: programOf(w.ledger())[0].Least}
+	first := int(n - 1)
+	if w.plan.moves {
+		first = 0
+	}
 	for i := range size {
-		g.Shards = append(g.Shards, (int(n-1)+i)%len(w.shards))
+		g.Shards = append(g.Shards, (first+i)%len(w.shards))
 	}
 	r := w.newRoute(g, w.ledger())
 	w.routes = append(w.routes, r)

@@ -10,7 +10,7 @@
 // A run has three acts. In the storm, clients book while faults strike (plan.go,
 // faults.go, strikes.go, losses.go). In half the runs they strike in step with the
 // protocol (nemesis.go, links.go, zombies.go), and in some the routes are created
-// meanwhile (catalog.go) or the workers' program changes (deployments.go).
+// meanwhile (catalog.go), or change crews (crews.go), or the workers' program changes (deployments.go).
 // Then everything heals, and each route must
 // answer within five seconds. Then an audit reads it all back. Half the runs have a
 // fourth act, in which a minority's faults stay (linger.go). Either act with faults may have
@@ -139,6 +139,9 @@ func Run(seed uint64, opt Options) Result {
 	if p.nodeClocks = opt.NodeClocks; !p.nodeClocks {
 		p.machines = [...]int{0, 0, 0, 5, 3, 2, 1}[seed%7]
 	}
+	if seed%regroupedSeeds == 2 {
+		p.withMoves(d)
+	}
 	p.catalog = p.catalog && !opt.Successions
 	p.wary = opt.Wary || seed%4 == 3
 	p.errands = opt.Errands && !p.deployments
@@ -217,6 +220,9 @@ func (w *world) weather() {
 		for range w.plan.followers {
 			w.follower(w.routes[0], 1)
 		}
+	}
+	if w.plan.moves {
+		w.moveRoutes()
 	}
 	if w.successions {
 		for range 3 {

@@ -44,7 +44,7 @@ func NewTally() *Tally {
 	for _, name := range mishapNames {
 		t.Faults[name] = Count{}
 	}
-	t.Faults[catalogFails] = Count{}
+	t.Faults[catalogFails], t.Faults[routeMoved], t.Faults[routesPacked] = Count{}, Count{}, Count{}
 	for _, name := range lastingFaultNames() {
 		t.Faults[name] = Count{}
 	}

@@ -32,4 +32,19 @@ var crewGuards = []guard{
 		test:    test{"internal/worker", "TestWorkersTakeOnAndGiveUpAGroupAndTheOthersNoticeNothing"},
 		symptom: `a late letter has evicted a group that has come back`,
 	},
+	{
+		name:    "node-that-is-given-up-first-asks-its-shard",
+		test:    test{"internal/verify/sim", "TestANodeIsNotGivenUpWhileItsShardIsSilent"},
+		symptom: `the node has left, though its shard may come back`,
+	},
+	{
+		name:    "late-repacking-moves-nothing",
+		test:    test{"internal/catalog", "TestARepackingThatIsLateOrHasARivalMovesNoGroupTwice"},
+		symptom: `has moved 2 times`,
+	},
+	{
+		name:    "courier-follows-only-later-move",
+		test:    test{"internal/verify/sim", "TestRoutesChangeCrewsUnderLoad"},
+		symptom: `has no answer`,
+	},
 }

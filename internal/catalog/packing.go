@@ -1,0 +1,179 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ferrybook/mayfly/internal/base/codec"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+	"github.com/ferrybook/mayfly/internal/proto/mail"
+	"github.com/ferrybook/mayfly/internal/proto/state"
+)
+
+// A Packing says how groups share workers. The catalog stores one, so that all who create groups agree.
+// Until it does, each group has a crew of its own.
+type Packing struct {
+	Most int // groups in a crew
+	// Crews, unless 0, is how many crews the cluster has cores for. The groups are spread over so many before any fills up.
+	Crews int
+}
+
+// fewest is the size below which no crew is split for the sake of cores. Every crew costs wake-ups: see journal/crews.md.
+const fewest = 10
+
+// CrewsFor returns how many crews there should be for so many groups of one size.
+func (p Packing) CrewsFor(groups int) int {
+	return max(ceilDiv(groups, max(p.Most, 1)), min(p.Crews, ceilDiv(groups, fewest)))
+}
+
+func ceilDiv(a, b int) int { return (a + b - 1) / b }
+
+func (p Packing) encode() []byte {
+	var w codec.Writer
+	w.Uint(uint64(p.Most))
+	w.Uint(uint64(p.Crews))
+	return w
+}
+
+func readPacking(r *codec.Reader) Packing { return Packing{readInt(r), readInt(r)} }
+
+// Packing returns the one that is stored, or else the zero Packing.
+func (c *Client) Packing(ctx context.Context) (Packing, error) {
+	answer, err := c.call(ctx, mail.Read, state.Command{Scope: scope, Body: []byte(queryPacking)})
+	if err != nil {
+		return Packing{}, fmt.Errorf("read the catalog: %w", err)
+	}
+	if len(answer) == 0 {
+		return Packing{}, nil
+	}
+	r := codec.NewReader(answer)
+	return readPacking(&r), r.Err()
+}
+
+// movesAtOnce is about how many groups one command moves. It always has room for a whole crew.
+const movesAtOnce = 1000
+
+// Repack stores a packing, and returns how many groups it has moved to new crews for its sake. Each of those elects a
+// new leader. Nothing moves while the packing stays the same, but for stored groups that have never had a crew.
+func (c *Client) Repack(ctx context.Context, p Packing) (moved int, _ error) {
+	if p.Most < 1 || p.Most > group.MaxNodesPerWorker || p.Crews < 0 {
+		return 0, fmt.Errorf("%w: %d nodes a worker", ErrInvalid, p.Most)
+	}
+	stored, err := c.Packing(ctx)
+	if err != nil {
+		return 0, err
+	}
+	entries, err := c.Confirmed(ctx)
+	if err != nil {
+		return 0, err
+	}
+	crews := p.plan(stored, Groups(entries, Pending, Live))
+	for len(crews) > 0 || stored != p {
+		var command repacking
+		for size := 0; len(crews) > 0 && (size == 0 || size+len(crews[0]) <= movesAtOnce); crews = crews[1:] {
+			var movers []mover
+			for _, g := range crews[0] {
+				movers = append(movers, mover{g.Number, g.Moves})
+			}
+			command.crews, size, moved = append(command.crews, movers), size+len(movers), moved+len(movers)
+		}
+		if len(crews) == 0 { // last, so that a repacking which is cut short is made again
+			command.packing, stored = p, p
+		}
+		if err := c.write(ctx, command.encode()); err != nil {
+			return 0, err
+		}
+	}
+	return moved, nil
+}
+
+// plan returns the new crews that a change from one packing to p calls for.
+func (p Packing) plan(from Packing, groups []group.Group) (crews [][]group.Group) {
+	// A number that an operator has chosen is met exactly. Otherwise a move must be worth its election.
+	slack := 2
+	if from != (Packing{}) && (from.Crews == 0 || p.Crews == 0) {
+		slack = 1
+	}
+	bySize := map[int][]group.Group{}
+	for _, g := range groups {
+		if sharesWorkers(g.Name) {
+			bySize[g.Size()] = append(bySize[g.Size()], g)
+		}
+	}
+	for _, size := range slices.Sorted(maps.Keys(bySize)) {
+		groups := bySize[size]
+		sizes, wanted := crewSizes(groups), p.CrewsFor(len(groups))
+		each, allowed := p.Most, wanted
+		if p.Crews > 0 {
+			each, allowed = ceilDiv(len(groups), wanted), 2*wanted
+		}
+		if sizes[0] > 0 { // they may keep the crews that their numbers once gave them, and with those their shards
+			allowed = max(allowed, ceilDiv(int(groups[len(groups)-1].Number), p.Most))
+		}
+		misfit := len(sizes) > slack*wanted || slices.Max(slices.Collect(maps.Values(sizes))) > min(slack*each, p.Most)
+		if sizes[0] > 0 || from != p && misfit {
+			crews = append(crews, deal(groups, each, wanted, allowed)...)
+		}
+	}
+	return crews
+}
+
+func crewSizes(groups []group.Group) map[group.Crew]int {
+	sizes := map[group.Crew]int{}
+	for _, g := range groups {
+		sizes[g.Crew]++
+	}
+	return sizes
+}
+
+// deal makes crews of at most so many groups each. A crew's groups have the same shards, if that takes no more crews than
+// are allowed. If not, the groups that are left over are mixed, so as to make as many crews as are wanted.
+//
+// It takes no account of the present crews. So rivals make the same plan, however far each other's has come.
+func deal(groups []group.Group, each, wanted, allowed int) (crews [][]group.Group) {
+	slices.SortFunc(groups, func(a, b group.Group) int {
+		return cmp.Or(slices.Compare(a.Shards, b.Shards), cmp.Compare(scramble(uint64(a.Number)), scramble(uint64(b.Number))))
+	})
+	var short [][]group.Group
+	for len(groups) > 0 {
+		alike := 1
+		for alike < min(each, len(groups)) && slices.Equal(groups[alike].Shards, groups[0].Shards) {
+			alike++
+		}
+		if alike == each {
+			crews = append(crews, groups[:alike])
+		} else {
+			short = append(short, groups[:alike])
+		}
+		groups = groups[alike:]
+	}
+	if len(crews)+len(short) <= allowed {
+		return append(crews, short...)
+	}
+	rest := slices.Concat(short...)
+	return slices.AppendSeq(crews, slices.Chunk(rest, ceilDiv(len(rest), wanted-len(crews))))
+}
+
+// fit has a creation follow a packing, and returns how many workers all groups need before it and after.
+func (p Packing) fit(cr *creation, known []group.Group, names []string) (before, after int) {
+	workers := map[group.Crew]int{group.Catalog.Crew: group.Catalog.Size()}
+	var alike []group.Group
+	for _, g := range known {
+		if workers[g.Crew] = max(workers[g.Crew], g.Size()); g.Size() == cr.replicas && sharesWorkers(g.Name) {
+			alike = append(alike, g)
+		}
+	}
+	for _, n := range workers {
+		before += n
+	}
+	sharing := len(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !sharesWorkers(name) }))
+	cr.nodesPerWorker, cr.crews = max(p.Most, 1), max(p.CrewsFor(len(alike)+sharing), 1)
+	opened := len(names) - sharing
+	if sharing > 0 {
+		opened += min(max(cr.crews-len(crewSizes(alike)), 0), sharing)
+	}
+	return before, before + opened*cr.replicas
+}

@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/ferrybook/mayfly/internal/base/clock"
+)
+
+// Pack has the catalog pack the routes onto workers as this machine's settings say. It does so once for each topology, so
+// machines whose settings differ do not fight: the last to have started wins. After an error, call it again.
+func (s *Server) Pack(ctx context.Context) error {
+	c := s.cluster.Load()
+	c.packing.Lock()
+	defer c.packing.Unlock()
+	if c.packed {
+		return nil
+	}
+	stored, err := c.catalog.Packing(ctx)
+	if err != nil {
+		return err
+	}
+	moved, err := c.catalog.Repack(ctx, s.Packing(c.Topology, stored))
+	if moved > 0 {
+		slog.Warn("routes move to other workers, to suit --nodes-per-worker and the launchers", "routes", moved)
+		s.catalogChanged()
+	}
+	c.packed = err == nil
+	return err
+}
+
+// KeepPacked calls Pack until ctx is done.
+func (s *Server) KeepPacked(ctx context.Context) {
+	for clock.Sleep(ctx, time.Second) {
+		s.Pack(ctx) // a catalog that does not answer is reported elsewhere
+	}
+}

@@ -1,0 +1,90 @@
+package cluster
+
+import (
+	"errors"
+	"strconv"
+
+	"github.com/ferrybook/mayfly/internal/catalog"
+	"github.com/ferrybook/mayfly/internal/cluster/topology"
+	"github.com/ferrybook/mayfly/internal/proto/group"
+)
+
+// A worker runs on one core, and each further crew costs wake-ups. So unless --nodes-per-worker is a number,
+// routes are spread over as many workers as there are cores for, and no more. See journal/crews.md.
+const (
+	// coresPerWorker leaves half of a lone machine to its servers.
+	coresPerWorker = 2
+	// workersPerLauncher is for several machines, of which none knows the others' cores.
+	workersPerLauncher = 2
+	// routesPerCrew is as many as a crew carries on a busy day.
+	routesPerCrew = 667
+
+	// A function has a share of a core, and a megabyte for each node.
+	routesPerCrewOfFunctions = 100
+	crewsOfFunctions         = 4
+)
+
+// nodesPerWorker is the value of --nodes-per-worker, with 0 for auto.
+type nodesPerWorker int
+
+func (n *nodesPerWorker) Type() string { return "int" }
+
+func (n *nodesPerWorker) String() string {
+	if *n == 0 {
+		return "auto"
+	}
+	return strconv.Itoa(int(*n))
+}
+
+func (n *nodesPerWorker) Set(text string) error {
+	value, err := strconv.Atoi(text)
+	if text != "auto" && (err != nil || value < 1) {
+		return errors.New("it must be auto, or a number of at least 1")
+	}
+	*n = nodesPerWorker(value)
+	return nil
+}
+
+// autoPacking returns the packing that suits a cluster. Every shard gets some crew.
+func (s *Settings) autoPacking(machines, launchers, shards int) catalog.Packing {
+	replicas := max(s.Replicas, 1)
+	p := catalog.Packing{Most: routesPerCrew, Crews: launchers * workersPerLauncher / replicas}
+	switch {
+	case len(s.Functions) > 0:
+		p = catalog.Packing{Most: routesPerCrewOfFunctions, Crews: crewsOfFunctions}
+	case machines == 1:
+		p.Crews = cores() / coresPerWorker / replicas
+	}
+	p.Crews = max(p.Crews, (shards+replicas-1)/replicas)
+	if most := s.clusterWorkers(); most > 0 {
+		p.Crews = min(p.Crews, (most-group.Catalog.Size())/replicas)
+	}
+	p.Crews = max(p.Crews, 1)
+	return p
+}
+
+// packing returns how routes are to share workers, given how the catalog says that they do.
+// Of several machines each remembers its own --nodes-per-worker, so there the catalog's stands unless that is given.
+func (s *Settings) packing(t topology.Topology, stored catalog.Packing) catalog.Packing {
+	n := s.NodesPerWorker
+	if s.File != "" && !s.packingGiven && stored != (catalog.Packing{}) {
+		if n = 0; stored.Crews == 0 {
+			n = stored.Most
+		}
+	}
+	if n > 0 {
+		return catalog.Packing{Most: n}
+	}
+	return s.autoPacking(len(t.Machines), len(t.Servers[topology.Launcher]), len(t.Servers[topology.Store]))
+}
+
+// lonePacking is the packing of a machine that is a cluster by itself.
+func (s *Settings) lonePacking() catalog.Packing {
+	if s.NodesPerWorker > 0 {
+		return catalog.Packing{Most: s.NodesPerWorker}
+	}
+	return s.autoPacking(1, s.Roles.Launchers, s.Roles.Shards)
+}
+
+// workers returns how many workers --routes needs on a lone machine or on functions, apart from the catalog's.
+func (s *Settings) workers() int { return s.lonePacking().CrewsFor(s.Routes) * s.Replicas }
