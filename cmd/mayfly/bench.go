@@ -33,10 +33,14 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
   mayfly bench --routes 200 --rate 4000 --lifetime 2m --duration 4m
   mayfly bench --scenario overload --rate 10000 --multiple 4
   mayfly bench --scenario kill-leader --routes 1 --past 200MB --details 1000 --old-rate 1300
+  mayfly bench --scenario streams --streams 10000 --append-rate 100000 --gateways 4
   mayfly bench --machines 40 --routes 200 --rate 2000 --phases idle,steady,pause-front,hiccups
   mayfly bench --admin keeper1:8081 --part 2/4 --start-at 1800000000 --out 2.json`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if cfg.Scenario == streamsOnly {
+				return f.benchStreams(cmd, cfg)
+			}
 			if !slices.Contains(bench.Scenarios, cfg.Scenario) {
 				return fmt.Errorf("--scenario must be one of %s", strings.Join(bench.Scenarios, ", "))
 			}
@@ -73,7 +77,7 @@ with --admin, it drives a running one, using MAYFLY_TOKEN and MAYFLY_ADMIN_TOKEN
 	flags := cmd.Flags()
 	flags.DurationVar(&cfg.Duration, "duration", 30*time.Second, "length of each measured phase")
 	flags.DurationVar(&cfg.Warmup, "warmup", 5*time.Second, "load before the first phase, checked but not measured")
-	flags.StringVar(&cfg.Scenario, "scenario", bench.Steady, "one of "+strings.Join(bench.Scenarios, ", "))
+	flags.StringVar(&cfg.Scenario, "scenario", bench.Steady, "one of "+strings.Join(bench.Scenarios, ", ")+", or "+streamsOnly+" for --streams alone")
 	flags.Float64Var(&cfg.SaleRate, "sale-rate", 20000, "writes a second at the sailing that is on sale")
 	flags.Float64Var(&cfg.Multiple, "multiple", 2, "the overload, as a multiple of --rate")
 	flags.IntVar(&cfg.Repeat, "repeat", 1, "how many kills, storms or stalls in a row, each with a phase of its own")

@@ -33,6 +33,7 @@ const fleetPatience = 3 * time.Minute
 // and where the results go.
 type loadFlags struct {
 	workload bench.Workload
+	streams  bench.StreamConfig
 	target   bench.Target
 	ca       string
 	data     string
@@ -79,6 +80,7 @@ func (f *loadFlags) register(cmd *cobra.Command, rate, echoes float64, maxLag ti
 	flags.IntVar((*int)(&w.HTTP), "http", 0, "HTTP `version`: 1 or 2, or 0 for both (default: both, or 2 on a light day)")
 	flags.DurationVar(&w.MaxLag, "max-lag", maxLag, "a phase is invalid if one try in a hundred is sent later than this")
 	flags.StringVar(&f.history, "history", "", "save the history in this `file` (default: only if a promise is broken)")
+	f.registerStreams(flags)
 	f.output.register(flags)
 
 	flags.StringVar(&f.target.Admin, "admin", "", "drive the running cluster with this admin `address`, instead of starting one")
@@ -209,7 +211,7 @@ func (f *loadFlags) with(cmd *cobra.Command, run loadRun) error {
 	if !keep {
 		f.history = filepath.Join(os.TempDir(), filepath.Base(dir)+".history")
 	}
-	broken, err := run(target, own)
+	broken, err := f.withStreams(cmd, run)(target, own)
 	if keep || broken {
 		fmt.Fprintln(cmd.ErrOrStderr(), "the history is in", f.history)
 	} else {

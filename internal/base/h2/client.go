@@ -48,12 +48,13 @@ func NewClient(ctx context.Context, socket net.Conn, limits Limits) (*Client, er
 // returns false. Otherwise answer is called once, and is lent the body. It must
 // not wait, as the connection is not read meanwhile.
 func (client *Client) Send(header []Field, body []byte, answer func(status int, body []byte, err error)) bool {
-	return client.SendForPieces(header, body, nil, answer)
+	return client.SendForPieces(header, body, nil, nil, answer)
 }
 
 // SendForPieces is Send for an answer that may go on for ever. If its status is 200, its body is lent to piece
 // as it comes, and not to answer. piece must not wait, and returns false to cancel the rest.
-func (client *Client) SendForPieces(header []Field, body []byte, piece func([]byte) bool, answer func(status int, body []byte, err error)) bool {
+// heard, if set, is lent a whole answer just before answer is, for its headers.
+func (client *Client) SendForPieces(header []Field, body []byte, heard func(*Stream), piece func([]byte) bool, answer func(status int, body []byte, err error)) bool {
 	c := &client.c
 	c.mu.Lock()
 	defer c.unlock()
@@ -61,7 +62,7 @@ func (client *Client) SendForPieces(header []Field, body []byte, piece func([]by
 		return false
 	}
 	s := c.add((c.last + 1) | 1)
-	s.answer, s.piece = answer, piece
+	s.answer, s.heard, s.piece = answer, heard, piece
 	c.send(s, header, body)
 	return true
 }
@@ -121,9 +122,12 @@ func (c *clientConn) lost(s *Stream, err error) {
 	defer c.mu.Lock()
 	if err != nil {
 		s.answer(0, nil, err)
-	} else {
-		s.answer(statusOf(s), s.Body, nil)
+		return
 	}
+	if s.heard != nil {
+		s.heard(s)
+	}
+	s.answer(statusOf(s), s.Body, nil)
 }
 
 func (c *clientConn) settled(s http2.Setting) {

@@ -134,6 +134,7 @@ type Stream struct {
 	more    bool          // this end's body goes on after what is unsent
 	drained chan struct{} // closed when nothing is unsent
 	piece   func([]byte) bool
+	heard   func(*Stream)
 }
 
 // Get returns the first value of a header, whose name is in lower case.

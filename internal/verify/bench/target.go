@@ -89,11 +89,11 @@ func (t *Target) Safety(ctx context.Context, q admin.Question) (answer admin.Saf
 	return answer, err
 }
 
-// View returns the routes and their nodes.
+// View returns the routes and their nodes, and then any groups of streams.
 func (t *Target) View(ctx context.Context) ([]admin.Route, error) {
 	var view admin.Routes
 	err := t.Ask(ctx, "GET", "/v1/routes", nil, &view)
-	return view.Routes, err
+	return append(view.Routes, view.StreamGroups...), err
 }
 
 // Processes returns the processes of one kind.

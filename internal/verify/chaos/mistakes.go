@@ -97,7 +97,7 @@ func backUp(t *trial) {
 	backup, restored := filepath.Join(dir, "backup"), filepath.Join(dir, "restored")
 	original := t.clientOf(t.own)
 	saved := map[string][]client.Entry{}
-	for _, r := range t.view {
+	for _, r := range t.routes() {
 		t.do(func() (err error) {
 			saved[r.Route], err = latest(t.ctx, original.Route(r.Route))
 			return err
@@ -158,7 +158,7 @@ func entries(ctx context.Context, route client.Route, from uint64, n int) (list 
 func (t *trial) rival(second *spawn.Cluster) {
 	original, copied := t.clientOf(t.own), t.clientOf(second)
 	sailing := "test-" + rand.Text()
-	for _, r := range t.view {
+	for _, r := range t.routes() {
 		t.do(func() error {
 			_, err := copied.Route(r.Route).Sailing(sailing).Open(t.ctx, 8)
 			return err
@@ -179,7 +179,7 @@ func (t *trial) rival(second *spawn.Cluster) {
 	t.kill(t.leaders())
 	t.promise(t.probe("every route writes, beside the copy", 0, nil))
 	t.lasting(t.Outage)
-	for _, r := range t.view {
+	for _, r := range t.routes() {
 		if t.err != nil {
 			return
 		}

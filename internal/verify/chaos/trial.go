@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrybook/mayfly/internal/cluster/admin"
 	"github.com/ferrybook/mayfly/internal/platform"
+	"github.com/ferrybook/mayfly/internal/proto/group"
 	"github.com/ferrybook/mayfly/internal/verify/bench"
 	"github.com/ferrybook/mayfly/internal/verify/bench/series"
 	"github.com/ferrybook/mayfly/internal/verify/check"
@@ -88,6 +89,11 @@ func (t *trial) begin() {
 func (t *trial) viewNow() (view []admin.Route) {
 	t.do(func() (err error) { view, err = t.target.View(t.ctx); return err })
 	return view
+}
+
+// routes returns the view without the groups of streams.
+func (t *trial) routes() []admin.Route {
+	return slices.DeleteFunc(slices.Clone(t.view), func(r admin.Route) bool { return group.BuiltIn(r.Route) })
 }
 
 func (t *trial) totalsNow() (totals admin.Totals) {

@@ -41,7 +41,7 @@ func (p *Pool) send(s *server, lane *shared, r Request, answer Answer) bool {
 	if p.security.CA != "" {
 		scheme = "https"
 	}
-	header := append(make([]h2.Field, 0, 7),
+	header := append(make([]h2.Field, 0, 9),
 		h2.Field{Name: ":method", Value: r.Method}, h2.Field{Name: ":scheme", Value: scheme},
 		h2.Field{Name: ":authority", Value: s.address}, h2.Field{Name: ":path", Value: r.Path, Sensitive: true})
 	if p.authorization != "" {
@@ -50,14 +50,14 @@ func (p *Pool) send(s *server, lane *shared, r Request, answer Answer) bool {
 	if r.Key != "" {
 		header = append(header, h2.Field{Name: "idempotency-key", Value: r.Key, Sensitive: true})
 	}
-	if len(r.Body) > 0 {
+	if header = append(header, r.Header...); len(r.Body) > 0 && r.Header == nil {
 		header = append(header, h2.Field{Name: "content-type", Value: "application/json"})
 	}
 	if r.Events != nil {
 		header = append(header, h2.Field{Name: "accept", Value: sse.MediaType})
 	}
 	for _, c := range lane.all() {
-		sent := c.SendForPieces(header, r.Body, r.Events, answer)
+		sent := c.SendForPieces(header, r.Body, r.Heard, r.Events, answer)
 		if sent {
 			return true
 		}

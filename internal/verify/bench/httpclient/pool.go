@@ -18,6 +18,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"github.com/ferrybook/mayfly/internal/base/auth"
+	"github.com/ferrybook/mayfly/internal/base/h2"
 	"github.com/ferrybook/mayfly/internal/health/balancer"
 )
 
@@ -44,6 +45,10 @@ type Request struct {
 	Method, Path string
 	Key          string // the Idempotency-Key of a write
 	Body         []byte // JSON
+
+	// Header, if set, replaces the content type, and Heard is lent the answer for its headers. Only HTTP/2 heeds these.
+	Header []h2.Field
+	Heard  func(*h2.Stream)
 
 	// Events, if set, asks for server-sent events, and is lent their bytes as they come. It must not wait,
 	// and returns false to end the exchange. Only StartPoll heeds it.
